@@ -1,0 +1,81 @@
+// Package rpc defines calls between nodes, apart from the network that carries them.
+package rpc
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+)
+
+// Peer is the recipient of a call. A node refuses calls that name another node.
+type Peer struct {
+	_       struct{} `cbor:",toarray"`
+	Name    string
+	Address string
+}
+
+// Method identifies a procedure. The numbers are part of the wire format:
+// 1-15 consensus, 16-63 catalog, 64-95 replication, 96-127 queries.
+type Method uint8
+
+// Lane selects a connection, so that small calls never queue behind large ones.
+type Lane uint8
+
+// The lanes.
+const (
+	Interactive Lane = iota
+	Bulk
+)
+
+// Transport sends calls to other nodes, and to the node itself.
+type Transport interface {
+	// Call runs method on peer and returns its reply. The caller owns the reply and
+	// must not modify request afterwards. A handler's error keeps its errcode.Code
+	// and message; a network failure is errcode.Unreachable. After any error the
+	// handler may have run, or may still run. Call returns as soon as ctx ends,
+	// even if peer is paused, and then cancels the handler's context.
+	Call(ctx context.Context, peer Peer, lane Lane, method Method, request []byte) ([]byte, error)
+}
+
+// Handler serves one method. It may retain request, but must not modify it.
+type Handler func(ctx context.Context, request []byte) ([]byte, error)
+
+// Mux routes incoming calls to handlers. The zero Mux is ready for use.
+type Mux struct {
+	handlers sync.Map // Method -> Handler
+}
+
+// Handle registers handler for method.
+func (m *Mux) Handle(method Method, handler Handler) { m.handlers.Store(method, handler) }
+
+// Serve runs the handler of method. A method without a handler is
+// errcode.Unreachable, because a starting node registers its handlers in stages.
+func (m *Mux) Serve(ctx context.Context, method Method, request []byte) ([]byte, error) {
+	handler, ok := m.handlers.Load(method)
+	if !ok {
+		return nil, errcode.New(errcode.Unreachable, "method %d has no handler", method)
+	}
+	return handler.(Handler)(ctx, request)
+}
+
+// Meter counts the bytes of the calls made with one context, framing included:
+// requests and cancellations as sent, replies as received, late replies too.
+// A node's calls to itself count nothing.
+type Meter struct {
+	Sent, Received atomic.Uint64
+}
+
+type meterKey struct{}
+
+// WithMeter returns a context whose calls are counted by meter.
+func WithMeter(ctx context.Context, meter *Meter) context.Context {
+	return context.WithValue(ctx, meterKey{}, meter)
+}
+
+// GetMeter returns the meter of ctx, or nil.
+func GetMeter(ctx context.Context) *Meter {
+	meter, _ := ctx.Value(meterKey{}).(*Meter)
+	return meter
+}

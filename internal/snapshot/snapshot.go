@@ -1,0 +1,70 @@
+// Package snapshot names stored data: extents, batch ranges, and the manifest
+// that fixes what one query reads.
+package snapshot
+
+// ID identifies a snapshot. IDs increase and are never reused.
+type ID uint64
+
+// ExtentID identifies an extent, and is also the epoch under which it is written.
+//
+// The catalog issues each epoch once, to one writer process, and that process
+// never reuses a sequence number. (ExtentID, Sequence) therefore identifies a
+// batch's content forever, and every copy of an extent is a prefix of the same log.
+type ExtentID uint64
+
+// Sequence is the index of a batch within its extent, counted from 0.
+type Sequence uint32
+
+// Span is the batches with Start <= sequence < End.
+type Span struct {
+	_          struct{} `cbor:",toarray"`
+	Start, End Sequence
+}
+
+// BatchRange is a span of one extent's committed batches.
+type BatchRange struct {
+	Extent ExtentID
+	Span
+}
+
+// Extent is the state of one extent in a snapshot. It is immutable once
+// published, so manifests share the extents that did not change.
+type Extent struct {
+	ID    ExtentID
+	Shard string
+	// Replicas lists the workers that should hold a copy now, preferred copy first.
+	Replicas []WorkerID
+	// BatchCount is the number of committed batches, retracted ones included.
+	BatchCount Sequence
+	// Retracted lists the excluded batches as ascending, disjoint spans.
+	Retracted []Span
+	// RecordCount and RawBytes exclude retracted batches.
+	RecordCount, RawBytes uint64
+	// Every non-NULL value t of the time column has MinTime <= t <= MaxTime.
+	// An extent without such a value has MinTime > MaxTime.
+	MinTime, MaxTime int64
+}
+
+// ListRanges returns the committed batches that are not retracted.
+func (e *Extent) ListRanges() []BatchRange {
+	var ranges []BatchRange
+	start := Sequence(0)
+	appendUpTo := func(end Sequence) {
+		if start < end {
+			ranges = append(ranges, BatchRange{Extent: e.ID, Span: Span{Start: start, End: end}})
+		}
+	}
+	for _, retracted := range e.Retracted {
+		appendUpTo(retracted.Start)
+		start = retracted.End
+	}
+	appendUpTo(e.BatchCount)
+	return ranges
+}
+
+// Manifest is one table in one snapshot. It is immutable.
+type Manifest struct {
+	Snapshot ID
+	// Extents is sorted by ID.
+	Extents []*Extent
+}

@@ -1,0 +1,58 @@
+package value
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/big"
+	"math/bits"
+)
+
+// Int128 is a signed 128-bit integer. It holds the sum of any 2^64 int64 values.
+type Int128 struct {
+	_    struct{} `cbor:",toarray"`
+	High int64
+	Low  uint64
+}
+
+// NewInt128 sign-extends number.
+func NewInt128(number int64) Int128 { return Int128{High: number >> 63, Low: uint64(number)} }
+
+// Add returns a + b.
+func (a Int128) Add(b Int128) Int128 {
+	low, carry := bits.Add64(a.Low, b.Low, 0)
+	return Int128{High: a.High + b.High + int64(carry), Low: low}
+}
+
+// Compare returns -1, 0 or 1 as a is less than, equal to or greater than b.
+func (a Int128) Compare(b Int128) int {
+	return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))
+}
+
+// Clamp returns a limited to the range [0, math.MaxUint64].
+func (a Int128) Clamp() uint64 {
+	switch {
+	case a.High < 0:
+		return 0
+	case a.High > 0:
+		return math.MaxUint64
+	}
+	return a.Low
+}
+
+// Key returns the key of a as a Numeric.
+func (a Int128) Key() Key {
+	var buffer [16]byte
+	return Key(binary.BigEndian.AppendUint64(AppendIntKey(buffer[:0], a.High), a.Low))
+}
+
+// Int128 is the inverse of Int128.Key.
+func (k Key) Int128() Int128 {
+	return Int128{High: k[:8].Int(), Low: binary.BigEndian.Uint64([]byte(k[8:]))}
+}
+
+// String returns a in decimal.
+func (a Int128) String() string {
+	number := big.NewInt(a.High)
+	return number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(a.Low)).String()
+}

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed reports a payload that is truncated or has trailing bytes.
+var ErrMalformed = errors.New("malformed payload")
+
+// Writer builds a payload.
+type Writer struct {
+	Buffer []byte
+}
+
+// PutUint appends number as an unsigned varint.
+func (w *Writer) PutUint(number uint64) { w.Buffer = binary.AppendUvarint(w.Buffer, number) }
+
+// PutInt appends number as a zigzag varint.
+func (w *Writer) PutInt(number int64) { w.Buffer = binary.AppendVarint(w.Buffer, number) }
+
+// PutCount appends a length or an element count.
+func (w *Writer) PutCount(count int) { w.PutUint(uint64(count)) }
+
+// PutBool appends one byte.
+func (w *Writer) PutBool(flag bool) {
+	encoded := byte(0)
+	if flag {
+		encoded = 1
+	}
+	w.Buffer = append(w.Buffer, encoded)
+}
+
+// PutBytes appends the length of data, then data.
+func (w *Writer) PutBytes(data []byte) {
+	w.PutCount(len(data))
+	w.Buffer = append(w.Buffer, data...)
+}
+
+// PutString appends text as PutBytes does.
+func (w *Writer) PutString(text string) {
+	w.PutCount(len(text))
+	w.Buffer = append(w.Buffer, text...)
+}
+
+// Reader decodes a payload built by Writer. After the first failure every read
+// returns zero, so a caller checks once, with Finish.
+type Reader struct {
+	remaining []byte
+	failed    bool
+}
+
+// NewReader returns a Reader of payload.
+func NewReader(payload []byte) *Reader { return &Reader{remaining: payload} }
+
+// ReadUint reads an unsigned varint.
+func (r *Reader) ReadUint() uint64 {
+	number, size := binary.Uvarint(r.remaining)
+	if size <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.remaining = r.remaining[size:]
+	return number
+}
+
+// ReadInt reads a zigzag varint.
+func (r *Reader) ReadInt() int64 {
+	zigzag := r.ReadUint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// ReadCount reads a count of elements that occupy at least one byte each, so
+// the result is safe to allocate.
+func (r *Reader) ReadCount() int {
+	count := r.ReadUint()
+	if count > uint64(len(r.remaining)) {
+		r.Fail()
+		return 0
+	}
+	return int(count)
+}
+
+// ReadBool reads one byte.
+func (r *Reader) ReadBool() bool { return r.ReadUint() != 0 }
+
+// ReadBytes reads what PutBytes wrote, without copying it.
+func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
+
+// ReadFixed reads size bytes without copying them. It returns nil on failure.
+func (r *Reader) ReadFixed(size int) []byte {
+	if size < 0 || size > len(r.remaining) {
+		r.Fail()
+		return nil
+	}
+	data := r.remaining[:size:size]
+	r.remaining = r.remaining[size:]
+	return data
+}
+
+// Fail marks the payload as malformed.
+func (r *Reader) Fail() { r.remaining, r.failed = nil, true }
+
+// Finish returns ErrMalformed unless the payload was read completely and without failure.
+func (r *Reader) Finish() error {
+	if r.failed || len(r.remaining) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
