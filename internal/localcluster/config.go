@@ -1,0 +1,93 @@
+package localcluster
+
+import (
+	"fmt"
+	"runtime"
+	"strconv"
+	"strings"
+)
+
+// Limits on the size of a local cluster, which follow from the default ports.
+const (
+	MaxWorkerCount      = 5000
+	MaxCoordinatorCount = 9
+)
+
+const defaultCoordinatorCount = 3
+
+// Config describes a local cluster.
+type Config struct {
+	// Binary is the path of the shardstat executable.
+	Binary string
+	// Directory holds the nodes' data directories and logs. An existing cluster in it is reopened.
+	Directory string
+	// WorkerCount may exceed that of a reopened cluster, which adds workers. Zero keeps the count.
+	WorkerCount int
+	// CoordinatorCount is 3 if zero. It cannot change once the cluster exists.
+	CoordinatorCount int
+	// WorkerBandwidth and CoordinatorBandwidth limit each node's link, as in "100Mbit". Empty is unlimited.
+	WorkerBandwidth, CoordinatorBandwidth string
+	// FreePorts gives a new cluster unused ports instead of the default ones from 7400.
+	FreePorts bool
+	// WorkerThreads is each worker's GOMAXPROCS. Zero is 1 if workers outnumber cores, and all cores otherwise.
+	WorkerThreads int
+	// NodeArguments are appended to the command line of every node and of init.
+	NodeArguments []string
+	// WorkerArguments and CoordinatorArguments are appended to the command lines of one role.
+	WorkerArguments, CoordinatorArguments []string
+}
+
+// getWorkerThreads returns the workers' GOMAXPROCS, or 0 for the runtime's default.
+func (c *Config) getWorkerThreads(workerCount int) int {
+	if c.WorkerThreads == 0 && workerCount > runtime.NumCPU() {
+		return 1
+	}
+	return c.WorkerThreads
+}
+
+// formatCommand returns the arguments that the node commands and init share.
+func (c *Config) formatCommand(subcommand string, layout *layout) []string {
+	members := make([]string, len(layout.Coordinators))
+	for index, ports := range layout.Coordinators {
+		members[index] = formatCoordinatorID(index) + "=" + formatAddress(ports.RPC)
+	}
+	argv := []string{c.Binary, subcommand, "--cluster", layout.Cluster, "--join", strings.Join(members, ",")}
+	return append(argv, c.NodeArguments...)
+}
+
+func (c *Config) describeNode(role, id string, ports nodePorts, bandwidth string, layout *layout) Node {
+	node := Node{ID: id, HTTP: "http://" + formatAddress(ports.HTTP), RPC: formatAddress(ports.RPC), DataDir: c.Directory + "/" + id}
+	node.Argv = append(c.formatCommand(role, layout),
+		"--name", id, "--data-dir", node.DataDir, "--listen", node.RPC, "--http", formatAddress(ports.HTTP))
+	if bandwidth != "" {
+		node.Argv = append(node.Argv, "--bandwidth", bandwidth)
+	}
+	return node
+}
+
+// describeCluster returns the nodes of layout, none of them started.
+func (c *Config) describeCluster(layout *layout) Description {
+	var description Description
+	for index, ports := range layout.Coordinators {
+		node := c.describeNode("coordinator", formatCoordinatorID(index), ports, c.CoordinatorBandwidth, layout)
+		node.Postgres = formatAddress(ports.Postgres)
+		node.Argv = append(append(node.Argv, "--postgres", node.Postgres), c.CoordinatorArguments...)
+		description.Coordinators = append(description.Coordinators, node)
+	}
+	threadCount := c.getWorkerThreads(len(layout.Workers))
+	for index, ports := range layout.Workers {
+		node := c.describeNode("worker", "w"+strconv.Itoa(index), ports, c.WorkerBandwidth, layout)
+		if threadCount > 0 {
+			node.Argv = append(node.Argv, "--threads", strconv.Itoa(threadCount))
+			// The variable also keeps the runtime from allocating for every core before it reads the flag.
+			node.environment = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
+		}
+		node.Argv = append(node.Argv, c.WorkerArguments...)
+		description.Workers = append(description.Workers, node)
+	}
+	return description
+}
+
+func formatCoordinatorID(index int) string { return "c" + strconv.Itoa(index) }
+
+func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }

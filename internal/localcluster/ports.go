@@ -1,0 +1,98 @@
+package localcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+)
+
+// The first default port of each kind. Every port of a local cluster lies below
+// the kernel's ephemeral range, where an outgoing connection could take the
+// port of a node that is restarting.
+const (
+	coordinatorHTTPPort     = 7400
+	coordinatorPostgresPort = 7432
+	coordinatorRPCPort      = 7464
+	workerHTTPPort          = 7500
+	workerRPCPort           = workerHTTPPort + MaxWorkerCount
+)
+
+// Free ports are allocated in aligned blocks from [firstFreePort, firstEphemeralPort).
+const (
+	portsPerBlock      = 64
+	firstFreePort      = (workerRPCPort + MaxWorkerCount + portsPerBlock) / portsPerBlock * portsPerBlock
+	firstEphemeralPort = 32768
+)
+
+// portPool allocates unused ports. It listens on the first port of each block
+// that it uses, so that other clusters skip the block even while a node is down.
+type portPool struct {
+	reservations []net.Listener
+	// nextPort is the next candidate in the newest block; a multiple of portsPerBlock if there is none.
+	nextPort int
+}
+
+// reserveBlockOf reports whether it newly reserved the block that contains port.
+func (p *portPool) reserveBlockOf(port int) bool {
+	if port < firstFreePort {
+		return false
+	}
+	listener, err := net.Listen("tcp", formatAddress(port-port%portsPerBlock))
+	if err != nil {
+		return false
+	}
+	p.reservations = append(p.reservations, listener)
+	return true
+}
+
+func (p *portPool) allocatePort() (int, error) {
+	for {
+		if p.nextPort%portsPerBlock == 0 {
+			if err := p.reserveFreeBlock(); err != nil {
+				return 0, err
+			}
+		}
+		port := p.nextPort
+		p.nextPort++
+		if listener, err := net.Listen("tcp", formatAddress(port)); err == nil {
+			return port, listener.Close()
+		}
+	}
+}
+
+func (p *portPool) reserveFreeBlock() error {
+	for _, block := range rand.Perm((firstEphemeralPort - firstFreePort) / portsPerBlock) {
+		if start := firstFreePort + block*portsPerBlock; p.reserveBlockOf(start) {
+			p.nextPort = start + 1
+			return nil
+		}
+	}
+	return fmt.Errorf("no free loopback port in [%d, %d)", firstFreePort, firstEphemeralPort)
+}
+
+func (p *portPool) release() {
+	for _, listener := range p.reservations {
+		listener.Close()
+	}
+	p.reservations = nil
+}
+
+// checkPorts fails if an address of description is in use. Otherwise the
+// readiness probe could mistake another cluster's node for one of this cluster.
+func checkPorts(description Description) error {
+	for _, node := range slices.Concat(description.Coordinators, description.Workers) {
+		for _, address := range []string{strings.TrimPrefix(node.HTTP, "http://"), node.RPC, node.Postgres} {
+			if address == "" {
+				continue
+			}
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return fmt.Errorf("node %s needs address %s: %w", node.ID, address, err)
+			}
+			listener.Close()
+		}
+	}
+	return nil
+}
