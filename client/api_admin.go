@@ -1,0 +1,106 @@
+package client
+
+import "time"
+
+// Table is the body of GET /v1/tables/{table}.
+type Table struct {
+	ID      uint32   `json:"id"`
+	Name    string   `json:"name"`
+	Columns []Column `json:"columns"`
+	// RetentionSeconds is 0 if the table keeps its records indefinitely.
+	RetentionSeconds int64 `json:"retention_seconds"`
+}
+
+// TableList is the body of GET /v1/tables.
+type TableList struct {
+	Tables []Table `json:"tables"`
+}
+
+// RetentionRequest is the body of PUT /v1/tables/{table}/retention.
+type RetentionRequest struct {
+	// RetentionSeconds is 0 to keep records indefinitely.
+	RetentionSeconds int64 `json:"retention_seconds"`
+}
+
+// RetractRequest is the body of POST /v1/tables/{table}/retractions. Exactly one field is set.
+type RetractRequest struct {
+	Batch string `json:"batch,omitempty"`
+	Load  string `json:"load,omitempty"`
+}
+
+// RetractResponse counts what later snapshots no longer contain.
+type RetractResponse struct {
+	Batches uint64 `json:"batches"`
+	Records uint64 `json:"records"`
+}
+
+// PinRequest is the body of PUT /v1/pins/{name}.
+type PinRequest struct {
+	// Snapshot is the ID of the snapshot to pin. If empty, a new one is taken.
+	Snapshot string `json:"snapshot,omitempty"`
+}
+
+// Pin is a named snapshot that outlives retention.
+type Pin struct {
+	Name     string `json:"name"`
+	Snapshot string `json:"snapshot"`
+	// SnapshotTime is the value of now() in the snapshot.
+	SnapshotTime time.Time `json:"snapshot_time"`
+}
+
+// PinList is the body of GET /v1/pins.
+type PinList struct {
+	Pins []Pin `json:"pins"`
+}
+
+// Status is the body of GET /v1/status.
+type Status struct {
+	Coordinators []CoordinatorStatus `json:"coordinators"`
+	Workers      []WorkerStatus      `json:"workers"`
+	Shards       []ShardStatus       `json:"shards"`
+	Extents      int                 `json:"extents"`
+	// UnderReplicatedExtents counts the extents with fewer than two copies on live workers.
+	UnderReplicatedExtents int `json:"under_replicated_extents"`
+	// UnavailableExtents counts those of them with no copy on a live worker.
+	UnavailableExtents int `json:"unavailable_extents"`
+	// RunningRepairs counts the copies that are being made now.
+	RunningRepairs int `json:"running_repairs"`
+}
+
+// CoordinatorStatus describes one member of the catalog.
+type CoordinatorStatus struct {
+	ID      string `json:"id"`
+	Address string `json:"address"`
+	// State is "leader", "follower" or "learner".
+	State string `json:"state"`
+}
+
+// The values of WorkerStatus.State.
+const (
+	WorkerUp       = "up"
+	WorkerDown     = "down"
+	WorkerDraining = "draining"
+	// WorkerDrained is a worker that holds no data and can be shut down.
+	WorkerDrained = "drained"
+)
+
+// WorkerStatus describes one worker.
+type WorkerStatus struct {
+	ID    string `json:"id"`
+	HTTP  string `json:"http"`
+	Zone  string `json:"zone"`
+	State string `json:"state"`
+	// Extents is the number of extent copies that the worker holds.
+	Extents int `json:"extents"`
+}
+
+// ShardStatus describes one shard of one table.
+type ShardStatus struct {
+	Table    string `json:"table"`
+	Shard    string `json:"shard"`
+	Extents  int    `json:"extents"`
+	Records  uint64 `json:"records"`
+	RawBytes uint64 `json:"raw_bytes"`
+	// NewestRecordTime is the maximum of the time column, or nil if it has no value.
+	NewestRecordTime *time.Time `json:"newest_record_time"`
+}

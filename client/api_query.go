@@ -1,0 +1,91 @@
+package client
+
+import "time"
+
+// QueryRequest is the body of POST /v1/query.
+type QueryRequest struct {
+	SQL string `json:"sql"`
+	// Snapshot is the ID of an earlier snapshot. If empty, the query takes a new one.
+	Snapshot string `json:"snapshot,omitempty"`
+	// TimeZone is an IANA zone name. The default is UTC.
+	TimeZone  string `json:"time_zone,omitempty"`
+	TimeoutMS int64  `json:"timeout_ms,omitempty"`
+	// NoCache bypasses everything cached from earlier queries.
+	NoCache bool `json:"no_cache,omitempty"`
+	// Method overrides the planner with a baseline: "shuffle", "tput" or "bisection".
+	Method string `json:"method,omitempty"`
+}
+
+// QueryResponse is the result of one statement. A statement without a result,
+// such as CREATE TABLE, has no columns and no snapshot.
+type QueryResponse struct {
+	Columns []Column `json:"columns"`
+	// Rows holds each value as text, or nil for NULL. Timestamps are RFC 3339 in UTC.
+	Rows     [][]*string `json:"rows"`
+	Snapshot string      `json:"snapshot"`
+	// Command is the statement's command tag, such as "CREATE TABLE".
+	Command string `json:"command,omitempty"`
+	// Receipt is the ID of the stored Receipt.
+	Receipt    string      `json:"receipt,omitempty"`
+	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`
+	Stats      QueryStats  `json:"stats"`
+}
+
+// Column is a column of a table or of a result.
+type Column struct {
+	Name string `json:"name"`
+	// Type is PostgreSQL's name for the type: bigint, text, timestamptz, double precision or numeric.
+	Type string `json:"type"`
+	// ID is the stable ID of a table's column, and 0 in a result.
+	ID uint16 `json:"id,omitempty"`
+}
+
+// TimeBounds is the window Start <= t < End that the WHERE clause puts on the
+// time column. A nil bound is open.
+type TimeBounds struct {
+	Start *time.Time `json:"start"`
+	End   *time.Time `json:"end"`
+}
+
+// QueryStats is the cost of one query.
+type QueryStats struct {
+	// NetworkBytes is everything that all nodes sent for the query, each byte once.
+	NetworkBytes     uint64 `json:"network_bytes"`
+	CoordinatorBytes uint64 `json:"coordinator_bytes"`
+	MaxNodeBytes     uint64 `json:"max_node_bytes"`
+	// RawBytes is the uncompressed size of the table in the snapshot.
+	RawBytes        uint64         `json:"raw_bytes"`
+	SnapshotRecords uint64         `json:"snapshot_records"`
+	Rounds          int            `json:"rounds"`
+	ElapsedMS       float64        `json:"elapsed_ms"`
+	Cached          bool           `json:"cached"`
+	RoundDetails    []RoundDetails `json:"round_details,omitempty"`
+}
+
+// RoundDetails describes one round of a query.
+type RoundDetails struct {
+	Method      string  `json:"method"`
+	Bound       string  `json:"bound"`
+	Candidates  uint64  `json:"candidates"`
+	Bytes       uint64  `json:"bytes"`
+	ElapsedMS   float64 `json:"elapsed_ms"`
+	SlowestNode string  `json:"slowest_node"`
+	Hedges      uint64  `json:"hedges"`
+}
+
+// Receipt is the stored record of one query: the body of GET /v1/receipts/{id}.
+type Receipt struct {
+	ID         string      `json:"id"`
+	CreatedAt  time.Time   `json:"created_at"`
+	SQL        string      `json:"sql"`
+	TimeZone   string      `json:"time_zone"`
+	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`
+	Snapshot   string      `json:"snapshot"`
+	Columns    []Column    `json:"columns"`
+	// Rows holds the first rows of the answer; a large answer is not stored whole.
+	Rows     [][]*string `json:"rows"`
+	RowCount int         `json:"row_count"`
+	// AnswerDigest is ComputeAnswerDigest of the whole answer.
+	AnswerDigest string `json:"answer_digest"`
+	NetworkBytes uint64 `json:"network_bytes"`
+}

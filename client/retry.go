@@ -1,0 +1,173 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+)
+
+const (
+	// A node is probed after each probeInterval without a response. A paused
+	// node is thus abandoned after probeInterval + initialProbeTimeout, while
+	// a slow query or upload on a live node is never interrupted.
+	probeInterval       = 500 * time.Millisecond
+	initialProbeTimeout = time.Second
+	maxProbeTimeout     = 16 * time.Second
+
+	initialBackoff = 20 * time.Millisecond
+	maxBackoff     = 500 * time.Millisecond
+)
+
+var errUnresponsive = errors.New("node does not answer GET /healthz")
+
+// request is an HTTP request that can be sent any number of times.
+type request struct {
+	method string
+	// target is the path and the query string.
+	target string
+	header http.Header
+	body   []byte
+	// result receives the JSON body of a successful response, unless it is nil.
+	result any
+	// probeTimeout doubles whenever it expires, so that a request still
+	// completes when every node is slow.
+	probeTimeout time.Duration
+}
+
+// redirectError is the 307 with which a coordinator names a worker.
+type redirectError struct{ workerURL string }
+
+func (e *redirectError) Error() string { return "unexpected redirect to " + e.workerURL }
+
+// retry calls attempt on one server after another until it succeeds, fails
+// with an error that isRetryable rejects, or RetryTimeout expires.
+func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) error {
+	var deadline time.Time
+	backoff := initialBackoff
+	for attemptCount := 1; ; attemptCount++ {
+		index := c.serverIndex.Load()
+		err := attempt(c.config.Servers[index%uint64(len(c.config.Servers))])
+		if err == nil || ctx.Err() != nil || !isRetryable(err) {
+			return err
+		}
+		c.serverIndex.CompareAndSwap(index, index+1)
+		if attemptCount == 1 {
+			deadline = time.Now().Add(c.config.RetryTimeout)
+		}
+		triedAllServers := attemptCount >= len(c.config.Servers)
+		if triedAllServers && time.Now().After(deadline) {
+			return err
+		}
+		if c.config.OnRetry != nil {
+			c.config.OnRetry(err)
+		}
+		if !triedAllServers {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+			backoff = min(2*backoff, maxBackoff)
+		}
+	}
+}
+
+// isTransient reports whether another node, or the same one later, may succeed.
+func isTransient(err error) bool {
+	if nodeError, ok := errors.AsType[*Error](err); ok {
+		switch nodeError.StatusCode {
+		case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+			return true
+		}
+		return false
+	}
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isRedirect := errors.AsType[*redirectError](err)
+	_, isMalformed := errors.AsType[*json.SyntaxError](err)
+	return !isUntrusted && !isRedirect && !isMalformed && !errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// send makes one attempt on server, and abandons it if the server stops responding.
+func (c *Client) send(ctx context.Context, server string, request *request) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	probeTimeout := max(request.probeTimeout, initialProbeTimeout)
+	monitor := time.AfterFunc(probeInterval, func() { cancel(c.monitorServer(ctx, server, probeTimeout)) })
+	defer monitor.Stop()
+
+	err := c.roundTrip(ctx, server, request)
+	if errors.Is(err, errUnresponsive) {
+		request.probeTimeout = min(2*probeTimeout, maxProbeTimeout)
+	}
+	return err
+}
+
+// monitorServer probes server until ctx ends or a probe exceeds probeTimeout.
+// A refused probe is ignored: a node that shuts down finishes its requests.
+func (c *Client) monitorServer(ctx context.Context, server string, probeTimeout time.Duration) error {
+	for {
+		probeContext, cancel := context.WithTimeoutCause(ctx, probeTimeout, errUnresponsive)
+		err := c.roundTrip(probeContext, server, &request{method: http.MethodGet, target: "/healthz"})
+		cancel()
+		if errors.Is(err, errUnresponsive) {
+			return errUnresponsive
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+func (c *Client) roundTrip(ctx context.Context, server string, request *request) error {
+	httpRequest, err := http.NewRequestWithContext(ctx, request.method, server+request.target, bytes.NewReader(request.body))
+	if err != nil {
+		return err
+	}
+	if request.header != nil {
+		httpRequest.Header = request.header.Clone()
+	}
+	if c.config.Token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.config.Token)
+	}
+	response, err := c.http.Do(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	switch {
+	case err != nil:
+		return fmt.Errorf("read the response of %s: %w", server, err)
+	case response.StatusCode == http.StatusTemporaryRedirect:
+		return decodeRedirect(response)
+	case response.StatusCode >= http.StatusMultipleChoices:
+		return decodeError(response.StatusCode, body)
+	case request.result == nil:
+		return nil
+	}
+	if err := json.Unmarshal(body, request.result); err != nil {
+		return fmt.Errorf("decode the response of %s: %w", server, err)
+	}
+	return nil
+}
+
+func decodeRedirect(response *http.Response) error {
+	location, err := response.Location()
+	if err != nil {
+		return err
+	}
+	if response.Request.URL.Scheme == "https" && location.Scheme != "https" {
+		return &Error{StatusCode: response.StatusCode, Message: "refused a redirect from HTTPS to " + location.String()}
+	}
+	return &redirectError{workerURL: location.Scheme + "://" + location.Host}
+}
