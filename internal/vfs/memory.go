@@ -1,0 +1,205 @@
+package vfs
+
+import (
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// Memory is an in-memory FS with injectable faults. Directories exist implicitly.
+type Memory struct {
+	mutex sync.Mutex
+	// files is what a process sees, and durableFiles is what a crash is sure to keep.
+	files, durableFiles map[string]*inode
+	lockedDirectories   map[string]bool
+	capacityBytes       int
+	faultHook           FaultHook
+	crashed             bool
+}
+
+// inode is the contents of one file. data is only appended to or replaced, so
+// mappings and clones can share it. syncedBytes <= len(data).
+type inode struct {
+	data        []byte
+	syncedBytes int
+	// syncFailed is set by a failed Sync, after which no more bytes become durable.
+	syncFailed bool
+}
+
+// NewMemory returns an empty file system of unlimited capacity.
+func NewMemory() *Memory {
+	return &Memory{files: map[string]*inode{}, durableFiles: map[string]*inode{}, lockedDirectories: map[string]bool{}}
+}
+
+// runOperation consults the fault hook, then calls apply with the mutex held.
+func (m *Memory) runOperation(operation Operation, name string, apply func() error) error {
+	m.mutex.Lock()
+	hook := m.faultHook
+	m.mutex.Unlock()
+	var err error
+	if hook != nil {
+		err = hook(operation, name)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.crashed {
+		err = ErrCrashed
+	}
+	if err == nil {
+		err = apply()
+	}
+	if err != nil {
+		return &fs.PathError{Op: string(operation), Path: name, Err: err}
+	}
+	return nil
+}
+
+// runOnFile is runOperation for a file that must exist.
+func (m *Memory) runOnFile(operation Operation, name string, apply func(name string, node *inode)) error {
+	name = path.Clean(name)
+	return m.runOperation(operation, name, func() error {
+		node, ok := m.files[name]
+		if !ok {
+			return fs.ErrNotExist
+		}
+		apply(name, node)
+		return nil
+	})
+}
+
+// Create implements FS.
+func (m *Memory) Create(name string) (File, error) {
+	file := &memoryFile{memory: m, name: path.Clean(name), node: &inode{}}
+	err := m.runOperation(OperationCreate, file.name, func() error {
+		if m.files[file.name] != nil {
+			return fs.ErrExist
+		}
+		m.files[file.name] = file.node
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// ReadFile implements FS.
+func (m *Memory) ReadFile(name string) ([]byte, error) {
+	data, _, err := m.Map(name)
+	return slices.Clone(data), err
+}
+
+// Map implements FS.
+func (m *Memory) Map(name string) (data []byte, unmap func(), err error) {
+	err = m.runOnFile(OperationRead, name, func(_ string, node *inode) { data = slices.Clip(node.data) })
+	return data, func() {}, err
+}
+
+// Rename implements FS.
+func (m *Memory) Rename(oldName, newName string) error {
+	return m.runOnFile(OperationRename, oldName, func(name string, node *inode) {
+		delete(m.files, name)
+		m.files[path.Clean(newName)] = node
+	})
+}
+
+// Remove implements FS.
+func (m *Memory) Remove(name string) error {
+	return m.runOnFile(OperationRemove, name, func(name string, _ *inode) { delete(m.files, name) })
+}
+
+// List implements FS.
+func (m *Memory) List(directory string) (names []string, err error) {
+	err = m.runOperation(OperationRead, directory, func() error {
+		for _, name := range slices.Sorted(maps.Keys(m.files)) {
+			if path.Dir(name) == path.Clean(directory) {
+				names = append(names, path.Base(name))
+			}
+		}
+		return nil
+	})
+	return names, err
+}
+
+// MakeDirectory implements FS.
+func (m *Memory) MakeDirectory(string) error { return nil }
+
+// SyncDirectory implements FS.
+func (m *Memory) SyncDirectory(directory string) error {
+	directory = path.Clean(directory)
+	return m.runOperation(OperationSync, directory, func() error {
+		maps.DeleteFunc(m.durableFiles, func(name string, _ *inode) bool { return path.Dir(name) == directory })
+		for name, node := range m.files {
+			if path.Dir(name) == directory {
+				m.durableFiles[name] = node
+			}
+		}
+		return nil
+	})
+}
+
+// Lock implements FS.
+func (m *Memory) Lock(directory string) (io.Closer, error) {
+	lock := &memoryLock{memory: m, directory: path.Clean(directory)}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.lockedDirectories[lock.directory] {
+		return nil, &fs.PathError{Op: "lock", Path: directory, Err: syscall.EWOULDBLOCK}
+	}
+	m.lockedDirectories[lock.directory] = true
+	return lock, nil
+}
+
+type memoryLock struct {
+	memory    *Memory
+	directory string
+}
+
+func (l *memoryLock) Close() error {
+	l.memory.mutex.Lock()
+	defer l.memory.mutex.Unlock()
+	delete(l.memory.lockedDirectories, l.directory)
+	return nil
+}
+
+type memoryFile struct {
+	memory *Memory
+	name   string
+	node   *inode
+}
+
+func (f *memoryFile) Write(data []byte) (writtenBytes int, err error) {
+	err = f.memory.runOperation(OperationWrite, f.name, func() error {
+		writtenBytes = len(data)
+		if capacity := f.memory.capacityBytes; capacity > 0 {
+			writtenBytes = min(writtenBytes, max(0, capacity-f.memory.getUsedBytesLocked()))
+		}
+		f.node.data = append(f.node.data, data[:writtenBytes]...)
+		if writtenBytes < len(data) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	return writtenBytes, err
+}
+
+func (f *memoryFile) Sync() error {
+	err := f.memory.runOperation(OperationSync, f.name, func() error {
+		if !f.node.syncFailed {
+			f.node.syncedBytes = len(f.node.data)
+		}
+		return nil
+	})
+	if err != nil {
+		f.memory.mutex.Lock()
+		defer f.memory.mutex.Unlock()
+		f.node.syncFailed = true
+	}
+	return err
+}
+
+func (f *memoryFile) Close() error { return nil }
