@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"github.com/shardstat/shardstat/internal/calendar"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -27,7 +28,7 @@ type Query struct {
 	// TopK, if set, states that the result depends only on the first K groups.
 	TopK *TopK `cbor:"6,keyasint,omitempty"`
 	// Finish orders, limits and projects the group rows.
-	Finish Finish `cbor:"7,keyasint"`
+	Finish Finish `cbor:"7,keyasint,omitzero"`
 }
 
 // Window is the values t of the time column with Min <= t <= Max.
@@ -56,15 +57,29 @@ const (
 	Percentile
 )
 
+// IsMergeable reports whether partial results of f combine in a single round.
+func (f Function) IsMergeable() bool { return f <= Max }
+
 // Aggregate is one aggregate call.
 type Aggregate struct {
 	Function Function `cbor:"1,keyasint"`
-	Column   Column   `cbor:"2,keyasint"`
+	Column   Column   `cbor:"2,keyasint,omitzero"`
 	// Fraction is the p of a Percentile.
 	Fraction Fraction `cbor:"3,keyasint,omitzero"`
 	// Descending makes a Percentile count from the largest value, and a Mode
 	// break ties toward the largest key.
 	Descending bool `cbor:"4,keyasint,omitempty"`
+}
+
+// GetResultType returns the SQL type of the aggregate's value.
+func (a Aggregate) GetResultType() value.Type {
+	switch {
+	case a.Function == Count:
+		return value.Bigint
+	case a.Function == Sum && a.Column.Type == value.Bigint:
+		return value.Numeric
+	}
+	return a.Column.Type
 }
 
 // Fraction is the exact ratio Numerator/Denominator, in [0, 1].
@@ -86,7 +101,6 @@ type TopK struct {
 // GroupKey is one GROUP BY expression.
 type GroupKey struct {
 	Column Column `cbor:"1,keyasint"`
+	// Bucket, if set, replaces each timestamp of Column by the start of its bucket.
+	Bucket *calendar.Bucket `cbor:"2,keyasint,omitempty"`
 }
-
-// Finish turns group rows into result rows.
-type Finish struct{}
