@@ -1,0 +1,165 @@
+package simnet
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	// FrameBytes is what an rpc.Meter counts for each message, besides its payload.
+	FrameBytes = 8
+	// ConnectionTimeout is how long a blocked link holds a message before the call fails.
+	ConnectionTimeout = 10 * time.Second
+)
+
+// Endpoint is the rpc.Transport of one process.
+type Endpoint struct {
+	network  *Network
+	name     string
+	mux      *rpc.Mux
+	lifetime context.Context
+	crash    context.CancelFunc
+	isPaused bool // guarded by network.mu
+}
+
+type outcome struct {
+	reply []byte
+	err   error
+}
+
+// Call implements rpc.Transport.
+func (e *Endpoint) Call(ctx context.Context, peer rpc.Peer, _ rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if e.lifetime.Err() != nil {
+		return nil, newUnreachableError(peer.Name, "the caller has crashed")
+	}
+	call := &call{caller: e, callee: e.network.getEndpoint(peer.Name), calleeName: peer.Name, method: method, meter: rpc.GetMeter(ctx)}
+	if call.meter == nil || peer.Name == e.name {
+		call.meter = new(rpc.Meter)
+	}
+	call.meter.Sent.Add(uint64(FrameBytes + len(request)))
+	outcomes, cancelHandler := call.start(request)
+	select {
+	case result := <-outcomes:
+		return result.reply, result.err
+	case <-ctx.Done():
+		call.meter.Sent.Add(FrameBytes)
+		cancelHandler()
+		return nil, ctx.Err()
+	case <-e.lifetime.Done():
+		cancelHandler()
+		return nil, newUnreachableError(peer.Name, "the caller has crashed")
+	}
+}
+
+// call is one request and its reply. Like a connection, it is bound to the two
+// processes that existed when it started.
+type call struct {
+	caller, callee *Endpoint
+	calleeName     string
+	method         rpc.Method
+	meter          *rpc.Meter
+}
+
+func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
+	network := c.caller.network
+	outcomes := make(chan outcome, 1)
+	route := network.chooseRoute(Message{From: c.caller.name, To: c.calleeName, Method: c.method, Payload: request})
+	if c.callee == nil || c.callee.lifetime.Err() != nil {
+		network.deliveries.Go(func() {
+			sleep(c.caller.lifetime, route.Delay)
+			outcomes <- outcome{err: newUnreachableError(c.calleeName, "connection refused")}
+		})
+		return outcomes, func() {}
+	}
+	handlerContext, cancelHandler := context.WithCancel(c.callee.lifetime)
+	network.deliveries.Go(func() {
+		defer cancelHandler()
+		outcomes <- c.exchange(handlerContext, request, route.Verdict)
+	})
+	if route.duplicateDelay > 0 {
+		network.deliveries.Go(func() {
+			if c.transmit(c.caller, c.callee, Verdict{Delay: route.duplicateDelay}) {
+				ctx, cancel := context.WithTimeout(c.callee.lifetime, ConnectionTimeout)
+				defer cancel()
+				_, _ = c.callee.mux.Serve(ctx, c.method, request) // nobody waits for the reply to a duplicate
+			}
+		})
+	}
+	return outcomes, cancelHandler
+}
+
+func (c *call) exchange(ctx context.Context, request []byte, verdict Verdict) outcome {
+	if !c.transmit(c.caller, c.callee, verdict) {
+		return outcome{err: newUnreachableError(c.calleeName, "the request was lost")}
+	}
+	reply, err := c.callee.mux.Serve(ctx, c.method, request)
+	reply = bytes.Clone(reply)
+	if c.callee.lifetime.Err() != nil {
+		return outcome{err: newUnreachableError(c.calleeName, "connection reset")}
+	}
+	route := c.caller.network.chooseRoute(Message{From: c.calleeName, To: c.caller.name, Method: c.method, IsReply: true, Payload: reply})
+	if !c.transmit(c.callee, c.caller, route.Verdict) {
+		return outcome{err: newUnreachableError(c.calleeName, "the reply was lost")}
+	}
+	if err != nil {
+		// Only the code and the message of an error cross a network.
+		c.meter.Received.Add(uint64(FrameBytes + len(err.Error())))
+		return outcome{err: errcode.New(errcode.Get(err), "%s", err.Error())}
+	}
+	c.meter.Received.Add(uint64(FrameBytes + len(reply)))
+	return outcome{reply: reply}
+}
+
+// transmit waits for a message to travel, and reports whether it arrived.
+func (c *call) transmit(from, to *Endpoint, verdict Verdict) bool {
+	if !sleep(to.lifetime, verdict.Delay) || verdict.Drop {
+		return false
+	}
+	network := from.network
+	var connectionTimeout <-chan time.Time
+	for {
+		network.mu.Lock()
+		isBlocked, changed := network.blocked[link{from.name, to.name}], network.changed
+		isPaused := to.isPaused || from.isPaused && from.lifetime.Err() == nil
+		network.mu.Unlock()
+		if !isBlocked && !isPaused {
+			return to.lifetime.Err() == nil
+		}
+		if isBlocked && connectionTimeout == nil {
+			connectionTimeout = time.After(ConnectionTimeout)
+		}
+		select {
+		case <-changed:
+		case <-connectionTimeout:
+			return false
+		case <-to.lifetime.Done():
+			return false
+		}
+	}
+}
+
+// sleep reports whether duration passed before ctx ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	if duration <= 0 {
+		return true
+	}
+	timer := time.NewTimer(duration)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func newUnreachableError(name, cause string) error {
+	return errcode.New(errcode.Unreachable, "node %s is unreachable: %s", name, cause)
+}
