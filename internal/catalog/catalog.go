@@ -1,0 +1,83 @@
+// Package catalog defines the catalog's messages and the client that workers use.
+//
+// The catalog is the replicated record of tables, workers, extents and snapshots.
+// Package state is its deterministic state machine, and package service runs that
+// machine on a coordinator.
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// Limits. A request that exceeds one fails with errcode.InvalidInput.
+const (
+	MaxNameBytes       = 255 // Names of tables, columns, shards, workers, zones and pins.
+	MaxColumnCount     = 1_000
+	MaxTableCount      = 10_000
+	MaxWorkerCount     = 100_000
+	MaxLoadIDBytes     = 64
+	MaxLoadNameBytes   = 4 << 10
+	MaxLoadDigestBytes = 4 << 10
+)
+
+// KeyLifetime is how long the catalog remembers an idempotency key.
+const KeyLifetime = 7 * 24 * time.Hour
+
+// CheckName returns an error unless name has 1 to MaxNameBytes bytes. kind is what it names, such as "shard".
+func CheckName(kind, name string) error {
+	if name == "" || len(name) > MaxNameBytes {
+		return errcode.New(errcode.InvalidInput, "%s name has %d bytes; expected 1 to %d", kind, len(name), MaxNameBytes)
+	}
+	return nil
+}
+
+// Table is a table's schema and settings. It is immutable once published.
+type Table struct {
+	Schema *schema.Table `cbor:"1,keyasint"`
+	// Retention is 0 if the table keeps its records indefinitely.
+	Retention time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// BatchID identifies a committed batch. The zero BatchID identifies none.
+type BatchID struct {
+	_        struct{} `cbor:",toarray"`
+	Extent   snapshot.ExtentID
+	Sequence snapshot.Sequence
+}
+
+// String returns "<extent>.<sequence>", or the empty string for the zero BatchID.
+func (id BatchID) String() string {
+	if id.Extent == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d.%d", id.Extent, id.Sequence)
+}
+
+// ParseBatchID is the inverse of BatchID.String.
+func ParseBatchID(text string) (BatchID, error) {
+	extentText, sequenceText, _ := strings.Cut(text, ".")
+	extent, extentErr := strconv.ParseUint(extentText, 10, 64)
+	sequence, sequenceErr := strconv.ParseUint(sequenceText, 10, 32)
+	if extentErr != nil || sequenceErr != nil {
+		return BatchID{}, errcode.New(errcode.InvalidInput, "batch ID %q does not have the form <extent>.<sequence>", text)
+	}
+	return BatchID{Extent: snapshot.ExtentID(extent), Sequence: snapshot.Sequence(sequence)}, nil
+}
+
+// RequestID makes a request idempotent: the catalog answers a repeated ID with the first result.
+type RequestID uint64
+
+// NewRequestID returns a random, nonzero ID. It takes no seed, because a restarted
+// process must not repeat its IDs; no decision depends on the value.
+func NewRequestID() RequestID { return RequestID(rand.Uint64() | 1<<63) }
+
+// ClusterID is a random number that distinguishes the catalogs of different bootstraps.
+type ClusterID uint64

@@ -1,0 +1,89 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/schema"
+)
+
+// Client is a worker's access to the catalog. It is safe for concurrent use.
+// Every call retries until its context ends, and then fails with errcode.CatalogUnavailable.
+type Client struct {
+	leader *leader.Client
+
+	mutex sync.Mutex
+	// Every element of tables was current at a schema revision >= schemaRevision.
+	tables         map[string]*Table
+	schemaRevision Revision
+}
+
+// NewClient returns a client of the catalog that coordinators, at least one, belong to.
+func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
+	return &Client{leader: leader.NewClient(transport, coordinators), tables: map[string]*Table{}}
+}
+
+// GetTable returns a table from a cache that is at most one heartbeat old. Call
+// FetchTable and retry if a batch does not fit the table, or the table is not found.
+func (c *Client) GetTable(ctx context.Context, name string) (*Table, error) {
+	c.mutex.Lock()
+	table := c.tables[name]
+	c.mutex.Unlock()
+	if table != nil {
+		return table, nil
+	}
+	return c.FetchTable(ctx, name)
+}
+
+// FetchTable returns the current definition of a table, or errcode.NotFound.
+func (c *Client) FetchTable(ctx context.Context, name string) (*Table, error) {
+	if err := CheckName("table", name); err != nil {
+		return nil, err
+	}
+	list, err := ListTablesProcedure.Call(ctx, c.leader, &ListTablesRequest{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	c.observeSchemaRevision(list.SchemaRevision)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if list.SchemaRevision == c.schemaRevision {
+		c.tables[name] = list.Tables[0]
+	}
+	return list.Tables[0], nil
+}
+
+func (c *Client) observeSchemaRevision(revision Revision) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if revision > c.schemaRevision {
+		c.schemaRevision = revision
+		clear(c.tables)
+	}
+}
+
+// ListTables returns every table, sorted by name.
+func (c *Client) ListTables(ctx context.Context) ([]*Table, error) {
+	list, err := ListTablesProcedure.Call(ctx, c.leader, &ListTablesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return list.Tables, nil
+}
+
+// CreateTable creates a table. With ifNotExists, it returns an existing table instead of errcode.Conflict.
+func (c *Client) CreateTable(ctx context.Context, name string, columns []schema.Column, ifNotExists bool) (*Table, error) {
+	request := &CreateTableRequest{RequestID: NewRequestID(), Name: name, Columns: columns, IfNotExists: ifNotExists}
+	return CreateTableProcedure.Call(ctx, c.leader, request)
+}
+
+// ListLoads returns the loads of table whose IDs begin with idPrefix, sorted by ID. It is linearizable.
+func (c *Client) ListLoads(ctx context.Context, table, idPrefix string) ([]Load, error) {
+	loads, err := ListLoadsProcedure.Call(ctx, c.leader, &ListLoadsRequest{Table: table, IDPrefix: idPrefix})
+	if err != nil {
+		return nil, err
+	}
+	return *loads, nil
+}

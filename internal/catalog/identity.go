@@ -1,0 +1,138 @@
+package catalog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+)
+
+// IdentityKind selects how the catalog recognizes a batch that was sent before.
+type IdentityKind uint8
+
+// The kinds. The numbers are part of the wire format.
+const (
+	// Anonymous batches are never duplicates.
+	Anonymous IdentityKind = iota
+	ByKey
+	ByContent
+	ByProducer
+	ByLoad
+)
+
+// Hash stands for a key or a producer ID of any length.
+type Hash [16]byte
+
+// Identity makes a batch idempotent within its table.
+type Identity struct {
+	Kind IdentityKind
+	// Hash is set for ByKey, ByContent and ByProducer.
+	Hash Hash
+	// Digest is set for ByKey and ByProducer. It tells a retry from other records.
+	Digest uint64
+	// Sequence is set for ByProducer.
+	Sequence uint64
+	// Load is set for ByLoad.
+	Load *LoadRange
+}
+
+// NewKeyIdentity returns the identity of a batch with a free-form key and the given content digest.
+func NewKeyIdentity(key string, digest [16]byte) Identity {
+	return Identity{Kind: ByKey, Hash: hashName(key), Digest: binary.LittleEndian.Uint64(digest[:])}
+}
+
+// NewContentIdentity returns the identity shared by all batches with the given content digest.
+func NewContentIdentity(digest [16]byte) Identity { return Identity{Kind: ByContent, Hash: digest} }
+
+// NewProducerIdentity returns the identity of one batch of a producer, whose
+// sequence numbers start at 0 or 1 and increase by 1.
+func NewProducerIdentity(producer string, sequence uint64, digest [16]byte) Identity {
+	identity := NewKeyIdentity(producer, digest)
+	identity.Kind, identity.Sequence = ByProducer, sequence
+	return identity
+}
+
+// NewLoadIdentity returns the identity of one range of a file.
+func NewLoadIdentity(load LoadRange) (Identity, error) {
+	switch {
+	case load.ID == "" || len(load.ID) > MaxLoadIDBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "load ID has %d bytes; expected 1 to %d", len(load.ID), MaxLoadIDBytes)
+	case len(load.Name) > MaxLoadNameBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "load name has %d bytes; the limit is %d", len(load.Name), MaxLoadNameBytes)
+	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes", load.ID, MaxLoadDigestBytes)
+	case load.EndOffset <= load.StartOffset:
+		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d", load.EndOffset, load.ID, load.StartOffset)
+	}
+	if load.StartOffset > 0 {
+		load.Name = ""
+	}
+	return Identity{Kind: ByLoad, Load: &load}, nil
+}
+
+func hashName(name string) Hash {
+	digest := sha256.Sum256([]byte(name))
+	return Hash(digest[:len(Hash{})])
+}
+
+// LoadRange is a compare-and-set of a Load. The batch is new if the load is at StartOffset
+// and its digest begins with StartDigest (a missing load is at 0), a duplicate if the load
+// is at EndOffset with EndDigest, and a conflict otherwise.
+type LoadRange struct {
+	ID string
+	// Name is stored by the range that starts at offset 0.
+	Name        string
+	StartOffset uint64
+	StartDigest string
+	EndOffset   uint64
+	EndDigest   string
+}
+
+// Load is the progress of one file into one table.
+type Load struct {
+	ID   string `cbor:"1,keyasint"`
+	Name string `cbor:"2,keyasint"`
+	// Offset is the length of the stored prefix of the uncompressed file, and Digest identifies that prefix.
+	Offset      uint64 `cbor:"3,keyasint"`
+	Digest      string `cbor:"4,keyasint"`
+	RecordCount uint64 `cbor:"5,keyasint"`
+}
+
+// Outcome classifies a batch by its Identity.
+type Outcome uint8
+
+// The outcomes. The numbers are part of the wire format.
+const (
+	// New batches can be committed, in their order.
+	New Outcome = iota
+	// Duplicate batches are already committed.
+	Duplicate
+	// Deferred batches collide with a New batch of the same group. They belong in a later group.
+	Deferred
+	// Conflict batches reuse an identity for other records, or do not continue their load.
+	Conflict
+	// Gap batches skip a sequence number of their producer.
+	Gap
+)
+
+// Verdict is the catalog's decision on one batch.
+type Verdict struct {
+	Outcome Outcome `cbor:"1,keyasint,omitempty"`
+	// Original and RecordCount describe the first copy of a Duplicate. Original is zero for a
+	// producer's batch older than KeyLifetime, and RecordCount is then that of the retry.
+	Original    BatchID `cbor:"2,keyasint,omitzero"`
+	RecordCount uint64  `cbor:"3,keyasint,omitempty"`
+	// Reason explains a Conflict or a Gap.
+	Reason string `cbor:"4,keyasint,omitempty"`
+}
+
+// GetError returns the client's error for a Conflict or a Gap, and otherwise nil.
+func (v Verdict) GetError() error {
+	switch v.Outcome {
+	case Conflict:
+		return errcode.New(errcode.Conflict, "%s", v.Reason)
+	case Gap:
+		return errcode.New(errcode.SequenceGap, "%s", v.Reason)
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// The procedures that workers call. Methods 48 to 63 are for calls between coordinators.
+var (
+	RegisterProcedure        = leader.Procedure[RegisterRequest, RegisterReply]{Method: 16}
+	HeartbeatProcedure       = leader.Procedure[HeartbeatRequest, HeartbeatReply]{Method: 17}
+	ListAssignmentsProcedure = leader.Procedure[AssignmentRequest, AssignmentList]{Method: 18, Lane: rpc.Bulk}
+	ReportCopiesProcedure    = leader.Procedure[ReportRequest, struct{}]{Method: 19}
+	OpenExtentProcedure      = leader.Procedure[OpenRequest, OpenReply]{Method: 20}
+	SealExtentProcedure      = leader.Procedure[snapshot.ExtentID, snapshot.Sequence]{Method: 21}
+	CommitProcedure          = leader.Procedure[Group, CommitReply]{Method: 22}
+	CheckBatchesProcedure    = leader.Procedure[CheckRequest, []Verdict]{Method: 23}
+	CreateTableProcedure     = leader.Procedure[CreateTableRequest, Table]{Method: 24}
+	ListTablesProcedure      = leader.Procedure[ListTablesRequest, TableList]{Method: 25}
+	ListLoadsProcedure       = leader.Procedure[ListLoadsRequest, []Load]{Method: 26}
+)
+
+// Revision counts the commands that the catalog has applied.
+type Revision uint64
+
+// Registration describes a starting worker.
+type Registration struct {
+	Peer    rpc.Peer `cbor:"1,keyasint"`
+	HTTPURL string   `cbor:"2,keyasint"`
+	Zone    string   `cbor:"3,keyasint"`
+	// ClusterID is the one stored in the worker's directory, or 0 if the directory is new.
+	ClusterID ClusterID `cbor:"4,keyasint,omitempty"`
+}
+
+// RegisterRequest takes a new incarnation and seals every open extent that the worker writes or holds.
+type RegisterRequest struct {
+	RequestID    RequestID    `cbor:"1,keyasint"`
+	Registration Registration `cbor:"2,keyasint"`
+	// MaxExtent is the highest extent in the worker's directory.
+	MaxExtent snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
+}
+
+// Incarnation identifies one process of one worker.
+type Incarnation struct {
+	_      struct{} `cbor:",toarray"`
+	Worker snapshot.WorkerID
+	Number uint32
+}
+
+// RegisterReply answers a RegisterRequest.
+type RegisterReply struct {
+	Incarnation  Incarnation `cbor:"1,keyasint"`
+	ClusterID    ClusterID   `cbor:"2,keyasint"`
+	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
+}
+
+// Health is what a worker reports about itself.
+type Health struct {
+	// IsDiskFull excludes the worker from new extents and from repairs.
+	IsDiskFull         bool `cbor:"1,keyasint,omitempty"`
+	PendingCompactions int  `cbor:"2,keyasint,omitempty"`
+}
+
+// HeartbeatRequest tells the leader that a worker is up.
+type HeartbeatRequest struct {
+	Incarnation Incarnation `cbor:"1,keyasint"`
+	Health      Health      `cbor:"2,keyasint,omitzero"`
+}
+
+// HeartbeatReply answers a HeartbeatRequest.
+type HeartbeatReply struct {
+	IntervalMilliseconds uint32 `cbor:"1,keyasint"`
+	// AssignmentRevision and SchemaRevision are at least the revisions of the last
+	// change to the worker's assignments, and to any table.
+	AssignmentRevision Revision `cbor:"2,keyasint,omitempty"`
+	SchemaRevision     Revision `cbor:"3,keyasint,omitempty"`
+	// Successor is set if a later incarnation has registered, and holds its address.
+	Successor string `cbor:"4,keyasint,omitempty"`
+}
+
+// CopyState is what the catalog expects of one worker's copy of an extent.
+type CopyState uint8
+
+// The states. The numbers are part of the wire format.
+const (
+	// CopyOpen is a copy that is being written.
+	CopyOpen CopyState = iota
+	// CopyComplete is a copy of a sealed extent, believed to hold every committed batch.
+	CopyComplete
+	// CopyIncomplete is a copy that the worker must fetch.
+	CopyIncomplete
+	// CopyRemoved is a copy that the worker must delete.
+	CopyRemoved
+)
+
+// Assignment is the expected state of one worker's copy of an extent.
+type Assignment struct {
+	_          struct{} `cbor:",toarray"`
+	Extent     snapshot.ExtentID
+	State      CopyState
+	BatchCount snapshot.Sequence
+	// Generation is the revision at which the copy last became incomplete, if it is.
+	Generation Revision
+	// Sources lists the other copies of an incomplete one, best first.
+	Sources []rpc.Peer
+}
+
+// AssignmentRequest asks for the assignments that changed after Since, or for all if Since is 0.
+type AssignmentRequest struct {
+	Worker snapshot.WorkerID `cbor:"1,keyasint"`
+	Since  Revision          `cbor:"2,keyasint,omitempty"`
+}
+
+// AssignmentList is a worker's assignments at one revision, sorted by extent.
+type AssignmentList struct {
+	Revision    Revision     `cbor:"1,keyasint"`
+	Assignments []Assignment `cbor:"2,keyasint,omitempty"`
+	// IsFull means that every unlisted extent with MinExtent <= ID < NextExtent is CopyRemoved.
+	IsFull     bool              `cbor:"3,keyasint,omitempty"`
+	MinExtent  snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
+	NextExtent snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
+}
+
+// CopyReport is the actual state of a copy.
+type CopyReport struct {
+	_          struct{} `cbor:",toarray"`
+	Extent     snapshot.ExtentID
+	IsComplete bool
+	// Generation is that of the Assignment that a complete copy fulfills.
+	Generation Revision
+}
+
+// ReportRequest lists the copies of one worker that differ from their assignments.
+type ReportRequest struct {
+	Incarnation Incarnation  `cbor:"1,keyasint"`
+	Copies      []CopyReport `cbor:"2,keyasint"`
+}
+
+// ExtentOptions describes the extent that a writer needs.
+type ExtentOptions struct {
+	Table schema.TableID `cbor:"1,keyasint"`
+	Shard string         `cbor:"2,keyasint"`
+	// IsStripe puts both replicas on other workers, apart from those of other stripes.
+	IsStripe bool `cbor:"3,keyasint,omitempty"`
+	// Avoid lists workers that just failed or are full, and may include the writer.
+	// They are chosen only if there are no others.
+	Avoid []snapshot.WorkerID `cbor:"4,keyasint,omitempty"`
+	// Replaces, if nonzero, is an extent to seal in the same step.
+	Replaces snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
+}
+
+// OpenRequest issues a new extent to a writer.
+type OpenRequest struct {
+	RequestID   RequestID     `cbor:"1,keyasint"`
+	Incarnation Incarnation   `cbor:"2,keyasint"`
+	Options     ExtentOptions `cbor:"3,keyasint"`
+}
+
+// Replica is a worker that holds a copy of an extent.
+type Replica struct {
+	_      struct{} `cbor:",toarray"`
+	Worker snapshot.WorkerID
+	Peer   rpc.Peer
+}
+
+// OpenReply answers an OpenRequest. The writer need not be one of the two replicas.
+type OpenReply struct {
+	Extent   snapshot.ExtentID `cbor:"1,keyasint"`
+	Replicas []Replica         `cbor:"2,keyasint"`
+}
+
+// CheckRequest asks for the verdicts that a commit of Group.Batches would get.
+type CheckRequest struct {
+	Table schema.TableID `cbor:"1,keyasint"`
+	Group *Group         `cbor:"2,keyasint"`
+}
+
+// CreateTableRequest creates a table. The catalog assigns the IDs of Columns.
+type CreateTableRequest struct {
+	RequestID RequestID       `cbor:"1,keyasint"`
+	Name      string          `cbor:"2,keyasint"`
+	Columns   []schema.Column `cbor:"3,keyasint"`
+	// IfNotExists returns an existing table, whatever its columns, instead of errcode.Conflict.
+	IfNotExists bool `cbor:"4,keyasint,omitempty"`
+}
+
+// ListTablesRequest asks for the table with the given name, or for all if Name is empty.
+type ListTablesRequest struct {
+	Name string `cbor:"1,keyasint,omitempty"`
+}
+
+// TableList holds tables sorted by name.
+type TableList struct {
+	Tables         []*Table `cbor:"1,keyasint"`
+	SchemaRevision Revision `cbor:"2,keyasint"`
+}
+
+// ListLoadsRequest asks for the loads of a table whose IDs begin with IDPrefix.
+type ListLoadsRequest struct {
+	Table    string `cbor:"1,keyasint"`
+	IDPrefix string `cbor:"2,keyasint"`
+}
+
+// GetInterval returns the delay before the next heartbeat.
+func (r *HeartbeatReply) GetInterval() time.Duration {
+	return time.Duration(r.IntervalMilliseconds) * time.Millisecond
+}

@@ -1,0 +1,217 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+const (
+	// fullListInterval bounds how long a copy that vanished, or a stray one, goes unnoticed.
+	fullListInterval = time.Hour
+	// maxFetchDelay bounds the exponential backoff after failed fetches.
+	maxFetchDelay = 30 * time.Second
+)
+
+// reconciler makes a worker's extents match its assignments.
+//
+// One goroutine applies assignment lists in the order of their revisions, and stops the fetch
+// of an extent before it deletes the extent. A delete therefore never hits a copy of a later
+// generation. The catalog removes a copy only after it has committed the replacement.
+type reconciler struct {
+	session *Session
+	wakeups chan struct{}
+
+	mutex          sync.Mutex
+	latestRevision Revision
+	damaged        map[snapshot.ExtentID]bool
+
+	// The remaining fields belong to the goroutine of run.
+	appliedRevision Revision
+	needsFullList   bool
+	reports         []CopyReport
+	// queue holds the copies to fetch, except the one in running. One fetch at a time bounds the rate of repair.
+	queue   []*fetch
+	running *fetch
+}
+
+// fetch is the work of completing one copy.
+type fetch struct {
+	Assignment
+	delay     time.Duration
+	notBefore time.Time
+	cancel    context.CancelFunc
+	result    chan error
+}
+
+func newReconciler(session *Session) *reconciler {
+	return &reconciler{session: session, wakeups: make(chan struct{}, 1), damaged: map[snapshot.ExtentID]bool{}, needsFullList: true}
+}
+
+func (r *reconciler) observeRevision(revision Revision) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latestRevision = max(r.latestRevision, revision)
+	r.wake() // Every heartbeat also retries what failed.
+}
+
+func (r *reconciler) addDamage(extent snapshot.ExtentID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.damaged[extent] = true
+	r.wake()
+}
+
+func (r *reconciler) wake() {
+	select {
+	case r.wakeups <- struct{}{}:
+	default:
+	}
+}
+
+func (r *reconciler) run(ctx context.Context) error {
+	fullListTicker := time.NewTicker(fullListInterval)
+	defer fullListTicker.Stop()
+	defer r.stopRunningFetch()
+	for {
+		r.synchronize(ctx)
+		r.maybeStartFetch(ctx)
+		var fetchResult chan error
+		if r.running != nil {
+			fetchResult = r.running.result
+		}
+		select {
+		case err := <-fetchResult:
+			r.finishFetch(err)
+		case <-r.wakeups:
+		case <-fullListTicker.C:
+			r.needsFullList = true
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// synchronize exchanges reports and assignments with the leader until neither side has news, or a call fails.
+func (r *reconciler) synchronize(ctx context.Context) {
+	r.mutex.Lock()
+	isStale := r.needsFullList || r.latestRevision > r.appliedRevision
+	for _, extent := range slices.Sorted(maps.Keys(r.damaged)) {
+		r.reports = append(r.reports, CopyReport{Extent: extent})
+	}
+	clear(r.damaged)
+	r.mutex.Unlock()
+
+	client := r.session.client.leader
+	for ; isStale || len(r.reports) > 0; isStale = false {
+		incarnation := *r.session.incarnation.Load()
+		if len(r.reports) > 0 {
+			if _, err := ReportCopiesProcedure.Call(ctx, client, &ReportRequest{Incarnation: incarnation, Copies: r.reports}); err != nil {
+				return
+			}
+			r.reports = nil
+		}
+		request := &AssignmentRequest{Worker: incarnation.Worker}
+		if !r.needsFullList {
+			request.Since = r.appliedRevision
+		}
+		list, err := ListAssignmentsProcedure.Call(ctx, client, request)
+		if err != nil || list.Revision < r.appliedRevision {
+			return
+		}
+		r.applyList(list)
+	}
+}
+
+func (r *reconciler) applyList(list *AssignmentList) {
+	r.appliedRevision, r.needsFullList = list.Revision, false
+	for _, assignment := range list.Assignments {
+		r.applyAssignment(assignment)
+	}
+	if !list.IsFull {
+		return
+	}
+	extents := slices.Clone(r.session.storage.ListExtents())
+	for _, queued := range r.queue {
+		extents = append(extents, queued.Extent)
+	}
+	if r.running != nil {
+		extents = append(extents, r.running.Extent)
+	}
+	for _, extent := range extents {
+		_, isListed := slices.BinarySearchFunc(list.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
+			return cmp.Compare(assignment.Extent, extent)
+		})
+		if !isListed && list.MinExtent <= extent && extent < list.NextExtent {
+			r.applyAssignment(Assignment{Extent: extent, State: CopyRemoved})
+		}
+	}
+}
+
+func (r *reconciler) applyAssignment(assignment Assignment) {
+	if running := r.running; running != nil && running.Extent == assignment.Extent {
+		if assignment.State == CopyIncomplete && assignment.Generation == running.Generation {
+			running.Sources = assignment.Sources
+			return
+		}
+		r.stopRunningFetch()
+	}
+	r.queue = slices.DeleteFunc(r.queue, func(queued *fetch) bool { return queued.Extent == assignment.Extent })
+
+	storage := r.session.storage
+	switch assignment.State {
+	case CopyComplete:
+		if storage.SealExtent(assignment.Extent, assignment.BatchCount) != nil {
+			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
+		}
+	case CopyIncomplete:
+		r.queue = append(r.queue, &fetch{Assignment: assignment})
+	case CopyRemoved:
+		// After a failure, the next full list finds the copy again.
+		_ = storage.DeleteExtent(assignment.Extent)
+	}
+}
+
+func (r *reconciler) maybeStartFetch(ctx context.Context) {
+	if r.running != nil {
+		return
+	}
+	now := time.Now()
+	index := slices.IndexFunc(r.queue, func(queued *fetch) bool { return !queued.notBefore.After(now) })
+	if index < 0 {
+		return
+	}
+	r.running = r.queue[index]
+	r.queue = slices.Delete(r.queue, index, index+1)
+	ctx, r.running.cancel = context.WithCancel(ctx)
+	r.running.result = make(chan error, 1)
+	go func(assignment Assignment, result chan<- error) {
+		result <- r.session.storage.FetchExtent(ctx, assignment.Extent, assignment.BatchCount, assignment.Sources)
+	}(r.running.Assignment, r.running.result)
+}
+
+func (r *reconciler) finishFetch(err error) {
+	finished := r.running
+	finished.cancel()
+	r.running = nil
+	if err == nil {
+		r.reports = append(r.reports, CopyReport{Extent: finished.Extent, IsComplete: true, Generation: finished.Generation})
+		return
+	}
+	finished.delay = min(max(2*finished.delay, retryInterval), maxFetchDelay)
+	finished.notBefore = time.Now().Add(finished.delay)
+	r.queue = append(r.queue, finished)
+}
+
+func (r *reconciler) stopRunningFetch() {
+	if r.running != nil {
+		r.running.cancel()
+		<-r.running.result
+		r.running = nil
+	}
+}

@@ -1,0 +1,166 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// retryInterval separates the retries of background calls that the leader refused.
+const retryInterval = time.Second
+
+// Storage is a worker's extents, as the catalog manages them. It must be safe for concurrent
+// use. A Session never runs SealExtent, FetchExtent or DeleteExtent concurrently for one extent.
+type Storage interface {
+	// ListExtents returns every extent with any data on this worker.
+	ListExtents() []snapshot.ExtentID
+	// SealExtent declares that extent has exactly batchCount > 0 committed batches. It returns
+	// an error unless the local copy holds all of them durably and without known damage.
+	// It is called for every sealed extent at every start, so it must be quick and idempotent.
+	SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error
+	// FetchExtent makes the local copy complete, sealed and durable from sources, best first, any of
+	// which may be down or incomplete. It succeeds without them if the local copy is complete.
+	// If it fails, the batches that were readable must remain so.
+	FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []rpc.Peer) error
+	// DeleteExtent deletes the local copy, if there is one.
+	DeleteExtent(extent snapshot.ExtentID) error
+	// GetHealth returns the content of the next heartbeat. It must not block.
+	GetHealth() Health
+}
+
+// Session is one worker process's membership in the cluster. It is safe for concurrent use.
+type Session struct {
+	client     *Client
+	storage    Storage
+	reconciler *reconciler
+	// registration has a nonzero ClusterID.
+	registration Registration
+	incarnation  atomic.Pointer[Incarnation]
+}
+
+// Register takes a new incarnation, which seals every open extent that the worker writes or holds.
+// A directory of another cluster is errcode.Conflict. The caller must store GetClusterID durably
+// before it accepts any data, and then call Run.
+func (c *Client) Register(ctx context.Context, registration Registration, storage Storage) (*Session, error) {
+	session := &Session{client: c, storage: storage, registration: registration}
+	session.reconciler = newReconciler(session)
+	reply, err := session.register(ctx)
+	if err != nil {
+		return nil, err
+	}
+	session.registration.ClusterID = reply.ClusterID
+	return session, nil
+}
+
+func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
+	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration}
+	if extents := s.storage.ListExtents(); len(extents) > 0 {
+		request.MaxExtent = slices.Max(extents)
+	}
+	reply, err := RegisterProcedure.Call(ctx, s.client.leader, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, coordinator := range reply.Coordinators {
+		s.client.leader.AddCoordinator(coordinator)
+	}
+	s.incarnation.Store(&reply.Incarnation)
+	return reply, nil
+}
+
+// GetWorkerID returns the worker's index in the roster.
+func (s *Session) GetWorkerID() snapshot.WorkerID { return s.incarnation.Load().Worker }
+
+// GetClusterID returns the ID that the worker must present at its next start.
+func (s *Session) GetClusterID() ClusterID { return s.registration.ClusterID }
+
+// OpenExtent returns a new extent on two workers. It fails with errcode.NotFound if the
+// table was dropped, and with errcode.ShardUnavailable if two workers are not available.
+func (s *Session) OpenExtent(ctx context.Context, options ExtentOptions) (*OpenReply, error) {
+	request := &OpenRequest{RequestID: NewRequestID(), Incarnation: *s.incarnation.Load(), Options: options}
+	return OpenExtentProcedure.Call(ctx, s.client.leader, request)
+}
+
+// SealExtent ends an extent and returns its final batch count, which settles a commit with an
+// unknown result. The count is 0 if the catalog no longer has the extent.
+func (s *Session) SealExtent(ctx context.Context, extent snapshot.ExtentID) (snapshot.Sequence, error) {
+	batchCount, err := SealExtentProcedure.Call(ctx, s.client.leader, &extent)
+	if err != nil {
+		return 0, err
+	}
+	return *batchCount, nil
+}
+
+// Commit commits a group that is durable on both replicas. It is idempotent.
+// After an error the group may be committed, now or later, until the extent is sealed.
+func (s *Session) Commit(ctx context.Context, group *Group) (*CommitReply, error) {
+	return CommitProcedure.Call(ctx, s.client.leader, group)
+}
+
+// CheckBatches returns the verdicts that a commit of batches would get, without a write.
+// New is a prediction; Duplicate is final.
+func (s *Session) CheckBatches(ctx context.Context, table schema.TableID, batches []BatchSummary) ([]Verdict, error) {
+	verdicts, err := CheckBatchesProcedure.Call(ctx, s.client.leader, &CheckRequest{Table: table, Group: &Group{Batches: batches}})
+	if err != nil {
+		return nil, err
+	}
+	return *verdicts, nil
+}
+
+// ReportDamage starts the repair of the local copy of extent, which is corrupt or
+// lacks committed batches. It does not block.
+func (s *Session) ReportDamage(extent snapshot.ExtentID) { s.reconciler.addDamage(extent) }
+
+// Run sends heartbeats, and seals, fetches and deletes extents as the catalog assigns them.
+// It returns nil when ctx ends, and errcode.Conflict if another process took the worker's name.
+func (s *Session) Run(ctx context.Context) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.sendHeartbeats(groupContext) })
+	group.Go(func() error { return s.reconciler.run(groupContext) })
+	if err := group.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (s *Session) sendHeartbeats(ctx context.Context) error {
+	for {
+		interval, err := s.sendHeartbeat(ctx)
+		if errcode.Get(err) == errcode.Conflict {
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// sendHeartbeat returns the delay before the next heartbeat, after an error too.
+func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
+	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth()}
+	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
+	if err != nil {
+		return retryInterval, err
+	}
+	switch self := s.registration.Peer; reply.Successor {
+	case "":
+		s.client.observeSchemaRevision(reply.SchemaRevision)
+		s.reconciler.observeRevision(reply.AssignmentRevision)
+	case self.Address:
+		// Only one process listens there, so the successor is a delayed registration of a dead one.
+		_, err = s.register(ctx)
+	default:
+		err = errcode.New(errcode.Conflict, "another process registered as worker %q at %s", self.Name, reply.Successor)
+	}
+	return reply.GetInterval(), err
+}
