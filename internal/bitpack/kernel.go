@@ -1,0 +1,36 @@
+package bitpack
+
+import "math/bits"
+
+// The portable kernels define the behavior of the vectorized ones. Each takes
+// one block's packed bits with their padding, its width and its minimum.
+
+func matchPortable(data []byte, width int, base uint32, bounds Range, mask *Mask) {
+	for word, remaining := range mask {
+		for ; remaining != 0; remaining &= remaining - 1 {
+			bit := bits.TrailingZeros64(remaining)
+			value := base + readBits(data, uint((word*64+bit)*width), uint(width))
+			mask[word] &^= uint64(convertToInt(value-bounds.Min > bounds.Max-bounds.Min)) << (bit & 63)
+		}
+	}
+}
+
+func extractPortable(data []byte, width int, base uint32, bounds Range, mask *Mask, output *[BlockSize]uint32) (count, belowCount int) {
+	for word, remaining := range mask {
+		for ; remaining != 0; remaining &= remaining - 1 {
+			value := base + readBits(data, uint((word*64+bits.TrailingZeros64(remaining))*width), uint(width))
+			output[uint(count)%BlockSize] = value
+			count += convertToInt(value-bounds.Min <= bounds.Max-bounds.Min)
+			belowCount += convertToInt(value < bounds.Min)
+		}
+	}
+	return count, belowCount
+}
+
+// convertToInt compiles to an instruction without a branch.
+func convertToInt(flag bool) int {
+	if flag {
+		return 1
+	}
+	return 0
+}

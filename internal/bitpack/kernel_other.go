@@ -1,0 +1,9 @@
+package bitpack
+
+func match(data []byte, width int, base uint32, bounds Range, mask *Mask) {
+	matchPortable(data, width, base, bounds, mask)
+}
+
+func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, output *[BlockSize]uint32) (count, belowCount int) {
+	return extractPortable(data, width, base, bounds, mask, output)
+}

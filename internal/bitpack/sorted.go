@@ -1,0 +1,56 @@
+package bitpack
+
+import (
+	"math/bits"
+	"slices"
+)
+
+// sortedBlockSize values of width w occupy exactly w words.
+const sortedBlockSize = 64
+
+// SortedBlock describes 64 values, stored as differences from the first.
+type SortedBlock struct {
+	First int64
+	// Offset is the start of the block's bits in SortedArray.Words.
+	Offset, Width uint32
+}
+
+// SortedArray is an immutable ascending sequence of int64 with random access.
+type SortedArray struct {
+	Blocks []SortedBlock
+	// Words ends with two words of padding, so that Get reads two words unconditionally.
+	Words []uint64
+}
+
+// PackSorted returns the SortedArray of the ascending numbers.
+func PackSorted(numbers []int64) SortedArray {
+	blocks := make([]SortedBlock, 0, len(numbers)/sortedBlockSize+1)
+	wordCount := uint32(0)
+	for chunk := range slices.Chunk(numbers, sortedBlockSize) {
+		width := uint32(bits.Len64(uint64(chunk[len(chunk)-1] - chunk[0])))
+		blocks = append(blocks, SortedBlock{First: chunk[0], Offset: wordCount, Width: width})
+		wordCount += (width*uint32(len(chunk)) + 63) / 64
+	}
+	words := make([]uint64, wordCount+2)
+	for index, number := range numbers {
+		block := &blocks[index/sortedBlockSize]
+		word, shift := block.locate(index)
+		difference := uint64(number - block.First)
+		words[word] |= difference << shift
+		words[word+1] |= difference >> 1 >> (63 - shift)
+	}
+	return SortedArray{Blocks: blocks, Words: words}
+}
+
+func (b *SortedBlock) locate(index int) (word, shift uint32) {
+	bitOffset := uint32(index) % sortedBlockSize * b.Width
+	return b.Offset + bitOffset/64, bitOffset % 64
+}
+
+// Get returns the value at index.
+func (a *SortedArray) Get(index int) int64 {
+	block := &a.Blocks[uint(index)/sortedBlockSize]
+	word, shift := block.locate(index)
+	difference := a.Words[word]>>shift | a.Words[word+1]<<1<<(63-shift)
+	return block.First + int64(difference&(1<<block.Width-1))
+}

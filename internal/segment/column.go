@@ -1,0 +1,113 @@
+package segment
+
+import (
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/bitpack"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+const (
+	// ordinalBits is the part of a text digest that is not its keyhash.Hash.
+	ordinalBits = 64 - keyhash.Bits
+	ordinalMask = 1<<ordinalBits - 1
+)
+
+// Column is a dictionary-encoded column. Each of its distinct non-NULL values has
+// two numbers in [0, DistinctCount): a code, which rows store, and an ordinal,
+// which is its index in ascending value order.
+//
+// In a sorted column, code and ordinal are equal. In a hashed column, codes are
+// grouped into tiers by frequency and follow hash order within a tier.
+type Column struct {
+	// DistinctCount is the number of distinct non-NULL values.
+	DistinctCount int
+	// NullCount is the number of NULL rows.
+	NullCount int
+	// Codes holds each row's code, or GetNullCode().
+	Codes bitpack.Array
+	// Counts holds the number of rows with each code.
+	Counts bitpack.Array
+	// Tiers partition the codes, most frequent values first. A sorted column has at most one.
+	Tiers []Tier
+	// Digests is empty in a sorted column. In a hashed column it holds, by code,
+	// keyhash.Mix of a number, or the hash of a text above its ordinal.
+	Digests []uint64
+	// Sum is the sum of a bigint column.
+	Sum value.Int128
+
+	id        schema.ColumnID
+	valueType value.Type
+	// blockSums holds the high and the low word of each row block's sum, in a bigint column.
+	blockSums []uint64
+	// duplicatesBelow holds, for each ordinal and for DistinctCount, the number of
+	// rows with a smaller ordinal, minus the ordinal. It takes no bits if all values differ.
+	duplicatesBelow bitpack.Array
+
+	// A column has exactly one of these three, each indexed by ordinal.
+	numbers        bitpack.SortedArray // sorted numbers
+	codesByOrdinal bitpack.Array       // hashed numbers
+	texts          textArray           // text, which is always hashed
+
+	// ordinalsByCode inverts codesByOrdinal. It is computed on first use, because
+	// only a filtered percentile of an identifier column needs it.
+	ordinalsOnce   sync.Once
+	ordinalsByCode []uint32
+}
+
+// Tier is the codes with Start <= code < End.
+type Tier struct {
+	Start, End uint32
+	// MaxCount is the largest row count of any of the codes.
+	MaxCount uint32
+}
+
+// IsHashed reports whether codes follow hash order within tiers, not value order.
+func (c *Column) IsHashed() bool { return len(c.Digests) > 0 }
+
+// IsText reports whether the column stores text.
+func (c *Column) IsText() bool { return c.valueType == value.Text }
+
+// GetNullCode returns the code of NULL, which is above all other codes.
+func (c *Column) GetNullCode() uint32 { return uint32(c.DistinctCount) }
+
+// GetNumber returns the physical int64 of a non-NULL code.
+func (c *Column) GetNumber(code uint32) int64 {
+	if c.IsHashed() {
+		return keyhash.Unmix(c.Digests[code])
+	}
+	return c.numbers.Get(int(code))
+}
+
+// ReadNumbers sets numbers[i] to the physical int64 of codes[i], or to 0 for NULL.
+func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
+	nullCode := c.GetNullCode()
+	for index, code := range codes {
+		switch {
+		case code == nullCode:
+			numbers[index] = 0
+		case c.IsHashed():
+			numbers[index] = keyhash.Unmix(c.Digests[code])
+		default:
+			numbers[index] = c.numbers.Get(int(code))
+		}
+	}
+}
+
+// AppendKey appends the value.Key of a non-NULL code to buffer.
+func (c *Column) AppendKey(buffer []byte, code uint32) []byte {
+	if c.IsText() {
+		return c.texts.appendText(buffer, int(c.Digests[code]&ordinalMask))
+	}
+	return value.AppendIntKey(buffer, c.GetNumber(code))
+}
+
+// GetBlockSum returns the sum of one block of rows of a bigint column.
+func (c *Column) GetBlockSum(blockIndex int) value.Int128 {
+	if c.DistinctCount == 0 {
+		return value.Int128{}
+	}
+	return value.Int128{High: int64(c.blockSums[2*blockIndex]), Low: c.blockSums[2*blockIndex+1]}
+}

@@ -1,0 +1,125 @@
+package segment
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// FindOrdinal returns the number of distinct values below key, and whether the column contains key.
+func (c *Column) FindOrdinal(key value.Key) (ordinal int, found bool) {
+	switch {
+	case c.DistinctCount == 0:
+		return 0, false
+	case c.IsText():
+		return c.texts.findText(string(key), c.DistinctCount)
+	}
+	number := key.Int()
+	ordinal = sort.Search(c.DistinctCount, func(ordinal int) bool { return c.getNumberAt(ordinal) >= number })
+	return ordinal, ordinal < c.DistinctCount && c.getNumberAt(ordinal) == number
+}
+
+func (c *Column) getNumberAt(ordinal int) int64 {
+	if c.IsHashed() {
+		return c.GetNumber(c.codesByOrdinal.Get(ordinal))
+	}
+	return c.numbers.Get(ordinal)
+}
+
+// GetKeyAt returns the value with the given ordinal. Ordinal 0 is the column's
+// minimum, and DistinctCount-1 its maximum.
+func (c *Column) GetKeyAt(ordinal int) value.Key {
+	if c.IsText() {
+		var buffer [256]byte
+		return value.Key(c.texts.appendText(buffer[:0], ordinal))
+	}
+	return value.NewIntKey(c.getNumberAt(ordinal))
+}
+
+// CountRowsBelow returns the number of rows whose value has a smaller ordinal.
+// ordinal is in [0, DistinctCount].
+func (c *Column) CountRowsBelow(ordinal int) int {
+	if ordinal == 0 {
+		return 0
+	}
+	return ordinal + int(c.duplicatesBelow.Get(ordinal))
+}
+
+// FindOrdinalAtRank returns the ordinal of the value at a 0-based rank among the non-NULL rows.
+func (c *Column) FindOrdinalAtRank(rank int) int {
+	return sort.Search(c.DistinctCount, func(ordinal int) bool { return c.CountRowsBelow(ordinal+1) > rank })
+}
+
+// FindCode returns the code of the value with the given ordinal.
+func (c *Column) FindCode(ordinal int) uint32 {
+	switch {
+	case !c.IsHashed():
+		return uint32(ordinal)
+	case !c.IsText():
+		return c.codesByOrdinal.Get(ordinal)
+	}
+	var buffer [256]byte
+	digest := computeTextDigest(c.texts.appendText(buffer[:0], ordinal), ordinal)
+	for _, tier := range c.Tiers {
+		if index, found := slices.BinarySearch(c.Digests[tier.Start:tier.End], digest); found {
+			return tier.Start + uint32(index)
+		}
+	}
+	panic("segment: text dictionary has no digest for one of its ordinals")
+}
+
+func computeTextDigest(text []byte, ordinal int) uint64 {
+	return uint64(keyhash.Hasher{}.HashText(text))<<ordinalBits | uint64(ordinal)
+}
+
+// ConvertToOrdinals replaces each non-NULL code in codes with its ordinal.
+func (c *Column) ConvertToOrdinals(codes []uint32) {
+	nullCode := c.GetNullCode()
+	switch {
+	case c.IsText():
+		for index, code := range codes {
+			if code != nullCode {
+				codes[index] = uint32(c.Digests[code] & ordinalMask)
+			}
+		}
+	case c.IsHashed():
+		c.ordinalsOnce.Do(func() { c.ordinalsByCode = c.listOrdinals() })
+		for index, code := range codes {
+			codes[index] = c.ordinalsByCode[code]
+		}
+	}
+}
+
+// listOrdinals returns the ordinal of each code. The NULL code maps to itself.
+func (c *Column) listOrdinals() []uint32 {
+	ordinals := make([]uint32, c.DistinctCount+1)
+	for code := range ordinals {
+		ordinals[code] = uint32(code)
+	}
+	if c.IsText() {
+		c.ConvertToOrdinals(ordinals)
+	} else if c.IsHashed() {
+		for ordinal, code := range c.codesByOrdinal.AppendAll(nil, c.DistinctCount) {
+			ordinals[code] = uint32(ordinal)
+		}
+	}
+	return ordinals
+}
+
+// ScanTexts yields the ordinal and the bytes of each distinct value of a text
+// column, in ascending order. The bytes are valid only during the iteration step.
+func (c *Column) ScanTexts() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		var text []byte
+		encoded := c.texts.data
+		for ordinal := range c.DistinctCount {
+			text, encoded = decodeText(text, 0, encoded)
+			if !yield(ordinal, text) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+// Package segment implements the immutable columnar format in which a worker
+// keeps committed batches. A segment is one byte slice, on the heap or mapped
+// from a file, and is read in place. docs/segment-format.md describes the layout.
+//
+// A segment keeps which batch each row belongs to, but not the order of rows.
+package segment
+
+import (
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/bitpack"
+	"github.com/shardstat/shardstat/internal/schema"
+)
+
+// MaxRows is the largest number of rows, and of batches, in one segment.
+const MaxRows = 1 << ordinalBits
+
+// Segment is an opened segment. It is safe for concurrent use.
+type Segment struct {
+	// BatchIndexes holds the index of each row's batch.
+	BatchIndexes bitpack.Array
+
+	// batchStarts[i] is the number of rows in the batches before batch i.
+	// len(batchStarts) == CountBatches() + 1.
+	batchStarts []uint32
+	columns     []*Column
+
+	nullColumnOnce sync.Once
+	nullColumn     *Column
+}
+
+// CountBatches returns the number of batches, including empty ones.
+func (s *Segment) CountBatches() int { return len(s.batchStarts) - 1 }
+
+// CountRows returns the number of rows.
+func (s *Segment) CountRows() int { return int(s.batchStarts[s.CountBatches()]) }
+
+// GetColumn returns the column with the given ID. A column that the segment does
+// not store is NULL in every row.
+func (s *Segment) GetColumn(id schema.ColumnID) *Column {
+	for _, column := range s.columns {
+		if column.id == id {
+			return column
+		}
+	}
+	s.nullColumnOnce.Do(func() {
+		s.nullColumn = &Column{Codes: bitpack.NewZeros(s.CountRows()), NullCount: s.CountRows()}
+	})
+	return s.nullColumn
+}
+
+// Slice is the batches of Segment with StartBatch <= index < EndBatch.
+type Slice struct {
+	Segment              *Segment
+	StartBatch, EndBatch int
+}
+
+// CountRecords returns the number of rows in the slice.
+func (s Slice) CountRecords() uint64 {
+	return uint64(s.Segment.batchStarts[s.EndBatch] - s.Segment.batchStarts[s.StartBatch])
+}

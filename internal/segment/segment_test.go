@@ -1,0 +1,153 @@
+package segment_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/bitpack"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+func TestSegmentKeepsRowsAndIndexesThem(t *testing.T) {
+	for seed, rowCount := range []int{0, 1, 2, 30, 255, 256, 257, 512, 1000, 3000, 9000, 9000, 9000, 9000, 20_000, 70_000} {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 0))
+			batches := segmenttest.GenerateBatches(random, rowCount)
+			built := segmenttest.BuildSegment(t, random, batches)
+			require.Equal(t, len(batches), built.CountBatches())
+			require.Equal(t, rowCount, built.CountRows())
+
+			rows := readRows(built)
+			rowsByBatch := make([][]segmenttest.Row, len(batches))
+			for index, row := range rows {
+				batchIndex := built.BatchIndexes.Get(index)
+				rowsByBatch[batchIndex] = append(rowsByBatch[batchIndex], row)
+			}
+			for index, source := range batches {
+				expected := segmenttest.ListRows([]*batch.Batch{source})
+				require.True(t, slices.EqualFunc(sortRows(expected), sortRows(rowsByBatch[index]), slices.Equal), "batch %d", index)
+				require.EqualValues(t, source.RowCount, segment.Slice{Segment: built, StartBatch: index, EndBatch: index + 1}.CountRecords())
+			}
+			for _, column := range segmenttest.Columns {
+				checkIndexes(t, built.GetColumn(column.ID), column, rows)
+			}
+		})
+	}
+}
+
+func readRows(source *segment.Segment) []segmenttest.Row {
+	rows := make([]segmenttest.Row, source.CountRows())
+	for index := range rows {
+		rows[index] = make(segmenttest.Row, len(segmenttest.Columns))
+		for columnIndex, definition := range segmenttest.Columns {
+			column := source.GetColumn(definition.ID)
+			if code := column.Codes.Get(index); code != column.GetNullCode() {
+				rows[index][columnIndex] = value.New(value.Key(column.AppendKey(nil, code)))
+			}
+		}
+	}
+	return rows
+}
+
+func sortRows(rows []segmenttest.Row) []segmenttest.Row {
+	slices.SortFunc(rows, func(a, b segmenttest.Row) int { return slices.CompareFunc(a, b, value.Compare) })
+	return rows
+}
+
+func checkIndexes(t *testing.T, column *segment.Column, definition schema.Column, rows []segmenttest.Row) {
+	var keys []value.Key
+	var sum value.Int128
+	blockSums := make([]value.Int128, bitpack.CountBlocks(len(rows)))
+	for index, row := range rows {
+		if cell := row[definition.ID-1]; cell.Valid {
+			keys = append(keys, cell.Key)
+			if definition.Type == value.Bigint {
+				number := value.NewInt128(cell.Key.Int())
+				sum, blockSums[index/bitpack.BlockSize] = sum.Add(number), blockSums[index/bitpack.BlockSize].Add(number)
+			}
+		}
+	}
+	require.Equal(t, len(rows)-len(keys), column.NullCount)
+	require.Equal(t, sum, column.Sum)
+	for index, expected := range blockSums {
+		if definition.Type == value.Bigint {
+			require.Equal(t, expected, column.GetBlockSum(index))
+		}
+	}
+
+	slices.Sort(keys)
+	distinct := slices.Compact(slices.Clone(keys))
+	require.Equal(t, len(distinct), column.DistinctCount)
+	require.Equal(t, len(keys), column.CountRowsBelow(len(distinct)))
+	for ordinal := 0; ordinal < len(distinct); ordinal += 1 + len(distinct)/300 {
+		key := distinct[ordinal]
+		rank, _ := slices.BinarySearch(keys, key)
+		require.Equal(t, key, column.GetKeyAt(ordinal))
+		require.Equal(t, rank, column.CountRowsBelow(ordinal))
+		require.Equal(t, ordinal, column.FindOrdinalAtRank(rank))
+		foundOrdinal, found := column.FindOrdinal(key)
+		require.True(t, found)
+		require.Equal(t, ordinal, foundOrdinal)
+
+		codes := []uint32{column.FindCode(ordinal)}
+		require.Equal(t, key, value.Key(column.AppendKey(nil, codes[0])))
+		require.EqualValues(t, column.CountRowsBelow(ordinal+1)-rank, column.Counts.Get(int(codes[0])))
+		column.ConvertToOrdinals(codes)
+		require.EqualValues(t, ordinal, codes[0])
+	}
+	checkTiers(t, column)
+}
+
+func checkTiers(t *testing.T, column *segment.Column) {
+	counts := column.Counts.AppendAll(nil, column.DistinctCount)
+	next := uint32(0)
+	for _, tier := range column.Tiers {
+		require.Equal(t, next, tier.Start)
+		require.Equal(t, slices.Max(counts[tier.Start:tier.End]), tier.MaxCount)
+		if column.IsHashed() {
+			require.True(t, slices.IsSorted(column.Digests[tier.Start:tier.End]))
+		}
+		if column.IsText() {
+			hasher := keyhash.Hasher{}
+			require.Equal(t, hasher.HashText(column.AppendKey(nil, tier.Start)), hasher.Truncate(column.Digests[tier.Start]))
+		}
+		next = tier.End
+	}
+	require.Equal(t, column.GetNullCode(), next)
+}
+
+func TestAbsentColumnIsNull(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	column := segmenttest.BuildSegment(t, random, segmenttest.GenerateBatches(random, 300)).GetColumn(99)
+	require.Equal(t, 300, column.NullCount)
+	require.Equal(t, slices.Repeat([]uint32{column.GetNullCode()}, 300), column.Codes.AppendAll(nil, 300))
+}
+
+func TestVerifyDetectsEveryDamagedByteAndLength(t *testing.T) {
+	data := segment.Build(segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 40), segment.Options{})
+	for offset := range data {
+		data[offset] ^= 1 << (offset % 8)
+		require.Error(t, segment.Verify(data), "offset %d", offset)
+		require.NotPanics(t, func() { _, _ = segment.Open(data) })
+		data[offset] ^= 1 << (offset % 8)
+		require.ErrorIs(t, segment.Verify(data[:offset]), segment.ErrCorrupt)
+	}
+	require.ErrorIs(t, segment.Verify(append(data, 0)), segment.ErrCorrupt)
+}
+
+func TestOpenRefusesUnknownVersion(t *testing.T) {
+	data := segment.Build(nil, segment.Options{})
+	data[4] = 9
+	_, err := segment.Open(data)
+	require.ErrorContains(t, err, "version 9 is not supported")
+}

@@ -1,0 +1,95 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"sort"
+)
+
+// textBucketSize is the number of texts between two that are stored in full.
+const textBucketSize = 16
+
+// textArray is an ascending sequence of distinct texts, front-coded. Each text is
+//
+//	uvarint prefixLength | uvarint suffixLength | suffix
+//
+// where the prefix is shared with the previous text, and is empty at the start of a bucket.
+type textArray struct {
+	bucketOffsets []uint64
+	data          []byte
+}
+
+func packTexts(texts [][]byte) textArray {
+	size := 0
+	for _, text := range texts {
+		size += len(text)/2 + 2
+	}
+	array := textArray{bucketOffsets: make([]uint64, 0, len(texts)/textBucketSize+1), data: make([]byte, 0, size)}
+	for ordinal, text := range texts {
+		prefixLength := 0
+		if ordinal%textBucketSize == 0 {
+			array.bucketOffsets = append(array.bucketOffsets, uint64(len(array.data)))
+		} else {
+			prefixLength = countCommonPrefix(texts[ordinal-1], text)
+		}
+		array.data = binary.AppendUvarint(array.data, uint64(prefixLength))
+		array.data = binary.AppendUvarint(array.data, uint64(len(text)-prefixLength))
+		array.data = append(array.data, text[prefixLength:]...)
+	}
+	return array
+}
+
+func countCommonPrefix(a, b []byte) int {
+	limit, length := min(len(a), len(b)), 0
+	for ; length+8 <= limit; length += 8 {
+		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+// splitText parses the first text of encoded.
+func splitText(encoded []byte) (prefixLength int, suffix, remaining []byte) {
+	prefix, prefixSize := binary.Uvarint(encoded)
+	suffixLength, suffixSize := binary.Uvarint(encoded[prefixSize:])
+	encoded = encoded[prefixSize+suffixSize:]
+	return int(prefix), encoded[:suffixLength], encoded[suffixLength:]
+}
+
+// decodeText replaces the previous text, buffer[start:], with the first text of encoded.
+func decodeText(buffer []byte, start int, encoded []byte) (updated, remaining []byte) {
+	prefixLength, suffix, remaining := splitText(encoded)
+	return append(buffer[:start+prefixLength], suffix...), remaining
+}
+
+func (a *textArray) appendText(buffer []byte, ordinal int) []byte {
+	start := len(buffer)
+	encoded := a.data[a.bucketOffsets[ordinal/textBucketSize]:]
+	for range ordinal%textBucketSize + 1 {
+		buffer, encoded = decodeText(buffer, start, encoded)
+	}
+	return buffer
+}
+
+// findText returns the number of texts below target, and whether target is one of them.
+func (a *textArray) findText(target string, textCount int) (ordinal int, found bool) {
+	bucket := sort.Search(len(a.bucketOffsets), func(bucket int) bool {
+		_, first, _ := splitText(a.data[a.bucketOffsets[bucket]:])
+		return string(first) > target
+	}) - 1
+	if bucket < 0 {
+		return 0, false
+	}
+	var buffer [256]byte
+	text, encoded := buffer[:0], a.data[a.bucketOffsets[bucket]:]
+	for ordinal = bucket * textBucketSize; ordinal < textCount; ordinal++ {
+		if text, encoded = decodeText(text, 0, encoded); string(text) >= target {
+			return ordinal, string(text) == target
+		}
+	}
+	return textCount, false
+}
