@@ -28,6 +28,8 @@ func newRankSelector(maxValue int64, permille int) *rankSelector {
 
 func (s *rankSelector) getShift() int { return max(0, s.unknownBits-histogramBits) }
 
+func (s *rankSelector) startPass() int { return 0 }
+
 func (s *rankSelector) addRows(records *workload.Records, rows []int32) {
 	values, lowerBound, rangeSize, shift := records.Values, s.lowerBound, uint64(1)<<s.unknownBits, s.getShift()
 	for _, row := range rows {
@@ -64,6 +66,8 @@ type summer struct {
 	rowCount        int
 	sumHigh, sumLow uint64
 }
+
+func (s *summer) startPass() int { return 0 }
 
 func (s *summer) addRows(records *workload.Records, rows []int32) {
 	s.rowCount += len(rows)

@@ -18,7 +18,7 @@ const Null = "NULL"
 
 const (
 	// memoryBudget bounds the accumulators of one pass over the records.
-	memoryBudget = 3 << 30
+	memoryBudget = 2 << 30
 	chunkRows    = 8192
 	// chunksPerBlock chunks are generated together, and then read by every query of the pass.
 	chunksPerBlock = 128
@@ -36,6 +36,8 @@ type Answer [][]string
 
 // accumulator computes one answer in one or more passes over the matching records.
 type accumulator interface {
+	// startPass allocates the memory that only this pass needs, and returns its size.
+	startPass() (byteCount int)
 	addRows(records *workload.Records, rows []int32)
 	// finishPass returns the answer, or false if it needs another pass.
 	finishPass() (Answer, bool)
@@ -59,38 +61,37 @@ type chunk struct {
 // ComputeAnswers returns the answer of each task, using all cores.
 func ComputeAnswers(ctx context.Context, dataset *workload.Dataset, tasks []Task) ([]Answer, error) {
 	answers := make([]Answer, len(tasks))
-	var active []*evaluation
-	for nextTask := 0; nextTask < len(tasks) || len(active) > 0; {
-		// Only percentiles survive a pass, and their memory is negligible.
-		for usedBytes := 0; nextTask < len(tasks) && usedBytes < memoryBudget; nextTask++ {
-			task := tasks[nextTask]
-			accumulator, byteCount := newAccumulator(dataset, task.Query)
-			active = append(active, &evaluation{nextTask, task.RowCounts, newFilter(dataset, task.Query.Filter), accumulator})
-			usedBytes += byteCount
+	pending := make([]*evaluation, len(tasks))
+	for index, task := range tasks {
+		pending[index] = &evaluation{index, task.RowCounts, newFilter(dataset, task.Query.Filter), newAccumulator(dataset, task.Query)}
+	}
+	for len(pending) > 0 {
+		activeCount := 0
+		for usedBytes := 0; activeCount < len(pending) && usedBytes < memoryBudget; activeCount++ {
+			usedBytes += pending[activeCount].accumulator.startPass()
 		}
-		if err := runPass(ctx, dataset, active); err != nil {
+		if err := runPass(ctx, dataset, pending[:activeCount]); err != nil {
 			return nil, err
 		}
-		runParallel(len(active), func(index int) {
-			if answer, isDone := active[index].accumulator.finishPass(); isDone {
-				answers[active[index].taskIndex], active[index] = answer, nil
+		runParallel(activeCount, func(index int) {
+			if answer, isDone := pending[index].accumulator.finishPass(); isDone {
+				answers[pending[index].taskIndex], pending[index] = answer, nil
 			}
 		})
-		active = slices.DeleteFunc(active, func(e *evaluation) bool { return e == nil })
+		pending = slices.DeleteFunc(pending, func(e *evaluation) bool { return e == nil })
 		runtime.GC() // the next pass reuses the counters' memory
 	}
 	return answers, nil
 }
 
-// newAccumulator returns the accumulator of query and its size in bytes.
-func newAccumulator(dataset *workload.Dataset, query workload.Query) (accumulator, int) {
+func newAccumulator(dataset *workload.Dataset, query workload.Query) accumulator {
 	switch query.Kind {
 	case workload.Mode, workload.TopK:
-		return newKeyCounter(dataset, query), 4 * dataset.Spec.KeyCount
+		return newKeyCounter(dataset, query)
 	case workload.Percentile:
-		return newRankSelector(dataset.GetMaxValue(), query.Permille), 4 << histogramBits
+		return newRankSelector(dataset.GetMaxValue(), query.Permille)
 	}
-	return &summer{kind: query.Kind}, 0
+	return &summer{kind: query.Kind}
 }
 
 // runPass gives every evaluation each record of its snapshot once.

@@ -95,7 +95,8 @@ func TestAnswersMatchSorting(t *testing.T) {
 	for index, distribution := range workload.ValueDistributions {
 		spec, err := workload.NewSpec("analyst", 2, 6000)
 		require.NoError(t, err)
-		spec.KeyCount, spec.Values, spec.HotShardShare = 5000, distribution, 0.8
+		spec.KeyCount, spec.Values, spec.HotShardShare = []int{5000, 500_000}[index/2], distribution, 0.8
+		spec.Exponent = []float64{0.9, 0, 0.5, 1.2}[index]
 		spec.KeyType = []workload.KeyType{workload.URLKeys, workload.IntegerKeys}[index%2]
 		dataset, err := workload.NewDataset(spec)
 		require.NoError(t, err)
