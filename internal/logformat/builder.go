@@ -1,0 +1,273 @@
+package logformat
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+const (
+	// cellBytes is what batch.MaxMemoryBytes counts per value, apart from text.
+	cellBytes = 8
+	// minTypicalRecordBytes bounds the capacity that is reserved for an input of blank lines.
+	minTypicalRecordBytes = 8
+)
+
+// cell is one field of one record. The zero cell is NULL.
+type cell struct {
+	kind cellKind
+	text []byte
+}
+
+type cellKind uint8
+
+const (
+	nullCell cellKind = iota
+	// inputCell holds text that is part of the chunk.
+	inputCell
+	// decodedCell holds text that a splitter produced, which may contain any byte.
+	decodedCell
+	// nestedCell holds a JSON object or array, which no column can store.
+	nestedCell
+)
+
+// layout is what turns cells into rows. It is immutable.
+type layout struct {
+	options  *Options
+	bindings []binding
+	// constants holds one row for each column of Options.ConstantByColumn.
+	constants []batch.Vector
+	// isAccessLog selects \xNN escapes instead of an error for bytes that are not valid text.
+	isAccessLog bool
+}
+
+// initLayout sets everything but the bindings, which depend on the header.
+func (l *layout) initLayout(binder *binder, format Format) error {
+	l.options, l.isAccessLog = binder.options, format.IsAccessLog()
+	if err := binder.checkOptions(); err != nil {
+		return err
+	}
+	converter := l.newBuilder(0)
+	for _, column := range binder.table.Columns {
+		if text, isConstant := l.options.ConstantByColumn[column.Name]; isConstant {
+			vector := newVector(column, 1)
+			if err := converter.appendCell(&vector, &cell{kind: decodedCell, text: []byte(text)}); err != nil {
+				return newInputError("option set, column %q: value %s %w", column.Name, quoteExcerpt(text), err)
+			}
+			l.constants = append(l.constants, vector)
+		}
+	}
+	if l.isAccessLog {
+		return binder.checkAccessLogColumns()
+	}
+	return nil
+}
+
+// getFixedRowBytes returns the size of a row, apart from text that comes from the input.
+func (l *layout) getFixedRowBytes() int {
+	rowBytes := cellBytes * (len(l.bindings) + len(l.constants))
+	for _, constant := range l.constants {
+		rowBytes += len(constant.TextBytes)
+	}
+	return max(rowBytes, cellBytes)
+}
+
+// getMaxChunkRecords returns a record count that leaves most of a batch for text.
+func (l *layout) getMaxChunkRecords() int {
+	count := max(1, batch.MaxMemoryBytes/8/l.getFixedRowBytes())
+	if l.options.Quarantine {
+		return min(count, MaxRejects)
+	}
+	return count
+}
+
+// builder accumulates the rows and the rejects of one chunk.
+type builder struct {
+	*layout
+	// vectors[i] is the column of bindings[i]. Between calls, each has rowCount <= maxRowCount rows.
+	vectors     []batch.Vector
+	rowCount    int
+	maxRowCount int
+	rejects     []Reject
+	// isTextVerified is set if the whole chunk is valid text, and so is each inputCell.
+	isTextVerified bool
+	escapeBuffer   []byte
+}
+
+func (l *layout) newBuilder(rowCapacity int) *builder {
+	b := &builder{layout: l, maxRowCount: min(batch.MaxRows, batch.MaxMemoryBytes/l.getFixedRowBytes())}
+	for _, binding := range l.bindings {
+		b.vectors = append(b.vectors, newVector(binding.column, min(rowCapacity, b.maxRowCount)))
+	}
+	return b
+}
+
+func newVector(column schema.Column, rowCapacity int) batch.Vector {
+	vector := batch.Vector{Column: column.ID, Type: column.Type}
+	if column.Type == value.Text {
+		vector.TextEnds = make([]uint32, 0, rowCapacity)
+	} else {
+		vector.Numbers = make([]int64, 0, rowCapacity)
+	}
+	return vector
+}
+
+// appendRow appends a whole row or, on an error, nothing.
+func (b *builder) appendRow(cells []cell) error {
+	if b.rowCount == b.maxRowCount {
+		return errcode.New(errcode.TooLarge, "batch has more than %d records, the limit for these columns", b.maxRowCount)
+	}
+	for index := range b.bindings {
+		source := b.bindings[index].selectCell(cells)
+		if err := b.appendCell(&b.vectors[index], source); err != nil {
+			b.discardPartialRow()
+			return &recordError{column: b.bindings[index].column.Name, value: source.text, cause: err}
+		}
+	}
+	b.rowCount++
+	return nil
+}
+
+func (b *binding) selectCell(cells []cell) *cell {
+	source := &cells[b.cellIndexes[0]]
+	for next := 1; source.kind == nullCell && next < len(b.cellIndexes); next++ {
+		source = &cells[b.cellIndexes[next]]
+	}
+	return source
+}
+
+var (
+	errNested   = errors.New("is an object or array; select a nested field with option map")
+	errLongText = errors.New("is longer than the limit of 64 KiB")
+)
+
+func (b *builder) appendCell(vector *batch.Vector, source *cell) error {
+	switch {
+	case source.kind == nullCell:
+		vector.AppendNull()
+		return nil
+	case source.kind == nestedCell:
+		return errNested
+	case vector.Type == value.Text:
+		return b.appendText(vector, source)
+	}
+	text := trimSpace(source.text)
+	var number int64
+	var err error
+	switch vector.Type {
+	case value.Bigint:
+		number, err = parseBigint(text)
+	case value.Timestamp:
+		number, err = parseTimestamp(text, b.options)
+	default:
+		number, err = parseDouble(text)
+	}
+	switch {
+	case err == nil:
+		vector.AppendNumber(number)
+	case isNullSpelling(text):
+		vector.AppendNull()
+	default:
+		return err
+	}
+	return nil
+}
+
+func (b *builder) appendText(vector *batch.Vector, source *cell) error {
+	text := source.text
+	if (source.kind != inputCell || !b.isTextVerified) && !isValidText(text) {
+		if !b.isAccessLog {
+			return errInvalidText
+		}
+		b.escapeBuffer = appendEscapedText(b.escapeBuffer[:0], text)
+		text = b.escapeBuffer
+	}
+	if len(text) > batch.MaxTextBytes {
+		return errLongText
+	}
+	if cap(vector.TextBytes)-len(vector.TextBytes) < len(text) {
+		// append would grow a large slice by 25% at a time, and copy it five times as often.
+		vector.TextBytes = slices.Grow(vector.TextBytes, len(vector.TextBytes)+len(text))
+	}
+	vector.AppendText(text)
+	return nil
+}
+
+func (b *builder) discardPartialRow() {
+	for index := range b.vectors {
+		vector := &b.vectors[index]
+		if vector.Len() == b.rowCount {
+			return
+		}
+		if last := len(vector.NullRows) - 1; last >= 0 && int(vector.NullRows[last]) == b.rowCount {
+			vector.NullRows = vector.NullRows[:last]
+		}
+		if vector.Type == value.Text {
+			vector.TextBytes = vector.TextBytes[:len(vector.TextBytes)-len(vector.GetText(b.rowCount))]
+			vector.TextEnds = vector.TextEnds[:b.rowCount]
+		} else {
+			vector.Numbers = vector.Numbers[:b.rowCount]
+		}
+	}
+}
+
+// rejectRecord quarantines the record that caused err, or returns the error that ends the parse.
+func (b *builder) rejectRecord(err error, reject Reject, record []byte) error {
+	recordErr, isRecordError := errors.AsType[*recordError](err)
+	switch {
+	case !isRecordError:
+		return fmt.Errorf("line %d: %w", reject.Line, err)
+	case !b.options.Quarantine:
+		return recordErr.locate("line", reject.Line)
+	case len(b.rejects) == MaxRejects:
+		return errcode.New(errcode.TooLarge, "more than %d bad records in one batch; %w", MaxRejects, recordErr.locate("line", reject.Line))
+	}
+	reject.Column, reject.Message = recordErr.column, recordErr.Error()
+	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
+	b.rejects = append(b.rejects, reject)
+	return nil
+}
+
+// finish returns the batch, without the columns that are NULL in every row.
+func (b *builder) finish() Result {
+	vectors := b.vectors
+	for _, constant := range b.constants {
+		vectors = append(vectors, repeatRow(constant, b.rowCount))
+	}
+	vectors = slices.DeleteFunc(vectors, func(vector batch.Vector) bool { return len(vector.NullRows) == b.rowCount })
+	return Result{Batch: &batch.Batch{RowCount: b.rowCount, Vectors: vectors}, Rejects: b.rejects}
+}
+
+func repeatRow(row batch.Vector, rowCount int) batch.Vector {
+	vector := batch.Vector{Column: row.Column, Type: row.Type}
+	for range rowCount {
+		switch {
+		case len(row.NullRows) > 0:
+			vector.AppendNull()
+		case row.Type == value.Text:
+			vector.AppendText(row.TextBytes)
+		default:
+			vector.AppendNumber(row.Numbers[0])
+		}
+	}
+	return vector
+}
+
+// isNullSpelling reports whether text means NULL in a column that is not text.
+func isNullSpelling(text []byte) bool {
+	return len(text) == 0 || string(text) == `\N` || bytes.EqualFold(text, []byte("null"))
+}
+
+// trimSpace is bytes.TrimSpace with an inlined test for the usual case.
+func trimSpace(text []byte) []byte {
+	if len(text) > 0 && text[0]-'!' < 0x5f && text[len(text)-1]-'!' < 0x5f {
+		return text
+	}
+	return bytes.TrimSpace(text)
+}

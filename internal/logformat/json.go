@@ -1,0 +1,269 @@
+package logformat
+
+import (
+	"bytes"
+	"encoding/json"
+	"slices"
+	"strings"
+)
+
+// jsonSyntax reads objects that are lines, elements of an array, or just consecutive.
+type jsonSyntax struct {
+	binder  *binder
+	newline byte
+	// isLines is set if each line is a record, so that a malformed one does not affect the next.
+	isLines, isArray bool
+	// fields names the cells. A nested field is its keys, joined by dots.
+	fields      []string
+	isAccessLog bool
+}
+
+func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error) {
+	if format == Cloudflare {
+		binder.aliases = cloudflareAliases
+	}
+	syntax := &jsonSyntax{binder: binder, newline: p.newline, fields: binder.listFields(), isAccessLog: p.isAccessLog}
+	start, end := findLine(head, p.newline, true)
+	firstLine := bytes.TrimSpace(head[start:end])
+	if syntax.isArray = bytes.HasPrefix(firstLine, []byte("[")); syntax.isArray {
+		p.headerLength += bytes.IndexByte(head, '[') + 1
+	} else if len(firstLine) == 0 || firstLine[len(firstLine)-1] != '{' {
+		syntax.isLines = format != JSON || json.Valid(firstLine)
+	}
+	p.syntax = syntax
+	if p.bindings, err = binder.bindFields(syntax.fields); err != nil {
+		return err
+	}
+	return syntax.checkMappedFields(head)
+}
+
+// checkMappedFields detects a misspelled field in option map when all unknown
+// fields are discarded, which would otherwise give a column of NULLs.
+func (s *jsonSyntax) checkMappedFields(head []byte) error {
+	options := s.binder.options
+	if !s.isAccessLog && !options.ignoresUnknownFields() || !bytes.Contains(head, []byte("}")) {
+		return nil
+	}
+	for _, column := range s.binder.table.Columns {
+		field, isMapped := options.FieldByColumn[column.Name]
+		lastKey := field[strings.LastIndexByte(field, '.')+1:]
+		if isMapped && s.binder.aliases[field] == nil && !bytes.Contains(head, []byte(lastKey+`"`)) {
+			return newInputError("option map fills column %q from field %q, which is not in the first %d bytes", column.Name, field, len(head))
+		}
+	}
+	return nil
+}
+
+func (s *jsonSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
+	if s.isLines {
+		return findLine(data, s.newline, isFinal)
+	}
+	for start < len(data) && (isJSONSpace(data[start]) || data[start] == ',') {
+		start++
+	}
+	if start == len(data) || (s.isArray && data[start] == ']' && skipSpace(data, start+1) == len(data)) {
+		return 0, 0
+	}
+	if end = skipValue(data, start); end >= 0 {
+		return start, max(end, start+1)
+	}
+	if isFinal {
+		return start, len(data)
+	}
+	return 0, 0
+}
+
+// jsonKey says what to do with the value of a key.
+type jsonKey struct {
+	// quoted is the key as it is written in the input, with its quotes.
+	quoted string
+	// name is the unescaped key.
+	name string
+	// cellIndex is -1 if the key fills no column.
+	cellIndex int
+	// nested is set if a column is filled from inside the value.
+	nested    *jsonObject
+	isIgnored bool
+}
+
+// jsonObject caches the keys of the objects at one path.
+type jsonObject struct {
+	// prefix is empty, or the path with a trailing dot.
+	prefix string
+	// keyByPosition holds the previous object's keys, which the next one usually repeats in order.
+	keyByPosition []*jsonKey
+	keyByQuoted   map[string]*jsonKey
+}
+
+type jsonSplitter struct {
+	*jsonSyntax
+	root  jsonObject
+	cells []cell
+	// hasCell[i] is set if the current record has fields[i], even as null.
+	hasCell []bool
+	// unescaped holds the text of the current record's cells that contain escapes.
+	unescaped []byte
+}
+
+func (s *jsonSyntax) newSplitter() splitter {
+	splitter := &jsonSplitter{jsonSyntax: s, cells: make([]cell, len(s.fields)), hasCell: make([]bool, len(s.fields))}
+	return splitter.splitRecord
+}
+
+func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
+	clear(s.cells)
+	clear(s.hasCell)
+	s.unescaped = s.unescaped[:0]
+	start := skipSpace(record, 0)
+	if start == len(record) {
+		return nil, nil
+	}
+	end, err := s.readObject(record, start, &s.root)
+	switch {
+	case err != nil && !s.isLines && skipValue(record, start) < 0:
+		// The object has consumed all later records, so it cannot be quarantined.
+		return nil, newInputError("JSON value %s is not terminated", quoteExcerpt(record))
+	case err != nil:
+		return nil, err
+	case skipSpace(record, end) < len(record):
+		return nil, newSyntaxError(record, skipSpace(record, end), "the end of the line")
+	case !slices.Contains(s.hasCell, true) && skipSpace(record, start+1) < end-1:
+		return nil, newRecordError("no field of %s is a column of %s", quoteExcerpt(record), s.binder.describeTable())
+	}
+	return s.cells, nil
+}
+
+// readObject reads the object at offset into s.cells, and returns the offset after it.
+func (s *jsonSplitter) readObject(record []byte, offset int, object *jsonObject) (int, error) {
+	if getByte(record, offset) != '{' {
+		return 0, newSyntaxError(record, offset, "an object")
+	}
+	if offset = skipSpace(record, offset+1); getByte(record, offset) == '}' {
+		return offset + 1, nil
+	}
+	for position := 0; ; position++ {
+		key := s.readKey(record[offset:], object, position)
+		if key == nil {
+			return 0, newSyntaxError(record, offset, "a key in double quotes")
+		}
+		if offset = skipSpace(record, offset+len(key.quoted)); getByte(record, offset) != ':' {
+			return 0, newSyntaxError(record, offset, "a colon")
+		}
+		end, err := s.readValue(record, skipSpace(record, offset+1), key)
+		if err != nil {
+			return 0, err
+		}
+		switch offset = skipSpace(record, end); getByte(record, offset) {
+		case '}':
+			return offset + 1, nil
+		case ',':
+			offset = skipSpace(record, offset+1)
+		default:
+			return 0, newSyntaxError(record, offset, "a comma or a closing brace")
+		}
+	}
+}
+
+// readKey returns the key at the start of text, or nil if there is none.
+func (s *jsonSplitter) readKey(text []byte, object *jsonObject, position int) *jsonKey {
+	if position < len(object.keyByPosition) {
+		if key := object.keyByPosition[position]; len(text) >= len(key.quoted) && string(text[:len(key.quoted)]) == key.quoted {
+			return key
+		}
+	}
+	if getByte(text, 0) != '"' {
+		return nil
+	}
+	end, _ := scanString(text, 0)
+	if end < 0 {
+		return nil
+	}
+	key := object.keyByQuoted[string(text[:end])]
+	if key == nil {
+		if key = s.newKey(text[:end], object.prefix); key == nil {
+			return nil
+		}
+		const maxCachedKeys = 4096
+		if object.keyByQuoted == nil || len(object.keyByQuoted) == maxCachedKeys {
+			object.keyByQuoted = map[string]*jsonKey{}
+		}
+		object.keyByQuoted[key.quoted] = key
+	}
+	if position == len(object.keyByPosition) {
+		object.keyByPosition = append(object.keyByPosition, nil)
+	}
+	object.keyByPosition[position] = key
+	return key
+}
+
+func (s *jsonSplitter) newKey(quoted []byte, prefix string) *jsonKey {
+	unescaped, ok := appendUnescaped([]byte(prefix), quoted[1:len(quoted)-1])
+	if !ok {
+		return nil
+	}
+	name := string(unescaped)
+	key := &jsonKey{quoted: string(quoted), name: name, cellIndex: findName(s.fields, name)}
+	key.isIgnored = s.isAccessLog || s.binder.options.isIgnored(name)
+	isNested := func(field string) bool { return strings.HasPrefix(normalizeName(field), normalizeName(name)+".") }
+	if slices.ContainsFunc(s.fields, isNested) {
+		key.nested = &jsonObject{prefix: name + "."}
+	}
+	return key
+}
+
+// readValue reads the value of key at offset, and returns the offset after it.
+func (s *jsonSplitter) readValue(record []byte, offset int, key *jsonKey) (int, error) {
+	if key.nested != nil && getByte(record, offset) == '{' {
+		return s.readObject(record, offset, key.nested)
+	}
+	source, end := s.scanCell(record, offset)
+	switch {
+	case end < 0:
+		return 0, newSyntaxError(record, offset, "a value")
+	case key.cellIndex < 0:
+		if !key.isIgnored && (key.nested == nil || source.kind != nullCell) {
+			return 0, newRecordError("%s", s.binder.describeUnknownField(key.name))
+		}
+	case s.hasCell[key.cellIndex]:
+		return 0, newRecordError("field %q occurs twice", key.name)
+	default:
+		s.cells[key.cellIndex], s.hasCell[key.cellIndex] = source, true
+	}
+	return end, nil
+}
+
+// scanCell returns the value at offset and the offset after it, which is -1 if the value is malformed.
+func (s *jsonSplitter) scanCell(record []byte, offset int) (cell, int) {
+	switch getByte(record, offset) {
+	case '"':
+		end, hasEscape := scanString(record, offset)
+		if end < 0 {
+			return cell{}, -1
+		}
+		if !hasEscape {
+			return cell{kind: inputCell, text: record[offset+1 : end-1]}, end
+		}
+		start, ok := len(s.unescaped), false
+		if s.unescaped, ok = appendUnescaped(s.unescaped, record[offset+1:end-1]); !ok {
+			return cell{}, -1
+		}
+		return cell{kind: decodedCell, text: s.unescaped[start:]}, end
+	case '{', '[':
+		if end := skipValue(record, offset); end >= 0 && json.Valid(record[offset:end]) {
+			return cell{kind: nestedCell, text: record[offset:end]}, end
+		}
+		return cell{}, -1
+	}
+	end := scanLiteral(record, offset)
+	if end < 0 || record[offset] == 'n' {
+		return cell{}, end
+	}
+	return cell{kind: inputCell, text: record[offset:end]}, end
+}
+
+func newSyntaxError(record []byte, offset int, expected string) error {
+	if offset >= len(record) {
+		return newRecordError("invalid JSON: expected %s at the end of %s", expected, quoteExcerpt(record))
+	}
+	return newRecordError("invalid JSON at byte %d: expected %s, found %s", offset+1, expected, quoteExcerpt(record[offset:]))
+}
