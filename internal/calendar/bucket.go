@@ -1,6 +1,7 @@
 package calendar
 
 import (
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -23,10 +24,10 @@ func NewBin(stride, origin int64) Bucket {
 	return Bucket{Stride: stride, Phase: floorModulo(origin, stride)}
 }
 
-// NewTruncation returns the Bucket of date_trunc(unit, ..., zone), for a lowercase unit.
+// NewTruncation returns the Bucket of date_trunc(unit, ..., zone).
 func NewTruncation(unit string, zone Zone) (Bucket, error) {
 	var bucket Bucket
-	switch unit {
+	switch strings.ToLower(unit) {
 	case "microsecond", "microseconds":
 		bucket.Stride = 1
 	case "millisecond", "milliseconds":

@@ -5,6 +5,7 @@
 package calendar
 
 import (
+	"sort"
 	"strings"
 	"sync"
 	"time"
@@ -85,8 +86,17 @@ func (z Zone) ToInstant(local int64) int64 {
 	return local - z.GetOffset(local-Day)
 }
 
+// FindTransition returns the first instant in (first, last] whose offset differs
+// from that at first, given that there is at most one transition between them.
+func (z Zone) FindTransition(first, last int64) (int64, bool) {
+	offset := z.GetOffset(first)
+	distance := sort.Search(int(last-first)+1, func(distance int) bool { return z.GetOffset(first+int64(distance)) != offset })
+	return first + int64(distance), first+int64(distance) <= last
+}
+
 // Interval is a PostgreSQL interval. Months and days vary in length, so they are kept apart.
 type Interval struct {
+	_                          struct{} `cbor:",toarray"`
 	Months, Days, Microseconds int64
 }
 

@@ -27,6 +27,10 @@ func applyOuter(outer *plan.Outer, rows []row) (_ []row, err error) {
 }
 
 func joinSeries(series *plan.Series, rows []row) ([]row, error) {
+	zone, err := calendar.LoadZone(series.Zone)
+	if err != nil {
+		return nil, err
+	}
 	matches := map[value.Value][]row{}
 	for _, cells := range rows {
 		key := cells[series.JoinPosition-1]
@@ -34,8 +38,10 @@ func joinSeries(series *plan.Series, rows []row) ([]row, error) {
 	}
 	nullRows := []row{make(row, series.ColumnCount)}
 	joined := make([]row, 0, series.Count)
-	for index := range int64(series.Count) {
-		timestamp := value.NewInt(series.Start + index*series.Step)
+	instant := series.Start
+	for range series.Count {
+		timestamp := value.NewInt(instant)
+		instant = zone.Add(instant, series.Step)
 		partners, found := matches[timestamp]
 		if !found {
 			partners = nullRows

@@ -1,6 +1,9 @@
 package plan
 
-import "github.com/shardstat/shardstat/internal/value"
+import (
+	"github.com/shardstat/shardstat/internal/calendar"
+	"github.com/shardstat/shardstat/internal/value"
+)
 
 // Finish turns group rows into result rows, in the order of its fields. The zero
 // Finish returns the group rows. Rows that Order leaves tied are sorted by their
@@ -52,9 +55,12 @@ type Outer struct {
 // Start+Step, ... (Count of them) with the subquery's rows. A joined row is the
 // timestamp followed by the subquery's ColumnCount columns.
 type Series struct {
-	_           struct{} `cbor:",toarray"`
-	Start, Step int64
-	Count       int
+	_     struct{} `cbor:",toarray"`
+	Start int64
+	Step  calendar.Interval
+	// Zone names the zone in which days and months of Step are added.
+	Zone  string
+	Count int
 	// JoinPosition is the subquery's column that must equal the timestamp.
 	JoinPosition int
 	ColumnCount  int
