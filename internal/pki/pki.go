@@ -1,0 +1,145 @@
+// Package pki creates and loads the certificates of a cluster: one private
+// certificate authority, and one certificate that is a node's identity.
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// The files of a certificate directory. A node needs all but AuthorityKeyFile; a client needs only AuthorityFile.
+const (
+	AuthorityFile    = "ca.crt"
+	AuthorityKeyFile = "ca.key"
+	NodeFile         = "node.crt"
+	NodeKeyFile      = "node.key"
+)
+
+const (
+	// nodeServerName is in every node certificate. Nodes verify it instead of
+	// each other's addresses, so a node can move without a new certificate.
+	nodeServerName    = "node.shardstat.internal"
+	authorityLifetime = 10 * 365 * 24 * time.Hour
+	// clockSkew backdates certificates.
+	clockSkew = time.Hour
+)
+
+// Create writes a node certificate to directory, valid for lifetime. Clients
+// accept it for loopback and for hosts, which are names, wildcards or IP
+// addresses. The authority in directory signs it, and is created if missing.
+func Create(directory string, hosts []string, lifetime time.Duration) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	authority, err := loadOrCreateAuthority(directory)
+	if err != nil {
+		return err
+	}
+	template := newTemplate("shardstat node", lifetime)
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	for _, host := range append([]string{nodeServerName, "localhost", "127.0.0.1", "::1"}, hosts...) {
+		if address := net.ParseIP(host); address != nil {
+			template.IPAddresses = append(template.IPAddresses, address)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return issueCertificate(template, &authority, filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile))
+}
+
+func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
+	certificatePath, keyPath := filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile)
+	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+		template := newTemplate("shardstat authority", authorityLifetime)
+		template.KeyUsage = x509.KeyUsageCertSign
+		template.IsCA, template.BasicConstraintsValid, template.MaxPathLenZero = true, true, true
+		if err := issueCertificate(template, nil, certificatePath, keyPath); err != nil {
+			return tls.Certificate{}, err
+		}
+	}
+	return tls.LoadX509KeyPair(certificatePath, keyPath)
+}
+
+func newTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: now.Add(-clockSkew), NotAfter: now.Add(lifetime)}
+}
+
+// issueCertificate writes a new key and its certificate, which is self-signed if signer is nil.
+func issueCertificate(template *x509.Certificate, signer *tls.Certificate, certificatePath, keyPath string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
+	if err != nil {
+		return fmt.Errorf("create %s: %w", certificatePath, err)
+	}
+	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
+		return err
+	}
+	return os.WriteFile(certificatePath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
+}
+
+// Identity is a node's certificate, and the authority that it trusts.
+type Identity struct {
+	certificate tls.Certificate
+	authorities *x509.CertPool
+}
+
+// Load reads the identity in directory, and checks that the authority accepts it now.
+func Load(directory string) (*Identity, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile))
+	if err != nil {
+		return nil, fmt.Errorf("load the node certificate in %s: %w", directory, err)
+	}
+	encodedAuthority, err := os.ReadFile(filepath.Join(directory, AuthorityFile))
+	if err != nil {
+		return nil, err
+	}
+	authorities := x509.NewCertPool()
+	authorities.AppendCertsFromPEM(encodedAuthority)
+	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, DNSName: nodeServerName}); err != nil {
+		return nil, fmt.Errorf("verify %s against %s in %s: %w", NodeFile, AuthorityFile, directory, err)
+	}
+	return &Identity{certificate: certificate, authorities: authorities}, nil
+}
+
+// NewPeerConfig returns the mutual TLS configuration for both ends of a connection between nodes.
+// Like NewServerConfig, it returns nil for a nil Identity.
+func (i *Identity) NewPeerConfig() *tls.Config {
+	config := i.NewServerConfig()
+	if config != nil {
+		config.ServerName, config.RootCAs = nodeServerName, i.authorities
+		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, i.authorities
+	}
+	return config
+}
+
+// NewServerConfig returns the configuration of a port for clients, which present tokens instead of certificates.
+func (i *Identity) NewServerConfig() *tls.Config {
+	if i == nil {
+		return nil
+	}
+	return &tls.Config{Certificates: []tls.Certificate{i.certificate}, MinVersion: tls.VersionTLS12}
+}

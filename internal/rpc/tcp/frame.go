@@ -1,0 +1,115 @@
+package tcp
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// A frame is a little-endian header and a payload. The checksum is the CRC-32C of all that follows it.
+//
+//	0          4        8         12     13       14
+//	| checksum | length | call ID | kind | method | payload (length bytes)
+const headerBytes = 14
+
+// MaxMessageBytes is the largest request or reply.
+const MaxMessageBytes = 256 << 20
+
+type frameKind uint8
+
+// The dialing side sends hello, request and cancel frames. The accepting side
+// answers each hello and each request with exactly one reply or error frame.
+const (
+	helloFrame frameKind = iota + 1
+	requestFrame
+	cancelFrame
+	replyFrame
+	errorFrame
+)
+
+type callID uint32
+
+type frame struct {
+	id      callID
+	kind    frameKind
+	method  rpc.Method
+	payload []byte
+	// meter, if set, is charged when the frame's first byte is written.
+	meter *rpc.Meter
+}
+
+func updateChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), data)
+}
+
+// encode fills buffer with the header and the start of the payload. It returns
+// the filled part, and the rest of the payload.
+func (f *frame) encode(buffer []byte) (head, tail []byte) {
+	binary.LittleEndian.PutUint32(buffer[4:], uint32(len(f.payload)))
+	binary.LittleEndian.PutUint32(buffer[8:], uint32(f.id))
+	buffer[12], buffer[13] = byte(f.kind), byte(f.method)
+	copied := copy(buffer[headerBytes:], f.payload)
+	head, tail = buffer[:headerBytes+copied], f.payload[copied:]
+	binary.LittleEndian.PutUint32(buffer, updateChecksum(updateChecksum(0, head[4:]), tail))
+	return head, tail
+}
+
+// readFrame reads one frame, whose payload is a new slice of at most maxPayloadBytes.
+func readFrame(reader *bufio.Reader, maxPayloadBytes uint32) (frame, error) {
+	header, err := reader.Peek(headerBytes)
+	if err != nil {
+		return frame{}, err
+	}
+	expectedChecksum, length := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	if length > maxPayloadBytes {
+		return frame{}, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxPayloadBytes)
+	}
+	received := frame{
+		id:      callID(binary.LittleEndian.Uint32(header[8:])),
+		kind:    frameKind(header[12]),
+		method:  rpc.Method(header[13]),
+		payload: make([]byte, length),
+	}
+	checksum := updateChecksum(0, header[4:])
+	_, _ = reader.Discard(headerBytes) // Peek has buffered them.
+	if _, err := io.ReadFull(reader, received.payload); err != nil {
+		return frame{}, err
+	}
+	if checksum = updateChecksum(checksum, received.payload); checksum != expectedChecksum {
+		return frame{}, fmt.Errorf("frame checksum is %#08x, expected %#08x", checksum, expectedChecksum)
+	}
+	return received, nil
+}
+
+// newAnswer returns the frame that carries a handler's result. An error's payload is "code message".
+func newAnswer(id callID, method rpc.Method, reply []byte, err error) frame {
+	if err == nil {
+		err = checkMessageSize("reply", method, reply)
+	}
+	if err != nil {
+		return frame{id: id, kind: errorFrame, method: method, payload: []byte(string(errcode.Get(err)) + " " + err.Error())}
+	}
+	return frame{id: id, kind: replyFrame, method: method, payload: reply}
+}
+
+// decodeAnswer is the inverse of newAnswer.
+func (f *frame) decodeAnswer() ([]byte, error) {
+	if f.kind == replyFrame {
+		return f.payload, nil
+	}
+	code, message, _ := strings.Cut(string(f.payload), " ")
+	return nil, errcode.New(errcode.Code(code), "%s", message)
+}
+
+func checkMessageSize(direction string, method rpc.Method, message []byte) error {
+	if len(message) > MaxMessageBytes {
+		return errcode.New(errcode.TooLarge, "%s of method %d has %d bytes; the limit is %d", direction, method, len(message), MaxMessageBytes)
+	}
+	return nil
+}

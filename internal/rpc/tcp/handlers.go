@@ -1,0 +1,118 @@
+package tcp
+
+import (
+	"context"
+	"log/slog"
+	"runtime/debug"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	// MaxRunningHandlers limits the calls that one node serves at a time.
+	MaxRunningHandlers = 16384
+	// maxIdleGoroutines is the number of goroutines kept between calls, with the stacks that they have grown.
+	maxIdleGoroutines = 4
+)
+
+// task is one call to serve.
+type task struct {
+	ctx       context.Context
+	id        callID
+	method    rpc.Method
+	request   []byte
+	responder interface{ respond(answer frame) }
+}
+
+// handlerPool runs each task on a goroutine of its own.
+type handlerPool struct {
+	mux    *rpc.Mux
+	logger *slog.Logger
+	// handoff passes a task to an idle goroutine.
+	handoff    chan task
+	goroutines sync.WaitGroup
+
+	mutex                   sync.Mutex
+	runningCount, idleCount int
+	closed                  bool
+}
+
+func newHandlerPool(mux *rpc.Mux, logger *slog.Logger) *handlerPool {
+	return &handlerPool{mux: mux, logger: logger, handoff: make(chan task, maxIdleGoroutines)}
+}
+
+// start never blocks. The task is answered exactly once, with a refusal if need be.
+func (p *handlerPool) start(next task) {
+	if err := p.tryStart(next); err != nil {
+		next.responder.respond(newAnswer(next.id, next.method, nil, err))
+	}
+}
+
+func (p *handlerPool) tryStart(next task) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case p.closed:
+		return errClosed
+	case p.runningCount >= MaxRunningHandlers:
+		return errcode.New(errcode.Overloaded, "node is serving %d calls, which is its limit", p.runningCount)
+	case p.idleCount > 0:
+		p.idleCount--
+		p.handoff <- next
+	default:
+		p.goroutines.Add(1)
+		go p.serveTasks(next)
+	}
+	p.runningCount++
+	return nil
+}
+
+func (p *handlerPool) serveTasks(current task) {
+	defer p.goroutines.Done()
+	for found := true; found; current, found = p.waitForTask() {
+		reply, err := p.invokeHandler(&current)
+		current.responder.respond(newAnswer(current.id, current.method, reply, err))
+		current = task{} // An idle goroutine must not retain the request.
+	}
+}
+
+func (p *handlerPool) waitForTask() (next task, found bool) {
+	p.mutex.Lock()
+	p.runningCount--
+	staysIdle := p.idleCount+len(p.handoff) < maxIdleGoroutines
+	if staysIdle {
+		p.idleCount++
+	}
+	p.mutex.Unlock()
+	if staysIdle {
+		next, found = <-p.handoff
+	}
+	return next, found
+}
+
+// invokeHandler turns the panic of a query handler into an error, because one
+// query runs on every worker and changes nothing. Any other panic ends the process.
+func (p *handlerPool) invokeHandler(current *task) (reply []byte, err error) {
+	if getPurpose(current.method) == Query {
+		defer func() {
+			if cause := recover(); cause != nil {
+				p.logger.Error("handler panicked", "method", current.method, "cause", cause, "stack", string(debug.Stack()))
+				err = errcode.New(errcode.Internal, "handler of method %d panicked: %v", current.method, cause)
+			}
+		}()
+	}
+	return p.mux.Serve(current.ctx, current.method, current.request)
+}
+
+// close waits for the running handlers.
+func (p *handlerPool) close() {
+	p.mutex.Lock()
+	if !p.closed {
+		p.closed = true
+		close(p.handoff)
+	}
+	p.mutex.Unlock()
+	p.goroutines.Wait()
+}
