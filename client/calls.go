@@ -18,6 +18,13 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return callJSON[Status](ctx, c, http.MethodGet, "/v1/status", nil)
 }
 
+// GetMetrics returns one server's metrics in the Prometheus text format.
+func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
+	var metrics []byte
+	err := c.call(ctx, http.MethodGet, "/metrics", nil, &metrics)
+	return metrics, err
+}
+
 // ListTables returns the definition of every table.
 func (c *Client) ListTables(ctx context.Context) ([]Table, error) {
 	var list TableList

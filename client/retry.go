@@ -34,7 +34,7 @@ type request struct {
 	target string
 	header http.Header
 	body   []byte
-	// result receives the JSON body of a successful response, unless it is nil.
+	// result receives the body of a successful response: as is if it is a *[]byte, else decoded from JSON.
 	result any
 	// probeTimeout doubles whenever it expires, so that a request still
 	// completes when every node is slow.
@@ -153,6 +153,10 @@ func (c *Client) roundTrip(ctx context.Context, server string, request *request)
 	case response.StatusCode >= http.StatusMultipleChoices:
 		return decodeError(response.StatusCode, body)
 	case request.result == nil:
+		return nil
+	}
+	if rawResult, isRaw := request.result.(*[]byte); isRaw {
+		*rawResult = body
 		return nil
 	}
 	if err := json.Unmarshal(body, request.result); err != nil {

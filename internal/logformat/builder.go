@@ -217,16 +217,17 @@ func (b *builder) discardPartialRow() {
 	}
 }
 
-// rejectRecord quarantines the record that caused err, or returns the error that ends the parse.
-func (b *builder) rejectRecord(err error, reject Reject, record []byte) error {
+// rejectRecord quarantines the record that caused err, or returns the error
+// that ends the parse. unit says what reject.Line counts: "line" or "row".
+func (b *builder) rejectRecord(err error, unit string, reject Reject, record []byte) error {
 	recordErr, isRecordError := errors.AsType[*recordError](err)
 	switch {
 	case !isRecordError:
-		return fmt.Errorf("line %d: %w", reject.Line, err)
+		return fmt.Errorf("%s %d: %w", unit, reject.Line, err)
 	case !b.options.Quarantine:
-		return recordErr.locate("line", reject.Line)
+		return recordErr.locate(unit, reject.Line)
 	case len(b.rejects) == MaxRejects:
-		return errcode.New(errcode.TooLarge, "more than %d bad records in one batch; %w", MaxRejects, recordErr.locate("line", reject.Line))
+		return errcode.New(errcode.TooLarge, "more than %d bad records in one batch; %w", MaxRejects, recordErr.locate(unit, reject.Line))
 	}
 	reject.Column, reject.Message = recordErr.column, recordErr.Error()
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)

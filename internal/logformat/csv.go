@@ -19,10 +19,10 @@ type csvSyntax struct {
 }
 
 func (s *csvSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
-	start, end = findLine(data, s.newline, isFinal)
-	if s.fieldCount == 1 && s.emptyRows != SkipEmptyRows && (start > 0 || (end == 0 && s.emptyRows == StoreEmptyRows)) {
-		// With one field, a blank line is how a NULL is written.
-		return 0, bytes.IndexByte(data, s.newline) + 1
+	if s.fieldCount == 1 {
+		end = s.measureSingleFieldLine(data, isFinal)
+	} else {
+		start, end = findLine(data, s.newline, isFinal)
 	}
 	for offset := start; ; {
 		quote := bytes.IndexByte(data[offset:end], '"')
@@ -49,6 +49,26 @@ func (s *csvSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
 	}
 }
 
+// measureSingleFieldLine is findLine for records of one field, where an empty
+// line is how a NULL is written. Unless Options.EmptyRows decides, a run of
+// empty lines is padding at the end of data, and one bad record elsewhere.
+func (s *csvSyntax) measureSingleFieldLine(data []byte, isFinal bool) int {
+	if s.emptyRows == "" {
+		emptyLength := len(data) - len(bytes.TrimLeft(data, "\r\n"))
+		if emptyLength == len(data) {
+			return 0
+		}
+		if length := bytes.LastIndexByte(data[:emptyLength], s.newline) + 1; length > 0 {
+			return length
+		}
+	}
+	length := bytes.IndexByte(data, s.newline) + 1
+	if length == 0 && isFinal {
+		return len(data)
+	}
+	return length
+}
+
 // isFieldStart reports whether a field starts after prefix, which ends outside quotes.
 func (s *csvSyntax) isFieldStart(prefix []byte) bool {
 	if s.skipsSpace {
@@ -72,7 +92,7 @@ func measureQuoted(text []byte) int {
 
 var (
 	errEmptyRow = errors.New("the row has no value: set option empty_rows to skip if it is padding, or to null if it is a record")
-	// errOpenQuote ends the input even with quarantine, because the field has consumed all later records.
+	// errOpenQuote ends the input even with quarantine, because the field has consumed later records.
 	errOpenQuote = newInputError("a quoted field has no closing quote")
 )
 
@@ -121,7 +141,7 @@ func (s *csvSplitter) splitFields(record []byte) error {
 				return errOpenQuote
 			}
 			if length < len(record) && record[length] != s.delimiter {
-				return newRecordError("field %d has text after its closing quote: %s; write a quote inside a field twice", len(s.cells)+1, quoteExcerpt(record))
+				return s.newStrayQuoteError(record, length)
 			}
 			s.cells = append(s.cells, cell{kind: inputCell, text: s.unquote(record[1 : length-1])})
 		} else {
@@ -139,6 +159,14 @@ func (s *csvSplitter) splitFields(record []byte) error {
 		}
 		record = record[length+1:]
 	}
+}
+
+// newStrayQuoteError describes a field whose first quotedLength bytes are quoted and followed by more text.
+func (s *csvSplitter) newStrayQuoteError(field []byte, quotedLength int) error {
+	if bytes.IndexByte(field[:quotedLength], s.newline) >= 0 {
+		return errOpenQuote
+	}
+	return newRecordError("field %d has text after its closing quote: %s; write a quote inside a field twice", len(s.cells)+1, quoteExcerpt(field))
 }
 
 // unquote halves each pair of quotes in text.

@@ -2,7 +2,6 @@ package logformat
 
 import (
 	"bytes"
-	"errors"
 
 	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -168,18 +167,19 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int) (result Result, trail
 		record := trimTerminator(chunk[start:offset])
 		if err := builder.appendRecord(record, split); err != nil {
 			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
-			if err := builder.rejectRecord(err, Reject{Line: line, Offset: start}, record); err != nil {
+			if err := builder.rejectRecord(err, "line", Reject{Line: line, Offset: start}, record); err != nil {
 				return Result{}, nil, err
 			}
 		}
 	}
 }
 
-var errLongRecord = errors.New("record is longer than the limit of 1 MiB")
+// ErrLongRecord ends an input even with quarantine, which could not store the record.
+var ErrLongRecord = errcode.New(errcode.TooLarge, "record is longer than the limit of 1 MiB, or has a quote or bracket that is not closed")
 
 func (b *builder) appendRecord(record []byte, split splitter) error {
 	if len(record) > MaxRecordBytes {
-		return &recordError{cause: errLongRecord}
+		return ErrLongRecord
 	}
 	cells, err := split(record)
 	if err != nil || cells == nil {

@@ -82,10 +82,10 @@ func (e *recordError) Error() string {
 	return fmt.Sprintf("value %s %s", quoteExcerpt(e.value), e.cause)
 }
 
-// locate returns the error with its position, where unit is "line" or "row".
+// locate returns the error with its position.
 func (e *recordError) locate(unit string, number int) error {
 	code := errcode.InvalidInput
-	if errors.Is(e.cause, errLongRecord) || errors.Is(e.cause, errLongText) {
+	if errors.Is(e.cause, errLongText) {
 		code = errcode.TooLarge
 	}
 	if e.column == "" {
