@@ -68,7 +68,8 @@ func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
 		}
 	}
 	encoded[len(magic)] = 9
-	require.ErrorContains(t, Verify(encoded), "version 9")
+	_, err := CountRows(encoded)
+	require.ErrorContains(t, err, "version 9")
 }
 
 func FuzzDecode(f *testing.F) {

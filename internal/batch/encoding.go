@@ -66,8 +66,18 @@ func putVector(writer *wire.Writer, vector *Vector) {
 	writer.PutBytes(s2.Encode(nil, vector.TextBytes))
 }
 
-// Verify checks the version and the checksum of encoded, without decoding it.
-func Verify(encoded []byte) error {
+// CountRows checks the version and the checksum of encoded, and returns its
+// row count without decoding the vectors.
+func CountRows(encoded []byte) (int, error) {
+	if err := verifyHeader(encoded); err != nil {
+		return 0, err
+	}
+	return readRowCount(wire.NewReader(encoded[headerBytes:])), nil
+}
+
+func readRowCount(reader *wire.Reader) int { return int(min(reader.ReadUint(), math.MaxInt32)) }
+
+func verifyHeader(encoded []byte) error {
 	switch {
 	case len(encoded) < headerBytes || !bytes.HasPrefix(encoded, []byte(magic)):
 		return errcode.New(errcode.InvalidInput, "encoded batch does not start with %q and a checksum", magic)
@@ -83,11 +93,11 @@ func Verify(encoded []byte) error {
 // satisfies the invariants of Batch and the size limits, which are checked before
 // memory is allocated. The result does not refer to encoded.
 func Decode(encoded []byte) (*Batch, error) {
-	if err := Verify(encoded); err != nil {
+	if err := verifyHeader(encoded); err != nil {
 		return nil, err
 	}
 	reader := wire.NewReader(encoded[headerBytes:])
-	rowCount, vectorCount := int(min(reader.ReadUint(), math.MaxInt32)), reader.ReadCount()
+	rowCount, vectorCount := readRowCount(reader), reader.ReadCount()
 	if err := checkDimensions(rowCount, vectorCount); err != nil {
 		return nil, err
 	}

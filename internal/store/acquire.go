@@ -1,0 +1,152 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wal"
+)
+
+// Acquire returns verified slices that hold exactly the batches of ranges, in
+// order. They stay valid until release is called, once. If a batch is missing or
+// corrupt, the error is errcode.ShardUnavailable.
+//
+// A range comes from the catalog, so it proves that its batches are committed.
+func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (acquired []segment.Slice, release func(), err error) {
+	var retained []*part
+	for _, batchRange := range ranges {
+		if batchRange.Start >= batchRange.End {
+			continue
+		}
+		r, parts, err := s.retainRange(ctx, batchRange)
+		if err == nil {
+			retained = append(retained, parts...)
+			acquired, err = r.appendSlices(acquired, parts, batchRange.Span)
+		}
+		if err != nil {
+			releaseParts(retained)
+			return nil, nil, err
+		}
+	}
+	return acquired, func() { releaseParts(retained) }, nil
+}
+
+func (r *replica) appendSlices(acquired []segment.Slice, parts []*part, span snapshot.Span) ([]segment.Slice, error) {
+	for _, p := range parts {
+		verified, err := p.getSegment()
+		if err != nil {
+			return nil, r.markDamaged(err)
+		}
+		acquired = append(acquired, segment.Slice{
+			Segment:    verified,
+			StartBatch: int(max(span.Start, p.Start) - p.Start),
+			EndBatch:   int(min(span.End, p.End) - p.Start),
+		})
+	}
+	return acquired, nil
+}
+
+// retainRange returns the parts that cover a non-empty committed range, and
+// first indexes the tail if the range reaches into it.
+func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange) (*replica, []*part, error) {
+	r := s.findReplica(batchRange.Extent)
+	if r == nil {
+		return nil, nil, newMissingCopyError(batchRange.Extent)
+	}
+	for {
+		parts, err := r.retainIndexedParts(batchRange.Span)
+		if parts != nil || err != nil {
+			return r, parts, err
+		}
+		if err := r.indexTail(ctx, batchRange.End); err != nil {
+			return nil, nil, err
+		}
+		s.scheduleCompaction(r)
+	}
+}
+
+// retainIndexedParts returns nil if span reaches into the tail.
+func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if end := r.getEndLocked(); end < span.End {
+		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)
+	}
+	r.committedEnd, r.wasRead = max(r.committedEnd, span.End), true
+	if getPartsEnd(r.parts) < span.End {
+		return nil, nil
+	}
+	first := sort.Search(len(r.parts), func(index int) bool { return r.parts[index].End > span.Start })
+	last := sort.Search(len(r.parts), func(index int) bool { return r.parts[index].End >= span.End })
+	parts := r.parts[first : last+1]
+	retainParts(parts)
+	return parts, nil
+}
+
+// indexTail builds one in-memory part from the start of the tail, unless the
+// parts already reach end. The batches below end must be committed.
+func (r *replica) indexTail(ctx context.Context, end snapshot.Sequence) error {
+	return r.indexLock.runLocked(ctx, func() error {
+		r.mutex.Lock()
+		start := getPartsEnd(r.parts)
+		records := r.tail[:min(len(r.tail), max(0, int(end)-int(start)))]
+		r.mutex.Unlock()
+		if len(records) == 0 {
+			return nil
+		}
+		batches, err := r.readBatches(records)
+		if err != nil {
+			return err
+		}
+		span := snapshot.Span{Start: start, End: start + snapshot.Sequence(len(batches))}
+		built := newPart(span, segment.Build(batches, segment.Options{}), nil)
+
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.parts, r.tail = append(slices.Clip(r.parts), built), r.tail[len(batches):]
+		return nil
+	})
+}
+
+// readBatches decodes a non-empty prefix of records: as many as are in the first
+// one's file and fit one build.
+func (r *replica) readBatches(records []logRecord) ([]*batch.Batch, error) {
+	id := r.getLogID(records[0].logStart)
+	data, unmap, err := r.store.config.FS.Map(r.store.getPath(id))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, r.markDamaged(err)
+	} else if err != nil {
+		return nil, errcode.New(errcode.ShardUnavailable, "read extent %d: %w", r.extent, err)
+	}
+	defer unmap()
+	var batches []*batch.Batch
+	rowCount, memoryBytes, policy := 0, 0, &r.store.config.Policy
+	for _, record := range records {
+		if record.logStart != id.Start || rowCount >= policy.BuildRows || memoryBytes >= policy.BuildBytes {
+			break
+		}
+		decoded, err := decodeRecord(data, record.offset)
+		if err != nil {
+			return nil, r.markDamaged(fmt.Errorf("%s at offset %d: %w", id.formatName(), record.offset, err))
+		}
+		batches = append(batches, decoded)
+		rowCount, memoryBytes = rowCount+decoded.RowCount, memoryBytes+decoded.GetMemoryBytes()
+	}
+	return batches, nil
+}
+
+func decodeRecord(data []byte, offset int) (*batch.Batch, error) {
+	encoded, _, err := wal.ReadRecord(data, offset)
+	if err != nil {
+		return nil, err
+	}
+	return batch.Decode(encoded)
+}

@@ -1,0 +1,232 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wal"
+)
+
+// firstRecordOffset is the offset of the first batch in a log file.
+const firstRecordOffset = wal.RecordOverhead + headerBytes
+
+// logRecord locates one batch. The bytes stay in the file, so that a backlog costs no heap.
+type logRecord struct {
+	logStart               snapshot.Sequence
+	offset, size, rowCount int
+	appendTime             time.Time
+}
+
+// Group is consecutive batches of one extent, each as batch.Encode returns it.
+type Group struct {
+	Extent  snapshot.ExtentID `cbor:"1,keyasint"`
+	Start   snapshot.Sequence `cbor:"2,keyasint"`
+	Batches [][]byte          `cbor:"3,keyasint"`
+}
+
+// Append makes group durable. The group must start at the end of the copy; a
+// repeated group succeeds without effect. A writer sends a group only after the
+// previous one is committed, so Append implies Commit(group.Extent, group.Start).
+// After errcode.DiskUnavailable the copy refuses all appends.
+func (s *Store) Append(ctx context.Context, group *Group) error {
+	records := make([]logRecord, len(group.Batches))
+	for index, encoded := range group.Batches {
+		rowCount, err := batch.CountRows(encoded)
+		if err != nil {
+			return err
+		}
+		records[index] = logRecord{size: wal.RecordOverhead + len(encoded), rowCount: rowCount}
+	}
+	r := s.findReplica(group.Extent)
+	if group.Start == 0 {
+		r = s.findOrAddReplica(group.Extent)
+	}
+	if r == nil {
+		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, of which this worker has no copy", group.Start, group.Extent)
+	}
+	if err := r.throttleAppend(ctx); err != nil {
+		return err
+	}
+	defer s.scheduleCompaction(r)
+	return r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, records) })
+}
+
+// throttleAppend slows a writer that outruns compaction.
+func (r *replica) throttleAppend(ctx context.Context) error {
+	const throttleDelay, backlogBuildCount = 250 * time.Millisecond, 8
+	r.mutex.Lock()
+	rowCount := countRows(r.tail)
+	r.mutex.Unlock()
+	if rowCount < backlogBuildCount*r.store.config.Policy.BuildRows {
+		return nil
+	}
+	return sleep(ctx, throttleDelay)
+}
+
+func countRows(records []logRecord) int {
+	rowCount := 0
+	for index := range records {
+		rowCount += records[index].rowCount
+	}
+	return rowCount
+}
+
+// appendGroup requires logLock.
+func (r *replica) appendGroup(group *Group, records []logRecord) error {
+	groupEnd := group.Start + snapshot.Sequence(len(records))
+	r.mutex.Lock()
+	end, readOnly := r.getEndLocked(), r.readOnly
+	r.mutex.Unlock()
+	switch {
+	case readOnly:
+		return errcode.New(errcode.Conflict, "copy of extent %d is read-only", r.extent)
+	case groupEnd <= end:
+		return nil
+	case group.Start != end:
+		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, whose copy ends at batch %d", group.Start, r.extent, end)
+	}
+	if err := r.writeLog(group); err != nil {
+		r.closeLog()
+		r.mutex.Lock()
+		r.readOnly = true
+		r.mutex.Unlock()
+		return r.store.recordDiskFailure(err)
+	}
+
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	log := &r.logs[len(r.logs)-1]
+	log.End, r.lastAppend, r.committedEnd = groupEnd, time.Now(), max(r.committedEnd, group.Start)
+	for _, record := range records {
+		record.logStart, record.offset, record.appendTime = log.Start, r.logBytes, r.lastAppend
+		r.logBytes += record.size
+		r.tail = append(r.tail, record)
+	}
+	return nil
+}
+
+// writeLog requires logLock.
+func (r *replica) writeLog(group *Group) error {
+	if r.logWriter != nil {
+		return r.logWriter.Append(group.Batches)
+	}
+	r.mutex.Lock()
+	r.logs = append(r.logs, snapshot.Span{Start: group.Start, End: group.Start})
+	r.mutex.Unlock()
+	id := r.getLogID(group.Start)
+	var err error
+	if r.logWriter, err = wal.Create(r.store.config.FS, r.store.getPath(id)); err != nil {
+		return err
+	}
+	r.logBytes = firstRecordOffset
+	return r.logWriter.Append(slices.Concat([][]byte{encodeHeader(id)}, group.Batches))
+}
+
+// closeLog makes the next append start a new file. It requires logLock.
+func (r *replica) closeLog() {
+	if r.logWriter != nil {
+		_ = r.logWriter.Close() // Everything that was acknowledged has been synced.
+		r.logWriter = nil
+	}
+}
+
+// trimLogs closes the current log, and removes the files that durable parts have
+// made redundant. The caller holds fileLock.
+func (r *replica) trimLogs(ctx context.Context) error {
+	err := r.logLock.runLocked(ctx, func() error {
+		r.closeLog()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		durableEnd := getPartsEnd(getDurableParts(r.parts))
+		if r.sealed && durableEnd == r.committedEnd {
+			r.logs, r.tail = nil, nil // The rest will never be committed.
+		}
+		r.logs = slices.DeleteFunc(r.logs, func(log snapshot.Span) bool { return log.End <= durableEnd })
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.removeUnusedFiles()
+}
+
+// scanLog returns the valid prefix of a log file.
+func (s *Store) scanLog(id fileID) ([]logRecord, error) {
+	data, unmap, err := s.config.FS.Map(s.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	defer unmap()
+	header, offset, err := wal.ReadRecord(data, 0)
+	if err != nil {
+		return nil, fmt.Errorf("header of %s: %w", id.formatName(), err)
+	}
+	if err := checkHeader(header, id); err != nil {
+		return nil, err
+	}
+	var records []logRecord
+	for {
+		encoded, nextOffset, err := wal.ReadRecord(data, offset)
+		if err != nil {
+			return records, nil
+		}
+		rowCount, err := batch.CountRows(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("%s at offset %d: %w", id.formatName(), offset, err)
+		}
+		records = append(records, logRecord{logStart: id.Start, offset: offset, size: nextOffset - offset, rowCount: rowCount})
+		offset = nextOffset
+	}
+}
+
+// Commit tells the store that the catalog has committed the batches of extent below end.
+func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
+	if r := s.findReplica(extent); r != nil {
+		r.mutex.Lock()
+		r.committedEnd = max(r.committedEnd, min(end, r.getEndLocked()))
+		r.mutex.Unlock()
+		s.scheduleCompaction(r)
+	}
+}
+
+// Seal tells the store the final length of extent. It fails unless the copy holds
+// that many batches without known damage.
+func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
+	r := s.findReplica(extent)
+	if r == nil {
+		return newMissingCopyError(extent)
+	}
+	return r.seal(batchCount)
+}
+
+func (r *replica) seal(batchCount snapshot.Sequence) error {
+	r.mutex.Lock()
+	end, wasSealed := r.getEndLocked(), r.sealed
+	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, end)), true, true
+	r.damaged = r.damaged || end < batchCount
+	isDamaged := r.damaged
+	r.mutex.Unlock()
+	if isDamaged {
+		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches", r.extent, end, batchCount)
+	}
+	if !wasSealed {
+		r.store.scheduleCompaction(r)
+	}
+	return nil
+}
+
+func newMissingCopyError(extent snapshot.ExtentID) error {
+	return errcode.New(errcode.ShardUnavailable, "this worker has no copy of extent %d", extent)
+}
+
+func (s *Store) recordDiskFailure(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastDiskFailure = time.Now()
+	return errcode.New(errcode.DiskUnavailable, "disk write failed: %w", cause)
+}

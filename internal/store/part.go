@@ -1,0 +1,95 @@
+package store
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/vfs"
+)
+
+// part is a segment with its position in an extent. It is immutable, and
+// reference-counted so that a merge or a delete never unmaps it under a query.
+type part struct {
+	snapshot.Span
+	data []byte
+	// unmap is nil for a part that is only in memory.
+	unmap          func()
+	referenceCount atomic.Int32
+	// open verifies data on its first call.
+	open func() (*segment.Segment, error)
+	// corrupt is set if data fails verification after it has passed once.
+	corrupt atomic.Bool
+}
+
+// newPart returns a part with one reference.
+func newPart(span snapshot.Span, data []byte, unmap func()) *part {
+	p := &part{Span: span, data: data, unmap: unmap}
+	p.referenceCount.Store(1)
+	p.open = sync.OnceValues(func() (*segment.Segment, error) {
+		if err := segment.Verify(data); err != nil {
+			return nil, err
+		}
+		return segment.Open(data)
+	})
+	return p
+}
+
+func (p *part) isDurable() bool { return p.unmap != nil }
+
+// getSegment returns the verified segment. The caller holds a reference.
+func (p *part) getSegment() (*segment.Segment, error) {
+	opened, err := p.open()
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("segment of batches [%d, %d): %w", p.Start, p.End, err)
+	case p.corrupt.Load():
+		return nil, fmt.Errorf("segment of batches [%d, %d) fails its checksum", p.Start, p.End)
+	}
+	return opened, nil
+}
+
+// reverify is getSegment with a fresh check of data.
+func (p *part) reverify() (*segment.Segment, error) {
+	if segment.Verify(p.data) != nil {
+		p.corrupt.Store(true)
+	}
+	return p.getSegment()
+}
+
+func retainParts(parts []*part) {
+	for _, p := range parts {
+		p.referenceCount.Add(1)
+	}
+}
+
+func releaseParts(parts []*part) {
+	for _, p := range parts {
+		if p.referenceCount.Add(-1) == 0 && p.isDurable() {
+			p.unmap()
+		}
+	}
+}
+
+// mapPart maps a segment file and checks its header.
+func (s *Store) mapPart(id fileID) (*part, error) {
+	data, unmap, err := s.config.FS.Map(s.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	if err := checkHeader(data, id); err != nil {
+		unmap()
+		return nil, err
+	}
+	return newPart(id.Span, data[headerBytes:], unmap), nil
+}
+
+// writePart durably stores a segment, and returns it mapped.
+func (s *Store) writePart(id fileID, data []byte) (*part, error) {
+	if err := vfs.WriteFile(s.config.FS, s.getPath(id), encodeHeader(id), data); err != nil {
+		return nil, s.recordDiskFailure(err)
+	}
+	return s.mapPart(id)
+}
