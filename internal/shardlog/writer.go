@@ -1,0 +1,165 @@
+package shardlog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/schema"
+)
+
+const (
+	// A group takes batches while it is below maxGroupBytes and maxGroupBatches,
+	// and while their load ranges, which can be long, keep the commit below Raft's limit.
+	maxGroupBytes     = 4 << 20
+	maxGroupBatches   = 1024
+	maxGroupLoadBytes = 64 << 10
+	// maxStripedGroups is the number of groups that a hot shard has in flight.
+	maxStripedGroups = 8
+
+	day = 24 * time.Hour
+	// maxRotationDelay spreads the workers' daily seals over time.
+	maxRotationDelay = 5 * time.Minute
+)
+
+type shardKey struct {
+	table schema.TableID
+	shard string
+}
+
+// shardWriter divides one shard's batches into groups, and hands each to a stream.
+// Batches that arrive while the streams are busy form the next group, so an idle
+// writer adds no delay and a busy one shares each fsync and commit.
+//
+// The node's mutex guards all fields. len(queue) > 0 implies runningCount > 0.
+type shardWriter struct {
+	node *Node
+	key  shardKey
+
+	queue        []*pendingBatch
+	runningCount int
+	running      sync.WaitGroup
+	// home is the only stream while stripeCount is 0. Otherwise groups go round-robin
+	// to stripes[:stripeCount], so that any time window is spread over all of them.
+	home                    *stream
+	stripes                 []*stream
+	stripeCount, nextStripe int
+	// checkUntil is the time until which identities are checked before each append.
+	checkUntil time.Time
+}
+
+func (n *Node) enqueueBatch(key shardKey, pending *pendingBatch) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.writers == nil {
+		n.finishBatch(pending, AppendResult{}, n.newClosedError())
+		return
+	}
+	writer := n.writers[key]
+	if writer == nil {
+		writer = &shardWriter{node: n, key: key}
+		writer.home = &stream{writer: writer}
+		n.writers[key] = writer
+	}
+	writer.queue = append(writer.queue, pending)
+	writer.startGroupsLocked()
+}
+
+func (w *shardWriter) startGroupsLocked() {
+	for len(w.queue) > 0 {
+		idleStream := w.findIdleStreamLocked()
+		if idleStream == nil {
+			return
+		}
+		size := findGroupSize(w.queue)
+		group := slices.Clone(w.queue[:size])
+		w.queue = slices.Delete(w.queue, 0, size)
+		idleStream.isBusy = true
+		w.runningCount++
+		w.running.Add(1)
+		w.node.goroutines.Go(func() {
+			defer w.running.Done()
+			idleStream.writeGroup(group)
+			w.node.mutex.Lock()
+			defer w.node.mutex.Unlock()
+			idleStream.isBusy = false
+			w.runningCount--
+			w.startGroupsLocked()
+		})
+	}
+}
+
+func (w *shardWriter) findIdleStreamLocked() *stream {
+	if w.stripeCount == 0 && !w.home.isBusy {
+		return w.home
+	}
+	if w.runningCount >= maxStripedGroups {
+		return nil
+	}
+	for range w.stripeCount {
+		index := w.nextStripe % w.stripeCount
+		w.nextStripe = index + 1
+		if index == len(w.stripes) {
+			w.stripes = append(w.stripes, &stream{writer: w, isStripe: true})
+		}
+		if !w.stripes[index].isBusy {
+			return w.stripes[index]
+		}
+	}
+	return nil
+}
+
+// findGroupSize returns the number of batches, at least 1, that form the next group of queue.
+func findGroupSize(queue []*pendingBatch) int {
+	groupBytes, loadBytes := 0, 0
+	for index, pending := range queue {
+		groupBytes += len(pending.encoded)
+		if load := pending.summary.Identity.Load; load != nil {
+			loadBytes += len(load.ID) + len(load.Name) + len(load.StartDigest) + len(load.EndDigest)
+		}
+		isFull := groupBytes > maxGroupBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
+		if index > 0 && isFull {
+			return index
+		}
+	}
+	return len(queue)
+}
+
+// rotateDaily seals every extent soon after midnight UTC. That lets retention expire
+// whole extents, and frees the writers of shards that are no longer written.
+func (n *Node) rotateDaily(random *rand.Rand) {
+	for {
+		midnight := time.Now().Truncate(day).Add(day)
+		if sleep(n.ctx, time.Until(midnight)+time.Duration(random.Int64N(int64(maxRotationDelay)))) != nil {
+			return
+		}
+		for _, writer := range n.detachWriters() {
+			writer.running.Wait()
+			for _, idleStream := range append(writer.stripes, writer.home) {
+				idleStream.sealExtent()
+			}
+		}
+	}
+}
+
+// detachWriters returns the current writers, which get no further batches.
+func (n *Node) detachWriters() []*shardWriter {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	writers := slices.SortedFunc(maps.Values(n.writers), func(a, b *shardWriter) int {
+		return cmp.Or(cmp.Compare(a.key.table, b.key.table), cmp.Compare(a.key.shard, b.key.shard))
+	})
+	clear(n.writers)
+	return writers
+}
+
+// catalogTimeout covers several elections. After it, a client should try another worker.
+const catalogTimeout = 20 * time.Second
+
+func (n *Node) newCatalogContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(n.ctx, catalogTimeout)
+}
