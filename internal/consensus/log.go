@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// raftLog is the Raft state of a member, in memory. While the member replicates,
+// it is ahead of the log file by the writes in progress.
+type raftLog struct {
+	identity identity
+	// slot selects the checkpoint that belongs to this log.
+	slot       slot
+	term, vote uint64
+	// start is the last compacted entry: entries[i] has index start.Index+1+i.
+	start position
+	// entries is never modified in place, so a copy of the raftLog is a snapshot.
+	entries []*raftpb.Entry
+}
+
+func (l *raftLog) getLast() position {
+	last, _ := l.findPosition(l.start.Index + uint64(len(l.entries)))
+	return last
+}
+
+// findPosition returns the position at index, if start.Index <= index <= getLast().Index.
+func (l *raftLog) findPosition(index uint64) (position, bool) {
+	switch {
+	case index == l.start.Index:
+		return l.start, true
+	case index < l.start.Index || index > l.start.Index+uint64(len(l.entries)):
+		return position{}, false
+	}
+	return position{Term: l.entries[index-l.start.Index-1].GetTerm(), Index: index}, true
+}
+
+func (l *raftLog) hasPosition(expected position) bool {
+	found, ok := l.findPosition(expected.Index)
+	return ok && found == expected
+}
+
+// listEntriesAfter requires start.Index <= index <= getLast().Index.
+func (l *raftLog) listEntriesAfter(index uint64) []*raftpb.Entry {
+	return slices.Clip(l.entries[index-l.start.Index:])
+}
+
+// appendEntries appends consecutive entries, in place of any at or after the first one's index.
+func (l *raftLog) appendEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	if keptCount := entries[0].GetIndex() - l.start.Index - 1; keptCount < uint64(len(l.entries)) {
+		l.entries = slices.Clip(l.entries[:keptCount])
+	}
+	l.entries = append(l.entries, entries...)
+}
+
+// maybeCompact drops entries up to checkpointIndex, except the newest retainedCount
+// or retainedBytes of them. It acts only if it can drop as many as it retains,
+// which bounds the cost of rewriting the log file, and reports whether it did.
+func (l *raftLog) maybeCompact(checkpointIndex, retainedCount uint64, retainedBytes int) bool {
+	checkpointedCount := checkpointIndex - l.start.Index
+	droppedCount := checkpointedCount
+	for droppedCount > 0 && checkpointedCount-droppedCount < retainedCount && retainedBytes > 0 {
+		droppedCount--
+		retainedBytes -= len(l.entries[droppedCount].GetData())
+	}
+	if droppedCount == 0 || 2*droppedCount < checkpointedCount {
+		return false
+	}
+	l.start, _ = l.findPosition(l.start.Index + droppedCount)
+	l.entries = slices.Clone(l.entries[droppedCount:])
+	return true
+}
+
+// limitEntries returns the longest prefix of entries within maxBytes, but at least one entry.
+func limitEntries(entries []*raftpb.Entry, maxBytes uint64) []*raftpb.Entry {
+	const overheadBytes = 16
+	var totalBytes uint64
+	for index, entry := range entries {
+		totalBytes += uint64(len(entry.GetData()) + overheadBytes)
+		if index > 0 && totalBytes > maxBytes {
+			return entries[:index:index]
+		}
+	}
+	return slices.Clip(entries)
+}
+
+// raftStorage presents a raftLog as raft.Storage.
+type raftStorage struct {
+	log *raftLog
+	// commitIndex starts at the applied index. It is not stored: the leader supplies it again.
+	commitIndex uint64
+}
+
+func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.log.term), Vote: new(s.log.vote), Commit: new(s.commitIndex)}, s.buildConfState(), nil
+}
+
+func (s raftStorage) buildConfState() *raftpb.ConfState {
+	state := new(raftpb.ConfState)
+	for index := range s.log.identity.Names {
+		state.Voters = append(state.Voters, uint64(index+1))
+	}
+	return raftpb.EnsureConfState(state)
+}
+
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	if low <= s.log.start.Index {
+		return nil, raft.ErrCompacted
+	}
+	return limitEntries(s.log.listEntriesAfter(low - 1)[:high-low], maxBytes), nil
+}
+
+func (s raftStorage) Term(index uint64) (uint64, error) {
+	if index < s.log.start.Index {
+		return 0, raft.ErrCompacted
+	}
+	found, ok := s.log.findPosition(index)
+	if !ok {
+		return 0, raft.ErrUnavailable
+	}
+	return found.Term, nil
+}
+
+func (s raftStorage) LastIndex() (uint64, error) { return s.log.getLast().Index, nil }
+
+func (s raftStorage) FirstIndex() (uint64, error) { return s.log.start.Index + 1, nil }
+
+// Snapshot returns only a position. It tells a follower to fetch the state with copyMember.
+func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
+	start := s.log.start
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &start.Index, Term: &start.Term, ConfState: s.buildConfState()}}, nil
+}

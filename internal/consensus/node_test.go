@@ -1,0 +1,190 @@
+package consensus
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/vfs"
+)
+
+var scheduleCount = flag.Int("schedules", 40, "number of random fault schedules")
+
+func TestEveryMemberProposesAndPowerLossLosesNothing(t *testing.T) {
+	for _, memberCount := range []int{1, 2, 3, 5} {
+		runInitializedCluster(t, memberCount, func(c *testCluster) {
+			for range 3 {
+				for _, member := range c.members {
+					c.readCommands(member)
+					command := fmt.Sprint(c.random.Uint64())
+					id, err := member.node.Propose(c.t.Context(), []byte(command))
+					require.NoError(c.t, err)
+					c.recordAcknowledgement(id, command)
+				}
+				c.commitCommands(30)
+				c.crash(c.members...)
+				c.start(c.members...)
+				c.checkConvergence()
+			}
+		})
+	}
+}
+
+func TestProposeRefusesEmptyAndOversizedCommands(t *testing.T) {
+	runInitializedCluster(t, 1, func(c *testCluster) {
+		for size, expected := range map[int]errcode.Code{0: errcode.InvalidInput, MaxCommandBytes: "", MaxCommandBytes + 1: errcode.TooLarge} {
+			_, err := c.members[0].node.Propose(c.t.Context(), make([]byte, size))
+			require.Equal(c.t, expected, errcode.Get(err))
+		}
+	})
+}
+
+func TestProposalSurvivesFailover(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, followers := c.waitForLeader()
+		c.crash(leader)
+		id, err := followers[0].node.Propose(c.t.Context(), []byte("sent to the crashed leader"))
+		require.NoError(c.t, err)
+		c.recordAcknowledgement(id, "sent to the crashed leader")
+		c.checkConvergence()
+	})
+}
+
+func TestIsolatedLeaderCommitsNothing(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, _ := c.waitForLeader()
+		c.isolate(leader)
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(leader.node.WaitForBarrier(c.t.Context())))
+		c.commitCommands(3)
+		c.network.Heal()
+		c.checkConvergence()
+	})
+}
+
+func TestSlowFsyncCausesNoElection(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, _ := c.waitForLeader()
+		term := leader.node.GetStatus().Term
+		for _, member := range c.members {
+			member.disk.fs.SetFaultHook(func(operation vfs.Operation, name string) error {
+				if operation == vfs.OperationSync && strings.Contains(name, logFileName) {
+					time.Sleep(2 * time.Second)
+				}
+				return nil
+			})
+		}
+		c.commitCommands(5)
+		require.Equal(c.t, term, leader.node.GetStatus().Term)
+	})
+}
+
+func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, followers := c.waitForLeader()
+		for _, follower := range followers {
+			follower.disk.fs.SetFaultHook(func(operation vfs.Operation, _ string) error {
+				if operation == vfs.OperationSync {
+					return errors.New("input/output error")
+				}
+				return nil
+			})
+		}
+		require.Error(c.t, leader.node.WaitForBarrier(c.t.Context()))
+		for _, follower := range followers {
+			follower.disk.fs.SetFaultHook(nil)
+		}
+		c.commitCommands(3)
+		c.checkConvergence()
+	})
+}
+
+func TestLaggingFollowerCopiesChunkedStateToRestoreQuorum(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, followers := c.waitForLeader()
+		time.Sleep(transferLifetime)
+		c.isolate(followers[0])
+		for index := range 40 {
+			command := fmt.Sprint(index, strings.Repeat("x", chunkBytes/8))
+			id, err := leader.node.Propose(c.t.Context(), []byte(command))
+			require.NoError(c.t, err)
+			c.recordAcknowledgement(id, command)
+		}
+		time.Sleep(2 * simnet.ConnectionTimeout)
+		leader.node.withLock(func() {
+			require.Greater(c.t, leader.node.storage.log.start.Index, followers[0].node.GetStatus().AppliedIndex+1)
+		})
+		c.crash(followers[1])
+		c.network.Heal()
+		c.checkConvergence()
+	})
+}
+
+func TestRandomFaultsKeepEveryAcknowledgedCommandOnce(t *testing.T) {
+	for seed := range uint64(*scheduleCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3+2*int(seed%2), seed, runRandomSchedule)
+		})
+	}
+}
+
+func runRandomSchedule(c *testCluster) {
+	require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.peers))
+	c.checkConvergence()
+	c.network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.05, DuplicateRate: 0.05, StallRate: 0.01, StallDelay: 3 * time.Second})
+	// Only a minority of the members ever loses its disk.
+	unreliable := c.members[:len(c.members)/2]
+	backups := make([]testDisk, len(unreliable))
+	for index := range backups {
+		backups[index] = newTestDisk()
+	}
+	var clients sync.WaitGroup
+	var mu sync.Mutex
+	for step := range 300 {
+		time.Sleep(time.Duration(c.random.IntN(100)) * time.Millisecond)
+		member, other := c.members[c.random.IntN(len(c.members))], c.members[c.random.IntN(len(c.members))]
+		index := c.random.IntN(len(unreliable))
+		switch action := c.random.IntN(100); {
+		case member.node == nil:
+			c.start(member)
+		case action < 3:
+			c.crash(member)
+		case action < 5:
+			c.restartOn(unreliable[index], backups[index].clone())
+		case action < 7:
+			backups[index] = unreliable[index].disk.clone()
+		case action < 8:
+			c.isolate(member)
+		case action < 10 && member != other:
+			c.network.Block(member.name, other.name)
+		case action < 14:
+			c.network.Heal()
+		default:
+			node, command := member.node, fmt.Sprint("command ", step)
+			clients.Go(func() {
+				if id, err := node.Propose(c.t.Context(), []byte(command)); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					c.recordAcknowledgement(id, command)
+				}
+			})
+		}
+	}
+	clients.Wait()
+	c.network.Heal()
+	c.network.SetFaults(simnet.Faults{MaxDelay: time.Millisecond})
+	for _, member := range c.members {
+		if member.node == nil {
+			c.start(member)
+		}
+	}
+	c.checkConvergence()
+}

@@ -1,0 +1,82 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// The restart rule.
+//
+// Raft assumes that a member remembers its votes and acknowledgements. A directory
+// that was rolled back cannot be told from a current one, so after every start a
+// member stays out of Raft until its log covers whatever it may have forgotten.
+// An empty directory is the extreme case of a rollback, and needs no other treatment.
+// There are two proofs, and both end by copying another member's log:
+//
+//  1. Every other member reports. Each acknowledged entry and each vote has left
+//     a trace on one of them, so the freshest log and the highest term cover them
+//     all. A majority is not enough: a silent leader may still count the lost
+//     acknowledgement toward a commit.
+//  2. A leader commits a barrier that was requested after the start, without this
+//     member. Every earlier acknowledgement is for an entry before the barrier, and
+//     no election that an earlier vote took part in can still be won.
+
+var errNotInitialized = errors.New("no member that answers has state; a new cluster needs `shardstat init`")
+
+// recoverLog makes one attempt to satisfy the restart rule.
+func (n *Node) recoverLog(ctx context.Context) error {
+	others, probeErr := probeMembers(ctx, n.config.Transport, n.members, n.config.Name)
+	var self report
+	n.withLock(func() { self = n.buildReportLocked() })
+	plan, err := planRecovery(n.members, self, others)
+	switch {
+	case err != nil && probeErr != nil:
+		return fmt.Errorf("%w; %v", err, probeErr) //nolint:errorlint // the error code of another member must not classify this one
+	case err != nil:
+		return err
+	case plan.source.Name != n.config.Name:
+		return n.copyMember(ctx, plan)
+	}
+	log := n.storage.log
+	log.term = plan.term
+	return n.installLog(log)
+}
+
+// planRecovery chooses the log that self must hold before it takes part in Raft,
+// given the reports that others have made since its start.
+func planRecovery(members membership, self report, others []report) (copyPlan, error) {
+	// Reports of another cluster prove nothing. Among equally fresh logs, self's own needs no copy.
+	reports := append([]report{self}, others...)
+	reference := self
+	if self.Last.isBlank() {
+		reference = slices.MaxFunc(reports, compareReports)
+	}
+	reports = slices.DeleteFunc(reports, func(r report) bool {
+		return r.Identity.ClusterID != reference.Identity.ClusterID && !r.Last.isBlank()
+	})
+	freshest := slices.MaxFunc(reports, compareReports)
+	if freshest.Identity.ClusterID == 0 {
+		return copyPlan{}, errNotInitialized
+	}
+	if names := members.listNames(); !slices.Equal(freshest.Identity.Names, names) {
+		return copyPlan{}, fmt.Errorf("the stored members %q differ from the configured members %q; a change needs `shardstat recover`", freshest.Identity.Names, names)
+	}
+
+	holders := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Identity.isEqual(freshest.Identity) })
+	plan := copyPlan{source: members.getPeer(members.findID(freshest.Name)), identity: freshest.Identity, minimumLast: freshest.Last}
+	for _, holder := range holders {
+		plan.term = max(plan.term, holder.Term)
+	}
+	switch lostCount := len(reports) - len(holders); {
+	case lostCount >= members.getQuorumSize():
+		return copyPlan{}, fmt.Errorf("%d of %d members have lost their state, so committed data may be missing; restore their directories or run `shardstat recover`", lostCount, len(members))
+	case len(reports) == len(members):
+		return plan, nil
+	case freshest.Role == Leader || freshest.Role == Follower && freshest.HasCommitted:
+		plan.needsBarrier = true
+		return plan, nil
+	}
+	return copyPlan{}, fmt.Errorf("after a restart it needs a leader or an answer from all %d members of its cluster, and has %d", len(members), len(reports))
+}

@@ -1,0 +1,273 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+)
+
+// A follower starts an election 0.7 to 1.4 s after the last heartbeat. Ticks that a
+// starved process misses are dropped, and no disk write delays a heartbeat.
+const (
+	tickInterval   = 50 * time.Millisecond
+	heartbeatTicks = 2
+	electionTicks  = 14
+)
+
+// Flow control keeps a follower that catches up from delaying heartbeats on the leader's link.
+const (
+	maxMessageBytes     = 32 << 10
+	maxInflightBytes    = 64 << 10
+	maxInflightMessages = 64
+)
+
+// replica is one period in which a member takes part in Raft. Its fields are
+// guarded by Node.mu; its goroutines do the network and disk I/O without it.
+type replica struct {
+	node    *Node
+	storage *storage
+	raft    *raft.RawNode
+	// nonce tells this replica's batches and vote requests from those of earlier processes.
+	nonce        uint64
+	leaderID     uint64
+	voteRequests map[uint64]*raftpb.Message // the latest from each candidate
+
+	proposer     proposer
+	sequencer    sequencer
+	logWriter    logWriter
+	checkpointer checkpointer
+	senders      map[uint64]*sender
+
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+}
+
+// runReplica takes part in Raft until ctx ends or the replica stops itself, and
+// returns the cause. Unless that is a disk error, the log is then durable.
+func (n *Node) runReplica(ctx context.Context) error {
+	r, err := newReplica(n)
+	if err != nil {
+		return err
+	}
+	ctx, r.stop = context.WithCancelCause(ctx)
+	n.withLock(func() {
+		n.replica = r
+		// Pre-vote makes this harmless if there is a leader, and it saves an election timeout if there is none.
+		_ = r.raft.Campaign()
+		r.processReadyLocked()
+	})
+	r.tasks.Go(func() { r.runLogWriter(ctx) })
+	for _, sender := range r.senders {
+		r.tasks.Go(func() { r.runSender(ctx, sender) })
+	}
+	for sleep(ctx, tickInterval) {
+		r.withLockIfRunning(r.tickLocked)
+	}
+	n.withLock(func() { r.stopLocked(context.Cause(ctx)) })
+	r.tasks.Wait()
+	if err := r.checkpointer.err; err != nil {
+		return err
+	}
+	if err := r.flushLog(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func newReplica(n *Node) (*replica, error) {
+	s := n.storage
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: n.id, Storage: raftStorage{log: &s.log, commitIndex: s.applied.Index}, Applied: s.applied.Index,
+		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks, PreVote: true, CheckQuorum: true, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflightMessages,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	r := &replica{
+		node: n, storage: s, raft: rawNode, nonce: drawNonce(), voteRequests: map[uint64]*raftpb.Message{},
+		sequencer: newSequencer(), logWriter: logWriter{wake: newSignal()}, senders: map[uint64]*sender{},
+	}
+	for index, peer := range n.members {
+		if id := uint64(index + 1); id != n.id {
+			r.senders[id] = &sender{id: id, peer: peer, wake: newSignal()}
+		}
+	}
+	return r, err
+}
+
+// withLockIfRunning runs action under the mutex unless the replica has stopped, then processes Raft's output.
+func (r *replica) withLockIfRunning(action func()) {
+	r.node.withLock(func() {
+		if r.node.replica == r {
+			action()
+			r.processReadyLocked()
+		}
+	})
+}
+
+func (r *replica) stopLocked(cause error) {
+	if r.node.replica == r {
+		r.node.replica = nil
+		r.node.publishWaitingLocked(cause.Error())
+		r.proposer.failProposals(r.node.newUnavailableError(cause.Error()))
+		r.stop(cause)
+	}
+}
+
+func (r *replica) tickLocked() {
+	r.raft.Tick()
+	r.tickProposerLocked()
+}
+
+func (n *Node) serveDeliver(_ context.Context, request []byte) ([]byte, error) {
+	received, err := decodeEnvelope(request)
+	if err != nil {
+		return nil, err
+	}
+	if unavailableErr := n.withReplica(func(r *replica) { err = r.receiveLocked(received) }); unavailableErr != nil {
+		// The leader repeats this call with every heartbeat, so the reply is kept short.
+		return nil, errcode.New(errcode.Unreachable, "recovering")
+	}
+	return nil, err
+}
+
+func (r *replica) receiveLocked(received *envelope) error {
+	if received.to != r.node.id || r.senders[received.from] == nil {
+		return errcode.New(errcode.Conflict, "a message from member ID %d to ID %d reached ID %d", received.from, received.to, r.node.id)
+	}
+	if err := r.storage.checkIdentityLocked(identity{ClusterID: received.clusterID, Generation: received.generation}); err != nil {
+		if r.storage.isSupersededBy(received.clusterID, received.generation) {
+			r.stopLocked(errSuperseded)
+		}
+		return err
+	}
+	for _, message := range received.messages {
+		if r.node.replica == r {
+			r.stepLocked(message)
+			r.processReadyLocked()
+		}
+	}
+	return nil
+}
+
+func (r *replica) stepLocked(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgProp:
+		r.acceptBatchLocked(message)
+		return
+	case raftpb.MsgSnap:
+		// Raft needs only the position, if this log has it: as an empty append, it yields the acknowledgement.
+		snapshot := position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		if message.GetTerm() >= r.storage.log.term && snapshot.Index > r.storage.applied.Index && !r.storage.log.hasPosition(snapshot) {
+			r.stopLocked(laggingError{leader: r.node.members.getPeer(message.GetFrom())})
+			return
+		}
+		message.Type, message.Commit = raftpb.MsgApp.Enum(), message.Index
+	case raftpb.MsgVote:
+		r.voteRequests[message.GetFrom()] = message
+	case raftpb.MsgVoteResp:
+		// A vote for an earlier process of this member was granted for a log that may be lost.
+		if !bytes.Equal(message.GetContext(), r.encodeNonce()) {
+			return
+		}
+	}
+	_ = r.raft.Step(message) // Step refuses only messages that no member sends
+}
+
+func (r *replica) encodeNonce() []byte { return binary.LittleEndian.AppendUint64(nil, r.nonce) }
+
+// processReadyLocked dispatches all of Raft's output. Afterwards storage.log holds Raft's whole log.
+func (r *replica) processReadyLocked() {
+	for r.node.replica == r && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		if ready.SoftState != nil {
+			r.leaderID = ready.Lead
+		}
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.enqueueWriteLocked(message)
+			case raft.LocalApplyThread:
+				r.applyEntriesLocked(message.GetEntries())
+				r.routeMessagesLocked(message.GetResponses())
+			default:
+				r.sendLocked(message)
+			}
+		}
+		r.maybeSendBatchLocked()
+		r.publishStatusLocked()
+	}
+}
+
+// routeMessagesLocked delivers the responses that waited for a write or for an apply.
+func (r *replica) routeMessagesLocked(messages []*raftpb.Message) {
+	for _, message := range messages {
+		if message.GetTo() == r.node.id {
+			_ = r.raft.Step(message) // Raft accepts its own messages
+		} else {
+			r.sendLocked(message)
+		}
+	}
+}
+
+func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
+	s, stateMachine := r.storage, r.node.config.StateMachine
+	for _, entry := range entries {
+		content, err := decodeEntry(entry.GetData())
+		if err != nil {
+			panic(fmt.Sprintf("apply committed entry %d: %v", entry.GetIndex(), err))
+		}
+		if content.generation != 0 {
+			stateMachine.StartGeneration(s.state, content.generation)
+		}
+		results := make([]any, len(content.commands))
+		for index, command := range content.commands {
+			results[index] = stateMachine.Apply(s.state, command)
+		}
+		s.applied = position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		r.checkpointer.pendingBytes += len(entry.GetData())
+		r.proposer.observeEntry(entry.GetTerm(), content.batch, results)
+	}
+	r.maybeStartCheckpointLocked()
+}
+
+func (r *replica) publishStatusLocked() {
+	s := r.storage
+	status := Status{
+		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID), Term: s.log.term, AppliedIndex: s.applied.Index,
+	}
+	if r.leaderID == r.node.id {
+		status.Role = Leader
+	}
+	r.node.publishStatusLocked(status)
+}
+
+// signal wakes one goroutine. Notifications that arrive while it works collapse into one.
+type signal chan struct{}
+
+func newSignal() signal { return make(signal, 1) }
+
+func (s signal) notify() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+// wait reports whether a notification arrived before ctx ended.
+func (s signal) wait(ctx context.Context) bool {
+	select {
+	case <-s:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,73 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+)
+
+// A replication round costs the leader's link far more than a command does, so
+// under sustained load rounds are paced and batches share them. A burst is not delayed.
+const (
+	roundsPerSecond = 250
+	burstRounds     = 50
+)
+
+// sequencer is the leader's side of proposals: it drops repeated batches, and groups the others into rounds.
+type sequencer struct {
+	// term is the term to which lastSequences and waiting belong.
+	term          uint64
+	lastSequences map[uint64]uint64 // by proposer
+	// waiting is the entries of the next round.
+	waiting     []*raftpb.Entry
+	isScheduled bool
+	limiter     *rate.Limiter
+}
+
+func newSequencer() sequencer {
+	return sequencer{lastSequences: map[uint64]uint64{}, limiter: rate.NewLimiter(roundsPerSecond, burstRounds)}
+}
+
+func (r *replica) isLeaderOfLocked(term uint64) bool {
+	return r.leaderID == r.node.id && r.storage.log.term == term
+}
+
+// acceptBatchLocked handles a MsgProp from any member, this one included.
+func (r *replica) acceptBatchLocked(message *raftpb.Message) {
+	s := &r.sequencer
+	if !r.isLeaderOfLocked(message.GetTerm()) {
+		return
+	}
+	if s.term != message.GetTerm() {
+		s.term, s.waiting = message.GetTerm(), nil
+		clear(s.lastSequences)
+	}
+	for _, entry := range message.GetEntries() {
+		if content, err := decodeEntry(entry.GetData()); err == nil && content.batch.sequence > s.lastSequences[content.batch.proposer] {
+			s.lastSequences[content.batch.proposer] = content.batch.sequence
+			s.waiting = append(s.waiting, entry)
+		}
+	}
+	if len(s.waiting) == 0 || s.isScheduled {
+		return
+	}
+	if delay := s.limiter.Reserve().Delay(); delay == 0 {
+		r.startRoundLocked()
+	} else {
+		s.isScheduled = true
+		r.tasks.Go(func() {
+			time.Sleep(delay)
+			r.withLockIfRunning(r.startRoundLocked)
+		})
+	}
+}
+
+func (r *replica) startRoundLocked() {
+	s := &r.sequencer
+	if len(s.waiting) > 0 && r.isLeaderOfLocked(s.term) {
+		// Raft drops a proposal only when it is not the leader, and the next term then releases the batch.
+		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(r.node.id), Entries: s.waiting})
+	}
+	s.waiting, s.isScheduled = nil, false
+}
