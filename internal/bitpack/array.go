@@ -32,6 +32,12 @@ type Block struct {
 
 func (b Block) getWidth() int { return bits.Len32(b.Max - b.Min) }
 
+// Overlaps reports whether the block may have a value in bounds.
+func (b Block) Overlaps(bounds Range) bool { return b.Max >= bounds.Min && b.Min <= bounds.Max }
+
+// IsWithin reports whether all of the block's values are in bounds.
+func (b Block) IsWithin(bounds Range) bool { return b.Min >= bounds.Min && b.Max <= bounds.Max }
+
 // Array is an immutable sequence of values in [0, MaxValue].
 type Array struct {
 	Blocks []Block
@@ -120,9 +126,9 @@ var AllValues = Range{Max: MaxValue}
 func (a *Array) Match(blockIndex int, bounds Range, mask *Mask) {
 	block := a.Blocks[blockIndex]
 	switch {
-	case block.Max < bounds.Min || block.Min > bounds.Max:
+	case !block.Overlaps(bounds):
 		*mask = Mask{}
-	case block.Min < bounds.Min || block.Max > bounds.Max:
+	case !block.IsWithin(bounds):
 		match(a.getBits(block), block.getWidth(), block.Min, bounds, mask)
 	}
 }

@@ -21,11 +21,12 @@ const (
 // A wrong guess costs only time. The distinct values of a measurement have a long
 // upper tail, while identifiers fill their range.
 func (d *decodedColumn) isIdentifier() bool {
-	if d.valueType != value.Bigint || len(d.numbers) <= maxSmallDictionary {
+	if d.valueType != value.Bigint {
 		return d.valueType == value.Text
 	}
 	span := uint64(d.numbers[len(d.numbers)-1] - d.numbers[0])
-	return span > 1<<48 || uint64(d.numbers[len(d.numbers)/2]-d.numbers[0]) > span/32
+	medianOffset := uint64(d.numbers[len(d.numbers)/2] - d.numbers[0])
+	return span > 1<<48 || len(d.numbers) > maxSmallDictionary && medianOffset > span/32
 }
 
 // encodeDictionary returns the column without its rows, and the code of each

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -69,6 +70,33 @@ func (c *Column) FindCode(ordinal int) uint32 {
 		}
 	}
 	panic("segment: text dictionary has no digest for one of its ordinals")
+}
+
+// MarkCodes adds to codes the code of every ordinal in ordinals.
+func (c *Column) MarkCodes(ordinals []bitpack.Range, codes bitpack.Set) {
+	if c.IsText() {
+		c.markTextCodes(ordinals, codes)
+		return
+	}
+	for _, bounds := range ordinals {
+		if !c.IsHashed() {
+			codes.AddRange(bounds)
+			continue
+		}
+		for ordinal := bounds.Min; ordinal <= bounds.Max; ordinal++ {
+			codes.Add(c.codesByOrdinal.Get(int(ordinal)))
+		}
+	}
+}
+
+func (c *Column) markTextCodes(ordinals []bitpack.Range, codes bitpack.Set) {
+	members := make(bitpack.Set, len(codes))
+	for _, bounds := range ordinals {
+		members.AddRange(bounds)
+	}
+	for code, digest := range c.Digests {
+		codes[code/64] |= members.GetBit(uint32(digest&ordinalMask)) << (code % 64)
+	}
 }
 
 func computeTextDigest(text []byte, ordinal int) uint64 {

@@ -1,0 +1,34 @@
+package bitpack
+
+// Set is a set of values: bit v%64 of word v/64 is set if it contains v.
+type Set []uint64
+
+// CountSetWords returns the length of a Set for the values in [0, valueLimit), in whole blocks.
+func CountSetWords(valueLimit int) int { return CountBlocks(valueLimit) * len(Mask{}) }
+
+// Add adds value.
+func (s Set) Add(value uint32) { s[value/64] |= 1 << (value % 64) }
+
+// AddRange adds the values of bounds.
+func (s Set) AddRange(bounds Range) {
+	for value := bounds.Min; value <= bounds.Max; value = value | 63 + 1 {
+		s[value/64] |= (1<<min(bounds.Max-value+1, 64) - 1) << (value % 64)
+	}
+}
+
+// GetBit returns 1 if the set contains value, and otherwise 0.
+func (s Set) GetBit(value uint32) uint64 { return s[value/64] >> (value % 64) & 1 }
+
+// MatchSet clears the bits of mask whose values in the block are not in set.
+// The set must have a bit for the block's maximum.
+func (a *Array) MatchSet(blockIndex int, set Set, mask *Mask) {
+	var values [BlockSize]uint32
+	a.Unpack(blockIndex, values[:])
+	for word := range mask {
+		var members uint64
+		for bit, value := range values[word*64:][:64] {
+			members |= set.GetBit(value) << (bit & 63)
+		}
+		mask[word] &= members
+	}
+}

@@ -1,0 +1,60 @@
+// Package scan evaluates a query's filter and operators over the segments of one task.
+package scan
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/segment"
+)
+
+// Input is the records of one task.
+type Input struct {
+	// Slices must stay readable until the operator is closed.
+	Slices []segment.Slice
+	// Filter selects the matching records; nil matches all.
+	Filter *plan.Predicate
+	Hasher keyhash.Hasher
+	// Parallelism is the number of goroutines that may scan at once; 0 means 1.
+	Parallelism int
+}
+
+// selectRows returns the matching rows of each slice that has any. The caller releases them.
+func selectRows(ctx context.Context, input Input) ([]*selection, error) {
+	selections := make([]*selection, len(input.Slices))
+	runParallel(len(selections), input.Parallelism, func(index int) {
+		if ctx.Err() == nil {
+			selections[index] = filterSlice(input.Slices[index], input.Filter)
+		}
+	})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(selections, func(rows *selection) bool { return rows.rowCount == 0 }), nil
+}
+
+// runParallel calls run with each index in [0, count), on up to parallelism goroutines.
+func runParallel(count, parallelism int, run func(index int)) {
+	if min(count, parallelism) <= 1 {
+		for index := range count {
+			run(index)
+		}
+		return
+	}
+	var next atomic.Int64
+	drain := func() {
+		for index := next.Add(1) - 1; index < int64(count); index = next.Add(1) - 1 {
+			run(int(index))
+		}
+	}
+	var group sync.WaitGroup
+	for range min(count, parallelism) - 1 {
+		group.Go(drain)
+	}
+	drain()
+	group.Wait()
+}
