@@ -1,0 +1,130 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/bench"
+)
+
+func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
+
+type benchOptions struct {
+	config       bench.Config
+	dataset      datasetFlags
+	server       *clientFlags
+	loadOnly     bool
+	jsonPath     string
+	slowestCount int
+}
+
+func newBenchCommand() *cobra.Command {
+	options := &benchOptions{}
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Load generated logs, time queries on them and check every answer",
+		Long: `Starts a local cluster, or uses the one given by --server, loads a generated dataset, and runs
+query sets without caches. Every answer is checked against a computation that shares no code with
+the engine; a wrong answer or an error gives a non-zero exit status.
+
+` + bench.QuerySetSyntax,
+		Example: `  shardstat bench --workload zipf --workers 16 --queries mode,median,top-100:customer
+  shardstat bench --workload analyst --data-dir /tmp/analyst --queries analyst --count 1000 --ingest-rate 100
+  shardstat bench --data-dir /tmp/analyst --queries analyst --ingest-rate 100 --fault pause --fault-target driver`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return options.run(command) },
+	}
+	flags := command.Flags()
+	flags.SortFlags = false
+	options.dataset.addFlags(flags)
+	options.addClusterFlags(flags)
+	options.addLoadFlags(flags)
+	options.addQueryFlags(flags)
+	flags.StringVar(&options.jsonPath, "json", "", "also write the report, with every query, as JSON to `FILE`")
+	flags.IntVar(&options.slowestCount, "show-rounds", 0, "print the rounds of each set's median query and of its `N` slowest")
+	options.server = addClientFlags(command, client.DefaultRetryTimeout)
+	command.PersistentFlags().Lookup("server").Usage = "comma-separated coordinator `URLS` of an existing cluster (default: start a local one)"
+	return command
+}
+
+func (o *benchOptions) addClusterFlags(flags *pflag.FlagSet) {
+	local := &o.config.Local
+	flags.StringVar(&local.Directory, "data-dir", "", "keep the local cluster in `DIR`, and reuse it with its dataset flags (default: a temporary directory)")
+	flags.IntVar(&local.WorkerCount, "workers", 0, "worker count of the local cluster (default: one per shard)")
+	flags.IntVar(&local.CoordinatorCount, "coordinators", 0, "coordinator count of the local cluster (default 3)")
+	flags.StringVar(&local.WorkerBandwidth, "worker-bandwidth", "100Mbit", "link of each local worker; empty is unlimited")
+	flags.StringVar(&local.CoordinatorBandwidth, "coordinator-bandwidth", "10Mbit", "link of each local coordinator; empty is unlimited")
+	flags.IntVar(&local.WorkerThreads, "worker-threads", 0, "threads per local worker (default: 1 if workers outnumber cores, else all cores)")
+	flags.StringArrayVar(&local.WorkerArguments, "worker-argument", nil, "extra command-line argument of each local worker; repeatable")
+	flags.StringArrayVar(&local.CoordinatorArguments, "coordinator-argument", nil, "extra command-line argument of each local coordinator; repeatable")
+	flags.StringVar(&local.Binary, "binary", "", "shardstat executable that the local nodes run (default: this one)")
+}
+
+func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
+	defaults := bench.NewConfig()
+	load, ingest := &o.config.Load, &o.config.Ingest
+	flags.BoolVar(&load.CSV, "csv", false, "send batches as CSV instead of the columnar encoding")
+	flags.IntVar(&load.BatchRows, "batch-rows", defaults.Load.BatchRows, "records per batch of the load")
+	flags.IntVar(&load.Concurrency, "load-concurrency", defaults.Load.Concurrency, "batches in flight during the load")
+	flags.BoolVar(&load.ByShard, "load-by-shard", false, "complete --load-concurrency shards at a time instead of advancing all in time order; needs less memory")
+	flags.BoolVar(&load.Throttled, "load-throttled", false, "keep the bandwidth limits on during the load")
+	flags.BoolVar(&o.loadOnly, "load-only", false, "load the dataset and run no query")
+	flags.IntVar(&load.LoaderCount, "loader-count", defaults.Load.LoaderCount, "number of --load-only processes that share the load of a --server")
+	flags.IntVar(&load.LoaderIndex, "loader-index", 0, "index of this process among them, from 0")
+	flags.Float64Var(&ingest.BatchesPerSecond, "ingest-rate", 0, "batches per second, over all shards, that are written while queries run")
+	flags.IntVar(&ingest.BatchRows, "ingest-batch-rows", defaults.Ingest.BatchRows, "mean records per batch of --ingest-rate")
+}
+
+func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
+	queries, defaults := &o.config.Queries, bench.NewConfig().Queries
+	flags.StringSliceVar(&queries.Sets, "queries", defaults.Sets, "comma-separated query sets")
+	flags.IntVar(&queries.Count, "count", defaults.Count, "timed queries per set")
+	flags.IntVar(&queries.WarmupCount, "warmups", defaults.WarmupCount, "untimed queries before each set")
+	flags.Uint64Var(&queries.Seed, "query-seed", defaults.Seed, "seed of the windows, filters and mix")
+	flags.IntVar(&queries.Concurrency, "concurrency", defaults.Concurrency, "queries in flight")
+	flags.BoolVar(&queries.Burst, "burst", false, "start --concurrency queries at once, and time each such burst")
+	flags.Float64Var(&queries.AppendPercent, "append-percent", 0, "allow caches, and repeat each set after appending this percentage of records")
+	flags.StringVar(&queries.Method, "method", "", "baseline to use instead of the planner: shuffle, tput or bisection")
+	flags.DurationVar(&queries.Timeout, "timeout", defaults.Timeout, "timeout of each query")
+	flags.DurationVar(&queries.IdleDuration, "idle-duration", defaults.IdleDuration, "length of the query set idle")
+	flags.StringVar((*string)(&o.config.Fault.Kind), "fault", "", "fault to inject after a tenth of each set: kill, pause or slow (20x)")
+	flags.StringVar(&o.config.Fault.Target, "fault-target", "leaf", "a node ID, or the role driver, aggregator, leaf, leader or follower")
+}
+
+func (o *benchOptions) run(command *cobra.Command) (err error) {
+	config := o.config
+	config.Progress = command.ErrOrStderr()
+	if config.Spec, err = o.dataset.getSpec(command.Flags(), config.Local.Directory, config.Local.WorkerCount); err != nil {
+		return err
+	}
+	config.Local.WorkerCount = cmp.Or(config.Local.WorkerCount, max(2, config.Spec.ShardCount))
+	if o.server.servers != "" {
+		config.Client = o.server.getConfig()
+	}
+	if o.loadOnly {
+		config.Queries.Sets = nil
+	}
+	report, err := bench.Run(command.Context(), config)
+	if err != nil {
+		return err
+	}
+	report.WriteTable(command.OutOrStdout())
+	if o.slowestCount > 0 {
+		report.WriteRounds(command.OutOrStdout(), o.slowestCount)
+	}
+	if o.jsonPath != "" {
+		encoded, err := json.MarshalIndent(report, "", " ")
+		if err != nil {
+			return err
+		}
+		if err := os.WriteFile(o.jsonPath, encoded, 0o644); err != nil {
+			return err
+		}
+	}
+	return report.GetFailure()
+}
