@@ -43,3 +43,16 @@ func (m *Mask) Remove(other *Mask) {
 		m[word] &^= other[word]
 	}
 }
+
+// FindSelected returns the index of the selected value that has rank selected values before it.
+func (m *Mask) FindSelected(rank int) int {
+	word := 0
+	for ; rank >= bits.OnesCount64(m[word]); word++ {
+		rank -= bits.OnesCount64(m[word])
+	}
+	remaining := m[word]
+	for range rank {
+		remaining &= remaining - 1
+	}
+	return word*64 + bits.TrailingZeros64(remaining)
+}

@@ -21,17 +21,23 @@ type Sorter struct {
 	buffer []Item
 }
 
-// Sort sorts items by Key, stably. It is a most-significant-digit radix sort whose
-// digits adapt to each bucket's key range, so skewed keys and duplicates add few passes.
+// Sort is the function Sort with the sorter's buffer.
 func (s *Sorter) Sort(items []Item) {
-	if len(items) <= maxInsertionSize {
-		sortByInsertion(items, items)
-		return
-	}
 	if cap(s.buffer) < len(items) {
 		s.buffer = make([]Item, len(items))
 	}
-	sortByDigit(items, s.buffer[:len(items)])
+	Sort(items, s.buffer[:len(items)])
+}
+
+// Sort sorts items by Key, stably, and overwrites buffer, which has the same length.
+// It is a most-significant-digit radix sort whose digits adapt to each bucket's key
+// range, so skewed keys and duplicates add few passes.
+func Sort(items, buffer []Item) {
+	if len(items) <= maxInsertionSize {
+		sortByInsertion(items, items)
+	} else {
+		sortByDigit(items, buffer)
+	}
 }
 
 func sortByDigit(items, buffer []Item) {

@@ -1,0 +1,134 @@
+package scan
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/bitpack"
+	"github.com/shardstat/shardstat/internal/keyhash"
+)
+
+// Ranges in this package are over full-width hashes, whatever the query's Hasher drops.
+
+func getHash(digest uint64) keyhash.Hash { return keyhash.Hasher{}.Truncate(digest) }
+
+// widenRanges returns the full-width hashes that hasher truncates into ranges.
+func widenRanges(ranges []keyhash.Range, hasher keyhash.Hasher) []keyhash.Range {
+	if hasher.DroppedBits == 0 {
+		return ranges
+	}
+	lowBits := keyhash.Hash(1)<<hasher.DroppedBits - 1
+	var widened []keyhash.Range
+	for _, hashes := range ranges {
+		widened = append(widened, keyhash.Range{Start: (hashes.Start + lowBits) &^ lowBits, End: (hashes.End + lowBits) &^ lowBits})
+	}
+	return widened
+}
+
+// splitRanges yields consecutive groups of ranges, cutting wide ones. If keyCount
+// keys are spread over the hash space, a group has about groupSize keys and ranges.
+// A group is valid only during its iteration step.
+func splitRanges(ranges []keyhash.Range, keyCount, groupSize int) iter.Seq[[]keyhash.Range] {
+	maxWidth := keyhash.All.End/keyhash.Hash(keyCount/groupSize+1) + 1
+	return func(yield func([]keyhash.Range) bool) {
+		group := getBuffer[keyhash.Range](min(len(ranges), groupSize))
+		defer putBuffer(group)
+		width := keyhash.Hash(0)
+		for _, remaining := range ranges {
+			for remaining.End = min(remaining.End, keyhash.All.End); remaining.Start < remaining.End; {
+				piece := keyhash.Range{Start: remaining.Start, End: min(remaining.End, remaining.Start+maxWidth-width)}
+				group, width, remaining.Start = append(group, piece), width+piece.End-piece.Start, piece.End
+				if width == maxWidth || len(group) == groupSize {
+					if !yield(group) {
+						return
+					}
+					group, width = group[:0], 0
+				}
+			}
+		}
+		if len(group) > 0 {
+			yield(group)
+		}
+	}
+}
+
+// interpolationSteps takes the error of a search from about sqrt(n) elements to about n^(1/16).
+const interpolationSteps = 3
+
+// appendCodeRanges appends, for each of ranges that has any, the codes whose digests lie in
+// it. digests is ascending and starts at firstCode. output is empty, with capacity for all ranges.
+//
+// Hashes are uniform, so interpolation finds one in a few cache misses. All
+// searches advance together, one step at a time, so that their misses overlap.
+func appendCodeRanges(output []codeRange, digests []uint64, firstCode uint32, ranges []keyhash.Range) []codeRange {
+	size := int64(len(digests))
+	// Hashes are scaled down to 38 bits, so that a product with size cannot overflow.
+	scale := func(difference int64) int64 { return difference >> 2 * size >> (keyhash.Bits - 2) }
+	guesses := output[:len(ranges)]
+	for index, hashes := range ranges {
+		guesses[index].start = uint32(scale(int64(hashes.Start)))
+	}
+	for range interpolationSteps {
+		for index, hashes := range ranges {
+			guess := int64(guesses[index].start)
+			guess += scale(int64(hashes.Start) - int64(getHash(digests[guess])))
+			guesses[index].start = uint32(min(max(guess, 0), size-1))
+		}
+	}
+	for index, hashes := range ranges {
+		start := findHash(digests, int(guesses[index].start), hashes.Start)
+		if start < len(digests) && getHash(digests[start]) < hashes.End {
+			guess := min(int64(start)+scale(int64(hashes.End-hashes.Start)), size-1)
+			end := findHash(digests, int(guess), hashes.End)
+			output = append(output, codeRange{firstCode + uint32(start), firstCode + uint32(end)})
+		}
+	}
+	return output
+}
+
+// findHash returns the number of digests whose hash is below target, by exponential search from guess.
+func findHash(digests []uint64, guess int, target keyhash.Hash) int {
+	low, high := guess, guess
+	for step := 1; high < len(digests) && getHash(digests[high]) < target; step *= 2 {
+		low, high = high+1, min(high+step, len(digests))
+	}
+	for step := 1; low > 0 && getHash(digests[low-1]) >= target; step *= 2 {
+		low, high = max(low-step, 0), low-1
+	}
+	for low < high {
+		if middle := (low + high) / 2; getHash(digests[middle]) < target {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// hashFilter tests hashes, in any order, for membership in ranges.
+type hashFilter struct {
+	ranges []keyhash.Range
+	// prefixes holds the high prefixBits of all hashes in ranges. It rejects most other hashes without a search.
+	prefixes bitpack.Set
+}
+
+const prefixBits = 16
+
+func getPrefix(hash keyhash.Hash) uint32 { return uint32(hash >> (keyhash.Bits - prefixBits)) }
+
+func newHashFilter(ranges []keyhash.Range) hashFilter {
+	filter := hashFilter{ranges: ranges, prefixes: getZeroedBuffer[uint64](bitpack.CountSetWords(1 << prefixBits))}
+	for _, hashes := range ranges {
+		filter.prefixes.AddRange(bitpack.Range{Min: getPrefix(hashes.Start), Max: getPrefix(hashes.End - 1)})
+	}
+	return filter
+}
+
+func (f *hashFilter) containsHash(hash keyhash.Hash) bool {
+	return f.prefixes.GetBit(getPrefix(hash)) != 0 && containsHash(f.ranges, hash)
+}
+
+func containsHash(ranges []keyhash.Range, hash keyhash.Hash) bool {
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > hash })
+	return index < len(ranges) && ranges[index].Start <= hash
+}

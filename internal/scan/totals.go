@@ -1,0 +1,182 @@
+package scan
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/topk"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// Totals is the topk.Source of one key column. It never merges whole dictionaries:
+// each call reads only the hash ranges, and the frequency tiers, that can contribute.
+type Totals struct {
+	parts       []*totalsPart
+	hasher      keyhash.Hasher
+	isText      bool
+	parallelism int
+	summary     topk.Summary
+	budget      memoryBudget
+	// leaders is the result of the last FindMinWeight, which the next scan usually asks for.
+	leaders atomic.Pointer[leaderList]
+	// inexactTotals maps a topk.Entry's Reference to its topk.Total, if that is negative or overflows Weight.
+	inexactTotals sync.Map
+}
+
+var _ topk.Source = (*Totals)(nil)
+
+// leaderList is all entries that reach minWeight, in hash order.
+type leaderList struct {
+	minWeight uint64
+	entries   []topk.Entry
+}
+
+const (
+	// maxLeaders limits a leaderList.
+	maxLeaders = 1 << 14
+	// inexactTotalBytes estimates the size of an element of Totals.inexactTotals.
+	inexactTotalBytes = 128
+)
+
+// NewTotals returns the total per key of the matching records of input: the sum of
+// weight, which is a bigint column, or the record count if weight is the zero Column.
+func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Totals, error) {
+	return newTotals(ctx, input, key, weight, defaultCacheBytes)
+}
+
+func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheBytes int) (*Totals, error) {
+	selections, err := selectRows(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	totals := &Totals{hasher: input.Hasher, isText: key.Type == value.Text, parallelism: input.Parallelism}
+	totals.budget.limitBytes = cacheBytes
+	for index, rows := range selections {
+		var weights *segment.Column
+		if weight.ID != 0 {
+			weights = rows.segment.GetColumn(weight.ID)
+			totals.summary.MayHaveNullSums = totals.summary.MayHaveNullSums || weights.NullCount > 0
+		}
+		totals.budget.add(rows.getMemoryBytes())
+		totals.addPart(newTotalsPart(index, rows, rows.segment.GetColumn(key.ID), weights, &totals.budget))
+	}
+	return totals, nil
+}
+
+func (t *Totals) addPart(part *totalsPart) {
+	t.parts = append(t.parts, part)
+	nullCount, nullTotal := part.summarizeNullKey()
+	if part.weight == nil {
+		part.totalWeight -= uint64(nullCount)
+	}
+	summary := &t.summary
+	summary.RecordCount += uint64(part.rows.rowCount - nullCount)
+	summary.Weight = addSaturating(summary.Weight, part.totalWeight)
+	summary.NullKeyRecordCount += uint64(nullCount)
+	summary.NullKeyTotal = topk.Total{Sum: summary.NullKeyTotal.Sum.Add(nullTotal.Sum), Valid: summary.NullKeyTotal.Valid || nullTotal.Valid}
+}
+
+// GetSummary implements topk.Source.
+func (t *Totals) GetSummary() topk.Summary { return t.summary }
+
+// FindMinWeight implements topk.Source.
+func (t *Totals) FindMinWeight(limit int) uint64 {
+	cutoffs := make([]uint64, len(t.parts))
+	runParallel(len(t.parts), t.parallelism, func(index int) { cutoffs[index] = t.parts[index].findMinWeight(limit) })
+	// A key that reaches minWeight reaches the cutoff of at least one part.
+	minWeight := uint64(1)
+	for _, cutoff := range cutoffs {
+		minWeight = addSaturating(minWeight, cutoff-1)
+	}
+	if len(t.parts) <= 1 {
+		return minWeight
+	}
+	cutoff := newWeightCutoff(limit)
+	leaders := &leaderList{minWeight: minWeight}
+	t.ScanEntries([]keyhash.Range{keyhash.All}, minWeight, func(entries []topk.Entry) {
+		for _, entry := range entries {
+			cutoff.addWeight(entry.Weight)
+		}
+		if len(leaders.entries) <= maxLeaders {
+			leaders.entries = append(leaders.entries, entries...)
+		}
+	})
+	if len(leaders.entries) <= maxLeaders {
+		t.leaders.Store(leaders)
+	}
+	return max(minWeight, cutoff.minWeight)
+}
+
+// ScanEntries implements topk.Source.
+func (t *Totals) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit func([]topk.Entry)) {
+	leaders := t.leaders.Load()
+	if leaders == nil || minWeight < leaders.minWeight {
+		t.scanParts(widenRanges(ranges, t.hasher), minWeight, visit)
+		return
+	}
+	entries := getBuffer[topk.Entry](len(leaders.entries))
+	defer putBuffer(entries)
+	for _, entry := range leaders.entries {
+		if entry.Weight >= minWeight && containsHash(ranges, entry.Hash) {
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) > 0 {
+		visit(entries)
+	}
+}
+
+// An entry's Reference is
+//
+//	| NULL sum: 1 bit | part index: 31 bits | code: 32 bits |
+//
+// for the first part that has the key.
+func (t *Totals) newEntry(total *keyTotal) topk.Entry {
+	entry := topk.Entry{Hash: t.hasher.Truncate(total.digest), Weight: total.sum.Low, Reference: uint64(total.partIndex)<<32 | uint64(total.code)}
+	if total.sum.High != 0 {
+		entry.Weight = total.sum.Clamp()
+		t.rememberTotal(entry.Reference, total.getTotal())
+	}
+	return entry
+}
+
+func (t *Totals) rememberTotal(reference uint64, total topk.Total) {
+	if _, loaded := t.inexactTotals.LoadOrStore(reference, total); !loaded {
+		t.budget.add(inexactTotalBytes)
+	}
+}
+
+// AppendKey implements topk.Source.
+func (t *Totals) AppendKey(buffer []byte, entry topk.Entry) []byte {
+	return t.appendKey(buffer, uint32(entry.Reference>>32), uint32(entry.Reference))
+}
+
+func (t *Totals) appendKey(buffer []byte, partIndex, code uint32) []byte {
+	return t.parts[partIndex&^nullSumFlag].key.AppendKey(buffer, code)
+}
+
+// GetTotal implements topk.Source.
+func (t *Totals) GetTotal(entry topk.Entry) topk.Total {
+	if entry.Weight == 0 || entry.Weight == math.MaxUint64 {
+		if total, found := t.inexactTotals.Load(entry.Reference); found {
+			return total.(topk.Total)
+		}
+	}
+	return topk.Total{Sum: value.Int128{Low: entry.Weight}, Valid: entry.Reference>>32&nullSumFlag == 0}
+}
+
+// GetMemoryBytes returns an upper estimate of the memory that is kept between calls.
+func (t *Totals) GetMemoryBytes() int { return int(t.budget.usedBytes.Load()) }
+
+// Close recycles the memory. No other call may be in progress or follow.
+func (t *Totals) Close() {
+	for _, part := range t.parts {
+		part.release()
+	}
+	t.parts = nil
+}

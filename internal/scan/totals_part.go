@@ -1,0 +1,241 @@
+package scan
+
+import (
+	"math"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/topk"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// scanChunkCodes is the number of codes that a scan of a whole tier reads at a time.
+const scanChunkCodes = 1024
+
+// totalsPart is the totals per key of one selection.
+type totalsPart struct {
+	index int
+	rows  *selection
+	key   *segment.Column
+	// weight is nil if totals are counts.
+	weight *segment.Column
+	tiers  []tierTotals
+	// totalWeight estimates the sum of all weights.
+	totalWeight uint64
+	// maxScratchBytes limits a table that is not cached.
+	maxScratchBytes int
+}
+
+// tierTotals is the totals of one tier of the key's dictionary. Rows are counted
+// only when a call needs a tier, so a search for heavy hitters skips the long tail.
+type tierTotals struct {
+	codes codeRange
+	// maxWeight is at least the weight of every key in the tier.
+	maxWeight uint64
+	// cellBytes is the size of a table per code.
+	cellBytes int
+	// isCached reports whether the memory budget has room to keep the table.
+	isCached  bool
+	tableOnce sync.Once
+	table     table
+}
+
+func newTotalsPart(index int, rows *selection, key, weight *segment.Column, budget *memoryBudget) *totalsPart {
+	part := &totalsPart{
+		index: index, rows: rows, key: key, weight: weight, tiers: make([]tierTotals, len(key.Tiers)),
+		totalWeight: uint64(rows.rowCount), maxScratchBytes: budget.limitBytes / 8,
+	}
+	maxRowWeight := uint64(1)
+	if weight != nil {
+		var meanRowWeight uint64
+		meanRowWeight, maxRowWeight = describeWeights(weight, rows.segment.CountRows())
+		part.totalWeight = multiplySaturating(part.totalWeight, meanRowWeight)
+	}
+	for index, source := range key.Tiers {
+		tier := &part.tiers[index]
+		maxCount := min(int(source.MaxCount), rows.rowCount)
+		tier.codes, tier.maxWeight = codeRange{source.Start, source.End}, multiplySaturating(uint64(maxCount), maxRowWeight)
+		switch {
+		case weight != nil:
+			tier.cellBytes = sumCellBytes
+		case rows.isComplete():
+		case maxCount <= math.MaxUint8:
+			tier.cellBytes = 1
+		default:
+			tier.cellBytes = 4
+		}
+		tier.isCached = tier.cellBytes == 0 || budget.maybeReserve(tier.cellBytes*tier.codes.countCodes())
+	}
+	return part
+}
+
+// describeWeights returns an estimate of the mean, and the exact maximum, of the positive parts of a column.
+func describeWeights(weight *segment.Column, rowCount int) (mean, largest uint64) {
+	if weight.DistinctCount == 0 {
+		return 0, 0
+	}
+	largest = uint64(max(weight.GetKeyAt(weight.DistinctCount-1).Int(), 0))
+	if weight.GetKeyAt(0).Int() < 0 {
+		return (largest + 1) / 2, largest
+	}
+	return min(weight.Sum.Clamp()/uint64(rowCount)+1, largest), largest
+}
+
+func (p *totalsPart) buildTable(tier *tierTotals, codes codeRange) table {
+	switch tier.cellBytes {
+	case 0:
+		return indexTable{counts: &p.key.Counts}
+	case 1:
+		return countRows[uint8](p.rows, p.key, codes)
+	case 4:
+		return countRows[uint32](p.rows, p.key, codes)
+	}
+	return newSumTable(p.rows, p.key, p.weight, codes)
+}
+
+// scanTables calls visit with consecutive pieces of the ascending ranges, of at
+// most scanChunkCodes each, and a table that covers each piece.
+func (p *totalsPart) scanTables(tier *tierTotals, ranges []codeRange, visit func(table, codeRange)) {
+	if len(ranges) == 0 {
+		return
+	}
+	var current table
+	var coveredEnd uint32
+	if tier.isCached {
+		tier.tableOnce.Do(func() { tier.table = p.buildTable(tier, tier.codes) })
+		current, coveredEnd = tier.table, tier.codes.end
+	}
+	for _, remaining := range ranges {
+		for remaining.start < remaining.end {
+			if remaining.start >= coveredEnd {
+				if current != nil {
+					current.release()
+				}
+				coveredEnd = min(remaining.start+uint32(p.maxScratchBytes/tier.cellBytes)+1, ranges[len(ranges)-1].end)
+				current = p.buildTable(tier, codeRange{remaining.start, coveredEnd})
+			}
+			piece := codeRange{remaining.start, min(remaining.end, remaining.start+scanChunkCodes, coveredEnd)}
+			visit(current, piece)
+			remaining.start = piece.end
+		}
+	}
+	if !tier.isCached {
+		current.release()
+	}
+}
+
+// appendTotals appends every key with a hash in ranges and at least minWeight to output, a pooled buffer.
+func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, minWeight uint64) []keyTotal {
+	start := len(output)
+	for index := range p.tiers {
+		switch tier := &p.tiers[index]; {
+		case tier.maxWeight < minWeight:
+		case p.key.IsHashed():
+			output = p.appendHashedTotals(output, tier, ranges, minWeight)
+		default:
+			output = p.appendSortedTotals(output, tier, ranges, minWeight)
+		}
+	}
+	for index := start; index < len(output); index++ {
+		output[index].partIndex |= uint32(p.index)
+	}
+	return output
+}
+
+func (p *totalsPart) appendHashedTotals(output []keyTotal, tier *tierTotals, ranges []keyhash.Range, minWeight uint64) []keyTotal {
+	codeRanges := appendCodeRanges(getBuffer[codeRange](len(ranges)), p.key.Digests[tier.codes.start:tier.codes.end], tier.codes.start, ranges)
+	defer putBuffer(codeRanges)
+	start := len(output)
+	p.scanTables(tier, codeRanges, func(totals table, codes codeRange) {
+		output = totals.appendTotals(growBuffer(output, codes.countCodes()), codes, minWeight)
+	})
+	digestMask := uint64(math.MaxUint64)
+	if p.key.IsText() {
+		digestMask <<= 64 - keyhash.Bits
+	}
+	for index := start; index < len(output); index++ {
+		output[index].digest = p.key.Digests[output[index].code] & digestMask
+	}
+	return output
+}
+
+// appendSortedTotals hashes every key that reaches minWeight, because a sorted column has no hash order.
+func (p *totalsPart) appendSortedTotals(output []keyTotal, tier *tierTotals, ranges []keyhash.Range, minWeight uint64) []keyTotal {
+	filter := newHashFilter(ranges)
+	defer putBuffer(filter.prefixes)
+	p.scanTables(tier, []codeRange{tier.codes}, func(totals table, codes codeRange) {
+		output = growBuffer(output, codes.countCodes())
+		for _, total := range totals.appendTotals(output, codes, minWeight)[len(output):] {
+			if total.digest = keyhash.Mix(p.key.GetNumber(total.code)); filter.containsHash(getHash(total.digest)) {
+				output = append(output, total)
+			}
+		}
+	})
+	return output
+}
+
+// findMinWeight returns a weight of at least 1 that at most limit of the part's keys reach.
+func (p *totalsPart) findMinWeight(limit int) uint64 {
+	cutoff := newWeightCutoff(limit)
+	buffer := getBuffer[keyTotal](scanChunkCodes)
+	defer putBuffer(buffer)
+	for index := range p.tiers {
+		if tier := &p.tiers[index]; tier.maxWeight >= cutoff.minWeight {
+			p.scanTables(tier, []codeRange{tier.codes}, func(totals table, codes codeRange) {
+				for _, total := range totals.appendTotals(buffer, codes, cutoff.minWeight) {
+					cutoff.addWeight(total.sum.Clamp())
+				}
+			})
+		}
+	}
+	return cutoff.minWeight
+}
+
+// estimateScan returns an estimate of the number of keys that reach minWeight,
+// and the number of codes or rows that each call of appendTotals reads whatever its ranges.
+func (p *totalsPart) estimateScan(minWeight uint64) (keyCount, fixedCost int) {
+	for index := range p.tiers {
+		tier := &p.tiers[index]
+		if tier.maxWeight < minWeight {
+			continue
+		}
+		keyCount += tier.codes.countCodes()
+		if !p.key.IsHashed() {
+			fixedCost += tier.codes.countCodes()
+		}
+		if !tier.isCached {
+			fixedCost += p.rows.rowCount
+		}
+	}
+	keyCount = min(keyCount, p.rows.rowCount)
+	if p.weight == nil {
+		keyCount = min(keyCount, int(uint64(p.rows.rowCount)/max(minWeight, 1)))
+	}
+	return keyCount, fixedCost
+}
+
+// summarizeNullKey returns the number and the total of the rows whose key is NULL.
+func (p *totalsPart) summarizeNullKey() (rowCount int, total topk.Total) {
+	rowCount = p.rows.countNulls(p.key)
+	if rowCount == 0 || p.weight == nil {
+		return rowCount, topk.Total{Sum: value.NewInt128(int64(rowCount)), Valid: rowCount > 0}
+	}
+	codes := codeRange{p.key.GetNullCode(), p.key.GetNullCode() + 1}
+	sums := newSumTable(p.rows, p.key, p.weight, codes)
+	defer sums.release()
+	return rowCount, sums.appendTotals(nil, codes, 0)[0].getTotal()
+}
+
+func (t *keyTotal) getTotal() topk.Total {
+	return topk.Total{Sum: t.sum, Valid: t.partIndex&nullSumFlag == 0}
+}
+
+func (p *totalsPart) release() {
+	p.rows.release()
+	for index := range p.tiers {
+		if cached := p.tiers[index].table; cached != nil {
+			cached.release()
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rank"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// Values is the rank.Source of one column. Segments are sampled independently
+// with one stride, so a sample's rank error is one stride per segment.
+type Values struct {
+	parts       []*valuePart
+	valueCount  uint64
+	parallelism int
+	budget      memoryBudget
+}
+
+var _ rank.Source = (*Values)(nil)
+
+// NewValues returns the non-NULL values of column in the matching records of input.
+func NewValues(ctx context.Context, input Input, column plan.Column) (*Values, error) {
+	selections, err := selectRows(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	values := &Values{parts: make([]*valuePart, len(selections)), parallelism: input.Parallelism}
+	values.budget.limitBytes = defaultCacheBytes
+	runParallel(len(selections), input.Parallelism, func(index int) {
+		values.parts[index] = newValuePart(selections[index], column, &values.budget)
+	})
+	for _, part := range values.parts {
+		values.valueCount += uint64(part.valueCount)
+	}
+	return values, nil
+}
+
+// CountValues implements rank.Source.
+func (v *Values) CountValues() uint64 { return v.valueCount }
+
+// SampleAll implements rank.Source.
+func (v *Values) SampleAll(sampleSize int, seed uint64) []rank.Sample {
+	size := uint64(max(sampleSize, 1))
+	stride := max((v.valueCount+size-1)/size, 1)
+	samples := make([][]rank.Sample, len(v.parts))
+	runParallel(len(v.parts), v.parallelism, func(index int) {
+		samples[index] = v.parts[index].sampleAll(stride, newRandom(seed, index))
+	})
+	return mergeSamples(samples)
+}
+
+// CountAround implements rank.Source.
+func (v *Values) CountAround(pivots []value.Key) []rank.Position {
+	if len(pivots) == 0 {
+		return nil
+	}
+	byPart := make([][]rank.Position, len(v.parts))
+	runParallel(len(v.parts), v.parallelism, func(index int) { byPart[index] = v.parts[index].countAround(pivots) })
+	positions := make([]rank.Position, len(pivots))
+	for _, partPositions := range byPart {
+		for index, position := range partPositions {
+			addPosition(&positions[index], position)
+		}
+	}
+	return positions
+}
+
+// SampleBetween implements rank.Source.
+func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, high rank.Position, samples []rank.Sample) {
+	bounds, byPart := make([][2]rank.Position, len(v.parts)), make([][]rank.Sample, len(v.parts))
+	runParallel(len(v.parts), v.parallelism, func(index int) {
+		bounds[index][0], bounds[index][1], byPart[index] = v.parts[index].sampleBetween(bracket, max(stride, 1), newRandom(seed, index))
+	})
+	for _, positions := range bounds {
+		addPosition(&low, positions[0])
+		addPosition(&high, positions[1])
+	}
+	return low, high, mergeSamples(byPart)
+}
+
+// GetMemoryBytes returns the memory that is kept between calls.
+func (v *Values) GetMemoryBytes() int { return int(v.budget.usedBytes.Load()) }
+
+// Close recycles the memory. No other call may be in progress or follow.
+func (v *Values) Close() {
+	for _, part := range v.parts {
+		part.release()
+	}
+	v.parts = nil
+}
+
+func newRandom(seed uint64, partIndex int) *rand.Rand {
+	return rand.New(rand.NewPCG(seed, uint64(partIndex)))
+}
+
+func addPosition(total *rank.Position, position rank.Position) {
+	total.Below += position.Below
+	total.Equal += position.Equal
+}
+
+func mergeSamples(byPart [][]rank.Sample) []rank.Sample {
+	samples := slices.Concat(byPart...)
+	slices.SortFunc(samples, func(a, b rank.Sample) int { return cmp.Compare(a.Key, b.Key) })
+	return samples
+}

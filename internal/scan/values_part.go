@@ -1,0 +1,165 @@
+package scan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/bitpack"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rank"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// oversampling is the number of rows that sampleRows reads per sample. Keeping
+// evenly spaced values of a larger random sample reduces the rank error.
+const oversampling = 8
+
+// valuePart is the values of one selection.
+type valuePart struct {
+	rows       *selection
+	column     *segment.Column
+	valueCount int
+	budget     *memoryBudget
+
+	// mutex guards histograms, which later, narrower brackets reuse.
+	mutex      sync.Mutex
+	histograms []*histogram
+}
+
+// rankIndex converts between ordinals and ranks among the selected values.
+type rankIndex interface {
+	CountRowsBelow(ordinal int) int
+	FindOrdinalAtRank(rank int) int
+}
+
+// ordinalRange is the ordinals with start <= ordinal < end. A key's range has one
+// ordinal if the column contains the key, and otherwise none.
+type ordinalRange struct {
+	start, end int
+}
+
+func newValuePart(rows *selection, column plan.Column, budget *memoryBudget) *valuePart {
+	part := &valuePart{rows: rows, column: rows.segment.GetColumn(column.ID), budget: budget}
+	part.valueCount = rows.rowCount - rows.countNulls(part.column)
+	budget.add(rows.getMemoryBytes())
+	return part
+}
+
+// useIndex calls use with an index that is valid from ordinals.start to ordinals.end, inclusive.
+func (p *valuePart) useIndex(ordinals ordinalRange, use func(rankIndex)) {
+	if p.rows.isComplete() {
+		use(p.column)
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, cached := range p.histograms {
+		if cached.ordinals.start <= ordinals.start && ordinals.end <= cached.ordinals.end {
+			use(cached)
+			return
+		}
+	}
+	built := newHistogram(p.rows, p.column, ordinals)
+	use(built)
+	if p.budget.maybeReserve(countBytes(built.rowsBelow)) {
+		p.histograms = append(p.histograms, built)
+	} else {
+		putBuffer(built.rowsBelow)
+	}
+}
+
+func (p *valuePart) findKey(key value.Key) ordinalRange {
+	ordinal, found := p.column.FindOrdinal(key)
+	if found {
+		return ordinalRange{ordinal, ordinal + 1}
+	}
+	return ordinalRange{ordinal, ordinal}
+}
+
+func getPosition(index rankIndex, key ordinalRange) rank.Position {
+	below := index.CountRowsBelow(key.start)
+	return rank.Position{Below: uint64(below), Equal: uint64(index.CountRowsBelow(key.end) - below)}
+}
+
+func (p *valuePart) countAround(pivots []value.Key) []rank.Position {
+	keys, positions := make([]ordinalRange, len(pivots)), make([]rank.Position, len(pivots))
+	for index, pivot := range pivots {
+		keys[index] = p.findKey(pivot)
+	}
+	p.useIndex(ordinalRange{keys[0].start, keys[len(keys)-1].end}, func(index rankIndex) {
+		for pivot, key := range keys {
+			positions[pivot] = getPosition(index, key)
+		}
+	})
+	return positions
+}
+
+func (p *valuePart) sampleBetween(bracket rank.Bracket, stride uint64, random *rand.Rand) (low, high rank.Position, samples []rank.Sample) {
+	lowKey, highKey := ordinalRange{}, ordinalRange{p.column.DistinctCount, p.column.DistinctCount}
+	if bracket.Low.Valid {
+		lowKey = p.findKey(bracket.Low.Key)
+	}
+	if bracket.High.Valid {
+		highKey = p.findKey(bracket.High.Key)
+	}
+	p.useIndex(ordinalRange{min(lowKey.start, highKey.start), max(lowKey.end, highKey.end)}, func(index rankIndex) {
+		low, high = getPosition(index, lowKey), getPosition(index, highKey)
+		for next := low.Below + low.Equal + random.Uint64N(stride); next < high.Below; {
+			ordinal := index.FindOrdinalAtRank(int(next))
+			// One sample stands for all the strides that fall on equal values.
+			weight := ((uint64(index.CountRowsBelow(ordinal+1))-next-1)/stride + 1) * stride
+			samples = append(samples, rank.Sample{Key: p.column.GetKeyAt(ordinal), Weight: weight})
+			next += weight
+		}
+	})
+	return low, high, samples
+}
+
+func (p *valuePart) sampleAll(stride uint64, random *rand.Rand) []rank.Sample {
+	if p.rows.isComplete() || p.valueCount < p.rows.rowCount/2 {
+		_, _, samples := p.sampleBetween(rank.Bracket{}, stride, random)
+		return samples
+	}
+	rowStride := max(int(stride)/oversampling, 1)
+	ordinals := p.sampleRows(rowStride, random)
+	step := int(stride) / rowStride
+	var samples []rank.Sample
+	for index := random.IntN(step); index < len(ordinals) && ordinals[index] != p.column.GetNullCode(); index += step {
+		samples = append(samples, rank.Sample{Key: p.column.GetKeyAt(int(ordinals[index])), Weight: uint64(step * rowStride)})
+	}
+	return samples
+}
+
+// sampleRows returns the ascending ordinals, NULL last, of one random row among each stride selected rows.
+func (p *valuePart) sampleRows(stride int, random *rand.Rand) []uint32 {
+	// The rows are listed first and read afterwards, so that their cache misses overlap.
+	samples := make([]uint32, 0, p.rows.rowCount/stride+1)
+	next, skipped := random.IntN(stride), 0
+	for index := range p.rows.spans {
+		current := &p.rows.spans[index]
+		end := skipped + int(current.endBlock-current.startBlock)*current.mask.Count()
+		for ; next < end; next = len(samples)*stride + random.IntN(stride) {
+			offset := next - skipped
+			if !current.mask.IsFull() {
+				offset = current.mask.FindSelected(offset)
+			}
+			samples = append(samples, uint32(int(current.startBlock)*bitpack.BlockSize+offset))
+		}
+		skipped = end
+	}
+	for index, row := range samples {
+		samples[index] = p.column.Codes.Get(int(row))
+	}
+	p.column.ConvertToOrdinals(samples)
+	slices.Sort(samples)
+	return samples
+}
+
+func (p *valuePart) release() {
+	p.rows.release()
+	for _, cached := range p.histograms {
+		putBuffer(cached.rowsBelow)
+	}
+}
