@@ -46,19 +46,31 @@ func (s *Store) recoverReplicas() error {
 // recoverFiles fails only for a file of an unknown version. Any other invalid file
 // shortens the copy, and the catalog knows whether the rest was committed.
 func (r *replica) recoverFiles(files []fileID) error {
-	r.readOnly = true
-	// The longest file at each start comes first, and a log comes last.
-	slices.SortFunc(files, func(a, b fileID) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(b.End, a.End)) })
-	for _, recoverFile := range []func(fileID) error{r.recoverSegment, r.recoverLog} {
-		for _, id := range files {
-			if err := recoverFile(id); errors.Is(err, errUnsupportedVersion) {
-				return err
-			} else if err != nil {
-				r.store.config.Logger.Warn("ignoring an invalid file", "error", err)
-			}
+	slices.SortFunc(files, func(a, b fileID) int { return cmp.Compare(a.Start, b.Start) })
+	var candidates []*part
+	var errs []error
+	for _, id := range files {
+		if id.isLog() {
+			continue
+		}
+		if mapped, err := r.store.mapPart(id); err == nil {
+			candidates = append(candidates, mapped)
+		} else {
+			errs = append(errs, err)
 		}
 	}
-	r.committedEnd = getPartsEnd(r.parts)
+	r.parts = findLongestChain(candidates)
+	r.committedEnd, r.readOnly = getPartsEnd(r.parts), true
+	retainParts(r.parts)
+	releaseParts(candidates)
+	for _, id := range files {
+		errs = append(errs, r.recoverLog(id))
+	}
+	if err := errors.Join(errs...); errors.Is(err, errUnsupportedVersion) {
+		return err
+	} else if err != nil {
+		r.store.config.Logger.Warn("ignoring invalid files", "error", err)
+	}
 	end := r.getEndLocked()
 	if index := slices.IndexFunc(files, func(id fileID) bool { return id.End > end }); index >= 0 {
 		_ = r.markDamaged(fmt.Errorf("valid files end at batch %d, before %s", end, files[index].formatName()))
@@ -66,15 +78,19 @@ func (r *replica) recoverFiles(files []fileID) error {
 	return nil
 }
 
-func (r *replica) recoverSegment(id fileID) error {
-	if id.isLog() || id.Start != getPartsEnd(r.parts) {
-		return nil
+// findLongestChain returns the adjacent candidates that reach furthest from sequence 0.
+// candidates are sorted by Start. Always taking the longest next file would not do:
+// an interrupted repair leaves files whose boundaries are those of another worker.
+func findLongestChain(candidates []*part) []*part {
+	chainsByEnd := map[snapshot.Sequence][]*part{0: nil}
+	maxEnd := snapshot.Sequence(0)
+	for _, candidate := range candidates {
+		if chain, isReachable := chainsByEnd[candidate.Start]; isReachable && chainsByEnd[candidate.End] == nil {
+			chainsByEnd[candidate.End] = append(slices.Clip(chain), candidate)
+			maxEnd = max(maxEnd, candidate.End)
+		}
 	}
-	mapped, err := r.store.mapPart(id)
-	if err == nil {
-		r.parts = append(r.parts, mapped)
-	}
-	return err
+	return chainsByEnd[maxEnd]
 }
 
 func (r *replica) recoverLog(id fileID) error {
