@@ -96,20 +96,6 @@ func (t *Table) getStates(group int) []State {
 	return t.states[group*len(t.aggregates) : (group+1)*len(t.aggregates)]
 }
 
-// Merge adds the records that other has seen. Both tables have the same definition.
-func (t *Table) Merge(other *Table) error {
-	for group, key := range other.keys {
-		states, err := t.FindStates(GroupKey(key))
-		if err != nil {
-			return err
-		}
-		for index := range states {
-			states[index].Merge(t.aggregates[index].Function, &other.getStates(group)[index])
-		}
-	}
-	return nil
-}
-
 // ListRows returns the group rows, in no particular order.
 func (t *Table) ListRows() ([][]value.Value, error) {
 	width := len(t.groupBy) + len(t.aggregates)

@@ -1,0 +1,216 @@
+package scan
+
+import (
+	"github.com/shardstat/shardstat/internal/aggregate"
+	"github.com/shardstat/shardstat/internal/calendar"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// Arrays indexed by group number have between these many elements, by the number
+// of selected rows, before a hash table is the cheaper way to number groups.
+const (
+	minDenseGroups = 1 << 12
+	maxDenseGroups = 1 << 17
+)
+
+// grouping numbers the groups of one selection. Each key maps a row to a digit: its
+// dictionary code, or the index of its time bucket. A group number is the mixed-radix
+// number of these digits, except that a key which would make it too large
+// renumbers the combinations that occur, through a hash table.
+type grouping struct {
+	keys []groupingKey
+	// groupLimit is above every group number, unless hasOverflowed.
+	groupLimit    int
+	hasOverflowed bool
+}
+
+type groupingKey struct {
+	column  *segment.Column
+	buckets *bucketIndex // Nil for a plain column.
+	radix   uint32
+	// A pair is the number formed by the earlier keys, above this key's digit.
+	// groupsByPair[pairs[group]] == group; it is nil if the key is dense.
+	groupsByPair map[uint64]uint32
+	pairs        []uint64
+}
+
+func newGrouping(rows *selection, groupBy []plan.GroupKey) (*grouping, error) {
+	g := &grouping{groupLimit: 1}
+	denseLimit := min(max(rows.rowCount, minDenseGroups), maxDenseGroups)
+	for _, definition := range groupBy {
+		column := rows.segment.GetColumn(definition.Column.ID)
+		key := groupingKey{column: column, radix: column.GetNullCode() + 1}
+		if definition.Bucket != nil {
+			bucketer, err := calendar.NewBucketer(*definition.Bucket)
+			if err != nil {
+				return nil, err
+			}
+			key.buckets = newBucketIndex(rows, column, bucketer)
+			key.radix = uint32(len(key.buckets.endCodes))
+		}
+		if g.groupLimit *= int(key.radix); g.groupLimit > denseLimit {
+			key.groupsByPair, g.groupLimit = map[uint64]uint32{}, min(rows.rowCount, plan.MaxResultRows)
+		}
+		g.keys = append(g.keys, key)
+	}
+	return g, nil
+}
+
+// numberRows returns the group of each row. If the block's bounds show that they
+// are all in one group, it returns only that, and true.
+func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uint32, isUniform bool) {
+	groups, isUniform = append(buffer[:0], 0), true
+	for index := range g.keys {
+		key := &g.keys[index]
+		bounds := key.column.Codes.Blocks[rows.block]
+		if digit := key.findDigit(bounds.Min); isUniform && digit == key.findDigit(bounds.Max) {
+			key.appendDigits(groups, append(rows.codes[:0], digit))
+		} else {
+			digits := rows.readCodes(key.column)
+			if key.buckets != nil {
+				key.buckets.convertToDigits(digits)
+			}
+			if isUniform {
+				groups, isUniform = buffer[:len(digits)], false
+				fillGroups(groups, groups[0])
+			}
+			key.appendDigits(groups, digits)
+		}
+		g.hasOverflowed = g.hasOverflowed || len(key.pairs) > plan.MaxResultRows
+	}
+	return groups, isUniform
+}
+
+func fillGroups(groups []uint32, group uint32) {
+	for filled := copy(groups, []uint32{group}); filled < len(groups); {
+		filled += copy(groups[filled:], groups[:filled])
+	}
+}
+
+func (k *groupingKey) findDigit(code uint32) uint32 {
+	if k.buckets != nil {
+		return k.buckets.findDigit(code)
+	}
+	return code
+}
+
+// appendDigits extends each of groups by the corresponding digit.
+func (k *groupingKey) appendDigits(groups, digits []uint32) {
+	digits = digits[:len(groups)]
+	if k.groupsByPair == nil {
+		radix := k.radix
+		for index, digit := range digits {
+			groups[index] = groups[index]*radix + digit
+		}
+		return
+	}
+	var group uint32
+	for index, digit := range digits {
+		pair := uint64(groups[index])<<32 | uint64(digit)
+		if index == 0 || pair != k.pairs[group] {
+			var found bool
+			if group, found = k.groupsByPair[pair]; !found {
+				group = uint32(len(k.pairs))
+				k.groupsByPair[pair], k.pairs = group, append(k.pairs, pair)
+			}
+		}
+		groups[index] = group
+	}
+}
+
+// readRowCounts sets counts[digit] from the indexes of a segment of rowCount rows.
+func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
+	nullDigit, rowsBelow := k.radix-1, 0
+	for digit := range nullDigit {
+		if k.buckets == nil {
+			counts[digit] = k.column.Counts.Get(int(digit))
+		} else {
+			counts[digit] = uint32(k.column.CountRowsBelow(int(k.buckets.endCodes[digit])) - rowsBelow)
+		}
+		rowsBelow += int(counts[digit])
+	}
+	counts[nullDigit] = uint32(rowCount - rowsBelow)
+}
+
+// appendKey appends the cells of the first keyCount keys, which together have the number group.
+func (g *grouping) appendKey(cells aggregate.GroupKey, keyCount int, group uint32) aggregate.GroupKey {
+	if keyCount == 0 {
+		return cells
+	}
+	key := &g.keys[keyCount-1]
+	earlier, digit := group/key.radix, group%key.radix
+	if key.groupsByPair != nil {
+		earlier, digit = uint32(key.pairs[group]>>32), uint32(key.pairs[group])
+	}
+	switch cells = g.appendKey(cells, keyCount-1, earlier); {
+	case digit == key.radix-1:
+		return cells.AppendNull()
+	case key.buckets != nil:
+		return cells.AppendInt(key.buckets.starts[digit])
+	}
+	var buffer [256]byte
+	return cells.AppendText(key.column.AppendKey(buffer[:0], digit))
+}
+
+// codesPerBucketHint trades the size of bucketIndex.hints against the search that follows one.
+const codesPerBucketHint = 64
+
+// bucketIndex maps the codes of a timestamp column, which are in time order, to buckets.
+type bucketIndex struct {
+	// Digit d is the codes from endCodes[d-1] up to endCodes[d], in the bucket that
+	// starts at starts[d]. The last digit is NULL, and has no start.
+	endCodes []uint32
+	starts   []int64
+	// hints[i] is the digit of the code firstCode + i*codesPerBucketHint.
+	firstCode uint32
+	hints     []uint32
+}
+
+// newBucketIndex covers the codes of the blocks that have selected rows.
+func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.Bucketer) *bucketIndex {
+	index, lastCode := &bucketIndex{firstCode: column.GetNullCode()}, uint32(0)
+	for block := range rows.scanBlocks() {
+		bounds := column.Codes.Blocks[block]
+		index.firstCode, lastCode = min(index.firstCode, bounds.Min), max(lastCode, bounds.Max)
+	}
+	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
+		span := bucketer.FindSpan(column.GetNumber(code))
+		lastOrdinal, found := column.FindOrdinal(value.NewIntKey(span.Last))
+		if code = uint32(lastOrdinal); found {
+			code++
+		}
+		if last := len(index.starts) - 1; last >= 0 && index.starts[last] == span.Start {
+			index.endCodes[last] = code
+		} else {
+			index.starts, index.endCodes = append(index.starts, span.Start), append(index.endCodes, code)
+		}
+	}
+	index.endCodes = append(index.endCodes, column.GetNullCode()+1)
+	index.hints = make([]uint32, (lastCode-index.firstCode)/codesPerBucketHint+1)
+	digit := uint32(0)
+	for position := range index.hints {
+		digit = index.advanceDigit(digit, index.firstCode+uint32(position)*codesPerBucketHint)
+		index.hints[position] = digit
+	}
+	return index
+}
+
+func (b *bucketIndex) advanceDigit(digit, code uint32) uint32 {
+	for code >= b.endCodes[digit] {
+		digit++
+	}
+	return digit
+}
+
+func (b *bucketIndex) findDigit(code uint32) uint32 {
+	return b.advanceDigit(b.hints[(code-b.firstCode)/codesPerBucketHint], code)
+}
+
+func (b *bucketIndex) convertToDigits(codes []uint32) {
+	index := *b // A copy stays in registers across the stores to codes.
+	for position, code := range codes {
+		codes[position] = index.findDigit(code)
+	}
+}
