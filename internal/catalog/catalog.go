@@ -26,10 +26,15 @@ const (
 	MaxLoadIDBytes     = 64
 	MaxLoadNameBytes   = 4 << 10
 	MaxLoadDigestBytes = 4 << 10
+	MaxPinCount        = 1_000
+	MaxReceiptBytes    = 128 << 10
 )
 
 // KeyLifetime is how long the catalog remembers an idempotency key.
 const KeyLifetime = 7 * 24 * time.Hour
+
+// ReceiptLifetime is how long the catalog keeps the receipt of a query.
+const ReceiptLifetime = 400 * 24 * time.Hour
 
 // CheckName returns an error unless name has 1 to MaxNameBytes bytes. kind is what it names, such as "shard".
 func CheckName(kind, name string) error {
@@ -44,6 +49,28 @@ type Table struct {
 	Schema *schema.Table `cbor:"1,keyasint"`
 	// Retention is 0 if the table keeps its records indefinitely.
 	Retention time.Duration `cbor:"2,keyasint,omitempty"`
+}
+
+// Snapshot is one point in the catalog's history.
+type Snapshot struct {
+	ID snapshot.ID `cbor:"1,keyasint"`
+	// Time is the value of now(), in microseconds since the Unix epoch.
+	Time int64 `cbor:"2,keyasint"`
+}
+
+// Pin is a named snapshot whose data outlives retention.
+type Pin struct {
+	Name     string   `cbor:"1,keyasint"`
+	Snapshot Snapshot `cbor:"2,keyasint"`
+	// PartialTables names the tables whose oldest data had expired before the pin was
+	// created. They answer only queries whose windows start after that data.
+	PartialTables []string `cbor:"3,keyasint,omitempty"`
+}
+
+// Retraction counts what later snapshots no longer contain.
+type Retraction struct {
+	BatchCount  uint64 `cbor:"1,keyasint"`
+	RecordCount uint64 `cbor:"2,keyasint"`
 }
 
 // BatchID identifies a committed batch. The zero BatchID identifies none.

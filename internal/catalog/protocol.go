@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"time"
-
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/schema"
@@ -48,7 +46,8 @@ type RegisterRequest struct {
 type Incarnation struct {
 	_      struct{} `cbor:",toarray"`
 	Worker snapshot.WorkerID
-	Number uint32
+	// Revision is that of the process's registration.
+	Revision Revision
 }
 
 // RegisterReply answers a RegisterRequest.
@@ -69,6 +68,8 @@ type Health struct {
 type HeartbeatRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`
 	Health      Health      `cbor:"2,keyasint,omitzero"`
+	// IsUnverified is set until the process has checked all its copies and reported the incomplete ones.
+	IsUnverified bool `cbor:"3,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest.
@@ -78,8 +79,8 @@ type HeartbeatReply struct {
 	// change to the worker's assignments, and to any table.
 	AssignmentRevision Revision `cbor:"2,keyasint,omitempty"`
 	SchemaRevision     Revision `cbor:"3,keyasint,omitempty"`
-	// Successor is set if a later incarnation has registered, and holds its address.
-	Successor string `cbor:"4,keyasint,omitempty"`
+	// Successor is set if the incarnation is not current. It is the process that has the worker ID now, or zero.
+	Successor *rpc.Peer `cbor:"4,keyasint,omitempty"`
 }
 
 // CopyState is what the catalog expects of one worker's copy of an extent.
@@ -111,8 +112,8 @@ type Assignment struct {
 
 // AssignmentRequest asks for the assignments that changed after Since, or for all if Since is 0.
 type AssignmentRequest struct {
-	Worker snapshot.WorkerID `cbor:"1,keyasint"`
-	Since  Revision          `cbor:"2,keyasint,omitempty"`
+	Incarnation Incarnation `cbor:"1,keyasint"`
+	Since       Revision    `cbor:"2,keyasint,omitempty"`
 }
 
 // AssignmentList is a worker's assignments at one revision, sorted by extent.
@@ -203,9 +204,4 @@ type TableList struct {
 type ListLoadsRequest struct {
 	Table    string `cbor:"1,keyasint"`
 	IDPrefix string `cbor:"2,keyasint"`
-}
-
-// GetInterval returns the delay before the next heartbeat.
-func (r *HeartbeatReply) GetInterval() time.Duration {
-	return time.Duration(r.IntervalMilliseconds) * time.Millisecond
 }

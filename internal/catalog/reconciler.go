@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -16,6 +17,8 @@ const (
 	fullListInterval = time.Hour
 	// maxFetchDelay bounds the exponential backoff after failed fetches.
 	maxFetchDelay = 30 * time.Second
+	// maxReportCount keeps one request within the size limit of a log entry.
+	maxReportCount = 4_000
 )
 
 // reconciler makes a worker's extents match its assignments.
@@ -26,6 +29,8 @@ const (
 type reconciler struct {
 	session *Session
 	wakeups chan struct{}
+	// isVerified is set once the catalog knows of every copy that was incomplete at the start.
+	isVerified atomic.Bool
 
 	mutex          sync.Mutex
 	latestRevision Revision
@@ -110,22 +115,25 @@ func (r *reconciler) synchronize(ctx context.Context) {
 	client := r.session.client.leader
 	for ; isStale || len(r.reports) > 0; isStale = false {
 		incarnation := *r.session.incarnation.Load()
-		if len(r.reports) > 0 {
-			if _, err := ReportCopiesProcedure.Call(ctx, client, &ReportRequest{Incarnation: incarnation, Copies: r.reports}); err != nil {
+		for chunk := range slices.Chunk(r.reports, maxReportCount) {
+			if _, err := ReportCopiesProcedure.Call(ctx, client, &ReportRequest{Incarnation: incarnation, Copies: chunk}); err != nil {
 				return
 			}
-			r.reports = nil
+			r.reports = r.reports[len(chunk):]
 		}
-		request := &AssignmentRequest{Worker: incarnation.Worker}
+		request := &AssignmentRequest{Incarnation: incarnation}
 		if !r.needsFullList {
 			request.Since = r.appliedRevision
 		}
 		list, err := ListAssignmentsProcedure.Call(ctx, client, request)
+		// A deposed leader's list could delete a copy that this worker has been assigned since.
+		// A coordinator that is behind the registration itself refuses the request.
 		if err != nil || list.Revision < r.appliedRevision {
 			return
 		}
 		r.applyList(list)
 	}
+	r.isVerified.Store(true)
 }
 
 func (r *reconciler) applyList(list *AssignmentList) {

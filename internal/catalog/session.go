@@ -147,20 +147,20 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 
 // sendHeartbeat returns the delay before the next heartbeat, after an error too.
 func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
-	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth()}
+	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), IsUnverified: !s.reconciler.isVerified.Load()}
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
 		return retryInterval, err
 	}
-	switch self := s.registration.Peer; reply.Successor {
-	case "":
+	switch self, successor := s.registration.Peer, reply.Successor; {
+	case successor == nil:
 		s.client.observeSchemaRevision(reply.SchemaRevision)
 		s.reconciler.observeRevision(reply.AssignmentRevision)
-	case self.Address:
-		// Only one process listens there, so the successor is a delayed registration of a dead one.
-		_, err = s.register(ctx)
+	case successor.Name == self.Name && successor.Address != self.Address:
+		err = errcode.New(errcode.Conflict, "another process registered as worker %q at %s", self.Name, successor.Address)
 	default:
-		err = errcode.New(errcode.Conflict, "another process registered as worker %q at %s", self.Name, reply.Successor)
+		// The catalog was recovered, or it applied a delayed registration of a dead process at this address.
+		_, err = s.register(ctx)
 	}
-	return reply.GetInterval(), err
+	return time.Duration(reply.IntervalMilliseconds) * time.Millisecond, err
 }

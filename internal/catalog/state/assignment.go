@@ -1,0 +1,140 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// maxChangeCount bounds worker.changes. A worker that falls further behind gets a full list.
+const maxChangeCount = 256
+
+type assignmentChange struct {
+	revision catalog.Revision
+	extent   snapshot.ExtentID
+}
+
+// announceExtent records that the assignments of e change at the current revision.
+func (m *Machine) announceExtent(e *extent) {
+	change := assignmentChange{revision: m.Revision, extent: e.ID}
+	for _, held := range e.Copies {
+		w := m.workers[held.Worker]
+		if len(w.changes) > 0 && w.changes[len(w.changes)-1] == change {
+			continue
+		}
+		if len(w.changes) == maxChangeCount {
+			w.changesStart = w.changes[maxChangeCount/2-1].revision
+			w.changes = slices.Delete(w.changes, 0, maxChangeCount/2)
+		}
+		w.changes, w.AssignmentRevision = append(w.changes, change), m.Revision
+		m.saveWorker(w)
+	}
+}
+
+// AnswerHeartbeat returns the replicated part of the reply to a heartbeat.
+func (m *Machine) AnswerHeartbeat(incarnation catalog.Incarnation) (*catalog.HeartbeatReply, error) {
+	w, err := m.findIncarnation(incarnation)
+	switch {
+	case err == nil:
+		return &catalog.HeartbeatReply{AssignmentRevision: w.AssignmentRevision, SchemaRevision: m.SchemaRevision}, nil
+	case errcode.Get(err) == errcode.CatalogUnavailable:
+		return nil, err
+	}
+	var successor rpc.Peer
+	if int(incarnation.Worker) < len(m.workers) && m.workers[incarnation.Worker].Incarnation != 0 {
+		successor = m.workers[incarnation.Worker].Peer
+	}
+	return &catalog.HeartbeatReply{Successor: &successor}, nil
+}
+
+// ListAssignments answers request.
+func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.AssignmentList, error) {
+	w, err := m.findIncarnation(request.Incarnation)
+	if err != nil {
+		return nil, err
+	}
+	list := &catalog.AssignmentList{Revision: m.Revision}
+	var extentIDs []snapshot.ExtentID
+	if request.Since < max(w.changesStart, w.Incarnation) {
+		list.IsFull, list.MinExtent, list.NextExtent = true, m.MinExtent, m.NextExtent
+		extentIDs = slices.Collect(maps.Keys(w.held))
+	} else {
+		for _, change := range w.changes {
+			if change.revision > request.Since {
+				extentIDs = append(extentIDs, change.extent)
+			}
+		}
+	}
+	slices.Sort(extentIDs)
+	for _, id := range slices.Compact(extentIDs) {
+		list.Assignments = append(list.Assignments, m.getAssignment(w, id))
+	}
+	return list, nil
+}
+
+func (m *Machine) getAssignment(w *worker, id snapshot.ExtentID) catalog.Assignment {
+	e := w.held[id]
+	if e == nil {
+		return catalog.Assignment{Extent: id, State: catalog.CopyRemoved}
+	}
+	assignment := catalog.Assignment{Extent: id, BatchCount: e.Totals.BatchCount, Generation: e.findCopy(w.ID).Generation}
+	switch {
+	case e.IsOpen:
+		assignment.State = catalog.CopyOpen
+	case assignment.Generation == 0:
+		assignment.State = catalog.CopyComplete
+	default:
+		assignment.State, assignment.Sources = catalog.CopyIncomplete, m.listSources(e, w.ID)
+	}
+	return assignment
+}
+
+// listSources returns the copies of e apart from that of target: up before down, then complete before incomplete.
+func (m *Machine) listSources(e *extent, target snapshot.WorkerID) (sources []rpc.Peer) {
+	getRank := func(held extentCopy) (rank int) {
+		if m.workers[held.Worker].IsDown {
+			rank += 2
+		}
+		return rank + int(min(held.Generation, 1))
+	}
+	for _, held := range slices.SortedStableFunc(slices.Values(e.Copies), func(a, b extentCopy) int { return cmp.Compare(getRank(a), getRank(b)) }) {
+		if held.Worker != target {
+			sources = append(sources, m.workers[held.Worker].Peer)
+		}
+	}
+	return sources
+}
+
+// ReportCopies records which of a worker's copies are complete. It ignores copies that
+// are no longer assigned, and completions of an earlier generation.
+type ReportCopies struct {
+	Request catalog.ReportRequest `cbor:"1,keyasint"`
+}
+
+func (c *ReportCopies) apply(tx *transaction) (any, error) {
+	w, err := tx.findIncarnation(c.Request.Incarnation)
+	if err != nil {
+		return nil, err
+	}
+	for _, report := range c.Request.Copies {
+		if !report.IsComplete {
+			tx.sealExtent(w.held[report.Extent])
+		}
+		e := w.held[report.Extent]
+		if e == nil {
+			continue
+		}
+		switch held := e.findCopy(w.ID); {
+		case !report.IsComplete && held.Generation == 0:
+			tx.changeCopies(e, func() { held.Generation = tx.Revision })
+		case report.IsComplete && held.Generation != 0 && held.Generation == report.Generation:
+			tx.changeCopies(e, func() { held.Generation = 0 })
+		}
+	}
+	return nil, nil
+}

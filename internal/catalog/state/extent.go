@@ -1,0 +1,230 @@
+package state
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// totals sums the committed batches of an extent, retracted ones included.
+type totals struct {
+	_                     struct{} `cbor:",toarray"`
+	BatchCount            snapshot.Sequence
+	RecordCount, RawBytes uint64
+	MinTime, MaxTime      int64
+}
+
+type extentCopy struct {
+	_      struct{} `cbor:",toarray"`
+	Worker snapshot.WorkerID
+	// Generation is the revision at which the copy became incomplete, or 0 if it is complete.
+	Generation catalog.Revision
+}
+
+// extent is the catalog's record of one extent.
+//
+// An open extent has two complete copies on workers that are neither down nor draining, and the
+// incarnations of those workers and of Writer are older than it. A sealed extent has at least
+// one batch and two copies.
+type extent struct {
+	ID       snapshot.ExtentID `cbor:"1,keyasint"`
+	Table    schema.TableID    `cbor:"2,keyasint"`
+	Shard    string            `cbor:"3,keyasint"`
+	Writer   snapshot.WorkerID `cbor:"4,keyasint"`
+	IsStripe bool              `cbor:"5,keyasint,omitempty"`
+	IsOpen   bool              `cbor:"6,keyasint,omitempty"`
+	Copies   []extentCopy      `cbor:"7,keyasint"`
+	Totals   totals            `cbor:"8,keyasint"`
+	// FirstCommit is the revision of the first commit, and ChangedAt that of the last commit, retraction or expiry.
+	FirstCommit catalog.Revision `cbor:"9,keyasint,omitempty"`
+	ChangedAt   catalog.Revision `cbor:"10,keyasint,omitempty"`
+	// Time is the time of the opening, the last commit or the expiry, whichever is latest.
+	Time int64 `cbor:"11,keyasint"`
+	// Retractions is sorted by sequence, and its spans are disjoint.
+	Retractions []retraction     `cbor:"12,keyasint,omitempty"`
+	ExpiredAt   catalog.Revision `cbor:"13,keyasint,omitempty"`
+
+	// previous, if not nil, was the published version from previousAt until ChangedAt.
+	previous   *snapshot.Extent
+	previousAt catalog.Revision
+}
+
+func (e *extent) findCopy(worker snapshot.WorkerID) *extentCopy {
+	if index := slices.IndexFunc(e.Copies, func(held extentCopy) bool { return held.Worker == worker }); index >= 0 {
+		return &e.Copies[index]
+	}
+	return nil
+}
+
+// toPlacement reuses buffer for the copies.
+func (e *extent) toPlacement(buffer []placement.Copy) placement.Extent {
+	buffer = buffer[:0]
+	for _, held := range e.Copies {
+		buffer = append(buffer, placement.Copy{Worker: held.Worker, IsIncomplete: held.Generation != 0})
+	}
+	return placement.Extent{Copies: buffer, IsOpen: e.IsOpen, IsStripe: e.IsStripe}
+}
+
+func (m *Machine) restoreExtent(e *extent) {
+	m.addExtent(e)
+	if e.ExpiredAt == 0 {
+		m.tables[e.Table].writeLoad.AddRecords(e.Writer, e.Totals.RecordCount, time.UnixMicro(e.Time))
+	}
+}
+
+// addExtent requires e.ID to be above that of every other extent.
+func (m *Machine) addExtent(e *extent) {
+	t := m.tables[e.Table]
+	m.extents[e.ID] = e
+	t.entries = append(t.entries, entry{id: e.ID, extent: e})
+	t.publishExtent(e)
+	m.attachExtent(e)
+}
+
+func (m *Machine) saveExtent(e *extent) { m.unflushed[string(newKey(extentPrefix, uint64(e.ID)))] = e }
+
+// attachExtent adds e to the indexes that depend on its copies and on IsOpen.
+func (m *Machine) attachExtent(e *extent) {
+	m.topology.AddExtent(e.toPlacement(nil))
+	for _, held := range e.Copies {
+		m.workers[held.Worker].held[e.ID] = e
+		if e.IsOpen {
+			m.workers[held.Worker].open[e.ID] = e
+		}
+	}
+	if e.IsOpen {
+		m.workers[e.Writer].open[e.ID] = e
+	}
+}
+
+// detachExtent undoes attachExtent, and tells the workers with a copy that their assignments change.
+func (m *Machine) detachExtent(e *extent) {
+	m.topology.RemoveExtent(e.toPlacement(nil))
+	for _, held := range e.Copies {
+		delete(m.workers[held.Worker].held, e.ID)
+		delete(m.workers[held.Worker].open, e.ID)
+	}
+	delete(m.workers[e.Writer].open, e.ID)
+	m.announceExtent(e)
+}
+
+// changeCopies runs change, which may modify e.Copies and e.IsOpen.
+func (m *Machine) changeCopies(e *extent, change func()) {
+	m.detachExtent(e)
+	change()
+	m.attachExtent(e)
+	m.announceExtent(e)
+	m.saveExtent(e)
+	m.tables[e.Table].publishReplicas(e)
+}
+
+// removeExtent forgets e, so that workers delete their copies. compactTables must follow.
+func (m *Machine) removeExtent(e *extent) {
+	m.detachExtent(e)
+	e.IsOpen = false
+	delete(m.extents, e.ID)
+	m.unflushed[string(newKey(extentPrefix, uint64(e.ID)))] = nil
+	m.compactable[m.tables[e.Table]] = true
+}
+
+func (m *Machine) compactTables() {
+	for t := range m.compactable {
+		t.entries = slices.DeleteFunc(t.entries, func(listed entry) bool { return listed.published == nil && m.extents[listed.id] == nil })
+		m.saveTable(t)
+	}
+	clear(m.compactable)
+}
+
+// sealExtent ends e, which may be nil, at its committed length. An empty extent is removed.
+func (tx *transaction) sealExtent(e *extent) {
+	switch {
+	case e == nil || !e.IsOpen:
+	case e.Totals.BatchCount == 0:
+		tx.removeExtent(e)
+	default:
+		tx.changeCopies(e, func() { e.IsOpen = false })
+	}
+}
+
+// SealExtents returns the final batch count of each extent as a []snapshot.Sequence; 0 if it is unknown.
+type SealExtents struct {
+	Extents []snapshot.ExtentID `cbor:"1,keyasint"`
+}
+
+func (c *SealExtents) apply(tx *transaction) (any, error) {
+	batchCounts := make([]snapshot.Sequence, len(c.Extents))
+	for index, id := range c.Extents {
+		if e := tx.extents[id]; e != nil {
+			batchCounts[index] = e.Totals.BatchCount
+			tx.sealExtent(e)
+		}
+	}
+	return batchCounts, nil
+}
+
+// OpenExtent returns a *catalog.OpenReply. PlanExtent builds it.
+type OpenExtent struct {
+	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
+	Table       schema.TableID      `cbor:"2,keyasint"`
+	Shard       string              `cbor:"3,keyasint"`
+	Replicas    []snapshot.WorkerID `cbor:"4,keyasint"`
+	IsStripe    bool                `cbor:"5,keyasint,omitempty"`
+	Replaces    snapshot.ExtentID   `cbor:"6,keyasint,omitempty"`
+}
+
+// PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
+// concurrent requests spread out. release needs the same exclusive access as the machine's methods.
+func (m *Machine) PlanExtent(incarnation catalog.Incarnation, options catalog.ExtentOptions) (command *OpenExtent, release func(), err error) {
+	if _, err := m.findIncarnation(incarnation); err != nil {
+		return nil, nil, err
+	}
+	topology := m.topology
+	placed, isPlaced := topology.PlaceExtent(placement.Request{Writer: incarnation.Worker, IsStripe: options.IsStripe, Avoid: options.Avoid})
+	if !isPlaced {
+		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",
+			options.Shard, placement.ReplicaCount, topology.CountAvailableWorkers())
+	}
+	command = &OpenExtent{Incarnation: incarnation, Table: options.Table, Shard: options.Shard, IsStripe: options.IsStripe, Replaces: options.Replaces}
+	for _, held := range placed.Copies {
+		command.Replicas = append(command.Replicas, held.Worker)
+	}
+	topology.AddExtent(placed)
+	return command, func() { topology.RemoveExtent(placed) }, nil
+}
+
+func (c *OpenExtent) apply(tx *transaction) (any, error) {
+	writer, err := tx.findIncarnation(c.Incarnation)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := tx.findTableByID(c.Table); err != nil {
+		return nil, err
+	}
+	if err := catalog.CheckName("shard", c.Shard); err != nil {
+		return nil, err
+	}
+	e := &extent{
+		ID: tx.NextExtent, Table: c.Table, Shard: c.Shard, Writer: writer.ID, IsStripe: c.IsStripe, IsOpen: true,
+		Totals: totals{MinTime: math.MaxInt64, MaxTime: math.MinInt64}, Time: tx.now,
+	}
+	reply := &catalog.OpenReply{Extent: e.ID}
+	for _, id := range c.Replicas {
+		replica := tx.workers[id]
+		if replica.IsDown || replica.IsDraining {
+			return nil, errcode.New(errcode.CatalogUnavailable, "worker %q became unavailable after it was chosen", replica.Peer.Name)
+		}
+		e.Copies = append(e.Copies, extentCopy{Worker: id})
+		reply.Replicas = append(reply.Replicas, catalog.Replica{Worker: id, Peer: replica.Peer})
+	}
+	tx.sealExtent(tx.extents[c.Replaces])
+	tx.NextExtent++
+	tx.addExtent(e)
+	tx.saveExtent(e)
+	return reply, nil
+}

@@ -1,0 +1,72 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// keyPrefix is the first byte of a key, and selects the type of its value.
+// Numbers in keys are 8 bytes, big-endian.
+type keyPrefix byte
+
+// Records that Restore loads into memory.
+const (
+	headerPrefix keyPrefix = 'H' // -> header
+	tablePrefix  keyPrefix = 'T' // table -> table
+	workerPrefix keyPrefix = 'W' // worker -> worker
+	extentPrefix keyPrefix = 'E' // extent -> extent
+	pinPrefix    keyPrefix = 'P' // revision -> pin
+)
+
+// snapshotPrefix is never swept, so that an ID stays valid as long as its data.
+const snapshotPrefix keyPrefix = 'S' // snapshot -> time
+
+// Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
+const (
+	firstSweptPrefix keyPrefix = 'a'
+	loadBatchPrefix  keyPrefix = 'b' // table, length of load ID, load ID, extent, sequence -> batchSize
+	commitPrefix     keyPrefix = 'c' // extent, revision -> commitRecord
+	identityPrefix   keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
+	loadPrefix       keyPrefix = 'l' // table, load ID -> loadRecord
+	producerPrefix   keyPrefix = 'p' // table, hash -> producerRecord
+	requestPrefix    keyPrefix = 'q' // request ID -> requestRecord
+	receiptPrefix    keyPrefix = 'r' // time, random number -> body
+	endSweptPrefix   keyPrefix = 'z'
+)
+
+const keyNumberBytes = 8
+
+func newKey(prefix keyPrefix, numbers ...uint64) []byte {
+	return appendNumbers(append(make([]byte, 0, 48), byte(prefix)), numbers...)
+}
+
+func appendNumbers(key []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// getFirstNumber returns the number that follows the prefix.
+func getFirstNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// getRecord returns the record under key, or nil.
+func getRecord[Record any](store kv.Reader, key []byte) *Record {
+	encoded := store.Get(key)
+	if encoded == nil {
+		return nil
+	}
+	return decodeRecord[Record](encoded)
+}
+
+// decodeRecord panics on failure: the store has verified the checksum, and Restore the version.
+func decodeRecord[Record any](encoded []byte) *Record {
+	record := new(Record)
+	if err := wire.Unmarshal(encoded, record); err != nil {
+		panic(fmt.Errorf("catalog state: %w", err))
+	}
+	return record
+}

@@ -1,0 +1,179 @@
+// Package state is the catalog's deterministic state machine. It owns no socket, disk or clock.
+//
+// Tables, workers, extents and pins live in memory, and Flush writes the changed ones. Whatever
+// grows with batches or queries (keys, loads, history, snapshots, receipts) lives only in the
+// key-value store, so memory and restart time grow with extents alone.
+package state
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// formatVersion is the version of the stored state and of log entries.
+const formatVersion = 1
+
+// header is the machine's counters.
+type header struct {
+	Version  int              `cbor:"1,keyasint"`
+	Revision catalog.Revision `cbor:"2,keyasint"`
+	// SchemaRevision is the revision of the last change to any table.
+	SchemaRevision catalog.Revision  `cbor:"3,keyasint"`
+	NextTable      schema.TableID    `cbor:"4,keyasint"`
+	NextExtent     snapshot.ExtentID `cbor:"5,keyasint"`
+	// An unknown extent below MinExtent may have been lost with the end of the log, so workers keep it.
+	MinExtent   snapshot.ExtentID `cbor:"6,keyasint"`
+	SweepCursor []byte            `cbor:"7,keyasint,omitempty"`
+}
+
+// Machine implements consensus.StateMachine. Restore must be called first.
+// Only GetRoster is safe for concurrent use.
+type Machine struct {
+	memory
+	roster atomic.Pointer[snapshot.Roster]
+}
+
+// memory is what Restore rebuilds.
+type memory struct {
+	header
+	// tables includes the dropped tables that still have extents; tablesByName does not.
+	tables        map[schema.TableID]*table
+	tablesByName  map[string]*table
+	workers       []*worker // Indexed by ID.
+	workersByName map[string]*worker
+	extents       map[snapshot.ExtentID]*extent
+	// pins is sorted by CreatedAt.
+	pins []*pin
+
+	// unflushed maps the key of each changed record to the record, or to nil if it was deleted.
+	unflushed map[string]any
+	// compactable holds the tables with removed extents in their entries, during one command.
+	compactable   map[*table]bool
+	isRosterStale bool
+
+	// topology, sweepDebt and each table's writeLoad only guide the leader. They may differ
+	// between members, so no stored record depends on them.
+	topology  *placement.Topology
+	sweepDebt int
+}
+
+// transaction is the context of one command. The command runs at Machine.Revision.
+type transaction struct {
+	*Machine
+	store kv.Writer
+	// now is the proposer's clock, in microseconds since the Unix epoch.
+	now int64
+}
+
+// Restore implements consensus.StateMachine.
+func (m *Machine) Restore(store kv.Reader) error {
+	m.memory = memory{
+		header:        header{Version: formatVersion, NextTable: 1, NextExtent: 1},
+		tables:        map[schema.TableID]*table{},
+		tablesByName:  map[string]*table{},
+		workersByName: map[string]*worker{},
+		extents:       map[snapshot.ExtentID]*extent{},
+		unflushed:     map[string]any{},
+		compactable:   map[*table]bool{},
+		topology:      new(placement.Topology),
+	}
+	if err := restoreRecords(store, headerPrefix, func(stored *header) { m.header = *stored }); err != nil {
+		return err
+	}
+	if m.Version != formatVersion {
+		return fmt.Errorf("catalog state has format version %d; this release reads version %d", m.Version, formatVersion)
+	}
+	if err := restoreRecords(store, tablePrefix, m.addTable); err != nil {
+		return err
+	}
+	if err := restoreRecords(store, workerPrefix, m.addWorker); err != nil {
+		return err
+	}
+	if err := restoreRecords(store, extentPrefix, m.restoreExtent); err != nil {
+		return err
+	}
+	m.publishRoster()
+	return restoreRecords(store, pinPrefix, func(stored *pin) { m.pins = append(m.pins, stored) })
+}
+
+func restoreRecords[Record any](store kv.Reader, prefix keyPrefix, add func(*Record)) error {
+	for key, encoded := range kv.ScanPrefix(store, newKey(prefix)) {
+		record := new(Record)
+		if err := wire.Unmarshal(encoded, record); err != nil {
+			return fmt.Errorf("catalog record %x: %w", key, err)
+		}
+		add(record)
+	}
+	return nil
+}
+
+// Flush implements consensus.StateMachine.
+func (m *Machine) Flush(store kv.Writer) {
+	store.Put(newKey(headerPrefix), wire.Marshal(&m.header))
+	for key, record := range m.unflushed {
+		if record == nil {
+			store.Delete([]byte(key))
+		} else {
+			store.Put([]byte(key), wire.Marshal(record))
+		}
+	}
+	clear(m.unflushed)
+}
+
+// Apply implements consensus.StateMachine. It returns one Result per command of entry.
+func (m *Machine) Apply(store kv.Writer, entry []byte) any {
+	now, proposals, err := decodeEntry(entry)
+	if err != nil {
+		// Skipping an entry that other members apply would make the replicas diverge.
+		panic(err)
+	}
+	tx := &transaction{Machine: m, store: store, now: now}
+	results := make([]Result, len(proposals))
+	for index, proposal := range proposals {
+		m.Revision++
+		m.sweepDebt++
+		results[index] = tx.applyOnce(proposal)
+		m.compactTables()
+	}
+	if m.isRosterStale {
+		m.publishRoster()
+	}
+	return results
+}
+
+// StartGeneration implements consensus.StateMachine. Every worker must register again.
+func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
+	// firstID does not fit a table ID. The lost commands cannot plausibly have created this many tables.
+	const skippedTableCount = 1 << 20
+	m.Revision = max(m.Revision+1, catalog.Revision(firstID))
+	m.SchemaRevision = m.Revision
+	m.NextTable += skippedTableCount
+	m.skipExtentsBelow(snapshot.ExtentID(firstID))
+	tx := &transaction{Machine: m, store: store}
+	for _, w := range m.workers {
+		tx.sealExtentsOf(w)
+		w.Incarnation, w.AssignmentRevision, w.changes, w.changesStart = 0, m.Revision, nil, m.Revision
+		m.saveWorker(w)
+	}
+	m.compactTables()
+}
+
+// skipExtentsBelow handles extent IDs that were issued by commands this catalog has lost.
+func (m *Machine) skipExtentsBelow(id snapshot.ExtentID) {
+	if id > m.NextExtent {
+		m.NextExtent, m.MinExtent = id, id
+	}
+}
+
+// hasElapsed reports whether duration lies between start and now, both in microseconds.
+func hasElapsed(duration time.Duration, start, now int64) bool {
+	return start <= now-duration.Microseconds()
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// listAllExtents yields every extent with its table, in a deterministic order.
+func (m *Machine) listAllExtents() iter.Seq2[*table, *extent] {
+	return func(yield func(*table, *extent) bool) {
+		for _, id := range slices.Sorted(maps.Keys(m.tables)) {
+			t := m.tables[id]
+			for index := range t.entries {
+				if !yield(t, t.entries[index].extent) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ExtentRepair adds incomplete copies to one sealed extent, or removes surplus ones.
+type ExtentRepair struct {
+	_           struct{} `cbor:",toarray"`
+	Extent      snapshot.ExtentID
+	Add, Remove []snapshot.WorkerID
+}
+
+// RepairExtents applies those of Repairs that are still safe.
+type RepairExtents struct {
+	Repairs []ExtentRepair `cbor:"1,keyasint"`
+	// PlannedAt is the revision at which the remaining copies were known to be verified.
+	PlannedAt catalog.Revision `cbor:"2,keyasint"`
+}
+
+// PlanRepairs returns the next step towards two complete copies of every extent, or nil.
+// trust is indexed by worker.
+func (m *Machine) PlanRepairs(trust []placement.Trust) *RepairExtents {
+	command := &RepairExtents{PlannedAt: m.Revision}
+	var copies []placement.Copy
+	for t, e := range m.listAllExtents() {
+		if e.IsOpen || t.IsDropped {
+			continue
+		}
+		copies = e.toPlacement(copies).Copies
+		repair := m.topology.PlanRepair(copies, trust)
+		if repair.Add == nil && repair.Remove == nil {
+			continue
+		}
+		if repair.Add != nil {
+			// Later extents of this plan must see the load of the new copy.
+			current, planned := e.toPlacement(nil), e.toPlacement(nil)
+			planned.Copies = append(planned.Copies, placement.Copy{Worker: repair.Add[0]})
+			m.topology.ReplaceExtent(current, planned)
+			defer m.topology.ReplaceExtent(planned, current)
+		}
+		command.Repairs = append(command.Repairs, ExtentRepair{Extent: e.ID, Add: repair.Add, Remove: repair.Remove})
+		if len(command.Repairs) == maxPlannedCount {
+			break
+		}
+	}
+	if command.Repairs == nil {
+		return nil
+	}
+	return command
+}
+
+func (c *RepairExtents) apply(tx *transaction) (any, error) {
+	for _, repair := range c.Repairs {
+		e := tx.extents[repair.Extent]
+		if e == nil || e.IsOpen {
+			continue
+		}
+		for _, id := range repair.Add {
+			if e.findCopy(id) == nil && !tx.workers[id].IsRemoved {
+				tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: id, Generation: tx.Revision}) })
+			}
+		}
+		if len(repair.Remove) > 0 && tx.canRemoveCopies(e, repair.Remove, c.PlannedAt) {
+			tx.removeCopies(e, repair.Remove)
+		}
+	}
+	return nil, nil
+}
+
+// canRemoveCopies reports whether two complete copies remain without removed, on workers
+// that are up and have not restarted, perhaps with an empty disk, since verifiedAt.
+func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifiedAt catalog.Revision) bool {
+	remainingCount := 0
+	for _, held := range e.Copies {
+		w := m.workers[held.Worker]
+		if held.Generation == 0 && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
+			remainingCount++
+		}
+	}
+	return remainingCount >= placement.ReplicaCount
+}
+
+func (m *Machine) removeCopies(e *extent, removed []snapshot.WorkerID) {
+	m.changeCopies(e, func() {
+		e.Copies = slices.DeleteFunc(e.Copies, func(held extentCopy) bool { return slices.Contains(removed, held.Worker) })
+	})
+}

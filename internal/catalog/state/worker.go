@@ -1,0 +1,197 @@
+package state
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+type worker struct {
+	ID      snapshot.WorkerID `cbor:"1,keyasint"`
+	Peer    rpc.Peer          `cbor:"2,keyasint"`
+	HTTPURL string            `cbor:"3,keyasint"`
+	Zone    string            `cbor:"4,keyasint"`
+	// Incarnation is the revision of the current process's registration.
+	Incarnation catalog.Revision `cbor:"5,keyasint"`
+	// AssignmentRevision is the revision of the last change that the worker must act on.
+	AssignmentRevision catalog.Revision `cbor:"6,keyasint"`
+	IsDown             bool             `cbor:"7,keyasint,omitempty"`
+	IsDiskFull         bool             `cbor:"8,keyasint,omitempty"`
+	IsDraining         bool             `cbor:"9,keyasint,omitempty"`
+	// IsRemoved implies IsDown, until the worker registers again.
+	IsRemoved bool `cbor:"10,keyasint,omitempty"`
+
+	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
+	held, open map[snapshot.ExtentID]*extent
+	// changes lists every change to the worker's assignments after changesStart, oldest first.
+	changes      []assignmentChange
+	changesStart catalog.Revision
+}
+
+func (m *Machine) addWorker(w *worker) {
+	w.held, w.open = map[snapshot.ExtentID]*extent{}, map[snapshot.ExtentID]*extent{}
+	w.changesStart = w.AssignmentRevision
+	m.workers = append(m.workers, w)
+	m.workersByName[w.Peer.Name] = w
+	m.topology.SetWorker(w.ID, w.toPlacement())
+}
+
+func (w *worker) toPlacement() placement.Worker {
+	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull}
+}
+
+func (m *Machine) saveWorker(w *worker) {
+	m.unflushed[string(newKey(workerPrefix, uint64(w.ID)))] = w
+	m.topology.SetWorker(w.ID, w.toPlacement())
+}
+
+func (m *Machine) findWorker(name string) (*worker, error) {
+	if w := m.workersByName[name]; w != nil && !w.IsRemoved {
+		return w, nil
+	}
+	return nil, errcode.New(errcode.NotFound, "worker %q does not exist", name)
+}
+
+// findIncarnation returns the worker if incarnation is its current one.
+func (m *Machine) findIncarnation(incarnation catalog.Incarnation) (*worker, error) {
+	if incarnation.Revision > m.Revision {
+		return nil, errcode.New(errcode.CatalogUnavailable, "coordinator is at revision %d, before the registration at %d", m.Revision, incarnation.Revision)
+	}
+	if int(incarnation.Worker) >= len(m.workers) || m.workers[incarnation.Worker].Incarnation != incarnation.Revision {
+		return nil, errcode.New(errcode.ShardUnavailable, "incarnation %d of worker %d is not current", incarnation.Revision, incarnation.Worker)
+	}
+	return m.workers[incarnation.Worker], nil
+}
+
+// GetRoster returns the workers. It never returns nil.
+func (m *Machine) GetRoster() *snapshot.Roster {
+	if roster := m.roster.Load(); roster != nil {
+		return roster
+	}
+	return &snapshot.Roster{}
+}
+
+func (m *Machine) publishRoster() {
+	roster := &snapshot.Roster{Version: uint64(m.Revision), Workers: make([]snapshot.Worker, len(m.workers))}
+	for id, w := range m.workers {
+		roster.Workers[id] = snapshot.Worker{Peer: w.Peer, Down: w.IsDown}
+	}
+	m.roster.Store(roster)
+	m.isRosterStale = false
+}
+
+func (tx *transaction) sealExtentsOf(w *worker) {
+	for _, id := range slices.Sorted(maps.Keys(w.open)) {
+		tx.sealExtent(tx.extents[id])
+	}
+}
+
+// RegisterWorker starts an incarnation, and returns the catalog.Incarnation.
+type RegisterWorker struct {
+	Registration catalog.Registration `cbor:"1,keyasint"`
+	MaxExtent    snapshot.ExtentID    `cbor:"2,keyasint,omitempty"`
+}
+
+func (c *RegisterWorker) apply(tx *transaction) (any, error) {
+	peer := c.Registration.Peer
+	w := tx.workersByName[peer.Name]
+	if w == nil {
+		if err := catalog.CheckName("worker", peer.Name); err != nil {
+			return nil, err
+		}
+		if len(tx.workers) >= catalog.MaxWorkerCount {
+			return nil, errcode.New(errcode.InvalidInput, "cannot register worker %q: the limit is %d workers", peer.Name, catalog.MaxWorkerCount)
+		}
+		w = &worker{ID: snapshot.WorkerID(len(tx.workers)), Peer: peer}
+		tx.addWorker(w)
+		tx.isRosterStale = true
+	}
+	tx.skipExtentsBelow(c.MaxExtent + 1)
+	tx.sealExtentsOf(w)
+	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer
+	w.Peer, w.HTTPURL, w.Zone, w.Incarnation = peer, c.Registration.HTTPURL, c.Registration.Zone, tx.Revision
+	w.IsDown, w.IsDiskFull, w.IsRemoved = false, false, false
+	tx.saveWorker(w)
+	return catalog.Incarnation{Worker: w.ID, Revision: w.Incarnation}, nil
+}
+
+// WorkerHealth is the replicated part of what heartbeats, or their absence, say about one incarnation.
+type WorkerHealth struct {
+	_                  struct{} `cbor:",toarray"`
+	Incarnation        catalog.Incarnation
+	IsDown, IsDiskFull bool
+	// IsRemoved is reported by ListWorkerHealth; SetWorkerHealth does not change it.
+	IsRemoved bool `cbor:"-"`
+}
+
+// SetWorkerHealth updates workers, and seals the extents of those that are down. It ignores old incarnations.
+type SetWorkerHealth struct {
+	Workers []WorkerHealth `cbor:"1,keyasint"`
+}
+
+func (c *SetWorkerHealth) apply(tx *transaction) (any, error) {
+	for _, health := range c.Workers {
+		w, err := tx.findIncarnation(health.Incarnation)
+		if err != nil || w.IsRemoved {
+			continue
+		}
+		tx.isRosterStale = tx.isRosterStale || w.IsDown != health.IsDown
+		w.IsDown, w.IsDiskFull = health.IsDown, health.IsDiskFull
+		tx.saveWorker(w)
+		if w.IsDown {
+			tx.sealExtentsOf(w)
+		}
+	}
+	return nil, nil
+}
+
+// SetDraining starts or cancels the move of all copies away from a worker.
+type SetDraining struct {
+	Worker     string `cbor:"1,keyasint"`
+	IsDraining bool   `cbor:"2,keyasint"`
+}
+
+func (c *SetDraining) apply(tx *transaction) (any, error) {
+	w, err := tx.findWorker(c.Worker)
+	if err != nil || w.IsDraining == c.IsDraining {
+		return nil, err
+	}
+	w.IsDraining = c.IsDraining
+	tx.saveWorker(w)
+	tx.sealExtentsOf(w)
+	return nil, nil
+}
+
+// RemoveWorker forgets a worker that is drained, or down with all its copies replaced.
+type RemoveWorker struct {
+	Worker string `cbor:"1,keyasint"`
+}
+
+func (c *RemoveWorker) apply(tx *transaction) (any, error) {
+	w, err := tx.findWorker(c.Worker)
+	if err != nil {
+		return nil, err
+	}
+	if !w.IsDown && (!w.IsDraining || len(w.held) > 0) {
+		return nil, errcode.New(errcode.Conflict, "worker %q is up and not drained; it holds %d extents", c.Worker, len(w.held))
+	}
+	extentIDs := slices.Sorted(maps.Keys(w.held))
+	removed := []snapshot.WorkerID{w.ID}
+	for _, id := range extentIDs {
+		if !tx.canRemoveCopies(tx.extents[id], removed, tx.Revision) {
+			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks two complete copies on other workers", c.Worker, id)
+		}
+	}
+	tx.sealExtentsOf(w)
+	for _, id := range extentIDs {
+		tx.removeCopies(tx.extents[id], removed)
+	}
+	w.IsRemoved, w.IsDown, w.IsDraining, tx.isRosterStale = true, true, false, true
+	tx.saveWorker(w)
+	return nil, nil
+}
