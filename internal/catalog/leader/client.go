@@ -2,6 +2,7 @@
 package leader
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -46,7 +47,9 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 func (c *Client) AddCoordinator(peer rpc.Peer) int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.coordinators, func(known rpc.Peer) bool { return known.Address == peer.Address })
+	index := slices.IndexFunc(c.coordinators, func(known rpc.Peer) bool {
+		return cmp.Or(known.Address, known.Name) == cmp.Or(peer.Address, peer.Name)
+	})
 	if index < 0 {
 		c.coordinators = append(c.coordinators, peer)
 		return len(c.coordinators) - 1

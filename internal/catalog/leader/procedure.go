@@ -67,7 +67,7 @@ func decodeEnvelope(sender rpc.Peer, envelope []byte) (reply []byte, redirect *r
 	if err := wire.Unmarshal(envelope[1:], &leader); err != nil {
 		return nil, nil, err
 	}
-	if leader.Address != "" {
+	if leader != (rpc.Peer{}) {
 		redirect = &leader
 	}
 	return nil, redirect, errcode.New(errcode.CatalogUnavailable, "coordinator %s is not the leader", sender.Address)

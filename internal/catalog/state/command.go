@@ -41,7 +41,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[RetractLoad](),
 	reflect.TypeFor[PinSnapshot](),
 	reflect.TypeFor[UnpinSnapshot](),
-	reflect.TypeFor[StoreReceipt](),
+	reflect.TypeFor[StoreReceipts](),
 	reflect.TypeFor[Sweep](),
 }
 
@@ -66,54 +66,41 @@ func GetValue[Value any](result Result) (value Value, err error) {
 	return value, err
 }
 
-// EncodeCommand returns one element of an entry. A nonzero requestID makes a successful command idempotent.
-func EncodeCommand(requestID catalog.RequestID, command Command) []byte {
-	var writer wire.Writer
-	writer.PutCount(slices.Index(commandTypes, reflect.TypeOf(command).Elem()))
-	writer.PutUint(uint64(requestID))
-	writer.PutBytes(wire.Marshal(command))
-	return writer.Buffer
+// Proposal is one command as the log stores it.
+type Proposal struct {
+	// Time is the proposer's clock.
+	Time time.Time
+	// RequestID, if nonzero, makes a successful command idempotent.
+	RequestID catalog.RequestID
+	Command   Command
 }
 
-// EncodeEntry returns a log entry that applies commands in order, at time now.
-//
-//	entry   = version, now, count, command...
-//	command = type, request ID, length, CBOR
-func EncodeEntry(now time.Time, commands [][]byte) []byte {
+// Encode returns varints for the format version, the time, the request ID and the command's type, then the command as CBOR.
+func (p Proposal) Encode() []byte {
 	var writer wire.Writer
 	writer.PutUint(formatVersion)
-	writer.PutInt(now.UnixMicro())
-	writer.PutCount(len(commands))
-	for _, command := range commands {
-		writer.Buffer = append(writer.Buffer, command...)
-	}
+	writer.PutInt(p.Time.UnixMicro())
+	writer.PutUint(uint64(p.RequestID))
+	writer.PutCount(slices.Index(commandTypes, reflect.TypeOf(p.Command).Elem()))
+	writer.PutBytes(wire.Marshal(p.Command))
 	return writer.Buffer
 }
 
-type proposal struct {
-	requestID catalog.RequestID
-	command   Command
-}
-
-func decodeEntry(entry []byte) (now int64, proposals []proposal, err error) {
-	reader := wire.NewReader(entry)
+func decodeProposal(encoded []byte) (Proposal, error) {
+	reader := wire.NewReader(encoded)
 	if version := reader.ReadUint(); version != formatVersion {
-		return 0, nil, fmt.Errorf("catalog log entry has format version %d; this release reads version %d", version, formatVersion)
+		return Proposal{}, fmt.Errorf("catalog command has format version %d; this release reads version %d", version, formatVersion)
 	}
-	now = reader.ReadInt()
-	proposals = make([]proposal, reader.ReadCount())
-	for index := range proposals {
-		commandType := reader.ReadUint()
-		if commandType >= uint64(len(commandTypes)) {
-			return 0, nil, fmt.Errorf("catalog log entry has command type %d, which needs a later release", commandType)
-		}
-		command := reflect.New(commandTypes[commandType]).Interface().(Command)
-		proposals[index] = proposal{requestID: catalog.RequestID(reader.ReadUint()), command: command}
-		if err := wire.Unmarshal(reader.ReadBytes(), command); err != nil {
-			return 0, nil, err
-		}
+	proposal := Proposal{Time: time.UnixMicro(reader.ReadInt()), RequestID: catalog.RequestID(reader.ReadUint())}
+	commandType, body := reader.ReadUint(), reader.ReadBytes()
+	if err := reader.Finish(); err != nil {
+		return Proposal{}, fmt.Errorf("catalog command: %w", err)
 	}
-	return now, proposals, reader.Finish()
+	if commandType >= uint64(len(commandTypes)) {
+		return Proposal{}, fmt.Errorf("catalog command has type %d, which needs a later release", commandType)
+	}
+	proposal.Command = reflect.New(commandTypes[commandType]).Interface().(Command)
+	return proposal, wire.Unmarshal(body, proposal.Command)
 }
 
 // requestRecord is the result of a command with a RequestID.
@@ -123,15 +110,15 @@ type requestRecord struct {
 	Result []byte
 }
 
-func (tx *transaction) applyOnce(p proposal) Result {
+func (tx *transaction) applyOnce(p Proposal) Result {
 	var key []byte
-	if p.requestID != 0 {
-		key = newKey(requestPrefix, uint64(p.requestID))
+	if p.RequestID != 0 {
+		key = newKey(requestPrefix, uint64(p.RequestID))
 		if record := getRecord[requestRecord](tx.store, key); record != nil {
 			return Result{encoded: record.Result}
 		}
 	}
-	value, err := p.command.apply(tx)
+	value, err := p.Command.apply(tx)
 	if key != nil && err == nil {
 		tx.store.Put(key, wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(value)}))
 	}

@@ -18,7 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/wire"
 )
 
-// formatVersion is the version of the stored state and of log entries.
+// formatVersion is the version of the stored state and of commands.
 const formatVersion = 1
 
 // header is the machine's counters.
@@ -128,25 +128,22 @@ func (m *Machine) Flush(store kv.Writer) {
 	clear(m.unflushed)
 }
 
-// Apply implements consensus.StateMachine. It returns one Result per command of entry.
-func (m *Machine) Apply(store kv.Writer, entry []byte) any {
-	now, proposals, err := decodeEntry(entry)
+// Apply implements consensus.StateMachine. It takes an encoded Proposal and returns a Result.
+func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
+	proposal, err := decodeProposal(encoded)
 	if err != nil {
-		// Skipping an entry that other members apply would make the replicas diverge.
+		// Skipping a command that other members apply would make the replicas diverge.
 		panic(err)
 	}
-	tx := &transaction{Machine: m, store: store, now: now}
-	results := make([]Result, len(proposals))
-	for index, proposal := range proposals {
-		m.Revision++
-		m.sweepDebt++
-		results[index] = tx.applyOnce(proposal)
-		m.compactTables()
-	}
+	m.Revision++
+	m.sweepDebt++
+	tx := &transaction{Machine: m, store: store, now: proposal.Time.UnixMicro()}
+	result := tx.applyOnce(proposal)
+	m.compactTables()
 	if m.isRosterStale {
 		m.publishRoster()
 	}
-	return results
+	return result
 }
 
 // StartGeneration implements consensus.StateMachine. Every worker must register again.
@@ -165,6 +162,9 @@ func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 	}
 	m.compactTables()
 }
+
+// GetRevision returns the revision of the last applied command.
+func (m *Machine) GetRevision() catalog.Revision { return m.Revision }
 
 // skipExtentsBelow handles extent IDs that were issued by commands this catalog has lost.
 func (m *Machine) skipExtentsBelow(id snapshot.ExtentID) {

@@ -16,15 +16,27 @@ type ReceiptID struct {
 
 func (id ReceiptID) getKey() []byte { return newKey(receiptPrefix, id.Time, uint64(id.Nonce)) }
 
-// StoreReceipt stores the opaque record of one query for catalog.ReceiptLifetime.
-type StoreReceipt struct {
-	ID   ReceiptID `cbor:"1,keyasint"`
-	Body []byte    `cbor:"2,keyasint"`
+// Receipt is the opaque record of one query.
+type Receipt struct {
+	_    struct{} `cbor:",toarray"`
+	ID   ReceiptID
+	Body []byte
 }
 
-func (c *StoreReceipt) apply(tx *transaction) (any, error) {
-	tx.store.Put(c.ID.getKey(), c.Body)
+// StoreReceipts stores receipts for catalog.ReceiptLifetime.
+type StoreReceipts struct {
+	Receipts []Receipt `cbor:"1,keyasint"`
+}
+
+func (c *StoreReceipts) apply(tx *transaction) (any, error) {
+	tx.storeReceipts(c.Receipts)
 	return nil, nil
+}
+
+func (tx *transaction) storeReceipts(receipts []Receipt) {
+	for _, receipt := range receipts {
+		tx.store.Put(receipt.ID.getKey(), receipt.Body)
+	}
 }
 
 // FindReceipt returns the body of a receipt, or nil.

@@ -15,9 +15,15 @@ import (
 )
 
 // TakeSnapshot returns a catalog.Snapshot, whose ID is the command's revision.
-type TakeSnapshot struct{}
+type TakeSnapshot struct {
+	// Receipts are those of earlier queries, which thus need no replication round of their own.
+	Receipts []Receipt `cbor:"1,keyasint,omitempty"`
+}
 
-func (*TakeSnapshot) apply(tx *transaction) (any, error) { return tx.takeSnapshot(), nil }
+func (c *TakeSnapshot) apply(tx *transaction) (any, error) {
+	tx.storeReceipts(c.Receipts)
+	return tx.takeSnapshot(), nil
+}
 
 func (tx *transaction) takeSnapshot() catalog.Snapshot {
 	tx.store.Put(newKey(snapshotPrefix, uint64(tx.Revision)), wire.Marshal(tx.now))

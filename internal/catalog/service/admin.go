@@ -1,0 +1,99 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// CreateTable creates a table and assigns the IDs of its columns. With ifNotExists,
+// it returns an existing table instead of errcode.Conflict.
+func (s *Service) CreateTable(ctx context.Context, name string, columns []schema.Column, ifNotExists bool) (*catalog.Table, error) {
+	return propose[*catalog.Table](ctx, s, &state.CreateTable{Name: name, Columns: columns, IfNotExists: ifNotExists})
+}
+
+// AddColumn appends a column to a table and assigns its ID.
+func (s *Service) AddColumn(ctx context.Context, table string, column schema.Column, ifNotExists bool) (*catalog.Table, error) {
+	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table, Column: column, IfNotExists: ifNotExists})
+}
+
+// DropTable deletes a table; running queries finish first. It fails with errcode.Conflict while a pin holds data of the table.
+func (s *Service) DropTable(ctx context.Context, name string, ifExists bool) error {
+	return s.execute(ctx, &state.DropTable{Name: name, IfExists: ifExists})
+}
+
+// SetRetention sets how long a table keeps its records; 0 keeps them indefinitely.
+func (s *Service) SetRetention(ctx context.Context, table string, retention time.Duration) error {
+	return s.execute(ctx, &state.SetRetention{Table: table, Retention: retention})
+}
+
+// GetTable returns a table, or errcode.NotFound.
+func (s *Service) GetTable(ctx context.Context, name string) (*catalog.Table, error) {
+	if err := catalog.CheckName("table", name); err != nil {
+		return nil, err
+	}
+	list, err := s.listTables(ctx, &catalog.ListTablesRequest{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	return list.Tables[0], nil
+}
+
+// ListTables returns every table, sorted by name.
+func (s *Service) ListTables(ctx context.Context) ([]*catalog.Table, error) {
+	list, err := s.listTables(ctx, &catalog.ListTablesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return list.Tables, nil
+}
+
+func (s *Service) listTables(ctx context.Context, request *catalog.ListTablesRequest) (*catalog.TableList, error) {
+	return readLatest(ctx, s, func(kv.Reader) (*catalog.TableList, error) { return s.machine.ListTables(request.Name) })
+}
+
+// ListLoads returns the loads of table whose IDs begin with idPrefix, sorted by ID.
+func (s *Service) ListLoads(ctx context.Context, table, idPrefix string) ([]catalog.Load, error) {
+	return readLatest(ctx, s, func(store kv.Reader) ([]catalog.Load, error) { return s.machine.ListLoads(store, table, idPrefix) })
+}
+
+// RetractBatch removes a batch from later snapshots.
+func (s *Service) RetractBatch(ctx context.Context, table string, batch catalog.BatchID) (catalog.Retraction, error) {
+	return propose[catalog.Retraction](ctx, s, &state.RetractBatch{Table: table, Batch: batch})
+}
+
+// RetractLoad removes all batches of a load from later snapshots, and forgets the load's offset.
+func (s *Service) RetractLoad(ctx context.Context, table, loadID string) (catalog.Retraction, error) {
+	return propose[catalog.Retraction](ctx, s, &state.RetractLoad{Table: table, Load: loadID})
+}
+
+// PinSnapshot names a snapshot, or a new one if id is 0, and exempts its data from retention.
+func (s *Service) PinSnapshot(ctx context.Context, name string, id snapshot.ID) (catalog.Pin, error) {
+	return propose[catalog.Pin](ctx, s, &state.PinSnapshot{Name: name, Snapshot: id})
+}
+
+// UnpinSnapshot deletes a pin.
+func (s *Service) UnpinSnapshot(ctx context.Context, name string) error {
+	return s.execute(ctx, &state.UnpinSnapshot{Name: name})
+}
+
+// ListPins returns the pins, oldest first.
+func (s *Service) ListPins(ctx context.Context) ([]catalog.Pin, error) {
+	return readLatest(ctx, s, func(kv.Reader) ([]catalog.Pin, error) { return s.machine.ListPins(), nil })
+}
+
+// SetDraining starts or cancels the move of all copies away from a worker. It survives the worker's restart.
+func (s *Service) SetDraining(ctx context.Context, worker string, isDraining bool) error {
+	return s.execute(ctx, &state.SetDraining{Worker: worker, IsDraining: isDraining})
+}
+
+// RemoveWorker forgets a worker that is drained, or down with all its copies replaced.
+// Otherwise it fails with errcode.Conflict.
+func (s *Service) RemoveWorker(ctx context.Context, worker string) error {
+	return s.execute(ctx, &state.RemoveWorker{Worker: worker})
+}

@@ -1,0 +1,175 @@
+package service
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+const (
+	// livenessTick is the unit in which silence is counted. Counting ticks instead of
+	// reading the clock means that a leader's own stall is not held against the workers.
+	livenessTick = 250 * time.Millisecond
+	// maxHeartbeatRate, per second, is the leader's budget for all workers together.
+	maxHeartbeatRate = 500
+	// heartbeatGrace is how late a heartbeat may be before its worker is down.
+	heartbeatGrace = 3 * time.Second
+	// massSilenceFactor extends the timeout while over a quarter of the workers are late:
+	// an overloaded network or host is then the likelier cause.
+	massSilenceFactor = 3
+	// suspicionTime covers the time from a writer's complaint about a worker until that worker is down.
+	suspicionTime = 5 * time.Second
+)
+
+func getHeartbeatInterval(workerCount int) time.Duration {
+	return max(time.Second, time.Duration(workerCount)*time.Second/maxHeartbeatRate)
+}
+
+// observation is what this leader has seen of one incarnation.
+type observation struct {
+	incarnation catalog.Revision
+	// silence is the time since the last call, or since the observation began.
+	silence time.Duration
+	// hasCalled and hasHeartbeat are false until the first call of each kind.
+	hasCalled, hasHeartbeat bool
+	isVerified              bool
+	health                  catalog.Health
+	suspectedUntil          time.Time
+}
+
+// liveness is the leader's failure detector. It is not replicated: a new leader starts from nothing.
+type liveness struct {
+	mutex sync.Mutex
+	term  uint64
+	// observations is indexed by worker.
+	observations []observation
+}
+
+// getObservationLocked starts a new observation for a later incarnation. It returns nil for an earlier one.
+func (l *liveness) getObservationLocked(incarnation catalog.Incarnation) *observation {
+	if missingCount := int(incarnation.Worker) + 1 - len(l.observations); missingCount > 0 {
+		l.observations = append(l.observations, make([]observation, missingCount)...)
+	}
+	o := &l.observations[incarnation.Worker]
+	if incarnation.Revision < o.incarnation {
+		return nil
+	}
+	if incarnation.Revision > o.incarnation {
+		*o = observation{incarnation: incarnation.Revision}
+	}
+	return o
+}
+
+func (l *liveness) observeCall(incarnation catalog.Incarnation) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if o := l.getObservationLocked(incarnation); o != nil {
+		o.silence, o.hasCalled = 0, true
+	}
+}
+
+func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if o := l.getObservationLocked(request.Incarnation); o != nil {
+		o.silence, o.hasCalled, o.hasHeartbeat = 0, true, true
+		o.isVerified, o.health = !request.IsUnverified, request.Health
+	}
+}
+
+// shareSuspects records the workers that writer avoids, and adds those that other writers avoided recently.
+// Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
+func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) []snapshot.WorkerID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now, suspects := time.Now(), slices.Clone(avoid)
+	for index := range l.observations {
+		switch id, o := snapshot.WorkerID(index), &l.observations[index]; {
+		case slices.Contains(avoid, id):
+			o.suspectedUntil = now.Add(suspicionTime)
+		case id != writer && o.suspectedUntil.After(now):
+			suspects = append(suspects, id)
+		}
+	}
+	return suspects
+}
+
+// advance counts one livenessTick, and returns the workers whose recorded health must change.
+func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes []state.WorkerHealth) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if term != l.term {
+		l.term, l.observations = term, nil
+	}
+	interval := getHeartbeatInterval(len(recorded))
+	timeout, upCount, lateCount := interval+heartbeatGrace, 0, 0
+	for _, worker := range recorded {
+		if o := l.getObservationLocked(worker.Incarnation); o != nil {
+			if o.silence += livenessTick; !worker.IsDown {
+				upCount++
+				if o.silence > interval+heartbeatGrace/2 {
+					lateCount++
+				}
+			}
+		}
+	}
+	if lateCount > max(2, upCount/4) {
+		timeout *= massSilenceFactor
+	}
+	for _, worker := range recorded {
+		if o := l.getObservationLocked(worker.Incarnation); o != nil && !worker.IsRemoved {
+			if updated := o.updateHealth(worker, interval, timeout); updated != worker {
+				changes = append(changes, updated)
+			}
+		}
+	}
+	return changes
+}
+
+func (o *observation) updateHealth(worker state.WorkerHealth, interval, timeout time.Duration) state.WorkerHealth {
+	switch {
+	case o.silence > timeout:
+		worker.IsDown, o.isVerified = true, false
+	case o.hasCalled && o.silence <= interval:
+		worker.IsDown = false
+	}
+	if o.hasHeartbeat {
+		worker.IsDiskFull = o.health.IsDiskFull
+	}
+	return worker
+}
+
+// listTrust returns, by worker, how far the recorded copies can be relied on.
+func (l *liveness) listTrust(term uint64, recorded []state.WorkerHealth, repairDelay time.Duration) []placement.Trust {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	trust := make([]placement.Trust, len(recorded))
+	lostAfter := getHeartbeatInterval(len(recorded)) + heartbeatGrace + repairDelay
+	for id, worker := range recorded {
+		switch o := l.getObservationLocked(worker.Incarnation); {
+		case o == nil || term != l.term:
+		case worker.IsDown && o.silence > lostAfter:
+			trust[id] = placement.Lost
+		case !worker.IsDown && o.isVerified:
+			trust[id] = placement.Verified
+		}
+	}
+	return trust
+}
+
+// countPendingCompactions sums the last heartbeats of the workers that are up.
+func (l *liveness) countPendingCompactions(roster *snapshot.Roster) (count int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id := range min(len(l.observations), len(roster.Workers)) {
+		if !roster.Workers[id].Down {
+			count += l.observations[id].health.PendingCompactions
+		}
+	}
+	return count
+}

@@ -1,0 +1,123 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// registerWorkerProcedures adds the handlers that workers call. Workers retry, so the handlers propose only once.
+func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
+	catalog.RegisterProcedure.Handle(mux, s.locateLeader, s.registerWorker)
+	catalog.HeartbeatProcedure.Handle(mux, s.locateLeader, s.answerHeartbeat)
+	catalog.ListAssignmentsProcedure.Handle(mux, s.locateLeader, s.listAssignments)
+	catalog.ReportCopiesProcedure.Handle(mux, s.locateLeader, s.reportCopies)
+	catalog.OpenExtentProcedure.Handle(mux, s.locateLeader, s.openExtent)
+	catalog.SealExtentProcedure.Handle(mux, s.locateLeader, s.sealExtent)
+	catalog.CommitProcedure.Handle(mux, s.locateLeader, s.commitGroup)
+	catalog.CheckBatchesProcedure.Handle(mux, s.locateLeader, s.checkBatches)
+	catalog.CreateTableProcedure.Handle(mux, s.locateLeader, s.createTable)
+	catalog.ListTablesProcedure.Handle(mux, s.locateLeader, s.listTables)
+	catalog.ListLoadsProcedure.Handle(mux, s.locateLeader, s.listLoads)
+}
+
+func (s *Service) locateLeader() (leader rpc.Peer, isSelf bool) {
+	status := s.node.GetStatus()
+	return status.Leader, status.Role == consensus.Leader
+}
+
+func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterRequest) (*catalog.RegisterReply, error) {
+	clusterID, registration := catalog.ClusterID(s.node.GetStatus().ClusterID), request.Registration
+	if registration.ClusterID != 0 && registration.ClusterID != clusterID {
+		return nil, errcode.New(errcode.Conflict, "the data directory of worker %q belongs to cluster %016x, but these coordinators are cluster %016x",
+			registration.Peer.Name, registration.ClusterID, clusterID)
+	}
+	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent})
+	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members}, err
+}
+
+func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
+	reply, err := readLocal(s, func(kv.Reader) (*catalog.HeartbeatReply, error) {
+		return s.machine.AnswerHeartbeat(request.Incarnation)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if reply.Successor == nil {
+		s.liveness.observeHeartbeat(request)
+	}
+	reply.IntervalMilliseconds = uint32(getHeartbeatInterval(len(s.GetRoster().Workers)).Milliseconds())
+	return reply, nil
+}
+
+func (s *Service) listAssignments(_ context.Context, request *catalog.AssignmentRequest) (*catalog.AssignmentList, error) {
+	return readLocal(s, func(kv.Reader) (*catalog.AssignmentList, error) { return s.machine.ListAssignments(request) })
+}
+
+func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportRequest) (*struct{}, error) {
+	_, err := proposeOnce[any](ctx, s, 0, &state.ReportCopies{Request: *request})
+	return &struct{}{}, err
+}
+
+func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) (*catalog.OpenReply, error) {
+	if err := s.maybeMarkUp(ctx, request.Incarnation); err != nil {
+		return nil, err
+	}
+	options := request.Options
+	options.Avoid = s.liveness.shareSuspects(request.Incarnation.Worker, options.Avoid)
+	var release func()
+	command, err := readLocal(s, func(kv.Reader) (command *state.OpenExtent, err error) {
+		command, release, err = s.machine.PlanExtent(request.Incarnation, options)
+		return command, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// View fails only if this member has to restore its state, which drops the reservation too.
+	defer func() { _ = s.node.View(func(kv.Reader) { release() }) }()
+	return proposeOnce[*catalog.OpenReply](ctx, s, request.RequestID, command)
+}
+
+// maybeMarkUp clears the Down flag of a writer that calls before its next heartbeat, so that its extent is local.
+func (s *Service) maybeMarkUp(ctx context.Context, writer catalog.Incarnation) error {
+	if workers := s.GetRoster().Workers; int(writer.Worker) >= len(workers) || !workers[writer.Worker].Down {
+		return nil
+	}
+	s.liveness.observeCall(writer)
+	_, err := proposeOnce[any](ctx, s, 0, &state.SetWorkerHealth{Workers: []state.WorkerHealth{{Incarnation: writer}}})
+	return err
+}
+
+func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*snapshot.Sequence, error) {
+	batchCounts, err := proposeOnce[[]snapshot.Sequence](ctx, s, 0, &state.SealExtents{Extents: []snapshot.ExtentID{*extent}})
+	if err != nil {
+		return nil, err
+	}
+	return &batchCounts[0], nil
+}
+
+func (s *Service) commitGroup(ctx context.Context, group *catalog.Group) (*catalog.CommitReply, error) {
+	return proposeOnce[*catalog.CommitReply](ctx, s, 0, &state.Commit{Group: *group})
+}
+
+func (s *Service) checkBatches(_ context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
+	return readLocal(s, func(store kv.Reader) (*[]catalog.Verdict, error) {
+		return new(state.CheckBatches(store, request.Table, request.Group.Batches, time.Now())), nil
+	})
+}
+
+func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableRequest) (*catalog.Table, error) {
+	return proposeOnce[*catalog.Table](ctx, s, request.RequestID, &state.CreateTable{Name: request.Name, Columns: request.Columns, IfNotExists: request.IfNotExists})
+}
+
+func (s *Service) listLoads(ctx context.Context, request *catalog.ListLoadsRequest) (*[]catalog.Load, error) {
+	loads, err := s.ListLoads(ctx, request.Table, request.IDPrefix)
+	return &loads, err
+}

@@ -1,0 +1,145 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/kv"
+)
+
+const (
+	// receiptDelay is how long a receipt waits for the next query's snapshot, whose command can
+	// carry it. A command of its own would delay that snapshot by a replication round.
+	receiptDelay = 200 * time.Millisecond
+	// maxPiggybackBytes and maxWriteBytes bound the receipts in one command of either kind.
+	maxPiggybackBytes = 4 << 10
+	maxWriteBytes     = catalog.MaxReceiptBytes + receiptOverheadBytes
+	// receiptOverheadBytes bounds the encoded size of a receipt without its body.
+	receiptOverheadBytes = 32
+	maxQueuedBytes       = 16 << 20
+	// maxReceiptLag is how long after its query a missing receipt may still be on its way.
+	maxReceiptLag       = 5 * time.Second
+	receiptWriteTimeout = time.Second
+	receiptIDFormat     = "%013x%08x"
+)
+
+// StoreReceipt returns the ID of a query's receipt at once, and replicates body in the background.
+// A receipt is lost if this coordinator crashes within a fraction of a second.
+func (s *Service) StoreReceipt(body []byte) (string, error) {
+	if len(body) > catalog.MaxReceiptBytes {
+		return "", errcode.New(errcode.TooLarge, "receipt has %d bytes; the limit is %d", len(body), catalog.MaxReceiptBytes)
+	}
+	if s.receipts.isFull() {
+		return "", errcode.New(errcode.Overloaded, "over %d bytes of receipts are waiting for replication", maxQueuedBytes)
+	}
+	id := state.ReceiptID{Time: uint64(time.Now().UnixMicro()), Nonce: rand.Uint32() | 1<<31}
+	s.receipts.add(state.Receipt{ID: id, Body: body})
+	return fmt.Sprintf(receiptIDFormat, id.Time, id.Nonce), nil
+}
+
+// GetReceipt returns the body of a receipt that any coordinator stored, or errcode.NotFound.
+func (s *Service) GetReceipt(ctx context.Context, id string) ([]byte, error) {
+	notFound := errcode.New(errcode.NotFound, "receipt %q does not exist", id)
+	var parsed state.ReceiptID
+	if _, err := fmt.Sscanf(id, receiptIDFormat, &parsed.Time, &parsed.Nonce); err != nil || fmt.Sprintf(receiptIDFormat, parsed.Time, parsed.Nonce) != id {
+		return nil, notFound
+	}
+	for {
+		body, err := readLatest(ctx, s, func(store kv.Reader) ([]byte, error) { return state.FindReceipt(store, parsed), nil })
+		if err != nil || body != nil {
+			return body, err
+		}
+		if time.Since(time.UnixMicro(int64(parsed.Time))).Abs() > maxReceiptLag || !sleep(ctx, receiptDelay/2) {
+			return nil, notFound
+		}
+	}
+}
+
+func (s *Service) runReceiptWriter(ctx context.Context) {
+	for isRunning := true; isRunning; {
+		select {
+		case <-s.receipts.wakeups:
+			isRunning = sleep(ctx, receiptDelay)
+		case <-ctx.Done():
+			isRunning = false
+		}
+		for (!isRunning || s.receipts.isOverdue()) && s.maybeWriteReceipts() {
+		}
+	}
+}
+
+// maybeWriteReceipts reports whether it stored any receipt. It has a context of its own, because it also runs during Close.
+func (s *Service) maybeWriteReceipts() bool {
+	receipts := s.receipts.take(maxWriteBytes)
+	if len(receipts) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), receiptWriteTimeout)
+	defer cancel()
+	_, err := proposeOnce[any](ctx, s, 0, &state.StoreReceipts{Receipts: receipts})
+	if err != nil {
+		s.receipts.add(receipts...)
+	}
+	return err == nil
+}
+
+// receiptQueue holds the receipts that are not being replicated yet.
+type receiptQueue struct {
+	// wakeups holds a token whenever the queue is not empty and its writer is waiting.
+	wakeups chan struct{}
+
+	mutex     sync.Mutex
+	receipts  []state.Receipt
+	byteCount int
+}
+
+func getReceiptBytes(receipt state.Receipt) int { return len(receipt.Body) + receiptOverheadBytes }
+
+func (q *receiptQueue) add(receipts ...state.Receipt) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, receipt := range receipts {
+		q.receipts, q.byteCount = append(q.receipts, receipt), q.byteCount+getReceiptBytes(receipt)
+	}
+	q.maybeWakeLocked()
+}
+
+func (q *receiptQueue) maybeWakeLocked() {
+	if len(q.receipts) > 0 && len(q.wakeups) == 0 {
+		q.wakeups <- struct{}{}
+	}
+}
+
+// take removes the oldest receipts that fit in maxBytes.
+func (q *receiptQueue) take(maxBytes int) (taken []state.Receipt) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for ; len(q.receipts) > 0 && getReceiptBytes(q.receipts[0]) <= maxBytes; q.receipts = q.receipts[1:] {
+		byteCount := getReceiptBytes(q.receipts[0])
+		taken, maxBytes, q.byteCount = append(taken, q.receipts[0]), maxBytes-byteCount, q.byteCount-byteCount
+	}
+	return taken
+}
+
+func (q *receiptQueue) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.byteCount > maxQueuedBytes
+}
+
+// isOverdue reports whether the first receipt has waited for receiptDelay. If not, it schedules another check.
+func (q *receiptQueue) isOverdue() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if len(q.receipts) > 0 && time.Since(time.UnixMicro(int64(q.receipts[0].ID.Time))) >= receiptDelay {
+		return true
+	}
+	q.maybeWakeLocked()
+	return false
+}

@@ -1,0 +1,78 @@
+package service
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	memberStatusTimeout = time.Second
+	unreachableRole     = "unreachable"
+)
+
+var memberStatusProcedure = rpc.Procedure[struct{}, memberStatus]{Method: 48}
+
+// memberStatus is the part of one coordinator's state that is not replicated.
+type memberStatus struct {
+	Role string `cbor:"1,keyasint"`
+	// OldestRead is the oldest revision that a running or future query on an
+	// unpinned snapshot reads there, or nil if it is unknown.
+	OldestRead *catalog.Revision `cbor:"2,keyasint,omitempty"`
+	// PendingCompactions is set by the leader.
+	PendingCompactions int `cbor:"3,keyasint,omitempty"`
+}
+
+func (s *Service) getMemberStatus(context.Context, *struct{}) (*memberStatus, error) {
+	role := s.node.GetStatus().Role
+	status := &memberStatus{Role: string(role)}
+	if role == consensus.Leader {
+		status.PendingCompactions = s.liveness.countPendingCompactions(s.GetRoster())
+	}
+	// On a member without usable state, OldestRead stays unknown.
+	_ = s.node.View(func(kv.Reader) { status.OldestRead = new(s.leases.getOldest(s.machine.GetRevision())) })
+	return status, nil
+}
+
+// listMemberStatuses asks every member, in the order of the configuration.
+func (s *Service) listMemberStatuses(ctx context.Context) []memberStatus {
+	ctx, cancel := context.WithTimeout(ctx, memberStatusTimeout)
+	defer cancel()
+	members := s.config.Consensus.Members
+	statuses := make([]memberStatus, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			statuses[index].Role = unreachableRole
+			if status, err := memberStatusProcedure.Call(ctx, s.config.Consensus.Transport, member, &struct{}{}); err == nil {
+				statuses[index] = *status
+			}
+		})
+	}
+	calls.Wait()
+	return statuses
+}
+
+// GetStatus returns the state of the cluster.
+func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
+	status, err := readLatest(ctx, s, func(kv.Reader) (*catalog.Status, error) { return s.machine.GetStatus(), nil })
+	if err != nil {
+		return nil, err
+	}
+	for index, member := range s.listMemberStatuses(ctx) {
+		status.Coordinators = append(status.Coordinators, catalog.CoordinatorStatus{Peer: s.config.Consensus.Members[index], Role: member.Role})
+		status.PendingCompactions = max(status.PendingCompactions, member.PendingCompactions)
+	}
+	return status, nil
+}
+
+// ListWorkers returns the workers as this coordinator knows them, or nil while it has no usable state.
+func (s *Service) ListWorkers() []catalog.WorkerStatus {
+	workers, _ := readLocal(s, func(kv.Reader) ([]catalog.WorkerStatus, error) { return s.machine.ListWorkers(), nil })
+	return workers
+}

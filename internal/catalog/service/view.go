@@ -1,0 +1,97 @@
+package service
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// View is what one query reads. Call CheckWindow before reading the manifest.
+type View struct {
+	*state.View
+	// Release lets retention delete the view's data. It may be called more than once.
+	Release func()
+}
+
+// GetSnapshot returns the snapshot with the given ID. If id is 0, it takes a
+// new one, which contains every batch that was committed before the call.
+func (s *Service) GetSnapshot(ctx context.Context, id snapshot.ID) (catalog.Snapshot, error) {
+	if id == 0 {
+		return retryWhileUnavailable(ctx, func() (catalog.Snapshot, error) {
+			receipts := s.receipts.take(maxPiggybackBytes)
+			taken, err := proposeOnce[catalog.Snapshot](ctx, s, 0, &state.TakeSnapshot{Receipts: receipts})
+			if err != nil {
+				s.receipts.add(receipts...)
+			}
+			return taken, err
+		})
+	}
+	find := func(store kv.Reader) (catalog.Snapshot, error) { return state.FindSnapshot(store, id) }
+	if found, err := readLocal(s, find); err == nil {
+		return found, nil // A snapshot never changes, so a stale member that has it is right.
+	}
+	return readLatest(ctx, s, find)
+}
+
+// AcquireView returns table as of the snapshot with the given ID, or as of a new one if id is 0.
+func (s *Service) AcquireView(ctx context.Context, table string, id snapshot.ID) (*View, error) {
+	for {
+		taken, err := s.GetSnapshot(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		acquire := func(store kv.Reader) (*View, error) {
+			view, err := s.machine.GetView(store, table, taken)
+			if err != nil {
+				return nil, err
+			}
+			return &View{View: view, Release: s.leases.acquire(taken.ID)}, nil
+		}
+		if id != 0 {
+			// The replicas, and what has expired, must be current.
+			return readLatest(ctx, s, acquire)
+		}
+		view, err := readLocal(s, acquire)
+		switch code := errcode.Get(err); {
+		case err == nil && view.IsPartial():
+			view.Release() // Retention ran between the snapshot and the view.
+		case code != errcode.Expired && code != errcode.CatalogUnavailable:
+			return view, err
+		}
+	}
+}
+
+// leases counts the running queries of this coordinator by snapshot.
+// They are acquired inside node.View, so no expiry falls between a view and its lease.
+type leases struct {
+	mutex  sync.Mutex
+	counts map[snapshot.ID]int
+}
+
+func (l *leases) acquire(id snapshot.ID) (release func()) {
+	l.add(id, 1)
+	return sync.OnceFunc(func() { l.add(id, -1) })
+}
+
+func (l *leases) add(id snapshot.ID, delta int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.counts[id] += delta; l.counts[id] == 0 {
+		delete(l.counts, id)
+	}
+}
+
+// getOldest returns the oldest leased snapshot, or limit if that is lower.
+func (l *leases) getOldest(limit catalog.Revision) catalog.Revision {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id := range l.counts {
+		limit = min(limit, catalog.Revision(id))
+	}
+	return limit
+}
