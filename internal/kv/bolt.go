@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
@@ -36,19 +37,16 @@ type BoltFile string
 // Open implements Disk.
 func (f BoltFile) Open() (Store, error) {
 	path := string(f)
-	_, err := os.Stat(path)
+	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = createBolt(path)
 	} else if err == nil {
-		err = verifyBolt(path)
+		err = verifyBolt(path, info.Size())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	// The free list has no checksum, so it is rebuilt from the verified tree instead of stored.
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
-		Timeout: lockTimeout, InitialMmapSize: maxFileBytes, NoFreelistSync: true, FreelistType: bbolt.FreelistMapType,
-	})
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, InitialMmapSize: maxFileBytes, FreelistType: bbolt.FreelistMapType})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
@@ -70,7 +68,7 @@ func createBolt(path string) error {
 	if err := os.RemoveAll(temporaryPath); err != nil {
 		return err
 	}
-	database, err := bbolt.Open(temporaryPath, 0o600, &bbolt.Options{NoFreelistSync: true})
+	database, err := bbolt.Open(temporaryPath, 0o600, nil)
 	if err != nil {
 		return err
 	}
@@ -92,14 +90,15 @@ func createBolt(path string) error {
 }
 
 // verifyBolt checks every pair. bbolt reports a corrupt page by a panic or a memory fault.
-func verifyBolt(path string) (err error) {
+func verifyBolt(path string, fileBytes int64) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("%w: %v", ErrCorrupt, cause)
 		}
 	}()
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: lockTimeout})
+	// Past the end of the file the mapping faults, so a corrupt 32-bit offset cannot read unrelated memory.
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, PreLoadFreelist: true, InitialMmapSize: int(fileBytes + 1<<33), Timeout: lockTimeout})
 	if err != nil {
 		errno, isSystemError := errors.AsType[syscall.Errno](err)
 		// bbolt tries to initialize a file of length 0, which fails with EBADF in read-only mode.
@@ -109,8 +108,48 @@ func verifyBolt(path string) (err error) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	defer database.Close()
-	return database.View(func(transaction *bbolt.Tx) error { return verifyBucket(transaction.Bucket([]byte(bucketName))) })
+	return database.View(func(transaction *bbolt.Tx) error {
+		if transaction.Size() > fileBytes {
+			return fmt.Errorf("%w: the file has %d bytes, expected %d", ErrCorrupt, fileBytes, transaction.Size())
+		}
+		if err := verifyBucket(transaction.Bucket([]byte(bucketName))); err != nil {
+			return err
+		}
+		return verifyPages(transaction)
+	})
 }
+
+// verifyPages checks the allocation of pages, on which later commits depend. Tx.Check runs
+// last, because a fault or a huge overflow count in its goroutine would end the process.
+func verifyPages(transaction *bbolt.Tx) error {
+	const metaPageCount = 2
+	pageCount := int(transaction.Size()) / transaction.DB().Info().PageSize
+	id := metaPageCount
+	for ; id < pageCount; id++ {
+		page, err := transaction.Page(id)
+		if err != nil {
+			return err
+		}
+		if page.Type != "free" {
+			id += page.OverflowCount
+		}
+	}
+	if id != pageCount {
+		return fmt.Errorf("%w: the pages end at %d, expected %d", ErrCorrupt, id, pageCount)
+	}
+	var lastErr error
+	for err := range transaction.Check(bbolt.WithKVStringer(lengthStringer{})) {
+		lastErr = fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return lastErr
+}
+
+// lengthStringer keeps Tx.Check from reading a key whose length is corrupt.
+type lengthStringer struct{}
+
+func (lengthStringer) KeyToString(key []byte) string { return fmt.Sprintf("(%d bytes)", len(key)) }
+
+func (s lengthStringer) ValueToString(value []byte) string { return s.KeyToString(value) }
 
 func verifyBucket(bucket *bbolt.Bucket) error {
 	var sum uint64
@@ -164,7 +203,7 @@ func (s boltStore) Commit(changes iter.Seq2[[]byte, []byte]) error {
 			} else {
 				checksum := computeChecksum(key, value)
 				sum += checksum
-				err = bucket.Put(key, binary.LittleEndian.AppendUint64(value[:len(value):len(value)], checksum))
+				err = bucket.Put(key, binary.LittleEndian.AppendUint64(slices.Clip(value), checksum))
 			}
 			if err != nil {
 				return fmt.Errorf("write key %.64q: %w", key, err)

@@ -5,6 +5,7 @@ package kv
 import (
 	"errors"
 	"iter"
+	"slices"
 )
 
 // MaxKeyBytes is the size limit of a key. A key must not be empty.
@@ -66,9 +67,9 @@ func ScanPrefix(reader Reader, prefix []byte) iter.Seq2[[]byte, []byte] {
 // GetPrefixEnd returns the smallest key above every key that starts with prefix,
 // or nil if there is none.
 func GetPrefixEnd(prefix []byte) []byte {
-	for index := len(prefix) - 1; index >= 0; index-- {
-		if prefix[index] != 0xff {
-			return append(prefix[:index:index], prefix[index]+1)
+	for index, last := range slices.Backward(prefix) {
+		if last != 0xff {
+			return append(prefix[:index:index], last+1)
 		}
 	}
 	return nil
