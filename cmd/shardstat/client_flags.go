@@ -2,7 +2,9 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,4 +56,36 @@ func (f *clientFlags) withClient(run func(command *cobra.Command, cluster *clien
 		defer cluster.Close()
 		return run(command, cluster, arguments)
 	}
+}
+
+// addTableFlag registers the required flag --table.
+func addTableFlag(command *cobra.Command, usage string) *string {
+	table := command.Flags().String("table", "", usage)
+	cobra.CheckErr(command.MarkFlagRequired("table"))
+	return table
+}
+
+// choiceFlag is the value of a flag that accepts a fixed set of words.
+type choiceFlag struct {
+	value   string
+	choices []string
+}
+
+// addFormatFlag registers --format, whose default is "table". "json" is the HTTP response body.
+func addFormatFlag(command *cobra.Command, otherFormats ...string) *string {
+	flag := &choiceFlag{value: "table", choices: append([]string{"table"}, otherFormats...)}
+	command.Flags().Var(flag, "format", "output format; json is the HTTP response body")
+	return &flag.value
+}
+
+func (f *choiceFlag) String() string { return f.value }
+
+func (f *choiceFlag) Type() string { return strings.Join(f.choices, "|") }
+
+func (f *choiceFlag) Set(text string) error {
+	if !slices.Contains(f.choices, text) {
+		return fmt.Errorf("expected one of %s", strings.Join(f.choices, ", "))
+	}
+	f.value = text
+	return nil
 }

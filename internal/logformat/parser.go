@@ -106,13 +106,19 @@ func (p *Parser) GetHeaderLength() int { return p.headerLength }
 // CountLines returns the number of line terminators in data.
 func (p *Parser) CountLines(data []byte) int { return bytes.Count(data, []byte{p.newline}) }
 
+// FindRecordEnd returns the offset in data after its first complete record, or 0.
+// data begins between two records, and isFinal says that the input ends with it.
+func (p *Parser) FindRecordEnd(data []byte, isFinal bool) int {
+	_, end := p.syntax.findRecord(data, isFinal)
+	return end
+}
+
 // AppendRecordEnds appends to ends the offset in data after each complete
-// record, up to as many records as one batch can hold. data begins between two
-// records, and isFinal says that the input ends with it.
+// record, up to as many records as one batch can hold.
 func (p *Parser) AppendRecordEnds(ends []int, data []byte, isFinal bool) []int {
 	offset := 0
 	for range p.getMaxChunkRecords() {
-		_, end := p.syntax.findRecord(data[offset:], isFinal)
+		end := p.FindRecordEnd(data[offset:], isFinal)
 		if end == 0 {
 			break
 		}

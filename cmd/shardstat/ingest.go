@@ -1,0 +1,164 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/loader"
+	"github.com/shardstat/shardstat/internal/logformat"
+)
+
+func init() { commandConstructors = append(commandConstructors, newIngestCommand) }
+
+type ingestFlags struct {
+	*clientFlags
+	table                                   *string
+	shard, source, format                   string
+	onError, timeZone, dateOrder, emptyRows string
+	constants, mappings, ignoredFields      []string
+	follow                                  bool
+	parallelFiles                           int
+}
+
+func newIngestCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ingest --table TABLE FILE...",
+		Short: "Load log files, each record exactly once",
+		Long: `Load log files, each record exactly once. "-" is standard input; gzip and zstd are decompressed.
+
+A file is recognized by its content. Loading it again, after it grew, or after it
+was rotated and compressed adds only the new records. A bad record stores nothing
+from its file, unless --on-error is quarantine.`,
+		Example: `  shardstat ingest --table requests /var/log/nginx/access.log*
+  shardstat ingest --table requests --set pop=fra1 --follow /var/log/nginx/access.log
+  shardstat ingest --table requests --map object_id=request.uri --map response_bytes=size --ignore '*' caddy.json`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags, set := &ingestFlags{clientFlags: addClientFlags(command, client.DefaultRetryTimeout)}, command.Flags()
+	flags.table = addTableFlag(command, "destination table; an access log creates it if it is missing")
+	set.StringVar(&flags.shard, "shard", "", "destination shard (default: the receiving worker's own)")
+	set.StringVar(&flags.source, "source", "", "origin of the files; equal files of different sources are all loaded (default: the host name)")
+	set.StringVar(&flags.format, "format", "", "csv, ndjson, json, parquet, common, combined, cloudfront or cloudflare (default: inferred)")
+	set.StringArrayVar(&flags.constants, "set", nil, "give a column one value in every record, as `COLUMN=VALUE`")
+	set.StringArrayVar(&flags.mappings, "map", nil, "fill a column from a field, as `COLUMN=FIELD`; dots select nested fields")
+	set.StringArrayVar(&flags.ignoredFields, "ignore", nil, "comma-separated `FIELDS` to discard; * discards every field that matches no column")
+	set.StringVar(&flags.onError, "on-error", "reject", "reject the file at a bad record, or quarantine the record in TABLE_rejects")
+	set.StringVar(&flags.timeZone, "time-zone", "UTC", "`ZONE` of timestamps that name none")
+	set.StringVar(&flags.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
+	set.StringVar(&flags.emptyRows, "empty-rows", "", "skip CSV rows without a value, or store them as null")
+	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, until interrupted")
+	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
+	command.RunE = flags.runIngest
+	return command
+}
+
+func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
+	config = loader.Config{Table: *f.table, Shard: f.shard, Source: f.source}
+	if f.parallelFiles < 1 {
+		return config, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelFiles)
+	}
+	if f.source == "" {
+		if config.Source, err = os.Hostname(); err != nil {
+			return config, fmt.Errorf("get the default of --source: %w", err)
+		}
+	}
+	if f.format != "" {
+		if config.Format, err = logformat.ParseFormat(f.format); err != nil {
+			return config, err
+		}
+	}
+	config.Options, err = logformat.ParseOptions(url.Values{
+		"set": f.constants, "map": f.mappings, "ignore": f.ignoredFields, "on_error": {f.onError},
+		"time_zone": {f.timeZone}, "date_order": {f.dateOrder}, "empty_rows": {f.emptyRows},
+	})
+	return config, err
+}
+
+func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
+	config, err := f.getLoaderConfig()
+	if err != nil {
+		return err
+	}
+	progress := newProgressPrinter(command.ErrOrStderr())
+	clientConfig := f.getConfig()
+	clientConfig.OnRetry = progress.printRetry
+	if f.follow && !command.Flags().Changed("retry-timeout") {
+		clientConfig.RetryTimeout = math.MaxInt64
+	}
+	cluster, err := client.New(clientConfig)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	config.Cluster, config.Notify = cluster, progress.printMessage
+	files, startTime := loader.New(config), time.Now()
+	stopProgress := progress.start(files)
+	if f.follow {
+		err = followFiles(command.Context(), files, paths)
+	} else {
+		err = loadFiles(command.Context(), files, paths, f.parallelFiles, progress)
+	}
+	stopProgress()
+	counts := files.GetCounts()
+	if err == nil || counts.Stored > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "stored %d records in table %s in %.2f s\n", counts.Stored, escapeText(*f.table), time.Since(startTime).Seconds())
+	}
+	if counts.Rejected > 0 {
+		fmt.Fprintf(command.OutOrStdout(), "quarantined %d records in table %s\n", counts.Rejected, escapeText(logformat.GetRejectsTableName(*f.table)))
+	}
+	return err
+}
+
+// loadFiles starts no further file after a failure, and finishes those that are in progress.
+func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parallelism int, progress *progressPrinter) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(parallelism)
+	for _, path := range paths {
+		group.Go(func() error {
+			if groupContext.Err() != nil {
+				return groupContext.Err()
+			}
+			summary, err := files.LoadFile(ctx, path)
+			if err == nil {
+				progress.printMessage(path + ": " + describeSummary(summary))
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func describeSummary(summary loader.Summary) string {
+	if summary.LoadID == "" {
+		return "no records"
+	}
+	text := fmt.Sprintf("%d new records", summary.StoredCount)
+	if summary.PriorCount > 0 {
+		text += fmt.Sprintf(", %d already stored", summary.PriorCount)
+	}
+	if summary.RejectedCount > 0 {
+		text += fmt.Sprintf(", %d quarantined", summary.RejectedCount)
+	}
+	return text + " (load " + summary.LoadID + ")"
+}
+
+// followFiles treats the end of ctx, which is how a follower is stopped, as success.
+func followFiles(ctx context.Context, files *loader.Loader, paths []string) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, path := range paths {
+		group.Go(func() error { return files.Follow(groupContext, path) })
+	}
+	if err := group.Wait(); ctx.Err() == nil || (!errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(ctx))) {
+		return err
+	}
+	return nil
+}

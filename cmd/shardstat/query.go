@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newQueryCommand) }
+
+func newQueryCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "query SQL",
+		Short: "Run one SQL statement",
+		Long:  "Run one SQL statement. The result goes to standard output; the snapshot ID, the receipt and the bytes go to standard error.",
+		Example: `  shardstat query "SELECT mode(object_id), median(response_bytes) FROM requests"
+  shardstat query --format csv --snapshot 1842 "SELECT customer, sum(response_bytes) FROM requests GROUP BY customer"`,
+		Args: cobra.ExactArgs(1),
+	}
+	var request client.QueryRequest
+	flags, set := addClientFlags(command, interactiveRetryTimeout), command.Flags()
+	format := addFormatFlag(command, "csv", "json")
+	isRaw := set.Bool("raw", false, "with --format csv, do not put an apostrophe before text that a spreadsheet would evaluate")
+	timeout := set.Duration("timeout", 30*time.Second, "how long the query may run or wait for missing data")
+	set.StringVar(&request.Snapshot, "snapshot", "", "`ID` of an earlier snapshot to read (default: a new one)")
+	set.StringVar(&request.TimeZone, "time-zone", "", "IANA `ZONE` in which dates and times are resolved (default UTC)")
+	set.BoolVar(&request.NoCache, "no-cache", false, "bypass everything cached from earlier queries")
+	set.StringVar(&request.Method, "method", "", "use a baseline instead of the planner: shuffle, tput or bisection")
+	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		request.SQL, request.TimeoutMS = arguments[0], timeout.Milliseconds()
+		result, err := cluster.Query(command.Context(), request)
+		if err != nil {
+			return err
+		}
+		if err := writeResult(command.OutOrStdout(), result, *format, *isRaw); err != nil {
+			return err
+		}
+		if result.Snapshot != "" {
+			fmt.Fprintln(command.ErrOrStderr(), describeQueryCost(result))
+		}
+		return nil
+	})
+	return command
+}
+
+func writeResult(output io.Writer, result *client.QueryResponse, format string, isRaw bool) error {
+	switch {
+	case format == "json":
+		return writeJSON(output, result)
+	case len(result.Columns) == 0:
+		_, err := fmt.Fprintln(output, result.Command)
+		return err
+	case format == "csv":
+		return writeCSV(output, result, isRaw)
+	}
+	return newResultTable(result.Columns, result.Rows).write(output)
+}
+
+func describeQueryCost(result *client.QueryResponse) string {
+	stats := result.Stats
+	text := fmt.Sprintf("snapshot %s: %d records, %d raw bytes; %d network bytes, %d rounds, %.1f ms",
+		result.Snapshot, stats.SnapshotRecords, stats.RawBytes, stats.NetworkBytes, stats.Rounds, stats.ElapsedMS)
+	if result.Receipt != "" {
+		text += "; receipt " + result.Receipt
+	}
+	return text
+}

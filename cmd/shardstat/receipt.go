@@ -1,0 +1,113 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+func init() { commandConstructors = append(commandConstructors, newReceiptCommand) }
+
+func newReceiptCommand() *cobra.Command {
+	command := &cobra.Command{Use: "receipt", Short: "Show the stored record of a query, or run it again and compare"}
+	flags := addClientFlags(command, interactiveRetryTimeout)
+
+	show := &cobra.Command{Use: "show ID", Short: "Show a query's SQL, zone, time bounds, snapshot, bytes and answer", Args: cobra.ExactArgs(1)}
+	format := addFormatFlag(show, "json")
+	show.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		receipt, err := cluster.GetReceipt(command.Context(), arguments[0])
+		if err != nil {
+			return err
+		}
+		if *format == "json" {
+			return writeJSON(command.OutOrStdout(), receipt)
+		}
+		return writeReceipt(command.OutOrStdout(), receipt)
+	})
+
+	command.AddCommand(show, &cobra.Command{
+		Use:   "verify ID",
+		Short: "Run a query again on its snapshot, without caches, and fail unless the answer is the same",
+		Args:  cobra.ExactArgs(1),
+		RunE:  flags.withClient(verifyReceipt),
+	})
+	return command
+}
+
+func writeReceipt(output io.Writer, receipt *client.Receipt) error {
+	formatBound := func(bound *time.Time) string {
+		if bound == nil {
+			return "unbounded"
+		}
+		return bound.UTC().Format(time.RFC3339Nano)
+	}
+	var bounds client.TimeBounds
+	if receipt.TimeBounds != nil {
+		bounds = *receipt.TimeBounds
+	}
+	for _, field := range [][2]any{
+		{"receipt", receipt.ID},
+		{"created", formatBound(&receipt.CreatedAt)},
+		{"sql", receipt.SQL},
+		{"time zone", receipt.TimeZone},
+		{"from", formatBound(bounds.Start)},
+		{"before", formatBound(bounds.End)},
+		{"snapshot", receipt.Snapshot},
+		{"network bytes", receipt.NetworkBytes},
+		{"rows", fmt.Sprintf("%d (%d stored)", receipt.RowCount, len(receipt.Rows))},
+		{"answer digest", receipt.AnswerDigest},
+	} {
+		fmt.Fprintf(output, "%-14s %s\n", field[0], escapeText(fmt.Sprint(field[1])))
+	}
+	fmt.Fprintln(output)
+	return newResultTable(receipt.Columns, receipt.Rows).write(output)
+}
+
+func verifyReceipt(command *cobra.Command, cluster *client.Client, arguments []string) error {
+	receipt, err := cluster.GetReceipt(command.Context(), arguments[0])
+	if err != nil {
+		return err
+	}
+	result, err := cluster.Query(command.Context(), client.QueryRequest{
+		SQL: receipt.SQL, Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, NoCache: true,
+	})
+	if err != nil {
+		return fmt.Errorf("run the query of receipt %s again: %w", receipt.ID, err)
+	}
+	if err := compareAnswers(receipt, result.Rows); err != nil {
+		return fmt.Errorf("receipt %s does not match snapshot %s: %w", receipt.ID, receipt.Snapshot, err)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "receipt %s matches snapshot %s: %d rows, answer digest %s\n",
+		receipt.ID, receipt.Snapshot, len(result.Rows), receipt.AnswerDigest)
+	return err
+}
+
+// compareAnswers names the first difference that the receipt has the detail to show.
+func compareAnswers(receipt *client.Receipt, rows [][]*string) error {
+	formatRow := func(row []*string) []string {
+		texts := make([]string, len(row))
+		for index, text := range row {
+			if texts[index] = "NULL"; text != nil {
+				texts[index] = fmt.Sprintf("%q", *text)
+			}
+		}
+		return texts
+	}
+	for index := range min(len(receipt.Rows), len(rows)) {
+		if expected, actual := formatRow(receipt.Rows[index]), formatRow(rows[index]); !slices.Equal(expected, actual) {
+			return fmt.Errorf("row %d was %s and is now %s", index+1, expected, actual)
+		}
+	}
+	if len(rows) != receipt.RowCount {
+		return fmt.Errorf("the answer had %d rows and now has %d", receipt.RowCount, len(rows))
+	}
+	if digest := client.ComputeAnswerDigest(rows); digest != receipt.AnswerDigest {
+		return fmt.Errorf("the answer digest was %s and is now %s", receipt.AnswerDigest, digest)
+	}
+	return nil
+}

@@ -1,0 +1,210 @@
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	pollInterval = time.Second
+	// A rotated file is finished, so that its unterminated last line counts, once
+	// it has been unchanged for reopenedIdleTime if the writer has moved on to the
+	// new file, and for abandonedIdleTime otherwise.
+	reopenedIdleTime  = 2 * time.Second
+	abandonedIdleTime = time.Minute
+)
+
+// follower loads a log file and the files that rotation makes of it.
+//
+// It does not track what the rotation did. It keeps every such file open and
+// catches each one up whenever it changes; identity by content makes a renamed
+// file, a copy and a compressed copy continue the same load.
+type follower struct {
+	*Loader
+	path string
+	// files is in order of discovery.
+	files []*followedFile
+	// history holds the fingerprints of rotated files that precede the follower's work.
+	history map[string]bool
+}
+
+type followedFile struct {
+	fileLoad
+	info os.FileInfo
+	// isLive is set while follower.path names the file, and isListed while any rotated name or the path does.
+	isLive, isListed bool
+	// isAdmitted is set once the file is known not to be history.
+	isAdmitted bool
+	// loadedView and loadedTime are the view and the modification time of the last attempt.
+	loadedView view
+	loadedTime time.Time
+	changedAt  time.Time
+	lastNotice string
+}
+
+// Follow stores the records of path as they are written, through rotation,
+// until ctx ends or an error occurs. For a pipe, it returns nil at its end.
+func (l *Loader) Follow(ctx context.Context, path string) error {
+	info, err := os.Stat(path)
+	if path == StandardInput || (err == nil && !info.Mode().IsRegular()) {
+		return l.followPipe(ctx, path)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		l.notify("%s: waiting for the file to be created", path)
+	}
+	follower := &follower{Loader: l, path: path}
+	defer func() {
+		for _, file := range follower.files {
+			file.file.close()
+		}
+	}()
+	for {
+		if err := follower.poll(ctx); err != nil {
+			return err
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *Loader) followPipe(ctx context.Context, path string) error {
+	file, err := openInput(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	load := &fileLoad{Loader: l, file: file}
+	for {
+		view, _, err := file.getView()
+		view.isFinal = view.isFinal || (err == nil && file.copyDone == nil)
+		if err == nil && (view.isFinal || file.isPlainText()) {
+			err = load.catchUp(ctx, view)
+		}
+		switch {
+		case err != nil && (view.isFinal || !errors.Is(err, errUnverifiable)):
+			return fmt.Errorf("%s: %w", file.name, err)
+		case view.isFinal:
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-file.copyDone:
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (f *follower) poll(ctx context.Context) error {
+	if err := f.scanDirectory(ctx); err != nil {
+		return err
+	}
+	if f.history == nil {
+		if err := f.findHistory(ctx); err != nil {
+			return err
+		}
+	}
+	hasWriterMoved := slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.isLive && file.info.Size() > 0 })
+	for _, file := range f.files {
+		if err := f.pollFile(ctx, file, hasWriterMoved); err != nil {
+			return fmt.Errorf("%s: %w", file.file.name, err)
+		}
+	}
+	f.files = slices.DeleteFunc(f.files, func(file *followedFile) bool {
+		isDone := !file.isListed && file.loadedView.isFinal && time.Since(file.changedAt) >= reopenedIdleTime
+		if isDone {
+			file.file.close()
+		}
+		return isDone
+	})
+	return nil
+}
+
+// scanDirectory opens the files that are new, and updates the names of the others.
+func (f *follower) scanDirectory(ctx context.Context) error {
+	paths, err := listRotatedFiles(f.path)
+	if err != nil {
+		return err
+	}
+	for _, file := range f.files {
+		file.isLive, file.isListed = false, false
+	}
+	for _, path := range append(paths, f.path) {
+		file, err := f.findFile(ctx, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		file.file.name, file.isListed, file.isLive = path, true, path == f.path
+		file.isAdmitted = file.isAdmitted || file.isLive
+	}
+	return nil
+}
+
+// findFile compares inodes, which cannot be reused while the follower keeps them open.
+func (f *follower) findFile(ctx context.Context, path string) (*followedFile, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range f.files {
+		if os.SameFile(file.info, info) {
+			file.info = info
+			return file, nil
+		}
+	}
+	opened, err := openInput(ctx, path)
+	if err != nil {
+		return nil, err
+	}
+	if info, err = opened.file.Stat(); err != nil {
+		opened.close()
+		return nil, err
+	}
+	file := &followedFile{fileLoad: fileLoad{Loader: f.Loader, file: opened}, info: info, changedAt: time.Now()}
+	f.files = append(f.files, file)
+	return file, nil
+}
+
+func (f *follower) pollFile(ctx context.Context, file *followedFile, hasWriterMoved bool) error {
+	view, info, err := file.file.getView()
+	if err != nil {
+		return err
+	}
+	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
+	if isChanged {
+		file.changedAt = time.Now()
+	}
+	idleTime := time.Since(file.changedAt)
+	view.isFinal = !file.file.isPlainText() ||
+		(!file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime)))
+	if !isChanged && (file.loadedView.isFinal || !view.isFinal) {
+		return nil
+	}
+	file.loadedView, file.loadedTime = view, info.ModTime()
+	if err = f.admitFile(ctx, file, view); err == nil && file.isAdmitted {
+		err = file.catchUp(ctx, view)
+	}
+	_, isUndecodable := errors.AsType[*decodeError](err)
+	switch {
+	case errors.Is(err, errRewritten):
+		// The next poll identifies the new content.
+		file.loadedTime = time.Time{}
+	case isUndecodable, errors.Is(err, errUnverifiable):
+		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.
+		if notice := err.Error(); view.isFinal && notice != file.lastNotice {
+			f.notify("%s: skipped until it changes: %s", file.file.name, notice)
+			file.lastNotice = notice
+		}
+	default:
+		return err
+	}
+	return nil
+}

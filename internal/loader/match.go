@@ -1,0 +1,90 @@
+package loader
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// errUnverifiable means that a file agrees with a longer load at every checkpoint that it reaches.
+var errUnverifiable = errors.New("cannot tell an older copy from a different file")
+
+// match is the relation of a file to the loads that have its fingerprint.
+type match struct {
+	// load is the zero Load if the file differs from all of them.
+	load client.Load
+	// stored is the file's part of load. It is nil if the whole file is a proper prefix of load.
+	stored *prefix
+}
+
+// candidate is a load that agrees with the file as far as the file has been read.
+type candidate struct {
+	load client.Load
+	// checkpoints ends with the load's end. The first verifiedCount agree with the file.
+	checkpoints   []checkpoint
+	verifiedCount int
+}
+
+func (c *candidate) getNextOffset() uint64 { return c.checkpoints[c.verifiedCount].offset }
+
+// matchLoads reads content until it has found the longest load that it extends.
+func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) int) (match, error) {
+	candidates := make([]*candidate, len(loads))
+	for index, load := range loads {
+		checkpoints, err := decodeDigest(load.Digest, load.Offset)
+		if err != nil {
+			return match{}, err
+		}
+		candidates[index] = &candidate{load: load, checkpoints: checkpoints}
+	}
+	best, current, buffer := match{stored: newPrefix()}, newPrefix(), make([]byte, 256<<10)
+	for len(candidates) > 0 {
+		next := slices.MinFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.getNextOffset(), b.getNextOffset()) })
+		if remaining := next.getNextOffset() - current.length; remaining > 0 {
+			length, isAtEnd, err := readAvailable(content, buffer[:min(remaining, uint64(len(buffer)))])
+			if err != nil {
+				return match{}, err
+			}
+			current.extend(buffer[:length])
+			current.lineCount += countLines(buffer[:length])
+			if isAtEnd {
+				return matchLongerLoads(best, candidates, current.length)
+			}
+			continue
+		}
+		agrees := strings.HasPrefix(current.getSum(), next.checkpoints[next.verifiedCount].sum)
+		if next.verifiedCount++; agrees && next.verifiedCount < len(next.checkpoints) {
+			continue
+		}
+		candidates = slices.DeleteFunc(candidates, func(other *candidate) bool { return other == next })
+		if agrees {
+			stored, err := current.clone()
+			if err != nil {
+				return match{}, err
+			}
+			stored.checkpoints = next.checkpoints[:len(next.checkpoints)-1]
+			best = match{load: next.load, stored: stored}
+		}
+	}
+	return best, nil
+}
+
+// matchLongerLoads decides about a file of the given length that ended before the candidates did.
+func matchLongerLoads(best match, candidates []*candidate, length uint64) (match, error) {
+	for _, candidate := range candidates {
+		if count := candidate.verifiedCount; count > 0 && candidate.checkpoints[count-1].offset == length {
+			return match{load: candidate.load}, nil
+		}
+	}
+	if best.load.ID != "" {
+		return best, nil
+	}
+	load := candidates[0].load
+	return match{}, fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
+		"An older copy is already stored; load a different file with another --source", errUnverifiable, length, load.ID, load.Offset, load.Name)
+}
