@@ -15,6 +15,15 @@ func matchPortable(data []byte, width int, base uint32, bounds Range, mask *Mask
 	}
 }
 
+func matchSetPortable(data []byte, width int, base uint32, set Set, mask *Mask) {
+	for word, remaining := range mask {
+		for ; remaining != 0; remaining &= remaining - 1 {
+			bit := bits.TrailingZeros64(remaining)
+			mask[word] &^= (set.GetBit(base+readBits(data, uint((word*64+bit)*width), uint(width))) ^ 1) << (bit & 63)
+		}
+	}
+}
+
 func extractPortable(data []byte, width int, base uint32, bounds Range, mask *Mask, output *[BlockSize]uint32) (count, belowCount int) {
 	for word, remaining := range mask {
 		for ; remaining != 0; remaining &= remaining - 1 {

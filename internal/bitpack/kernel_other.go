@@ -1,3 +1,5 @@
+//go:build !amd64 || purego
+
 package bitpack
 
 func match(data []byte, width int, base uint32, bounds Range, mask *Mask) {
@@ -6,4 +8,8 @@ func match(data []byte, width int, base uint32, bounds Range, mask *Mask) {
 
 func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, output *[BlockSize]uint32) (count, belowCount int) {
 	return extractPortable(data, width, base, bounds, mask, output)
+}
+
+func matchSet(data []byte, width int, base uint32, set Set, mask *Mask) {
+	matchSetPortable(data, width, base, set, mask)
 }

@@ -1,6 +1,9 @@
 package bitpack
 
-import "math/bits"
+import (
+	"iter"
+	"math/bits"
+)
 
 // Mask selects values of one block: bit i%64 of word i/64 selects value i.
 type Mask [BlockSize / 64]uint64
@@ -55,4 +58,17 @@ func (m *Mask) FindSelected(rank int) int {
 		remaining &= remaining - 1
 	}
 	return word*64 + bits.TrailingZeros64(remaining)
+}
+
+// ScanSelected yields the index of each selected value, in ascending order.
+func (m *Mask) ScanSelected() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for word, remaining := range m {
+			for ; remaining != 0; remaining &= remaining - 1 {
+				if !yield(word*64 + bits.TrailingZeros64(remaining)) {
+					return
+				}
+			}
+		}
+	}
 }

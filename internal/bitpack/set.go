@@ -22,13 +22,6 @@ func (s Set) GetBit(value uint32) uint64 { return s[value/64] >> (value % 64) & 
 // MatchSet clears the bits of mask whose values in the block are not in set.
 // The set must have a bit for the block's maximum.
 func (a *Array) MatchSet(blockIndex int, set Set, mask *Mask) {
-	var values [BlockSize]uint32
-	a.Unpack(blockIndex, values[:])
-	for word := range mask {
-		var members uint64
-		for bit, value := range values[word*64:][:64] {
-			members |= set.GetBit(value) << (bit & 63)
-		}
-		mask[word] &= members
-	}
+	block := a.Blocks[blockIndex]
+	matchSet(a.getBits(block), block.getWidth(), block.Min, set, mask)
 }

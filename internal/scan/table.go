@@ -70,11 +70,8 @@ func (t indexTable) appendTotals(output []keyTotal, codes codeRange, minWeight u
 		mask.Remove(&skipped)
 		t.counts.Match(block, bounds, &mask)
 		t.counts.Unpack(block, counts[:])
-		for word, remaining := range mask {
-			for ; remaining != 0; remaining &= remaining - 1 {
-				offset := word*64 + bits.TrailingZeros64(remaining)
-				output = appendCount(output, uint32(first+offset), uint64(counts[offset]))
-			}
+		for offset := range mask.ScanSelected() {
+			output = appendCount(output, uint32(first+offset), uint64(counts[offset]))
 		}
 	}
 	return output
@@ -82,17 +79,15 @@ func (t indexTable) appendTotals(output []keyTotal, codes codeRange, minWeight u
 
 func (indexTable) release() {}
 
-// counter is the type of a count. A tier's MaxCount proves that uint8 is enough for most tails.
-type counter interface{ uint8 | uint32 }
-
-// countTable is the counts of a selection, from one scan.
-type countTable[T counter] struct {
+// countTable is the counts of a selection, from one scan. A tier's MaxCount
+// proves that a counter of one byte is enough for most tails.
+type countTable[T bitpack.Counter] struct {
 	firstCode uint32
 	counts    []T
 }
 
-func newCountTable[T counter](rows *selection, column *segment.Column, codes codeRange) *countTable[T] {
-	counts := getZeroedBuffer[T](codes.countCodes())
+func newCountTable[T bitpack.Counter](rows *selection, column *segment.Column, codes codeRange) *countTable[T] {
+	counts := getZeroedBuffer[T](codes.countCodes() + bitpack.CounterPadding)
 	var buffer codeBuffer
 	for block, mask := range rows.scanBlocks() {
 		count, _ := column.Codes.Extract(block, codes.getBounds(), mask, buffer[:])
@@ -104,10 +99,12 @@ func newCountTable[T counter](rows *selection, column *segment.Column, codes cod
 }
 
 func (t *countTable[T]) appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal {
-	minWeight = max(minWeight, 1)
-	for offset, count := range t.counts[codes.start-t.firstCode : codes.end-t.firstCode] {
-		if uint64(count) >= minWeight {
-			output = appendCount(output, codes.start+uint32(offset), uint64(count))
+	minCount := uint32(min(max(minWeight, 1), math.MaxUint32))
+	for first := codes.start; first < codes.end; first += bitpack.BlockSize {
+		counts, mask := t.counts[first-t.firstCode:], bitpack.NewMask(int(codes.end-first))
+		bitpack.MatchAtLeast(counts, minCount, &mask)
+		for offset := range mask.ScanSelected() {
+			output = appendCount(output, first+uint32(offset), uint64(counts[offset]))
 		}
 	}
 	return output
@@ -116,7 +113,7 @@ func (t *countTable[T]) appendTotals(output []keyTotal, codes codeRange, minWeig
 func (t *countTable[T]) release() { putBuffer(t.counts) }
 
 // differenceTable is the counts of a selection, as the segment's counts minus those of the unselected rows.
-type differenceTable[T counter] struct {
+type differenceTable[T bitpack.Counter] struct {
 	all        indexTable
 	unselected *countTable[T]
 }
@@ -136,7 +133,7 @@ func (t *differenceTable[T]) appendTotals(output []keyTotal, codes codeRange, mi
 func (t *differenceTable[T]) release() { t.unselected.release() }
 
 // countRows returns the table of counts of a selection that is not complete.
-func countRows[T counter](rows *selection, column *segment.Column, codes codeRange) table {
+func countRows[T bitpack.Counter](rows *selection, column *segment.Column, codes codeRange) table {
 	inverse := rows.maybeInvert()
 	if inverse == nil {
 		return newCountTable[T](rows, column, codes)

@@ -1,0 +1,162 @@
+package bitpack
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func drawMask(random *rand.Rand) Mask {
+	if random.IntN(3) == 0 {
+		return NewMask(random.IntN(2 * BlockSize))
+	}
+	return Mask{random.Uint64(), random.Uint64() & random.Uint64(), 0, random.Uint64()}
+}
+
+func drawValues(random *rand.Rand, count, width int) []uint32 {
+	base := random.Uint32N(MaxValue + 2 - 1<<width)
+	values := make([]uint32, count)
+	for index := range values {
+		values[index] = base + random.Uint32N(1<<width)
+	}
+	return values
+}
+
+func selectMatching(mask Mask, matches func(index int) bool) (result Mask) {
+	for index := range mask.ScanSelected() {
+		if matches(index) {
+			result[index/64] |= 1 << (index % 64)
+		}
+	}
+	return result
+}
+
+func TestArrayReturnsPackedValues(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for width := range maxWidth + 1 {
+		values := append(drawValues(random, random.IntN(3*BlockSize), width), drawValues(random, random.IntN(BlockSize), width/2)...)
+		array := Pack(values)
+		require.Equal(t, values, array.AppendAll([]uint32{7}, len(values))[1:])
+		for index, value := range values {
+			require.Equal(t, value, array.Get(index))
+		}
+	}
+}
+
+// The Array methods use the vectorized kernels where the processor has them.
+func TestKernelsEqualNaiveEvaluation(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	set := make(Set, CountSetWords(MaxValue+1))
+	for word := range set {
+		set[word] = random.Uint64()
+	}
+	for trial := range 2000 {
+		values, mask := drawValues(random, BlockSize, trial%(maxWidth+1)), drawMask(random)
+		array := Pack(values)
+		block := array.Blocks[0]
+		a, b := values[0]+random.Uint32N(2), values[1]+random.Uint32N(2)
+		bounds := []Range{{min(a, b), max(a, b)}, {a, a}, {0, a / 2}, AllValues}[random.IntN(4)]
+
+		expected := selectMatching(mask, func(index int) bool { return bounds.Min <= values[index] && values[index] <= bounds.Max })
+		actual, portable := mask, mask
+		array.Match(0, bounds, &actual)
+		matchPortable(array.getBits(block), block.getWidth(), block.Min, bounds, &portable)
+		require.Equal(t, []Mask{expected, expected}, []Mask{actual, portable})
+
+		expectedValues, below := []uint32{}, selectMatching(mask, func(index int) bool { return values[index] < bounds.Min })
+		for index := range expected.ScanSelected() {
+			require.Equal(t, index, expected.FindSelected(len(expectedValues)))
+			expectedValues = append(expectedValues, values[index])
+		}
+		var output [BlockSize]uint32
+		count, belowCount := array.Extract(0, bounds, &mask, output[:])
+		require.Equal(t, []any{expectedValues, below.Count()}, []any{output[:count], belowCount})
+		clear(output[:])
+		count, belowCount = extractPortable(array.getBits(block), block.getWidth(), block.Min, bounds, &mask, &output)
+		require.Equal(t, []any{expectedValues, below.Count()}, []any{output[:count], belowCount})
+
+		expected = selectMatching(mask, func(index int) bool { return set.GetBit(values[index]) == 1 })
+		actual, portable = mask, mask
+		array.MatchSet(0, set, &actual)
+		matchSetPortable(array.getBits(block), block.getWidth(), block.Min, set, &portable)
+		require.Equal(t, []Mask{expected, expected}, []Mask{actual, portable})
+	}
+}
+
+func checkMatchAtLeast[T Counter](t *testing.T, random *rand.Rand) {
+	counters, mask := make([]T, CounterPadding), drawMask(random)
+	for index := range counters {
+		counters[index] = T(random.Uint32())
+	}
+	minimum := uint32(counters[0]) + random.Uint32N(2)
+	expected := selectMatching(mask, func(index int) bool { return uint32(counters[index]) >= minimum })
+	MatchAtLeast(counters, minimum, &mask)
+	require.Equal(t, expected, mask)
+}
+
+func TestMatchAtLeastEqualsComparison(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	for range 200 {
+		checkMatchAtLeast[uint8](t, random)
+		checkMatchAtLeast[uint32](t, random)
+	}
+}
+
+func TestSetAddRangeAddsExactlyItsValues(t *testing.T) {
+	for low := range uint32(130) {
+		for high := low; high < 200; high += 3 {
+			expected, actual := make(Set, 4), make(Set, 4)
+			for value := low; value <= high; value++ {
+				expected.Add(value)
+			}
+			actual.AddRange(Range{low, high})
+			require.Equal(t, expected, actual)
+		}
+	}
+}
+
+func TestSortedArrayReturnsPackedValues(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 0))
+	for width := range 65 {
+		numbers := []int64{math.MinInt64, math.MaxInt64}[:random.IntN(3)]
+		for range random.IntN(200) {
+			numbers = append(numbers, int64(random.Uint64())>>(64-width))
+		}
+		slices.Sort(numbers)
+		array := PackSorted(numbers)
+		for index, number := range numbers {
+			require.Equal(t, number, array.Get(index))
+		}
+	}
+}
+
+func BenchmarkKernels(b *testing.B) {
+	random := rand.New(rand.NewPCG(5, 0))
+	array := Pack(drawValues(random, BlockSize, 19))
+	block, set := array.Blocks[0], make(Set, CountSetWords(MaxValue+1))
+	data, bounds := array.getBits(block), Range{block.Min + 1<<17, block.Min + 3<<17}
+	var output [BlockSize]uint32
+	var mask Mask
+	for _, kernel := range []struct {
+		name string
+		run  func()
+	}{
+		{"match", func() { match(data, 19, block.Min, bounds, &mask) }},
+		{"match/portable", func() { matchPortable(data, 19, block.Min, bounds, &mask) }},
+		{"matchSet", func() { matchSet(data, 19, block.Min, set, &mask) }},
+		{"matchSet/portable", func() { matchSetPortable(data, 19, block.Min, set, &mask) }},
+		{"extract", func() { extract(data, 19, block.Min, bounds, &mask, &output) }},
+		{"extract/portable", func() { extractPortable(data, 19, block.Min, bounds, &mask, &output) }},
+	} {
+		b.Run(kernel.name, func(b *testing.B) {
+			for b.Loop() {
+				mask = fullMask
+				kernel.run()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*BlockSize), "ns/value")
+		})
+	}
+}

@@ -1,0 +1,143 @@
+//go:build !purego
+
+#include "textflag.h"
+
+// Each kernel decodes a block in 16 steps of 16 values. The values of one step
+// occupy 2*width bytes, so every step starts at a byte boundary and uses the same
+// byte permutation and shifts.
+
+DATA laneIndexes<>+0(SB)/8, $0x0706050403020100
+DATA laneIndexes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
+GLOBL laneIndexes<>(SB), RODATA|NOPTR, $16
+
+#define PERMUTATION Z16
+#define SHIFTS      Z17
+#define VALUE_MASK  Z18
+#define BASE        Z19
+#define LOW         Z20
+#define HIGH        Z21
+
+// The hardware prefetcher stops at page boundaries; this distance is about three blocks.
+#define PREFETCH_DISTANCE 2048
+
+#define BROADCAST(source, target) \
+	MOVL         source, AX \
+	VPBROADCASTD AX, target
+
+// PREPARE_DECODE takes the width in CX, and leaves the bytes per step in CX and the step index, 0, in BX.
+#define PREPARE_DECODE \
+	VPMOVZXBD    laneIndexes<>(SB), Z22 \
+	VPBROADCASTD CX, Z23 \
+	VPMULLD      Z22, Z23, Z22 \
+	BROADCAST($7, SHIFTS) \
+	VPANDD       Z22, SHIFTS, SHIFTS \
+	VPSRLD       $3, Z22, Z22 \
+	BROADCAST($0x01010101, PERMUTATION) \
+	VPMULLD      Z22, PERMUTATION, Z22 \
+	BROADCAST($0x03020100, PERMUTATION) \
+	VPADDD       Z22, PERMUTATION, PERMUTATION \
+	MOVL         $1, AX \
+	SHLQ         CX, AX \
+	DECQ         AX \
+	VPBROADCASTD AX, VALUE_MASK \
+	ADDQ         CX, CX \
+	XORL         BX, BX
+
+// DECODE_STEP reads 16 values from SI into Z22, and their bits of the mask at DX into K1.
+#define DECODE_STEP \
+	PREFETCHT0 PREFETCH_DISTANCE(SI) \
+	VPERMB     (SI), PERMUTATION, Z22 \
+	VPSRLVD    SHIFTS, Z22, Z22 \
+	VPANDD     VALUE_MASK, Z22, Z22 \
+	VPADDD     BASE, Z22, Z22 \
+	KMOVW      (DX)(BX*2), K1 \
+	ADDQ       CX, SI
+
+#define NEXT_STEP(label) \
+	INCL BX \
+	CMPL BX, $16 \
+	JNE  label
+
+#define LESS             $1
+#define LESS_OR_EQUAL    $2
+#define GREATER_OR_EQUAL $5
+
+// func matchAVX512(data *byte, width int, base, low, high uint32, mask *Mask)
+TEXT ·matchAVX512(SB), NOSPLIT, $0-40
+	MOVQ data+0(FP), SI
+	MOVQ width+8(FP), CX
+	MOVQ mask+32(FP), DX
+	MOVL base+16(FP), R8
+	MOVL low+20(FP), R9
+	MOVL high+24(FP), R10
+	VPBROADCASTD R8, BASE
+	VPBROADCASTD R9, LOW
+	VPBROADCASTD R10, HIGH
+	PREPARE_DECODE
+
+step:
+	DECODE_STEP
+	VPCMPUD GREATER_OR_EQUAL, LOW, Z22, K1, K2
+	VPCMPUD LESS_OR_EQUAL, HIGH, Z22, K2, K3
+	KMOVW   K3, (DX)(BX*2)
+	NEXT_STEP(step)
+	RET
+
+// func matchSetAVX512(data *byte, width int, base uint32, set *uint64, limit uint32, mask *Mask)
+TEXT ·matchSetAVX512(SB), NOSPLIT, $0-48
+	MOVQ data+0(FP), SI
+	MOVQ width+8(FP), CX
+	MOVQ set+24(FP), DI
+	MOVQ mask+40(FP), DX
+	MOVL base+16(FP), R8
+	MOVL limit+32(FP), R9
+	VPBROADCASTD R8, BASE
+	VPBROADCASTD R9, HIGH
+	BROADCAST($1, LOW)
+	PREPARE_DECODE
+
+step:
+	DECODE_STEP
+	VPCMPUD    LESS, HIGH, Z22, K1, K2
+	VPSRLD     $5, Z22, Z23
+	VPXORD     Z24, Z24, Z24
+	VPGATHERDD (DI)(Z23*4), K2, Z24
+	VPRORVD    Z22, Z24, Z24
+	VPTESTMD   LOW, Z24, K3
+	KMOVW      K3, (DX)(BX*2)
+	NEXT_STEP(step)
+	RET
+
+// func extractAVX512(data *byte, width int, base, low, high uint32, mask *Mask, output *[BlockSize]uint32) (count, belowCount int)
+TEXT ·extractAVX512(SB), NOSPLIT, $0-64
+	MOVQ data+0(FP), SI
+	MOVQ width+8(FP), CX
+	MOVQ mask+32(FP), DX
+	MOVQ output+40(FP), DI
+	MOVL base+16(FP), R8
+	MOVL low+20(FP), R9
+	MOVL high+24(FP), R10
+	VPBROADCASTD R8, BASE
+	VPBROADCASTD R9, LOW
+	VPBROADCASTD R10, HIGH
+	PREPARE_DECODE
+	XORL R8, R8
+	XORL R9, R9
+
+step:
+	DECODE_STEP
+	VPCMPUD     LESS, LOW, Z22, K1, K2
+	KANDNW      K1, K2, K3
+	VPCMPUD     LESS_OR_EQUAL, HIGH, Z22, K3, K3
+	VPCOMPRESSD Z22, K3, Z22
+	VMOVDQU32   Z22, (DI)(R8*4)
+	KMOVW       K3, AX
+	POPCNTL     AX, AX
+	ADDQ        AX, R8
+	KMOVW       K2, R10
+	POPCNTL     R10, R10
+	ADDQ        R10, R9
+	NEXT_STEP(step)
+	MOVQ R8, count+48(FP)
+	MOVQ R9, belowCount+56(FP)
+	RET

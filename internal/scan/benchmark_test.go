@@ -1,0 +1,197 @@
+package scan
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rank"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/topk"
+	"github.com/shardstat/shardstat/internal/value"
+	"github.com/shardstat/shardstat/internal/workload"
+)
+
+var (
+	taskCount         = flag.Int("tasks", 24, "number of tasks that a benchmark rotates through, so that each is cache-cold")
+	taskRows          = flag.Int("task-rows", 1_000_000, "records per task")
+	largeSegmentCount = flag.Int("large-segments", 1, "large segments per task, which also has three small ones")
+	threadCount       = flag.Int("threads", 1, "Input.Parallelism")
+	disableClustering = flag.Bool("disable-clustering", false, "segment.Options.DisableClustering")
+)
+
+var allHashes = []keyhash.Range{keyhash.All}
+
+// benchmarkData is the tasks of one workload.
+type benchmarkData struct {
+	*workload.Dataset
+	tasks [][]segment.Slice
+}
+
+func loadBenchmarkData(b *testing.B, preset string) *benchmarkData {
+	spec, err := workload.NewSpec(preset, *taskCount, *taskRows)
+	require.NoError(b, err)
+	spec.UnevenShards, spec.LateShare = false, 0.01
+	dataset, err := workload.NewDataset(spec)
+	require.NoError(b, err)
+	var bounds []int
+	for index := range *largeSegmentCount {
+		bounds = append(bounds, index*(*taskRows-26_000) / *largeSegmentCount)
+	}
+	bounds = append(bounds, *taskRows-26_000, *taskRows-6000, *taskRows-1000, *taskRows)
+	data := &benchmarkData{Dataset: dataset, tasks: make([][]segment.Slice, *taskCount)}
+	for task := range data.tasks {
+		data.tasks[task] = make([]segment.Slice, len(bounds)-1)
+	}
+	runParallel(*taskCount*(len(bounds)-1), 6, func(index int) {
+		task, position := index%*taskCount, index / *taskCount
+		batches := []*batch.Batch{dataset.GenerateBatch(task, bounds[position], bounds[position+1])}
+		built, err := segment.Open(segment.Build(batches, segment.Options{DisableClustering: *disableClustering}))
+		if err != nil {
+			b.Error(err)
+		}
+		data.tasks[task][position] = segment.Slice{Segment: built, EndBatch: 1}
+	})
+	return data
+}
+
+func (d *benchmarkData) getColumn(id schema.ColumnID) plan.Column {
+	return plan.Column{ID: id, Type: d.GetTable().Columns[id-1].Type}
+}
+
+func (d *benchmarkData) newInterval(id schema.ColumnID, start, end value.Key) plan.Predicate {
+	return plan.Predicate{Operator: plan.InIntervals, Column: d.getColumn(id), Intervals: []plan.Interval{{Start: start, End: end}}}
+}
+
+type namedFilter struct {
+	name   string
+	filter *plan.Predicate
+}
+
+func (d *benchmarkData) listFilters() []namedFilter {
+	newWindow := func(startHour, endHour int64) plan.Predicate {
+		const offset = workload.StartTime + workload.Hour/3
+		return d.newInterval(workload.TimeColumn, value.NewIntKey(offset+startHour*workload.Hour), value.NewIntKey(offset+endHour*workload.Hour))
+	}
+	newCustomer := func(customer uint16) plan.Predicate {
+		if d.Spec.KeyType == workload.URLKeys {
+			name := value.Key(d.AppendCustomer(nil, customer))
+			return d.newInterval(workload.CustomerColumn, name, name+"\x00")
+		}
+		return d.newInterval(workload.CustomerColumn, value.NewIntKey(int64(customer)), value.NewIntKey(int64(customer)+1))
+	}
+	and := func(children ...plan.Predicate) *plan.Predicate {
+		return &plan.Predicate{Operator: plan.And, Children: children}
+	}
+	filters := []namedFilter{
+		{"all", nil},
+		{"12h", and(newWindow(12, 24))},
+		{"20h", and(newWindow(2, 22))},
+		{"customer", and(newCustomer(workload.TypicalCustomer))},
+		{"busy+20h", and(newCustomer(0), newWindow(2, 22))},
+		{"size+20h", and(d.newInterval(workload.ValueColumn, value.NewIntKey(20_000), ""), newWindow(2, 22))},
+	}
+	if d.Spec.KeyType == workload.URLKeys {
+		filters = append(filters, namedFilter{"prefix+20h", and(d.newInterval(workload.KeyColumn, "/images/", "/images0"), newWindow(2, 22))})
+	}
+	return filters
+}
+
+// runTopK makes the calls of a search: a list of heavy hitters, and, unless limit is
+// that of a mode, a threshold and a lookup of candidates with their keys.
+func (d *benchmarkData) runTopK(b *testing.B, input Input, weight plan.Column, limit int, candidates []keyhash.Range) {
+	totals, err := NewTotals(b.Context(), input, d.getColumn(workload.KeyColumn), weight)
+	require.NoError(b, err)
+	defer totals.Close()
+	var key []byte
+	readKeys := func(entries []topk.Entry) {
+		for _, entry := range entries {
+			key = totals.AppendKey(key[:0], entry)
+		}
+	}
+	minWeight := totals.FindMinWeight(limit)
+	if candidates == nil {
+		totals.ScanEntries(allHashes, minWeight, readKeys)
+		return
+	}
+	totals.ScanEntries(allHashes, minWeight, func([]topk.Entry) {})
+	totals.ScanEntries(allHashes, max(minWeight/4, 2), func([]topk.Entry) {})
+	totals.ScanEntries(candidates, 0, readKeys)
+}
+
+// listCandidates returns the hashes of the top 300 keys of task 0.
+func (d *benchmarkData) listCandidates(b *testing.B) (candidates []keyhash.Range) {
+	totals, err := NewTotals(b.Context(), Input{Slices: d.tasks[0]}, d.getColumn(workload.KeyColumn), plan.Column{})
+	require.NoError(b, err)
+	defer totals.Close()
+	totals.ScanEntries(allHashes, totals.FindMinWeight(300), func(entries []topk.Entry) {
+		for _, entry := range entries {
+			candidates = append(candidates, keyhash.Range{Start: entry.Hash, End: entry.Hash + 1})
+		}
+	})
+	return candidates
+}
+
+func (d *benchmarkData) runMedian(b *testing.B, input Input) {
+	values, err := NewValues(b.Context(), input, d.getColumn(workload.ValueColumn))
+	require.NoError(b, err)
+	defer values.Close()
+	values.SampleAll(16, 1)
+	for _, width := range []int64{1500, 40, 2} {
+		bracket := rank.Bracket{Low: value.NewInt(21_000 - width), High: value.NewInt(21_000 + width)}
+		values.SampleBetween(bracket, values.CountValues()*uint64(width)/(45_000*16)+1, 1)
+	}
+}
+
+// BenchmarkQuery measures all of one task's work for one query.
+func BenchmarkQuery(b *testing.B) {
+	for _, preset := range []string{"zipf", "analyst"} {
+		b.Run(preset, func(b *testing.B) {
+			data := loadBenchmarkData(b, preset)
+			candidates := data.listCandidates(b)
+			queries := []struct {
+				name string
+				run  func(*testing.B, Input)
+			}{
+				{"mode", func(b *testing.B, input Input) { data.runTopK(b, input, plan.Column{}, 33, nil) }},
+				{"top100", func(b *testing.B, input Input) { data.runTopK(b, input, plan.Column{}, 256, candidates) }},
+				{"topsum", func(b *testing.B, input Input) {
+					data.runTopK(b, input, data.getColumn(workload.ValueColumn), 256, candidates)
+				}},
+				{"median", data.runMedian},
+			}
+			for _, query := range queries {
+				for _, filter := range data.listFilters() {
+					b.Run(query.name+"/"+filter.name, func(b *testing.B) {
+						b.ReportAllocs()
+						for task := 0; b.Loop(); task++ {
+							query.run(b, Input{Slices: data.tasks[task%len(data.tasks)], Filter: filter.filter, Parallelism: *threadCount})
+						}
+					})
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkUniformScan measures a scan of all keys of one task, in 32 hash ranges.
+func BenchmarkUniformScan(b *testing.B) {
+	data := loadBenchmarkData(b, "uniform")
+	entryCount := 0
+	for task := 0; b.Loop(); task++ {
+		input := Input{Slices: data.tasks[task%len(data.tasks)], Parallelism: *threadCount}
+		totals, err := NewTotals(b.Context(), input, data.getColumn(workload.KeyColumn), plan.Column{})
+		require.NoError(b, err)
+		const width = 1 << keyhash.Bits / 32
+		for start := keyhash.Hash(0); start < keyhash.All.End; start += width {
+			totals.ScanEntries([]keyhash.Range{{Start: start, End: start + width}}, 1, func(entries []topk.Entry) { entryCount += len(entries) })
+		}
+		totals.Close()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(entryCount), "ns/key")
+}
