@@ -108,3 +108,6 @@ func (r *Reader) Finish() error {
 	}
 	return nil
 }
+
+// HasMore reports whether any byte is left to read.
+func (r *Reader) HasMore() bool { return len(r.remaining) > 0 }

@@ -1,0 +1,86 @@
+package topk
+
+import (
+	"context"
+	"fmt"
+	"math"
+
+	"github.com/shardstat/shardstat/internal/keyhash"
+)
+
+// sweep bounds every key by its bucket, for distributions too flat for a threshold.
+func (s *search) sweep(ctx context.Context) (bool, error) {
+	if err := s.verifyLeaders(ctx); err != nil || s.isProven() {
+		return true, err
+	}
+	pilot, err := s.runPilot(ctx)
+	if err != nil {
+		return false, err
+	}
+	bound := max(s.getProvenBound(), pilot.estimateBound(s.K), 1)
+	s.bounds, s.verified = Bounds{bitCount: keyhash.Bits, residual: bound - 1}, map[uint64]bool{}
+	// Where too many keys tie at the bound to list, leave them to resolveTies.
+	tieCount := pilot.countTies(bound)
+	if float64(tieCount)*pilot.getScale() > float64(s.limits.candidateLimit/2) {
+		s.bounds.residual = bound
+	}
+	if pilot.sliceBits == 0 {
+		s.keepCandidates(pilot.keys)
+	} else if err := s.sweepSlices(ctx, pilot); err != nil {
+		return false, err
+	}
+	s.isReusable = true
+	if isProven, err := s.verifySurvivors(ctx); err != nil || isProven {
+		return true, err
+	}
+	if tieCount = pilot.countTies(s.bounds.residual); tieCount == 0 {
+		return false, nil
+	}
+	return s.resolveTies(ctx, 2*s.K*len(pilot.keys)/tieCount)
+}
+
+func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
+	plan, err := s.planSweep(ctx, pilot, addWeights(s.bounds.residual, 1))
+	if err != nil {
+		return err
+	}
+	// A node holds its own report, a relay's input and output, and a verifier's input.
+	const copiesPerNode = 3
+	// The driver holds the survivors of a slice.
+	survivorLimit := float64(8 * s.limits.candidateLimit)
+	sliceCount := max(s.countSlices(copiesPerNode*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes)), int(math.Ceil(plan.survivorCount/survivorLimit)))
+	refineVolume := Volume{plan.refineVolume.TaskBytes / float64(sliceCount), plan.refineVolume.MergedBytes / float64(sliceCount)}
+	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
+	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {
+		slice.MinUpperBound = addWeights(s.bounds.residual, 1)
+		_, survivors, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", plan.bitCount), slice, volume)
+		if err == nil && len(survivors) > 0 && plan.bitCount < keyhash.Bits {
+			survivors, err = s.refine(ctx, slice, survivors, refineVolume)
+		}
+		s.keepCandidates(survivors)
+		return err
+	})
+}
+
+// refine separates the keys of the buckets that survived request.
+func (s *search) refine(ctx context.Context, request Request, survivors []bucket, volume Volume) ([]bucket, error) {
+	for index := range survivors {
+		survivors[index].excess = 1
+	}
+	request.Selection, request.SelectionBits, request.BucketBits = encodeBuckets(survivors), request.BucketBits, keyhash.Bits
+	// The pilot slice may have had no survivor, and each has a key in most tasks.
+	volume.MergedBytes = max(volume.MergedBytes, float64(len(survivors))*refinedEntryBytes)
+	volume.TaskBytes = max(volume.TaskBytes, volume.MergedBytes*float64(min(request.MinUpperBound, uint64(s.TaskCount))))
+	_, refined, err := s.requestBuckets(ctx, "refine", request, volume)
+	return refined, err
+}
+
+// keepCandidates adds the buckets above the residual, which rises if there are too many.
+func (s *search) keepCandidates(buckets []bucket) {
+	for _, bucket := range buckets {
+		if bucket.excess > s.bounds.residual {
+			s.bounds.candidates = append(s.bounds.candidates, candidate{bucket.prefix, bucket.excess, bucket.excess})
+		}
+	}
+	s.bounds.limitCandidates(s.limits.candidateLimit)
+}
