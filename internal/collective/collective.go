@@ -1,0 +1,127 @@
+// Package collective applies an operation to every task of a snapshot and brings
+// the partial results to one node, through a tree or a grid exchange. It retries
+// and hedges on other nodes, checks coverage and counts bytes. It knows no query.
+package collective
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// Operator is a decoded operation. Its results must be pure functions of the
+// operation and the batch ranges, because any replica may compute them, twice.
+type Operator interface {
+	// RunTask returns the partial result of ranges, and the number of records that it found in them.
+	RunTask(ctx context.Context, session *Session, ranges []snapshot.BatchRange) (partial []byte, recordCount uint64, err error)
+	// Merge combines the partial results of disjoint sets of tasks.
+	Merge(partials [][]byte) ([]byte, error)
+}
+
+// ExchangeOperator is an Operator whose results can be divided among verifiers.
+type ExchangeOperator interface {
+	Operator
+	// Split merges partials into count pieces, each for one verifier.
+	Split(partials [][]byte, count int) ([][]byte, error)
+	// Finalize reduces the pieces that one verifier received, or the results of several verifiers.
+	Finalize(partials [][]byte) ([]byte, error)
+}
+
+// Config configures a Node.
+type Config struct {
+	Self      rpc.Peer
+	Transport rpc.Transport
+	// DecodeOperation returns the Operator for an encoded operation.
+	DecodeOperation func(operation []byte) (Operator, error)
+	// Seed must differ between runs of the same node.
+	Seed uint64
+}
+
+// Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.
+type Node struct {
+	config    Config
+	sessions  *sessionTable
+	directory *directoryCache
+	queries   *queryCounter
+}
+
+// The methods 96 to 111 belong to this package.
+const methodServe rpc.Method = 96
+
+// NewNode returns a node that serves calls once it is registered.
+func NewNode(config Config) *Node {
+	return &Node{
+		config:    config,
+		sessions:  newSessionTable(),
+		directory: newDirectoryCache(),
+		queries:   newQueryCounter(config.Seed),
+	}
+}
+
+// Register adds the node's handlers to mux.
+func (n *Node) Register(mux *rpc.Mux) {
+	mux.Handle(methodServe, n.serveEncoded)
+	fetchDirectory.Handle(mux, n.serveDirectory)
+}
+
+// Close releases what queries have cached on the node.
+func (n *Node) Close() { n.sessions.close() }
+
+// MissingError reports that no copy of some extents answered.
+type MissingError struct {
+	Extents []snapshot.ExtentID
+}
+
+func (e *MissingError) Error() string {
+	return fmt.Sprintf("no copy of extents %v answered", e.Extents)
+}
+
+func newMissingError(extents []snapshot.ExtentID) *MissingError {
+	slices.Sort(extents)
+	return &MissingError{Extents: slices.Compact(extents)}
+}
+
+// IsPermanent reports whether err is a property of the query, so that another node would fail alike.
+func IsPermanent(err error) bool {
+	code := errcode.Get(err)
+	return code == errcode.TooLarge || code == errcode.InvalidInput || code == errcode.Unsupported
+}
+
+// Stats describes the work below one node.
+type Stats struct {
+	// Bytes counts each byte sent between the nodes once.
+	Bytes uint64
+	// MaxNodeBytes is the most that one node has sent plus received for the whole query.
+	MaxNodeBytes uint64
+	HedgeCount   uint64
+	// Suspects lists the workers that failed, or that a hedge overtook.
+	Suspects []snapshot.WorkerID
+	// SlowestWorker is the leaf whose answer took longest.
+	SlowestWorker   snapshot.WorkerID
+	SlowestDuration time.Duration
+}
+
+func (s *Stats) add(other Stats) {
+	s.Bytes += other.Bytes
+	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
+	s.HedgeCount += other.HedgeCount
+	s.Suspects = unite(s.Suspects, other.Suspects)
+	if other.SlowestDuration > s.SlowestDuration {
+		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration
+	}
+}
+
+// unite returns the sorted union of two sets, without modifying either.
+func unite(a, b []snapshot.WorkerID) []snapshot.WorkerID {
+	if len(b) == 0 {
+		return a
+	}
+	union := slices.Concat(a, b)
+	slices.Sort(union)
+	return slices.Compact(union)
+}

@@ -1,0 +1,116 @@
+package collective
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// Directory lists the workers' addresses by WorkerID, and arranges them row by
+// row in a square grid. All calls follow rows and columns, so a node needs about
+// 2 * sqrt(workers) connections. A Directory is immutable.
+type Directory struct {
+	Peers  []rpc.Peer
+	Digest uint32
+}
+
+// NewDirectory returns the directory of peers.
+func NewDirectory(peers []rpc.Peer) *Directory {
+	return &Directory{Peers: peers, Digest: uint32(xxh3.Hash(wire.Marshal(peers)))}
+}
+
+// GetWidth returns the number of grid columns.
+func (d *Directory) GetWidth() int { return getSquareSide(len(d.Peers)) }
+
+// getSquareSide returns the side of the smallest square with at least cellCount cells.
+func getSquareSide(cellCount int) int { return max(1, int(math.Ceil(math.Sqrt(float64(cellCount))))) }
+
+// directoryCache keeps the last two directories, because queries that started
+// before and after a change of address run side by side.
+type directoryCache struct {
+	recent atomic.Pointer[[]*Directory]
+	// fetching admits one fetch at a time.
+	fetching semaphore
+}
+
+func newDirectoryCache() *directoryCache {
+	cache := &directoryCache{fetching: make(semaphore, 1)}
+	cache.recent.Store(new([]*Directory))
+	return cache
+}
+
+func (c *directoryCache) find(digest uint32) *Directory {
+	recent := *c.recent.Load()
+	if index := slices.IndexFunc(recent, func(d *Directory) bool { return d.Digest == digest }); index >= 0 {
+		return recent[index]
+	}
+	return nil
+}
+
+func (c *directoryCache) add(directory *Directory) {
+	if c.find(directory.Digest) == nil {
+		recent := append([]*Directory{directory}, *c.recent.Load()...)
+		recent = recent[:min(len(recent), 2)]
+		c.recent.Store(&recent)
+	}
+}
+
+// FindDirectory returns the directory with the given digest if the node has it, or nil.
+func (n *Node) FindDirectory(digest uint32) *Directory { return n.directory.find(digest) }
+
+var fetchDirectory = rpc.Procedure[uint32, Directory]{Method: methodServe + 1}
+
+func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, error) {
+	if directory := n.directory.find(*digest); directory != nil {
+		return directory, nil
+	}
+	return nil, errcode.New(errcode.Unreachable, "worker %s has no directory with digest %d", n.config.Self.Name, *digest)
+}
+
+// getDirectory returns the directory of request, from its sender if necessary.
+func (n *Node) getDirectory(ctx context.Context, request *request) (*Directory, error) {
+	if directory := n.directory.find(request.directory); directory != nil {
+		return directory, nil
+	}
+	if err := n.directory.fetching.acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer n.directory.fetching.release()
+	if directory := n.directory.find(request.directory); directory != nil {
+		return directory, nil
+	}
+	directory, err := fetchDirectory.Call(ctx, n.config.Transport, request.sender, &request.directory)
+	if err == nil {
+		n.directory.add(directory)
+	}
+	return directory, err
+}
+
+func (d *Directory) getPeer(worker snapshot.WorkerID) (rpc.Peer, error) {
+	if int(worker) >= len(d.Peers) {
+		return rpc.Peer{}, errcode.New(errcode.Unreachable, "worker %d is not among the directory's %d workers", worker, len(d.Peers))
+	}
+	return d.Peers[worker], nil
+}
+
+// semaphore is a lock that may be held across a call, because waiting for it respects a context.
+type semaphore chan struct{}
+
+func (s semaphore) acquire(ctx context.Context) error {
+	select {
+	case s <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (s semaphore) release() { <-s }

@@ -1,0 +1,190 @@
+package collective
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// role is what a request asks of its recipient.
+type role uint8
+
+const (
+	// roleLeaf runs the operation on the request's one task.
+	roleLeaf role = iota
+	// roleAggregator merges the results of a subtree.
+	roleAggregator
+	// roleColumn combines the verifiers of one grid column.
+	roleColumn
+	// roleVerifier finalizes one piece of a column, from one relay per row.
+	roleVerifier
+	// roleRelay merges a row's results once, and returns one piece of them.
+	roleRelay
+)
+
+// queryID names a query by its root's run and a counter.
+type queryID struct {
+	rootNonce uint32
+	number    uint64
+}
+
+// envelope is the part of a request that every node of a round passes on.
+type envelope struct {
+	query queryID
+	// finishedBelow states that the root's queries with smaller numbers have ended.
+	finishedBelow uint64
+	// directory is the digest of the root's Directory.
+	directory uint32
+	// timeout is the time that the recipient has left to reply; 0 is unlimited.
+	timeout time.Duration
+	// avoided lists the workers that take no role that another can take.
+	avoided []snapshot.WorkerID
+	// isNarrow selects the tree with four levels.
+	isNarrow bool
+	// column and pieceCount place the request in an exchange, if pieceCount > 0.
+	column, pieceCount int
+	operation          []byte
+}
+
+type request struct {
+	envelope
+	role role
+	// index is an aggregator's level, or a verifier's or relay's piece.
+	index int
+	tasks []task
+	// sender has the Directory. Leaves need none.
+	sender rpc.Peer
+}
+
+type reply struct {
+	coverage coverage
+	// missing lists the extents for which no copy answered. The reply then has no partial.
+	missing []snapshot.ExtentID
+	stats   Stats
+	partial []byte
+}
+
+func writeList[T ~uint32 | ~uint64](writer *wire.Writer, numbers []T) {
+	writer.PutCount(len(numbers))
+	for _, number := range numbers {
+		writer.PutUint(uint64(number))
+	}
+}
+
+func readList[T ~uint32 | ~uint64](reader *wire.Reader) []T {
+	numbers := make([]T, reader.ReadCount())
+	for index := range numbers {
+		numbers[index] = T(reader.ReadUint())
+	}
+	return numbers
+}
+
+// encode omits what a leaf must not know, its record counts, and what it does not need.
+func (r *request) encode() []byte {
+	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.tasks))}
+	writer.PutUint(uint64(r.role))
+	writer.PutUint(uint64(r.query.rootNonce))
+	writer.PutUint(r.query.number)
+	writer.PutUint(r.query.number - r.finishedBelow)
+	writer.PutBytes(r.operation)
+	if r.role != roleLeaf {
+		writer.PutString(r.sender.Name)
+		writer.PutString(r.sender.Address)
+		writer.PutUint(uint64(r.directory))
+		writer.PutUint(uint64(r.timeout))
+		writeList(writer, r.avoided)
+		writer.PutBool(r.isNarrow)
+		writer.PutCount(r.column)
+		writer.PutCount(r.pieceCount)
+		writer.PutCount(r.index)
+	}
+	writer.PutCount(len(r.tasks))
+	for _, task := range r.tasks {
+		writer.PutUint(uint64(task.worker))
+		writer.PutCount(len(task.parts))
+		for _, part := range task.parts {
+			writer.PutUint(uint64(part.Extent))
+			writer.PutCount(len(part.Spans))
+			for _, span := range part.Spans {
+				writer.PutUint(uint64(span.Start))
+				writer.PutUint(uint64(span.End))
+			}
+			if r.role != roleLeaf {
+				writer.PutUint(part.RecordCount)
+				writeList(writer, part.Replicas)
+			}
+		}
+	}
+	return writer.Buffer
+}
+
+func decodeRequest(encoded []byte) (*request, error) {
+	reader := wire.NewReader(encoded)
+	r := &request{role: role(reader.ReadUint())}
+	r.query = queryID{rootNonce: uint32(reader.ReadUint()), number: reader.ReadUint()}
+	r.finishedBelow = r.query.number - reader.ReadUint()
+	r.operation = reader.ReadBytes()
+	if r.role != roleLeaf {
+		r.sender = rpc.Peer{Name: string(reader.ReadBytes()), Address: string(reader.ReadBytes())}
+		r.directory = uint32(reader.ReadUint())
+		r.timeout = time.Duration(reader.ReadUint())
+		r.avoided = readList[snapshot.WorkerID](reader)
+		r.isNarrow = reader.ReadBool()
+		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
+	}
+	r.tasks = make([]task, reader.ReadCount())
+	for index := range r.tasks {
+		r.tasks[index] = task{worker: snapshot.WorkerID(reader.ReadUint()), parts: readParts(reader, r.role)}
+	}
+	return r, reader.Finish()
+}
+
+func readParts(reader *wire.Reader, recipient role) []Part {
+	parts := make([]Part, reader.ReadCount())
+	for index := range parts {
+		part := Part{Extent: snapshot.ExtentID(reader.ReadUint()), Spans: make([]snapshot.Span, reader.ReadCount())}
+		for spanIndex := range part.Spans {
+			part.Spans[spanIndex] = snapshot.Span{Start: snapshot.Sequence(reader.ReadUint()), End: snapshot.Sequence(reader.ReadUint())}
+		}
+		if recipient != roleLeaf {
+			part.RecordCount, part.Replicas = reader.ReadUint(), readList[snapshot.WorkerID](reader)
+		}
+		parts[index] = part
+	}
+	return parts
+}
+
+func (r *reply) encode() []byte {
+	writer := &wire.Writer{Buffer: make([]byte, 0, 48+len(r.partial))}
+	writer.PutUint(r.coverage.recordCount)
+	writer.PutUint(uint64(r.coverage.digest))
+	writeList(writer, r.missing)
+	writer.PutUint(r.stats.Bytes)
+	writer.PutUint(r.stats.MaxNodeBytes)
+	writer.PutUint(r.stats.HedgeCount)
+	writeList(writer, r.stats.Suspects)
+	writer.PutUint(uint64(r.stats.SlowestWorker))
+	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
+	writer.PutBytes(r.partial)
+	return writer.Buffer
+}
+
+func decodeReply(encoded []byte) (*reply, error) {
+	reader := wire.NewReader(encoded)
+	r := &reply{
+		coverage: coverage{recordCount: reader.ReadUint(), digest: uint32(reader.ReadUint())},
+		missing:  readList[snapshot.ExtentID](reader),
+		stats: Stats{
+			Bytes:           reader.ReadUint(),
+			MaxNodeBytes:    reader.ReadUint(),
+			HedgeCount:      reader.ReadUint(),
+			Suspects:        readList[snapshot.WorkerID](reader),
+			SlowestWorker:   snapshot.WorkerID(reader.ReadUint()),
+			SlowestDuration: time.Duration(reader.ReadUint()) * time.Microsecond,
+		},
+		partial: reader.ReadBytes(),
+	}
+	return r, reader.Finish()
+}

@@ -1,0 +1,191 @@
+package collective
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// sessionIdleTimeout frees a session if no later request says that its query has ended.
+const sessionIdleTimeout = 5 * time.Second
+
+// Session is one node's state for one query: its byte counts, and a cache that
+// saves work between rounds. Losing it never changes a result.
+type Session struct {
+	id queryID
+	// meter counts the calls that the node made, and servedBytes those that it served.
+	meter       rpc.Meter
+	servedBytes atomic.Uint64
+
+	mu struct {
+		sync.Mutex
+		// reportedBytes is the part of meter that replies have already reported.
+		reportedBytes uint64
+		entries       map[string]*cacheEntry
+	}
+
+	// The sessionTable's mutex guards these.
+	userCount int
+	lastUse   time.Time
+}
+
+type cacheEntry struct {
+	building semaphore
+	isBuilt  bool
+	content  any
+	release  func()
+}
+
+// Load returns the session's value for key, and calls build if there is none yet.
+// The release function that build returns, if any, runs when the session ends.
+func Load[T any](ctx context.Context, session *Session, key string, build func() (T, func(), error)) (T, error) {
+	session.mu.Lock()
+	entry := session.mu.entries[key]
+	if entry == nil {
+		entry = &cacheEntry{building: make(semaphore, 1)}
+		if session.mu.entries == nil {
+			session.mu.entries = map[string]*cacheEntry{}
+		}
+		session.mu.entries[key] = entry
+	}
+	session.mu.Unlock()
+
+	var content T
+	if err := entry.building.acquire(ctx); err != nil {
+		return content, err
+	}
+	defer entry.building.release()
+	if entry.isBuilt {
+		return entry.content.(T), nil
+	}
+	content, release, err := build()
+	entry.content, entry.release, entry.isBuilt = content, release, err == nil
+	return content, err
+}
+
+// forget drops the value for key, which must have no release function.
+func (s *Session) forget(key string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.mu.entries, key)
+}
+
+// reportBytes adds to stats what the node's calls have moved since its last
+// report. A reply that arrives late is thus counted by the node's next report.
+func (s *Session) reportBytes(stats *Stats) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	calledBytes := s.meter.Sent.Load() + s.meter.Received.Load()
+	stats.Bytes += calledBytes - s.mu.reportedBytes
+	s.mu.reportedBytes = calledBytes
+	stats.MaxNodeBytes = max(stats.MaxNodeBytes, calledBytes+s.servedBytes.Load())
+}
+
+// sessionTable holds a node's sessions. There are few, since admission control bounds the running queries.
+type sessionTable struct {
+	mu       sync.Mutex
+	sessions []*Session
+	// timer runs while there are sessions.
+	timer    *time.Timer
+	isClosed bool
+}
+
+func newSessionTable() *sessionTable { return new(sessionTable) }
+
+// open returns the session of query until release, and first ends those of the
+// root's finished queries, so that their buffers can serve this one.
+func (t *sessionTable) open(query queryID, finishedBelow uint64) *Session {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endSessionsLocked(func(s *Session) bool { return s.id.rootNonce == query.rootNonce && s.id.number < finishedBelow })
+	index := slices.IndexFunc(t.sessions, func(s *Session) bool { return s.id == query })
+	if index < 0 {
+		index, t.sessions = len(t.sessions), append(t.sessions, &Session{id: query})
+	}
+	t.sessions[index].userCount++
+	if t.timer == nil && !t.isClosed {
+		t.timer = time.AfterFunc(sessionIdleTimeout, t.endIdleSessions)
+	}
+	return t.sessions[index]
+}
+
+func (t *sessionTable) release(session *Session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	session.userCount--
+	session.lastUse = time.Now()
+	t.endSessionsLocked(func(*Session) bool { return t.isClosed })
+}
+
+func (t *sessionTable) endIdleSessions() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endSessionsLocked(func(s *Session) bool { return time.Since(s.lastUse) >= sessionIdleTimeout })
+	t.timer = nil
+	if len(t.sessions) > 0 && !t.isClosed {
+		t.timer = time.AfterFunc(sessionIdleTimeout, t.endIdleSessions)
+	}
+}
+
+// endSessionsLocked ends the unused sessions that match.
+func (t *sessionTable) endSessionsLocked(matches func(*Session) bool) {
+	t.sessions = slices.DeleteFunc(t.sessions, func(session *Session) bool {
+		if session.userCount > 0 || !matches(session) {
+			return false
+		}
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		for _, entry := range session.mu.entries {
+			if entry.release != nil {
+				entry.release()
+			}
+		}
+		return true
+	})
+}
+
+func (t *sessionTable) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isClosed = true
+	if t.timer != nil {
+		t.timer.Stop()
+	}
+	t.endSessionsLocked(func(*Session) bool { return true })
+}
+
+// queryCounter numbers the queries of which a node is the root.
+type queryCounter struct {
+	nonce uint32
+	mu    sync.Mutex
+	next  uint64
+	// running is ascending.
+	running []uint64
+}
+
+func newQueryCounter(seed uint64) *queryCounter { return &queryCounter{nonce: uint32(seed ^ seed>>32)} }
+
+func (c *queryCounter) start() queryID {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.next++
+	c.running = append(c.running, c.next)
+	return queryID{rootNonce: c.nonce, number: c.next}
+}
+
+func (c *queryCounter) finish(query queryID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.running = slices.DeleteFunc(c.running, func(number uint64) bool { return number == query.number })
+}
+
+// getOldestRunning must be called during a query.
+func (c *queryCounter) getOldestRunning() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.running[0]
+}

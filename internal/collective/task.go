@@ -1,0 +1,111 @@
+package collective
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// Part is some batches of one extent.
+type Part struct {
+	Extent snapshot.ExtentID
+	Spans  []snapshot.Span
+	// RecordCount is the catalog's count for Spans.
+	RecordCount uint64
+	// Replicas lists the copies in order of preference. It is not empty.
+	Replicas []snapshot.WorkerID
+}
+
+// task is the parts that one worker reads together. Lists of tasks are sorted by worker.
+type task struct {
+	worker snapshot.WorkerID
+	parts  []Part
+}
+
+// assignTasks groups parts into one task for each worker that chooseReplica returns.
+func assignTasks(parts []Part, chooseReplica func(Part) snapshot.WorkerID) []task {
+	singles := make([]task, len(parts))
+	for index, part := range parts {
+		singles[index] = task{worker: chooseReplica(part), parts: parts[index : index+1 : index+1]}
+	}
+	slices.SortStableFunc(singles, compareWorkers)
+	tasks := singles[:0]
+	for _, single := range singles {
+		if last := len(tasks) - 1; last >= 0 && tasks[last].worker == single.worker {
+			tasks[last].parts = append(tasks[last].parts, single.parts[0])
+		} else {
+			tasks = append(tasks, single)
+		}
+	}
+	return tasks
+}
+
+func compareWorkers(a, b task) int { return cmp.Compare(a.worker, b.worker) }
+
+// getAlternative returns the replica that follows worker by offset in the part's list.
+func (p Part) getAlternative(worker snapshot.WorkerID, offset int) snapshot.WorkerID {
+	return p.Replicas[(slices.Index(p.Replicas, worker)+offset)%len(p.Replicas)]
+}
+
+// reassign moves each part to the replica that follows the task's worker by offset.
+func (t task) reassign(offset int) []task {
+	return assignTasks(t.parts, func(part Part) snapshot.WorkerID { return part.getAlternative(t.worker, offset) })
+}
+
+func (t task) countReplicas() int {
+	count := 1
+	for _, part := range t.parts {
+		count = max(count, len(part.Replicas))
+	}
+	return count
+}
+
+func (t task) listRanges() []snapshot.BatchRange {
+	var ranges []snapshot.BatchRange
+	for _, part := range t.parts {
+		for _, span := range part.Spans {
+			ranges = append(ranges, snapshot.BatchRange{Extent: part.Extent, Span: span})
+		}
+	}
+	return ranges
+}
+
+func listExtents(tasks []task) []snapshot.ExtentID {
+	var extents []snapshot.ExtentID
+	for _, task := range tasks {
+		for _, part := range task.parts {
+			extents = append(extents, part.Extent)
+		}
+	}
+	return extents
+}
+
+// coverage names what a partial result covers. Coverages of disjoint results add
+// up, so a result that is missing, repeated or from another request changes the sum.
+type coverage struct {
+	recordCount uint64
+	// digest sums a hash of each batch range with the operation.
+	digest uint32
+}
+
+func (c *coverage) add(other coverage) {
+	c.recordCount += other.recordCount
+	c.digest += other.digest
+}
+
+// getCoverage returns the coverage that the catalog expects of tasks.
+func getCoverage(tasks []task, operationDigest uint64) coverage {
+	var sum coverage
+	for _, task := range tasks {
+		for _, part := range task.parts {
+			sum.recordCount += part.RecordCount
+			extentDigest := keyhash.Mix(int64(operationDigest + uint64(part.Extent)))
+			for _, span := range part.Spans {
+				sum.digest += uint32(keyhash.Mix(int64(extentDigest + uint64(span.Start)<<32 + uint64(span.End))))
+			}
+		}
+	}
+	return sum
+}
