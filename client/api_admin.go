@@ -46,6 +46,8 @@ type Pin struct {
 	Snapshot string `json:"snapshot"`
 	// SnapshotTime is the value of now() in the snapshot.
 	SnapshotTime time.Time `json:"snapshot_time"`
+	// PartialTables names the tables whose oldest data had expired before the pin was created.
+	PartialTables []string `json:"partial_tables,omitempty"`
 }
 
 // PinList is the body of GET /v1/pins.
@@ -71,7 +73,7 @@ type Status struct {
 type CoordinatorStatus struct {
 	ID      string `json:"id"`
 	Address string `json:"address"`
-	// State is "leader", "follower" or "learner".
+	// State is "leader", "follower", "recovering", "empty" or "unreachable".
 	State string `json:"state"`
 }
 

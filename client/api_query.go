@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"encoding/json"
+	"time"
+)
 
 // QueryRequest is the body of POST /v1/query.
 type QueryRequest struct {
@@ -14,6 +17,8 @@ type QueryRequest struct {
 	NoCache bool `json:"no_cache,omitempty"`
 	// Method overrides the planner with a baseline: "shuffle", "tput" or "bisection".
 	Method string `json:"method,omitempty"`
+	// Parameters holds the values of $1, $2 and so on, as in Receipt.Parameters.
+	Parameters json.RawMessage `json:"parameters,omitempty"`
 }
 
 // QueryResponse is the result of one statement. A statement without a result,
@@ -82,6 +87,8 @@ type Receipt struct {
 	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`
 	Snapshot   string      `json:"snapshot"`
 	Columns    []Column    `json:"columns"`
+	// Parameters holds the values of $1, $2 and so on, if SQL has any.
+	Parameters json.RawMessage `json:"parameters,omitempty"`
 	// Rows holds the first rows of the answer; a large answer is not stored whole.
 	Rows     [][]*string `json:"rows"`
 	RowCount int         `json:"row_count"`

@@ -74,7 +74,7 @@ func verifyReceipt(command *cobra.Command, cluster *client.Client, arguments []s
 		return err
 	}
 	result, err := cluster.Query(command.Context(), client.QueryRequest{
-		SQL: receipt.SQL, Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, NoCache: true,
+		SQL: receipt.SQL, Parameters: receipt.Parameters, Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, NoCache: true,
 	})
 	if err != nil {
 		return fmt.Errorf("run the query of receipt %s again: %w", receipt.ID, err)

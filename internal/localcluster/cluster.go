@@ -4,6 +4,7 @@ package localcluster
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +18,7 @@ type Cluster struct {
 	directory     string
 	directoryLock *os.File
 	ports         portPool
+	probeClient   *http.Client
 
 	mutex       sync.Mutex
 	description Description
@@ -66,6 +68,9 @@ func (c *Cluster) start(ctx context.Context, config *Config) error {
 	c.removeDescription()
 	layout, err := loadLayout(config)
 	if err != nil {
+		return err
+	}
+	if c.probeClient, err = newProbeClient(config.TLSDirectory); err != nil {
 		return err
 	}
 	if err := layout.resize(config, &c.ports); err != nil {

@@ -28,11 +28,12 @@ type Config struct {
 	// WorkerBandwidth and CoordinatorBandwidth limit each node's link, as in "100Mbit". Empty is unlimited.
 	WorkerBandwidth, CoordinatorBandwidth string
 	// FreePorts gives a new cluster unused ports instead of the default ones from 7400.
+	// It also gets them while another local cluster has the default ones.
 	FreePorts bool
 	// WorkerThreads is each worker's GOMAXPROCS. Zero is 1 if workers outnumber cores, and all cores otherwise.
 	WorkerThreads int
-	// NodeArguments are appended to the command line of every node and of init.
-	NodeArguments []string
+	// TLSDirectory, if set, holds the certificates with which every port uses TLS.
+	TLSDirectory string
 	// WorkerArguments and CoordinatorArguments are appended to the command lines of one role.
 	WorkerArguments, CoordinatorArguments []string
 }
@@ -52,11 +53,18 @@ func (c *Config) formatCommand(subcommand string, layout *layout) []string {
 		members[index] = formatCoordinatorID(index) + "=" + formatAddress(ports.RPC)
 	}
 	argv := []string{c.Binary, subcommand, "--cluster", layout.Cluster, "--join", strings.Join(members, ",")}
-	return append(argv, c.NodeArguments...)
+	if c.TLSDirectory != "" {
+		argv = append(argv, "--tls-dir", c.TLSDirectory)
+	}
+	return argv
 }
 
 func (c *Config) describeNode(role, id string, ports nodePorts, bandwidth string, layout *layout) Node {
-	node := Node{ID: id, HTTP: "http://" + formatAddress(ports.HTTP), RPC: formatAddress(ports.RPC), DataDir: c.Directory + "/" + id}
+	scheme := "http://"
+	if c.TLSDirectory != "" {
+		scheme = "https://"
+	}
+	node := Node{ID: id, HTTP: scheme + formatAddress(ports.HTTP), RPC: formatAddress(ports.RPC), DataDir: c.Directory + "/" + id}
 	node.Argv = append(c.formatCommand(role, layout),
 		"--name", id, "--data-dir", node.DataDir, "--listen", node.RPC, "--http", formatAddress(ports.HTTP))
 	if bandwidth != "" {

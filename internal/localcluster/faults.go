@@ -52,7 +52,7 @@ func (c *Cluster) RestartNode(id string) error {
 // WaitUntilReady returns once node id answers /readyz with 200. It fails if the node exits.
 func (c *Cluster) WaitUntilReady(ctx context.Context, id string) error {
 	node, running := c.getNode(id)
-	if err := running.waitUntilReady(ctx, node.HTTP); err != nil {
+	if err := running.waitUntilReady(ctx, c.probeClient, node.HTTP); err != nil {
 		return fmt.Errorf("node %s: %w", id, err)
 	}
 	return nil

@@ -39,7 +39,7 @@ func loadLayout(config *Config) (*layout, error) {
 	switch err := readJSON(path, stored); {
 	case errors.Is(err, fs.ErrNotExist):
 		name := "local-" + strings.ToLower(rand.Text()[:8])
-		return &layout{Version: layoutVersion, Cluster: name, FreePorts: config.FreePorts}, nil
+		return &layout{Version: layoutVersion, Cluster: name}, nil
 	case err != nil:
 		return nil, err
 	case stored.Version != layoutVersion:
@@ -65,6 +65,9 @@ func (l *layout) resize(config *Config, pool *portPool) error {
 		return fmt.Errorf("coordinator count %d is outside [1, %d]", coordinatorCount, MaxCoordinatorCount)
 	case len(l.Coordinators) > 0 && coordinatorCount != len(l.Coordinators):
 		return fmt.Errorf("coordinator count %d differs from the %d coordinators in %s", coordinatorCount, len(l.Coordinators), config.Directory)
+	}
+	if len(l.Coordinators) == 0 {
+		l.FreePorts = config.FreePorts || !pool.reserveBlockOf(coordinatorHTTPPort)
 	}
 	for _, nodes := range [][]nodePorts{l.Coordinators, l.Workers} {
 		for _, ports := range nodes {

@@ -12,6 +12,7 @@ import (
 // the kernel's ephemeral range, where an outgoing connection could take the
 // port of a node that is restarting.
 const (
+	defaultReservationPort  = 7399
 	coordinatorHTTPPort     = 7400
 	coordinatorPostgresPort = 7432
 	coordinatorRPCPort      = 7464
@@ -34,12 +35,13 @@ type portPool struct {
 	nextPort int
 }
 
-// reserveBlockOf reports whether it newly reserved the block that contains port.
+// reserveBlockOf reports whether it newly reserved the block that contains port. All default ports form one block.
 func (p *portPool) reserveBlockOf(port int) bool {
+	reservationPort := port - port%portsPerBlock
 	if port < firstFreePort {
-		return false
+		reservationPort = defaultReservationPort
 	}
-	listener, err := net.Listen("tcp", formatAddress(port-port%portsPerBlock))
+	listener, err := net.Listen("tcp", formatAddress(reservationPort))
 	if err != nil {
 		return false
 	}
@@ -83,7 +85,8 @@ func (p *portPool) release() {
 // readiness probe could mistake another cluster's node for one of this cluster.
 func checkPorts(description Description) error {
 	for _, node := range slices.Concat(description.Coordinators, description.Workers) {
-		for _, address := range []string{strings.TrimPrefix(node.HTTP, "http://"), node.RPC, node.Postgres} {
+		_, httpAddress, _ := strings.Cut(node.HTTP, "://")
+		for _, address := range []string{httpAddress, node.RPC, node.Postgres} {
 			if address == "" {
 				continue
 			}

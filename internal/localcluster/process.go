@@ -10,17 +10,27 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/pki"
 )
 
 const (
-	readinessInterval = 50 * time.Millisecond
+	minProbeInterval = 5 * time.Millisecond
+	maxProbeInterval = 100 * time.Millisecond
+	probeTimeout     = 5 * time.Second
 	// stopTimeout is how long a node may take to shut down before it is killed.
 	stopTimeout = 20 * time.Second
 	// logTailBytes is how much of a failed node's log an error quotes.
 	logTailBytes = 2048
 )
 
-var probeClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+func newProbeClient(tlsDirectory string) (*http.Client, error) {
+	identity, err := pki.Load(tlsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewPeerConfig()}}, nil
+}
 
 // process is one run of a node.
 type process struct {
@@ -68,8 +78,8 @@ func startProcess(argv, environment []string, logPath string) (*process, error) 
 }
 
 // waitUntilReady polls the node at url until it is ready, it exits or ctx ends.
-func (p *process) waitUntilReady(ctx context.Context, url string) error {
-	for interval := readinessInterval / 10; ; interval = min(2*interval, 4*readinessInterval) {
+func (p *process) waitUntilReady(ctx context.Context, probeClient *http.Client, url string) error {
+	for interval := minProbeInterval; ; interval = min(2*interval, maxProbeInterval) {
 		if response, err := probeClient.Get(url + "/readyz"); err == nil {
 			response.Body.Close()
 			if response.StatusCode == http.StatusOK {

@@ -108,7 +108,11 @@ type Identity struct {
 }
 
 // Load reads the identity in directory, and checks that the authority accepts it now.
+// If directory is empty, it returns the nil Identity, which stands for no TLS.
 func Load(directory string) (*Identity, error) {
+	if directory == "" {
+		return nil, nil
+	}
 	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile))
 	if err != nil {
 		return nil, fmt.Errorf("load the node certificate in %s: %w", directory, err)

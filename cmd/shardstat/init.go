@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/daemon"
+	"github.com/shardstat/shardstat/internal/errcode"
+)
+
+const initRetryInterval = 50 * time.Millisecond
+
+func init() { commandConstructors = append(commandConstructors, newInitCommand) }
+
+func newInitCommand() *cobra.Command {
+	var options daemon.ClusterOptions
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "init --join NAME=HOST:PORT,...",
+		Short: "Bootstrap a new cluster, once",
+		Long:  "Bootstrap a new cluster. Every coordinator must be running with an empty directory.",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			if err := initializeCluster(ctx, &options); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.OutOrStdout(), "Initialized cluster %s.\n", options.Cluster)
+			return nil
+		},
+	}
+	addClusterFlags(command, &options)
+	command.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "how long to wait for the coordinators to start")
+	return command
+}
+
+func initializeCluster(ctx context.Context, options *daemon.ClusterOptions) error {
+	transport, coordinators, err := options.Connect()
+	if err != nil {
+		return err
+	}
+	defer transport.Close()
+	for {
+		err := consensus.Initialize(ctx, transport, coordinators)
+		if code := errcode.Get(err); code != errcode.Unreachable && code != errcode.CatalogUnavailable {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(initRetryInterval):
+		}
+	}
+}

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/internal/daemon"
+)
+
+func init() { commandConstructors = append(commandConstructors, newWorkerCommand) }
+
+func newWorkerCommand() *cobra.Command {
+	options := &daemon.WorkerOptions{Options: daemon.Options{ListenAddress: "127.0.0.1:12500", HTTPAddress: "127.0.0.1:7500"}}
+	command := &cobra.Command{
+		Use:   "worker --data-dir DIR --join ADDRESSES",
+		Short: "Run a worker: it stores batches and runs queries on them",
+		Long: `Run a worker. --join lists the --listen addresses of the coordinators, with or
+without their names. A new --name adds a worker to the cluster.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return daemon.RunWorker(command.Context(), options) },
+	}
+	addNodeFlags(command, &options.Options)
+	command.Flags().StringVar(&options.Zone, "zone", getHostName(), "failure domain; the two copies of a batch go to different ones")
+	command.Flags().StringVar(&options.AdvertisedHost, "advertise-host", "", "`HOST` at which nodes and clients reach this worker (default the listening host; for 0.0.0.0, the host name)")
+	return command
+}

@@ -1,0 +1,65 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/coordinator"
+	"github.com/shardstat/shardstat/internal/httpapi"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/vfs"
+)
+
+// CoordinatorOptions configures a coordinator process. ListenAddress defaults to its address in Join.
+type CoordinatorOptions struct {
+	Options
+	// PostgresAddress is empty if the coordinator has no PostgreSQL port.
+	PostgresAddress string
+	// RepairDelay is how long a worker is down before its copies are replaced. Zero is the catalog's default.
+	RepairDelay time.Duration
+}
+
+// RunCoordinator serves until ctx ends.
+func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
+	members, err := options.parseJoin(true)
+	if err != nil {
+		return err
+	}
+	selfIndex := slices.IndexFunc(members, func(member rpc.Peer) bool { return member.Name == options.Name })
+	if selfIndex < 0 {
+		return fmt.Errorf("--name %q is not among the coordinators in --join", options.Name)
+	}
+	options.ListenAddress = cmp.Or(options.ListenAddress, members[selfIndex].Address)
+	p, err := startProcess(ctx, &options.Options)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	node, err := coordinator.Start(coordinator.Config{
+		Catalog: service.Config{RepairDelay: options.RepairDelay, Consensus: consensus.Config{
+			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
+			FS: vfs.OS, Directory: options.DataDirectory, State: kv.BoltFile(filepath.Join(options.DataDirectory, "state.db")),
+		}},
+		Mux: &p.mux, Seed: rand.Uint64(), OnQuery: p.metrics.NewQueryObserver(),
+	})
+	if err != nil {
+		return err
+	}
+	p.metrics.AddCatalog(node.GetCatalog())
+	p.setHandler(httpapi.NewCoordinatorHandler(p.httpConfig, node))
+	p.logger.Info("listening", "listen", p.rpcListener.Addr(), "http", p.httpListener.Addr())
+
+	<-ctx.Done()
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	p.finishRequests(shutdownContext)
+	return node.Close()
+}

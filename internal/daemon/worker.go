@@ -1,0 +1,81 @@
+package daemon
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime/debug"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/httpapi"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/shardlog"
+	"github.com/shardstat/shardstat/internal/vfs"
+	"github.com/shardstat/shardstat/internal/worker"
+)
+
+// WorkerOptions configures a worker process.
+type WorkerOptions struct {
+	Options
+	// Zone is the worker's failure domain.
+	Zone string
+	// AdvertisedHost replaces the host of the addresses that the worker registers.
+	AdvertisedHost string
+}
+
+// RunWorker serves until ctx ends, or another process registers with the worker's name.
+func RunWorker(ctx context.Context, options *WorkerOptions) error {
+	coordinators, err := options.parseJoin(false)
+	if err != nil {
+		return err
+	}
+	p, err := startProcess(ctx, &options.Options)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	storage, err := p.newStorageConfig(options, coordinators)
+	if err != nil {
+		return err
+	}
+	fatal := make(chan error, 1)
+	storage.OnFatal = func(err error) { fatal <- err }
+	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
+	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux})
+	if err != nil && ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	p.metrics.AddWorker(node)
+	p.setHandler(httpapi.NewWorkerHandler(p.httpConfig, node))
+	p.logger.Info("ready")
+
+	select {
+	case err = <-fatal:
+	case <-ctx.Done():
+		shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+		defer cancel()
+		p.finishRequests(shutdownContext)
+	}
+	p.close()
+	node.Close()
+	return err
+}
+
+func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Peer) (shardlog.Config, error) {
+	rpcAddress, err := getAdvertisedAddress(options.AdvertisedHost, options.ListenAddress, p.rpcListener)
+	if err != nil {
+		return shardlog.Config{}, err
+	}
+	httpAddress, err := getAdvertisedAddress(options.AdvertisedHost, options.HTTPAddress, p.httpListener)
+	scheme := "http://"
+	if p.identity != nil {
+		scheme = "https://"
+	}
+	return shardlog.Config{
+		FS: vfs.OS, Directory: options.DataDirectory,
+		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone,
+		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
+		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory,
+	}, err
+}
