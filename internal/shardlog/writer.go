@@ -138,11 +138,16 @@ func (n *Node) rotateDaily(random *rand.Rand) {
 			return
 		}
 		for _, writer := range n.detachWriters() {
-			writer.running.Wait()
-			for _, idleStream := range append(writer.stripes, writer.home) {
-				idleStream.sealExtent()
-			}
+			writer.sealExtents()
 		}
+	}
+}
+
+// sealExtents waits for the queue of a detached writer, and ends its streams.
+func (w *shardWriter) sealExtents() {
+	w.running.Wait()
+	for _, idleStream := range append(w.stripes, w.home) {
+		idleStream.sealExtent()
 	}
 }
 
