@@ -42,7 +42,7 @@ func newQuerySets(dataset *workload.Dataset, config *QueryConfig) ([]querySet, e
 		}
 		random := rand.New(rand.NewPCG(config.Seed, 0))
 		for range config.WarmupCount + config.Count {
-			query, err := drawQuery(dataset, name, random)
+			query, err := DrawQuery(dataset, name, random)
 			if err != nil {
 				return nil, fmt.Errorf("query set %q: %w", name, err)
 			}
@@ -52,7 +52,8 @@ func newQuerySets(dataset *workload.Dataset, config *QueryConfig) ([]querySet, e
 	return sets, nil
 }
 
-func drawQuery(dataset *workload.Dataset, setName string, random *rand.Rand) (workload.Query, error) {
+// DrawQuery returns the next query of the set setName.
+func DrawQuery(dataset *workload.Dataset, setName string, random *rand.Rand) (workload.Query, error) {
 	parts := strings.Split(setName, ":")
 	query, err := drawBaseQuery(dataset, parts[0], random)
 	if err != nil {

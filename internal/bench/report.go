@@ -133,7 +133,7 @@ func (r *SetReport) setQueries(timed []*execution, elapsed time.Duration) {
 			continue
 		}
 		query := QueryReport{SQL: execution.sql, LatencyMS: convertToMilliseconds(execution.end.Sub(execution.start)), Stats: execution.response.Stats}
-		if rows := convertRows(execution.response); len(rows) > 0 {
+		if rows := ConvertRows(execution.response); len(rows) > 0 {
 			query.FirstRow = rows[0]
 		}
 		r.Queries = append(r.Queries, query)

@@ -103,7 +103,7 @@ func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, e
 			if err != nil {
 				return nil, err
 			}
-			return convertRows(response), nil
+			return ConvertRows(response), nil
 		}
 		recordCount := int(execution.response.Stats.SnapshotRecords)
 		execution.rowCounts, execution.snapshotError = history.resolveSnapshot(s.dataset, execution.start, execution.end, recordCount, replay)

@@ -69,11 +69,7 @@ func (d *Dataset) formatConditions(filter Filter) []string {
 		conditions = append(conditions, "ts < '"+FormatTime(filter.EndTime)+"'")
 	}
 	for _, customer := range filter.Customers {
-		literal := string(d.AppendCustomer(nil, customer))
-		if d.Spec.KeyType == URLKeys {
-			literal = "'" + literal + "'"
-		}
-		customers = append(customers, literal)
+		customers = append(customers, d.FormatCustomerLiteral(customer))
 	}
 	if len(customers) == 1 {
 		conditions = append(conditions, "customer = "+customers[0])
@@ -87,6 +83,15 @@ func (d *Dataset) formatConditions(filter Filter) []string {
 		conditions = append(conditions, "object_id LIKE '"+sectionPrefixes[filter.Section-1]+"%'")
 	}
 	return conditions
+}
+
+// FormatCustomerLiteral returns customer as a SQL literal.
+func (d *Dataset) FormatCustomerLiteral(customer uint16) string {
+	literal := string(d.AppendCustomer(nil, customer))
+	if d.Spec.KeyType == URLKeys {
+		return "'" + literal + "'"
+	}
+	return literal
 }
 
 // FormatTime returns Unix microseconds as RFC 3339 in UTC.

@@ -1,0 +1,106 @@
+// Command peers times shardstat and other engines on the same records, cores and links, and
+// checks every answer. bench/peers.sh runs it in the private namespaces that it needs.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/workload"
+)
+
+// testBed is what every engine is given.
+type testBed struct {
+	dataset *workload.Dataset
+	// directory holds the engines' data. toolDirectory holds the engines that install-peers.sh installs.
+	directory, toolDirectory string
+	shardstatBinary, method  string
+	// Link rates in Mbit/s; 0 is unlimited.
+	workerMegabits, coordinatorMegabits, initiatorMegabits int
+	// threadCount is the number of cores that every engine's queries are confined to.
+	threadCount int
+
+	hostCount        int
+	processIDs       []int
+	parquetDirectory string
+}
+
+// engineStarters maps a name to a function that starts the engine and loads the dataset.
+var engineStarters = map[string]func(context.Context, *testBed) ([]*variant, error){
+	"shardstat":          startShardstatWithTC,
+	"shardstat-built-in": startShardstatWithBuiltInLimits,
+	"clickhouse":         startClickHouse,
+	"trino":              startTrino,
+	"duckdb":             startDuckDB,
+	"chdb":               startChDB,
+}
+
+func main() {
+	log.SetFlags(log.Ltime)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	err := run(ctx)
+	stop()
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	var bed testBed
+	flag.StringVar(&bed.directory, "directory", "", "empty directory for the engines' data")
+	flag.StringVar(&bed.toolDirectory, "tools", "", "directory that install-peers.sh filled")
+	flag.StringVar(&bed.shardstatBinary, "shardstat", "", "shardstat executable")
+	flag.StringVar(&bed.method, "method", "", "shardstat baseline to use instead of the planner")
+	flag.IntVar(&bed.workerMegabits, "worker-mbit", 100, "link rate of each worker; 0 is unlimited")
+	flag.IntVar(&bed.coordinatorMegabits, "coordinator-mbit", 10, "link rate of each shardstat coordinator; 0 is unlimited")
+	flag.IntVar(&bed.initiatorMegabits, "initiator-mbit", 100, "link rate of the ClickHouse initiator and the Trino coordinator; 0 is unlimited")
+	flag.IntVar(&bed.threadCount, "threads", 4, "cores for the queries of each engine")
+	preset := flag.String("workload", "zipf", fmt.Sprintf("one of %v", workload.ListPresets()))
+	shardCount := flag.Int("shards", 64, "shard count")
+	recordCount := flag.Int("records", 1_000_000, "records per shard")
+	keyType := flag.String("key-type", string(workload.IntegerKeys), "integer or url")
+	seed := flag.Uint64("seed", 1, "seed of the records and windows")
+	engines := flag.String("engines", "shardstat", "comma-separated engines; shardstat is compared with the others")
+	sets := flag.String("queries", "mode,median", "comma-separated mode or median sets, with the modifiers customer and window")
+	repeatCount := flag.Int("repeats", 5, "timed runs of each query on each engine")
+	flag.Parse()
+
+	spec, err := workload.NewSpec(*preset, *shardCount, *recordCount)
+	if err != nil {
+		return err
+	}
+	spec.KeyType, spec.Seed = workload.KeyType(*keyType), *seed
+	if bed.dataset, err = workload.NewDataset(spec); err != nil {
+		return err
+	}
+	variants, err := bed.startEngines(ctx, strings.Split(*engines, ","))
+	if err != nil {
+		return err
+	}
+	fmt.Printf("%s: %d x %d records, %s keys, seed %d; %d cores; Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
+		*preset, *shardCount, *recordCount, *keyType, *seed, bed.threadCount, bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
+	return compareVariants(ctx, bed.dataset, variants, strings.Split(*sets, ","), *repeatCount)
+}
+
+// startEngines loads each engine on all cores and unlimited links, and then applies the limits.
+func (b *testBed) startEngines(ctx context.Context, names []string) ([]*variant, error) {
+	var variants []*variant
+	for _, name := range names {
+		start, isKnown := engineStarters[name]
+		if !isKnown {
+			return nil, fmt.Errorf("engine %q is unknown", name)
+		}
+		log.Printf("loading %s", name)
+		started, err := start(ctx, b)
+		if err != nil {
+			return nil, fmt.Errorf("start %s: %w", name, err)
+		}
+		variants = append(variants, started...)
+	}
+	return variants, b.confineProcesses(ctx)
+}
