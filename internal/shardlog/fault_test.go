@@ -140,7 +140,7 @@ func TestRepairRestoresTwoCopiesWithoutAQuery(t *testing.T) {
 	} {
 		for victim := range 2 {
 			t.Run(fmt.Sprintf("%s/%d", name, victim), func(t *testing.T) {
-				runCluster(t, uint64(victim), 4, DefaultLimits, func(t *testing.T, c *cluster) {
+				runCluster(t, uint64(victim), 4, DefaultLimits, func(_ *testing.T, c *cluster) {
 					c.appendLabels(victim, 0, 30)
 					backup := c.disks[victim].Clone()
 					c.appendLabels(victim, 30, 60)
@@ -178,7 +178,7 @@ func TestRandomFaultsKeepEveryBatchOnceOnTwoWorkers(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runCluster(t, seed, 4, DefaultLimits, func(t *testing.T, c *cluster) {
+			runCluster(t, seed, 4, DefaultLimits, func(_ *testing.T, c *cluster) {
 				c.network.SetFaults(simnet.Faults{
 					MinDelay: time.Millisecond, MaxDelay: 20 * time.Millisecond,
 					LossRate: 0.01, DuplicateRate: 0.05, StallRate: 0.005, StallDelay: 3 * time.Second,

@@ -115,8 +115,8 @@ func (r *replica) runCompactionStep(ctx context.Context) (time.Time, error) {
 		r.mutex.Unlock()
 		return now, r.indexTail(ctx, committedEnd)
 	}
-	if isSealed && hasLogs {
-		return now, r.trimLogs(ctx)
+	if ratio != activeRatio && hasLogs {
+		return dueTime, r.trimLogs(ctx, false)
 	}
 	return dueTime, nil
 }
@@ -163,7 +163,7 @@ func (r *replica) maybeMerge(ctx context.Context, ratio mergeRatio) (isMerged bo
 	if !plan.persist {
 		return true, nil
 	}
-	return true, r.trimLogs(ctx)
+	return true, r.trimLogs(ctx, ratio == activeRatio)
 }
 
 func (r *replica) mergeParts(inputs []*part, persist bool) (*part, error) {

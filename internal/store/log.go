@@ -135,18 +135,23 @@ func (r *replica) closeLog() {
 	}
 }
 
-// trimLogs closes the current log, and removes the files that durable parts have
-// made redundant. The caller holds fileLock.
-func (r *replica) trimLogs(ctx context.Context) error {
+// trimLogs removes the files that durable parts have made redundant. An active extent
+// keeps its current log up to LogBytes, because creating a file delays an append.
+// The caller holds fileLock.
+func (r *replica) trimLogs(ctx context.Context, isActive bool) error {
 	err := r.logLock.runLocked(ctx, func() error {
-		r.closeLog()
+		if !isActive || r.logBytes >= r.store.config.Policy.LogBytes {
+			r.closeLog()
+		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		durableEnd := getPartsEnd(getDurableParts(r.parts))
 		if r.sealed && durableEnd == r.committedEnd {
 			r.logs, r.tail = nil, nil // The rest will never be committed.
 		}
-		r.logs = slices.DeleteFunc(r.logs, func(log snapshot.Span) bool { return log.End <= durableEnd })
+		for len(r.logs) > 0 && r.logs[0].End <= durableEnd && (len(r.logs) > 1 || r.logWriter == nil) {
+			r.logs = r.logs[1:]
+		}
 		return nil
 	})
 	if err != nil {

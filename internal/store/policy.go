@@ -16,8 +16,10 @@ type Policy struct {
 	// IdleDelay is the longest that a committed batch stays in the tail, and the
 	// time without appends after which an extent is idle.
 	IdleDelay time.Duration
-	// PersistBytes is the size at which an open extent's in-memory segments are written.
+	// PersistBytes is the size at which an active extent's in-memory segments are written.
 	PersistBytes int
+	// LogBytes is the size at which an active extent starts a new log file, so that the old one can be removed.
+	LogBytes int
 	// MergeRows and MergeBytes bound the inputs of a merge.
 	MergeRows, MergeBytes int
 	// ScrubInterval is the mean time between two verifications of a file.
@@ -29,7 +31,8 @@ var DefaultPolicy = Policy{
 	BuildRows:     1 << 20,
 	BuildBytes:    96 << 20,
 	IdleDelay:     5 * time.Second,
-	PersistBytes:  1 << 20,
+	PersistBytes:  4 << 20,
+	LogBytes:      32 << 20,
 	MergeRows:     segment.MaxRows,
 	MergeBytes:    768 << 20,
 	ScrubInterval: 24 * time.Hour,
@@ -69,7 +72,7 @@ func (p *Policy) planMerge(parts []partSize, ratio mergeRatio) mergePlan {
 	if durableCount < 0 {
 		durableCount = len(parts)
 	}
-	mustPersist := ratio == sealedRatio || sumSizes(parts[durableCount:]).byteCount >= p.PersistBytes
+	mustPersist := ratio != activeRatio || sumSizes(parts[durableCount:]).byteCount >= p.PersistBytes
 	for start, first := range parts {
 		end, runRatio := p.findRunEnd(parts, start), ratio
 		if end < len(parts) { // No later part will ever join this run.

@@ -163,6 +163,18 @@ func TestSealedExtentBecomesOneSegmentWithoutItsUncommittedTail(t *testing.T) {
 	})
 }
 
+func TestIdleExtentKeepsNoLog(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
+		f := openFixture(t, vfs.NewMemory())
+		f.fillExtent(random, 40)
+		advanceTime(storetest.SmallPolicy.IdleDelay)
+		require.NotContains(t, f.listFiles(), ".log")
+		require.Zero(t, f.GetStats().PendingCompactionCount)
+		require.NoError(t, f.appendGroup(40, 42))
+		openFixture(t, f.fs.Crash(nil)).requireBatches(0, 42)
+	})
+}
+
 func TestMappedSegmentsOutliveDeleteUntilReleased(t *testing.T) {
 	source := openFixture(t, vfs.NewMemory())
 	require.NoError(t, source.appendGroup(0, 10))

@@ -20,7 +20,7 @@ var Columns = []schema.Column{{ID: 1, Name: "ts", Type: value.Timestamp}, {ID: 2
 // SmallPolicy makes a few hundred rows go through every kind of compaction.
 var SmallPolicy = store.Policy{
 	BuildRows: 8, BuildBytes: 1 << 20, IdleDelay: time.Second,
-	PersistBytes: 1500, MergeRows: 100, MergeBytes: 1 << 20, ScrubInterval: time.Hour,
+	PersistBytes: 1500, LogBytes: 500, MergeRows: 100, MergeBytes: 1 << 20, ScrubInterval: time.Hour,
 }
 
 // NewBatch returns a batch whose rows are ListLabels(label), at recordTime.
