@@ -73,6 +73,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&load.Concurrency, "load-concurrency", defaults.Load.Concurrency, "batches in flight during the load")
 	flags.BoolVar(&load.ByShard, "load-by-shard", false, "complete --load-concurrency shards at a time instead of advancing all in time order; needs less memory")
 	flags.BoolVar(&load.Throttled, "load-throttled", false, "keep the bandwidth limits on during the load")
+	flags.BoolVar(&load.SkipCompactionWait, "skip-compaction-wait", false, "start the queries while the workers may still be merging segments")
 	flags.BoolVar(&o.loadOnly, "load-only", false, "load the dataset and run no query")
 	flags.IntVar(&load.LoaderCount, "loader-count", defaults.Load.LoaderCount, "number of --load-only processes that share the load of a --server")
 	flags.IntVar(&load.LoaderIndex, "loader-index", 0, "index of this process among them, from 0")

@@ -33,6 +33,7 @@ func runDemo(command *cobra.Command, _ []string) (err error) {
 	}
 	config.Spec.KeyType = workload.URLKeys
 	config.Local.WorkerCount = demoWorkerCount
+	config.Load.SkipCompactionWait = true
 	config.Queries.Count = 1
 	config.Progress = command.ErrOrStderr()
 	report, err := bench.Run(command.Context(), config)

@@ -42,6 +42,8 @@ type LoadConfig struct {
 	ByShard bool
 	// Throttled keeps the bandwidth limits of a local cluster on during the load.
 	Throttled bool
+	// SkipCompactionWait starts the queries while the workers may still be merging segments.
+	SkipCompactionWait bool
 	// This process loads the shards whose index is LoaderIndex modulo LoaderCount.
 	LoaderIndex, LoaderCount int
 }

@@ -31,6 +31,9 @@ func sumSamples(exposition, metric string) (total float64, isFound bool) {
 
 // waitForCompaction returns once every worker that answers has been seen without pending work.
 func (s *session) waitForCompaction(ctx context.Context) error {
+	if s.config.Load.SkipCompactionWait {
+		return nil
+	}
 	lastLog := time.Now()
 	for busy := slices.Clone(s.cluster.workers); ; sleepFor(ctx, compactionPollInterval) {
 		errs := make([]error, len(busy))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 )
 
@@ -13,9 +14,15 @@ func (r *Report) WriteTable(output io.Writer) {
 	if r.Load != nil {
 		fmt.Fprintf(output, "load: %s\n", r.Load)
 	}
-	if len(r.Sets) == 0 {
-		return
+	if slices.ContainsFunc(r.Sets, func(set *SetReport) bool { return set.QueryCount > 0 }) {
+		r.writeLatencies(output)
 	}
+	for _, set := range r.Sets {
+		set.writeConditions(output)
+	}
+}
+
+func (r *Report) writeLatencies(output io.Writer) {
 	table := newTableWriter(output)
 	fmt.Fprintln(table, "\nset\tqueries\tp50 ms\tp99 ms\tmax ms\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\twrong\terrors")
 	for _, set := range r.Sets {
@@ -29,9 +36,6 @@ func (r *Report) WriteTable(output io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintln(output)
-	for _, set := range r.Sets {
-		set.writeConditions(output)
-	}
 }
 
 func newTableWriter(output io.Writer) *tabwriter.Writer {
