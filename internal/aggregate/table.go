@@ -4,11 +4,15 @@ package aggregate
 
 import (
 	"encoding/binary"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/value"
 )
+
+// MaxTableBytes bounds the memory of the keys and states of a Table.
+const MaxTableBytes = 64 << 20
 
 // Table maps group keys to one State per aggregate. It is not safe for
 // concurrent use, and must be discarded after any method returns an error.
@@ -17,9 +21,10 @@ type Table struct {
 	aggregates []plan.Aggregate
 
 	// indexes[keys[group]] == group, and the states of a group are contiguous.
-	indexes map[string]int
-	keys    []string
-	states  []State
+	indexes     map[string]int
+	keys        []string
+	states      []State
+	memoryBytes int
 }
 
 // NewTable returns a Table that has seen no record. Without groupBy, it has
@@ -72,6 +77,9 @@ func (t *Table) FindStates(key GroupKey) ([]State, error) {
 	if !found {
 		if len(t.keys) == plan.MaxResultRows {
 			return nil, NewTooManyGroupsError()
+		}
+		if t.memoryBytes += len(key) + len(t.aggregates)*int(unsafe.Sizeof(State{})); t.memoryBytes > MaxTableBytes {
+			return nil, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", len(t.keys), MaxTableBytes)
 		}
 		group = t.addGroup(string(key))
 	}

@@ -6,9 +6,13 @@ package finish
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/value"
 )
+
+// MaxCells bounds rows times columns at every step.
+const MaxCells = 40 * plan.MaxResultRows
 
 type row = []value.Value
 
@@ -26,6 +30,9 @@ func sortByGroupKeys(groupRows []row) []row {
 
 // applyFinish keeps the order of rows wherever finish.Order leaves a tie.
 func applyFinish(finish *plan.Finish, rows []row) ([]row, error) {
+	if err := checkSize(len(rows), len(finish.Projection)); err != nil {
+		return nil, err
+	}
 	if finish.Projection != nil {
 		rows = projectRows(finish.Projection, rows)
 	}
@@ -41,6 +48,14 @@ func applyFinish(finish *plan.Finish, rows []row) ([]row, error) {
 		return applyOuter(finish.Outer, rows)
 	}
 	return rows, nil
+}
+
+func checkSize(rowCount, columnCount int) error {
+	if rowCount > plan.MaxResultRows || rowCount*columnCount > MaxCells {
+		return errcode.New(errcode.TooLarge, "the query produces %d rows of %d columns; the limits are %d rows and %d cells",
+			rowCount, columnCount, plan.MaxResultRows, MaxCells)
+	}
+	return nil
 }
 
 func projectRows(projection []plan.Operand, rows []row) []row {

@@ -6,16 +6,21 @@ import (
 
 	"github.com/shardstat/shardstat/internal/aggregate"
 	"github.com/shardstat/shardstat/internal/calendar"
-	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/value"
 )
 
 func applyOuter(outer *plan.Outer, rows []row) (_ []row, err error) {
 	if outer.Series != nil {
+		if err := checkSize(outer.Series.Count, outer.Series.ColumnCount); err != nil {
+			return nil, err
+		}
 		if rows, err = joinSeries(outer.Series, rows); err != nil {
 			return nil, err
 		}
+	}
+	if err := checkSize(len(rows), len(outer.Projection)+len(outer.GroupBy)+len(outer.Aggregates)); err != nil {
+		return nil, err
 	}
 	rows = filterRows(outer.Filter, projectRows(outer.Projection, rows))
 	if len(outer.GroupBy)+len(outer.Aggregates) > 0 {
@@ -49,9 +54,6 @@ func joinSeries(series *plan.Series, rows []row) ([]row, error) {
 		for _, partner := range partners {
 			joined = append(joined, slices.Concat(row{timestamp}, partner))
 		}
-	}
-	if len(joined) > plan.MaxResultRows {
-		return nil, errcode.New(errcode.TooLarge, "the join produces %d rows; the limit is %d", len(joined), plan.MaxResultRows)
 	}
 	return joined, nil
 }

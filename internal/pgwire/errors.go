@@ -24,7 +24,10 @@ const (
 	duplicateStatement   = "42P05"
 	tooManyConnections   = "53300"
 	programLimitExceeded = "54000"
+	adminShutdown        = "57P01"
 )
+
+var errShutdown = &stateError{adminShutdown, "the coordinator is shutting down"}
 
 // stateError is an error with its own SQLSTATE.
 type stateError struct{ state, message string }

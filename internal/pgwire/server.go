@@ -9,7 +9,6 @@ import (
 	"crypto/rand"
 	"crypto/subtle"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"net"
 	"runtime/debug"
@@ -78,51 +77,53 @@ type Config struct {
 
 // Server accepts sessions on a listener.
 type Server struct {
-	config     Config
-	stop       context.CancelFunc
-	goroutines sync.WaitGroup
+	config   Config
+	listener net.Listener
+	// draining ends when sessions must stop at their next read, and running when their statements must stop.
+	draining, running context.Context
+	drain, abort      context.CancelFunc
+	goroutines        sync.WaitGroup
 
 	mu            sync.Mutex
 	sessions      map[uint32]*session
 	lastSessionID uint32
 }
 
-// Serve serves listener in the background, until Close.
+// Serve serves listener in the background, until Shutdown.
 func Serve(listener net.Listener, config Config) *Server {
-	ctx, stop := context.WithCancel(context.Background())
-	server := &Server{config: config, stop: stop, sessions: map[uint32]*session{}}
-	server.goroutines.Go(func() {
-		<-ctx.Done()
-		listener.Close()
-	})
-	server.goroutines.Go(func() { server.acceptConnections(ctx, listener) })
+	server := &Server{config: config, listener: listener, sessions: map[uint32]*session{}}
+	server.running, server.abort = context.WithCancel(context.Background())
+	server.draining, server.drain = context.WithCancel(server.running)
+	server.goroutines.Go(server.acceptConnections)
 	return server
 }
 
-// Close closes the listener and every connection, and waits for their statements to end.
-func (s *Server) Close() {
-	s.stop()
+// Shutdown closes the listener, and each session once it is idle. When ctx ends,
+// it cancels the statements that are still running. It waits for every session.
+func (s *Server) Shutdown(ctx context.Context) {
+	defer s.abort()
+	defer context.AfterFunc(ctx, s.abort)()
+	s.drain()
+	s.listener.Close()
 	s.goroutines.Wait()
 }
 
-func (s *Server) acceptConnections(ctx context.Context, listener net.Listener) {
+func (s *Server) acceptConnections() {
 	const retryDelay = 100 * time.Millisecond
-	for {
-		switch connection, err := listener.Accept(); {
-		case err == nil:
-			s.goroutines.Go(func() { s.serveConnection(ctx, connection) })
-		case ctx.Err() != nil || errors.Is(err, net.ErrClosed):
-			return
-		default:
+	for s.draining.Err() == nil {
+		if connection, err := s.listener.Accept(); err == nil {
+			s.goroutines.Go(func() { s.serveConnection(connection) })
+		} else if s.draining.Err() == nil {
 			s.config.Logger.Warn("accept PostgreSQL connection", "error", err)
 			time.Sleep(retryDelay)
 		}
 	}
 }
 
-func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
+func (s *Server) serveConnection(connection net.Conn) {
 	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { connection.Close() })()
+	defer context.AfterFunc(s.running, func() { connection.Close() })()
+	defer context.AfterFunc(s.draining, func() { _ = connection.SetReadDeadline(time.Now()) })()
 	defer func() { // As in net/http, one client must not be able to end the process.
 		if cause := recover(); cause != nil {
 			s.config.Logger.Error("PostgreSQL session panicked", "cause", cause, "stack", string(debug.Stack()))
@@ -130,7 +131,7 @@ func (s *Server) serveConnection(ctx context.Context, connection net.Conn) {
 	}()
 	session := newSession(s, connection)
 	defer s.removeSession(session)
-	if err := session.run(ctx); err != nil {
+	if err := session.run(s.running); err != nil {
 		s.config.Logger.Debug("PostgreSQL session ended", "client", connection.RemoteAddr(), "error", err)
 		session.backend.Send(newErrorResponse("FATAL", err))
 		_ = session.backend.Flush() // The client may be gone.

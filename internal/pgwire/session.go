@@ -58,11 +58,17 @@ func (s *session) run(ctx context.Context) error {
 	if err := errors.Join(s.start(startup), s.connection.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
+	if s.server.draining.Err() != nil { // Clearing the deadline may have undone that of Shutdown.
+		return errShutdown
+	}
 	for {
 		message, err := s.backend.Receive()
-		if tooLong, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
+		switch tooLong, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); {
+		case isTooLong:
 			return newStateError(programLimitExceeded, "a message has %d bytes; the limit is %d", tooLong.ActualBodyLen, MaxMessageBytes)
-		} else if err != nil {
+		case err != nil && s.server.draining.Err() != nil:
+			return errShutdown
+		case err != nil:
 			return newStateError(protocolViolation, "read a message: %v", err)
 		}
 		if _, isLast := message.(*pgproto3.Terminate); isLast {

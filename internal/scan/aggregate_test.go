@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/finish"
 	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/plan/plantest"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/segment/segmenttest"
@@ -31,7 +33,13 @@ func bindAggregateQuery(t testing.TB, text string) *plan.Query {
 
 func generateAggregateQuery(random *rand.Rand) string {
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
-	text := "SELECT count(*)"
+	var keys []string
+	for range random.IntN(4) {
+		keys = append(keys, pick("customer", "extreme", "url", "object", "latency", "ts",
+			"date_trunc('second', ts)", "date_trunc('millisecond', ts)", "date_trunc('day', ts, 'Asia/Kathmandu')",
+			"date_bin('0.3 s', ts, '2000-01-01 00:00:00.1')"))
+	}
+	text := "SELECT " + strings.Join(append(keys, "count(*)"), ", ")
 	for range random.IntN(4) {
 		if random.IntN(2) == 0 {
 			text += ", sum(" + pick("object", "size", "extreme", "latency") + ")"
@@ -41,10 +49,8 @@ func generateAggregateQuery(random *rand.Rand) string {
 	}
 	text += " FROM t WHERE " + pick("true", "true", "size > 20", "size < 50", "customer = 'c1'", "extreme <> 7", "url IS NULL",
 		fmt.Sprintf("ts >= to_timestamp(%f)", 4*random.Float64()))
-	for index := range random.IntN(4) {
-		text += []string{" GROUP BY ", ", ", ", "}[index] + pick("customer", "extreme", "url", "object", "latency", "ts",
-			"date_trunc('second', ts)", "date_trunc('millisecond', ts)", "date_trunc('day', ts, 'Asia/Kathmandu')",
-			"date_bin('0.3 s', ts, '2000-01-01 00:00:00.1')")
+	if len(keys) > 0 {
+		text += " GROUP BY " + strings.Join(keys, ", ")
 	}
 	return text
 }
@@ -53,25 +59,20 @@ func TestAggregateMatchesRowByRowEvaluation(t *testing.T) {
 	for seed := range uint64(24) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		inputSlices, rows := segmenttest.BuildSlices(t, random, segmenttest.GenerateBatches(random, []int{3, 700, 9000}[seed%3]))
+		var records [][]value.Value
+		for _, row := range rows {
+			records = append(records, row)
+		}
 		for range 20 {
 			text := generateAggregateQuery(random)
 			query := bindAggregateQuery(t, text)
 			table, err := Aggregate(t.Context(), Input{Slices: inputSlices, Filter: query.Filter, Parallelism: random.IntN(4)}, query.GroupBy, query.Aggregates)
 			require.NoError(t, err)
-			actual, err := table.ListRows()
+			groupRows, err := table.ListRows()
 			require.NoError(t, err)
-			slices.SortFunc(actual, func(a, b []value.Value) int { return slices.CompareFunc(a, b, value.Compare) })
-
-			// An outer query evaluates the same plan one row at a time.
-			outer := &plan.Outer{Filter: query.Filter, GroupBy: query.GroupBy, Aggregates: query.Aggregates}
-			for _, column := range segmenttest.Columns {
-				outer.Projection = append(outer.Projection, plan.Operand{Position: int(column.ID)})
-			}
-			var records [][]value.Value
-			for _, row := range rows {
-				records = append(records, row)
-			}
-			expected, err := finish.Apply(&plan.Query{Finish: plan.Finish{Outer: outer}}, records)
+			actual, err := finish.Apply(query, groupRows)
+			require.NoError(t, err)
+			expected, err := plantest.Evaluate(query, records)
 			require.NoError(t, err)
 			require.True(t, slices.EqualFunc(expected, actual, slices.Equal), "seed %d: %s", seed, text)
 		}

@@ -56,7 +56,7 @@ func (b *binder) applyOperator(operator string, left, right constant) (constant,
 	case operator == "/" && right.double == 0 && (right.exact == nil || right.exact.Sign() == 0):
 		return constant{}, newInvalidError("division by zero")
 	case types.result == Double:
-		return applyDoubleOperator(operator, left.double, right.double), nil
+		return applyDoubleOperator(operator, left.double, right.double)
 	}
 	return applyExactOperator(operator, left, right)
 }
@@ -106,9 +106,12 @@ func applyIntervalOperator(operator string, left, right constant) (constant, err
 	return constant{dataType: Interval, interval: product}, err
 }
 
-func applyDoubleOperator(operator string, left, right float64) constant {
-	results := map[string]float64{"+": left + right, "-": left - right, "*": left * right, "/": left / right}
-	return constant{dataType: Double, double: results[operator]}
+func applyDoubleOperator(operator string, left, right float64) (constant, error) {
+	result := map[string]float64{"+": left + right, "-": left - right, "*": left * right, "/": left / right}[operator]
+	if math.IsInf(result, 0) && !math.IsInf(left, 0) && !math.IsInf(right, 0) {
+		return constant{}, newInvalidError("%v %s %v is out of range for type %s", left, operator, right, Double)
+	}
+	return constant{dataType: Double, double: result}, nil
 }
 
 func applyExactOperator(operator string, left, right constant) (constant, error) {

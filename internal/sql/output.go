@@ -113,7 +113,7 @@ func (b *selectBinder) bindConstantOutput(e *expression) (plan.Operand, value.Ty
 		return plan.Operand{}, 0, err
 	}
 	cell, cellType, err := result.toCell()
-	if cellType == value.Text && result.dataType != Text && result.dataType != Unknown && b.Table != nil {
+	if cellType == value.Text && result.dataType != Text && result.dataType != Unknown && len(b.source.columns) > 0 {
 		// An outer query would compare the constant's text instead of its value.
 		err = newUnsupportedError("the %s constant %s is supported only in a SELECT without FROM", result.dataType, e)
 	}
