@@ -106,7 +106,7 @@ func (a *Array) Get(index int) uint32 {
 }
 
 func readBits(data []byte, bitOffset, width uint) uint32 {
-	return binary.LittleEndian.Uint32(data[bitOffset/8:]) >> (bitOffset % 8) & uint32(uint64(1)<<(width&63)-1)
+	return binary.LittleEndian.Uint32(data[bitOffset/8:]) >> (bitOffset % 8) & (1<<(width&31) - 1)
 }
 
 // getBits returns the packed values of block, followed by paddingBytes readable bytes.

@@ -26,7 +26,7 @@ func drawValues(random *rand.Rand, count, width int) []uint32 {
 }
 
 func selectMatching(mask Mask, matches func(index int) bool) (result Mask) {
-	for index := range mask.ScanSelected() {
+	for index := range Set(mask[:]).ScanValues() {
 		if matches(index) {
 			result[index/64] |= 1 << (index % 64)
 		}
@@ -67,7 +67,7 @@ func TestKernelsEqualNaiveEvaluation(t *testing.T) {
 		require.Equal(t, []Mask{expected, expected}, []Mask{actual, portable})
 
 		expectedValues, below := []uint32{}, selectMatching(mask, func(index int) bool { return values[index] < bounds.Min })
-		for index := range expected.ScanSelected() {
+		for index := range Set(expected[:]).ScanValues() {
 			require.Equal(t, index, expected.FindSelected(len(expectedValues)))
 			expectedValues = append(expectedValues, values[index])
 		}
@@ -87,14 +87,15 @@ func TestKernelsEqualNaiveEvaluation(t *testing.T) {
 }
 
 func checkMatchAtLeast[T Counter](t *testing.T, random *rand.Rand) {
-	counters, mask := make([]T, CounterPadding), drawMask(random)
+	counters := make([]T, BlockSize)
 	for index := range counters {
 		counters[index] = T(random.Uint32())
 	}
-	minimum := uint32(counters[0]) + random.Uint32N(2)
-	expected := selectMatching(mask, func(index int) bool { return uint32(counters[index]) >= minimum })
-	MatchAtLeast(counters, minimum, &mask)
-	require.Equal(t, expected, mask)
+	expected := selectMatching(fullMask, func(index int) bool { return counters[index] >= counters[0] })
+	actual, portable := drawMask(random), drawMask(random)
+	MatchAtLeast(counters, counters[0], actual[:])
+	matchAtLeastPortable(counters, counters[0], portable[:])
+	require.Equal(t, []Mask{expected, expected}, []Mask{actual, portable})
 }
 
 func TestMatchAtLeastEqualsComparison(t *testing.T) {

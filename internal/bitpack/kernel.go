@@ -2,7 +2,7 @@ package bitpack
 
 import "math/bits"
 
-// The portable kernels define the behavior of the vectorized ones. Each takes
+// The portable kernels define the behavior of the vectorized ones. Most take
 // one block's packed bits with their padding, its width and its minimum.
 
 func matchPortable(data []byte, width int, base uint32, bounds Range, mask *Mask) {
@@ -34,6 +34,16 @@ func extractPortable(data []byte, width int, base uint32, bounds Range, mask *Ma
 		}
 	}
 	return count, belowCount
+}
+
+func matchAtLeastPortable[T Counter](counters []T, minimum T, matches Set) {
+	for word := range matches {
+		var members uint64
+		for bit, counter := range counters[word*64:][:64] {
+			members |= uint64(convertToInt(counter >= minimum)) << (bit & 63)
+		}
+		matches[word] = members
+	}
 }
 
 // convertToInt compiles to an instruction without a branch.

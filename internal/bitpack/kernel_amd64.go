@@ -2,9 +2,13 @@
 
 package bitpack
 
-import "golang.org/x/sys/cpu"
+import (
+	"unsafe"
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VBMI && cpu.X86.HasPOPCNT
+	"golang.org/x/sys/cpu"
+)
+
+var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasPOPCNT
 
 func match(data []byte, width int, base uint32, bounds Range, mask *Mask) {
 	if hasAVX512 {
@@ -28,6 +32,23 @@ func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, outp
 	}
 	return extractPortable(data, width, base, bounds, mask, output)
 }
+
+func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
+	switch data := unsafe.Pointer(&counters[0]); {
+	case !hasAVX512:
+		matchAtLeastPortable(counters, minimum, matches)
+	case unsafe.Sizeof(minimum) == 1:
+		matchUint8AVX512((*uint8)(data), uint32(minimum), &matches[0], len(matches))
+	default:
+		matchUint32AVX512((*uint32)(data), uint32(minimum), &matches[0], len(matches))
+	}
+}
+
+//go:noescape
+func matchUint8AVX512(counters *uint8, minimum uint32, matches *uint64, wordCount int)
+
+//go:noescape
+func matchUint32AVX512(counters *uint32, minimum uint32, matches *uint64, wordCount int)
 
 //go:noescape
 func matchAVX512(data *byte, width int, base, low, high uint32, mask *Mask)

@@ -2,9 +2,9 @@
 
 #include "textflag.h"
 
-// Each kernel decodes a block in 16 steps of 16 values. The values of one step
-// occupy 2*width bytes, so every step starts at a byte boundary and uses the same
-// byte permutation and shifts.
+// A block is decoded in 16 steps of 16 values. The values of one step occupy
+// 2*width bytes, so every step starts at a byte boundary and uses the same byte
+// permutation and shifts. Only Z16 and above are used, so no VZEROUPPER is needed.
 
 DATA laneIndexes<>+0(SB)/8, $0x0706050403020100
 DATA laneIndexes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
@@ -140,4 +140,39 @@ step:
 	NEXT_STEP(step)
 	MOVQ R8, count+48(FP)
 	MOVQ R9, belowCount+56(FP)
+	RET
+
+// func matchUint8AVX512(counters *uint8, minimum uint32, matches *uint64, wordCount int)
+TEXT ·matchUint8AVX512(SB), NOSPLIT, $0-32
+	MOVQ counters+0(FP), SI
+	MOVL minimum+8(FP), AX
+	MOVQ matches+16(FP), DI
+	MOVQ wordCount+24(FP), CX
+	VPBROADCASTB AX, LOW
+
+step:
+	VPCMPUB LESS_OR_EQUAL, (SI), LOW, K1
+	KMOVQ   K1, (DI)
+	ADDQ    $64, SI
+	ADDQ    $8, DI
+	DECQ    CX
+	JNE     step
+	RET
+
+// func matchUint32AVX512(counters *uint32, minimum uint32, matches *uint64, wordCount int)
+TEXT ·matchUint32AVX512(SB), NOSPLIT, $0-32
+	MOVQ counters+0(FP), SI
+	MOVL minimum+8(FP), AX
+	MOVQ matches+16(FP), DI
+	MOVQ wordCount+24(FP), CX
+	VPBROADCASTD AX, LOW
+	SHLQ $2, CX
+
+step:
+	VPCMPUD LESS_OR_EQUAL, (SI), LOW, K1
+	KMOVW   K1, (DI)
+	ADDQ    $64, SI
+	ADDQ    $2, DI
+	DECQ    CX
+	JNE     step
 	RET

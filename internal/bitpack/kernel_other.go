@@ -13,3 +13,7 @@ func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, outp
 func matchSet(data []byte, width int, base uint32, set Set, mask *Mask) {
 	matchSetPortable(data, width, base, set, mask)
 }
+
+func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
+	matchAtLeastPortable(counters, minimum, matches)
+}

@@ -1,9 +1,6 @@
 package bitpack
 
-import (
-	"iter"
-	"math/bits"
-)
+import "math/bits"
 
 // Mask selects values of one block: bit i%64 of word i/64 selects value i.
 type Mask [BlockSize / 64]uint64
@@ -58,17 +55,4 @@ func (m *Mask) FindSelected(rank int) int {
 		remaining &= remaining - 1
 	}
 	return word*64 + bits.TrailingZeros64(remaining)
-}
-
-// ScanSelected yields the index of each selected value, in ascending order.
-func (m *Mask) ScanSelected() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for word, remaining := range m {
-			for ; remaining != 0; remaining &= remaining - 1 {
-				if !yield(word*64 + bits.TrailingZeros64(remaining)) {
-					return
-				}
-			}
-		}
-	}
 }

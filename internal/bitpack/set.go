@@ -1,5 +1,10 @@
 package bitpack
 
+import (
+	"iter"
+	"math/bits"
+)
+
 // Set is a set of values: bit v%64 of word v/64 is set if it contains v.
 type Set []uint64
 
@@ -18,6 +23,19 @@ func (s Set) AddRange(bounds Range) {
 
 // GetBit returns 1 if the set contains value, and otherwise 0.
 func (s Set) GetBit(value uint32) uint64 { return s[value/64] >> (value % 64) & 1 }
+
+// ScanValues yields the values of the set in ascending order.
+func (s Set) ScanValues() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for word, remaining := range s {
+			for ; remaining != 0; remaining &= remaining - 1 {
+				if !yield(word*64 + bits.TrailingZeros64(remaining)) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // MatchSet clears the bits of mask whose values in the block are not in set.
 // The set must have a bit for the block's maximum.

@@ -25,8 +25,6 @@ var (
 	disableClustering = flag.Bool("disable-clustering", false, "segment.Options.DisableClustering")
 )
 
-var allHashes = []keyhash.Range{keyhash.All}
-
 // benchmarkData is the tasks of one workload.
 type benchmarkData struct {
 	*workload.Dataset
@@ -119,8 +117,8 @@ func (d *benchmarkData) runTopK(b *testing.B, input Input, weight plan.Column, l
 		totals.ScanEntries(allHashes, minWeight, readKeys)
 		return
 	}
-	totals.ScanEntries(allHashes, minWeight, func([]topk.Entry) {})
-	totals.ScanEntries(allHashes, max(minWeight/4, 2), func([]topk.Entry) {})
+	totals.ScanBounds(allHashes, minWeight, func([]topk.Entry) {})
+	totals.ScanBounds(allHashes, max(minWeight/4, 2), func([]topk.Entry) {})
 	totals.ScanEntries(candidates, 0, readKeys)
 }
 

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"iter"
+	"math/bits"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -10,7 +11,7 @@ import (
 
 // Ranges in this package are over full-width hashes, whatever the query's Hasher drops.
 
-func getHash(digest uint64) keyhash.Hash { return keyhash.Hasher{}.Truncate(digest) }
+func getHash(digest uint64) keyhash.Hash { return keyhash.Hash(digest >> (64 - keyhash.Bits)) }
 
 // widenRanges returns the full-width hashes that hasher truncates into ranges.
 func widenRanges(ranges []keyhash.Range, hasher keyhash.Hasher) []keyhash.Range {
@@ -52,42 +53,62 @@ func splitRanges(ranges []keyhash.Range, keyCount, groupSize int) iter.Seq[[]key
 	}
 }
 
-// interpolationSteps takes the error of a search from about sqrt(n) elements to about n^(1/16).
-const interpolationSteps = 3
-
-// appendCodeRanges appends, for each of ranges that has any, the codes whose digests lie in
-// it. digests is ascending and starts at firstCode. output is empty, with capacity for all ranges.
+// findCodeRanges returns, in a pooled buffer, the codes whose digests lie in each of
+// ranges, omitting empty ones. digests is ascending and starts at firstCode.
 //
 // Hashes are uniform, so interpolation finds one in a few cache misses. All
 // searches advance together, one step at a time, so that their misses overlap.
-func appendCodeRanges(output []codeRange, digests []uint64, firstCode uint32, ranges []keyhash.Range) []codeRange {
+func findCodeRanges(digests []uint64, firstCode uint32, ranges []keyhash.Range) []codeRange {
 	size := int64(len(digests))
 	// Hashes are scaled down to 38 bits, so that a product with size cannot overflow.
 	scale := func(difference int64) int64 { return difference >> 2 * size >> (keyhash.Bits - 2) }
-	guesses := output[:len(ranges)]
+	guesses := getBuffer[codeRange](len(ranges))[:len(ranges)]
 	for index, hashes := range ranges {
 		guesses[index].start = uint32(scale(int64(hashes.Start)))
 	}
-	for range interpolationSteps {
+	// Each step takes the square root of the error, which starts near sqrt(size).
+	for errorBits := bits.Len(uint(size)) / 2; errorBits > 1; errorBits /= 2 {
 		for index, hashes := range ranges {
 			guess := int64(guesses[index].start)
 			guess += scale(int64(hashes.Start) - int64(getHash(digests[guess])))
 			guesses[index].start = uint32(min(max(guess, 0), size-1))
 		}
 	}
+	count := 0
 	for index, hashes := range ranges {
 		start := findHash(digests, int(guesses[index].start), hashes.Start)
-		if start < len(digests) && getHash(digests[start]) < hashes.End {
-			guess := min(int64(start)+scale(int64(hashes.End-hashes.Start)), size-1)
-			end := findHash(digests, int(guess), hashes.End)
-			output = append(output, codeRange{firstCode + uint32(start), firstCode + uint32(end)})
+		end := start
+		if end < len(digests) {
+			end += isBelow(digests[end], hashes.End)
 		}
+		if end < len(digests) && getHash(digests[end]) < hashes.End {
+			end = findHash(digests, start+int(scale(int64(hashes.End-hashes.Start))), hashes.End)
+		}
+		guesses[count].start, guesses[count].end = firstCode+uint32(start), firstCode+uint32(end)
+		count += min(end-start, 1)
 	}
-	return output
+	return guesses[:count]
 }
 
-// findHash returns the number of digests whose hash is below target, by exponential search from guess.
+// isBelow returns 1 if the hash of digest is below target, and otherwise 0, without a branch.
+func isBelow(digest uint64, target keyhash.Hash) int { return int((getHash(digest) - target) >> 63) }
+
+// findHash returns the number of digests whose hash is below target, which is near guess.
 func findHash(digests []uint64, guess int, target keyhash.Hash) int {
+	const windowSize = 8
+	if first := guess - windowSize/2; first >= 0 && first+windowSize <= len(digests) {
+		// Counting in a window has no branch to mispredict.
+		w := (*[windowSize]uint64)(digests[first:])
+		count := isBelow(w[0], target) + isBelow(w[1], target) + isBelow(w[2], target) + isBelow(w[3], target) +
+			isBelow(w[4], target) + isBelow(w[5], target) + isBelow(w[6], target) + isBelow(w[7], target)
+		if 0 < count && count < windowSize {
+			return first + count
+		}
+	}
+	return searchExponentially(digests, min(guess, len(digests)), target)
+}
+
+func searchExponentially(digests []uint64, guess int, target keyhash.Hash) int {
 	low, high := guess, guess
 	for step := 1; high < len(digests) && getHash(digests[high]) < target; step *= 2 {
 		low, high = high+1, min(high+step, len(digests))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/value"
 )
 
@@ -30,16 +31,26 @@ type keyTotal struct {
 
 const nullSumFlag = 1 << 31
 
+func (t *keyTotal) getPartIndex() uint32 { return t.partIndex &^ nullSumFlag }
+
+func (t *keyTotal) getTotal() topk.Total {
+	return topk.Total{Sum: t.sum, Valid: t.partIndex&nullSumFlag == 0}
+}
+
 // table holds the totals of a range of codes over a selection.
 type table interface {
 	// appendTotals appends the code and the total of each of codes that occurs in the selection
-	// with a weight of at least minWeight. output has capacity for all of codes.
+	// with a weight of at least minWeight. codes has 1 to scanChunkCodes elements, and output has capacity for them.
 	appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal
 	release()
 }
 
+// appendCount writes in place, because append would build the element on the stack and stall on copying it.
 func appendCount(output []keyTotal, code uint32, count uint64) []keyTotal {
-	return append(output, keyTotal{code: code, sum: value.Int128{Low: count}})
+	output = output[:len(output)+1]
+	total := &output[len(output)-1]
+	total.sum.High, total.sum.Low, total.code, total.partIndex = 0, count, code, 0
+	return output
 }
 
 // indexTable is the counts of a complete selection, which the segment stores.
@@ -70,7 +81,7 @@ func (t indexTable) appendTotals(output []keyTotal, codes codeRange, minWeight u
 		mask.Remove(&skipped)
 		t.counts.Match(block, bounds, &mask)
 		t.counts.Unpack(block, counts[:])
-		for offset := range mask.ScanSelected() {
+		for offset := range bitpack.Set(mask[:]).ScanValues() {
 			output = appendCount(output, uint32(first+offset), uint64(counts[offset]))
 		}
 	}
@@ -87,7 +98,7 @@ type countTable[T bitpack.Counter] struct {
 }
 
 func newCountTable[T bitpack.Counter](rows *selection, column *segment.Column, codes codeRange) *countTable[T] {
-	counts := getZeroedBuffer[T](codes.countCodes() + bitpack.CounterPadding)
+	counts := getZeroedBuffer[T](codes.countCodes() + 64) // MatchAtLeast reads multiples of 64 counters.
 	var buffer codeBuffer
 	for block, mask := range rows.scanBlocks() {
 		count, _ := column.Codes.Extract(block, codes.getBounds(), mask, buffer[:])
@@ -99,13 +110,17 @@ func newCountTable[T bitpack.Counter](rows *selection, column *segment.Column, c
 }
 
 func (t *countTable[T]) appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal {
-	minCount := uint32(min(max(minWeight, 1), math.MaxUint32))
-	for first := codes.start; first < codes.end; first += bitpack.BlockSize {
-		counts, mask := t.counts[first-t.firstCode:], bitpack.NewMask(int(codes.end-first))
-		bitpack.MatchAtLeast(counts, minCount, &mask)
-		for offset := range mask.ScanSelected() {
-			output = appendCount(output, first+uint32(offset), uint64(counts[offset]))
-		}
+	minCount := T(max(minWeight, 1))
+	if uint64(minCount) < minWeight {
+		return output
+	}
+	counts := t.counts[codes.start-t.firstCode:]
+	var storage [scanChunkCodes / 64]uint64
+	matches := bitpack.Set(storage[:(codes.countCodes()+63)/64])
+	bitpack.MatchAtLeast(counts, minCount, matches)
+	matches[len(matches)-1] &= math.MaxUint64 >> (len(matches)*64 - codes.countCodes())
+	for offset := range matches.ScanValues() {
+		output = appendCount(output, codes.start+uint32(offset), uint64(counts[offset]))
 	}
 	return output
 }

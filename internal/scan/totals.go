@@ -30,7 +30,7 @@ type Totals struct {
 
 var _ topk.Source = (*Totals)(nil)
 
-// leaderList is all entries that reach minWeight, in hash order.
+// leaderList is the result of ScanBounds for all hashes and minWeight.
 type leaderList struct {
 	minWeight uint64
 	entries   []topk.Entry
@@ -84,7 +84,7 @@ func (t *Totals) addPart(part *totalsPart) {
 // GetSummary implements topk.Source.
 func (t *Totals) GetSummary() topk.Summary { return t.summary }
 
-// FindMinWeight implements topk.Source.
+// FindMinWeight implements topk.Source. Texts that ScanBounds combines count as one key.
 func (t *Totals) FindMinWeight(limit int) uint64 {
 	cutoffs := make([]uint64, len(t.parts))
 	runParallel(len(t.parts), t.parallelism, func(index int) { cutoffs[index] = t.parts[index].findMinWeight(limit) })
@@ -98,7 +98,7 @@ func (t *Totals) FindMinWeight(limit int) uint64 {
 	}
 	cutoff := newWeightCutoff(limit)
 	leaders := &leaderList{minWeight: minWeight}
-	t.ScanEntries([]keyhash.Range{keyhash.All}, minWeight, func(entries []topk.Entry) {
+	t.ScanBounds([]keyhash.Range{keyhash.All}, minWeight, func(entries []topk.Entry) {
 		for _, entry := range entries {
 			cutoff.addWeight(entry.Weight)
 		}
@@ -114,9 +114,24 @@ func (t *Totals) FindMinWeight(limit int) uint64 {
 
 // ScanEntries implements topk.Source.
 func (t *Totals) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit func([]topk.Entry)) {
+	if t.isText {
+		t.scanParts(ranges, minWeight, compareTexts, visit)
+	} else {
+		t.ScanBounds(ranges, minWeight, visit)
+	}
+}
+
+// ScanBounds is ScanEntries for a caller that needs only upper bounds per hash. It
+// reads no text: keys with equal hashes may share an entry, whose Weight is at least
+// that of each. Its entries are not valid for AppendKey and GetTotal.
+func (t *Totals) ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func([]topk.Entry)) {
 	leaders := t.leaders.Load()
 	if leaders == nil || minWeight < leaders.minWeight {
-		t.scanParts(widenRanges(ranges, t.hasher), minWeight, visit)
+		mode := compareDigests
+		if t.isText {
+			mode = combineHashes
+		}
+		t.scanParts(ranges, minWeight, mode, visit)
 		return
 	}
 	entries := getBuffer[topk.Entry](len(leaders.entries))
@@ -135,14 +150,9 @@ func (t *Totals) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit fun
 //
 //	| NULL sum: 1 bit | part index: 31 bits | code: 32 bits |
 //
-// for the first part that has the key.
-func (t *Totals) newEntry(total *keyTotal) topk.Entry {
-	entry := topk.Entry{Hash: t.hasher.Truncate(total.digest), Weight: total.sum.Low, Reference: uint64(total.partIndex)<<32 | uint64(total.code)}
-	if total.sum.High != 0 {
-		entry.Weight = total.sum.Clamp()
-		t.rememberTotal(entry.Reference, total.getTotal())
-	}
-	return entry
+// for one of the parts that have the key.
+func (t *Totals) setEntry(entry *topk.Entry, total *keyTotal) {
+	entry.Hash, entry.Weight, entry.Reference = t.hasher.Truncate(total.digest), total.sum.Clamp(), uint64(total.partIndex)<<32|uint64(total.code)
 }
 
 func (t *Totals) rememberTotal(reference uint64, total topk.Total) {
@@ -157,7 +167,11 @@ func (t *Totals) AppendKey(buffer []byte, entry topk.Entry) []byte {
 }
 
 func (t *Totals) appendKey(buffer []byte, partIndex, code uint32) []byte {
-	return t.parts[partIndex&^nullSumFlag].key.AppendKey(buffer, code)
+	return t.getKeyColumn(partIndex).AppendKey(buffer, code)
+}
+
+func (t *Totals) getKeyColumn(partIndex uint32) *segment.Column {
+	return t.parts[partIndex&^nullSumFlag].key
 }
 
 // GetTotal implements topk.Source.

@@ -2,12 +2,13 @@ package scan
 
 import (
 	"bytes"
+	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/radix"
 	"github.com/shardstat/shardstat/internal/topk"
+	"github.com/shardstat/shardstat/internal/value"
 )
 
 // A scan merges the parts' totals for one group of hash ranges at a time. Small groups
@@ -17,37 +18,49 @@ const (
 	maxGroupSize = 1 << 17
 )
 
+// mergeMode states when totals with equal digests belong to one entry.
+type mergeMode uint8
+
+const (
+	// compareDigests is exact for numbers, whose digests are unique.
+	compareDigests mergeMode = iota
+	// compareTexts is exact for texts.
+	compareTexts
+	// combineHashes gives an upper bound for texts.
+	combineHashes
+)
+
 // merger holds the pooled buffers of one scan.
 type merger struct {
 	source *Totals
+	mode   mergeMode
 	totals []keyTotal
-	// order lists the indexes of totals by ascending digest, and then by part.
+	// order lists the indexes of totals by ascending digest.
 	order, spareOrder []radix.Item
-	candidates        []keyhash.Range
+	spareTotals       []keyTotal
 	entries           []topk.Entry
 	key, otherKey     []byte
 }
 
-// scanParts is ScanEntries for full-width hash ranges.
+// scanParts visits the merged totals of all parts.
 //
 // With several parts it prunes as the cluster does with tasks. Each part first reports
 // only the keys above its share of half of minWeight. That bounds every key's total,
 // and only the keys whose bound reaches minWeight are then looked up in all parts.
-func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, visit func([]topk.Entry)) {
+func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, mode mergeMode, visit func([]topk.Entry)) {
 	thresholds, unreportedWeight := t.divideWeight(minWeight)
 	keyCount, fixedCost := 0, 0
 	for index, part := range t.parts {
 		partKeys, partCost := part.estimateScan(thresholds[index])
 		keyCount, fixedCost = keyCount+partKeys, fixedCost+partCost
 	}
-	m := merger{source: t}
+	m := merger{source: t, mode: mode}
 	defer m.release()
-	zeros := make([]uint64, len(t.parts))
-	for group := range splitRanges(ranges, keyCount, min(minGroupSize+4*fixedCost, maxGroupSize)) {
-		m.collectTotals(group, thresholds)
-		if len(t.parts) > 1 && slices.Max(thresholds) > 0 {
-			m.listCandidates(thresholds, minWeight-unreportedWeight)
-			m.collectTotals(m.candidates, zeros)
+	for group := range splitRanges(widenRanges(ranges, t.hasher), keyCount, min(minGroupSize+4*fixedCost, maxGroupSize)) {
+		m.totals = m.totals[:0]
+		m.collectTotals(func(partIndex int) ([]keyhash.Range, uint64) { return group, thresholds[partIndex] })
+		if len(t.parts) > 1 && unreportedWeight > 0 {
+			m.completeCandidates(thresholds, minWeight-unreportedWeight)
 		}
 		if m.mergeTotals(minWeight); len(m.entries) > 0 {
 			visit(m.entries)
@@ -56,7 +69,7 @@ func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, visit func(
 }
 
 // divideWeight returns the weight from which each part must report a key, and the
-// largest total that an unreported key can have. If all thresholds are 0, nothing is unreported.
+// largest total that an unreported key can have. A part with threshold 0 reports every key.
 func (t *Totals) divideWeight(minWeight uint64) (thresholds []uint64, unreportedWeight uint64) {
 	thresholds = make([]uint64, len(t.parts))
 	if len(t.parts) == 1 {
@@ -65,103 +78,171 @@ func (t *Totals) divideWeight(minWeight uint64) (thresholds []uint64, unreported
 	if minWeight <= 1 {
 		return thresholds, 0
 	}
-	// Shares are scaled so that their sum cannot overflow.
-	getShare := func(part *totalsPart) uint64 { return part.totalWeight/uint64(len(t.parts)+1) + 1 }
+	// A part of weight n reports about n/threshold keys, and square roots minimize the sum of those.
+	getShare := func(part *totalsPart) uint64 { return uint64(math.Sqrt(float64(part.totalWeight))) + 1 }
 	totalShare := uint64(0)
 	for _, part := range t.parts {
 		totalShare += getShare(part)
 	}
 	for index, part := range t.parts {
 		high, low := bits.Mul64(minWeight/2, getShare(part))
-		skipped, _ := bits.Div64(high, low, totalShare)
-		thresholds[index], unreportedWeight = skipped+1, unreportedWeight+skipped
-	}
-	if unreportedWeight == 0 {
-		clear(thresholds)
+		skipped, remainder := bits.Div64(high, low, totalShare)
+		// Rounding up matters most for a share of 1, which skips all the keys that occur once.
+		if remainder > totalShare/2 {
+			skipped++
+		}
+		skipped = min(skipped, minWeight-1-unreportedWeight)
+		if skipped > 0 {
+			thresholds[index], unreportedWeight = skipped+1, unreportedWeight+skipped
+		}
 	}
 	return thresholds, unreportedWeight
 }
 
-// collectTotals sets totals and order to the keys in ranges that reach their part's threshold.
-func (m *merger) collectTotals(ranges []keyhash.Range, thresholds []uint64) {
-	m.totals, m.order = m.totals[:0], m.order[:0]
+// collectTotals adds to totals the keys that getScan selects in each part, by hash and weight, and sets order.
+func (m *merger) collectTotals(getScan func(partIndex int) (ranges []keyhash.Range, minWeight uint64)) {
 	parts := m.source.parts
-	switch {
-	case len(ranges) == 0:
-	case m.source.parallelism <= 1:
+	if m.source.parallelism <= 1 {
 		for index, part := range parts {
-			m.totals = part.appendTotals(m.totals, ranges, thresholds[index])
+			ranges, minWeight := getScan(index)
+			m.totals = part.appendTotals(m.totals, ranges, minWeight)
 		}
-	default:
+	} else {
 		byPart := make([][]keyTotal, len(parts))
 		runParallel(len(parts), m.source.parallelism, func(index int) {
-			byPart[index] = parts[index].appendTotals(nil, ranges, thresholds[index])
+			ranges, minWeight := getScan(index)
+			byPart[index] = parts[index].appendTotals(nil, ranges, minWeight)
 		})
 		for _, totals := range byPart {
 			m.totals = append(growBuffer(m.totals, len(totals)), totals...)
 			putBuffer(totals)
 		}
 	}
-	m.order, m.spareOrder = growBuffer(m.order, len(m.totals))[:len(m.totals)], growBuffer(m.spareOrder, len(m.totals))
-	for index := range m.totals {
-		m.order[index] = radix.Item{Key: m.totals[index].digest, Index: uint32(index)}
-	}
-	radix.Sort(m.order, m.spareOrder[:len(m.order)])
+	m.sortTotals()
 }
 
-// listCandidates sets candidates to the hashes whose weights exceed the parts'
-// unreported weights by at least minExcess in total.
-func (m *merger) listCandidates(thresholds []uint64, minExcess uint64) {
-	m.candidates = growBuffer(m.candidates[:0], len(m.order))
-	for next := 0; next < len(m.order); {
-		hash, excess := getHash(m.order[next].Key), uint64(0)
-		for ; next < len(m.order) && getHash(m.order[next].Key) == hash; next++ {
-			total := &m.totals[m.order[next].Index]
-			excess = addSaturating(excess, total.sum.Clamp()-(thresholds[total.partIndex&^nullSumFlag]-1))
+// sortTotals sets order. One tier often has most of the totals, already in order,
+// so only the others are sorted, and then merged with it.
+func (m *merger) sortTotals() {
+	totals := m.totals
+	runStart, runEnd := findLongestRun(totals)
+	m.order, m.spareOrder = growBuffer(m.order, len(totals))[:len(totals)], growBuffer(m.spareOrder, len(totals))
+	others := m.spareOrder[:len(totals)-(runEnd-runStart)]
+	for position := range others {
+		index := position
+		if position >= runStart {
+			index += runEnd - runStart
 		}
-		if excess >= minExcess {
-			m.candidates = append(m.candidates, keyhash.Range{Start: hash, End: hash + 1})
+		others[position].Key, others[position].Index = totals[index].digest, uint32(index)
+	}
+	radix.Sort(others, m.order[:len(others)])
+	order := m.order
+	for index := runStart; index < runEnd; index++ {
+		digest := totals[index].digest
+		for len(others) > 0 && others[0].Key < digest {
+			order[0], order, others = others[0], order[1:], others[1:]
 		}
+		order[0].Key, order[0].Index, order = digest, uint32(index), order[1:]
+	}
+	copy(order, others)
+}
+
+// findLongestRun returns the bounds of the longest subslice with ascending digests.
+func findLongestRun(totals []keyTotal) (runStart, runEnd int) {
+	for start, end := 0, 0; start < len(totals); start = end {
+		for end = start + 1; end < len(totals) && totals[end-1].digest <= totals[end].digest; {
+			end++
+		}
+		if end-start > runEnd-runStart {
+			runStart, runEnd = start, end
+		}
+	}
+	return runStart, runEnd
+}
+
+// completeCandidates replaces totals with those of all parts for the candidates: the
+// hashes whose weights exceed the parts' unreported weights by at least minExcess in total.
+func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
+	parts, reported := m.source.parts, m.totals
+	m.totals, m.spareTotals = growBuffer(m.spareTotals[:0], len(reported)), reported
+	lookups := make([][]keyhash.Range, len(parts))
+	// knownEnds[i] is 1 + the last hash whose total in part i needs no lookup.
+	knownEnds := make([]keyhash.Hash, len(parts))
+	for start, end := 0, 0; start < len(m.order); start = end {
+		hash, excess := getHash(m.order[start].Key), uint64(0)
+		for end = start; end < len(m.order) && getHash(m.order[end].Key) == hash; end++ {
+			total := &reported[m.order[end].Index]
+			excess = addSaturating(excess, total.sum.Clamp()-(max(thresholds[total.getPartIndex()], 1)-1))
+		}
+		if excess < minExcess {
+			continue
+		}
+		for _, item := range m.order[start:end] {
+			// A part's other keys with this hash may be below its threshold.
+			total := &reported[item.Index]
+			if index := total.getPartIndex(); thresholds[index] == 0 || !parts[index].key.MayShareHash(hash) {
+				m.totals, knownEnds[index] = append(m.totals, *total), hash+1
+			}
+		}
+		for index, knownEnd := range knownEnds {
+			if knownEnd != hash+1 && thresholds[index] > 0 {
+				lookups[index] = append(growBuffer(lookups[index], 1), keyhash.Range{Start: hash, End: hash + 1})
+			}
+		}
+	}
+	m.collectTotals(func(partIndex int) ([]keyhash.Range, uint64) { return lookups[partIndex], 0 })
+	for _, ranges := range lookups {
+		putBuffer(ranges)
 	}
 }
 
 // mergeTotals sets entries to the keys whose totals over all parts reach minWeight.
 func (m *merger) mergeTotals(minWeight uint64) {
-	m.entries = growBuffer(m.entries[:0], len(m.order))
-	for start, end := 0, 0; start < len(m.order); start = end {
-		first := &m.totals[m.order[start].Index]
-		for end = start + 1; end < len(m.order) && m.order[end].Key == first.digest; {
-			end++
-		}
-		if end-start > 1 {
-			end = start + m.addDuplicates(m.order[start:end])
-		}
-		if first.sum.Clamp() >= minWeight {
-			m.entries = append(m.entries, m.source.newEntry(first))
+	if m.mode == compareTexts {
+		for index := range m.totals {
+			m.source.getKeyColumn(m.totals[index].partIndex).PrefetchText(m.totals[index].code)
 		}
 	}
+	order, totals, count := m.order, m.totals, 0
+	entries := growBuffer(m.entries[:0], len(order))[:len(order)]
+	for next := 0; next < len(order); next++ {
+		total := &totals[order[next].Index]
+		if next+1 < len(order) && order[next+1].Key == total.digest {
+			next += m.addDuplicates(order[next:])
+		}
+		entry := &entries[count]
+		if m.source.setEntry(entry, total); entry.Weight < minWeight {
+			continue
+		}
+		if total.sum.High != 0 && m.mode != combineHashes {
+			m.source.rememberTotal(entry.Reference, total.getTotal())
+		}
+		count++
+	}
+	m.entries = entries[:count]
 }
 
-// addDuplicates adds to the first of items, which have equal digests, the others
-// that have its key. It moves those to the front, keeping the order of the rest, and returns their number with the first.
-func (m *merger) addDuplicates(items []radix.Item) int {
+// addDuplicates adds to the first of items the following ones that have its key, and
+// returns their number. The remaining items are then items[1+count:], still in order.
+func (m *merger) addDuplicates(items []radix.Item) (count int) {
 	first := &m.totals[items[0].Index]
-	if m.source.isText {
+	if m.mode == compareTexts {
 		m.key = m.source.appendKey(m.key[:0], first.partIndex, first.code)
 	}
-	count := 1
-	for index := 1; index < len(items); index++ {
+	for index := 1; index < len(items) && items[index].Key == first.digest; index++ {
 		other := &m.totals[items[index].Index]
-		if m.source.isText {
+		switch m.mode {
+		case compareTexts:
 			if m.otherKey = m.source.appendKey(m.otherKey[:0], other.partIndex, other.code); !bytes.Equal(m.key, m.otherKey) {
 				continue
 			}
+			copy(items[count+2:], items[count+1:index])
+		case combineHashes:
+			// The negative sum of one key must not lower the bound of another.
+			first.sum, other.sum = value.Int128{Low: first.sum.Clamp()}, value.Int128{Low: other.sum.Clamp()}
 		}
 		first.sum = first.sum.Add(other.sum)
 		first.partIndex &= other.partIndex | ^uint32(nullSumFlag)
-		if index > count {
-			copy(items[count+1:], items[count:index])
-		}
 		count++
 	}
 	return count
@@ -171,6 +252,6 @@ func (m *merger) release() {
 	putBuffer(m.totals)
 	putBuffer(m.order)
 	putBuffer(m.spareOrder)
-	putBuffer(m.candidates)
+	putBuffer(m.spareTotals)
 	putBuffer(m.entries)
 }

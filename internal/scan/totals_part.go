@@ -15,7 +15,7 @@ const scanChunkCodes = 1024
 
 // totalsPart is the totals per key of one selection.
 type totalsPart struct {
-	index int
+	index uint32
 	rows  *selection
 	key   *segment.Column
 	// weight is nil if totals are counts.
@@ -43,7 +43,7 @@ type tierTotals struct {
 
 func newTotalsPart(index int, rows *selection, key, weight *segment.Column, budget *memoryBudget) *totalsPart {
 	part := &totalsPart{
-		index: index, rows: rows, key: key, weight: weight, tiers: make([]tierTotals, len(key.Tiers)),
+		index: uint32(index), rows: rows, key: key, weight: weight, tiers: make([]tierTotals, len(key.Tiers)),
 		totalWeight: uint64(rows.rowCount), maxScratchBytes: budget.limitBytes / 8,
 	}
 	maxRowWeight := uint64(1)
@@ -127,24 +127,20 @@ func (p *totalsPart) scanTables(tier *tierTotals, ranges []codeRange, visit func
 
 // appendTotals appends every key with a hash in ranges and at least minWeight to output, a pooled buffer.
 func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, minWeight uint64) []keyTotal {
-	start := len(output)
 	for index := range p.tiers {
 		switch tier := &p.tiers[index]; {
-		case tier.maxWeight < minWeight:
+		case tier.maxWeight < minWeight || len(ranges) == 0:
 		case p.key.IsHashed():
 			output = p.appendHashedTotals(output, tier, ranges, minWeight)
 		default:
 			output = p.appendSortedTotals(output, tier, ranges, minWeight)
 		}
 	}
-	for index := start; index < len(output); index++ {
-		output[index].partIndex |= uint32(p.index)
-	}
 	return output
 }
 
 func (p *totalsPart) appendHashedTotals(output []keyTotal, tier *tierTotals, ranges []keyhash.Range, minWeight uint64) []keyTotal {
-	codeRanges := appendCodeRanges(getBuffer[codeRange](len(ranges)), p.key.Digests[tier.codes.start:tier.codes.end], tier.codes.start, ranges)
+	codeRanges := findCodeRanges(p.key.Digests[tier.codes.start:tier.codes.end], tier.codes.start, ranges)
 	defer putBuffer(codeRanges)
 	start := len(output)
 	p.scanTables(tier, codeRanges, func(totals table, codes codeRange) {
@@ -155,7 +151,8 @@ func (p *totalsPart) appendHashedTotals(output []keyTotal, tier *tierTotals, ran
 		digestMask <<= 64 - keyhash.Bits
 	}
 	for index := start; index < len(output); index++ {
-		output[index].digest = p.key.Digests[output[index].code] & digestMask
+		total := &output[index]
+		total.digest, total.partIndex = p.key.Digests[total.code]&digestMask, total.partIndex|p.index
 	}
 	return output
 }
@@ -168,6 +165,7 @@ func (p *totalsPart) appendSortedTotals(output []keyTotal, tier *tierTotals, ran
 		output = growBuffer(output, codes.countCodes())
 		for _, total := range totals.appendTotals(output, codes, minWeight)[len(output):] {
 			if total.digest = keyhash.Mix(p.key.GetNumber(total.code)); filter.containsHash(getHash(total.digest)) {
+				total.partIndex |= p.index
 				output = append(output, total)
 			}
 		}
@@ -224,11 +222,7 @@ func (p *totalsPart) summarizeNullKey() (rowCount int, total topk.Total) {
 	codes := codeRange{p.key.GetNullCode(), p.key.GetNullCode() + 1}
 	sums := newSumTable(p.rows, p.key, p.weight, codes)
 	defer sums.release()
-	return rowCount, sums.appendTotals(nil, codes, 0)[0].getTotal()
-}
-
-func (t *keyTotal) getTotal() topk.Total {
-	return topk.Total{Sum: t.sum, Valid: t.partIndex&nullSumFlag == 0}
+	return rowCount, sums.appendTotals(make([]keyTotal, 0, 1), codes, 0)[0].getTotal()
 }
 
 func (p *totalsPart) release() {

@@ -3,6 +3,7 @@ package scan
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -14,9 +15,12 @@ import (
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/value"
 )
+
+var allHashes = []keyhash.Range{keyhash.All}
 
 // referenceTotals is the naive twin of Totals.
 type referenceTotals struct {
@@ -82,6 +86,15 @@ func (r *referenceTotals) checkScan(t *testing.T, totals *Totals, ranges []keyha
 	expected := r.listTotals(ranges, minWeight)
 	assert.Equal(t, len(expected), len(entries), "minWeight %d", minWeight)
 	assert.True(t, maps.Equal(expected, actual), "minWeight %d", minWeight)
+
+	bounds := map[keyhash.Hash]uint64{}
+	totals.ScanBounds(ranges, minWeight, func(chunk []topk.Entry) {
+		for _, entry := range chunk {
+			bounds[entry.Hash] = max(bounds[entry.Hash], entry.Weight)
+		}
+	})
+	isUnbounded := func(entry topk.Entry) bool { return bounds[entry.Hash] < entry.Weight }
+	assert.False(t, slices.ContainsFunc(entries, isUnbounded), "minWeight %d", minWeight)
 }
 
 // drawRanges returns ranges whose bounds are random, or at or just above the hashes of keys.
@@ -102,7 +115,6 @@ func (r *referenceTotals) drawRanges(c scanCase) []keyhash.Range {
 
 func TestTotalsEqualNaiveGrouping(t *testing.T) {
 	weights := []plan.Column{{}, {}, {}, {ID: 4, Type: value.Bigint}, {ID: 6, Type: value.Bigint}}
-	all := []keyhash.Range{keyhash.All}
 	runScanCases(t, func(t *testing.T, c scanCase) {
 		key, weight := drawColumn(c.random), weights[c.random.IntN(len(weights))]
 		reference := newReferenceTotals(c, key, weight)
@@ -122,43 +134,51 @@ func TestTotalsEqualNaiveGrouping(t *testing.T) {
 		for _, limit := range []int{1 + c.random.IntN(10), 1 + c.random.IntN(500)} {
 			minWeight, ranges := totals.FindMinWeight(limit), reference.drawRanges(c)
 			if minWeight < math.MaxUint64 {
-				require.LessOrEqual(t, len(reference.listTotals(all, minWeight)), limit)
+				require.LessOrEqual(t, len(reference.listTotals(allHashes, minWeight)), limit)
 			}
 			if len(reference.totals) <= limit {
 				require.EqualValues(t, 1, minWeight)
 			}
 			smallWeight := c.random.Uint64N(6)
-			scans.Go(func() { reference.checkScan(t, totals, all, minWeight) })
+			scans.Go(func() { reference.checkScan(t, totals, allHashes, minWeight) })
 			scans.Go(func() { reference.checkScan(t, totals, ranges, minWeight/2) })
 			scans.Go(func() { reference.checkScan(t, totals, ranges, 0) })
-			scans.Go(func() { reference.checkScan(t, totals, all, smallWeight) })
+			scans.Go(func() { reference.checkScan(t, totals, allHashes, smallWeight) })
 		}
 	})
 }
 
-func TestTotalsSeparateTextsWithEqualHashes(t *testing.T) {
-	const a, b = "553382", "1387416"
-	require.Equal(t, keyhash.Hasher{}.HashText([]byte(a)), keyhash.Hasher{}.HashText([]byte(b)))
-	var input Input
-	for _, texts := range [][]string{{a}, {b, b}, {a, b}, {b}, {a}} {
-		vector := batch.Vector{Column: 1, Type: value.Text}
-		for _, text := range texts {
-			vector.AppendText([]byte(text))
-		}
-		built, err := segment.Open(segment.Build([]*batch.Batch{{RowCount: len(texts), Vectors: []batch.Vector{vector}}}, segment.Options{}))
-		require.NoError(t, err)
-		input.Slices = append(input.Slices, segment.Slice{Segment: built, EndBatch: 1})
-	}
-	totals, err := NewTotals(t.Context(), input, plan.Column{ID: 1, Type: value.Text}, plan.Column{})
-	require.NoError(t, err)
-	defer totals.Close()
-	for minWeight, expected := range map[uint64]map[string]uint64{0: {a: 3, b: 4}, 4: {b: 4}, 5: {}} {
-		actual := map[string]uint64{}
-		totals.ScanEntries([]keyhash.Range{keyhash.All}, minWeight, func(entries []topk.Entry) {
-			for _, entry := range entries {
-				actual[string(totals.AppendKey(nil, entry))] = entry.Weight
+// Random tasks are too small to have keys with the same full-width hash.
+func TestTotalsSeparateKeysWithEqualHashes(t *testing.T) {
+	const digest = 0xdeadbeef12 << 24
+	texts, numbers := []string{"553382", "1387416", "other"}, []int64{keyhash.Unmix(digest), keyhash.Unmix(digest + 1), math.MinInt64}
+	require.Equal(t, keyhash.Hasher{}.HashText([]byte(texts[0])), keyhash.Hasher{}.HashText([]byte(texts[1])))
+	columns := []plan.Column{{ID: 1, Type: value.Text}, {ID: 2, Type: value.Bigint}, {ID: 3, Type: value.Bigint}}
+	for seed := range uint64(100) {
+		c := scanCase{random: rand.New(rand.NewPCG(seed, 0))}
+		for range 1 + c.random.IntN(4) {
+			source := &batch.Batch{Vectors: []batch.Vector{{Column: 1, Type: value.Text}, {Column: 2, Type: value.Bigint}, {Column: 3, Type: value.Bigint}}}
+			for key := range texts {
+				for range c.random.IntN(1 + c.random.IntN(12)) {
+					source.RowCount++
+					source.Vectors[0].AppendText([]byte(texts[key]))
+					source.Vectors[1].AppendNumber(numbers[key])
+					source.Vectors[2].AppendNumber(c.random.Int64N(8) - 3)
+				}
 			}
-		})
-		require.Equal(t, expected, actual)
+			built := segmenttest.BuildSegment(t, c.random, []*batch.Batch{source})
+			c.input.Slices = append(c.input.Slices, segment.Slice{Segment: built, EndBatch: 1})
+			c.rows = append(c.rows, segmenttest.ListRows([]*batch.Batch{source})...)
+		}
+		for _, key := range columns[:2] {
+			for _, weight := range []plan.Column{{}, columns[2]} {
+				totals, err := NewTotals(t.Context(), c.input, key, weight)
+				require.NoError(t, err)
+				for minWeight := range uint64(20) {
+					newReferenceTotals(c, key, weight).checkScan(t, totals, allHashes, minWeight)
+				}
+				totals.Close()
+			}
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -40,6 +41,8 @@ type Column struct {
 
 	id        schema.ColumnID
 	valueType value.Type
+	// sharedHashes lists, in ascending order, the hashes of more than one value of a hashed column.
+	sharedHashes []keyhash.Hash
 	// blockSums holds the high and the low word of each row block's sum, in a bigint column.
 	blockSums []uint64
 	// duplicatesBelow holds, for each ordinal and for DistinctCount, the number of
@@ -69,6 +72,12 @@ func (c *Column) IsHashed() bool { return len(c.Digests) > 0 }
 
 // IsText reports whether the column stores text.
 func (c *Column) IsText() bool { return c.valueType == value.Text }
+
+// MayShareHash reports whether more than one value may have the full-width hash.
+func (c *Column) MayShareHash(hash keyhash.Hash) bool {
+	_, found := slices.BinarySearch(c.sharedHashes, hash)
+	return found || !c.IsHashed()
+}
 
 // GetNullCode returns the code of NULL, which is above all other codes.
 func (c *Column) GetNullCode() uint32 { return uint32(c.DistinctCount) }
@@ -103,6 +112,9 @@ func (c *Column) AppendKey(buffer []byte, code uint32) []byte {
 	}
 	return value.AppendIntKey(buffer, c.GetNumber(code))
 }
+
+// PrefetchText starts to load the text of a non-NULL code, for a later AppendKey.
+func (c *Column) PrefetchText(code uint32) { c.texts.prefetchText(int(c.Digests[code] & ordinalMask)) }
 
 // GetBlockSum returns the sum of one block of rows of a bigint column.
 func (c *Column) GetBlockSum(blockIndex int) value.Int128 {

@@ -84,7 +84,7 @@ func (c *Column) assignHashedCodes(sorter *radix.Sorter, source *decodedColumn) 
 		codes[item.Index], c.Digests[code], countsByCode[code] = uint32(code), item.Key, counts[item.Index]
 	}
 	codes[c.DistinctCount] = c.GetNullCode()
-	c.Counts = bitpack.Pack(countsByCode)
+	c.Counts, c.sharedHashes = bitpack.Pack(countsByCode), listSharedHashes(c.Digests[:headSize], c.Digests[headSize:])
 	for _, tier := range []Tier{{End: uint32(headSize)}, {Start: uint32(headSize), End: c.GetNullCode()}} {
 		if tier.Start < tier.End {
 			tier.MaxCount = slices.Max(countsByCode[tier.Start:tier.End])
@@ -92,6 +92,25 @@ func (c *Column) assignHashedCodes(sorter *radix.Sorter, source *decodedColumn) 
 		}
 	}
 	return codes
+}
+
+// listSharedHashes returns the hashes that occur more than once in two ascending lists of digests.
+func listSharedHashes(head, tail []uint64) (shared []keyhash.Hash) {
+	previous := keyhash.All.End
+	for len(head)+len(tail) > 0 {
+		var digest uint64
+		if len(tail) == 0 || len(head) > 0 && head[0] < tail[0] {
+			digest, head = head[0], head[1:]
+		} else {
+			digest, tail = tail[0], tail[1:]
+		}
+		hash := keyhash.Hash(digest >> ordinalBits)
+		if hash == previous {
+			shared = append(shared, hash)
+		}
+		previous = hash
+	}
+	return slices.Compact(shared)
 }
 
 func (d *decodedColumn) computeDigest(ordinal int) uint64 {

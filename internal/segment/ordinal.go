@@ -51,7 +51,11 @@ func (c *Column) CountRowsBelow(ordinal int) int {
 
 // FindOrdinalAtRank returns the ordinal of the value at a 0-based rank among the non-NULL rows.
 func (c *Column) FindOrdinalAtRank(rank int) int {
-	return sort.Search(c.DistinctCount, func(ordinal int) bool { return c.CountRowsBelow(ordinal+1) > rank })
+	// A block's minimum is its first value, so the block headers alone narrow the search.
+	blocks := c.duplicatesBelow.Blocks
+	block := sort.Search(len(blocks), func(block int) bool { return block*bitpack.BlockSize+int(blocks[block].Min) > rank }) - 1
+	first := block * bitpack.BlockSize
+	return first + sort.Search(min(bitpack.BlockSize, c.DistinctCount-first), func(offset int) bool { return c.CountRowsBelow(first+offset+1) > rank })
 }
 
 // FindCode returns the code of the value with the given ordinal.
@@ -90,12 +94,29 @@ func (c *Column) MarkCodes(ordinals []bitpack.Range, codes bitpack.Set) {
 }
 
 func (c *Column) markTextCodes(ordinals []bitpack.Range, codes bitpack.Set) {
+	if len(ordinals) == 1 {
+		markOrdinalRange(c.Digests, ordinals[0], codes)
+		return
+	}
 	members := make(bitpack.Set, len(codes))
 	for _, bounds := range ordinals {
 		members.AddRange(bounds)
 	}
 	for code, digest := range c.Digests {
 		codes[code/64] |= members.GetBit(uint32(digest&ordinalMask)) << (code % 64)
+	}
+}
+
+// markOrdinalRange is the case of a prefix pattern or a comparison, which runs at the speed of memory.
+func markOrdinalRange(digests []uint64, ordinals bitpack.Range, codes bitpack.Set) {
+	first, count := uint64(ordinals.Min), uint64(ordinals.Max-ordinals.Min)+1
+	for word := 0; word*64 < len(digests); word++ {
+		chunk := digests[word*64 : min(word*64+64, len(digests))]
+		var members uint64
+		for _, digest := range chunk {
+			members = members>>1 | ((digest-first)&ordinalMask-count)&signBit
+		}
+		codes[word] |= members >> (64 - len(chunk))
 	}
 }
 

@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"math/bits"
+	"runtime"
 	"sort"
 )
 
@@ -54,6 +55,10 @@ func countCommonPrefix(a, b []byte) int {
 
 // splitText parses the first text of encoded.
 func splitText(encoded []byte) (prefixLength int, suffix, remaining []byte) {
+	if (encoded[0]|encoded[1])&0x80 == 0 {
+		end := 2 + int(encoded[1])
+		return int(encoded[0]), encoded[2:end], encoded[end:]
+	}
 	prefix, prefixSize := binary.Uvarint(encoded)
 	suffixLength, suffixSize := binary.Uvarint(encoded[prefixSize:])
 	encoded = encoded[prefixSize+suffixSize:]
@@ -73,6 +78,22 @@ func (a *textArray) appendText(buffer []byte, ordinal int) []byte {
 		buffer, encoded = decodeText(buffer, start, encoded)
 	}
 	return buffer
+}
+
+// prefetchText loads the cache lines that appendText will read. Unlike its loads, these do not depend on each other.
+func (a *textArray) prefetchText(ordinal int) {
+	const cacheLineBytes, maxBytes = 64, 1024
+	bucket, end := ordinal/textBucketSize, len(a.data)
+	start := int(a.bucketOffsets[bucket])
+	if bucket+1 < len(a.bucketOffsets) {
+		end = int(a.bucketOffsets[bucket+1])
+	}
+	size := min((end-start)*min(ordinal%textBucketSize+3, textBucketSize)/textBucketSize, maxBytes)
+	var checksum byte
+	for offset := 0; offset < size; offset += cacheLineBytes {
+		checksum ^= a.data[start+offset]
+	}
+	runtime.KeepAlive(checksum)
 }
 
 // findText returns the number of texts below target, and whether target is one of them.
