@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog/service"
@@ -43,6 +45,13 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 		return err
 	}
 	defer p.close()
+	var postgresListener net.Listener
+	if options.PostgresAddress != "" {
+		if postgresListener, err = p.listen("--postgres", options.PostgresAddress); err != nil {
+			return err
+		}
+		defer postgresListener.Close()
+	}
 	node, err := coordinator.Start(coordinator.Config{
 		Catalog: service.Config{RepairDelay: options.RepairDelay, Consensus: consensus.Config{
 			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
@@ -54,12 +63,20 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 		return err
 	}
 	p.metrics.AddCatalog(node.GetCatalog())
+	shutdownSteps := []func(context.Context){p.finishRequests}
+	if postgresListener != nil {
+		shutdownSteps = append(shutdownSteps, p.servePostgres(postgresListener, node).Shutdown)
+	}
 	p.setHandler(httpapi.NewCoordinatorHandler(p.httpConfig, node))
 	p.logger.Info("listening", "listen", p.rpcListener.Addr(), "http", p.httpListener.Addr())
 
 	<-ctx.Done()
 	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
-	p.finishRequests(shutdownContext)
+	var shutdown sync.WaitGroup
+	for _, step := range shutdownSteps {
+		shutdown.Go(func() { step(shutdownContext) })
+	}
+	shutdown.Wait()
 	return node.Close()
 }

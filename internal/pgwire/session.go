@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -55,7 +56,7 @@ func (s *session) run(ctx context.Context) error {
 	if startup == nil {
 		return err
 	}
-	if err := errors.Join(s.start(startup), s.connection.SetDeadline(time.Time{})); err != nil {
+	if err := cmp.Or(s.start(startup), s.connection.SetDeadline(time.Time{})); err != nil {
 		return err
 	}
 	if s.server.draining.Err() != nil { // Clearing the deadline may have undone that of Shutdown.
