@@ -29,8 +29,8 @@ const (
 type reconciler struct {
 	session *Session
 	wakeups chan struct{}
-	// isVerified is set once the catalog knows of every copy that was incomplete at the start.
-	isVerified atomic.Bool
+	// verifiedRevision is the last revision whose assignments were all checked, and the incomplete copies reported.
+	verifiedRevision atomic.Uint64
 
 	mutex          sync.Mutex
 	latestRevision Revision
@@ -55,7 +55,7 @@ type fetch struct {
 }
 
 func newReconciler(session *Session) *reconciler {
-	return &reconciler{session: session, wakeups: make(chan struct{}, 1), damaged: map[snapshot.ExtentID]bool{}, needsFullList: true}
+	return &reconciler{session: session, wakeups: make(chan struct{}, 1), damaged: map[snapshot.ExtentID]bool{}}
 }
 
 func (r *reconciler) observeRevision(revision Revision) {
@@ -104,8 +104,9 @@ func (r *reconciler) run(ctx context.Context) error {
 
 // synchronize exchanges reports and assignments with the leader until neither side has news, or a call fails.
 func (r *reconciler) synchronize(ctx context.Context) {
+	incarnation := *r.session.incarnation.Load()
 	r.mutex.Lock()
-	isStale := r.needsFullList || r.latestRevision > r.appliedRevision
+	isStale := r.needsFullList || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
 	for _, extent := range slices.Sorted(maps.Keys(r.damaged)) {
 		r.reports = append(r.reports, CopyReport{Extent: extent})
 	}
@@ -114,7 +115,6 @@ func (r *reconciler) synchronize(ctx context.Context) {
 
 	client := r.session.client.leader
 	for ; isStale || len(r.reports) > 0; isStale = false {
-		incarnation := *r.session.incarnation.Load()
 		for chunk := range slices.Chunk(r.reports, maxReportCount) {
 			if _, err := ReportCopiesProcedure.Call(ctx, client, &ReportRequest{Incarnation: incarnation, Copies: chunk}); err != nil {
 				return
@@ -133,7 +133,7 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		}
 		r.applyList(list)
 	}
-	r.isVerified.Store(true)
+	r.verifiedRevision.Store(uint64(r.appliedRevision))
 }
 
 func (r *reconciler) applyList(list *AssignmentList) {

@@ -147,7 +147,8 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 
 // sendHeartbeat returns the delay before the next heartbeat, after an error too.
 func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
-	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), IsUnverified: !s.reconciler.isVerified.Load()}
+	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth()}
+	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
 		return retryInterval, err

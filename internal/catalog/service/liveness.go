@@ -112,7 +112,7 @@ func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes 
 		if o := l.getObservationLocked(worker.Incarnation); o != nil {
 			if o.silence += livenessTick; !worker.IsDown {
 				upCount++
-				if o.silence > interval+heartbeatGrace/2 {
+				if o.isLate(interval) {
 					lateCount++
 				}
 			}
@@ -129,6 +129,10 @@ func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes 
 		}
 	}
 	return changes
+}
+
+func (o *observation) isLate(interval time.Duration) bool {
+	return o.silence > interval+heartbeatGrace/2
 }
 
 func (o *observation) updateHealth(worker state.WorkerHealth, interval, timeout time.Duration) state.WorkerHealth {
@@ -149,13 +153,13 @@ func (l *liveness) listTrust(term uint64, recorded []state.WorkerHealth, repairD
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	trust := make([]placement.Trust, len(recorded))
-	lostAfter := getHeartbeatInterval(len(recorded)) + heartbeatGrace + repairDelay
+	interval := getHeartbeatInterval(len(recorded))
 	for id, worker := range recorded {
 		switch o := l.getObservationLocked(worker.Incarnation); {
 		case o == nil || term != l.term:
-		case worker.IsDown && o.silence > lostAfter:
+		case worker.IsDown && o.silence > interval+heartbeatGrace+repairDelay:
 			trust[id] = placement.Lost
-		case !worker.IsDown && o.isVerified:
+		case !worker.IsDown && o.isVerified && !o.isLate(interval):
 			trust[id] = placement.Verified
 		}
 	}

@@ -124,8 +124,6 @@ type RetentionPlan struct {
 func (m *Machine) PlanRetention(now time.Time) (plan RetentionPlan) {
 	for t, e := range m.listAllExtents() {
 		switch {
-		case len(plan.Seal)+len(plan.Expire)+len(plan.Purge) == maxPlannedCount:
-			return plan
 		case e.Totals.BatchCount == 0 && hasElapsed(abandonedExtentAge, e.Time, now.UnixMicro()):
 			plan.Seal = append(plan.Seal, e.ID)
 		case t.isDue(e, now.UnixMicro()):
@@ -134,5 +132,9 @@ func (m *Machine) PlanRetention(now time.Time) (plan RetentionPlan) {
 			plan.Purge = append(plan.Purge, ExpiredExtent{ID: e.ID, ExpiredAt: e.ExpiredAt, ExpiryTime: time.UnixMicro(e.Time)})
 		}
 	}
-	return plan
+	return RetentionPlan{Seal: limitPlan(plan.Seal), Expire: limitPlan(plan.Expire), Purge: limitPlan(plan.Purge)}
+}
+
+func limitPlan[Element any](elements []Element) []Element {
+	return elements[:min(len(elements), maxPlannedCount)]
 }

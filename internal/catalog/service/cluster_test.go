@@ -1,0 +1,278 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/value"
+	"github.com/shardstat/shardstat/internal/vfs"
+)
+
+const (
+	testTable       = "requests"
+	testRepairDelay = 2 * time.Second
+)
+
+var healthyNetwork = simnet.Faults{MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond}
+
+type testCoordinator struct {
+	*Service // nil while stopped
+	name     string
+	fs       *vfs.Memory
+	state    *kv.Memory
+}
+
+// testWorker is a catalog.Storage whose extents are batch counts.
+type testWorker struct {
+	cluster *testCluster
+	name    string
+	client  *catalog.Client
+	session *catalog.Session
+	stop    func() error
+
+	// These fields are guarded by cluster.mutex.
+	batchCounts map[snapshot.ExtentID]snapshot.Sequence
+	isRunning   bool
+	health      catalog.Health
+}
+
+type testCluster struct {
+	t            *testing.T
+	network      *simnet.Network
+	peers        []rpc.Peer
+	coordinators []*testCoordinator
+	workers      []*testWorker
+	table        schema.TableID
+
+	mutex sync.Mutex
+	// retained is the committed length of each extent whose last copy must never be deleted.
+	retained map[snapshot.ExtentID]snapshot.Sequence
+}
+
+// runCluster runs test in a bubble, on three coordinators with one table and registered workers.
+func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &testCluster{t: t, network: simnet.New(seed), retained: map[snapshot.ExtentID]snapshot.Sequence{}}
+		defer c.close()
+		c.network.SetFaults(healthyNetwork)
+		for index := range 3 {
+			name := fmt.Sprint("c", index)
+			c.peers = append(c.peers, rpc.Peer{Name: name, Address: name + ":7000"})
+			c.coordinators = append(c.coordinators, &testCoordinator{name: name, fs: vfs.NewMemory(), state: new(kv.Memory)})
+		}
+		for _, coordinator := range c.coordinators {
+			c.startCoordinator(coordinator)
+		}
+		require.NoError(t, consensus.Initialize(t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.peers))
+		table, err := c.coordinators[0].CreateTable(t.Context(), testTable, []schema.Column{{Name: "ts", Type: value.Timestamp}}, false)
+		require.NoError(t, err)
+		c.table = table.Schema.ID
+		for range workerCount {
+			c.addWorker().start()
+		}
+		test(c)
+	})
+}
+
+func (c *testCluster) close() {
+	for _, worker := range c.workers {
+		assert.NoError(c.t, worker.stop())
+	}
+	for _, coordinator := range c.coordinators {
+		c.stopCoordinator(coordinator)
+	}
+	c.network.Close()
+}
+
+func (c *testCluster) startCoordinator(coordinator *testCoordinator) {
+	mux := new(rpc.Mux)
+	service, err := Open(Config{RepairDelay: testRepairDelay, Consensus: consensus.Config{
+		Name: coordinator.name, Members: c.peers, Transport: c.network.Listen(coordinator.name, mux),
+		FS: coordinator.fs, Directory: "/data", State: coordinator.state, CheckpointEntries: 16, RetainedEntries: 16,
+	}})
+	require.NoError(c.t, err)
+	service.Register(mux)
+	coordinator.Service = service
+}
+
+func (c *testCluster) stopCoordinator(coordinator *testCoordinator) {
+	if coordinator.Service != nil {
+		c.network.Crash(coordinator.name)
+		require.NoError(c.t, coordinator.Close())
+		coordinator.Service = nil
+	}
+}
+
+// waitUntil polls condition in simulated time, and returns how long that took.
+func (c *testCluster) waitUntil(description string, condition func() bool) time.Duration {
+	c.t.Helper()
+	start := time.Now()
+	for !condition() {
+		require.Less(c.t, time.Since(start), 2*time.Minute, "timeout: %s", description)
+		time.Sleep(100 * time.Millisecond)
+	}
+	return time.Since(start)
+}
+
+func (c *testCluster) findCoordinator(role consensus.Role) (found *testCoordinator) {
+	c.waitUntil("a coordinator is "+string(role), func() bool {
+		for _, coordinator := range c.coordinators {
+			if coordinator.Service != nil && coordinator.GetConsensusStatus().Role == role {
+				found = coordinator
+			}
+		}
+		return found != nil
+	})
+	return found
+}
+
+func (c *testCluster) getStatus() *catalog.Status {
+	status, err := c.findCoordinator(consensus.Follower).GetStatus(c.t.Context())
+	require.NoError(c.t, err)
+	return status
+}
+
+func (c *testCluster) acquireView(coordinator *testCoordinator, id snapshot.ID) *View {
+	view, err := coordinator.AcquireView(c.t.Context(), testTable, id)
+	require.NoError(c.t, err)
+	return view
+}
+
+// listHolders returns the names of the workers whose disks hold at least batchCount batches of extent.
+func (c *testCluster) listHolders(extent snapshot.ExtentID, batchCount snapshot.Sequence) (names []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, worker := range c.workers {
+		if worker.batchCounts[extent] >= batchCount {
+			names = append(names, worker.name)
+		}
+	}
+	return names
+}
+
+func (c *testCluster) waitForHolders(extent snapshot.ExtentID, expected ...string) {
+	c.t.Helper()
+	c.waitUntil(fmt.Sprintf("extent %d is on %v", extent, expected), func() bool { return slices.Equal(c.listHolders(extent, 1), expected) })
+}
+
+func (c *testCluster) update(change func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	change()
+}
+
+func (c *testCluster) addWorker() *testWorker {
+	worker := &testWorker{cluster: c, name: fmt.Sprint("w", len(c.workers)), batchCounts: map[snapshot.ExtentID]snapshot.Sequence{}}
+	c.update(func() { c.workers = append(c.workers, worker) })
+	return worker
+}
+
+func (w *testWorker) start() {
+	c := w.cluster
+	w.client = catalog.NewClient(c.network.Listen(w.name, new(rpc.Mux)), c.peers)
+	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.name + ":7000"}}, w)
+	require.NoError(c.t, err)
+	w.session = session
+	c.update(func() { w.isRunning = true })
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error, 1)
+	go func() { result <- session.Run(ctx) }()
+	w.stop = sync.OnceValue(func() error {
+		c.update(func() { w.isRunning = false })
+		cancel()
+		return <-result
+	})
+}
+
+func (w *testWorker) openExtent(options catalog.ExtentOptions) *catalog.OpenReply {
+	options.Table, options.Shard = w.cluster.table, w.name
+	opened, err := w.session.OpenExtent(w.cluster.t.Context(), options)
+	require.NoError(w.cluster.t, err)
+	return opened
+}
+
+// appendBatch writes one batch with the current time to both replicas, and commits it.
+func (w *testWorker) appendBatch(opened *catalog.OpenReply, sequence snapshot.Sequence, batch catalog.BatchSummary) *catalog.CommitReply {
+	c, now := w.cluster, time.Now().UnixMicro()
+	c.update(func() {
+		for _, replica := range opened.Replicas {
+			c.findWorker(replica.Peer).batchCounts[opened.Extent] = sequence + 1
+		}
+	})
+	reply, err := w.session.Commit(c.t.Context(), &catalog.Group{Extent: opened.Extent, Start: sequence, Batches: []catalog.BatchSummary{batch}, MinTime: now, MaxTime: now})
+	require.NoError(c.t, err)
+	if reply.Status == catalog.Committed {
+		c.update(func() { c.retained[opened.Extent] = sequence + 1 })
+	}
+	return reply
+}
+
+// writeExtent commits one record to a new extent.
+func (w *testWorker) writeExtent() *catalog.OpenReply {
+	opened := w.openExtent(catalog.ExtentOptions{})
+	require.Equal(w.cluster.t, catalog.Committed, w.appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1}).Status)
+	return opened
+}
+
+func (c *testCluster) findWorker(peer rpc.Peer) *testWorker {
+	return c.workers[slices.IndexFunc(c.workers, func(worker *testWorker) bool { return worker.name == peer.Name })]
+}
+
+func (w *testWorker) ListExtents() (extents []snapshot.ExtentID) {
+	w.cluster.update(func() { extents = slices.Sorted(maps.Keys(w.batchCounts)) })
+	return extents
+}
+
+func (w *testWorker) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
+	if !slices.Contains(w.cluster.listHolders(extent, batchCount), w.name) {
+		return errors.New("the copy is incomplete")
+	}
+	return nil
+}
+
+func (w *testWorker) FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []rpc.Peer) error {
+	if !sleep(ctx, 300*time.Millisecond) {
+		return ctx.Err()
+	}
+	w.cluster.update(func() {
+		for _, peer := range sources {
+			if source := w.cluster.findWorker(peer); source.isRunning && source.batchCounts[extent] >= batchCount {
+				w.batchCounts[extent] = batchCount
+			}
+		}
+	})
+	return w.SealExtent(extent, batchCount)
+}
+
+func (w *testWorker) DeleteExtent(extent snapshot.ExtentID) error {
+	c := w.cluster
+	var batchCount snapshot.Sequence
+	c.update(func() {
+		batchCount = c.retained[extent]
+		delete(w.batchCounts, extent)
+	})
+	assert.NotEmpty(c.t, c.listHolders(extent, batchCount), "%s deleted the last copy of extent %d", w.name, extent)
+	return nil
+}
+
+func (w *testWorker) GetHealth() (health catalog.Health) {
+	w.cluster.update(func() { health = w.health })
+	return health
+}

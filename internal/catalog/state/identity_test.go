@@ -1,0 +1,133 @@
+package state
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+func newLoadIdentity(t testing.TB, id string, startOffset, endOffset uint64) catalog.Identity {
+	identity, err := catalog.NewLoadIdentity(catalog.LoadRange{
+		ID: id, Name: "/logs/" + id,
+		StartOffset: startOffset, StartDigest: fmt.Sprintf("%08d", startOffset),
+		EndOffset: endOffset, EndDigest: fmt.Sprintf("%08d and more", endOffset),
+	})
+	require.NoError(t, err)
+	return identity
+}
+
+// writeIdentities commits one group to a new extent, checks that CheckBatches predicted
+// the verdicts, and returns their outcomes.
+func (f *fixture) writeIdentities(identities ...catalog.Identity) (outcomes []catalog.Outcome) {
+	var batches []catalog.BatchSummary
+	for _, identity := range identities {
+		batches = append(batches, catalog.BatchSummary{Identity: identity, RecordCount: 10})
+	}
+	predicted := CheckBatches(f.store, f.table, batches, f.now)
+	actual := f.commit(f.openExtent(0).Extent, 0, batches...).Verdicts
+	if actual == nil {
+		actual = make([]catalog.Verdict, len(batches))
+	}
+	require.Equal(f.t, actual, predicted)
+	for _, verdict := range actual {
+		outcomes = append(outcomes, verdict.Outcome)
+	}
+	return outcomes
+}
+
+func TestIdentities(t *testing.T) {
+	key := func(name string, content byte) catalog.Identity {
+		return catalog.NewKeyIdentity(name, [16]byte{content})
+	}
+	producer := func(sequence uint64, content byte) catalog.Identity {
+		return catalog.NewProducerIdentity("shipper", sequence, [16]byte{content})
+	}
+	load := func(startOffset, endOffset uint64) catalog.Identity {
+		return newLoadIdentity(t, "file", startOffset, endOffset)
+	}
+	diverged := load(10, 20)
+	diverged.Load.StartDigest = "other"
+	content := catalog.NewContentIdentity([16]byte{1})
+	type (
+		group    = []catalog.Identity
+		outcomes = []catalog.Outcome
+	)
+	for name, test := range map[string]struct {
+		earlier, last group
+		expected      outcomes
+	}{
+		"equal records under two keys": {group{key("a", 1)}, group{key("b", 1)}, outcomes{catalog.New}},
+		"key again":                    {group{key("a", 1)}, group{key("b", 1), key("a", 1)}, outcomes{catalog.New, catalog.Duplicate}},
+		"key with other records":       {group{key("a", 1)}, group{key("a", 2)}, outcomes{catalog.Conflict}},
+		"key twice in a group":         {nil, group{key("a", 1), key("a", 2)}, outcomes{catalog.New, catalog.Deferred}},
+		"content again":                {group{content}, group{content}, outcomes{catalog.Duplicate}},
+		"no identity":                  {group{{}}, group{{}, {}}, outcomes{catalog.New, catalog.New}},
+		"key named like a producer":    {group{key("shipper", 1)}, group{producer(0, 2)}, outcomes{catalog.New}},
+		"producer in order":            {group{producer(0, 1)}, group{producer(1, 1), producer(2, 1)}, outcomes{catalog.New, catalog.New}},
+		"producer gap":                 {group{producer(1, 1)}, group{producer(3, 1)}, outcomes{catalog.Gap}},
+		"producer starts late":         {nil, group{producer(2, 1)}, outcomes{catalog.Gap}},
+		"producer 1 overtakes 0":       {group{producer(1, 1)}, group{producer(0, 1), producer(0, 1)}, outcomes{catalog.New, catalog.Deferred}},
+		"producer retry":               {group{producer(0, 1), producer(1, 2)}, group{producer(0, 1)}, outcomes{catalog.Duplicate}},
+		"producer restarts numbering":  {group{producer(0, 1), producer(1, 2)}, group{producer(0, 3)}, outcomes{catalog.Conflict}},
+		"load continues":               {group{load(0, 10)}, group{load(10, 20), load(20, 30)}, outcomes{catalog.New, catalog.New}},
+		"load retry":                   {group{load(0, 10)}, group{load(0, 10)}, outcomes{catalog.Duplicate}},
+		"load overlaps":                {group{load(0, 10)}, group{load(0, 15)}, outcomes{catalog.Conflict}},
+		"load skips":                   {nil, group{load(10, 20)}, outcomes{catalog.Conflict}},
+		"load of another file":         {group{load(0, 10)}, group{diverged}, outcomes{catalog.Conflict}},
+		"two loaders in a group":       {nil, group{load(0, 10), load(0, 15)}, outcomes{catalog.New, catalog.Deferred}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2, nil)
+			for _, identity := range test.earlier {
+				require.Equal(t, outcomes{catalog.New}, f.writeIdentities(identity))
+			}
+			f.restart(t)
+			require.Equal(t, test.expected, f.writeIdentities(test.last...))
+		})
+	}
+}
+
+func TestRejectedGroupSealsItsExtentAndStoresNoKey(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	first := catalog.BatchSummary{Identity: catalog.NewKeyIdentity("first", [16]byte{}), RecordCount: 7}
+	second := catalog.BatchSummary{Identity: catalog.NewKeyIdentity("second", [16]byte{})}
+	extent := f.openExtent(0).Extent
+	f.commit(extent, 0, first)
+
+	reply := f.commit(extent, 1, second, first)
+	require.Equal(t, catalog.Rejected, reply.Status)
+	require.Equal(t, catalog.Verdict{Outcome: catalog.Duplicate, Original: catalog.BatchID{Extent: extent}, RecordCount: 7}, reply.Verdicts[1])
+	require.Equal(t, catalog.Sealed, f.commit(extent, 1, second).Status)
+	require.Equal(t, []snapshot.Sequence{1}, run[[]snapshot.Sequence](f, &SealExtents{Extents: []snapshot.ExtentID{extent}}))
+	require.Equal(t, []catalog.Outcome{catalog.New}, f.writeIdentities(second.Identity))
+}
+
+func TestKeysAreScopedToTheirTable(t *testing.T) {
+	f, key := newFixture(t, 2, nil), catalog.NewKeyIdentity("a", [16]byte{})
+	f.writeIdentities(key)
+	f.table = run[*catalog.Table](f, &CreateTable{Name: "other", Columns: testColumns}).Schema.ID
+	require.Equal(t, []catalog.Outcome{catalog.New}, f.writeIdentities(key))
+}
+
+func TestKeysExpireButProducersDoNot(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	key, producer := catalog.NewKeyIdentity("a", [16]byte{}), catalog.NewProducerIdentity("shipper", 0, [16]byte{})
+	f.writeIdentities(key, producer)
+	f.now = f.now.Add(catalog.KeyLifetime)
+	run[any](f, &Sweep{})
+	require.Zero(t, countKeys(f.store, identityPrefix))
+	require.Equal(t, []catalog.Outcome{catalog.New, catalog.Duplicate}, f.writeIdentities(key, producer))
+}
+
+func TestListLoadsByPrefix(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	f.writeIdentities(newLoadIdentity(t, "ab", 0, 10), newLoadIdentity(t, "ab", 10, 25), newLoadIdentity(t, "abc", 0, 5), newLoadIdentity(t, "b", 0, 5))
+	require.Equal(t, catalog.Retraction{BatchCount: 1, RecordCount: 10}, run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "abc"}))
+	loads, err := f.machine.ListLoads(f.store, testTable, "a")
+	require.NoError(t, err)
+	require.Equal(t, []catalog.Load{{ID: "ab", Name: "/logs/ab", Offset: 25, Digest: "00000025 and more", RecordCount: 20}}, loads)
+}
