@@ -51,7 +51,9 @@ type fetch struct {
 	delay     time.Duration
 	notBefore time.Time
 	cancel    context.CancelFunc
-	result    chan error
+	// err is set when done is closed.
+	done chan struct{}
+	err  error
 }
 
 func newReconciler(session *Session) *reconciler {
@@ -86,13 +88,13 @@ func (r *reconciler) run(ctx context.Context) error {
 	for {
 		r.synchronize(ctx)
 		r.maybeStartFetch(ctx)
-		var fetchResult chan error
+		var fetchDone chan struct{}
 		if r.running != nil {
-			fetchResult = r.running.result
+			fetchDone = r.running.done
 		}
 		select {
-		case err := <-fetchResult:
-			r.finishFetch(err)
+		case <-fetchDone:
+			r.finishFetch()
 		case <-r.wakeups:
 		case <-fullListTicker.C:
 			r.needsFullList = true
@@ -194,20 +196,21 @@ func (r *reconciler) maybeStartFetch(ctx context.Context) {
 	if index < 0 {
 		return
 	}
-	r.running = r.queue[index]
-	r.queue = slices.Delete(r.queue, index, index+1)
-	ctx, r.running.cancel = context.WithCancel(ctx)
-	r.running.result = make(chan error, 1)
-	go func(assignment Assignment, result chan<- error) {
-		result <- r.session.storage.FetchExtent(ctx, assignment.Extent, assignment.BatchCount, assignment.Sources)
-	}(r.running.Assignment, r.running.result)
+	started, assignment := r.queue[index], r.queue[index].Assignment
+	r.running, r.queue = started, slices.Delete(r.queue, index, index+1)
+	ctx, started.cancel = context.WithCancel(ctx)
+	started.done = make(chan struct{})
+	go func() {
+		defer close(started.done)
+		started.err = r.session.storage.FetchExtent(ctx, assignment.Extent, assignment.BatchCount, assignment.Sources)
+	}()
 }
 
-func (r *reconciler) finishFetch(err error) {
+func (r *reconciler) finishFetch() {
 	finished := r.running
 	finished.cancel()
 	r.running = nil
-	if err == nil {
+	if finished.err == nil {
 		r.reports = append(r.reports, CopyReport{Extent: finished.Extent, IsComplete: true, Generation: finished.Generation})
 		return
 	}
@@ -219,7 +222,7 @@ func (r *reconciler) finishFetch(err error) {
 func (r *reconciler) stopRunningFetch() {
 	if r.running != nil {
 		r.running.cancel()
-		<-r.running.result
+		<-r.running.done
 		r.running = nil
 	}
 }

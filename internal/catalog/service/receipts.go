@@ -69,7 +69,10 @@ func (s *Service) runReceiptWriter(ctx context.Context) {
 		case <-ctx.Done():
 			isRunning = false
 		}
-		for (!isRunning || s.receipts.isOverdue()) && s.maybeWriteReceipts() {
+		for !isRunning || s.receipts.isOverdue() {
+			if !s.maybeWriteReceipts() {
+				break
+			}
 		}
 	}
 }
@@ -84,7 +87,7 @@ func (s *Service) maybeWriteReceipts() bool {
 	defer cancel()
 	_, err := proposeOnce[any](ctx, s, 0, &state.StoreReceipts{Receipts: receipts})
 	if err != nil {
-		s.receipts.add(receipts...)
+		s.receipts.add(receipts...) // This also schedules the retry.
 	}
 	return err == nil
 }

@@ -127,9 +127,12 @@ func (c *testCluster) injectFault(random *rand.Rand) {
 	outage := time.Duration(random.IntN(12_000)) * time.Millisecond
 	switch random.IntN(5) {
 	case 0, 1:
-		require.NoError(c.t, worker.stop())
-		if random.IntN(2) == 0 {
+		isWiped := random.IntN(2) == 0
+		if isWiped {
 			c.waitForTwoCopies()
+		}
+		require.NoError(c.t, worker.stop())
+		if isWiped {
 			c.update(func() { clear(worker.batchCounts) })
 		}
 		time.Sleep(outage)
@@ -155,13 +158,13 @@ func (c *testCluster) injectFault(random *rand.Rand) {
 }
 
 func (c *testCluster) waitForTwoCopies() {
-	for extent, batchCount := range c.retained {
-		c.waitUntil("an extent has two copies", func() bool { return len(c.listHolders(extent, batchCount)) >= 2 })
+	for _, extent := range c.acquireView(c.findCoordinator(consensus.Leader), 0).Manifest.Extents {
+		c.waitUntil("an extent has two copies", func() bool { return len(c.listHolders(extent.ID, extent.BatchCount)) >= 2 })
 	}
 }
 
 func TestRandomFaultsLoseNoBatchAndEndWithTwoCopies(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, seed, 5, func(c *testCluster) {

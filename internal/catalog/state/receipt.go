@@ -28,7 +28,7 @@ type StoreReceipts struct {
 	Receipts []Receipt `cbor:"1,keyasint"`
 }
 
-func (c *StoreReceipts) apply(tx *transaction) (any, error) {
+func (c *StoreReceipts) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
 	tx.storeReceipts(c.Receipts)
 	return nil, nil
 }
