@@ -94,6 +94,7 @@ func IsPermanent(err error) bool {
 
 // Stats describes the work below one node.
 type Stats struct {
+	_ struct{} `cbor:",toarray"`
 	// Bytes counts each byte sent between the nodes once.
 	Bytes uint64
 	// MaxNodeBytes is the most that one node has sent plus received for the whole query.
@@ -106,7 +107,8 @@ type Stats struct {
 	SlowestDuration time.Duration
 }
 
-func (s *Stats) add(other Stats) {
+// Add includes other, which describes different calls.
+func (s *Stats) Add(other Stats) {
 	s.Bytes += other.Bytes
 	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
 	s.HedgeCount += other.HedgeCount

@@ -185,7 +185,7 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) error {
 		if result.call.request.role == roleLeaf {
 			result.reply.stats.SlowestWorker, result.reply.stats.SlowestDuration = result.call.worker, result.elapsed
 		}
-		g.stats.add(result.reply.stats)
+		g.stats.Add(result.reply.stats)
 	}
 	switch {
 	case child.isDone || current.hasFailed:

@@ -66,21 +66,6 @@ type reply struct {
 	partial []byte
 }
 
-func writeList[T ~uint32 | ~uint64](writer *wire.Writer, numbers []T) {
-	writer.PutCount(len(numbers))
-	for _, number := range numbers {
-		writer.PutUint(uint64(number))
-	}
-}
-
-func readList[T ~uint32 | ~uint64](reader *wire.Reader) []T {
-	numbers := make([]T, reader.ReadCount())
-	for index := range numbers {
-		numbers[index] = T(reader.ReadUint())
-	}
-	return numbers
-}
-
 // encode omits what a leaf must not know, its record counts, and what it does not need.
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.tasks))}
@@ -94,7 +79,7 @@ func (r *request) encode() []byte {
 		writer.PutString(r.sender.Address)
 		writer.PutUint(uint64(r.directory))
 		writer.PutUint(uint64(r.timeout))
-		writeList(writer, r.avoided)
+		wire.PutList(writer, r.avoided)
 		writer.PutBool(r.isNarrow)
 		writer.PutCount(r.column)
 		writer.PutCount(r.pieceCount)
@@ -113,7 +98,7 @@ func (r *request) encode() []byte {
 			}
 			if r.role != roleLeaf {
 				writer.PutUint(part.RecordCount)
-				writeList(writer, part.Replicas)
+				wire.PutList(writer, part.Replicas)
 			}
 		}
 	}
@@ -130,7 +115,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.sender = rpc.Peer{Name: string(reader.ReadBytes()), Address: string(reader.ReadBytes())}
 		r.directory = uint32(reader.ReadUint())
 		r.timeout = time.Duration(reader.ReadUint())
-		r.avoided = readList[snapshot.WorkerID](reader)
+		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
 		r.isNarrow = reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
 	}
@@ -149,7 +134,7 @@ func readParts(reader *wire.Reader, recipient role) []Part {
 			part.Spans[spanIndex] = snapshot.Span{Start: snapshot.Sequence(reader.ReadUint()), End: snapshot.Sequence(reader.ReadUint())}
 		}
 		if recipient != roleLeaf {
-			part.RecordCount, part.Replicas = reader.ReadUint(), readList[snapshot.WorkerID](reader)
+			part.RecordCount, part.Replicas = reader.ReadUint(), wire.ReadList[snapshot.WorkerID](reader)
 		}
 		parts[index] = part
 	}
@@ -160,11 +145,11 @@ func (r *reply) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 48+len(r.partial))}
 	writer.PutUint(r.coverage.recordCount)
 	writer.PutUint(uint64(r.coverage.digest))
-	writeList(writer, r.missing)
+	wire.PutList(writer, r.missing)
 	writer.PutUint(r.stats.Bytes)
 	writer.PutUint(r.stats.MaxNodeBytes)
 	writer.PutUint(r.stats.HedgeCount)
-	writeList(writer, r.stats.Suspects)
+	wire.PutList(writer, r.stats.Suspects)
 	writer.PutUint(uint64(r.stats.SlowestWorker))
 	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
 	writer.PutBytes(r.partial)
@@ -175,12 +160,12 @@ func decodeReply(encoded []byte) (*reply, error) {
 	reader := wire.NewReader(encoded)
 	r := &reply{
 		coverage: coverage{recordCount: reader.ReadUint(), digest: uint32(reader.ReadUint())},
-		missing:  readList[snapshot.ExtentID](reader),
+		missing:  wire.ReadList[snapshot.ExtentID](reader),
 		stats: Stats{
 			Bytes:           reader.ReadUint(),
 			MaxNodeBytes:    reader.ReadUint(),
 			HedgeCount:      reader.ReadUint(),
-			Suspects:        readList[snapshot.WorkerID](reader),
+			Suspects:        wire.ReadList[snapshot.WorkerID](reader),
 			SlowestWorker:   snapshot.WorkerID(reader.ReadUint()),
 			SlowestDuration: time.Duration(reader.ReadUint()) * time.Microsecond,
 		},

@@ -75,7 +75,7 @@ func (r *Root) runRound(ctx context.Context, parts []Part, operations [][]byte, 
 		p := r.node.newParent(r.session, r.directory, shared)
 		p.deadline = r.deadline
 		gathered, err := p.gather(ctx, plan(p, tasks))
-		stats.add(gathered.stats)
+		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)
 		if r.learn(gathered.stats.Suspects, err) && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
 			continue

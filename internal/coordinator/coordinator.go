@@ -8,8 +8,8 @@ import (
 	"log/slog"
 
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/dispatch"
 	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/pending/dispatch"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -41,7 +41,7 @@ func Start(config Config) (*Coordinator, error) {
 	catalogService.Register(config.Mux)
 	return &Coordinator{
 		catalog:    catalogService,
-		dispatcher: dispatch.New(dispatch.Config{Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, Seed: config.Seed}),
+		dispatcher: dispatch.New(dispatch.Config{Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster}),
 		onQuery:    config.OnQuery,
 		logger:     cmp.Or(config.Catalog.Consensus.Logger, slog.New(slog.DiscardHandler)),
 	}, nil
@@ -60,6 +60,5 @@ func (c *Coordinator) CheckReady() error {
 
 // Close stops the coordinator.
 func (c *Coordinator) Close() error {
-	c.dispatcher.Close()
 	return c.catalog.Close()
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/auth"
 	"github.com/shardstat/shardstat/internal/calendar"
+	"github.com/shardstat/shardstat/internal/dispatch"
 	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/pending/dispatch"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/snapshot"

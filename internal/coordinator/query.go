@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/dispatch"
 	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/pending/dispatch"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/sql"
 )
@@ -81,7 +81,20 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, query *bou
 	if query.Query == nil {
 		return result, nil
 	}
-	answer, err := c.dispatcher.Run(ctx, dispatch.Request{Query: query.Query, Manifest: query.view.Manifest, NoCache: request.NoCache, Method: request.Method})
+	answer, err := c.dispatcher.Run(ctx, dispatch.Request{
+		Query: query.Query, Manifest: query.view.Manifest, NoCache: request.NoCache, Method: request.Method,
+		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) {
+			view, err := c.catalog.AcquireView(ctx, query.view.Table.Schema.Name, query.view.Snapshot.ID)
+			if err != nil {
+				return nil, err
+			}
+			defer view.Release()
+			if view.Table.Schema.ID != query.Query.Table {
+				return nil, errcode.New(errcode.NotFound, "table %q was dropped", view.Table.Schema.Name)
+			}
+			return view.Manifest, nil
+		},
+	})
 	if err != nil {
 		return nil, err
 	}

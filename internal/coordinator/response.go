@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/pending/dispatch"
+	"github.com/shardstat/shardstat/internal/dispatch"
 	"github.com/shardstat/shardstat/internal/plan"
 )
 
@@ -57,7 +57,7 @@ func formatStats(stats *dispatch.Stats, elapsed time.Duration) client.QueryStats
 	formatted := client.QueryStats{
 		NetworkBytes: stats.NetworkBytes, CoordinatorBytes: stats.CoordinatorBytes, MaxNodeBytes: stats.MaxNodeBytes,
 		RawBytes: stats.RawBytes, SnapshotRecords: stats.SnapshotRecords,
-		Rounds: len(stats.Rounds), ElapsedMS: toMilliseconds(elapsed), Cached: stats.Cached,
+		Rounds: stats.RoundCount, ElapsedMS: toMilliseconds(elapsed), Cached: stats.Cached,
 	}
 	for _, round := range stats.Rounds {
 		formatted.RoundDetails = append(formatted.RoundDetails, client.RoundDetails{

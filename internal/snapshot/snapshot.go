@@ -2,6 +2,8 @@
 // that fixes what one query reads.
 package snapshot
 
+import "slices"
+
 // ID identifies a snapshot. IDs increase and are never reused.
 type ID uint64
 
@@ -45,20 +47,25 @@ type Extent struct {
 	MinTime, MaxTime int64
 }
 
+// ListLiveSpans returns the first batchCount batches without the retracted ones.
+func ListLiveSpans(batchCount Sequence, retracted []Span) []Span {
+	var spans []Span
+	start := Sequence(0)
+	for _, gap := range append(slices.Clip(retracted), Span{Start: batchCount}) {
+		if start < gap.Start {
+			spans = append(spans, Span{Start: start, End: gap.Start})
+		}
+		start = gap.End
+	}
+	return spans
+}
+
 // ListRanges returns the committed batches that are not retracted.
 func (e *Extent) ListRanges() []BatchRange {
 	var ranges []BatchRange
-	start := Sequence(0)
-	appendUpTo := func(end Sequence) {
-		if start < end {
-			ranges = append(ranges, BatchRange{Extent: e.ID, Span: Span{Start: start, End: end}})
-		}
+	for _, span := range ListLiveSpans(e.BatchCount, e.Retracted) {
+		ranges = append(ranges, BatchRange{Extent: e.ID, Span: span})
 	}
-	for _, retracted := range e.Retracted {
-		appendUpTo(retracted.Start)
-		start = retracted.End
-	}
-	appendUpTo(e.BatchCount)
 	return ranges
 }
 

@@ -12,7 +12,7 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	var encoder bucketEncoder
 	// The last bucket is incomplete, because the next chunk may continue it.
 	var buckets []bucket
-	source.ScanEntries(ranges, head.residual+1, func(entries []Entry) {
+	source.ScanBounds(ranges, head.residual+1, func(entries []Entry) {
 		buckets = appendBucketMaxima(buckets, entries, o.BucketBits, head.residual)
 		if completeCount := len(buckets) - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
 			encoder.add(buckets[:completeCount])

@@ -107,6 +107,10 @@ func (s *memorySource) ScanEntries(ranges []keyhash.Range, minWeight uint64, vis
 	}
 }
 
+func (s *memorySource) ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func([]Entry)) {
+	s.ScanEntries(ranges, minWeight, visit)
+}
+
 // memoryCluster routes each round through a random tree or grid.
 type memoryCluster struct {
 	t       *testing.T

@@ -20,6 +20,9 @@ type Source interface {
 	// Weight is at least minWeight: each key once, in ascending hash order, in
 	// chunks that are valid only during the call. ranges is ascending and disjoint.
 	ScanEntries(ranges []keyhash.Range, minWeight uint64, visit func([]Entry))
+	// ScanBounds is ScanEntries for a caller that reads only Hash and Weight. Keys
+	// with equal hashes may share one entry whose Weight bounds each, which spares comparing them.
+	ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func([]Entry))
 	// AppendKey appends the value.Key of entry to buffer.
 	AppendKey(buffer []byte, entry Entry) []byte
 	// GetTotal returns the exact total of entry.

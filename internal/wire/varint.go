@@ -111,3 +111,20 @@ func (r *Reader) Finish() error {
 
 // HasMore reports whether any byte is left to read.
 func (r *Reader) HasMore() bool { return len(r.remaining) > 0 }
+
+// PutList appends a count and that many unsigned varints.
+func PutList[T ~uint32 | ~uint64](writer *Writer, numbers []T) {
+	writer.PutCount(len(numbers))
+	for _, number := range numbers {
+		writer.PutUint(uint64(number))
+	}
+}
+
+// ReadList reads what PutList wrote.
+func ReadList[T ~uint32 | ~uint64](reader *Reader) []T {
+	numbers := make([]T, reader.ReadCount())
+	for index := range numbers {
+		numbers[index] = T(reader.ReadUint())
+	}
+	return numbers
+}

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/keyhash"
-	"github.com/shardstat/shardstat/internal/pending/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/shardlog"
 	"github.com/shardstat/shardstat/internal/store"

@@ -1,0 +1,107 @@
+// Package dispatch is a coordinator's side of a query: it admits the query, hands
+// it to a driver, replaces a driver that fails, and waits for missing data.
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/driver"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+const (
+	// MaxRunningQueries bounds one coordinator's queries on the workers, and with it their memory.
+	MaxRunningQueries = 8
+	// MaxQueuedQueries is the number that may wait beyond those; more are errcode.Overloaded.
+	MaxQueuedQueries = 256
+)
+
+// Config configures a Dispatcher.
+type Config struct {
+	Transport rpc.Transport
+	GetRoster func() *snapshot.Roster
+}
+
+// Dispatcher runs queries. It is safe for concurrent use.
+type Dispatcher struct {
+	config        Config
+	running       *semaphore.Weighted
+	admittedCount atomic.Int64
+	drivers       driverTable
+	suspects      suspectList
+}
+
+// New returns a Dispatcher.
+func New(config Config) *Dispatcher {
+	return &Dispatcher{config: config, running: semaphore.NewWeighted(MaxRunningQueries)}
+}
+
+// Request is a query on a snapshot.
+type Request struct {
+	Query    *plan.Query
+	Manifest *snapshot.Manifest
+	// RefreshManifest, if set, returns the same snapshot with the current replicas.
+	RefreshManifest func(context.Context) (*snapshot.Manifest, error)
+	// NoCache ignores what earlier queries have left on the driver.
+	NoCache bool
+	// Method is a driver.Method.
+	Method string
+}
+
+// Result is an exact answer.
+type Result struct {
+	Rows  [][]value.Value
+	Stats Stats
+}
+
+// Stats describes a query's cost, over all its attempts.
+type Stats struct {
+	NetworkBytes, CoordinatorBytes, MaxNodeBytes uint64
+	RawBytes, SnapshotRecords                    uint64
+	Cached                                       bool
+	// Rounds details at most the first 80 of RoundCount rounds.
+	RoundCount int
+	Rounds     []driver.RoundStats
+}
+
+// Run returns the answer. While data is missing it tries again until the deadline
+// of ctx, and then fails with errcode.ShardUnavailable.
+func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) {
+	methods := []driver.Method{driver.MethodShuffle, driver.MethodTPUT, driver.MethodBisection}
+	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {
+		return nil, errcode.New(errcode.InvalidInput, "method %q is not one of %q", request.Method, methods)
+	}
+	defer d.admittedCount.Add(-1)
+	if d.admittedCount.Add(1) > MaxRunningQueries+MaxQueuedQueries {
+		return nil, errcode.New(errcode.Overloaded, "%d queries are running and %d are waiting", MaxRunningQueries, MaxQueuedQueries)
+	}
+	q := newQuery(d, request)
+	ctx = rpc.WithMeter(ctx, &q.meter)
+	const firstRetryDelay, maxRetryDelay = 10 * time.Millisecond, time.Second
+	for retryDelay := firstRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
+		reply, err := q.runAdmitted(ctx)
+		if reply != nil || err != nil {
+			return q.finish(ctx, reply, err)
+		}
+		select {
+		case <-ctx.Done():
+			return q.finish(ctx, nil, ctx.Err())
+		case <-time.After(retryDelay):
+		}
+		if request.RefreshManifest != nil {
+			// Without the catalog, the known replicas are still worth another try.
+			if manifest, err := request.RefreshManifest(ctx); err == nil {
+				q.request.Manifest = manifest
+			}
+		}
+	}
+}

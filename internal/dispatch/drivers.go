@@ -1,0 +1,108 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/collective"
+	"github.com/shardstat/shardstat/internal/driver"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// driverCount is the number of workers that drive queries while all is well. Few
+// drivers keep their connections warm and their views recent; several share the load.
+const driverCount = 4
+
+// chooseDriver returns the index-th driver, or the next worker that is not avoided.
+// The drivers lie in different grid rows and columns, so their trees share no aggregator.
+func chooseDriver(workerCount int, avoided []snapshot.WorkerID, index uint64) snapshot.WorkerID {
+	position := int(index % driverCount)
+	first := position*workerCount/driverCount + int(index/driverCount)
+	if workerCount > driverCount*driverCount {
+		first += position
+	}
+	for offset := range workerCount {
+		worker := snapshot.WorkerID((first + offset) % workerCount)
+		if _, isAvoided := slices.BinarySearch(avoided, worker); !isAvoided {
+			return worker
+		}
+	}
+	return snapshot.WorkerID(first % workerCount)
+}
+
+// driverTable remembers what each driver has received, so that requests carry only changes.
+type driverTable struct {
+	mu sync.Mutex
+	// directory belongs to roster.
+	roster    *snapshot.Roster
+	directory *collective.Directory
+	// known is ordered by last use.
+	known []driverState
+}
+
+// maxKnownStates bounds the old manifests that the table keeps alive.
+const maxKnownStates = 64
+
+// driverState is what one driver has of one table.
+type driverState struct {
+	worker          snapshot.WorkerID
+	table           schema.TableID
+	extents         []*snapshot.Extent
+	viewDigest      uint64
+	directoryDigest uint32
+}
+
+// run calls the driver, and repeats the call in full if the driver has lost its state.
+func (t *driverTable) run(ctx context.Context, transport rpc.Transport, roster *snapshot.Roster, worker snapshot.WorkerID,
+	request driver.Request, manifest *snapshot.Manifest,
+) (*driver.Reply, error) {
+	blank := driverState{worker: worker, table: request.Query.Table}
+	directory, known := t.find(roster, blank)
+	for _, base := range []driverState{known, blank} {
+		request.View, request.DirectoryDigest = driver.NewViewDelta(base.extents, base.viewDigest, manifest.Extents), directory.Digest
+		if base.directoryDigest != directory.Digest {
+			request.Peers = directory.Peers
+		}
+		reply, err := driver.Run.Call(ctx, transport, directory.Peers[worker], &request)
+		if err != nil {
+			return nil, err
+		}
+		if !reply.IsStale {
+			t.remember(driverState{worker, blank.table, manifest.Extents, request.View.Result, directory.Digest})
+			return reply, nil
+		}
+	}
+	return nil, errcode.New(errcode.Internal, "driver %s refused a complete snapshot", directory.Peers[worker].Name)
+}
+
+func (s driverState) isSameSlot(other driverState) bool {
+	return s.worker == other.worker && s.table == other.table
+}
+
+// find returns the directory of roster, and the known state of blank's driver and table.
+func (t *driverTable) find(roster *snapshot.Roster, blank driverState) (*collective.Directory, driverState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.roster != roster {
+		peers := make([]rpc.Peer, len(roster.Workers))
+		for index, worker := range roster.Workers {
+			peers[index] = worker.Peer
+		}
+		t.roster, t.directory = roster, collective.NewDirectory(peers)
+	}
+	if index := slices.IndexFunc(t.known, blank.isSameSlot); index >= 0 {
+		return t.directory, t.known[index]
+	}
+	return t.directory, blank
+}
+
+func (t *driverTable) remember(state driverState) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.known = append(slices.DeleteFunc(t.known, state.isSameSlot), state)
+	t.known = slices.Delete(t.known, 0, max(0, len(t.known)-maxKnownStates))
+}

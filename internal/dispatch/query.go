@@ -1,0 +1,196 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/collective"
+	"github.com/shardstat/shardstat/internal/driver"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// query is the state of one Request over its attempts.
+type query struct {
+	*Dispatcher
+	request Request
+	meter   rpc.Meter
+	stats   Stats
+	// driverIndex selects the next driver. It starts from the plan's hash, so that
+	// a repeated query meets the bounds that it left, and different queries spread.
+	driverIndex uint64
+	// missing and driverErr say why the latest attempts failed.
+	missing   []snapshot.ExtentID
+	driverErr error
+}
+
+func newQuery(dispatcher *Dispatcher, request Request) *query {
+	q := &query{Dispatcher: dispatcher, request: request, driverIndex: xxh3.Hash(wire.Marshal(request.Query)) % driverCount}
+	for _, extent := range request.Manifest.Extents {
+		q.stats.RawBytes += extent.RawBytes
+		q.stats.SnapshotRecords += extent.RecordCount
+	}
+	return q
+}
+
+// attempt is one driver's run of the query.
+type attempt struct {
+	worker snapshot.WorkerID
+	reply  *driver.Reply
+	err    error
+	// isStalled reports a missed ping. The attempt goes on, and reports again when it ends.
+	isStalled bool
+}
+
+// maxConcurrentAttempts bounds the drivers that run one query at once.
+const maxConcurrentAttempts = 3
+
+// runAdmitted runs the query on a driver, and on another one if that stalls.
+// It returns neither a reply nor an error if a later try may succeed.
+func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
+	if err := q.running.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer q.running.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	events := make(chan attempt, 2*maxConcurrentAttempts)
+	if !q.startAttempt(ctx, events) {
+		q.driverErr = errcode.New(errcode.ShardUnavailable, "no worker has joined the cluster")
+		return nil, nil
+	}
+	for startedCount := 1; ; {
+		var event attempt
+		select {
+		case event = <-events:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		switch {
+		case ctx.Err() != nil && event.reply == nil:
+			return nil, ctx.Err()
+		case collective.IsPermanent(event.err):
+			return nil, event.err
+		case event.reply != nil:
+			return q.readReply(event.reply), nil
+		}
+		q.suspects.add([]snapshot.WorkerID{event.worker})
+		q.driverErr = event.err
+		if startedCount < maxConcurrentAttempts {
+			startedCount++
+			q.startAttempt(ctx, events)
+		} else if !event.isStalled {
+			return nil, nil
+		}
+	}
+}
+
+// readReply records the cost of reply, and returns it if it is an answer.
+func (q *query) readReply(reply *driver.Reply) *driver.Reply {
+	q.suspects.add(reply.Total.Suspects)
+	q.stats.NetworkBytes += reply.Total.Bytes
+	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
+	q.stats.RoundCount += reply.RoundCount
+	q.stats.Rounds, q.stats.Cached = reply.Rounds, reply.IsCached
+	if q.missing = reply.Missing; len(q.missing) > 0 {
+		return nil
+	}
+	return reply
+}
+
+// replyMargin is the most that the coordinator keeps of the timeout, to receive the list of missing extents.
+const replyMargin = 100 * time.Millisecond
+
+// startAttempt reports whether there was a worker to start the query on.
+func (q *query) startAttempt(ctx context.Context, events chan<- attempt) bool {
+	roster := q.config.GetRoster()
+	if roster == nil || len(roster.Workers) == 0 {
+		return false
+	}
+	avoided := q.suspects.listAvoided(roster)
+	worker := chooseDriver(len(roster.Workers), avoided, q.driverIndex)
+	q.driverIndex++
+	request := driver.Request{
+		Query: q.request.Query, Avoided: avoided, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
+		RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1),
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		remaining := time.Until(deadline)
+		request.Timeout = max(remaining-min(remaining/10, replyMargin), 1)
+	}
+	manifest := q.request.Manifest
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, manifest)
+		events <- attempt{worker: worker, reply: reply, err: err}
+	}()
+	go func() {
+		if err := q.watchDriver(ctx, roster.Workers[worker].Peer); ctx.Err() == nil {
+			events <- attempt{worker: worker, err: err, isStalled: true}
+		}
+	}()
+	return true
+}
+
+const pingInterval, minPingTimeout = 100 * time.Millisecond, 300 * time.Millisecond
+
+// watchDriver returns when the driver misses a ping or ctx ends. The timeout
+// grows with the time for which the driver has kept answering, because a long
+// query loads the cluster and is expensive to start again.
+func (q *query) watchDriver(ctx context.Context, peer rpc.Peer) error {
+	for startTime := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(max(pingInterval, time.Since(startTime)/4)):
+		}
+		pingContext, cancel := context.WithTimeout(ctx, minPingTimeout+2*time.Since(startTime))
+		_, err := driver.Ping.Call(pingContext, q.config.Transport, peer, &struct{}{})
+		cancel()
+		if err != nil {
+			return fmt.Errorf("ping of driver %s: %w", peer.Name, err)
+		}
+	}
+}
+
+// finish turns the last attempt into the caller's result.
+func (q *query) finish(ctx context.Context, reply *driver.Reply, err error) (*Result, error) {
+	switch isTimeout := errcode.Get(ctx.Err()) == errcode.Timeout; {
+	case err == nil:
+	case isTimeout && len(q.missing) > 0:
+		return nil, errcode.New(errcode.ShardUnavailable, "no copy of %s answered before the timeout", q.nameShards(q.missing))
+	case isTimeout && q.driverErr != nil:
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w", q.nameShards(nil), q.driverErr)
+	default:
+		return nil, err
+	}
+	q.stats.CoordinatorBytes = q.meter.Sent.Load() + q.meter.Received.Load()
+	q.stats.NetworkBytes += q.stats.CoordinatorBytes
+	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, q.stats.CoordinatorBytes)
+	return &Result{Rows: reply.Rows, Stats: q.stats}, nil
+}
+
+// nameShards names the shards of the sorted extents, or all the manifest's shards if extents is nil.
+func (q *query) nameShards(extents []snapshot.ExtentID) string {
+	var names []string
+	for _, extent := range q.request.Manifest.Extents {
+		if _, isListed := slices.BinarySearch(extents, extent.ID); isListed || extents == nil {
+			names = append(names, extent.Shard)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	const maxNameCount = 20
+	if len(names) > maxNameCount {
+		names = append(names[:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
+	}
+	return "shards [" + strings.Join(names, ", ") + "]"
+}

@@ -1,0 +1,62 @@
+package dispatch
+
+import (
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// A worker that fails or lags once may have been unlucky, so it is avoided only
+// briefly. Each repetition soon after quadruples the time, so that a worker that
+// stays slow delays a few queries in all.
+const (
+	firstAvoidance = 250 * time.Millisecond
+	maxAvoidance   = time.Minute
+	// probation is the time after an avoidance within which a report counts as a repetition.
+	probation = 3 * time.Second
+)
+
+// suspectList remembers the workers that recent queries found failed or slow.
+type suspectList struct {
+	mu       sync.Mutex
+	suspects map[snapshot.WorkerID]suspicion
+}
+
+type suspicion struct {
+	duration time.Duration
+	endTime  time.Time
+}
+
+func (l *suspectList) add(workers []snapshot.WorkerID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.suspects == nil {
+		l.suspects = map[snapshot.WorkerID]suspicion{}
+	}
+	now := time.Now()
+	for _, worker := range workers {
+		previous, duration := l.suspects[worker], firstAvoidance
+		if now.Before(previous.endTime) {
+			continue
+		}
+		if now.Before(previous.endTime.Add(probation + previous.duration)) {
+			duration = min(4*previous.duration, maxAvoidance)
+		}
+		l.suspects[worker] = suspicion{duration, now.Add(duration)}
+	}
+}
+
+// listAvoided returns the workers that are down or suspected, in ascending order.
+func (l *suspectList) listAvoided(roster *snapshot.Roster) []snapshot.WorkerID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	var avoided []snapshot.WorkerID
+	for index, worker := range roster.Workers {
+		if id := snapshot.WorkerID(index); worker.Down || now.Before(l.suspects[id].endTime) {
+			avoided = append(avoided, id)
+		}
+	}
+	return avoided
+}

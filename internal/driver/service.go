@@ -1,0 +1,114 @@
+// Package driver runs a plan as rounds on the workers. Every worker can drive a
+// query, and every worker serves the rounds of other drivers.
+package driver
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/collective"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/finish"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/operation"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Config configures a Service.
+type Config struct {
+	Self      rpc.Peer
+	Transport rpc.Transport
+	Store     operation.Store
+	// Hasher must be the same on every worker.
+	Hasher keyhash.Hasher
+	// Parallelism is the number of threads that one scan may use.
+	Parallelism int
+	// Seed must differ between runs of the same worker.
+	Seed uint64
+}
+
+// Service is the query role of a worker.
+type Service struct {
+	config Config
+	node   *collective.Node
+	views  recentCache[uint64, view]
+	sweeps recentCache[string, priorSweep]
+	// exchanging admits one exchange at a time, which bounds the memory of relays and verifiers.
+	exchanging *semaphore.Weighted
+}
+
+// NewService returns a service that serves calls once it is registered.
+func NewService(config Config) *Service {
+	local := &operation.Executor{Store: config.Store, Hasher: config.Hasher, Parallelism: config.Parallelism}
+	return &Service{
+		config:     config,
+		node:       collective.NewNode(collective.Config{Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed}),
+		views:      recentCache[uint64, view]{capacity: 32},
+		sweeps:     recentCache[string, priorSweep]{capacity: 8},
+		exchanging: semaphore.NewWeighted(1),
+	}
+}
+
+// Register adds the service's handlers to mux.
+func (s *Service) Register(mux *rpc.Mux) {
+	s.node.Register(mux)
+	Run.Handle(mux, s.run)
+	Ping.Handle(mux, func(_ context.Context, empty *struct{}) (*struct{}, error) { return empty, nil })
+}
+
+// Close releases the segments that queries have cached.
+func (s *Service) Close() { s.node.Close() }
+
+func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
+	if request.Query == nil {
+		return nil, errcode.New(errcode.InvalidInput, "request has no query")
+	}
+	var deadline time.Time
+	if request.Timeout > 0 {
+		deadline = time.Now().Add(request.Timeout)
+	}
+	directory := s.node.FindDirectory(request.DirectoryDigest)
+	if len(request.Peers) > 0 {
+		directory = collective.NewDirectory(request.Peers)
+	}
+	current, err := s.resolveView(request.View)
+	if err != nil || current == nil || directory == nil {
+		return &Reply{IsStale: true}, err
+	}
+
+	root := s.node.StartQuery(directory, request.Avoided, deadline)
+	defer root.Close()
+	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectExtents(request.Query.Window)}
+	e.whole = newDataset(listParts(e.extents))
+	groupRows, err := e.computeGroupRows(ctx)
+	reply := &e.mu.reply
+	if missing, ok := errors.AsType[*collective.MissingError](err); ok {
+		reply.Missing = missing.Extents
+		return reply, nil
+	}
+	if err == nil {
+		reply.Rows, err = finish.Apply(request.Query, groupRows)
+	}
+	return reply, err
+}
+
+// resolveView returns the view that delta describes, or nil if its base is not cached.
+func (s *Service) resolveView(delta ViewDelta) (*view, error) {
+	if cached := s.views.find(delta.Result); cached != nil {
+		return cached, nil
+	}
+	base := new(view)
+	if delta.Base != 0 {
+		if base = s.views.find(delta.Base); base == nil {
+			return nil, nil
+		}
+	}
+	result, err := base.apply(delta)
+	if err == nil {
+		s.views.add(result.digest, result)
+	}
+	return result, err
+}

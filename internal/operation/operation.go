@@ -1,0 +1,105 @@
+// Package operation defines what one round asks of every task, and runs it on a
+// worker's segments. It joins the query algorithms to the collectives and the scans.
+package operation
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/collective"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rank"
+	"github.com/shardstat/shardstat/internal/scan"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/topk"
+	"github.com/shardstat/shardstat/internal/value"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// Scope names the records and columns that an operation reads. The rounds of one
+// search share a scope, and with it whatever a task has computed.
+type Scope struct {
+	Filter *plan.Predicate `cbor:"1,keyasint,omitempty"`
+	// Column is the key of a top-k search, or the column of a rank search.
+	Column plan.Column `cbor:"2,keyasint,omitzero"`
+	// Weight is the column that a top-k search sums; without one, it counts.
+	Weight     plan.Column      `cbor:"3,keyasint,omitzero"`
+	GroupBy    []plan.GroupKey  `cbor:"4,keyasint,omitempty"`
+	Aggregates []plan.Aggregate `cbor:"5,keyasint,omitempty"`
+}
+
+// An operation is encoded as: kind | isText | scope | request. A node that only
+// merges, or that has the task's scan cached, never decodes the scope.
+const (
+	kindAggregate = iota
+	kindTopK
+	kindRank
+)
+
+func encode(kind uint64, scope *Scope, request []byte) []byte {
+	var writer wire.Writer
+	writer.PutUint(kind)
+	writer.PutBool(scope.Column.Type == value.Text)
+	writer.PutBytes(wire.Marshal(scope))
+	writer.PutBytes(request)
+	return writer.Buffer
+}
+
+// EncodeAggregate returns the operation that computes the scope's aggregates per group.
+func EncodeAggregate(scope *Scope) []byte { return encode(kindAggregate, scope, nil) }
+
+// EncodeTopK returns the operation for one round of a top-k search.
+func EncodeTopK(scope *Scope, request *topk.Request) []byte {
+	return encode(kindTopK, scope, wire.Marshal(request))
+}
+
+// EncodeRank returns the operation for one round of a rank search.
+func EncodeRank(scope *Scope, request *rank.Request) []byte {
+	return encode(kindRank, scope, wire.Marshal(request))
+}
+
+// Store gives access to a worker's batches.
+type Store interface {
+	// Acquire pins every batch of ranges until release, or fails.
+	Acquire(ctx context.Context, ranges []snapshot.BatchRange) (slices []segment.Slice, release func(), err error)
+}
+
+// Executor runs operations on one worker.
+type Executor struct {
+	Store       Store
+	Hasher      keyhash.Hasher
+	Parallelism int
+}
+
+// Decode returns the operator for an encoded operation.
+func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
+	reader := wire.NewReader(encoded)
+	kind, isText, scope, request := reader.ReadUint(), reader.ReadBool(), reader.ReadBytes(), reader.ReadBytes()
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("operation: %w", err)
+	}
+	scans := scanner{executor: e, kind: kind, encodedScope: scope}
+	switch kind {
+	case kindAggregate:
+		operator := &aggregateOperator{executor: e}
+		return operator, wire.Unmarshal(scope, &operator.scope)
+	case kindTopK:
+		operator := &topKOperator{scanner: scans, Operator: topk.Operator{Format: topk.KeyFormat{Hasher: e.Hasher, IsText: isText}}}
+		return operator, wire.Unmarshal(request, &operator.Request)
+	case kindRank:
+		operator := &rankOperator{scanner: scans, Operator: rank.Operator{IsText: isText}}
+		return operator, wire.Unmarshal(request, &operator.Request)
+	}
+	return nil, fmt.Errorf("operation has unknown kind %d", kind)
+}
+
+// acquire returns the scan input for ranges, and the number of records in it.
+func (e *Executor) acquire(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (input scan.Input, recordCount uint64, release func(), err error) {
+	slices, release, err := e.Store.Acquire(ctx, ranges)
+	for _, slice := range slices {
+		recordCount += uint64(slice.CountRecords())
+	}
+	return scan.Input{Slices: slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}, recordCount, release, err
+}

@@ -1,0 +1,124 @@
+package operation
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/aggregate"
+	"github.com/shardstat/shardstat/internal/collective"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/rank"
+	"github.com/shardstat/shardstat/internal/scan"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/topk"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+type aggregateOperator struct {
+	executor *Executor
+	scope    Scope
+}
+
+func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	input, recordCount, release, err := o.executor.acquire(ctx, &o.scope, ranges)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer release()
+	table, err := scan.Aggregate(ctx, input, o.scope.GroupBy, o.scope.Aggregates)
+	if err != nil {
+		return nil, 0, err
+	}
+	return table.Encode(), recordCount, nil
+}
+
+func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
+	table, err := MergeAggregates(&o.scope, partials)
+	if err != nil {
+		return nil, err
+	}
+	return table.Encode(), nil
+}
+
+// MergeAggregates merges partial results of EncodeAggregate(scope).
+func MergeAggregates(scope *Scope, partials [][]byte) (*aggregate.Table, error) {
+	table := aggregate.NewTable(scope.GroupBy, scope.Aggregates)
+	for _, partial := range partials {
+		if err := table.MergeEncoded(partial); err != nil {
+			return nil, err
+		}
+	}
+	return table, nil
+}
+
+type topKOperator struct {
+	topk.Operator
+	scanner
+}
+
+func (o *topKOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	totals, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
+		return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	report, err := o.Report(totals.source)
+	return report, totals.recordCount, err
+}
+
+type rankOperator struct {
+	rank.Operator
+	scanner
+}
+
+func (o *rankOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	values, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
+		return scan.NewValues(ctx, input, scope.Column)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	return o.Report(values.source, keyhash.Mix(int64(ranges[0].Extent))), values.recordCount, nil
+}
+
+// scanner identifies the scan that the rounds of one search share.
+type scanner struct {
+	executor     *Executor
+	kind         uint64
+	encodedScope []byte
+}
+
+type cachedScan[S any] struct {
+	source      S
+	recordCount uint64
+}
+
+// loadScan returns the session's scan of ranges, and starts it if this is its first round on the node.
+func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *collective.Session, ranges []snapshot.BatchRange,
+	start func(scan.Input, *Scope) (S, error),
+) (cachedScan[S], error) {
+	key := wire.Writer{Buffer: make([]byte, 0, 128)}
+	key.PutUint(s.kind)
+	key.PutBytes(s.encodedScope)
+	for _, batches := range ranges {
+		key.PutUint(uint64(batches.Extent))
+		key.PutUint(uint64(batches.Start))
+		key.PutUint(uint64(batches.End))
+	}
+	return collective.Load(ctx, session, string(key.Buffer), func() (cached cachedScan[S], _ func(), err error) {
+		var scope Scope
+		if err := wire.Unmarshal(s.encodedScope, &scope); err != nil {
+			return cached, nil, err
+		}
+		input, recordCount, release, err := s.executor.acquire(ctx, &scope, ranges)
+		if err != nil {
+			return cached, nil, err
+		}
+		source, err := start(input, &scope)
+		if err != nil {
+			release()
+			return cached, nil, err
+		}
+		return cachedScan[S]{source, recordCount}, func() { source.Close(); release() }, nil
+	})
+}
