@@ -16,19 +16,6 @@ type Item struct {
 	Index uint32
 }
 
-// Sorter sorts items and reuses its buffer between calls. The zero Sorter is ready to use.
-type Sorter struct {
-	buffer []Item
-}
-
-// Sort is the function Sort with the sorter's buffer.
-func (s *Sorter) Sort(items []Item) {
-	if cap(s.buffer) < len(items) {
-		s.buffer = make([]Item, len(items))
-	}
-	Sort(items, s.buffer[:len(items)])
-}
-
 // Sort sorts items by Key, stably, and overwrites buffer, which has the same length.
 // It is a most-significant-digit radix sort whose digits adapt to each bucket's key
 // range, so skewed keys and duplicates add few passes.

@@ -2,7 +2,6 @@ package scan
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/segment"
@@ -90,6 +89,19 @@ func (t indexTable) appendTotals(output []keyTotal, codes codeRange, minWeight u
 
 func (indexTable) release() {}
 
+// counterPadding elements follow an array of counters, because findAtLeast reads multiples of 64.
+const counterPadding = 64
+
+type matchBuffer [scanChunkCodes / 64]uint64
+
+// findAtLeast returns, in buffer, the indexes below length of the counters that are at least minimum.
+func findAtLeast[T bitpack.Counter](buffer *matchBuffer, counters []T, length int, minimum T) bitpack.Set {
+	matches := buffer[:(length+63)/64]
+	bitpack.MatchAtLeast(counters, minimum, matches)
+	matches[len(matches)-1] &= math.MaxUint64 >> (len(matches)*64 - length)
+	return matches
+}
+
 // countTable is the counts of a selection, from one scan. A tier's MaxCount
 // proves that a counter of one byte is enough for most tails.
 type countTable[T bitpack.Counter] struct {
@@ -98,7 +110,7 @@ type countTable[T bitpack.Counter] struct {
 }
 
 func newCountTable[T bitpack.Counter](rows *selection, column *segment.Column, codes codeRange) *countTable[T] {
-	counts := getZeroedBuffer[T](codes.countCodes() + 64) // MatchAtLeast reads multiples of 64 counters.
+	counts := getZeroedBuffer[T](codes.countCodes() + counterPadding)
 	var buffer codeBuffer
 	for block, mask := range rows.scanBlocks() {
 		count, _ := column.Codes.Extract(block, codes.getBounds(), mask, buffer[:])
@@ -115,11 +127,8 @@ func (t *countTable[T]) appendTotals(output []keyTotal, codes codeRange, minWeig
 		return output
 	}
 	counts := t.counts[codes.start-t.firstCode:]
-	var storage [scanChunkCodes / 64]uint64
-	matches := bitpack.Set(storage[:(codes.countCodes()+63)/64])
-	bitpack.MatchAtLeast(counts, minCount, matches)
-	matches[len(matches)-1] &= math.MaxUint64 >> (len(matches)*64 - codes.countCodes())
-	for offset := range matches.ScanValues() {
+	var buffer matchBuffer
+	for offset := range findAtLeast(&buffer, counts, codes.countCodes(), minCount).ScanValues() {
 		output = appendCount(output, codes.start+uint32(offset), uint64(counts[offset]))
 	}
 	return output
@@ -155,80 +164,4 @@ func countRows[T bitpack.Counter](rows *selection, column *segment.Column, codes
 	}
 	defer inverse.release()
 	return &differenceTable[T]{all: indexTable{counts: &column.Counts}, unselected: newCountTable[T](inverse, column, codes)}
-}
-
-// sumCell is a sum of at most segment.MaxRows int64 values, which fits in 96 bits.
-type sumCell struct {
-	low  uint64
-	high int32
-	// state has the bits hasRow and hasValue.
-	state uint32
-}
-
-const (
-	hasRow = 1 << iota
-	hasValue
-
-	sumCellBytes = 16
-)
-
-// sumTable is the sums of a weight column over a selection, from one scan.
-type sumTable struct {
-	firstCode uint32
-	cells     []sumCell
-}
-
-func newSumTable(rows *selection, key, weight *segment.Column, codes codeRange) *sumTable {
-	cells := getZeroedBuffer[sumCell](codes.countCodes())
-	var keyBuffer, weightBuffer codeBuffer
-	var numbers [bitpack.BlockSize]int64
-	for block, mask := range rows.scanBlocks() {
-		matches := *mask
-		if key.Codes.Match(block, codes.getBounds(), &matches); matches.IsEmpty() {
-			continue
-		}
-		weightCodes := weightBuffer.readCodes(weight, block, &matches)
-		weight.ReadNumbers(weightCodes, numbers[:])
-		for index, code := range keyBuffer.readCodes(key, block, &matches) {
-			cell := &cells[code-codes.start]
-			low, carry := bits.Add64(cell.low, uint64(numbers[index]), 0)
-			cell.low, cell.high = low, cell.high+int32(numbers[index]>>63)+int32(carry)
-			cell.state |= hasRow
-			if weightCodes[index] != weight.GetNullCode() {
-				cell.state |= hasValue
-			}
-		}
-	}
-	return &sumTable{firstCode: codes.start, cells: cells}
-}
-
-func (t *sumTable) appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal {
-	for offset, cell := range t.cells[codes.start-t.firstCode : codes.end-t.firstCode] {
-		sum := value.Int128{High: int64(cell.high), Low: cell.low}
-		if sum.Clamp() < minWeight || cell.state == 0 {
-			continue
-		}
-		total := keyTotal{code: codes.start + uint32(offset), sum: sum}
-		if cell.state&hasValue == 0 {
-			total.partIndex = nullSumFlag
-		}
-		output = append(output, total)
-	}
-	return output
-}
-
-func (t *sumTable) release() { putBuffer(t.cells) }
-
-func addSaturating(a, b uint64) uint64 {
-	if sum := a + b; sum >= a {
-		return sum
-	}
-	return math.MaxUint64
-}
-
-func multiplySaturating(a, b uint64) uint64 {
-	if high, low := bits.Mul64(a, b); high == 0 {
-		return low
-	}
-	return math.MaxUint64
 }

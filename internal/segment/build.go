@@ -2,12 +2,12 @@ package segment
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/bitpack"
-	"github.com/shardstat/shardstat/internal/radix"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -25,19 +25,22 @@ type Options struct {
 
 // Build returns the segment of batches, in order. They hold at most MaxRows rows.
 func Build(batches []*batch.Batch, options Options) []byte {
-	b := newBuilder()
+	var rowCounts []int
 	types := map[schema.ColumnID]value.Type{}
-	for index, source := range batches {
-		b.addBatch(source.RowCount)
-		for range source.RowCount {
-			b.batchIndexes = append(b.batchIndexes, uint32(index))
-		}
+	for _, source := range batches {
+		rowCounts = append(rowCounts, source.RowCount)
 		for _, vector := range source.Vectors {
 			types[vector.Column] = vector.Type
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(types)) {
-		b.columns = append(b.columns, b.readVectors(batches, id, types[id]))
+	b := newBuilder(rowCounts, types)
+	for index, rowCount := range rowCounts {
+		for range rowCount {
+			b.batchIndexes = append(b.batchIndexes, uint32(index))
+		}
+	}
+	for _, column := range b.columns {
+		b.readVectors(column, batches)
 	}
 	return b.encode(options)
 }
@@ -47,98 +50,113 @@ type builder struct {
 	batchStarts  []uint32
 	batchIndexes []uint32
 	// columns is in ascending order of ID.
-	columns []*decodedColumn
-	sorter  radix.Sorter
+	columns   []*decodedColumn
+	workspace workspace
 }
 
 // decodedColumn is a column in the form that all sources are converted to.
 type decodedColumn struct {
 	id        schema.ColumnID
 	valueType value.Type
-	// One of numbers and texts holds the values. They are distinct and ascending after sortValues.
+	// One of numbers and texts holds the distinct values, in ascending order.
 	numbers []int64
-	texts   [][]byte
+	texts   textWriter
 	// ordinals holds the index of each row's value, or countValues() for NULL.
 	ordinals []uint32
 	// counts holds the number of rows with each ordinal, followed by that of NULL.
 	counts []uint32
 }
 
-func (d *decodedColumn) countValues() int { return len(d.numbers) + len(d.texts) }
+func (d *decodedColumn) countValues() int { return len(d.numbers) + len(d.texts.digests) }
 
-// sortValues sorts and deduplicates the values, and returns the ordinal of each former index.
-func (d *decodedColumn) sortValues(sorter *radix.Sorter) (ordinals []uint32) {
-	if d.valueType == value.Text {
-		d.texts, ordinals = sortTexts(sorter, d.texts)
-	} else {
-		d.numbers, ordinals = sortNumbers(sorter, d.numbers)
+// newBuilder returns a builder for batches of rowCounts rows, whose columns are still empty.
+func newBuilder(rowCounts []int, types map[schema.ColumnID]value.Type) *builder {
+	b, total := &builder{batchStarts: make([]uint32, 1, len(rowCounts)+1)}, 0
+	for _, rowCount := range rowCounts {
+		total += rowCount
+		b.batchStarts = append(b.batchStarts, uint32(total))
 	}
-	return ordinals
+	if max(total, len(rowCounts)) > MaxRows {
+		panic(fmt.Sprintf("segment: %d rows in %d batches exceed MaxRows", total, len(rowCounts)))
+	}
+	// Unpacking writes whole blocks.
+	capacity := total + bitpack.BlockSize
+	b.batchIndexes, b.workspace = make([]uint32, 0, capacity), make(workspace, 2*total)
+	for _, id := range slices.Sorted(maps.Keys(types)) {
+		b.columns = append(b.columns, &decodedColumn{id: id, valueType: types[id], ordinals: make([]uint32, 0, capacity)})
+	}
+	return b
 }
-
-func newBuilder() *builder { return &builder{batchStarts: []uint32{0}} }
 
 func (b *builder) countRows() int { return int(b.batchStarts[len(b.batchStarts)-1]) }
 
-func (b *builder) addBatch(rowCount int) {
-	total := b.countRows() + rowCount
-	if total > MaxRows || len(b.batchStarts) > MaxRows {
-		panic(fmt.Sprintf("segment: %d rows in %d batches exceed MaxRows", total, len(b.batchStarts)))
-	}
-	b.batchStarts = append(b.batchStarts, uint32(total))
-}
-
-func (b *builder) readVectors(batches []*batch.Batch, id schema.ColumnID, valueType value.Type) *decodedColumn {
-	column := &decodedColumn{id: id, valueType: valueType}
-	if valueType == value.Text {
-		column.texts = make([][]byte, 0, b.countRows())
+// readVectors fills column from its vectors in batches.
+func (b *builder) readVectors(column *decodedColumn, batches []*batch.Batch) {
+	column.ordinals = column.ordinals[:b.countRows()]
+	if column.valueType == value.Text {
+		b.readTexts(column, batches)
 	} else {
-		column.numbers = make([]int64, 0, b.countRows())
+		b.readNumbers(column, batches)
 	}
-	var nullRows []uint32
-	for index, source := range batches {
-		vector := source.FindVector(id)
-		if vector == nil {
-			for row := b.batchStarts[index]; row < b.batchStarts[index+1]; row++ {
-				nullRows = append(nullRows, row)
+	nextRow := 0
+	fillNulls := func(endRow int) {
+		for row := nextRow; row < endRow; row++ {
+			column.ordinals[row] = uint32(column.countValues())
+		}
+	}
+	for run := range scanValueRuns(batches, column.id) {
+		fillNulls(run.firstRow)
+		nextRow = run.firstRow + run.end - run.start
+	}
+	fillNulls(b.countRows())
+}
+
+func (b *builder) readNumbers(column *decodedColumn, batches []*batch.Batch) {
+	items := b.workspace.getItems()
+	for run := range scanValueRuns(batches, column.id) {
+		for offset, number := range run.vector.Numbers[run.start:run.end] {
+			items = appendNumber(items, number, run.firstRow+offset)
+		}
+	}
+	column.numbers = b.workspace.sortNumbers(items, column.ordinals)
+}
+
+func (b *builder) readTexts(column *decodedColumn, batches []*batch.Batch) {
+	clear(b.workspace)
+	set := textSet{slots: b.workspace}
+	for run := range scanValueRuns(batches, column.id) {
+		set.addRows(run.vector, run.start, column.ordinals[run.firstRow:][:run.end-run.start])
+	}
+	if len(set.texts) > 0 {
+		translate(column.ordinals, b.workspace.sortTexts(set.texts, &column.texts))
+	}
+}
+
+// valueRun is the rows of vector in [start, end), none of them NULL.
+type valueRun struct {
+	vector     *batch.Vector
+	start, end int
+	// firstRow is the index of the row at start among the rows of all batches.
+	firstRow int
+}
+
+// scanValueRuns yields the non-NULL rows of a column, in order.
+func scanValueRuns(batches []*batch.Batch, id schema.ColumnID) iter.Seq[valueRun] {
+	return func(yield func(valueRun) bool) {
+		batchStart := 0
+		for _, source := range batches {
+			if vector := source.FindVector(id); vector != nil {
+				start := 0
+				for _, end := range append(slices.Clip(vector.NullRows), uint32(source.RowCount)) {
+					if !yield(valueRun{vector: vector, start: start, end: int(end), firstRow: batchStart + start}) {
+						return
+					}
+					start = int(end) + 1
+				}
 			}
-			continue
+			batchStart += source.RowCount
 		}
-		start := 0
-		for _, row := range vector.NullRows {
-			column.appendRows(vector, start, int(row))
-			nullRows = append(nullRows, b.batchStarts[index]+row)
-			start = int(row) + 1
-		}
-		column.appendRows(vector, start, source.RowCount)
 	}
-	ordinals := column.sortValues(&b.sorter)
-	column.ordinals = insertNulls(ordinals, nullRows, uint32(column.countValues()))
-	return column
-}
-
-func (d *decodedColumn) appendRows(vector *batch.Vector, start, end int) {
-	if d.valueType != value.Text {
-		d.numbers = append(d.numbers, vector.Numbers[start:end]...)
-		return
-	}
-	for row := start; row < end; row++ {
-		d.texts = append(d.texts, vector.GetText(row))
-	}
-}
-
-// insertNulls returns ordinals with nullOrdinal inserted at each of the ascending nullRows.
-func insertNulls(ordinals, nullRows []uint32, nullOrdinal uint32) []uint32 {
-	if len(nullRows) == 0 {
-		return ordinals
-	}
-	result := make([]uint32, 0, len(ordinals)+len(nullRows))
-	for _, row := range nullRows {
-		gap := int(row) - len(result)
-		result = append(append(result, ordinals[:gap]...), nullOrdinal)
-		ordinals = ordinals[gap:]
-	}
-	return append(result, ordinals...)
 }
 
 func (b *builder) encode(options Options) []byte {
@@ -151,21 +169,14 @@ func (b *builder) encode(options Options) []byte {
 	segment := &Segment{batchStarts: b.batchStarts, columns: make([]*Column, len(b.columns))}
 	codes := make([][]uint32, len(b.columns))
 	for index, column := range b.columns {
-		segment.columns[index], codes[index] = encodeDictionary(&b.sorter, column)
+		segment.columns[index], codes[index] = encodeDictionary(b.workspace, column)
 	}
-	order := b.orderRows(options, codes)
-	rows := make([]uint32, len(order))
+	b.workspace = nil
+	order, rows := b.orderRows(options, codes)
 	segment.BatchIndexes = bitpack.Pack(gather(rows, b.batchIndexes, order))
 	for index, column := range b.columns {
 		segment.columns[index].encodeRows(gather(rows, column.ordinals, order), column, codes[index])
+		b.columns[index] = nil
 	}
 	return segment.marshal()
-}
-
-// gather sets target[i] to source[order[i]], and returns target.
-func gather(target, source, order []uint32) []uint32 {
-	for index, row := range order {
-		target[index] = source[row]
-	}
-	return target
 }

@@ -1,109 +1,78 @@
 package segment
 
 import (
-	"bytes"
-	"encoding/binary"
+	"math"
 	"math/bits"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/radix"
 )
 
 const signBit = 1 << 63
 
-// sortNumbers returns the distinct numbers in ascending order, and the ordinal of each input.
-func sortNumbers(sorter *radix.Sorter, numbers []int64) (distinct []int64, ordinals []uint32) {
-	items := make([]radix.Item, len(numbers))
-	for index, number := range numbers {
-		items[index] = radix.Item{Key: uint64(number) ^ signBit, Index: uint32(index)}
-	}
-	sorter.Sort(items)
-	// distinct reuses the input's memory.
-	distinct, ordinals = numbers[:0], make([]uint32, len(numbers))
-	for index, item := range items {
-		if index == 0 || item.Key != items[index-1].Key {
-			distinct = append(distinct, int64(item.Key^signBit))
-		}
-		ordinals[item.Index] = uint32(len(distinct) - 1)
-	}
-	return distinct, ordinals
+// workspace is the memory in which one column after another is sorted. It has two
+// items per row, and is the largest allocation of a build.
+type workspace []radix.Item
+
+// getItems returns an empty slice with capacity for one item per row.
+func (w workspace) getItems() []radix.Item { return w[: 0 : len(w)/2] }
+
+// sortItems sorts a subslice of getItems.
+func (w workspace) sortItems(items []radix.Item) { radix.Sort(items, w[len(w)/2:][:len(items)]) }
+
+func appendNumber(items []radix.Item, number int64, index int) []radix.Item {
+	items = items[:len(items)+1]
+	item := &items[len(items)-1]
+	item.Key, item.Index = uint64(number)^signBit, uint32(index)
+	return items
 }
 
-// sortTexts returns the distinct texts in ascending order, and the ordinal of each input.
-func sortTexts(sorter *radix.Sorter, texts [][]byte) (distinct [][]byte, ordinals []uint32) {
-	unsorted, ordinals := deduplicateTexts(texts)
-	items := make([]radix.Item, len(unsorted))
-	for index := range items {
-		items[index].Index = uint32(index)
+// sortNumbers returns the distinct numbers of items in ascending order, and sets
+// ordinals[item.Index] for each item.
+func (w workspace) sortNumbers(items []radix.Item, ordinals []uint32) []int64 {
+	low, high := uint64(math.MaxUint64), uint64(0)
+	for _, item := range items {
+		low, high = min(low, item.Key), max(high, item.Key)
 	}
-	sortBySuffix(sorter, items, unsorted, 0)
-	distinct = make([][]byte, len(unsorted))
-	ordinalsByIndex := make([]uint32, len(unsorted))
-	for ordinal, item := range items {
-		distinct[ordinal], ordinalsByIndex[item.Index] = unsorted[item.Index], uint32(ordinal)
+	if (high-low)/64 < uint64(len(items)) {
+		return sortDenseNumbers(items, low, high, ordinals)
 	}
-	translate(ordinals, ordinalsByIndex)
-	return distinct, ordinals
+	w.sortItems(items)
+	count := 0
+	for _, item := range items {
+		if count == 0 || item.Key != items[count-1].Key {
+			items[count].Key = item.Key
+			count++
+		}
+		ordinals[item.Index] = uint32(count - 1)
+	}
+	distinct := make([]int64, count)
+	for ordinal := range distinct {
+		distinct[ordinal] = int64(items[ordinal].Key ^ signBit)
+	}
+	return distinct
 }
 
-// deduplicateTexts returns the distinct texts, in the input's memory, and the index among them of each input.
-func deduplicateTexts(texts [][]byte) (distinct [][]byte, indexes []uint32) {
-	type slot struct{ tag, indexPlusOne uint32 }
-	slots := make([]slot, 1<<bits.Len(uint(len(texts)+len(texts)/2)))
-	slotMask := uint32(len(slots) - 1)
-	// Hashing in a loop of its own lets the table's cache misses overlap.
-	indexes = make([]uint32, len(texts))
-	for index, text := range texts {
-		indexes[index] = uint32(xxh3.Hash(text))
+// sortDenseNumbers is sortNumbers for keys in a narrow range. An ordinal is a rank in their bitmap.
+func sortDenseNumbers(items []radix.Item, low, high uint64, ordinals []uint32) []int64 {
+	present := make(bitpack.Set, (high-low)/64+1)
+	for _, item := range items {
+		present.Add(uint32(item.Key - low))
 	}
-	distinct = texts[:0]
-	for index, text := range texts {
-		tag := indexes[index]
-		for probe := tag; ; probe++ {
-			current := &slots[probe&slotMask]
-			if current.indexPlusOne == 0 {
-				distinct = append(distinct, text)
-				*current = slot{tag: tag, indexPlusOne: uint32(len(distinct))}
-			} else if current.tag != tag || !bytes.Equal(distinct[current.indexPlusOne-1], text) {
-				continue
-			}
-			indexes[index] = current.indexPlusOne - 1
-			break
-		}
+	firstOrdinals, count := make([]uint32, len(present)), 0
+	for word, members := range present {
+		firstOrdinals[word] = uint32(count)
+		count += bits.OnesCount64(members)
 	}
-	return distinct, indexes
-}
-
-// sortBySuffix sorts items by their texts, which are distinct and equal in the first depth bytes.
-func sortBySuffix(sorter *radix.Sorter, items []radix.Item, texts [][]byte, depth int) {
-	for index := range items {
-		items[index].Key = readSortKey(texts[items[index].Index][depth:])
+	for _, item := range items {
+		word, bit := (item.Key-low)/64, (item.Key-low)%64
+		ordinals[item.Index] = firstOrdinals[word] + uint32(bits.OnesCount64(present[word]&(1<<bit-1)))
 	}
-	sorter.Sort(items)
-	for start := 0; start < len(items); {
-		end := start + 1
-		for end < len(items) && items[end].Key == items[start].Key {
-			end++
-		}
-		if end-start > 1 {
-			sortBySuffix(sorter, items[start:end], texts, depth+sortKeyBytes)
-		}
-		start = end
+	distinct := make([]int64, 0, count)
+	for offset := range present.ScanValues() {
+		distinct = append(distinct, int64((low+uint64(offset))^signBit))
 	}
-}
-
-const sortKeyBytes = 7
-
-// readSortKey returns the first sortKeyBytes bytes of text, followed by its length
-// up to 8. Distinct texts with equal keys are therefore longer than sortKeyBytes.
-func readSortKey(text []byte) uint64 {
-	if len(text) > sortKeyBytes {
-		return binary.BigEndian.Uint64(text)&^0xff | 8
-	}
-	var padded [8]byte
-	copy(padded[:], text)
-	return binary.BigEndian.Uint64(padded[:]) | uint64(len(text))
+	return distinct
 }
 
 // translate replaces each of indexes with its element of table.
@@ -111,4 +80,12 @@ func translate(indexes, table []uint32) {
 	for position, index := range indexes {
 		indexes[position] = table[index]
 	}
+}
+
+// gather sets target[i] to source[order[i]], and returns target.
+func gather(target, source, order []uint32) []uint32 {
+	for index, row := range order {
+		target[index] = source[row]
+	}
+	return target
 }

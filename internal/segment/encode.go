@@ -5,7 +5,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
-	"github.com/shardstat/shardstat/internal/radix"
 	"github.com/shardstat/shardstat/internal/value"
 )
 
@@ -31,7 +30,7 @@ func (d *decodedColumn) isIdentifier() bool {
 
 // encodeDictionary returns the column without its rows, and the code of each
 // ordinal, or nil if codes equal ordinals.
-func encodeDictionary(sorter *radix.Sorter, source *decodedColumn) (column *Column, codes []uint32) {
+func encodeDictionary(memory workspace, source *decodedColumn) (column *Column, codes []uint32) {
 	distinctCount := source.countValues()
 	counts := source.counts[:distinctCount]
 	column = &Column{
@@ -52,9 +51,9 @@ func encodeDictionary(sorter *radix.Sorter, source *decodedColumn) (column *Colu
 		column.Tiers = []Tier{{End: uint32(distinctCount), MaxCount: slices.Max(counts)}}
 		return column, nil
 	}
-	codes = column.assignHashedCodes(sorter, source)
+	codes = column.assignHashedCodes(memory, source)
 	if column.IsText() {
-		column.texts = packTexts(source.texts)
+		column.texts = source.texts.textArray
 	} else {
 		column.codesByOrdinal = bitpack.Pack(codes[:distinctCount])
 	}
@@ -62,21 +61,22 @@ func encodeDictionary(sorter *radix.Sorter, source *decodedColumn) (column *Colu
 }
 
 // assignHashedCodes sets Tiers, Digests and Counts, and returns the code of each ordinal and of NULL.
-func (c *Column) assignHashedCodes(sorter *radix.Sorter, source *decodedColumn) []uint32 {
+func (c *Column) assignHashedCodes(memory workspace, source *decodedColumn) []uint32 {
 	counts := source.counts[:c.DistinctCount]
 	minHeadCount, headSize := chooseHead(counts)
-	items := make([]radix.Item, len(counts))
+	items := memory.getItems()[:len(counts)]
 	next := [2]int{0, headSize}
 	for ordinal, count := range counts {
 		tier := 0
 		if count < minHeadCount {
 			tier = 1
 		}
-		items[next[tier]] = radix.Item{Key: source.computeDigest(ordinal), Index: uint32(ordinal)}
+		item := &items[next[tier]]
+		item.Key, item.Index = source.getDigest(ordinal), uint32(ordinal)
 		next[tier]++
 	}
-	sorter.Sort(items[:headSize])
-	sorter.Sort(items[headSize:])
+	memory.sortItems(items[:headSize])
+	memory.sortItems(items[headSize:])
 
 	codes, countsByCode := make([]uint32, len(counts)+1), make([]uint32, len(counts))
 	c.Digests = make([]uint64, len(counts))
@@ -113,9 +113,9 @@ func listSharedHashes(head, tail []uint64) (shared []keyhash.Hash) {
 	return slices.Compact(shared)
 }
 
-func (d *decodedColumn) computeDigest(ordinal int) uint64 {
+func (d *decodedColumn) getDigest(ordinal int) uint64 {
 	if d.valueType == value.Text {
-		return computeTextDigest(d.texts[ordinal], ordinal)
+		return d.texts.digests[ordinal]
 	}
 	return keyhash.Mix(d.numbers[ordinal])
 }

@@ -1,10 +1,9 @@
 package segment
 
 import (
-	"maps"
+	"bytes"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -12,18 +11,17 @@ import (
 // Merge returns one segment with the batches of all segments, in order. They hold
 // at most MaxRows rows.
 func Merge(segments []*Segment, options Options) []byte {
-	b := newBuilder()
+	var rowCounts []int
 	types := map[schema.ColumnID]value.Type{}
 	for _, source := range segments {
 		for index := range source.CountBatches() {
-			b.addBatch(int(source.batchStarts[index+1] - source.batchStarts[index]))
+			rowCounts = append(rowCounts, int(source.batchStarts[index+1]-source.batchStarts[index]))
 		}
 		for _, column := range source.columns {
 			types[column.id] = column.valueType
 		}
 	}
-	b.batchIndexes = make([]uint32, 0, b.countRows()+bitpack.BlockSize)
-	firstBatch := 0
+	b, firstBatch := newBuilder(rowCounts, types), 0
 	for _, source := range segments {
 		start := len(b.batchIndexes)
 		b.batchIndexes = source.BatchIndexes.AppendAll(b.batchIndexes, source.CountRows())
@@ -32,49 +30,90 @@ func Merge(segments []*Segment, options Options) []byte {
 		}
 		firstBatch += source.CountBatches()
 	}
-	for _, id := range slices.Sorted(maps.Keys(types)) {
-		b.columns = append(b.columns, b.mergeColumns(segments, id, types[id]))
+	for _, column := range b.columns {
+		b.mergeColumns(column, segments)
 	}
 	return b.encode(options)
 }
 
-// mergeColumns sorts only the sources' dictionaries, and translates their rows.
-func (b *builder) mergeColumns(segments []*Segment, id schema.ColumnID, valueType value.Type) *decodedColumn {
-	merged := &decodedColumn{id: id, valueType: valueType, ordinals: make([]uint32, 0, b.countRows()+bitpack.BlockSize)}
-	for _, source := range segments {
-		merged.appendDictionary(source.GetColumn(id))
+// mergeColumns fills merged from its columns in segments. It sorts only their
+// dictionaries, and translates their rows.
+func (b *builder) mergeColumns(merged *decodedColumn, segments []*Segment) {
+	columns := make([]*Column, len(segments))
+	for index, source := range segments {
+		columns[index] = source.GetColumn(merged.id)
 	}
-	ordinals := merged.sortValues(&b.sorter)
-	for _, source := range segments {
-		column := source.GetColumn(id)
-		ordinalsByCode := append(slices.Clip(ordinals[:column.DistinctCount]), uint32(merged.countValues()))
-		ordinals = ordinals[column.DistinctCount:]
-		if column.IsText() {
-			ordinalsByCode = gather(make([]uint32, len(ordinalsByCode)), ordinalsByCode, column.listOrdinals())
-		}
+	var ordinalsByCode [][]uint32
+	if merged.valueType == value.Text {
+		ordinalsByCode = mergeTexts(&merged.texts, columns)
+	} else {
+		merged.numbers, ordinalsByCode = b.mergeNumbers(columns)
+	}
+	for index, column := range columns {
+		ordinalsByCode[index][column.GetNullCode()] = uint32(merged.countValues())
 		start := len(merged.ordinals)
-		merged.ordinals = column.Codes.AppendAll(merged.ordinals, source.CountRows())
-		translate(merged.ordinals[start:], ordinalsByCode)
+		merged.ordinals = column.Codes.AppendAll(merged.ordinals, segments[index].CountRows())
+		translate(merged.ordinals[start:], ordinalsByCode[index])
 	}
-	return merged
 }
 
-// appendDictionary appends the column's numbers in code order, or its texts in ordinal order.
-func (d *decodedColumn) appendDictionary(column *Column) {
-	if d.valueType != value.Text {
-		d.numbers = slices.Grow(d.numbers, column.DistinctCount)
+// mergeNumbers returns the union of the dictionaries, and for each column the new
+// ordinal of each code, with an unset element for NULL.
+func (b *builder) mergeNumbers(columns []*Column) (numbers []int64, ordinalsByCode [][]uint32) {
+	items, size := b.workspace.getItems(), 0
+	for _, column := range columns {
 		for code := range column.GetNullCode() {
-			d.numbers = append(d.numbers, column.GetNumber(code))
+			items = appendNumber(items, column.GetNumber(code), size+int(code))
 		}
-		return
+		size += column.DistinctCount + 1
 	}
-	d.texts = slices.Grow(d.texts, column.DistinctCount)
-	var arena []byte
-	for _, text := range column.ScanTexts() {
-		if len(arena)+len(text) > cap(arena) {
-			arena = make([]byte, 0, len(column.texts.data))
+	ordinals := make([]uint32, size)
+	numbers = b.workspace.sortNumbers(items, ordinals)
+	for _, column := range columns {
+		ordinalsByCode, ordinals = append(ordinalsByCode, ordinals[:column.DistinctCount+1]), ordinals[column.DistinctCount+1:]
+	}
+	return numbers, ordinalsByCode
+}
+
+// textCursor reads one dictionary during a merge.
+type textCursor struct {
+	text, remaining []byte
+	// newOrdinals holds the merged ordinal of each text that was read before text.
+	newOrdinals []uint32
+}
+
+// mergeTexts is mergeNumbers for text. It writes the union to dictionary.
+func mergeTexts(dictionary *textWriter, columns []*Column) (ordinalsByCode [][]uint32) {
+	cursors := make([]textCursor, len(columns))
+	// queue holds the unfinished cursors, by descending text.
+	var queue []*textCursor
+	advance := func(cursor *textCursor) {
+		if len(cursor.remaining) > 0 {
+			cursor.text, cursor.remaining = decodeText(cursor.text, 0, cursor.remaining)
+			index, _ := slices.BinarySearchFunc(queue, cursor, func(a, b *textCursor) int { return bytes.Compare(b.text, a.text) })
+			queue = slices.Insert(queue, index, cursor)
 		}
-		arena = append(arena, text...)
-		d.texts = append(d.texts, arena[len(arena)-len(text):])
 	}
+	textCount, size := 0, 0
+	for index, column := range columns {
+		cursors[index] = textCursor{remaining: column.texts.data, newOrdinals: make([]uint32, 0, column.DistinctCount+1)}
+		advance(&cursors[index])
+		textCount, size = textCount+column.DistinctCount, size+len(column.texts.data)
+	}
+	dictionary.grow(textCount, size)
+	for len(queue) > 0 {
+		cursor := queue[len(queue)-1]
+		queue = queue[:len(queue)-1]
+		if len(dictionary.digests) == 0 || !bytes.Equal(dictionary.previous, cursor.text) {
+			dictionary.addText(cursor.text)
+		}
+		cursor.newOrdinals = append(cursor.newOrdinals, uint32(len(dictionary.digests)-1))
+		advance(cursor)
+	}
+	for index, column := range columns {
+		ordinals := column.listOrdinals()
+		translate(ordinals, append(cursors[index].newOrdinals, 0))
+		ordinalsByCode = append(ordinalsByCode, ordinals)
+	}
+	return ordinalsByCode
 }

@@ -22,19 +22,18 @@ const (
 // orderRows returns the source row of each stored row. Rows are sorted by time,
 // cut into partitions, and sorted within each by the code of the cluster column.
 // Block minima and maxima then prune on both columns, even with late records.
-// codes holds the result of encodeDictionary for each column.
-func (b *builder) orderRows(options Options, codes [][]uint32) []uint32 {
+// codes holds the result of encodeDictionary for each column. buffer is free memory of the same length.
+func (b *builder) orderRows(options Options, codes [][]uint32) (order, buffer []uint32) {
 	timeIndex := slices.IndexFunc(b.columns, func(column *decodedColumn) bool {
 		return column.id == options.TimeColumn || options.TimeColumn == 0 && column.valueType == value.Timestamp
 	})
-	order := make([]uint32, b.countRows())
+	order, buffer = make([]uint32, b.countRows()), make([]uint32, b.countRows())
 	for row := range order {
 		order[row] = uint32(row)
 	}
 	if len(order) <= bitpack.BlockSize {
-		return order
+		return order, buffer
 	}
-	buffer := make([]uint32, len(order))
 	if timeIndex >= 0 {
 		time := b.columns[timeIndex]
 		sortByCounting(buffer, order, time.ordinals, slices.Clone(time.counts))
@@ -42,7 +41,7 @@ func (b *builder) orderRows(options Options, codes [][]uint32) []uint32 {
 	}
 	clusterIndex := b.chooseClusterColumn(timeIndex)
 	if options.DisableClustering || clusterIndex < 0 {
-		return order
+		return order, buffer
 	}
 	cluster := b.columns[clusterIndex]
 	keys, counts := make([]uint32, min(len(order), partitionRows)), make([]uint32, len(cluster.counts))
@@ -58,7 +57,7 @@ func (b *builder) orderRows(options Options, codes [][]uint32) []uint32 {
 		}
 		sortByCounting(buffer[start:], partition, keys, counts)
 	}
-	return buffer
+	return buffer, order
 }
 
 // sortByCounting writes rows to target in the stable order of their keys. counts

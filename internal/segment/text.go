@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"runtime"
+	"slices"
 	"sort"
 )
 
@@ -20,24 +21,31 @@ type textArray struct {
 	data          []byte
 }
 
-func packTexts(texts [][]byte) textArray {
-	size := 0
-	for _, text := range texts {
-		size += len(text)/2 + 2
+// textWriter builds a textArray from ascending distinct texts.
+type textWriter struct {
+	textArray
+	// digests holds computeTextDigest of each text.
+	digests  []uint64
+	previous []byte
+}
+
+// grow reserves memory for textCount texts of about size bytes in total, once front-coded.
+func (w *textWriter) grow(textCount, size int) {
+	w.digests, w.data = slices.Grow(w.digests, textCount), slices.Grow(w.data, size+2*textCount)
+}
+
+func (w *textWriter) addText(text []byte) {
+	prefixLength := 0
+	if len(w.digests)%textBucketSize == 0 {
+		w.bucketOffsets = append(w.bucketOffsets, uint64(len(w.data)))
+	} else {
+		prefixLength = countCommonPrefix(w.previous, text)
 	}
-	array := textArray{bucketOffsets: make([]uint64, 0, len(texts)/textBucketSize+1), data: make([]byte, 0, size)}
-	for ordinal, text := range texts {
-		prefixLength := 0
-		if ordinal%textBucketSize == 0 {
-			array.bucketOffsets = append(array.bucketOffsets, uint64(len(array.data)))
-		} else {
-			prefixLength = countCommonPrefix(texts[ordinal-1], text)
-		}
-		array.data = binary.AppendUvarint(array.data, uint64(prefixLength))
-		array.data = binary.AppendUvarint(array.data, uint64(len(text)-prefixLength))
-		array.data = append(array.data, text[prefixLength:]...)
-	}
-	return array
+	w.data = binary.AppendUvarint(w.data, uint64(prefixLength))
+	w.data = binary.AppendUvarint(w.data, uint64(len(text)-prefixLength))
+	w.data = append(w.data, text[prefixLength:]...)
+	w.digests = append(w.digests, computeTextDigest(text, len(w.digests)))
+	w.previous = append(w.previous[:0], text...)
 }
 
 func countCommonPrefix(a, b []byte) int {
