@@ -66,7 +66,7 @@ func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uin
 		key := &g.keys[index]
 		bounds := key.column.Codes.Blocks[rows.block]
 		if digit := key.findDigit(bounds.Min); isUniform && digit == key.findDigit(bounds.Max) {
-			key.appendDigits(groups, append(rows.codes[:0], digit))
+			key.appendDigits(groups, []uint32{digit})
 		} else {
 			digits := rows.readCodes(key.column)
 			if key.buckets != nil {

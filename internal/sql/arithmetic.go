@@ -69,12 +69,12 @@ func getSign(operator string) int64 {
 }
 
 func (b *binder) applyTimeOperator(operator string, left, right constant, result Type) (constant, error) {
-	switch difference := left.time - right.time; {
-	case result == Integer:
+	switch difference := left.time - right.time; result {
+	case Integer:
 		return newExact(Integer, big.NewRat(difference/calendar.Day, 1), 0)
-	case result == Interval:
+	case Interval:
 		return constant{dataType: Interval, interval: calendar.Interval{Days: difference / calendar.Day, Microseconds: difference % calendar.Day}}, nil
-	case result == Date:
+	case Date:
 		var err error
 		if right.interval, err = addScaledInterval(calendar.Interval{}, calendar.Interval{Days: 1}, right.exact.Num().Int64()); err != nil {
 			return constant{}, err

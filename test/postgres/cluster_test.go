@@ -1,0 +1,57 @@
+package postgres
+
+import (
+	"fmt"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/auth"
+	"github.com/shardstat/shardstat/internal/localcluster"
+	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/pki"
+)
+
+// testCluster is a running cluster with TLS and tokens.
+type testCluster struct {
+	*localcluster.Cluster
+	client *client.Client
+	// connectionString has an admin token, and readerConnectionString a read token.
+	connectionString, readerConnectionString string
+}
+
+func startCluster(t testing.TB) *testCluster {
+	directory := t.TempDir()
+	require.NoError(t, pki.Create(directory, []string{"127.0.0.1"}, time.Hour))
+	tokensPath, authorityPath := filepath.Join(directory, "tokens"), filepath.Join(directory, pki.AuthorityFile)
+	adminToken, err := auth.CreateToken(tokensPath, auth.Admin, "admin")
+	require.NoError(t, err)
+	readerToken, err := auth.CreateToken(tokensPath, auth.Read, "reader")
+	require.NoError(t, err)
+
+	arguments := []string{"--tokens-file", tokensPath}
+	cluster := &testCluster{Cluster: clustertest.Start(t, localcluster.Config{
+		CoordinatorCount: 1, TLSDirectory: directory, WorkerArguments: arguments, CoordinatorArguments: arguments,
+	})}
+	cluster.client, err = client.New(client.Config{Servers: localcluster.ListURLs(cluster.ListCoordinators()), Token: adminToken, CAFile: authorityPath})
+	require.NoError(t, err)
+	t.Cleanup(cluster.client.Close)
+
+	host, port, err := net.SplitHostPort(cluster.ListCoordinators()[0].Postgres)
+	require.NoError(t, err)
+	prefix := fmt.Sprintf("host=%s port=%s user=analyst sslmode=verify-full sslrootcert=%s password=", host, port, authorityPath)
+	cluster.connectionString, cluster.readerConnectionString = prefix+adminToken, prefix+readerToken
+	return cluster
+}
+
+// writeBatch writes a JSON array of records to the table "requests", in one shard of several.
+func (c *testCluster) writeBatch(t testing.TB, records []byte) {
+	_, err := c.client.WriteBatch(t.Context(), client.BatchRequest{
+		Table: "requests", Shard: fmt.Sprint("shard", len(records)%5), ContentType: client.ContentTypeJSON, Body: records,
+	})
+	require.NoError(t, err)
+}
