@@ -110,9 +110,8 @@ func (f *follower) poll(ctx context.Context) error {
 			return err
 		}
 	}
-	hasWriterMoved := slices.ContainsFunc(f.files, func(file *followedFile) bool { return file.isLive && file.info.Size() > 0 })
 	for _, file := range f.files {
-		if err := f.pollFile(ctx, file, hasWriterMoved); err != nil {
+		if err := f.pollFile(ctx, file); err != nil {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
 	}
@@ -173,7 +172,17 @@ func (f *follower) findFile(ctx context.Context, path string) (*followedFile, er
 	return file, nil
 }
 
-func (f *follower) pollFile(ctx context.Context, file *followedFile, hasWriterMoved bool) error {
+// isFinished reports whether nothing more will be appended to file.
+func (f *follower) isFinished(file *followedFile) bool {
+	// While a copytruncate rotation is copying, the live file still has the copy's load.
+	hasWriterMoved := file.stored.ID != "" && slices.ContainsFunc(f.files, func(other *followedFile) bool {
+		return other.isLive && other.stored.ID != "" && other.stored.ID != file.stored.ID
+	})
+	idleTime := time.Since(file.changedAt)
+	return !file.file.isPlainText() || (!file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime)))
+}
+
+func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	view, info, err := file.file.getView()
 	if err != nil {
 		return err
@@ -182,10 +191,10 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile, hasWriterMo
 	if isChanged {
 		file.changedAt = time.Now()
 	}
-	idleTime := time.Since(file.changedAt)
-	view.isFinal = !file.file.isPlainText() ||
-		(!file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime)))
-	if !isChanged && (file.loadedView.isFinal || !view.isFinal) {
+	if !isChanged && file.loadedView.isFinal {
+		return nil
+	}
+	if view.isFinal = f.isFinished(file); !isChanged && !view.isFinal {
 		return nil
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()

@@ -94,7 +94,7 @@ func (f *follower) findHistory(ctx context.Context) error {
 }
 
 func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
-	head, err := f.readHead(ctx, file.file, view{size: file.info.Size(), isFinal: true})
+	head, err := f.readHead(ctx, file.file, view{size: file.info.Size(), isFinal: !file.file.isPlainText()})
 	if err != nil {
 		return rotatedFile{}, &os.PathError{Op: "read", Path: file.file.name, Err: err}
 	}

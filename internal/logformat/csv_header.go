@@ -23,13 +23,23 @@ type csvHeader struct {
 	start, end int
 	// matchCount is the number of names that fill a column.
 	matchCount int
+	// isCertain is set if there are several names and all of them fill a column.
+	isCertain bool
+}
+
+// isBetterThan prefers the first certain header, because the lines after it are records.
+func (h csvHeader) isBetterThan(other csvHeader) bool {
+	if h.isCertain && (!other.isCertain || h.start < other.start) {
+		return true
+	}
+	return !other.isCertain && h.matchCount > other.matchCount
 }
 
 func (p *Parser) initCSV(binder *binder, head []byte) error {
 	fields := binder.listFields()
 	var best csvHeader
 	for _, delimiter := range []byte(csvDelimiters) {
-		if header := findCSVHeader(head, delimiter, p.newline, fields); header.matchCount > best.matchCount {
+		if header := findCSVHeader(head, delimiter, p.newline, fields); header.isBetterThan(best) {
 			best = header
 		}
 	}
@@ -60,7 +70,7 @@ func findCSVHeader(head []byte, delimiter, newline byte, fields []string) csvHea
 	offset, maxValueCount := 0, 0
 	for range maxTitleLines + 1 {
 		start, end := findLine(head[offset:], newline, true)
-		if end == 0 || end-start > MaxRecordBytes {
+		if best.isCertain || end == 0 || end-start > MaxRecordBytes {
 			break
 		}
 		header := splitCSVHeader(trimTerminator(head[offset+start:offset+end]), delimiter, newline)
@@ -75,7 +85,7 @@ func findCSVHeader(head []byte, delimiter, newline byte, fields []string) csvHea
 				header.matchCount++
 			}
 		}
-		if header.matchCount > best.matchCount {
+		if header.isCertain = header.matchCount == len(values) && len(values) > 1; header.isBetterThan(best) {
 			best = header
 		}
 	}

@@ -120,7 +120,7 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	}
 	end, err := s.readObject(record, start, &s.root)
 	switch {
-	case err != nil && !s.isLines && bytes.ContainsAny(record, `{["`) && skipValue(record, start) < 0:
+	case err != nil && !s.isLines && bytes.ContainsAny(record, "{[") && skipValue(record, start) < 0:
 		// The object has consumed all later records, so it cannot be quarantined.
 		return nil, newInputError("JSON value %s is not terminated", quoteExcerpt(record))
 	case err != nil:
