@@ -87,6 +87,11 @@ func (c *Client) CancelDrain(ctx context.Context, worker string) error {
 	return c.call(ctx, http.MethodDelete, "/v1/workers/"+url.PathEscape(worker)+"/drain", nil, nil)
 }
 
+// RemoveWorker makes the cluster forget a worker that is drained or will never return.
+func (c *Client) RemoveWorker(ctx context.Context, worker string) error {
+	return c.call(ctx, http.MethodDelete, "/v1/workers/"+url.PathEscape(worker), nil, nil)
+}
+
 func getTablePath(table string) string { return "/v1/tables/" + url.PathEscape(table) }
 
 func callJSON[Result any](ctx context.Context, c *Client, method, target string, body any) (*Result, error) {

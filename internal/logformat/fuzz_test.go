@@ -33,6 +33,7 @@ func FuzzChunking(f *testing.F) {
 		f.Add(seed, uint8(index), uint8(3))
 	}
 	f.Add("object_id\na\n\n\nb\n\n", uint8(0), uint8(1))
+	f.Add("object_id\n\nab", uint8(0), uint8(0))
 	f.Fuzz(func(t *testing.T, text string, formatIndex, step uint8) {
 		input, format, options := []byte(text), formats[int(formatIndex)%len(formats)], Options{Quarantine: true}
 		whole, err := ParseBody(input, format, requestsTable, options)

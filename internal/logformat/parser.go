@@ -58,7 +58,7 @@ func ParseBody(body []byte, format Format, table *schema.Table, options Options)
 		return Result{}, err
 	}
 	header, records := body[:parser.headerLength], body[parser.headerLength:]
-	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header))
+	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header), true)
 	if err != nil {
 		return Result{}, err
 	}
@@ -152,13 +152,13 @@ func (p *Parser) CheckTrailer(trailer []byte, firstLine int) error {
 	return nil
 }
 
-// ParseChunk parses whole records that begin on line firstLine of the input.
+// ParseChunk parses records that begin on line firstLine of the input, and end at an offset from AppendRecordEnds.
 func (p *Parser) ParseChunk(chunk []byte, firstLine int) (Result, error) {
-	result, _, err := p.parseRecords(chunk, firstLine)
+	result, _, err := p.parseRecords(chunk, firstLine, false)
 	return result, err
 }
 
-func (p *Parser) parseRecords(chunk []byte, firstLine int) (result Result, trailer []byte, err error) {
+func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (result Result, trailer []byte, err error) {
 	builder := p.newBuilder(min(p.CountLines(chunk)+1, len(chunk)/minTypicalRecordBytes))
 	builder.isTextVerified = isValidText(chunk)
 	split := p.syntax.newSplitter()
@@ -166,6 +166,10 @@ func (p *Parser) parseRecords(chunk []byte, firstLine int) (result Result, trail
 	line, countedOffset := firstLine, 0
 	for offset := 0; ; {
 		start, end := p.syntax.findRecord(chunk[offset:], true)
+		if end == 0 && !hasTrailer {
+			// What looks like padding here was found to be a record with the input that follows it in view.
+			end = len(chunk) - offset
+		}
 		if end == 0 {
 			return builder.finish(), chunk[offset:], nil
 		}
