@@ -21,8 +21,12 @@ func newDrainCommand() *cobra.Command {
 	flags := addClientFlags(command, client.DefaultRetryTimeout)
 	isCancel := command.Flags().Bool("cancel", false, "return the worker to service")
 	isDetached := command.Flags().Bool("no-wait", false, "return once the drain has started")
-	command.MarkFlagsMutuallyExclusive("cancel", "no-wait")
+	isRemoval := command.Flags().Bool("remove", false, "make the cluster forget a worker that is drained or will never return")
+	command.MarkFlagsMutuallyExclusive("cancel", "no-wait", "remove")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		if *isRemoval {
+			return cluster.RemoveWorker(command.Context(), arguments[0])
+		}
 		if *isCancel {
 			return cluster.CancelDrain(command.Context(), arguments[0])
 		}

@@ -21,12 +21,12 @@ func init() { commandConstructors = append(commandConstructors, newIngestCommand
 
 type ingestFlags struct {
 	*clientFlags
-	table                                   *string
-	shard, source, format                   string
-	onError, timeZone, dateOrder, emptyRows string
-	constants, mappings, ignoredFields      []string
-	follow                                  bool
-	parallelFiles                           int
+	table                                                *string
+	shard, source, format                                string
+	onError, timeZone, dateOrder, decimalMark, emptyRows string
+	constants, mappings, ignoredFields                   []string
+	follow                                               bool
+	parallelFiles                                        int
 }
 
 func newIngestCommand() *cobra.Command {
@@ -54,6 +54,7 @@ from its file, unless --on-error is quarantine.`,
 	set.StringVar(&flags.onError, "on-error", "reject", "reject the file at a bad record, or quarantine the record in TABLE_rejects")
 	set.StringVar(&flags.timeZone, "time-zone", "UTC", "`ZONE` of timestamps that name none")
 	set.StringVar(&flags.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
+	set.StringVar(&flags.decimalMark, "decimal-mark", "point", "point or comma, in double precision values")
 	set.StringVar(&flags.emptyRows, "empty-rows", "", "skip CSV rows without a value, or store them as null")
 	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, until interrupted")
 	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
@@ -78,7 +79,7 @@ func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
 	}
 	config.Options, err = logformat.ParseOptions(url.Values{
 		"set": f.constants, "map": f.mappings, "ignore": f.ignoredFields, "on_error": {f.onError},
-		"time_zone": {f.timeZone}, "date_order": {f.dateOrder}, "empty_rows": {f.emptyRows},
+		"time_zone": {f.timeZone}, "date_order": {f.dateOrder}, "decimal_mark": {f.decimalMark}, "empty_rows": {f.emptyRows},
 	})
 	return config, err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -54,6 +55,7 @@ func writeReceipt(output io.Writer, receipt *client.Receipt) error {
 		{"receipt", receipt.ID},
 		{"created", formatBound(&receipt.CreatedAt)},
 		{"sql", receipt.SQL},
+		{"parameters", cmp.Or(string(receipt.Parameters), "none")},
 		{"time zone", receipt.TimeZone},
 		{"from", formatBound(bounds.Start)},
 		{"before", formatBound(bounds.End)},

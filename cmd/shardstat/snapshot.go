@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -42,6 +44,9 @@ func pinSnapshot(command *cobra.Command, cluster *client.Client, arguments []str
 	if err != nil {
 		return err
 	}
+	for _, table := range pin.PartialTables {
+		fmt.Fprintf(command.ErrOrStderr(), "the oldest data of table %q had expired before the pin\n", table)
+	}
 	_, err = fmt.Fprintln(command.OutOrStdout(), pin.Snapshot)
 	return err
 }
@@ -51,9 +56,9 @@ func listPins(command *cobra.Command, cluster *client.Client, _ []string) error 
 	if err != nil {
 		return err
 	}
-	table := newTextTable("name", "snapshot", "snapshot time")
+	table := newTextTable("name", "snapshot", "snapshot time", "partly expired tables")
 	for _, pin := range pins {
-		table.addRow(pin.Name, pin.Snapshot, pin.SnapshotTime)
+		table.addRow(pin.Name, pin.Snapshot, pin.SnapshotTime, cmp.Or(strings.Join(pin.PartialTables, ", "), "-"))
 	}
 	return table.write(command.OutOrStdout())
 }

@@ -27,7 +27,7 @@ func listRotatedFiles(path string) ([]string, error) {
 
 func isRotationSuffix(suffix string) bool {
 	suffix = strings.TrimSuffix(strings.TrimSuffix(suffix, ".gz"), ".zst")
-	return len(suffix) >= 2 && strings.Contains(".-_", suffix[:1]) && suffix[1]-'0' <= 9 && strings.Trim(suffix, "0123456789.-_:T") == ""
+	return len(suffix) >= 2 && strings.ContainsAny(suffix[:1], ".-_") && suffix[1]-'0' <= 9 && strings.Trim(suffix, "0123456789.-_:T") == ""
 }
 
 // rotatedFile is what the follower knows at its start about a rotated file.

@@ -104,7 +104,9 @@ func (l *Loader) readHead(ctx context.Context, file *input, view view) (head, er
 		return head{}, cmp.Or(err, errNoRecords)
 	}
 	parser, err := logformat.NewParser(format, table, l.config.Options, data)
-	if err != nil {
+	if err != nil && l.config.Format == "" {
+		return head{}, fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)
+	} else if err != nil {
 		return head{}, err
 	}
 	header, records := data[:parser.GetHeaderLength()], data[parser.GetHeaderLength():]

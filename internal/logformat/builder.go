@@ -166,7 +166,7 @@ func (b *builder) appendCell(vector *batch.Vector, source *cell) error {
 	case value.Timestamp:
 		number, err = parseTimestamp(text, b.options)
 	default:
-		number, err = parseDouble(text)
+		number, err = parseDouble(text, b.options.HasDecimalComma)
 	}
 	switch {
 	case err == nil:

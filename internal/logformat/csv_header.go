@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/value"
 )
 
 const (
@@ -53,6 +54,11 @@ func (p *Parser) initCSV(binder *binder, head []byte) error {
 		return fmt.Errorf("line %d: %w", 1+p.CountLines(head[:best.start]), err)
 	}
 	best.syntax.fieldCount, best.syntax.emptyRows = len(best.names), p.options.EmptyRows
+	hasTime := slices.ContainsFunc(p.bindings, func(binding binding) bool { return binding.column.Type == value.Timestamp })
+	if p.options.EmptyRows == "" && hasTime && len(best.names) > 1 {
+		// A record of a log has at least its time, so a row of delimiters is a spreadsheet's empty row.
+		best.syntax.emptyRows = SkipEmptyRows
+	}
 	for index, name := range best.names {
 		if name == "" && !p.options.ignoresUnknownFields() {
 			best.syntax.unnamedFields = append(best.syntax.unnamedFields, index)

@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/value"
 )
 
 func TestCSV(t *testing.T) {
@@ -48,6 +51,17 @@ func TestCSV(t *testing.T) {
 		{name: "stray quote", options: "on_error=quarantine", input: "object_id,size\n\"a,1\nb,2\n\"c\",3\n", expectedError: "line 2: a quoted field has no closing quote"},
 		{name: "NUL", input: "object_id\na\x00\n", expectedError: `value "a\x00" is not valid UTF-8`},
 		{name: "UTF-16", input: "\xff\xfes\x00", expectedError: "UTF-16"},
+	})
+}
+
+func TestCSVFromSpreadsheet(t *testing.T) {
+	table := newTable(schema.Column{Name: "ts", Type: value.Timestamp}, schema.Column{Name: "seconds", Type: value.Double})
+	const input, row = "TS;Seconds\r\n;\r\n31.01.2024 10:00;3,125\r\n;\r\n", "2024-01-31T10:00:00Z|3.125"
+	runParseCases(t, CSV, table, []parseCase{
+		{name: "decimal comma", options: "decimal_mark=comma", input: input, expectedRows: row},
+		{name: "empty rows stored", options: "decimal_mark=comma&empty_rows=null", input: input, expectedRows: "<NULL>|<NULL>\n" + row + "\n<NULL>|<NULL>"},
+		{name: "unexpected comma", input: input, expectedError: "option decimal_mark"},
+		{name: "grouping point", options: "decimal_mark=comma", input: "seconds\n1.234\n", expectedError: `value "1.234"`},
 	})
 }
 

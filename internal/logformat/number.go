@@ -11,7 +11,7 @@ import (
 var (
 	errNotBigint   = errors.New("is not a bigint: expected digits without grouping, fraction, exponent or unit")
 	errBigintRange = errors.New("is outside the range of bigint")
-	errNotDouble   = errors.New("is not a double precision number: expected a decimal point and no grouping or unit")
+	errNotDouble   = errors.New("is not a double precision number: expected no grouping or unit, and a decimal point unless option decimal_mark is comma")
 	errDoubleRange = errors.New("is outside the range of double precision")
 )
 
@@ -57,9 +57,12 @@ func parseBigint(text []byte) (int64, error) {
 }
 
 // parseDouble returns the physical int64 of a double.
-func parseDouble(text []byte) (int64, error) {
-	if bytes.ContainsAny(text, "xX_") {
+func parseDouble(text []byte, hasDecimalComma bool) (int64, error) {
+	if bytes.ContainsAny(text, "xX_") || (hasDecimalComma && bytes.IndexByte(text, '.') >= 0) {
 		return 0, errNotDouble
+	}
+	if hasDecimalComma {
+		text = bytes.Replace(text, []byte(","), []byte("."), 1)
 	}
 	number, err := strconv.ParseFloat(string(text), 64)
 	return value.EncodeDouble(number), classifyNumberError(err, errNotDouble, errDoubleRange)

@@ -31,16 +31,19 @@ type Options struct {
 	TimeZone *time.Location
 	// DateOrder decides how to read a date such as 01/02/2024.
 	DateOrder string
+	// HasDecimalComma reads 0,25 instead of 0.25 in double precision columns.
+	HasDecimalComma bool
 	// EmptyRows decides whether a CSV row without a value is padding or a record of NULLs.
 	EmptyRows string
 }
 
-// ParseOptions reads the parameters on_error, ignore, map, set, time_zone,
-// date_order and empty_rows, which the HTTP API and the command line share.
+// ParseOptions reads the parameters on_error, ignore, map, set, time_zone, date_order,
+// decimal_mark and empty_rows, which the HTTP API and the command line share.
 func ParseOptions(parameters url.Values) (Options, error) {
 	for _, choice := range [][]string{
 		{"on_error", "reject", "quarantine"},
 		{"date_order", DayFirst, MonthFirst},
+		{"decimal_mark", "point", "comma"},
 		{"empty_rows", SkipEmptyRows, StoreEmptyRows},
 	} {
 		if text := parameters.Get(choice[0]); text != "" && !slices.Contains(choice[1:], text) {
@@ -48,9 +51,10 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		}
 	}
 	options := Options{
-		Quarantine: parameters.Get("on_error") == "quarantine",
-		DateOrder:  parameters.Get("date_order"),
-		EmptyRows:  parameters.Get("empty_rows"),
+		Quarantine:      parameters.Get("on_error") == "quarantine",
+		DateOrder:       parameters.Get("date_order"),
+		HasDecimalComma: parameters.Get("decimal_mark") == "comma",
+		EmptyRows:       parameters.Get("empty_rows"),
 	}
 	for _, list := range parameters["ignore"] {
 		options.IgnoredFields = append(options.IgnoredFields, strings.Split(list, ",")...)

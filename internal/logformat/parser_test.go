@@ -119,7 +119,7 @@ func TestParseOptionsNamesTheBadOption(t *testing.T) {
 		parameters, err := url.ParseQuery(query)
 		require.NoError(t, err)
 		_, err = ParseOptions(parameters)
-		require.ErrorContains(t, err, "option "+query[:strings.Index(query, "=")])
+		require.ErrorContains(t, err, "option "+strings.Split(query, "=")[0])
 	}
 }
 

@@ -85,12 +85,12 @@ func TestCivilTimeAgreesWithPackageTimeOnEveryDay(t *testing.T) {
 
 func TestParseDouble(t *testing.T) {
 	for text, expected := range map[string]string{"1.5e3": "1500", "-0": "0", "nan": "NaN", "-Infinity": "-Infinity", ".25": "0.25"} {
-		encoded, err := parseDouble([]byte(text))
+		encoded, err := parseDouble([]byte(text), false)
 		require.NoError(t, err)
 		require.Equal(t, expected, value.Double.Format(value.NewIntKey(encoded)))
 	}
 	for _, text := range []string{"1,5", "0x1p2", "1e999", "5%"} {
-		_, err := parseDouble([]byte(text))
+		_, err := parseDouble([]byte(text), false)
 		require.Error(t, err, text)
 	}
 }
