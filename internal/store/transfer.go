@@ -63,16 +63,19 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		if s.findReplica(extent) != r {
 			return errcode.New(errcode.Conflict, "copy of extent %d was deleted", extent)
 		}
-		if r.confirmIntact(batchCount) {
-			return nil
+		if !r.confirmIntact(batchCount) {
+			parts, err := r.fetchParts(ctx, batchCount, sources)
+			if err != nil {
+				releaseParts(parts)
+				return err
+			}
+			r.replaceContents(parts)
 		}
-		parts, err := r.fetchParts(ctx, batchCount, sources)
-		if err != nil {
-			releaseParts(parts)
+		// The removal must be durable, or a restart could prefer the damaged files to the new ones.
+		if err := r.removeUnusedFiles(); err != nil {
 			return err
 		}
-		r.replaceContents(parts)
-		return r.removeUnusedFiles()
+		return s.config.FS.SyncDirectory(s.config.Directory)
 	})
 }
 
