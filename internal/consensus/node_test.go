@@ -188,3 +188,22 @@ func runRandomSchedule(c *testCluster) {
 	}
 	c.checkConvergence()
 }
+
+// The call that carries the batch fails only after the follower has given up on its leader.
+func TestBatchLostWhileLeaderIsUnknownIsSentAgain(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, followers := c.waitForLeader()
+		c.readCommands(followers[0])
+		time.Sleep(tickInterval / 2)
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			isLost := message.From == followers[0].name || message.To == followers[0].name
+			if isLost && !message.IsReply {
+				return simnet.Verdict{Drop: true, Delay: 2 * electionTicks * tickInterval}
+			}
+			return simnet.Verdict{}
+		})
+		time.AfterFunc(electionTicks*tickInterval, func() { c.network.SetFilter(nil) })
+		require.NoError(c.t, followers[0].node.WaitForBarrier(c.t.Context()))
+		require.Equal(c.t, Leader, leader.node.GetStatus().Role)
+	})
+}

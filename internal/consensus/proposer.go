@@ -39,7 +39,7 @@ type proposer struct {
 	batch   []*proposal
 	id      batchID
 	message *raftpb.Message
-	// mayBeLost is set when a call to the leader fails.
+	// mayBeLost is set when a call to the recipient of message fails.
 	mayBeLost       bool
 	leaderlessTicks int
 }

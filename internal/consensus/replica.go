@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -67,8 +69,8 @@ func (n *Node) runReplica(ctx context.Context) error {
 		r.processReadyLocked()
 	})
 	r.tasks.Go(func() { r.runLogWriter(ctx) })
-	for _, sender := range r.senders {
-		r.tasks.Go(func() { r.runSender(ctx, sender) })
+	for _, id := range slices.Sorted(maps.Keys(r.senders)) {
+		r.tasks.Go(func() { r.runSender(ctx, r.senders[id]) })
 	}
 	for sleep(ctx, tickInterval) {
 		r.withLockIfRunning(r.tickLocked)

@@ -50,7 +50,7 @@ func (r *replica) runSender(ctx context.Context, sender *sender) {
 		if err != nil {
 			r.withLockIfRunning(func() {
 				r.raft.ReportUnreachable(sender.id)
-				r.proposer.mayBeLost = r.proposer.mayBeLost || sender.id == r.leaderID
+				r.proposer.mayBeLost = r.proposer.mayBeLost || sender.id == r.proposer.message.GetTo()
 			})
 		}
 	}
