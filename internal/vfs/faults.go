@@ -76,6 +76,17 @@ func (m *Memory) Crash(random *rand.Rand) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.crashed = true
+	return m.buildSurvivorLocked(random)
+}
+
+// CloneDurable returns an independent copy of only what has been synced.
+func (m *Memory) CloneDurable() *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.buildSurvivorLocked(nil)
+}
+
+func (m *Memory) buildSurvivorLocked(random *rand.Rand) *Memory {
 	names := maps.Clone(m.files)
 	maps.Copy(names, m.durableFiles)
 	survivor := NewMemory()

@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/coordinator"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/scan"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/store"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// placement is where the catalog says that the table's extents are.
+type placement struct {
+	table   *schema.Table
+	extents []*snapshot.Extent
+	roster  *snapshot.Roster
+}
+
+// fetchPlacement takes a new snapshot on the leader.
+func (c *cluster) fetchPlacement() (*placement, error) {
+	var node *coordinator.Coordinator
+	if leader := c.findLeader(); leader != nil {
+		node, _ = leader.getNode().(*coordinator.Coordinator)
+	}
+	if node == nil {
+		return nil, errors.New("there is no leader")
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, queryTimeout)
+	defer cancel()
+	view, err := node.GetCatalog().AcquireView(ctx, tableName, 0)
+	if err != nil {
+		return nil, err
+	}
+	view.Release()
+	return &placement{table: view.Table.Schema, extents: view.Manifest.Extents, roster: node.GetCatalog().GetRoster()}, nil
+}
+
+func (c *cluster) listReplicas(placed *placement, extent *snapshot.Extent) (replicas []*machine) {
+	for _, id := range extent.Replicas {
+		replicas = append(replicas, c.findMachine(placed.roster.Workers[id].Peer.Name))
+	}
+	return replicas
+}
+
+// auditCopies returns an error unless every extent has at least two replicas, and all of them hold
+// the same records. It reads copies of what a power loss would leave on the disks, so it trusts no
+// memory of a worker, and it tells no worker of the damage that it finds.
+func (c *cluster) auditCopies() error {
+	placed, err := c.fetchPlacement()
+	if err != nil {
+		return err
+	}
+	stores := map[*machine]*store.Store{}
+	for _, m := range c.workers {
+		opened, err := store.Open(store.Config{FS: m.copyDurableFiles(), Directory: path.Join(dataDirectory, "extents")})
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		stores[m] = opened
+	}
+	for _, extent := range placed.extents {
+		replicas := c.listReplicas(placed, extent)
+		if len(replicas) < 2 || replicas[0] == replicas[1] {
+			return fmt.Errorf("extent %d has the replicas %v", extent.ID, extent.Replicas)
+		}
+		var expected [][]value.Value
+		for index, m := range replicas {
+			sums, err := sumAmountsByBatch(c.ctx, stores[m], placed.table, extent)
+			if err != nil {
+				return fmt.Errorf("extent %d on %s: %w", extent.ID, m.name, err)
+			}
+			if index > 0 && !slices.EqualFunc(expected, sums, slices.Equal) {
+				return fmt.Errorf("extent %d differs between %s and %s", extent.ID, replicas[0].name, m.name)
+			}
+			expected = sums
+		}
+	}
+	return nil
+}
+
+// sumAmountsByBatch reads every committed batch of extent, the retracted ones too.
+func sumAmountsByBatch(ctx context.Context, from *store.Store, table *schema.Table, extent *snapshot.Extent) ([][]value.Value, error) {
+	acquired, release, err := from.Acquire(ctx, []snapshot.BatchRange{{Extent: extent.ID, Span: snapshot.Span{End: extent.BatchCount}}})
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	findColumn := func(name string) plan.Column {
+		column, _ := table.FindColumn(name)
+		return plan.Column{ID: column.ID, Type: column.Type}
+	}
+	sums, err := scan.Aggregate(ctx, scan.Input{Slices: acquired},
+		[]plan.GroupKey{{Column: findColumn("batch")}}, []plan.Aggregate{{Function: plan.Sum, Column: findColumn("amount")}})
+	if err != nil {
+		return nil, err
+	}
+	rows, err := sums.ListRows()
+	slices.SortFunc(rows, func(a, b []value.Value) int { return value.Compare(a[0], b[0]) })
+	return rows, err
+}

@@ -1,0 +1,128 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/auth"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/coordinator"
+	"github.com/shardstat/shardstat/internal/logformat"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/shardlog"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/sql"
+	"github.com/shardstat/shardstat/internal/store"
+	"github.com/shardstat/shardstat/internal/worker"
+)
+
+const dataDirectory = "/data"
+
+// With these thresholds, a few dozen batches exercise every form of storage.
+var (
+	storePolicy = store.Policy{
+		BuildRows: 16, BuildBytes: 1 << 20, IdleDelay: time.Second, PersistBytes: 2 << 10,
+		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second,
+	}
+	writerLimits = shardlog.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}
+)
+
+// These procedures take the place of HTTP, so that the messages of clients suffer faults too.
+var (
+	writeProcedure   = rpc.Procedure[writeRequest, worker.BatchResult]{Method: 200}
+	queryProcedure   = rpc.Procedure[queryRequest, queryReply]{Method: 201}
+	retractProcedure = rpc.Procedure[catalog.BatchID, catalog.Retraction]{Method: 202}
+)
+
+type writeRequest struct {
+	Identity worker.Identity
+	Shard    string
+	CSV      []byte
+}
+
+type queryRequest struct {
+	SQL, Snapshot, Method string
+	NoCache               bool
+}
+
+type queryReply struct {
+	Snapshot snapshot.ID
+	Rows     [][]string
+}
+
+func (c *cluster) startCoordinator(_ context.Context, p *process) (any, func(), error) {
+	node, err := coordinator.Start(coordinator.Config{
+		Mux: p.mux, Seed: p.seed,
+		Catalog: service.Config{
+			RepairDelay: time.Second,
+			Consensus: consensus.Config{
+				Name: p.machine.name, Members: c.listCoordinatorPeers(), Transport: p.transport, Logger: c.trace.newLogger(p.machine.name),
+				FS: p.disk.fs, Directory: dataDirectory, State: p.disk.state, CheckpointEntries: 16, RetainedEntries: 16,
+			},
+		},
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	queryProcedure.Handle(p.mux, func(ctx context.Context, request *queryRequest) (*queryReply, error) {
+		return executeStatement(ctx, node, request)
+	})
+	retractProcedure.Handle(p.mux, func(ctx context.Context, id *catalog.BatchID) (*catalog.Retraction, error) {
+		retraction, err := node.GetCatalog().RetractBatch(ctx, tableName, *id)
+		return &retraction, err
+	})
+	return node, func() { _ = node.Close() }, nil // the disk has crashed, so Close fails
+}
+
+func executeStatement(ctx context.Context, node *coordinator.Coordinator, request *queryRequest) (*queryReply, error) {
+	statement, err := sql.Parse(request.SQL)
+	if err != nil {
+		return nil, err
+	}
+	result, err := node.Execute(ctx, &coordinator.Request{
+		Statement: statement, SQL: request.SQL, Snapshot: request.Snapshot, Method: request.Method, NoCache: request.NoCache,
+		Timeout: queryTimeout, Role: auth.Admin,
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply := &queryReply{Snapshot: result.Snapshot}
+	for _, row := range result.Rows {
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			if cells[index] = null; cell.Valid {
+				cells[index] = result.Columns[index].Type.Format(cell.Key)
+			}
+		}
+		reply.Rows = append(reply.Rows, cells)
+	}
+	return reply, nil
+}
+
+func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), error) {
+	name := p.machine.name
+	node, err := worker.Start(ctx, worker.Config{
+		Mux: p.mux, Parallelism: 1,
+		Storage: shardlog.Config{
+			FS: p.disk.fs, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
+			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: storePolicy, Limits: writerLimits,
+			Seed: p.seed, Logger: c.trace.newLogger(name),
+			OnFatal: func(err error) { c.reportViolation(checkAvailability, "worker %s stopped: %v", name, err) },
+		},
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	writeProcedure.Handle(p.mux, func(ctx context.Context, request *writeRequest) (*worker.BatchResult, error) {
+		return node.WriteBatch(ctx, &worker.BatchRequest{
+			Table: tableName, Shard: request.Shard, Identity: request.Identity,
+			Format: logformat.CSV, Body: bytes.NewReader(request.CSV), BodyBytes: int64(len(request.CSV)),
+		})
+	})
+	return node, node.Close, nil
+}
+
+func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }

@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	firstSeed       = flag.Uint64("seed", 1, "the first seed")
+	seedCount       = flag.Uint64("count", 10, "the number of seeds")
+	isDeterministic = flag.Bool("deterministic", false, "set by run.sh, which builds with a deterministic Go runtime")
+)
+
+// prepareRuntime removes the sources of nondeterminism that need no change to the
+// runtime: parallel execution and garbage collection. It returns the undo function.
+func prepareRuntime() (restore func()) {
+	if !*isDeterministic {
+		return func() {}
+	}
+	runtime.GOMAXPROCS(1)
+	debug.SetGCPercent(-1)
+	return runtime.GC
+}
+
+// totals shows how much the schedules exercised.
+type totals struct{ schedules, faults, diskLosses, acknowledged, answers int }
+
+// runSchedule runs the random schedule of seed, and returns the digest of its trace.
+func runSchedule(t *testing.T, seed uint64, sum *totals) uint64 {
+	random := rand.New(rand.NewPCG(seed, 1))
+	coordinatorCount, workerCount := drawElement(random, []int{1, 3, 3, 3, 3, 5}), drawElement(random, []int{3, 3, 4, 4, 4, 5, 6, treeWorkerCount})
+	return runCluster(t, seed, coordinatorCount, workerCount, func(c *cluster) {
+		if workerCount == treeWorkerCount {
+			for _, m := range c.workers {
+				c.writeBatches(1, m)
+			}
+		}
+		ctx, cancel := context.WithTimeout(c.ctx, 6*time.Second+drawDuration(random, 12*time.Second))
+		defer cancel()
+		var actors sync.WaitGroup
+		startActor := func(run func(context.Context, *rand.Rand)) {
+			own := c.forkRandom()
+			actors.Go(func() { run(ctx, own) })
+		}
+		for _, producer := range []string{"", "", "producer"} {
+			startActor(func(ctx context.Context, own *rand.Rand) { c.runWriter(ctx, own, producer) })
+		}
+		startActor(c.runReader)
+		startActor(c.runReader)
+		startActor(c.runRepeater)
+
+		// A schedule uses only a few kinds of fault, so that they repeat and combine.
+		i := &injector{cluster: c, backups: map[*machine][]disk{}, lostDisks: map[*machine]bool{}}
+		enabled := make([]fault, 2+random.IntN(5))
+		for index := range enabled {
+			enabled[index] = drawElement(random, faults)
+		}
+		maxFaultInterval := time.Second + drawDuration(random, 3*time.Second)
+		for i.takeBackups(); sleep(ctx, drawDuration(random, maxFaultInterval)); i.takeBackups() {
+			injected := drawElement(random, enabled)
+			startActor(func(ctx context.Context, own *rand.Rand) { injected(i, ctx, own) })
+			sum.faults++
+		}
+		actors.Wait()
+
+		sum.schedules, sum.diskLosses, sum.answers = sum.schedules+1, sum.diskLosses+i.lossCount, sum.answers+len(c.history.answers)
+		for _, batch := range c.history.batches {
+			if batch.acknowledged != 0 {
+				sum.acknowledged++
+			}
+		}
+		c.healAndVerify()
+	})
+}
+
+func runSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
+	for offset := range *seedCount {
+		seed := *firstSeed + offset
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { test(t, seed) })
+	}
+}
+
+func TestRandomSchedules(t *testing.T) {
+	var sum totals
+	runSeeds(t, func(t *testing.T, seed uint64) { runSchedule(t, seed, &sum) })
+	t.Logf("totals before healing: %+v", sum)
+}
+
+func TestSeedReproducesItsTrace(t *testing.T) {
+	if !*isDeterministic {
+		t.Skip("the standard runtime orders select cases, simultaneous timers and map iteration at random; use run.sh")
+	}
+	runSeeds(t, func(t *testing.T, seed uint64) {
+		digest := runSchedule(t, seed, new(totals))
+		t.Logf("digest %016x", digest)
+		require.Equal(t, digest, runSchedule(t, seed, new(totals)))
+	})
+}
