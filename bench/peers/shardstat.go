@@ -67,7 +67,7 @@ func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordi
 	for index := range members {
 		members[index] = fmt.Sprintf("c%d=%s:%d", index, hosts[index].address, shardstatRPCPort)
 	}
-	clusterArguments := []string{"--cluster", "peers", "--join", strings.Join(members, ","), "--insecure"}
+	clusterArguments := []string{"--cluster", "peers", "--join", strings.Join(members, ",")}
 	// With one shard, the worker that holds the second copy shares the cores of the first.
 	workerThreads := max(1, b.threadCount/b.dataset.Spec.ShardCount)
 	for index, node := range hosts {
@@ -75,7 +75,7 @@ func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordi
 		if index >= coordinatorCount {
 			argv, megabits = []string{b.shardstatBinary, "worker", "--name", "w" + strconv.Itoa(index-coordinatorCount), "--threads", strconv.Itoa(workerThreads)}, workerMegabits
 		}
-		argv = append(argv, "--data-dir", "data",
+		argv = append(argv, "--data-dir", "data", "--insecure",
 			"--listen", fmt.Sprintf("%s:%d", node.address, shardstatRPCPort), "--http", fmt.Sprintf("%s:%d", node.address, shardstatHTTPPort))
 		if megabits > 0 {
 			argv = append(argv, "--bandwidth", fmt.Sprintf("%dMbit", megabits))

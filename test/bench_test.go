@@ -1,0 +1,97 @@
+package test
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/bench"
+	"github.com/shardstat/shardstat/internal/localcluster"
+	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/workload"
+)
+
+// runCommand runs shardstat with space-separated arguments and temporaryDirectory as TMPDIR.
+func runCommand(t *testing.T, temporaryDirectory, arguments string) (stdout, stderr string, err error) {
+	var output, errorOutput bytes.Buffer
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), strings.Fields(arguments)...)
+	command.Stdout, command.Stderr, command.Env = &output, &errorOutput, append(os.Environ(), "TMPDIR="+temporaryDirectory)
+	err = command.Run()
+	return output.String(), errorOutput.String(), err
+}
+
+// runBench requires that the benchmark checked every answer and found it correct.
+func runBench(t *testing.T, arguments string) *bench.Report {
+	t.Helper()
+	directory := t.TempDir()
+	reportPath := filepath.Join(directory, "report.json")
+	stdout, stderr, err := runCommand(t, directory, "bench --skip-compaction-wait --warmups 1 --json "+reportPath+" "+arguments)
+	require.NoError(t, err, "%s\n%s", stdout, stderr)
+	encoded, err := os.ReadFile(reportPath)
+	require.NoError(t, err)
+	var report bench.Report
+	require.NoError(t, json.Unmarshal(encoded, &report))
+	for _, set := range report.Sets {
+		require.Equal(t, 1+set.QueryCount, set.CorrectCount, set.Name)
+	}
+	return &report
+}
+
+func TestDemoPrintsAnswersAndCleansUp(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	stdout, stderr, err := runCommand(t, directory, "demo")
+	require.NoError(t, err, stderr)
+	require.Regexp(t, `(?s)mode: /\S+\n.*moved: [\d.]+ KB.*median: \d+\n`, stdout)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestEveryWorkloadIsAnsweredExactly(t *testing.T) {
+	t.Parallel()
+	for index, preset := range workload.ListPresets() {
+		values := workload.ValueDistributions[index%len(workload.ValueDistributions)]
+		t.Run(preset, func(t *testing.T) {
+			runBench(t, "--workload "+preset+" --values "+string(values)+
+				" --workers 5 --coordinators 1 --records 20000 --batch-rows 3000 --keys 50000 --queries analyst --count 40")
+		})
+	}
+}
+
+func TestAnswersAreExactDuringIngestAndFaults(t *testing.T) {
+	t.Parallel()
+	dataDirectory := "--data-dir " + t.TempDir()
+	loaded := runBench(t, dataDirectory+" --workload analyst --workers 5 --records 20000 --keys 50000 --load-only")
+	require.Equal(t, loaded.Cluster.RecordCount, loaded.Load.RecordCount)
+	for _, fault := range []string{"kill --fault-target driver", "pause --fault-target aggregator", "slow", "kill --fault-target leader"} {
+		report := runBench(t, dataDirectory+" --queries analyst --count 60 --concurrency 3 --ingest-rate 100 --fault "+fault)
+		require.Nil(t, report.Load, "the directory is reused")
+		require.Greater(t, int(report.Sets[0].Queries[0].Stats.SnapshotRecords), report.Cluster.RecordCount, "writes were arriving")
+	}
+	_, stderr, err := runCommand(t, t.TempDir(), "bench --seed 2 "+dataDirectory)
+	require.Error(t, err)
+	require.Contains(t, stderr, "holds the dataset")
+}
+
+func TestBenchLoadsAnExistingClusterAndDetectsWrongAnswers(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3)
+	arguments := "--shards 3 --records 5000 --keys 1000 --server " + strings.Join(localcluster.ListURLs(cluster.ListCoordinators()), ",")
+	require.Equal(t, 10_000, runBench(t, arguments+" --load-only --loader-count 2 --loader-index 0 --csv").Load.RecordCount)
+	require.Equal(t, 5000, runBench(t, arguments+" --load-only --loader-count 2 --loader-index 1").Load.RecordCount)
+	report := runBench(t, arguments+" --queries top-10,median --count 4 --concurrency 2 --burst --append-percent 10")
+	require.Nil(t, report.Load)
+	require.Len(t, report.Sets, 4)
+	require.EqualValues(t, 18_000, report.Sets[3].Queries[0].Stats.SnapshotRecords)
+
+	_, stderr, err := runCommand(t, t.TempDir(), "bench --skip-compaction-wait --seed 2 --queries sum --count 1 --warmups 0 "+arguments)
+	require.Error(t, err)
+	require.Contains(t, stderr, "1 wrong answers and 0 errors")
+}
