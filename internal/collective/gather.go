@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -54,6 +55,7 @@ type gathering struct {
 	gathered
 	children  []childState
 	doneCount int
+	calls     sync.WaitGroup
 	outcomes  chan outcome
 	missing   []snapshot.ExtentID
 }
@@ -65,9 +67,10 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	if len(children) == 0 {
 		return gathered{}, nil
 	}
+	g := &gathering{parent: p, children: make([]childState, len(children)), outcomes: make(chan outcome, len(children))}
+	defer g.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	g := &gathering{parent: p, children: make([]childState, len(children)), outcomes: make(chan outcome, len(children))}
 	startTime, childRole := time.Now(), roleLeaf
 	for index, child := range children {
 		g.children[index].child = child
@@ -134,7 +137,7 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState) {
 	next := &attempt{calls: child.listCalls(len(child.attempts))}
 	child.attempts = append(child.attempts, next)
 	for index := range next.calls {
-		go func() {
+		g.calls.Go(func() {
 			result := outcome{child: child, attempt: next, call: &next.calls[index]}
 			startTime := time.Now()
 			result.reply, result.err = g.send(ctx, *result.call)
@@ -143,7 +146,7 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState) {
 			case g.outcomes <- result:
 			case <-ctx.Done():
 			}
-		}()
+		})
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -23,6 +24,7 @@ type query struct {
 	request Request
 	meter   rpc.Meter
 	stats   Stats
+	calls   sync.WaitGroup
 	// driverIndex selects the next driver. It starts from the plan's hash, so that
 	// a repeated query meets the bounds that it left, and different queries spread.
 	driverIndex uint64
@@ -59,6 +61,7 @@ func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
 		return nil, err
 	}
 	defer q.running.Release(1)
+	defer q.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	events := make(chan attempt, 2*maxConcurrentAttempts)
@@ -127,16 +130,16 @@ func (q *query) startAttempt(ctx context.Context, events chan<- attempt) bool {
 	}
 	manifest := q.request.Manifest
 	ctx, cancel := context.WithCancel(ctx)
-	go func() {
+	q.calls.Go(func() {
 		defer cancel()
 		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, manifest)
 		events <- attempt{worker: worker, reply: reply, err: err}
-	}()
-	go func() {
+	})
+	q.calls.Go(func() {
 		if err := q.watchDriver(ctx, roster.Workers[worker].Peer); ctx.Err() == nil {
 			events <- attempt{worker: worker, err: err, isStalled: true}
 		}
-	}()
+	})
 	return true
 }
 

@@ -17,6 +17,7 @@ type bucketMerger struct {
 	inputs  []mergeInput
 	runs    [][]bucket
 	scratch [2][]bucket
+	bitmap  []rankedWord
 }
 
 type mergeInput struct {
@@ -76,12 +77,59 @@ func (m *bucketMerger) collectRuns() bool {
 	return len(m.runs) > 0
 }
 
-// mergeRuns merges the runs pairwise until one is left.
+// maxBitmapBitsPerBucket is the sparsest input for which a bitmap beats pairwise merges.
+const maxBitmapBitsPerBucket = 256
+
 func (m *bucketMerger) mergeRuns() []bucket {
-	totalCount := 0
+	totalCount, firstPrefix, lastPrefix := 0, uint64(math.MaxUint64), uint64(0)
 	for _, run := range m.runs {
 		totalCount += len(run)
+		firstPrefix, lastPrefix = min(firstPrefix, run[0].prefix), max(lastPrefix, run[len(run)-1].prefix)
 	}
+	if len(m.runs) > 2 && lastPrefix-firstPrefix < uint64(totalCount)*maxBitmapBitsPerBucket {
+		return m.mergeByBitmap(firstPrefix, lastPrefix)
+	}
+	return m.mergePairwise(totalCount)
+}
+
+// rankedWord is 64 bits of a bitmap, with the number of bits set before them.
+type rankedWord struct {
+	bits, rank uint64
+}
+
+// mergeByBitmap marks every prefix in a bitmap. A prefix's rank in it is its
+// index in the output, so the cost does not depend on the number of runs.
+func (m *bucketMerger) mergeByBitmap(firstPrefix, lastPrefix uint64) []bucket {
+	m.bitmap = resize(m.bitmap, int((lastPrefix-firstPrefix)/64+1))
+	bitmap := m.bitmap
+	clear(bitmap)
+	for _, run := range m.runs {
+		for _, next := range run {
+			offset := next.prefix - firstPrefix
+			bitmap[offset/64].bits |= 1 << (offset % 64)
+		}
+	}
+	distinctCount := uint64(0)
+	for index := range bitmap {
+		bitmap[index].rank = distinctCount
+		distinctCount += uint64(bits.OnesCount64(bitmap[index].bits))
+	}
+	m.scratch[0] = resize(m.scratch[0], int(distinctCount))
+	output := m.scratch[0]
+	clear(output)
+	for _, run := range m.runs {
+		for _, next := range run {
+			offset := next.prefix - firstPrefix
+			word := bitmap[offset/64]
+			merged := &output[word.rank+uint64(bits.OnesCount64(word.bits&(1<<(offset%64)-1)))]
+			*merged = bucket{next.prefix, addWeights(merged.excess, next.excess)}
+		}
+	}
+	return output
+}
+
+// mergePairwise merges the runs, of totalCount buckets in all, two at a time until one is left.
+func (m *bucketMerger) mergePairwise(totalCount int) []bucket {
 	runs := m.runs
 	for pass := 0; len(runs) > 1; pass++ {
 		m.scratch[pass%2] = resize(m.scratch[pass%2], totalCount)

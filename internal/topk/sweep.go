@@ -18,6 +18,11 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	bound := max(s.getProvenBound(), pilot.estimateBound(s.K), 1)
+	// Where the totals are close together, a lower bound costs little and leaves room for Update.
+	const reusableKeyCount, minBoundShare = 128, 0.75
+	if lowerBound := pilot.estimateBound(reusableKeyCount); float64(lowerBound) >= minBoundShare*float64(bound) {
+		bound = min(bound, lowerBound)
+	}
 	s.bounds, s.verified = Bounds{bitCount: keyhash.Bits, residual: bound - 1}, map[uint64]bool{}
 	// Where too many keys tie at the bound to list, leave them to resolveTies.
 	tieCount := pilot.countTies(bound)

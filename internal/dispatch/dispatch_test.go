@@ -1,0 +1,288 @@
+package dispatch_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/dispatch"
+	"github.com/shardstat/shardstat/internal/driver"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/value"
+)
+
+// sharedStore holds each extent as one segment, for all workers.
+type sharedStore map[snapshot.ExtentID]*segment.Segment
+
+func (s sharedStore) Acquire(_ context.Context, ranges []snapshot.BatchRange) ([]segment.Slice, func(), error) {
+	var result []segment.Slice
+	for _, batches := range ranges {
+		result = append(result, segment.Slice{Segment: s[batches.Extent], StartBatch: int(batches.Start), EndBatch: int(batches.End)})
+	}
+	return result, func() {}, nil
+}
+
+type testCluster struct {
+	t          *testing.T
+	random     *rand.Rand
+	network    *simnet.Network
+	roster     *snapshot.Roster
+	store      sharedStore
+	hasher     keyhash.Hasher
+	dispatcher *dispatch.Dispatcher
+	batches    map[snapshot.ExtentID][]*batch.Batch
+	manifest   *snapshot.Manifest
+}
+
+func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.Hasher) *testCluster {
+	c := &testCluster{
+		t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), roster: new(snapshot.Roster), hasher: hasher,
+		store: sharedStore{}, batches: map[snapshot.ExtentID][]*batch.Batch{}, manifest: new(snapshot.Manifest),
+	}
+	c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
+	for index := range workerCount {
+		c.roster.Workers = append(c.roster.Workers, snapshot.Worker{Peer: rpc.Peer{Name: fmt.Sprint("w", index)}})
+		c.startWorker(index)
+	}
+	c.dispatcher = dispatch.New(dispatch.Config{Transport: c.network.Listen("c0", new(rpc.Mux)), GetRoster: func() *snapshot.Roster { return c.roster }})
+	t.Cleanup(c.network.Close)
+	return c
+}
+
+func (c *testCluster) startWorker(index int) {
+	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
+	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: c.store, Hasher: c.hasher, Seed: c.random.Uint64()})
+	service.Register(mux)
+	c.t.Cleanup(service.Close)
+}
+
+// addExtent stores batches on worker and its successor, and commits the first batchCount.
+func (c *testCluster) addExtent(worker int, batches []*batch.Batch, batchCount int) {
+	id := snapshot.ExtentID(len(c.batches) + 1)
+	c.batches[id], c.store[id] = batches, segmenttest.BuildSegment(c.t, c.random, batches)
+	extent := &snapshot.Extent{
+		ID: id, Shard: fmt.Sprint("shard", worker),
+		Replicas: []snapshot.WorkerID{snapshot.WorkerID(worker), snapshot.WorkerID((worker + 1) % len(c.roster.Workers))},
+	}
+	c.manifest = &snapshot.Manifest{Extents: append(slices.Clip(c.manifest.Extents), extent)}
+	c.changeExtent(len(c.manifest.Extents)-1, batchCount, nil)
+}
+
+func (c *testCluster) changeExtent(index, batchCount int, retracted []snapshot.Span) {
+	extent := *c.manifest.Extents[index]
+	extent.BatchCount, extent.Retracted = snapshot.Sequence(batchCount), retracted
+	extent.RecordCount = uint64(len(c.listRows(&extent)))
+	c.manifest = &snapshot.Manifest{Extents: slices.Clone(c.manifest.Extents)}
+	c.manifest.Extents[index] = &extent
+}
+
+func (c *testCluster) listRows(extents ...*snapshot.Extent) (rows []segmenttest.Row) {
+	for _, extent := range extents {
+		for _, batches := range extent.ListRanges() {
+			rows = append(rows, segmenttest.ListRows(c.batches[extent.ID][batches.Start:batches.End])...)
+		}
+	}
+	return rows
+}
+
+func (c *testCluster) run(query *plan.Query) (*dispatch.Result, error) {
+	ctx, cancel := context.WithTimeout(c.t.Context(), 30*time.Second)
+	defer cancel()
+	return c.dispatcher.Run(ctx, dispatch.Request{Query: query, Manifest: c.manifest})
+}
+
+func (c *testCluster) requireExact(query *plan.Query) *dispatch.Result {
+	result, err := c.run(query)
+	require.NoError(c.t, err)
+	require.ElementsMatch(c.t, computeExpected(query, c.listRows(c.manifest.Extents...)), result.Rows, "%+v", query)
+	return result
+}
+
+func computeAggregate(aggregate plan.Aggregate, rows []segmenttest.Row) value.Value {
+	if aggregate.Function == plan.Count {
+		return value.NewInt(int64(len(rows)))
+	}
+	var keys []value.Key
+	counts := map[value.Key]int{}
+	for _, row := range rows {
+		if cell := row[aggregate.Column.ID-1]; cell.Valid {
+			keys = append(keys, cell.Key)
+			counts[cell.Key]++
+		}
+	}
+	if len(keys) == 0 {
+		return value.Value{}
+	}
+	slices.Sort(keys)
+	switch aggregate.Function {
+	case plan.Mode:
+		return value.New(slices.MaxFunc(keys, func(a, b value.Key) int { return counts[a] - counts[b] }))
+	case plan.Percentile:
+		return value.New(keys[max(1, (len(keys)*int(aggregate.Fraction.Numerator)+99)/100)-1])
+	}
+	var sum value.Int128
+	for _, key := range keys {
+		sum = sum.Add(value.NewInt128(key.Int()))
+	}
+	return value.New(sum.Key())
+}
+
+// computeExpected is the naive twin for queries without a filter and with at most one group key.
+func computeExpected(query *plan.Query, rows []segmenttest.Row) (result [][]value.Value) {
+	groups := map[value.Value][]segmenttest.Row{}
+	if len(query.GroupBy) == 0 {
+		groups[value.Value{}] = rows
+	} else {
+		for _, row := range rows {
+			key := row[query.GroupBy[0].Column.ID-1]
+			groups[key] = append(groups[key], row)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(groups), value.Compare) {
+		cells := []value.Value{key}[:len(query.GroupBy)]
+		for _, aggregate := range query.Aggregates {
+			cells = append(cells, computeAggregate(aggregate, groups[key]))
+		}
+		result = append(result, cells)
+	}
+	if query.TopK != nil {
+		// A NULL sum has the empty key, so it is last.
+		slices.SortStableFunc(result, func(a, b []value.Value) int { return cmp.Compare(b[1].Key, a[1].Key) })
+		result = result[:min(len(result), query.TopK.K)]
+	}
+	return result
+}
+
+func getColumn(index int) plan.Column {
+	return plan.Column{ID: segmenttest.Columns[index].ID, Type: segmenttest.Columns[index].Type}
+}
+
+func generateQuery(random *rand.Rand) *plan.Query {
+	drawColumn := func() plan.Column { return getColumn(random.IntN(len(segmenttest.Columns))) }
+	drawPercentile := func() plan.Aggregate {
+		return plan.Aggregate{Function: plan.Percentile, Column: drawColumn(), Fraction: plan.Fraction{Numerator: random.Uint64N(101), Denominator: 100}}
+	}
+	count, sum := plan.Aggregate{Function: plan.Count}, plan.Aggregate{Function: plan.Sum, Column: getColumn(3 + 2*random.IntN(2))}
+	if random.IntN(2) == 0 {
+		return &plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Mode, Column: drawColumn()}, drawPercentile(), sum, drawPercentile()}}
+	}
+	return &plan.Query{
+		GroupBy:    []plan.GroupKey{{Column: drawColumn()}},
+		Aggregates: [][]plan.Aggregate{{count}, {sum}, {count, drawPercentile(), sum}}[random.IntN(3)],
+		TopK:       &plan.TopK{K: []int{1, 3, 20}[random.IntN(3)]},
+	}
+}
+
+func TestAnswersIgnoreShardingSnapshotChangesAndFailures(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				workerCount := []int{2, 5, 14}[seed%3]
+				c := newTestCluster(t, seed, workerCount, keyhash.Hasher{DroppedBits: uint8(seed%2) * (keyhash.Bits - 8)})
+				for range 5 {
+					for range c.random.IntN(4) {
+						batches := segmenttest.GenerateBatches(c.random, 1+c.random.IntN(3000))
+						c.addExtent(c.random.IntN(workerCount), batches, c.random.IntN(len(batches)+1))
+					}
+					for index, extent := range c.manifest.Extents {
+						if batchCount := len(c.batches[extent.ID]); c.random.IntN(3) == 0 {
+							c.changeExtent(index, batchCount, []snapshot.Span{{End: 1}}[:c.random.IntN(2)])
+						}
+					}
+					victim := c.random.IntN(workerCount)
+					name := c.roster.Workers[victim].Peer.Name
+					[]func(string){c.network.Pause, c.network.Crash, func(string) {}}[c.random.IntN(3)](name)
+					c.requireExact(generateQuery(c.random))
+					c.network.Resume(name)
+					c.startWorker(victim)
+				}
+			})
+		})
+	}
+}
+
+var modeQuery = &plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Mode, Column: getColumn(1)}}}
+
+func (c *testCluster) generateUniformBatch(rowCount, keyCount int) *batch.Batch {
+	vector := batch.Vector{Column: getColumn(1).ID, Type: value.Bigint}
+	for range rowCount {
+		vector.AppendNumber(int64(c.random.IntN(keyCount)))
+	}
+	return &batch.Batch{RowCount: rowCount, Vectors: []batch.Vector{vector}}
+}
+
+func TestRepeatedSweepReusesItsBounds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 9, keyhash.Hasher{})
+		for worker := range 9 {
+			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(70_000, 90_000), c.generateUniformBatch(300, 90_000)}, 1)
+		}
+		first := c.requireExact(modeQuery).Stats
+		for index := range c.manifest.Extents {
+			c.changeExtent(index, 2, nil)
+		}
+		second := c.requireExact(modeQuery).Stats
+		require.False(t, first.Cached)
+		require.True(t, second.Cached)
+		require.Less(t, second.NetworkBytes, first.NetworkBytes/10)
+
+		c.changeExtent(0, 2, []snapshot.Span{{End: 1}})
+		require.False(t, c.requireExact(modeQuery).Stats.Cached)
+	})
+}
+
+func TestMissingShardIsNamedAfterTheTimeout(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 6, keyhash.Hasher{})
+			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+			c.addExtent(3, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+			fail := map[bool]func(string){false: c.network.Crash, true: c.network.Pause}[isSilent]
+			fail("w3")
+			fail("w4")
+			_, err := c.run(modeQuery)
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+			require.ErrorContains(t, err, "[shard3]")
+
+			time.AfterFunc(10*time.Second, func() { c.network.Resume("w4"); c.startWorker(4) })
+			c.requireExact(modeQuery)
+		})
+	}
+}
+
+func TestQueriesBeyondTheQueueAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		const admittedCount = dispatch.MaxRunningQueries + dispatch.MaxQueuedQueries
+		codes := make(chan errcode.Code)
+		for range admittedCount + 5 {
+			go func() {
+				_, err := c.run(modeQuery)
+				codes <- errcode.Get(err)
+			}()
+		}
+		counts := map[errcode.Code]int{}
+		for range admittedCount + 5 {
+			counts[<-codes]++
+		}
+		require.Equal(t, map[errcode.Code]int{"": admittedCount, errcode.Overloaded: 5}, counts)
+	})
+}
