@@ -7,7 +7,8 @@ workers=${WORKERS:-1000}
 records=${RECORDS:-1000000}
 seed=${SEED:-$RANDOM}
 results=${RESULTS:-bench/results}
-ingest=(--ingest-rate "$workers") # one batch per worker and second
+# One batch per worker and second. The warm-ups connect each coordinator with each driver.
+ingest=(--ingest-rate "$workers" --warmups 40)
 
 # open_dataset FLAG... loads a dataset for the following runs. Without KEEP_DATA it first
 # deletes the previous one, so that only one occupies the disk.
@@ -32,7 +33,7 @@ run_bench() {
 run_analyst() {
   open_dataset --workload analyst
   run_bench mix "${ingest[@]}" --queries analyst --count 1000
-  run_bench top-1000 "${ingest[@]}" --queries top-1000:mix --count 100
+  run_bench top-1000 "${ingest[@]}" --queries top-1000:mix --count 100 --warmups 10
   run_bench burst "${ingest[@]}" --queries analyst --count 200 --concurrency 40 --burst
   run_bench empty --queries empty
 }

@@ -38,7 +38,7 @@ func runBench(t *testing.T, arguments string) *bench.Report {
 	var report bench.Report
 	require.NoError(t, json.Unmarshal(encoded, &report))
 	for _, set := range report.Sets {
-		require.Equal(t, 1+set.QueryCount, set.CorrectCount, set.Name)
+		require.Greater(t, set.CorrectCount, set.QueryCount, "%s, with its warm-up", set.Name)
 	}
 	return &report
 }

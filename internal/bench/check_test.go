@@ -56,7 +56,7 @@ func TestQuerySetNames(t *testing.T) {
 	} {
 		sets, err := newQuerySets(dataset, &QueryConfig{Sets: []string{name}, Count: 1})
 		require.NoError(t, err)
-		require.Equal(t, expectedSQL, dataset.FormatSQL(sets[0].queries[0]))
+		require.Equal(t, expectedSQL, dataset.FormatSQL(sets[0].timed[0]))
 	}
 	for _, name := range []string{"top-0", "p101", "mean", "mode:2d", "mode:1", "mode:"} {
 		_, err := newQuerySets(dataset, &QueryConfig{Sets: []string{name}, Count: 1})

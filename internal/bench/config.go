@@ -106,6 +106,8 @@ func (c *Config) validate() error {
 		}
 	}
 	switch {
+	case c.Queries.WarmupCount < 0:
+		return fmt.Errorf("warm-up count %d is negative", c.Queries.WarmupCount)
 	case c.Load.LoaderIndex < 0 || c.Load.LoaderIndex >= c.Load.LoaderCount:
 		return fmt.Errorf("loader index %d is outside [0, %d)", c.Load.LoaderIndex, c.Load.LoaderCount)
 	case c.Load.LoaderCount > 1 && len(c.Queries.Sets) > 0:

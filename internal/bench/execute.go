@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +12,9 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/workload"
 )
+
+// A fault begins after 1/faultDelayDivisor of its query set.
+const faultDelayDivisor = 10
 
 // execution is one run of one query.
 type execution struct {
@@ -42,72 +46,73 @@ func (s *session) runSet(ctx context.Context, set querySet) error {
 	return s.measureSet(ctx, set)
 }
 
+func (s *session) newExecutions(queries []workload.Query) []*execution {
+	executions := make([]*execution, len(queries))
+	for index, query := range queries {
+		executions[index] = &execution{query: query, sql: s.dataset.FormatSQL(query)}
+	}
+	return executions
+}
+
 func (s *session) measureSet(ctx context.Context, set querySet) error {
 	s.logProgress("running %s", set.name)
-	report := &SetReport{Name: set.name}
-	for _, query := range set.queries {
-		report.executions = append(report.executions, &execution{query: query, sql: s.dataset.FormatSQL(query)})
+	warmups, timed := s.newExecutions(set.warmups), s.newExecutions(set.timed)
+	faultQuery := emptyQuery
+	if len(timed) > 0 {
+		faultQuery = set.timed[len(timed)/faultDelayDivisor]
 	}
-	stopIngest := s.startIngest(ctx)
-	start, end, err := s.timeExecutions(ctx, report)
-	history, ingestError := stopIngest()
+	stopMemorySampler := s.startMemorySampler(ctx)
+	defer stopMemorySampler()
+	fault, probes, err := s.prepareFault(ctx, faultQuery)
 	if err != nil {
 		return err
-	} else if ingestError != nil {
-		return ingestError
 	}
+	report := &SetReport{Name: set.name, Fault: fault.description, executions: slices.Concat(probes, warmups, timed)}
+
+	stopIngest := s.startIngest(ctx)
+	s.executeQueries(ctx, warmups, 1, nil)
+	before := s.readCounters(ctx)
+	start := time.Now()
+	report.BurstMS = s.runTimedPart(ctx, timed, fault)
+	end := time.Now()
+	faultError := fault.end(ctx)
+	report.setCounters(before, s.readCounters(ctx))
+	history, ingestError := stopIngest()
+	if err := cmp.Or(ctx.Err(), faultError, ingestError); err != nil {
+		return err
+	}
+
+	report.PeakMemoryGrowthBytes = stopMemorySampler()
+	report.setQueries(timed, end.Sub(start))
 	report.Ingest = history.summarizeWrites(start, end)
-	s.resolveSnapshots(ctx, history, report.executions)
-	s.report.Sets = append(s.report.Sets, report)
-	if report.QueryCount > 0 {
+	if len(timed) > 0 {
 		s.logProgress("%s: p50 %.1f ms, p99 %.1f ms, not yet checked", set.name, report.LatencyMS.P50, report.LatencyMS.P99)
 	}
+	s.resolveSnapshots(ctx, history, report.executions)
+	s.report.Sets = append(s.report.Sets, report)
 	return ctx.Err()
 }
 
-// timeExecutions runs report.executions under Config.Fault, fills in the measurements, and
-// returns the timed interval.
-func (s *session) timeExecutions(ctx context.Context, report *SetReport) (start, end time.Time, err error) {
+// runTimedPart runs executions, or idles if there is none, and begins fault on the way. It
+// returns the durations of the bursts, or nil without Config.Queries.Burst.
+func (s *session) runTimedPart(ctx context.Context, executions []*execution, fault *fault) *Distribution {
 	config := &s.config.Queries
-	warmupCount := min(config.WarmupCount, len(report.executions))
-	warmups, timed := report.executions[:warmupCount], report.executions[warmupCount:]
-	stopMemorySampler := s.startMemorySampler(ctx)
-	defer stopMemorySampler()
-	fault, err := s.prepareFault(ctx, func() { s.executeQueries(ctx, warmups, 1, func(int) {}) })
-	if err != nil {
-		return start, end, err
-	}
-	countersBefore := s.readCounters(ctx)
-	start = time.Now()
-	// The fault begins after a tenth of the set, together with a query.
-	if len(timed) == 0 {
-		sleepFor(ctx, config.IdleDuration/10)
+	if len(executions) == 0 {
+		sleepFor(ctx, config.IdleDuration/faultDelayDivisor)
 		fault.begin()
-		sleepFor(ctx, config.IdleDuration*9/10)
-	} else {
-		burstDurations := s.executeQueries(ctx, timed, config.Concurrency, func(index int) {
-			if index == len(timed)/10 {
-				fault.begin()
-			}
-		})
-		if config.Burst {
-			report.BurstMS = new(summarizeDurations(burstDurations))
-		}
+		sleepFor(ctx, config.IdleDuration-config.IdleDuration/faultDelayDivisor)
+		return nil
 	}
-	end = time.Now()
-	report.Fault = fault.description
-	if err := fault.end(ctx); err != nil {
-		return start, end, err
+	burstDurations := s.executeQueries(ctx, executions, config.Concurrency, fault)
+	if !config.Burst {
+		return nil
 	}
-	report.setCounters(countersBefore, s.readCounters(ctx))
-	report.PeakMemoryGrowthBytes = stopMemorySampler()
-	report.setQueries(timed, end.Sub(start))
-	return start, end, nil
+	return new(summarizeDurations(burstDurations))
 }
 
-// executeQueries calls onStart before each execution, and returns the duration of each burst.
-// Without Config.Queries.Burst, all executions are one burst.
-func (s *session) executeQueries(ctx context.Context, executions []*execution, concurrency int, onStart func(index int)) []time.Duration {
+// executeQueries returns the duration of each burst; without Config.Queries.Burst, all executions
+// are one. It begins fault, unless that is nil, together with one of them.
+func (s *session) executeQueries(ctx context.Context, executions []*execution, concurrency int, fault *fault) []time.Duration {
 	config := &s.config.Queries
 	burstSize := len(executions)
 	if config.Burst {
@@ -118,7 +123,9 @@ func (s *session) executeQueries(ctx context.Context, executions []*execution, c
 		burstStart := time.Now()
 		runConcurrently(min(burstSize, len(executions)-first), concurrency, func(offset int) {
 			execution := executions[first+offset]
-			onStart(first + offset)
+			if fault != nil && first+offset == len(executions)/faultDelayDivisor {
+				fault.begin()
+			}
 			execution.start = time.Now()
 			execution.response, execution.err = s.cluster.getCoordinator(first+offset).Query(ctx, client.QueryRequest{
 				SQL: execution.sql, NoCache: config.AppendPercent <= 0, Method: config.Method, TimeoutMS: config.Timeout.Milliseconds(),

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/localcluster"
+	"github.com/shardstat/shardstat/internal/workload"
 )
 
 // FaultKind is what happens to a node.
@@ -27,14 +27,16 @@ const (
 const (
 	slowdown    = 20
 	slowRunTime = 2 * time.Millisecond
+	// probeCount runs of a query outweigh the background traffic.
+	probeCount = 6
 )
 
 // FaultConfig describes the fault that is injected into each query set.
 type FaultConfig struct {
 	Kind FaultKind
 	// Target is a node ID or a role. The roles "driver", "aggregator" and "leaf" select the
-	// worker with the most, the third most and the median traffic during the warm-up queries;
-	// "leader" and "follower" select a coordinator.
+	// worker with the most, the third most and the median traffic in trial runs of the query
+	// with which the fault begins; "leader" and "follower" select a coordinator.
 	Target string
 }
 
@@ -56,48 +58,56 @@ type fault struct {
 	injector sync.WaitGroup
 }
 
-// prepareFault calls runWarmups, and selects the target of Config.Fault.
-func (s *session) prepareFault(ctx context.Context, runWarmups func()) (*fault, error) {
+// prepareFault selects the target of Config.Fault, for a fault that begins together with query.
+// It also returns the queries that it ran to find a role.
+func (s *session) prepareFault(ctx context.Context, query workload.Query) (_ *fault, probes []*execution, err error) {
 	config := s.config.Fault
 	if config.Kind == NoFault {
-		runWarmups()
-		return &fault{}, nil
+		return &fault{}, nil, nil
 	}
+	workerCount := len(s.cluster.workers)
+	trafficRanks := map[string]int{"driver": 0, "aggregator": min(2, workerCount-1), "leaf": workerCount / 2}
+	result := &fault{kind: config.Kind, cluster: s.cluster.local}
+	if rank, isRole := trafficRanks[config.Target]; isRole {
+		probes = s.newExecutions(slices.Repeat([]workload.Query{query}, 2*probeCount))
+		result.nodeID = s.rankWorkersByTraffic(ctx, probes)[rank].id
+	} else if result.nodeID, err = s.findNode(ctx, config.Target); err != nil {
+		return nil, nil, err
+	}
+	result.description = fmt.Sprintf("%s %s", config.Kind, result.nodeID)
+	if config.Target != result.nodeID {
+		result.description += " (" + config.Target + ")"
+	}
+	return result, probes, nil
+}
+
+// rankWorkersByTraffic sorts the workers by their traffic during the second half of probes,
+// busiest first. The first half opens the connections.
+func (s *session) rankWorkersByTraffic(ctx context.Context, probes []*execution) []node {
+	s.executeQueries(ctx, probes[:probeCount], 1, nil)
 	before := readLinkBytes(ctx, s.cluster.workers)
-	runWarmups()
+	s.executeQueries(ctx, probes[probeCount:], 1, nil)
 	after := readLinkBytes(ctx, s.cluster.workers)
 	traffic := map[string]float64{}
 	for index, worker := range s.cluster.workers {
 		traffic[worker.id] = after[index].subtract(before[index]).getTotal()
 	}
-	workers := slices.SortedFunc(slices.Values(s.cluster.workers), func(a, b node) int { return cmp.Compare(traffic[b.id], traffic[a.id]) })
-	nodeID, err := s.selectTarget(ctx, workers)
-	if err != nil {
-		return nil, err
-	}
-	description := fmt.Sprintf("%s %s (%s)", config.Kind, nodeID, config.Target)
-	return &fault{kind: config.Kind, nodeID: nodeID, description: description, cluster: s.cluster.local}, nil
+	return slices.SortedFunc(slices.Values(s.cluster.workers), func(a, b node) int { return cmp.Compare(traffic[b.id], traffic[a.id]) })
 }
 
-func (s *session) selectTarget(ctx context.Context, workersByTraffic []node) (string, error) {
-	target := s.config.Fault.Target
-	switch target {
-	case "driver":
-		return workersByTraffic[0].id, nil
-	case "aggregator":
-		return workersByTraffic[min(2, len(workersByTraffic)-1)].id, nil
-	case "leaf":
-		return workersByTraffic[len(workersByTraffic)/2].id, nil
+// findNode returns the ID of the node with the given ID or coordinator state.
+func (s *session) findNode(ctx context.Context, target string) (string, error) {
+	if slices.ContainsFunc(s.cluster.workers, func(worker node) bool { return worker.id == target }) {
+		return target, nil
 	}
 	status, err := s.cluster.getCoordinator(0).GetStatus(ctx)
 	if err != nil {
 		return "", err
 	}
-	if index := slices.IndexFunc(status.Coordinators, func(c client.CoordinatorStatus) bool { return c.State == target || c.ID == target }); index >= 0 {
-		return status.Coordinators[index].ID, nil
-	}
-	if slices.ContainsFunc(workersByTraffic, func(worker node) bool { return worker.id == target }) {
-		return target, nil
+	for _, coordinator := range status.Coordinators {
+		if coordinator.State == target || coordinator.ID == target {
+			return coordinator.ID, nil
+		}
 	}
 	return "", fmt.Errorf("fault target %q is not a node ID, driver, aggregator, leaf, leader or follower", target)
 }

@@ -27,11 +27,13 @@ Modifiers:
   Nd             a window of the last N days, as in 30d
   mix            the filters and windows of the analyst mix`
 
-// querySet is a named list of queries, warm-ups first. The set "idle" has none.
+// querySet is a named list of queries. The set "idle" has none.
 type querySet struct {
-	name    string
-	queries []workload.Query
+	name           string
+	warmups, timed []workload.Query
 }
+
+var emptyQuery = workload.Query{Kind: workload.Count, Filter: workload.Filter{MinValue: math.MaxInt64}}
 
 func newQuerySets(dataset *workload.Dataset, config *QueryConfig) ([]querySet, error) {
 	sets := make([]querySet, len(config.Sets))
@@ -41,13 +43,15 @@ func newQuerySets(dataset *workload.Dataset, config *QueryConfig) ([]querySet, e
 			continue
 		}
 		random := rand.New(rand.NewPCG(config.Seed, 0))
+		var queries []workload.Query
 		for range config.WarmupCount + config.Count {
 			query, err := DrawQuery(dataset, name, random)
 			if err != nil {
 				return nil, fmt.Errorf("query set %q: %w", name, err)
 			}
-			sets[index].queries = append(sets[index].queries, query)
+			queries = append(queries, query)
 		}
+		sets[index].warmups, sets[index].timed = queries[:config.WarmupCount], queries[config.WarmupCount:]
 	}
 	return sets, nil
 }
@@ -87,7 +91,7 @@ func drawBaseQuery(dataset *workload.Dataset, name string, random *rand.Rand) (w
 	case "analyst":
 		return dataset.DrawAnalystQuery(random), nil
 	case "empty":
-		return workload.Query{Kind: workload.Count, Filter: workload.Filter{MinValue: math.MaxInt64}}, nil
+		return emptyQuery, nil
 	}
 	if text, isTopK := strings.CutPrefix(name, "top-"); isTopK {
 		if k, err := strconv.Atoi(text); err == nil && k >= 1 {

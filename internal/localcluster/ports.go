@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // The first default port of each kind. Every port of a local cluster lies below
@@ -58,8 +59,8 @@ func (p *portPool) allocatePort() (int, error) {
 		}
 		port := p.nextPort
 		p.nextPort++
-		if listener, err := net.Listen("tcp", formatAddress(port)); err == nil {
-			return port, listener.Close()
+		if checkAddressIsFree(formatAddress(port)) == nil {
+			return port, nil
 		}
 	}
 }
@@ -90,12 +91,22 @@ func checkPorts(description Description) error {
 			if address == "" {
 				continue
 			}
-			listener, err := net.Listen("tcp", address)
-			if err != nil {
+			if err := checkAddressIsFree(address); err != nil {
 				return fmt.Errorf("node %s needs address %s: %w", node.ID, address, err)
 			}
-			listener.Close()
 		}
 	}
 	return nil
+}
+
+// checkAddressIsFree listens on address for a moment. It excludes forks meanwhile, because a
+// child would keep the listener open until its exec.
+func checkAddressIsFree(address string) error {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return err
+	}
+	return listener.Close()
 }
