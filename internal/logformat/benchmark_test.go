@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -46,4 +47,28 @@ func BenchmarkParseBody(b *testing.B) {
 			b.ReportMetric(float64(b.N)*rowCount/b.Elapsed().Seconds(), "records/s")
 		})
 	}
+}
+
+func BenchmarkReadParquet(b *testing.B) {
+	type row struct {
+		Time     time.Time `parquet:"ts,timestamp(microsecond)"`
+		ObjectID string    `parquet:"object_id"`
+		Size     int64     `parquet:"response_bytes"`
+		Customer string    `parquet:"customer,dict"`
+		Status   int32     `parquet:"status"`
+		Pop      string    `parquet:"pop,dict"`
+	}
+	rows, random := make([]row, 100_000), rand.New(rand.NewPCG(1, 2))
+	for index := range rows {
+		object := fmt.Sprintf("/assets/images/%d/thumbnail.png", random.IntN(1e7)>>random.IntN(20))
+		rows[index] = row{time.UnixMicro(1_700_000_000_000_000 + random.Int64N(1e12)), object, random.Int64N(1e6), "example.com", 200, "FRA53"}
+	}
+	file := writeParquet(b, rows)
+	for b.Loop() {
+		reader, err := OpenParquet(bytes.NewReader(file), int64(len(file)), requestsTable, Options{})
+		require.NoError(b, err)
+		_, _, err = reader.ReadChunk(0, MaxBodyBytes)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.N*len(rows))/b.Elapsed().Seconds(), "records/s")
 }
