@@ -4,6 +4,7 @@ package aggregate
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -13,6 +14,8 @@ import (
 
 // MaxTableBytes bounds the memory of the keys and states of a Table.
 const MaxTableBytes = 64 << 20
+
+const stateBytes = int(unsafe.Sizeof(State{}))
 
 // Table maps group keys to one State per aggregate. It is not safe for
 // concurrent use, and must be discarded after any method returns an error.
@@ -47,7 +50,7 @@ func (k GroupKey) AppendNull() GroupKey { return append(k, 0) }
 // AppendInt appends a physical int64.
 func (k GroupKey) AppendInt(number int64) GroupKey { return value.AppendIntKey(append(k, 8+1), number) }
 
-// AppendText appends a text.
+// AppendText appends a text, or the bytes of any other value.Key.
 func (k GroupKey) AppendText(text []byte) GroupKey {
 	return append(binary.AppendUvarint(k, uint64(len(text))+1), text...)
 }
@@ -78,7 +81,7 @@ func (t *Table) FindStates(key GroupKey) ([]State, error) {
 		if len(t.keys) == plan.MaxResultRows {
 			return nil, NewTooManyGroupsError()
 		}
-		if t.memoryBytes += len(key) + len(t.aggregates)*int(unsafe.Sizeof(State{})); t.memoryBytes > MaxTableBytes {
+		if t.memoryBytes += len(key) + len(t.aggregates)*stateBytes; t.memoryBytes > MaxTableBytes {
 			return nil, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", len(t.keys), MaxTableBytes)
 		}
 		group = t.addGroup(string(key))
@@ -90,6 +93,17 @@ func (t *Table) FindStates(key GroupKey) ([]State, error) {
 func NewTooManyGroupsError() error {
 	return errcode.New(errcode.TooLarge, "GROUP BY produces more than %d groups: narrow the filter, "+
 		"or group by one column and use ORDER BY count(*) DESC or sum(column) DESC with LIMIT", plan.MaxResultRows)
+}
+
+// Reserve allocates for a total of groupCount groups at once, which is faster than growing.
+func (t *Table) Reserve(groupCount int) {
+	groupCount = min(groupCount, plan.MaxResultRows, MaxTableBytes/(1+len(t.aggregates)*stateBytes))
+	if len(t.keys) == 0 {
+		t.indexes = make(map[string]int, groupCount)
+	}
+	if extraCount := groupCount - len(t.keys); extraCount > 0 {
+		t.keys, t.states = slices.Grow(t.keys, extraCount), slices.Grow(t.states, extraCount*len(t.aggregates))
+	}
 }
 
 func (t *Table) addGroup(key string) int {

@@ -5,9 +5,9 @@ import (
 
 	"github.com/shardstat/shardstat/internal/collective"
 	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rowcodec"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/value"
 )
 
 // The procedures that a coordinator calls on a driver.
@@ -52,7 +52,7 @@ type Reply struct {
 	IsStale bool `cbor:"1,keyasint,omitempty"`
 	// Missing lists the extents of which no copy answered.
 	Missing []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
-	Rows    [][]value.Value     `cbor:"3,keyasint,omitempty"`
+	Rows    rowcodec.Rows       `cbor:"3,keyasint,omitempty"`
 	// Rounds details the first maxDetailedRounds rounds. Total covers all RoundCount.
 	Rounds     []RoundStats     `cbor:"4,keyasint,omitempty"`
 	RoundCount int              `cbor:"5,keyasint,omitempty"`

@@ -87,14 +87,15 @@ func describeRelation(tables []*schema.Table, _ string) *Result {
 	return newTextResult(make([]string, len(properties)), slices.Repeat([][]string{properties}, len(tables)))
 }
 
-// listAttributes returns each column's name and type, and leaves the properties that \d and \d+ add NULL.
+// listAttributes returns each column's name and type, and NULL for most of the other properties that \d+ shows.
 func listAttributes(tables []*schema.Table, _ string) *Result {
-	const propertyCount = 11
+	const propertyCount, storageIndex = 11, 7
 	result := newTextResult(make([]string, propertyCount), nil)
 	for _, table := range tables {
 		for _, column := range table.Columns {
 			cells := make([]value.Value, propertyCount)
 			cells[0], cells[1] = value.New(value.Key(column.Name)), value.New(value.Key(column.Type.String()))
+			cells[storageIndex] = value.New("p") // Plain.
 			result.Rows = append(result.Rows, cells)
 		}
 	}

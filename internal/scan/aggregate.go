@@ -149,6 +149,11 @@ func (b *blockRows) readCodes(column *segment.Column) []uint32 {
 }
 
 func (a *aggregation) addToTable(table *aggregate.Table) error {
+	groupCount := 0
+	for _, rowCount := range a.rowCounts.counts {
+		groupCount += int(min(rowCount, 1))
+	}
+	table.Reserve(groupCount)
 	var key aggregate.GroupKey
 	for group, rowCount := range a.rowCounts.counts {
 		if rowCount == 0 {

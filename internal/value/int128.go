@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"strconv"
 )
 
 // Int128 is a signed 128-bit integer. It holds the sum of any 2^64 int64 values.
@@ -53,6 +54,9 @@ func (k Key) Int128() Int128 {
 
 // String returns a in decimal.
 func (a Int128) String() string {
+	if a == NewInt128(int64(a.Low)) {
+		return strconv.FormatInt(int64(a.Low), 10)
+	}
 	number := big.NewInt(a.High)
 	return number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(a.Low)).String()
 }
