@@ -194,7 +194,7 @@ func TestParquetResumesAfterKill(t *testing.T) {
 	}
 	var file bytes.Buffer
 	var rows []row
-	for size := range 500 {
+	for size := range 5000 {
 		rows = append(rows, row{size})
 	}
 	require.NoError(t, parquet.Write(&file, rows))
@@ -202,9 +202,9 @@ func TestParquetResumesAfterKill(t *testing.T) {
 	files := cluster.newLoader(Config{ChunkBytes: 10})
 	cluster.writesUntilKill, cluster.commitsBeforeKill = 1, true
 	requireLoadError(t, files, file.String(), errKilled.Error())
-	requireLoad(t, files, file.String(), 490)
+	requireLoad(t, files, file.String(), 5000-4096)
 	requireLoad(t, files, file.String(), 0)
-	require.Equal(t, listRange(0, 500), cluster.listNumbers("requests"))
+	require.Equal(t, listRange(0, 5000), cluster.listNumbers("requests"))
 }
 
 func TestStandardInputHasTheIdentityOfItsContent(t *testing.T) {

@@ -41,15 +41,12 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view view) error {
 
 func (s *parquetSource) readChunks(_ view, yield func(*chunk) error) error {
 	for s.nextRow < s.reader.CountRows() {
-		result, endRow, err := s.reader.ReadChunk(s.nextRow, s.chunkBytes)
+		rows, err := s.reader.ReadChunk(s.nextRow, s.chunkBytes)
 		if err != nil {
 			return err
 		}
-		next := &chunk{
-			startOffset: uint64(s.nextRow), endOffset: uint64(endRow), endDigest: s.digest,
-			parse: func() (logformat.Result, error) { return result, nil },
-		}
-		s.nextRow = endRow
+		next := &chunk{startOffset: uint64(rows.StartRow), endOffset: uint64(rows.EndRow), endDigest: s.digest, parse: rows.Parse}
+		s.nextRow = rows.EndRow
 		if err := yield(next); err != nil {
 			return err
 		}

@@ -67,7 +67,9 @@ func BenchmarkReadParquet(b *testing.B) {
 	for b.Loop() {
 		reader, err := OpenParquet(bytes.NewReader(file), int64(len(file)), requestsTable, Options{})
 		require.NoError(b, err)
-		_, _, err = reader.ReadChunk(0, MaxBodyBytes)
+		chunk, err := reader.ReadChunk(0, MaxBodyBytes)
+		require.NoError(b, err)
+		_, err = chunk.Parse()
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.N*len(rows))/b.Elapsed().Seconds(), "records/s")

@@ -191,12 +191,19 @@ func (b *builder) appendText(vector *batch.Vector, source *cell) error {
 	if len(text) > batch.MaxTextBytes {
 		return errLongText
 	}
-	if cap(vector.TextBytes)-len(vector.TextBytes) < len(text) {
-		// append would grow a large slice by 25% at a time, and copy it five times as often.
-		vector.TextBytes = slices.Grow(vector.TextBytes, len(vector.TextBytes)+len(text))
+	appendText(vector, text)
+	return nil
+}
+
+// appendText is Vector.AppendText, which would grow a large buffer by 25% at a
+// time. Here it doubles, or grows towards what the reserved rows will need.
+func appendText(vector *batch.Vector, text []byte) {
+	if length := len(vector.TextBytes); cap(vector.TextBytes)-length < len(text) {
+		const maxGrowthFactor = 16
+		expectedLength := (length/max(1, len(vector.TextEnds)) + 2) * cap(vector.TextEnds)
+		vector.TextBytes = slices.Grow(vector.TextBytes, len(text)+max(length, min(expectedLength-length, maxGrowthFactor*length)))
 	}
 	vector.AppendText(text)
-	return nil
 }
 
 func (b *builder) discardPartialRow() {

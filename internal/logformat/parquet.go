@@ -8,14 +8,21 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/value"
 )
+
+// parquetBlockRows is the granularity of chunks.
+const parquetBlockRows = 4096
 
 // ParquetReader reads a Parquet file in row order, decoding only the fields that fill a column.
 type ParquetReader struct {
 	layout
-	// fields holds the leaves of the schema; an unused one is nil. A nested field's name has dots.
+	// fields[i] is the leaf of the schema that fills bindings[i]. A nested field's name has dots.
 	fields       []*parquetField
 	rowCount     int64
 	readRowCount int64
@@ -46,12 +53,13 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 	for _, rowGroup := range opened.RowGroups() {
 		reader.rowCount += rowGroup.NumRows()
 	}
-	reader.fields = make([]*parquetField, len(paths))
-	for _, binding := range reader.bindings {
-		index := binding.cellIndexes[0]
-		if reader.fields[index], err = newParquetField(opened, paths[index]); err != nil {
-			return nil, newInputError("field %q %w", names[index], err)
+	for index := range reader.bindings {
+		cellIndexes := reader.bindings[index].cellIndexes
+		field, err := newParquetField(opened, paths[cellIndexes[0]])
+		if err != nil {
+			return nil, newInputError("field %q %w", names[cellIndexes[0]], err)
 		}
+		reader.fields, cellIndexes[0] = append(reader.fields, field), index
 	}
 	return reader, nil
 }
@@ -66,41 +74,66 @@ func recoverParquetPanic(err *error) {
 // CountRows returns the number of rows in the file.
 func (r *ParquetReader) CountRows() int64 { return r.rowCount }
 
-// ReadChunk parses rows from startRow on until it has about maxBytes of values,
-// and returns the row after the last. startRow must not precede the end of the previous chunk.
-func (r *ParquetReader) ReadChunk(startRow int64, maxBytes int) (_ Result, endRow int64, err error) {
-	defer recoverParquetPanic(&err)
-	builder, cells := r.newBuilder(0), make([]cell, len(r.fields))
-	endRow = min(r.rowCount, startRow+int64(r.getMaxChunkRecords()))
-	for byteCount := 0; r.readRowCount < endRow && byteCount < maxBytes; r.readRowCount++ {
-		rowBytes, err := r.readRow(cells)
-		if err != nil {
-			return Result{}, 0, newInputError("row %d: invalid Parquet file: %w", r.readRowCount+1, err)
-		}
-		if r.readRowCount < startRow {
-			continue
-		}
-		byteCount += rowBytes
-		if err := builder.appendRow(cells); err != nil {
-			reject := Reject{Line: int(r.readRowCount + 1), Offset: int(r.readRowCount - startRow)}
-			if err := builder.rejectRecord(err, "row", reject, r.formatRow(cells)); err != nil {
-				return Result{}, 0, err
-			}
-		}
-	}
-	return builder.finish(), r.readRowCount, nil
+// ParquetChunk holds the values of the rows with StartRow <= row < EndRow as text.
+type ParquetChunk struct {
+	StartRow, EndRow int64
+	reader           *ParquetReader
+	// vectors[i] holds the values of reader.fields[i].
+	vectors []batch.Vector
 }
 
-func (r *ParquetReader) readRow(cells []cell) (byteCount int, err error) {
-	for index, field := range r.fields {
-		if field != nil {
-			if cells[index], err = field.readCell(); err != nil {
-				return 0, err
-			}
-			byteCount += len(cells[index].text)
+// ReadChunk decodes rows from startRow on until it has about maxBytes of values.
+// startRow must not precede the end of the previous chunk.
+func (r *ParquetReader) ReadChunk(startRow int64, maxBytes int) (*ParquetChunk, error) {
+	for r.readRowCount < startRow {
+		if _, err := r.readRows(startRow, maxBytes); err != nil {
+			return nil, err
 		}
 	}
-	return byteCount, nil
+	return r.readRows(min(r.rowCount, startRow+int64(r.getMaxChunkRecords())), maxBytes)
+}
+
+// readRows decodes the fields in parallel, a block of rows at a time, up to endRow or maxBytes.
+func (r *ParquetReader) readRows(endRow int64, maxBytes int) (*ParquetChunk, error) {
+	chunk := &ParquetChunk{StartRow: r.readRowCount, reader: r, vectors: make([]batch.Vector, len(r.fields))}
+	for byteCount := 0; r.readRowCount < endRow && byteCount < maxBytes; {
+		rowCount := min(parquetBlockRows, endRow-r.readRowCount)
+		var group errgroup.Group
+		for index, field := range r.fields {
+			group.Go(func() error { return field.readValues(&chunk.vectors[index], int(rowCount)) })
+		}
+		if err := group.Wait(); err != nil {
+			return nil, err
+		}
+		r.readRowCount, byteCount = r.readRowCount+rowCount, 0
+		for _, vector := range chunk.vectors {
+			byteCount += len(vector.TextBytes)
+		}
+	}
+	chunk.EndRow = r.readRowCount
+	return chunk, nil
+}
+
+// Parse converts the chunk. It may run concurrently with the reader and with other chunks.
+func (c *ParquetChunk) Parse() (Result, error) {
+	rowCount := int(c.EndRow - c.StartRow)
+	builder, cells := c.reader.newBuilder(rowCount), make([]cell, len(c.vectors))
+	for row := range rowCount {
+		for index := range c.vectors {
+			if vector := &c.vectors[index]; len(vector.NullRows) > 0 && int(vector.NullRows[0]) == row {
+				cells[index], vector.NullRows = cell{}, vector.NullRows[1:]
+			} else {
+				cells[index] = cell{kind: decodedCell, text: vector.GetText(row)}
+			}
+		}
+		if err := builder.appendRow(cells); err != nil {
+			reject := Reject{Line: int(c.StartRow) + row + 1, Offset: row}
+			if err := builder.rejectRecord(err, "row", reject, c.reader.formatRow(cells)); err != nil {
+				return Result{}, err
+			}
+		}
+	}
+	return builder.finish(), nil
 }
 
 // formatRow returns the stand-in for a rejected row's text.
@@ -119,10 +152,9 @@ type parquetField struct {
 	// chunks holds the row groups that have not been opened.
 	chunks []parquet.ColumnChunk
 	reader parquet.ColumnChunkValueReader
-	// pending is the unread part of buffer. Its values are valid until reader is used again.
-	buffer, pending []parquet.Value
-	format          parquetFormatter
-	text            []byte
+	buffer []parquet.Value
+	format parquetFormatter
+	text   []byte
 }
 
 func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
@@ -134,7 +166,7 @@ func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
 	if err != nil {
 		return nil, err
 	}
-	field := &parquetField{buffer: make([]parquet.Value, 1024), format: format}
+	field := &parquetField{buffer: make([]parquet.Value, parquetBlockRows), format: format}
 	for _, rowGroup := range file.RowGroups() {
 		if rowGroup.NumRows() > 0 {
 			field.chunks = append(field.chunks, rowGroup.ColumnChunks()[leaf.ColumnIndex])
@@ -143,27 +175,34 @@ func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
 	return field, nil
 }
 
-// readCell returns the next value, which is valid until the next call.
-func (f *parquetField) readCell() (cell, error) {
-	for len(f.pending) == 0 {
+// readValues appends the next count values to vector, as text.
+func (f *parquetField) readValues(vector *batch.Vector, count int) (err error) {
+	defer recoverParquetPanic(&err)
+	vector.Type = value.Text
+	for count > 0 {
 		if f.reader == nil {
 			if len(f.chunks) == 0 {
-				return cell{}, errors.New("a field has fewer values than the file has rows")
+				return newInputError("invalid Parquet file: a field has fewer values than the file has rows")
 			}
 			f.reader, f.chunks = parquet.NewColumnChunkValueReader(f.chunks[0]), f.chunks[1:]
 		}
-		count, err := f.reader.ReadValues(f.buffer)
-		if f.pending = f.buffer[:count]; errors.Is(err, io.EOF) && count == 0 {
+		readCount, err := f.reader.ReadValues(f.buffer[:count])
+		for _, next := range f.buffer[:readCount] {
+			if next.IsNull() {
+				vector.AppendNull()
+				continue
+			}
+			f.text = f.format(f.text[:0], next)
+			if appendText(vector, f.text); len(vector.TextBytes) > batch.MaxMemoryBytes {
+				return errcode.New(errcode.TooLarge, "%d consecutive values of a field exceed the limit of %d bytes", vector.Len(), batch.MaxMemoryBytes)
+			}
+		}
+		if count -= readCount; errors.Is(err, io.EOF) {
 			err, f.reader = f.reader.Close(), nil
 		}
 		if err != nil {
-			return cell{}, err
+			return newInputError("invalid Parquet file: %w", err)
 		}
 	}
-	next := f.pending[0]
-	if f.pending = f.pending[1:]; next.IsNull() {
-		return cell{}, nil
-	}
-	f.text = f.format(f.text[:0], next)
-	return cell{kind: decodedCell, text: f.text}, nil
+	return nil
 }

@@ -22,13 +22,21 @@ func writeParquet[Row any](t testing.TB, rows []Row, options ...parquet.WriterOp
 
 func readParquet(t testing.TB, file []byte, table *schema.Table, options Options, startRow int64) (rows []string, rejects []Reject, err error) {
 	reader, err := OpenParquet(bytes.NewReader(file), int64(len(file)), table, options)
-	for err == nil && startRow < reader.CountRows() {
-		var result Result
-		if result, startRow, err = reader.ReadChunk(startRow, 1000); err == nil {
-			rows, rejects = append(rows, listRows(t, table, result.Batch)...), append(rejects, result.Rejects...)
-		}
+	if err != nil {
+		return nil, nil, err
 	}
-	return rows, rejects, err
+	for startRow < reader.CountRows() {
+		chunk, err := reader.ReadChunk(startRow, 1000)
+		if err != nil {
+			return nil, nil, err
+		}
+		result, err := chunk.Parse()
+		if err != nil {
+			return nil, nil, err
+		}
+		rows, rejects, startRow = append(rows, listRows(t, table, result.Batch)...), append(rejects, result.Rejects...), chunk.EndRow
+	}
+	return rows, rejects, nil
 }
 
 type parquetPair struct {
@@ -39,7 +47,7 @@ type parquetPair struct {
 func TestParquetReadsAcrossPagesAndRowGroups(t *testing.T) {
 	var rows []parquetPair
 	var expected []string
-	for index := range 5000 {
+	for index := range 10_000 {
 		row, object := parquetPair{Size: uint64(index)}, nullText
 		if index%7 != 0 {
 			object = fmt.Sprint("/", index%100)
@@ -48,7 +56,7 @@ func TestParquetReadsAcrossPagesAndRowGroups(t *testing.T) {
 		rows, expected = append(rows, row), append(expected, fmt.Sprint(object, "|", index))
 	}
 	file := writeParquet(t, rows, parquet.MaxRowsPerRowGroup(1500), parquet.PageBufferSize(512), parquet.Compression(&parquet.Zstd))
-	for _, startRow := range []int64{0, 1501} {
+	for _, startRow := range []int64{0, 4501} {
 		actual, _, err := readParquet(t, file, pairTable, Options{}, startRow)
 		require.NoError(t, err)
 		require.Equal(t, expected[startRow:], actual)
