@@ -22,7 +22,7 @@ var (
 	ListLoadsProcedure       = leader.Procedure[ListLoadsRequest, []Load]{Method: 26}
 )
 
-// Revision counts the commands that the catalog has applied.
+// Revision is the catalog's logical clock. It increases with every command.
 type Revision uint64
 
 // Registration describes a starting worker.

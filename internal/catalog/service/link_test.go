@@ -16,6 +16,20 @@ import (
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
+// measureSnapshots takes 20 snapshots a second, on each coordinator in turn, and returns their mean latency.
+func (c *testCluster) measureSnapshots(duration time.Duration) time.Duration {
+	const interval = 50 * time.Millisecond
+	var total time.Duration
+	snapshotCount := int(duration / interval)
+	for index := range snapshotCount {
+		start := time.Now()
+		c.acquireView(c.coordinators[index%len(c.coordinators)], 0).Release()
+		total += time.Since(start)
+		time.Sleep(time.Until(start.Add(interval + 370*time.Microsecond))) // The offset avoids a fixed phase to the commits.
+	}
+	return total / time.Duration(snapshotCount)
+}
+
 // With 1,000 workers that each commit one batch a second, the leader must use under 25% of 10 Mbit/s in each direction.
 func TestBackgroundTrafficFitsLeaderLink(t *testing.T) {
 	const workerCount, secondCount, budgetBytesPerSecond = 1_000, 4, 10e6 / 8 / 4
@@ -47,6 +61,8 @@ func TestBackgroundTrafficFitsLeaderLink(t *testing.T) {
 			return simnet.Verdict{}
 		})
 		start := time.Now()
+		var queries sync.WaitGroup
+		queries.Go(func() { c.t.Logf("mean time to take a snapshot: %v", c.measureSnapshots(secondCount*time.Second)) })
 		forEachWorker(func(index int, worker *testWorker) {
 			phase := time.Duration(rand.New(rand.NewPCG(uint64(index), 0)).Int64N(int64(time.Second)))
 			for second := range secondCount {
@@ -55,6 +71,7 @@ func TestBackgroundTrafficFitsLeaderLink(t *testing.T) {
 				worker.appendBatch(extents[index], snapshot.Sequence(second), catalog.BatchSummary{Identity: identity, RecordCount: 1_200, RawBytes: 100_000})
 			}
 		})
+		queries.Wait()
 		c.network.SetFilter(nil)
 		c.t.Logf("per second: sent %d bytes in %d messages, received %d bytes in %d messages",
 			sent.bytes.Load()/secondCount, sent.messages.Load()/secondCount, received.bytes.Load()/secondCount, received.messages.Load()/secondCount)

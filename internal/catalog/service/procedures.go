@@ -103,10 +103,6 @@ func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*s
 	return &batchCounts[0], nil
 }
 
-func (s *Service) commitGroup(ctx context.Context, group *catalog.Group) (*catalog.CommitReply, error) {
-	return proposeOnce[*catalog.CommitReply](ctx, s, 0, &state.Commit{Group: *group})
-}
-
 func (s *Service) checkBatches(_ context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
 	return readLocal(s, func(store kv.Reader) (*[]catalog.Verdict, error) {
 		return new(state.CheckBatches(store, request.Table, request.Group.Batches, time.Now())), nil

@@ -44,10 +44,12 @@ type Service struct {
 	machine  *state.Machine
 	liveness liveness
 	leases   leases
+	commits  commitQueue
 	receipts receiptQueue
 
-	stop  context.CancelFunc
-	tasks sync.WaitGroup
+	stop   context.CancelFunc
+	closed <-chan struct{}
+	tasks  sync.WaitGroup
 }
 
 // Open starts the catalog. It does not wait for other coordinators.
@@ -58,6 +60,7 @@ func Open(config Config) (*Service, error) {
 		logger:   cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:  new(state.Machine),
 		leases:   leases{counts: map[snapshot.ID]int{}},
+		commits:  commitQueue{wakeups: make(chan struct{}, 1)},
 		receipts: receiptQueue{wakeups: make(chan struct{}, 1)},
 	}
 	config.Consensus.StateMachine = s.machine
@@ -66,8 +69,9 @@ func Open(config Config) (*Service, error) {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
-	s.stop = stop
+	s.stop, s.closed = stop, ctx.Done()
 	s.startControlLoops(ctx)
+	s.tasks.Go(func() { s.runCommitter(ctx) })
 	s.tasks.Go(func() { s.runReceiptWriter(ctx) })
 	return s, nil
 }

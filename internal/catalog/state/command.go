@@ -21,7 +21,7 @@ type Command interface {
 
 // commandTypes is indexed by the command's number in the log. Only append to it.
 var commandTypes = []reflect.Type{
-	reflect.TypeFor[Commit](),
+	reflect.TypeFor[CommitGroups](),
 	reflect.TypeFor[TakeSnapshot](),
 	reflect.TypeFor[OpenExtent](),
 	reflect.TypeFor[SealExtents](),

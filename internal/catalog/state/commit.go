@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -22,29 +21,38 @@ type commitRecord struct {
 	Batches []batchSize
 }
 
-// Commit returns a *catalog.CommitReply.
-type Commit struct{ catalog.Group }
+// CommitGroups commits or refuses each group by itself, and returns a []*catalog.CommitReply.
+type CommitGroups struct {
+	Groups []*catalog.Group `cbor:"1,keyasint"`
+}
 
-func (c *Commit) apply(tx *transaction) (any, error) {
-	e := tx.extents[c.Extent]
-	end := uint64(c.Start) + uint64(len(c.Batches))
-	switch {
-	case e != nil && end <= uint64(e.Totals.BatchCount):
-		// A writer never reuses a sequence number, so this is a retry of a committed group.
-		return tx.acknowledgeCommit(e), nil
-	case e == nil || !e.IsOpen:
-		return &catalog.CommitReply{Status: catalog.Sealed}, nil
-	case c.Start != e.Totals.BatchCount:
-		return nil, errcode.New(errcode.Internal, "group starts at batch %d, but extent %d has %d batches", c.Start, e.ID, e.Totals.BatchCount)
+func (c *CommitGroups) apply(tx *transaction) (any, error) {
+	replies := make([]*catalog.CommitReply, len(c.Groups))
+	for index, group := range c.Groups {
+		tx.Revision++ // The key of an undo record is unique only if each group has its own revision.
+		replies[index] = tx.commitGroup(group)
 	}
-	check := newIdentityCheck(tx.store, e.Table, &c.Group, tx.now)
+	return replies, nil
+}
+
+func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
+	e := tx.extents[group.Extent]
+	if e != nil && uint64(group.Start)+uint64(len(group.Batches)) <= uint64(e.Totals.BatchCount) {
+		// A writer never reuses a sequence number, so this is a retry of a committed group.
+		return tx.acknowledgeCommit(e)
+	}
+	if e == nil || !e.IsOpen || group.Start != e.Totals.BatchCount {
+		tx.sealExtent(e)
+		return &catalog.CommitReply{Status: catalog.Sealed}
+	}
+	check := newIdentityCheck(tx.store, e.Table, group, tx.now)
 	if verdicts, areAllNew := check.classifyGroup(); !areAllNew {
 		tx.sealExtent(e)
-		return &catalog.CommitReply{Status: catalog.Rejected, Verdicts: verdicts}, nil
+		return &catalog.CommitReply{Status: catalog.Rejected, Verdicts: verdicts}
 	}
 	check.storeIdentities(tx.store)
-	tx.appendGroup(e, &c.Group)
-	return tx.acknowledgeCommit(e), nil
+	tx.appendGroup(e, group)
+	return tx.acknowledgeCommit(e)
 }
 
 func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
@@ -55,7 +63,7 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 		e.Totals.RawBytes += batch.RawBytes
 	}
 	tx.store.Put(newKey(commitPrefix, uint64(e.ID), uint64(tx.Revision)), wire.Marshal(&record))
-	tx.sweepDebt += len(group.Batches)
+	tx.sweepDebt += 1 + len(group.Batches)
 
 	e.Totals.BatchCount += snapshot.Sequence(len(group.Batches))
 	if group.MinTime <= group.MaxTime {

@@ -93,7 +93,8 @@ func (f *fixture) openExtent(writer int) *catalog.OpenReply {
 // commit sends batches whose records all have the current time.
 func (f *fixture) commit(extent snapshot.ExtentID, start snapshot.Sequence, batches ...catalog.BatchSummary) *catalog.CommitReply {
 	now := f.now.UnixMicro()
-	return run[*catalog.CommitReply](f, &Commit{catalog.Group{Extent: extent, Start: start, Batches: batches, MinTime: now, MaxTime: now}})
+	group := &catalog.Group{Extent: extent, Start: start, Batches: batches, MinTime: now, MaxTime: now}
+	return run[[]*catalog.CommitReply](f, &CommitGroups{Groups: []*catalog.Group{group}})[0]
 }
 
 // writeExtent commits one batch to a new extent.

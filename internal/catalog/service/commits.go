@@ -1,0 +1,104 @@
+package service
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// A replication round costs the leader's link about ten times what a commit does, and rounds
+// that commits use up delay the snapshots of queries. So the more groups one round carried,
+// the later the next one starts. A lone writer never waits. See journal/catalog-link.md.
+const (
+	commitDelayPerGroup = 2500 * time.Microsecond
+	maxCommitDelay      = 10 * time.Millisecond
+	// maxCommitBytes closes a round. A larger group is a round of its own.
+	maxCommitBytes = 32 << 10
+)
+
+type pendingCommit struct {
+	group     *catalog.Group
+	byteCount int
+	// reply and err are set when done is closed.
+	done  chan struct{}
+	reply *catalog.CommitReply
+	err   error
+}
+
+// commitQueue holds the groups of the next rounds.
+type commitQueue struct {
+	wakeups chan struct{}
+
+	mutex   sync.Mutex
+	pending []*pendingCommit
+}
+
+func (q *commitQueue) add(commit *pendingCommit) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.pending = append(q.pending, commit); len(q.wakeups) == 0 {
+		q.wakeups <- struct{}{}
+	}
+}
+
+func (q *commitQueue) takeRound() []*pendingCommit {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	count := 0
+	for byteCount := 0; count < len(q.pending); count++ {
+		if byteCount += q.pending[count].byteCount; byteCount > maxCommitBytes && count > 0 {
+			break
+		}
+	}
+	round := q.pending[:count]
+	q.pending = q.pending[count:]
+	return round
+}
+
+func (s *Service) commitGroup(ctx context.Context, group *catalog.Group) (*catalog.CommitReply, error) {
+	commit := &pendingCommit{group: group, byteCount: len(wire.Marshal(group)), done: make(chan struct{})}
+	s.commits.add(commit)
+	select {
+	case <-commit.done:
+		return commit.reply, commit.err
+	case <-s.closed:
+		return nil, errcode.New(errcode.CatalogUnavailable, "coordinator %s is shutting down", s.config.Consensus.Name)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *Service) runCommitter(ctx context.Context) {
+	for ctx.Err() == nil {
+		round := s.commits.takeRound()
+		if len(round) == 0 {
+			select {
+			case <-s.commits.wakeups:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		nextStart := time.Now().Add(min(time.Duration(len(round)-1)*commitDelayPerGroup, maxCommitDelay))
+		s.commitRound(ctx, round)
+		sleep(ctx, time.Until(nextStart))
+	}
+}
+
+func (s *Service) commitRound(ctx context.Context, round []*pendingCommit) {
+	command := &state.CommitGroups{}
+	for _, commit := range round {
+		command.Groups = append(command.Groups, commit.group)
+	}
+	replies, err := proposeOnce[[]*catalog.CommitReply](ctx, s, 0, command)
+	for index, commit := range round {
+		if commit.err = err; err == nil {
+			commit.reply = replies[index]
+		}
+		close(commit.done)
+	}
+}
