@@ -1,8 +1,12 @@
+//go:build unix
+
 package scan
 
 import (
 	"flag"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,7 +50,7 @@ func loadBenchmarkData(b *testing.B, preset string) *benchmarkData {
 	for task := range data.tasks {
 		data.tasks[task] = make([]segment.Slice, len(bounds)-1)
 	}
-	runParallel(*taskCount*(len(bounds)-1), 6, func(index int) {
+	runParallel(*taskCount*(len(bounds)-1), 4, func(index int) {
 		task, position := index%*taskCount, index / *taskCount
 		batches := []*batch.Batch{dataset.GenerateBatch(task, bounds[position], bounds[position+1])}
 		built, err := segment.Open(segment.Build(batches, segment.Options{DisableClustering: *disableClustering}))
@@ -88,6 +92,7 @@ func (d *benchmarkData) listFilters() []namedFilter {
 	}
 	filters := []namedFilter{
 		{"all", nil},
+		{"1h", and(newWindow(7, 8))},
 		{"12h", and(newWindow(12, 24))},
 		{"20h", and(newWindow(2, 22))},
 		{"customer", and(newCustomer(workload.TypicalCustomer))},
@@ -146,6 +151,27 @@ func (d *benchmarkData) runMedian(b *testing.B, input Input) {
 	}
 }
 
+func (d *benchmarkData) runSum(b *testing.B, input Input) {
+	_, err := Aggregate(b.Context(), input, nil, []plan.Aggregate{{Function: plan.Sum, Column: d.getColumn(workload.ValueColumn)}})
+	require.NoError(b, err)
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// measureQuery also reports CPU time, which is what 1,000 workers on one machine compete for.
+func (d *benchmarkData) measureQuery(b *testing.B, filter *plan.Predicate, run func(*testing.B, Input)) {
+	b.ReportAllocs()
+	start := readCPUTime(b)
+	for task := 0; b.Loop(); task++ {
+		run(b, Input{Slices: d.tasks[task%len(d.tasks)], Filter: filter, Parallelism: *threadCount})
+	}
+	b.ReportMetric(float64((readCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+}
+
 // BenchmarkQuery measures all of one task's work for one query.
 func BenchmarkQuery(b *testing.B) {
 	for _, preset := range []string{"zipf", "analyst"} {
@@ -162,14 +188,12 @@ func BenchmarkQuery(b *testing.B) {
 					data.runTopK(b, input, data.getColumn(workload.ValueColumn), 256, candidates)
 				}},
 				{"median", data.runMedian},
+				{"sum", data.runSum},
 			}
 			for _, query := range queries {
 				for _, filter := range data.listFilters() {
 					b.Run(query.name+"/"+filter.name, func(b *testing.B) {
-						b.ReportAllocs()
-						for task := 0; b.Loop(); task++ {
-							query.run(b, Input{Slices: data.tasks[task%len(data.tasks)], Filter: filter.filter, Parallelism: *threadCount})
-						}
+						data.measureQuery(b, filter.filter, query.run)
 					})
 				}
 			}
@@ -180,16 +204,13 @@ func BenchmarkQuery(b *testing.B) {
 // BenchmarkUniformScan measures a scan of all keys of one task, in 32 hash ranges.
 func BenchmarkUniformScan(b *testing.B) {
 	data := loadBenchmarkData(b, "uniform")
-	entryCount := 0
-	for task := 0; b.Loop(); task++ {
-		input := Input{Slices: data.tasks[task%len(data.tasks)], Parallelism: *threadCount}
+	data.measureQuery(b, nil, func(b *testing.B, input Input) {
 		totals, err := NewTotals(b.Context(), input, data.getColumn(workload.KeyColumn), plan.Column{})
 		require.NoError(b, err)
+		defer totals.Close()
 		const width = 1 << keyhash.Bits / 32
 		for start := keyhash.Hash(0); start < keyhash.All.End; start += width {
-			totals.ScanEntries([]keyhash.Range{{Start: start, End: start + width}}, 1, func(entries []topk.Entry) { entryCount += len(entries) })
+			totals.ScanBounds([]keyhash.Range{{Start: start, End: start + width}}, 1, func([]topk.Entry) {})
 		}
-		totals.Close()
-	}
-	b.ReportMetric(float64(b.Elapsed())/float64(entryCount), "ns/key")
+	})
 }

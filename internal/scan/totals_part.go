@@ -3,6 +3,7 @@ package scan
 import (
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/segment"
@@ -21,8 +22,8 @@ type totalsPart struct {
 	// weight is nil if totals are counts.
 	weight *segment.Column
 	tiers  []tierTotals
-	// totalWeight estimates the sum of all weights.
-	totalWeight uint64
+	// totalWeight estimates the sum of all weights, and maxTotalWeight bounds it.
+	totalWeight, maxTotalWeight uint64
 	// maxScratchBytes limits a table that is not cached.
 	maxScratchBytes int
 }
@@ -31,8 +32,8 @@ type totalsPart struct {
 // only when a call needs a tier, so a search for heavy hitters skips the long tail.
 type tierTotals struct {
 	codes codeRange
-	// maxWeight is at least the weight of every key in the tier.
-	maxWeight uint64
+	// maxWeight is at least the weight of every key in the tier. findMinWeight makes it exact.
+	maxWeight atomic.Uint64
 	// cellBytes is the size of a table per code.
 	cellBytes int
 	// isCached reports whether the memory budget has room to keep the table.
@@ -44,18 +45,18 @@ type tierTotals struct {
 func newTotalsPart(index int, rows *selection, key, weight *segment.Column, budget *memoryBudget) *totalsPart {
 	part := &totalsPart{
 		index: uint32(index), rows: rows, key: key, weight: weight, tiers: make([]tierTotals, len(key.Tiers)),
-		totalWeight: uint64(rows.rowCount), maxScratchBytes: budget.limitBytes / 8,
+		totalWeight: uint64(rows.rowCount), maxTotalWeight: uint64(rows.rowCount), maxScratchBytes: budget.limitBytes / 8,
 	}
 	maxRowWeight := uint64(1)
 	if weight != nil {
-		var meanRowWeight uint64
-		meanRowWeight, maxRowWeight = describeWeights(weight, rows.segment.CountRows())
-		part.totalWeight = multiplySaturating(part.totalWeight, meanRowWeight)
+		part.maxTotalWeight, maxRowWeight = boundWeights(weight, rows.segment.CountRows())
+		part.totalWeight = multiplySaturating(part.totalWeight, min(part.maxTotalWeight/uint64(rows.segment.CountRows())+1, maxRowWeight))
 	}
 	for index, source := range key.Tiers {
 		tier := &part.tiers[index]
 		maxCount := min(int(source.MaxCount), rows.rowCount)
-		tier.codes, tier.maxWeight = codeRange{source.Start, source.End}, multiplySaturating(uint64(maxCount), maxRowWeight)
+		tier.codes = codeRange{source.Start, source.End}
+		tier.maxWeight.Store(multiplySaturating(uint64(maxCount), maxRowWeight))
 		switch {
 		case weight != nil:
 			tier.cellBytes = sumCellBytes
@@ -65,21 +66,27 @@ func newTotalsPart(index int, rows *selection, key, weight *segment.Column, budg
 		default:
 			tier.cellBytes = 4
 		}
-		tier.isCached = tier.cellBytes == 0 || budget.maybeReserve(tier.cellBytes*tier.codes.countCodes())
+		// The heads of later parts must not lose their share of the budget to the tails of earlier ones.
+		if size := tier.cellBytes * tier.codes.countCodes(); size <= budget.limitBytes/128 {
+			budget.add(size)
+			tier.isCached = true
+		} else {
+			tier.isCached = budget.maybeReserve(size)
+		}
 	}
 	return part
 }
 
-// describeWeights returns an estimate of the mean, and the exact maximum, of the positive parts of a column.
-func describeWeights(weight *segment.Column, rowCount int) (mean, largest uint64) {
+// boundWeights returns upper bounds on the sum and on the maximum of the positive parts of a column.
+func boundWeights(weight *segment.Column, rowCount int) (sum, largest uint64) {
 	if weight.DistinctCount == 0 {
 		return 0, 0
 	}
 	largest = uint64(max(weight.GetKeyAt(weight.DistinctCount-1).Int(), 0))
 	if weight.GetKeyAt(0).Int() < 0 {
-		return (largest + 1) / 2, largest
+		return multiplySaturating(largest, uint64(rowCount)), largest
 	}
-	return min(weight.Sum.Clamp()/uint64(rowCount)+1, largest), largest
+	return weight.Sum.Clamp(), largest
 }
 
 func (p *totalsPart) buildTable(tier *tierTotals, codes codeRange) table {
@@ -129,7 +136,7 @@ func (p *totalsPart) scanTables(tier *tierTotals, ranges []codeRange, visit func
 func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, minWeight uint64) []keyTotal {
 	for index := range p.tiers {
 		switch tier := &p.tiers[index]; {
-		case tier.maxWeight < minWeight || len(ranges) == 0:
+		case tier.maxWeight.Load() < minWeight || len(ranges) == 0:
 		case p.key.IsHashed():
 			output = p.appendHashedTotals(output, tier, ranges, minWeight)
 		default:
@@ -179,13 +186,17 @@ func (p *totalsPart) findMinWeight(limit int) uint64 {
 	buffer := getBuffer[keyTotal](scanChunkCodes)
 	defer putBuffer(buffer)
 	for index := range p.tiers {
-		if tier := &p.tiers[index]; tier.maxWeight >= cutoff.minWeight {
-			p.scanTables(tier, []codeRange{tier.codes}, func(totals table, codes codeRange) {
-				for _, total := range totals.appendTotals(buffer, codes, cutoff.minWeight) {
-					cutoff.addWeight(total.sum.Clamp())
-				}
-			})
+		tier, largest := &p.tiers[index], uint64(0)
+		if tier.maxWeight.Load() < cutoff.minWeight {
+			continue
 		}
+		p.scanTables(tier, []codeRange{tier.codes}, func(totals table, codes codeRange) {
+			for _, total := range totals.appendTotals(buffer, codes, min(cutoff.minWeight-1, largest)+1) {
+				cutoff.addWeight(total.sum.Clamp())
+				largest = max(largest, total.sum.Clamp())
+			}
+		})
+		tier.maxWeight.Store(largest)
 	}
 	return cutoff.minWeight
 }
@@ -195,7 +206,7 @@ func (p *totalsPart) findMinWeight(limit int) uint64 {
 func (p *totalsPart) estimateScan(minWeight uint64) (keyCount, fixedCost int) {
 	for index := range p.tiers {
 		tier := &p.tiers[index]
-		if tier.maxWeight < minWeight {
+		if tier.maxWeight.Load() < minWeight {
 			continue
 		}
 		keyCount += tier.codes.countCodes()
@@ -206,9 +217,8 @@ func (p *totalsPart) estimateScan(minWeight uint64) (keyCount, fixedCost int) {
 			fixedCost += p.rows.rowCount
 		}
 	}
-	keyCount = min(keyCount, p.rows.rowCount)
-	if p.weight == nil {
-		keyCount = min(keyCount, int(uint64(p.rows.rowCount)/max(minWeight, 1)))
+	if keyCount = min(keyCount, p.rows.rowCount); minWeight > 0 {
+		keyCount = int(min(uint64(keyCount), p.maxTotalWeight/minWeight))
 	}
 	return keyCount, fixedCost
 }
