@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -80,7 +81,7 @@ func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 	if end := r.getEndLocked(); end < span.End {
 		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)
 	}
-	r.committedEnd, r.wasRead = max(r.committedEnd, span.End), true
+	r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
 	if getPartsEnd(r.parts) < span.End {
 		return nil, nil
 	}

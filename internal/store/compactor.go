@@ -10,8 +10,12 @@ import (
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
-// compactionRetryDelay follows a failed step, such as a write to a full disk.
-const compactionRetryDelay = 10 * time.Second
+const (
+	// compactionRetryDelay follows a failed step, such as a write to a full disk.
+	compactionRetryDelay = 10 * time.Second
+	// readLifetime is how long after a query a copy is compacted in expectation of more.
+	readLifetime = 10 * time.Second
+)
 
 // scheduleCompaction must follow every change to r that can create work.
 func (s *Store) scheduleCompaction(r *replica) {
@@ -90,13 +94,16 @@ func (r *replica) runCompactionStep(ctx context.Context) (time.Time, error) {
 	r.mutex.Lock()
 	committedEnd, idleTime := r.committedEnd, r.lastAppend.Add(policy.IdleDelay)
 	indexTime, hasTail := r.getIndexTimeLocked(now)
-	isSealed, isDamaged, hasLogs := r.sealed, r.damaged, len(r.logs) > 0
+	isSealed, isDamaged, isRead, hasLogs := r.sealed, r.damaged, r.isReadLocked(now), len(r.logs) > 0
 	r.mutex.Unlock()
 	if isDamaged {
 		return time.Time{}, nil
 	}
 
-	ratio, dueTime := activeRatio, idleTime
+	ratio, dueTime := unreadRatio, idleTime
+	if isRead {
+		ratio = readRatio
+	}
 	switch {
 	case hasTail:
 		dueTime = indexTime
@@ -110,16 +117,15 @@ func (r *replica) runCompactionStep(ctx context.Context) (time.Time, error) {
 		return now, err
 	}
 	if hasTail && !now.Before(indexTime) {
-		r.mutex.Lock()
-		r.wasRead = false
-		r.mutex.Unlock()
 		return now, r.indexTail(ctx, committedEnd)
 	}
-	if ratio != activeRatio && hasLogs {
+	if !ratio.isActive() && hasLogs {
 		return dueTime, r.trimLogs(ctx, false)
 	}
 	return dueTime, nil
 }
+
+func (r *replica) isReadLocked(now time.Time) bool { return now.Sub(r.lastRead) < readLifetime }
 
 // getIndexTimeLocked returns when to index the committed tail, if there is one.
 // Waiting makes fewer and larger builds, but leaves work to the next query, so an
@@ -129,7 +135,7 @@ func (r *replica) getIndexTimeLocked(now time.Time) (indexTime time.Time, hasTai
 	switch {
 	case len(committedTail) == 0:
 		return time.Time{}, false
-	case r.sealed || r.wasRead || countRows(committedTail) >= policy.BuildRows:
+	case r.sealed || r.isReadLocked(now) || countRows(committedTail) >= policy.BuildRows:
 		return now, true
 	}
 	return committedTail[0].appendTime.Add(policy.IdleDelay), true
@@ -163,7 +169,7 @@ func (r *replica) maybeMerge(ctx context.Context, ratio mergeRatio) (isMerged bo
 	if !plan.persist {
 		return true, nil
 	}
-	return true, r.trimLogs(ctx, ratio == activeRatio)
+	return true, r.trimLogs(ctx, ratio.isActive())
 }
 
 func (r *replica) mergeParts(inputs []*part, persist bool) (*part, error) {

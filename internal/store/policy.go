@@ -2,6 +2,7 @@ package store
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -38,19 +39,32 @@ var DefaultPolicy = Policy{
 	ScrubInterval: 24 * time.Hour,
 }
 
+// applyJitter lowers the thresholds by up to half, as a function of seed. Workers
+// with equal traffic would otherwise all build, merge and write in the same second.
+func (p Policy) applyJitter(seed uint64) Policy {
+	factor := 1 - rand.New(rand.NewPCG(seed, 0)).Float64()/2
+	p.IdleDelay, p.PersistBytes = time.Duration(factor*float64(p.IdleDelay)), int(factor*float64(p.PersistBytes))
+	return p
+}
+
 // mergeRatio decides how eagerly segments merge: a segment merges with its
 // successors if its rows are at most mergeRatio times theirs.
 type mergeRatio float64
 
 const (
-	// activeRatio makes size tiers with a fan-out of four.
-	activeRatio mergeRatio = 1.0 / 3
+	// unreadRatio makes size tiers with a fan-out of 16, for a copy that no query is reading.
+	unreadRatio mergeRatio = 1.0 / 15
+	// readRatio makes size tiers with a fan-out of 4.
+	readRatio mergeRatio = 1.0 / 3
 	// idleRatio leaves few segments, but still rewrites a large one only to grow
 	// it by a quarter, so a writer that pauses often cannot cause quadratic work.
 	idleRatio mergeRatio = 4
 	// sealedRatio merges whatever fits.
 	sealedRatio mergeRatio = math.MaxInt32
 )
+
+// isActive reports whether the ratio is for an extent that is receiving appends.
+func (r mergeRatio) isActive() bool { return r < idleRatio }
 
 // partSize is what the policy knows of a part.
 type partSize struct {
@@ -67,12 +81,12 @@ type mergePlan struct {
 
 // planMerge returns the next merge of parts. Durable parts precede the others,
 // before and after the merge.
-func (p *Policy) planMerge(parts []partSize, ratio mergeRatio) mergePlan {
+func (p Policy) planMerge(parts []partSize, ratio mergeRatio) mergePlan {
 	durableCount := slices.IndexFunc(parts, func(part partSize) bool { return !part.durable })
 	if durableCount < 0 {
 		durableCount = len(parts)
 	}
-	mustPersist := ratio != activeRatio || sumSizes(parts[durableCount:]).byteCount >= p.PersistBytes
+	mustPersist := !ratio.isActive() || sumSizes(parts[durableCount:]).byteCount >= p.PersistBytes
 	for start, first := range parts {
 		end, runRatio := p.findRunEnd(parts, start), ratio
 		if end < len(parts) { // No later part will ever join this run.
@@ -88,7 +102,7 @@ func (p *Policy) planMerge(parts []partSize, ratio mergeRatio) mergePlan {
 }
 
 // findRunEnd returns the end of the longest non-empty run from start that fits one merge.
-func (p *Policy) findRunEnd(parts []partSize, start int) int {
+func (p Policy) findRunEnd(parts []partSize, start int) int {
 	rowCount, byteCount := 0, 0
 	for end := start; end < len(parts); end++ {
 		rowCount, byteCount = rowCount+parts[end].rowCount, byteCount+parts[end].byteCount

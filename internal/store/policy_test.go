@@ -41,8 +41,9 @@ func TestPolicyBoundsSegmentCountAndAmplification(t *testing.T) {
 		ratio                               mergeRatio
 		maxParts, maxMerges, maxWrites, end int
 	}{
-		{"bulk load", 1 << 20, 1e8, activeRatio, 14, 3, 4, 8},
-		{"a batch per query", 1200, 1e8, activeRatio, 28, 8, 6, 8},
+		{"bulk load", 1 << 20, 1e8, unreadRatio, 24, 2, 3, 8},
+		{"no queries", 6000, 1e8, unreadRatio, 48, 5, 3, 8},
+		{"a batch per query", 1200, 1e8, readRatio, 28, 8, 6, 8},
 		{"idle after every batch", 12_000, 1e8, idleRatio, 13, 16, 16, 8},
 	} {
 		random, model, maxParts := rand.New(rand.NewPCG(1, 1)), &compactionModel{t: t}, 0

@@ -45,9 +45,7 @@ type replica struct {
 	committedEnd snapshot.Sequence
 	// readOnly is set when no further append can succeed.
 	readOnly, sealed, damaged bool
-	// wasRead is set if a query has used the replica since the compactor last indexed it.
-	wasRead    bool
-	lastAppend time.Time
+	lastAppend, lastRead      time.Time
 }
 
 func newReplica(store *Store, extent snapshot.ExtentID) *replica {

@@ -28,7 +28,7 @@ type Config struct {
 	Directory string
 	// Policy is DefaultPolicy if zero.
 	Policy Policy
-	// Seed spreads the scrubs of different workers over time.
+	// Seed spreads the compactions and scrubs of different workers over time.
 	Seed   uint64
 	Logger *slog.Logger
 	// OnIdle, if set, is called whenever compaction has finished all its work.
@@ -57,7 +57,7 @@ type Store struct {
 // Open recovers the copies in config.Directory, and starts to verify them in the
 // background. Recovered copies refuse appends, because a restart seals their extents.
 func Open(config Config) (*Store, error) {
-	config.Policy = cmp.Or(config.Policy, DefaultPolicy)
+	config.Policy = cmp.Or(config.Policy, DefaultPolicy).applyJitter(config.Seed)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	if err := config.FS.MakeDirectory(config.Directory); err != nil {
 		return nil, err
