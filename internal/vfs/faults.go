@@ -79,6 +79,19 @@ func (m *Memory) Crash(random *rand.Rand) *Memory {
 	return m.buildSurvivorLocked(random)
 }
 
+// KillProcess returns the file system that a restart finds after only the process has
+// died: every write is visible, and the unsynced ones can still be lost in a later
+// Crash. From now on m fails every operation.
+func (m *Memory) KillProcess() *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.crashed = true
+	// m no longer modifies its inodes, so the survivor can take them over.
+	survivor := NewMemory()
+	survivor.files, survivor.durableFiles = maps.Clone(m.files), maps.Clone(m.durableFiles)
+	return survivor
+}
+
 // CloneDurable returns an independent copy of only what has been synced.
 func (m *Memory) CloneDurable() *Memory {
 	m.mutex.Lock()

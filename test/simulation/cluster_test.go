@@ -52,7 +52,7 @@ type cluster struct {
 // runCluster starts a cluster with an empty table, runs test, and returns the digest of the trace.
 func runCluster(t *testing.T, seed uint64, coordinatorCount, workerCount int, test func(*cluster)) (digest uint64) {
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand
-	defer prepareRuntime()()
+	prepareRuntime(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, seed: seed, trace: &trace{start: time.Now()}, network: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 0))}
 		c.history.cluster = c

@@ -51,7 +51,7 @@ func waitForFaultEnd(ctx context.Context, random *rand.Rand) {
 
 func (i *injector) crashMachine(ctx context.Context, random *rand.Rand) {
 	victim := i.drawVictim(random)
-	victim.crash()
+	victim.update(victim.failLocked)
 	waitForFaultEnd(ctx, random)
 	victim.start()
 }

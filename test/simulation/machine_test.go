@@ -56,7 +56,7 @@ type diskFaults struct {
 	// failingOperation fails with failureRate.
 	failingOperation vfs.Operation
 	failureRate      float64
-	// The machine crashes before this many more operations have run, unless it is 0.
+	// The process dies before this many more operations have run, unless it is 0.
 	operationsUntilCrash int
 }
 
@@ -102,19 +102,33 @@ func (m *machine) runProcess(ctx context.Context, p *process) {
 	}
 }
 
-// crash cuts the power, unless the machine is off. The old process then shuts down
-// in the background, without a network and without a disk.
+// crash cuts the power. The old process then shuts down in
+// the background, without a network and without a disk.
 func (m *machine) crash() { m.update(m.crashLocked) }
 
 func (m *machine) crashLocked() {
+	m.killLocked()
+	m.cluster.trace.record("cut the power of %s", m.name)
+	m.disk.fs = m.disk.fs.Crash(m.random)
+}
+
+// killLocked ends the process, if there is one. Its unsynced writes stay in the page cache.
+func (m *machine) killLocked() {
 	if m.kill == nil {
 		return
 	}
-	m.cluster.trace.record("crash %s", m.name)
+	m.cluster.trace.record("kill %s", m.name)
 	m.cluster.network.Crash(m.name)
-	m.disk = disk{state: m.disk.state.Crash(), fs: m.disk.fs.Crash(m.random)}
+	m.disk = disk{state: m.disk.state.Crash(), fs: m.disk.fs.KillProcess()}
 	m.kill()
 	m.kill, m.node = nil, nil
+}
+
+// failLocked is a power loss or the death of the process, at random.
+func (m *machine) failLocked() {
+	if m.killLocked(); m.random.IntN(2) == 0 {
+		m.crashLocked()
+	}
 }
 
 // replaceDisk crashes the machine, and leaves it off with the disk that change returns.
@@ -190,7 +204,7 @@ func (m *machine) beginDiskOperation(ctx context.Context, operation vfs.Operatio
 			err = syscall.EIO
 		}
 		if faults.operationsUntilCrash--; faults.operationsUntilCrash == 0 {
-			m.crashLocked()
+			m.failLocked()
 		}
 	})
 	if delay > 0 {

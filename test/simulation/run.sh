@@ -75,6 +75,7 @@ func sortChildren(children map[canceler]int) (sorted []canceler) {\
 # run_chunk FIRST_SEED COUNT prints the totals. After a failure it prints the violations, or the seed and the panic.
 run_chunk() {
 	local log=$work_directory/$1.log status=0
+	ulimit -v 6000000
 	nice "$work_directory/simulation" -deterministic -test.run '^TestRandomSchedules$' -test.v -test.timeout 10m -seed "$1" -count "$2" >"$log" 2>&1 || status=1
 	awk '/^=== RUN/ { seed = $3 } /violation of|Error:|^panic|^fatal/ && !seen[seed]++ { print seed, $0 } /totals/' "$log"
 	rm "$log"
@@ -98,6 +99,7 @@ soak)
 	;;
 *)
 	build_binary "$work_directory/simulation"
+	ulimit -v 6000000
 	"$work_directory/simulation" -deterministic "$@"
 	;;
 esac

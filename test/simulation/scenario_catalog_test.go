@@ -33,21 +33,29 @@ func TestScenarioCoordinatorWithLostDiskElectsNoStalePeer(t *testing.T) {
 	}
 }
 
-// A majority of five answers the restarted member, but the two that hold the commit do not.
+// Three of four members answer the restarted one, before any of them has the entry that it has
+// forgotten. The silent fourth is the leader, which then commits with the lost acknowledgement.
 func TestScenarioMajorityOfReportsDoesNotEndRecovery(t *testing.T) {
 	runScenario(t, 5, func(c *cluster) {
+		const methodDeliver = 1
 		leader := c.findLeader()
 		followers := listOthers(c.coordinators, leader)
-		forgetful, witness, stale := followers[0], followers[1], followers[2:]
+		forgetful, witness := followers[0], followers[1]
+		time.Sleep(2 * time.Second) // the leader stores its queued receipts
 		backup := forgetful.copyDisk()
-		c.isolate(stale...)
-		c.writeBatches(3, c.workers[0])
-		c.crash(leader, witness)
+		stop := c.interceptMessages(simnet.Verdict{Drop: true}, func(message simnet.Message) bool {
+			return message.Method == methodDeliver && !message.IsReply && message.From == leader.name && message.To != forgetful.name
+		})
+		wait := c.sendInBackground(c.history.addBatch(c.random), c.workers[0])
+		time.Sleep(50 * time.Millisecond)
+		c.block([]*machine{leader}, listOthers(followers, witness))
 		forgetful.rollBackDisk(backup)
 		forgetful.start()
-		time.Sleep(simnet.ConnectionTimeout)
-		c.network.Heal()
-		c.requireNoAnswer(forgetful, stale[0])
+		time.Sleep(50 * time.Millisecond)
+		stop()
+		require.NoError(c.t, wait())
+		c.crash(leader, witness)
+		c.requireNoAnswer(forgetful, followers[2])
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,15 +21,20 @@ var (
 	isDeterministic = flag.Bool("deterministic", false, "set by run.sh, which builds with a deterministic Go runtime")
 )
 
+// maxMemoryBytes ends a process whose loop never lets virtual time advance. Without
+// garbage collection, such a loop would use all the memory of the machine.
+const maxMemoryBytes = 1 << 30
+
 // prepareRuntime removes the sources of nondeterminism that need no change to the
-// runtime: parallel execution and garbage collection. It returns the undo function.
-func prepareRuntime() (restore func()) {
+// runtime: parallel execution, and garbage collection during a run.
+func prepareRuntime(t *testing.T) {
 	if !*isDeterministic {
-		return func() {}
+		return
 	}
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_DATA, &syscall.Rlimit{Cur: maxMemoryBytes, Max: maxMemoryBytes}))
 	runtime.GOMAXPROCS(1)
 	debug.SetGCPercent(-1)
-	return runtime.GC
+	runtime.GC()
 }
 
 // totals shows how much the schedules exercised.
