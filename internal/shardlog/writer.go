@@ -19,7 +19,10 @@ const (
 	maxGroupBatches   = 1024
 	maxGroupLoadBytes = 64 << 10
 	// maxStripedGroups is the number of groups that a hot shard has in flight.
-	maxStripedGroups = 8
+	maxStripedGroups = 16
+	// maxStripedGroupBytes replaces maxGroupBytes for a hot shard. A group is the unit
+	// of interleaving, so small ones divide a short time window evenly among the stripes.
+	maxStripedGroupBytes = 256 << 10
 
 	day = 24 * time.Hour
 	// maxRotationDelay spreads the workers' daily seals over time.
@@ -75,7 +78,7 @@ func (w *shardWriter) startGroupsLocked() {
 		if idleStream == nil {
 			return
 		}
-		size := findGroupSize(w.queue)
+		size := findGroupSize(w.queue, idleStream.isStripe)
 		group := slices.Clone(w.queue[:size])
 		w.queue = slices.Delete(w.queue, 0, size)
 		idleStream.isBusy = true
@@ -114,14 +117,17 @@ func (w *shardWriter) findIdleStreamLocked() *stream {
 }
 
 // findGroupSize returns the number of batches, at least 1, that form the next group of queue.
-func findGroupSize(queue []*pendingBatch) int {
-	groupBytes, loadBytes := 0, 0
+func findGroupSize(queue []*pendingBatch, isStriped bool) int {
+	groupBytes, loadBytes, maxBytes := 0, 0, maxGroupBytes
+	if isStriped {
+		maxBytes = maxStripedGroupBytes
+	}
 	for index, pending := range queue {
 		groupBytes += len(pending.encoded)
 		if load := pending.summary.Identity.Load; load != nil {
 			loadBytes += len(load.ID) + len(load.Name) + len(load.StartDigest) + len(load.EndDigest)
 		}
-		isFull := groupBytes > maxGroupBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
+		isFull := groupBytes > maxBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
 		if index > 0 && isFull {
 			return index
 		}

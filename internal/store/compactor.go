@@ -147,11 +147,11 @@ func (r *replica) maybeMerge(ctx context.Context, ratio mergeRatio) (isMerged bo
 	defer releaseParts(parts)
 	sizes := make([]partSize, len(parts))
 	for index, p := range parts {
-		verified, err := p.getSegment()
+		opened, err := p.open()
 		if err != nil {
 			return false, r.markDamaged(err)
 		}
-		sizes[index] = partSize{rowCount: verified.CountRows(), byteCount: len(p.data), durable: p.isDurable()}
+		sizes[index] = partSize{rowCount: opened.CountRows(), byteCount: len(p.data), durable: p.isDurable()}
 	}
 	plan := r.store.config.Policy.planMerge(sizes, ratio)
 	if plan == (mergePlan{}) {

@@ -79,13 +79,14 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 		damagedDisk.Corrupt(random)
 
 		f := openFixture(t, damagedDisk)
-		sealErr := f.Seal(testExtent, batchCount)
+		synctest.Wait()
+		isReported := len(f.damaged) > 0 || f.Seal(testExtent, batchCount) != nil
 		for start := range batchCount {
 			if labels, err := storetest.ReadLabels(f.Store, newRange(start, start+1)); err == nil {
 				require.Equal(t, listExpectedLabels(start, start+1), labels)
 			} else {
 				require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
-				require.True(t, sealErr != nil || len(f.damaged) > 0, "damage is reported")
+				require.True(t, isReported, "damage is reported before any query")
 				detectedCount++
 			}
 		}

@@ -18,22 +18,21 @@ type part struct {
 	// unmap is nil for a part that is only in memory.
 	unmap          func()
 	referenceCount atomic.Int32
-	// open verifies data on its first call.
-	open func() (*segment.Segment, error)
-	// corrupt is set if data fails verification after it has passed once.
-	corrupt atomic.Bool
+	// open checks only the metadata, and verify checks all of data. Each runs once.
+	open   func() (*segment.Segment, error)
+	verify func() error
+	// decayed is set if data fails a later verification.
+	decayed atomic.Bool
 }
 
 // newPart returns a part with one reference.
 func newPart(span snapshot.Span, data []byte, unmap func()) *part {
-	p := &part{Span: span, data: data, unmap: unmap}
+	p := &part{
+		Span: span, data: data, unmap: unmap,
+		open:   sync.OnceValues(func() (*segment.Segment, error) { return segment.Open(data) }),
+		verify: sync.OnceValue(func() error { return segment.Verify(data) }),
+	}
 	p.referenceCount.Store(1)
-	p.open = sync.OnceValues(func() (*segment.Segment, error) {
-		if err := segment.Verify(data); err != nil {
-			return nil, err
-		}
-		return segment.Open(data)
-	})
 	return p
 }
 
@@ -41,20 +40,20 @@ func (p *part) isDurable() bool { return p.unmap != nil }
 
 // getSegment returns the verified segment. The caller holds a reference.
 func (p *part) getSegment() (*segment.Segment, error) {
-	opened, err := p.open()
-	switch {
-	case err != nil:
-		return nil, fmt.Errorf("segment of batches [%d, %d): %w", p.Start, p.End, err)
-	case p.corrupt.Load():
-		return nil, fmt.Errorf("segment of batches [%d, %d) fails its checksum", p.Start, p.End)
+	err := p.verify()
+	if err == nil && p.decayed.Load() {
+		err = segment.ErrCorrupt
 	}
-	return opened, nil
+	if err != nil {
+		return nil, fmt.Errorf("segment of batches [%d, %d): %w", p.Start, p.End, err)
+	}
+	return p.open()
 }
 
 // reverify is getSegment with a fresh check of data.
 func (p *part) reverify() (*segment.Segment, error) {
 	if segment.Verify(p.data) != nil {
-		p.corrupt.Store(true)
+		p.decayed.Store(true)
 	}
 	return p.getSegment()
 }
@@ -67,9 +66,13 @@ func retainParts(parts []*part) {
 
 func releaseParts(parts []*part) {
 	for _, p := range parts {
-		if p.referenceCount.Add(-1) == 0 && p.isDurable() {
-			p.unmap()
-		}
+		p.release()
+	}
+}
+
+func (p *part) release() {
+	if p.referenceCount.Add(-1) == 0 && p.isDurable() {
+		p.unmap()
 	}
 }
 
@@ -86,10 +89,22 @@ func (s *Store) mapPart(id fileID) (*part, error) {
 	return newPart(id.Span, data[headerBytes:], unmap), nil
 }
 
-// writePart durably stores a segment, and returns it mapped.
+// writePart durably stores a segment, and returns it mapped and verified.
 func (s *Store) writePart(id fileID, data []byte) (*part, error) {
 	if err := vfs.WriteFile(s.config.FS, s.getPath(id), encodeHeader(id), data); err != nil {
 		return nil, s.recordDiskFailure(err)
 	}
-	return s.mapPart(id)
+	return s.mapVerifiedPart(id)
+}
+
+func (s *Store) mapVerifiedPart(id fileID) (*part, error) {
+	mapped, err := s.mapPart(id)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := mapped.getSegment(); err != nil {
+		mapped.release()
+		return nil, err
+	}
+	return mapped, nil
 }

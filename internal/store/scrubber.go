@@ -1,22 +1,37 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
-
-	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
-// runScrubber rereads every file periodically, so that decay is found without a
-// query. The first verification after Open is the compactor's.
-func (s *Store) runScrubber(ctx context.Context, random *rand.Rand) {
+// runScrubber verifies the recovered replicas, newest first, so that queries rarely
+// have to. It then rereads every file periodically, so that decay is found without a query.
+func (s *Store) runScrubber(ctx context.Context, recovered []*replica, random *rand.Rand) {
+	for _, r := range slices.Backward(recovered) {
+		if ctx.Err() == nil {
+			r.verifyParts()
+		}
+		s.unverifiedCount.Add(-1)
+	}
 	interval := s.config.Policy.ScrubInterval
 	for sleep(ctx, interval/2+time.Duration(random.Int64N(int64(interval)))) == nil {
 		for _, r := range s.listReplicas() {
 			_ = r.fileLock.runLocked(ctx, r.scrubFiles) // Damage is recorded in the replica.
+		}
+	}
+}
+
+func (r *replica) verifyParts() {
+	parts := r.retainAllParts()
+	defer releaseParts(parts)
+	for _, p := range parts {
+		if _, err := p.getSegment(); err != nil {
+			_ = r.markDamaged(err)
 		}
 	}
 }
@@ -28,12 +43,14 @@ func (r *replica) scrubFiles() error {
 	r.mutex.Unlock()
 	var damage error
 	for _, p := range parts {
-		if err := r.verifySegmentFile(p.Span); err != nil {
+		mapped, err := r.store.mapVerifiedPart(r.getSegmentID(p.Span))
+		if err == nil {
+			mapped.release()
+			_, err = p.getSegment()
+		} else {
 			_, _ = p.reverify() // Queries can use the existing mapping if it is intact.
-			damage = err
-		} else if _, err := p.getSegment(); err != nil {
-			damage = err
 		}
+		damage = cmp.Or(damage, err)
 	}
 	for _, log := range logs {
 		records, _ := r.store.scanLog(r.getLogID(log.Start)) // An unreadable log has no records.
@@ -45,14 +62,4 @@ func (r *replica) scrubFiles() error {
 		return r.markDamaged(damage)
 	}
 	return nil
-}
-
-func (r *replica) verifySegmentFile(span snapshot.Span) error {
-	mapped, err := r.store.mapPart(r.getSegmentID(span))
-	if err != nil {
-		return err
-	}
-	defer releaseParts([]*part{mapped})
-	_, err = mapped.getSegment()
-	return err
 }

@@ -16,6 +16,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -45,6 +46,8 @@ type Store struct {
 	goroutines    sync.WaitGroup
 	// wakeup tells the compactor that a replica has changed.
 	wakeup chan struct{}
+	// unverifiedCount counts the recovered replicas that await their first verification.
+	unverifiedCount atomic.Int64
 
 	mutex    sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
@@ -75,8 +78,10 @@ func Open(config Config) (*Store, error) {
 		s.Close()
 		return nil, err
 	}
+	recovered := s.listReplicas()
+	s.unverifiedCount.Store(int64(len(recovered)))
 	s.goroutines.Go(func() { s.runCompactor(ctx) })
-	s.goroutines.Go(func() { s.runScrubber(ctx, rand.New(rand.NewPCG(config.Seed, 0))) })
+	s.goroutines.Go(func() { s.runScrubber(ctx, recovered, rand.New(rand.NewPCG(config.Seed, 1))) })
 	return s, nil
 }
 
@@ -134,7 +139,7 @@ type Stats struct {
 	ExtentCount, SegmentCount int
 	// SegmentBytes is the size of the segments, in memory or on disk.
 	SegmentBytes int
-	// PendingCompactionCount is the number of copies that compaction has not finished with.
+	// PendingCompactionCount is 0 once no copy awaits compaction or its first verification.
 	PendingCompactionCount int
 }
 
@@ -152,7 +157,7 @@ func (s *Store) GetStats() Stats {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	stats.PendingCompactionCount = len(s.pending)
+	stats.PendingCompactionCount = len(s.pending) + int(s.unverifiedCount.Load())
 	return stats
 }
 
