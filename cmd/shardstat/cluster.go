@@ -14,6 +14,8 @@ import (
 	"github.com/shardstat/shardstat/internal/localcluster"
 )
 
+const slowStartDelay = 15 * time.Second
+
 func init() { commandConstructors = append(commandConstructors, newClusterCommand) }
 
 func newClusterCommand() *cobra.Command {
@@ -44,7 +46,11 @@ command line. Logs are in DIR/logs. A node that dies is not restarted.`,
 				config.WorkerArguments, config.CoordinatorArguments = []string{"--pprof"}, []string{"--pprof"}
 			}
 			start := time.Now()
+			notice := time.AfterFunc(slowStartDelay, func() {
+				fmt.Fprintf(command.ErrOrStderr(), "Still starting. The logs in %s say what each node waits for.\n", filepath.Join(config.Directory, "logs"))
+			})
 			cluster, err := localcluster.Start(command.Context(), config)
+			notice.Stop()
 			if err != nil {
 				return err
 			}

@@ -2,10 +2,13 @@ package main
 
 import (
 	"net"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -63,4 +66,18 @@ func TestClusterUpEndsItsNodes(t *testing.T) {
 	require.NoError(t, launcher.Process.Kill())
 	require.Error(t, launcher.Wait())
 	require.Eventually(t, func() bool { return !slices.ContainsFunc(reopened, isListening) }, time.Minute, 20*time.Millisecond)
+}
+
+func TestSystemdUnitsUseValidCommandLines(t *testing.T) {
+	for _, role := range []string{"coordinator", "worker"} {
+		unit, err := os.ReadFile("../../deploy/systemd/shardstat-" + role + ".service")
+		require.NoError(t, err)
+		argv := strings.Fields(regexp.MustCompile(`ExecStart=(.*)`).FindStringSubmatch(strings.ReplaceAll(string(unit), "\\\n", " "))[1])
+		command, arguments, err := newRootCommand().Find(argv[1:])
+		require.NoError(t, err)
+		require.Equal(t, role, command.Name())
+		require.NoError(t, command.ParseFlags(arguments))
+		require.NoError(t, command.ValidateArgs(command.Flags().Args()))
+		require.NoError(t, command.ValidateRequiredFlags())
+	}
 }

@@ -141,8 +141,12 @@ func describeExecution(result *Result, elapsed time.Duration) []string {
 	stats := &result.Stats
 	lines := []string{fmt.Sprintf("Snapshot %d: records=%d raw_bytes=%d", result.Snapshot, stats.SnapshotRecords, stats.RawBytes)}
 	for index, round := range stats.Rounds {
-		lines = append(lines, fmt.Sprintf("Round %d: method=%s bound=%s candidates=%d bytes=%d time=%.3f ms slowest_node=%s hedges=%d",
-			index+1, round.Method, cmp.Or(round.Bound, "none"), round.Candidates, round.Bytes, toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges))
+		candidates := "all"
+		if round.Candidates > 0 {
+			candidates = strconv.FormatUint(round.Candidates, 10)
+		}
+		lines = append(lines, fmt.Sprintf("Round %d: method=%s bound=%s candidates=%s bytes=%d time=%.3f ms slowest_node=%s hedges=%d",
+			index+1, round.Method, cmp.Or(round.Bound, "none"), candidates, round.Bytes, toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges))
 	}
 	return append(lines,
 		fmt.Sprintf("Network: bytes=%d coordinator_bytes=%d max_node_bytes=%d", stats.NetworkBytes, stats.CoordinatorBytes, stats.MaxNodeBytes),

@@ -168,6 +168,14 @@ func waitUntilLogged(t *testing.T, cluster *localcluster.Cluster, id, text strin
 	}, convergenceTimeout, pollInterval)
 }
 
+func TestStartFailsWithTheLogOfANodeThatExits(t *testing.T) {
+	t.Parallel()
+	_, err := localcluster.Start(t.Context(), localcluster.Config{
+		Binary: clustertest.BuildBinary(t), Directory: t.TempDir(), FreePorts: true, WorkerCount: 2, CoordinatorArguments: []string{"--misspelled"},
+	})
+	require.ErrorContains(t, err, "unknown flag: --misspelled")
+}
+
 func TestWorkerJoinsByAddressAlone(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{})

@@ -68,7 +68,7 @@ func TestStatementsOtherThanQueries(t *testing.T) {
 	require.Equal(t, "ts|timestamptz\nobject_id|text\nresponse_bytes|bigint", formatRows(runQuery(t, api, "SHOW COLUMNS FROM requests")))
 	require.Equal(t, "1", formatRows(runQuery(t, api, "SELECT 1")))
 	require.NotContains(t, formatRows(runQuery(t, api, "EXPLAIN SELECT mode(object_id) FROM requests")), "Round")
-	require.Regexp(t, `Round 1: method=\S.* bound=.* candidates=\d+ bytes=\d+ time=.* slowest_node=.* hedges=\d+`,
+	require.Regexp(t, `Round 1: method=\S.* bound=.* candidates=\w+ bytes=\d+ time=.* slowest_node=.* hedges=\d+`,
 		formatRows(runQuery(t, api, "EXPLAIN ANALYZE SELECT mode(object_id) FROM requests")))
 
 	require.NoError(t, api.SetRetention(t.Context(), "requests", 48*time.Hour))

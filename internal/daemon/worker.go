@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime/debug"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/httpapi"
@@ -12,6 +13,8 @@ import (
 	"github.com/shardstat/shardstat/internal/vfs"
 	"github.com/shardstat/shardstat/internal/worker"
 )
+
+const joinProbeTimeout = 2 * time.Second
 
 // WorkerOptions configures a worker process.
 type WorkerOptions struct {
@@ -40,7 +43,10 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	fatal := make(chan error, 1)
 	storage.OnFatal = func(err error) { fatal <- err }
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
+	startContext, endStart := context.WithCancel(ctx)
+	go p.logJoinFailures(startContext, storage.Catalog)
 	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux})
+	endStart()
 	if err != nil && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
@@ -60,6 +66,22 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	p.close()
 	node.Close()
 	return err
+}
+
+// logJoinFailures says why the catalog does not answer, such as a wrong cluster name or certificate, until ctx ends.
+func (p *process) logJoinFailures(ctx context.Context, client *catalog.Client) {
+	for delay := joinProbeTimeout; ; delay = min(2*delay, time.Minute) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
+		probeContext, cancel := context.WithTimeout(ctx, joinProbeTimeout)
+		if _, err := client.ListTables(probeContext); err != nil && ctx.Err() == nil {
+			p.logger.Warn("cannot join the cluster yet", "error", err)
+		}
+		cancel()
+	}
 }
 
 func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Peer) (shardlog.Config, error) {

@@ -28,11 +28,16 @@ func (r *request) newBodyReader() *bodyReader {
 	return &bodyReader{body: r.Body, controller: http.NewResponseController(r.writer)}
 }
 
-// Read removes its deadline again, because net/http cancels a request whose read deadline expires.
+// extendBodyDeadline fails only if the client is gone, which the next read reports.
+func extendBodyDeadline(controller *http.ResponseController) {
+	_ = controller.SetReadDeadline(time.Now().Add(bodyIdleTimeout))
+}
+
+// Read removes the deadline at the end of the body, because net/http cancels a request whose read deadline expires.
 func (b *bodyReader) Read(buffer []byte) (int, error) {
-	_ = b.controller.SetReadDeadline(time.Now().Add(bodyIdleTimeout))
+	extendBodyDeadline(b.controller)
 	byteCount, err := b.body.Read(buffer)
-	if err == nil || errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) {
 		_ = b.controller.SetReadDeadline(time.Time{})
 	}
 	return byteCount, err

@@ -118,6 +118,9 @@ func (r *router) authorize(incoming *http.Request, required auth.Role) (auth.Rol
 
 func (r *router) ServeHTTP(writer http.ResponseWriter, incoming *http.Request) {
 	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if incoming.ContentLength != 0 {
+		extendBodyDeadline(http.NewResponseController(writer)) // net/http reads the body of a refused request too.
+	}
 	if err := r.checkOrigin(incoming); err != nil {
 		r.respond(writer, nil, err)
 		return

@@ -2,6 +2,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -83,7 +84,14 @@ func (c *Cluster) start(ctx context.Context, config *Config) error {
 	if err := layout.save(c.directory); err != nil {
 		return err
 	}
-	if err := c.spawnNodes(c.description.Coordinators); err != nil {
+	return c.startNodes(ctx, config, layout)
+}
+
+// startNodes fails as soon as any node exits, because the others may wait for it indefinitely.
+func (c *Cluster) startNodes(ctx context.Context, config *Config, layout *layout) error {
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	if err := c.spawnNodes(c.description.Coordinators, abort); err != nil {
 		return err
 	}
 	if err := c.initializeOnce(ctx, config, layout); err != nil {
@@ -92,7 +100,7 @@ func (c *Cluster) start(ctx context.Context, config *Config) error {
 	if err := c.waitForNodes(ctx, c.description.Coordinators); err != nil {
 		return err
 	}
-	if err := c.spawnNodes(c.description.Workers); err != nil {
+	if err := c.spawnNodes(c.description.Workers, abort); err != nil {
 		return err
 	}
 	if err := c.waitForNodes(ctx, c.description.Workers); err != nil {
@@ -110,18 +118,22 @@ func (c *Cluster) initializeOnce(ctx context.Context, config *Config, layout *la
 		return err
 	}
 	if err := initProcess.waitForSuccess(ctx); err != nil {
-		return fmt.Errorf("init: %w", err)
+		return cmp.Or(context.Cause(ctx), fmt.Errorf("init: %w", err))
 	}
 	layout.Initialized = true
 	return layout.save(c.directory)
 }
 
-func (c *Cluster) spawnNodes(nodes []Node) error {
+func (c *Cluster) spawnNodes(nodes []Node, onExit func(error)) error {
 	for index := range nodes {
 		c.nodes[nodes[index].ID] = &nodes[index]
 		if err := c.spawnNode(&nodes[index]); err != nil {
 			return err
 		}
+		go func(id string, running *process) {
+			<-running.exited
+			onExit(fmt.Errorf("node %s exited: %w", id, running.describeExit()))
+		}(nodes[index].ID, c.processes[nodes[index].ID])
 	}
 	return nil
 }
@@ -189,6 +201,8 @@ func (c *Cluster) endNodes(endProcess func(*process)) {
 		group.Wait()
 	}
 	c.ports.release()
+	// Closing is not enough: a child that is between fork and exec shares the descriptor.
+	_ = syscall.Flock(int(c.directoryLock.Fd()), syscall.LOCK_UN)
 	c.directoryLock.Close()
 	c.directoryLock = nil
 }

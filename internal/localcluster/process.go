@@ -88,7 +88,7 @@ func (p *process) waitUntilReady(ctx context.Context, probeClient *http.Client, 
 		}
 		select {
 		case <-p.exited:
-			return p.describeFailure(p.command.ProcessState.String())
+			return p.describeExit()
 		case <-ctx.Done():
 			return p.describeFailure("not ready: " + context.Cause(ctx).Error())
 		case <-time.After(interval):
@@ -101,10 +101,12 @@ func (p *process) waitForSuccess(ctx context.Context) error {
 	defer context.AfterFunc(ctx, p.kill)()
 	<-p.exited
 	if !p.command.ProcessState.Success() {
-		return p.describeFailure(p.command.ProcessState.String())
+		return p.describeExit()
 	}
 	return nil
 }
+
+func (p *process) describeExit() error { return p.describeFailure(p.command.ProcessState.String()) }
 
 func (p *process) describeFailure(cause string) error {
 	log, _ := os.ReadFile(p.logPath)

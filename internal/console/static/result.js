@@ -41,11 +41,14 @@ function summarizeResponse({ command, snapshot, receipt, stats, time_bounds: bou
 
 function renderRounds(rounds) {
   const textColumns = ["Method", "Bound", "Slowest node"];
-  const names = ["Round", "Method", "Bound", "Candidates left", "Pruned", "Time", "Slowest node", "Hedges", "Bytes moved"];
+  const names = ["Round", "Method", "Bound", "Candidates", "Pruned", "Time", "Slowest node", "Hedges", "Bytes moved"];
   const rows = rounds.map((round, index) => {
-    const prunedCount = index > 0 ? rounds[index - 1].candidates - round.candidates : 0;
+    // A round reports the candidates that it started with, or 0 if it considered every key.
+    const remainingCount = rounds[index + 1]?.candidates ?? 0;
+    const prunedCount = remainingCount > 0 ? round.candidates - remainingCount : 0;
     return [
-      String(index + 1), round.method, round.bound, formatCount(round.candidates), prunedCount > 0 ? formatCount(prunedCount) : "",
+      String(index + 1), round.method, round.bound || "–",
+      round.candidates ? formatCount(round.candidates) : "all", prunedCount > 0 ? formatCount(prunedCount) : "–",
       formatMilliseconds(round.elapsed_ms), round.slowest_node, formatCount(round.hedges), formatBytes(round.bytes),
     ];
   });

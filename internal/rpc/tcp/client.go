@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
@@ -136,7 +137,8 @@ func (c *clientConnection) run(ctx context.Context) {
 
 // describeFailure does not wrap cause: a dial timeout must not match context.DeadlineExceeded.
 func (c *clientConnection) describeFailure(cause error) error {
-	return errcode.New(errcode.Unreachable, "node %s at %s is unreachable: %s", c.route.peer.Name, c.route.peer.Address, cause.Error())
+	peer := c.route.peer
+	return errcode.New(errcode.Unreachable, "%s at %s is unreachable: %s", strings.TrimSpace("node "+peer.Name), peer.Address, cause.Error())
 }
 
 func (c *clientConnection) dialAndReceive(ctx context.Context) error {

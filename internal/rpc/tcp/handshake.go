@@ -28,6 +28,16 @@ type hello struct {
 	Lane      rpc.Lane `cbor:"3,keyasint"`
 }
 
+func (h *hello) checkRecipient(config *Config) error {
+	if h.Cluster != config.Cluster {
+		return errcode.New(errcode.Unreachable, "it belongs to cluster %q, expected %q", config.Cluster, h.Cluster)
+	}
+	if h.Recipient != "" && h.Recipient != config.Name {
+		return errcode.New(errcode.Unreachable, "it is node %q, expected %q", config.Name, h.Recipient)
+	}
+	return nil
+}
+
 // sendHello performs the dialing side's handshake.
 func (s *stream) sendHello(greeting *hello) error {
 	defer s.limitHandshake()()
@@ -49,9 +59,8 @@ func (s *stream) receiveHello(config *Config) error {
 	if refusal == nil {
 		refusal = wire.Unmarshal(received.payload, &greeting)
 	}
-	if refusal == nil && (greeting.Cluster != config.Cluster || greeting.Recipient != "" && greeting.Recipient != config.Name) {
-		refusal = errcode.New(errcode.Unreachable, "expected node %q of cluster %q, but this is node %q of cluster %q",
-			greeting.Recipient, greeting.Cluster, config.Name, config.Cluster)
+	if refusal == nil {
+		refusal = greeting.checkRecipient(config)
 	}
 	err := s.writeHandshake(newAnswer(0, 0, nil, refusal))
 	if refusal != nil {

@@ -183,8 +183,8 @@ func TestHandshakeRefusesMismatches(t *testing.T) {
 		peer            rpc.Peer
 		expectedMessage string
 	}{
-		"cluster":             {Config{Cluster: "other"}, plain.peer, `of cluster "other", but this is node "server" of cluster "test"`},
-		"recipient":           {Config{}, rpc.Peer{Name: "w7", Address: plain.peer.Address}, `expected node "w7"`},
+		"cluster":             {Config{Cluster: "other"}, plain.peer, `cluster "test", expected "other"`},
+		"recipient":           {Config{}, rpc.Peer{Name: "w7", Address: plain.peer.Address}, `node "server", expected "w7"`},
 		"plain client":        {Config{}, secured.peer, "handshake"},
 		"plain server":        {Config{TLS: tlsConfig}, plain.peer, "TLS"},
 		"foreign authority":   {Config{TLS: newTLSConfig(t)}, secured.peer, "unknown authority"},
@@ -231,4 +231,27 @@ func BenchmarkCall(b *testing.B) {
 			})
 		}
 	}
+}
+
+// BenchmarkLimitedLink times small calls to a node whose 100 Mbit/s link is saturated by 32 bulk senders.
+func BenchmarkLimitedLink(b *testing.B) {
+	server := startServer(b, Config{Link: link.New(100e6)})
+	ctx, cancel := context.WithCancel(b.Context())
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	defer cancel()
+	for range 32 {
+		sender, request := newClient(b, Config{}), make([]byte, 256<<10)
+		senders.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = sender.Call(ctx, server.peer, rpc.Bulk, echoMethod, request)
+			}
+		})
+	}
+	client, request := newClient(b, Config{}), make([]byte, 200)
+	for b.Loop() {
+		require.NoError(b, callEcho(ctx, client, server.peer, request))
+	}
+	receivedBytes := server.config.Link.GetCounters(link.Bulk).Received.Load() + server.config.Link.GetCounters(link.Interactive).Received.Load()
+	b.ReportMetric(float64(receivedBytes)*8/1e6/b.Elapsed().Seconds(), "Mbit/s")
 }
