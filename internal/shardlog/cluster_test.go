@@ -41,11 +41,12 @@ func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} 
 
 func formatWorkerName(index int) string { return "w" + strconv.Itoa(index) }
 
-// runCluster calls run in a synctest bubble.
+// runCluster calls run in a synctest bubble, a minute before midnight.
 func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run func(*testing.T, *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), limits: limits}
 		defer c.close()
+		time.Sleep(day - time.Minute)
 		c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
 		c.startCoordinators()
 		c.workers = make([]*Node, workerCount)

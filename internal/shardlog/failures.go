@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -31,7 +32,7 @@ func (n *Node) runWhileAlive(ctx context.Context, peer rpc.Peer, call func(conte
 	defer pinger.Wait()
 	defer cancel(nil)
 	pinger.Go(func() {
-		for sleep(ctx, pingInterval) == nil {
+		for clock.Sleep(ctx, pingInterval) == nil {
 			if err := n.pingPeer(ctx, peer); err != nil {
 				cancel(errcode.New(errcode.Unreachable, "ping: %w", err))
 			}

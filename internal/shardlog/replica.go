@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/store"
@@ -96,15 +97,6 @@ func (n *Node) newRepairSource(peer rpc.Peer) store.Source {
 		if err != nil {
 			return nil, err
 		}
-		return chunk, sleep(ctx, min(max(time.Since(startTime), minChunkPause), maxChunkPause))
-	}
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+		return chunk, clock.Sleep(ctx, min(max(time.Since(startTime), minChunkPause), maxChunkPause))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/store"
@@ -60,7 +61,7 @@ func (s *stream) writeGroup(group []*pendingBatch) {
 			break
 		}
 		node.config.Logger.Warn("moving writes to a new extent", "shard", s.writer.key.shard, "error", err)
-		if failureCount > 1 && sleep(node.ctx, retryDelay<<(failureCount-2)) != nil {
+		if failureCount > 1 && clock.Sleep(node.ctx, retryDelay<<(failureCount-2)) != nil {
 			break
 		}
 	}

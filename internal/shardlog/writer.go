@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/schema"
 )
 
@@ -140,7 +141,7 @@ func findGroupSize(queue []*pendingBatch, isStriped bool) int {
 func (n *Node) rotateDaily(random *rand.Rand) {
 	for {
 		midnight := time.Now().Truncate(day).Add(day)
-		if sleep(n.ctx, time.Until(midnight)+time.Duration(random.Int64N(int64(maxRotationDelay)))) != nil {
+		if clock.Sleep(n.ctx, time.Until(midnight)+time.Duration(random.Int64N(int64(maxRotationDelay)))) != nil {
 			return
 		}
 		for _, writer := range n.detachWriters() {

@@ -104,9 +104,7 @@ func TestExtentsRotateBySizeRecordDayAndMidnight(t *testing.T) {
 			_, err := c.workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: storetest.NewBatch(label, time.Unix(0, 0).Add(recordDay*day))})
 			require.NoError(t, err)
 		}
-		for _, writer := range c.workers[0].detachWriters() {
-			writer.sealExtents()
-		}
+		time.Sleep(time.Minute + maxRotationDelay)
 		c.appendLabels(0, 9, 10)
 		var batchCounts []snapshot.Sequence
 		for _, extent := range c.listExtents() {

@@ -190,12 +190,3 @@ func (r *replica) mergeParts(inputs []*part, persist bool) (*part, error) {
 	}
 	return r.store.writePart(r.getSegmentID(span), data)
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}

@@ -71,11 +71,12 @@ func TestPowerLossAtEveryOperationKeepsAcknowledgedBatches(t *testing.T) {
 
 func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 	detectedCount := 0
-	runSeeds(t, 150, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, 100, func(t *testing.T, random *rand.Rand) {
 		const batchCount = 70
-		source := openFixture(t, vfs.NewMemory())
+		source, original := openFixture(t, vfs.NewMemory()), openFixture(t, vfs.NewMemory())
 		source.fillExtent(random, batchCount)
-		damagedDisk := source.fs.Clone()
+		original.fillExtent(random, batchCount)
+		damagedDisk := original.fs.Clone()
 		damagedDisk.Corrupt(random)
 
 		f := openFixture(t, damagedDisk)

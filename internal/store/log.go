@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/wal"
@@ -65,7 +66,7 @@ func (r *replica) throttleAppend(ctx context.Context) error {
 	if rowCount < backlogBuildCount*r.store.config.Policy.BuildRows {
 		return nil
 	}
-	return sleep(ctx, throttleDelay)
+	return clock.Sleep(ctx, throttleDelay)
 }
 
 func countRows(records []logRecord) int {

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/clock"
 )
 
 // runScrubber verifies the recovered replicas, newest first, so that queries rarely
@@ -19,7 +21,7 @@ func (s *Store) runScrubber(ctx context.Context, recovered []*replica, random *r
 		s.unverifiedCount.Add(-1)
 	}
 	interval := s.config.Policy.ScrubInterval
-	for sleep(ctx, interval/2+time.Duration(random.Int64N(int64(interval)))) == nil {
+	for clock.Sleep(ctx, interval/2+time.Duration(random.Int64N(int64(interval)))) == nil {
 		for _, r := range s.listReplicas() {
 			_ = r.fileLock.runLocked(ctx, r.scrubFiles) // Damage is recorded in the replica.
 		}
