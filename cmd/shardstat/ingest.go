@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,19 +124,21 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 func loadFiles(ctx context.Context, files *loader.Loader, paths []string, parallelism int, progress *progressPrinter) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(parallelism)
-	for _, path := range paths {
+	failures := make([]error, len(paths))
+	for index, path := range paths {
 		group.Go(func() error {
 			if groupContext.Err() != nil {
 				return groupContext.Err()
 			}
-			summary, err := files.LoadFile(ctx, path)
-			if err == nil {
+			var summary loader.Summary
+			if summary, failures[index] = files.LoadFile(ctx, path); failures[index] == nil {
 				progress.printMessage(path + ": " + describeSummary(summary))
 			}
-			return err
+			return failures[index]
 		})
 	}
-	return group.Wait()
+	firstErr := group.Wait()
+	return cmp.Or(errors.Join(failures...), firstErr)
 }
 
 func describeSummary(summary loader.Summary) string {

@@ -73,6 +73,7 @@ func TestFollowNginxThroughRotationsAndKills(t *testing.T) {
 	t.Parallel()
 	for _, program := range []string{"nginx", "logrotate"} {
 		if _, err := exec.LookPath(program); err != nil {
+			require.Empty(t, os.Getenv("CI"), "%s is not installed", program)
 			t.Skip(program, "is not installed")
 		}
 	}

@@ -20,7 +20,7 @@ import (
 
 const batchesPattern = "POST /v1/tables/{table}/batches"
 
-var batchParameters = []string{"shard", "dedup", "on_error", "ignore", "map", "set", "time_zone", "date_order", "empty_rows"}
+var batchParameters = []string{"shard", "dedup", "on_error", "ignore", "map", "set", "time_zone", "date_order", "decimal_mark", "empty_rows"}
 
 // NewStartingHandler returns the HTTP API of a node that is alive, but answers every API request with cause.
 func NewStartingHandler(config Config, cause error) http.Handler {

@@ -27,7 +27,7 @@ const (
 type follower struct {
 	*Loader
 	path string
-	// files is in order of discovery.
+	// files is loaded oldest first, so that a killed follower leaves no gap before the newest loads.
 	files []*followedFile
 	// history holds the fingerprints of rotated files that precede the follower's work.
 	history map[string]bool
@@ -38,8 +38,10 @@ type followedFile struct {
 	info os.FileInfo
 	// isLive is set while follower.path names the file, and isListed while any rotated name or the path does.
 	isLive, isListed bool
-	// isAdmitted is set once the file is known not to be history.
-	isAdmitted bool
+	// wasLive is set if isLive has ever been. Such a file is never history.
+	wasLive bool
+	// description is nil for a file that was live, and for one without a readable record yet.
+	description *rotatedFile
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
 	loadedView view
 	loadedTime time.Time
@@ -105,13 +107,20 @@ func (f *follower) poll(ctx context.Context) error {
 	if err := f.scanDirectory(ctx); err != nil {
 		return err
 	}
-	if f.history == nil {
-		if err := f.findHistory(ctx); err != nil {
-			return err
-		}
+	if err := f.describeRotatedFiles(ctx); err != nil {
+		return err
 	}
+	if f.history == nil {
+		f.findHistory()
+	}
+	slices.SortStableFunc(f.files, compareAge)
 	for _, file := range f.files {
-		if err := f.pollFile(ctx, file); err != nil {
+		err := f.pollFile(ctx, file)
+		if errors.Is(err, errRewritten) {
+			// The new content may be truncated again before the next poll.
+			err = f.pollFile(ctx, file)
+		}
+		if err != nil && !errors.Is(err, errRewritten) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
 	}
@@ -142,7 +151,9 @@ func (f *follower) scanDirectory(ctx context.Context) error {
 			return err
 		}
 		file.file.name, file.isListed, file.isLive = path, true, path == f.path
-		file.isAdmitted = file.isAdmitted || file.isLive
+		if file.isLive {
+			file.wasLive, file.description = true, nil
+		}
 	}
 	return nil
 }
@@ -187,6 +198,10 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	if err != nil {
 		return err
 	}
+	if !file.wasLive && file.description == nil {
+		// Only what describeRotatedFiles has seen is known not to be history.
+		view.size, info = file.info.Size(), file.info
+	}
 	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
 	if isChanged {
 		file.changedAt = time.Now()
@@ -198,14 +213,15 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		return nil
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
-	if err = f.admitFile(ctx, file, view); err == nil && file.isAdmitted {
-		err = file.catchUp(ctx, view)
+	if file.description != nil && f.history[file.description.fingerprint] {
+		return nil
 	}
+	err = file.catchUp(ctx, view)
 	_, isUndecodable := errors.AsType[*decodeError](err)
 	switch {
 	case errors.Is(err, errRewritten):
-		// The next poll identifies the new content.
 		file.loadedTime = time.Time{}
+		return err
 	case isUndecodable, errors.Is(err, errUnverifiable):
 		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.
 		if notice := err.Error(); view.isFinal && notice != file.lastNotice {

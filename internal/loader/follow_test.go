@@ -38,6 +38,7 @@ type rotatingLog struct {
 	path   string
 	// interleave runs between the steps of a rotation.
 	interleave                 func()
+	isFollowed                 func() bool
 	recordCount, rotationCount int
 }
 
@@ -73,6 +74,11 @@ func (l *rotatingLog) rotate() {
 	} else {
 		l.writeInHalves(rotatedPath, l.readFile(l.path))
 		l.interleave()
+		if l.isFollowed() && l.random.IntN(2) == 0 {
+			// These records are in no rotated file, so the copy is shorter than its load.
+			l.writeRecords(l.path)
+			waitForPolls(1)
+		}
 		require.NoError(l.t, os.Truncate(l.path, 0))
 	}
 	l.interleave()
@@ -91,6 +97,7 @@ func TestFollowStoresEachRecordOnceThroughRotationsAndRestarts(t *testing.T) {
 			log := &rotatingLog{t: t, random: random, path: filepath.Join(t.TempDir(), "access.log")}
 			log.writeRecords(log.path)
 			stop := startFollower(t, cluster, log.path)
+			log.isFollowed = func() bool { return stop != nil }
 			log.interleave = func() {
 				switch choice := random.IntN(10); {
 				case choice < 4:
@@ -150,6 +157,22 @@ func TestFollowLeavesOlderArchivesAlone(t *testing.T) {
 		stop()
 		startFollower(t, cluster, path)()
 		require.Equal(t, listRange(10, 30), cluster.listNumbers("requests"))
+	})
+}
+
+func TestFollowerKilledWhileCatchingUpLeavesNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 5), 5)
+		for index := range 6 {
+			rotatedPath := fmt.Sprintf("%s.%d", path, 6-index)
+			appendFile(t, rotatedPath, formatLog(10*index, 10*index+10))
+			require.NoError(t, os.Chtimes(rotatedPath, time.Time{}, time.Now().Add(time.Duration(index)*time.Hour)))
+		}
+		cluster.writesUntilKill = 4
+		require.ErrorIs(t, cluster.newLoader(Config{}).Follow(t.Context(), path), errKilled)
+		startFollower(t, cluster, path)()
+		require.Equal(t, listRange(0, 60), cluster.listNumbers("requests"))
 	})
 }
 

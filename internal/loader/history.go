@@ -1,8 +1,10 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -30,7 +32,7 @@ func isRotationSuffix(suffix string) bool {
 	return len(suffix) >= 2 && strings.ContainsAny(suffix[:1], ".-_") && suffix[1]-'0' <= 9 && strings.Trim(suffix, "0123456789.-_:T") == ""
 }
 
-// rotatedFile is what the follower knows at its start about a rotated file.
+// rotatedFile is what the follower knows about a file when it first finds it under a rotated name.
 type rotatedFile struct {
 	fingerprint string
 	// hasLoad is set if the catalog has a load with the fingerprint.
@@ -62,22 +64,32 @@ func isHistory(file rotatedFile, files []rotatedFile) bool {
 	return newerCount >= min(2, loadedCount)
 }
 
+// compareAge orders first the files that were live earlier, then those that were rotated unseen, then the live one.
+func compareAge(a, b *followedFile) int {
+	getRank := func(file *followedFile) int {
+		switch {
+		case file.description != nil:
+			return 1
+		case file.wasLive && !file.isLive:
+			return 0
+		}
+		return 2
+	}
+	if a.description == nil || b.description == nil {
+		return cmp.Compare(getRank(a), getRank(b))
+	}
+	first, second := a.description, b.description
+	return cmp.Or(cmp.Compare(first.firstRecordTime, second.firstRecordTime), first.modifiedTime.Compare(second.modifiedTime))
+}
+
 // findHistory sets f.history from the rotated files that exist at the start.
-func (f *follower) findHistory(ctx context.Context) error {
+func (f *follower) findHistory() {
 	var files []rotatedFile
 	for _, file := range f.files {
-		if file.isLive {
-			continue
-		}
-		described, err := f.describeRotatedFile(ctx, file)
-		if _, isUndecodable := errors.AsType[*decodeError](err); isUndecodable || errors.Is(err, errNoRecords) {
-			continue
-		} else if err != nil {
-			return err
-		}
 		// A file and its archive count as one.
-		if !slices.ContainsFunc(files, func(other rotatedFile) bool { return other.fingerprint == described.fingerprint }) {
-			files = append(files, described)
+		hasFingerprint := func(other rotatedFile) bool { return other.fingerprint == file.description.fingerprint }
+		if file.description != nil && !slices.ContainsFunc(files, hasFingerprint) {
+			files = append(files, *file.description)
 		}
 	}
 	f.history = map[string]bool{}
@@ -90,13 +102,28 @@ func (f *follower) findHistory(ctx context.Context) error {
 	if unloadedCount > 0 {
 		f.notify("%s: %d older rotated files have not been loaded; name them as arguments to load them", f.path, unloadedCount)
 	}
+}
+
+// describeRotatedFiles describes each file that was never live, as soon as it has a record.
+func (f *follower) describeRotatedFiles(ctx context.Context) error {
+	for _, file := range f.files {
+		if file.wasLive || file.description != nil || file.info.Size() == file.loadedView.size {
+			continue
+		}
+		description, err := f.describeRotatedFile(ctx, file)
+		if _, isUndecodable := errors.AsType[*decodeError](err); err == nil {
+			file.description = &description
+		} else if !isUndecodable && !errors.Is(err, errNoRecords) {
+			return fmt.Errorf("%s: %w", file.file.name, err)
+		}
+	}
 	return nil
 }
 
 func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
 	head, err := f.readHead(ctx, file.file, view{size: file.info.Size(), isFinal: !file.file.isPlainText()})
 	if err != nil {
-		return rotatedFile{}, &os.PathError{Op: "read", Path: file.file.name, Err: err}
+		return rotatedFile{}, err
 	}
 	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, head.fingerprint)
 	described := rotatedFile{fingerprint: head.fingerprint, hasLoad: len(loads) > 0, modifiedTime: file.info.ModTime()}
@@ -108,17 +135,4 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 		}
 	}
 	return described, err
-}
-
-// admitFile sets file.isAdmitted unless the file is history, under any name or compression.
-func (f *follower) admitFile(ctx context.Context, file *followedFile, view view) error {
-	if file.isAdmitted {
-		return nil
-	}
-	head, err := f.readHead(ctx, file.file, view)
-	if errors.Is(err, errNoRecords) {
-		return nil
-	}
-	file.isAdmitted = err == nil && !f.history[head.fingerprint]
-	return err
 }

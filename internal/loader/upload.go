@@ -18,10 +18,15 @@ func (f *fileLoad) storeChunk(ctx context.Context, next *chunk) error {
 			return fmt.Errorf("store rejects: %w", err)
 		}
 	}
-	if err := f.advanceLoad(ctx, f.config.Table, f.stored, next, next.body); err != nil {
+	response, err := f.advanceLoad(ctx, f.config.Table, f.stored, next, next.body)
+	if err != nil {
 		return err
 	}
 	f.stored.Offset, f.stored.Digest = next.endOffset, next.endDigest
+	if response.Duplicate {
+		f.summary.PriorCount += uint64(next.rowCount)
+		return nil
+	}
 	f.summary.StoredCount += uint64(next.rowCount)
 	f.summary.RejectedCount += uint64(len(next.rejects))
 	f.storedCount.Add(uint64(next.rowCount))
@@ -49,7 +54,8 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 		if rows, err = logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects); err != nil {
 			return err
 		}
-		writeErr, previousOffset := f.advanceLoad(ctx, table.Name, stored, next, batch.Encode(rows)), stored.Offset
+		previousOffset := stored.Offset
+		_, writeErr := f.advanceLoad(ctx, table.Name, stored, next, batch.Encode(rows))
 		if !isConflict(writeErr) {
 			return writeErr
 		}
@@ -61,8 +67,8 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 }
 
 // advanceLoad stores body and moves the load from stored to the end of next, atomically.
-func (f *fileLoad) advanceLoad(ctx context.Context, table string, stored client.Load, next *chunk, body []byte) error {
-	_, err := f.config.Cluster.WriteBatch(ctx, client.BatchRequest{
+func (f *fileLoad) advanceLoad(ctx context.Context, table string, stored client.Load, next *chunk, body []byte) (*client.BatchResponse, error) {
+	return f.config.Cluster.WriteBatch(ctx, client.BatchRequest{
 		Table: table, Shard: f.config.Shard, ContentType: client.ContentTypeBatch, Body: body,
 		Load: &client.LoadRange{
 			ID: stored.ID, Name: f.getLoadName(),
@@ -70,5 +76,4 @@ func (f *fileLoad) advanceLoad(ctx context.Context, table string, stored client.
 			EndOffset: next.endOffset, EndDigest: next.endDigest,
 		},
 	})
-	return err
 }
