@@ -38,6 +38,11 @@ func TestWipedWorkerDoesNotCostTheReplacementCopy(t *testing.T) {
 		time.Sleep(time.Second)
 		require.NoError(c.t, c.workers[1].stop())
 		c.update(func() { clear(c.workers[0].batchCounts); clear(c.workers[1].batchCounts) })
+		// The workers are up for a while before they can find out what they have lost.
+		isolationEnd := time.Now().Add(10 * time.Second)
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: message.Method == catalog.ReportCopiesProcedure.Method && time.Now().Before(isolationEnd)}
+		})
 		c.workers[0].start()
 		c.workers[1].start()
 		c.waitForHolders(extent, "w0", "w1")

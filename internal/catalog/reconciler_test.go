@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// fakeEnvironment is both the leader and the storage of one Session. It records what the session does.
+type fakeEnvironment struct {
+	lists        chan *AssignmentList
+	fetchResults chan error
+	events       chan string
+}
+
+func (f *fakeEnvironment) ListExtents() []snapshot.ExtentID { return []snapshot.ExtentID{1, 5, 6, 9} }
+
+func (f *fakeEnvironment) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
+	if batchCount > 1 {
+		return fmt.Errorf("extent %d has 1 batch", extent)
+	}
+	return nil
+}
+
+func (f *fakeEnvironment) FetchExtent(ctx context.Context, extent snapshot.ExtentID, _ snapshot.Sequence, _ []rpc.Peer) error {
+	f.events <- fmt.Sprint("fetch ", extent)
+	select {
+	case err := <-f.fetchResults:
+		return err
+	case <-ctx.Done():
+		f.events <- fmt.Sprint("cancel ", extent)
+		return ctx.Err()
+	}
+}
+
+func (f *fakeEnvironment) DeleteExtent(extent snapshot.ExtentID) error {
+	f.events <- fmt.Sprint("delete ", extent)
+	return nil
+}
+
+func (f *fakeEnvironment) GetHealth() Health { return Health{} }
+
+func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
+	locate := func() (rpc.Peer, bool) { return rpc.Peer{}, true }
+	RegisterProcedure.Handle(mux, locate, func(context.Context, *RegisterRequest) (*RegisterReply, error) {
+		return &RegisterReply{Incarnation: Incarnation{Revision: 1}}, nil
+	})
+	HeartbeatProcedure.Handle(mux, locate, func(context.Context, *HeartbeatRequest) (*HeartbeatReply, error) {
+		return &HeartbeatReply{IntervalMilliseconds: 1_000, AssignmentRevision: 1_000}, nil
+	})
+	ListAssignmentsProcedure.Handle(mux, locate, func(_ context.Context, request *AssignmentRequest) (*AssignmentList, error) {
+		if len(f.lists) == 0 {
+			return &AssignmentList{Revision: request.Since}, nil
+		}
+		return <-f.lists, nil
+	})
+	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
+		for _, report := range request.Copies {
+			f.events <- fmt.Sprintf("report %d complete=%t generation=%d", report.Extent, report.IsComplete, report.Generation)
+		}
+		return &struct{}{}, nil
+	})
+}
+
+// collectEvents returns what the session does within a minute.
+func (f *fakeEnvironment) collectEvents() (events []string) {
+	time.Sleep(time.Minute)
+	for len(f.events) > 0 {
+		events = append(events, <-f.events)
+	}
+	return events
+}
+
+func (f *fakeEnvironment) sendList(list AssignmentList) []string {
+	f.lists <- &list
+	return f.collectEvents()
+}
+
+func runSession(t *testing.T, test func(*testing.T, *fakeEnvironment)) {
+	synctest.Test(t, func(t *testing.T) {
+		network, mux := simnet.New(1), new(rpc.Mux)
+		defer network.Close()
+		fake := &fakeEnvironment{lists: make(chan *AssignmentList, 1), fetchResults: make(chan error), events: make(chan string, 100)}
+		fake.registerLeader(mux)
+		network.Listen("c0", mux)
+		session, err := NewClient(network.Listen("w0", new(rpc.Mux)), []rpc.Peer{{Name: "c0"}}).Register(t.Context(), Registration{}, fake)
+		require.NoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- session.Run(ctx) }()
+		defer func() {
+			cancel()
+			require.NoError(t, <-result)
+		}()
+		test(t, fake)
+	})
+}
+
+func TestFullListDeletesOnlyExtentsThatCatalogKnows(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		assignments := []Assignment{{Extent: 5, State: CopyComplete, BatchCount: 2}}
+		events := fake.sendList(AssignmentList{Revision: 10, IsFull: true, MinExtent: 2, NextExtent: 9, Assignments: assignments})
+		require.Equal(t, []string{"delete 6", "report 5 complete=false generation=0"}, events)
+	})
+}
+
+func TestListOfDeposedLeaderIsIgnored(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		require.Empty(t, fake.sendList(AssignmentList{Revision: 10, Assignments: []Assignment{{Extent: 5, State: CopyComplete, BatchCount: 1}}}))
+		require.Empty(t, fake.sendList(AssignmentList{Revision: 9, Assignments: []Assignment{{Extent: 5, State: CopyRemoved}}}))
+	})
+}
+
+func TestFetchesRunOneAtATimeAndEndBeforeDelete(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		assignments := []Assignment{{Extent: 7, State: CopyIncomplete, Generation: 8}, {Extent: 8, State: CopyIncomplete, Generation: 9}}
+		require.Equal(t, []string{"fetch 7"}, fake.sendList(AssignmentList{Revision: 10, Assignments: assignments}))
+		require.Empty(t, fake.sendList(AssignmentList{Revision: 11, Assignments: assignments}))
+		events := fake.sendList(AssignmentList{Revision: 12, Assignments: []Assignment{{Extent: 7, State: CopyRemoved}}})
+		require.Equal(t, []string{"cancel 7", "delete 7", "fetch 8"}, events)
+
+		fake.fetchResults <- errors.New("no source is reachable")
+		require.Equal(t, []string{"fetch 8"}, fake.collectEvents())
+		fake.fetchResults <- nil
+		require.Equal(t, []string{"report 8 complete=true generation=9"}, fake.collectEvents())
+	})
+}
