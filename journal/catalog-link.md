@@ -56,4 +56,4 @@ not measured.
 
 A short timeout per attempt would find a paused leader quickly, but would send a busy one a duplicate of every call. The
 client keeps the first attempt running and asks the other coordinators after 400 ms. In ten simulated runs each, commits
-resumed within 1.24 s of a crash and 1.22 s of a pause, election included.
+resumed within 1.32 s of a crash and 1.34 s of a pause, election included.
