@@ -50,4 +50,7 @@ five-minute buckets with a count and a sum takes 60 KB, 7 bytes per bucket, and 
 
 A result of 100,000 rows and four columns took 0.55 to 0.78 s through pgx, and 6.3 MB on the coordinator's link as CBOR, which
 is five seconds at 10 Mbit/s. The profile put 22% of the CPU in growing the group table, and 12% in CBOR. Tables now reserve their
-groups, and results use the same cell encoding. RESULTS
+groups, and results use the same cell encoding. Together they give 1.07 MB and 0.30 to 0.38 s; the two were not timed
+apart. Three alternating runs on an overloaded machine gave 0.62, 0.46 and 0.32 s for the new code, and 0.69, 30.9 and 0.63 s
+for the old; the outlier came with a load average near 1,000. `SELECT 1` takes 0.07 to 0.09 ms, and a one-row query on a table 4 ms
+(`go test ./test/postgres -run '^$' -bench .`, three workers, TLS).

@@ -40,7 +40,7 @@ as zero and 102,186,201 without.
 ## Differential test
 
 The generator draws times around the transitions of six zones, among them a skipped midnight, a repeated midnight, a
-30-minute change and a skipped day. Against PostgreSQL 15.18, 35,000 queries on an in-memory executor and 25,500 on a
+30-minute change and a skipped day. Against PostgreSQL 15.18, 35,000 queries on an in-memory executor and 28,500 on a
 cluster gave no difference. The list of edge cases found one: `1e308::float8 * 10` gave infinity instead of an error.
 
 The generator avoids the known differences. Its doubles are multiples of 1/8, and its fractions are those whose nearest
