@@ -128,9 +128,14 @@ func TestSortedArrayReturnsPackedValues(t *testing.T) {
 		}
 		slices.Sort(numbers)
 		array := PackSorted(numbers)
+		var indexes []uint32
 		for index, number := range numbers {
 			require.Equal(t, number, array.Get(index))
+			indexes = append(indexes, uint32(index))
 		}
+		gathered := slices.Repeat([]int64{-1}, len(numbers)+1)
+		array.Gather(append(indexes, uint32(len(numbers))), uint32(len(numbers)), gathered)
+		require.Equal(t, append(numbers, 0), gathered)
 	}
 }
 

@@ -1,8 +1,10 @@
 package bitpack
 
 import (
+	"encoding/binary"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 // sortedBlockSize values of width w occupy exactly w words.
@@ -53,4 +55,26 @@ func (a *SortedArray) Get(index int) int64 {
 	word, shift := block.locate(index)
 	difference := a.Words[word]>>shift | a.Words[word+1]<<1<<(63-shift)
 	return block.First + int64(difference&(1<<block.Width-1))
+}
+
+// Gather sets numbers[i] to the value at indexes[i], or to 0 if that index is not below valueCount.
+func (a *SortedArray) Gather(indexes []uint32, valueCount uint32, numbers []int64) {
+	// A value of up to this width lies within one unaligned word.
+	const maxUnalignedWidth = 57
+	blocks, data := a.Blocks, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(a.Words))), 8*len(a.Words))
+	numbers = numbers[:len(indexes)]
+	for position, index := range indexes {
+		if index >= valueCount {
+			numbers[position] = 0
+			continue
+		}
+		block := &blocks[index/sortedBlockSize]
+		if block.Width > maxUnalignedWidth {
+			numbers[position] = a.Get(int(index))
+			continue
+		}
+		bitOffset := uint(block.Offset)*64 + uint(index%sortedBlockSize*block.Width)
+		word := binary.LittleEndian.Uint64(data[bitOffset/8 : bitOffset/8+8])
+		numbers[position] = block.First + int64(word>>(bitOffset%8)&(1<<(block.Width&63)-1))
+	}
 }

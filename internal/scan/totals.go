@@ -146,14 +146,10 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func
 	}
 }
 
-// An entry's Reference is
+// newReference returns an entry's Reference, from any part that has its key:
 //
 //	| NULL sum: 1 bit | part index: 31 bits | code: 32 bits |
-//
-// for one of the parts that have the key.
-func (t *Totals) setEntry(entry *topk.Entry, total *keyTotal) {
-	entry.Hash, entry.Weight, entry.Reference = t.hasher.Truncate(total.digest), total.sum.Clamp(), uint64(total.partIndex)<<32|uint64(total.code)
-}
+func newReference(partIndex, code uint32) uint64 { return uint64(partIndex)<<32 | uint64(code) }
 
 func (t *Totals) rememberTotal(reference uint64, total topk.Total) {
 	if _, loaded := t.inexactTotals.LoadOrStore(reference, total); !loaded {

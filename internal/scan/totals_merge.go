@@ -34,6 +34,8 @@ const (
 type merger struct {
 	source *Totals
 	mode   mergeMode
+	// stream supplies one tier that is left out of totals, if it has a tier.
+	stream tierStream
 	totals []keyTotal
 	// order lists the indexes of totals by ascending digest.
 	order, spareOrder []radix.Item
@@ -56,8 +58,12 @@ func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, mode mergeM
 	}
 	m := merger{source: t, mode: mode}
 	defer m.release()
+	if minWeight <= 1 && len(ranges) == 1 && mode != compareTexts {
+		m.stream = t.maybeOpenStream()
+	}
 	for group := range splitRanges(widenRanges(ranges, t.hasher), keyCount, min(minGroupSize+4*fixedCost, maxGroupSize)) {
 		m.totals = m.totals[:0]
+		m.stream.seekRange(group)
 		m.collectTotals(func(partIndex int) ([]keyhash.Range, uint64) { return group, thresholds[partIndex] })
 		if len(t.parts) > 1 && unreportedWeight > 0 {
 			m.completeCandidates(thresholds, minWeight-unreportedWeight)
@@ -105,13 +111,13 @@ func (m *merger) collectTotals(getScan func(partIndex int) (ranges []keyhash.Ran
 	if m.source.parallelism <= 1 {
 		for index, part := range parts {
 			ranges, minWeight := getScan(index)
-			m.totals = part.appendTotals(m.totals, ranges, minWeight)
+			m.totals = part.appendTotals(m.totals, ranges, minWeight, m.stream.tier)
 		}
 	} else {
 		byPart := make([][]keyTotal, len(parts))
 		runParallel(len(parts), m.source.parallelism, func(index int) {
 			ranges, minWeight := getScan(index)
-			byPart[index] = parts[index].appendTotals(nil, ranges, minWeight)
+			byPart[index] = parts[index].appendTotals(nil, ranges, minWeight, m.stream.tier)
 		})
 		for _, totals := range byPart {
 			m.totals = append(growBuffer(m.totals, len(totals)), totals...)
@@ -204,20 +210,31 @@ func (m *merger) mergeTotals(minWeight uint64) {
 		}
 	}
 	order, totals, count := m.order, m.totals, 0
-	entries := growBuffer(m.entries[:0], len(order))[:len(order)]
+	entries, hasher := growBuffer(m.entries[:0], len(order)+len(m.stream.digests)), m.source.hasher
+	entries = entries[:cap(entries)]
 	for next := 0; next < len(order); next++ {
 		total := &totals[order[next].Index]
 		if next+1 < len(order) && order[next+1].Key == total.digest {
 			next += m.addDuplicates(order[next:])
 		}
+		if len(m.stream.digests) > 0 {
+			if total.digest > 0 {
+				count += m.stream.copyThrough(entries[count:], total.digest-1, hasher)
+			}
+			total.sum.Low += m.stream.takeCount(total.digest)
+		}
 		entry := &entries[count]
-		if m.source.setEntry(entry, total); entry.Weight < minWeight {
+		entry.Hash, entry.Weight, entry.Reference = hasher.Truncate(total.digest), total.sum.Clamp(), newReference(total.partIndex, total.code)
+		if entry.Weight < minWeight {
 			continue
 		}
 		if total.sum.High != 0 && m.mode != combineHashes {
 			m.source.rememberTotal(entry.Reference, total.getTotal())
 		}
 		count++
+	}
+	if len(m.stream.digests) > 0 {
+		count += m.stream.copyThrough(entries[count:], math.MaxUint64, hasher)
 	}
 	m.entries = entries[:count]
 }
@@ -254,4 +271,5 @@ func (m *merger) release() {
 	putBuffer(m.spareOrder)
 	putBuffer(m.spareTotals)
 	putBuffer(m.entries)
+	putBuffer(m.stream.buffer)
 }

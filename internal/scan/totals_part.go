@@ -132,11 +132,12 @@ func (p *totalsPart) scanTables(tier *tierTotals, ranges []codeRange, visit func
 	}
 }
 
-// appendTotals appends every key with a hash in ranges and at least minWeight to output, a pooled buffer.
-func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, minWeight uint64) []keyTotal {
+// appendTotals appends every key with a hash in ranges and at least minWeight to output, a
+// pooled buffer. It leaves out skippedTier, which may be nil.
+func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, minWeight uint64, skippedTier *tierTotals) []keyTotal {
 	for index := range p.tiers {
 		switch tier := &p.tiers[index]; {
-		case tier.maxWeight.Load() < minWeight || len(ranges) == 0:
+		case tier.maxWeight.Load() < minWeight || len(ranges) == 0 || tier == skippedTier:
 		case p.key.IsHashed():
 			output = p.appendHashedTotals(output, tier, ranges, minWeight)
 		default:
@@ -147,21 +148,30 @@ func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, min
 }
 
 func (p *totalsPart) appendHashedTotals(output []keyTotal, tier *tierTotals, ranges []keyhash.Range, minWeight uint64) []keyTotal {
-	codeRanges := findCodeRanges(p.key.Digests[tier.codes.start:tier.codes.end], tier.codes.start, ranges)
+	codeRanges := p.findCodeRanges(tier, ranges)
 	defer putBuffer(codeRanges)
 	start := len(output)
 	p.scanTables(tier, codeRanges, func(totals table, codes codeRange) {
 		output = totals.appendTotals(growBuffer(output, codes.countCodes()), codes, minWeight)
 	})
-	digestMask := uint64(math.MaxUint64)
-	if p.key.IsText() {
-		digestMask <<= 64 - keyhash.Bits
-	}
+	digestMask := p.getDigestMask()
 	for index := start; index < len(output); index++ {
 		total := &output[index]
 		total.digest, total.partIndex = p.key.Digests[total.code]&digestMask, total.partIndex|p.index
 	}
 	return output
+}
+
+func (p *totalsPart) findCodeRanges(tier *tierTotals, ranges []keyhash.Range) []codeRange {
+	return findCodeRanges(p.key.Digests[tier.codes.start:tier.codes.end], tier.codes.start, ranges)
+}
+
+// getDigestMask returns the bits of a stored digest that do not depend on the segment.
+func (p *totalsPart) getDigestMask() uint64 {
+	if p.key.IsText() {
+		return (1<<keyhash.Bits - 1) << (64 - keyhash.Bits)
+	}
+	return math.MaxUint64
 }
 
 // appendSortedTotals hashes every key that reaches minWeight, because a sorted column has no hash order.

@@ -144,6 +144,7 @@ func TestTotalsEqualNaiveGrouping(t *testing.T) {
 			scans.Go(func() { reference.checkScan(t, totals, ranges, minWeight/2) })
 			scans.Go(func() { reference.checkScan(t, totals, ranges, 0) })
 			scans.Go(func() { reference.checkScan(t, totals, allHashes, smallWeight) })
+			scans.Go(func() { reference.checkScan(t, totals, ranges[len(ranges)-1:], 1) })
 		}
 	})
 }

@@ -92,15 +92,14 @@ func (c *Column) GetNumber(code uint32) int64 {
 
 // ReadNumbers sets numbers[i] to the physical int64 of codes[i], or to 0 for NULL.
 func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
-	nullCode := c.GetNullCode()
+	if !c.IsHashed() {
+		c.numbers.Gather(codes, c.GetNullCode(), numbers)
+		return
+	}
 	for index, code := range codes {
-		switch {
-		case code == nullCode:
-			numbers[index] = 0
-		case c.IsHashed():
+		numbers[index] = 0
+		if int(code) < len(c.Digests) {
 			numbers[index] = keyhash.Unmix(c.Digests[code])
-		default:
-			numbers[index] = c.numbers.Get(int(code))
 		}
 	}
 }

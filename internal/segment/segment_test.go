@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/value"
+	"github.com/shardstat/shardstat/internal/workload"
 )
 
 func TestSegmentKeepsRowsAndIndexesThem(t *testing.T) {
@@ -150,4 +151,30 @@ func TestOpenRefusesUnknownVersion(t *testing.T) {
 	data[4] = 9
 	_, err := segment.Open(data)
 	require.ErrorContains(t, err, "version 9 is not supported")
+}
+
+func TestLayoutOfADayOfLogs(t *testing.T) {
+	for preset, maxRowBytes := range map[string]int{"zipf": 16, "analyst": 35} {
+		t.Run(preset, func(t *testing.T) {
+			t.Parallel()
+			data := segment.Build(generateShard(t, preset, shardRows), segment.Options{})
+			require.LessOrEqual(t, len(data), maxRowBytes*shardRows)
+			built, err := segment.Open(data)
+			require.NoError(t, err)
+			require.True(t, built.GetColumn(workload.KeyColumn).IsHashed())
+			require.False(t, built.GetColumn(workload.ValueColumn).IsHashed())
+
+			// Block bounds exclude most blocks from a filter on one customer, and from one on a short window.
+			for id, codeCount := range map[schema.ColumnID]uint32{workload.CustomerColumn: 1, workload.TimeColumn: shardRows / 100} {
+				column := built.GetColumn(id)
+				first, overlapCount := column.FindCode(workload.TypicalCustomer), 0
+				for _, block := range column.Codes.Blocks {
+					if block.Overlaps(bitpack.Range{Min: first, Max: first + codeCount - 1}) {
+						overlapCount++
+					}
+				}
+				require.Less(t, overlapCount, len(column.Codes.Blocks)/20, "column %d", id)
+			}
+		})
+	}
 }
