@@ -61,7 +61,8 @@ func newGrouping(rows *selection, groupBy []plan.GroupKey) (*grouping, error) {
 // numberRows returns the group of each row. If the block's bounds show that they
 // are all in one group, it returns only that, and true.
 func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uint32, isUniform bool) {
-	groups, isUniform = append(buffer[:0], 0), true
+	buffer[0] = 0
+	groups, isUniform = buffer[:1], true
 	for index := range g.keys {
 		key := &g.keys[index]
 		bounds := key.column.Codes.Blocks[rows.block]

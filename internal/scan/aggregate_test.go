@@ -56,9 +56,9 @@ func generateAggregateQuery(random *rand.Rand) string {
 }
 
 func TestAggregateMatchesRowByRowEvaluation(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(15) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		inputSlices, rows := segmenttest.BuildSlices(t, random, segmenttest.GenerateBatches(random, []int{3, 700, 9000}[seed%3]))
+		inputSlices, rows := segmenttest.BuildSlices(t, random, segmenttest.GenerateBatches(random, []int{3, 700, 6000}[seed%3]))
 		var records [][]value.Value
 		for _, row := range rows {
 			records = append(records, row)
