@@ -139,7 +139,8 @@ run_network_bytes() {
   run_bench kernel --queries idle,empty,mode,top-100,median --count 50
   jq -r '(.sets[0] | .loopback_payload_bytes / .seconds) as $background | .sets[1:][]
     | (.network_bytes.mean * .query_count) as $reported | (.loopback_payload_bytes - $background * .seconds) as $kernel
-    | "\(.name): reported \($reported | round), kernel less background \($kernel | round), ratio \($reported / $kernel * 1000 | round / 1000)"' "$report"
+    | "\(.name): ratio \($reported / $kernel * 1000 | round / 1000); per query, \($reported / .query_count | round) bytes reported"
+      + " and \($kernel / .query_count | round) counted by the kernel, less background and including the HTTP exchange"' "$report"
 }
 
 run_peers() {
