@@ -123,13 +123,16 @@ run_footprint() {
   done
 }
 
-# Both datasets have the same number of records per day.
+# The datasets have the same number of records per day. The last has ten times as many batches
+# in the same extents, which should change neither the coordinators' memory nor the start time.
 run_history() {
   local daily_records=$((records / 60))
   open_dataset --workload history --days 1 --records "$daily_records"
   run_bench queries --queries mode:1d,median:1d,mode:1d:customer
   open_dataset --workload history --records $((60 * daily_records))
   run_bench queries --queries mode:1d,median:1d,mode:1d:customer,mode:30d,median:30d,mode:30d:customer
+  open_dataset --workload history --records $((60 * daily_records)) --batch-rows $((daily_records / 10))
+  run_bench reopened --load-only
 }
 
 # Needs root: a private network namespace makes the loopback counters the cluster's own.
@@ -159,7 +162,7 @@ case ${1:-} in
   T7 | uniform) command=(run_uniform) ;;
   T8 | skew) command=(run_skew) ;;
   T9 | coordinator-link) command=(run_coordinator_link) ;;
-  T10 | worker-peers) command=(run_peers worker-integer worker-url) ;;
+  T10 | worker-peers) command=(run_peers worker-integer worker-url worker-sorted) ;;
   T11 | cluster-peers) command=(run_peers cluster-zipf cluster-url cluster-uniform) ;;
   T12 | ingest) command=(run_ingest) ;;
   T13 | footprint) command=(run_footprint) ;;

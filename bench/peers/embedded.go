@@ -73,7 +73,7 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 		return nil, err
 	}
 	return bed.newEmbeddedVariants("DuckDB", run, "quantile_disc(response_bytes, 0.5)"), runStatements(run,
-		fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet'", parquetDirectory),
+		fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet' ORDER BY %s", parquetDirectory, bed.sortKey),
 		"CHECKPOINT",
 		fmt.Sprintf("SET threads = %d", bed.threadCount))
 }
@@ -90,8 +90,8 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 		return nil, err
 	}
 	return bed.newEmbeddedVariants("ClickHouse embedded", run, "quantileExactLow(0.5)(response_bytes)"), runStatements(run,
-		fmt.Sprintf("CREATE TABLE requests (ts Int64, object_id %s, response_bytes Int64, customer %s) ENGINE = MergeTree ORDER BY ts SETTINGS old_parts_lifetime = 0",
-			bed.selectKeyType("Int64", "String"), bed.selectKeyType("Int64", "LowCardinality(String)")),
+		fmt.Sprintf("CREATE TABLE requests (ts Int64, object_id %s, response_bytes Int64, customer %s) ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
+			bed.selectKeyType("Int64", "String"), bed.selectKeyType("Int64", "LowCardinality(String)"), bed.sortKey),
 		fmt.Sprintf("INSERT INTO requests SELECT * FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8", parquetDirectory),
 		"OPTIMIZE TABLE requests FINAL",
 		fmt.Sprintf("SET max_threads = %d, use_query_condition_cache = 0", bed.threadCount))

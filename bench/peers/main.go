@@ -20,6 +20,8 @@ type testBed struct {
 	// directory holds the engines' data. toolDirectory holds the engines that install-peers.sh installs.
 	directory, toolDirectory string
 	shardstatBinary, method  string
+	// sortKey is the physical order of the tables of DuckDB and embedded ClickHouse.
+	sortKey string
 	// Link rates in Mbit/s; 0 is unlimited.
 	workerMegabits, coordinatorMegabits, initiatorMegabits int
 	// threadCount is the number of cores that every engine's queries are confined to.
@@ -56,6 +58,7 @@ func run(ctx context.Context) error {
 	flag.StringVar(&bed.toolDirectory, "tools", "", "directory that install-peers.sh filled")
 	flag.StringVar(&bed.shardstatBinary, "shardstat", "", "shardstat executable")
 	flag.StringVar(&bed.method, "method", "", "shardstat baseline to use instead of the planner")
+	flag.StringVar(&bed.sortKey, "sort-key", "ts", "columns by which DuckDB and embedded ClickHouse sort their tables")
 	flag.IntVar(&bed.workerMegabits, "worker-mbit", 100, "link rate of each worker; 0 is unlimited")
 	flag.IntVar(&bed.coordinatorMegabits, "coordinator-mbit", 10, "link rate of each shardstat coordinator; 0 is unlimited")
 	flag.IntVar(&bed.initiatorMegabits, "initiator-mbit", 100, "link rate of the ClickHouse initiator and the Trino coordinator; 0 is unlimited")
@@ -82,8 +85,8 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s: %d x %d records, %s keys, seed %d; %d cores; Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
-		*preset, *shardCount, *recordCount, *keyType, *seed, bed.threadCount, bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
+	fmt.Printf("%s: %d x %d records, %s keys, seed %d; embedded engines sorted by %s; %d cores; Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
+		*preset, *shardCount, *recordCount, *keyType, *seed, bed.sortKey, bed.threadCount, bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
 	return compareVariants(ctx, bed.dataset, variants, strings.Split(*sets, ","), *repeatCount)
 }
 
