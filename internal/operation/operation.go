@@ -99,7 +99,7 @@ func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
 func (e *Executor) acquire(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (input scan.Input, recordCount uint64, release func(), err error) {
 	slices, release, err := e.Store.Acquire(ctx, ranges)
 	for _, slice := range slices {
-		recordCount += uint64(slice.CountRecords())
+		recordCount += slice.CountRecords()
 	}
 	return scan.Input{Slices: slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}, recordCount, release, err
 }

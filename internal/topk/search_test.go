@@ -319,7 +319,7 @@ func BenchmarkSplitBuckets(b *testing.B) {
 		var buckets []bucket
 		for key := range uint64(listLength * 14) {
 			if random.IntN(14) == 0 {
-				buckets = append(buckets, bucket{key*79 + uint64(keyhash.Mix(int64(key))%79), 1 + uint64(random.IntN(30)/29)})
+				buckets = append(buckets, bucket{key*79 + keyhash.Mix(int64(key))%79, 1 + uint64(random.IntN(30)/29)})
 			}
 		}
 		reports[index] = new(header).encodeReport(encodeBuckets(buckets))
