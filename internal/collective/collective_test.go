@@ -151,6 +151,7 @@ func TestReportedBytesEqualNetworkBytes(t *testing.T) {
 		stats, err := c.runRound(topology)
 		require.NoError(t, err)
 		require.Equal(t, networkBytes.Load(), stats.Bytes)
+		require.Less(t, stats.MaxNodeBytes, stats.Bytes)
 		require.Zero(t, stats.HedgeCount)
 	})
 }

@@ -159,7 +159,7 @@ func (p *parent) send(ctx context.Context, next call) (*reply, error) {
 	if err != nil {
 		return nil, err
 	}
-	next.request.sender = p.node.config.Self
+	next.request.sender, next.request.isLocal = p.node.config.Self, peer == p.node.config.Self
 	if !p.deadline.IsZero() {
 		remaining := time.Until(p.deadline)
 		next.request.timeout = max(remaining-min(remaining/10, replyMargin), 1)

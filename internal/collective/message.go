@@ -51,6 +51,8 @@ type envelope struct {
 type request struct {
 	envelope
 	role role
+	// isLocal marks a node's call to itself, which moves no bytes.
+	isLocal bool
 	// index is an aggregator's level, or a verifier's or relay's piece.
 	index int
 	tasks []task
@@ -70,6 +72,7 @@ type reply struct {
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.tasks))}
 	writer.PutUint(uint64(r.role))
+	writer.PutBool(r.isLocal)
 	writer.PutUint(uint64(r.query.rootNonce))
 	writer.PutUint(r.query.number)
 	writer.PutUint(r.query.number - r.finishedBelow)
@@ -107,7 +110,7 @@ func (r *request) encode() []byte {
 
 func decodeRequest(encoded []byte) (*request, error) {
 	reader := wire.NewReader(encoded)
-	r := &request{role: role(reader.ReadUint())}
+	r := &request{role: role(reader.ReadUint()), isLocal: reader.ReadBool()}
 	r.query = queryID{rootNonce: uint32(reader.ReadUint()), number: reader.ReadUint()}
 	r.finishedBelow = r.query.number - reader.ReadUint()
 	r.operation = reader.ReadBytes()

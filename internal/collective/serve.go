@@ -28,7 +28,9 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
-	session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
+	if !request.isLocal {
+		session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
+	}
 	session.reportBytes(&reply.stats)
 	return reply.encode(), nil
 }

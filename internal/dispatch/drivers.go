@@ -17,21 +17,21 @@ import (
 // drivers keep their connections warm and their views recent; several share the load.
 const driverCount = 4
 
-// chooseDriver returns the index-th driver, or the next worker that is not avoided.
-// The drivers lie in different grid rows and columns, so their trees share no aggregator.
-func chooseDriver(workerCount int, avoided []snapshot.WorkerID, index uint64) snapshot.WorkerID {
+// chooseDriver returns the index-th driver, or the next worker that is neither
+// tried nor, if possible, avoided. Some worker must be untried. The drivers lie
+// in different grid rows and columns, so their trees share no aggregator.
+func chooseDriver(workerCount int, avoided, tried []snapshot.WorkerID, index uint64) snapshot.WorkerID {
 	position := int(index % driverCount)
-	first := position*workerCount/driverCount + int(index/driverCount)
+	first := position * workerCount / driverCount
 	if workerCount > driverCount*driverCount {
 		first += position
 	}
-	for offset := range workerCount {
+	for offset := 0; ; offset++ {
 		worker := snapshot.WorkerID((first + offset) % workerCount)
-		if _, isAvoided := slices.BinarySearch(avoided, worker); !isAvoided {
+		if !slices.Contains(tried, worker) && (offset >= workerCount || !slices.Contains(avoided, worker)) {
 			return worker
 		}
 	}
-	return snapshot.WorkerID(first % workerCount)
 }
 
 // driverTable remembers what each driver has received, so that requests carry only changes.

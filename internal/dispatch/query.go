@@ -51,10 +51,10 @@ type attempt struct {
 	isStalled bool
 }
 
-// maxConcurrentAttempts bounds the drivers that run one query at once.
-const maxConcurrentAttempts = 3
+// maxDriversPerTry bounds the drivers that run one query at once.
+const maxDriversPerTry = 3
 
-// runAdmitted runs the query on a driver, and on another one if that stalls.
+// runAdmitted runs the query on a driver, and on another one if that fails or stalls.
 // It returns neither a reply nor an error if a later try may succeed.
 func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
 	if err := q.running.Acquire(ctx, 1); err != nil {
@@ -64,40 +64,33 @@ func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
 	defer q.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	events := make(chan attempt, 2*maxConcurrentAttempts)
-	if !q.startAttempt(ctx, events) {
+	events := make(chan attempt, 2*maxDriversPerTry)
+	tried := q.maybeStartAttempt(ctx, nil, events)
+	if len(tried) == 0 {
 		q.driverErr = errcode.New(errcode.ShardUnavailable, "no worker has joined the cluster")
-		return nil, nil
 	}
-	for startedCount := 1; ; {
-		var event attempt
-		select {
-		case event = <-events:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	for failedCount := 0; failedCount < len(tried); {
+		event := <-events
 		switch {
-		case ctx.Err() != nil && event.reply == nil:
+		case event.reply != nil:
+			return q.readReply(event.reply), nil
+		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case collective.IsPermanent(event.err):
 			return nil, event.err
-		case event.reply != nil:
-			return q.readReply(event.reply), nil
+		case !event.isStalled:
+			failedCount++
 		}
-		q.suspects.add([]snapshot.WorkerID{event.worker})
+		q.suspects.add([]snapshot.WorkerID{event.worker}, driverAvoidance)
 		q.driverErr = event.err
-		if startedCount < maxConcurrentAttempts {
-			startedCount++
-			q.startAttempt(ctx, events)
-		} else if !event.isStalled {
-			return nil, nil
-		}
+		tried = q.maybeStartAttempt(ctx, tried, events)
 	}
+	return nil, nil
 }
 
 // readReply records the cost of reply, and returns it if it is an answer.
 func (q *query) readReply(reply *driver.Reply) *driver.Reply {
-	q.suspects.add(reply.Total.Suspects)
+	q.suspects.add(reply.Total.Suspects, firstAvoidance)
 	q.stats.NetworkBytes += reply.Total.Bytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
 	q.stats.RoundCount += reply.RoundCount
@@ -111,14 +104,14 @@ func (q *query) readReply(reply *driver.Reply) *driver.Reply {
 // replyMargin is the most that the coordinator keeps of the timeout, to receive the list of missing extents.
 const replyMargin = 100 * time.Millisecond
 
-// startAttempt reports whether there was a worker to start the query on.
-func (q *query) startAttempt(ctx context.Context, events chan<- attempt) bool {
+// maybeStartAttempt starts the query on a worker that is not in tried, if one is allowed, and appends it.
+func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID, events chan<- attempt) []snapshot.WorkerID {
 	roster := q.config.GetRoster()
-	if roster == nil || len(roster.Workers) == 0 {
-		return false
+	if roster == nil || len(tried) >= min(len(roster.Workers), maxDriversPerTry) {
+		return tried
 	}
 	avoided := q.suspects.listAvoided(roster)
-	worker := chooseDriver(len(roster.Workers), avoided, q.driverIndex)
+	worker := chooseDriver(len(roster.Workers), avoided, tried, q.driverIndex)
 	q.driverIndex++
 	request := driver.Request{
 		Query: q.request.Query, Avoided: avoided, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
@@ -129,33 +122,43 @@ func (q *query) startAttempt(ctx context.Context, events chan<- attempt) bool {
 		request.Timeout = max(remaining-min(remaining/10, replyMargin), 1)
 	}
 	manifest := q.request.Manifest
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	q.calls.Go(func() {
-		defer cancel()
+		defer cancel(nil)
 		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, manifest)
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
 		events <- attempt{worker: worker, reply: reply, err: err}
 	})
 	q.calls.Go(func() {
-		if err := q.watchDriver(ctx, roster.Workers[worker].Peer); ctx.Err() == nil {
+		peer := roster.Workers[worker].Peer
+		if err := q.watchDriver(ctx, peer, stallTimeout); ctx.Err() == nil {
 			events <- attempt{worker: worker, err: err, isStalled: true}
+			cancel(q.watchDriver(ctx, peer, failureTimeout))
 		}
 	})
-	return true
+	return append(tried, worker)
 }
 
-const pingInterval, minPingTimeout = 100 * time.Millisecond, 300 * time.Millisecond
+const (
+	pingInterval = 50 * time.Millisecond
+	// A driver that misses a ping by stallTimeout is hedged, and one that then misses by failureTimeout is abandoned.
+	stallTimeout   = 150 * time.Millisecond
+	failureTimeout = 5 * time.Second
+)
 
 // watchDriver returns when the driver misses a ping or ctx ends. The timeout
 // grows with the time for which the driver has kept answering, because a long
 // query loads the cluster and is expensive to start again.
-func (q *query) watchDriver(ctx context.Context, peer rpc.Peer) error {
+func (q *query) watchDriver(ctx context.Context, peer rpc.Peer, minTimeout time.Duration) error {
 	for startTime := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-time.After(max(pingInterval, time.Since(startTime)/4)):
 		}
-		pingContext, cancel := context.WithTimeout(ctx, minPingTimeout+2*time.Since(startTime))
+		pingContext, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(startTime))
 		_, err := driver.Ping.Call(pingContext, q.config.Transport, peer, &struct{}{})
 		cancel()
 		if err != nil {

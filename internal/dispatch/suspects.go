@@ -12,7 +12,9 @@ import (
 // stays slow delays a few queries in all.
 const (
 	firstAvoidance = 250 * time.Millisecond
-	maxAvoidance   = time.Minute
+	// driverAvoidance is longer, because a stalled driver takes longer to detect.
+	driverAvoidance = 4 * time.Second
+	maxAvoidance    = time.Minute
 	// probation is the time after an avoidance within which a report counts as a repetition.
 	probation = 3 * time.Second
 )
@@ -28,7 +30,7 @@ type suspicion struct {
 	endTime  time.Time
 }
 
-func (l *suspectList) add(workers []snapshot.WorkerID) {
+func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.suspects == nil {
@@ -36,12 +38,12 @@ func (l *suspectList) add(workers []snapshot.WorkerID) {
 	}
 	now := time.Now()
 	for _, worker := range workers {
-		previous, duration := l.suspects[worker], firstAvoidance
+		previous, duration := l.suspects[worker], minDuration
 		if now.Before(previous.endTime) {
 			continue
 		}
 		if now.Before(previous.endTime.Add(probation + previous.duration)) {
-			duration = min(4*previous.duration, maxAvoidance)
+			duration = min(max(4*previous.duration, minDuration), maxAvoidance)
 		}
 		l.suspects[worker] = suspicion{duration, now.Add(duration)}
 	}

@@ -44,15 +44,20 @@ func appendBucketMaxima(buckets []bucket, entries []Entry, bitCount uint8, resid
 	return buckets[:last+1]
 }
 
-// mergeBuckets merges reports, and omits the buckets whose upper bound is below minUpperBound.
-func (o *Operator) mergeBuckets(reports [][]byte, minUpperBound uint64) (header, []bucket, error) {
+// mergeBuckets merges reports. A final report, which covers every task, applies
+// MinUpperBound; any other spends the residual that it is allowed.
+func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucket, error) {
 	head, lists, err := openReports(reports)
 	if err != nil {
 		return head, nil, err
 	}
-	deduction := max(o.getAllowedResidual(head.summary.Weight), head.residual) - head.residual
-	head.residual += deduction
-	minExcess := deduction + max(minUpperBound, addWeights(head.residual, 1)) - head.residual
+	var deduction, minExcess uint64
+	if isFinal {
+		minExcess = max(o.MinUpperBound, head.residual) - head.residual
+	} else {
+		deduction = max(o.getAllowedResidual(head), head.residual) - head.residual
+		head.residual += deduction
+	}
 	var buckets []bucket
 	err = mergeBucketLists(lists, func(chunk []bucket) {
 		for _, merged := range chunk {

@@ -86,7 +86,7 @@ func (s *search) estimateBound() uint64 {
 	for _, candidate := range s.listSurvivors(s.getProvenBound()) {
 		weights = append(weights, candidate.estimate)
 	}
-	return findKthLargest(weights, s.K)
+	return max(findKthLargest(weights, s.K), s.thresholdBound)
 }
 
 // canPruneUnlisted reports whether bound excludes every key outside the candidates.
@@ -108,12 +108,17 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	if !s.canPruneUnlisted(s.estimateBound()) {
 		return false, nil
 	}
-	if err := s.maybeTighten(ctx); err != nil {
+	// Many loose candidates are worth a round that sends no key.
+	loose := slices.DeleteFunc(s.listLikelySurvivors(), func(c candidate) bool { return c.estimate == c.upperBound })
+	if float64(len(loose)-2*s.K)*s.KeyBytes > s.limits.tightenBytes {
+		if err := s.tighten(ctx, loose); err != nil {
+			return false, err
+		}
+	}
+	if err := s.verify(ctx, s.listLikelySurvivors()); err != nil {
 		return false, err
 	}
-	if err := s.verify(ctx, s.listSurvivors(s.estimateBound())); err != nil {
-		return false, err
-	}
+	s.thresholdBound = 0
 	if !s.canPruneUnlisted(s.getProvenBound()) {
 		return false, nil
 	}
@@ -122,11 +127,15 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	return s.isProven(), err
 }
 
-// maybeTighten replaces loose upper bounds by tight ones if many survive, which
-// costs a round but sends no key.
-func (s *search) maybeTighten(ctx context.Context) error {
-	loose := slices.DeleteFunc(s.listSurvivors(s.estimateBound()), func(c candidate) bool { return c.estimate == c.upperBound })
-	if len(loose) <= 2*s.K+s.limits.bucketLimit {
+// listLikelySurvivors allows for an estimate that colliding keys have raised a little.
+func (s *search) listLikelySurvivors() []candidate {
+	estimate := s.estimateBound()
+	return s.listSurvivors(max(estimate-estimate/32, s.getProvenBound()))
+}
+
+// tighten sets the estimates and upper bounds of loose to their buckets' sums over all tasks.
+func (s *search) tighten(ctx context.Context, loose []candidate) error {
+	if len(loose) == 0 {
 		return nil
 	}
 	request := s.selectCandidates(loose)
@@ -140,13 +149,13 @@ func (s *search) maybeTighten(ctx context.Context) error {
 	return err
 }
 
-// verifyLeaders proves a bound by verifying the most promising candidates.
-func (s *search) verifyLeaders(ctx context.Context) error {
+// listLeaders returns somewhat more than K of the most promising survivors, in prefix order.
+func (s *search) listLeaders() []candidate {
 	survivors := s.listSurvivors(s.getProvenBound())
 	slices.SortStableFunc(survivors, func(a, b candidate) int { return cmp.Compare(b.estimate, a.estimate) })
-	leaders := survivors[:min(len(survivors), s.K+s.K/4+s.limits.keyLimit)]
+	leaders := survivors[:min(len(survivors), s.K+s.K/2+s.limits.keyLimit)]
 	slices.SortFunc(leaders, comparePrefixes)
-	return s.verify(ctx, leaders)
+	return leaders
 }
 
 func comparePrefixes(a, b candidate) int { return cmp.Compare(a.prefix, b.prefix) }

@@ -18,7 +18,7 @@ type Cluster interface {
 type Round struct {
 	Request Request
 	Volume  Volume
-	// Method, Bound and CandidateCount describe the round to the user.
+	// Method, the estimated Bound and the CandidateCount that can reach it describe the round to the user.
 	Method         string
 	Bound          uint64
 	CandidateCount int
@@ -49,7 +49,7 @@ func (s *search) runRound(ctx context.Context, method string, request Request, v
 	if request.Kind != Buckets {
 		request.Order = s.Order
 	}
-	bound := s.getProvenBound()
+	bound := s.estimateBound()
 	return s.cluster.RunRound(ctx, Round{
 		Request: request, Volume: volume,
 		Method: method, Bound: bound, CandidateCount: len(s.listSurvivors(bound)),
@@ -61,7 +61,7 @@ func (s *search) requestBuckets(ctx context.Context, method string, request Requ
 	if err != nil {
 		return header{}, nil, err
 	}
-	return s.newOperator(request).mergeBuckets(reports, request.MinUpperBound)
+	return s.newOperator(request).mergeBuckets(reports, true)
 }
 
 func (s *search) requestKeys(ctx context.Context, method string, request Request, volume Volume) (header, []keyEntry, error) {

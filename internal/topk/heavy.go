@@ -3,6 +3,8 @@ package topk
 import (
 	"cmp"
 	"context"
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
@@ -19,8 +21,8 @@ func (s *search) findHeavyHitters(ctx context.Context) (bool, error) {
 		limit := s.limits.keyLimit + s.K
 		return false, s.findHeavyKeys(ctx, Request{TaskLimit: limit, MergeLimit: 4 * limit})
 	}
-	// Few tasks need long lists to name K keys between them.
-	taskLimit := max(s.limits.bucketLimit, min(4*s.K/s.TaskCount+s.K, s.limits.candidateLimit))
+	// Tasks may all list the same keys, but with many tasks the lists only have to give an estimate.
+	taskLimit := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
 	return false, s.findHeavyBuckets(ctx, "heavy hitters", Request{TaskLimit: taskLimit, MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)})
 }
 
@@ -56,7 +58,7 @@ func (s *search) findHeavyBuckets(ctx context.Context, method string, request Re
 	taskLength, mergedLength := float64(request.TaskLimit), float64(request.MergeLimit)
 	if request.ResidualRate > 0 {
 		// At most 1/ResidualRate keys exceed a report's residual; skewed data has a small share of that.
-		taskLength = min(mergedLength, 1/float64(request.ResidualRate)/8)
+		taskLength = min(mergedLength, 1/float64(request.ResidualRate)/8, float64(s.summary.RecordCount)/float64(s.TaskCount))
 		mergedLength = taskLength
 	}
 	volume := Volume{TaskBytes: float64(s.TaskCount) * taskLength * bucketBytes, MergedBytes: mergedLength * bucketBytes}
@@ -66,32 +68,49 @@ func (s *search) findHeavyBuckets(ctx context.Context, method string, request Re
 	return err
 }
 
-// residualShare is the part of the bound that a threshold round leaves to the
-// residual. A larger share shortens the reports and leaves more survivors.
-const residualShare = 0.5
+// residualShare is the part of the bound that a threshold round leaves to the tasks'
+// residuals. A larger share shortens the reports and leaves more survivors.
+const residualShare = 0.45
 
 // pruneByThreshold asks for the keys above a threshold proportional to each
 // report's weight, so that the residuals add up to residualShare of the bound.
 func (s *search) pruneByThreshold(ctx context.Context) (bool, error) {
-	// An estimate far below the residual is mostly noise, and would lengthen the reports.
+	// An estimate far below the residual is too low, and would lengthen the reports.
 	if s.estimateBound() < s.bounds.residual/4 {
-		if err := s.verifyLeaders(ctx); err != nil || s.isProven() {
-			return true, err
+		if err := s.tighten(ctx, s.listLeaders()); err != nil {
+			return false, err
 		}
 	}
-	bound := float64(max(s.estimateBound(), 1))
-	rate := residualShare * bound / float64(max(s.summary.Weight, 1))
-	fitsAlways := min(1/rate, float64(s.summary.RecordCount)) <= float64(s.limits.candidateLimit)
-	// A threshold of twice the mean record's weight removes the long tail of most distributions.
-	cutsTail := rate*float64(s.summary.RecordCount)/float64(s.TaskCount) >= 2
-	if !fitsAlways && !cutsTail {
+	bound := s.estimateBound()
+	rate := residualShare * float64(max(bound, 1)) / float64(max(s.summary.Weight, 1))
+	if !s.isThresholdPromising(rate) {
 		return false, nil
+	}
+	// A bucket may hold a few records of other keys, as long as they weigh little against the bound.
+	const noiseBits = 7
+	bitCount := max(bits.Len64(s.summary.RecordCount)-1, bits.Len64(uint64(min(1/rate, 1<<keyhash.Bits)))+noiseBits)
+	if bitCount < int(s.bounds.bitCount) && len(s.verified) == 0 {
+		s.bounds.bitCount = uint8(bitCount)
 	}
 	request := Request{ResidualRate: float32(rate), MergeLimit: s.limits.candidateLimit}
 	if err := s.findHeavyBuckets(ctx, "threshold", request); err != nil {
 		return false, err
 	}
+	s.thresholdBound = bound
 	return s.verifySurvivors(ctx)
+}
+
+// isThresholdPromising reports whether reports with the given ResidualRate are likely to stay short.
+func (s *search) isThresholdPromising(rate float64) bool {
+	recordCount, limit := float64(s.summary.RecordCount), float64(s.limits.candidateLimit)
+	if min(1/rate, recordCount) <= limit {
+		return true // no report can be longer
+	}
+	// A residual of twice the mean record's weight removes the long tail of most distributions.
+	// Where tasks are small, it is enough that rows reach it.
+	taskRecordCount := recordCount / float64(s.TaskCount)
+	rowRecordCount := taskRecordCount * math.Sqrt(float64(s.TaskCount))
+	return rate*taskRecordCount >= 2 || taskRecordCount <= limit/2 && rate*rowRecordCount >= 1.5
 }
 
 // runTPUT is the three-round baseline, with keys in every round and no limit on

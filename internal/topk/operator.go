@@ -31,7 +31,7 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 		return nil, err
 	}
 	head := header{summary: source.GetSummary()}
-	head.residual = o.getAllowedResidual(head.summary.Weight)
+	head.residual = o.getAllowedResidual(head)
 	if o.TaskLimit > 0 {
 		head.residual = max(head.residual, source.FindMinWeight(o.TaskLimit)-1)
 	}
@@ -48,7 +48,7 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 // Merge combines the reports of disjoint sets of tasks.
 func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 	if o.Kind == Buckets {
-		head, buckets, err := o.mergeBuckets(reports, 0)
+		head, buckets, err := o.mergeBuckets(reports, false)
 		return head.encodeReport(encodeBuckets(buckets)), err
 	}
 	head, entries, err := o.mergeKeys(reports)
@@ -76,7 +76,7 @@ func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 // the search needs. Finalized reports of disjoint hash ranges combine by Finalize again.
 func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 	if o.Kind == Buckets {
-		head, buckets, err := o.mergeBuckets(reports, o.MinUpperBound)
+		head, buckets, err := o.mergeBuckets(reports, true)
 		return head.encodeReport(encodeBuckets(buckets)), err
 	}
 	head, entries, err := o.mergeKeys(reports)

@@ -19,6 +19,8 @@ type header struct {
 	residual uint64
 	// taskEntryCount sums the lengths of the tasks' own lists.
 	taskEntryCount uint64
+	// depth is the number of merges below the report.
+	depth uint64
 }
 
 func (h *header) add(other header) {
@@ -29,6 +31,7 @@ func (h *header) add(other header) {
 	h.summary.MayHaveNullSums = h.summary.MayHaveNullSums || other.summary.MayHaveNullSums
 	h.residual = addWeights(h.residual, other.residual)
 	h.taskEntryCount += other.taskEntryCount
+	h.depth = max(h.depth, other.depth+1)
 }
 
 // encodeReport returns the report with this header and an encoded list.
@@ -41,6 +44,7 @@ func (h *header) encodeReport(list []byte) []byte {
 	writer.PutBool(h.summary.MayHaveNullSums)
 	writer.PutUint(h.residual)
 	writer.PutUint(h.taskEntryCount)
+	writer.PutUint(h.depth)
 	writer.PutBytes(list)
 	return writer.Buffer
 }
@@ -61,6 +65,7 @@ func openReports(reports [][]byte) (header, [][]byte, error) {
 			},
 			residual:       reader.ReadUint(),
 			taskEntryCount: reader.ReadUint(),
+			depth:          reader.ReadUint(),
 		})
 		lists[index] = reader.ReadBytes()
 		if err := reader.Finish(); err != nil {

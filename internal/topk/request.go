@@ -40,8 +40,8 @@ type Request struct {
 	TaskLimit int `cbor:"6,keyasint,omitempty"`
 	// MergeLimit is the length of any report at most.
 	MergeLimit int `cbor:"7,keyasint,omitempty"`
-	// ResidualRate is the residual that a report may have per unit of its Summary.Weight.
-	// Aggregators apply it too, so it prunes even where each task's share rounds to 0.
+	// ResidualRate is the residual that a task's report may have per unit of its
+	// Summary.Weight. Aggregators get a little more; see getAllowedResidual.
 	ResidualRate float32 `cbor:"8,keyasint,omitempty"`
 
 	// MinUpperBound drops smaller buckets from a report that covers every task.
@@ -120,7 +120,11 @@ func (r *Request) listRanges() ([]keyhash.Range, error) {
 	return ranges, err
 }
 
-// getAllowedResidual returns the residual that ResidualRate grants to a report of the given weight.
-func (r *Request) getAllowedResidual(weight uint64) uint64 {
-	return uint64(min(float64(r.ResidualRate)*float64(weight), math.MaxInt64))
+// getAllowedResidual returns the residual that ResidualRate grants to a report.
+// Each level of the tree adds 30% to the rate. Spent on one merged report, that
+// small part removes most keys that only one of its tasks listed.
+func (r *Request) getAllowedResidual(head header) uint64 {
+	const growthPerLevel, maxDepth = 0.3, 3
+	rate := float64(r.ResidualRate) * (1 + growthPerLevel*float64(min(head.depth, maxDepth)))
+	return uint64(min(rate*float64(head.summary.Weight), math.MaxInt64))
 }

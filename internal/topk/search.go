@@ -58,6 +58,8 @@ type limits struct {
 	candidateLimit int
 	// shuffleBytes is the volume below which one exact round beats any pruning.
 	shuffleBytes float64
+	// tightenBytes is the size of the needless keys in a report above which tightening pays.
+	tightenBytes float64
 	// pilotRecordCount is the size of the pilot slice.
 	pilotRecordCount uint64
 	// nodeMemoryBytes is what one node may hold for one round.
@@ -69,6 +71,7 @@ var defaultLimits = limits{
 	bucketLimit:      256,
 	candidateLimit:   1 << 16,
 	shuffleBytes:     128 << 10,
+	tightenBytes:     24 << 10,
 	pilotRecordCount: 1 << 19,
 	nodeMemoryBytes:  12 << 20,
 }
@@ -85,6 +88,8 @@ type search struct {
 	bounds Bounds
 	// verified holds the prefixes, of bounds.bitCount bits, whose keys were counted exactly.
 	verified map[uint64]bool
+	// thresholdBound is the estimate on which a threshold round was based, or 0.
+	thresholdBound uint64
 	// isReusable states that bounds came from a sweep.
 	isReusable bool
 }

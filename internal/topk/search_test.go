@@ -233,6 +233,7 @@ func generateLimits(random *rand.Rand) limits {
 		keyLimit:         pick(random, 1, 8),
 		bucketLimit:      pick(random, 2, 16),
 		candidateLimit:   pick(random, 8, 64, 4096),
+		tightenBytes:     40,
 		shuffleBytes:     100,
 		pilotRecordCount: pick[uint64](random, 64, 512, 100_000),
 		nodeMemoryBytes:  pick[float64](random, 16<<10, 1<<20),

@@ -10,7 +10,8 @@ import (
 
 // sweep bounds every key by its bucket, for distributions too flat for a threshold.
 func (s *search) sweep(ctx context.Context) (bool, error) {
-	if err := s.verifyLeaders(ctx); err != nil || s.isProven() {
+	s.thresholdBound = 0
+	if err := s.verify(ctx, s.listLeaders()); err != nil || s.isProven() {
 		return true, err
 	}
 	pilot, err := s.runPilot(ctx)
