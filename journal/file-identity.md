@@ -1,0 +1,53 @@
+# File identity and following a log
+
+## Problem
+
+Operators load the same bytes many times: a cron job over `access.log*`, a file that grew, its rotated and
+compressed copy, a follower that was killed. Each record must count once, and two different files must never
+be taken for one. The catalog's link is the slowest in the cluster, so the state per file must be small.
+
+## Options
+
+These were compared by reasoning about failure cases; only the chosen one was built.
+
+| Option | Why not |
+|---|---|
+| Path or inode, with offsets in a local state file | Rotation changes paths, compression changes inodes, and the state file cannot be updated atomically with a commit. |
+| An idempotency key per chunk, from its content or offsets | A grown file or a restarted follower cuts different chunks. Keys also expire. |
+| Fingerprint of the first record, and an offset | Files that start alike are taken for one, and the second one's records are skipped silently. |
+| **Fingerprint, offset and digest of the prefix, advanced by compare-and-set in the commit** | Chosen. Resuming must hash the prefix again: 0.5 s for 677 MB, 1.9 s from gzip. |
+
+## Shorter files
+
+A prefix digest says nothing about a file that is shorter than the stored prefix. That file is either an older
+copy (load nothing) or a different file (load everything), and both occur: copytruncate makes a copy that lacks
+the last lines that a follower has read. Deciding every case needs state per record. The digest therefore carries
+checkpoints, dense at both ends: up to 112, and 24 for a followed file, which commits every second. A mismatch proves
+a different file, and ending on a checkpoint proves a copy. Anything else is an error that names both possibilities;
+a follower skips the file with a notice.
+
+## Following
+
+The follower does not model rotation. It keeps the file and its rotated names open and catches up each one that
+changes; identity by content does the rest. A seeded simulation interleaves polls and restarts with every step of rename,
+copytruncate and compression, with half-written lines, copies and archives. 2,000 seeds pass; the test runs 25.
+
+Wrong guesses on the way:
+
+- A rotated file was taken as finished when it had been idle for 2 s and the live file was not empty. During a
+  copytruncate the live file is never empty, so a stalled copy would have had half a line stored. Now the live file must
+  belong to a different load.
+- At the start, rotated files were read as finished in order to fingerprint them. The simulation produced a copy
+  of half a line, which stopped the follower.
+- After a truncation, the follower waited for the next poll. Seed 261 truncated again in between and lost 15 records
+  that had been visible for a whole poll. It now reads the new content at once.
+- Rotated files were caught up in name order, which is newest first. A kill in the middle would have left an
+  older file behind two loaded ones, where a restart takes it for history. They are now loaded oldest first.
+
+Loading every rotated file on every start would be simpler than deciding what is history. It was rejected because it
+loads archives that the user did not name, possibly stored already under another source, and reloads retracted files.
+
+## Rejects
+
+Rejects are committed before their chunk, under a load of the same ID in the table of rejects. A key per chunk would
+store them twice when a loader is killed between the two commits and its successor cuts different chunks.
