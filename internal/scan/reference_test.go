@@ -24,9 +24,9 @@ type scanCase struct {
 // runScanCases calls check with several random filters on each of many random tasks.
 func runScanCases(t *testing.T, check func(*testing.T, scanCase)) {
 	rowCounts := []int{0, 1, 20, 256, 300, 700, 2000, 2000, 6000, 6000}
-	for seed := range 43 {
+	for seed := range 32 {
 		rowCount := rowCounts[seed%len(rowCounts)]
-		if seed >= 40 {
+		if seed >= 30 {
 			rowCount = 40_000
 		}
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {

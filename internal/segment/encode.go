@@ -17,15 +17,22 @@ const (
 )
 
 // isIdentifier guesses whether a column is used as a key, not as a ranked value.
-// A wrong guess costs only time. The distinct values of a measurement have a long
-// upper tail, while identifiers fill their range.
+// A wrong guess costs only time. Identifiers are spread over their range, while
+// nine in ten measurements, such as sizes, lie at the low end of theirs.
 func (d *decodedColumn) isIdentifier() bool {
 	if d.valueType != value.Bigint {
 		return d.valueType == value.Text
 	}
-	span := uint64(d.numbers[len(d.numbers)-1] - d.numbers[0])
-	medianOffset := uint64(d.numbers[len(d.numbers)/2] - d.numbers[0])
-	return span > 1<<48 || len(d.numbers) > maxSmallDictionary && medianOffset > span/32
+	last := len(d.numbers) - 1
+	span := uint64(d.numbers[last] - d.numbers[0])
+	if span > 1<<48 || len(d.numbers) <= maxSmallDictionary {
+		return span > 1<<48
+	}
+	valueCount, ordinal := len(d.ordinals)-int(d.counts[last+1]), last
+	for rowsAbove := int(d.counts[last]); rowsAbove < valueCount/10; rowsAbove += int(d.counts[ordinal]) {
+		ordinal--
+	}
+	return uint64(d.numbers[ordinal]-d.numbers[0]) > span/16
 }
 
 // encodeDictionary returns the column without its rows, and the code of each

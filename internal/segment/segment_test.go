@@ -2,6 +2,7 @@ package segment_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -176,5 +177,29 @@ func TestLayoutOfADayOfLogs(t *testing.T) {
 				require.Less(t, overlapCount, len(column.Codes.Blocks)/20, "column %d", id)
 			}
 		})
+	}
+}
+
+func TestOnlyIdentifiersAreHashed(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, test := range []struct {
+		name       string
+		isHashed   bool
+		drawNumber func() int64
+	}{
+		{"scrambled identifier", true, func() int64 { return keyhash.Unmix(random.Uint64N(50)) }},
+		{"serial identifier", true, func() int64 { return 1e9 + random.Int64N(1e6) }},
+		{"popularity rank", true, func() int64 { return int64(math.Pow(1e7, random.Float64())) }},
+		{"status", false, func() int64 { return 200 + random.Int64N(300) }},
+		{"size", false, func() int64 { return int64(math.Exp(10 + 1.8*random.NormFloat64())) }},
+		{"size that fills its range", false, func() int64 { return min(int64(math.Exp(4+1.8*random.NormFloat64())), 20_000) }},
+	} {
+		source := &batch.Batch{RowCount: 100_000, Vectors: []batch.Vector{{Column: 1, Type: value.Bigint}}}
+		for range source.RowCount {
+			source.Vectors[0].AppendNumber(test.drawNumber())
+		}
+		built, err := segment.Open(segment.Build([]*batch.Batch{source}, segment.Options{}))
+		require.NoError(t, err)
+		require.Equal(t, test.isHashed, built.GetColumn(1).IsHashed(), test.name)
 	}
 }
