@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -48,14 +49,26 @@ func TestProposeRefusesEmptyAndOversizedCommands(t *testing.T) {
 }
 
 func TestProposalSurvivesFailover(t *testing.T) {
-	runInitializedCluster(t, 3, func(c *testCluster) {
-		leader, followers := c.waitForLeader()
-		c.crash(leader)
-		id, err := followers[0].node.Propose(c.t.Context(), []byte("sent to the crashed leader"))
-		require.NoError(c.t, err)
-		c.recordAcknowledgement(id, "sent to the crashed leader")
-		c.checkConvergence()
-	})
+	durations := make([]time.Duration, *scheduleCount+1)
+	for seed := range durations {
+		runCluster(t, 3, uint64(seed), func(c *testCluster) {
+			require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.peers))
+			c.checkConvergence()
+			leader, followers := c.waitForLeader()
+			c.crash(leader)
+			crashTime := time.Now()
+			id, err := followers[0].node.Propose(c.t.Context(), []byte("sent to the crashed leader"))
+			if err == nil {
+				c.recordAcknowledgement(id, "sent to the crashed leader")
+			}
+			c.waitForLeader()
+			durations[seed] = time.Since(crashTime)
+			require.True(c.t, err == nil || durations[seed] > maxLeaderlessTicks*tickInterval, "%v after %v", err, durations[seed])
+			c.checkConvergence()
+		})
+	}
+	slices.Sort(durations)
+	t.Logf("virtual time to the next commit: p50 %v, p99 %v, max %v", durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
 }
 
 func TestIsolatedLeaderCommitsNothing(t *testing.T) {
