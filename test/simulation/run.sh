@@ -13,16 +13,17 @@ cd "$(dirname "$0")"
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 go_source=$(go env GOROOT)/src
+repository=$(cd ../.. && pwd)
 replacements=()
 
-# edit_file FILE SED_EXPRESSION... adds an edited copy of a standard library file to the overlay.
+# edit_file FILE SED_EXPRESSION... adds an edited copy of a source file to the overlay.
 edit_file() {
-	local original=$go_source/$1 copy=$work_directory/${1//\//_} expression
+	local original=$1 copy=$work_directory/${1//\//_} expression
 	cp "$original" "$copy"
 	for expression in "${@:2}"; do
 		sed -e "$expression" "$copy" >"$copy.new"
 		if cmp -s "$copy" "$copy.new"; then
-			echo "$1 of $(go env GOVERSION) does not match the edit: $expression" >&2
+			echo "$1 no longer matches the edit: $expression" >&2
 			exit 1
 		fi
 		mv -f "$copy.new" "$copy"
@@ -31,7 +32,7 @@ edit_file() {
 }
 
 build_binary() {
-	edit_file runtime/synctest.go 's|^type synctestBubble struct {|\
+	edit_file "$go_source/runtime/synctest.go" 's|^type synctestBubble struct {|\
 // bubbleRand repeats the same sequence in every bubble.\
 func bubbleRand() uint32 {\
 	bubble := getg().bubble\
@@ -45,12 +46,12 @@ func bubbleRand() uint32 {\
 &\
 	randState uint64|'
 	# Large initial stacks save a fifth of the time, which goes to growing the stacks of short goroutines.
-	edit_file runtime/stack.go 's|startingStackSize = uint32(round2(int32(avg)))|startingStackSize = 16 << 10|'
-	edit_file runtime/select.go 's|cheaprandn(uint32(norder + 1))|bubbleRand() % uint32(norder+1)|'
-	edit_file runtime/time.go 's|t.rand = cheaprand()|t.rand = bubbleRand()|'
-	edit_file runtime/proc.go 's|^const forcePreemptNS = .*|const forcePreemptNS = 1 << 60|' 's|pp.schedtick%61 == 0 \&\& ||;T;s|!sched.runq.empty()|false|'
-	edit_file internal/runtime/maps/table.go 's|Offset = rand()|Offset = 0|'
-	edit_file context/context.go \
+	edit_file "$go_source/runtime/stack.go" 's|startingStackSize = uint32(round2(int32(avg)))|startingStackSize = 16 << 10|'
+	edit_file "$go_source/runtime/select.go" 's|cheaprandn(uint32(norder + 1))|bubbleRand() % uint32(norder+1)|'
+	edit_file "$go_source/runtime/time.go" 's|t.rand = cheaprand()|t.rand = bubbleRand()|'
+	edit_file "$go_source/runtime/proc.go" 's|^const forcePreemptNS = .*|const forcePreemptNS = 1 << 60|' 's|pp.schedtick%61 == 0 \&\& ||;T;s|!sched.runq.empty()|false|'
+	edit_file "$go_source/internal/runtime/maps/table.go" 's|Offset = rand()|Offset = 0|'
+	edit_file "$go_source/context/context.go" \
 		's|map\[canceler\]struct{}|map[canceler]int|' \
 		's|^	children map.*|&\n\tchildCount int|' \
 		's|p.children\[child\] = struct{}{}|p.childCount++; p.children[child] = p.childCount|' \
@@ -65,6 +66,8 @@ func sortChildren(children map[canceler]int) (sorted []canceler) {\
 	}\
 	return sorted\
 }'
+	# The simulated data is tiny. With these thresholds its queries still use the grid exchange.
+	edit_file "$repository/internal/driver/topk.go" 's|maxTreeBytes = .*|maxTreeBytes = 400|' 's|exchangeShareBytes = .*|exchangeShareBytes = 50|'
 	for replacement in "${@:2}"; do
 		replacements+=("\"${replacement%%=*}\": \"${replacement#*=}\"")
 	done
