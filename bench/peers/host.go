@@ -59,7 +59,7 @@ func limitLinks(ctx context.Context, hosts []*host, megabits int) error {
 		return nil
 	}
 	for _, host := range hosts {
-		discipline := fmt.Sprintf("root tbf rate %dmbit burst %d limit 8mb", megabits, max(3200, 250*megabits))
+		discipline := fmt.Sprintf("root tbf rate %dmbit burst %d limit 512mb", megabits, max(3200, 250*megabits))
 		if err := runScript(ctx, "tc qdisc replace dev %[1]s %[2]s; tc -n %[1]s qdisc replace dev eth0 %[2]s", host.name, discipline); err != nil {
 			return err
 		}
