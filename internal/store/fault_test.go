@@ -192,6 +192,26 @@ func TestDiskFailureRefusesAppendsWhileReadsGoOn(t *testing.T) {
 	}
 }
 
+func TestReadErrorDuringRecoveryLosesNothing(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
+		f := openFixture(t, vfs.NewMemory())
+		batchCount := f.fillExtent(random, 1+random.IntN(70))
+		survivor := f.fs.Crash(random)
+		survivor.SetFaultHook(func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationRead && name != directory {
+				return syscall.EIO
+			}
+			return nil
+		})
+		restarted := openFixture(t, survivor)
+		require.Error(t, restarted.Seal(testExtent, snapshot.Sequence(batchCount)))
+		synctest.Wait()
+		survivor.SetFaultHook(nil)
+		require.NoError(t, restarted.Restore(t.Context(), testExtent, snapshot.Sequence(batchCount), nil))
+		restarted.requireBatches(0, batchCount)
+	})
+}
+
 func TestOpenRefusesALaterFormatVersion(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
 		f := openFixture(t, vfs.NewMemory())

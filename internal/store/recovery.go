@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"path"
 	"slices"
@@ -68,6 +69,10 @@ func (r *replica) recoverFiles(files []fileID) error {
 	}
 	if err := errors.Join(errs...); errors.Is(err, errUnsupportedVersion) {
 		return err
+	} else if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
+		// The file may be intact, and the last copy. Nothing is removed from a damaged copy.
+		r.hasUnreadFiles = true
+		_ = r.markDamaged(err)
 	} else if err != nil {
 		r.store.config.Logger.Warn("ignoring invalid files", "error", err)
 	}
@@ -76,6 +81,38 @@ func (r *replica) recoverFiles(files []fileID) error {
 		_ = r.markDamaged(fmt.Errorf("valid files end at batch %d, before %s", end, files[index].formatName()))
 	}
 	return nil
+}
+
+// maybeRereadFiles repeats a recovery that could not read every file, and takes
+// the result if it is longer. The caller holds fileLock.
+func (r *replica) maybeRereadFiles() {
+	config := &r.store.config
+	// The files may include those of a repair that failed before its directory sync.
+	if !r.hasUnreadFiles || config.FS.SyncDirectory(config.Directory) != nil {
+		return
+	}
+	names, err := config.FS.List(config.Directory)
+	var files []fileID
+	for _, name := range names {
+		if id, ok := parseFileName(name); ok && id.Extent == r.extent {
+			files = append(files, id)
+		}
+	}
+	reread := newReplica(r.store, r.extent)
+	reread.damaged = true // The damage has been reported already.
+	err = errors.Join(err, reread.recoverFiles(files))
+	r.hasUnreadFiles = err != nil || reread.hasUnreadFiles
+	r.mutex.Lock()
+	isLonger := reread.getEndLocked() > r.getEndLocked()
+	r.mutex.Unlock()
+	if !isLonger {
+		releaseParts(reread.parts)
+		return
+	}
+	r.replaceContents(reread.parts)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.tail, r.logs = reread.tail, reread.logs
 }
 
 // findLongestChain returns the adjacent candidates that reach furthest from sequence 0.

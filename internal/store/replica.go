@@ -33,6 +33,8 @@ type replica struct {
 	logLock   lock // Held to use logWriter and logBytes.
 	logWriter *wal.Writer
 	logBytes  int
+	// hasUnreadFiles means that recovery skipped a file after an I/O error. fileLock guards it.
+	hasUnreadFiles bool
 
 	mutex sync.Mutex
 	// parts are adjacent, from sequence 0. The slice is replaced, never modified,

@@ -63,6 +63,7 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		if s.findReplica(extent) != r {
 			return errcode.New(errcode.Conflict, "copy of extent %d was deleted", extent)
 		}
+		r.maybeRereadFiles()
 		if !r.confirmIntact(batchCount) {
 			parts, err := r.fetchParts(ctx, batchCount, sources)
 			if err != nil {
