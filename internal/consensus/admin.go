@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -103,7 +104,7 @@ func startGroup(ctx context.Context, transport rpc.Transport, members membership
 		if slices.ContainsFunc(reports, func(r report) bool { return r.HasCommitted && r.Identity.isEqual(group) }) {
 			return nil
 		}
-		if !sleep(ctx, firstCommitInterval) {
+		if clock.Sleep(ctx, firstCommitInterval) != nil {
 			return errcode.New(errcode.CatalogUnavailable, "the members were started but have not elected a leader: %w", ctx.Err())
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -33,7 +34,7 @@ func (n *Node) run(ctx context.Context) error {
 		}
 		for cause != nil {
 			n.withLock(func() { n.publishWaitingLocked(cause.Error()) })
-			if !sleep(ctx, diskRetryInterval) {
+			if clock.Sleep(ctx, diskRetryInterval) != nil {
 				return nil
 			}
 			cause = n.attachStorage()
@@ -58,7 +59,7 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 		case !hasRecovered:
 			if err = n.recoverLog(stepContext); err != nil {
 				n.withLock(func() { n.publishWaitingLocked(err.Error()) })
-				sleep(stepContext, recoveryRetryInterval)
+				_ = clock.Sleep(stepContext, recoveryRetryInterval) // an adoption cuts the wait short
 			}
 			hasRecovered = err == nil
 		default:
@@ -113,16 +114,4 @@ func (n *Node) detachStorage(cause error) error {
 		}
 	})
 	return detached.close()
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 )
 
@@ -72,7 +73,7 @@ func (n *Node) runReplica(ctx context.Context) error {
 	for _, id := range slices.Sorted(maps.Keys(r.senders)) {
 		r.tasks.Go(func() { r.runSender(ctx, r.senders[id]) })
 	}
-	for sleep(ctx, tickInterval) {
+	for clock.Sleep(ctx, tickInterval) == nil {
 		r.withLockIfRunning(r.tickLocked)
 	}
 	n.withLock(func() { r.stopLocked(context.Cause(ctx)) })

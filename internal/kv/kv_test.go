@@ -146,3 +146,22 @@ func TestDamagedBoltFileIsCorruptOrIntact(t *testing.T) {
 	}
 	require.Greater(t, corruptCount, 100)
 }
+
+// BenchmarkOpen measures the verification of a cached file with the size of pairs that idempotency keys have.
+func BenchmarkOpen(b *testing.B) {
+	const pairCount = 1_000_000
+	disk, changes := BoltFile(filepath.Join(b.TempDir(), "state.db")), new(Overlay)
+	for index := range pairCount {
+		changes.Put(fmt.Appendf(nil, "%024d", index), make([]byte, 32))
+	}
+	store, err := disk.Open()
+	require.NoError(b, err)
+	require.NoError(b, store.Commit(changes.ListChanges()))
+	for b.Loop() {
+		require.NoError(b, store.Close())
+		store, err = disk.Open()
+		require.NoError(b, err)
+	}
+	require.NoError(b, store.Close())
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/pairCount, "ns/pair")
+}

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/vfs"
@@ -223,11 +224,5 @@ func drawElement[T any](random *rand.Rand, elements []T) T {
 
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	return clock.Sleep(ctx, duration) == nil && ctx.Err() == nil
 }
