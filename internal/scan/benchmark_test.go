@@ -165,6 +165,7 @@ func readCPUTime(b *testing.B) time.Duration {
 // measureQuery also reports CPU time, which is what 1,000 workers on one machine compete for.
 func (d *benchmarkData) measureQuery(b *testing.B, filter *plan.Predicate, run func(*testing.B, Input)) {
 	b.ReportAllocs()
+	run(b, Input{Slices: d.tasks[len(d.tasks)-1], Filter: filter, Parallelism: *threadCount}) // Fills the buffer pools.
 	start := readCPUTime(b)
 	for task := 0; b.Loop(); task++ {
 		run(b, Input{Slices: d.tasks[task%len(d.tasks)], Filter: filter, Parallelism: *threadCount})

@@ -100,6 +100,10 @@ func newDisjunction(children []condition, rowCount int) condition {
 }
 
 func (d disjunction) refine(rows *selection) *selection {
+	result := &selection{segment: rows.segment}
+	if len(d) == 0 || rows.rowCount == 0 {
+		return result
+	}
 	masks := getZeroedBuffer[bitpack.Mask](bitpack.CountBlocks(rows.segment.CountRows()))
 	defer putBuffer(masks)
 	for _, operand := range d {
@@ -109,7 +113,6 @@ func (d disjunction) refine(rows *selection) *selection {
 		}
 		matches.release()
 	}
-	result := &selection{segment: rows.segment}
 	for block := range masks {
 		result.addBlocks(block, block+1, &masks[block])
 	}

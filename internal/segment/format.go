@@ -73,7 +73,7 @@ func (s sliceField[T]) setBytes(data []byte) {
 const leadingSectionCount = 2
 
 func (s *Segment) listSections() []section {
-	sections := appendArraySections(make([]section, 0, 2+17*len(s.columns)), &s.BatchIndexes)
+	sections := appendArraySections(make([]section, 0, 2+16*len(s.columns)), &s.BatchIndexes)
 	for _, column := range s.columns {
 		sections = appendArraySections(sections, &column.Codes, &column.Counts, &column.duplicatesBelow, &column.codesByOrdinal)
 		sections = append(sections,
