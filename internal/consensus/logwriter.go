@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -20,6 +22,24 @@ type logWriter struct {
 	responses []*raftpb.Message
 	// err is the first failure. Nothing is written after it.
 	err error
+	// stalledTicks counts the ticks for which a leader has stayed at stalledIndex, with committed entries to apply.
+	stalledTicks int
+	stalledIndex uint64
+}
+
+const maxStalledTicks = int(1500 * time.Millisecond / tickInterval)
+
+var errStalledDisk = errors.New("the write of committed entries has stalled")
+
+// tickLogWriterLocked stops a leader whose disk lags far behind a quorum of its followers.
+// Its heartbeats would prevent an election, but it can apply only what it has written.
+func (r *replica) tickLogWriterLocked() {
+	writer, appliedIndex := &r.logWriter, r.storage.applied.Index
+	if r.leaderID != r.node.id || appliedIndex != writer.stalledIndex || appliedIndex >= r.raft.BasicStatus().GetCommit() {
+		writer.stalledTicks, writer.stalledIndex = 0, appliedIndex
+	} else if writer.stalledTicks++; writer.stalledTicks >= maxStalledTicks {
+		r.stopLocked(errStalledDisk)
+	}
 }
 
 // enqueueWriteLocked applies a MsgStorageAppend to storage.log, and schedules its write.

@@ -25,7 +25,7 @@ type Node struct {
 	members       membership
 	id            uint64
 	directoryLock io.Closer
-	stop          context.CancelFunc
+	stop          context.CancelCauseFunc
 	stopped       chan error
 	status        atomic.Pointer[Status]
 
@@ -63,7 +63,7 @@ func Open(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.directoryLock.Close())
 	}
 	var ctx context.Context
-	ctx, n.stop = context.WithCancel(context.Background())
+	ctx, n.stop = context.WithCancelCause(context.Background())
 	go func() {
 		n.stopped <- errors.Join(n.run(ctx), n.directoryLock.Close())
 		close(n.stopped)
@@ -130,7 +130,7 @@ func (n *Node) GetStatus() Status { return *n.status.Load() }
 
 // Close stops the member.
 func (n *Node) Close() error {
-	n.stop()
+	n.stop(errors.New("the member is shutting down"))
 	return <-n.stopped
 }
 

@@ -99,6 +99,22 @@ func TestSlowFsyncCausesNoElection(t *testing.T) {
 	})
 }
 
+func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, followers := c.waitForLeader()
+		resumed := make(chan struct{})
+		leader.disk.fs.SetFaultHook(func(vfs.Operation, string) error {
+			<-resumed
+			return nil
+		})
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(leader.node.WaitForBarrier(c.t.Context())))
+		c.commitCommands(3)
+		require.NotEqual(c.t, leader.name, followers[0].node.GetStatus().Leader.Name)
+		close(resumed)
+		c.checkConvergence()
+	})
+}
+
 func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		leader, followers := c.waitForLeader()

@@ -129,6 +129,7 @@ func (r *replica) stopLocked(cause error) {
 func (r *replica) tickLocked() {
 	r.raft.Tick()
 	r.tickProposerLocked()
+	r.tickLogWriterLocked()
 }
 
 func (n *Node) serveDeliver(_ context.Context, request []byte) ([]byte, error) {
