@@ -29,6 +29,7 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	dataset.TableName = config.TableName
 	sets, err := newQuerySets(dataset, &config.Queries)
 	if err != nil {
 		return nil, err

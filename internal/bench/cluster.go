@@ -135,7 +135,7 @@ func (c *cluster) prepareTable(ctx context.Context, dataset *workload.Dataset) (
 	coordinator := c.getCoordinator(0)
 	_, err := coordinator.Query(ctx, client.QueryRequest{SQL: dataset.FormatCreateTable()})
 	if err != nil && client.GetErrorCode(err) != string(errcode.Conflict) {
-		return nil, fmt.Errorf("create table %s: %w", workload.TableName, err)
+		return nil, fmt.Errorf("create table %s: %w", dataset.TableName, err)
 	}
 	status, err := coordinator.GetStatus(ctx)
 	if err != nil {
@@ -143,7 +143,7 @@ func (c *cluster) prepareTable(ctx context.Context, dataset *workload.Dataset) (
 	}
 	rowCounts := make([]int, len(c.shards))
 	for _, shard := range status.Shards {
-		if shard.Table != workload.TableName {
+		if shard.Table != dataset.TableName {
 			continue
 		}
 		index := slices.IndexFunc(c.shards, func(writer shardWriter) bool { return writer.name == shard.Shard })

@@ -16,6 +16,8 @@ import (
 // Config describes one benchmark run.
 type Config struct {
 	Spec workload.Spec
+	// TableName lets one cluster hold several datasets.
+	TableName string
 	// Client names an existing cluster. If it lists no server, Local is started instead.
 	Client client.Config
 	// Local describes the cluster to start. It uses free ports, and by default this executable
@@ -80,7 +82,8 @@ type IngestConfig struct {
 // NewConfig returns the default Config, which lacks only Spec and Local.WorkerCount.
 func NewConfig() Config {
 	return Config{
-		Load: LoadConfig{BatchRows: 50_000, Concurrency: 32, LoaderCount: 1},
+		TableName: workload.DefaultTableName,
+		Load:      LoadConfig{BatchRows: 50_000, Concurrency: 32, LoaderCount: 1},
 		Queries: QueryConfig{
 			Sets: []string{"mode", "median"}, Seed: 1, Count: 100, WarmupCount: 3, Concurrency: 1,
 			Timeout: 5 * time.Minute, IdleDuration: 10 * time.Second,

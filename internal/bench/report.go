@@ -86,6 +86,7 @@ type QueryReport struct {
 	SQL string `json:"sql"`
 	// FirstRow is empty if the result has no rows.
 	FirstRow  []string          `json:"first_row"`
+	StartTime time.Time         `json:"start_time"`
 	LatencyMS float64           `json:"latency_ms"`
 	Stats     client.QueryStats `json:"stats"`
 }
@@ -132,7 +133,10 @@ func (r *SetReport) setQueries(timed []*execution, elapsed time.Duration) {
 		if execution.err != nil {
 			continue
 		}
-		query := QueryReport{SQL: execution.sql, LatencyMS: convertToMilliseconds(execution.end.Sub(execution.start)), Stats: execution.response.Stats}
+		query := QueryReport{
+			SQL: execution.sql, StartTime: execution.start,
+			LatencyMS: convertToMilliseconds(execution.end.Sub(execution.start)), Stats: execution.response.Stats,
+		}
 		if rows := ConvertRows(execution.response); len(rows) > 0 {
 			query.FirstRow = rows[0]
 		}

@@ -74,7 +74,7 @@ func findIncludedBatches(dataset *workload.Dataset, candidates []rowRange, repla
 		timeLiterals[index] = "'" + timestamp + "'"
 	}
 	resultRows, err := replay(fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE ts IN (%s) GROUP BY %[1]s",
-		"ts, object_id, response_bytes", workload.TableName, strings.Join(timeLiterals, ", ")))
+		"ts, object_id, response_bytes", dataset.TableName, strings.Join(timeLiterals, ", ")))
 	if err != nil {
 		return nil, err
 	}

@@ -10,8 +10,8 @@ import (
 	"github.com/shardstat/shardstat/internal/value"
 )
 
-// TableName is the table that holds a dataset.
-const TableName = "requests"
+// DefaultTableName is the initial Dataset.TableName.
+const DefaultTableName = "requests"
 
 // The column IDs, which are those that CREATE TABLE assigns.
 const (
@@ -33,7 +33,7 @@ func (d *Dataset) getKeyColumnType() value.Type {
 
 // GetTable returns the definition of the dataset's table, with table ID 1.
 func (d *Dataset) GetTable() *schema.Table {
-	return &schema.Table{ID: 1, Name: TableName, Columns: []schema.Column{
+	return &schema.Table{ID: 1, Name: d.TableName, Columns: []schema.Column{
 		{ID: TimeColumn, Name: "ts", Type: value.Timestamp},
 		{ID: KeyColumn, Name: "object_id", Type: d.getKeyColumnType()},
 		{ID: ValueColumn, Name: "response_bytes", Type: value.Bigint},
@@ -44,7 +44,7 @@ func (d *Dataset) GetTable() *schema.Table {
 // FormatCreateTable returns the statement that creates GetTable.
 func (d *Dataset) FormatCreateTable() string {
 	return fmt.Sprintf("CREATE TABLE %s (ts timestamptz, object_id %s, response_bytes bigint, customer %[2]s)",
-		TableName, d.getKeyColumnType())
+		d.TableName, d.getKeyColumnType())
 }
 
 // GenerateBatch returns rows [startRow, endRow) of shard as a new batch.

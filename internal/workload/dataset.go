@@ -31,7 +31,9 @@ const (
 // Rows [0, GetRowCount(shard)) of a shard cover Spec.Days evenly. Later rows continue at
 // the same rate, and serve as the records that arrive during a benchmark.
 type Dataset struct {
-	Spec      Spec
+	Spec Spec
+	// TableName is the table that the dataset's statements name. The records do not depend on it.
+	TableName string
 	rowCounts []int
 	// keySamplers has one element per shard; they differ only if keys are HashRouted.
 	keySamplers     []*zipfSampler
@@ -54,6 +56,7 @@ func NewDataset(spec Spec) (*Dataset, error) {
 		return nil, err
 	}
 	dataset := &Dataset{
+		TableName:       DefaultTableName,
 		Spec:            spec,
 		keySamplers:     newKeySamplers(&spec),
 		customerSampler: newZipfSampler(CustomerCount, 1, 1),

@@ -43,7 +43,7 @@ type Filter struct {
 
 // FormatSQL returns query as a statement that shardstat and PostgreSQL both accept.
 func (d *Dataset) FormatSQL(query Query) string {
-	source := " FROM " + TableName
+	source := " FROM " + d.TableName
 	if conditions := d.formatConditions(query.Filter); len(conditions) > 0 {
 		source += " WHERE " + strings.Join(conditions, " AND ")
 	}
