@@ -24,7 +24,7 @@ open_dataset() {
 
 # run_bench LABEL FLAG... runs on the open dataset, and keeps the JSON report.
 run_bench() {
-  report=$results/$target-$dataset_name-$1.json
+  report=$results/${command[0]#run_}-$dataset_name-$1.json
   printf '\n== %s, %s: %s\n' "$target" "$dataset_name" "$1"
   shift
   "${isolation[@]}" "$scratch/shardstat" bench --data-dir "$data_directory" --query-seed "$seed" --json "$report" "$@" "${extra_flags[@]}"
@@ -135,6 +135,20 @@ run_history() {
   run_bench reopened --load-only
 }
 
+run_worker_scaling() {
+  for worker_count in ${WORKER_COUNTS:-10 30 100 300 1000}; do
+    open_dataset --workers "$worker_count"
+    run_bench planner --queries empty,mode,top-100,median
+  done
+}
+
+run_record_scaling() {
+  for record_count in ${RECORD_COUNTS:-1000000 10000000 100000000}; do
+    open_dataset --workers 2 --shards 1 --records "$record_count"
+    run_bench planner --worker-threads 4 --queries mode,median,mode:customer,median:customer,mode:window,median:window
+  done
+}
+
 # Needs root: a private network namespace makes the loopback counters the cluster's own.
 run_network_bytes() {
   open_dataset --workload regional
@@ -148,7 +162,7 @@ run_network_bytes() {
 
 run_peers() {
   for comparison in "$@"; do
-    bench/peers.sh "$comparison" -seed "$seed" "${extra_flags[@]}" | tee "$results/$target-$comparison.md"
+    bench/peers.sh "$comparison" -seed "$seed" "${extra_flags[@]}" | tee "$results/peers-$comparison.md"
   done
 }
 
@@ -167,6 +181,8 @@ case ${1:-} in
   T12 | ingest) command=(run_ingest) ;;
   T13 | footprint) command=(run_footprint) ;;
   T14 | history) command=(run_history) ;;
+  worker-scaling) command=(run_worker_scaling) ;;
+  record-scaling) command=(run_record_scaling) ;;
   network-bytes) command=(run_network_bytes) ;;
   bandwidth-limit) command=(run_peers bandwidth-limit) ;;
   *)

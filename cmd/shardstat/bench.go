@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"encoding/json"
 	"os"
 
@@ -104,7 +103,6 @@ func (o *benchOptions) run(command *cobra.Command) (err error) {
 	if config.Spec, err = o.dataset.getSpec(command.Flags(), config.Local.Directory, config.Local.WorkerCount); err != nil {
 		return err
 	}
-	config.Local.WorkerCount = cmp.Or(config.Local.WorkerCount, max(2, config.Spec.ShardCount))
 	if o.server.servers != "" {
 		config.Client = o.server.getConfig()
 	}

@@ -32,7 +32,6 @@ func runDemo(command *cobra.Command, _ []string) (err error) {
 		return err
 	}
 	config.Spec.KeyType = workload.URLKeys
-	config.Local.WorkerCount = demoWorkerCount
 	config.Load.SkipCompactionWait = true
 	config.Queries.Count = 1
 	config.Progress = command.ErrOrStderr()

@@ -75,6 +75,9 @@ func (s *session) prepareCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if !wasLoaded && local.WorkerCount == 0 {
+		local.WorkerCount = max(copyCount, s.config.Spec.ShardCount)
+	}
 	liftsLimits := hasLimits && !wasLoaded && !s.config.Load.Throttled
 	if liftsLimits {
 		s.logProgress("the load runs without bandwidth limits")

@@ -20,8 +20,8 @@ type Config struct {
 	TableName string
 	// Client names an existing cluster. If it lists no server, Local is started instead.
 	Client client.Config
-	// Local describes the cluster to start. It uses free ports, and by default this executable
-	// and a temporary directory.
+	// Local describes the cluster to start. It uses free ports, and by default this executable,
+	// a temporary directory and one worker per shard.
 	Local localcluster.Config
 
 	Load    LoadConfig
@@ -79,7 +79,7 @@ type IngestConfig struct {
 	BatchRows int
 }
 
-// NewConfig returns the default Config, which lacks only Spec and Local.WorkerCount.
+// NewConfig returns the default Config, which lacks only Spec.
 func NewConfig() Config {
 	return Config{
 		TableName: workload.DefaultTableName,
