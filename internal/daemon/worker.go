@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -25,8 +26,14 @@ type WorkerOptions struct {
 	AdvertisedHost string
 }
 
+// ballastBytes is allocated and never touched, so it takes no memory but counts
+// toward the collector's goal. Segments are mapped, which leaves a live heap of
+// about 2 MB; without ballast, a query would trigger a collection every 2 MB.
+const ballastBytes = 10 << 20
+
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
 func RunWorker(ctx context.Context, options *WorkerOptions) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	coordinators, err := options.parseJoin(false)
 	if err != nil {
 		return err

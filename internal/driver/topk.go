@@ -158,7 +158,7 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	countShares := func(byteCount float64, limit int) int {
 		return min(int(math.Ceil(byteCount/exchangeShareBytes)), limit)
 	}
-	columns, err := round.Request.Divide(countShares(max(rowInputBytes, rootInputBytes/4), width))
+	columns, err := round.Request.Divide(countShares(max(rowInputBytes, rootInputBytes), width))
 	if err != nil {
 		return nil, err
 	}

@@ -87,8 +87,7 @@ func (c *Config) describeCluster(layout *layout) Description {
 		node := c.describeNode("worker", "w"+strconv.Itoa(index), ports, c.WorkerBandwidth, layout)
 		if threadCount > 0 {
 			node.Argv = append(node.Argv, "--threads", strconv.Itoa(threadCount))
-			// The variable also keeps the runtime from allocating for every core before it reads the flag.
-			node.environment = []string{"GOMAXPROCS=" + strconv.Itoa(threadCount)}
+			node.threadCount = threadCount
 		}
 		node.Argv = append(node.Argv, c.WorkerArguments...)
 		description.Workers = append(description.Workers, node)

@@ -29,7 +29,7 @@ type Node struct {
 	// Argv restarts the node at the same addresses, even if DataDir was deleted.
 	Argv []string `json:"argv"`
 
-	environment []string
+	threadCount int
 }
 
 // ReadDescription reads the description of the cluster that runs in directory.

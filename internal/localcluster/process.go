@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -53,19 +54,25 @@ var getSpawner = sync.OnceValue(func() chan<- func() {
 	return requests
 })
 
-// startProcess runs argv, and appends its output to the file at logPath.
-func startProcess(argv, environment []string, logPath string) (*process, error) {
+// startProcess runs argv with threadCount threads, or the default if 0, and appends its output to the file at logPath.
+func startProcess(argv []string, threadCount int, logPath string) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
 	command := exec.Command(argv[0], argv[1:]...)
-	command.Env = append(os.Environ(), environment...)
+	if threadCount > 0 {
+		// Unlike the flag, the variable keeps the runtime from first allocating for every core.
+		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
+	}
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	started := make(chan error)
-	getSpawner() <- func() { started <- command.Start() }
+	getSpawner() <- func() {
+		setCoarseTimers(threadCount == 1)
+		started <- command.Start()
+	}
 	if err := <-started; err != nil {
 		return nil, err
 	}

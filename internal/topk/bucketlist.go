@@ -2,6 +2,7 @@ package topk
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/wire"
@@ -34,11 +35,22 @@ const bucketBlockSize = 1024
 // bucketEncoder appends a bucket list to a payload.
 type bucketEncoder struct {
 	writer                        wire.Writer
+	rice                          riceCoder
 	prefixGaps, indexGaps, excess []uint64
 	nextPrefix                    uint64
+	// pending is scratch space for the encoder's user.
+	pending []bucket
 	// plainRun counts the block's buckets since its last exception.
 	plainRun uint64
 }
+
+var bucketEncoderPool = sync.Pool{New: func() any { return new(bucketEncoder) }}
+
+// newBucketEncoder returns an encoder that is valid until release.
+func newBucketEncoder() *bucketEncoder { return bucketEncoderPool.Get().(*bucketEncoder) }
+
+// release recycles the encoder, which must have finished its list.
+func (e *bucketEncoder) release() { bucketEncoderPool.Put(e) }
 
 // add appends buckets, whose prefixes must exceed all earlier ones.
 func (e *bucketEncoder) add(buckets []bucket) {
@@ -77,18 +89,18 @@ func (e *bucketEncoder) flushBlock() {
 	}
 	e.writer.PutCount(len(e.prefixGaps))
 	e.writer.PutCount(len(e.excess))
-	writeRice(&e.writer, e.prefixGaps)
-	writeRice(&e.writer, e.indexGaps)
-	writeRice(&e.writer, e.excess)
+	e.rice.write(&e.writer, e.prefixGaps)
+	e.rice.write(&e.writer, e.indexGaps)
+	e.rice.write(&e.writer, e.excess)
 	e.prefixGaps, e.indexGaps, e.excess, e.plainRun = e.prefixGaps[:0], e.indexGaps[:0], e.excess[:0], 0
 }
 
-// finish returns the encoded list, and resets the encoder for another one.
+// finish returns the encoded list, which is valid until the encoder starts another one.
 func (e *bucketEncoder) finish() []byte {
 	e.flushBlock()
 	e.writer.PutCount(0)
 	encoded := e.writer.Buffer
-	e.writer.Buffer, e.nextPrefix = nil, 0
+	e.writer.Buffer, e.nextPrefix = encoded[:0], 0
 	return encoded
 }
 
@@ -100,7 +112,7 @@ type bucketCursor struct {
 
 // bucketDecoder holds the scratch space that any number of cursors share.
 type bucketDecoder struct {
-	rice               riceDecoder
+	rice               riceCoder
 	gaps, excessValues []uint64
 }
 
@@ -146,9 +158,10 @@ func (d *bucketDecoder) appendBlock(buckets []bucket, cursor *bucketCursor) []bu
 
 // encodeBuckets returns the encoding of a whole list.
 func encodeBuckets(buckets []bucket) []byte {
-	var encoder bucketEncoder
+	encoder := newBucketEncoder()
+	defer encoder.release()
 	encoder.add(buckets)
-	return encoder.finish()
+	return slices.Clone(encoder.finish())
 }
 
 // decodeBuckets is the inverse of encodeBuckets.

@@ -9,9 +9,10 @@ import (
 
 // reportBuckets lists the largest weight of each bucket, less the residual.
 func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head header) []byte {
-	var encoder bucketEncoder
+	encoder := newBucketEncoder()
+	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
-	var buckets []bucket
+	buckets := encoder.pending[:0]
 	source.ScanBounds(ranges, head.residual+1, func(entries []Entry) {
 		buckets = appendBucketMaxima(buckets, entries, o.BucketBits, head.residual)
 		if completeCount := len(buckets) - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
@@ -23,6 +24,7 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	buckets = limitLength(buckets, o.MergeLimit, &head, getBucketExcess)
 	encoder.add(buckets)
 	head.taskEntryCount += uint64(len(buckets))
+	encoder.pending = buckets
 	return head.encodeReport(encoder.finish())
 }
 
@@ -70,10 +72,11 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 	return head, buckets, err
 }
 
-// splitBuckets merges lists into one list per piece of the request's range.
-func (o *Operator) splitBuckets(lists [][]byte, count int) ([][]byte, error) {
+// splitBuckets merges lists into one report per piece of the request's range.
+func (o *Operator) splitBuckets(head header, lists [][]byte, count int) ([][]byte, error) {
 	pieces := make([][]byte, 0, count)
-	var encoder bucketEncoder
+	encoder := newBucketEncoder()
+	defer encoder.release()
 	err := mergeBucketLists(lists, func(chunk []bucket) {
 		for len(pieces) < count-1 {
 			endPrefix := getPrefix(o.getBoundary(len(pieces)+1, count), o.BucketBits)
@@ -82,12 +85,12 @@ func (o *Operator) splitBuckets(lists [][]byte, count int) ([][]byte, error) {
 				break
 			}
 			encoder.add(chunk[:length])
-			pieces, chunk = append(pieces, encoder.finish()), chunk[length:]
+			pieces, chunk = append(pieces, head.encodeReport(encoder.finish())), chunk[length:]
 		}
 		encoder.add(chunk)
 	})
 	for len(pieces) < count {
-		pieces = append(pieces, encoder.finish())
+		pieces = append(pieces, head.encodeReport(encoder.finish()))
 	}
 	return pieces, err
 }

@@ -150,8 +150,8 @@ func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 	return entries, nil
 }
 
-// splitKeys merges lists into one list per piece of the request's range.
-func (o *Operator) splitKeys(lists [][]byte, count int) ([][]byte, error) {
+// splitKeys merges lists into one report per piece of the request's range.
+func (o *Operator) splitKeys(head header, lists [][]byte, count int) ([][]byte, error) {
 	entries, err := o.sumKeys(lists)
 	ends := make([]keyhash.Hash, count-1)
 	for index := range ends {
@@ -164,6 +164,9 @@ func (o *Operator) splitKeys(lists [][]byte, count int) ([][]byte, error) {
 		writer := wire.Writer{Buffer: pieces[index]}
 		o.writeKey(&writer, entry.key, entry.total, 0)
 		pieces[index] = writer.Buffer
+	}
+	for index, piece := range pieces {
+		pieces[index] = head.encodeReport(piece)
 	}
 	return pieces, err
 }

@@ -61,15 +61,10 @@ func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	split := o.splitKeys
 	if o.Kind == Buckets {
-		split = o.splitBuckets
+		return o.splitBuckets(head, lists, count)
 	}
-	pieces, err := split(lists, count)
-	for index, piece := range pieces {
-		pieces[index] = head.encodeReport(piece)
-	}
-	return pieces, err
+	return o.splitKeys(head, lists, count)
 }
 
 // Finalize merges reports that together cover every task, and keeps only what

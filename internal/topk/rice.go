@@ -8,19 +8,27 @@ import (
 	"github.com/shardstat/shardstat/internal/wire"
 )
 
-// A Rice-coded array stores the low shift bits of every number at a fixed
-// width, then the remaining high bits of every number in unary. Keeping the two
-// apart lets both loops run without a branch that depends on the data.
+// A Rice-coded array stores, for each number, number>>shift zero bits, a one
+// bit, and the low shift bits. With shift = log2(mean), geometric numbers take
+// within 0.1 bit of their entropy.
 //
-//	shift uvarint | size uvarint | low bits | unary bits
-//
-// With shift = log2(mean), geometric numbers take within 0.1 bit of their entropy.
+//	shift uvarint | size uvarint | bits, least significant first
 
-// maxRiceShift keeps a low part inside one unaligned 8-byte load.
-const maxRiceShift = 56
+const (
+	// windowBits is the number of bits that one unaligned 8-byte load or store always covers.
+	windowBits = 56
+	// maxRiceShift keeps the one bit and the low bits within a window.
+	maxRiceShift = windowBits - 1
+)
 
-// writeRice appends numbers to writer. The reader must know their count.
-func writeRice(writer *wire.Writer, numbers []uint64) {
+// riceCoder holds the scratch space for Rice coding. The zero value is ready for use.
+type riceCoder struct {
+	// padded has 8 bytes beyond the current array, so that every access is in bounds.
+	padded []byte
+}
+
+// write appends numbers to writer. The reader must know their count.
+func (c *riceCoder) write(writer *wire.Writer, numbers []uint64) {
 	if len(numbers) == 0 {
 		return
 	}
@@ -30,71 +38,60 @@ func writeRice(writer *wire.Writer, numbers []uint64) {
 		sumHigh += carry
 	}
 	mean, _ := bits.Div64(sumHigh, sumLow, uint64(len(numbers)))
-	shift := uint(min(bits.Len64(mean>>1), maxRiceShift))
-	unaryBitCount := uint64(len(numbers))
-	for _, number := range numbers {
-		unaryBitCount += number >> (shift & 63)
-	}
-	lowSize := (len(numbers)*int(shift) + 7) / 8
-	size := lowSize + int(unaryBitCount+7)/8
-	writer.PutUint(uint64(shift))
-	writer.PutCount(size)
-
-	start := len(writer.Buffer)
-	writer.Buffer = slices.Grow(writer.Buffer, size+8)[:start+size]
-	output := writer.Buffer[start : start+size+8]
-	var pending uint64
-	var pendingBits, offset uint
-	for _, number := range numbers {
-		pending |= number & (1<<(shift&63) - 1) << (pendingBits & 63)
-		pendingBits += shift
-		binary.LittleEndian.PutUint64(output[offset:], pending)
-		offset += pendingBits / 8
-		pending >>= pendingBits & 56
-		pendingBits %= 8
-	}
-	unary := output[lowSize:]
-	clear(unary)
-	position := uint64(0)
-	for _, number := range numbers {
-		position += number >> (shift & 63)
-		unary[position/8] |= 1 << (position % 8)
-		position++
-	}
+	shift := uint64(min(bits.Len64(mean>>1), maxRiceShift))
+	c.padded = resize(c.padded, len(numbers)*int(mean>>shift+2+shift)/8+16)
+	writer.PutUint(shift)
+	writer.PutBytes(c.padded[:packRice(c.padded, numbers, shift)])
 }
 
-// riceDecoder reads Rice-coded arrays. The zero value is ready for use.
-type riceDecoder struct {
-	// padded is a copy of the current array with 8 more zero bytes, so that every load is in bounds.
-	padded []byte
+// packRice returns the number of bytes that it wrote to output.
+func packRice(output []byte, numbers []uint64, shift uint64) int {
+	shift &= 63
+	var pending, pendingBits, offset uint64
+	for _, number := range numbers {
+		pendingBits += number >> shift
+		for pendingBits+shift > 62 {
+			output[offset] = byte(pending)
+			pending, pendingBits, offset = 0, pendingBits-8, offset+1
+		}
+		pending |= (number&(1<<shift-1)<<1 | 1) << (pendingBits & 63)
+		pendingBits += shift + 1
+		binary.LittleEndian.PutUint64(output[offset:offset+8], pending)
+		pending, pendingBits, offset = pending>>(pendingBits&56), pendingBits%8, offset+pendingBits/8
+	}
+	return int(offset + (pendingBits+7)/8)
 }
 
 // read fills numbers from reader.
-func (d *riceDecoder) read(reader *wire.Reader, numbers []uint64) {
+func (c *riceCoder) read(reader *wire.Reader, numbers []uint64) {
 	if len(numbers) == 0 {
 		return
 	}
-	shift := uint(reader.ReadUint())
-	encoded := reader.ReadBytes()
-	lowSize := (len(numbers)*int(shift) + 7) / 8
-	if shift > maxRiceShift || lowSize > len(encoded) {
+	shift, encoded := reader.ReadUint(), reader.ReadBytes()
+	c.padded = append(append(slices.Grow(c.padded[:0], len(encoded)+8), encoded...), 0, 0, 0, 0, 0, 0, 0, 0)
+	if shift > maxRiceShift || !unpackRice(numbers, c.padded, shift) {
 		reader.Fail()
-		return
 	}
-	d.padded = append(append(d.padded[:0], encoded...), make([]byte, 8)...)
-	padded := d.padded
+}
 
-	index, nextPosition, lowPosition := 0, 0, uint(0)
-	for offset := lowSize; offset < len(encoded); offset += 8 {
-		word := binary.LittleEndian.Uint64(padded[offset:])
-		for ; word != 0 && index < len(numbers); word &= word - 1 {
-			position := (offset-lowSize)*8 + bits.TrailingZeros64(word)
-			low := binary.LittleEndian.Uint64(padded[lowPosition/8:]) >> (lowPosition % 8) & (1<<(shift&63) - 1)
-			numbers[index] = uint64(position-nextPosition)<<(shift&63) | low
-			index, nextPosition, lowPosition = index+1, position+1, lowPosition+shift
+// unpackRice reports whether padded had enough bits.
+func unpackRice(numbers []uint64, padded []byte, shift uint64) bool {
+	shift &= 63
+	var position, high uint64
+	for index := 0; index < len(numbers); {
+		offset := position / 8
+		if offset+8 > uint64(len(padded)) {
+			return false
 		}
+		window := binary.LittleEndian.Uint64(padded[offset:offset+8]) >> (position % 8)
+		zeroCount := uint64(bits.TrailingZeros64(window | 1<<63))
+		if zeroCount+shift >= windowBits {
+			zeroCount = min(zeroCount, windowBits)
+			position, high = position+zeroCount, high+zeroCount
+			continue
+		}
+		numbers[index] = (high+zeroCount)<<shift | window>>(zeroCount&63)>>1&(1<<shift-1)
+		index, position, high = index+1, position+zeroCount+1+shift, 0
 	}
-	if index < len(numbers) {
-		reader.Fail()
-	}
+	return true
 }
