@@ -105,6 +105,17 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 		FS: vfs.OS, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
-		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory,
+		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory, RunLongTask: runWithSpareThread,
 	}, err
+}
+
+// runWithSpareThread gives a single-threaded worker a second thread while task runs.
+// Go preempts a goroutine only every 10 ms, which each step of a write or a query
+// would otherwise wait for. Calls must not overlap. See journal/compaction.md.
+func runWithSpareThread(task func()) {
+	if runtime.GOMAXPROCS(0) == 1 {
+		runtime.GOMAXPROCS(2)
+		defer runtime.GOMAXPROCS(1)
+	}
+	task()
 }

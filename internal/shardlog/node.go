@@ -37,8 +37,9 @@ type Config struct {
 	Limits Limits
 	Seed   uint64
 	Logger *slog.Logger
-	// OnIdle, if set, is called whenever compaction has finished all its work.
-	OnIdle func()
+	// OnIdle and RunLongTask are those of store.Config.
+	OnIdle      func()
+	RunLongTask func(task func())
 	// OnFatal, if set, is called if another process takes the worker's name. It must not block.
 	OnFatal func(error)
 }
@@ -75,7 +76,8 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	var err error
 	n.store, err = store.Open(store.Config{
 		FS: config.FS, Directory: path.Join(config.Directory, "extents"), Policy: config.Policy,
-		Seed: config.Seed, Logger: config.Logger, OnIdle: config.OnIdle, OnDamage: n.reportDamage,
+		Seed: config.Seed, Logger: config.Logger,
+		OnIdle: config.OnIdle, RunLongTask: config.RunLongTask, OnDamage: n.reportDamage,
 	})
 	if err != nil {
 		return nil, err

@@ -15,6 +15,8 @@ const (
 	compactionRetryDelay = 10 * time.Second
 	// readLifetime is how long after a query a copy is compacted in expectation of more.
 	readLifetime = 10 * time.Second
+	// longTaskRows is the size from which a build or a merge takes milliseconds.
+	longTaskRows = 8 << 10
 )
 
 // scheduleCompaction must follow every change to r that can create work.
@@ -94,6 +96,7 @@ func (r *replica) runCompactionStep(ctx context.Context) (time.Time, error) {
 	r.mutex.Lock()
 	committedEnd, idleTime := r.committedEnd, r.lastAppend.Add(policy.IdleDelay)
 	indexTime, hasTail := r.getIndexTimeLocked(now)
+	tailRows := countRows(r.tail)
 	isSealed, isDamaged, isRead, hasLogs := r.sealed, r.damaged, r.isReadLocked(now), len(r.logs) > 0
 	r.mutex.Unlock()
 	if isDamaged {
@@ -117,12 +120,20 @@ func (r *replica) runCompactionStep(ctx context.Context) (time.Time, error) {
 		return now, err
 	}
 	if hasTail && !now.Before(indexTime) {
-		return now, r.indexTail(ctx, committedEnd)
+		return now, r.store.runTask(tailRows, func() error { return r.indexTail(ctx, committedEnd) })
 	}
 	if !ratio.isActive() && hasLogs {
 		return dueTime, r.trimLogs(ctx, false)
 	}
 	return dueTime, nil
+}
+
+func (s *Store) runTask(rowCount int, task func() error) (err error) {
+	if rowCount < longTaskRows || s.config.RunLongTask == nil {
+		return task()
+	}
+	s.config.RunLongTask(func() { err = task() })
+	return err
 }
 
 func (r *replica) isReadLocked(now time.Time) bool { return now.Sub(r.lastRead) < readLifetime }
@@ -158,7 +169,11 @@ func (r *replica) maybeMerge(ctx context.Context, ratio mergeRatio) (isMerged bo
 		return false, nil
 	}
 	inputs := parts[plan.start:plan.end]
-	merged, err := r.mergeParts(inputs, plan.persist)
+	var merged *part
+	err = r.store.runTask(sumSizes(sizes[plan.start:plan.end]).rowCount, func() (err error) {
+		merged, err = r.mergeParts(inputs, plan.persist)
+		return err
+	})
 	if err != nil {
 		return false, err
 	}

@@ -34,6 +34,8 @@ type Config struct {
 	Logger *slog.Logger
 	// OnIdle, if set, is called whenever compaction has finished all its work.
 	OnIdle func()
+	// RunLongTask, if set, runs each background build or merge that takes milliseconds.
+	RunLongTask func(task func())
 	// OnDamage, if set, is called once when a copy is found to be damaged. It must not block.
 	OnDamage func(snapshot.ExtentID)
 }
