@@ -5,14 +5,9 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/dispatch"
 	"github.com/shardstat/shardstat/internal/plan"
-)
-
-// The range of stored timestamps, which is also all that RFC 3339 can express: years 1 to 9999.
-const (
-	minTimestamp = -62135596800_000000
-	maxTimestamp = 253402300799_999999
 )
 
 // FormatResponse returns the result as HTTP clients receive it, and as receipts digest it.
@@ -44,11 +39,11 @@ func formatWindow(window *plan.Window) *client.TimeBounds {
 		return nil
 	}
 	bounds := new(client.TimeBounds)
-	if window.Min > minTimestamp {
-		bounds.Start = new(time.UnixMicro(min(window.Min, maxTimestamp)).UTC())
+	if window.Min > batch.MinTimestamp {
+		bounds.Start = new(time.UnixMicro(min(window.Min, batch.MaxTimestamp)).UTC())
 	}
-	if window.Max < maxTimestamp {
-		bounds.End = new(time.UnixMicro(max(window.Max+1, minTimestamp)).UTC())
+	if window.Max < batch.MaxTimestamp {
+		bounds.End = new(time.UnixMicro(max(window.Max+1, batch.MinTimestamp)).UTC())
 	}
 	return bounds
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -136,7 +137,7 @@ func TestMetricsSeparateQueryBytesFromBackground(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
 	coordinators, workers := cluster.ListCoordinators(), cluster.ListWorkers()
-	nodes := append(coordinators, workers...)
+	nodes := slices.Concat(coordinators, workers)
 	for _, worker := range workers {
 		writeSample(t, api, worker.ID)
 	}

@@ -15,7 +15,12 @@ import (
 	"github.com/shardstat/shardstat/internal/worker"
 )
 
-const joinProbeTimeout = 2 * time.Second
+const (
+	joinProbeTimeout = 2 * time.Second
+	// maxShortScanBytes is the largest store whose scans take only a few scheduler quanta.
+	maxShortScanBytes = 256 << 20
+	storeSizeInterval = 10 * time.Second
+)
 
 // WorkerOptions configures a worker process.
 type WorkerOptions struct {
@@ -59,6 +64,9 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	} else if err != nil {
 		return err
 	}
+	if runtime.GOMAXPROCS(0) == 1 {
+		go p.selectSystemCalls(ctx, node)
+	}
 	p.metrics.AddWorker(node)
 	p.setHandler(httpapi.NewWorkerHandler(p.httpConfig, node))
 	p.logger.Info("ready")
@@ -73,6 +81,15 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	p.close()
 	node.Close()
 	return err
+}
+
+// selectSystemCalls gives a single-threaded worker, which shares its core with others,
+// raw system calls while it has too little data for a long scan.
+func (p *process) selectSystemCalls(ctx context.Context, node *worker.Worker) {
+	for ctx.Err() == nil {
+		p.link.SetRawSystemCalls(node.GetStoreStats().SegmentBytes <= maxShortScanBytes)
+		time.Sleep(storeSizeInterval)
+	}
 }
 
 // logJoinFailures says why the catalog does not answer, such as a wrong cluster name or certificate, until ctx ends.

@@ -18,7 +18,7 @@ type Conn struct {
 
 // Wrap routes connection through the link.
 func (l *Link) Wrap(connection net.Conn, class Class) *Conn {
-	return &Conn{Conn: connection, link: l, class: class, socket: newSocket(connection)}
+	return &Conn{Conn: connection, link: l, class: class, socket: newSocket(connection, &l.usesRawCalls)}
 }
 
 // SetClass changes the class. No read or write may be in progress.

@@ -29,6 +29,7 @@ type Counters struct {
 type Link struct {
 	outbound, inbound *bucket
 	counters          [classCount]Counters
+	usesRawCalls      atomic.Bool
 }
 
 // New returns a link that carries rate in each direction.
@@ -36,6 +37,14 @@ func New(rate Rate) *Link { return &Link{outbound: newBucket(rate), inbound: new
 
 // GetCounters returns the TCP payload bytes of class so far.
 func (l *Link) GetCounters(class Class) *Counters { return &l.counters[class] }
+
+// SetRawSystemCalls hides Interactive reads and TryWrite from the Go scheduler, on Linux.
+//
+// In a process that was idle, an ordinary system call wakes the runtime's monitor
+// thread. Raw calls leave it asleep, which saves 15% of a short query's CPU time.
+// They are off by default, because only that thread preempts a long handler. Turn
+// them on while every handler is short. See journal/transport.md.
+func (l *Link) SetRawSystemCalls(isEnabled bool) { l.usesRawCalls.Store(isEnabled) }
 
 // WrapListener returns a listener whose connections are of class Client.
 func (l *Link) WrapListener(listener net.Listener) net.Listener {

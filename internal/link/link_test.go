@@ -3,7 +3,6 @@ package link
 import (
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -79,8 +78,7 @@ func TestInteractiveTransferOvertakesBulkTransfers(t *testing.T) {
 }
 
 func TestTryWriteStopsAtFullSocketBuffer(t *testing.T) {
-	for _, threadCount := range []int{1, 2} {
-		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(threadCount))
+	for _, isRaw := range []bool{false, true} {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
@@ -91,6 +89,7 @@ func TestTryWriteStopsAtFullSocketBuffer(t *testing.T) {
 		defer far.Close()
 
 		link := New(0)
+		link.SetRawSystemCalls(isRaw)
 		sender, acceptedBytes := link.Wrap(near, Interactive), int64(0)
 		for byteCount := 1; byteCount > 0; acceptedBytes += int64(byteCount) {
 			byteCount = sender.TryWrite(make([]byte, 1<<20))

@@ -4,7 +4,7 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 )
@@ -17,7 +17,7 @@ type socket struct {
 
 // operation holds the arguments and results of a system call, so that making one allocates nothing.
 type operation struct {
-	isRaw     bool
+	isRaw     *atomic.Bool
 	buffer    []byte
 	byteCount int
 	errno     syscall.Errno
@@ -26,15 +26,9 @@ type operation struct {
 }
 
 // invoke makes the system call trap, which never blocks.
-//
-// In a process that was idle, an ordinary system call wakes the runtime's
-// monitor thread, which multiplies the context switches of a short request (see
-// journal/transport.md). A single-threaded node shares its core with many
-// others, so it makes raw calls. The cost is that a long handler is not
-// preempted before the process's next timer or ordinary system call.
 func (o *operation) invoke(trap, descriptor uintptr) {
 	var byteCount uintptr
-	if o.isRaw {
+	if o.isRaw.Load() {
 		byteCount, _, o.errno = syscall.RawSyscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(o.buffer))), uintptr(len(o.buffer)))
 	} else {
 		byteCount, _, o.errno = syscall.Syscall(trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(o.buffer))), uintptr(len(o.buffer)))
@@ -42,7 +36,7 @@ func (o *operation) invoke(trap, descriptor uintptr) {
 	o.byteCount = max(0, int(byteCount))
 }
 
-func newSocket(connection net.Conn) *socket {
+func newSocket(connection net.Conn, isRaw *atomic.Bool) *socket {
 	tcpConnection, ok := connection.(*net.TCPConn)
 	if !ok {
 		return nil
@@ -51,7 +45,6 @@ func newSocket(connection net.Conn) *socket {
 	if err != nil {
 		return nil
 	}
-	isRaw := runtime.GOMAXPROCS(0) == 1
 	s := &socket{raw: raw, reader: operation{isRaw: isRaw}, writer: operation{isRaw: isRaw}}
 	s.reader.attempt = func(descriptor uintptr) bool {
 		for s.reader.invoke(syscall.SYS_READ, descriptor); s.reader.errno == syscall.EINTR; {

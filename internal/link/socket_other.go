@@ -2,7 +2,10 @@
 
 package link
 
-import "net"
+import (
+	"net"
+	"sync/atomic"
+)
 
 // socket exists only on Linux. Elsewhere every transfer uses net.Conn.
 type socket struct {
@@ -10,4 +13,4 @@ type socket struct {
 	tryWrite func(data []byte) int
 }
 
-func newSocket(net.Conn) *socket { return nil }
+func newSocket(net.Conn, *atomic.Bool) *socket { return nil }

@@ -53,6 +53,7 @@ func callChildren(ctx context.Context, transport *Transport, addresses []string,
 func runTreeNode(children []string) {
 	mux := new(rpc.Mux)
 	transport := New(Config{Cluster: testCluster, Mux: mux})
+	transport.config.Link.SetRawSystemCalls(true)
 	mux.Handle(treeMethod, func(ctx context.Context, request []byte) ([]byte, error) {
 		return make([]byte, treeReplyBytes), callChildren(ctx, transport, children, request)
 	})
