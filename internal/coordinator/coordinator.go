@@ -18,8 +18,7 @@ type Config struct {
 	// Catalog.Consensus also holds what the parts share: Transport and Logger.
 	Catalog service.Config
 	// Mux receives the coordinator's handlers.
-	Mux  *rpc.Mux
-	Seed uint64
+	Mux *rpc.Mux
 	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
 	OnQuery func(result *Result, err error)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -57,7 +56,7 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
 			FS: vfs.OS, Directory: options.DataDirectory, State: kv.BoltFile(filepath.Join(options.DataDirectory, "state.db")),
 		}},
-		Mux: &p.mux, Seed: rand.Uint64(), OnQuery: p.metrics.NewQueryObserver(),
+		Mux: &p.mux, OnQuery: p.metrics.NewQueryObserver(),
 	})
 	if err != nil {
 		return err

@@ -55,7 +55,7 @@ type queryReply struct {
 
 func (c *cluster) startCoordinator(_ context.Context, p *process) (any, func(), error) {
 	node, err := coordinator.Start(coordinator.Config{
-		Mux: p.mux, Seed: p.seed,
+		Mux: p.mux,
 		Catalog: service.Config{
 			RepairDelay: time.Second,
 			Consensus: consensus.Config{
