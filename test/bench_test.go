@@ -95,3 +95,11 @@ func TestBenchLoadsAnExistingClusterAndDetectsWrongAnswers(t *testing.T) {
 	require.Error(t, err)
 	require.Contains(t, stderr, "1 wrong answers and 0 errors")
 }
+
+func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {
+	t.Parallel()
+	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB.
+	report := runBench(t, "--workload uniform --keys 200000000 --workers 2 --records 4000000 --coordinators 1 --worker-threads 1"+
+		" --skip-compaction-wait=false --queries mode --count 1")
+	require.Less(t, report.Sets[0].PeakMemoryGrowthBytes, int64(96<<20))
+}

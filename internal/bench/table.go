@@ -44,8 +44,15 @@ func newTableWriter(output io.Writer) *tabwriter.Writer {
 
 func (r *Report) writeCluster(output io.Writer) {
 	spec, cluster := &r.Spec, &r.Cluster
-	fmt.Fprintf(output, "data: %d records in %d shards; %d %s keys, Zipf exponent %g, %s routing; %s values; seed %d\n",
+	fmt.Fprintf(output, "data: %d records in %d shards; %d %s keys, Zipf exponent %g, %s routing; %s values; seed %d",
 		cluster.RecordCount, spec.ShardCount, spec.KeyCount, spec.KeyType, spec.Exponent, spec.Routing, spec.Values, spec.Seed)
+	if spec.HotShardShare > 0 {
+		fmt.Fprintf(output, "; %.0f%% in one shard", 100*spec.HotShardShare)
+	}
+	if spec.HotKeyShare > 0 {
+		fmt.Fprintf(output, "; %.0f%% on one key", 100*spec.HotKeyShare)
+	}
+	fmt.Fprintln(output)
 	if cluster.StartSeconds == 0 {
 		fmt.Fprintf(output, "cluster: %d workers, %d coordinators\n", cluster.WorkerCount, cluster.CoordinatorCount)
 		return
