@@ -61,3 +61,6 @@ connection: 128 ms behind 64 of them, by calculation. Instead each class of conn
 
 `BenchmarkLimitedLink`, with 32 bulk senders saturating a 100 Mbit/s node, on a machine with a load average of 100: small calls took 0.5, 1.5 and 1.8 ms on average, and the link carried
 94.9, 94.6 and 92.0 Mbit/s. A process that is descheduled for longer than the burst loses that time, where a real interface would go on draining its queue. The limit errs on the slow side.
+
+Against `tc`: a 25 MB upload to a worker, whose ideal time at 100 Mbit/s is 2.000 s, took 2.010, 2.012 and 2.016 s through the built-in limit. Through `tbf` at the same rate and burst,
+with an MTU of 1,500, it took 2.136, 2.150 and 2.137 s. `tbf` also counts headers and, on loopback, the acknowledgements, so the built-in limit is 6% more generous than that link.
