@@ -15,8 +15,8 @@ type Bucket struct {
 	Phase  int64 `cbor:"2,keyasint,omitempty"`
 	// Months is the length of a bucket in months, a divisor of 12.
 	Months int `cbor:"3,keyasint,omitempty"`
-	// Zone names the zone whose local time is truncated; empty is UTC.
-	Zone string `cbor:"4,keyasint,omitempty"`
+	// Zone is the zone whose local time is truncated.
+	Zone ZoneReference `cbor:"4,keyasint,omitzero"`
 }
 
 // NewBin returns the Bucket of date_bin(stride, ..., origin), for a positive stride.
@@ -51,9 +51,7 @@ func NewTruncation(unit string, zone Zone) (Bucket, error) {
 	default:
 		return Bucket{}, errcode.New(errcode.Unsupported, "date_trunc unit %q is not supported", unit)
 	}
-	if zone.location != nil {
-		bucket.Zone = zone.String()
-	}
+	bucket.Zone = zone.GetReference()
 	return bucket, nil
 }
 
@@ -69,7 +67,7 @@ func NewBucketer(bucket Bucket) (Bucketer, error) {
 		return Bucketer{}, errcode.New(errcode.InvalidInput,
 			"bucket has stride %d and months %d: expected exactly one to be positive", bucket.Stride, bucket.Months)
 	}
-	zone, err := LoadZone(bucket.Zone)
+	zone, err := bucket.Zone.LoadZone()
 	return Bucketer{bucket: bucket, zone: zone}, err
 }
 

@@ -5,13 +5,9 @@
 package calendar
 
 import (
+	"cmp"
 	"sort"
-	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // A static binary must not depend on the host's zone files.
-
-	"github.com/shardstat/shardstat/internal/errcode"
 )
 
 // Durations in microseconds.
@@ -25,41 +21,12 @@ const (
 // Zone is a time zone of the IANA database. The zero Zone is UTC.
 type Zone struct {
 	location *time.Location
+	// checksum identifies the zone's rules.
+	checksum uint32
 }
 
-// loadedZones maps a canonical zone name to its Zone.
-var loadedZones sync.Map
-
-// LoadZone returns the zone with the given IANA name. The empty name is UTC.
-func LoadZone(name string) (Zone, error) {
-	if name == "" || strings.EqualFold(name, "UTC") {
-		return Zone{}, nil
-	}
-	if zone, found := loadedZones.Load(name); found {
-		return zone.(Zone), nil
-	}
-	if name != "Local" && name != "localtime" && !strings.ContainsAny(name, ".") && !strings.Contains(name, "//") {
-		for _, spelling := range []string{name, capitalizeWords(name), strings.ToUpper(name)} {
-			if location, err := time.LoadLocation(spelling); err == nil && spelling != "Local" {
-				loadedZones.Store(spelling, Zone{location})
-				return Zone{location}, nil
-			}
-		}
-	}
-	return Zone{}, errcode.New(errcode.InvalidInput,
-		"time zone %q not recognized: expected an IANA name such as UTC or America/New_York", name)
-}
-
-// capitalizeWords turns "america/new_york" into "America/New_York".
-func capitalizeWords(name string) string {
-	spelling := []byte(strings.ToLower(name))
-	for index, letter := range spelling {
-		if 'a' <= letter && letter <= 'z' && (index == 0 || strings.IndexByte("/_-", spelling[index-1]) >= 0) {
-			spelling[index] -= 'a' - 'A'
-		}
-	}
-	return string(spelling)
-}
+// GetLocation returns the zone for use with package time.
+func (z Zone) GetLocation() *time.Location { return cmp.Or(z.location, time.UTC) }
 
 // String returns the zone's name.
 func (z Zone) String() string { return z.location.String() }

@@ -1,7 +1,12 @@
 package calendar
 
 import (
+	"archive/zip"
+	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,4 +76,24 @@ func TestEveryInstantOfASpanHasItsBucket(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestBucketerRefusesOtherZoneRules(t *testing.T) {
+	bucket, err := NewTruncation("day", loadZone(t, "Europe/Paris"))
+	require.NoError(t, err)
+	bucket.Zone.Checksum++
+	_, err = NewBucketer(bucket)
+	require.Equal(t, errcode.Unsupported, errcode.Get(err))
+	require.ErrorContains(t, err, "Europe/Paris")
+}
+
+func TestLoadZoneIgnoresHostDatabase(t *testing.T) {
+	archive, err := zip.NewReader(strings.NewReader(database), int64(len(database)))
+	require.NoError(t, err)
+	otherRules, err := fs.ReadFile(archive, "Asia/Tokyo")
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "Iceland"), otherRules, 0o600))
+	t.Setenv("ZONEINFO", directory)
+	require.Zero(t, loadZone(t, "Iceland").GetOffset(parseInstant(t, "2021-01-01T00:00:00Z")))
 }

@@ -32,7 +32,7 @@ func applyOuter(outer *plan.Outer, rows []row) (_ []row, err error) {
 }
 
 func joinSeries(series *plan.Series, rows []row) ([]row, error) {
-	zone, err := calendar.LoadZone(series.Zone)
+	zone, err := series.Zone.LoadZone()
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/calendar"
 )
 
 // The values of Options.DateOrder and Options.EmptyRows.
@@ -66,10 +68,12 @@ func ParseOptions(parameters url.Values) (Options, error) {
 	if options.ConstantByColumn, err = parseAssignments("set", parameters["set"]); err != nil {
 		return Options{}, err
 	}
-	if zone := parameters.Get("time_zone"); zone != "" {
-		if options.TimeZone, err = time.LoadLocation(zone); err != nil {
-			return Options{}, newInputError("option time_zone is %q, expected an IANA zone name such as Europe/Berlin", zone)
+	if name := parameters.Get("time_zone"); name != "" {
+		zone, err := calendar.LoadZone(name)
+		if err != nil {
+			return Options{}, newInputError("option time_zone is %q, expected an IANA zone name such as Europe/Berlin", name)
 		}
+		options.TimeZone = zone.GetLocation()
 	}
 	return options, nil
 }

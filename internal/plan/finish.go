@@ -58,8 +58,8 @@ type Series struct {
 	_     struct{} `cbor:",toarray"`
 	Start int64
 	Step  calendar.Interval
-	// Zone names the zone in which days and months of Step are added.
-	Zone  string
+	// Zone is the zone in which days and months of Step are added.
+	Zone  calendar.ZoneReference
 	Count int
 	// JoinPosition is the subquery's column that must equal the timestamp.
 	JoinPosition int

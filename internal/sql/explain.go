@@ -87,8 +87,8 @@ func (d planDescriber) describeGroupKey(key plan.GroupKey) string {
 	default:
 		description += fmt.Sprintf(" in buckets of %g s", float64(bucket.Stride)/1e6)
 	}
-	if bucket.Zone != "" {
-		description += " in " + bucket.Zone
+	if bucket.Zone.Name != "" {
+		description += " in " + bucket.Zone.Name
 	}
 	return description
 }

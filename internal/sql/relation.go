@@ -135,7 +135,7 @@ func (b *binder) bindSeries(e *expression) (*plan.Series, error) {
 	if min(step.interval.Months, step.interval.Days, step.interval.Microseconds) < 0 || step.interval == (calendar.Interval{}) {
 		return nil, newUnsupportedError("the step %s of generate_series is not supported: expected a positive interval", e.operands[2])
 	}
-	series := &plan.Series{Start: start.time, Step: step.interval, Zone: b.Zone.String()}
+	series := &plan.Series{Start: start.time, Step: step.interval, Zone: b.Zone.GetReference()}
 	for instant := start.time; instant <= stop.time && !b.isDescribing; instant = b.Zone.Add(instant, step.interval) {
 		if series.Count++; series.Count > plan.MaxResultRows {
 			return nil, errcode.New(errcode.TooLarge, "%s produces more than %d rows", e, plan.MaxResultRows)
