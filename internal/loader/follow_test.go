@@ -180,3 +180,26 @@ func TestFollowStopsAtBadRecord(t *testing.T) {
 	path := writeFinishedFile(t, formatLog(0, 3)+"garbage\n")
 	require.ErrorContains(t, newFakeCluster().newLoader(Config{}).Follow(t.Context(), path), "line 4")
 }
+
+func TestFollowerKilledBeforeFirstCommitNamesTheRotatedFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
+		appendFile(t, path, formatLog(0, 10))
+		cluster.writesUntilKill = 1
+		require.ErrorIs(t, cluster.newLoader(Config{}).Follow(t.Context(), path), errKilled)
+		require.NoError(t, os.Rename(path, path+".1"))
+		appendFile(t, path, formatLog(10, 20))
+
+		var notices []string
+		restarted := cluster.newLoader(Config{Notify: func(message string) { notices = append(notices, message) }})
+		ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
+		defer cancel()
+		require.ErrorIs(t, restarted.Follow(ctx, path), context.DeadlineExceeded)
+		require.Len(t, notices, 1)
+		require.Contains(t, notices[0], path+".1: not loaded")
+
+		_, err := restarted.LoadFile(t.Context(), path+".1")
+		require.NoError(t, err)
+		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+	})
+}

@@ -93,14 +93,14 @@ func (f *follower) findHistory() {
 		}
 	}
 	f.history = map[string]bool{}
-	unloadedCount := 0
 	for _, file := range files {
-		if f.history[file.fingerprint] = isHistory(file, files); f.history[file.fingerprint] && !file.hasLoad {
-			unloadedCount++
-		}
+		f.history[file.fingerprint] = isHistory(file, files)
 	}
-	if unloadedCount > 0 {
-		f.notify("%s: %d older rotated files have not been loaded; name them as arguments to load them", f.path, unloadedCount)
+	// The catalog cannot tell a first start from a restart that follows no commit.
+	for _, file := range f.files {
+		if description := file.description; description != nil && f.history[description.fingerprint] && !description.hasLoad {
+			f.notify("%s: not loaded, because it was rotated before this follower's first commit; ingest it without --follow to load it", file.file.name)
+		}
 	}
 }
 
