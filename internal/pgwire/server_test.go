@@ -229,6 +229,23 @@ func TestCancelNeedsTheSessionKey(t *testing.T) {
 	require.Equal(t, "1", queryText(t, connection, "SELECT 1"))
 }
 
+func TestDisconnectCancelsTheStatement(t *testing.T) {
+	server := startServer(t, Config{})
+	hijacked, err := server.connect(t, "").PgConn().Hijack()
+	require.NoError(t, err)
+	hijacked.Frontend.Send(&pgproto3.Query{String: "SELECT count(*) FROM blocked"})
+	require.NoError(t, hijacked.Frontend.Flush())
+	<-server.executor.blocked
+	hijacked.Frontend.Send(&pgproto3.Terminate{})
+	require.NoError(t, hijacked.Frontend.Flush())
+	// Closing one direction leaves the reply readable.
+	require.NoError(t, hijacked.Conn.(*net.TCPConn).CloseWrite())
+	defer hijacked.Conn.Close()
+	message, err := hijacked.Frontend.Receive()
+	require.NoError(t, err)
+	require.Equal(t, "57014", message.(*pgproto3.ErrorResponse).Code)
+}
+
 func TestShutdownFinishesRunningStatements(t *testing.T) {
 	server := startServer(t, Config{})
 	idle := server.connect(t, "")

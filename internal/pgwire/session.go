@@ -18,6 +18,7 @@ import (
 type session struct {
 	server     *Server
 	connection net.Conn
+	reader     *clientReader
 	backend    *pgproto3.Backend
 	executor   Executor
 	types      *pgtype.Map
@@ -43,7 +44,8 @@ func newSession(server *Server, connection net.Conn) *session {
 }
 
 func (s *session) setConnection(connection net.Conn) {
-	s.connection, s.backend = connection, pgproto3.NewBackend(connection, connection)
+	s.connection, s.reader = connection, &clientReader{connection: connection}
+	s.backend = pgproto3.NewBackend(s.reader, connection)
 	s.backend.SetMaxBodyLen(maxPasswordBytes)
 }
 
@@ -62,6 +64,10 @@ func (s *session) run(ctx context.Context) error {
 	if s.server.draining.Err() != nil { // Clearing the deadline may have undone that of Shutdown.
 		return errShutdown
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.reader.chunks = make(chan []byte, readAheadChunks)
+	s.server.goroutines.Go(func() { s.reader.readAhead(ctx, cancel) })
 	for {
 		message, err := s.backend.Receive()
 		switch tooLong, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); {
