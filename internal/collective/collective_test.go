@@ -30,10 +30,11 @@ type listOperator struct {
 }
 
 func (o listOperator) RunTask(ctx context.Context, session *Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	_, err := Load(ctx, session, "scan", func() (struct{}, func(), error) {
+	_, unpin, err := Load(ctx, session, "scan", func() (struct{}, func(), error) {
 		o.worker.openScanCount.Add(1)
 		return struct{}{}, func() { o.worker.openScanCount.Add(-1) }, nil
 	})
+	defer unpin()
 	var partial []byte
 	var recordCount uint64
 	for _, batches := range ranges {
@@ -226,4 +227,20 @@ func TestSessionsEndWithNextQueryOrTimeout(t *testing.T) {
 		time.Sleep(3 * sessionIdleTimeout)
 		require.Zero(t, c.workers[2].openScanCount.Load())
 	})
+}
+
+func TestSessionEvictsOnlyUnpinnedValues(t *testing.T) {
+	session, openKeys := new(Session), map[int]bool{}
+	for key := range 1000 {
+		_, unpin, err := Load(t.Context(), session, fmt.Sprint(key), func() (int, func(), error) {
+			openKeys[key] = true
+			return key, func() { delete(openKeys, key) }, nil
+		})
+		require.NoError(t, err)
+		if key > 0 {
+			unpin()
+		}
+	}
+	require.Len(t, openKeys, maxCacheEntries)
+	require.True(t, openKeys[0] && openKeys[999])
 }

@@ -132,7 +132,7 @@ func (p *parent) serveRelay(ctx context.Context, request *request, operator Exch
 		return result, fmt.Errorf("relay request for piece %d of %d", request.index, request.pieceCount)
 	}
 	key := fmt.Sprint("relay", request.pieceCount, getCoverage(request.tasks, 0), xxh3.Hash128(request.operation))
-	row, err := Load(ctx, p.session, key, func() (*relayResult, func(), error) {
+	row, unpin, err := Load(ctx, p.session, key, func() (*relayResult, func(), error) {
 		gathered, err := p.gather(ctx, p.planLeaves(request.tasks))
 		result.stats = gathered.stats
 		if err != nil {
@@ -141,6 +141,7 @@ func (p *parent) serveRelay(ctx context.Context, request *request, operator Exch
 		pieces, err := operator.Split(gathered.partials, request.pieceCount)
 		return &relayResult{coverage: gathered.coverage, pieces: pieces}, nil, err
 	})
+	defer unpin()
 	if err != nil {
 		return result, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -284,5 +285,51 @@ func TestQueriesBeyondTheQueueAreRefused(t *testing.T) {
 			counts[<-codes]++
 		}
 		require.Equal(t, map[errcode.Code]int{"": admittedCount, errcode.Overloaded: 5}, counts)
+	})
+}
+
+func TestExtentWithoutReplicasIsNamedAfterTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 3, keyhash.Hasher{})
+		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		c.manifest.Extents[1].Replicas = nil
+		_, err := c.run(modeQuery)
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+		require.ErrorContains(t, err, "[shard1]")
+	})
+}
+
+func TestTopSumsOfFewerGroupsThanTheLimitNeedNoSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 4, keyhash.Hasher{})
+		for worker := range 4 {
+			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(20_000, 30)}, 1)
+		}
+		stats := c.requireExact(&plan.Query{
+			GroupBy:    []plan.GroupKey{{Column: getColumn(1)}},
+			Aggregates: []plan.Aggregate{{Function: plan.Sum, Column: getColumn(1)}}, TopK: &plan.TopK{K: 100},
+		}).Stats
+		require.LessOrEqual(t, stats.RoundCount, 3, "%+v", stats.Rounds)
+	})
+}
+
+func TestPercentileOfLongTextsSamplesFewerOfThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rowCount, textBytes = 600, 32 << 10
+		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+		column := getColumn(slices.IndexFunc(segmenttest.Columns, func(column schema.Column) bool { return column.Type == value.Text }))
+		for worker := range 2 {
+			vector := batch.Vector{Column: column.ID, Type: value.Text}
+			for range rowCount {
+				vector.AppendText(fmt.Appendf(nil, "%0*d", textBytes, c.random.Int()))
+			}
+			c.addExtent(worker, []*batch.Batch{{RowCount: rowCount, Vectors: []batch.Vector{vector}}}, 1)
+			c.manifest.Extents[worker].RawBytes = rowCount * textBytes
+		}
+		median := plan.Aggregate{Function: plan.Percentile, Column: column, Fraction: plan.Fraction{Numerator: 50, Denominator: 100}}
+		for _, round := range c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{median}}).Stats.Rounds {
+			require.Less(t, round.Bytes, uint64(rowCount*textBytes/2))
+		}
 	})
 }

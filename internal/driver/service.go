@@ -82,6 +82,9 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	root := s.node.StartQuery(directory, request.Avoided, deadline)
 	defer root.Close()
 	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectExtents(request.Query.Window)}
+	if lost := listLostExtents(e.extents); len(lost) > 0 {
+		return &Reply{Missing: lost}, nil
+	}
 	e.whole = newDataset(listParts(e.extents))
 	groupRows, err := e.computeGroupRows(ctx)
 	reply := &e.mu.reply

@@ -197,6 +197,17 @@ func (v *view) selectExtents(window *plan.Window) []*extentView {
 	return selected
 }
 
+// listLostExtents returns the IDs of the extents that have no replica.
+func listLostExtents(extents []*extentView) []snapshot.ExtentID {
+	var lost []snapshot.ExtentID
+	for _, extent := range extents {
+		if len(extent.replicas) == 0 {
+			lost = append(lost, extent.id)
+		}
+	}
+	return lost
+}
+
 func listParts(extents []*extentView) []collective.Part {
 	parts := make([]collective.Part, len(extents))
 	for index, extent := range extents {

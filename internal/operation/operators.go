@@ -56,9 +56,10 @@ type topKOperator struct {
 }
 
 func (o *topKOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	totals, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
+	totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
 		return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
 	})
+	defer unpin()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -72,9 +73,10 @@ type rankOperator struct {
 }
 
 func (o *rankOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	values, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
+	values, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
 		return scan.NewValues(ctx, input, scope.Column)
 	})
+	defer unpin()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -96,7 +98,7 @@ type cachedScan[S any] struct {
 // loadScan returns the session's scan of ranges, and starts it if this is its first round on the node.
 func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *collective.Session, ranges []snapshot.BatchRange,
 	start func(scan.Input, *Scope) (S, error),
-) (cachedScan[S], error) {
+) (_ cachedScan[S], unpin func(), _ error) {
 	key := wire.Writer{Buffer: make([]byte, 0, 128)}
 	key.PutUint(s.kind)
 	key.PutBytes(s.encodedScope)

@@ -47,6 +47,8 @@ type Query struct {
 	// TaskCount is the number of tasks, at least 1.
 	TaskCount int
 	Seed      uint64
+	// KeyBytes estimates the size of a value.
+	KeyBytes float64
 	// Bisection selects the baseline with one pivot a round, which takes up to 65
 	// rounds and does not apply to text; see journal/percentiles.md.
 	Bisection bool
@@ -58,6 +60,9 @@ const (
 	// defaultSampleCount is the size of a round's sample over all tasks, if there are few tasks.
 	defaultSampleCount = 4096
 	minSamplesPerTask  = 16
+	// maxSampleBytes reduces the sample of very long texts, down to minSampleCount or one value per task.
+	maxSampleBytes = 4 << 20
+	minSampleCount = 64
 	// fetchFactor is the multiple of the sample size below which a bracket is fetched whole.
 	fetchFactor = 2
 	// After sampledRounds rounds, evenPivotCount more pivots remove 6 bits of an
@@ -72,6 +77,7 @@ func Search(ctx context.Context, cluster Cluster, query Query) ([]value.Value, e
 	s := &search{Query: query, cluster: cluster}
 	if s.sampleCount == 0 {
 		s.sampleCount = max(defaultSampleCount, minSamplesPerTask*s.TaskCount)
+		s.sampleCount = min(s.sampleCount, max(int(maxSampleBytes/max(s.KeyBytes, 1)), minSampleCount, s.TaskCount))
 	}
 	s.Bisection = s.Bisection && !s.IsText
 	targets, err := s.start(ctx)

@@ -16,7 +16,7 @@ const maxOrderedRounds = 6
 // pageSize keys, until visit accepts or no key is left. It reports whether it got that far.
 func (s *search) scanInKeyOrder(ctx context.Context, method string, request Request, pageSize int, visit func([]keyEntry) (bool, error)) (bool, error) {
 	request.Kind, request.Range = FirstKeys, keyhash.All
-	maxPageSize := max(s.limits.candidateLimit/16, s.K)
+	maxPageSize := max(min(s.limits.candidateLimit/16, int(s.limits.nodeMemoryBytes/s.KeyBytes)), s.K)
 	for range maxOrderedRounds {
 		request.MergeLimit = min(pageSize, maxPageSize)
 		pageBytes := float64(request.MergeLimit) * (s.KeyBytes + totalBytes)
