@@ -26,7 +26,7 @@ const (
 	<users_config>users.xml</users_config><default_profile>default</default_profile>
 	<remote_servers><workers>%[3]s</workers></remote_servers>
 </yandex>`
-	// The default connection timeout of 50 ms expires behind a full link.
+	// The default connection timeout of 50 ms can expire behind a full link.
 	clickHouseUsers = `<yandex>
 	<profiles><default><connect_timeout_with_failover_ms>60000</connect_timeout_with_failover_ms></default></profiles>
 	<users><default><password/><networks><ip>10.0.0.0/8</ip></networks><profile>default</profile><quota>default</quota></default></users>
