@@ -34,7 +34,7 @@ type WorkerOptions struct {
 // ballastBytes is allocated and never touched, so it takes no memory but counts
 // toward the collector's goal. Segments are mapped, which leaves a live heap of
 // about 2 MB; without ballast, a query would trigger a collection every 2 MB.
-const ballastBytes = 10 << 20
+const ballastBytes = 8 << 20
 
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
 func RunWorker(ctx context.Context, options *WorkerOptions) error {

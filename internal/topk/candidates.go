@@ -113,28 +113,29 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 		return false, nil
 	}
 	// Many loose candidates are worth a round that sends no key.
-	loose := slices.DeleteFunc(s.listLikelySurvivors(), func(c candidate) bool { return c.estimate == c.upperBound })
+	loose := slices.DeleteFunc(s.listSurvivors(s.getLikelyBound()), func(c candidate) bool { return c.estimate == c.upperBound })
 	if float64(len(loose)-2*s.K)*s.KeyBytes > s.limits.tightenBytes {
 		if err := s.tighten(ctx, loose); err != nil {
 			return false, err
 		}
 	}
-	if err := s.verify(ctx, s.listLikelySurvivors()); err != nil {
-		return false, err
+	// Colliding keys and negative sums inflate estimates, so each repetition verifies many more candidates.
+	const batchGrowth = 128
+	for batchSize := 1; s.canPruneUnlisted(s.estimateBound()) && !s.isProven(); batchSize *= batchGrowth {
+		survivors := s.listSurvivors(s.getProvenBound())
+		minUpperBound := min(s.getLikelyBound(), findKthLargest(listUpperBounds(survivors), batchSize))
+		if err := s.verify(ctx, s.listSurvivors(max(minUpperBound, s.getProvenBound()))); err != nil {
+			return false, err
+		}
+		s.thresholdBound = 0
 	}
-	s.thresholdBound = 0
-	if !s.canPruneUnlisted(s.getProvenBound()) {
-		return false, nil
-	}
-	// There are survivors only if the estimate was too high.
-	err := s.verify(ctx, s.listSurvivors(s.getProvenBound()))
-	return s.isProven(), err
+	return s.isProven(), nil
 }
 
-// listLikelySurvivors allows for an estimate that colliding keys have raised a little.
-func (s *search) listLikelySurvivors() []candidate {
+// getLikelyBound allows for an estimate that colliding keys have raised a little.
+func (s *search) getLikelyBound() uint64 {
 	estimate := s.estimateBound()
-	return s.listSurvivors(max(estimate-estimate/32, s.getProvenBound()))
+	return max(estimate-estimate/32, s.getProvenBound())
 }
 
 // tighten sets the estimates and upper bounds of loose to their buckets' sums over all tasks.
