@@ -1,0 +1,85 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shardstat/shardstat/test/history/nemesis"
+	"github.com/shardstat/shardstat/test/history/recorder"
+)
+
+// isolatedVariable is set in the environment of the child that runs in new namespaces.
+const isolatedVariable = "HISTORYCHECK_ISOLATED"
+
+func runLocal(ctx context.Context, arguments []string) error {
+	flags := flag.NewFlagSet("local", flag.ExitOnError)
+	config := addRecorderFlags(flags)
+	stallLimit := addStallLimitFlag(flags)
+	clusterConfig := nemesis.Config{IsIsolated: os.Getenv(isolatedVariable) != ""}
+	flags.IntVar(&clusterConfig.CoordinatorCount, "coordinators", 3, "number of coordinators, at least 3")
+	flags.IntVar(&clusterConfig.WorkerCount, "workers", 5, "number of workers, at least 4")
+	faultCount := flags.Int("fault-count", 12, "number of faults that the seed chooses")
+	faultNames := flags.String("faults", "", "comma-separated faults to inject instead, from: "+strings.Join(nemesis.ListFaultNames(), " "))
+	holdTime := flags.Duration("hold-time", 5*time.Second, "how long each fault lasts")
+	_ = flags.Parse(arguments) // It exits on an error.
+	if clusterConfig.CoordinatorCount < 3 || clusterConfig.WorkerCount < 4 {
+		return fmt.Errorf("-coordinators is %d and -workers is %d, expected at least 3 and 4", clusterConfig.CoordinatorCount, clusterConfig.WorkerCount)
+	}
+	if clusterConfig.IsIsolated {
+		if err := exec.Command("ip", "link", "set", "lo", "up").Run(); err != nil {
+			return fmt.Errorf("ip link set lo up: %w", err)
+		}
+	} else if canIsolate(ctx) {
+		child := newIsolatedCommand(ctx, "/proc/self/exe", os.Args[1:]...)
+		child.Stdout, child.Stderr = os.Stdout, os.Stderr
+		return child.Run()
+	}
+
+	if err := os.Mkdir(config.Directory, 0o755); err != nil {
+		return err
+	}
+	clusterConfig.Binary, clusterConfig.Directory = config.Binary, config.Directory
+	cluster, err := nemesis.NewCluster(ctx, clusterConfig)
+	if err != nil {
+		return err
+	}
+	config.Coordinators, config.Workers = cluster.ListURLs()
+	clients := recorder.New(*config)
+	injector := nemesis.New(cluster, clients, config.Seed)
+	names := strings.Split(*faultNames, ",")
+	if *faultNames == "" {
+		names = injector.ChooseFaults(*faultCount)
+	}
+	err = cluster.Start(func(err error) { clients.RecordCondition("no node exits by itself", clients.GetTime(), err) })
+	if err == nil && clients.WaitUntilHealthy(ctx) {
+		var faultErr error
+		err = clients.Run(ctx, func() { faultErr = injector.Run(ctx, names, *holdTime) })
+		err = errors.Join(err, faultErr, injector.ReadWithoutEachWorker(ctx))
+		injector.QueryWithOneWorker(ctx)
+	}
+	cluster.Stop()
+	return errors.Join(err, saveAndCheck(clients.GetHistory(), config.Directory, *stallLimit))
+}
+
+// canIsolate reports whether this process may create namespaces, and has the programs that configure them.
+func canIsolate(ctx context.Context) bool {
+	return newIsolatedCommand(ctx, "sh", "-c", "ip link set lo up && nft add table inet probe").Run() == nil
+}
+
+// newIsolatedCommand returns a command with its own network and mounts, so that its packet filter affects nothing else.
+func newIsolatedCommand(ctx context.Context, name string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, name, arguments...)
+	command.Env = append(os.Environ(), isolatedVariable+"=1")
+	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGTERM}
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	return command
+}

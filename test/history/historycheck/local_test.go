@@ -1,0 +1,32 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// TestShortFaultSuite runs one fault of each family. It does not limit write
+// stalls, which depend on the tests that share the machine; soak.sh does.
+func TestShortFaultSuite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts a cluster and takes about a minute")
+	}
+	directory := t.TempDir()
+	build := exec.CommandContext(t.Context(), "go", "build", "-o", directory+string(os.PathSeparator), ".", "../../../cmd/shardstat")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	run := exec.CommandContext(t.Context(), filepath.Join(directory, "historycheck"), "local",
+		"-binary", filepath.Join(directory, "shardstat"), "-directory", filepath.Join(directory, "run"),
+		"-workers", "4", "-bulk-batches", "8", "-think-time", "80ms", "-hold-time", "1500ms", "-stall-limit", "0",
+		"-faults", "kill-leader,pause-worker,drop-from-leader,corrupt-worker,fill-worker,rollback-worker,wipe-leader,kill-all-and-lose-disks")
+	output, err := run.CombinedOutput()
+	t.Logf("%s", output)
+	if err != nil {
+		t.Fatal(err)
+	}
+}

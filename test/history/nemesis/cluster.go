@@ -1,0 +1,180 @@
+//go:build linux
+
+// Package nemesis runs a cluster of real processes on loopback, and injects faults into it.
+package nemesis
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/shardstat/shardstat/test/history/recorder"
+)
+
+const (
+	startTimeout = time.Minute
+	// repairDelay is shorter than the default, so that repairs overlap the faults.
+	repairDelay = "2s"
+	// firstGroupID is the group ID of the first node. The packet filter tells nodes apart by it.
+	firstGroupID = 61000
+)
+
+// Config describes a new cluster.
+type Config struct {
+	Binary, Directory             string
+	CoordinatorCount, WorkerCount int
+	// IsIsolated says that this process is root in its own network and mount
+	// namespaces, which partitions and full disks need.
+	IsIsolated bool
+}
+
+// node is an entry of cluster.json with its current process.
+type node struct {
+	ID, HTTP, RPC string
+	DataDirectory string `json:"data_dir"`
+	Argv          []string
+
+	groupID   int
+	isOnTmpfs bool
+	// process is nil while the node is stopped.
+	process *process
+}
+
+type process struct {
+	*os.Process
+	isKilled atomic.Bool
+	exited   chan struct{}
+}
+
+// Cluster owns the processes of all nodes. One goroutine at a time uses it.
+type Cluster struct {
+	config                Config
+	coordinators, workers []*node
+	// reportCrash is called when a node exits without having been killed.
+	reportCrash func(error)
+}
+
+// NewCluster creates the cluster with `cluster up` and stops it again, so that
+// Start can run each node's argv as a child of this process.
+func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
+	dataDirectory := filepath.Join(config.Directory, "cluster")
+	launcher := exec.Command(config.Binary, "cluster", "up", "--free-ports", "--data-dir", dataDirectory,
+		"--workers", fmt.Sprint(config.WorkerCount), "--coordinators", fmt.Sprint(config.CoordinatorCount), "--worker-threads", "2")
+	if err := launcher.Start(); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	content, err := os.ReadFile(filepath.Join(dataDirectory, "cluster.json"))
+	for err != nil && recorder.Sleep(ctx, 50*time.Millisecond) {
+		content, err = os.ReadFile(filepath.Join(dataDirectory, "cluster.json"))
+	}
+	if err := errors.Join(err, launcher.Process.Signal(syscall.SIGTERM), launcher.Wait()); err != nil {
+		return nil, fmt.Errorf("cluster up in %s: %w", dataDirectory, err)
+	}
+	var description struct{ Coordinators, Workers []*node }
+	if err := json.Unmarshal(content, &description); err != nil {
+		return nil, fmt.Errorf("cluster.json: %w", err)
+	}
+	cluster := &Cluster{config: config, coordinators: description.Coordinators, workers: description.Workers}
+	for index, node := range cluster.listNodes() {
+		node.groupID = firstGroupID + index
+	}
+	for _, node := range cluster.coordinators {
+		node.Argv = append(node.Argv, "--repair-delay", repairDelay)
+	}
+	if config.IsIsolated {
+		err = errors.Join(cluster.installPacketFilter(), cluster.coordinators[0].moveToTmpfs(), cluster.workers[0].moveToTmpfs())
+	}
+	return cluster, err
+}
+
+// ListURLs returns the base URLs of the HTTP API.
+func (c *Cluster) ListURLs() (coordinators, workers []string) {
+	return listURLs(c.coordinators), listURLs(c.workers)
+}
+
+func listURLs(nodes []*node) (urls []string) {
+	for _, node := range nodes {
+		urls = append(urls, node.HTTP)
+	}
+	return urls
+}
+
+func (c *Cluster) listNodes() []*node { return slices.Concat(c.coordinators, c.workers) }
+
+// Start starts all nodes. From then on, reportCrash is called for each that exits by itself.
+func (c *Cluster) Start(reportCrash func(error)) error {
+	c.reportCrash = reportCrash
+	return c.startStoppedNodes()
+}
+
+// Stop kills all nodes.
+func (c *Cluster) Stop() { killNodes(c.listNodes()...) }
+
+// startStoppedNodes starts the nodes that were killed or have crashed, and resumes those that are paused.
+func (c *Cluster) startStoppedNodes() (err error) {
+	for _, node := range c.listNodes() {
+		if node.process == nil || node.process.Signal(syscall.SIGCONT) != nil {
+			err = errors.Join(err, c.startNode(node))
+		}
+	}
+	return err
+}
+
+func (c *Cluster) startNode(node *node) error {
+	log, err := os.OpenFile(filepath.Join(c.config.Directory, node.ID+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(node.Argv[0], node.Argv[1:]...)
+	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if c.config.IsIsolated {
+		command.SysProcAttr.Credential = &syscall.Credential{Gid: uint32(node.groupID)}
+	}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	started := &process{Process: command.Process, exited: make(chan struct{})}
+	node.process = started
+	go func() {
+		defer close(started.exited)
+		if err := command.Wait(); !started.isKilled.Load() {
+			c.reportCrash(errors.Join(fmt.Errorf("%s exited; see %s", node.ID, log.Name()), err))
+		}
+	}()
+	return nil
+}
+
+// sendSignal ignores a node that has exited, because reportCrash has reported that.
+func (n *node) sendSignal(signal syscall.Signal) {
+	if n.process != nil {
+		_ = n.process.Signal(signal)
+	}
+}
+
+// killNodes sends SIGKILL to all nodes before it waits for any.
+func killNodes(nodes ...*node) {
+	for _, node := range nodes {
+		if node.process != nil {
+			node.process.isKilled.Store(true)
+			node.sendSignal(syscall.SIGKILL)
+		}
+	}
+	for _, node := range nodes {
+		if node.process != nil {
+			<-node.process.exited
+			node.process = nil
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/test/history"
+)
+
+// followedFile is a growing, rotated log with its `ingest --follow` process. One goroutine at a time uses it.
+type followedFile struct {
+	path                     string
+	lineCount, rotationCount int
+	// stopLoader kills the current loader and waits for it.
+	stopLoader func()
+	// err is the first failure of the recorder's own file operations.
+	err error
+}
+
+// startFollowing waits until a first line is stored, because a loader leaves
+// out rotated files that are older than anything loaded before.
+func (r *Recorder) startFollowing(ctx context.Context) error {
+	r.followed = &followedFile{path: filepath.Join(r.config.Directory, "access.log"), stopLoader: func() {}}
+	if err := errors.Join(r.appendLine(context.Background()), r.restartLoader()); err != nil {
+		r.followed.stopLoader()
+		return err
+	}
+	r.waitUntilFollowed(ctx)
+	return nil
+}
+
+// runFileWriter appends lines, rotates the file, and kills and restarts the loader.
+func (r *Recorder) runFileWriter(ctx context.Context, random *rand.Rand) {
+	file := r.followed
+	for file.err == nil && r.sleepThinkTime(ctx, random, 1) {
+		switch random.IntN(150) {
+		case 0:
+			file.err = errors.Join(file.rotateFiles(), r.appendLine(ctx))
+		case 1:
+			file.err = r.restartLoader()
+		case 2:
+			file.stopLoader()
+			file.err = errors.Join(r.appendLine(ctx), file.rotateFiles(), r.appendLine(ctx), r.restartLoader())
+		default:
+			file.err = r.appendLine(ctx)
+		}
+	}
+}
+
+// appendLine writes one record in two parts, so that the loader can see an unterminated line.
+func (r *Recorder) appendLine(ctx context.Context) error {
+	batch := history.Batch{Table: history.Followed, Number: history.NewBatchNumber(0, r.followed.lineCount)}
+	r.followed.lineCount++
+	span := history.Span{Start: r.GetTime(), End: r.GetTime()}
+	appendEvent(r, &r.history.Writes, history.Write{Outcome: history.Outcome{Span: span}, Kind: history.FileWrite, Batch: batch})
+
+	line := formatCSV(r.config.Seed, batch)
+	if _, err := os.Stat(r.followed.path); errors.Is(err, os.ErrNotExist) {
+		line = csvHeader + line
+	}
+	file, err := openForAppend(r.followed.path)
+	if err != nil {
+		return err
+	}
+	const tailLength = len("-1\n")
+	_, headErr := file.WriteString(line[:len(line)-tailLength])
+	Sleep(ctx, r.config.ThinkTime/4)
+	_, tailErr := file.WriteString(line[len(line)-tailLength:])
+	return errors.Join(headErr, tailErr, file.Close())
+}
+
+func openForAppend(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+}
+
+// rotateFiles renames each file to the next number, as logrotate does.
+func (f *followedFile) rotateFiles() error {
+	for number := f.rotationCount; number > 0; number-- {
+		if err := os.Rename(fmt.Sprintf("%s.%d", f.path, number), fmt.Sprintf("%s.%d", f.path, number+1)); err != nil {
+			return err
+		}
+	}
+	f.rotationCount++
+	return os.Rename(f.path, f.path+".1")
+}
+
+func (r *Recorder) restartLoader() error {
+	r.followed.stopLoader()
+	log, err := openForAppend(filepath.Join(r.config.Directory, "loader.log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	command := exec.Command(r.config.Binary, "ingest", "--server", strings.Join(r.config.Coordinators, ","),
+		"--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
+	command.Stdout, command.Stderr = log, log
+	start := r.GetTime()
+	if err := command.Start(); err != nil {
+		return err
+	}
+	var isKilled atomic.Bool
+	exited := make(chan struct{})
+	go func() {
+		defer close(exited)
+		if err := command.Wait(); !isKilled.Load() {
+			r.RecordCondition("the loader keeps running", start, errors.Join(fmt.Errorf("it exited; see %s", log.Name()), err))
+		}
+	}()
+	r.followed.stopLoader = func() {
+		isKilled.Store(true)
+		_ = command.Process.Kill() // It fails only if the loader has exited.
+		<-exited
+	}
+	return nil
+}
+
+func (r *Recorder) waitUntilFollowed(ctx context.Context) {
+	expected := []history.BatchRun{{First: 0, Last: history.NewBatchNumber(0, r.followed.lineCount-1), RecordCount: 1}}
+	r.waitUntilContents(ctx, fmt.Sprintf("all %d followed lines are stored once", r.followed.lineCount), history.Followed,
+		func(runs []history.BatchRun) bool { return slices.Equal(runs, expected) })
+}

@@ -1,0 +1,150 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/shardstat/shardstat/test/history"
+)
+
+const (
+	// queryTimeout is the usual timeout_ms. The client waits responseGrace longer, to receive the error.
+	queryTimeout  = 2 * time.Second
+	responseGrace = time.Second
+)
+
+type queryRequest struct {
+	SQL       string `json:"sql"`
+	Snapshot  string `json:"snapshot,omitempty"`
+	TimeoutMS int64  `json:"timeout_ms,omitempty"`
+	NoCache   bool   `json:"no_cache,omitempty"`
+	Method    string `json:"method,omitempty"`
+}
+
+type queryResponse struct {
+	Rows     [][]*string
+	Snapshot string
+	Stats    history.ReadStats
+}
+
+// sendQuery runs and records one query, on a new snapshot if snapshot is "".
+func (r *Recorder) sendQuery(ctx context.Context, baseURL string, query history.Query, snapshot string, timeout time.Duration) history.Read {
+	ctx, cancel := context.WithTimeout(ctx, timeout+responseGrace)
+	defer cancel()
+	request := queryRequest{SQL: query.FormatSQL(), Snapshot: snapshot, TimeoutMS: timeout.Milliseconds(), NoCache: query.NoCache, Method: query.Method}
+	var response queryResponse
+	read := history.Read{Query: query, IsReplay: snapshot != "", Snapshot: snapshot}
+	read.Outcome = r.callJSON(ctx, http.MethodPost, baseURL, "/v1/query", request, &response)
+	if read.IsSuccess() {
+		if err := copyResponse(&read, response); err != nil {
+			read.Status, read.Message = statusMalformed, err.Error()
+		}
+	}
+	appendEvent(r, &r.history.Reads, read)
+	return read
+}
+
+func copyResponse(read *history.Read, response queryResponse) error {
+	if response.Snapshot == "" || read.IsReplay && response.Snapshot != read.Snapshot {
+		return fmt.Errorf("the response names snapshot %q, the request %q", response.Snapshot, read.Snapshot)
+	}
+	read.Snapshot, read.Stats = response.Snapshot, response.Stats
+	for _, values := range response.Rows {
+		row := make([]string, len(values))
+		for index, value := range values {
+			if row[index] = history.Null; value != nil {
+				row[index] = *value
+			}
+		}
+		if read.Query.Kind != history.ListBatches {
+			read.Rows = append(read.Rows, row)
+			continue
+		}
+		if len(row) != 2 {
+			return fmt.Errorf("row %q has %d values, expected 2", row, len(row))
+		}
+		number, numberErr := strconv.ParseInt(row[0], 10, 64)
+		recordCount, countErr := strconv.Atoi(row[1])
+		if numberErr != nil || countErr != nil {
+			return fmt.Errorf("row %q is not a batch number and a count", row)
+		}
+		read.Contents = history.AppendBatch(read.Contents, history.BatchNumber(number), recordCount)
+	}
+	return nil
+}
+
+func chooseQuery(random *rand.Rand, table history.Table) history.Query {
+	query := history.Query{Table: table, NoCache: random.IntN(2) == 0}
+	query.Kind = ChooseElement(random, history.Summary, history.Summary, history.Mode, history.Percentile, history.TopObjects, history.TopSums, history.TopAmounts)
+	switch query.Kind {
+	case history.Percentile:
+		query.Percent = ChooseElement(random, 0, 50, 55, 99)
+		query.Method = ChooseElement(random, "", "", "", "bisection")
+	case history.TopObjects, history.TopSums, history.TopAmounts:
+		query.Limit = ChooseElement(random, 1, 20)
+		query.Method = ChooseElement(random, "", "", "", "", "shuffle", "tput")
+	}
+	if random.IntN(3) == 0 {
+		query.Customer = 1 + random.Int32N(history.CustomerCount)
+	}
+	if random.IntN(3) == 0 {
+		query.WindowStart = history.PastTime + random.Int64N(2*history.TimeSpread)
+		query.WindowEnd = query.WindowStart + 1 + random.Int64N(history.TimeSpread)
+		switch table {
+		case history.Bulk: // One window keeps the number of distinct reference computations small.
+			query.WindowStart, query.WindowEnd = history.PastTime+100, history.PastTime+400
+		case history.Expiring:
+			query.WindowStart, query.WindowEnd = history.FutureTime, history.FutureTime+history.TimeSpread
+		}
+	}
+	return query
+}
+
+// newReader returns a client that queries new and old snapshots of table, and abandons some of its requests.
+func (r *Recorder) newReader(table history.Table) client {
+	listBatches := history.Query{Table: table, Kind: history.ListBatches}
+	return func(ctx context.Context, random *rand.Rand) {
+		var snapshots []string
+		sendQuery := func(ctx context.Context, query history.Query, snapshot string) history.Read {
+			return r.sendQuery(ctx, ChooseElement(random, r.config.Coordinators...), query, snapshot, queryTimeout)
+		}
+		for r.sleepThinkTime(ctx, random, 4) {
+			queryCtx, cancel := context.WithCancel(ctx)
+			if random.IntN(10) == 0 {
+				time.AfterFunc(time.Duration(random.Int64N(int64(10*time.Millisecond))), cancel)
+			}
+			if read := sendQuery(queryCtx, chooseQuery(random, table), ""); read.IsSuccess() {
+				snapshots = append(snapshots, read.Snapshot)
+				sendQuery(ctx, listBatches, read.Snapshot)
+			}
+			cancel()
+			if len(snapshots) > 0 && random.IntN(2) == 0 {
+				sendQuery(ctx, ChooseElement(random, listBatches, chooseQuery(random, table)), ChooseElement(random, snapshots...))
+			}
+		}
+	}
+}
+
+// runPinner pins new snapshots and keeps replaying history.Expiring on each until it unpins it.
+func (r *Recorder) runPinner(ctx context.Context, random *rand.Rand) {
+	for index := 0; r.sleepThinkTime(ctx, random, 4); index++ {
+		path := fmt.Sprintf("/v1/pins/pin-%d", index)
+		var pin struct {
+			Snapshot      string
+			PartialTables []string `json:"partial_tables"`
+		}
+		outcome := r.callJSON(ctx, http.MethodPut, ChooseElement(random, r.config.Coordinators...), path, struct{}{}, &pin)
+		if outcome.IsSuccess() && len(pin.PartialTables) == 0 {
+			query := history.Query{Table: history.Expiring, Kind: history.ListBatches, NoCache: true}
+			for replayCount := 0; replayCount < 20 && Sleep(ctx, 300*time.Millisecond); replayCount++ {
+				r.sendQuery(ctx, ChooseElement(random, r.config.Coordinators...), query, pin.Snapshot, queryTimeout)
+			}
+			appendEvent(r, &r.history.Pins, history.Pin{Span: history.Span{Start: outcome.End, End: r.GetTime()}, Snapshot: pin.Snapshot})
+		}
+		r.callJSON(ctx, http.MethodDelete, ChooseElement(random, r.config.Coordinators...), path, nil, nil)
+	}
+}

@@ -1,0 +1,180 @@
+// Package recorder runs concurrent clients against a cluster's HTTP API, and
+// records their history. It injects no faults into nodes.
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/test/history"
+)
+
+const (
+	// conditionTimeout is how long a cluster without faults may take to reach a required state.
+	conditionTimeout = 90 * time.Second
+	pollInterval     = 100 * time.Millisecond
+)
+
+// Config describes the cluster and the load.
+type Config struct {
+	Seed uint64
+	// Coordinators and Workers are the base URLs of all nodes of a cluster that has none of history.Tables.
+	Coordinators, Workers []string
+	// Binary is the shardstat executable, for `ingest --follow`.
+	Binary string
+	// Directory holds the followed files and the loader's log.
+	Directory      string
+	BulkBatchCount int
+	// ThinkTime is the mean delay between the requests of one client.
+	ThinkTime time.Duration
+}
+
+// Recorder records one run. Its methods are safe for concurrent use.
+type Recorder struct {
+	config    Config
+	client    *http.Client
+	startTime time.Time
+	// streamCount numbers the batch streams of history.Events, and randomCount the random sources.
+	streamCount, randomCount atomic.Int64
+	followed                 *followedFile
+
+	mutex   sync.Mutex
+	history history.History
+}
+
+// New returns a Recorder whose clock starts now.
+func New(config Config) *Recorder {
+	startTime := time.Now()
+	return &Recorder{
+		config: config,
+		client: &http.Client{
+			Transport:     &http.Transport{MaxIdleConnsPerHost: 16},
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+		startTime: startTime,
+		history:   history.History{Version: history.FormatVersion, Seed: config.Seed, StartTime: startTime},
+	}
+}
+
+// Run loads the tables and calls injectFaults while the clients run. Once that
+// has returned, all nodes must come back; Run then reads the final state.
+func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
+	if err := r.createTables(ctx); err != nil {
+		return err
+	}
+	if err := r.startFollowing(ctx); err != nil {
+		return err
+	}
+	defer r.followed.stopLoader()
+	r.loadBulkTable(ctx)
+
+	loadCtx, stopLoad := context.WithCancel(ctx)
+	var clients sync.WaitGroup
+	for _, runClient := range r.listClients() {
+		random := r.newRandom()
+		clients.Go(func() { runClient(loadCtx, random) })
+	}
+	injectFaults()
+	stopLoad()
+	clients.Wait()
+
+	r.WaitUntilHealthy(ctx)
+	r.waitUntilFollowed(ctx)
+	r.waitUntilExpired(ctx)
+	r.ReadAllTables(ctx, "after the last fault")
+	r.readMissingContents(ctx)
+	return r.followed.err
+}
+
+type client func(context.Context, *rand.Rand)
+
+func (r *Recorder) listClients() []client {
+	clients := []client{
+		r.newWriter(keyIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
+		r.newWriter(contentIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
+		r.runExpiringWriter, r.runPinner, r.runFileWriter,
+		r.newReader(history.Events), r.newReader(history.Events), r.newReader(history.Events),
+		r.newReader(history.Bulk), r.newReader(history.Expiring), r.newReader(history.Followed),
+	}
+	for _, url := range r.config.Workers {
+		clients = append(clients, r.newProber(url))
+	}
+	return clients
+}
+
+func (r *Recorder) createTables(ctx context.Context) error {
+	for _, table := range history.Tables {
+		sql := fmt.Sprintf("CREATE TABLE %s (%s)", table, history.ColumnDefinitions)
+		if outcome := r.callJSON(ctx, http.MethodPost, r.config.Coordinators[0], "/v1/query", queryRequest{SQL: sql}, nil); !outcome.IsSuccess() {
+			return fmt.Errorf("%s: %v", sql, outcome)
+		}
+	}
+	path := fmt.Sprintf("/v1/tables/%s/retention", history.Expiring)
+	if outcome := r.callJSON(ctx, http.MethodPut, r.config.Coordinators[0], path, map[string]int{"retention_seconds": 86400}, nil); !outcome.IsSuccess() {
+		return fmt.Errorf("PUT %s: %v", path, outcome)
+	}
+	return nil
+}
+
+// GetHistory returns the history. No other method may run during or after this call.
+func (r *Recorder) GetHistory() *history.History { return &r.history }
+
+// GetTime returns the time on the history's clock.
+func (r *Recorder) GetTime() time.Duration { return time.Since(r.startTime) }
+
+// RecordFault adds a fault to the history.
+func (r *Recorder) RecordFault(fault history.Fault) { appendEvent(r, &r.history.Faults, fault) }
+
+// RecordCondition adds a condition that was due since start. It held if err is nil.
+func (r *Recorder) RecordCondition(name string, start time.Duration, err error) {
+	condition := history.Condition{Span: history.Span{Start: start, End: r.GetTime()}, Name: name}
+	if err != nil {
+		condition.Failure = err.Error()
+	}
+	appendEvent(r, &r.history.Conditions, condition)
+}
+
+// waitUntil polls test until it returns nil or conditionTimeout has passed, and records the result.
+func (r *Recorder) waitUntil(ctx context.Context, name string, test func() error) bool {
+	start := r.GetTime()
+	err := test()
+	for err != nil && r.GetTime()-start < conditionTimeout && Sleep(ctx, pollInterval) {
+		err = test()
+	}
+	r.RecordCondition(name, start, err)
+	return err == nil
+}
+
+func appendEvent[Event any](r *Recorder, events *[]Event, event Event) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	*events = append(*events, event)
+}
+
+func (r *Recorder) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(r.config.Seed, uint64(r.randomCount.Add(1))))
+}
+
+// sleepThinkTime sleeps for factor times ThinkTime on average, and returns false if ctx has ended.
+func (r *Recorder) sleepThinkTime(ctx context.Context, random *rand.Rand, factor int) bool {
+	return Sleep(ctx, time.Duration(random.Int64N(2*int64(factor)*int64(r.config.ThinkTime)+1)))
+}
+
+// Sleep waits for duration, and returns false if ctx has ended.
+func Sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
+	return ctx.Err() == nil
+}
+
+// ChooseElement returns a random one of choices.
+func ChooseElement[Element any](random *rand.Rand, choices ...Element) Element {
+	return choices[random.IntN(len(choices))]
+}
