@@ -77,7 +77,7 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		g.startAttempt(ctx, &g.children[index])
 		childRole = max(childRole, g.children[index].attempts[0].calls[0].request.role)
 	}
-	policy := newHedgePolicy(len(children), childRole, p.envelope.pieceCount > 0)
+	policy := newHedgePolicy(len(children), childRole, &p.envelope)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var wakeTime time.Time

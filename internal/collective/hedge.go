@@ -22,17 +22,20 @@ type hedgePolicy struct {
 }
 
 // newHedgePolicy returns the policy for children with the given role. A subtree
-// gets more time than a leaf, so that it can hedge its own leaves first.
-func newHedgePolicy(childCount int, childRole role, isExchange bool) hedgePolicy {
+// gets more time than a leaf, so that it can hedge its own leaves first. Each
+// concurrent query adds slack, because a child may be queued behind it.
+func newHedgePolicy(childCount int, childRole role, round *envelope) hedgePolicy {
+	policy := hedgePolicy{childCount: childCount, slack: 30 * time.Millisecond, factor: 2, ceiling: 1500 * time.Millisecond}
 	switch {
-	case isExchange:
+	case round.pieceCount > 0:
 		depth := map[role]time.Duration{roleLeaf: 1, roleRelay: 2, roleVerifier: 3, roleColumn: 4}[childRole]
-		return hedgePolicy{childCount: childCount, slack: depth * 500 * time.Millisecond, factor: 2, ceiling: depth * 5 * time.Second}
+		policy.slack, policy.ceiling = depth*500*time.Millisecond, depth*5*time.Second
+		return policy
 	case childRole == roleLeaf:
-		return hedgePolicy{childCount: childCount, slack: 20 * time.Millisecond, factor: 1.5, ceiling: time.Second}
-	default:
-		return hedgePolicy{childCount: childCount, slack: 30 * time.Millisecond, factor: 2, ceiling: 1500 * time.Millisecond}
+		policy.slack, policy.factor, policy.ceiling = 20*time.Millisecond, 1.5, time.Second
 	}
+	policy.slack *= time.Duration(2*max(round.concurrency, 1) - 1)
+	return policy
 }
 
 // recordFinish notes that finishedCount children have finished after elapsed.

@@ -41,6 +41,8 @@ type envelope struct {
 	timeout time.Duration
 	// avoided lists the workers that take no role that another can take.
 	avoided []snapshot.WorkerID
+	// concurrency is the number of queries that the root is running.
+	concurrency int
 	// isNarrow selects the tree with four levels.
 	isNarrow bool
 	// column and pieceCount place the request in an exchange, if pieceCount > 0.
@@ -83,6 +85,7 @@ func (r *request) encode() []byte {
 		writer.PutUint(uint64(r.directory))
 		writer.PutUint(uint64(r.timeout))
 		wire.PutList(writer, r.avoided)
+		writer.PutCount(r.concurrency)
 		writer.PutBool(r.isNarrow)
 		writer.PutCount(r.column)
 		writer.PutCount(r.pieceCount)
@@ -119,7 +122,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.directory = uint32(reader.ReadUint())
 		r.timeout = time.Duration(reader.ReadUint())
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
-		r.isNarrow = reader.ReadBool()
+		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
 	}
 	r.tasks = make([]task, reader.ReadCount())

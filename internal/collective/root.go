@@ -68,7 +68,8 @@ func (r *Root) runRound(ctx context.Context, parts []Part, operations [][]byte, 
 		return nil, stats, nil
 	}
 	ctx = rpc.WithMeter(ctx, &r.session.meter)
-	shared.query, shared.finishedBelow, shared.directory = r.session.id, r.node.queries.getOldestRunning(), r.directory.Digest
+	shared.query, shared.directory = r.session.id, r.directory.Digest
+	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
 		var tasks []task
 		tasks, shared.avoided = r.assignParts(parts)

@@ -221,9 +221,9 @@ func (c *queryCounter) finish(query queryID) {
 	c.running = slices.DeleteFunc(c.running, func(number uint64) bool { return number == query.number })
 }
 
-// getOldestRunning must be called during a query.
-func (c *queryCounter) getOldestRunning() uint64 {
+// describeRunning must be called during a query.
+func (c *queryCounter) describeRunning() (oldestNumber uint64, count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.running[0]
+	return c.running[0], len(c.running)
 }

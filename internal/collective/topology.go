@@ -20,8 +20,8 @@ type child struct {
 	listCalls func(attempt int) []call
 }
 
-// maxDirectLeaves is the number of tasks up to which a level of aggregators only adds latency.
-const maxDirectLeaves = 8
+// MaxDirectLeaves is the number of tasks up to which a level of aggregators only adds latency.
+const MaxDirectLeaves = 8
 
 // planTree returns the children of a node at the given level; the root's level is 0.
 // The wide tree has rows below the root. The narrow tree has groups of rows, rows
@@ -34,7 +34,7 @@ func (p *parent) planTree(tasks []task, level int) []child {
 	if p.envelope.isNarrow {
 		levels = []func(int) int{func(worker int) int { return getRow(worker) / side }, getRow, func(worker int) int { return worker % width / side }}
 	}
-	for ; level < len(levels) && len(tasks) > maxDirectLeaves; level++ {
+	for ; level < len(levels) && len(tasks) > MaxDirectLeaves; level++ {
 		groups := groupTasks(tasks, levels[level])
 		if len(groups) == 1 {
 			continue

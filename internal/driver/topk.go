@@ -2,11 +2,7 @@ package driver
 
 import (
 	"context"
-	"fmt"
-	"math"
-	"strconv"
 
-	"github.com/shardstat/shardstat/internal/collective"
 	"github.com/shardstat/shardstat/internal/operation"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/topk"
@@ -129,53 +125,4 @@ func (c *topKCluster) describe(query topk.Query) topk.Query {
 		query.Method = topk.TPUT
 	}
 	return query
-}
-
-const (
-	// maxTreeBytes is the most that a node of the wide tree may receive in a round
-	// that could be an exchange. The narrow tree divides it by up to 5.
-	maxTreeBytes = 4 << 20
-	// exchangeShareBytes is what a relay or verifier should receive, if there are enough of them.
-	exchangeShareBytes = 512 << 10
-)
-
-// RunRound uses the tree unless that would overload one link. An exchange gets
-// only as many columns and verifiers as its volume needs, because each costs messages.
-func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte, error) {
-	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CandidateCount)}
-	if round.Bound > 0 {
-		stats.Bound = strconv.FormatUint(round.Bound, 10)
-	}
-	width := c.directory.GetWidth()
-	rowCount := max(1, c.data.taskCount/width)
-	rowInputBytes := round.Volume.TaskBytes / float64(rowCount)
-	rowOutputBytes := min(rowInputBytes, round.Volume.MergedBytes)
-	rootInputBytes := rowOutputBytes * float64(rowCount)
-	if !round.Request.IsDivisible() || c.data.taskCount == 1 || max(rowInputBytes, rootInputBytes) <= maxTreeBytes {
-		return c.reduce(ctx, c.data, stats, operation.EncodeTopK(&c.scope, &round.Request), (rowOutputBytes+round.Volume.TaskBytes/float64(c.data.taskCount))/2)
-	}
-
-	countShares := func(byteCount float64, limit int) int {
-		return min(int(math.Ceil(byteCount/exchangeShareBytes)), limit)
-	}
-	columns, err := round.Request.Divide(countShares(max(rowInputBytes, rootInputBytes), width))
-	if err != nil {
-		return nil, err
-	}
-	operations := make([][]byte, len(columns))
-	for index := range columns {
-		operations[index] = operation.EncodeTopK(&c.scope, &columns[index])
-	}
-	verifierCount := 1
-	if columnBytes := rootInputBytes / float64(len(columns)); columnBytes > 4*exchangeShareBytes {
-		verifierCount = countShares(columnBytes, rowCount)
-	}
-	if err := c.service.exchanging.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer c.service.exchanging.Release(1)
-	stats.Method += fmt.Sprintf(", %d x %d verifiers", len(columns), verifierCount)
-	return c.recordRound(stats, func() ([][]byte, collective.Stats, error) {
-		return c.root.Exchange(ctx, c.data.parts, operations, verifierCount)
-	})
 }

@@ -64,8 +64,9 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 		count, samples := source.CountValues(), source.SampleAll(o.SampleSize, seed)
 		whole := section{high: Position{Below: count}, samples: samples}
 		if count > uint64(o.SampleSize) {
-			// A filtered source may sample at random, with binomial error.
-			whole.variance = float64(count) * float64(count) / float64(4*o.SampleSize)
+			// The binomial error of the draw adds to that of the stride.
+			stride := count / uint64(o.SampleSize)
+			whole.variance = float64(count)*float64(stride)/(4*Oversampling) + getStrideVariance(stride+1, count)
 		}
 		result.sections = append(result.sections, whole)
 	}

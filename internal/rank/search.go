@@ -59,12 +59,12 @@ type Query struct {
 const (
 	// defaultSampleCount is the size of a round's sample over all tasks, if there are few tasks.
 	defaultSampleCount = 4096
-	minSamplesPerTask  = 16
+	minSamplesPerTask  = 32
 	// maxSampleBytes reduces the sample of very long texts, down to minSampleCount or one value per task.
 	maxSampleBytes = 4 << 20
 	minSampleCount = 64
 	// fetchFactor is the multiple of the sample size below which a bracket is fetched whole.
-	fetchFactor = 2
+	fetchFactor = 4
 	// After sampledRounds rounds, evenPivotCount more pivots remove 6 bits of an
 	// integer's range a round, so every search ends within 5 + 11 = 16 rounds.
 	// They come late because each costs a filtered task a comparison per value.
@@ -102,7 +102,7 @@ type search struct {
 
 func (s *search) runRound(ctx context.Context, round Round, roundIndex int) (report, error) {
 	round.Request.Seed = s.Seed + uint64(roundIndex)
-	// An aggregator's thinning then adds about half as much variance as its tasks' strides.
+	// An aggregator's thinning then adds at most half as much variance as its tasks' strides.
 	round.Request.MergeLimit = max(s.sampleCount/128, 8*minSamplesPerTask, 4*s.sampleCount/s.TaskCount)
 	reports, err := s.cluster.RunRound(ctx, round)
 	if err != nil {

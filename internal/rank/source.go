@@ -4,13 +4,17 @@ package rank
 
 import "github.com/shardstat/shardstat/internal/value"
 
+// Oversampling is the accuracy that Source.SampleAll promises.
+const Oversampling = 8
+
 // Source is the multiset of non-NULL values of one column in one task's
 // matching records. It is safe for concurrent use.
 type Source interface {
 	// CountValues returns the size of the multiset.
 	CountValues() uint64
 	// SampleAll returns about sampleSize values that represent the multiset, in
-	// ascending order, or all values if there are at most sampleSize.
+	// ascending order, or all values if there are at most sampleSize. They are evenly
+	// spaced in a sorted random draw that is at least Oversampling times as large.
 	SampleAll(sampleSize int, seed uint64) []Sample
 	// CountAround returns the exact position of each of the ascending pivots.
 	CountAround(pivots []value.Key) []Position

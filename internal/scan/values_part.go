@@ -12,10 +12,6 @@ import (
 	"github.com/shardstat/shardstat/internal/value"
 )
 
-// oversampling is the number of rows that sampleRows reads per sample. Keeping
-// evenly spaced values of a larger random sample reduces the rank error.
-const oversampling = 8
-
 // valuePart is the values of one selection.
 type valuePart struct {
 	rows       *selection
@@ -122,7 +118,7 @@ func (p *valuePart) sampleAll(stride uint64, random *rand.Rand) []rank.Sample {
 		_, _, samples := p.sampleBetween(rank.Bracket{}, stride, random)
 		return samples
 	}
-	rowStride := max(int(stride)/oversampling, 1)
+	rowStride := max(int(stride)/rank.Oversampling, 1)
 	ordinals := p.sampleRows(rowStride, random)
 	step := int(stride) / rowStride
 	var samples []rank.Sample

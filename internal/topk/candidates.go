@@ -124,7 +124,12 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	for batchSize := 1; s.canPruneUnlisted(s.estimateBound()) && !s.isProven(); batchSize *= batchGrowth {
 		survivors := s.listSurvivors(s.getProvenBound())
 		minUpperBound := min(s.getLikelyBound(), findKthLargest(listUpperBounds(survivors), batchSize))
-		if err := s.verify(ctx, s.listSurvivors(max(minUpperBound, s.getProvenBound()))); err != nil {
+		survivors = s.listSurvivors(max(minUpperBound, s.getProvenBound()))
+		// Naming many survivors to every task can cost more than receiving all their keys.
+		if float64(len(survivors)*s.TaskCount)*selectedBucketBytes > max(s.estimateShuffleBytes(), s.limits.shuffleBytes) {
+			return s.shuffle(ctx)
+		}
+		if err := s.verify(ctx, survivors); err != nil {
 			return false, err
 		}
 		s.thresholdBound = 0

@@ -34,8 +34,9 @@ type Volume struct {
 
 // Approximate encoded sizes, for estimates only.
 const (
-	bucketBytes = 4
-	totalBytes  = 2
+	bucketBytes         = 4
+	selectedBucketBytes = 2
+	totalBytes          = 2
 	// decodedKeyBytes is the memory that merging needs per distinct key, besides the key.
 	decodedKeyBytes = 96
 )

@@ -106,6 +106,10 @@ func (s *search) isThresholdPromising(rate float64) bool {
 	if min(1/rate, recordCount) <= limit {
 		return true // no report can be longer
 	}
+	// With little data, the top of the tree can afford to do all the pruning.
+	if recordCount <= float64(4*s.limits.pilotRecordCount) && rate*recordCount >= 8 {
+		return true
+	}
 	// A residual of twice the mean record's weight removes the long tail of most distributions.
 	// Where tasks are small, it is enough that rows reach it.
 	taskRecordCount := recordCount / float64(s.TaskCount)

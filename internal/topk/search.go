@@ -156,8 +156,12 @@ func (s *search) shuffle(ctx context.Context) (bool, error) {
 	return true, s.countExactly(ctx, "shuffle", Request{Range: keyhash.All}, recordCount, recordCount)
 }
 
+func (s *search) estimateShuffleBytes() float64 {
+	return float64(s.summary.RecordCount) * (s.KeyBytes + totalBytes)
+}
+
 func (s *search) shuffleIfSmall(ctx context.Context) (bool, error) {
-	if float64(s.summary.RecordCount)*s.KeyBytes > s.limits.shuffleBytes {
+	if s.estimateShuffleBytes() > s.limits.shuffleBytes {
 		return false, nil
 	}
 	return s.shuffle(ctx)
