@@ -89,7 +89,7 @@ func TestKernelsEqualNaiveEvaluation(t *testing.T) {
 func checkMatchAtLeast[T Counter](t *testing.T, random *rand.Rand) {
 	counters := make([]T, BlockSize)
 	for index := range counters {
-		counters[index] = T(random.Uint32())
+		counters[index] = T(random.Uint64())
 	}
 	expected := selectMatching(fullMask, func(index int) bool { return counters[index] >= counters[0] })
 	actual, portable := drawMask(random), drawMask(random)
@@ -103,6 +103,25 @@ func TestMatchAtLeastEqualsComparison(t *testing.T) {
 	for range 200 {
 		checkMatchAtLeast[uint8](t, random)
 		checkMatchAtLeast[uint32](t, random)
+		checkMatchAtLeast[uint64](t, random)
+	}
+}
+
+func TestMatchLowBitsEqualsComparison(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 0))
+	for length := range BlockSize {
+		words := make([]uint64, length+1)
+		for index := range words {
+			words[index] = random.Uint64()
+		}
+		getLowBits := func(index int) uint32 { return uint32(words[index] % (1 << LowBits)) }
+		a, b := getLowBits(0), getLowBits(length)
+		for _, bounds := range []Range{{min(a, b), max(a, b)}, {0, 1<<LowBits - 1}} {
+			var actual Mask
+			MatchLowBits(words, bounds, actual[:])
+			isInBounds := func(index int) bool { return bounds.Min <= getLowBits(index) && getLowBits(index) <= bounds.Max }
+			require.Equal(t, selectMatching(NewMask(len(words)), isInBounds), actual)
+		}
 	}
 }
 
@@ -135,6 +154,9 @@ func TestSortedArrayReturnsPackedValues(t *testing.T) {
 		}
 		gathered := slices.Repeat([]int64{-1}, len(numbers)+1)
 		array.Gather(append(indexes, uint32(len(numbers))), uint32(len(numbers)), gathered)
+		require.Equal(t, append(numbers, 0), gathered)
+		clear(gathered)
+		array.Decode(0, gathered[:len(numbers)])
 		require.Equal(t, append(numbers, 0), gathered)
 	}
 }

@@ -1,7 +1,7 @@
 package bitpack
 
 // Counter is an element of an unpacked array that MatchAtLeast can read.
-type Counter interface{ uint8 | uint32 }
+type Counter interface{ uint8 | uint32 | uint64 }
 
 // MatchAtLeast sets matches to the indexes of the counters that are at least
 // minimum. counters has at least 64 elements for each word of matches.
@@ -9,4 +9,13 @@ func MatchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 	if len(matches) > 0 {
 		matchAtLeast(counters[:64*len(matches)], minimum, matches)
 	}
+}
+
+// LowBits is the number of bits of each word that MatchLowBits reads.
+const LowBits = 24
+
+// MatchLowBits sets matches to the indexes of the words whose low bits lie in
+// bounds. bounds.Max is below 1<<LowBits, and matches has a bit for each word.
+func MatchLowBits(words []uint64, bounds Range, matches Set) {
+	matchLowBits(words, bounds, matches[:(len(words)+63)/64])
 }

@@ -46,6 +46,18 @@ func matchAtLeastPortable[T Counter](counters []T, minimum T, matches Set) {
 	}
 }
 
+func matchLowBitsPortable(words []uint64, bounds Range, matches Set) {
+	first, count := uint64(bounds.Min), uint64(bounds.Max-bounds.Min)+1
+	for index := 0; index*64 < len(words); index++ {
+		chunk := words[index*64 : min(index*64+64, len(words))]
+		var members uint64
+		for _, word := range chunk {
+			members = members>>1 | ((word-first)&(1<<LowBits-1)-count)&(1<<63)
+		}
+		matches[index] = members >> (64 - len(chunk))
+	}
+}
+
 // convertToInt compiles to an instruction without a branch.
 func convertToInt(flag bool) int {
 	if flag {

@@ -8,53 +8,116 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasPOPCNT
+// GODEBUG=cpu.avx512f=off selects the AVX2 kernels.
+var (
+	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+)
+
+// selectedLanes[mask] lists the indexes of the bits of mask, for extractAVX2.
+var selectedLanes [256][8]uint8
+
+func init() {
+	for mask := range selectedLanes {
+		lanes := selectedLanes[mask][:0]
+		for lane := range (Set{uint64(mask)}).ScanValues() {
+			lanes = append(lanes, uint8(lane))
+		}
+	}
+}
 
 func match(data []byte, width int, base uint32, bounds Range, mask *Mask) {
-	if hasAVX512 {
+	switch {
+	case hasAVX512:
 		matchAVX512(&data[0], width, base, bounds.Min, bounds.Max, mask)
-	} else {
+	case hasAVX2:
+		matchAVX2(&data[0], width, base, bounds.Min, bounds.Max, mask)
+	default:
 		matchPortable(data, width, base, bounds, mask)
 	}
 }
 
+// minDenseMask is the number of selected values from which testing all of a block is faster.
+const minDenseMask = 32
+
 func matchSet(data []byte, width int, base uint32, set Set, mask *Mask) {
-	if hasAVX512 {
-		matchSetAVX512(&data[0], width, base, &set[0], uint32(len(set)*64), mask)
-	} else {
+	switch {
+	case !hasAVX2 || mask.Count() < minDenseMask:
 		matchSetPortable(data, width, base, set, mask)
+	case hasAVX512:
+		matchSetAVX512(&data[0], width, base, &set[0], uint32(len(set)*64), mask)
+	default:
+		matchSetAVX2(&data[0], width, base, &set[0], mask)
 	}
 }
 
 func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, output *[BlockSize]uint32) (count, belowCount int) {
-	if hasAVX512 {
+	switch {
+	case hasAVX512:
 		return extractAVX512(&data[0], width, base, bounds.Min, bounds.Max, mask, output)
+	case hasAVX2:
+		return extractAVX2(&data[0], width, base, bounds.Min, bounds.Max, mask, output)
 	}
 	return extractPortable(data, width, base, bounds, mask, output)
 }
 
 func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
-	switch data := unsafe.Pointer(&counters[0]); {
-	case !hasAVX512:
-		matchAtLeastPortable(counters, minimum, matches)
-	case unsafe.Sizeof(minimum) == 1:
+	switch data, size := unsafe.Pointer(&counters[0]), unsafe.Sizeof(minimum); {
+	case hasAVX512 && size == 1:
 		matchUint8AVX512((*uint8)(data), uint32(minimum), &matches[0], len(matches))
-	default:
+	case hasAVX512 && size == 4:
 		matchUint32AVX512((*uint32)(data), uint32(minimum), &matches[0], len(matches))
+	case hasAVX512:
+		matchUint64AVX512((*uint64)(data), uint64(minimum), &matches[0], len(matches))
+	case hasAVX2 && size == 1:
+		matchUint8AVX2((*uint8)(data), uint32(minimum), &matches[0], len(matches))
+	case hasAVX2 && size == 4:
+		matchUint32AVX2((*uint32)(data), uint32(minimum), &matches[0], len(matches))
+	default:
+		matchAtLeastPortable(counters, minimum, matches)
 	}
 }
+
+func matchLowBits(words []uint64, bounds Range, matches Set) {
+	if count := len(words) / 64; hasAVX512 && count > 0 {
+		matchLowBitsAVX512(&words[0], uint64(bounds.Min), uint64(bounds.Max-bounds.Min), &matches[0], count)
+		words, matches = words[64*count:], matches[count:]
+	}
+	matchLowBitsPortable(words, bounds, matches)
+}
+
+//go:noescape
+func matchUint8AVX2(counters *uint8, minimum uint32, matches *uint64, wordCount int)
 
 //go:noescape
 func matchUint8AVX512(counters *uint8, minimum uint32, matches *uint64, wordCount int)
 
 //go:noescape
+func matchUint32AVX2(counters *uint32, minimum uint32, matches *uint64, wordCount int)
+
+//go:noescape
 func matchUint32AVX512(counters *uint32, minimum uint32, matches *uint64, wordCount int)
+
+//go:noescape
+func matchUint64AVX512(counters *uint64, minimum uint64, matches *uint64, wordCount int)
+
+//go:noescape
+func matchLowBitsAVX512(words *uint64, first, span uint64, matches *uint64, wordCount int)
+
+//go:noescape
+func matchAVX2(data *byte, width int, base, low, high uint32, mask *Mask)
 
 //go:noescape
 func matchAVX512(data *byte, width int, base, low, high uint32, mask *Mask)
 
 //go:noescape
+func matchSetAVX2(data *byte, width int, base uint32, set *uint64, mask *Mask)
+
+//go:noescape
 func matchSetAVX512(data *byte, width int, base uint32, set *uint64, limit uint32, mask *Mask)
+
+//go:noescape
+func extractAVX2(data *byte, width int, base, low, high uint32, mask *Mask, output *[BlockSize]uint32) (count, belowCount int)
 
 //go:noescape
 func extractAVX512(data *byte, width int, base, low, high uint32, mask *Mask, output *[BlockSize]uint32) (count, belowCount int)

@@ -17,3 +17,7 @@ func matchSet(data []byte, width int, base uint32, set Set, mask *Mask) {
 func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 	matchAtLeastPortable(counters, minimum, matches)
 }
+
+func matchLowBits(words []uint64, bounds Range, matches Set) {
+	matchLowBitsPortable(words, bounds, matches)
+}

@@ -41,5 +41,6 @@ func (s Set) ScanValues() iter.Seq[int] {
 // The set must have a bit for the block's maximum.
 func (a *Array) MatchSet(blockIndex int, set Set, mask *Mask) {
 	block := a.Blocks[blockIndex]
+	_ = set[block.Max/64] // The AVX2 kernel checks no bounds.
 	matchSet(a.getBits(block), block.getWidth(), block.Min, set, mask)
 }

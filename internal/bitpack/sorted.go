@@ -57,11 +57,37 @@ func (a *SortedArray) Get(index int) int64 {
 	return block.First + int64(difference&(1<<block.Width-1))
 }
 
+// Decode sets numbers to the values from index start on, which is a multiple of BlockSize.
+func (a *SortedArray) Decode(start int, numbers []int64) {
+	data := a.getBytes()
+	for blockIndex := start / sortedBlockSize; len(numbers) > 0; blockIndex++ {
+		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), sortedBlockSize)]
+		numbers = numbers[len(chunk):]
+		if block.Width > maxUnalignedWidth {
+			for index := range chunk {
+				chunk[index] = a.Get(blockIndex*sortedBlockSize + index)
+			}
+			continue
+		}
+		width, mask := uint(block.Width), uint64(1)<<(block.Width&63)-1
+		packed := unsafe.Pointer(&data[8*block.Offset:][:uint(len(chunk))*width/8+8][0])
+		for index, bitOffset := 0, uint(0); index < len(chunk); index, bitOffset = index+1, bitOffset+width {
+			word := binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(packed, bitOffset/8))[:])
+			chunk[index] = block.First + int64(word>>(bitOffset%8)&mask)
+		}
+	}
+}
+
+// maxUnalignedWidth is the width up to which a value lies within one unaligned word.
+const maxUnalignedWidth = 57
+
+func (a *SortedArray) getBytes() []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(a.Words))), 8*len(a.Words))
+}
+
 // Gather sets numbers[i] to the value at indexes[i], or to 0 if that index is not below valueCount.
 func (a *SortedArray) Gather(indexes []uint32, valueCount uint32, numbers []int64) {
-	// A value of up to this width lies within one unaligned word.
-	const maxUnalignedWidth = 57
-	blocks, data := a.Blocks, unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(a.Words))), 8*len(a.Words))
+	blocks, data := a.Blocks, a.getBytes()
 	numbers = numbers[:len(indexes)]
 	for position, index := range indexes {
 		if index >= valueCount {

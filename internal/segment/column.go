@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// ordinalBits is the part of a text digest that is not its keyhash.Hash.
+	// ordinalBits is the part of a text digest that is not its keyhash.Hash. It equals bitpack.LowBits.
 	ordinalBits = 64 - keyhash.Bits
 	ordinalMask = 1<<ordinalBits - 1
 )
@@ -101,6 +101,18 @@ func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
 		if int(code) < len(c.Digests) {
 			numbers[index] = keyhash.Unmix(c.Digests[code])
 		}
+	}
+}
+
+// DecodeNumbers sets numbers to the physical int64 of the non-NULL codes from
+// firstCode on, which is a multiple of bitpack.BlockSize.
+func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
+	if !c.IsHashed() {
+		c.numbers.Decode(firstCode, numbers)
+		return
+	}
+	for index, digest := range c.Digests[firstCode:][:len(numbers)] {
+		numbers[index] = keyhash.Unmix(digest)
 	}
 }
 

@@ -76,7 +76,7 @@ func (c *Column) FindCode(ordinal int) uint32 {
 	panic("segment: text dictionary has no digest for one of its ordinals")
 }
 
-// MarkCodes adds to codes the code of every ordinal in ordinals.
+// MarkCodes adds to codes, which is empty, the code of every ordinal in ordinals.
 func (c *Column) MarkCodes(ordinals []bitpack.Range, codes bitpack.Set) {
 	if c.IsText() {
 		c.markTextCodes(ordinals, codes)
@@ -95,7 +95,7 @@ func (c *Column) MarkCodes(ordinals []bitpack.Range, codes bitpack.Set) {
 
 func (c *Column) markTextCodes(ordinals []bitpack.Range, codes bitpack.Set) {
 	if len(ordinals) == 1 {
-		markOrdinalRange(c.Digests, ordinals[0], codes)
+		bitpack.MatchLowBits(c.Digests, ordinals[0], codes)
 		return
 	}
 	members := make(bitpack.Set, len(codes))
@@ -104,19 +104,6 @@ func (c *Column) markTextCodes(ordinals []bitpack.Range, codes bitpack.Set) {
 	}
 	for code, digest := range c.Digests {
 		codes[code/64] |= members.GetBit(uint32(digest&ordinalMask)) << (code % 64)
-	}
-}
-
-// markOrdinalRange is the case of a prefix pattern or a comparison, which runs at the speed of memory.
-func markOrdinalRange(digests []uint64, ordinals bitpack.Range, codes bitpack.Set) {
-	first, count := uint64(ordinals.Min), uint64(ordinals.Max-ordinals.Min)+1
-	for word := 0; word*64 < len(digests); word++ {
-		chunk := digests[word*64 : min(word*64+64, len(digests))]
-		var members uint64
-		for _, digest := range chunk {
-			members = members>>1 | ((digest-first)&ordinalMask-count)&signBit
-		}
-		codes[word] |= members >> (64 - len(chunk))
 	}
 }
 
