@@ -142,7 +142,7 @@ func TestSortedArrayReturnsPackedValues(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 0))
 	for width := range 65 {
 		numbers := []int64{math.MinInt64, math.MaxInt64}[:random.IntN(3)]
-		for range random.IntN(200) {
+		for range random.IntN(600) {
 			numbers = append(numbers, int64(random.Uint64())>>(64-width))
 		}
 		slices.Sort(numbers)

@@ -86,6 +86,18 @@ func matchLowBits(words []uint64, bounds Range, matches Set) {
 	matchLowBitsPortable(words, bounds, matches)
 }
 
+// maybeDecodeSorted decodes one block of a SortedArray, if a vectorized kernel can.
+func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
+	if !hasAVX512 || block.Width > maxWidth || len(output) < sortedBlockSize || len(data) < 8*int(block.Width)+paddingBytes {
+		return false
+	}
+	decodeSortedAVX512(&data[0], int(block.Width), block.First, (*[sortedBlockSize]int64)(output))
+	return true
+}
+
+//go:noescape
+func decodeSortedAVX512(data *byte, width int, first int64, output *[sortedBlockSize]int64)
+
 //go:noescape
 func matchUint8AVX2(counters *uint8, minimum uint32, matches *uint64, wordCount int)
 

@@ -43,15 +43,19 @@ GLOBL laneIndexes<>(SB), RODATA|NOPTR, $16
 	ADDQ         CX, CX \
 	XORL         BX, BX
 
-// DECODE_STEP reads 16 values from SI into Z22, and their bits of the mask at DX into K1.
-#define DECODE_STEP \
+// UNPACK_STEP reads 16 values from SI into Z22, without their base.
+#define UNPACK_STEP \
 	PREFETCHT0 PREFETCH_DISTANCE(SI) \
 	VPERMB     (SI), PERMUTATION, Z22 \
 	VPSRLVD    SHIFTS, Z22, Z22 \
 	VPANDD     VALUE_MASK, Z22, Z22 \
-	VPADDD     BASE, Z22, Z22 \
-	KMOVW      (DX)(BX*2), K1 \
 	ADDQ       CX, SI
+
+// DECODE_STEP reads 16 values from SI into Z22, and their bits of the mask at DX into K1.
+#define DECODE_STEP \
+	UNPACK_STEP \
+	VPADDD BASE, Z22, Z22 \
+	KMOVW  (DX)(BX*2), K1
 
 #define NEXT_STEP(label) \
 	INCL BX \
@@ -224,4 +228,27 @@ step:
 	ADDQ       $2, DI
 	DECQ       CX
 	JNE        step
+	RET
+
+// func decodeSortedAVX512(data *byte, width int, first int64, output *[sortedBlockSize]int64)
+TEXT ·decodeSortedAVX512(SB), NOSPLIT, $0-32
+	MOVQ data+0(FP), SI
+	MOVQ width+8(FP), CX
+	MOVQ output+24(FP), DI
+	VPBROADCASTQ first+16(FP), BASE
+	PREPARE_DECODE
+
+step:
+	UNPACK_STEP
+	VEXTRACTI64X4 $1, Z22, Y23
+	VPMOVZXDQ     Y22, Z22
+	VPMOVZXDQ     Y23, Z23
+	VPADDQ        BASE, Z22, Z22
+	VPADDQ        BASE, Z23, Z23
+	VMOVDQU64     Z22, (DI)
+	VMOVDQU64     Z23, 64(DI)
+	ADDQ          $128, DI
+	INCL          BX
+	CMPL          BX, $4
+	JNE           step
 	RET

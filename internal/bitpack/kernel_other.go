@@ -21,3 +21,5 @@ func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 func matchLowBits(words []uint64, bounds Range, matches Set) {
 	matchLowBitsPortable(words, bounds, matches)
 }
+
+func maybeDecodeSorted([]byte, SortedBlock, []int64) bool { return false }

@@ -51,7 +51,10 @@ func (b *SortedBlock) locate(index int) (word, shift uint32) {
 
 // Get returns the value at index.
 func (a *SortedArray) Get(index int) int64 {
-	block := &a.Blocks[uint(index)/sortedBlockSize]
+	return a.getInBlock(&a.Blocks[uint(index)/sortedBlockSize], index)
+}
+
+func (a *SortedArray) getInBlock(block *SortedBlock, index int) int64 {
 	word, shift := block.locate(index)
 	difference := a.Words[word]>>shift | a.Words[word+1]<<1<<(63-shift)
 	return block.First + int64(difference&(1<<block.Width-1))
@@ -63,17 +66,11 @@ func (a *SortedArray) Decode(start int, numbers []int64) {
 	for blockIndex := start / sortedBlockSize; len(numbers) > 0; blockIndex++ {
 		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), sortedBlockSize)]
 		numbers = numbers[len(chunk):]
-		if block.Width > maxUnalignedWidth {
-			for index := range chunk {
-				chunk[index] = a.Get(blockIndex*sortedBlockSize + index)
-			}
+		if maybeDecodeSorted(data[8*block.Offset:], block, chunk) {
 			continue
 		}
-		width, mask := uint(block.Width), uint64(1)<<(block.Width&63)-1
-		packed := unsafe.Pointer(&data[8*block.Offset:][:uint(len(chunk))*width/8+8][0])
-		for index, bitOffset := 0, uint(0); index < len(chunk); index, bitOffset = index+1, bitOffset+width {
-			word := binary.LittleEndian.Uint64((*[8]byte)(unsafe.Add(packed, bitOffset/8))[:])
-			chunk[index] = block.First + int64(word>>(bitOffset%8)&mask)
+		for index := range chunk {
+			chunk[index] = a.getInBlock(&block, index)
 		}
 	}
 }

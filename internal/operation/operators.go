@@ -1,6 +1,7 @@
 package operation
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/shardstat/shardstat/internal/aggregate"
@@ -63,8 +64,8 @@ func (o *topKOperator) RunTask(ctx context.Context, session *collective.Session,
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := o.Report(totals.source)
-	return report, totals.recordCount, err
+	report, err := o.Report(totals.source.WithContext(ctx))
+	return report, totals.recordCount, cmp.Or(ctx.Err(), err)
 }
 
 type rankOperator struct {
@@ -80,7 +81,8 @@ func (o *rankOperator) RunTask(ctx context.Context, session *collective.Session,
 	if err != nil {
 		return nil, 0, err
 	}
-	return o.Report(values.source, keyhash.Mix(int64(ranges[0].Extent))), values.recordCount, nil
+	report := o.Report(values.source.WithContext(ctx), keyhash.Mix(int64(ranges[0].Extent)))
+	return report, values.recordCount, ctx.Err()
 }
 
 // scanner identifies the scan that the rounds of one search share.

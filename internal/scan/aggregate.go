@@ -15,7 +15,7 @@ import (
 // Aggregate computes count, sum, min and max per group over the matching records.
 // The result does not refer to the input's slices.
 func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggregates []plan.Aggregate) (*aggregate.Table, error) {
-	selections, err := selectRows(ctx, input)
+	selections, err := selectRows(ctx, input, plan.Column{})
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) accum
 		added = newDoubleAccumulator(column, groupLimit)
 	default:
 		valueCounts := a.addAccumulator(rows, plan.Aggregate{Function: plan.Count, Column: call.Column})
-		added = newSumAccumulator(column, valueCounts.(*countAccumulator))
+		added = newSumAccumulator(rows, column, valueCounts.(*countAccumulator))
 	}
 	a.accumulators = append(a.accumulators, added)
 	return added
@@ -111,17 +111,12 @@ func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) accum
 // scanGroups adds every selected row to accumulators. Rows are stored by time and
 // by cluster column, so most blocks belong to one group and are added as a whole.
 func scanGroups(ctx context.Context, rows *selection, groups *grouping, accumulators []accumulator) error {
-	const blocksPerCancellationCheck = 256
 	current := &blockRows{segmentRowCount: rows.segment.CountRows()}
 	var groupBuffer codeBuffer
-	blockCount := 0
-	for current.block, current.mask = range rows.scanBlocks() {
+	for current.block, current.mask = range rows.scanBlocksUntilDone(ctx) {
 		rowGroups, isUniform := groups.numberRows(current, &groupBuffer)
 		if groups.hasOverflowed {
 			return aggregate.NewTooManyGroupsError()
-		}
-		if blockCount++; blockCount%blocksPerCancellationCheck == 0 && ctx.Err() != nil {
-			return ctx.Err()
 		}
 		for _, each := range accumulators {
 			if isUniform {
@@ -131,7 +126,7 @@ func scanGroups(ctx context.Context, rows *selection, groups *grouping, accumula
 			}
 		}
 	}
-	return nil
+	return ctx.Err()
 }
 
 // blockRows is the selected rows of one block, with scratch space to decode them.
@@ -140,8 +135,7 @@ type blockRows struct {
 	block           int
 	mask            *bitpack.Mask
 
-	codes   codeBuffer
-	numbers [bitpack.BlockSize]int64
+	codes codeBuffer
 }
 
 func (b *blockRows) readCodes(column *segment.Column) []uint32 {
@@ -149,23 +143,22 @@ func (b *blockRows) readCodes(column *segment.Column) []uint32 {
 }
 
 func (a *aggregation) addToTable(table *aggregate.Table) error {
-	groupCount := 0
-	for _, rowCount := range a.rowCounts.counts {
-		groupCount += int(min(rowCount, 1))
-	}
-	table.Reserve(groupCount)
+	groups := a.grouping.listGroups(a.rowCounts.counts)
+	defer putBuffer(groups)
+	table.Reserve(len(groups))
 	var key aggregate.GroupKey
-	for group, rowCount := range a.rowCounts.counts {
-		if rowCount == 0 {
-			continue
+	for position, group := range groups {
+		const prefetchCount = 32
+		if position%prefetchCount == 0 {
+			a.grouping.prefetchKeys(groups[position:min(position+prefetchCount, len(groups))])
 		}
-		key = a.grouping.appendKey(key[:0], len(a.grouping.keys), uint32(group))
+		key = a.grouping.appendKey(key[:0], len(a.grouping.keys), group.Index)
 		states, err := table.FindStates(key)
 		if err != nil {
 			return err
 		}
 		for index, output := range a.outputs {
-			output.addToState(group, &states[index])
+			output.addToState(int(group.Index), &states[index])
 		}
 	}
 	return nil

@@ -67,41 +67,6 @@ func (a *countAccumulator) addToState(group int, state *aggregate.State) {
 
 func (a *countAccumulator) release() { putBuffer(a.counts) }
 
-// numberReader decodes the numbers of a column; NULL reads as 0.
-type numberReader struct {
-	column *segment.Column
-	// numbersByCode is the decoded dictionary, once usesUntilDecoding more numbers have been read.
-	numbersByCode     []int64
-	usesUntilDecoding int
-}
-
-// maxDecodedCodes keeps a decoded dictionary within the second-level cache.
-const maxDecodedCodes = 1 << 17
-
-func newNumberReader(column *segment.Column) numberReader {
-	return numberReader{column: column, usesUntilDecoding: column.DistinctCount}
-}
-
-func (r *numberReader) readNumbers(rows *blockRows, mask *bitpack.Mask) []int64 {
-	codes := rows.codes.readCodes(r.column, rows.block, mask)
-	numbers := rows.numbers[:len(codes)]
-	if dictionary := r.numbersByCode; dictionary != nil {
-		for index, code := range codes {
-			numbers[index] = dictionary[code]
-		}
-		return numbers
-	}
-	r.column.ReadNumbers(codes, numbers)
-	if r.usesUntilDecoding -= len(codes); r.usesUntilDecoding < 0 && r.column.DistinctCount < maxDecodedCodes {
-		r.numbersByCode = getBuffer[int64](r.column.DistinctCount + 1)
-		for code := range r.column.GetNullCode() {
-			r.numbersByCode = append(r.numbersByCode, r.column.GetNumber(code))
-		}
-		r.numbersByCode = append(r.numbersByCode, 0)
-	}
-	return numbers
-}
-
 // sumAccumulator sums a bigint column.
 type sumAccumulator struct {
 	numberReader
@@ -110,8 +75,13 @@ type sumAccumulator struct {
 	valueCounts *countAccumulator
 }
 
-func newSumAccumulator(column *segment.Column, valueCounts *countAccumulator) *sumAccumulator {
-	return &sumAccumulator{newNumberReader(column), getZeroedBuffer[value.Int128](len(valueCounts.counts)), valueCounts}
+func newSumAccumulator(rows *selection, column *segment.Column, valueCounts *countAccumulator) *sumAccumulator {
+	useCount := 0
+	for index := range rows.spans {
+		count := rows.spans[index].mask.Count()
+		useCount += min(count, bitpack.BlockSize-count)
+	}
+	return &sumAccumulator{newNumberReader(column, useCount), getZeroedBuffer[value.Int128](len(valueCounts.counts)), valueCounts}
 }
 
 func (a *sumAccumulator) maybeAddSegment(int) bool {
@@ -128,25 +98,27 @@ func (a *sumAccumulator) addToGroup(rows *blockRows, group uint32) {
 	case count > bitpack.BlockSize/2:
 		unselected := bitpack.NewMask(rows.segmentRowCount - rows.block*bitpack.BlockSize)
 		unselected.Remove(rows.mask)
-		excess := sumNumbers(a.readNumbers(rows, &unselected))
+		excess := sumNumbers(a.readNumbers(rows.codes.readCodes(a.column, rows.block, &unselected)))
 		negated := value.Int128{High: ^excess.High, Low: ^excess.Low}.Add(value.NewInt128(1))
 		sum = a.column.GetBlockSum(rows.block).Add(negated)
 	default:
-		sum = sumNumbers(a.readNumbers(rows, rows.mask))
+		sum = sumNumbers(a.readNumbers(rows.readCodes(a.column)))
 	}
 	a.sums[group] = a.sums[group].Add(sum)
 }
 
-func sumNumbers(numbers []int64) (sum value.Int128) {
+// sumNumbers adds the halves of one block's numbers apart, so that no addition needs a carry.
+func sumNumbers(numbers []int64) value.Int128 {
+	var high, low int64
 	for _, number := range numbers {
-		sum = sum.Add(value.NewInt128(number))
+		high, low = high+number>>32, low+int64(uint32(number))
 	}
-	return sum
+	return value.Int128{High: high >> 32, Low: uint64(high) << 32}.Add(value.NewInt128(low))
 }
 
 func (a *sumAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 	sums := a.sums
-	for index, number := range a.readNumbers(rows, rows.mask)[:len(groups)] {
+	for index, number := range a.readNumbers(rows.readCodes(a.column))[:len(groups)] {
 		sum := &sums[groups[index]]
 		*sum = sum.Add(value.NewInt128(number))
 	}
@@ -160,7 +132,7 @@ func (a *sumAccumulator) addToState(group int, state *aggregate.State) {
 
 func (a *sumAccumulator) release() {
 	putBuffer(a.sums)
-	putBuffer(a.numbersByCode)
+	a.numberReader.release()
 }
 
 // doubleAccumulator sums a double precision column.
@@ -170,7 +142,7 @@ type doubleAccumulator struct {
 }
 
 func newDoubleAccumulator(column *segment.Column, groupLimit int) *doubleAccumulator {
-	return &doubleAccumulator{newNumberReader(column), make([]aggregate.State, groupLimit)}
+	return &doubleAccumulator{newNumberReader(column, 0), make([]aggregate.State, groupLimit)}
 }
 
 func (a *doubleAccumulator) maybeAddSegment(int) bool { return false }
@@ -183,7 +155,7 @@ func (a *doubleAccumulator) addToGroup(rows *blockRows, group uint32) {
 }
 
 func (a *doubleAccumulator) addToGroups(rows *blockRows, groups []uint32) {
-	for index, number := range a.readNumbers(rows, rows.mask) {
+	for index, number := range a.readNumbers(rows.readCodes(a.column)) {
 		if rows.codes[index] != a.column.GetNullCode() {
 			a.states[groups[index]].AddDouble(value.DecodeDouble(number))
 		}
@@ -193,8 +165,6 @@ func (a *doubleAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 func (a *doubleAccumulator) addToState(group int, state *aggregate.State) {
 	state.Merge(plan.Sum, &a.states[group])
 }
-
-func (a *doubleAccumulator) release() { putBuffer(a.numbersByCode) }
 
 // extremeAccumulator finds the minimum or the maximum. It keeps the highest score
 // of each group, where the best value scores DistinctCount, the worst 1, and NULL 0.

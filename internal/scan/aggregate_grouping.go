@@ -4,6 +4,7 @@ import (
 	"github.com/shardstat/shardstat/internal/aggregate"
 	"github.com/shardstat/shardstat/internal/calendar"
 	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/radix"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -101,9 +102,9 @@ func (k *groupingKey) findDigit(code uint32) uint32 {
 func (k *groupingKey) appendDigits(groups, digits []uint32) {
 	digits = digits[:len(groups)]
 	if k.groupsByPair == nil {
-		radix := k.radix
+		base := k.radix
 		for index, digit := range digits {
-			groups[index] = groups[index]*radix + digit
+			groups[index] = groups[index]*base + digit
 		}
 		return
 	}
@@ -135,16 +136,69 @@ func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
 	counts[nullDigit] = uint32(rowCount - rowsBelow)
 }
 
+// splitGroup returns the number that the earlier keys form, and this key's digit.
+func (k *groupingKey) splitGroup(group uint32) (earlier, digit uint32) {
+	if k.groupsByPair != nil {
+		return uint32(k.pairs[group] >> 32), uint32(k.pairs[group])
+	}
+	return group / k.radix, group % k.radix
+}
+
+// findTextKey returns the last key if it is a text, and otherwise nil.
+func (g *grouping) findTextKey() *groupingKey {
+	if last := len(g.keys) - 1; last >= 0 && g.keys[last].column.IsText() {
+		return &g.keys[last]
+	}
+	return nil
+}
+
+// listGroups returns a pooled buffer with each group that has rows as an Index. If the last key is a
+// text, they are in its order, in which the dictionary is stored and the result compresses best.
+func (g *grouping) listGroups(rowCounts []uint32) []radix.Item {
+	var groups []radix.Item
+	for group, rowCount := range rowCounts {
+		if rowCount > 0 {
+			groups = append(growBuffer(groups, 1), radix.Item{Index: uint32(group)})
+		}
+	}
+	key := g.findTextKey()
+	if key == nil {
+		return groups
+	}
+	ordinals, buffer := getBuffer[uint32](len(groups)), getBuffer[radix.Item](len(groups))
+	defer putBuffer(ordinals)
+	defer putBuffer(buffer)
+	for _, group := range groups {
+		_, code := key.splitGroup(group.Index)
+		ordinals = append(ordinals, code)
+	}
+	key.column.ConvertToOrdinals(ordinals)
+	for index := range groups {
+		earlier, _ := key.splitGroup(groups[index].Index)
+		groups[index].Key = uint64(earlier)<<32 | uint64(ordinals[index])
+	}
+	radix.Sort(groups, buffer[:len(groups)])
+	return groups
+}
+
+// prefetchKeys overlaps the cache misses of later calls of appendKey.
+func (g *grouping) prefetchKeys(groups []radix.Item) {
+	if key := g.findTextKey(); key != nil {
+		for _, group := range groups {
+			if _, code := key.splitGroup(group.Index); code != key.column.GetNullCode() {
+				key.column.PrefetchText(code)
+			}
+		}
+	}
+}
+
 // appendKey appends the cells of the first keyCount keys, which together have the number group.
 func (g *grouping) appendKey(cells aggregate.GroupKey, keyCount int, group uint32) aggregate.GroupKey {
 	if keyCount == 0 {
 		return cells
 	}
 	key := &g.keys[keyCount-1]
-	earlier, digit := group/key.radix, group%key.radix
-	if key.groupsByPair != nil {
-		earlier, digit = uint32(key.pairs[group]>>32), uint32(key.pairs[group])
-	}
+	earlier, digit := key.splitGroup(group)
 	switch cells = g.appendKey(cells, keyCount-1, earlier); {
 	case digit == key.radix-1:
 		return cells.AppendNull()

@@ -4,6 +4,7 @@ package scan
 
 import (
 	"flag"
+	"runtime"
 	"syscall"
 	"testing"
 	"time"
@@ -156,6 +157,23 @@ func (d *benchmarkData) runSum(b *testing.B, input Input) {
 	require.NoError(b, err)
 }
 
+func (d *benchmarkData) runModeOfSize(b *testing.B, input Input) {
+	totals, err := NewTotals(b.Context(), input, d.getColumn(workload.ValueColumn), plan.Column{})
+	require.NoError(b, err)
+	defer totals.Close()
+	totals.ScanEntries(allHashes, totals.FindMinWeight(33), func([]topk.Entry) {})
+}
+
+// runGroupByKey skips the filters that leave too many groups.
+func (d *benchmarkData) runGroupByKey(b *testing.B, input Input) {
+	sum := plan.Aggregate{Function: plan.Sum, Column: d.getColumn(workload.ValueColumn)}
+	table, err := Aggregate(b.Context(), input, []plan.GroupKey{{Column: d.getColumn(workload.KeyColumn)}}, []plan.Aggregate{sum})
+	if err != nil {
+		b.Skip(err)
+	}
+	table.Encode()
+}
+
 func readCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
@@ -165,12 +183,19 @@ func readCPUTime(b *testing.B) time.Duration {
 // measureQuery also reports CPU time, which is what 1,000 workers on one machine compete for.
 func (d *benchmarkData) measureQuery(b *testing.B, filter *plan.Predicate, run func(*testing.B, Input)) {
 	b.ReportAllocs()
-	run(b, Input{Slices: d.tasks[len(d.tasks)-1], Filter: filter, Parallelism: *threadCount}) // Fills the buffer pools.
+	// Two collections empty the buffer pools, so what the first query allocates bounds its memory.
+	var before, after runtime.MemStats
+	runtime.GC()
+	runtime.GC()
+	runtime.ReadMemStats(&before)
+	run(b, Input{Slices: d.tasks[len(d.tasks)-1], Filter: filter, Parallelism: *threadCount})
+	runtime.ReadMemStats(&after)
 	start := readCPUTime(b)
 	for task := 0; b.Loop(); task++ {
 		run(b, Input{Slices: d.tasks[task%len(d.tasks)], Filter: filter, Parallelism: *threadCount})
 	}
 	b.ReportMetric(float64((readCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64(after.TotalAlloc-before.TotalAlloc)/1e6, "query-MB")
 }
 
 // BenchmarkQuery measures all of one task's work for one query.
@@ -188,6 +213,8 @@ func BenchmarkQuery(b *testing.B) {
 				{"topsum", func(b *testing.B, input Input) {
 					data.runTopK(b, input, data.getColumn(workload.ValueColumn), 256, candidates)
 				}},
+				{"modesize", data.runModeOfSize},
+				{"group", data.runGroupByKey},
 				{"median", data.runMedian},
 				{"sum", data.runSum},
 			}
@@ -202,16 +229,28 @@ func BenchmarkQuery(b *testing.B) {
 	}
 }
 
-// BenchmarkUniformScan measures a scan of all keys of one task, in 32 hash ranges.
+// BenchmarkUniformScan measures a scan of all keys of one task, in 32 hash ranges, and one of 90,000 narrow ranges.
 func BenchmarkUniformScan(b *testing.B) {
 	data := loadBenchmarkData(b, "uniform")
-	data.measureQuery(b, nil, func(b *testing.B, input Input) {
-		totals, err := NewTotals(b.Context(), input, data.getColumn(workload.KeyColumn), plan.Column{})
-		require.NoError(b, err)
-		defer totals.Close()
-		const width = 1 << keyhash.Bits / 32
-		for start := keyhash.Hash(0); start < keyhash.All.End; start += width {
-			totals.ScanBounds([]keyhash.Range{{Start: start, End: start + width}}, 1, func([]topk.Entry) {})
+	for _, scan := range []struct {
+		name                         string
+		callCount, rangeCount, width keyhash.Hash
+	}{{"all", 32, 1, keyhash.All.End / 32}, {"narrow", 1, 90_000, 1 << 13}} {
+		calls := make([][]keyhash.Range, scan.callCount)
+		stride := keyhash.All.End / scan.callCount / scan.rangeCount
+		for index := range scan.callCount * scan.rangeCount {
+			start := index*stride + keyhash.Hash(keyhash.Mix(int64(index)))%(stride-scan.width+1)
+			calls[index/scan.rangeCount] = append(calls[index/scan.rangeCount], keyhash.Range{Start: start, End: start + scan.width})
 		}
-	})
+		b.Run(scan.name, func(b *testing.B) {
+			data.measureQuery(b, nil, func(b *testing.B, input Input) {
+				totals, err := NewTotals(b.Context(), input, data.getColumn(workload.KeyColumn), plan.Column{})
+				require.NoError(b, err)
+				defer totals.Close()
+				for _, ranges := range calls {
+					totals.ScanBounds(ranges, 1, func([]topk.Entry) {})
+				}
+			})
+		})
+	}
 }

@@ -7,22 +7,40 @@ import (
 	"unsafe"
 )
 
-// bufferPools[n] holds pointer-free buffers of 1<<n bytes.
-var bufferPools [bits.UintSize]sync.Pool
+// bufferPools[n] holds pointer-free buffers of getClassBytes(n) bytes.
+var bufferPools [classesPerDoubling * bits.UintSize]sync.Pool
 
-const minBufferBytes = 1024
+const (
+	minBufferBytes = 1024
+	// classesPerDoubling keeps the unused part of a buffer below a fifth.
+	classesPerDoubling = 4
+)
+
+// findClass returns the class of the smallest buffers with at least size bytes.
+func findClass(size int) int {
+	last := uint(max(size, minBufferBytes) - 1)
+	exponent := bits.Len(last/classesPerDoubling) - 1
+	return exponent*classesPerDoubling + int(last>>exponent) - classesPerDoubling
+}
+
+func getClassBytes(class int) int {
+	return (classesPerDoubling + class%classesPerDoubling + 1) << (class / classesPerDoubling)
+}
+
+// getBufferBytes returns the memory of a buffer for size bytes.
+func getBufferBytes(size int) int { return getClassBytes(findClass(size)) }
 
 // getBuffer returns an empty slice with at least the given capacity, and
-// arbitrary contents. T must not contain pointers, and must be under minBufferBytes/2.
+// arbitrary contents. T must not contain pointers, and must be under minBufferBytes/8.
 func getBuffer[T any](capacity int) []T {
 	var element T
 	elementSize := int(unsafe.Sizeof(element))
-	class := bits.Len(uint(max(capacity*elementSize, minBufferBytes) - 1))
+	class := findClass(capacity * elementSize)
 	words, _ := bufferPools[class].Get().(*uint64)
 	if words == nil {
-		words = unsafe.SliceData(make([]uint64, 1<<class/8))
+		words = unsafe.SliceData(make([]uint64, getClassBytes(class)/8))
 	}
-	return unsafe.Slice((*T)(unsafe.Pointer(words)), 1<<class/elementSize)[:0]
+	return unsafe.Slice((*T)(unsafe.Pointer(words)), getClassBytes(class)/elementSize)[:0]
 }
 
 // getZeroedBuffer is getBuffer for a slice of length zeros.
@@ -45,18 +63,20 @@ func growBuffer[T any](buffer []T, extra int) []T {
 // putBuffer recycles nil or a slice that came from getBuffer, with its start and capacity unchanged.
 func putBuffer[T any](buffer []T) {
 	if cap(buffer) > 0 {
-		class := bits.Len(uint(countBytes(buffer[:cap(buffer)]) - 1))
+		class := findClass(countBytes(buffer))
 		bufferPools[class].Put((*uint64)(unsafe.Pointer(unsafe.SliceData(buffer))))
 	}
 }
 
+// countBytes returns the size of the capacity of buffer.
 func countBytes[T any](buffer []T) int {
 	var element T
-	return len(buffer) * int(unsafe.Sizeof(element))
+	return cap(buffer) * int(unsafe.Sizeof(element))
 }
 
 // defaultCacheBytes limits what an operator keeps between rounds. Past it, each round scans again.
-const defaultCacheBytes = 24 << 20
+// It leaves as much again for the scratch space of a round on four threads.
+const defaultCacheBytes = 16 << 20
 
 // memoryBudget accounts for the memory that an operator keeps between calls.
 type memoryBudget struct {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -11,8 +12,8 @@ import (
 
 // matcher is a predicate compiled for one segment.
 type matcher interface {
-	// refine returns the matching subset of rows, as a new selection.
-	refine(rows *selection) *selection
+	// refine returns the matching subset of rows, as a new selection. It is incomplete if ctx has ended.
+	refine(ctx context.Context, rows *selection) *selection
 }
 
 // condition is a matcher with the bounds that the indexes give on its number of matching rows.
@@ -21,8 +22,15 @@ type condition struct {
 	minRows, maxRows int
 }
 
+func (c condition) getCostClass() int {
+	if _, isRange := c.matcher.(*rangeMatcher); isRange {
+		return 0
+	}
+	return 1
+}
+
 // filterSlice returns the rows of slice that satisfy predicate, which may be nil.
-func filterSlice(slice segment.Slice, predicate *plan.Predicate) *selection {
+func filterSlice(ctx context.Context, slice segment.Slice, predicate *plan.Predicate) *selection {
 	recordCount := int(slice.CountRecords())
 	batches := &rangeMatcher{
 		array:  &slice.Segment.BatchIndexes,
@@ -30,20 +38,23 @@ func filterSlice(slice segment.Slice, predicate *plan.Predicate) *selection {
 	}
 	conditions := []condition{{matcher: batches, minRows: recordCount, maxRows: recordCount}}
 	if predicate != nil {
-		conditions = append(conditions, compilePredicate(slice.Segment, predicate))
+		conditions = append(conditions, compilePredicate(ctx, slice.Segment, predicate))
 	}
 	rows := selectAllRows(slice.Segment)
 	defer rows.release()
-	return newConjunction(conditions, rows.rowCount).refine(rows)
+	return newConjunction(conditions, rows.rowCount).refine(ctx, rows)
 }
 
-func compilePredicate(source *segment.Segment, predicate *plan.Predicate) condition {
+func compilePredicate(ctx context.Context, source *segment.Segment, predicate *plan.Predicate) condition {
+	if ctx.Err() != nil {
+		return condition{matcher: disjunction{}}
+	}
 	if predicate.Operator != plan.And && predicate.Operator != plan.Or {
-		return compileLeaf(source.GetColumn(predicate.Column.ID), predicate)
+		return compileLeaf(ctx, source.GetColumn(predicate.Column.ID), predicate)
 	}
 	children := make([]condition, len(predicate.Children))
 	for index := range children {
-		children[index] = compilePredicate(source, &predicate.Children[index])
+		children[index] = compilePredicate(ctx, source, &predicate.Children[index])
 	}
 	if predicate.Operator == plan.And {
 		return newConjunction(children, source.CountRows())
@@ -51,7 +62,8 @@ func compilePredicate(source *segment.Segment, predicate *plan.Predicate) condit
 	return newDisjunction(children, source.CountRows())
 }
 
-// conjunction matches the rows that all of its elements match. The most selective comes first.
+// conjunction matches the rows that all of its elements match. Tests of ranges come
+// first, because they cost a tenth of the others, and the most selective first within each kind.
 type conjunction []condition
 
 func newConjunction(children []condition, rowCount int) condition {
@@ -68,16 +80,18 @@ func newConjunction(children []condition, rowCount int) condition {
 	if result.maxRows == 0 {
 		return condition{matcher: disjunction{}}
 	}
-	slices.SortStableFunc(operands, func(a, b condition) int { return cmp.Compare(a.maxRows, b.maxRows) })
+	slices.SortStableFunc(operands, func(a, b condition) int {
+		return cmp.Or(cmp.Compare(a.getCostClass(), b.getCostClass()), cmp.Compare(a.maxRows, b.maxRows))
+	})
 	result.matcher = operands
 	return result
 }
 
-func (c conjunction) refine(rows *selection) *selection {
+func (c conjunction) refine(ctx context.Context, rows *selection) *selection {
 	result := &selection{segment: rows.segment, rowCount: rows.rowCount, spans: append(growBuffer[span](nil, len(rows.spans)), rows.spans...)}
 	for _, operand := range c {
 		previous := result
-		result = operand.refine(previous)
+		result = operand.refine(ctx, previous)
 		previous.release()
 	}
 	return result
@@ -99,7 +113,7 @@ func newDisjunction(children []condition, rowCount int) condition {
 	return result
 }
 
-func (d disjunction) refine(rows *selection) *selection {
+func (d disjunction) refine(ctx context.Context, rows *selection) *selection {
 	result := &selection{segment: rows.segment}
 	if len(d) == 0 || rows.rowCount == 0 {
 		return result
@@ -107,7 +121,7 @@ func (d disjunction) refine(rows *selection) *selection {
 	masks := getZeroedBuffer[bitpack.Mask](bitpack.CountBlocks(rows.segment.CountRows()))
 	defer putBuffer(masks)
 	for _, operand := range d {
-		matches := operand.refine(rows)
+		matches := operand.refine(ctx, rows)
 		for block, mask := range matches.scanBlocks() {
 			masks[block].Add(mask)
 		}
@@ -125,10 +139,10 @@ type rangeMatcher struct {
 	ranges []bitpack.Range
 }
 
-func (m *rangeMatcher) refine(rows *selection) *selection {
+func (m *rangeMatcher) refine(ctx context.Context, rows *selection) *selection {
 	result := &selection{segment: rows.segment}
 	hull := bitpack.Range{Min: m.ranges[0].Min, Max: m.ranges[len(m.ranges)-1].Max}
-	for index := range rows.spans {
+	for index := 0; index < len(rows.spans) && (index%blocksPerCancellationCheck > 0 || ctx.Err() == nil); index++ {
 		current := &rows.spans[index]
 		blocks := m.array.Blocks[:current.endBlock]
 		for block := int(current.startBlock); block < len(blocks); {
@@ -169,15 +183,15 @@ type setMatcher struct {
 	ordinals []bitpack.Range
 }
 
-func (m *setMatcher) refine(rows *selection) *selection {
+func (m *setMatcher) refine(ctx context.Context, rows *selection) *selection {
 	result := &selection{segment: rows.segment}
-	if rows.rowCount == 0 {
+	if rows.rowCount == 0 || ctx.Err() != nil {
 		return result
 	}
 	codes := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(m.column.DistinctCount + 1)))
 	defer putBuffer(codes)
 	m.column.MarkCodes(m.ordinals, codes)
-	for block, mask := range rows.scanBlocks() {
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
 		matches := *mask
 		m.column.Codes.MatchSet(block, codes, &matches)
 		result.addBlocks(block, block+1, &matches)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/segment/segmenttest"
 )
 
@@ -33,6 +34,6 @@ func TestSelectRowsStopsWhenCanceled(t *testing.T) {
 	segmentSlices, _ := segmenttest.BuildSlices(t, random, segmenttest.GenerateBatches(random, 100))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := selectRows(ctx, Input{Slices: segmentSlices})
+	_, err := selectRows(ctx, Input{Slices: segmentSlices}, plan.Column{})
 	require.ErrorIs(t, err, context.Canceled)
 }

@@ -54,11 +54,56 @@ func splitRanges(ranges []keyhash.Range, keyCount, groupSize int) iter.Seq[[]key
 }
 
 // findCodeRanges returns, in a pooled buffer, the codes whose digests lie in each of
-// ranges, omitting empty ones. digests is ascending and starts at firstCode.
+// ranges, which are not empty. digests is ascending and starts at firstCode.
+func findCodeRanges(digests []uint64, firstCode uint32, ranges []keyhash.Range) []codeRange {
+	// One interpolation search takes about as long as filtering searchCost digests.
+	const minWalkRanges, searchCost = 32, 24
+	if len(ranges) >= minWalkRanges {
+		hull := keyhash.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}
+		if float64(hull.End-hull.Start)/float64(keyhash.All.End)*float64(len(digests)) < float64(searchCost*len(ranges)) {
+			found := interpolateCodeRanges(digests, 0, []keyhash.Range{hull})
+			if len(found) == 0 {
+				return found
+			}
+			defer putBuffer(found)
+			return walkCodeRanges(digests[found[0].start:found[0].end], firstCode+found[0].start, ranges)
+		}
+	}
+	return interpolateCodeRanges(digests, firstCode, ranges)
+}
+
+// walkCodeRanges is findCodeRanges for digests from the first range to the last, as a merge of both.
+func walkCodeRanges(digests []uint64, firstCode uint32, ranges []keyhash.Range) (found []codeRange) {
+	indexes := getBuffer[uint32](len(digests))
+	defer putBuffer(indexes)
+	// Each step of the merge mispredicts a branch, and each range takes a fraction of that to add to a filter.
+	if 4*len(digests) > len(ranges) {
+		filter := newHashFilter(ranges)
+		indexes = filter.appendMatches(indexes, digests)
+		putBuffer(filter.prefixes)
+	} else {
+		for index := range uint32(len(digests)) {
+			indexes = append(indexes, index)
+		}
+	}
+	next := 0
+	for _, index := range indexes {
+		hash := getHash(digests[index])
+		for ranges[next].End <= hash {
+			next++
+		}
+		if ranges[next].Start <= hash {
+			found = appendCodes(found, codeRange{firstCode + index, firstCode + index + 1})
+		}
+	}
+	return found
+}
+
+// interpolateCodeRanges is findCodeRanges by one search per range.
 //
 // Hashes are uniform, so interpolation finds one in a few cache misses. All
 // searches advance together, one step at a time, so that their misses overlap.
-func findCodeRanges(digests []uint64, firstCode uint32, ranges []keyhash.Range) []codeRange {
+func interpolateCodeRanges(digests []uint64, firstCode uint32, ranges []keyhash.Range) []codeRange {
 	size := int64(len(digests))
 	// Hashes are scaled down to 38 bits, so that a product with size cannot overflow.
 	scale := func(difference int64) int64 { return difference >> 2 * size >> (keyhash.Bits - 2) }
@@ -126,27 +171,51 @@ func searchExponentially(digests []uint64, guess int, target keyhash.Hash) int {
 	return low
 }
 
-// hashFilter tests hashes, in any order, for membership in ranges.
+// hashFilter rejects most hashes outside some ranges without a search.
 type hashFilter struct {
-	ranges []keyhash.Range
-	// prefixes holds the high prefixBits of all hashes in ranges. It rejects most other hashes without a search.
+	// prefixes holds (hash-first)>>shift for all hashes in the ranges.
 	prefixes bitpack.Set
+	first    keyhash.Hash
+	shift    uint8
 }
 
-const prefixBits = 16
+// prefixBits keeps a hashFilter within the first-level cache.
+const prefixBits = 17
 
-func getPrefix(hash keyhash.Hash) uint32 { return uint32(hash >> (keyhash.Bits - prefixBits)) }
-
+// newHashFilter needs at least one range.
 func newHashFilter(ranges []keyhash.Range) hashFilter {
-	filter := hashFilter{ranges: ranges, prefixes: getZeroedBuffer[uint64](bitpack.CountSetWords(1 << prefixBits))}
+	filter := hashFilter{prefixes: getZeroedBuffer[uint64](bitpack.CountSetWords(1 << prefixBits)), first: ranges[0].Start}
+	filter.shift = uint8(max(bits.Len64(uint64(ranges[len(ranges)-1].End-filter.first))-prefixBits, 0))
 	for _, hashes := range ranges {
-		filter.prefixes.AddRange(bitpack.Range{Min: getPrefix(hashes.Start), Max: getPrefix(hashes.End - 1)})
+		if low, high := filter.getPrefix(hashes.Start), filter.getPrefix(hashes.End-1); low == high {
+			filter.prefixes.Add(uint32(low))
+		} else {
+			filter.prefixes.AddRange(bitpack.Range{Min: uint32(low), Max: uint32(high)})
+		}
 	}
 	return filter
 }
 
-func (f *hashFilter) containsHash(hash keyhash.Hash) bool {
-	return f.prefixes.GetBit(getPrefix(hash)) != 0 && containsHash(f.ranges, hash)
+func (f hashFilter) getPrefix(hash keyhash.Hash) uint64 {
+	return uint64(hash-f.first) >> (f.shift & 63)
+}
+
+func (f hashFilter) mayContainHash(hash keyhash.Hash) bool {
+	prefix := f.getPrefix(hash)
+	return prefix < 1<<prefixBits && f.prefixes.GetBit(uint32(prefix)) != 0
+}
+
+// appendMatches appends the indexes of the digests that may lie in the ranges to indexes,
+// which has capacity for all. No digest precedes the first range or follows the last.
+func (f hashFilter) appendMatches(indexes []uint32, digests []uint64) []uint32 {
+	prefixes, count := (*[1 << prefixBits / 64]uint64)(f.prefixes), len(indexes)
+	indexes = indexes[:cap(indexes)]
+	for index, digest := range digests {
+		prefix := f.getPrefix(getHash(digest)) % (1 << prefixBits)
+		indexes[count] = uint32(index)
+		count += int(prefixes[prefix/64] >> (prefix % 64) & 1)
+	}
+	return indexes[:count]
 }
 
 func containsHash(ranges []keyhash.Range, hash keyhash.Hash) bool {

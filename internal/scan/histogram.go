@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -16,7 +17,7 @@ type histogram struct {
 	rowsBelow []uint32
 }
 
-func newHistogram(rows *selection, column *segment.Column, ordinals ordinalRange) *histogram {
+func newHistogram(ctx context.Context, rows *selection, column *segment.Column, ordinals ordinalRange) *histogram {
 	h := &histogram{ordinals: ordinals, rowsBelow: getZeroedBuffer[uint32](ordinals.end - ordinals.start + 1)}
 	inverse := rows.maybeInvert()
 	if inverse != nil {
@@ -24,9 +25,9 @@ func newHistogram(rows *selection, column *segment.Column, ordinals ordinalRange
 		rows = inverse
 	}
 	if column.IsHashed() {
-		h.countHashedRows(rows, column)
+		h.countHashedRows(ctx, rows, column)
 	} else {
-		h.countSortedRows(rows, column)
+		h.countSortedRows(ctx, rows, column)
 	}
 	total := uint32(0)
 	for index, count := range h.rowsBelow {
@@ -43,7 +44,7 @@ func newHistogram(rows *selection, column *segment.Column, ordinals ordinalRange
 
 // countSortedRows adds the rows below the range to rowsBelow[0], and those with
 // ordinal start+i to rowsBelow[i+1].
-func (h *histogram) countSortedRows(rows *selection, column *segment.Column) {
+func (h *histogram) countSortedRows(ctx context.Context, rows *selection, column *segment.Column) {
 	var buffer codeBuffer
 	// A bitpack.Range cannot be empty, so the bounds also take in the ordinal before the range.
 	first := h.ordinals.start - 1
@@ -52,7 +53,7 @@ func (h *histogram) countSortedRows(rows *selection, column *segment.Column) {
 	}
 	bounds := bitpack.Range{Min: uint32(max(first, 0)), Max: uint32(h.ordinals.end - 1)}
 	counts := h.rowsBelow
-	for block, mask := range rows.scanBlocks() {
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
 		count, belowCount := column.Codes.Extract(block, bounds, mask, buffer[:])
 		counts[0] += uint32(belowCount)
 		for _, ordinal := range buffer[:count] {
@@ -62,9 +63,9 @@ func (h *histogram) countSortedRows(rows *selection, column *segment.Column) {
 }
 
 // countHashedRows is countSortedRows for a column whose codes are not ordinals.
-func (h *histogram) countHashedRows(rows *selection, column *segment.Column) {
+func (h *histogram) countHashedRows(ctx context.Context, rows *selection, column *segment.Column) {
 	var buffer codeBuffer
-	for block, mask := range rows.scanBlocks() {
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
 		ordinals := buffer.readCodes(column, block, mask)
 		column.ConvertToOrdinals(ordinals)
 		for _, ordinal := range ordinals {

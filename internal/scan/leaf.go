@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -13,15 +14,14 @@ import (
 const maxMatchRanges = 8
 
 // compileLeaf evaluates a predicate on one column against the column's dictionary.
-func compileLeaf(column *segment.Column, predicate *plan.Predicate) condition {
+func compileLeaf(ctx context.Context, column *segment.Column, predicate *plan.Predicate) condition {
 	if predicate.Operator == plan.IsNull {
 		nulls := []bitpack.Range{{Min: column.GetNullCode(), Max: column.GetNullCode()}}
 		return condition{matcher: &rangeMatcher{array: &column.Codes, ranges: nulls}, minRows: column.NullCount, maxRows: column.NullCount}
 	}
-	ordinals := listMatchingOrdinals(column, predicate)
-	rowCount, ordinalCount := 0, 0
+	ordinals := listMatchingOrdinals(ctx, column, predicate)
+	rowCount, ordinalCount := countOrdinalRows(column, ordinals), 0
 	for _, bounds := range ordinals {
-		rowCount += column.CountRowsBelow(int(bounds.Max)+1) - column.CountRowsBelow(int(bounds.Min))
 		ordinalCount += int(bounds.Max-bounds.Min) + 1
 	}
 	result := condition{minRows: rowCount, maxRows: rowCount}
@@ -36,12 +36,22 @@ func compileLeaf(column *segment.Column, predicate *plan.Predicate) condition {
 	return result
 }
 
+func countOrdinalRows(column *segment.Column, ordinals []bitpack.Range) (rowCount int) {
+	for _, bounds := range ordinals {
+		rowCount += column.CountRowsBelow(int(bounds.Max)+1) - column.CountRowsBelow(int(bounds.Min))
+	}
+	return rowCount
+}
+
 // listMatchingOrdinals returns ascending, disjoint, non-adjacent ranges of ordinals.
-func listMatchingOrdinals(column *segment.Column, predicate *plan.Predicate) []bitpack.Range {
+func listMatchingOrdinals(ctx context.Context, column *segment.Column, predicate *plan.Predicate) []bitpack.Range {
 	var ordinals []bitpack.Range
 	if predicate.Operator != plan.InIntervals {
 		pattern := compileLikePattern(predicate.Pattern)
 		for ordinal, text := range column.ScanTexts() {
+			if ordinal%bitpack.BlockSize == 0 && ctx.Err() != nil {
+				break
+			}
 			if pattern.matchText(text) == (predicate.Operator == plan.Like) {
 				ordinals = appendRange(ordinals, ordinal, ordinal+1)
 			}

@@ -24,11 +24,14 @@ type Input struct {
 }
 
 // selectRows returns the matching rows of each slice that has any. The caller releases them.
-func selectRows(ctx context.Context, input Input) ([]*selection, error) {
+// If countedKey is not the zero Column, a condition on it may be left to their keyFilter.
+func selectRows(ctx context.Context, input Input, countedKey plan.Column) ([]*selection, error) {
 	selections := make([]*selection, len(input.Slices))
 	runParallel(len(selections), input.Parallelism, func(index int) {
 		if ctx.Err() == nil {
-			selections[index] = filterSlice(input.Slices[index], input.Filter)
+			deferred, filter := splitKeyFilter(ctx, input.Slices[index].Segment, input.Filter, countedKey)
+			selections[index] = filterSlice(ctx, input.Slices[index], filter)
+			selections[index].keyFilter = deferred
 		}
 	})
 	if err := ctx.Err(); err != nil {

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"iter"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -13,6 +14,8 @@ type selection struct {
 	rowCount int
 	// spans are ascending and disjoint, and none has an empty mask.
 	spans []span
+	// keyFilter, if set, is a condition that the rows have yet to pass. Only Totals sets it.
+	keyFilter *keyFilter
 }
 
 // span selects rows of the blocks with startBlock <= index < endBlock. Its mask is full, or it has one block.
@@ -56,6 +59,21 @@ func (s *selection) scanBlocks() iter.Seq2[int, *bitpack.Mask] {
 				if !yield(int(block), &current.mask) {
 					return
 				}
+			}
+		}
+	}
+}
+
+// blocksPerCancellationCheck blocks take at most about a millisecond.
+const blocksPerCancellationCheck = 256
+
+// scanBlocksUntilDone is scanBlocks, but stops soon after ctx ends.
+func (s *selection) scanBlocksUntilDone(ctx context.Context) iter.Seq2[int, *bitpack.Mask] {
+	return func(yield func(int, *bitpack.Mask) bool) {
+		blockCount := uint(0)
+		for block, mask := range s.scanBlocks() {
+			if blockCount++; blockCount%blocksPerCancellationCheck == 0 && ctx.Err() != nil || !yield(block, mask) {
+				return
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"math"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -109,10 +110,10 @@ type countTable[T bitpack.Counter] struct {
 	counts    []T
 }
 
-func newCountTable[T bitpack.Counter](rows *selection, column *segment.Column, codes codeRange) *countTable[T] {
+func newCountTable[T bitpack.Counter](ctx context.Context, rows *selection, column *segment.Column, codes codeRange) *countTable[T] {
 	counts := getZeroedBuffer[T](codes.countCodes() + counterPadding)
 	var buffer codeBuffer
-	for block, mask := range rows.scanBlocks() {
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
 		count, _ := column.Codes.Extract(block, codes.getBounds(), mask, buffer[:])
 		for _, code := range buffer[:count] {
 			counts[code-codes.start]++
@@ -157,11 +158,11 @@ func (t *differenceTable[T]) appendTotals(output []keyTotal, codes codeRange, mi
 func (t *differenceTable[T]) release() { t.unselected.release() }
 
 // countRows returns the table of counts of a selection that is not complete.
-func countRows[T bitpack.Counter](rows *selection, column *segment.Column, codes codeRange) table {
+func countRows[T bitpack.Counter](ctx context.Context, rows *selection, column *segment.Column, codes codeRange) table {
 	inverse := rows.maybeInvert()
 	if inverse == nil {
-		return newCountTable[T](rows, column, codes)
+		return newCountTable[T](ctx, rows, column, codes)
 	}
 	defer inverse.release()
-	return &differenceTable[T]{all: indexTable{counts: &column.Counts}, unselected: newCountTable[T](inverse, column, codes)}
+	return &differenceTable[T]{all: indexTable{counts: &column.Counts}, unselected: newCountTable[T](ctx, inverse, column, codes)}
 }

@@ -16,6 +16,13 @@ import (
 // Totals is the topk.Source of one key column. It never merges whole dictionaries:
 // each call reads only the hash ranges, and the frequency tiers, that can contribute.
 type Totals struct {
+	*totalsState
+	// ctx stops the scans of the topk.Source methods, which take none.
+	ctx context.Context
+}
+
+// totalsState is what the views of one Totals share.
+type totalsState struct {
 	parts       []*totalsPart
 	hasher      keyhash.Hasher
 	isText      bool
@@ -45,16 +52,21 @@ const (
 
 // NewTotals returns the total per key of the matching records of input: the sum of
 // weight, which is a bigint column, or the record count if weight is the zero Column.
+// If ctx ends, calls return early, and the caller must discard their results.
 func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Totals, error) {
 	return newTotals(ctx, input, key, weight, defaultCacheBytes)
 }
 
 func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheBytes int) (*Totals, error) {
-	selections, err := selectRows(ctx, input)
+	var countedKey plan.Column
+	if weight.ID == 0 {
+		countedKey = key
+	}
+	selections, err := selectRows(ctx, input, countedKey)
 	if err != nil {
 		return nil, err
 	}
-	totals := &Totals{hasher: input.Hasher, isText: key.Type == value.Text, parallelism: input.Parallelism}
+	totals := &Totals{&totalsState{hasher: input.Hasher, isText: key.Type == value.Text, parallelism: input.Parallelism}, ctx}
 	totals.budget.limitBytes = cacheBytes
 	for index, rows := range selections {
 		var weights *segment.Column
@@ -63,19 +75,31 @@ func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheB
 			totals.summary.MayHaveNullSums = totals.summary.MayHaveNullSums || weights.NullCount > 0
 		}
 		totals.budget.add(rows.getMemoryBytes())
-		totals.addPart(newTotalsPart(index, rows, rows.segment.GetColumn(key.ID), weights, &totals.budget))
+		totals.addPart(newTotalsPart(index, weightedRows{rows, rows.segment.GetColumn(key.ID), weights}, &totals.budget))
+	}
+	if err := ctx.Err(); err != nil {
+		totals.Close()
+		return nil, err
 	}
 	return totals, nil
 }
 
+// WithContext returns a view of t whose calls depend on ctx instead of the context of NewTotals.
+func (t *Totals) WithContext(ctx context.Context) *Totals { return &Totals{t.totalsState, ctx} }
+
 func (t *Totals) addPart(part *totalsPart) {
 	t.parts = append(t.parts, part)
-	nullCount, nullTotal := part.summarizeNullKey()
+	summary := &t.summary
+	if filter := part.keyFilter; filter != nil { // It excludes the NULL key.
+		summary.RecordCount += uint64(min(part.rowCount, filter.rowCount))
+		summary.Weight += part.totalWeight*uint64(filter.rowCount)/uint64(part.segment.CountRows()) + 1
+		return
+	}
+	nullCount, nullTotal := part.summarizeNullKey(t.ctx)
 	if part.weight == nil {
 		part.totalWeight -= uint64(nullCount)
 	}
-	summary := &t.summary
-	summary.RecordCount += uint64(part.rows.rowCount - nullCount)
+	summary.RecordCount += uint64(part.rowCount - nullCount)
 	summary.Weight = addSaturating(summary.Weight, part.totalWeight)
 	summary.NullKeyRecordCount += uint64(nullCount)
 	summary.NullKeyTotal = topk.Total{Sum: summary.NullKeyTotal.Sum.Add(nullTotal.Sum), Valid: summary.NullKeyTotal.Valid || nullTotal.Valid}
@@ -87,7 +111,7 @@ func (t *Totals) GetSummary() topk.Summary { return t.summary }
 // FindMinWeight implements topk.Source. Texts that ScanBounds combines count as one key.
 func (t *Totals) FindMinWeight(limit int) uint64 {
 	cutoffs := make([]uint64, len(t.parts))
-	runParallel(len(t.parts), t.parallelism, func(index int) { cutoffs[index] = t.parts[index].findMinWeight(limit) })
+	runParallel(len(t.parts), t.parallelism, func(index int) { cutoffs[index] = t.parts[index].findMinWeight(t.ctx, limit) })
 	// A key that reaches minWeight reaches the cutoff of at least one part.
 	minWeight := uint64(1)
 	for _, cutoff := range cutoffs {
@@ -98,7 +122,11 @@ func (t *Totals) FindMinWeight(limit int) uint64 {
 	}
 	cutoff := newWeightCutoff(limit)
 	leaders := &leaderList{minWeight: minWeight}
-	t.ScanBounds([]keyhash.Range{keyhash.All}, minWeight, func(entries []topk.Entry) {
+	mode := compareDigests // ScanEntries reads the leaders of numbers too.
+	if t.isText {
+		mode = combineHashes
+	}
+	t.scanLeadersOrParts([]keyhash.Range{keyhash.All}, minWeight, mode, func(entries []topk.Entry) {
 		for _, entry := range entries {
 			cutoff.addWeight(entry.Weight)
 		}
@@ -106,7 +134,7 @@ func (t *Totals) FindMinWeight(limit int) uint64 {
 			leaders.entries = append(leaders.entries, entries...)
 		}
 	})
-	if len(leaders.entries) <= maxLeaders {
+	if len(leaders.entries) <= maxLeaders && t.ctx.Err() == nil {
 		t.leaders.Store(leaders)
 	}
 	return max(minWeight, cutoff.minWeight)
@@ -117,7 +145,7 @@ func (t *Totals) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit fun
 	if t.isText {
 		t.scanParts(ranges, minWeight, compareTexts, visit)
 	} else {
-		t.ScanBounds(ranges, minWeight, visit)
+		t.scanLeadersOrParts(ranges, minWeight, compareDigests, visit)
 	}
 }
 
@@ -125,12 +153,12 @@ func (t *Totals) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit fun
 // reads no text: keys with equal hashes may share an entry, whose Weight is at least
 // that of each. Its entries are not valid for AppendKey and GetTotal.
 func (t *Totals) ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func([]topk.Entry)) {
+	t.scanLeadersOrParts(ranges, minWeight, combineHashes, visit)
+}
+
+func (t *Totals) scanLeadersOrParts(ranges []keyhash.Range, minWeight uint64, mode mergeMode, visit func([]topk.Entry)) {
 	leaders := t.leaders.Load()
 	if leaders == nil || minWeight < leaders.minWeight {
-		mode := compareDigests
-		if t.isText {
-			mode = combineHashes
-		}
 		t.scanParts(ranges, minWeight, mode, visit)
 		return
 	}

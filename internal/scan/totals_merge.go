@@ -15,7 +15,7 @@ import (
 // stay in the cache; large ones amortize the parts that cannot seek to a hash.
 const (
 	minGroupSize = 1 << 11
-	maxGroupSize = 1 << 17
+	maxGroupSize = 1 << 16
 )
 
 // mergeMode states when totals with equal digests belong to one entry.
@@ -26,7 +26,7 @@ const (
 	compareDigests mergeMode = iota
 	// compareTexts is exact for texts.
 	compareTexts
-	// combineHashes gives an upper bound for texts.
+	// combineHashes gives an upper bound per hash.
 	combineHashes
 )
 
@@ -34,9 +34,9 @@ const (
 type merger struct {
 	source *Totals
 	mode   mergeMode
-	// stream supplies one tier that is left out of totals, if it has a tier.
-	stream tierStream
-	totals []keyTotal
+	// streams supply the tiers that are left out of totals. Only combineHashes has more than one.
+	streams []tierStream
+	totals  []keyTotal
 	// order lists the indexes of totals by ascending digest.
 	order, spareOrder []radix.Item
 	spareTotals       []keyTotal
@@ -58,17 +58,25 @@ func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, mode mergeM
 	}
 	m := merger{source: t, mode: mode}
 	defer m.release()
-	if minWeight <= 1 && len(ranges) == 1 && mode != compareTexts {
-		m.stream = t.maybeOpenStream()
+	if minWeight <= 1 && len(ranges) == 1 {
+		m.streams = t.openStreams([...]int{compareDigests: 1, compareTexts: 0, combineHashes: math.MaxInt}[mode])
 	}
 	for group := range splitRanges(widenRanges(ranges, t.hasher), keyCount, min(minGroupSize+4*fixedCost, maxGroupSize)) {
 		m.totals = m.totals[:0]
-		m.stream.seekRange(group)
-		m.collectTotals(func(partIndex int) ([]keyhash.Range, uint64) { return group, thresholds[partIndex] })
+		for index := range m.streams {
+			m.streams[index].seekRange(group)
+		}
+		m.collectTotals(func(partIndex int) partScan { return partScan{ranges: group, minWeight: thresholds[partIndex]} })
 		if len(t.parts) > 1 && unreportedWeight > 0 {
 			m.completeCandidates(thresholds, minWeight-unreportedWeight)
 		}
-		if m.mergeTotals(minWeight); len(m.entries) > 0 {
+		if t.ctx.Err() != nil {
+			return
+		}
+		if m.mergeTotals(minWeight); len(m.streams) > 1 {
+			m.entries = mergeStreams(m.entries, m.streams[1:], t.hasher)
+		}
+		if len(m.entries) > 0 {
 			visit(m.entries)
 		}
 	}
@@ -106,18 +114,16 @@ func (t *Totals) divideWeight(minWeight uint64) (thresholds []uint64, unreported
 }
 
 // collectTotals adds to totals the keys that getScan selects in each part, by hash and weight, and sets order.
-func (m *merger) collectTotals(getScan func(partIndex int) (ranges []keyhash.Range, minWeight uint64)) {
+func (m *merger) collectTotals(getScan func(partIndex int) partScan) {
 	parts := m.source.parts
 	if m.source.parallelism <= 1 {
 		for index, part := range parts {
-			ranges, minWeight := getScan(index)
-			m.totals = part.appendTotals(m.totals, ranges, minWeight, m.stream.tier)
+			m.totals = part.appendTotals(m.source.ctx, m.totals, getScan(index), m.streams)
 		}
 	} else {
 		byPart := make([][]keyTotal, len(parts))
 		runParallel(len(parts), m.source.parallelism, func(index int) {
-			ranges, minWeight := getScan(index)
-			byPart[index] = parts[index].appendTotals(nil, ranges, minWeight, m.stream.tier)
+			byPart[index] = parts[index].appendTotals(m.source.ctx, nil, getScan(index), m.streams)
 		})
 		for _, totals := range byPart {
 			m.totals = append(growBuffer(m.totals, len(totals)), totals...)
@@ -172,6 +178,8 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 	parts, reported := m.source.parts, m.totals
 	m.totals, m.spareTotals = growBuffer(m.spareTotals[:0], len(reported)), reported
 	lookups := make([][]keyhash.Range, len(parts))
+	digests := getBuffer[uint64](len(reported))
+	defer putBuffer(digests)
 	// knownEnds[i] is 1 + the last hash whose total in part i needs no lookup.
 	knownEnds := make([]keyhash.Hash, len(parts))
 	for start, end := 0, 0; start < len(m.order); start = end {
@@ -186,6 +194,7 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 		for _, item := range m.order[start:end] {
 			// A part's other keys with this hash may be below its threshold.
 			total := &reported[item.Index]
+			digests = append(digests, total.digest)
 			if index := total.getPartIndex(); thresholds[index] == 0 || !parts[index].key.MayShareHash(hash) {
 				m.totals, knownEnds[index] = append(m.totals, *total), hash+1
 			}
@@ -196,7 +205,7 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 			}
 		}
 	}
-	m.collectTotals(func(partIndex int) ([]keyhash.Range, uint64) { return lookups[partIndex], 0 })
+	m.collectTotals(func(partIndex int) partScan { return partScan{ranges: lookups[partIndex], digests: digests} })
 	for _, ranges := range lookups {
 		putBuffer(ranges)
 	}
@@ -209,19 +218,22 @@ func (m *merger) mergeTotals(minWeight uint64) {
 			m.source.getKeyColumn(m.totals[index].partIndex).PrefetchText(m.totals[index].code)
 		}
 	}
-	order, totals, count := m.order, m.totals, 0
-	entries, hasher := growBuffer(m.entries[:0], len(order)+len(m.stream.digests)), m.source.hasher
+	order, totals, count, stream := m.order, m.totals, 0, new(tierStream)
+	if len(m.streams) > 0 {
+		stream = &m.streams[0]
+	}
+	entries, hasher := growBuffer(m.entries[:0], len(order)+len(stream.digests)), m.source.hasher
 	entries = entries[:cap(entries)]
 	for next := 0; next < len(order); next++ {
 		total := &totals[order[next].Index]
 		if next+1 < len(order) && order[next+1].Key == total.digest {
 			next += m.addDuplicates(order[next:])
 		}
-		if len(m.stream.digests) > 0 {
+		if len(stream.digests) > 0 {
 			if total.digest > 0 {
-				count += m.stream.copyThrough(entries[count:], total.digest-1, hasher)
+				count += stream.copyThrough(entries[count:], total.digest-1, hasher)
 			}
-			total.sum.Low += m.stream.takeCount(total.digest)
+			total.sum.Low += stream.takeCount(total.digest)
 		}
 		entry := &entries[count]
 		entry.Hash, entry.Weight, entry.Reference = hasher.Truncate(total.digest), total.sum.Clamp(), newReference(total.partIndex, total.code)
@@ -233,8 +245,8 @@ func (m *merger) mergeTotals(minWeight uint64) {
 		}
 		count++
 	}
-	if len(m.stream.digests) > 0 {
-		count += m.stream.copyThrough(entries[count:], math.MaxUint64, hasher)
+	if len(stream.digests) > 0 {
+		count += stream.copyThrough(entries[count:], math.MaxUint64, hasher)
 	}
 	m.entries = entries[:count]
 }
@@ -271,5 +283,7 @@ func (m *merger) release() {
 	putBuffer(m.spareOrder)
 	putBuffer(m.spareTotals)
 	putBuffer(m.entries)
-	putBuffer(m.stream.buffer)
+	for _, stream := range m.streams {
+		putBuffer(stream.buffer)
+	}
 }

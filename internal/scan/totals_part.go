@@ -1,78 +1,38 @@
 package scan
 
 import (
+	"context"
 	"math"
-	"sync"
-	"sync/atomic"
+	"slices"
 
+	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/value"
 )
 
-// scanChunkCodes is the number of codes that a scan of a whole tier reads at a time.
-const scanChunkCodes = 1024
-
-// totalsPart is the totals per key of one selection.
+// totalsPart is the totals per key of one selection. Its weight column is nil if totals are counts.
 type totalsPart struct {
+	weightedRows
 	index uint32
-	rows  *selection
-	key   *segment.Column
-	// weight is nil if totals are counts.
-	weight *segment.Column
-	tiers  []tierTotals
+	tiers []tierTotals
 	// totalWeight estimates the sum of all weights, and maxTotalWeight bounds it.
 	totalWeight, maxTotalWeight uint64
-	// maxScratchBytes limits a table that is not cached.
-	maxScratchBytes int
 }
 
-// tierTotals is the totals of one tier of the key's dictionary. Rows are counted
-// only when a call needs a tier, so a search for heavy hitters skips the long tail.
-type tierTotals struct {
-	codes codeRange
-	// maxWeight is at least the weight of every key in the tier. findMinWeight makes it exact.
-	maxWeight atomic.Uint64
-	// cellBytes is the size of a table per code.
-	cellBytes int
-	// isCached reports whether the memory budget has room to keep the table.
-	isCached  bool
-	tableOnce sync.Once
-	table     table
-}
-
-func newTotalsPart(index int, rows *selection, key, weight *segment.Column, budget *memoryBudget) *totalsPart {
+func newTotalsPart(index int, rows weightedRows, budget *memoryBudget) *totalsPart {
 	part := &totalsPart{
-		index: uint32(index), rows: rows, key: key, weight: weight, tiers: make([]tierTotals, len(key.Tiers)),
-		totalWeight: uint64(rows.rowCount), maxTotalWeight: uint64(rows.rowCount), maxScratchBytes: budget.limitBytes / 8,
+		weightedRows: rows, index: uint32(index), tiers: make([]tierTotals, len(rows.key.Tiers)),
+		totalWeight: uint64(rows.rowCount), maxTotalWeight: uint64(rows.rowCount),
 	}
 	maxRowWeight := uint64(1)
-	if weight != nil {
-		part.maxTotalWeight, maxRowWeight = boundWeights(weight, rows.segment.CountRows())
+	if rows.weight != nil {
+		part.maxTotalWeight, maxRowWeight = boundWeights(rows.weight, rows.segment.CountRows())
 		part.totalWeight = multiplySaturating(part.totalWeight, min(part.maxTotalWeight/uint64(rows.segment.CountRows())+1, maxRowWeight))
 	}
-	for index, source := range key.Tiers {
-		tier := &part.tiers[index]
-		maxCount := min(int(source.MaxCount), rows.rowCount)
-		tier.codes = codeRange{source.Start, source.End}
-		tier.maxWeight.Store(multiplySaturating(uint64(maxCount), maxRowWeight))
-		switch {
-		case weight != nil:
-			tier.cellBytes = sumCellBytes
-		case rows.isComplete():
-		case maxCount <= math.MaxUint8:
-			tier.cellBytes = 1
-		default:
-			tier.cellBytes = 4
-		}
-		// The heads of later parts must not lose their share of the budget to the tails of earlier ones.
-		if size := tier.cellBytes * tier.codes.countCodes(); size <= budget.limitBytes/128 {
-			budget.add(size)
-			tier.isCached = true
-		} else {
-			tier.isCached = budget.maybeReserve(size)
-		}
+	for index, source := range rows.key.Tiers {
+		part.tiers[index].planTable(rows, source, maxRowWeight, budget)
 	}
 	return part
 }
@@ -89,75 +49,47 @@ func boundWeights(weight *segment.Column, rowCount int) (sum, largest uint64) {
 	return weight.Sum.Clamp(), largest
 }
 
-func (p *totalsPart) buildTable(tier *tierTotals, codes codeRange) table {
-	switch tier.cellBytes {
-	case 0:
-		return indexTable{counts: &p.key.Counts}
-	case 1:
-		return countRows[uint8](p.rows, p.key, codes)
-	case 4:
-		return countRows[uint32](p.rows, p.key, codes)
-	}
-	return newSumTable(p.rows, p.key, p.weight, codes)
+// partScan selects the keys of one part with a hash in ranges and at least minWeight.
+type partScan struct {
+	ranges    []keyhash.Range
+	minWeight uint64
+	// digests, if set, lists the only keys that a sorted column must report.
+	digests []uint64
 }
 
-// scanTables calls visit with consecutive pieces of the ascending ranges, of at
-// most scanChunkCodes each, and a table that covers each piece.
-func (p *totalsPart) scanTables(tier *tierTotals, ranges []codeRange, visit func(table, codeRange)) {
-	if len(ranges) == 0 {
-		return
-	}
-	var current table
-	var coveredEnd uint32
-	if tier.isCached {
-		tier.tableOnce.Do(func() { tier.table = p.buildTable(tier, tier.codes) })
-		current, coveredEnd = tier.table, tier.codes.end
-	}
-	for _, remaining := range ranges {
-		for remaining.start < remaining.end {
-			if remaining.start >= coveredEnd {
-				if current != nil {
-					current.release()
-				}
-				coveredEnd = min(remaining.start+uint32(p.maxScratchBytes/tier.cellBytes)+1, ranges[len(ranges)-1].end)
-				current = p.buildTable(tier, codeRange{remaining.start, coveredEnd})
-			}
-			piece := codeRange{remaining.start, min(remaining.end, remaining.start+scanChunkCodes, coveredEnd)}
-			visit(current, piece)
-			remaining.start = piece.end
-		}
-	}
-	if !tier.isCached {
-		current.release()
-	}
-}
-
-// appendTotals appends every key with a hash in ranges and at least minWeight to output, a
-// pooled buffer. It leaves out skippedTier, which may be nil.
-func (p *totalsPart) appendTotals(output []keyTotal, ranges []keyhash.Range, minWeight uint64, skippedTier *tierTotals) []keyTotal {
+// appendTotals appends the keys that scan selects to output, a pooled buffer. It leaves out the tiers of streams.
+func (p *totalsPart) appendTotals(ctx context.Context, output []keyTotal, scan partScan, streams []tierStream) []keyTotal {
 	for index := range p.tiers {
-		switch tier := &p.tiers[index]; {
-		case tier.maxWeight.Load() < minWeight || len(ranges) == 0 || tier == skippedTier:
+		tier := &p.tiers[index]
+		isStreamed := slices.ContainsFunc(streams, func(stream tierStream) bool { return stream.tier == tier })
+		switch {
+		case tier.maxWeight.Load() < scan.minWeight || len(scan.ranges) == 0 || isStreamed:
 		case p.key.IsHashed():
-			output = p.appendHashedTotals(output, tier, ranges, minWeight)
+			output = p.appendCodeTotals(ctx, output, tier, p.findCodeRanges(tier, scan.ranges), scan.minWeight)
+		case scan.minWeight <= 1:
+			output = p.appendCodeTotals(ctx, output, tier, p.findSortedCodes(ctx, scan), scan.minWeight)
 		default:
-			output = p.appendSortedTotals(output, tier, ranges, minWeight)
+			output = p.appendSortedTotals(ctx, output, tier, scan)
 		}
 	}
 	return output
 }
 
-func (p *totalsPart) appendHashedTotals(output []keyTotal, tier *tierTotals, ranges []keyhash.Range, minWeight uint64) []keyTotal {
-	codeRanges := p.findCodeRanges(tier, ranges)
-	defer putBuffer(codeRanges)
+// appendCodeTotals recycles ranges.
+func (p *totalsPart) appendCodeTotals(ctx context.Context, output []keyTotal, tier *tierTotals, ranges []codeRange, minWeight uint64) []keyTotal {
+	defer putBuffer(ranges)
 	start := len(output)
-	p.scanTables(tier, codeRanges, func(totals table, codes codeRange) {
+	tier.scanTables(ctx, ranges, minWeight, func(totals table, codes codeRange) {
 		output = totals.appendTotals(growBuffer(output, codes.countCodes()), codes, minWeight)
 	})
-	digestMask := p.getDigestMask()
+	digests, digestMask := p.key.Digests, p.getDigestMask()
 	for index := start; index < len(output); index++ {
 		total := &output[index]
-		total.digest, total.partIndex = p.key.Digests[total.code]&digestMask, total.partIndex|p.index
+		if total.partIndex |= p.index; len(digests) > 0 {
+			total.digest = digests[total.code] & digestMask
+		} else {
+			total.digest = keyhash.Mix(p.key.GetNumber(total.code))
+		}
 	}
 	return output
 }
@@ -174,14 +106,45 @@ func (p *totalsPart) getDigestMask() uint64 {
 	return math.MaxUint64
 }
 
-// appendSortedTotals hashes every key that reaches minWeight, because a sorted column has no hash order.
-func (p *totalsPart) appendSortedTotals(output []keyTotal, tier *tierTotals, ranges []keyhash.Range, minWeight uint64) []keyTotal {
-	filter := newHashFilter(ranges)
+// findSortedCodes returns, in a pooled buffer, the codes that scan selects in a sorted
+// column. That has no hash order, so without scan.digests its whole dictionary is hashed.
+func (p *totalsPart) findSortedCodes(ctx context.Context, scan partScan) (ranges []codeRange) {
+	// One binary search takes about as long as hashing this many values.
+	const searchCost = 64
+	if len(scan.digests) > 0 && len(scan.digests)*searchCost < p.key.DistinctCount {
+		var codes []uint32
+		for _, digest := range scan.digests {
+			if ordinal, found := p.key.FindOrdinal(value.NewIntKey(keyhash.Unmix(digest))); found {
+				codes = append(codes, uint32(ordinal))
+			}
+		}
+		slices.Sort(codes)
+		for _, code := range slices.Compact(codes) {
+			ranges = appendCodes(ranges, codeRange{code, code + 1})
+		}
+		return ranges
+	}
+	filter := newHashFilter(scan.ranges)
 	defer putBuffer(filter.prefixes)
-	p.scanTables(tier, []codeRange{tier.codes}, func(totals table, codes codeRange) {
+	var buffer [4 * bitpack.BlockSize]int64
+	for first := 0; first < p.key.DistinctCount && ctx.Err() == nil; first += len(buffer) {
+		numbers := buffer[:min(len(buffer), p.key.DistinctCount-first)]
+		p.key.DecodeNumbers(first, numbers)
+		for offset, number := range numbers {
+			if hash := getHash(keyhash.Mix(number)); filter.mayContainHash(hash) && containsHash(scan.ranges, hash) {
+				ranges = appendCodes(ranges, codeRange{uint32(first + offset), uint32(first + offset + 1)})
+			}
+		}
+	}
+	return ranges
+}
+
+// appendSortedTotals hashes only the keys of a sorted column that reach scan.minWeight.
+func (p *totalsPart) appendSortedTotals(ctx context.Context, output []keyTotal, tier *tierTotals, scan partScan) []keyTotal {
+	tier.scanTables(ctx, []codeRange{tier.codes}, scan.minWeight, func(totals table, codes codeRange) {
 		output = growBuffer(output, codes.countCodes())
-		for _, total := range totals.appendTotals(output, codes, minWeight)[len(output):] {
-			if total.digest = keyhash.Mix(p.key.GetNumber(total.code)); filter.containsHash(getHash(total.digest)) {
+		for _, total := range totals.appendTotals(output, codes, scan.minWeight)[len(output):] {
+			if total.digest = keyhash.Mix(p.key.GetNumber(total.code)); containsHash(scan.ranges, getHash(total.digest)) {
 				total.partIndex |= p.index
 				output = append(output, total)
 			}
@@ -191,7 +154,7 @@ func (p *totalsPart) appendSortedTotals(output []keyTotal, tier *tierTotals, ran
 }
 
 // findMinWeight returns a weight of at least 1 that at most limit of the part's keys reach.
-func (p *totalsPart) findMinWeight(limit int) uint64 {
+func (p *totalsPart) findMinWeight(ctx context.Context, limit int) uint64 {
 	cutoff := newWeightCutoff(limit)
 	buffer := getBuffer[keyTotal](scanChunkCodes)
 	defer putBuffer(buffer)
@@ -200,13 +163,18 @@ func (p *totalsPart) findMinWeight(limit int) uint64 {
 		if tier.maxWeight.Load() < cutoff.minWeight {
 			continue
 		}
-		p.scanTables(tier, []codeRange{tier.codes}, func(totals table, codes codeRange) {
+		if tier.groupShift > 0 {
+			largest = cutoff.minWeight - 1 // The scan may skip keys up to this weight.
+		}
+		tier.scanTables(ctx, []codeRange{tier.codes}, cutoff.minWeight, func(totals table, codes codeRange) {
 			for _, total := range totals.appendTotals(buffer, codes, min(cutoff.minWeight-1, largest)+1) {
 				cutoff.addWeight(total.sum.Clamp())
 				largest = max(largest, total.sum.Clamp())
 			}
 		})
-		tier.maxWeight.Store(largest)
+		if ctx.Err() == nil {
+			tier.maxWeight.Store(largest)
+		}
 	}
 	return cutoff.minWeight
 }
@@ -224,32 +192,33 @@ func (p *totalsPart) estimateScan(minWeight uint64) (keyCount, fixedCost int) {
 			fixedCost += tier.codes.countCodes()
 		}
 		if !tier.isCached {
-			fixedCost += p.rows.rowCount
+			fixedCost += p.rowCount
 		}
 	}
-	if keyCount = min(keyCount, p.rows.rowCount); minWeight > 0 {
+	if keyCount = min(keyCount, p.rowCount); minWeight > 0 {
 		keyCount = int(min(uint64(keyCount), p.maxTotalWeight/minWeight))
 	}
 	return keyCount, fixedCost
 }
 
 // summarizeNullKey returns the number and the total of the rows whose key is NULL.
-func (p *totalsPart) summarizeNullKey() (rowCount int, total topk.Total) {
-	rowCount = p.rows.countNulls(p.key)
+func (p *totalsPart) summarizeNullKey(ctx context.Context) (rowCount int, total topk.Total) {
+	rowCount = p.countNulls(p.key)
 	if rowCount == 0 || p.weight == nil {
 		return rowCount, topk.Total{Sum: value.NewInt128(int64(rowCount)), Valid: rowCount > 0}
 	}
 	codes := codeRange{p.key.GetNullCode(), p.key.GetNullCode() + 1}
-	sums := newSumTable(p.rows, p.key, p.weight, codes)
+	sums := newSumTable(ctx, p.weightedRows, codes)
 	defer sums.release()
-	return rowCount, sums.appendTotals(make([]keyTotal, 0, 1), codes, 0)[0].getTotal()
+	for _, sum := range sums.appendTotals(nil, codes, 0) {
+		total = sum.getTotal()
+	}
+	return rowCount, total
 }
 
 func (p *totalsPart) release() {
-	p.rows.release()
+	p.selection.release()
 	for index := range p.tiers {
-		if cached := p.tiers[index].table; cached != nil {
-			cached.release()
-		}
+		p.tiers[index].release()
 	}
 }

@@ -1,19 +1,24 @@
 package scan
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rank"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/topk"
@@ -101,7 +106,7 @@ func (r *referenceTotals) checkScan(t *testing.T, totals *Totals, ranges []keyha
 func (r *referenceTotals) drawRanges(c scanCase) []keyhash.Range {
 	bounds := []keyhash.Hash{keyhash.Hash(c.random.Uint64N(1 << keyhash.Bits)), keyhash.All.End}
 	hashes := slices.Sorted(maps.Values(r.hashes))
-	for range min(len(hashes), c.random.IntN(30)) {
+	for range min(len(hashes), c.random.IntN(1<<c.random.IntN(10))) {
 		hash := hashes[c.random.IntN(len(hashes))]
 		bounds = append(bounds, hash, hash+1)
 	}
@@ -116,37 +121,139 @@ func (r *referenceTotals) drawRanges(c scanCase) []keyhash.Range {
 func TestTotalsEqualNaiveGrouping(t *testing.T) {
 	weights := []plan.Column{{}, {}, {}, {ID: 4, Type: value.Bigint}, {ID: 6, Type: value.Bigint}}
 	runScanCases(t, func(t *testing.T, c scanCase) {
-		key, weight := drawColumn(c.random), weights[c.random.IntN(len(weights))]
-		reference := newReferenceTotals(c, key, weight)
-		totals, err := newTotals(t.Context(), c.input, key, weight, []int{defaultCacheBytes, 8 * len(c.rows)}[c.random.IntN(2)])
-		require.NoError(t, err)
-		defer totals.Close()
-
-		summary := totals.GetSummary()
-		for _, total := range reference.totals {
-			require.True(t, total.Valid || summary.MayHaveNullSums)
-		}
-		summary.Weight, summary.MayHaveNullSums = 0, false
-		require.Equal(t, reference.summary, summary)
-
-		var scans sync.WaitGroup
-		defer scans.Wait()
-		for _, limit := range []int{1 + c.random.IntN(10), 1 + c.random.IntN(500)} {
-			minWeight, ranges := totals.FindMinWeight(limit), reference.drawRanges(c)
-			if minWeight < math.MaxUint64 {
-				require.LessOrEqual(t, len(reference.listTotals(allHashes, minWeight)), limit)
-			}
-			if len(reference.totals) <= limit {
-				require.EqualValues(t, 1, minWeight)
-			}
-			smallWeight := c.random.Uint64N(6)
-			scans.Go(func() { reference.checkScan(t, totals, allHashes, minWeight) })
-			scans.Go(func() { reference.checkScan(t, totals, ranges, minWeight/2) })
-			scans.Go(func() { reference.checkScan(t, totals, ranges, 0) })
-			scans.Go(func() { reference.checkScan(t, totals, allHashes, smallWeight) })
-			scans.Go(func() { reference.checkScan(t, totals, ranges[len(ranges)-1:], 1) })
-		}
+		checkTotals(t, c, drawColumn(c.random), weights[c.random.IntN(len(weights))])
 	})
+}
+
+func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
+	reference := newReferenceTotals(c, key, weight)
+	totals, err := newTotals(t.Context(), c.input, key, weight, []int{defaultCacheBytes, 8 * len(c.rows)}[c.random.IntN(2)])
+	require.NoError(t, err)
+	defer totals.Close()
+
+	summary := totals.GetSummary()
+	for _, total := range reference.totals {
+		require.True(t, total.Valid || summary.MayHaveNullSums)
+	}
+	if key.Type == value.Text && c.input.Filter != nil { // A keyFilter gives an upper bound.
+		summary.RecordCount = min(summary.RecordCount, reference.summary.RecordCount)
+	}
+	summary.Weight, summary.MayHaveNullSums = 0, false
+	require.Equal(t, reference.summary, summary)
+
+	var scans sync.WaitGroup
+	defer scans.Wait()
+	for _, limit := range []int{1 + c.random.IntN(10), 1 + c.random.IntN(500)} {
+		minWeight, ranges := totals.FindMinWeight(limit), reference.drawRanges(c)
+		if minWeight < math.MaxUint64 {
+			require.LessOrEqual(t, len(reference.listTotals(allHashes, minWeight)), limit)
+		}
+		if len(reference.totals) <= limit {
+			require.EqualValues(t, 1, minWeight)
+		}
+		smallWeight := c.random.Uint64N(6)
+		scans.Go(func() { reference.checkScan(t, totals, allHashes, minWeight) })
+		scans.Go(func() { reference.checkScan(t, totals, ranges, minWeight/2) })
+		scans.Go(func() { reference.checkScan(t, totals, ranges, 0) })
+		scans.Go(func() { reference.checkScan(t, totals, allHashes, smallWeight) })
+		scans.Go(func() { reference.checkScan(t, totals, ranges[len(ranges)-1:], 1) })
+	}
+}
+
+// These tasks have several large segments, positive sizes with a long tail, and a filter on the key.
+func TestTotalsOfRequestLogsEqualNaiveGrouping(t *testing.T) {
+	text, number, size := plan.Column{ID: 1, Type: value.Text}, plan.Column{ID: 2, Type: value.Bigint}, plan.Column{ID: 3, Type: value.Bigint}
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := scanCase{random: rand.New(rand.NewPCG(seed, 1))}
+			for range 1 + c.random.IntN(4) {
+				source := &batch.Batch{RowCount: 1 + c.random.IntN(3000), Vectors: []batch.Vector{{Column: 1, Type: text.Type}, {Column: 2, Type: number.Type}, {Column: 3, Type: size.Type}}}
+				for range source.RowCount {
+					key := int64(math.Pow(20_000, c.random.Float64()))
+					source.Vectors[0].AppendText(fmt.Append(nil, key))
+					source.Vectors[1].AppendNumber(int64(keyhash.Mix(key)))
+					source.Vectors[2].AppendNumber(int64(math.Pow(1e5, c.random.Float64())) - 1)
+				}
+				built := segmenttest.BuildSegment(t, c.random, []*batch.Batch{source})
+				c.input.Slices = append(c.input.Slices, segment.Slice{Segment: built, EndBatch: 1})
+				c.rows = append(c.rows, segmenttest.ListRows([]*batch.Batch{source})...)
+			}
+			operands := []plan.Predicate{
+				{Operator: plan.InIntervals, Column: text, Intervals: []plan.Interval{{Start: "2", End: "5"}}},
+				{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{Start: value.NewIntKey(c.random.Int64N(1000))}}},
+			}
+			c.input.Filter = &plan.Predicate{Operator: plan.And, Children: operands[:seed%3]}
+			matches := compileReference(*c.input.Filter)
+			c.rows = slices.DeleteFunc(c.rows, func(row segmenttest.Row) bool { return !matches(row) })
+			for _, key := range []plan.Column{text, number, size} {
+				checkTotals(t, c, key, []plan.Column{{}, size}[seed%2])
+			}
+		})
+	}
+}
+
+// cancelingContext ends at its remainingChecks-th call of Err.
+type cancelingContext struct {
+	context.Context
+	remainingChecks atomic.Int64
+}
+
+func (c *cancelingContext) Err() error {
+	if c.remainingChecks.Add(-1) <= 0 {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestCanceledCallsStopAndLeaveNoPartialState(t *testing.T) {
+	key, size := plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
+	source := &batch.Batch{RowCount: 3 * blocksPerCancellationCheck * bitpack.BlockSize, Vectors: []batch.Vector{{Column: 1, Type: key.Type}, {Column: 2, Type: size.Type}}}
+	for row := range int64(source.RowCount) {
+		source.Vectors[0].AppendNumber(row % 3000 * (row % 7))
+		source.Vectors[1].AppendNumber(row % 1009)
+	}
+	built, err := segment.Open(segment.Build([]*batch.Batch{source}, segment.Options{DisableClustering: true}))
+	require.NoError(t, err)
+	filter := &plan.Predicate{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{End: value.NewIntKey(500)}}}
+	input := Input{Slices: []segment.Slice{{Segment: built, EndBatch: 1}}, Filter: filter}
+	readTotals := func(totals *Totals) (entries []topk.Entry) {
+		totals.ScanEntries(allHashes, totals.FindMinWeight(50), func(chunk []topk.Entry) { entries = append(entries, chunk...) })
+		return entries
+	}
+	pivots := []value.Key{value.NewIntKey(10), value.NewIntKey(5000)}
+	for _, cacheBytes := range []int{defaultCacheBytes, 1 << 16} {
+		var expectedEntries []topk.Entry
+		var expectedPositions []rank.Position
+		for _, checkCount := range []int64{math.MaxInt64, 1, 2, 3, 4, 5} {
+			ctx := &cancelingContext{Context: t.Context()}
+			totals, err := newTotals(t.Context(), input, key, size, cacheBytes)
+			require.NoError(t, err)
+			values, err := NewValues(t.Context(), input, key)
+			require.NoError(t, err)
+			ctx.remainingChecks.Store(checkCount)
+			entries := readTotals(totals.WithContext(ctx))
+			ctx.remainingChecks.Store(checkCount)
+			positions := values.WithContext(ctx).CountAround(pivots)
+			if checkCount == math.MaxInt64 {
+				expectedEntries, expectedPositions = entries, positions
+			} else {
+				require.Empty(t, entries)
+			}
+			require.Equal(t, expectedEntries, readTotals(totals))
+			require.Equal(t, expectedPositions, values.CountAround(pivots))
+		}
+	}
+}
+
+func TestBuffersReturnToTheirClass(t *testing.T) {
+	for size := 1; size < 1<<16; size += 1 + size/50 {
+		buffer := getBuffer[topk.Entry](size)
+		requestedBytes := countBytes(buffer[:size:size])
+		require.LessOrEqual(t, getBufferBytes(requestedBytes), max(requestedBytes+requestedBytes/4, minBufferBytes))
+		require.Equal(t, findClass(requestedBytes), findClass(countBytes(buffer)))
+		putBuffer(buffer)
+	}
 }
 
 // Random tasks are too small to have keys with the same full-width hash.

@@ -17,26 +17,36 @@ type Values struct {
 	parts       []*valuePart
 	valueCount  uint64
 	parallelism int
-	budget      memoryBudget
+	budget      *memoryBudget
+	// ctx stops the scans of the rank.Source methods, which take none.
+	ctx context.Context
 }
 
 var _ rank.Source = (*Values)(nil)
 
 // NewValues returns the non-NULL values of column in the matching records of input.
+// If ctx ends, calls return early, and the caller must discard their results.
 func NewValues(ctx context.Context, input Input, column plan.Column) (*Values, error) {
-	selections, err := selectRows(ctx, input)
+	selections, err := selectRows(ctx, input, plan.Column{})
 	if err != nil {
 		return nil, err
 	}
-	values := &Values{parts: make([]*valuePart, len(selections)), parallelism: input.Parallelism}
-	values.budget.limitBytes = defaultCacheBytes
+	values := &Values{parts: make([]*valuePart, len(selections)), parallelism: input.Parallelism, ctx: ctx}
+	values.budget = &memoryBudget{limitBytes: defaultCacheBytes}
 	runParallel(len(selections), input.Parallelism, func(index int) {
-		values.parts[index] = newValuePart(selections[index], column, &values.budget)
+		values.parts[index] = newValuePart(selections[index], column, values.budget)
 	})
 	for _, part := range values.parts {
 		values.valueCount += uint64(part.valueCount)
 	}
 	return values, nil
+}
+
+// WithContext returns a view of v whose calls depend on ctx instead of the context of NewValues.
+func (v *Values) WithContext(ctx context.Context) *Values {
+	view := *v
+	view.ctx = ctx
+	return &view
 }
 
 // CountValues implements rank.Source.
@@ -48,7 +58,7 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) []rank.Sample {
 	stride := max((v.valueCount+size-1)/size, 1)
 	samples := make([][]rank.Sample, len(v.parts))
 	runParallel(len(v.parts), v.parallelism, func(index int) {
-		samples[index] = v.parts[index].sampleAll(stride, newRandom(seed, index))
+		samples[index] = v.parts[index].sampleAll(v.ctx, stride, newRandom(seed, index))
 	})
 	return mergeSamples(samples)
 }
@@ -59,7 +69,7 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 		return nil
 	}
 	byPart := make([][]rank.Position, len(v.parts))
-	runParallel(len(v.parts), v.parallelism, func(index int) { byPart[index] = v.parts[index].countAround(pivots) })
+	runParallel(len(v.parts), v.parallelism, func(index int) { byPart[index] = v.parts[index].countAround(v.ctx, pivots) })
 	positions := make([]rank.Position, len(pivots))
 	for _, partPositions := range byPart {
 		for index, position := range partPositions {
@@ -73,7 +83,7 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, high rank.Position, samples []rank.Sample) {
 	bounds, byPart := make([][2]rank.Position, len(v.parts)), make([][]rank.Sample, len(v.parts))
 	runParallel(len(v.parts), v.parallelism, func(index int) {
-		bounds[index][0], bounds[index][1], byPart[index] = v.parts[index].sampleBetween(bracket, max(stride, 1), newRandom(seed, index))
+		bounds[index][0], bounds[index][1], byPart[index] = v.parts[index].sampleBetween(v.ctx, bracket, max(stride, 1), newRandom(seed, index))
 	})
 	for _, positions := range bounds {
 		addPosition(&low, positions[0])

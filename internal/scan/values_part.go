@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,7 +45,8 @@ func newValuePart(rows *selection, column plan.Column, budget *memoryBudget) *va
 }
 
 // useIndex calls use with an index that is valid from ordinals.start to ordinals.end, inclusive.
-func (p *valuePart) useIndex(ordinals ordinalRange, use func(rankIndex)) {
+// It does not call use if ctx ends first.
+func (p *valuePart) useIndex(ctx context.Context, ordinals ordinalRange, use func(rankIndex)) {
 	if p.rows.isComplete() {
 		use(p.column)
 		return
@@ -57,7 +59,11 @@ func (p *valuePart) useIndex(ordinals ordinalRange, use func(rankIndex)) {
 			return
 		}
 	}
-	built := newHistogram(p.rows, p.column, ordinals)
+	built := newHistogram(ctx, p.rows, p.column, ordinals)
+	if ctx.Err() != nil {
+		putBuffer(built.rowsBelow)
+		return
+	}
 	use(built)
 	if p.budget.maybeReserve(countBytes(built.rowsBelow)) {
 		p.histograms = append(p.histograms, built)
@@ -79,12 +85,12 @@ func getPosition(index rankIndex, key ordinalRange) rank.Position {
 	return rank.Position{Below: uint64(below), Equal: uint64(index.CountRowsBelow(key.end) - below)}
 }
 
-func (p *valuePart) countAround(pivots []value.Key) []rank.Position {
+func (p *valuePart) countAround(ctx context.Context, pivots []value.Key) []rank.Position {
 	keys, positions := make([]ordinalRange, len(pivots)), make([]rank.Position, len(pivots))
 	for index, pivot := range pivots {
 		keys[index] = p.findKey(pivot)
 	}
-	p.useIndex(ordinalRange{keys[0].start, keys[len(keys)-1].end}, func(index rankIndex) {
+	p.useIndex(ctx, ordinalRange{keys[0].start, keys[len(keys)-1].end}, func(index rankIndex) {
 		for pivot, key := range keys {
 			positions[pivot] = getPosition(index, key)
 		}
@@ -92,7 +98,7 @@ func (p *valuePart) countAround(pivots []value.Key) []rank.Position {
 	return positions
 }
 
-func (p *valuePart) sampleBetween(bracket rank.Bracket, stride uint64, random *rand.Rand) (low, high rank.Position, samples []rank.Sample) {
+func (p *valuePart) sampleBetween(ctx context.Context, bracket rank.Bracket, stride uint64, random *rand.Rand) (low, high rank.Position, samples []rank.Sample) {
 	lowKey, highKey := ordinalRange{}, ordinalRange{p.column.DistinctCount, p.column.DistinctCount}
 	if bracket.Low.Valid {
 		lowKey = p.findKey(bracket.Low.Key)
@@ -100,7 +106,7 @@ func (p *valuePart) sampleBetween(bracket rank.Bracket, stride uint64, random *r
 	if bracket.High.Valid {
 		highKey = p.findKey(bracket.High.Key)
 	}
-	p.useIndex(ordinalRange{min(lowKey.start, highKey.start), max(lowKey.end, highKey.end)}, func(index rankIndex) {
+	p.useIndex(ctx, ordinalRange{min(lowKey.start, highKey.start), max(lowKey.end, highKey.end)}, func(index rankIndex) {
 		low, high = getPosition(index, lowKey), getPosition(index, highKey)
 		for next := low.Below + low.Equal + random.Uint64N(stride); next < high.Below; {
 			ordinal := index.FindOrdinalAtRank(int(next))
@@ -113,9 +119,9 @@ func (p *valuePart) sampleBetween(bracket rank.Bracket, stride uint64, random *r
 	return low, high, samples
 }
 
-func (p *valuePart) sampleAll(stride uint64, random *rand.Rand) []rank.Sample {
+func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.Rand) []rank.Sample {
 	if p.rows.isComplete() || p.valueCount < p.rows.rowCount/2 {
-		_, _, samples := p.sampleBetween(rank.Bracket{}, stride, random)
+		_, _, samples := p.sampleBetween(ctx, rank.Bracket{}, stride, random)
 		return samples
 	}
 	rowStride := max(int(stride)/rank.Oversampling, 1)

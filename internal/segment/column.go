@@ -119,13 +119,16 @@ func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
 // AppendKey appends the value.Key of a non-NULL code to buffer.
 func (c *Column) AppendKey(buffer []byte, code uint32) []byte {
 	if c.IsText() {
-		return c.texts.appendText(buffer, int(c.Digests[code]&ordinalMask))
+		return c.texts.appendText(buffer, int(c.GetTextOrdinal(code)))
 	}
 	return value.AppendIntKey(buffer, c.GetNumber(code))
 }
 
+// GetTextOrdinal returns the ordinal of a non-NULL code of a text column.
+func (c *Column) GetTextOrdinal(code uint32) uint32 { return uint32(c.Digests[code] & ordinalMask) }
+
 // PrefetchText starts to load the text of a non-NULL code, for a later AppendKey.
-func (c *Column) PrefetchText(code uint32) { c.texts.prefetchText(int(c.Digests[code] & ordinalMask)) }
+func (c *Column) PrefetchText(code uint32) { c.texts.prefetchText(int(c.GetTextOrdinal(code))) }
 
 // GetBlockSum returns the sum of one block of rows of a bigint column.
 func (c *Column) GetBlockSum(blockIndex int) value.Int128 {

@@ -118,7 +118,7 @@ func (c *Column) ConvertToOrdinals(codes []uint32) {
 	case c.IsText():
 		for index, code := range codes {
 			if code != nullCode {
-				codes[index] = uint32(c.Digests[code] & ordinalMask)
+				codes[index] = c.GetTextOrdinal(code)
 			}
 		}
 	case c.IsHashed():

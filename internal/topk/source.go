@@ -46,7 +46,7 @@ type Total struct {
 
 // Summary describes a Source.
 type Summary struct {
-	// RecordCount is the number of matching records with a non-NULL key.
+	// RecordCount is at least the number of matching records with a non-NULL key. It only guides the plan.
 	RecordCount uint64
 	// Weight estimates the sum of all entries' weights. It only guides the plan.
 	Weight uint64

@@ -1,0 +1,110 @@
+package scan
+
+import (
+	"context"
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/bitpack"
+)
+
+// A tier whose table does not fit in memory is read one window of codes at a time, each
+// with a scan of its own. The types here reduce that to one scan when few codes matter.
+
+// sparseTable is the counts or sums of scattered codes, from one scan.
+type sparseTable struct {
+	codes bitpack.Set
+	// ranks[i] is the number of codes in codes[:i]. The cell of a code is at its rank.
+	ranks []uint32
+	cells []sumCell
+}
+
+// newSparseTable counts rows if rows.weight is nil. ranges has codeCount codes.
+func newSparseTable(ctx context.Context, rows weightedRows, ranges []codeRange, codeCount int) *sparseTable {
+	wordCount := bitpack.CountSetWords(rows.key.DistinctCount + 1)
+	t := &sparseTable{codes: getZeroedBuffer[uint64](wordCount), ranks: getBuffer[uint32](wordCount), cells: getZeroedBuffer[sumCell](codeCount)}
+	for _, codes := range ranges {
+		t.codes.AddRange(codes.getBounds())
+	}
+	rank := 0
+	for _, word := range t.codes {
+		t.ranks, rank = append(t.ranks, uint32(rank)), rank+bits.OnesCount64(word)
+	}
+	var keyBuffer, weightBuffer codeBuffer
+	var weights [bitpack.BlockSize]int64
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
+		matches := *mask
+		if rows.key.Codes.MatchSet(block, t.codes, &matches); matches.IsEmpty() {
+			continue
+		}
+		if rows.weight != nil {
+			rows.weight.ReadNumbers(weightBuffer.readCodes(rows.weight, block, &matches), weights[:])
+		}
+		for index, code := range keyBuffer.readCodes(rows.key, block, &matches) {
+			if cell := t.findCell(code); rows.weight == nil {
+				cell.addWeight(1, true)
+			} else {
+				cell.addWeight(weights[index], weightBuffer[index] != rows.weight.GetNullCode())
+			}
+		}
+	}
+	return t
+}
+
+func (t *sparseTable) findCell(code uint32) *sumCell {
+	return &t.cells[int(t.ranks[code/64])+bits.OnesCount64(t.codes[code/64]&(1<<(code%64)-1))]
+}
+
+func (t *sparseTable) appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal {
+	for code := codes.start; code < codes.end; code++ {
+		output = t.findCell(code).appendTotal(output, code, minWeight)
+	}
+	return output
+}
+
+func (t *sparseTable) release() {
+	putBuffer(t.codes)
+	putBuffer(t.ranks)
+	putBuffer(t.cells)
+}
+
+// groupBounds is the sums of groups of 1<<shift adjacent codes, for a column that
+// hasNarrowSums. No key's sum exceeds that of its group.
+type groupBounds struct {
+	firstCode, shift uint32
+	sums             []uint64
+}
+
+func newGroupBounds(ctx context.Context, rows weightedRows, codes codeRange, shift uint32) *groupBounds {
+	sums := getZeroedBuffer[uint64]((codes.countCodes()-1)>>shift + 1)
+	rows.scanWeights(ctx, codes, func(block weightedBlock) {
+		sums, firstCode, shift, weights := sums, codes.start, shift&31, block.weights[:len(block.codes)]
+		for index, code := range block.codes {
+			sums[(code-firstCode)>>shift] += uint64(weights[index])
+		}
+	})
+	return &groupBounds{firstCode: codes.start, shift: shift, sums: sums}
+}
+
+// pruneRanges returns, in a pooled buffer, the parts of ranges in which a key may reach minWeight.
+func (b *groupBounds) pruneRanges(ranges []codeRange, minWeight uint64) []codeRange {
+	var pruned []codeRange
+	for _, codes := range ranges {
+		for group := (codes.start - b.firstCode) >> b.shift; b.firstCode+group<<b.shift < codes.end; group++ {
+			if start := b.firstCode + group<<b.shift; b.sums[group] >= minWeight {
+				pruned = appendCodes(pruned, codeRange{max(start, codes.start), min(start+1<<b.shift, codes.end)})
+			}
+		}
+	}
+	return pruned
+}
+
+// appendCodes adds codes, which follow those of ranges, to that pooled buffer.
+func appendCodes(ranges []codeRange, codes codeRange) []codeRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].end == codes.start {
+		ranges[last].end = codes.end
+		return ranges
+	}
+	return append(growBuffer(ranges, 1), codes)
+}
+
+func (b *groupBounds) release() { putBuffer(b.sums) }
