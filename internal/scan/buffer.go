@@ -80,11 +80,19 @@ const defaultCacheBytes = 16 << 20
 
 // memoryBudget accounts for the memory that an operator keeps between calls.
 type memoryBudget struct {
-	limitBytes int
-	usedBytes  atomic.Int64
+	limitBytes                int
+	usedBytes, selectionBytes atomic.Int64
 }
 
 func (b *memoryBudget) add(size int) { b.usedBytes.Add(int64(size)) }
+
+// addSelection accounts for rows outside the limit. A selection cannot be dropped, and
+// at up to 0.2 bytes per row, those of a large task would leave no room for any table.
+func (b *memoryBudget) addSelection(rows *selection) {
+	b.selectionBytes.Add(int64(countBytes(rows.spans)))
+}
+
+func (b *memoryBudget) getTotalBytes() int { return int(b.usedBytes.Load() + b.selectionBytes.Load()) }
 
 // maybeReserve adds size bytes and returns true, if they fit.
 func (b *memoryBudget) maybeReserve(size int) bool {

@@ -129,8 +129,6 @@ func (s *selection) maybeInvert() *selection {
 	return inverse
 }
 
-func (s *selection) getMemoryBytes() int { return countBytes(s.spans) }
-
 // release recycles the selection's memory. A nil selection is allowed.
 func (s *selection) release() {
 	if s != nil {

@@ -93,7 +93,7 @@ func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, 
 }
 
 // GetMemoryBytes returns the memory that is kept between calls.
-func (v *Values) GetMemoryBytes() int { return int(v.budget.usedBytes.Load()) }
+func (v *Values) GetMemoryBytes() int { return v.budget.getTotalBytes() }
 
 // Close recycles the memory. No other call may be in progress or follow.
 func (v *Values) Close() {

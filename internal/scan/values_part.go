@@ -40,7 +40,7 @@ type ordinalRange struct {
 func newValuePart(rows *selection, column plan.Column, budget *memoryBudget) *valuePart {
 	part := &valuePart{rows: rows, column: rows.segment.GetColumn(column.ID), budget: budget}
 	part.valueCount = rows.rowCount - rows.countNulls(part.column)
-	budget.add(rows.getMemoryBytes())
+	budget.addSelection(rows)
 	return part
 }
 
