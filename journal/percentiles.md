@@ -1,0 +1,24 @@
+# Exact percentiles in three rounds
+
+## Problem
+
+Bisection over a 64-bit range takes up to 64 rounds, and a round costs at least 7 ms on the test bed. The design's model reached 3 or 4 rounds with 16 samples per shard (**model result**).
+
+## Decisions
+
+- **Reports carry a variance.** The bracket is 3.5 standard deviations wide. Each task and each thinning aggregator adds its own variance, so one rule covers sorted and random samples, uneven tasks, and any tree.
+- **Evenly spaced pivots come late.** The design added 15 to every round, for a worst case of 16 rounds. A filtered task would compare every value with each of them, where a bracket needs two comparisons.
+  Five sampled rounds followed by 63 pivots a round keep the same bound: 5 + ceil(64 / 6) = 16. A property test with deliberately misleading samples checks it.
+
+## Options tried
+
+Median of 10^9 log-normal values on 1,000 workers; candidates are the exact counts left after each round.
+
+| Samples per task | First round's variance | Fetch limit | Candidates | Rounds | Bytes |
+|---|---|---|---|---|---|
+| 16 | that of 16 random draws | 32,000 | 2.9 x 10^7, 2.7 x 10^5 | 4 | 0.68 MB |
+| 32 | that of the 256 draws that a scan really sorts | 64,000 | 9.4 x 10^6, 42,574 | 4 | 0.82 MB |
+| 32 | the same | 128,000 | see docs/performance.md | 3 | |
+
+The first row was a wrong guess about our own scan: it draws eight times more values than it returns, and the search assumed that it did not. The second missed
+three rounds only because the estimated bracket, with its margin, was just above the fetch limit.

@@ -1,0 +1,29 @@
+# What 1,000 Go processes cost on 32 cores
+
+## Problem
+
+The near-uniform mode moves 1.4 x 10^9 bucket entries. It took 7.4 s and 130 ms of CPU per worker, against a goal of 3 s, which allows 96 ms. A system-wide profile showed that a third of that was not query work.
+
+| Share of the profile | Cause | Change | Share afterwards |
+|---|---|---|---|
+| 12% background marking, plus 6% assists | Segments are mapped, so the live heap is about 2 MB and the collector ran every 2 MB, scanning some 300 goroutine stacks each time. | Untouched ballast (10 MB then, 8 MB now), and pooled encoders | under 2% |
+| 15.5% | The runtime's monitor thread wakes every 20 µs after a system call. | The launcher gives single-threaded workers 500 µs of timer slack | 5.9% of the smaller total |
+| 16% writing and 8% reading Rice codes | Separate low-bit and unary arrays, written in two passes, one of them a byte at a time | One interleaved pass | 11% and 13% of the smaller total |
+
+Together: 2.8 s and 69 ms per worker. The three changes were timed together, on a machine whose other load fell in between, so the profile shares are the only evidence for each by itself.
+
+## Merging sorted lists
+
+A relay's work (decode 32 lists of 30,000 buckets, merge, encode), in ns per input bucket, on the loaded machine:
+
+| Version | ns |
+|---|---|
+| Branch-free pairwise merges, five passes | 29 |
+| A bitmap of the prefixes, whose ranks index the output | 20 |
+| With one-pass Rice coding | 16 |
+
+Pairwise merging remains for sparse lists, where the bitmap would be mostly empty.
+
+## Wrong guess
+
+Keeping low bits and unary bits apart was meant to remove the decoder's serial dependency. With every core busy, instruction count mattered more than latency: decoding did not get slower in absolute terms when they were interleaved, and encoding got faster.

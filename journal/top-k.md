@@ -1,0 +1,47 @@
+# Exact top-k: one report format, and the steps that use it
+
+## Problem
+
+An exact top-k over 1,000 shards must not ship every (key, count) pair. A one-process model that came with the design put that at 2,988 MB for Zipf 1.0 and
+8,686 MB for near-uniform keys (**model results**). The same model gave TPUT 33 MB on regional top-100, and no pruning at all once the k-th total falls below
+the task count; and it gave hash-bucket bounds 2,252 MB on near-uniform keys. Everything below was measured on 1,000 processes x 10^6 records on one 32-core
+machine that other jobs shared, so bytes are reliable and times only indicative. Final figures are in docs/performance.md.
+
+## One report for every step
+
+Heavy hitters, TPUT's threshold and bucket bounds are the same report with different parameters: entries with an *excess*, and one *residual*. Reports add, and
+a node shortens one by moving an amount from every excess to the residual, as Misra-Gries summaries merge. That left two list types, buckets and keys, and made
+the TPUT baseline 20 lines.
+
+Verification asks for "all keys in these hash buckets" rather than sending keys down the tree. The alternative, broadcasting the finalists' full keys, needs a
+round that resolves hashes to keys first and a key lookup in every segment. Keys going up cost the same bytes at worst, and far fewer when each task has few of them.
+
+## Options tried
+
+| Change | Query | Before | After |
+|---|---|---|---|
+| Aggregators get 30% more residual per level than their tasks (with the tasks' share cut from 0.5 to 0.45, and the estimate kept across the round) | regional 0.8, top-100 | threshold round 5.67 MB, busiest node 1.03 MB, 15,171 candidates at the driver | 3.52 MB, 0.49 MB, 312 survivors |
+| Prefix length from the matching records instead of all records | the same, 1.3% customer and a window | threshold round 12.2 MB | 6.6 MB |
+| Estimate the bound by a hash-only round before a threshold, and shorter first lists | regional 0.8, top-1,000 | 59.9 MB | 41.3 MB |
+| Try a threshold whenever rows, not only tasks, can prune | top-1,000 of a 1.3% customer | 9 rounds through the sweep, 40.2 MB | 4 rounds, 34.5 MB |
+| Columns by the square root of the volume instead of 512 KB each at a quarter of the volume | near-uniform mode | refine in 7 columns, busiest node 11.5 MB | 28 columns, 6.8 MB (mean 4.6 MB) |
+
+## Wrong guesses
+
+- **"Only tasks need a threshold."** With the whole residual spent at the leaves, an aggregator forwards the union of 32 disjoint lists, and the driver's link
+  carried 1 MB, 80 ms. A small share spent on the merged report is worth more than the same share at the leaves.
+- **"40-bit hashes do not collide among 1.4 x 10^7 keys."** About 90 pairs do, and their summed counts (164) look like the winners (122). The first version verified
+  the apparent winner, proved a bound of 84, concluded that the bounds were useless and started over; a repeated query then cost 2.38 GB. Verification now repeats with 128 times more candidates.
+- **"Survivors are few."** On a tiny selection nearly every key ties: naming 24,867 survivors to 1,000 tasks took 37.7 MB, for keys that weigh 1.5 MB. The search now shuffles when that is cheaper.
+- **"The bound from the pilot should be as high as possible."** It is for one query, but then no slack is left to reuse the bounds after more data arrives. The sweep lowers it when that costs under 25%.
+
+## Reuse after more data
+
+The plan was to let verifiers cache their totals: about 14,000 keys each, lost whenever a verifier is replaced. The driver instead keeps the sweep's few thousand
+largest upper bounds and its residual. A later query finds the largest increase of any key in the new batches alone, adds it to all of them, and verifies the
+few that still matter. No other node keeps state.
+
+## Not built
+
+Fewer bits in the first sweep, with survivors returned to each task as positions in its own report. By the sweep's own cost formula, 27 bits would move about 1.7 GB instead of 2.3 GB.
+But eight times as many entries would pass through the refinement, each relay would decode its inputs twice, and the round is bound by CPU on the test bed. The wait matters more than the bytes.
