@@ -6,7 +6,7 @@ The near-uniform mode moves 1.4 x 10^9 bucket entries. It took 7.4 s and 130 ms 
 
 | Share of the profile | Cause | Change | Share afterwards |
 |---|---|---|---|
-| 12% background marking, plus 6% assists | Segments are mapped, so the live heap is about 2 MB and the collector ran every 2 MB, scanning some 300 goroutine stacks each time. | Untouched ballast (10 MB then, 8 MB now), and pooled encoders | under 2% |
+| 12% background marking, plus 6% assists | Segments are mapped, so the live heap is about 2 MB and the collector ran every 2 MB, scanning every connection's goroutine stack each time. | Untouched ballast (10 MB then, 8 MB now), and pooled encoders | no longer among the top entries |
 | 15.5% | The runtime's monitor thread wakes every 20 µs after a system call. | The launcher gives single-threaded workers 500 µs of timer slack | 5.9% of the smaller total |
 | 16% writing and 8% reading Rice codes | Separate low-bit and unary arrays, written in two passes, one of them a byte at a time | One interleaved pass | 11% and 13% of the smaller total |
 
