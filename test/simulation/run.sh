@@ -66,8 +66,8 @@ func sortChildren(children map[canceler]int) (sorted []canceler) {\
 	}\
 	return sorted\
 }'
-	# The simulated data is tiny. With these thresholds its queries still use the grid exchange.
-	edit_file "$repository/internal/driver/topk.go" 's|maxTreeBytes = .*|maxTreeBytes = 400|' 's|exchangeShareBytes = .*|exchangeShareBytes = 50|'
+	# The simulated data is tiny. With the driver's thresholds divided by 8,192, its queries still use the grid exchange.
+	edit_file "$(grep -l 'maxTreeBytes =' "$repository"/internal/driver/*.go)" 's|Bytes = \([0-9]*\) << 10|Bytes = \1 / 8|'
 	for replacement in "${@:2}"; do
 		replacements+=("\"${replacement%%=*}\": \"${replacement#*=}\"")
 	done
