@@ -71,6 +71,7 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&load.CSV, "csv", false, "send batches as CSV instead of the columnar encoding")
 	flags.IntVar(&load.BatchRows, "batch-rows", defaults.Load.BatchRows, "records per batch of the load")
 	flags.IntVar(&load.Concurrency, "load-concurrency", defaults.Load.Concurrency, "batches in flight during the load")
+	flags.IntVar(&load.ShardConcurrency, "load-shard-concurrency", defaults.Load.ShardConcurrency, "batches of one shard in flight; above 1, an interrupted load cannot be resumed")
 	flags.BoolVar(&load.ByShard, "load-by-shard", false, "complete --load-concurrency shards at a time instead of advancing all in time order; needs less memory")
 	flags.BoolVar(&load.Throttled, "load-throttled", false, "keep the bandwidth limits on during the load")
 	flags.BoolVar(&load.SkipCompactionWait, "skip-compaction-wait", false, "start the queries while the workers may still be merging segments")

@@ -39,6 +39,9 @@ type LoadConfig struct {
 	CSV         bool
 	BatchRows   int
 	Concurrency int
+	// ShardConcurrency is the number of one shard's batches in flight. Only with 1 does a shard
+	// always hold a prefix of its rows, so that an interrupted load can be resumed.
+	ShardConcurrency int
 	// ByShard completes Concurrency shards at a time, which needs less memory when all workers
 	// share one machine. Otherwise all shards advance together in time order, as in production.
 	ByShard bool
@@ -83,7 +86,7 @@ type IngestConfig struct {
 func NewConfig() Config {
 	return Config{
 		TableName: workload.DefaultTableName,
-		Load:      LoadConfig{BatchRows: 50_000, Concurrency: 32, LoaderCount: 1},
+		Load:      LoadConfig{BatchRows: 50_000, Concurrency: 32, ShardConcurrency: 1, LoaderCount: 1},
 		Queries: QueryConfig{
 			Sets: []string{"mode", "median"}, Seed: 1, Count: 100, WarmupCount: 3, Concurrency: 1,
 			Timeout: 5 * time.Minute, IdleDuration: 10 * time.Second,
@@ -102,6 +105,7 @@ func (c *Config) validate() error {
 		value int
 	}{
 		{"batch rows", c.Load.BatchRows}, {"load concurrency", c.Load.Concurrency}, {"loader count", c.Load.LoaderCount},
+		{"load concurrency per shard", c.Load.ShardConcurrency},
 		{"query count", c.Queries.Count}, {"query concurrency", c.Queries.Concurrency}, {"ingest batch rows", c.Ingest.BatchRows},
 	} {
 		if parameter.value < 1 {

@@ -58,6 +58,7 @@ func (s *session) writePeriodically(ctx, running context.Context, shard int, per
 		if err := s.writeBatch(ctx, rows, request); err != nil {
 			return nil, err
 		}
+		s.rowCounts[shard] = rows.endRow
 		writes = append(writes, write{rows, sentAt, time.Now()})
 		nextTime = nextTime.Add(period)
 	}

@@ -20,11 +20,11 @@ const progressInterval = 5 * time.Second
 // rowRange is rows [startRow, endRow) of a shard.
 type rowRange struct{ shard, startRow, endRow int }
 
-// loadStep is one batch of a load. It is sent after its predecessor in the shard is
-// acknowledged, so that a shard always holds a prefix of its rows, even after an interruption.
+// loadStep is one batch of a load. It is sent after its predecessor is acknowledged, which is
+// LoadConfig.ShardConcurrency batches earlier in the shard.
 type loadStep struct {
 	rowRange
-	// predecessorDone is nil for a shard's first step.
+	// predecessorDone is nil for a shard's first steps.
 	predecessorDone, done chan struct{}
 	latency               time.Duration
 }
@@ -64,6 +64,7 @@ func (s *session) loadRows(ctx context.Context, targetCounts []int) (*WriteRepor
 	latencies := make([]time.Duration, len(steps))
 	for index, step := range steps {
 		latencies[index] = step.latency
+		s.rowCounts[step.shard] = step.endRow
 	}
 	report := newWriteReport(recordCount, latencies, time.Since(start))
 	s.logProgress("loaded %d records in %.1f s", recordCount, report.Seconds)
@@ -77,11 +78,14 @@ func (s *session) planLoad(targetCounts []int) []*loadStep {
 	for shard := config.LoaderIndex; shard < len(targetCounts); shard += config.LoaderCount {
 		// A shipper sends at least one batch per day.
 		batchRows := min(config.BatchRows, (s.dataset.GetRowCount(shard)+days-1)/days)
-		var predecessorDone chan struct{}
+		firstIndex := len(steps)
 		for startRow := s.rowCounts[shard]; startRow < targetCounts[shard]; startRow += batchRows {
 			rows := rowRange{shard, startRow, min(startRow+batchRows, targetCounts[shard])}
-			steps = append(steps, &loadStep{rowRange: rows, predecessorDone: predecessorDone, done: make(chan struct{})})
-			predecessorDone = steps[len(steps)-1].done
+			step := &loadStep{rowRange: rows, done: make(chan struct{})}
+			if index := len(steps) - config.ShardConcurrency; index >= firstIndex {
+				step.predecessorDone = steps[index].done
+			}
+			steps = append(steps, step)
 		}
 	}
 	getTime := func(step *loadStep) float64 {
@@ -132,6 +136,5 @@ func (s *session) writeBatch(ctx context.Context, rows rowRange, request client.
 	if _, err := s.cluster.shards[rows.shard].client.WriteBatch(ctx, request); err != nil {
 		return fmt.Errorf("write rows [%d, %d) of shard %s: %w", rows.startRow, rows.endRow, request.Shard, err)
 	}
-	s.rowCounts[rows.shard] = rows.endRow
 	return nil
 }
