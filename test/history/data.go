@@ -13,7 +13,7 @@ type Table string
 const (
 	// Events takes the concurrent writes and retractions.
 	Events Table = "events"
-	// Bulk is loaded once, with Zipfian objects and near-uniform amounts.
+	// Bulk has Zipfian objects and near-uniform amounts. Its stream 0 is loaded before the first fault.
 	Bulk Table = "bulk"
 	// Expiring has a retention, which the batches of ExpiredStream exceed.
 	Expiring Table = "expiring"
@@ -67,7 +67,10 @@ func (b Batch) String() string { return fmt.Sprintf("%s/%d", b.Table, b.Number) 
 func (b Batch) CountRecords() int {
 	switch b.Table {
 	case Bulk:
-		return BulkBatchRecords
+		if b.Number.getStream() == 0 {
+			return BulkBatchRecords
+		}
+		return 500
 	case Followed:
 		return 1
 	default:

@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 )
@@ -116,12 +115,17 @@ func listTopGroups(totals map[int64]int64, limit int, formatKey func(int64) stri
 		}
 		return key
 	}
-	keys := slices.SortedFunc(maps.Keys(totals), func(a, b int64) int {
-		return cmp.Or(cmp.Compare(totals[b], totals[a]), cmp.Compare(getOrder(a), getOrder(b)))
+	type group struct{ key, total int64 }
+	groups := make([]group, 0, len(totals))
+	for key, total := range totals {
+		groups = append(groups, group{key, total})
+	}
+	slices.SortFunc(groups, func(a, b group) int {
+		return cmp.Or(cmp.Compare(b.total, a.total), cmp.Compare(getOrder(a.key), getOrder(b.key)))
 	})
 	var rows [][]string
-	for _, key := range keys[:min(limit, len(keys))] {
-		rows = append(rows, []string{formatKey(key), formatInteger(totals[key])})
+	for _, group := range groups[:min(limit, len(groups))] {
+		rows = append(rows, []string{formatKey(group.key), formatInteger(group.total)})
 	}
 	return rows
 }

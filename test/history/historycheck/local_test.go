@@ -22,7 +22,7 @@ func TestShortFaultSuite(t *testing.T) {
 	}
 	run := exec.CommandContext(t.Context(), filepath.Join(directory, "historycheck"), "local",
 		"-binary", filepath.Join(directory, "shardstat"), "-directory", filepath.Join(directory, "run"),
-		"-workers", "4", "-bulk-batches", "8", "-think-time", "80ms", "-hold-time", "1500ms", "-stall-limit", "0",
+		"-workers", "4", "-bulk-batches", "12", "-think-time", "80ms", "-hold-time", "1500ms", "-stall-limit", "0",
 		"-faults", "kill-leader,pause-worker,drop-from-leader,corrupt-worker,fill-worker,rollback-worker,wipe-leader,kill-all-and-lose-disks")
 	output, err := run.CombinedOutput()
 	t.Logf("%s", output)

@@ -31,6 +31,11 @@ func listFaults() []fault {
 		{name: "overload", inject: (*Nemesis).sendOverload},
 		{name: "random", inject: (*Nemesis).injectRandomFailures},
 		{name: "split", inject: (*Nemesis).splitNetwork, needsIsolation: true},
+		{name: "lose-packets", inject: func(*Nemesis, context.Context, *node) error { return dropRandomPackets(10) }, needsIsolation: true},
+		{name: "cut-link-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).cutLink, needsIsolation: true},
+		{name: "cut-link-follower", chooseTarget: (*Nemesis).findFollower, inject: (*Nemesis).cutLink, needsIsolation: true},
+		{name: "pause-follower", chooseTarget: (*Nemesis).findFollower, inject: (*Nemesis).pauseNode},
+		{name: "isolate-follower", chooseTarget: (*Nemesis).findFollower, inject: newPartition(dropPackets, true, true), needsIsolation: true},
 		{name: "drain-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).drainWorker},
 		{name: "replace-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).replaceWorker},
 		{name: "fill-worker", chooseTarget: func(n *Nemesis, _ context.Context) *node { return n.cluster.workers[0] }, inject: (*Nemesis).fillDisk, needsIsolation: true},
@@ -71,6 +76,17 @@ func (n *Nemesis) findLeader(ctx context.Context) *node {
 		}
 	}
 	return recorder.ChooseElement(n.random, n.cluster.coordinators...)
+}
+
+func (n *Nemesis) findFollower(ctx context.Context) *node {
+	leader := n.findLeader(ctx)
+	return slices.DeleteFunc(n.shuffleNodes(n.cluster.coordinators), func(node *node) bool { return node == leader })[0]
+}
+
+// cutLink separates the target from the leader or from one worker, and from nothing else.
+func (n *Nemesis) cutLink(ctx context.Context, target *node) error {
+	ends := []*node{target, recorder.ChooseElement(n.random, n.findLeader(ctx), n.chooseWorker(ctx))}
+	return blockLinks(dropPackets, ends, ends)
 }
 
 func (*Nemesis) killNode(_ context.Context, target *node) error {
@@ -162,9 +178,12 @@ func (n *Nemesis) killAllAndLoseDisks(ctx context.Context, _ *node) (err error) 
 	return errors.Join(err, n.cluster.startStoppedNodes())
 }
 
-// killMostWorkers leaves two workers, so that some extents have no reachable copy while writes go on.
-func (n *Nemesis) killMostWorkers(context.Context, *node) error {
-	killNodes(n.shuffleNodes(n.cluster.workers)[2:]...)
+// killMostWorkers leaves two workers, on which writes go on, and then one, so that some extents have no reachable copy.
+func (n *Nemesis) killMostWorkers(ctx context.Context, _ *node) error {
+	workers := n.shuffleNodes(n.cluster.workers)
+	killNodes(workers[2:]...)
+	n.sleepUpTo(ctx, 4*time.Second)
+	killNodes(workers[1])
 	return nil
 }
 

@@ -56,6 +56,11 @@ func blockLinks(failure linkFailure, sources, targets []*node) error {
 	return runNftables(rules.String())
 }
 
+// dropRandomPackets loses a percentage of the packets on all connections that nodes open.
+func dropRandomPackets(percent int) error {
+	return runNftables(fmt.Sprintf("add rule inet history partition ct mark != 0 numgen random mod 100 < %d drop", percent))
+}
+
 func unblockLinks() error { return runNftables("flush chain inet history partition") }
 
 func runNftables(script string) error {

@@ -94,10 +94,7 @@ func chooseQuery(random *rand.Rand, table history.Table) history.Query {
 	if random.IntN(3) == 0 {
 		query.WindowStart = history.PastTime + random.Int64N(2*history.TimeSpread)
 		query.WindowEnd = query.WindowStart + 1 + random.Int64N(history.TimeSpread)
-		switch table {
-		case history.Bulk: // One window keeps the number of distinct reference computations small.
-			query.WindowStart, query.WindowEnd = history.PastTime+100, history.PastTime+400
-		case history.Expiring:
+		if table == history.Expiring {
 			query.WindowStart, query.WindowEnd = history.FutureTime, history.FutureTime+history.TimeSpread
 		}
 	}
@@ -105,14 +102,14 @@ func chooseQuery(random *rand.Rand, table history.Table) history.Query {
 }
 
 // newReader returns a client that queries new and old snapshots of table, and abandons some of its requests.
-func (r *Recorder) newReader(table history.Table) client {
+func (r *Recorder) newReader(table history.Table, thinkFactor int) client {
 	listBatches := history.Query{Table: table, Kind: history.ListBatches}
 	return func(ctx context.Context, random *rand.Rand) {
 		var snapshots []string
 		sendQuery := func(ctx context.Context, query history.Query, snapshot string) history.Read {
 			return r.sendQuery(ctx, ChooseElement(random, r.config.Coordinators...), query, snapshot, queryTimeout)
 		}
-		for r.sleepThinkTime(ctx, random, 4) {
+		for r.sleepThinkTime(ctx, random, thinkFactor) {
 			queryCtx, cancel := context.WithCancel(ctx)
 			if random.IntN(10) == 0 {
 				time.AfterFunc(time.Duration(random.Int64N(int64(10*time.Millisecond))), cancel)

@@ -97,9 +97,9 @@ func (r *Recorder) listClients() []client {
 	clients := []client{
 		r.newWriter(keyIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
 		r.newWriter(contentIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
-		r.runExpiringWriter, r.runPinner, r.runFileWriter,
-		r.newReader(history.Events), r.newReader(history.Events), r.newReader(history.Events),
-		r.newReader(history.Bulk), r.newReader(history.Expiring), r.newReader(history.Followed),
+		r.runHotWriter, r.runExpiringWriter, r.runPinner, r.runFileWriter,
+		r.newReader(history.Events, 4), r.newReader(history.Events, 4), r.newReader(history.Events, 4),
+		r.newReader(history.Bulk, 12), r.newReader(history.Expiring, 4), r.newReader(history.Followed, 4),
 	}
 	for _, url := range r.config.Workers {
 		clients = append(clients, r.newProber(url))

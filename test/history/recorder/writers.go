@@ -187,12 +187,23 @@ func (r *Recorder) runExpiringWriter(ctx context.Context, random *rand.Rand) {
 	}
 }
 
+// loadBulkTable sends one batch to the second worker and the rest to the first, which makes that a hot writer.
 func (r *Recorder) loadBulkTable(ctx context.Context) {
 	for index := range r.config.BulkBatchCount {
 		request := newWriteRequest(history.Bulk, keyIdentity, 0, index)
 		r.waitUntil(ctx, "a bulk batch is acknowledged", func() error {
-			return getError(r.sendWrite(ctx, r.config.Workers[index%len(r.config.Workers)], request, conditionTimeout).Outcome)
+			return getError(r.sendWrite(ctx, r.config.Workers[1-min(index, 1)], request, conditionTimeout).Outcome)
 		})
+	}
+}
+
+// runHotWriter keeps sending to the hot writer, which stripes its batches over other workers.
+func (r *Recorder) runHotWriter(ctx context.Context, random *rand.Rand) {
+	for index := 0; r.sleepThinkTime(ctx, random, 8); index++ {
+		request := newWriteRequest(history.Bulk, keyIdentity, 1, index)
+		if !r.sendWrite(ctx, r.config.Workers[0], request, writeTimeout).IsSuccess() {
+			r.retryWrite(ctx, random, request)
+		}
 	}
 }
 
