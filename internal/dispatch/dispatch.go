@@ -49,7 +49,8 @@ func New(config Config) *Dispatcher {
 type Request struct {
 	Query    *plan.Query
 	Manifest *snapshot.Manifest
-	// RefreshManifest, if set, returns the same snapshot with the current replicas.
+	// RefreshManifest, if set, returns the same snapshot with the current replicas. Only those
+	// are used: the result lacks the extents that have expired since, which the query must still read.
 	RefreshManifest func(context.Context) (*snapshot.Manifest, error)
 	// NoCache ignores what earlier queries have left on the driver.
 	NoCache bool
@@ -100,7 +101,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 		if request.RefreshManifest != nil {
 			// Without the catalog, the known replicas are still worth another try.
 			if manifest, err := request.RefreshManifest(ctx); err == nil {
-				q.request.Manifest = manifest
+				q.request.Manifest = q.request.Manifest.CopyWithReplicas(manifest)
 			}
 		}
 	}

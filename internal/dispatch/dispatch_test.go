@@ -268,6 +268,26 @@ func TestMissingShardIsNamedAfterTheTimeout(t *testing.T) {
 	}
 }
 
+func TestRetryFollowsMovedCopiesAndStillReadsExpiredExtents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 6, keyhash.Hasher{})
+		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(100, 1)}, 1)
+		c.addExtent(3, []*batch.Batch{c.generateUniformBatch(10, 1000)}, 1)
+		c.network.Crash("w3")
+		c.network.Crash("w4")
+		moved := *c.manifest.Extents[1]
+		moved.Replicas = []snapshot.WorkerID{5}
+		refreshManifest := func(context.Context) (*snapshot.Manifest, error) {
+			return &snapshot.Manifest{Extents: []*snapshot.Extent{&moved}}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		result, err := c.dispatcher.Run(ctx, dispatch.Request{Query: modeQuery, Manifest: c.manifest, RefreshManifest: refreshManifest})
+		require.NoError(t, err)
+		require.Equal(t, computeExpected(modeQuery, c.listRows(c.manifest.Extents...)), result.Rows)
+	})
+}
+
 func TestQueriesBeyondTheQueueAreRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 2, keyhash.Hasher{})

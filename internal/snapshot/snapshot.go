@@ -2,7 +2,10 @@
 // that fixes what one query reads.
 package snapshot
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // ID identifies a snapshot. IDs increase and are never reused.
 type ID uint64
@@ -74,4 +77,19 @@ type Manifest struct {
 	Snapshot ID
 	// Extents is sorted by ID.
 	Extents []*Extent
+}
+
+// CopyWithReplicas returns the same batches as m, on the replicas that current lists.
+// An extent that current lacks keeps its replicas.
+func (m *Manifest) CopyWithReplicas(current *Manifest) *Manifest {
+	result := &Manifest{Snapshot: m.Snapshot, Extents: slices.Clone(m.Extents)}
+	for index, extent := range m.Extents {
+		currentIndex, isListed := slices.BinarySearchFunc(current.Extents, extent.ID, func(e *Extent, id ExtentID) int { return cmp.Compare(e.ID, id) })
+		if isListed && !slices.Equal(extent.Replicas, current.Extents[currentIndex].Replicas) {
+			moved := *extent
+			moved.Replicas = current.Extents[currentIndex].Replicas
+			result.Extents[index] = &moved
+		}
+	}
+	return result
 }
