@@ -147,7 +147,7 @@ type ExtentOptions struct {
 	Shard string         `cbor:"2,keyasint"`
 	// IsStripe puts both replicas on other workers, apart from those of other stripes.
 	IsStripe bool `cbor:"3,keyasint,omitempty"`
-	// Avoid lists workers that just failed or are full, and may include the writer.
+	// Avoid lists workers that just failed or are full, the latest first. It may include the writer.
 	// They are chosen only if there are no others.
 	Avoid []snapshot.WorkerID `cbor:"4,keyasint,omitempty"`
 	// Replaces, if nonzero, is an extent to seal in the same step.

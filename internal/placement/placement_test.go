@@ -44,6 +44,14 @@ func measureLoad(extents []Extent) (pairCount, maxCopyCount int) {
 	return len(pairs), maxCopyCount
 }
 
+func TestLatestFailureIsNotChosenWhenAllWorkersAreAvoided(t *testing.T) {
+	topology := newTestTopology(4, 1)
+	partner := openExtent(t, topology, Request{Writer: 0}).Copies[1].Worker
+	others := slices.DeleteFunc([]snapshot.WorkerID{1, 2, 3}, func(id snapshot.WorkerID) bool { return id == partner })
+	extent := openExtent(t, topology, Request{Writer: 0, Avoid: []snapshot.WorkerID{partner, others[0], others[1]}})
+	require.Equal(t, []snapshot.WorkerID{0, others[1]}, listWorkers(extent))
+}
+
 func TestPlacementObeysConstraints(t *testing.T) {
 	for seed := range uint64(2_000) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -10,7 +10,7 @@ import (
 type Request struct {
 	Writer   snapshot.WorkerID
 	IsStripe bool
-	// Avoid lists workers that are chosen only if there are no others.
+	// Avoid lists workers that are chosen only if there are no others, and then from its end.
 	Avoid []snapshot.WorkerID
 }
 
@@ -31,9 +31,13 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
 }
 
-// getAvoidance ranks the workers that a request excludes: a hot writer, then one that failed.
+// getAvoidance ranks the workers that a request excludes: a hot writer, then those that failed.
+// Their order matters when all are avoided: a tie would choose the worker that has just failed again.
 func (r Request) getAvoidance(id snapshot.WorkerID) int {
-	return 2*toInt(slices.Contains(r.Avoid, id)) + toInt(r.IsStripe && id == r.Writer)
+	if index := slices.Index(r.Avoid, id); index >= 0 {
+		return 1 + len(r.Avoid) - index
+	}
+	return toInt(r.IsStripe && id == r.Writer)
 }
 
 func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {

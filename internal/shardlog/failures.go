@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -71,14 +72,16 @@ func (t *failureTracker) recordFailure(worker snapshot.WorkerID) {
 	t.failureTimes[worker] = time.Now()
 }
 
-// listRecent returns the workers that failed within failureLifetime, in ascending order.
+// listRecent returns the workers that failed within failureLifetime, the latest first.
 func (t *failureTracker) listRecent() []snapshot.WorkerID {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.failureTimes, func(_ snapshot.WorkerID, failureTime time.Time) bool {
 		return time.Since(failureTime) > failureLifetime
 	})
-	return slices.Sorted(maps.Keys(t.failureTimes))
+	return slices.SortedFunc(maps.Keys(t.failureTimes), func(a, b snapshot.WorkerID) int {
+		return cmp.Or(t.failureTimes[b].Compare(t.failureTimes[a]), cmp.Compare(a, b))
+	})
 }
 
 func (t *failureTracker) hasFailedSince(replicas []catalog.Replica, since time.Time) bool {

@@ -82,7 +82,7 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 	}
 }
 
-// shareSuspects records the workers that writer avoids, and adds those that other writers avoided recently.
+// shareSuspects records the workers that writer avoids, and appends those that other writers avoided recently.
 // Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
 func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) []snapshot.WorkerID {
 	l.mutex.Lock()
