@@ -138,7 +138,8 @@ func (c *Cluster) startNode(node *node) error {
 	defer log.Close()
 	command := exec.Command(node.Argv[0], node.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
-	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// In the caller's process group, a paused node gets SIGHUP when the caller's shell exits.
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if c.config.IsIsolated {
 		command.SysProcAttr.Credential = &syscall.Credential{Gid: uint32(node.groupID)}
 	}

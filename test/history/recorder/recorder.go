@@ -70,7 +70,7 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 	if err := r.startFollowing(ctx); err != nil {
 		return err
 	}
-	defer r.followed.stopLoader()
+	defer func() { r.followed.stopLoader() }()
 	r.loadBulkTable(ctx)
 
 	loadCtx, stopLoad := context.WithCancel(ctx)
