@@ -121,20 +121,20 @@ func (r *replica) indexTail(ctx context.Context, end snapshot.Sequence) error {
 // one's file and fit one build.
 func (r *replica) readBatches(records []logRecord) ([]*batch.Batch, error) {
 	id := r.getLogID(records[0].logStart)
-	data, unmap, err := r.store.config.FS.Map(r.store.getPath(id))
+	mapping, err := r.store.config.FS.Map(r.store.getPath(id))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, r.markDamaged(err)
 	} else if err != nil {
 		return nil, errcode.New(errcode.ShardUnavailable, "read extent %d: %w", r.extent, err)
 	}
-	defer unmap()
+	defer mapping.Unmap()
 	var batches []*batch.Batch
 	rowCount, memoryBytes, policy := 0, 0, &r.store.config.Policy
 	for _, record := range records {
 		if record.logStart != id.Start || rowCount >= policy.BuildRows || memoryBytes >= policy.BuildBytes {
 			break
 		}
-		decoded, err := decodeRecord(data, record.offset)
+		decoded, err := decodeRecord(mapping.Data, record.offset)
 		if err != nil {
 			return nil, r.markDamaged(fmt.Errorf("%s at offset %d: %w", id.formatName(), record.offset, err))
 		}

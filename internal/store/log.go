@@ -163,12 +163,12 @@ func (r *replica) trimLogs(ctx context.Context, isActive bool) error {
 
 // scanLog returns the valid prefix of a log file.
 func (s *Store) scanLog(id fileID) ([]logRecord, error) {
-	data, unmap, err := s.config.FS.Map(s.getPath(id))
+	mapping, err := s.config.FS.Map(s.getPath(id))
 	if err != nil {
 		return nil, err
 	}
-	defer unmap()
-	header, offset, err := wal.ReadRecord(data, 0)
+	defer mapping.Unmap()
+	header, offset, err := wal.ReadRecord(mapping.Data, 0)
 	if err != nil {
 		return nil, fmt.Errorf("header of %s: %w", id.formatName(), err)
 	}
@@ -177,7 +177,7 @@ func (s *Store) scanLog(id fileID) ([]logRecord, error) {
 	}
 	var records []logRecord
 	for {
-		encoded, nextOffset, err := wal.ReadRecord(data, offset)
+		encoded, nextOffset, err := wal.ReadRecord(mapping.Data, offset)
 		if err != nil {
 			return records, nil
 		}

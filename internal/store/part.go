@@ -15,8 +15,10 @@ import (
 type part struct {
 	snapshot.Span
 	data []byte
-	// unmap is nil for a part that is only in memory.
-	unmap          func()
+	// mapping is nil for a part that is only in memory.
+	mapping *vfs.Mapping
+	// verifiedStamp is the stamp that the file had before data was last verified.
+	verifiedStamp  atomic.Pointer[vfs.Stamp]
 	referenceCount atomic.Int32
 	// open checks only the metadata, and verify checks all of data. Each runs once.
 	open   func() (*segment.Segment, error)
@@ -26,9 +28,9 @@ type part struct {
 }
 
 // newPart returns a part with one reference.
-func newPart(span snapshot.Span, data []byte, unmap func()) *part {
+func newPart(span snapshot.Span, data []byte, mapping *vfs.Mapping) *part {
 	p := &part{
-		Span: span, data: data, unmap: unmap,
+		Span: span, data: data, mapping: mapping,
 		open:   sync.OnceValues(func() (*segment.Segment, error) { return segment.Open(data) }),
 		verify: sync.OnceValue(func() error { return segment.Verify(data) }),
 	}
@@ -36,13 +38,14 @@ func newPart(span snapshot.Span, data []byte, unmap func()) *part {
 	return p
 }
 
-func (p *part) isDurable() bool { return p.unmap != nil }
+func (p *part) isDurable() bool { return p.mapping != nil }
 
 // getSegment returns the verified segment. The caller holds a reference.
 func (p *part) getSegment() (*segment.Segment, error) {
-	err := p.verify()
-	if err == nil && p.decayed.Load() {
-		err = segment.ErrCorrupt
+	p.checkStamp()
+	err := segment.ErrCorrupt
+	if !p.decayed.Load() {
+		err = p.verify()
 	}
 	if err != nil {
 		return nil, fmt.Errorf("segment of batches [%d, %d): %w", p.Start, p.End, err)
@@ -50,9 +53,25 @@ func (p *part) getSegment() (*segment.Segment, error) {
 	return p.open()
 }
 
+// checkStamp verifies data again if another program has written to its file.
+func (p *part) checkStamp() {
+	if !p.isDurable() {
+		return
+	}
+	stamp := p.mapping.GetStamp()
+	if stamp == (vfs.Stamp{}) || stamp == *p.verifiedStamp.Load() {
+		return
+	}
+	// Reading a truncated mapping would end the process.
+	if stamp.Size < int64(len(p.mapping.Data)) || segment.Verify(p.data) != nil {
+		p.decayed.Store(true)
+	}
+	p.verifiedStamp.Store(new(stamp))
+}
+
 // reverify is getSegment with a fresh check of data.
 func (p *part) reverify() (*segment.Segment, error) {
-	if segment.Verify(p.data) != nil {
+	if _, err := p.getSegment(); err == nil && segment.Verify(p.data) != nil {
 		p.decayed.Store(true)
 	}
 	return p.getSegment()
@@ -72,21 +91,23 @@ func releaseParts(parts []*part) {
 
 func (p *part) release() {
 	if p.referenceCount.Add(-1) == 0 && p.isDurable() {
-		p.unmap()
+		p.mapping.Unmap()
 	}
 }
 
 // mapPart maps a segment file and checks its header.
 func (s *Store) mapPart(id fileID) (*part, error) {
-	data, unmap, err := s.config.FS.Map(s.getPath(id))
+	mapping, err := s.config.FS.Map(s.getPath(id))
 	if err != nil {
 		return nil, err
 	}
-	if err := checkHeader(data, id); err != nil {
-		unmap()
+	if err := checkHeader(mapping.Data, id); err != nil {
+		mapping.Unmap()
 		return nil, err
 	}
-	return newPart(id.Span, data[headerBytes:], unmap), nil
+	mapped := newPart(id.Span, mapping.Data[headerBytes:], &mapping)
+	mapped.verifiedStamp.Store(new(mapping.GetStamp()))
+	return mapped, nil
 }
 
 // writePart durably stores a segment, and returns it mapped and verified.

@@ -89,14 +89,15 @@ func (m *Memory) Create(name string) (File, error) {
 
 // ReadFile implements FS.
 func (m *Memory) ReadFile(name string) ([]byte, error) {
-	data, _, err := m.Map(name)
-	return slices.Clone(data), err
+	mapping, err := m.Map(name)
+	return slices.Clone(mapping.Data), err
 }
 
 // Map implements FS.
-func (m *Memory) Map(name string) (data []byte, unmap func(), err error) {
-	err = m.runOnFile(OperationRead, name, func(_ string, node *inode) { data = slices.Clip(node.data) })
-	return data, func() {}, err
+func (m *Memory) Map(name string) (Mapping, error) {
+	mapping := Mapping{Unmap: func() {}, GetStamp: func() Stamp { return Stamp{} }}
+	err := m.runOnFile(OperationRead, name, func(_ string, node *inode) { mapping.Data = slices.Clip(node.data) })
+	return mapping, err
 }
 
 // Rename implements FS.

@@ -30,24 +30,32 @@ func (osFS) Create(name string) (File, error) {
 
 func (osFS) ReadFile(name string) ([]byte, error) { return os.ReadFile(name) }
 
-func (osFS) Map(name string) ([]byte, func(), error) {
+func (osFS) Map(name string) (Mapping, error) {
 	file, err := os.Open(name)
 	if err != nil {
-		return nil, nil, err
+		return Mapping{}, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, nil, err
+		return Mapping{}, err
 	}
+	mapping := Mapping{Unmap: func() {}, GetStamp: func() Stamp {
+		current, err := os.Stat(name)
+		if err != nil || !os.SameFile(info, current) {
+			return Stamp{}
+		}
+		return Stamp{Size: current.Size(), ModificationTime: current.ModTime().UnixNano()}
+	}}
 	if info.Size() == 0 { // mmap refuses a length of 0.
-		return nil, func() {}, nil
+		return mapping, nil
 	}
 	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
-		return nil, nil, &os.PathError{Op: "mmap", Path: name, Err: err}
+		return Mapping{}, &os.PathError{Op: "mmap", Path: name, Err: err}
 	}
-	return data, func() { _ = unix.Munmap(data) }, nil
+	mapping.Data, mapping.Unmap = data, func() { _ = unix.Munmap(data) }
+	return mapping, nil
 }
 
 func (osFS) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }

@@ -17,8 +17,8 @@ type FS interface {
 	// ReadFile returns a copy of the contents of name.
 	ReadFile(name string) ([]byte, error)
 	// Map returns the contents of name without copying them. They are read-only,
-	// and stay valid until unmap is called, even if the file is removed.
-	Map(name string) (data []byte, unmap func(), err error)
+	// and stay valid until Mapping.Unmap, even if the file is removed.
+	Map(name string) (Mapping, error)
 	// Rename atomically moves oldName to newName, replacing any file there.
 	Rename(oldName, newName string) error
 	// Remove deletes a file.
@@ -31,6 +31,19 @@ type FS interface {
 	SyncDirectory(directory string) error
 	// Lock gives this process exclusive use of directory, or fails at once.
 	Lock(directory string) (io.Closer, error)
+}
+
+// Mapping is a file in memory. If another program writes to the file, Data changes with it.
+type Mapping struct {
+	Data  []byte
+	Unmap func()
+	// GetStamp returns the mapped file's current Stamp, or the zero Stamp if it has lost its name.
+	GetStamp func() Stamp
+}
+
+// Stamp changes whenever a file is written to.
+type Stamp struct {
+	Size, ModificationTime int64
 }
 
 // File is a file that is open for appending.
