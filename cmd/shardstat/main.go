@@ -18,6 +18,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "shardstat",
 		Short:         "Exact mode, top-k and percentile queries over sharded logs",
+		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
