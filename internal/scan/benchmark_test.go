@@ -26,6 +26,8 @@ var (
 	taskCount         = flag.Int("tasks", 24, "number of tasks that a benchmark rotates through, so that each is cache-cold")
 	taskRows          = flag.Int("task-rows", 1_000_000, "records per task")
 	largeSegmentCount = flag.Int("large-segments", 1, "large segments per task, which also has three small ones")
+	liveSegmentCount  = flag.Int("live-segments", 0, "further segments of 48 records per task, as live ingest leaves them")
+	candidateCount    = flag.Int("candidates", 300, "hashes that a top-k search verifies")
 	threadCount       = flag.Int("threads", 1, "Input.Parallelism")
 	disableClustering = flag.Bool("disable-clustering", false, "segment.Options.DisableClustering")
 )
@@ -46,7 +48,10 @@ func loadBenchmarkData(b *testing.B, preset string) *benchmarkData {
 	for index := range *largeSegmentCount {
 		bounds = append(bounds, index*(*taskRows-26_000) / *largeSegmentCount)
 	}
-	bounds = append(bounds, *taskRows-26_000, *taskRows-6000, *taskRows-1000, *taskRows)
+	bounds = append(bounds, *taskRows-26_000, *taskRows-6000, *taskRows-1000)
+	for index := range *liveSegmentCount + 1 {
+		bounds = append(bounds, *taskRows-48*(*liveSegmentCount-index))
+	}
 	data := &benchmarkData{Dataset: dataset, tasks: make([][]segment.Slice, *taskCount)}
 	for task := range data.tasks {
 		data.tasks[task] = make([]segment.Slice, len(bounds)-1)
@@ -128,12 +133,12 @@ func (d *benchmarkData) runTopK(b *testing.B, input Input, weight plan.Column, l
 	totals.ScanEntries(candidates, 0, readKeys)
 }
 
-// listCandidates returns the hashes of the top 300 keys of task 0.
+// listCandidates returns the hashes of the top keys of task 0.
 func (d *benchmarkData) listCandidates(b *testing.B) (candidates []keyhash.Range) {
 	totals, err := NewTotals(b.Context(), Input{Slices: d.tasks[0]}, d.getColumn(workload.KeyColumn), plan.Column{})
 	require.NoError(b, err)
 	defer totals.Close()
-	totals.ScanEntries(allHashes, totals.FindMinWeight(300), func(entries []topk.Entry) {
+	totals.ScanEntries(allHashes, totals.FindMinWeight(*candidateCount), func(entries []topk.Entry) {
 		for _, entry := range entries {
 			candidates = append(candidates, keyhash.Range{Start: entry.Hash, End: entry.Hash + 1})
 		}

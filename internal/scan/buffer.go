@@ -78,21 +78,14 @@ func countBytes[T any](buffer []T) int {
 // It leaves as much again for the scratch space of a round on four threads.
 const defaultCacheBytes = 16 << 20
 
-// memoryBudget accounts for the memory that an operator keeps between calls.
+// memoryBudget accounts for the tables that an operator keeps between calls. Selections are left
+// out: they cannot be dropped, and at up to 0.2 bytes per row would displace every table of a large task.
 type memoryBudget struct {
-	limitBytes                int
-	usedBytes, selectionBytes atomic.Int64
+	limitBytes int
+	usedBytes  atomic.Int64
 }
 
 func (b *memoryBudget) add(size int) { b.usedBytes.Add(int64(size)) }
-
-// addSelection accounts for rows outside the limit. A selection cannot be dropped, and
-// at up to 0.2 bytes per row, those of a large task would leave no room for any table.
-func (b *memoryBudget) addSelection(rows *selection) {
-	b.selectionBytes.Add(int64(countBytes(rows.spans)))
-}
-
-func (b *memoryBudget) getTotalBytes() int { return int(b.usedBytes.Load() + b.selectionBytes.Load()) }
 
 // maybeReserve adds size bytes and returns true, if they fit.
 func (b *memoryBudget) maybeReserve(size int) bool {

@@ -32,6 +32,7 @@ func selectRows(ctx context.Context, input Input, countedKey plan.Column) ([]*se
 			deferred, filter := splitKeyFilter(ctx, input.Slices[index].Segment, input.Filter, countedKey)
 			selections[index] = filterSlice(ctx, input.Slices[index], filter)
 			selections[index].keyFilter = deferred
+			selections[index].shrinkBuffer()
 		}
 	})
 	if err := ctx.Err(); err != nil {

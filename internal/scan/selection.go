@@ -129,6 +129,16 @@ func (s *selection) maybeInvert() *selection {
 	return inverse
 }
 
+// shrinkBuffer returns to the pool what doubling has left unused in a large selection.
+func (s *selection) shrinkBuffer() {
+	const minBytes = 256 << 10
+	if countBytes(s.spans) >= minBytes && 4*cap(s.spans) > 5*len(s.spans) {
+		spans := append(getBuffer[span](len(s.spans)), s.spans...)
+		putBuffer(s.spans)
+		s.spans = spans
+	}
+}
+
 // release recycles the selection's memory. A nil selection is allowed.
 func (s *selection) release() {
 	if s != nil {

@@ -125,11 +125,7 @@ func (t *tierTotals) scanTables(ctx context.Context, ranges []codeRange, minWeig
 		return
 	}
 	if t.groupShift > 0 && minWeight > 0 {
-		bounds, ok := t.bounds.load(ctx, func() *groupBounds { return newGroupBounds(ctx, t.rows, t.codes, t.groupShift) })
-		if !ok {
-			return
-		}
-		ranges = bounds.pruneRanges(ranges, minWeight)
+		ranges = t.pruneRanges(ctx, ranges, minWeight)
 		defer putBuffer(ranges)
 	}
 	for next := t.codes.start; len(ranges) > 0 && ctx.Err() == nil; {
@@ -144,7 +140,29 @@ func (t *tierTotals) scanTables(ctx context.Context, ranges []codeRange, minWeig
 	}
 }
 
-// buildScratchTable returns the kind of table that covers more of ranges from start on, and the codes that it spans.
+// pruneRanges is groupBounds.pruneRanges, for a tier with a groupShift.
+func (t *tierTotals) pruneRanges(ctx context.Context, ranges []codeRange, minWeight uint64) []codeRange {
+	bounds, ok := t.bounds.load(ctx, func() *groupBounds { return newGroupBounds(ctx, t.rows, t.codes, t.groupShift) })
+	if !ok {
+		return nil
+	}
+	return bounds.pruneRanges(ranges, minWeight)
+}
+
+// estimateKeys estimates the number of keys that reach minWeight, counting an isolated group that does as one.
+func (t *tierTotals) estimateKeys(ctx context.Context, minWeight uint64) (keyCount int) {
+	if t.groupShift == 0 || minWeight == 0 {
+		return t.codes.countCodes()
+	}
+	ranges := t.pruneRanges(ctx, []codeRange{t.codes}, minWeight)
+	defer putBuffer(ranges)
+	for _, codes := range ranges {
+		keyCount += max(codes.countCodes()-1<<t.groupShift, 1)
+	}
+	return keyCount
+}
+
+// buildScratchTable returns a table for as much of ranges from start on as fits, and the codes that it spans.
 func (t *tierTotals) buildScratchTable(ctx context.Context, ranges []codeRange, start uint32) (table, codeRange) {
 	windowCodes := max(t.maxScratchBytes/t.cellBytes-counterPadding, 1)
 	window := codeRange{start, min(start+uint32(windowCodes), ranges[len(ranges)-1].end)}
@@ -152,7 +170,10 @@ func (t *tierTotals) buildScratchTable(ctx context.Context, ranges []codeRange, 
 	for rangeCount < len(ranges) && (codeCount+ranges[rangeCount].countCodes())*sumCellBytes <= t.maxScratchBytes/2 {
 		rangeCount, codeCount = rangeCount+1, codeCount+ranges[rangeCount].countCodes()
 	}
-	if rangeCount > 0 && ranges[rangeCount-1].end > window.end {
+	// A set test per row costs about as much as adding the rows of this share of the codes.
+	const sparseCostShare = 8
+	isCheaper := rangeCount == len(ranges) && (window.countCodes()-codeCount)*sparseCostShare > t.codes.countCodes()
+	if rangeCount > 0 && (ranges[rangeCount-1].end > window.end || isCheaper) {
 		return newSparseTable(ctx, t.rows, ranges[:rangeCount], codeCount), codeRange{start, ranges[rangeCount-1].end}
 	}
 	return t.buildTable(ctx, window), window

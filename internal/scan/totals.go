@@ -74,7 +74,6 @@ func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheB
 			weights = rows.segment.GetColumn(weight.ID)
 			totals.summary.MayHaveNullSums = totals.summary.MayHaveNullSums || weights.NullCount > 0
 		}
-		totals.budget.addSelection(rows)
 		totals.addPart(newTotalsPart(index, weightedRows{rows, rows.segment.GetColumn(key.ID), weights}, &totals.budget))
 	}
 	if err := ctx.Err(); err != nil {
@@ -207,9 +206,6 @@ func (t *Totals) GetTotal(entry topk.Entry) topk.Total {
 	}
 	return topk.Total{Sum: value.Int128{Low: entry.Weight}, Valid: entry.Reference>>32&nullSumFlag == 0}
 }
-
-// GetMemoryBytes returns an upper estimate of the memory that is kept between calls.
-func (t *Totals) GetMemoryBytes() int { return t.budget.getTotalBytes() }
 
 // Close recycles the memory. No other call may be in progress or follow.
 func (t *Totals) Close() {

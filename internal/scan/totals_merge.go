@@ -53,7 +53,7 @@ func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, mode mergeM
 	thresholds, unreportedWeight := t.divideWeight(minWeight)
 	keyCount, fixedCost := 0, 0
 	for index, part := range t.parts {
-		partKeys, partCost := part.estimateScan(thresholds[index])
+		partKeys, partCost := part.estimateScan(t.ctx, thresholds[index])
 		keyCount, fixedCost = keyCount+partKeys, fixedCost+partCost
 	}
 	m := merger{source: t, mode: mode}

@@ -181,13 +181,13 @@ func (p *totalsPart) findMinWeight(ctx context.Context, limit int) uint64 {
 
 // estimateScan returns an estimate of the number of keys that reach minWeight,
 // and the number of codes or rows that each call of appendTotals reads whatever its ranges.
-func (p *totalsPart) estimateScan(minWeight uint64) (keyCount, fixedCost int) {
+func (p *totalsPart) estimateScan(ctx context.Context, minWeight uint64) (keyCount, fixedCost int) {
 	for index := range p.tiers {
 		tier := &p.tiers[index]
 		if tier.maxWeight.Load() < minWeight {
 			continue
 		}
-		keyCount += tier.codes.countCodes()
+		keyCount += tier.estimateKeys(ctx, minWeight)
 		if !p.key.IsHashed() {
 			fixedCost += tier.codes.countCodes()
 		}

@@ -92,9 +92,6 @@ func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, 
 	return low, high, mergeSamples(byPart)
 }
 
-// GetMemoryBytes returns the memory that is kept between calls.
-func (v *Values) GetMemoryBytes() int { return v.budget.getTotalBytes() }
-
 // Close recycles the memory. No other call may be in progress or follow.
 func (v *Values) Close() {
 	for _, part := range v.parts {

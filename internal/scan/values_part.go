@@ -40,7 +40,6 @@ type ordinalRange struct {
 func newValuePart(rows *selection, column plan.Column, budget *memoryBudget) *valuePart {
 	part := &valuePart{rows: rows, column: rows.segment.GetColumn(column.ID), budget: budget}
 	part.valueCount = rows.rowCount - rows.countNulls(part.column)
-	budget.addSelection(rows)
 	return part
 }
 
