@@ -59,6 +59,9 @@ func listMatchingOrdinals(ctx context.Context, column *segment.Column, predicate
 		return ordinals
 	}
 	for _, interval := range predicate.Intervals {
+		if ctx.Err() != nil {
+			break
+		}
 		start, end := 0, column.DistinctCount
 		if interval.Start != "" {
 			start, _ = column.FindOrdinal(interval.Start)

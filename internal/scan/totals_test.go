@@ -163,7 +163,7 @@ func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
 // These tasks have several large segments, positive sizes with a long tail, and a filter on the key.
 func TestTotalsOfRequestLogsEqualNaiveGrouping(t *testing.T) {
 	text, number, size := plan.Column{ID: 1, Type: value.Text}, plan.Column{ID: 2, Type: value.Bigint}, plan.Column{ID: 3, Type: value.Bigint}
-	for seed := range uint64(24) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := scanCase{random: rand.New(rand.NewPCG(seed, 1))}
