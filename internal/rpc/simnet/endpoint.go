@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -147,17 +148,7 @@ func (c *call) transmit(from, to *Endpoint, verdict Verdict) bool {
 
 // sleep reports whether duration passed before ctx ended.
 func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration <= 0 {
-		return true
-	}
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return duration <= 0 || clock.Sleep(ctx, duration) == nil
 }
 
 func newUnreachableError(name, cause string) error {

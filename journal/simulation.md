@@ -1,0 +1,66 @@
+# The deterministic simulation
+
+## Problem
+
+The guarantees fail in rare interleavings of faults, which a real cluster reaches slowly and never twice.
+The simulation has to run the real code, cheaply, and replay a failure exactly.
+
+## Making a seed reproduce its trace
+
+The trace is every message (sender, recipient, method, length), fault and client result, in order and with its virtual time.
+`testing/synctest` gives a virtual clock, but not an order.
+
+| Setup | Seeds with two equal traces |
+|---|---|
+| Seeded network and disks, `cryptotest.SetGlobalRandom` for Raft, one thread, no garbage collection | 42 of 100 |
+| **Also an overlay of the runtime** | 1,000 of 1,000 in one process; 300 of 300 across two processes |
+
+The overlay seeds the order of `select` cases and of simultaneous timers, starts map iteration at offset 0, cancels child contexts
+in creation order, and turns off preemption by real time. These edits were made together, so the share of each is unknown.
+Rewriting the product as single-threaded state machines was not tried: it would change every package to suit one test.
+
+The overlay is tied to the Go version, and the script fails if an edit no longer matches. Large maps still have
+unseeded hashes, so code that depends on their order would fail `TestSeedReproducesItsTrace`.
+
+A schedule costs 79 ms of CPU. Growing goroutine stacks took 19% of the first profile, so the overlay also starts them at 16 KiB.
+
+One mistake: with garbage collection off, three runs of a mutant allocated 40 GB each and exhausted the machine's memory.
+The test now limits itself to 1 GiB.
+
+## Bugs found
+
+| Bug | Effect | Frequency |
+|---|---|---|
+| Repair removed the damaged files without a directory sync | After a power loss, recovery preferred them to the repaired ones, while the catalog counted the copy as complete | 1 in 2,800 |
+| A lost Raft proposal was not sent again if the member knew no leader at that moment | The coordinator answered nothing until the next election | 1 in 2,800 |
+| A read error at a worker's start made an intact log look invalid, and it was deleted | Acknowledged batches were lost once the other disk was lost too | 1 in 10,000 |
+
+The first two were found while a stand-in ran the queries. All three are fixed.
+
+## Runs
+
+| Commit | Seeds | Faults | Disk losses | Acknowledged batches | Answers | Violations |
+|---|---|---|---|---|---|---|
+| 4eecdce | 1 to 100,000 | 1,074,978 | 159,329 | 5,453,582 | 2,023,176 | 0 |
+| 88df1a4 | 100,001 to 106,000 | 63,613 | 9,376 | 327,053 | 120,716 | 0 |
+
+The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
+also if it is a disk loss that the guarantees rule out at that moment.
+The third bug did not show again in the next 30,000 seeds before its fix, so bugs this rare can remain.
+
+## The checks can fail
+
+`test/simulation/mutate.sh` at 88df1a4, with 200 random schedules. Each run counts under its first violation.
+
+| Removed | Random schedules | Scenarios |
+|---|---|---|
+| Coverage check: a round ends with whatever answered | 34 `answer`, 13 `replay`, 3 reach the memory limit | stale replica, unreachable replicas: `refusal` |
+| Comparison of record counts, and the leaf's error for a missing range | 8 `answer`, 1 `replay` | stale replica: `refusal` |
+| fsync on workers | 46 `durability` | full power loss, stale replica: `durability`; failed disks: `refusal` |
+| fsync on coordinators | 47 `availability`, 11 `error-code`, 6 `snapshot`, 3 `exactly-once` | lost disk, majority of reports: `snapshot`; full power loss: `error-code` |
+| Epoch fencing | 6 `durability`, 3 `replication` | delayed commit, isolated writer, unreachable replicas: `durability` |
+| Deduplication | 199 `exactly-once` | retry, rejected group: `exactly-once`; producer gap: an assertion |
+| Restart rule | 15 panics | lost disk, majority of reports, one dead and one restarted: `refusal` |
+| Restart rule, weakened to a majority of the other members | none | majority of reports: `refusal` |
+
+Two more mutants were not detected, as expected: removing only the comparison of record counts, or only the leaf's error. Each covers for the other.
