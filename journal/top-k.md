@@ -33,6 +33,8 @@ round that resolves hashes to keys first and a key lookup in every segment. Keys
 - **"40-bit hashes do not collide among 1.4 x 10^7 keys."** About 90 pairs do, and their summed counts (164) look like the winners (122). The first version verified
   the apparent winner, proved a bound of 84, concluded that the bounds were useless and started over; a repeated query then cost 2.38 GB. Verification now repeats with 128 times more candidates.
 - **"Survivors are few."** On a tiny selection nearly every key ties: naming 24,867 survivors to 1,000 tasks took 37.7 MB, for keys that weigh 1.5 MB. The search now shuffles when that is cheaper.
+- **"No survivor in the pilot slice means few survivors."** At 16 bits the slice has 32 buckets. On regional Zipf 0.4 it saw none where 3% survived, and the mode's refinement sent 128 MB through the tree in 1.6 s (on 100 machines).
+  The plan now assumes that the slice missed 1.5 survivors, and the refinement is routed by the real survivor count.
 - **"The bound from the pilot should be as high as possible."** It is for one query, but then no slack is left to reuse the bounds after more data arrives. The sweep lowers it when that costs under 25%.
 
 ## Reuse after more data

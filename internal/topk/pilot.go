@@ -63,7 +63,9 @@ type sweepPlan struct {
 	survivorCount float64
 	// bucketVolume is the round over all buckets, and refineVolume the round over the survivors.
 	bucketVolume, refineVolume Volume
-	totalBytes                 float64
+	// meanBucketVolume is the cost of refining a bucket chosen at random.
+	meanBucketVolume Volume
+	totalBytes       float64
 }
 
 // refinedEntryBytes is the size of one key's entry at full hash resolution.
@@ -82,8 +84,12 @@ func (p *pilot) newSweepPlan(bitCount uint8, survivors []bucket) sweepPlan {
 		TaskBytes:   p.taskCount * estimateListBytes(p.pairCount*scale/p.taskCount, bucketCount, 0.5),
 		MergedBytes: estimateListBytes(keyCount*scale, bucketCount, 6),
 	}
-	refinedBytes := float64(survivingKeyCount) * scale * refinedEntryBytes
+	// A slice with few buckets easily has no survivor by chance, so assume that it missed some.
+	const missedSurvivorCount = 1.5
+	keysPerBucket := keyCount * scale / bucketCount
+	refinedBytes := (float64(survivingKeyCount) + missedSurvivorCount*keysPerBucket) * scale * refinedEntryBytes
 	plan.refineVolume = Volume{TaskBytes: refinedBytes * p.pairCount / keyCount, MergedBytes: refinedBytes}
+	plan.meanBucketVolume = Volume{TaskBytes: keysPerBucket * refinedEntryBytes * p.pairCount / keyCount, MergedBytes: keysPerBucket * refinedEntryBytes}
 	// Relays send on about 0.4 of what they receive, and every task receives the survivors.
 	const relayFactor = 1.4
 	selectionBytes := p.taskCount * estimateListBytes(plan.survivorCount, bucketCount, 0)

@@ -55,13 +55,12 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	// The driver holds the survivors of a slice.
 	survivorLimit := float64(8 * s.limits.candidateLimit)
 	sliceCount := max(s.countSlices(copiesPerNode*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes)), int(math.Ceil(plan.survivorCount/survivorLimit)))
-	refineVolume := Volume{plan.refineVolume.TaskBytes / float64(sliceCount), plan.refineVolume.MergedBytes / float64(sliceCount)}
 	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
 	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {
 		slice.MinUpperBound = addWeights(s.bounds.residual, 1)
 		_, survivors, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", plan.bitCount), slice, volume)
 		if err == nil && len(survivors) > 0 && plan.bitCount < keyhash.Bits {
-			survivors, err = s.refine(ctx, slice, survivors, refineVolume)
+			survivors, err = s.refine(ctx, slice, survivors, plan.meanBucketVolume)
 		}
 		s.keepCandidates(survivors)
 		return err
@@ -69,14 +68,17 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 }
 
 // refine separates the keys of the buckets that survived request.
-func (s *search) refine(ctx context.Context, request Request, survivors []bucket, volume Volume) ([]bucket, error) {
+func (s *search) refine(ctx context.Context, request Request, survivors []bucket, meanBucket Volume) ([]bucket, error) {
 	for index := range survivors {
 		survivors[index].excess = 1
 	}
 	request.Selection, request.SelectionBits, request.BucketBits = encodeBuckets(survivors), request.BucketBits, keyhash.Bits
-	// The pilot slice may have had no survivor, and each has a key in most tasks.
-	volume.MergedBytes = max(volume.MergedBytes, float64(len(survivors))*refinedEntryBytes)
-	volume.TaskBytes = max(volume.TaskBytes, volume.MergedBytes*float64(min(request.MinUpperBound, uint64(s.TaskCount))))
+	// A survivor has a heavy key, which most tasks list, besides those of any bucket.
+	count, heavyPairCount := float64(len(survivors)), float64(min(request.MinUpperBound, uint64(s.TaskCount)))
+	volume := Volume{
+		TaskBytes:   count * (meanBucket.TaskBytes + heavyPairCount*refinedEntryBytes),
+		MergedBytes: count * (meanBucket.MergedBytes + refinedEntryBytes),
+	}
 	_, refined, err := s.requestBuckets(ctx, "refine", request, volume)
 	return refined, err
 }
