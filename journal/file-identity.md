@@ -51,3 +51,9 @@ loads archives that the user did not name, possibly stored already under another
 
 Rejects are committed before their chunk, under a load of the same ID in the table of rejects. A key per chunk would
 store them twice when a loader is killed between the two commits and its successor cuts different chunks.
+
+## A follower that never committed
+
+If a follower is killed before its first commit and the log rotates, the catalog and the directory look exactly as they do at a first start. A marker
+in the catalog would not help, because an unreachable cluster is the usual reason for having no commit. A local state file would, but it adds a
+second source of truth and a writable path. The follower instead names every file that it leaves out, and the manual gives the remedy.

@@ -21,7 +21,7 @@ to 349). A full scan of near-uniform keys reads 8 MB of digests, about 0.8 ms, a
 | Set test | 2.6 | 0.60 |
 
 By themselves they took a 12-hour mode from 1,791 to 488 µs and a 12-hour median from 1,859 to 207 µs (medians of three).
-The set test is limited by the gather instruction, and is the largest cost of a URL prefix filter. There is no AVX2 version.
+The set test is limited by the gather instruction, and is the largest cost of a URL prefix filter. For AVX2 and the later changes, see scan-tail-latency.md.
 
 ## Merging segments
 

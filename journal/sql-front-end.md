@@ -50,3 +50,10 @@ double is not above them.
 
 Answering psql's catalog queries for real needs joins, `CASE`, regular expressions and a dozen system tables. The server
 instead recognizes those queries by their select lists. That depends on psql's text, so a test runs the real psql (version 15 so far).
+
+## Zone rules
+
+Workers compute `date_trunc` groups, and at first each read its host's zone database, so two releases of it gave wrong groups silently. Sending the rules
+in the plan would add 1 to 2 KB to every leaf request. A checksum alone would refuse queries whenever two hosts are patched at different times. Nodes
+now read only a database in the binary, and the plan carries the checksum of one zone's rules, which differs only during an upgrade that changes that zone.
+The cost is that new rules need a new binary.
