@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/clock"
 )
 
 const (
@@ -71,12 +73,10 @@ func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attemp
 		if !triedAllServers {
 			continue
 		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w; last attempt: %w", ctx.Err(), err)
-		case <-time.After(backoff/2 + rand.N(backoff/2)):
-			backoff = min(2*backoff, maxBackoff)
+		if sleepErr := clock.Sleep(ctx, backoff/2+rand.N(backoff/2)); sleepErr != nil {
+			return fmt.Errorf("%w; last attempt: %w", sleepErr, err)
 		}
+		backoff = min(2*backoff, maxBackoff)
 	}
 }
 
@@ -120,10 +120,8 @@ func (c *Client) monitorServer(ctx context.Context, server string, probeTimeout 
 		if errors.Is(err, errUnresponsive) {
 			return errUnresponsive
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(probeInterval):
+		if err := clock.Sleep(ctx, probeInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -8,7 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/clock"
 )
+
+const drainPollInterval = time.Second
 
 func init() { commandConstructors = append(commandConstructors, newDrainCommand) }
 
@@ -58,10 +61,8 @@ func waitUntilDrained(command *cobra.Command, cluster *client.Client, workerID s
 			fmt.Fprintf(command.ErrOrStderr(), "worker %s is %s and holds %d extents\n", workerID, worker.State, worker.Extents)
 			reportedCount = worker.Extents
 		}
-		select {
-		case <-command.Context().Done():
+		if clock.Sleep(command.Context(), drainPollInterval) != nil {
 			return fmt.Errorf("stopped waiting; worker %q is still being drained", workerID)
-		case <-time.After(time.Second):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/daemon"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -50,10 +51,8 @@ func initializeCluster(ctx context.Context, options *daemon.ClusterOptions) erro
 		if code := errcode.Get(err); code != errcode.Unreachable && code != errcode.CatalogUnavailable {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, initRetryInterval) != nil {
 			return err
-		case <-time.After(initRetryInterval):
 		}
 	}
 }

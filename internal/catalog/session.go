@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/schema"
@@ -137,10 +138,8 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 		if errcode.Get(err) == errcode.Conflict {
 			return err
 		}
-		select {
-		case <-time.After(interval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := clock.Sleep(ctx, interval); err != nil {
+			return err
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -150,9 +151,6 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState) {
 	}
 }
 
-// replyMargin is the most that a parent keeps of its time, to report which extents did not answer.
-const replyMargin = 100 * time.Millisecond
-
 // send makes one call, and checks that a complete reply covers exactly the call's tasks.
 func (p *parent) send(ctx context.Context, next call) (*reply, error) {
 	peer, err := p.directory.getPeer(next.worker)
@@ -161,8 +159,7 @@ func (p *parent) send(ctx context.Context, next call) (*reply, error) {
 	}
 	next.request.sender, next.request.isLocal = p.node.config.Self, peer == p.node.config.Self
 	if !p.deadline.IsZero() {
-		remaining := time.Until(p.deadline)
-		next.request.timeout = max(remaining-min(remaining/10, replyMargin), 1)
+		next.request.timeout = clock.GetCalleeTimeout(p.deadline)
 	}
 	lane := rpc.Interactive
 	if next.request.pieceCount > 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/httpapi"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/shardlog"
@@ -88,17 +89,15 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 func (p *process) selectSystemCalls(ctx context.Context, node *worker.Worker) {
 	for ctx.Err() == nil {
 		p.link.SetRawSystemCalls(node.GetStoreStats().SegmentBytes <= maxShortScanBytes)
-		time.Sleep(storeSizeInterval)
+		_ = clock.Sleep(ctx, storeSizeInterval) // The loop checks ctx.
 	}
 }
 
 // logJoinFailures says why the catalog does not answer, such as a wrong cluster name or certificate, until ctx ends.
 func (p *process) logJoinFailures(ctx context.Context, client *catalog.Client) {
 	for delay := joinProbeTimeout; ; delay = min(2*delay, time.Minute) {
-		select {
-		case <-ctx.Done():
+		if clock.Sleep(ctx, delay) != nil {
 			return
-		case <-time.After(delay):
 		}
 		probeContext, cancel := context.WithTimeout(ctx, joinProbeTimeout)
 		if _, err := client.ListTables(probeContext); err != nil && ctx.Err() == nil {

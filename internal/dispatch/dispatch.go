@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/plan"
@@ -93,10 +94,8 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 		if reply != nil || err != nil {
 			return q.finish(ctx, reply, err)
 		}
-		select {
-		case <-ctx.Done():
-			return q.finish(ctx, nil, ctx.Err())
-		case <-time.After(retryDelay):
+		if err := clock.Sleep(ctx, retryDelay); err != nil {
+			return q.finish(ctx, nil, err)
 		}
 		if request.RefreshManifest != nil {
 			// Without the catalog, the known replicas are still worth another try.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/collective"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -101,9 +102,6 @@ func (q *query) readReply(reply *driver.Reply) *driver.Reply {
 	return reply
 }
 
-// replyMargin is the most that the coordinator keeps of the timeout, to receive the list of missing extents.
-const replyMargin = 100 * time.Millisecond
-
 // maybeStartAttempt starts the query on a worker that is not in tried, if one is allowed, and appends it.
 func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID, events chan<- attempt) []snapshot.WorkerID {
 	roster := q.config.GetRoster()
@@ -118,8 +116,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 		RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1),
 	}
 	if deadline, ok := ctx.Deadline(); ok {
-		remaining := time.Until(deadline)
-		request.Timeout = max(remaining-min(remaining/10, replyMargin), 1)
+		request.Timeout = clock.GetCalleeTimeout(deadline)
 	}
 	manifest := q.request.Manifest
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -153,10 +150,8 @@ const (
 // query loads the cluster and is expensive to start again.
 func (q *query) watchDriver(ctx context.Context, peer rpc.Peer, minTimeout time.Duration) error {
 	for startTime := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(max(pingInterval, time.Since(startTime)/4)):
+		if err := clock.Sleep(ctx, max(pingInterval, time.Since(startTime)/4)); err != nil {
+			return err
 		}
 		pingContext, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(startTime))
 		_, err := driver.Ping.Call(pingContext, q.config.Transport, peer, &struct{}{})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -85,7 +86,7 @@ func (s *Service) runCommitter(ctx context.Context) {
 		}
 		nextStart := time.Now().Add(min(time.Duration(len(round)-1)*commitDelayPerGroup, maxCommitDelay))
 		s.commitRound(ctx, round)
-		sleep(ctx, time.Until(nextStart))
+		_ = clock.Sleep(ctx, time.Until(nextStart)) // The loop checks ctx.
 	}
 }
 

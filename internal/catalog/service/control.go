@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -28,7 +29,7 @@ const (
 func (s *Service) startControlLoops(ctx context.Context) {
 	start := func(name string, interval time.Duration, step func(context.Context) error) {
 		s.tasks.Go(func() {
-			for sleep(ctx, interval) {
+			for clock.Sleep(ctx, interval) == nil {
 				if s.node.GetStatus().Role != consensus.Leader {
 					continue
 				}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/kv"
 )
@@ -55,7 +56,7 @@ func (s *Service) GetReceipt(ctx context.Context, id string) ([]byte, error) {
 		if err != nil || body != nil {
 			return body, err
 		}
-		if time.Since(time.UnixMicro(int64(parsed.Time))).Abs() > maxReceiptLag || !sleep(ctx, receiptDelay/2) {
+		if time.Since(time.UnixMicro(int64(parsed.Time))).Abs() > maxReceiptLag || clock.Sleep(ctx, receiptDelay/2) != nil {
 			return nil, notFound
 		}
 	}
@@ -65,7 +66,7 @@ func (s *Service) runReceiptWriter(ctx context.Context) {
 	for isRunning := true; isRunning; {
 		select {
 		case <-s.receipts.wakeups:
-			isRunning = sleep(ctx, receiptDelay)
+			isRunning = clock.Sleep(ctx, receiptDelay) == nil
 		case <-ctx.Done():
 			isRunning = false
 		}

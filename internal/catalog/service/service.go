@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/kv"
@@ -144,21 +145,11 @@ func retryWhileUnavailable[Value any](ctx context.Context, attempt func() (Value
 		case errcode.Timeout:
 			return value, cause
 		case errcode.CatalogUnavailable:
-			if cause = err; !sleep(ctx, retryDelay) {
+			if cause = err; clock.Sleep(ctx, retryDelay) != nil {
 				return value, cause
 			}
 		default:
 			return value, err
 		}
-	}
-}
-
-// sleep reports whether duration elapsed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -74,7 +74,9 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 	route := network.chooseRoute(Message{From: c.caller.name, To: c.calleeName, Method: c.method, Payload: request})
 	if c.callee == nil || c.callee.lifetime.Err() != nil {
 		network.deliveries.Go(func() {
-			sleep(c.caller.lifetime, route.Delay)
+			if route.Delay > 0 {
+				_ = clock.Sleep(c.caller.lifetime, route.Delay) // A caller that has crashed ignores the outcome.
+			}
 			outcomes <- outcome{err: newUnreachableError(c.calleeName, "connection refused")}
 		})
 		return outcomes, func() {}
@@ -120,7 +122,7 @@ func (c *call) exchange(ctx context.Context, request []byte, verdict Verdict) ou
 
 // transmit waits for a message to travel, and reports whether it arrived.
 func (c *call) transmit(from, to *Endpoint, verdict Verdict) bool {
-	if !sleep(to.lifetime, verdict.Delay) || verdict.Drop {
+	if verdict.Delay > 0 && clock.Sleep(to.lifetime, verdict.Delay) != nil || verdict.Drop {
 		return false
 	}
 	network := from.network
@@ -144,11 +146,6 @@ func (c *call) transmit(from, to *Endpoint, verdict Verdict) bool {
 			return false
 		}
 	}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	return duration <= 0 || clock.Sleep(ctx, duration) == nil
 }
 
 func newUnreachableError(name, cause string) error {
