@@ -61,7 +61,7 @@ func (f *clientFlags) withClient(run func(command *cobra.Command, cluster *clien
 // addTableFlag registers the required flag --table.
 func addTableFlag(command *cobra.Command, usage string) *string {
 	table := command.Flags().String("table", "", usage)
-	cobra.CheckErr(command.MarkFlagRequired("table"))
+	requireFlags(command, "table")
 	return table
 }
 

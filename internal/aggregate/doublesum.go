@@ -92,8 +92,7 @@ func (s *doubleSum) round() (float64, error) {
 	}
 	total := new(big.Int)
 	for index, limb := range s.limbs {
-		term := big.NewInt(limb.High)
-		term.Lsh(term, 64).Add(term, new(big.Int).SetUint64(limb.Low))
+		term := limb.ToBigInt()
 		total.Add(total, term.Lsh(term, uint(index*limbBits)))
 	}
 	exact := new(big.Float).SetInt(total)

@@ -3,11 +3,11 @@ package batch
 import (
 	"bytes"
 	"encoding/binary"
-	"hash/crc32"
 	"math"
 
 	"github.com/klauspost/compress/s2"
 
+	"github.com/shardstat/shardstat/internal/crc32c"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/value"
@@ -23,7 +23,7 @@ const (
 	magic          = "SSB"
 	formatVersion  = 1
 	checksumOffset = len(magic) + 1
-	headerBytes    = checksumOffset + crc32.Size
+	headerBytes    = checksumOffset + crc32c.Size
 )
 
 // Encode returns the stored and wire form of b.
@@ -37,12 +37,8 @@ func Encode(b *Batch) []byte {
 	encoded := writer.Buffer
 	copy(encoded, magic)
 	encoded[len(magic)] = formatVersion
-	binary.LittleEndian.PutUint32(encoded[checksumOffset:], computeChecksum(encoded))
+	binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc32c.Compute(encoded[headerBytes:]))
 	return encoded
-}
-
-func computeChecksum(encoded []byte) uint32 {
-	return crc32.Checksum(encoded[headerBytes:], crc32.MakeTable(crc32.Castagnoli))
 }
 
 func putVector(writer *wire.Writer, vector *Vector) {
@@ -83,7 +79,7 @@ func verifyHeader(encoded []byte) error {
 		return errcode.New(errcode.InvalidInput, "encoded batch does not start with %q and a checksum", magic)
 	case encoded[len(magic)] != formatVersion:
 		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d", encoded[len(magic)], formatVersion)
-	case binary.LittleEndian.Uint32(encoded[checksumOffset:]) != computeChecksum(encoded):
+	case binary.LittleEndian.Uint32(encoded[checksumOffset:]) != crc32c.Compute(encoded[headerBytes:]):
 		return errcode.New(errcode.InvalidInput, "encoded batch of %d bytes fails its checksum", len(encoded))
 	}
 	return nil

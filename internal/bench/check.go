@@ -41,7 +41,7 @@ func (s *session) checkAnswers(ctx context.Context) error {
 			case execution.snapshotError != nil:
 				set.addWrongAnswer(execution, execution.snapshotError)
 			default:
-				if err := CompareAnswers(answers[taskIndexes[execution]], ConvertRows(execution.response)); err != nil {
+				if err := compareAnswers(answers[taskIndexes[execution]], ConvertRows(execution.response)); err != nil {
 					set.addWrongAnswer(execution, err)
 				} else {
 					set.CorrectCount++
@@ -56,8 +56,8 @@ func (r *SetReport) addWrongAnswer(execution *execution, cause error) {
 	r.WrongAnswers = append(r.WrongAnswers, fmt.Sprintf("%s (snapshot %s): %v", execution.sql, execution.response.Snapshot, cause))
 }
 
-// CompareAnswers returns an error that names the first difference.
-func CompareAnswers(expected, actual reference.Answer) error {
+// compareAnswers returns an error that names the first difference.
+func compareAnswers(expected, actual reference.Answer) error {
 	for index := range min(len(expected), len(actual)) {
 		if !slices.Equal(expected[index], actual[index]) {
 			return fmt.Errorf("row %d is %q, expected %q", index, actual[index], expected[index])

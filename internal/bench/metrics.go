@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -45,8 +46,8 @@ func (s *session) waitForCompaction(ctx context.Context) error {
 				busy[index].client = nil
 			}
 		})
-		if index := slices.IndexFunc(errs, func(err error) bool { return err != nil }); index >= 0 {
-			return errs[index]
+		if err := cmp.Or(errs...); err != nil {
+			return err
 		}
 		if busy = slices.DeleteFunc(busy, func(worker node) bool { return worker.client == nil }); len(busy) == 0 {
 			return ctx.Err()

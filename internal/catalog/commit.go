@@ -1,8 +1,6 @@
 package catalog
 
 import (
-	"encoding/binary"
-
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -51,34 +49,23 @@ type CommitReply struct {
 // Every commit crosses the leader's link once per coordinator.
 func (g *Group) MarshalBinary() ([]byte, error) {
 	var writer wire.Writer
-	g.Encode(&writer)
+	writer.PutUint(uint64(g.Extent))
+	writer.PutUint(uint64(g.Start))
+	writer.PutInt(g.MinTime)
+	writer.PutInt(g.MaxTime - g.MinTime) // Overflow wraps, and UnmarshalBinary wraps back.
+	writer.PutCount(len(g.Batches))
+	for index := range g.Batches {
+		batch := &g.Batches[index]
+		writer.PutUint(batch.RecordCount)
+		writer.PutUint(batch.RawBytes)
+		batch.Identity.encode(&writer)
+	}
 	return writer.Buffer, nil
 }
 
 // UnmarshalBinary is the inverse of MarshalBinary.
 func (g *Group) UnmarshalBinary(encoded []byte) error {
 	reader := wire.NewReader(encoded)
-	g.Decode(reader)
-	return reader.Finish()
-}
-
-// Encode appends the group to writer.
-func (g *Group) Encode(writer *wire.Writer) {
-	writer.PutUint(uint64(g.Extent))
-	writer.PutUint(uint64(g.Start))
-	writer.PutInt(g.MinTime)
-	writer.PutInt(g.MaxTime - g.MinTime) // Overflow wraps, and Decode wraps back.
-	writer.PutCount(len(g.Batches))
-	for index := range g.Batches {
-		batch := &g.Batches[index]
-		writer.PutUint(batch.RecordCount)
-		writer.PutUint(batch.RawBytes)
-		batch.Identity.encode(writer)
-	}
-}
-
-// Decode reads what Encode wrote.
-func (g *Group) Decode(reader *wire.Reader) {
 	g.Extent = snapshot.ExtentID(reader.ReadUint())
 	g.Start = snapshot.Sequence(reader.ReadUint())
 	g.MinTime = reader.ReadInt()
@@ -90,51 +77,5 @@ func (g *Group) Decode(reader *wire.Reader) {
 		batch.RawBytes = reader.ReadUint()
 		batch.Identity.decode(reader)
 	}
-}
-
-func (i *Identity) encode(writer *wire.Writer) {
-	writer.PutUint(uint64(i.Kind))
-	switch i.Kind {
-	case ByContent:
-		writer.Buffer = append(writer.Buffer, i.Hash[:]...)
-	case ByKey, ByProducer:
-		writer.Buffer = binary.LittleEndian.AppendUint64(append(writer.Buffer, i.Hash[:]...), i.Digest)
-		if i.Kind == ByProducer {
-			writer.PutUint(i.Sequence)
-		}
-	case ByLoad:
-		writer.PutString(i.Load.ID)
-		writer.PutString(i.Load.Name)
-		writer.PutUint(i.Load.StartOffset)
-		writer.PutString(i.Load.StartDigest)
-		writer.PutUint(i.Load.EndOffset)
-		writer.PutString(i.Load.EndDigest)
-	}
-}
-
-func (i *Identity) decode(reader *wire.Reader) {
-	switch i.Kind = IdentityKind(reader.ReadUint()); i.Kind {
-	case Anonymous:
-	case ByContent:
-		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))
-	case ByKey, ByProducer:
-		var digest [8]byte
-		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))
-		copy(digest[:], reader.ReadFixed(len(digest)))
-		i.Digest = binary.LittleEndian.Uint64(digest[:])
-		if i.Kind == ByProducer {
-			i.Sequence = reader.ReadUint()
-		}
-	case ByLoad:
-		i.Load = &LoadRange{
-			ID:          string(reader.ReadBytes()),
-			Name:        string(reader.ReadBytes()),
-			StartOffset: reader.ReadUint(),
-			StartDigest: string(reader.ReadBytes()),
-			EndOffset:   reader.ReadUint(),
-			EndDigest:   string(reader.ReadBytes()),
-		}
-	default:
-		reader.Fail()
-	}
+	return reader.Finish()
 }

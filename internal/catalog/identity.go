@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/wire"
 )
 
 // IdentityKind selects how the catalog recognizes a batch that was sent before.
@@ -135,4 +136,51 @@ func (v Verdict) GetError() error {
 		return errcode.New(errcode.SequenceGap, "%s", v.Reason)
 	}
 	return nil
+}
+
+func (i *Identity) encode(writer *wire.Writer) {
+	writer.PutUint(uint64(i.Kind))
+	switch i.Kind {
+	case ByContent:
+		writer.Buffer = append(writer.Buffer, i.Hash[:]...)
+	case ByKey, ByProducer:
+		writer.Buffer = binary.LittleEndian.AppendUint64(append(writer.Buffer, i.Hash[:]...), i.Digest)
+		if i.Kind == ByProducer {
+			writer.PutUint(i.Sequence)
+		}
+	case ByLoad:
+		writer.PutString(i.Load.ID)
+		writer.PutString(i.Load.Name)
+		writer.PutUint(i.Load.StartOffset)
+		writer.PutString(i.Load.StartDigest)
+		writer.PutUint(i.Load.EndOffset)
+		writer.PutString(i.Load.EndDigest)
+	}
+}
+
+func (i *Identity) decode(reader *wire.Reader) {
+	switch i.Kind = IdentityKind(reader.ReadUint()); i.Kind {
+	case Anonymous:
+	case ByContent:
+		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))
+	case ByKey, ByProducer:
+		var digest [8]byte
+		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))
+		copy(digest[:], reader.ReadFixed(len(digest)))
+		i.Digest = binary.LittleEndian.Uint64(digest[:])
+		if i.Kind == ByProducer {
+			i.Sequence = reader.ReadUint()
+		}
+	case ByLoad:
+		i.Load = &LoadRange{
+			ID:          reader.ReadString(),
+			Name:        reader.ReadString(),
+			StartOffset: reader.ReadUint(),
+			StartDigest: reader.ReadString(),
+			EndOffset:   reader.ReadUint(),
+			EndDigest:   reader.ReadString(),
+		}
+	default:
+		reader.Fail()
+	}
 }

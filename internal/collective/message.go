@@ -97,11 +97,7 @@ func (r *request) encode() []byte {
 		writer.PutCount(len(task.parts))
 		for _, part := range task.parts {
 			writer.PutUint(uint64(part.Extent))
-			writer.PutCount(len(part.Spans))
-			for _, span := range part.Spans {
-				writer.PutUint(uint64(span.Start))
-				writer.PutUint(uint64(span.End))
-			}
+			snapshot.PutSpans(writer, part.Spans)
 			if r.role != roleLeaf {
 				writer.PutUint(part.RecordCount)
 				wire.PutList(writer, part.Replicas)
@@ -118,7 +114,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	r.finishedBelow = r.query.number - reader.ReadUint()
 	r.operation = reader.ReadBytes()
 	if r.role != roleLeaf {
-		r.sender = rpc.Peer{Name: string(reader.ReadBytes()), Address: string(reader.ReadBytes())}
+		r.sender = rpc.Peer{Name: reader.ReadString(), Address: reader.ReadString()}
 		r.directory = uint32(reader.ReadUint())
 		r.timeout = time.Duration(reader.ReadUint())
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
@@ -135,10 +131,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 func readParts(reader *wire.Reader, recipient role) []Part {
 	parts := make([]Part, reader.ReadCount())
 	for index := range parts {
-		part := Part{Extent: snapshot.ExtentID(reader.ReadUint()), Spans: make([]snapshot.Span, reader.ReadCount())}
-		for spanIndex := range part.Spans {
-			part.Spans[spanIndex] = snapshot.Span{Start: snapshot.Sequence(reader.ReadUint()), End: snapshot.Sequence(reader.ReadUint())}
-		}
+		part := Part{Extent: snapshot.ExtentID(reader.ReadUint()), Spans: snapshot.ReadSpans(reader)}
 		if recipient != roleLeaf {
 			part.RecordCount, part.Replicas = reader.ReadUint(), wire.ReadList[snapshot.WorkerID](reader)
 		}

@@ -60,19 +60,12 @@ const (
 
 func (e *extentView) writePlacement(writer *wire.Writer) {
 	wire.PutList(writer, e.replicas)
-	writer.PutCount(len(e.retracted))
-	for _, span := range e.retracted {
-		writer.PutUint(uint64(span.Start))
-		writer.PutUint(uint64(span.End))
-	}
+	snapshot.PutSpans(writer, e.retracted)
 	writer.PutInt(e.minTick)
 }
 
 func readPlacement(reader *wire.Reader, id snapshot.ExtentID) extentView {
-	extent := extentView{id: id, replicas: wire.ReadList[snapshot.WorkerID](reader)}
-	for range reader.ReadCount() {
-		extent.retracted = append(extent.retracted, snapshot.Span{Start: snapshot.Sequence(reader.ReadUint()), End: snapshot.Sequence(reader.ReadUint())})
-	}
+	extent := extentView{id: id, replicas: wire.ReadList[snapshot.WorkerID](reader), retracted: snapshot.ReadSpans(reader)}
 	extent.minTick = reader.ReadInt()
 	extent.maxTick = extent.minTick
 	return extent

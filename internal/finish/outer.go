@@ -1,12 +1,12 @@
 package finish
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/aggregate"
 	"github.com/shardstat/shardstat/internal/calendar"
 	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/rank"
 	"github.com/shardstat/shardstat/internal/value"
 )
 
@@ -143,13 +143,14 @@ func computeAggregate(call plan.Aggregate, rows []row) (value.Value, error) {
 		return value.Value{}, nil
 	}
 	slices.Sort(keys)
+	if call.Function == plan.Percentile {
+		percentile := rank.Percentile{Numerator: call.Fraction.Numerator, Denominator: call.Fraction.Denominator, Descending: call.Descending}
+		return value.New(keys[percentile.GetRank(uint64(len(keys)))-1]), nil
+	}
 	if call.Descending {
 		slices.Reverse(keys)
 	}
-	if call.Function == plan.Mode {
-		return value.New(findLongestRun(keys)), nil
-	}
-	return value.New(keys[computeRank(call.Fraction, uint64(len(keys)))-1]), nil
+	return value.New(findLongestRun(keys)), nil
 }
 
 // findLongestRun returns the key of the first longest run of equal keys.
@@ -164,11 +165,4 @@ func findLongestRun(keys []value.Key) value.Key {
 		}
 	}
 	return best
-}
-
-// computeRank returns max(1, ceil(fraction * count)).
-func computeRank(fraction plan.Fraction, count uint64) uint64 {
-	high, low := bits.Mul64(fraction.Numerator, count)
-	rank, remainder := bits.Div64(high, low, fraction.Denominator)
-	return max(1, rank+min(remainder, 1))
 }

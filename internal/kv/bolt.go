@@ -16,6 +16,8 @@ import (
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+
+	"github.com/shardstat/shardstat/internal/vfs"
 )
 
 // bbolt checksums only its two meta pages. Every stored value therefore ends in a
@@ -82,11 +84,7 @@ func createBolt(path string) error {
 	if err := os.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return vfs.OS.SyncDirectory(filepath.Dir(path))
 }
 
 // verifyBolt checks every pair. bbolt reports a corrupt page by a panic or a memory fault.

@@ -8,9 +8,6 @@ import (
 	"slices"
 )
 
-// MaxKeyBytes is the size limit of a key. A key must not be empty.
-const MaxKeyBytes = 16 << 10
-
 // ErrCorrupt reports a store that fails its checksums.
 var ErrCorrupt = errors.New("key-value store is corrupt")
 
@@ -27,7 +24,7 @@ type Reader interface {
 // observe them, so its loop body may write.
 type Writer interface {
 	Reader
-	// Put sets key to value. It copies both.
+	// Put sets key, which has 1 to 32,768 bytes, to value. It copies both.
 	Put(key, value []byte)
 	// Delete removes key, if it is present.
 	Delete(key []byte)
@@ -61,12 +58,12 @@ type Disk interface {
 
 // ScanPrefix yields the pairs of reader whose key starts with prefix.
 func ScanPrefix(reader Reader, prefix []byte) iter.Seq2[[]byte, []byte] {
-	return reader.Scan(prefix, GetPrefixEnd(prefix))
+	return reader.Scan(prefix, getPrefixEnd(prefix))
 }
 
-// GetPrefixEnd returns the smallest key above every key that starts with prefix,
+// getPrefixEnd returns the smallest key above every key that starts with prefix,
 // or nil if there is none.
-func GetPrefixEnd(prefix []byte) []byte {
+func getPrefixEnd(prefix []byte) []byte {
 	for index, last := range slices.Backward(prefix) {
 		if last != 0xff {
 			return append(prefix[:index:index], last+1)

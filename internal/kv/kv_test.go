@@ -27,7 +27,7 @@ func checkReader(t *testing.T, random *rand.Rand, expected map[string]string, re
 	require.Equal(t, isPresent, reader.Get(start) != nil)
 	require.Equal(t, value, string(reader.Get(start)))
 	if random.IntN(2) == 0 {
-		end = GetPrefixEnd(start)
+		end = getPrefixEnd(start)
 	}
 	var expectedPairs, actualPairs []string
 	for _, key := range slices.Sorted(maps.Keys(expected)) {

@@ -1,7 +1,11 @@
 // Package placement decides which workers hold each extent. It does no I/O and reads no clock.
 package placement
 
-import "github.com/shardstat/shardstat/internal/snapshot"
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
 
 // ReplicaCount is the number of copies that every extent should have.
 const ReplicaCount = 2
@@ -109,14 +113,7 @@ func (t *Topology) addLoad(extent Extent, delta int) {
 // cost ranks a candidate. Costs compare lexicographically, and the lowest wins.
 type cost [6]int
 
-func (c cost) isBelow(other cost) bool {
-	for index := range c {
-		if c[index] != other[index] {
-			return c[index] < other[index]
-		}
-	}
-	return false
-}
+func (c cost) isBelow(other cost) bool { return slices.Compare(c[:], other[:]) < 0 }
 
 func toInt(condition bool) int {
 	if condition {

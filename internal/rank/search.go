@@ -29,8 +29,8 @@ type Percentile struct {
 	Descending bool
 }
 
-// getRank returns the ascending rank among count values, count >= 1.
-func (p Percentile) getRank(count uint64) uint64 {
+// GetRank returns the 1-based ascending rank among count values, count >= 1.
+func (p Percentile) GetRank(count uint64) uint64 {
 	high, low := bits.Mul64(count, p.Numerator)
 	quotient, remainder := bits.Div64(high, low, p.Denominator)
 	rank := max(1, quotient+min(remainder, 1))
@@ -124,7 +124,7 @@ func (s *search) start(ctx context.Context) ([]*target, error) {
 	whole := result.sections[0]
 	targets := make([]*target, len(s.Percentiles))
 	for index, percentile := range s.Percentiles {
-		targets[index] = &target{rank: percentile.getRank(whole.high.Below), countBelowHigh: whole.high.Below}
+		targets[index] = &target{rank: percentile.GetRank(whole.high.Below), countBelowHigh: whole.high.Below}
 		targets[index].readSection(Bracket{}, whole)
 	}
 	return targets, nil

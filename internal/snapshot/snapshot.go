@@ -20,12 +20,6 @@ type ExtentID uint64
 // Sequence is the index of a batch within its extent, counted from 0.
 type Sequence uint32
 
-// Span is the batches with Start <= sequence < End.
-type Span struct {
-	_          struct{} `cbor:",toarray"`
-	Start, End Sequence
-}
-
 // BatchRange is a span of one extent's committed batches.
 type BatchRange struct {
 	Extent ExtentID
@@ -48,19 +42,6 @@ type Extent struct {
 	// Every non-NULL value t of the time column has MinTime <= t <= MaxTime.
 	// An extent without such a value has MinTime > MaxTime.
 	MinTime, MaxTime int64
-}
-
-// ListLiveSpans returns the first batchCount batches without the retracted ones.
-func ListLiveSpans(batchCount Sequence, retracted []Span) []Span {
-	var spans []Span
-	start := Sequence(0)
-	for _, gap := range append(slices.Clip(retracted), Span{Start: batchCount}) {
-		if start < gap.Start {
-			spans = append(spans, Span{Start: start, End: gap.Start})
-		}
-		start = gap.End
-	}
-	return spans
 }
 
 // ListRanges returns the committed batches that are not retracted.

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"path"
 
+	"github.com/shardstat/shardstat/internal/crc32c"
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
@@ -68,8 +68,7 @@ func encodeHeader(id fileID) []byte {
 
 // computeHeaderChecksum covers the version, which tells a later format from a flipped bit.
 func computeHeaderChecksum(header []byte) uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli)
-	return crc32.Update(crc32.Checksum(header[:checksumOffset], table), table, header[fieldsOffset:headerBytes])
+	return crc32c.Compute(header[:checksumOffset], header[fieldsOffset:headerBytes])
 }
 
 // checkHeader checks that data starts with the header of id.

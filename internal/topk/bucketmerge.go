@@ -7,6 +7,7 @@ import (
 	"sort"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/wire"
 )
 
@@ -122,7 +123,7 @@ func (m *bucketMerger) mergeByBitmap(firstPrefix, lastPrefix uint64) []bucket {
 			offset := next.prefix - firstPrefix
 			word := bitmap[offset/64]
 			merged := &output[word.rank+uint64(bits.OnesCount64(word.bits&(1<<(offset%64)-1)))]
-			*merged = bucket{next.prefix, addWeights(merged.excess, next.excess)}
+			*merged = bucket{next.prefix, saturating.Add(merged.excess, next.excess)}
 		}
 	}
 	return output
@@ -154,7 +155,7 @@ func mergeTwoRuns(output, first, second []bucket) int {
 	for firstIndex < len(first) && secondIndex < len(second) {
 		a, b := first[firstIndex], second[secondIndex]
 		takesFirst, takesSecond := 1-isLess(b.prefix, a.prefix), 1-isLess(a.prefix, b.prefix)
-		output[count] = bucket{min(a.prefix, b.prefix), addWeights(a.excess&-takesFirst, b.excess&-takesSecond)}
+		output[count] = bucket{min(a.prefix, b.prefix), saturating.Add(a.excess&-takesFirst, b.excess&-takesSecond)}
 		count, firstIndex, secondIndex = count+1, firstIndex+int(takesFirst), secondIndex+int(takesSecond)
 	}
 	count += copy(output[count:], first[firstIndex:])
@@ -165,10 +166,4 @@ func mergeTwoRuns(output, first, second []bucket) int {
 func isLess(a, b uint64) uint64 {
 	_, borrow := bits.Sub64(a, b, 0)
 	return borrow
-}
-
-// addWeights returns a + b, saturated at math.MaxUint64, which stands for any larger weight.
-func addWeights(a, b uint64) uint64 {
-	sum, carry := bits.Add64(a, b, 0)
-	return sum | -carry
 }

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 )
 
 // reportBuckets lists the largest weight of each bucket, less the residual.
@@ -109,7 +110,7 @@ func limitLength[T any](entries []T, limit int, head *header, getExcess func(*T)
 	}
 	slices.Sort(excesses)
 	deduction := excesses[len(excesses)-1-limit]
-	head.residual = addWeights(head.residual, deduction)
+	head.residual = saturating.Add(head.residual, deduction)
 	kept := entries[:0]
 	for index := range entries {
 		if excess := getExcess(&entries[index]); *excess > deduction {

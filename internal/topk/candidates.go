@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 )
 
 // Bounds limits the weight of every key: by its candidate's upper bound if its
@@ -29,7 +30,7 @@ type candidate struct {
 // appendCandidates adds the buckets of a report with the given residual.
 func (b *Bounds) appendCandidates(buckets []bucket, residual uint64) {
 	for _, bucket := range buckets {
-		b.candidates = append(b.candidates, candidate{bucket.prefix, addWeights(bucket.excess, residual), bucket.excess})
+		b.candidates = append(b.candidates, candidate{bucket.prefix, saturating.Add(bucket.excess, residual), bucket.excess})
 	}
 }
 

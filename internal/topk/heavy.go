@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 )
 
 // maxKWithIntKeys is the largest K whose first round sends integer keys.
@@ -35,7 +36,7 @@ func (s *search) findHeavyKeys(ctx context.Context, request Request) error {
 	s.replaceBounds(head, nil)
 	var exact []keyEntry
 	for _, entry := range entries {
-		lowerBound, upperBound := entry.total.Sum.Clamp(), addWeights(entry.excess, head.residual)
+		lowerBound, upperBound := entry.total.Sum.Clamp(), saturating.Add(entry.excess, head.residual)
 		if lowerBound == upperBound {
 			exact = append(exact, entry)
 			continue

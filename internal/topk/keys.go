@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/value"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -140,7 +141,7 @@ func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 			entry := &entries[index]
 			entry.total = entry.total.Add(readTotal(reader))
 			if o.hasKeyExcess() {
-				entry.excess = addWeights(entry.excess, reader.ReadUint())
+				entry.excess = saturating.Add(entry.excess, reader.ReadUint())
 			}
 		}
 		if err := reader.Finish(); err != nil {

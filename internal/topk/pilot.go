@@ -6,6 +6,7 @@ import (
 	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 )
 
 // pilot is a small slice of the hash space, counted at full hash resolution.
@@ -115,7 +116,7 @@ func (p *pilot) sumBuckets(bitCount uint8, minUpperBound uint64) []bucket {
 	for index := 0; index < len(p.keys); {
 		sum := bucket{prefix: getPrefix(keyhash.Hash(p.keys[index].prefix), bitCount)}
 		for ; index < len(p.keys) && getPrefix(keyhash.Hash(p.keys[index].prefix), bitCount) == sum.prefix; index++ {
-			sum.excess = addWeights(sum.excess, p.keys[index].excess)
+			sum.excess = saturating.Add(sum.excess, p.keys[index].excess)
 		}
 		if sum.excess >= minUpperBound {
 			survivors = append(survivors, sum)

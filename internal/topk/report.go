@@ -1,6 +1,7 @@
 package topk
 
 import (
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/value"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -25,11 +26,11 @@ type header struct {
 
 func (h *header) add(other header) {
 	h.summary.RecordCount += other.summary.RecordCount
-	h.summary.Weight = addWeights(h.summary.Weight, other.summary.Weight)
+	h.summary.Weight = saturating.Add(h.summary.Weight, other.summary.Weight)
 	h.summary.NullKeyRecordCount += other.summary.NullKeyRecordCount
 	h.summary.NullKeyTotal = h.summary.NullKeyTotal.Add(other.summary.NullKeyTotal)
 	h.summary.MayHaveNullSums = h.summary.MayHaveNullSums || other.summary.MayHaveNullSums
-	h.residual = addWeights(h.residual, other.residual)
+	h.residual = saturating.Add(h.residual, other.residual)
 	h.taskEntryCount += other.taskEntryCount
 	h.depth = max(h.depth, other.depth+1)
 }

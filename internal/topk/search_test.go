@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/value"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -70,7 +71,7 @@ func newMemorySource(records []record, format KeyFormat) *memorySource {
 			continue
 		}
 		source.entries = append(source.entries, Entry{format.hashKey(group.Key.Key), group.Total.Sum.Clamp(), uint64(index)})
-		source.summary.Weight = addWeights(source.summary.Weight, group.Total.Sum.Clamp())
+		source.summary.Weight = saturating.Add(source.summary.Weight, group.Total.Sum.Clamp())
 		source.summary.MayHaveNullSums = source.summary.MayHaveNullSums || !group.Total.Valid
 	}
 	slices.SortStableFunc(source.entries, func(a, b Entry) int { return cmp.Compare(a.Hash, b.Hash) })
@@ -89,7 +90,7 @@ func (s *memorySource) FindMinWeight(limit int) uint64 {
 	for _, entry := range s.entries {
 		weights = append(weights, entry.Weight)
 	}
-	return addWeights(findKthLargest(weights, limit+1), 1)
+	return saturating.Add(findKthLargest(weights, limit+1), 1)
 }
 
 func (s *memorySource) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit func([]Entry)) {
@@ -293,7 +294,7 @@ func TestBucketListsMergeAcrossBlocks(t *testing.T) {
 			for range pick(random, 0, 1, bucketBlockSize, 3000) {
 				prefix += 1 + random.Uint64N(maxGap)
 				next := bucket{prefix, 1 + random.Uint64N(maxExcess)}
-				buckets, expected[prefix] = append(buckets, next), addWeights(expected[prefix], next.excess)
+				buckets, expected[prefix] = append(buckets, next), saturating.Add(expected[prefix], next.excess)
 			}
 			lists = append(lists, encodeBuckets(buckets))
 		}

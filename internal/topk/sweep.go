@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 )
 
 // sweep bounds every key by its bucket, for distributions too flat for a threshold.
@@ -46,7 +47,7 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 }
 
 func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
-	plan, err := s.planSweep(ctx, pilot, addWeights(s.bounds.residual, 1))
+	plan, err := s.planSweep(ctx, pilot, saturating.Add(s.bounds.residual, 1))
 	if err != nil {
 		return err
 	}
@@ -57,7 +58,7 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	sliceCount := max(s.countSlices(copiesPerNode*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes)), int(math.Ceil(plan.survivorCount/survivorLimit)))
 	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
 	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {
-		slice.MinUpperBound = addWeights(s.bounds.residual, 1)
+		slice.MinUpperBound = saturating.Add(s.bounds.residual, 1)
 		_, survivors, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", plan.bitCount), slice, volume)
 		if err == nil && len(survivors) > 0 && plan.bitCount < keyhash.Bits {
 			survivors, err = s.refine(ctx, slice, survivors, plan.meanBucketVolume)

@@ -3,6 +3,8 @@ package topk
 import (
 	"context"
 	"slices"
+
+	"github.com/shardstat/shardstat/internal/saturating"
 )
 
 // Update is Search for a snapshot that extends an earlier one. bounds came from
@@ -16,11 +18,11 @@ func Update(ctx context.Context, cluster Cluster, query Query, bounds *Bounds, i
 
 func (s *search) update(ctx context.Context, bounds *Bounds, increase uint64) (Result, error) {
 	adoptBounds := func(context.Context) (bool, error) {
-		s.bounds = Bounds{bitCount: bounds.bitCount, candidates: slices.Clone(bounds.candidates), residual: addWeights(bounds.residual, increase)}
+		s.bounds = Bounds{bitCount: bounds.bitCount, candidates: slices.Clone(bounds.candidates), residual: saturating.Add(bounds.residual, increase)}
 		s.verified = map[uint64]bool{}
 		for index := range s.bounds.candidates {
 			candidate := &s.bounds.candidates[index]
-			candidate.upperBound = addWeights(candidate.upperBound, increase)
+			candidate.upperBound = saturating.Add(candidate.upperBound, increase)
 		}
 		return false, nil
 	}

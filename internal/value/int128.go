@@ -57,6 +57,11 @@ func (a Int128) String() string {
 	if a == NewInt128(int64(a.Low)) {
 		return strconv.FormatInt(int64(a.Low), 10)
 	}
+	return a.ToBigInt().String()
+}
+
+// ToBigInt returns a as a new big.Int.
+func (a Int128) ToBigInt() *big.Int {
 	number := big.NewInt(a.High)
-	return number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(a.Low)).String()
+	return number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(a.Low))
 }

@@ -4,6 +4,7 @@
 //
 //	payload length (4 bytes) | CRC-32C of the length and the payload (4) | payload
 //
+// The checksum covers the length, so that a run of zeros is not a valid record.
 // A file is written by one process and never reopened for writing, so a torn
 // tail needs no truncation: readers stop at the first invalid record.
 package wal
@@ -11,16 +12,16 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"path"
 
+	"github.com/shardstat/shardstat/internal/crc32c"
 	"github.com/shardstat/shardstat/internal/vfs"
 )
 
 const lengthBytes = 4
 
 // RecordOverhead is the number of bytes that precede each payload.
-const RecordOverhead = lengthBytes + crc32.Size
+const RecordOverhead = lengthBytes + crc32c.Size
 
 // Writer appends to one file. After an error, only Close may be called.
 type Writer struct {
@@ -49,7 +50,7 @@ func (w *Writer) Append(payloads [][]byte) error {
 	buffer := make([]byte, 0, size)
 	for _, payload := range payloads {
 		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
-		buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(buffer[len(buffer)-lengthBytes:], payload))
+		buffer = binary.LittleEndian.AppendUint32(buffer, crc32c.Compute(buffer[len(buffer)-lengthBytes:], payload))
 		buffer = append(buffer, payload...)
 	}
 	if _, err := w.file.Write(buffer); err != nil {
@@ -81,14 +82,8 @@ func ReadRecord(data []byte, offset int) (payload []byte, nextOffset int, err er
 		return nil, 0, ErrInvalidRecord
 	}
 	payload = data[start : start+length]
-	if binary.LittleEndian.Uint32(header[lengthBytes:]) != computeChecksum(header[:lengthBytes], payload) {
+	if binary.LittleEndian.Uint32(header[lengthBytes:]) != crc32c.Compute(header[:lengthBytes], payload) {
 		return nil, 0, ErrInvalidRecord
 	}
 	return payload, start + length, nil
-}
-
-// computeChecksum covers the length too, so that a run of zeros is not a valid record.
-func computeChecksum(length, payload []byte) uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli)
-	return crc32.Update(crc32.Checksum(length, table), table, payload)
 }

@@ -87,6 +87,9 @@ func (r *Reader) ReadBool() bool { return r.ReadUint() != 0 }
 // ReadBytes reads what PutBytes wrote, without copying it.
 func (r *Reader) ReadBytes() []byte { return r.ReadFixed(r.ReadCount()) }
 
+// ReadString reads what PutString wrote.
+func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
+
 // ReadFixed reads size bytes without copying them. It returns nil on failure.
 func (r *Reader) ReadFixed(size int) []byte {
 	if size < 0 || size > len(r.remaining) {

@@ -16,10 +16,7 @@ const (
 )
 
 // Procedure is a method that only the leader serves. Its handler must be idempotent.
-type Procedure[Request, Reply any] struct {
-	Method rpc.Method
-	Lane   rpc.Lane
-}
+type Procedure[Request, Reply any] rpc.Procedure[Request, Reply]
 
 // Locator returns the leader as one coordinator knows it, and whether that is the coordinator itself.
 type Locator func() (leader rpc.Peer, isSelf bool)
@@ -31,28 +28,21 @@ func (p Procedure[Request, Reply]) Call(ctx context.Context, client *Client, req
 	if err != nil {
 		return nil, err
 	}
-	reply := new(Reply)
-	if err := wire.Unmarshal(encoded, reply); err != nil {
-		return nil, fmt.Errorf("reply to method %d: %w", p.Method, err)
-	}
-	return reply, nil
+	return rpc.Procedure[Request, Reply](p).DecodeReply(encoded, "the leader")
 }
 
 // Handle registers a handler that runs serve on the leader and redirects on other coordinators.
 func (p Procedure[Request, Reply]) Handle(mux *rpc.Mux, locate Locator, serve func(context.Context, *Request) (*Reply, error)) {
+	handle := rpc.Procedure[Request, Reply](p).NewHandler(serve)
 	mux.Handle(p.Method, func(ctx context.Context, encoded []byte) ([]byte, error) {
 		if leader, isSelf := locate(); !isSelf {
 			return append([]byte{envelopeRedirect}, wire.Marshal(leader)...), nil
 		}
-		request := new(Request)
-		if err := wire.Unmarshal(encoded, request); err != nil {
-			return nil, fmt.Errorf("request to method %d: %w", p.Method, err)
-		}
-		reply, err := serve(ctx, request)
+		reply, err := handle(ctx, encoded)
 		if err != nil {
 			return nil, err
 		}
-		return append([]byte{envelopeReply}, wire.Marshal(reply)...), nil
+		return append([]byte{envelopeReply}, reply...), nil
 	})
 }
 

@@ -4,10 +4,10 @@ import (
 	"bufio"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/crc32c"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -44,10 +44,6 @@ type frame struct {
 	meter *rpc.Meter
 }
 
-func updateChecksum(checksum uint32, data []byte) uint32 {
-	return crc32.Update(checksum, crc32.MakeTable(crc32.Castagnoli), data)
-}
-
 // encode fills buffer with the header and the start of the payload. It returns
 // the filled part, and the rest of the payload.
 func (f *frame) encode(buffer []byte) (head, tail []byte) {
@@ -56,7 +52,7 @@ func (f *frame) encode(buffer []byte) (head, tail []byte) {
 	buffer[12], buffer[13] = byte(f.kind), byte(f.method)
 	copied := copy(buffer[headerBytes:], f.payload)
 	head, tail = buffer[:headerBytes+copied], f.payload[copied:]
-	binary.LittleEndian.PutUint32(buffer, updateChecksum(updateChecksum(0, head[4:]), tail))
+	binary.LittleEndian.PutUint32(buffer, crc32c.Compute(head[4:], tail))
 	return head, tail
 }
 
@@ -76,12 +72,12 @@ func readFrame(reader *bufio.Reader, maxPayloadBytes uint32) (frame, error) {
 		method:  rpc.Method(header[13]),
 		payload: make([]byte, length),
 	}
-	checksum := updateChecksum(0, header[4:])
+	checksum := crc32c.Compute(header[4:])
 	_, _ = reader.Discard(headerBytes) // Peek has buffered them.
 	if _, err := io.ReadFull(reader, received.payload); err != nil {
 		return frame{}, err
 	}
-	if checksum = updateChecksum(checksum, received.payload); checksum != expectedChecksum {
+	if checksum = crc32c.Extend(checksum, received.payload); checksum != expectedChecksum {
 		return frame{}, fmt.Errorf("frame checksum is %#08x, expected %#08x", checksum, expectedChecksum)
 	}
 	return received, nil
