@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/crc32c"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/value"
@@ -81,7 +82,7 @@ func FuzzDecode(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		encoded := slices.Concat(Encode(&Batch{})[:headerBytes], body)
-		binary.LittleEndian.PutUint32(encoded[checksumOffset:], computeChecksum(encoded))
+		binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc32c.Compute(encoded[headerBytes:]))
 		decoded, err := Decode(encoded)
 		if err != nil {
 			require.Contains(t, []errcode.Code{errcode.InvalidInput, errcode.TooLarge}, errcode.Get(err))

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 // generation. The catalog removes a copy only after it has committed the replacement.
 type reconciler struct {
 	session *Session
-	wakeups chan struct{}
+	wakeups wakeup.Signal
 	// verifiedRevision is the last revision whose assignments were all checked, and the incomplete copies reported.
 	verifiedRevision atomic.Uint64
 
@@ -57,28 +58,21 @@ type fetch struct {
 }
 
 func newReconciler(session *Session) *reconciler {
-	return &reconciler{session: session, wakeups: make(chan struct{}, 1), damaged: map[snapshot.ExtentID]bool{}}
+	return &reconciler{session: session, wakeups: wakeup.NewSignal(), damaged: map[snapshot.ExtentID]bool{}}
 }
 
 func (r *reconciler) observeRevision(revision Revision) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.latestRevision = max(r.latestRevision, revision)
-	r.wake() // Every heartbeat also retries what failed.
+	r.wakeups.Notify() // Every heartbeat also retries what failed.
 }
 
 func (r *reconciler) addDamage(extent snapshot.ExtentID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.damaged[extent] = true
-	r.wake()
-}
-
-func (r *reconciler) wake() {
-	select {
-	case r.wakeups <- struct{}{}:
-	default:
-	}
+	r.wakeups.Notify()
 }
 
 func (r *reconciler) run(ctx context.Context) error {

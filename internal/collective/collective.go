@@ -9,7 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/lru"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
@@ -44,10 +47,13 @@ type Config struct {
 
 // Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.
 type Node struct {
-	config    Config
-	sessions  *sessionTable
-	directory *directoryCache
-	queries   *queryCounter
+	config   Config
+	sessions *sessionTable
+	queries  *queryCounter
+
+	directories *lru.Cache[uint32, Directory]
+	// fetchingDirectory admits one fetch at a time.
+	fetchingDirectory *semaphore.Weighted
 }
 
 // The methods 96 to 111 belong to this package.
@@ -56,10 +62,11 @@ const methodServe rpc.Method = 96
 // NewNode returns a node that serves calls once it is registered.
 func NewNode(config Config) *Node {
 	return &Node{
-		config:    config,
-		sessions:  newSessionTable(),
-		directory: newDirectoryCache(),
-		queries:   newQueryCounter(config.Seed),
+		config:            config,
+		sessions:          new(sessionTable),
+		queries:           newQueryCounter(config.Seed),
+		directories:       lru.New[uint32, Directory](maxCachedDirectories),
+		fetchingDirectory: semaphore.NewWeighted(1),
 	}
 }
 

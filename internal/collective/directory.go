@@ -3,8 +3,6 @@ package collective
 import (
 	"context"
 	"math"
-	"slices"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -33,43 +31,16 @@ func (d *Directory) GetWidth() int { return getSquareSide(len(d.Peers)) }
 // getSquareSide returns the side of the smallest square with at least cellCount cells.
 func getSquareSide(cellCount int) int { return max(1, int(math.Ceil(math.Sqrt(float64(cellCount))))) }
 
-// directoryCache keeps the last two directories, because queries that started
-// before and after a change of address run side by side.
-type directoryCache struct {
-	recent atomic.Pointer[[]*Directory]
-	// fetching admits one fetch at a time.
-	fetching semaphore
-}
-
-func newDirectoryCache() *directoryCache {
-	cache := &directoryCache{fetching: make(semaphore, 1)}
-	cache.recent.Store(new([]*Directory))
-	return cache
-}
-
-func (c *directoryCache) find(digest uint32) *Directory {
-	recent := *c.recent.Load()
-	if index := slices.IndexFunc(recent, func(d *Directory) bool { return d.Digest == digest }); index >= 0 {
-		return recent[index]
-	}
-	return nil
-}
-
-func (c *directoryCache) add(directory *Directory) {
-	if c.find(directory.Digest) == nil {
-		recent := append([]*Directory{directory}, *c.recent.Load()...)
-		recent = recent[:min(len(recent), 2)]
-		c.recent.Store(&recent)
-	}
-}
+// maxCachedDirectories allows for queries that started before and after a change of address, which run concurrently.
+const maxCachedDirectories = 2
 
 // FindDirectory returns the directory with the given digest if the node has it, or nil.
-func (n *Node) FindDirectory(digest uint32) *Directory { return n.directory.find(digest) }
+func (n *Node) FindDirectory(digest uint32) *Directory { return n.directories.Find(digest) }
 
 var fetchDirectory = rpc.Procedure[uint32, Directory]{Method: methodServe + 1}
 
 func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, error) {
-	if directory := n.directory.find(*digest); directory != nil {
+	if directory := n.directories.Find(*digest); directory != nil {
 		return directory, nil
 	}
 	return nil, errcode.New(errcode.Unreachable, "worker %s has no directory with digest %d", n.config.Self.Name, *digest)
@@ -77,19 +48,19 @@ func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, er
 
 // getDirectory returns the directory of request, from its sender if necessary.
 func (n *Node) getDirectory(ctx context.Context, request *request) (*Directory, error) {
-	if directory := n.directory.find(request.directory); directory != nil {
+	if directory := n.directories.Find(request.directory); directory != nil {
 		return directory, nil
 	}
-	if err := n.directory.fetching.acquire(ctx); err != nil {
+	if err := n.fetchingDirectory.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer n.directory.fetching.release()
-	if directory := n.directory.find(request.directory); directory != nil {
+	defer n.fetchingDirectory.Release(1)
+	if directory := n.directories.Find(request.directory); directory != nil {
 		return directory, nil
 	}
 	directory, err := fetchDirectory.Call(ctx, n.config.Transport, request.sender, &request.directory)
 	if err == nil {
-		n.directory.add(directory)
+		n.directories.Put(directory.Digest, directory)
 	}
 	return directory, err
 }
@@ -100,17 +71,3 @@ func (d *Directory) getPeer(worker snapshot.WorkerID) (rpc.Peer, error) {
 	}
 	return d.Peers[worker], nil
 }
-
-// semaphore is a lock that may be held across a call, because waiting for it respects a context.
-type semaphore chan struct{}
-
-func (s semaphore) acquire(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s semaphore) release() { <-s }

@@ -33,7 +33,7 @@ type Root struct {
 // StartQuery makes the node the root of a query until Root.Close. Rounds avoid
 // the given workers where they can, and fail at deadline unless it is zero.
 func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, deadline time.Time) *Root {
-	n.directory.add(directory)
+	n.directories.Put(directory.Digest, directory)
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
 	root.mu.avoided, root.mu.isolated = unite(nil, avoided), map[snapshot.ExtentID]bool{}

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -40,7 +42,7 @@ const maxCacheEntries = 8
 
 type cacheEntry struct {
 	key      string
-	building semaphore
+	building *semaphore.Weighted
 	isBuilt  bool
 	content  any
 	release  func()
@@ -54,10 +56,10 @@ type cacheEntry struct {
 func Load[T any](ctx context.Context, session *Session, key string, build func() (T, func(), error)) (content T, unpin func(), err error) {
 	entry := session.pinEntry(key)
 	unpin = func() { session.unpinEntry(entry) }
-	if err := entry.building.acquire(ctx); err != nil {
+	if err := entry.building.Acquire(ctx, 1); err != nil {
 		return content, unpin, err
 	}
-	defer entry.building.release()
+	defer entry.building.Release(1)
 	if entry.isBuilt {
 		return entry.content.(T), unpin, nil
 	}
@@ -71,7 +73,7 @@ func (s *Session) pinEntry(key string) *cacheEntry {
 	defer s.mu.Unlock()
 	entry := s.removeEntryLocked(key)
 	if entry == nil {
-		entry = &cacheEntry{key: key, building: make(semaphore, 1)}
+		entry = &cacheEntry{key: key, building: semaphore.NewWeighted(1)}
 	}
 	entry.userCount++
 	s.mu.entries = append(s.mu.entries, entry)
@@ -131,8 +133,6 @@ type sessionTable struct {
 	timer    *time.Timer
 	isClosed bool
 }
-
-func newSessionTable() *sessionTable { return new(sessionTable) }
 
 // open returns the session of query until release, and first ends those of the
 // root's finished queries, so that their buffers can serve this one.

@@ -50,6 +50,6 @@ func (r *replica) finishCheckpointLocked(committed *checkpoint, err error) {
 	s.expireTransfersLocked()
 	if len(s.transfers) == 0 && s.log.maybeCompact(committed.Applied.Index, r.node.config.RetainedEntries, retainedBytes) {
 		r.logWriter.needsRewrite = true
-		r.logWriter.wake.notify()
+		r.logWriter.wakeups.Notify()
 	}
 }

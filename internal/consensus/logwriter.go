@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 // logWriter tracks what storage.log has and the log file lacks. All changes made
 // during one fsync share the next.
 type logWriter struct {
-	wake signal
+	wakeups wakeup.Signal
 	// isDirty is set by a change of the entries, the term or the vote.
 	isDirty bool
 	// firstDirtyIndex is the lowest index that changed, or 0.
@@ -62,11 +64,11 @@ func (r *replica) enqueueWriteLocked(request *raftpb.Message) {
 		}
 	}
 	writer.responses = append(writer.responses, request.GetResponses()...)
-	writer.wake.notify()
+	writer.wakeups.Notify()
 }
 
 func (r *replica) runLogWriter(ctx context.Context) {
-	for r.logWriter.wake.wait(ctx) {
+	for r.logWriter.wakeups.Wait(ctx) {
 		if err := r.flushLog(); err != nil {
 			r.node.withLock(func() { r.stopLocked(err) })
 		}

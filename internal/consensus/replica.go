@@ -17,6 +17,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 // A follower starts an election 0.7 to 1.4 s after the last heartbeat. Ticks that a
@@ -97,11 +98,11 @@ func newReplica(n *Node) (*replica, error) {
 	})
 	r := &replica{
 		node: n, storage: s, raft: rawNode, nonce: drawNonce(), voteRequests: map[uint64]*raftpb.Message{},
-		sequencer: newSequencer(), logWriter: logWriter{wake: newSignal()}, senders: map[uint64]*sender{},
+		sequencer: newSequencer(), logWriter: logWriter{wakeups: wakeup.NewSignal()}, senders: map[uint64]*sender{},
 	}
 	for index, peer := range n.members {
 		if id := uint64(index + 1); id != n.id {
-			r.senders[id] = &sender{id: id, peer: peer, wake: newSignal()}
+			r.senders[id] = &sender{id: id, peer: peer, wakeups: wakeup.NewSignal()}
 		}
 	}
 	return r, err
@@ -253,25 +254,4 @@ func (r *replica) publishStatusLocked() {
 		status.Role = Leader
 	}
 	r.node.publishStatusLocked(status)
-}
-
-// signal wakes one goroutine. Notifications that arrive while it works collapse into one.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait reports whether a notification arrived before ctx ended.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

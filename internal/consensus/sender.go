@@ -8,16 +8,17 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 const deliveryTimeout = 2 * time.Second
 
 // sender keeps one call in flight to one member. Messages that arrive meanwhile share the next envelope.
 type sender struct {
-	id    uint64
-	peer  rpc.Peer
-	wake  signal
-	queue []*raftpb.Message
+	id      uint64
+	peer    rpc.Peer
+	wakeups wakeup.Signal
+	queue   []*raftpb.Message
 }
 
 func (r *replica) sendLocked(message *raftpb.Message) {
@@ -31,11 +32,11 @@ func (r *replica) sendLocked(message *raftpb.Message) {
 	}
 	sender := r.senders[to]
 	sender.queue = append(sender.queue, message)
-	sender.wake.notify()
+	sender.wakeups.Notify()
 }
 
 func (r *replica) runSender(ctx context.Context, sender *sender) {
-	for sender.wake.wait(ctx) {
+	for sender.wakeups.Wait(ctx) {
 		outgoing := envelope{from: r.node.id, to: sender.id}
 		r.node.withLock(func() {
 			outgoing.clusterID, outgoing.generation = r.storage.log.identity.ClusterID, r.storage.log.identity.Generation

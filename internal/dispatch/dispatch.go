@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/lru"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -43,7 +44,11 @@ type Dispatcher struct {
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
-	return &Dispatcher{config: config, running: semaphore.NewWeighted(MaxRunningQueries)}
+	return &Dispatcher{
+		config:  config,
+		running: semaphore.NewWeighted(MaxRunningQueries),
+		drivers: driverTable{known: lru.New[driverKey, driverState](maxKnownStates)},
+	}
 }
 
 // Request is a query on a snapshot.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/collective"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/lru"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -36,21 +38,24 @@ func chooseDriver(workerCount int, avoided, tried []snapshot.WorkerID, index uin
 
 // driverTable remembers what each driver has received, so that requests carry only changes.
 type driverTable struct {
+	known *lru.Cache[driverKey, driverState]
+
 	mu sync.Mutex
 	// directory belongs to roster.
 	roster    *snapshot.Roster
 	directory *collective.Directory
-	// known is ordered by last use.
-	known []driverState
 }
 
 // maxKnownStates bounds the old manifests that the table keeps alive.
 const maxKnownStates = 64
 
+type driverKey struct {
+	worker snapshot.WorkerID
+	table  schema.TableID
+}
+
 // driverState is what one driver has of one table.
 type driverState struct {
-	worker          snapshot.WorkerID
-	table           schema.TableID
 	extents         []*snapshot.Extent
 	viewDigest      uint64
 	directoryDigest uint32
@@ -60,9 +65,9 @@ type driverState struct {
 func (t *driverTable) run(ctx context.Context, transport rpc.Transport, roster *snapshot.Roster, worker snapshot.WorkerID,
 	request driver.Request, manifest *snapshot.Manifest,
 ) (*driver.Reply, error) {
-	blank := driverState{worker: worker, table: request.Query.Table}
-	directory, known := t.find(roster, blank)
-	for _, base := range []driverState{known, blank} {
+	key, directory := driverKey{worker, request.Query.Table}, t.getDirectory(roster)
+	empty := new(driverState)
+	for _, base := range []*driverState{cmp.Or(t.known.Find(key), empty), empty} {
 		request.View, request.DirectoryDigest = driver.NewViewDelta(base.extents, base.viewDigest, manifest.Extents), directory.Digest
 		if base.directoryDigest != directory.Digest {
 			request.Peers = directory.Peers
@@ -72,19 +77,14 @@ func (t *driverTable) run(ctx context.Context, transport rpc.Transport, roster *
 			return nil, err
 		}
 		if !reply.IsStale {
-			t.remember(driverState{worker, blank.table, manifest.Extents, request.View.Result, directory.Digest})
+			t.known.Put(key, &driverState{manifest.Extents, request.View.Result, directory.Digest})
 			return reply, nil
 		}
 	}
 	return nil, errcode.New(errcode.Internal, "driver %s refused a complete snapshot", directory.Peers[worker].Name)
 }
 
-func (s driverState) isSameSlot(other driverState) bool {
-	return s.worker == other.worker && s.table == other.table
-}
-
-// find returns the directory of roster, and the known state of blank's driver and table.
-func (t *driverTable) find(roster *snapshot.Roster, blank driverState) (*collective.Directory, driverState) {
+func (t *driverTable) getDirectory(roster *snapshot.Roster) *collective.Directory {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.roster != roster {
@@ -94,15 +94,5 @@ func (t *driverTable) find(roster *snapshot.Roster, blank driverState) (*collect
 		}
 		t.roster, t.directory = roster, collective.NewDirectory(peers)
 	}
-	if index := slices.IndexFunc(t.known, blank.isSameSlot); index >= 0 {
-		return t.directory, t.known[index]
-	}
-	return t.directory, blank
-}
-
-func (t *driverTable) remember(state driverState) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.known = append(slices.DeleteFunc(t.known, state.isSameSlot), state)
-	t.known = slices.Delete(t.known, 0, max(0, len(t.known)-maxKnownStates))
+	return t.directory
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/finish"
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/lru"
 	"github.com/shardstat/shardstat/internal/operation"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -30,12 +31,18 @@ type Config struct {
 	Seed uint64
 }
 
+// The capacities of a driver's caches.
+const (
+	maxCachedViews  = 32
+	maxCachedSweeps = 8
+)
+
 // Service is the query role of a worker.
 type Service struct {
 	config Config
 	node   *collective.Node
-	views  recentCache[uint64, view]
-	sweeps recentCache[string, priorSweep]
+	views  *lru.Cache[uint64, view]
+	sweeps *lru.Cache[string, priorSweep]
 	// exchanging admits one exchange at a time, which bounds the memory of relays and verifiers.
 	exchanging *semaphore.Weighted
 }
@@ -46,8 +53,8 @@ func NewService(config Config) *Service {
 	return &Service{
 		config:     config,
 		node:       collective.NewNode(collective.Config{Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed}),
-		views:      recentCache[uint64, view]{capacity: 32},
-		sweeps:     recentCache[string, priorSweep]{capacity: 8},
+		views:      lru.New[uint64, view](maxCachedViews),
+		sweeps:     lru.New[string, priorSweep](maxCachedSweeps),
 		exchanging: semaphore.NewWeighted(1),
 	}
 }
@@ -100,18 +107,18 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 
 // resolveView returns the view that delta describes, or nil if its base is not cached.
 func (s *Service) resolveView(delta ViewDelta) (*view, error) {
-	if cached := s.views.find(delta.Result); cached != nil {
+	if cached := s.views.Find(delta.Result); cached != nil {
 		return cached, nil
 	}
 	base := new(view)
 	if delta.Base != 0 {
-		if base = s.views.find(delta.Base); base == nil {
+		if base = s.views.Find(delta.Base); base == nil {
 			return nil, nil
 		}
 	}
 	result, err := base.apply(delta)
 	if err == nil {
-		s.views.add(result.digest, result)
+		s.views.Put(result.digest, result)
 	}
 	return result, err
 }

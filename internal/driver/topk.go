@@ -56,12 +56,12 @@ type priorSweep struct {
 func (e *execution) findTopGroups(ctx context.Context, scope operation.Scope, query topk.Query) ([]topk.Group, error) {
 	whole := &topKCluster{e, scope, e.whole}
 	key := string(wire.Marshal([]any{e.request.Query.Table, scope}))
-	result, isUpdated, err := e.maybeUpdate(ctx, whole, query, e.service.sweeps.find(key))
+	result, isUpdated, err := e.maybeUpdate(ctx, whole, query, e.service.sweeps.Find(key))
 	if !isUpdated {
 		result, err = topk.Search(ctx, whole, whole.describe(query))
 	}
 	if result.Bounds != nil {
-		e.service.sweeps.add(key, &priorSweep{e.extents, result.Bounds})
+		e.service.sweeps.Put(key, &priorSweep{e.extents, result.Bounds})
 	}
 	return result.Groups, err
 }

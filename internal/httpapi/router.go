@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"strings"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardstat/shardstat/internal/auth"
 	"github.com/shardstat/shardstat/internal/errcode"
 )
@@ -46,13 +48,13 @@ type endpoint func(*request) (any, error)
 type router struct {
 	config Config
 	mux    *http.ServeMux
-	// slots holds one element per API request in progress.
-	slots chan struct{}
+	// slots counts the API requests in progress.
+	slots *semaphore.Weighted
 }
 
 // newRouter returns a router with the routes of every node. checkReady says why the node is not ready.
 func newRouter(config Config, checkReady func() error) *router {
-	r := &router{config: config, mux: http.NewServeMux(), slots: make(chan struct{}, MaxConcurrentRequests)}
+	r := &router{config: config, mux: http.NewServeMux(), slots: semaphore.NewWeighted(MaxConcurrentRequests)}
 	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, nil) })
 	r.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, checkReady()) })
 	r.addHandler("GET /metrics", auth.Read, config.Metrics)
@@ -91,14 +93,13 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
 		var body any
 		role, err := r.authorize(incoming, required)
-		if err == nil {
-			select {
-			case r.slots <- struct{}{}:
-				defer func() { <-r.slots }()
-				body, err = serve(&request{Request: incoming, writer: writer, role: role})
-			default:
-				err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
-			}
+		switch {
+		case err != nil:
+		case r.slots.TryAcquire(1):
+			defer r.slots.Release(1)
+			body, err = serve(&request{Request: incoming, writer: writer, role: role})
+		default:
+			err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
 		}
 		r.config.OnResponse(pattern, r.respond(writer, body, err))
 	})

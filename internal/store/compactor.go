@@ -27,10 +27,7 @@ func (s *Store) scheduleCompaction(r *replica) {
 		r.changeCount++
 	}
 	s.mutex.Unlock()
-	select {
-	case s.wakeup <- struct{}{}:
-	default:
-	}
+	s.wakeups.Notify()
 }
 
 // runCompactor gives each pending replica one step in turn. It sets no timer while none is pending.
@@ -53,7 +50,7 @@ func (s *Store) runCompactor(ctx context.Context) {
 		}
 		select {
 		case <-timeout:
-		case <-s.wakeup:
+		case <-s.wakeups:
 		case <-ctx.Done():
 		}
 	}

@@ -3,36 +3,35 @@ package store
 import (
 	"context"
 	"errors"
+
+	"golang.org/x/sync/semaphore"
 )
 
 var errLockBusy = errors.New("lock is busy")
 
 // lock is a mutex that may be held across I/O, and whose waiters can honor a context.
-type lock chan struct{}
+type lock struct{ permit *semaphore.Weighted }
 
-func newLock() lock { return make(lock, 1) }
+func newLock() lock { return lock{semaphore.NewWeighted(1)} }
 
-func (l lock) acquire() { l <- struct{}{} }
+// acquire cannot fail, because its context never ends.
+func (l lock) acquire() { _ = l.permit.Acquire(context.Background(), 1) }
 
-func (l lock) release() { <-l }
+func (l lock) release() { l.permit.Release(1) }
 
 func (l lock) runLocked(ctx context.Context, run func() error) error {
-	select {
-	case l <- struct{}{}:
-		defer l.release()
-		return run()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := l.permit.Acquire(ctx, 1); err != nil {
+		return err
 	}
+	defer l.release()
+	return run()
 }
 
 // tryRunLocked returns errLockBusy instead of waiting.
 func (l lock) tryRunLocked(run func() error) error {
-	select {
-	case l <- struct{}{}:
-		defer l.release()
-		return run()
-	default:
+	if !l.permit.TryAcquire(1) {
 		return errLockBusy
 	}
+	defer l.release()
+	return run()
 }

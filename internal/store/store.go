@@ -21,6 +21,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/vfs"
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 // Config configures a Store.
@@ -46,8 +47,8 @@ type Store struct {
 	directoryLock io.Closer
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
-	// wakeup tells the compactor that a replica has changed.
-	wakeup chan struct{}
+	// wakeups tells the compactor that a replica has changed.
+	wakeups wakeup.Signal
 	// unverifiedCount counts the recovered replicas that await their first verification.
 	unverifiedCount atomic.Int64
 
@@ -73,7 +74,7 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		config: config, directoryLock: directoryLock, cancel: cancel, wakeup: make(chan struct{}, 1),
+		config: config, directoryLock: directoryLock, cancel: cancel, wakeups: wakeup.NewSignal(),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
 	}
 	if err := s.recoverReplicas(); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -248,7 +249,7 @@ func (w *testWorker) SealExtent(extent snapshot.ExtentID, batchCount snapshot.Se
 }
 
 func (w *testWorker) FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []rpc.Peer) error {
-	if !sleep(ctx, 300*time.Millisecond) {
+	if clock.Sleep(ctx, 300*time.Millisecond) != nil {
 		return ctx.Err()
 	}
 	w.cluster.update(func() {

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/wakeup"
 	"github.com/shardstat/shardstat/internal/wire"
 )
 
@@ -33,7 +34,7 @@ type pendingCommit struct {
 
 // commitQueue holds the groups of the next rounds.
 type commitQueue struct {
-	wakeups chan struct{}
+	wakeups wakeup.Signal
 
 	mutex   sync.Mutex
 	pending []*pendingCommit
@@ -42,9 +43,8 @@ type commitQueue struct {
 func (q *commitQueue) add(commit *pendingCommit) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.pending = append(q.pending, commit); len(q.wakeups) == 0 {
-		q.wakeups <- struct{}{}
-	}
+	q.pending = append(q.pending, commit)
+	q.wakeups.Notify()
 }
 
 func (q *commitQueue) takeRound() []*pendingCommit {
@@ -78,10 +78,7 @@ func (s *Service) runCommitter(ctx context.Context) {
 	for ctx.Err() == nil {
 		round := s.commits.takeRound()
 		if len(round) == 0 {
-			select {
-			case <-s.commits.wakeups:
-			case <-ctx.Done():
-			}
+			s.commits.wakeups.Wait(ctx)
 			continue
 		}
 		nextStart := time.Now().Add(min(time.Duration(len(round)-1)*commitDelayPerGroup, maxCommitDelay))

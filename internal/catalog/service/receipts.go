@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 const (
@@ -64,12 +65,7 @@ func (s *Service) GetReceipt(ctx context.Context, id string) ([]byte, error) {
 
 func (s *Service) runReceiptWriter(ctx context.Context) {
 	for isRunning := true; isRunning; {
-		select {
-		case <-s.receipts.wakeups:
-			isRunning = clock.Sleep(ctx, receiptDelay) == nil
-		case <-ctx.Done():
-			isRunning = false
-		}
+		isRunning = s.receipts.wakeups.Wait(ctx) && clock.Sleep(ctx, receiptDelay) == nil
 		for !isRunning || s.receipts.isOverdue() {
 			if !s.maybeWriteReceipts() {
 				break
@@ -95,8 +91,8 @@ func (s *Service) maybeWriteReceipts() bool {
 
 // receiptQueue holds the receipts that are not being replicated yet.
 type receiptQueue struct {
-	// wakeups holds a token whenever the queue is not empty and its writer is waiting.
-	wakeups chan struct{}
+	// wakeups has a pending notification whenever the queue is not empty and its writer is waiting.
+	wakeups wakeup.Signal
 
 	mutex     sync.Mutex
 	receipts  []state.Receipt
@@ -115,8 +111,8 @@ func (q *receiptQueue) add(receipts ...state.Receipt) {
 }
 
 func (q *receiptQueue) maybeWakeLocked() {
-	if len(q.receipts) > 0 && len(q.wakeups) == 0 {
-		q.wakeups <- struct{}{}
+	if len(q.receipts) > 0 {
+		q.wakeups.Notify()
 	}
 }
 

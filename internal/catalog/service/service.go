@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 // DefaultRepairDelay outlasts a restart of a worker's process.
@@ -61,8 +62,8 @@ func Open(config Config) (*Service, error) {
 		logger:   cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:  new(state.Machine),
 		leases:   leases{counts: map[snapshot.ID]int{}},
-		commits:  commitQueue{wakeups: make(chan struct{}, 1)},
-		receipts: receiptQueue{wakeups: make(chan struct{}, 1)},
+		commits:  commitQueue{wakeups: wakeup.NewSignal()},
+		receipts: receiptQueue{wakeups: wakeup.NewSignal()},
 	}
 	config.Consensus.StateMachine = s.machine
 	var err error
