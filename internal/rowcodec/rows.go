@@ -6,7 +6,7 @@ import (
 )
 
 // Rows is rows of equal, non-zero length. As a field of a message it is encoded as
-// the number of rows, the number of columns, and then the cells row by row.
+// the number of rows, the number of columns, and then the cells row by row, all compressed.
 type Rows [][]value.Value
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -23,13 +23,17 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 			columns[index].EncodeCell(&writer, cell)
 		}
 	}
-	return writer.Buffer, nil
+	return wire.Compress(writer.Buffer), nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. The keys of a row share one allocation.
 func (r *Rows) UnmarshalBinary(encoded []byte) error {
 	if *r = nil; len(encoded) == 0 {
 		return nil
+	}
+	encoded, err := wire.Decompress(encoded)
+	if err != nil {
+		return err
 	}
 	reader := wire.NewReader(encoded)
 	rowCount, columnCount := reader.ReadCount(), reader.ReadCount()

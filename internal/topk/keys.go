@@ -43,6 +43,14 @@ func (o *Operator) encodeKeys(entries []keyEntry) []byte {
 	return writer.Buffer
 }
 
+// encodeKeyReport returns the report with an encoded key list, which it compresses if the keys are text.
+func (o *Operator) encodeKeyReport(head header, list []byte) []byte {
+	if o.Format.IsText {
+		list = wire.Compress(list)
+	}
+	return head.encodeReport(list)
+}
+
 // reportKeys lists the selected keys; with a limit, only those above the residual.
 func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header) []byte {
 	minWeight := uint64(0)
@@ -58,7 +66,7 @@ func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header
 			o.writeKey(&writer, value.Key(key), source.GetTotal(entry), entry.Weight-head.residual)
 		}
 	})
-	return head.encodeReport(writer.Buffer)
+	return o.encodeKeyReport(head, writer.Buffer)
 }
 
 // reportFirstKeys lists the task's first MergeLimit keys. A key among the first
@@ -83,7 +91,7 @@ func (o *Operator) reportFirstKeys(source Source, ranges []keyhash.Range, head h
 			}
 		}
 	})
-	return head.encodeReport(o.encodeKeys(o.keepFirstKeys(first)))
+	return o.encodeKeyReport(head, o.encodeKeys(o.keepFirstKeys(first)))
 }
 
 // isKeyAfter is compareKeys(a, b) > 0, without converting a.
@@ -125,6 +133,12 @@ func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 	var entries []keyEntry
 	indexes := map[value.Key]int{}
 	for _, list := range lists {
+		if o.Format.IsText {
+			var err error
+			if list, err = wire.Decompress(list); err != nil {
+				return nil, err
+			}
+		}
 		reader := wire.NewReader(list)
 		for reader.HasMore() {
 			size := intKeySize
@@ -167,7 +181,7 @@ func (o *Operator) splitKeys(head header, lists [][]byte, count int) ([][]byte, 
 		pieces[index] = writer.Buffer
 	}
 	for index, piece := range pieces {
-		pieces[index] = head.encodeReport(piece)
+		pieces[index] = o.encodeKeyReport(head, piece)
 	}
 	return pieces, err
 }

@@ -52,7 +52,7 @@ func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 		return head.encodeReport(encodeBuckets(buckets)), err
 	}
 	head, entries, err := o.mergeKeys(reports)
-	return head.encodeReport(o.encodeKeys(entries)), err
+	return o.encodeKeyReport(head, o.encodeKeys(entries)), err
 }
 
 // Split merges reports, and returns one report for each request of Divide(count).
@@ -75,5 +75,5 @@ func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 		return head.encodeReport(encodeBuckets(buckets)), err
 	}
 	head, entries, err := o.mergeKeys(reports)
-	return head.encodeReport(o.encodeKeys(o.keepBestKeys(entries))), err
+	return o.encodeKeyReport(head, o.encodeKeys(o.keepBestKeys(entries))), err
 }

@@ -1,0 +1,56 @@
+package wire
+
+import (
+	"bytes"
+	"io"
+	"sync"
+
+	"github.com/klauspost/compress/flate"
+)
+
+// minCompressedBytes is the size below which a cold compressor costs more time than it saves on a link.
+const minCompressedBytes = 4 << 10
+
+// A compressed payload ends with a byte that names its form.
+const (
+	formPlain = iota
+	formDeflated
+)
+
+var deflaterPool = sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.BestSpeed)) }}
+
+// Compress returns payload in a form that Decompress reads. It may append to payload.
+// It is meant for text, which shrinks about 2.5 times; see journal/large-k.md.
+func Compress(payload []byte) []byte {
+	if len(payload) < minCompressedBytes {
+		return append(payload, formPlain)
+	}
+	deflater := deflaterPool.Get().(*flate.Writer)
+	defer deflaterPool.Put(deflater)
+	output := bytes.NewBuffer(make([]byte, 0, len(payload)/2))
+	deflater.Reset(output)
+	must(deflater.Write(payload)) // A bytes.Buffer does not fail.
+	must(0, deflater.Close())
+	return append(output.Bytes(), formDeflated)
+}
+
+var inflaterPool = sync.Pool{New: func() any { return flate.NewReader(nil) }}
+
+// Decompress is the inverse of Compress. The result may share memory with compressed.
+func Decompress(compressed []byte) ([]byte, error) {
+	if len(compressed) == 0 {
+		return nil, ErrMalformed
+	}
+	body, form := compressed[:len(compressed)-1], compressed[len(compressed)-1]
+	if form == formPlain {
+		return body, nil
+	}
+	inflater := inflaterPool.Get().(io.Reader)
+	defer inflaterPool.Put(inflater)
+	must(0, inflater.(flate.Resetter).Reset(bytes.NewReader(body), nil))
+	output := bytes.NewBuffer(make([]byte, 0, 3*len(body)+bytes.MinRead))
+	if _, err := output.ReadFrom(inflater); err != nil || form != formDeflated {
+		return nil, ErrMalformed
+	}
+	return output.Bytes(), nil
+}

@@ -1,0 +1,1 @@
+# Top-1,000 with URL keys
