@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/finish"
 	"github.com/shardstat/shardstat/internal/lru"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -87,6 +88,9 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {
 		return nil, errcode.New(errcode.InvalidInput, "method %q is not one of %q", request.Method, methods)
 	}
+	if len(request.Manifest.Extents) == 0 {
+		return answerEmptyTable(request.Query)
+	}
 	defer d.admittedCount.Add(-1)
 	if d.admittedCount.Add(1) > MaxRunningQueries+MaxQueuedQueries {
 		return nil, errcode.New(errcode.Overloaded, "%d queries are running and %d are waiting", MaxRunningQueries, MaxQueuedQueries)
@@ -109,4 +113,23 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 			}
 		}
 	}
+}
+
+// answerEmptyTable needs no driver, so it also answers before any worker has joined.
+func answerEmptyTable(query *plan.Query) (*Result, error) {
+	var groupRows [][]value.Value
+	if len(query.GroupBy) == 0 {
+		row := make([]value.Value, len(query.Aggregates))
+		for index, aggregate := range query.Aggregates {
+			if aggregate.Function == plan.Count {
+				row[index] = value.NewInt(0)
+			}
+		}
+		groupRows = append(groupRows, row)
+	}
+	rows, err := finish.Apply(query, groupRows)
+	if err != nil {
+		return nil, err
+	}
+	return &Result{Rows: rows}, nil
 }

@@ -249,6 +249,16 @@ func TestRepeatedSweepReusesItsBounds(t *testing.T) {
 	})
 }
 
+func TestEmptyTableNeedsNoWorker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 0, keyhash.Hasher{})
+		c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Count}}})
+		for range 10 {
+			require.Zero(t, c.requireExact(generateQuery(c.random)).Stats.NetworkBytes)
+		}
+	})
+}
+
 func TestMissingShardIsNamedAfterTheTimeout(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
