@@ -78,3 +78,19 @@ func TestRetryAfterLostReplyIsStoredOnce(t *testing.T) {
 	require.Equal(t, "conflict", client.GetErrorCode(err), "%v", err)
 	table.requireCount(3)
 }
+
+func TestQuarantinedRecordsArePartOfTheIdentity(t *testing.T) {
+	t.Parallel()
+	table := startCluster(t, 2).createTable(t, "bigint")
+	sendWithBadValue := func(badValue string) (*client.BatchResponse, error) {
+		return table.sendBatch(0, client.BatchRequest{IdempotencyKey: "a", Body: formatCSV("1", badValue), Quarantine: true})
+	}
+	for _, expectsDuplicate := range []bool{false, true} {
+		response, err := sendWithBadValue("x")
+		require.NoError(t, err)
+		require.Equal(t, expectsDuplicate, response.Duplicate)
+	}
+	_, err := sendWithBadValue("y")
+	require.Equal(t, "conflict", client.GetErrorCode(err), "%v", err)
+	table.requireCount(1)
+}

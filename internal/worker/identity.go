@@ -1,9 +1,12 @@
 package worker
 
 import (
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/logformat"
 )
 
 // MaxKeyBytes limits an idempotency key and a producer ID.
@@ -38,14 +41,23 @@ func (i *Identity) validate() error {
 }
 
 // bind returns the catalog's identity of records.
-func (i *Identity) bind(records *batch.Batch) (catalog.Identity, error) {
+func (i *Identity) bind(records logformat.Result) (catalog.Identity, error) {
 	switch {
 	case i.Load != nil:
 		return catalog.NewLoadIdentity(*i.Load)
 	case i.ProducerID != "":
-		return catalog.NewProducerIdentity(i.ProducerID, i.ProducerSequence, records.ComputeDigest()), nil
+		return catalog.NewProducerIdentity(i.ProducerID, i.ProducerSequence, computeDigest(records)), nil
 	case i.ByContent:
-		return catalog.NewContentIdentity(records.ComputeDigest()), nil
+		return catalog.NewContentIdentity(computeDigest(records)), nil
 	}
-	return catalog.NewKeyIdentity(i.Key, records.ComputeDigest()), nil
+	return catalog.NewKeyIdentity(i.Key, computeDigest(records)), nil
+}
+
+// computeDigest covers the quarantined records too, so that requests that differ only in those are not duplicates.
+func computeDigest(records logformat.Result) batch.Digest {
+	digest := records.Batch.ComputeDigest()
+	for _, reject := range records.Rejects {
+		digest = xxh3.Hash128(append(digest[:], reject.Record...)).Bytes()
+	}
+	return digest
 }

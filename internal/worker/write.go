@@ -124,7 +124,7 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 	if err := w.memory.grow(int64(parsed.Batch.GetMemoryBytes())); err != nil {
 		return nil, err
 	}
-	identity, err := w.Identity.bind(parsed.Batch)
+	identity, err := w.Identity.bind(parsed)
 	if err != nil {
 		return nil, err
 	}
