@@ -3,12 +3,18 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
+	"errors"
 	"fmt"
+	"net/url"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/errcode"
 )
 
 // commandConstructors lists the subcommands. Each subcommand's file appends its own.
@@ -25,7 +31,44 @@ func newRootCommand() *cobra.Command {
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand())
 	}
+	configureUsageErrors(root)
 	return root
+}
+
+// configureUsageErrors makes every command below parent fail with its usage line if its
+// arguments are wrong. By default, cobra accepts a misspelled subcommand and exits with 0.
+func configureUsageErrors(parent *cobra.Command) {
+	for _, command := range parent.Commands() {
+		if command.HasSubCommands() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error {
+				return fmt.Errorf("expected a subcommand; see '%s --help'", command.CommandPath())
+			}
+			configureUsageErrors(command)
+			continue
+		}
+		validateArguments := command.Args
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validateArguments(command, arguments); err != nil {
+				return fmt.Errorf("%w\nusage: %s", err, command.UseLine())
+			}
+			return nil
+		}
+	}
+}
+
+// suggestRemedy returns a line that names the flag behind a common first failure, or "".
+func suggestRemedy(err error) string {
+	if _, ok := errors.AsType[x509.UnknownAuthorityError](err); ok {
+		return "Pass the cluster's ca.crt with --ca-file or SHARDSTAT_CA_FILE.\n"
+	}
+	if client.GetErrorCode(err) == string(errcode.Unauthenticated) {
+		return "Pass a token with --token or SHARDSTAT_TOKEN.\n"
+	}
+	if _, isHTTP := errors.AsType[*url.Error](err); isHTTP && errors.Is(err, syscall.ECONNREFUSED) {
+		return "Start a cluster with 'shardstat cluster up', or name a running one with --server or SHARDSTAT_SERVER.\n"
+	}
+	return ""
 }
 
 func main() {
@@ -33,7 +76,7 @@ func main() {
 	ctx, stopNotify := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopNotify)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "shardstat:", err)
+		fmt.Fprintf(os.Stderr, "shardstat: %v\n%s", err, suggestRemedy(err))
 		os.Exit(1)
 	}
 }

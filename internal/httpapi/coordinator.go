@@ -83,7 +83,7 @@ func redirectBatch(incoming *request, node *coordinator.Coordinator) (any, error
 	}
 	workerURL := chooseWorker(node.GetCatalog().ListWorkers(), incoming.URL.Query().Get("shard"), incoming.Header.Get(client.HeaderAvoidWorker))
 	if workerURL == "" {
-		return nil, errcode.New(errcode.ShardUnavailable, "no worker accepts writes: each one is down, draining or full")
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker accepts writes: none has joined, or each one is down, draining or full")
 	}
 	return redirect{Location: workerURL + incoming.URL.RequestURI()}, nil
 }

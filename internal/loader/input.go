@@ -51,6 +51,9 @@ func openInput(ctx context.Context, path string) (*input, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	if info.IsDir() {
+		return nil, errors.Join(fmt.Errorf("%s is a directory; name the files in it", name), file.Close())
+	}
 	if offset, _ := file.Seek(0, io.SeekCurrent); info.Mode().IsRegular() && offset == 0 {
 		return &input{name: name, file: file}, nil
 	}

@@ -57,6 +57,8 @@ func (l *layout) resize(config *Config, pool *portPool) error {
 	workerCount := cmp.Or(config.WorkerCount, len(l.Workers))
 	coordinatorCount := cmp.Or(config.CoordinatorCount, len(l.Coordinators), defaultCoordinatorCount)
 	switch {
+	case workerCount == 0:
+		return fmt.Errorf("%s holds no cluster yet, so it needs a worker count (--workers)", config.Directory)
 	case workerCount < 2 || workerCount > MaxWorkerCount:
 		return fmt.Errorf("worker count %d is outside [2, %d]: every batch is stored on two workers", workerCount, MaxWorkerCount)
 	case workerCount < len(l.Workers):
