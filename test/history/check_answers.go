@@ -70,6 +70,9 @@ func (c *checker) checkAnswer(read Read, runs []BatchRun, expected *reference) {
 		return
 	}
 	c.Counts["answers checked on "+string(read.Query.Table)]++
+	if read.Stats.Cached {
+		c.Counts["answers checked that used a cache"]++
+	}
 	key := fmt.Sprint(sql, runs)
 	rows, isCached := expected.answers[key]
 	if !isCached {

@@ -164,12 +164,14 @@ func (n *node) sendSignal(signal syscall.Signal) {
 	}
 }
 
-// killNodes sends SIGKILL to all nodes before it waits for any.
-func killNodes(nodes ...*node) {
+func killNodes(nodes ...*node) { stopNodes(syscall.SIGKILL, nodes...) }
+
+// stopNodes sends signal to all nodes before it waits for any to exit.
+func stopNodes(signal syscall.Signal, nodes ...*node) {
 	for _, node := range nodes {
 		if node.process != nil {
 			node.process.isKilled.Store(true)
-			node.sendSignal(syscall.SIGKILL)
+			node.sendSignal(signal)
 		}
 	}
 	for _, node := range nodes {

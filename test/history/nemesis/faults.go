@@ -43,6 +43,7 @@ func listFaults() []fault {
 	}
 	for _, nodeFault := range []fault{
 		{name: "kill", inject: (*Nemesis).killNode},
+		{name: "restart", inject: (*Nemesis).restartNode},
 		{name: "pause", inject: (*Nemesis).pauseNode},
 		{name: "wipe", inject: newDiskFault(func(_ *Nemesis, target *node) error { return target.wipeDisk() })},
 		{name: "rollback", inject: (*Nemesis).rollBackDisk},
@@ -92,6 +93,12 @@ func (n *Nemesis) cutLink(ctx context.Context, target *node) error {
 func (*Nemesis) killNode(_ context.Context, target *node) error {
 	killNodes(target)
 	return nil
+}
+
+// restartNode is one step of a rolling restart.
+func (n *Nemesis) restartNode(_ context.Context, target *node) error {
+	stopNodes(syscall.SIGTERM, target)
+	return n.cluster.startNode(target)
 }
 
 func (*Nemesis) pauseNode(_ context.Context, target *node) error {

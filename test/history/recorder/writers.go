@@ -198,11 +198,14 @@ func (r *Recorder) loadBulkTable(ctx context.Context) {
 }
 
 // runHotWriter keeps sending to the hot writer, which stripes its batches over other workers.
+// It retracts some, which invalidates the bounds that drivers cache.
 func (r *Recorder) runHotWriter(ctx context.Context, random *rand.Rand) {
 	for index := 0; r.sleepThinkTime(ctx, random, 8); index++ {
 		request := newWriteRequest(history.Bulk, keyIdentity, 1, index)
-		if !r.sendWrite(ctx, r.config.Workers[0], request, writeTimeout).IsSuccess() {
+		if write := r.sendWrite(ctx, r.config.Workers[0], request, writeTimeout); !write.IsSuccess() {
 			r.retryWrite(ctx, random, request)
+		} else if random.IntN(20) == 0 && r.sleepThinkTime(ctx, random, 16) {
+			r.retractBatch(ctx, random, request.batch, write.Reply.BatchID)
 		}
 	}
 }
