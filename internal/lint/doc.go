@@ -1,0 +1,2 @@
+// Package lint checks the repository's structural rules, as tests.
+package lint
