@@ -60,7 +60,7 @@ func Recover(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (rp
 		Generation: source.Identity.Generation + uint64(max(time.Now().UnixMicro(), minGenerationStep)),
 		Names:      members.listNames(),
 	}
-	return members.getPeer(members.findID(source.Name)), startGroup(ctx, transport, members, recovered, reports)
+	return members.findPeer(source.Name), startGroup(ctx, transport, members, recovered, reports)
 }
 
 func findFreshest(reports []report) report {
@@ -89,7 +89,7 @@ func startGroup(ctx context.Context, transport rpc.Transport, members membership
 		request := &adoptRequest{Recipient: r.Name, Nonce: r.Nonce, Identity: group, Source: reports[0].Name}
 		var err error
 		for range maxAdoptionAttempts {
-			if _, err = adoptProcedure.Call(ctx, transport, members.getPeer(members.findID(r.Name)), request); errcode.Get(err) != errcode.Unreachable {
+			if _, err = adoptProcedure.Call(ctx, transport, members.findPeer(r.Name), request); errcode.Get(err) != errcode.Unreachable {
 				break
 			}
 		}

@@ -79,6 +79,9 @@ func (m membership) getPeer(id uint64) rpc.Peer {
 	return m[id-1]
 }
 
+// findPeer returns the named member, or the zero Peer.
+func (m membership) findPeer(name string) rpc.Peer { return m.getPeer(m.findID(name)) }
+
 func (m membership) getQuorumSize() int { return len(m)/2 + 1 }
 
 // drawNonce returns a random number that is not 0. It takes no seed from Config,

@@ -65,7 +65,7 @@ func planRecovery(members membership, self report, others []report) (copyPlan, e
 	}
 
 	holders := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Identity.isEqual(freshest.Identity) })
-	plan := copyPlan{source: members.getPeer(members.findID(freshest.Name)), identity: freshest.Identity, minimumLast: freshest.Last}
+	plan := copyPlan{source: members.findPeer(freshest.Name), identity: freshest.Identity, minimumLast: freshest.Last}
 	for _, holder := range holders {
 		plan.term = max(plan.term, holder.Term)
 	}

@@ -104,21 +104,3 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	return reply, err
 }
-
-// resolveView returns the view that delta describes, or nil if its base is not cached.
-func (s *Service) resolveView(delta ViewDelta) (*view, error) {
-	if cached := s.views.Find(delta.Result); cached != nil {
-		return cached, nil
-	}
-	base := new(view)
-	if delta.Base != 0 {
-		if base = s.views.Find(delta.Base); base == nil {
-			return nil, nil
-		}
-	}
-	result, err := base.apply(delta)
-	if err == nil {
-		s.views.Put(result.digest, result)
-	}
-	return result, err
-}

@@ -197,28 +197,3 @@ func (b *builder) appendRecord(record []byte, split splitter) error {
 	}
 	return b.appendRow(cells)
 }
-
-// findLine is findRecord for the formats whose records are the lines that are not blank.
-func findLine(data []byte, newline byte, isFinal bool) (start, end int) {
-	for start < len(data) {
-		length := bytes.IndexByte(data[start:], newline) + 1
-		if length == 0 {
-			if !isFinal {
-				break
-			}
-			length = len(data) - start
-		}
-		if line := data[start : start+length]; line[0] > ' ' || len(bytes.Trim(line, " \r\n")) > 0 {
-			return start, start + length
-		}
-		start += length
-	}
-	return 0, 0
-}
-
-func trimTerminator(line []byte) []byte {
-	for len(line) > 0 && (line[len(line)-1] == '\n' || line[len(line)-1] == '\r') {
-		line = line[:len(line)-1]
-	}
-	return line
-}

@@ -11,6 +11,7 @@ import (
 	"path"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -133,4 +134,11 @@ func (n *Node) Close() {
 	n.cancel()
 	n.goroutines.Wait()
 	n.store.Close()
+}
+
+// catalogTimeout covers several elections. After it, a client should try another worker.
+const catalogTimeout = 20 * time.Second
+
+func (n *Node) newCatalogContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(n.ctx, catalogTimeout)
 }

@@ -1,15 +1,10 @@
 package shardlog
 
 import (
-	"cmp"
-	"context"
-	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/schema"
 )
 
@@ -24,10 +19,6 @@ const (
 	// maxStripedGroupBytes replaces maxGroupBytes for a hot shard. A group is the unit
 	// of interleaving, so small ones divide a short time window evenly among the stripes.
 	maxStripedGroupBytes = 256 << 10
-
-	day = 24 * time.Hour
-	// maxRotationDelay spreads the workers' daily seals over time.
-	maxRotationDelay = 5 * time.Minute
 )
 
 type shardKey struct {
@@ -134,44 +125,4 @@ func findGroupSize(queue []*pendingBatch, isStriped bool) int {
 		}
 	}
 	return len(queue)
-}
-
-// rotateDaily seals every extent soon after midnight UTC. That lets retention expire
-// whole extents, and frees the writers of shards that are no longer written.
-func (n *Node) rotateDaily(random *rand.Rand) {
-	for {
-		midnight := time.Now().Truncate(day).Add(day)
-		if clock.Sleep(n.ctx, time.Until(midnight)+time.Duration(random.Int64N(int64(maxRotationDelay)))) != nil {
-			return
-		}
-		for _, writer := range n.detachWriters() {
-			writer.sealExtents()
-		}
-	}
-}
-
-// sealExtents waits for the queue of a detached writer, and ends its streams.
-func (w *shardWriter) sealExtents() {
-	w.running.Wait()
-	for _, idleStream := range append(w.stripes, w.home) {
-		idleStream.sealExtent()
-	}
-}
-
-// detachWriters returns the current writers, which get no further batches.
-func (n *Node) detachWriters() []*shardWriter {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	writers := slices.SortedFunc(maps.Values(n.writers), func(a, b *shardWriter) int {
-		return cmp.Or(cmp.Compare(a.key.table, b.key.table), cmp.Compare(a.key.shard, b.key.shard))
-	})
-	clear(n.writers)
-	return writers
-}
-
-// catalogTimeout covers several elections. After it, a client should try another worker.
-const catalogTimeout = 20 * time.Second
-
-func (n *Node) newCatalogContext() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(n.ctx, catalogTimeout)
 }

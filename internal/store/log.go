@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -159,80 +158,4 @@ func (r *replica) trimLogs(ctx context.Context, isActive bool) error {
 		return err
 	}
 	return r.removeUnusedFiles()
-}
-
-// scanLog returns the valid prefix of a log file.
-func (s *Store) scanLog(id fileID) ([]logRecord, error) {
-	mapping, err := s.config.FS.Map(s.getPath(id))
-	if err != nil {
-		return nil, err
-	}
-	defer mapping.Unmap()
-	header, offset, err := wal.ReadRecord(mapping.Data, 0)
-	if err != nil {
-		return nil, fmt.Errorf("header of %s: %w", id.formatName(), err)
-	}
-	if err := checkHeader(header, id); err != nil {
-		return nil, err
-	}
-	var records []logRecord
-	for {
-		encoded, nextOffset, err := wal.ReadRecord(mapping.Data, offset)
-		if err != nil {
-			return records, nil
-		}
-		rowCount, err := batch.CountRows(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("%s at offset %d: %w", id.formatName(), offset, err)
-		}
-		records = append(records, logRecord{logStart: id.Start, offset: offset, size: nextOffset - offset, rowCount: rowCount})
-		offset = nextOffset
-	}
-}
-
-// Commit tells the store that the catalog has committed the batches of extent below end.
-func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
-	if r := s.findReplica(extent); r != nil {
-		r.mutex.Lock()
-		r.committedEnd = max(r.committedEnd, min(end, r.getEndLocked()))
-		r.mutex.Unlock()
-		s.scheduleCompaction(r)
-	}
-}
-
-// Seal tells the store the final length of extent. It fails unless the copy holds
-// that many batches without known damage.
-func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
-	r := s.findReplica(extent)
-	if r == nil {
-		return newMissingCopyError(extent)
-	}
-	return r.seal(batchCount)
-}
-
-func (r *replica) seal(batchCount snapshot.Sequence) error {
-	r.mutex.Lock()
-	end, wasSealed := r.getEndLocked(), r.sealed
-	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, end)), true, true
-	r.damaged = r.damaged || end < batchCount
-	isDamaged := r.damaged
-	r.mutex.Unlock()
-	if isDamaged {
-		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches", r.extent, end, batchCount)
-	}
-	if !wasSealed {
-		r.store.scheduleCompaction(r)
-	}
-	return nil
-}
-
-func newMissingCopyError(extent snapshot.ExtentID) error {
-	return errcode.New(errcode.ShardUnavailable, "this worker has no copy of extent %d", extent)
-}
-
-func (s *Store) recordDiskFailure(cause error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.lastDiskFailure = time.Now()
-	return errcode.New(errcode.DiskUnavailable, "disk write failed: %w", cause)
 }

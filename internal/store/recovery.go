@@ -10,8 +10,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/vfs"
+	"github.com/shardstat/shardstat/internal/wal"
 )
 
 // recoverReplicas rebuilds each replica as the longest prefix that its files cover.
@@ -141,4 +143,33 @@ func (r *replica) recoverLog(id fileID) error {
 		r.logs = append(r.logs, snapshot.Span{Start: id.Start, End: logEnd})
 	}
 	return err
+}
+
+// scanLog returns the valid prefix of a log file.
+func (s *Store) scanLog(id fileID) ([]logRecord, error) {
+	mapping, err := s.config.FS.Map(s.getPath(id))
+	if err != nil {
+		return nil, err
+	}
+	defer mapping.Unmap()
+	header, offset, err := wal.ReadRecord(mapping.Data, 0)
+	if err != nil {
+		return nil, fmt.Errorf("header of %s: %w", id.formatName(), err)
+	}
+	if err := checkHeader(header, id); err != nil {
+		return nil, err
+	}
+	var records []logRecord
+	for {
+		encoded, nextOffset, err := wal.ReadRecord(mapping.Data, offset)
+		if err != nil {
+			return records, nil
+		}
+		rowCount, err := batch.CountRows(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("%s at offset %d: %w", id.formatName(), offset, err)
+		}
+		records = append(records, logRecord{logStart: id.Start, offset: offset, size: nextOffset - offset, rowCount: rowCount})
+		offset = nextOffset
+	}
 }

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/vfs"
 	"github.com/shardstat/shardstat/internal/wakeup"
@@ -169,4 +170,15 @@ func (s *Store) GetLastDiskFailure() time.Time {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.lastDiskFailure
+}
+
+func (s *Store) recordDiskFailure(cause error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lastDiskFailure = time.Now()
+	return errcode.New(errcode.DiskUnavailable, "disk write failed: %w", cause)
+}
+
+func newMissingCopyError(extent snapshot.ExtentID) error {
+	return errcode.New(errcode.ShardUnavailable, "this worker has no copy of extent %d", extent)
 }

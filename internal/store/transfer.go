@@ -142,24 +142,3 @@ func fetchSegment(ctx context.Context, source Source, batchRange snapshot.BatchR
 	}
 	return span, data, segment.Verify(data)
 }
-
-// Delete removes the store's copy of extent, if it has one. A crash can undo the
-// removal of any of its files, which the next inventory then reports.
-func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
-	r := s.findReplica(extent)
-	if r == nil {
-		return nil
-	}
-	return r.fileLock.runLocked(ctx, func() error {
-		if s.findReplica(extent) != r {
-			return nil
-		}
-		r.replaceContents(nil)
-		err := r.removeUnusedFiles()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.replicas, extent)
-		delete(s.pending, extent)
-		return err
-	})
-}

@@ -45,11 +45,6 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("sweep", sweepInterval, s.sweepGarbage)
 }
 
-func (s *Service) executeOnce(ctx context.Context, command state.Command) error {
-	_, err := proposeOnce[any](ctx, s, 0, command)
-	return err
-}
-
 func (s *Service) updateLiveness(ctx context.Context) error {
 	var recorded []state.WorkerHealth
 	if err := s.node.View(func(kv.Reader) { recorded = s.machine.ListWorkerHealth() }); err != nil {

@@ -62,8 +62,7 @@ func (s *Service) listAssignments(_ context.Context, request *catalog.Assignment
 }
 
 func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportRequest) (*struct{}, error) {
-	_, err := proposeOnce[any](ctx, s, 0, &state.ReportCopies{Request: *request})
-	return &struct{}{}, err
+	return &struct{}{}, s.executeOnce(ctx, &state.ReportCopies{Request: *request})
 }
 
 func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) (*catalog.OpenReply, error) {
@@ -91,8 +90,7 @@ func (s *Service) maybeMarkUp(ctx context.Context, writer catalog.Incarnation) e
 		return nil
 	}
 	s.liveness.observeCall(writer)
-	_, err := proposeOnce[any](ctx, s, 0, &state.SetWorkerHealth{Workers: []state.WorkerHealth{{Incarnation: writer}}})
-	return err
+	return s.executeOnce(ctx, &state.SetWorkerHealth{Workers: []state.WorkerHealth{{Incarnation: writer}}})
 }
 
 func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*snapshot.Sequence, error) {

@@ -82,7 +82,7 @@ func (s *Service) maybeWriteReceipts() bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), receiptWriteTimeout)
 	defer cancel()
-	_, err := proposeOnce[any](ctx, s, 0, &state.StoreReceipts{Receipts: receipts})
+	err := s.executeOnce(ctx, &state.StoreReceipts{Receipts: receipts})
 	if err != nil {
 		s.receipts.add(receipts...) // This also schedules the retry.
 	}

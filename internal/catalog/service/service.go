@@ -9,12 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
-	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/consensus"
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/wakeup"
@@ -22,9 +18,6 @@ import (
 
 // DefaultRepairDelay outlasts a restart of a worker's process.
 const DefaultRepairDelay = 15 * time.Second
-
-// retryDelay separates the attempts of a call while the catalog is unavailable.
-const retryDelay = 50 * time.Millisecond
 
 // Config configures a Service.
 type Config struct {
@@ -98,59 +91,3 @@ func (s *Service) GetConsensusStatus() consensus.Status { return s.node.GetStatu
 // GetRoster returns the workers as this coordinator knows them, without blocking.
 // It includes every worker of a View that was acquired before the call.
 func (s *Service) GetRoster() *snapshot.Roster { return s.machine.GetRoster() }
-
-// proposeOnce commits command at most once. Value is the type of its result.
-func proposeOnce[Value any](ctx context.Context, s *Service, requestID catalog.RequestID, command state.Command) (value Value, err error) {
-	result, err := s.node.Propose(ctx, state.Proposal{Time: time.Now(), RequestID: requestID, Command: command}.Encode())
-	if err != nil {
-		return value, err
-	}
-	return state.GetValue[Value](result.(state.Result))
-}
-
-// propose commits command exactly once, unless ctx ends first.
-func propose[Value any](ctx context.Context, s *Service, command state.Command) (Value, error) {
-	requestID := catalog.NewRequestID()
-	return retryWhileUnavailable(ctx, func() (Value, error) { return proposeOnce[Value](ctx, s, requestID, command) })
-}
-
-// execute is propose for a command without a result.
-func (s *Service) execute(ctx context.Context, command state.Command) error {
-	_, err := propose[any](ctx, s, command)
-	return err
-}
-
-// readLocal runs read on this member's state, which may be stale. Commands wait for it.
-func readLocal[Value any](s *Service, read func(kv.Reader) (Value, error)) (value Value, err error) {
-	if viewErr := s.node.View(func(store kv.Reader) { value, err = read(store) }); viewErr != nil {
-		return value, viewErr
-	}
-	return value, err
-}
-
-// readLatest is readLocal after every command that was committed before the call.
-func readLatest[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
-	return retryWhileUnavailable(ctx, func() (value Value, err error) {
-		if err := s.node.WaitForBarrier(ctx); err != nil {
-			return value, err
-		}
-		return readLocal(s, read)
-	})
-}
-
-func retryWhileUnavailable[Value any](ctx context.Context, attempt func() (Value, error)) (Value, error) {
-	cause := errcode.New(errcode.CatalogUnavailable, "the catalog did not answer before the timeout")
-	for {
-		value, err := attempt()
-		switch errcode.Get(err) {
-		case errcode.Timeout:
-			return value, cause
-		case errcode.CatalogUnavailable:
-			if cause = err; clock.Sleep(ctx, retryDelay) != nil {
-				return value, cause
-			}
-		default:
-			return value, err
-		}
-	}
-}

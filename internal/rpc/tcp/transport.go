@@ -4,6 +4,7 @@ package tcp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -49,15 +50,9 @@ type Transport struct {
 
 // New returns a transport that makes calls. Serve makes it answer them too.
 func New(config Config) *Transport {
-	if config.Mux == nil {
-		config.Mux = new(rpc.Mux)
-	}
-	if config.Link == nil {
-		config.Link = link.New(0)
-	}
-	if config.Logger == nil {
-		config.Logger = slog.Default()
-	}
+	config.Mux = cmp.Or(config.Mux, new(rpc.Mux))
+	config.Link = cmp.Or(config.Link, link.New(0))
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.Dial == nil {
 		config.Dial = dialTCP
 	}

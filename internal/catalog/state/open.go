@@ -1,0 +1,72 @@
+package state
+
+import (
+	"math"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// OpenExtent returns a *catalog.OpenReply. PlanExtent builds it.
+type OpenExtent struct {
+	Incarnation catalog.Incarnation `cbor:"1,keyasint"`
+	Table       schema.TableID      `cbor:"2,keyasint"`
+	Shard       string              `cbor:"3,keyasint"`
+	Replicas    []snapshot.WorkerID `cbor:"4,keyasint"`
+	IsStripe    bool                `cbor:"5,keyasint,omitempty"`
+	Replaces    snapshot.ExtentID   `cbor:"6,keyasint,omitempty"`
+}
+
+// PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
+// concurrent requests spread out. release needs the same exclusive access as the machine's methods.
+func (m *Machine) PlanExtent(incarnation catalog.Incarnation, options catalog.ExtentOptions) (command *OpenExtent, release func(), err error) {
+	if _, err := m.findIncarnation(incarnation); err != nil {
+		return nil, nil, err
+	}
+	topology := m.topology
+	placed, isPlaced := topology.PlaceExtent(placement.Request{Writer: incarnation.Worker, IsStripe: options.IsStripe, Avoid: options.Avoid})
+	if !isPlaced {
+		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",
+			options.Shard, placement.ReplicaCount, topology.CountAvailableWorkers())
+	}
+	command = &OpenExtent{Incarnation: incarnation, Table: options.Table, Shard: options.Shard, IsStripe: options.IsStripe, Replaces: options.Replaces}
+	for _, held := range placed.Copies {
+		command.Replicas = append(command.Replicas, held.Worker)
+	}
+	topology.AddExtent(placed)
+	return command, func() { topology.RemoveExtent(placed) }, nil
+}
+
+func (c *OpenExtent) apply(tx *transaction) (any, error) {
+	writer, err := tx.findIncarnation(c.Incarnation)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := tx.findTableByID(c.Table); err != nil {
+		return nil, err
+	}
+	if err := catalog.CheckName("shard", c.Shard); err != nil {
+		return nil, err
+	}
+	e := &extent{
+		ID: tx.NextExtent, Table: c.Table, Shard: c.Shard, Writer: writer.ID, IsStripe: c.IsStripe, IsOpen: true,
+		Totals: totals{MinTime: math.MaxInt64, MaxTime: math.MinInt64}, Time: tx.now,
+	}
+	reply := &catalog.OpenReply{Extent: e.ID}
+	for _, id := range c.Replicas {
+		replica := tx.workers[id]
+		if replica.IsDown || replica.IsDraining {
+			return nil, errcode.New(errcode.CatalogUnavailable, "worker %q became unavailable after it was chosen", replica.Peer.Name)
+		}
+		e.Copies = append(e.Copies, extentCopy{Worker: id})
+		reply.Replicas = append(reply.Replicas, catalog.Replica{Worker: id, Peer: replica.Peer})
+	}
+	tx.sealExtent(tx.extents[c.Replaces])
+	tx.NextExtent++
+	tx.addExtent(e)
+	tx.saveExtent(e)
+	return reply, nil
+}

@@ -1,0 +1,106 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/schema"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// pin freezes retention for one snapshot at the pin's creation.
+type pin struct {
+	catalog.Pin `cbor:"1,keyasint"`
+	CreatedAt   catalog.Revision `cbor:"2,keyasint"`
+	// Losses has an entry for each table with expired data at CreatedAt.
+	Losses map[schema.TableID]loss `cbor:"3,keyasint,omitempty"`
+}
+
+func (p *pin) getLoss(table schema.TableID) loss {
+	if tableLoss, hasLoss := p.Losses[table]; hasLoss {
+		return tableLoss
+	}
+	return loss{Horizon: noHorizon}
+}
+
+func (p *pin) getKey() string { return string(newKey(pinPrefix, uint64(p.CreatedAt))) }
+
+// findHoldingPin returns a pin whose snapshot needs e, or nil.
+func (m *Machine) findHoldingPin(e *extent) *pin {
+	for _, p := range m.pins {
+		if e.FirstCommit != 0 && e.FirstCommit <= catalog.Revision(p.Snapshot.ID) && e.isRetainedAt(p.CreatedAt) {
+			return p
+		}
+	}
+	return nil
+}
+
+func (m *Machine) findPinIndex(name string) int {
+	return slices.IndexFunc(m.pins, func(p *pin) bool { return p.Name == name })
+}
+
+// ListPins returns the pins, oldest first.
+func (m *Machine) ListPins() []catalog.Pin {
+	pins := make([]catalog.Pin, len(m.pins))
+	for index, p := range m.pins {
+		pins[index] = p.Pin
+	}
+	return pins
+}
+
+// PinSnapshot returns a catalog.Pin. If Snapshot is 0, it takes a new snapshot.
+type PinSnapshot struct {
+	Name     string      `cbor:"1,keyasint"`
+	Snapshot snapshot.ID `cbor:"2,keyasint,omitempty"`
+}
+
+func (c *PinSnapshot) apply(tx *transaction) (any, error) {
+	if index := tx.findPinIndex(c.Name); index >= 0 {
+		existing := tx.pins[index].Pin
+		if existing.Snapshot.ID != c.Snapshot {
+			return nil, errcode.New(errcode.Conflict, "pin %q already names snapshot %d", c.Name, existing.Snapshot.ID)
+		}
+		return existing, nil
+	}
+	err := catalog.CheckName("pin", c.Name)
+	if err != nil {
+		return nil, err
+	}
+	if len(tx.pins) >= catalog.MaxPinCount {
+		return nil, errcode.New(errcode.InvalidInput, "cannot create pin %q: the limit is %d pins", c.Name, catalog.MaxPinCount)
+	}
+	p := &pin{Pin: catalog.Pin{Name: c.Name}, CreatedAt: tx.Revision, Losses: map[schema.TableID]loss{}}
+	if c.Snapshot == 0 {
+		p.Snapshot = tx.takeSnapshot()
+	} else if p.Snapshot, err = FindSnapshot(tx.store, c.Snapshot); err != nil {
+		return nil, err
+	}
+	for _, t := range tx.listTables() {
+		tableLoss := t.Expiry.getLoss(catalog.Revision(p.Snapshot.ID))
+		if tableLoss != (loss{Horizon: noHorizon}) {
+			p.Losses[t.getID()] = tableLoss
+		}
+		if tableLoss.IsPartial {
+			p.PartialTables = append(p.PartialTables, t.getName())
+		}
+	}
+	tx.pins = append(tx.pins, p)
+	tx.unflushed[p.getKey()] = p
+	return p.Pin, nil
+}
+
+// UnpinSnapshot deletes a pin.
+type UnpinSnapshot struct {
+	Name string `cbor:"1,keyasint"`
+}
+
+func (c *UnpinSnapshot) apply(tx *transaction) (any, error) {
+	index := tx.findPinIndex(c.Name)
+	if index < 0 {
+		return nil, errcode.New(errcode.NotFound, "pin %q does not exist", c.Name)
+	}
+	tx.unflushed[tx.pins[index].getKey()] = nil
+	tx.pins = slices.Delete(tx.pins, index, index+1)
+	return nil, nil
+}

@@ -1,0 +1,81 @@
+package collective
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// sessionIdleTimeout frees a session if no later request says that its query has ended.
+const sessionIdleTimeout = 5 * time.Second
+
+// sessionTable holds a node's sessions. There are few, since admission control bounds the running queries.
+type sessionTable struct {
+	mu       sync.Mutex
+	sessions []*Session
+	// timer runs while there are sessions.
+	timer    *time.Timer
+	isClosed bool
+}
+
+// open returns the session of query until release, and first ends those of the
+// root's finished queries, so that their buffers can serve this one.
+func (t *sessionTable) open(query queryID, finishedBelow uint64) *Session {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endSessionsLocked(func(s *Session) bool { return s.id.rootNonce == query.rootNonce && s.id.number < finishedBelow })
+	index := slices.IndexFunc(t.sessions, func(s *Session) bool { return s.id == query })
+	if index < 0 {
+		index, t.sessions = len(t.sessions), append(t.sessions, &Session{id: query})
+	}
+	t.sessions[index].userCount++
+	if t.timer == nil && !t.isClosed {
+		t.timer = time.AfterFunc(sessionIdleTimeout, t.endIdleSessions)
+	}
+	return t.sessions[index]
+}
+
+func (t *sessionTable) release(session *Session) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	session.userCount--
+	session.lastUse = time.Now()
+	t.endSessionsLocked(func(*Session) bool { return t.isClosed })
+}
+
+func (t *sessionTable) endIdleSessions() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.endSessionsLocked(func(s *Session) bool { return time.Since(s.lastUse) >= sessionIdleTimeout })
+	t.timer = nil
+	if len(t.sessions) > 0 && !t.isClosed {
+		t.timer = time.AfterFunc(sessionIdleTimeout, t.endIdleSessions)
+	}
+}
+
+// endSessionsLocked ends the unused sessions that match.
+func (t *sessionTable) endSessionsLocked(matches func(*Session) bool) {
+	t.sessions = slices.DeleteFunc(t.sessions, func(session *Session) bool {
+		if session.userCount > 0 || !matches(session) {
+			return false
+		}
+		session.mu.Lock()
+		defer session.mu.Unlock()
+		for _, entry := range session.mu.entries {
+			if entry.release != nil {
+				entry.release()
+			}
+		}
+		return true
+	})
+}
+
+func (t *sessionTable) close() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isClosed = true
+	if t.timer != nil {
+		t.timer.Stop()
+	}
+	t.endSessionsLocked(func(*Session) bool { return true })
+}

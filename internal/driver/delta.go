@@ -1,0 +1,168 @@
+package driver
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/wire"
+)
+
+// ViewDelta turns the view with digest Base into the one with digest Result.
+type ViewDelta struct {
+	_            struct{} `cbor:",toarray"`
+	Base, Result uint64
+	// Changes has one element per changed extent, in ID order:
+	//
+	//	uvarint(ID gap * 4 + kind) | replicas, retractions and minimum (unless grown) | differences of the counts and maximum
+	Changes []byte
+}
+
+// The kinds of change.
+const (
+	extentGrown = iota
+	extentReplaced
+	extentRemoved
+	changeKindCount = 4
+)
+
+func (e *extentView) writePlacement(writer *wire.Writer) {
+	wire.PutList(writer, e.replicas)
+	snapshot.PutSpans(writer, e.retracted)
+	writer.PutInt(e.minTick)
+}
+
+func readPlacement(reader *wire.Reader, id snapshot.ExtentID) extentView {
+	extent := extentView{id: id, replicas: wire.ReadList[snapshot.WorkerID](reader), retracted: snapshot.ReadSpans(reader)}
+	extent.minTick = reader.ReadInt()
+	extent.maxTick = extent.minTick
+	return extent
+}
+
+func (e *extentView) writeGrowth(writer *wire.Writer, base *extentView) {
+	writer.PutInt(int64(e.batchCount) - int64(base.batchCount))
+	writer.PutInt(int64(e.recordCount - base.recordCount))
+	writer.PutInt(e.maxTick - base.maxTick)
+}
+
+func (e *extentView) readGrowth(reader *wire.Reader) {
+	e.batchCount += snapshot.Sequence(reader.ReadInt())
+	e.recordCount += uint64(reader.ReadInt())
+	e.maxTick += reader.ReadInt()
+}
+
+func (e *extentView) computeDigest() uint64 {
+	writer := wire.Writer{Buffer: make([]byte, 0, 64)}
+	writer.PutUint(uint64(e.id))
+	e.writePlacement(&writer)
+	e.writeGrowth(&writer, new(extentView))
+	return xxh3.Hash(writer.Buffer)
+}
+
+// NewViewDelta returns the changes from base, whose view has baseDigest, to next.
+// It does work only for the extents whose pointers differ.
+func NewViewDelta(base []*snapshot.Extent, baseDigest uint64, next []*snapshot.Extent) ViewDelta {
+	builder := deltaBuilder{digest: baseDigest}
+	for len(base) > 0 || len(next) > 0 {
+		switch {
+		case len(base) > 0 && len(next) > 0 && base[0] == next[0]:
+			base, next = base[1:], next[1:]
+		case len(next) == 0 || len(base) > 0 && base[0].ID < next[0].ID:
+			builder.addChange(newExtentView(base[0]), nil)
+			base = base[1:]
+		case len(base) == 0 || next[0].ID < base[0].ID:
+			builder.addChange(nil, newExtentView(next[0]))
+			next = next[1:]
+		default:
+			builder.addChange(newExtentView(base[0]), newExtentView(next[0]))
+			base, next = base[1:], next[1:]
+		}
+	}
+	return ViewDelta{Base: baseDigest, Result: builder.digest, Changes: builder.writer.Buffer}
+}
+
+type deltaBuilder struct {
+	writer     wire.Writer
+	digest     uint64
+	previousID snapshot.ExtentID
+}
+
+// addChange records that before became after. Either may be nil.
+func (b *deltaBuilder) addChange(before, after *extentView) {
+	writeKind := func(id snapshot.ExtentID, kind uint64) {
+		b.writer.PutUint(uint64(id-b.previousID)*changeKindCount + kind)
+		b.previousID = id
+	}
+	previousDigest := b.digest
+	if before != nil {
+		b.digest -= before.computeDigest()
+	}
+	if after != nil {
+		b.digest += after.computeDigest()
+	}
+	switch {
+	case b.digest == previousDigest:
+	case after == nil:
+		writeKind(before.id, extentRemoved)
+	case before != nil && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) && slices.Equal(before.retracted, after.retracted):
+		writeKind(after.id, extentGrown)
+		after.writeGrowth(&b.writer, before)
+	default:
+		writeKind(after.id, extentReplaced)
+		after.writePlacement(&b.writer)
+		after.writeGrowth(&b.writer, &extentView{maxTick: after.minTick})
+	}
+}
+
+// apply returns the view that delta describes, after checking its digest.
+func (v *view) apply(delta ViewDelta) (*view, error) {
+	next := &view{digest: v.digest, extents: make([]*extentView, 0, len(v.extents))}
+	remaining := v.extents
+	reader := wire.NewReader(delta.Changes)
+	for id := snapshot.ExtentID(0); reader.HasMore(); {
+		change := reader.ReadUint()
+		id += snapshot.ExtentID(change / changeKindCount)
+		for len(remaining) > 0 && remaining[0].id < id {
+			next.extents, remaining = append(next.extents, remaining[0]), remaining[1:]
+		}
+		var extent extentView
+		if len(remaining) > 0 && remaining[0].id == id {
+			extent, remaining = *remaining[0], remaining[1:]
+			next.digest -= extent.computeDigest()
+		}
+		switch change % changeKindCount {
+		case extentRemoved:
+			continue
+		case extentReplaced:
+			extent = readPlacement(reader, id)
+		}
+		extent.readGrowth(reader)
+		next.extents = append(next.extents, &extent)
+		next.digest += extent.computeDigest()
+	}
+	next.extents = append(next.extents, remaining...)
+	if err := reader.Finish(); err != nil || next.digest != delta.Result {
+		return nil, fmt.Errorf("view delta gives digest %d, expected %d: %w", next.digest, delta.Result, wire.ErrMalformed)
+	}
+	return next, nil
+}
+
+// resolveView returns the view that delta describes, or nil if its base is not cached.
+func (s *Service) resolveView(delta ViewDelta) (*view, error) {
+	if cached := s.views.Find(delta.Result); cached != nil {
+		return cached, nil
+	}
+	base := new(view)
+	if delta.Base != 0 {
+		if base = s.views.Find(delta.Base); base == nil {
+			return nil, nil
+		}
+	}
+	result, err := base.apply(delta)
+	if err == nil {
+		s.views.Put(result.digest, result)
+	}
+	return result, err
+}
