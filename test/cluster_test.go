@@ -16,7 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
 )
 
-const null = "NULL"
+const null = clustertest.Null
 
 // Every method must give the same answers. The empty one is the planner.
 var (
@@ -35,7 +35,7 @@ func startCluster(t *testing.T, workerCount int) *testCluster {
 	t.Helper()
 	cluster := &testCluster{config: localcluster.Config{WorkerCount: workerCount, Directory: t.TempDir()}}
 	cluster.Cluster = clustertest.Start(t, cluster.config)
-	cluster.client = newClient(t, localcluster.ListURLs(cluster.ListCoordinators())...)
+	cluster.client = clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
 	return cluster
 }
 
@@ -54,14 +54,6 @@ func (c *testCluster) restartNodes(t *testing.T, ids ...string) {
 	for _, id := range ids {
 		require.NoError(t, c.WaitUntilReady(t.Context(), id))
 	}
-}
-
-func newClient(t *testing.T, servers ...string) *client.Client {
-	t.Helper()
-	result, err := client.New(client.Config{Servers: servers})
-	require.NoError(t, err)
-	t.Cleanup(result.Close)
-	return result
 }
 
 // testTable has the columns v, whose type varies, and tag, which is 1 in every row.
@@ -98,7 +90,7 @@ func (t *testTable) sendBatch(workerIndex int, request client.BatchRequest) (*cl
 	if request.ContentType == "" {
 		request.ContentType = client.ContentTypeCSV
 	}
-	return newClient(t.t, t.cluster.ListWorkers()[workerIndex].HTTP).WriteBatch(t.t.Context(), request)
+	return clustertest.NewClient(t.t, client.Config{}, t.cluster.ListWorkers()[workerIndex]).WriteBatch(t.t.Context(), request)
 }
 
 func (t *testTable) writeValues(workerIndex int, key string, values ...string) *client.BatchResponse {
@@ -114,25 +106,11 @@ func (t *testTable) runQuery(request client.QueryRequest) (*client.QueryResponse
 	return t.cluster.client.Query(t.t.Context(), request)
 }
 
-// formatRows returns each row with its values separated by spaces.
-func formatRows(response *client.QueryResponse) (rows []string) {
-	for _, row := range response.Rows {
-		texts := slices.Repeat([]string{null}, len(row))
-		for index, text := range row {
-			if text != nil {
-				texts[index] = *text
-			}
-		}
-		rows = append(rows, strings.Join(texts, " "))
-	}
-	return rows
-}
-
 func (t *testTable) requireRows(request client.QueryRequest, expected ...string) *client.QueryResponse {
 	t.t.Helper()
 	response, err := t.runQuery(request)
 	require.NoError(t.t, err, "%+v", request)
-	require.Equal(t.t, expected, formatRows(response), "%+v", request)
+	require.Equal(t.t, expected, clustertest.FormatRows(response, " "), "%+v", request)
 	return response
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
 )
 
 func TestAcknowledgedBatchesSurviveKillingEveryProcess(t *testing.T) {
@@ -31,7 +32,7 @@ func TestAcknowledgedBatchesSurviveKillingEveryProcess(t *testing.T) {
 		acknowledgements := make(chan struct{}, batchesBeforeCrash)
 		var writers sync.WaitGroup
 		for workerIndex, worker := range cluster.ListWorkers() {
-			workerClient := newClient(t, worker.HTTP)
+			workerClient := clustertest.NewClient(t, client.Config{}, worker)
 			writers.Go(func() {
 				for {
 					if _, err := workerClient.WriteBatch(ctx, newRequest(workerIndex, acknowledgedCounts[workerIndex])); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
 )
 
 // On the shards {1} and {2, 2}, each statement has another answer if the second shard is left out.
@@ -26,7 +27,7 @@ func countUnavailable(t *testing.T, table *testTable) (failureCount int) {
 			require.Contains(t, []string{"shard_unavailable", "timeout"}, client.GetErrorCode(err), "%v", err)
 			failureCount++
 		} else {
-			require.Equal(t, []string{expected}, formatRows(response), sql)
+			require.Equal(t, []string{expected}, clustertest.FormatRows(response, " "), sql)
 		}
 	}
 	return failureCount
@@ -76,7 +77,7 @@ func TestQueryFailsOrWaitsWithoutAShard(t *testing.T) {
 	require.Equal(t, len(answersWithBothShards), countUnavailable(t, table))
 	cluster.restartNodes(t, "w0", "w1", "w2")
 	require.NoError(t, <-waitingError)
-	require.Equal(t, []string{"2"}, formatRows(waitingResponse))
+	require.Equal(t, []string{"2"}, clustertest.FormatRows(waitingResponse, " "))
 }
 
 func TestWipedWorkerNeverAnswersEmpty(t *testing.T) {

@@ -79,18 +79,10 @@ func (r response) requireBatch(t *testing.T) (batch client.BatchResponse) {
 	return batch
 }
 
-func newClient(t *testing.T, cluster *localcluster.Cluster, config client.Config) *client.Client {
-	config.Servers = localcluster.ListURLs(cluster.ListCoordinators())
-	api, err := client.New(config)
-	require.NoError(t, err)
-	t.Cleanup(api.Close)
-	return api
-}
-
 // startCluster returns a cluster that has the table "requests".
 func startCluster(t *testing.T, config localcluster.Config) (*localcluster.Cluster, *client.Client) {
 	cluster := clustertest.Start(t, config)
-	api := newClient(t, cluster, client.Config{})
+	api := clustertest.NewClient(t, client.Config{}, cluster.ListCoordinators()...)
 	runQuery(t, api, createTableSQL)
 	return cluster, api
 }
@@ -104,17 +96,7 @@ func runQuery(t *testing.T, api *client.Client, sql string) *client.QueryRespons
 
 // formatRows separates values with | and rows with newlines.
 func formatRows(result *client.QueryResponse) string {
-	var lines []string
-	for _, row := range result.Rows {
-		texts := make([]string, len(row))
-		for index, text := range row {
-			if texts[index] = "NULL"; text != nil {
-				texts[index] = *text
-			}
-		}
-		lines = append(lines, strings.Join(texts, "|"))
-	}
-	return strings.Join(lines, "\n")
+	return strings.Join(clustertest.FormatRows(result, "|"), "\n")
 }
 
 func newSampleBatch(shard string) client.BatchRequest {

@@ -40,7 +40,8 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 }
 
 func (c *securedCluster) connect(t *testing.T, role string) *client.Client {
-	return newClient(t, c.Cluster, client.Config{Token: c.tokenByRole[role], CAFile: filepath.Join(c.tlsDirectory, pki.AuthorityFile)})
+	config := client.Config{Token: c.tokenByRole[role], CAFile: filepath.Join(c.tlsDirectory, pki.AuthorityFile)}
+	return clustertest.NewClient(t, config, c.ListCoordinators()...)
 }
 
 func TestRolesOverTLS(t *testing.T) {

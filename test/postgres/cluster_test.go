@@ -37,9 +37,7 @@ func startCluster(t testing.TB) *testCluster {
 	cluster := &testCluster{Cluster: clustertest.Start(t, localcluster.Config{
 		CoordinatorCount: 1, TLSDirectory: directory, WorkerArguments: arguments, CoordinatorArguments: arguments,
 	})}
-	cluster.client, err = client.New(client.Config{Servers: localcluster.ListURLs(cluster.ListCoordinators()), Token: adminToken, CAFile: authorityPath})
-	require.NoError(t, err)
-	t.Cleanup(cluster.client.Close)
+	cluster.client = clustertest.NewClient(t, client.Config{Token: adminToken, CAFile: authorityPath}, cluster.ListCoordinators()...)
 
 	host, port, err := net.SplitHostPort(cluster.ListCoordinators()[0].Postgres)
 	require.NoError(t, err)
