@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/workload"
 )
 
@@ -98,9 +99,9 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 func (s *session) runTimedPart(ctx context.Context, executions []*execution, fault *fault) *Distribution {
 	config := &s.config.Queries
 	if len(executions) == 0 {
-		sleepFor(ctx, config.IdleDuration/faultDelayDivisor)
+		_ = clock.Sleep(ctx, config.IdleDuration/faultDelayDivisor)
 		fault.begin()
-		sleepFor(ctx, config.IdleDuration-config.IdleDuration/faultDelayDivisor)
+		_ = clock.Sleep(ctx, config.IdleDuration-config.IdleDuration/faultDelayDivisor)
 		return nil
 	}
 	burstDurations := s.executeQueries(ctx, executions, config.Concurrency, fault)

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/localcluster"
 	"github.com/shardstat/shardstat/internal/workload"
 )
@@ -128,9 +129,9 @@ func (f *fault) begin() {
 		case Slow:
 			for active.Err() == nil {
 				f.cluster.PauseNode(f.nodeID)
-				sleepFor(active, (slowdown-1)*slowRunTime)
+				_ = clock.Sleep(active, (slowdown-1)*slowRunTime)
 				f.cluster.ResumeNode(f.nodeID)
-				sleepFor(active, slowRunTime)
+				_ = clock.Sleep(active, slowRunTime)
 			}
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/localcluster"
 )
 
@@ -109,7 +110,7 @@ func (s *session) startMemorySampler(ctx context.Context) (stop func() int64) {
 	sampler.Go(func() {
 		for index := 0; running.Err() == nil; index = (index + 1) % len(workers) {
 			sampleWorker(index)
-			sleepFor(running, memorySampleInterval)
+			_ = clock.Sleep(running, memorySampleInterval)
 		}
 	})
 	return sync.OnceValue(func() int64 {

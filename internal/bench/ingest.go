@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/clock"
 )
 
 // ingestWarmup passes before measurements start, so that they exclude the opening of extents.
@@ -34,12 +36,12 @@ func (s *session) startIngest(ctx context.Context) (stop func() (*writeHistory, 
 		period := time.Duration(float64(len(s.rowCounts)) / rate * float64(time.Second))
 		for shard := range s.rowCounts {
 			group.Go(func() (err error) {
-				sleepFor(running, period*time.Duration(shard)/time.Duration(len(s.rowCounts)))
+				_ = clock.Sleep(running, period*time.Duration(shard)/time.Duration(len(s.rowCounts)))
 				history.writes[shard], err = s.writePeriodically(ctx, running, shard, period)
 				return err
 			})
 		}
-		sleepFor(ctx, ingestWarmup)
+		_ = clock.Sleep(ctx, ingestWarmup)
 	}
 	return func() (*writeHistory, error) {
 		cancel()
@@ -51,7 +53,7 @@ func (s *session) startIngest(ctx context.Context) (stop func() (*writeHistory, 
 func (s *session) writePeriodically(ctx, running context.Context, shard int, period time.Duration) ([]write, error) {
 	batchRows := max(1, s.config.Ingest.BatchRows*s.dataset.GetRowCount(shard)/s.config.Spec.RecordsPerShard)
 	var writes []write
-	for nextTime := time.Now(); running.Err() == nil; sleepFor(running, time.Until(nextTime)) {
+	for nextTime := time.Now(); running.Err() == nil; _ = clock.Sleep(running, time.Until(nextTime)) {
 		rows := rowRange{shard, s.rowCounts[shard], s.rowCounts[shard] + batchRows}
 		request := s.newBatchRequest(rows)
 		sentAt := time.Now()
@@ -79,12 +81,4 @@ func (h *writeHistory) summarizeWrites(start, end time.Time) *WriteReport {
 		return nil
 	}
 	return newWriteReport(recordCount, latencies, end.Sub(start))
-}
-
-// sleepFor returns after duration, or when ctx ends.
-func sleepFor(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/clock"
 )
 
 const (
@@ -36,7 +38,7 @@ func (s *session) waitForCompaction(ctx context.Context) error {
 		return nil
 	}
 	lastLog := time.Now()
-	for busy := slices.Clone(s.cluster.workers); ; sleepFor(ctx, compactionPollInterval) {
+	for busy := slices.Clone(s.cluster.workers); ; _ = clock.Sleep(ctx, compactionPollInterval) {
 		errs := make([]error, len(busy))
 		runConcurrently(len(busy), scrapeConcurrency, func(index int) {
 			exposition, scrapeError := busy[index].client.GetMetrics(ctx)

@@ -51,7 +51,7 @@ func (c *Coordinator) showColumns(ctx context.Context, tableName string) (*Resul
 func newTextRow(texts ...string) []value.Value {
 	row := make([]value.Value, len(texts))
 	for index, text := range texts {
-		row[index] = value.New(value.Key(text))
+		row[index] = value.NewText(text)
 	}
 	return row
 }

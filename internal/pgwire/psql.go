@@ -94,7 +94,7 @@ func listAttributes(tables []*schema.Table, _ string) *Result {
 	for _, table := range tables {
 		for _, column := range table.Columns {
 			cells := make([]value.Value, propertyCount)
-			cells[0], cells[1] = value.New(value.Key(column.Name)), value.New(value.Key(column.Type.String()))
+			cells[0], cells[1] = value.NewText(column.Name), value.NewText(column.Type.String())
 			cells[storageIndex] = value.New("p") // Plain.
 			result.Rows = append(result.Rows, cells)
 		}

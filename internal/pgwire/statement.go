@@ -113,7 +113,7 @@ func newTextResult(columnNames []string, rows [][]string) *Result {
 	for _, texts := range rows {
 		cells := make([]value.Value, len(texts))
 		for index, text := range texts {
-			cells[index] = value.New(value.Key(text))
+			cells[index] = value.NewText(text)
 		}
 		result.Rows = append(result.Rows, cells)
 	}

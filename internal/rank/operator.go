@@ -45,11 +45,6 @@ type section struct {
 	variance float64
 }
 
-func (p *Position) add(other Position) {
-	p.Below += other.Below
-	p.Equal += other.Equal
-}
-
 // Operator produces and merges the reports that answer one Request.
 type Operator struct {
 	Request
@@ -189,8 +184,8 @@ func (o *Operator) addEncoded(sum *report, encoded []byte) error {
 	readPosition := func() Position { return Position{Below: reader.ReadUint(), Equal: reader.ReadUint()} }
 	for index := range sum.sections {
 		section := &sum.sections[index]
-		section.low.add(readPosition())
-		section.high.add(readPosition())
+		section.low.Add(readPosition())
+		section.high.Add(readPosition())
 		deviation := float64(reader.ReadUint())
 		section.variance += deviation * deviation
 		var number int64
@@ -207,7 +202,7 @@ func (o *Operator) addEncoded(sum *report, encoded []byte) error {
 		}
 	}
 	for index := range sum.pivots {
-		sum.pivots[index].add(readPosition())
+		sum.pivots[index].Add(readPosition())
 	}
 	return reader.Finish()
 }

@@ -36,6 +36,12 @@ type Position struct {
 	Below, Equal uint64
 }
 
+// Add includes the position of the same pivot among other values.
+func (p *Position) Add(other Position) {
+	p.Below += other.Below
+	p.Equal += other.Equal
+}
+
 // Sample is a value that stands for Weight values. Equal keys may be combined or repeated.
 type Sample struct {
 	Key    value.Key

@@ -41,7 +41,7 @@ func (a *countAccumulator) addToGroup(rows *blockRows, group uint32) {
 	count := rows.mask.Count()
 	if a.column != nil {
 		nulls := *rows.mask
-		a.column.Codes.Match(rows.block, bitpack.Range{Min: a.column.GetNullCode(), Max: a.column.GetNullCode()}, &nulls)
+		a.column.Codes.Match(rows.block, a.column.GetNullRange(), &nulls)
 		count -= nulls.Count()
 	}
 	a.counts[group] += uint32(count)
@@ -99,8 +99,7 @@ func (a *sumAccumulator) addToGroup(rows *blockRows, group uint32) {
 		unselected := bitpack.NewMask(rows.segmentRowCount - rows.block*bitpack.BlockSize)
 		unselected.Remove(rows.mask)
 		excess := sumNumbers(a.readNumbers(rows.codes.readCodes(a.column, rows.block, &unselected)))
-		negated := value.Int128{High: ^excess.High, Low: ^excess.Low}.Add(value.NewInt128(1))
-		sum = a.column.GetBlockSum(rows.block).Add(negated)
+		sum = a.column.GetBlockSum(rows.block).Subtract(excess)
 	default:
 		sum = sumNumbers(a.readNumbers(rows.readCodes(a.column)))
 	}

@@ -16,7 +16,7 @@ const maxMatchRanges = 8
 // compileLeaf evaluates a predicate on one column against the column's dictionary.
 func compileLeaf(ctx context.Context, column *segment.Column, predicate *plan.Predicate) condition {
 	if predicate.Operator == plan.IsNull {
-		nulls := []bitpack.Range{{Min: column.GetNullCode(), Max: column.GetNullCode()}}
+		nulls := []bitpack.Range{column.GetNullRange()}
 		return condition{matcher: &rangeMatcher{array: &column.Codes, ranges: nulls}, minRows: column.NullCount, maxRows: column.NullCount}
 	}
 	ordinals := listMatchingOrdinals(ctx, column, predicate)

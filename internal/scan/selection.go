@@ -96,7 +96,7 @@ func (s *selection) countNulls(column *segment.Column) int {
 	count := 0
 	for block, mask := range s.scanBlocks() {
 		nulls := *mask
-		column.Codes.Match(block, bitpack.Range{Min: column.GetNullCode(), Max: column.GetNullCode()}, &nulls)
+		column.Codes.Match(block, column.GetNullRange(), &nulls)
 		count += nulls.Count()
 	}
 	return count

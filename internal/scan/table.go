@@ -166,3 +166,12 @@ func countRows[T bitpack.Counter](ctx context.Context, rows *selection, column *
 	defer inverse.release()
 	return &differenceTable[T]{all: indexTable{counts: &column.Counts}, unselected: newCountTable[T](ctx, inverse, column, codes)}
 }
+
+// appendCodes adds codes, which follow those of ranges, to that pooled buffer.
+func appendCodes(ranges []codeRange, codes codeRange) []codeRange {
+	if last := len(ranges) - 1; last >= 0 && ranges[last].end == codes.start {
+		ranges[last].end = codes.end
+		return ranges
+	}
+	return append(growBuffer(ranges, 1), codes)
+}

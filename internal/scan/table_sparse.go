@@ -98,13 +98,4 @@ func (b *groupBounds) pruneRanges(ranges []codeRange, minWeight uint64) []codeRa
 	return pruned
 }
 
-// appendCodes adds codes, which follow those of ranges, to that pooled buffer.
-func appendCodes(ranges []codeRange, codes codeRange) []codeRange {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].end == codes.start {
-		ranges[last].end = codes.end
-		return ranges
-	}
-	return append(growBuffer(ranges, 1), codes)
-}
-
 func (b *groupBounds) release() { putBuffer(b.sums) }

@@ -144,17 +144,3 @@ func (t *sumTable) appendTotals(output []keyTotal, codes codeRange, minWeight ui
 }
 
 func (t *sumTable) release() { putBuffer(t.cells) }
-
-func addSaturating(a, b uint64) uint64 {
-	if sum := a + b; sum >= a {
-		return sum
-	}
-	return math.MaxUint64
-}
-
-func multiplySaturating(a, b uint64) uint64 {
-	if high, low := bits.Mul64(a, b); high == 0 {
-		return low
-	}
-	return math.MaxUint64
-}

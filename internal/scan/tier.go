@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/segment"
 )
 
@@ -62,7 +63,7 @@ func (l *lazyValue[T]) release() {
 func (t *tierTotals) planTable(rows weightedRows, source segment.Tier, maxRowWeight uint64, budget *memoryBudget) {
 	maxCount := min(int(source.MaxCount), rows.rowCount)
 	t.rows, t.codes, t.maxScratchBytes = rows, codeRange{source.Start, source.End}, budget.limitBytes/8
-	t.maxWeight.Store(multiplySaturating(uint64(maxCount), maxRowWeight))
+	t.maxWeight.Store(saturating.Multiply(uint64(maxCount), maxRowWeight))
 	switch {
 	case rows.weight != nil && hasNarrowSums(rows.weight):
 		t.cellBytes = narrowCellBytes

@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/plan"
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/value"
@@ -99,9 +100,9 @@ func (t *Totals) addPart(part *totalsPart) {
 		part.totalWeight -= uint64(nullCount)
 	}
 	summary.RecordCount += uint64(part.rowCount - nullCount)
-	summary.Weight = addSaturating(summary.Weight, part.totalWeight)
+	summary.Weight = saturating.Add(summary.Weight, part.totalWeight)
 	summary.NullKeyRecordCount += uint64(nullCount)
-	summary.NullKeyTotal = topk.Total{Sum: summary.NullKeyTotal.Sum.Add(nullTotal.Sum), Valid: summary.NullKeyTotal.Valid || nullTotal.Valid}
+	summary.NullKeyTotal = summary.NullKeyTotal.Add(nullTotal)
 }
 
 // GetSummary implements topk.Source.
@@ -114,7 +115,7 @@ func (t *Totals) FindMinWeight(limit int) uint64 {
 	// A key that reaches minWeight reaches the cutoff of at least one part.
 	minWeight := uint64(1)
 	for _, cutoff := range cutoffs {
-		minWeight = addSaturating(minWeight, cutoff-1)
+		minWeight = saturating.Add(minWeight, cutoff-1)
 	}
 	if len(t.parts) <= 1 {
 		return minWeight

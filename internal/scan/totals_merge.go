@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/radix"
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -186,7 +187,7 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 		hash, excess := getHash(m.order[start].Key), uint64(0)
 		for end = start; end < len(m.order) && getHash(m.order[end].Key) == hash; end++ {
 			total := &reported[m.order[end].Index]
-			excess = addSaturating(excess, total.sum.Clamp()-(max(thresholds[total.getPartIndex()], 1)-1))
+			excess = saturating.Add(excess, total.sum.Clamp()-(max(thresholds[total.getPartIndex()], 1)-1))
 		}
 		if excess < minExcess {
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/value"
@@ -29,7 +30,7 @@ func newTotalsPart(index int, rows weightedRows, budget *memoryBudget) *totalsPa
 	maxRowWeight := uint64(1)
 	if rows.weight != nil {
 		part.maxTotalWeight, maxRowWeight = boundWeights(rows.weight, rows.segment.CountRows())
-		part.totalWeight = multiplySaturating(part.totalWeight, min(part.maxTotalWeight/uint64(rows.segment.CountRows())+1, maxRowWeight))
+		part.totalWeight = saturating.Multiply(part.totalWeight, min(part.maxTotalWeight/uint64(rows.segment.CountRows())+1, maxRowWeight))
 	}
 	for index, source := range rows.key.Tiers {
 		part.tiers[index].planTable(rows, source, maxRowWeight, budget)
@@ -44,7 +45,7 @@ func boundWeights(weight *segment.Column, rowCount int) (sum, largest uint64) {
 	}
 	largest = uint64(max(weight.GetKeyAt(weight.DistinctCount-1).Int(), 0))
 	if weight.GetKeyAt(0).Int() < 0 {
-		return multiplySaturating(largest, uint64(rowCount)), largest
+		return saturating.Multiply(largest, uint64(rowCount)), largest
 	}
 	return weight.Sum.Clamp(), largest
 }

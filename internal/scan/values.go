@@ -73,7 +73,7 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 	positions := make([]rank.Position, len(pivots))
 	for _, partPositions := range byPart {
 		for index, position := range partPositions {
-			addPosition(&positions[index], position)
+			positions[index].Add(position)
 		}
 	}
 	return positions
@@ -86,8 +86,8 @@ func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, 
 		bounds[index][0], bounds[index][1], byPart[index] = v.parts[index].sampleBetween(v.ctx, bracket, max(stride, 1), newRandom(seed, index))
 	})
 	for _, positions := range bounds {
-		addPosition(&low, positions[0])
-		addPosition(&high, positions[1])
+		low.Add(positions[0])
+		high.Add(positions[1])
 	}
 	return low, high, mergeSamples(byPart)
 }
@@ -102,11 +102,6 @@ func (v *Values) Close() {
 
 func newRandom(seed uint64, partIndex int) *rand.Rand {
 	return rand.New(rand.NewPCG(seed, uint64(partIndex)))
-}
-
-func addPosition(total *rank.Position, position rank.Position) {
-	total.Below += position.Below
-	total.Equal += position.Equal
 }
 
 func mergeSamples(byPart [][]rank.Sample) []rank.Sample {

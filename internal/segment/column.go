@@ -82,6 +82,11 @@ func (c *Column) MayShareHash(hash keyhash.Hash) bool {
 // GetNullCode returns the code of NULL, which is above all other codes.
 func (c *Column) GetNullCode() uint32 { return uint32(c.DistinctCount) }
 
+// GetNullRange returns the range that holds only the code of NULL.
+func (c *Column) GetNullRange() bitpack.Range {
+	return bitpack.Range{Min: c.GetNullCode(), Max: c.GetNullCode()}
+}
+
 // GetNumber returns the physical int64 of a non-NULL code.
 func (c *Column) GetNumber(code uint32) int64 {
 	if c.IsHashed() {

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
+	"github.com/shardstat/shardstat/internal/crc32c"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -91,10 +91,6 @@ func appendArraySections(sections []section, arrays ...*bitpack.Array) []section
 	return sections
 }
 
-func computeChecksum(data []byte) uint32 {
-	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
-}
-
 func addPadding(size int) int { return (size + 7) &^ 7 }
 
 func (s *Segment) marshal() []byte {
@@ -119,13 +115,13 @@ func (s *Segment) marshal() []byte {
 	for index, section := range sections {
 		sectionSize := copy(data[offset:], section.getBytes())
 		end := offset + addPadding(sectionSize)
-		directory[index] = directoryEntry{size: uint64(sectionSize), checksum: uint64(computeChecksum(data[offset:end]))}
+		directory[index] = directoryEntry{size: uint64(sectionSize), checksum: uint64(crc32c.Compute(data[offset:end]))}
 		offset = end
 	}
 	copy(data, magic)
 	binary.LittleEndian.PutUint32(data[4:], Version)
 	binary.LittleEndian.PutUint32(data[12:], uint32(len(sections)))
-	binary.LittleEndian.PutUint32(data[8:], computeChecksum(data[12:directoryEnd]))
+	binary.LittleEndian.PutUint32(data[8:], crc32c.Compute(data[12:directoryEnd]))
 	return data
 }
 
@@ -175,7 +171,7 @@ func splitSections(data []byte, verifyAll bool) ([][]byte, error) {
 			return nil, fmt.Errorf("%w: section %d has size %d, but %d bytes remain", ErrCorrupt, index, entry.size, len(remaining))
 		}
 		padded := remaining[:addPadding(int(entry.size))]
-		if (verifyAll || index < leadingSectionCount) && uint64(computeChecksum(padded)) != entry.checksum {
+		if (verifyAll || index < leadingSectionCount) && uint64(crc32c.Compute(padded)) != entry.checksum {
 			return nil, fmt.Errorf("%w: checksum mismatch in section %d", ErrCorrupt, index)
 		}
 		contents[index], remaining = padded[:entry.size], remaining[len(padded):]
@@ -195,7 +191,7 @@ func readDirectory(data []byte) (directory []directoryEntry, remaining []byte, e
 	}
 	sectionCount := uint64(binary.LittleEndian.Uint32(data[12:]))
 	end := headerSize + sectionCount*uint64(unsafe.Sizeof(directoryEntry{}))
-	if sectionCount < leadingSectionCount || end > uint64(len(data)) || computeChecksum(data[12:end]) != binary.LittleEndian.Uint32(data[8:]) {
+	if sectionCount < leadingSectionCount || end > uint64(len(data)) || crc32c.Compute(data[12:end]) != binary.LittleEndian.Uint32(data[8:]) {
 		return nil, nil, fmt.Errorf("%w: checksum mismatch in the directory", ErrCorrupt)
 	}
 	newSection(&directory).setBytes(data[headerSize:end])

@@ -220,7 +220,7 @@ func convertNumber(c constant, target Type) (constant, error) {
 
 // toCell returns the constant as a result cell. A type that no column can have becomes text.
 func (c constant) toCell() (value.Value, value.Type, error) {
-	cell, cellType := value.New(value.Key(c.text)), value.Text
+	cell, cellType := value.NewText(c.text), value.Text
 	switch c.dataType {
 	case Interval:
 		return cell, cellType, newUnsupportedError("an interval in the select list is not supported")

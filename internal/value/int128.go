@@ -25,6 +25,12 @@ func (a Int128) Add(b Int128) Int128 {
 	return Int128{High: a.High + b.High + int64(carry), Low: low}
 }
 
+// Subtract returns a - b.
+func (a Int128) Subtract(b Int128) Int128 {
+	low, borrow := bits.Sub64(a.Low, b.Low, 0)
+	return Int128{High: a.High - b.High - int64(borrow), Low: low}
+}
+
 // Compare returns -1, 0 or 1 as a is less than, equal to or greater than b.
 func (a Int128) Compare(b Int128) int {
 	return cmp.Or(cmp.Compare(a.High, b.High), cmp.Compare(a.Low, b.Low))

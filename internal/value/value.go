@@ -95,6 +95,9 @@ type Value struct {
 // New returns the non-NULL value with the given key.
 func New(key Key) Value { return Value{Key: key, Valid: true} }
 
+// NewText returns the non-NULL value of text.
+func NewText(text string) Value { return New(Key(text)) }
+
 // NewInt returns the non-NULL value of a physical int64.
 func NewInt(number int64) Value { return New(NewIntKey(number)) }
 
