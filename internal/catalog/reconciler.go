@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// fullListInterval bounds how long a copy that vanished, or a stray one, goes unnoticed.
+	// fullListInterval bounds how long a missing or an orphaned copy stays undetected.
 	fullListInterval = time.Hour
 	// maxFetchDelay bounds the exponential backoff after failed fetches.
 	maxFetchDelay = 30 * time.Second
@@ -98,7 +98,7 @@ func (r *reconciler) run(ctx context.Context) error {
 	}
 }
 
-// synchronize exchanges reports and assignments with the leader until neither side has news, or a call fails.
+// synchronize exchanges reports and assignments with the leader until neither side has a change, or a call fails.
 func (r *reconciler) synchronize(ctx context.Context) {
 	incarnation := *r.session.incarnation.Load()
 	r.mutex.Lock()

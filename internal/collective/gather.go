@@ -126,7 +126,7 @@ func (g *gathering) handleTimer(ctx context.Context, isDeadline bool) {
 		switch child := &g.children[index]; {
 		case child.isDone:
 		case isDeadline:
-			g.giveUp(child)
+			g.abandonChild(child)
 		case len(child.attempts) < child.attemptCount:
 			g.stats.HedgeCount++
 			g.startAttempt(ctx, child)
@@ -200,17 +200,17 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) error {
 		g.failAttempt(ctx, child, current, result.reply.missing)
 	default:
 		if current.replies = append(current.replies, result.reply); len(current.replies) == len(current.calls) {
-			g.accept(child, current)
+			g.acceptAttempt(child, current)
 		}
 	}
 	return nil
 }
 
 func (g *gathering) addSuspect(worker snapshot.WorkerID) {
-	g.stats.Suspects = unite(g.stats.Suspects, []snapshot.WorkerID{worker})
+	g.stats.Suspects = computeUnion(g.stats.Suspects, []snapshot.WorkerID{worker})
 }
 
-// failAttempt starts the child's next attempt, or gives up if all have failed.
+// failAttempt starts the child's next attempt, or abandons the child if all have failed.
 func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *attempt, missing []snapshot.ExtentID) {
 	failed.hasFailed = true
 	if child.missing == nil || len(missing) <= len(child.missing) {
@@ -225,10 +225,10 @@ func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *
 			return
 		}
 	}
-	g.giveUp(child)
+	g.abandonChild(child)
 }
 
-func (g *gathering) giveUp(child *childState) {
+func (g *gathering) abandonChild(child *childState) {
 	if child.missing == nil {
 		child.missing = listExtents(child.tasks)
 	}
@@ -237,8 +237,8 @@ func (g *gathering) giveUp(child *childState) {
 	g.doneCount++
 }
 
-// accept takes the results of winner, and of no other attempt at child.
-func (g *gathering) accept(child *childState, winner *attempt) {
+// acceptAttempt takes the results of winner, and of no other attempt at child.
+func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 	child.isDone = true
 	g.doneCount++
 	subtreeBytes := uint64(0)

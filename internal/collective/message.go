@@ -45,7 +45,7 @@ type envelope struct {
 	concurrency int
 	// isNarrow selects the tree with four levels.
 	isNarrow bool
-	// column and pieceCount place the request in an exchange, if pieceCount > 0.
+	// column and pieceCount locate the request in an exchange, if pieceCount > 0.
 	column, pieceCount int
 	operation          []byte
 }

@@ -36,7 +36,7 @@ func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, dea
 	n.directories.Put(directory.Digest, directory)
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
-	root.mu.avoided, root.mu.isolated = unite(nil, avoided), map[snapshot.ExtentID]bool{}
+	root.mu.avoided, root.mu.isolated = computeUnion(nil, avoided), map[snapshot.ExtentID]bool{}
 	return root
 }
 
@@ -78,7 +78,7 @@ func (r *Root) runRound(ctx context.Context, parts []Part, operations [][]byte, 
 		gathered, err := p.gather(ctx, plan(p, tasks))
 		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)
-		if r.learn(gathered.stats.Suspects, err) && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
+		if r.recordFailures(gathered.stats.Suspects, err) && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
 			continue
 		}
 		var expected coverage
@@ -115,13 +115,13 @@ func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	return tasks, r.mu.avoided
 }
 
-// learn records a round's failures, and reports whether another try could succeed.
+// recordFailures records a round's failures, and reports whether another try could succeed.
 // A task fails on every worker if each lacks a different one of its extents, so
 // missing extents are tried once more in tasks of their own.
-func (r *Root) learn(suspects []snapshot.WorkerID, err error) bool {
+func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.mu.avoided = unite(r.mu.avoided, suspects)
+	r.mu.avoided = computeUnion(r.mu.avoided, suspects)
 	isolatedCount := len(r.mu.isolated)
 	if missing, ok := errors.AsType[*MissingError](err); ok {
 		for _, extent := range missing.Extents {

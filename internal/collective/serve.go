@@ -146,7 +146,7 @@ func (p *parent) serveRelay(ctx context.Context, request *request, operator Exch
 		return result, err
 	}
 	if int(row.servedCount.Add(1)) == request.pieceCount {
-		p.session.forget(key)
+		p.session.removeEntry(key)
 	}
 	result.coverage, result.partial = row.coverage, row.pieces[request.index]
 	return result, nil

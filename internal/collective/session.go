@@ -104,8 +104,8 @@ func (s *Session) removeEntryLocked(key string) *cacheEntry {
 	return entry
 }
 
-// forget drops the value for key, which must have no release function.
-func (s *Session) forget(key string) {
+// removeEntry drops the value for key, which must have no release function.
+func (s *Session) removeEntry(key string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.removeEntryLocked(key)

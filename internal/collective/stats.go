@@ -27,14 +27,14 @@ func (s *Stats) Add(other Stats) {
 	s.Bytes += other.Bytes
 	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
 	s.HedgeCount += other.HedgeCount
-	s.Suspects = unite(s.Suspects, other.Suspects)
+	s.Suspects = computeUnion(s.Suspects, other.Suspects)
 	if other.SlowestDuration > s.SlowestDuration {
 		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration
 	}
 }
 
-// unite returns the sorted union of two sets, without modifying either.
-func unite(a, b []snapshot.WorkerID) []snapshot.WorkerID {
+// computeUnion returns the sorted union of two sets, without modifying either.
+func computeUnion(a, b []snapshot.WorkerID) []snapshot.WorkerID {
 	if len(b) == 0 {
 		return a
 	}

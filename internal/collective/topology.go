@@ -112,7 +112,7 @@ func (p *parent) newDelegate(workers []snapshot.WorkerID, delegated request) chi
 	return child{tasks: delegated.tasks, attemptCount: len(workers), listCalls: func(attempt int) []call {
 		next := delegated
 		if attempt > 0 {
-			next.avoided = unite(next.avoided, workers[:attempt])
+			next.avoided = computeUnion(next.avoided, workers[:attempt])
 		}
 		return []call{{workers[attempt], next}}
 	}}

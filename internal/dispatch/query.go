@@ -27,7 +27,7 @@ type query struct {
 	stats   Stats
 	calls   sync.WaitGroup
 	// driverIndex selects the next driver. It starts from the plan's hash, so that
-	// a repeated query meets the bounds that it left, and different queries spread.
+	// a repeated query reaches the driver that caches its bounds, and different queries spread.
 	driverIndex uint64
 	// missing and driverErr say why the latest attempts failed.
 	missing   []snapshot.ExtentID
@@ -167,9 +167,9 @@ func (q *query) finish(ctx context.Context, reply *driver.Reply, err error) (*Re
 	switch isTimeout := errcode.Get(ctx.Err()) == errcode.Timeout; {
 	case err == nil:
 	case isTimeout && len(q.missing) > 0:
-		return nil, errcode.New(errcode.ShardUnavailable, "no copy of %s answered before the timeout", q.nameShards(q.missing))
+		return nil, errcode.New(errcode.ShardUnavailable, "no copy of %s answered before the timeout", q.formatShardNames(q.missing))
 	case isTimeout && q.driverErr != nil:
-		return nil, errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w", q.nameShards(nil), q.driverErr)
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w", q.formatShardNames(nil), q.driverErr)
 	default:
 		return nil, err
 	}
@@ -179,8 +179,8 @@ func (q *query) finish(ctx context.Context, reply *driver.Reply, err error) (*Re
 	return &Result{Rows: reply.Rows, Stats: q.stats}, nil
 }
 
-// nameShards names the shards of the sorted extents, or all the manifest's shards if extents is nil.
-func (q *query) nameShards(extents []snapshot.ExtentID) string {
+// formatShardNames lists the shards of the sorted extents, or all the manifest's shards if extents is nil.
+func (q *query) formatShardNames(extents []snapshot.ExtentID) string {
 	var names []string
 	for _, extent := range q.request.Manifest.Extents {
 		if _, isListed := slices.BinarySearch(extents, extent.ID); isListed || extents == nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
-// A worker that fails or lags once may have been unlucky, so it is avoided only
+// A single failure or delay of a worker may be transient, so it is avoided only
 // briefly. Each repetition soon after quadruples the time, so that a worker that
 // stays slow delays a few queries in all.
 const (
@@ -15,8 +15,8 @@ const (
 	// driverAvoidance is longer, because a stalled driver takes longer to detect.
 	driverAvoidance = 4 * time.Second
 	maxAvoidance    = time.Minute
-	// probation is the time after an avoidance within which a report counts as a repetition.
-	probation = 3 * time.Second
+	// repetitionWindow is the time after an avoidance within which a report counts as a repetition.
+	repetitionWindow = 3 * time.Second
 )
 
 // suspectList remembers the workers that recent queries found failed or slow.
@@ -42,7 +42,7 @@ func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration
 		if now.Before(previous.endTime) {
 			continue
 		}
-		if now.Before(previous.endTime.Add(probation + previous.duration)) {
+		if now.Before(previous.endTime.Add(repetitionWindow + previous.duration)) {
 			duration = min(max(4*previous.duration, minDuration), maxAvoidance)
 		}
 		l.suspects[worker] = suspicion{duration, now.Add(duration)}

@@ -58,7 +58,7 @@ func (e *execution) findTopGroups(ctx context.Context, scope operation.Scope, qu
 	key := string(wire.Marshal([]any{e.request.Query.Table, scope}))
 	result, isUpdated, err := e.maybeUpdate(ctx, whole, query, e.service.sweeps.Find(key))
 	if !isUpdated {
-		result, err = topk.Search(ctx, whole, whole.describe(query))
+		result, err = topk.Search(ctx, whole, whole.completeQuery(query))
 	}
 	if result.Bounds != nil {
 		e.service.sweeps.Put(key, &priorSweep{e.extents, result.Bounds})
@@ -83,7 +83,7 @@ func (e *execution) maybeUpdate(ctx context.Context, whole *topKCluster, query t
 	e.mu.Unlock()
 	increase := uint64(0)
 	if len(addedParts) > 0 {
-		heaviest, err := topk.Search(ctx, added, added.describe(topk.Query{K: 1}))
+		heaviest, err := topk.Search(ctx, added, added.completeQuery(topk.Query{K: 1}))
 		if err != nil {
 			return topk.Result{}, true, err
 		}
@@ -91,7 +91,7 @@ func (e *execution) maybeUpdate(ctx context.Context, whole *topKCluster, query t
 			increase = group.Total.Sum.Clamp()
 		}
 	}
-	result, err := topk.Update(ctx, whole, whole.describe(query), prior.bounds, increase)
+	result, err := topk.Update(ctx, whole, whole.completeQuery(query), prior.bounds, increase)
 	return result, true, err
 }
 
@@ -111,8 +111,8 @@ type topKCluster struct {
 	data  dataset
 }
 
-// describe completes query with what the planner needs to know of the data.
-func (c *topKCluster) describe(query topk.Query) topk.Query {
+// completeQuery adds to query what the planner needs to know of the data.
+func (c *topKCluster) completeQuery(query topk.Query) topk.Query {
 	query.Format = topk.KeyFormat{Hasher: c.service.config.Hasher, IsText: c.scope.Column.Type == value.Text}
 	query.IsWeighted = c.scope.Weight.ID != 0
 	query.TaskCount, query.RecordCount = c.data.taskCount, c.data.recordCount

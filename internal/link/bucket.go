@@ -21,8 +21,8 @@ type bucket struct {
 	nanosecondsPerByte float64
 	// chunkBytes is the largest argument of take and tryTake, and the capacity in bytes.
 	chunkBytes int
-	// turns holds one FIFO semaphore per Class.
-	turns [classCount]chan struct{}
+	// queues holds one FIFO semaphore per Class.
+	queues [classCount]chan struct{}
 
 	mutex sync.Mutex
 	// emptyAt is the time at which the bucket holds no tokens. It lies in the future while takers wait.
@@ -35,8 +35,8 @@ func newBucket(rate Rate) *bucket {
 	}
 	b := &bucket{nanosecondsPerByte: 8e9 / float64(rate)}
 	b.chunkBytes = max(smallTransferBytes, int(float64(burstDuration)/b.nanosecondsPerByte))
-	for class := range b.turns {
-		b.turns[class] = make(chan struct{}, 1)
+	for class := range b.queues {
+		b.queues[class] = make(chan struct{}, 1)
 	}
 	return b
 }
@@ -55,8 +55,8 @@ func (b *bucket) take(byteCount int, class Class) {
 		return
 	}
 	if byteCount > smallTransferBytes {
-		b.turns[class] <- struct{}{}
-		defer func() { <-b.turns[class] }()
+		b.queues[class] <- struct{}{}
+		defer func() { <-b.queues[class] }()
 	}
 	b.mutex.Lock()
 	deadline := b.computeDeadlineLocked(time.Now(), byteCount)

@@ -61,7 +61,7 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 	return reader, nil
 }
 
-// recoverParquetPanic reports the panic with which parquet-go meets some corrupt files.
+// recoverParquetPanic reports the panic that parquet-go raises on some corrupt files.
 func recoverParquetPanic(err *error) {
 	if cause := recover(); cause != nil {
 		*err = newInputError("invalid Parquet file: %v", cause)
@@ -133,7 +133,7 @@ func (c *ParquetChunk) Parse() (Result, error) {
 	return builder.finish(), nil
 }
 
-// formatRow returns the stand-in for a rejected row's text.
+// formatRow returns the substitute for a rejected row's text.
 func (r *ParquetReader) formatRow(cells []cell) []byte {
 	var text []byte
 	for _, binding := range r.bindings {

@@ -16,9 +16,9 @@ type Request struct {
 	// SampleSize, if not 0, asks each task for its value count and that many samples.
 	SampleSize int     `cbor:"1,keyasint,omitempty"`
 	Probes     []Probe `cbor:"2,keyasint,omitempty"`
-	// Pivots are ascending keys whose positions are wanted.
+	// Pivots are ascending keys whose positions are requested.
 	Pivots []value.Key `cbor:"3,keyasint,omitempty"`
-	// MergeLimit, if not 0, is the length to which aggregators thin a sample with a stride above 1.
+	// MergeLimit, if not 0, is the length to which aggregators reduce a sample with a stride above 1.
 	MergeLimit int    `cbor:"4,keyasint,omitempty"`
 	Seed       uint64 `cbor:"5,keyasint,omitempty"`
 }
@@ -90,7 +90,7 @@ func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 	if o.MergeLimit > 0 {
 		for index := range merged.sections {
 			if o.SampleSize > 0 || o.Probes[index].Stride > 1 {
-				merged.sections[index].thin(o.MergeLimit, o.Seed)
+				merged.sections[index].downsample(o.MergeLimit, o.Seed)
 			}
 		}
 	}
@@ -124,8 +124,8 @@ func (s *section) sortSamples() {
 	s.samples = distinct
 }
 
-// thin keeps about limit samples, evenly spaced by weight.
-func (s *section) thin(limit int, seed uint64) {
+// downsample keeps about limit samples, evenly spaced by weight.
+func (s *section) downsample(limit int, seed uint64) {
 	if len(s.samples) <= limit {
 		return
 	}

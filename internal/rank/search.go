@@ -102,7 +102,7 @@ type search struct {
 
 func (s *search) runRound(ctx context.Context, round Round, roundIndex int) (report, error) {
 	round.Request.Seed = s.Seed + uint64(roundIndex)
-	// An aggregator's thinning then adds at most half as much variance as its tasks' strides.
+	// An aggregator's downsampling then adds at most half as much variance as its tasks' strides.
 	round.Request.MergeLimit = max(s.sampleCount/128, 8*minSamplesPerTask, 4*s.sampleCount/s.TaskCount)
 	reports, err := s.cluster.RunRound(ctx, round)
 	if err != nil {

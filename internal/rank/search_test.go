@@ -89,7 +89,7 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 	return rows, nil
 }
 
-func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func findExpected(sorted []value.Key, percentile Percentile) value.Value {
 	if len(sorted) == 0 {
@@ -105,12 +105,12 @@ func findExpected(sorted []value.Key, percentile Percentile) value.Value {
 }
 
 func generateCluster(random *rand.Rand, query Query, valueCount int, isMisleading bool) (*memoryCluster, []value.Key) {
-	generateNumber := pick(random,
+	generateNumber := drawElement(random,
 		func(int) int64 { return int64(random.Uint64()) },
 		func(int) int64 { return int64(math.Exp(8 + 2*random.NormFloat64())) },
-		func(int) int64 { return pick[int64](random, math.MinInt64, -1, math.MaxInt64) },
+		func(int) int64 { return drawElement[int64](random, math.MinInt64, -1, math.MaxInt64) },
 		func(index int) int64 { return int64(index) })
-	chooseTask := pick(random,
+	chooseTask := drawElement(random,
 		func(int) int { return random.IntN(query.TaskCount) },
 		func(index int) int { return index * query.TaskCount / valueCount },
 		func(index int) int { return random.IntN(query.TaskCount) * (index % 10 / 9) })
@@ -135,14 +135,14 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 	for seed := range uint64(800) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		query := Query{
-			IsText: random.IntN(4) == 0, TaskCount: pick(random, 1, 3, 40), Seed: seed,
-			Bisection: random.IntN(8) == 0, sampleCount: pick(random, 2, 50, 400),
+			IsText: random.IntN(4) == 0, TaskCount: drawElement(random, 1, 3, 40), Seed: seed,
+			Bisection: random.IntN(8) == 0, sampleCount: drawElement(random, 2, 50, 400),
 		}
 		for range 1 + random.IntN(3) {
-			denominator := pick[uint64](random, 1, 2, 100, math.MaxUint64-1)
+			denominator := drawElement[uint64](random, 1, 2, 100, math.MaxUint64-1)
 			query.Percentiles = append(query.Percentiles, Percentile{random.Uint64N(denominator + 1), denominator, random.IntN(3) == 0})
 		}
-		cluster, sorted := generateCluster(random, query, pick(random, 0, 1, 2, 100, 3000), !query.IsText && random.IntN(3) == 0)
+		cluster, sorted := generateCluster(random, query, drawElement(random, 0, 1, 2, 100, 3000), !query.IsText && random.IntN(3) == 0)
 		answers, err := Search(t.Context(), cluster, query)
 		require.NoError(t, err)
 		for index, percentile := range query.Percentiles {

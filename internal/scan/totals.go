@@ -179,7 +179,7 @@ func (t *Totals) scanLeadersOrParts(ranges []keyhash.Range, minWeight uint64, mo
 //	| NULL sum: 1 bit | part index: 31 bits | code: 32 bits |
 func newReference(partIndex, code uint32) uint64 { return uint64(partIndex)<<32 | uint64(code) }
 
-func (t *Totals) rememberTotal(reference uint64, total topk.Total) {
+func (t *Totals) storeInexactTotal(reference uint64, total topk.Total) {
 	if _, loaded := t.inexactTotals.LoadOrStore(reference, total); !loaded {
 		t.budget.add(inexactTotalBytes)
 	}

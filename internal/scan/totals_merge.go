@@ -242,7 +242,7 @@ func (m *merger) mergeTotals(minWeight uint64) {
 			continue
 		}
 		if total.sum.High != 0 && m.mode != combineHashes {
-			m.source.rememberTotal(entry.Reference, total.getTotal())
+			m.source.storeInexactTotal(entry.Reference, total.getTotal())
 		}
 		count++
 	}

@@ -18,8 +18,8 @@ type Options struct {
 	TimeColumn schema.ColumnID
 	// DisableClustering keeps rows in pure time order. That makes a sum over a time
 	// window 5 to 10 times cheaper, and a query on one customer 2 to 7 times more
-	// expensive, so it is off. Turn it on if
-	// queries filter on time alone. See journal/row-order.md.
+	// expensive, so it is off. Turn it on if queries filter on time alone.
+	// See journal/row-order.md.
 	DisableClustering bool
 }
 

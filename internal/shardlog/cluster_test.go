@@ -161,7 +161,7 @@ func (c *cluster) readAllCopies() ([]int, error) {
 	for _, extent := range c.listExtents() {
 		var copies [][]int
 		for _, worker := range c.listRunningReplicas(extent) {
-			copyLabels, err := storetest.ReadLabels(c.workers[worker].Store(), extent.ListRanges()...)
+			copyLabels, err := storetest.ReadLabels(c.workers[worker].GetStore(), extent.ListRanges()...)
 			if err != nil {
 				return nil, fmt.Errorf("worker %d: %w", worker, err)
 			}

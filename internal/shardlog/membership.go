@@ -13,7 +13,7 @@ import (
 
 // A data directory is bound to one cluster and one worker name. Extent IDs mean
 // nothing in another cluster, and under another name every copy would be deleted as
-// a stray. The binding is the name of an empty file, which has no contents to corrupt:
+// an orphan. The binding is the name of an empty file, which has no contents to corrupt:
 //
 //	member-v<version>-<cluster ID>-<hash of the worker name>
 const (

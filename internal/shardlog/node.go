@@ -120,8 +120,8 @@ func (n *Node) reportDamage(extent snapshot.ExtentID) {
 	}
 }
 
-// Store returns the worker's copies of extents.
-func (n *Node) Store() *store.Store { return n.store }
+// GetStore returns the worker's copies of extents.
+func (n *Node) GetStore() *store.Store { return n.store }
 
 // GetWorkerID returns the worker's index in the roster.
 func (n *Node) GetWorkerID() snapshot.WorkerID { return n.session.Load().GetWorkerID() }

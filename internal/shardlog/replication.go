@@ -15,7 +15,7 @@ import (
 const (
 	// maxInteractiveBytes is the largest append that shares a connection with queries and pings.
 	maxInteractiveBytes = 64 << 10
-	// A replica that answers pings can still have a hung disk. It is given up once it lags
+	// A replica that answers pings can still have a hung disk. It is abandoned once it lags
 	// the other by lagTimeout plus lagFactor times the other's latency, or once neither
 	// has answered in stallTimeout. Both are extended by transferTimePerByte (4 Mbit/s).
 	lagTimeout          = 2 * time.Second
@@ -74,7 +74,7 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	if code != errcode.Conflict {
 		n.failures.recordFailure(outcome.replica.Worker)
 	}
-	// The client hears of the writer's own full disk, and may prefer another worker.
+	// The client receives the error of the writer's own full disk, and may prefer another worker.
 	isRetryable = n.ctx.Err() == nil && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())
 	if code != errcode.DiskUnavailable {
 		code = errcode.ShardUnavailable
@@ -82,7 +82,7 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	return isRetryable, errcode.New(code, "append to extent %d on worker %s: %w", group.Extent, outcome.replica.Peer.Name, outcome.err)
 }
 
-// notifyCommit does not wait, and ignores failures: the next append or query carries the same news.
+// notifyCommit does not wait, and ignores failures: the next append or query implies the same commit.
 func (n *Node) notifyCommit(replicas []catalog.Replica, notice *commitNotice) {
 	for _, replica := range replicas {
 		if replica.Worker == n.GetWorkerID() {

@@ -187,7 +187,7 @@ func (r *replica) maybeMerge(ctx context.Context, ratio mergeRatio) (isMerged bo
 func (r *replica) mergeParts(inputs []*part, persist bool) (*part, error) {
 	segments := make([]*segment.Segment, len(inputs))
 	for index, input := range inputs {
-		// Without a fresh check, the output would give a valid checksum to decayed bytes.
+		// Without a fresh check, the output would give a valid checksum to corrupted bytes.
 		var err error
 		if segments[index], err = input.reverify(); err != nil {
 			return nil, r.markDamaged(err)

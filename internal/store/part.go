@@ -23,8 +23,8 @@ type part struct {
 	// open checks only the metadata, and verify checks all of data. Each runs once.
 	open   func() (*segment.Segment, error)
 	verify func() error
-	// decayed is set if data fails a later verification.
-	decayed atomic.Bool
+	// corrupted is set if data fails a later verification.
+	corrupted atomic.Bool
 }
 
 // newPart returns a part with one reference.
@@ -44,7 +44,7 @@ func (p *part) isDurable() bool { return p.mapping != nil }
 func (p *part) getSegment() (*segment.Segment, error) {
 	p.checkStamp()
 	err := segment.ErrCorrupt
-	if !p.decayed.Load() {
+	if !p.corrupted.Load() {
 		err = p.verify()
 	}
 	if err != nil {
@@ -64,7 +64,7 @@ func (p *part) checkStamp() {
 	}
 	// Reading a truncated mapping would end the process.
 	if stamp.Size < int64(len(p.mapping.Data)) || segment.Verify(p.data) != nil {
-		p.decayed.Store(true)
+		p.corrupted.Store(true)
 	}
 	p.verifiedStamp.Store(new(stamp))
 }
@@ -72,7 +72,7 @@ func (p *part) checkStamp() {
 // reverify is getSegment with a fresh check of data.
 func (p *part) reverify() (*segment.Segment, error) {
 	if _, err := p.getSegment(); err == nil && segment.Verify(p.data) != nil {
-		p.decayed.Store(true)
+		p.corrupted.Store(true)
 	}
 	return p.getSegment()
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // runScrubber verifies the recovered replicas, newest first, so that queries rarely
-// have to. It then rereads every file periodically, so that decay is found without a query.
+// have to. It then rereads every file periodically, so that corruption is found without a query.
 func (s *Store) runScrubber(ctx context.Context, recovered []*replica, random *rand.Rand) {
 	for _, r := range slices.Backward(recovered) {
 		if ctx.Err() == nil {

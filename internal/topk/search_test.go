@@ -173,17 +173,17 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 	return results, nil
 }
 
-func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
 func generateQuery(random *rand.Rand) Query {
 	query := Query{
-		K:               pick(random, 1, 1, 2, 5, 20, 150),
+		K:               drawElement(random, 1, 1, 2, 5, 20, 150),
 		Order:           Order{LargestKeyFirst: random.IntN(4) == 0, NullSumsFirst: random.IntN(2) == 0},
-		Format:          KeyFormat{Hasher: keyhash.Hasher{DroppedBits: pick[uint8](random, 0, 0, keyhash.Bits-8)}, IsText: random.IntN(2) == 0},
+		Format:          KeyFormat{Hasher: keyhash.Hasher{DroppedBits: drawElement[uint8](random, 0, 0, keyhash.Bits-8)}, IsText: random.IntN(2) == 0},
 		IsWeighted:      random.IntN(3) == 0,
 		IncludesNullKey: random.IntN(2) == 0,
-		Method:          pick(random, Planned, Planned, Planned, Planned, Planned, Planned, Shuffle, TPUT),
-		TaskCount:       pick(random, 1, 2, 5, 17),
+		Method:          drawElement(random, Planned, Planned, Planned, Planned, Planned, Planned, Shuffle, TPUT),
+		TaskCount:       drawElement(random, 1, 2, 5, 17),
 		KeyBytes:        8,
 	}
 	query.Parallelism = float64(query.TaskCount)
@@ -191,19 +191,19 @@ func generateQuery(random *rand.Rand) Query {
 }
 
 func generateTasks(random *rand.Rand, query Query, recordCount int) [][]record {
-	keyCount := pick(random, 3, 50, 400, 100_000)
-	generateRank := pick(random,
+	keyCount := drawElement(random, 3, 50, 400, 100_000)
+	generateRank := drawElement(random,
 		func(int) int { return random.IntN(keyCount) },
 		func(int) int { return int(math.Pow(float64(keyCount), random.Float64())) },
 		func(int) int { return int(float64(keyCount) * math.Pow(random.Float64(), 1.5)) },
 		func(index int) int { return index % keyCount },
 		func(index int) int { return index / 2 })
-	generateWeight := pick(random,
+	generateWeight := drawElement(random,
 		func() int64 { return random.Int64N(1000) },
 		func() int64 { return random.Int64N(7) - 3 },
 		func() int64 { return -random.Int64N(5) },
-		func() int64 { return pick[int64](random, math.MaxInt64, math.MaxInt64, math.MinInt64, 1) })
-	routesByKey, nullShare := random.IntN(4) == 0, pick(random, 0, 0, 0.01, 0.4)
+		func() int64 { return drawElement[int64](random, math.MaxInt64, math.MaxInt64, math.MinInt64, 1) })
+	routesByKey, nullShare := random.IntN(4) == 0, drawElement(random, 0, 0, 0.01, 0.4)
 	tasks := make([][]record, query.TaskCount)
 	for index := range recordCount {
 		rank := generateRank(index)
@@ -231,13 +231,13 @@ func generateTasks(random *rand.Rand, query Query, recordCount int) [][]record {
 
 func generateLimits(random *rand.Rand) limits {
 	return limits{
-		keyLimit:         pick(random, 1, 8),
-		bucketLimit:      pick(random, 2, 16),
-		candidateLimit:   pick(random, 8, 64, 4096),
+		keyLimit:         drawElement(random, 1, 8),
+		bucketLimit:      drawElement(random, 2, 16),
+		candidateLimit:   drawElement(random, 8, 64, 4096),
 		tightenBytes:     40,
 		shuffleBytes:     100,
-		pilotRecordCount: pick[uint64](random, 64, 512, 100_000),
-		nodeMemoryBytes:  pick[float64](random, 16<<10, 1<<20),
+		pilotRecordCount: drawElement[uint64](random, 64, 512, 100_000),
+		nodeMemoryBytes:  drawElement[float64](random, 16<<10, 1<<20),
 	}
 }
 
@@ -246,7 +246,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 	for seed := range uint64(1200) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		query, limits := generateQuery(random), generateLimits(random)
-		query.RecordCount = uint64(pick(random, 0, 5, 300, 2000))
+		query.RecordCount = uint64(drawElement(random, 0, 5, 300, 2000))
 		tasks := generateTasks(random, query, int(query.RecordCount))
 		cluster := newMemoryCluster(t, random, tasks, query.Format)
 		result, err := newSearch(cluster, query, limits).run(t.Context())
@@ -259,7 +259,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 			continue
 		}
 
-		added := generateTasks(random, query, pick(random, 0, 20, 500))
+		added := generateTasks(random, query, drawElement(random, 0, 20, 500))
 		increase := uint64(0)
 		for _, group := range sumRecords(slices.Concat(added...)) {
 			increase = max(increase, group.Total.Sum.Clamp())
@@ -289,9 +289,9 @@ func TestBucketListsMergeAcrossBlocks(t *testing.T) {
 		var lists [][]byte
 		for range 1 + random.IntN(9) {
 			var buckets []bucket
-			maxGap, maxExcess := pick[uint64](random, 1, 3, 1<<24), pick[uint64](random, 1, 2, 900, math.MaxUint64)
+			maxGap, maxExcess := drawElement[uint64](random, 1, 3, 1<<24), drawElement[uint64](random, 1, 2, 900, math.MaxUint64)
 			prefix := uint64(0)
-			for range pick(random, 0, 1, bucketBlockSize, 3000) {
+			for range drawElement(random, 0, 1, bucketBlockSize, 3000) {
 				prefix += 1 + random.Uint64N(maxGap)
 				next := bucket{prefix, 1 + random.Uint64N(maxExcess)}
 				buckets, expected[prefix] = append(buckets, next), saturating.Add(expected[prefix], next.excess)

@@ -71,7 +71,7 @@ func (m *Memory) Clone() *Memory {
 // Crash simulates a power loss, and returns the file system that a restart finds.
 // Each unsynced name is kept or reverted at random, and the unsynced end of each
 // file is dropped, kept in part, or kept with a hole. A nil random drops all of
-// them. From now on m fails every operation, so the old process can do no harm.
+// them. From now on m fails every operation, so the old process changes nothing.
 func (m *Memory) Crash(random *rand.Rand) *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

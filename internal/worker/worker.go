@@ -50,7 +50,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	}
 	log.Register(config.Mux)
 	queries := driver.NewService(driver.Config{
-		Self: storage.Self, Transport: storage.Transport, Store: log.Store(),
+		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,
 	})
 	queries.Register(config.Mux)
@@ -64,7 +64,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 func (w *Worker) GetCatalog() *catalog.Client { return w.catalog }
 
 // GetStoreStats summarizes the worker's data.
-func (w *Worker) GetStoreStats() store.Stats { return w.log.Store().GetStats() }
+func (w *Worker) GetStoreStats() store.Stats { return w.log.GetStore().GetStats() }
 
 // Close stops the worker. Stop the transport first, so that callers see an unreachable node and try another.
 func (w *Worker) Close() {

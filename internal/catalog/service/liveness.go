@@ -13,7 +13,7 @@ import (
 
 const (
 	// livenessTick is the unit in which silence is counted. Counting ticks instead of
-	// reading the clock means that a leader's own stall is not held against the workers.
+	// reading the clock means that a leader's own stall does not count as the workers' silence.
 	livenessTick = 250 * time.Millisecond
 	// maxHeartbeatRate, per second, is the leader's budget for all workers together.
 	maxHeartbeatRate = 500
@@ -22,7 +22,7 @@ const (
 	// massSilenceFactor extends the timeout while over a quarter of the workers are late:
 	// an overloaded network or host is then the likelier cause.
 	massSilenceFactor = 3
-	// suspicionTime covers the time from a writer's complaint about a worker until that worker is down.
+	// suspicionTime covers the time from a writer's report of a failed worker until that worker is down.
 	suspicionTime = 5 * time.Second
 )
 

@@ -111,7 +111,7 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 	return catalog.Verdict{Outcome: catalog.Duplicate, Original: original.Batch, RecordCount: original.RecordCount}
 }
 
-func (c *identityCheck) rememberBatch(batch *catalog.BatchSummary, id catalog.BatchID) {
+func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.BatchID) {
 	record := &identityRecord{Time: c.now, Digest: batch.Identity.Digest, Batch: id, RecordCount: batch.RecordCount}
 	c.pending.Put(c.newIdentityKey(&batch.Identity), wire.Marshal(record))
 }
@@ -119,7 +119,7 @@ func (c *identityCheck) rememberBatch(batch *catalog.BatchSummary, id catalog.Ba
 func (c *identityCheck) classifyByKey(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
 	verdict := c.classifyRepeat(batch, "the idempotency key")
 	if verdict.Outcome == catalog.New {
-		c.rememberBatch(batch, id)
+		c.storeIdentity(batch, id)
 	}
 	return verdict
 }
@@ -145,7 +145,7 @@ func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catal
 		return catalog.Verdict{Outcome: catalog.Duplicate, RecordCount: batch.RecordCount}
 	}
 	c.pending.Put(key, wire.Marshal(producer))
-	c.rememberBatch(batch, id)
+	c.storeIdentity(batch, id)
 	return catalog.Verdict{Outcome: catalog.New}
 }
 
