@@ -61,7 +61,8 @@ func startClickHouse(ctx context.Context, bed *testBed) ([]*variant, error) {
 		return nil, err
 	}
 	runPlain := func(ctx context.Context, query workload.Query) (string, error) {
-		return bed.runPlainQuery(newClickHouseQueryFunc(ctx, initiator, nil), query, "all_requests", "quantileExactWeighted(0.5)(response_bytes, 1)")
+		return bed.runPlainQuery(newClickHouseQueryFunc(ctx, initiator, nil), query, "all_requests",
+			"quantileExactWeighted(0.5)(response_bytes, 1)")
 	}
 	runTuned := func(ctx context.Context, query workload.Query) (string, error) {
 		where := bed.formatWhere(query.Filter)
@@ -82,7 +83,10 @@ func (b *testBed) startClickHouseServers(ctx context.Context, hosts, workers []*
 		fmt.Fprintf(&shards, "<shard><replica><host>%s</host><port>9000</port></replica></shard>", worker.address)
 	}
 	for _, server := range hosts {
-		files := map[string]string{"config.xml": fmt.Sprintf(clickHouseConfig, server.address, server.directory, &shards), "users.xml": clickHouseUsers}
+		files := map[string]string{
+			"config.xml": fmt.Sprintf(clickHouseConfig, server.address, server.directory, &shards),
+			"users.xml":  clickHouseUsers,
+		}
 		if err := b.startServer(ctx, server, files, "clickhouse-server", "--config-file="+server.directory+"/config.xml"); err != nil {
 			return err
 		}
@@ -95,7 +99,8 @@ func (b *testBed) startClickHouseServers(ctx context.Context, hosts, workers []*
 		}
 		for _, table := range []string{"requests", "resharded"} {
 			err := runStatements(run,
-				fmt.Sprintf("CREATE TABLE %s (ts Int64, object_id %s, response_bytes Int64, customer %[2]s) ENGINE = MergeTree() ORDER BY ts", table, keyType),
+				fmt.Sprintf("CREATE TABLE %s (ts Int64, object_id %s, response_bytes Int64, customer %[2]s) ENGINE = MergeTree() ORDER BY ts",
+					table, keyType),
 				fmt.Sprintf("CREATE TABLE all_%s AS %[1]s ENGINE = Distributed(workers, default, %[1]s)", table))
 			if err != nil {
 				return err

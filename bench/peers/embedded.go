@@ -90,7 +90,8 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 		return nil, err
 	}
 	return bed.newEmbeddedVariants("ClickHouse embedded", run, "quantileExactLow(0.5)(response_bytes)"), runStatements(run,
-		fmt.Sprintf("CREATE TABLE requests (ts Int64, object_id %s, response_bytes Int64, customer %s) ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
+		fmt.Sprintf("CREATE TABLE requests (ts Int64, object_id %s, response_bytes Int64, customer %s) "+
+			"ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
 			bed.selectKeyType("Int64", "String"), bed.selectKeyType("Int64", "LowCardinality(String)"), bed.sortKey),
 		fmt.Sprintf("INSERT INTO requests SELECT * FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8", parquetDirectory),
 		"OPTIMIZE TABLE requests FINAL",

@@ -61,7 +61,8 @@ func run(ctx context.Context) error {
 	flag.StringVar(&bed.sortKey, "sort-key", "ts", "columns by which DuckDB and embedded ClickHouse sort their tables")
 	flag.IntVar(&bed.workerMegabits, "worker-mbit", 100, "link rate of each worker; 0 is unlimited")
 	flag.IntVar(&bed.coordinatorMegabits, "coordinator-mbit", 10, "link rate of each shardstat coordinator; 0 is unlimited")
-	flag.IntVar(&bed.initiatorMegabits, "initiator-mbit", 100, "link rate of the ClickHouse initiator and the Trino coordinator; 0 is unlimited")
+	flag.IntVar(&bed.initiatorMegabits, "initiator-mbit", 100,
+		"link rate of the ClickHouse initiator and the Trino coordinator; 0 is unlimited")
 	flag.IntVar(&bed.threadCount, "threads", 4, "cores for the queries of each engine")
 	preset := flag.String("workload", "zipf", fmt.Sprintf("one of %v", workload.ListPresets()))
 	shardCount := flag.Int("shards", 64, "shard count")
@@ -85,8 +86,10 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("%s: %d x %d records, %s keys, seed %d; embedded engines sorted by %s; %d cores; Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
-		*preset, *shardCount, *recordCount, *keyType, *seed, bed.sortKey, bed.threadCount, bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
+	fmt.Printf("%s: %d x %d records, %s keys, seed %d; embedded engines sorted by %s; %d cores; "+
+		"Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
+		*preset, *shardCount, *recordCount, *keyType, *seed, bed.sortKey, bed.threadCount,
+		bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
 	return compareVariants(ctx, bed.dataset, variants, strings.Split(*sets, ","), *repeatCount)
 }
 

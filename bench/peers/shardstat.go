@@ -54,7 +54,12 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 	}
 	cluster, err := client.New(config.Client)
 	return &variant{name, hosts, func(ctx context.Context, query workload.Query) (string, error) {
-		response, err := cluster.Query(ctx, client.QueryRequest{SQL: b.dataset.FormatSQL(query), NoCache: true, Method: b.method, TimeoutMS: 300_000})
+		response, err := cluster.Query(ctx, client.QueryRequest{
+			SQL:       b.dataset.FormatSQL(query),
+			NoCache:   true,
+			Method:    b.method,
+			TimeoutMS: 300_000,
+		})
 		if err != nil {
 			return "", err
 		}
@@ -73,7 +78,8 @@ func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordi
 	for index, node := range hosts {
 		argv, megabits := []string{b.shardstatBinary, "coordinator", "--name", "c" + strconv.Itoa(index)}, coordinatorMegabits
 		if index >= coordinatorCount {
-			argv, megabits = []string{b.shardstatBinary, "worker", "--name", "w" + strconv.Itoa(index-coordinatorCount), "--threads", strconv.Itoa(workerThreads)}, workerMegabits
+			name := "w" + strconv.Itoa(index-coordinatorCount)
+			argv, megabits = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(workerThreads)}, workerMegabits
 		}
 		argv = append(argv, "--data-dir", "data", "--insecure",
 			"--listen", fmt.Sprintf("%s:%d", node.address, shardstatRPCPort), "--http", fmt.Sprintf("%s:%d", node.address, shardstatHTTPPort))

@@ -35,7 +35,8 @@ func (b *testBed) selectKeyType(integerType, textType string) string {
 }
 
 func formatModeSQL(table, where string) string {
-	return fmt.Sprintf("SELECT object_id, count(*) AS total FROM %s WHERE %s GROUP BY object_id ORDER BY total DESC, object_id LIMIT 1", table, where)
+	return fmt.Sprintf("SELECT object_id, count(*) AS total FROM %s WHERE %s GROUP BY object_id ORDER BY total DESC, object_id LIMIT 1",
+		table, where)
 }
 
 // runPlainQuery runs a mode, or a median with the engine's exact aggregate.

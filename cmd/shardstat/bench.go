@@ -53,14 +53,17 @@ the engine; a wrong answer or an error gives a non-zero exit status.
 
 func (o *benchOptions) addClusterFlags(flags *pflag.FlagSet) {
 	local := &o.config.Local
-	flags.StringVar(&local.Directory, "data-dir", "", "keep the local cluster in `DIR`, and reuse it with its dataset flags (default: a temporary directory)")
+	flags.StringVar(&local.Directory, "data-dir", "",
+		"keep the local cluster in `DIR`, and reuse it with its dataset flags (default: a temporary directory)")
 	flags.IntVar(&local.WorkerCount, "workers", 0, "worker count of the local cluster (default: one per shard)")
 	flags.IntVar(&local.CoordinatorCount, "coordinators", 0, "coordinator count of the local cluster (default 3)")
 	flags.StringVar(&local.WorkerBandwidth, "worker-bandwidth", "100Mbit", "link of each local worker; empty is unlimited")
 	flags.StringVar(&local.CoordinatorBandwidth, "coordinator-bandwidth", "10Mbit", "link of each local coordinator; empty is unlimited")
-	flags.IntVar(&local.WorkerThreads, "worker-threads", 0, "threads per local worker (default: 1 if workers outnumber cores, else all cores)")
+	flags.IntVar(&local.WorkerThreads, "worker-threads", 0,
+		"threads per local worker (default: 1 if workers outnumber cores, else all cores)")
 	flags.StringArrayVar(&local.WorkerArguments, "worker-argument", nil, "extra command-line argument of each local worker; repeatable")
-	flags.StringArrayVar(&local.CoordinatorArguments, "coordinator-argument", nil, "extra command-line argument of each local coordinator; repeatable")
+	flags.StringArrayVar(&local.CoordinatorArguments, "coordinator-argument", nil,
+		"extra command-line argument of each local coordinator; repeatable")
 	flags.StringVar(&local.Binary, "binary", "", "shardstat executable that the local nodes run (default: this one)")
 }
 
@@ -71,12 +74,16 @@ func (o *benchOptions) addLoadFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&load.CSV, "csv", false, "send batches as CSV instead of the columnar encoding")
 	flags.IntVar(&load.BatchRows, "batch-rows", defaults.Load.BatchRows, "records per batch of the load")
 	flags.IntVar(&load.Concurrency, "load-concurrency", defaults.Load.Concurrency, "batches in flight during the load")
-	flags.IntVar(&load.ShardConcurrency, "load-shard-concurrency", defaults.Load.ShardConcurrency, "batches of one shard in flight; above 1, an interrupted load cannot be resumed")
-	flags.BoolVar(&load.ByShard, "load-by-shard", false, "complete --load-concurrency shards at a time instead of advancing all in time order; needs less memory")
+	flags.IntVar(&load.ShardConcurrency, "load-shard-concurrency", defaults.Load.ShardConcurrency,
+		"batches of one shard in flight; above 1, an interrupted load cannot be resumed")
+	flags.BoolVar(&load.ByShard, "load-by-shard", false,
+		"complete --load-concurrency shards at a time instead of advancing all in time order; needs less memory")
 	flags.BoolVar(&load.Throttled, "load-throttled", false, "keep the bandwidth limits on during the load")
-	flags.BoolVar(&load.SkipCompactionWait, "skip-compaction-wait", false, "start the queries while the workers may still be merging segments")
+	flags.BoolVar(&load.SkipCompactionWait, "skip-compaction-wait", false,
+		"start the queries while the workers may still be merging segments")
 	flags.BoolVar(&o.loadOnly, "load-only", false, "load the dataset and run no query")
-	flags.IntVar(&load.LoaderCount, "loader-count", defaults.Load.LoaderCount, "number of --load-only processes that share the load of a --server")
+	flags.IntVar(&load.LoaderCount, "loader-count", defaults.Load.LoaderCount,
+		"number of --load-only processes that share the load of a --server")
 	flags.IntVar(&load.LoaderIndex, "loader-index", 0, "index of this process among them, from 0")
 	flags.Float64Var(&ingest.BatchesPerSecond, "ingest-rate", 0, "batches per second, over all shards, that are written while queries run")
 	flags.IntVar(&ingest.BatchRows, "ingest-batch-rows", defaults.Ingest.BatchRows, "mean records per batch of --ingest-rate")
@@ -90,7 +97,8 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&queries.Seed, "query-seed", defaults.Seed, "seed of the windows, filters and mix")
 	flags.IntVar(&queries.Concurrency, "concurrency", defaults.Concurrency, "queries in flight")
 	flags.BoolVar(&queries.Burst, "burst", false, "start --concurrency queries at once, and time each such burst")
-	flags.Float64Var(&queries.AppendPercent, "append-percent", 0, "allow caches, and repeat each set after appending this percentage of records")
+	flags.Float64Var(&queries.AppendPercent, "append-percent", 0,
+		"allow caches, and repeat each set after appending this percentage of records")
 	flags.StringVar(&queries.Method, "method", "", "baseline to use instead of the planner: shuffle, tput or bisection")
 	flags.DurationVar(&queries.Timeout, "timeout", defaults.Timeout, "timeout of each query")
 	flags.DurationVar(&queries.IdleDuration, "idle-duration", defaults.IdleDuration, "length of the query set idle")

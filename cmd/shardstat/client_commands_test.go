@@ -182,7 +182,11 @@ func TestRetentionBatchRetractionAndDrain(t *testing.T) {
 	require.NoError(t, err)
 	var batchID string
 	for _, size := range []string{"1", "20", "300"} {
-		reply, err := cluster.WriteBatch(t.Context(), client.BatchRequest{Table: "sizes", ContentType: client.ContentTypeCSV, Body: []byte("size\n" + size)})
+		reply, err := cluster.WriteBatch(t.Context(), client.BatchRequest{
+			Table:       "sizes",
+			ContentType: client.ContentTypeCSV,
+			Body:        []byte("size\n" + size),
+		})
 		require.NoError(t, err)
 		batchID = reply.Batch
 	}

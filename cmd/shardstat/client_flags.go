@@ -47,7 +47,9 @@ func (f *clientFlags) getConfig() client.Config {
 }
 
 // withClient adapts run to cobra's RunE.
-func (f *clientFlags) withClient(run func(command *cobra.Command, cluster *client.Client, arguments []string) error) func(*cobra.Command, []string) error {
+func (f *clientFlags) withClient(
+	run func(command *cobra.Command, cluster *client.Client, arguments []string) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		cluster, err := client.New(f.getConfig())
 		if err != nil {

@@ -47,7 +47,8 @@ command line. Logs are in DIR/logs. A node that dies is not restarted.`,
 			}
 			start := time.Now()
 			notice := time.AfterFunc(slowStartDelay, func() {
-				fmt.Fprintf(command.ErrOrStderr(), "Still starting. The logs in %s say what each node waits for.\n", filepath.Join(config.Directory, "logs"))
+				fmt.Fprintf(command.ErrOrStderr(), "Still starting. The logs in %s say what each node waits for.\n",
+					filepath.Join(config.Directory, "logs"))
 			})
 			cluster, err := localcluster.Start(command.Context(), config)
 			notice.Stop()

@@ -25,7 +25,9 @@ the catalog from the others, or waits for 'shardstat init'.`,
 		},
 	}
 	addNodeFlags(command, &options.Options)
-	command.Flags().StringVar(&options.PostgresAddress, "postgres", "127.0.0.1:7432", "`HOST:PORT` of the PostgreSQL protocol; empty for none")
-	command.Flags().DurationVar(&options.RepairDelay, "repair-delay", service.DefaultRepairDelay, "how long a worker is down before its copies are replaced")
+	command.Flags().StringVar(&options.PostgresAddress, "postgres", "127.0.0.1:7432",
+		"`HOST:PORT` of the PostgreSQL protocol; empty for none")
+	command.Flags().DurationVar(&options.RepairDelay, "repair-delay", service.DefaultRepairDelay,
+		"how long a worker is down before its copies are replaced")
 	return command
 }

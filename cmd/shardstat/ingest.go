@@ -47,11 +47,13 @@ from its file, unless --on-error is quarantine.`,
 	flags, set := &ingestFlags{clientFlags: addClientFlags(command, client.DefaultRetryTimeout)}, command.Flags()
 	flags.table = addTableFlag(command, "destination table; an access log creates it if it is missing")
 	set.StringVar(&flags.shard, "shard", "", "destination shard (default: the receiving worker's own)")
-	set.StringVar(&flags.source, "source", "", "origin of the files; equal files of different sources are all loaded (default: the host name)")
+	set.StringVar(&flags.source, "source", "",
+		"origin of the files; equal files of different sources are all loaded (default: the host name)")
 	set.StringVar(&flags.format, "format", "", "csv, ndjson, json, parquet, common, combined, cloudfront or cloudflare (default: inferred)")
 	set.StringArrayVar(&flags.constants, "set", nil, "give a column one value in every record, as `COLUMN=VALUE`")
 	set.StringArrayVar(&flags.mappings, "map", nil, "fill a column from a field, as `COLUMN=FIELD`; dots select nested fields")
-	set.StringArrayVar(&flags.ignoredFields, "ignore", nil, "comma-separated `FIELDS` to discard; * discards every field that matches no column")
+	set.StringArrayVar(&flags.ignoredFields, "ignore", nil,
+		"comma-separated `FIELDS` to discard; * discards every field that matches no column")
 	set.StringVar(&flags.onError, "on-error", "reject", "reject the file at a bad record, or quarantine the record in TABLE_rejects")
 	set.StringVar(&flags.timeZone, "time-zone", "UTC", "`ZONE` of timestamps that name none")
 	set.StringVar(&flags.dateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2024")
@@ -112,10 +114,12 @@ func (f *ingestFlags) runIngest(command *cobra.Command, paths []string) error {
 	stopProgress()
 	counts := files.GetCounts()
 	if err == nil || counts.Stored > 0 {
-		fmt.Fprintf(command.OutOrStdout(), "stored %d records in table %s in %.2f s\n", counts.Stored, escapeText(*f.table), time.Since(startTime).Seconds())
+		fmt.Fprintf(command.OutOrStdout(), "stored %d records in table %s in %.2f s\n",
+			counts.Stored, escapeText(*f.table), time.Since(startTime).Seconds())
 	}
 	if counts.Rejected > 0 {
-		fmt.Fprintf(command.OutOrStdout(), "quarantined %d records in table %s\n", counts.Rejected, escapeText(logformat.GetRejectsTableName(*f.table)))
+		fmt.Fprintf(command.OutOrStdout(), "quarantined %d records in table %s\n",
+			counts.Rejected, escapeText(logformat.GetRejectsTableName(*f.table)))
 	}
 	return err
 }

@@ -62,7 +62,8 @@ func (p *progressPrinter) start(files *loader.Loader) (stop func()) {
 			}
 			if counts := files.GetCounts(); counts != previous {
 				p.mu.Lock()
-				fmt.Fprintf(p.output, "%s%d records parsed, %d stored, %d quarantined%s", p.clearLine, counts.Parsed, counts.Stored, counts.Rejected, terminator)
+				fmt.Fprintf(p.output, "%s%d records parsed, %d stored, %d quarantined%s",
+					p.clearLine, counts.Parsed, counts.Stored, counts.Rejected, terminator)
 				p.mu.Unlock()
 				previous = counts
 			}

@@ -20,7 +20,8 @@ func isTerminal(output io.Writer) bool {
 // replaceControls applies escape to each character that could move the cursor, start a terminal command or reorder text.
 func replaceControls(text string, escape func(rune) string) string {
 	isControl := func(character rune) bool {
-		return unicode.IsControl(character) || (character > unicode.MaxLatin1 && unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp))
+		return unicode.IsControl(character) ||
+			(character > unicode.MaxLatin1 && unicode.In(character, unicode.Bidi_Control, unicode.Zl, unicode.Zp))
 	}
 	if !strings.ContainsFunc(text, isControl) {
 		return text

@@ -18,7 +18,11 @@ func newReceiptCommand() *cobra.Command {
 	command := &cobra.Command{Use: "receipt", Short: "Show the stored record of a query, or run it again and compare"}
 	flags := addClientFlags(command, interactiveRetryTimeout)
 
-	show := &cobra.Command{Use: "show ID", Short: "Show a query's SQL, zone, time bounds, snapshot, bytes and answer", Args: cobra.ExactArgs(1)}
+	show := &cobra.Command{
+		Use:   "show ID",
+		Short: "Show a query's SQL, zone, time bounds, snapshot, bytes and answer",
+		Args:  cobra.ExactArgs(1),
+	}
 	format := addFormatFlag(show, "json")
 	show.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
 		receipt, err := cluster.GetReceipt(command.Context(), arguments[0])

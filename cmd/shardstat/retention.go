@@ -51,7 +51,8 @@ func parseRetention(text string) (time.Duration, error) {
 	unit := map[string]time.Duration{"d": day, "h": time.Hour, "s": time.Second}[text[len(digits):]]
 	count, err := strconv.ParseInt(digits, 10, 64)
 	if err != nil || unit == 0 || count < 1 || count > int64(maxRetention/unit) {
-		return 0, fmt.Errorf("retention %q is not a number of days (60d), hours (36h) or seconds (90s) up to 100 years, or %s", text, unlimitedRetention)
+		return 0, fmt.Errorf("retention %q is not a number of days (60d), hours (36h) or seconds (90s) up to 100 years, or %s",
+			text, unlimitedRetention)
 	}
 	return time.Duration(count) * unit, nil
 }

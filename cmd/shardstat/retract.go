@@ -30,7 +30,8 @@ func newRetractCommand() *cobra.Command {
 		retractFrom := func(table string) error {
 			retracted, err := cluster.Retract(command.Context(), table, retraction)
 			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "retracted %d records in %d batches from table %s\n", retracted.Records, retracted.Batches, escapeText(table))
+				fmt.Fprintf(command.OutOrStdout(), "retracted %d records in %d batches from table %s\n",
+					retracted.Records, retracted.Batches, escapeText(table))
 			}
 			return err
 		}

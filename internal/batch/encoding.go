@@ -78,7 +78,8 @@ func verifyHeader(encoded []byte) error {
 	case len(encoded) < headerBytes || !bytes.HasPrefix(encoded, []byte(magic)):
 		return errcode.New(errcode.InvalidInput, "encoded batch does not start with %q and a checksum", magic)
 	case encoded[len(magic)] != formatVersion:
-		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d", encoded[len(magic)], formatVersion)
+		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d",
+			encoded[len(magic)], formatVersion)
 	case binary.LittleEndian.Uint32(encoded[checksumOffset:]) != crc32c.Compute(encoded[headerBytes:]):
 		return errcode.New(errcode.InvalidInput, "encoded batch of %d bytes fails its checksum", len(encoded))
 	}
@@ -128,7 +129,8 @@ func (d *decoder) reserveMemory(size int) error {
 func (d *decoder) readVector(vector *Vector) error {
 	column, columnType, nullCount := d.ReadUint(), d.ReadUint(), d.ReadUint()
 	if column > math.MaxUint16 || columnType > math.MaxUint8 || nullCount > uint64(d.rowCount) {
-		return errcode.New(errcode.InvalidInput, "vector has column ID %d, type %d and %d NULLs in %d rows", column, columnType, nullCount, d.rowCount)
+		return errcode.New(errcode.InvalidInput, "vector has column ID %d, type %d and %d NULLs in %d rows",
+			column, columnType, nullCount, d.rowCount)
 	}
 	vector.Column, vector.Type = schema.ColumnID(column), value.Type(columnType)
 	if err := d.reserveMemory(d.rowCount * numberBytes); err != nil {
@@ -160,7 +162,8 @@ func (d *decoder) readText(vector *Vector, lengths []int64) error {
 	}
 	compressed := d.ReadBytes()
 	if size, err := s2.DecodedLen(compressed); err != nil || size != totalBytes {
-		return errcode.New(errcode.InvalidInput, "text of column ID %d does not have the %d bytes that its rows need", vector.Column, totalBytes)
+		return errcode.New(errcode.InvalidInput, "text of column ID %d does not have the %d bytes that its rows need",
+			vector.Column, totalBytes)
 	}
 	var err error
 	if vector.TextBytes, err = s2.Decode(nil, compressed); err != nil {

@@ -63,7 +63,8 @@ func checkMemory(memoryBytes int) error {
 }
 
 func newLongTextError(column schema.ColumnID, row int, length uint64) error {
-	return errcode.New(errcode.TooLarge, "text in record %d, column ID %d has %d bytes, the limit is %d", row+1, column, length, MaxTextBytes)
+	return errcode.New(errcode.TooLarge, "text in record %d, column ID %d has %d bytes, the limit is %d",
+		row+1, column, length, MaxTextBytes)
 }
 
 func (b *Batch) checkInvariants() error {
@@ -99,7 +100,9 @@ func (v *Vector) checkValues() error {
 		invalidRow = slices.IndexFunc(v.Numbers, func(number int64) bool { return number < MinTimestamp || number > MaxTimestamp })
 	case value.Double:
 		// A second encoding of NaN or zero would split one key in two.
-		invalidRow = slices.IndexFunc(v.Numbers, func(number int64) bool { return value.EncodeDouble(value.DecodeDouble(number)) != number })
+		invalidRow = slices.IndexFunc(v.Numbers, func(number int64) bool {
+			return value.EncodeDouble(value.DecodeDouble(number)) != number
+		})
 	case value.Text:
 		for row := range v.TextEnds {
 			if length := len(v.GetText(row)); length > MaxTextBytes {
@@ -110,7 +113,8 @@ func (v *Vector) checkValues() error {
 		return errcode.New(errcode.InvalidInput, "column ID %d has %s, which is not a column type", v.Column, v.Type)
 	}
 	if invalidRow >= 0 {
-		return errcode.New(errcode.InvalidInput, "value %d in record %d, column ID %d is outside the range of %s", v.Numbers[invalidRow], invalidRow+1, v.Column, v.Type)
+		return errcode.New(errcode.InvalidInput, "value %d in record %d, column ID %d is outside the range of %s",
+			v.Numbers[invalidRow], invalidRow+1, v.Column, v.Type)
 	}
 	return nil
 }

@@ -148,7 +148,8 @@ func (c *cluster) prepareTable(ctx context.Context, dataset *workload.Dataset) (
 		}
 		index := slices.IndexFunc(c.shards, func(writer shardWriter) bool { return writer.name == shard.Shard })
 		if index < 0 {
-			return nil, fmt.Errorf("table %s has shard %q, which is not among the dataset's %d shards", shard.Table, shard.Shard, len(c.shards))
+			return nil, fmt.Errorf("table %s has shard %q, which is not among the dataset's %d shards",
+				shard.Table, shard.Shard, len(c.shards))
 		}
 		rowCounts[index] = int(shard.Records)
 	}

@@ -121,7 +121,11 @@ func (s *session) runLoadStep(ctx context.Context, step *loadStep) error {
 
 func (s *session) newBatchRequest(rows rowRange) client.BatchRequest {
 	shardName := s.cluster.shards[rows.shard].name
-	request := client.BatchRequest{Table: s.dataset.TableName, Shard: shardName, IdempotencyKey: fmt.Sprintf("%s:%d", shardName, rows.startRow)}
+	request := client.BatchRequest{
+		Table:          s.dataset.TableName,
+		Shard:          shardName,
+		IdempotencyKey: fmt.Sprintf("%s:%d", shardName, rows.startRow),
+	}
 	if s.config.Load.CSV {
 		request.ContentType = client.ContentTypeCSV
 		request.Body = s.dataset.AppendCSV([]byte(workload.CSVHeader), rows.shard, rows.startRow, rows.endRow)

@@ -123,7 +123,13 @@ func summarizeDurations(durations []time.Duration) Distribution {
 
 func newWriteReport(recordCount int, latencies []time.Duration, elapsed time.Duration) *WriteReport {
 	seconds := elapsed.Seconds()
-	return &WriteReport{recordCount, seconds, float64(recordCount) / seconds, float64(len(latencies)) / seconds, summarizeDurations(latencies)}
+	return &WriteReport{
+		RecordCount:       recordCount,
+		Seconds:           seconds,
+		RecordsPerSecond:  float64(recordCount) / seconds,
+		BatchesPerSecond:  float64(len(latencies)) / seconds,
+		AcknowledgementMS: summarizeDurations(latencies),
+	}
 }
 
 func (r *SetReport) setQueries(timed []*execution, elapsed time.Duration) {

@@ -52,7 +52,8 @@ func (h *writeHistory) resolveSnapshot(dataset *workload.Dataset, start, end tim
 		}
 		for _, rows := range included {
 			if rows.startRow != rowCounts[rows.shard] {
-				return nil, fmt.Errorf("the snapshot has row %d of shard %d but not row %d", rows.startRow, rows.shard, rowCounts[rows.shard])
+				return nil, fmt.Errorf("the snapshot has row %d of shard %d but not row %d",
+					rows.startRow, rows.shard, rowCounts[rows.shard])
 			}
 			rowCounts[rows.shard] = rows.endRow
 		}
@@ -99,7 +100,10 @@ func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, e
 			return
 		}
 		replay := func(sql string) ([][]string, error) {
-			response, err := s.cluster.getCoordinator(index).Query(ctx, client.QueryRequest{SQL: sql, Snapshot: execution.response.Snapshot})
+			response, err := s.cluster.getCoordinator(index).Query(ctx, client.QueryRequest{
+				SQL:      sql,
+				Snapshot: execution.response.Snapshot,
+			})
 			if err != nil {
 				return nil, err
 			}

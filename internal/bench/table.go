@@ -24,7 +24,8 @@ func (r *Report) WriteTable(output io.Writer) {
 
 func (r *Report) writeLatencies(output io.Writer) {
 	table := newTableWriter(output)
-	fmt.Fprintln(table, "\nset\tqueries\tp50 ms\tp99 ms\tmax ms\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\twrong\terrors")
+	fmt.Fprintln(table,
+		"\nset\tqueries\tp50 ms\tp99 ms\tmax ms\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\twrong\terrors")
 	for _, set := range r.Sets {
 		if set.QueryCount == 0 {
 			continue
@@ -92,7 +93,8 @@ func (r *Report) WriteRounds(output io.Writer, slowestCount int) {
 			if index != (len(set.Queries)-1)/2 && index < len(set.Queries)-slowestCount {
 				continue
 			}
-			fmt.Fprintf(output, "\n%s, rank %d of %d by latency, %.1f ms: %s\n", set.Name, index+1, len(set.Queries), query.LatencyMS, query.SQL)
+			fmt.Fprintf(output, "\n%s, rank %d of %d by latency, %.1f ms: %s\n",
+				set.Name, index+1, len(set.Queries), query.LatencyMS, query.SQL)
 			table := newTableWriter(output)
 			fmt.Fprintln(table, "  round\tmethod\tbound\tcandidates\tbytes\tms\tslowest node\thedges")
 			for roundIndex, round := range query.Stats.RoundDetails {

@@ -61,9 +61,11 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 	case len(load.Name) > MaxLoadNameBytes:
 		return Identity{}, errcode.New(errcode.InvalidInput, "load name has %d bytes; the limit is %d", len(load.Name), MaxLoadNameBytes)
 	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:
-		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes", load.ID, MaxLoadDigestBytes)
+		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes",
+			load.ID, MaxLoadDigestBytes)
 	case load.EndOffset <= load.StartOffset:
-		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d", load.EndOffset, load.ID, load.StartOffset)
+		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d",
+			load.EndOffset, load.ID, load.StartOffset)
 	}
 	if load.StartOffset > 0 {
 		load.Name = ""

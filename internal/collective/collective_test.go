@@ -206,7 +206,13 @@ func TestLateAndDuplicateRepliesCountOnce(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			c := newTestCluster(t, seed, 3+random.IntN(40))
-			c.network.SetFaults(simnet.Faults{MaxDelay: 10 * time.Millisecond, LossRate: 0.02, DuplicateRate: 0.1, StallRate: 0.1, StallDelay: 2 * time.Second})
+			c.network.SetFaults(simnet.Faults{
+				MaxDelay:      10 * time.Millisecond,
+				LossRate:      0.02,
+				DuplicateRate: 0.1,
+				StallRate:     0.1,
+				StallDelay:    2 * time.Second,
+			})
 			if stats, err := c.runRound(topologies[seed%3]); err == nil {
 				successCount, hedgeCount = successCount+1, hedgeCount+stats.HedgeCount
 			}

@@ -173,7 +173,8 @@ func (p *parent) send(ctx context.Context, next call) (*reply, error) {
 	if err != nil {
 		return nil, fmt.Errorf("reply from worker %s: %w", peer.Name, err)
 	}
-	if expected := getCoverage(next.request.tasks, xxh3.Hash(next.request.operation)); len(result.missing) == 0 && result.coverage != expected {
+	expected := getCoverage(next.request.tasks, xxh3.Hash(next.request.operation))
+	if len(result.missing) == 0 && result.coverage != expected {
 		return nil, errcode.New(errcode.ShardUnavailable, "worker %s covered %+v, expected %+v", peer.Name, result.coverage, expected)
 	}
 	return result, nil

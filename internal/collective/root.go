@@ -49,7 +49,8 @@ func (r *Root) Close() {
 // Reduce applies operation to parts, and returns partial results that cover each
 // part exactly once. isNarrow selects the tree for large requests or results.
 func (r *Root) Reduce(ctx context.Context, parts []Part, operation []byte, isNarrow bool) ([][]byte, Stats, error) {
-	return r.runRound(ctx, parts, [][]byte{operation}, envelope{operation: operation, isNarrow: isNarrow}, func(p *parent, tasks []task) []child {
+	shared := envelope{operation: operation, isNarrow: isNarrow}
+	return r.runRound(ctx, parts, [][]byte{operation}, shared, func(p *parent, tasks []task) []child {
 		return p.planTree(tasks, 0)
 	})
 }
@@ -62,7 +63,9 @@ func (r *Root) Exchange(ctx context.Context, parts []Part, operations [][]byte, 
 	})
 }
 
-func (r *Root) runRound(ctx context.Context, parts []Part, operations [][]byte, shared envelope, plan func(*parent, []task) []child) ([][]byte, Stats, error) {
+func (r *Root) runRound(
+	ctx context.Context, parts []Part, operations [][]byte, shared envelope, plan func(*parent, []task) []child,
+) ([][]byte, Stats, error) {
 	var stats Stats
 	if len(parts) == 0 {
 		return nil, stats, nil

@@ -32,7 +32,9 @@ func (p *parent) planTree(tasks []task, level int) []child {
 	getRow := func(worker int) int { return worker / width }
 	levels := []func(int) int{getRow}
 	if p.envelope.isNarrow {
-		levels = []func(int) int{func(worker int) int { return getRow(worker) / side }, getRow, func(worker int) int { return worker % width / side }}
+		getRowGroup := func(worker int) int { return getRow(worker) / side }
+		getColumnGroup := func(worker int) int { return worker % width / side }
+		levels = []func(int) int{getRowGroup, getRow, getColumnGroup}
 	}
 	for ; level < len(levels) && len(tasks) > MaxDirectLeaves; level++ {
 		groups := groupTasks(tasks, levels[level])

@@ -46,7 +46,8 @@ func Recover(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) (rp
 	}
 	reports, err := probeMembers(ctx, transport, members, "")
 	if len(reports) < members.getQuorumSize() {
-		return rpc.Peer{}, fmt.Errorf("%d of %d members must be running, with empty directories if need be: %w", members.getQuorumSize(), len(members), err)
+		return rpc.Peer{}, fmt.Errorf("%d of %d members must be running, with empty directories if need be: %w",
+			members.getQuorumSize(), len(members), err)
 	}
 	slices.SortStableFunc(reports, func(a, b report) int { return compareReports(b, a) })
 	if err := checkRecoverable(reports); err != nil {

@@ -58,7 +58,8 @@ func (s *storage) checkAdoption(request *adoptRequest) (isNeeded bool, err error
 	case request.Nonce != s.nonce:
 		return false, errcode.New(errcode.CatalogUnavailable, "member %s has restarted since it was probed", request.Recipient)
 	case !s.isSupersededBy(target.ClusterID, target.Generation):
-		return false, errcode.New(errcode.Conflict, "member %s already belongs to cluster %x generation %d", request.Recipient, current.ClusterID, current.Generation)
+		return false, errcode.New(errcode.Conflict, "member %s already belongs to cluster %x generation %d",
+			request.Recipient, current.ClusterID, current.Generation)
 	}
 	return true, nil
 }

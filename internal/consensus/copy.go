@@ -36,7 +36,8 @@ func (n *Node) copyMember(ctx context.Context, plan copyPlan) error {
 	log := n.storage.log
 	download := download{node: n, source: plan.source, id: drawNonce()}
 	request := &openTransferRequest{
-		Recipient: plan.source.Name, Requester: n.config.Name, TransferID: download.id, Identity: plan.identity, NeedsBarrier: plan.needsBarrier,
+		Recipient: plan.source.Name, Requester: n.config.Name, TransferID: download.id,
+		Identity: plan.identity, NeedsBarrier: plan.needsBarrier,
 	}
 	if log.identity.isEqual(plan.identity) {
 		request.Known = []position{log.getLast(), n.storage.applied}
@@ -122,7 +123,9 @@ func (d *download) readChunk(ctx context.Context, request readTransferRequest) (
 	return chunk, err
 }
 
-func callSource[Request, Reply any](ctx context.Context, d *download, procedure rpc.Procedure[Request, Reply], request *Request) (*Reply, error) {
+func callSource[Request, Reply any](
+	ctx context.Context, d *download, procedure rpc.Procedure[Request, Reply], request *Request,
+) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, transferCallTimeout)
 	defer cancel()
 	reply, err := procedure.Call(ctx, d.node.config.Transport, d.source, request)

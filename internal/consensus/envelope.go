@@ -28,7 +28,8 @@ func (e *envelope) encode() []byte {
 		if snapshot := message.GetSnapshot().GetMetadata(); snapshot != nil {
 			index, logTerm = snapshot.GetIndex(), snapshot.GetTerm()
 		}
-		for _, field := range [...]uint64{uint64(message.GetType()), message.GetTerm(), logTerm, index, message.GetCommit(), message.GetRejectHint()} {
+		fields := [...]uint64{uint64(message.GetType()), message.GetTerm(), logTerm, index, message.GetCommit(), message.GetRejectHint()}
+		for _, field := range fields {
 			writer.PutUint(field)
 		}
 		writer.PutBool(message.GetReject())

@@ -53,7 +53,8 @@ func newMembership(peers []rpc.Peer) (membership, error) {
 	members := membership(slices.SortedFunc(slices.Values(peers), func(a, b rpc.Peer) int { return strings.Compare(a.Name, b.Name) }))
 	names := members.listNames()
 	if len(names) == 0 || len(names) > maxMembers || names[0] == "" || len(slices.Compact(names)) < len(members) {
-		return nil, errcode.New(errcode.InvalidInput, "members must have 1 to %d distinct, non-empty names, got %q", maxMembers, members.listNames())
+		return nil, errcode.New(errcode.InvalidInput, "members must have 1 to %d distinct, non-empty names, got %q",
+			maxMembers, members.listNames())
 	}
 	return members, nil
 }

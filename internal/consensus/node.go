@@ -171,6 +171,7 @@ func (n *Node) publishWaitingLocked(reason string) {
 func (n *Node) publishStatusLocked(status Status) {
 	previous := n.status.Swap(&status)
 	if previous == nil || previous.Role != status.Role || previous.Leader != status.Leader || previous.Reason != status.Reason {
-		n.config.Logger.Info("consensus status", "role", status.Role, "leader", status.Leader.Name, "term", status.Term, "reason", status.Reason)
+		n.config.Logger.Info("consensus status",
+			"role", status.Role, "leader", status.Leader.Name, "term", status.Term, "reason", status.Reason)
 	}
 }

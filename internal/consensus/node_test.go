@@ -68,7 +68,8 @@ func TestProposalSurvivesFailover(t *testing.T) {
 		})
 	}
 	slices.Sort(durations)
-	t.Logf("virtual time to the next commit: p50 %v, p99 %v, max %v", durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
+	t.Logf("virtual time to the next commit: p50 %v, p99 %v, max %v",
+		durations[len(durations)/2], durations[len(durations)*99/100], slices.Max(durations))
 }
 
 func TestIsolatedLeaderCommitsNothing(t *testing.T) {
@@ -168,7 +169,13 @@ func TestRandomFaultsKeepEveryAcknowledgedCommandOnce(t *testing.T) {
 func runRandomSchedule(c *testCluster) {
 	require.NoError(c.t, Initialize(c.t.Context(), c.admin, c.peers))
 	c.checkConvergence()
-	c.network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.05, DuplicateRate: 0.05, StallRate: 0.01, StallDelay: 3 * time.Second})
+	c.network.SetFaults(simnet.Faults{
+		MaxDelay:      5 * time.Millisecond,
+		LossRate:      0.05,
+		DuplicateRate: 0.05,
+		StallRate:     0.01,
+		StallDelay:    3 * time.Second,
+	})
 	// Only a minority of the members ever loses its disk.
 	unreliable := c.members[:len(c.members)/2]
 	backups := make([]testDisk, len(unreliable))

@@ -48,7 +48,8 @@ func compareReports(a, b report) int {
 
 func (n *Node) serveProbe(_ context.Context, request *probeRequest) (*report, error) {
 	if names := n.members.listNames(); !slices.Equal(request.Names, names) {
-		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q", n.config.Name, names, request.Names)
+		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q",
+			n.config.Name, names, request.Names)
 	}
 	return withStorage(n, request.Recipient, func(*storage) (*report, error) { return new(n.buildReportLocked()), nil })
 }
@@ -84,7 +85,10 @@ func probeMembers(ctx context.Context, transport rpc.Transport, members membersh
 	for index, peer := range members {
 		if peer.Name != skippedName {
 			probes.Go(func() {
-				replies[index], failures[index] = probeProcedure.Call(ctx, transport, peer, &probeRequest{Recipient: peer.Name, Names: members.listNames()})
+				replies[index], failures[index] = probeProcedure.Call(ctx, transport, peer, &probeRequest{
+					Recipient: peer.Name,
+					Names:     members.listNames(),
+				})
 			})
 		}
 	}

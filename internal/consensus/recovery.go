@@ -61,7 +61,8 @@ func planRecovery(members membership, self report, others []report) (copyPlan, e
 		return copyPlan{}, errNotInitialized
 	}
 	if names := members.listNames(); !slices.Equal(freshest.Identity.Names, names) {
-		return copyPlan{}, fmt.Errorf("the stored members %q differ from the configured members %q; a change needs `shardstat recover`", freshest.Identity.Names, names)
+		return copyPlan{}, fmt.Errorf("the stored members %q differ from the configured members %q; a change needs `shardstat recover`",
+			freshest.Identity.Names, names)
 	}
 
 	holders := slices.DeleteFunc(slices.Clone(reports), func(r report) bool { return !r.Identity.isEqual(freshest.Identity) })
@@ -71,12 +72,14 @@ func planRecovery(members membership, self report, others []report) (copyPlan, e
 	}
 	switch lostCount := len(reports) - len(holders); {
 	case lostCount >= members.getQuorumSize():
-		return copyPlan{}, fmt.Errorf("%d of %d members have lost their state, so committed data may be missing; restore their directories or run `shardstat recover`", lostCount, len(members))
+		return copyPlan{}, fmt.Errorf("%d of %d members have lost their state, so committed data may be missing; "+
+			"restore their directories or run `shardstat recover`", lostCount, len(members))
 	case len(reports) == len(members):
 		return plan, nil
 	case freshest.Role == Leader || freshest.Role == Follower && freshest.HasCommitted:
 		plan.needsBarrier = true
 		return plan, nil
 	}
-	return copyPlan{}, fmt.Errorf("after a restart it needs a leader or an answer from all %d members of its cluster, and has %d", len(members), len(reports))
+	return copyPlan{}, fmt.Errorf("after a restart it needs a leader or an answer from all %d members of its cluster, and has %d",
+		len(members), len(reports))
 }

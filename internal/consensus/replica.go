@@ -188,7 +188,8 @@ func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
 func (r *replica) publishStatusLocked() {
 	s := r.storage
 	status := Status{
-		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID), Term: s.log.term, AppliedIndex: s.applied.Index,
+		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID),
+		Term: s.log.term, AppliedIndex: s.applied.Index,
 	}
 	if r.leaderID == r.node.id {
 		status.Role = Leader

@@ -72,7 +72,9 @@ func (t *transfer) close() {
 func (n *Node) serveOpenTransfer(ctx context.Context, request *openTransferRequest) (*transferOffer, error) {
 	// The barrier must be committed in the expected group. Generations only increase, so a check on each side of it suffices.
 	if request.NeedsBarrier {
-		_, err := withStorage(n, request.Recipient, func(s *storage) (*struct{}, error) { return nil, s.checkIdentityLocked(request.Identity) })
+		_, err := withStorage(n, request.Recipient, func(s *storage) (*struct{}, error) {
+			return nil, s.checkIdentityLocked(request.Identity)
+		})
 		if err == nil {
 			err = n.WaitForBarrier(ctx)
 		}
@@ -139,7 +141,8 @@ func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, erro
 		return chunk, nil
 	}
 	if _, ok := t.log.findPosition(request.AfterIndex); !ok || request.IsState {
-		return nil, errcode.New(errcode.InvalidInput, "transfer %x does not hold the requested chunk (state %t, index %d)", t.id, request.IsState, request.AfterIndex)
+		return nil, errcode.New(errcode.InvalidInput, "transfer %x does not hold the requested chunk (state %t, index %d)",
+			t.id, request.IsState, request.AfterIndex)
 	}
 	var writer wire.Writer
 	putEntries(&writer, limitEntries(t.log.listEntriesAfter(request.AfterIndex), chunkBytes))

@@ -65,7 +65,8 @@ func (b *browser) waitUntilVisible(selector string) {
 // listProperty returns a property of each element that matches selector.
 func (b *browser) listProperty(selector, property string) []string {
 	b.t.Helper()
-	texts, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.%s)", selector, property)))
+	texts, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.%s)",
+		selector, property)))
 	require.NoError(b.t, err)
 	return texts
 }

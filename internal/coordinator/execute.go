@@ -102,7 +102,8 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*
 		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.IfNotExists)
 		return &Result{Command: "CREATE TABLE"}, err
 	case *sql.AddColumn:
-		_, err := c.catalog.AddColumn(ctx, statement.Table, schema.Column{Name: statement.Name, Type: statement.Type}, statement.IfNotExists)
+		column := schema.Column{Name: statement.Name, Type: statement.Type}
+		_, err := c.catalog.AddColumn(ctx, statement.Table, column, statement.IfNotExists)
 		return &Result{Command: "ALTER TABLE"}, err
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
@@ -111,5 +112,6 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*
 	case *sql.ShowColumns:
 		return c.showColumns(ctx, statement.Table)
 	}
-	return nil, errcode.New(errcode.Unsupported, "SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")
+	return nil, errcode.New(errcode.Unsupported,
+		"SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")
 }

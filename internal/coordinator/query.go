@@ -146,9 +146,11 @@ func describeExecution(result *Result, elapsed time.Duration) []string {
 			candidates = strconv.FormatUint(round.Candidates, 10)
 		}
 		lines = append(lines, fmt.Sprintf("Round %d: method=%s bound=%s candidates=%s bytes=%d time=%.3f ms slowest_node=%s hedges=%d",
-			index+1, round.Method, cmp.Or(round.Bound, "none"), candidates, round.Bytes, toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges))
+			index+1, round.Method, cmp.Or(round.Bound, "none"), candidates, round.Bytes,
+			toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges))
 	}
 	return append(lines,
-		fmt.Sprintf("Network: bytes=%d coordinator_bytes=%d max_node_bytes=%d", stats.NetworkBytes, stats.CoordinatorBytes, stats.MaxNodeBytes),
+		fmt.Sprintf("Network: bytes=%d coordinator_bytes=%d max_node_bytes=%d",
+			stats.NetworkBytes, stats.CoordinatorBytes, stats.MaxNodeBytes),
 		fmt.Sprintf("Execution: rows=%d time=%.3f ms cached=%t", len(result.Rows), toMilliseconds(elapsed), stats.Cached))
 }

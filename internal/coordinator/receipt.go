@@ -41,7 +41,8 @@ func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
 	response := result.FormatResponse()
 	receipt := storedReceipt{
 		Version: receiptVersion, CreatedAt: time.Now().UnixMicro(),
-		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(), Window: result.Window, Snapshot: response.Snapshot,
+		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
+		Window: result.Window, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
 		NetworkBytes: result.Stats.NetworkBytes,
 	}
@@ -82,7 +83,8 @@ func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receip
 		return nil, fmt.Errorf("receipt %s: %w", id, err)
 	}
 	if stored.Version != receiptVersion {
-		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads version %d", id, stored.Version, receiptVersion)
+		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads version %d",
+			id, stored.Version, receiptVersion)
 	}
 	receipt := &client.Receipt{
 		ID: id, CreatedAt: time.UnixMicro(stored.CreatedAt).UTC(),

@@ -58,7 +58,11 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 	if options.ThreadCount > 0 {
 		runtime.GOMAXPROCS(options.ThreadCount)
 	}
-	p = &process{options: options, link: link.New(options.Bandwidth), logger: slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.Name)}
+	p = &process{
+		options: options,
+		link:    link.New(options.Bandwidth),
+		logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.Name),
+	}
 	if p.identity, err = pki.Load(options.TLSDirectory); err != nil {
 		return nil, err
 	}
@@ -73,7 +77,14 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		p.rpcListener.Close()
 		return nil, err
 	}
-	p.transport = tcp.New(tcp.Config{Cluster: options.Cluster, Name: options.Name, Mux: &p.mux, Link: p.link, TLS: p.identity.NewPeerConfig(), Logger: p.logger})
+	p.transport = tcp.New(tcp.Config{
+		Cluster: options.Cluster,
+		Name:    options.Name,
+		Mux:     &p.mux,
+		Link:    p.link,
+		TLS:     p.identity.NewPeerConfig(),
+		Logger:  p.logger,
+	})
 	p.transport.Serve(p.rpcListener)
 	p.metrics = metrics.NewRegistry(p.link, p.transport)
 	p.httpConfig = httpapi.Config{

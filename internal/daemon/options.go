@@ -53,7 +53,8 @@ func (o *ClusterOptions) parseJoin(needsNames bool) ([]rpc.Peer, error) {
 			name, address = "", name
 		}
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") || needsNames && name == "" {
-			return nil, fmt.Errorf("--join entry %q is not NAME=HOST:PORT, with the --name and the --listen address of a coordinator", entry)
+			return nil, fmt.Errorf("--join entry %q is not NAME=HOST:PORT, with the --name and the --listen address of a coordinator",
+				entry)
 		}
 		if slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Address == address || name != "" && peer.Name == name }) {
 			return nil, fmt.Errorf("--join entry %q repeats a name or an address", entry)
@@ -83,7 +84,8 @@ func (o *Options) resolveListenAddress(flag, address string) (*net.TCPAddr, erro
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
 	if !resolved.IP.IsLoopback() && !o.Insecure && (o.TLSDirectory == "" || o.TokensFile == "") {
-		return nil, fmt.Errorf("%s %s is not a loopback address, so it needs both --tls-dir and --tokens-file, or --insecure", flag, address)
+		return nil, fmt.Errorf("%s %s is not a loopback address, so it needs both --tls-dir and --tokens-file, or --insecure",
+			flag, address)
 	}
 	return resolved, nil
 }

@@ -22,7 +22,8 @@ func announceBody(t *testing.T, node localcluster.Node, target string, bodyBytes
 	connection, err := net.Dial("tcp", strings.TrimPrefix(node.HTTP, "http://"))
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
-	_, err = fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n", target, bodyBytes)
+	_, err = fmt.Fprintf(connection, "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Type: text/csv\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n",
+		target, bodyBytes)
 	require.NoError(t, err)
 	received, err := http.ReadResponse(bufio.NewReader(connection), nil)
 	require.NoError(t, err)

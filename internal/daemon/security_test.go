@@ -25,7 +25,11 @@ type securedCluster struct {
 }
 
 func startSecuredCluster(t *testing.T) *securedCluster {
-	cluster := &securedCluster{tlsDirectory: t.TempDir(), tokensFile: filepath.Join(t.TempDir(), "tokens"), tokenByRole: map[string]string{"invalid": "guess"}}
+	cluster := &securedCluster{
+		tlsDirectory: t.TempDir(),
+		tokensFile:   filepath.Join(t.TempDir(), "tokens"),
+		tokenByRole:  map[string]string{"invalid": "guess"},
+	}
 	_, err := runCommand(t, "cert", "create", "--tls-dir", cluster.tlsDirectory)
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(cluster.tlsDirectory, pki.AuthorityKeyFile)), "nodes do not need the authority's key")
@@ -34,7 +38,11 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 		require.NoError(t, err)
 	}
 	arguments := []string{"--tokens-file", cluster.tokensFile, "--pprof"}
-	cluster.Cluster = clustertest.Start(t, localcluster.Config{TLSDirectory: cluster.tlsDirectory, WorkerArguments: arguments, CoordinatorArguments: arguments})
+	cluster.Cluster = clustertest.Start(t, localcluster.Config{
+		TLSDirectory:         cluster.tlsDirectory,
+		WorkerArguments:      arguments,
+		CoordinatorArguments: arguments,
+	})
 	runQuery(t, cluster.connect(t, "write"), createTableSQL)
 	return cluster
 }

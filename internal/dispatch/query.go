@@ -169,7 +169,8 @@ func (q *query) finish(ctx context.Context, reply *driver.Reply, err error) (*Re
 	case isTimeout && len(q.missing) > 0:
 		return nil, errcode.New(errcode.ShardUnavailable, "no copy of %s answered before the timeout", q.formatShardNames(q.missing))
 	case isTimeout && q.driverErr != nil:
-		return nil, errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w", q.formatShardNames(nil), q.driverErr)
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w",
+			q.formatShardNames(nil), q.driverErr)
 	default:
 		return nil, err
 	}

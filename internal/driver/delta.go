@@ -106,7 +106,8 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 	case b.digest == previousDigest:
 	case after == nil:
 		writeKind(before.id, extentRemoved)
-	case before != nil && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) && slices.Equal(before.retracted, after.retracted):
+	case before != nil && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) &&
+		slices.Equal(before.retracted, after.retracted):
 		writeKind(after.id, extentGrown)
 		after.writeGrowth(&b.writer, before)
 	default:

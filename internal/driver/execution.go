@@ -107,7 +107,8 @@ func (e *execution) computeGroupRows(ctx context.Context) ([][]value.Value, erro
 		return rows, err
 	}
 	if len(rows) > maxHolisticGroups {
-		return nil, errcode.New(errcode.TooLarge, "mode and percentiles with GROUP BY support at most %d groups; the query has %d", maxHolisticGroups, len(rows))
+		return nil, errcode.New(errcode.TooLarge, "mode and percentiles with GROUP BY support at most %d groups; the query has %d",
+			maxHolisticGroups, len(rows))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSearches)

@@ -14,7 +14,9 @@ func listBucketExtremes(groupBy []plan.GroupKey) []plan.Aggregate {
 	var extremes []plan.Aggregate
 	for _, key := range groupBy {
 		if key.Bucket != nil {
-			extremes = append(extremes, plan.Aggregate{Function: plan.Min, Column: key.Column}, plan.Aggregate{Function: plan.Max, Column: key.Column})
+			extremes = append(extremes,
+				plan.Aggregate{Function: plan.Min, Column: key.Column},
+				plan.Aggregate{Function: plan.Max, Column: key.Column})
 		}
 	}
 	return extremes

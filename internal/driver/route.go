@@ -33,13 +33,17 @@ func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
 	volume, rowCount := round.Volume, max(1, taskCount/gridWidth)
 	rowInputBytes := volume.TaskBytes / float64(rowCount)
 	rowOutputBytes := min(rowInputBytes, volume.MergedBytes)
-	narrowInputBytes := min(volume.TaskBytes, volume.MergedBytes*max(math.Sqrt(float64(gridWidth)), min(float64(taskCount), collective.MaxDirectLeaves)))
+	narrowFanIn := max(math.Sqrt(float64(gridWidth)), min(float64(taskCount), collective.MaxDirectLeaves))
+	narrowInputBytes := min(volume.TaskBytes, volume.MergedBytes*narrowFanIn)
 	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes <= maxTreeBytes {
 		return route{messageBytes: (rowOutputBytes + volume.TaskBytes/float64(taskCount)) / 2}
 	}
 	// The time for c columns is bytes/c + c*columnCostBytes.
 	rootInputBytes := rowOutputBytes * float64(rowCount)
-	chosen := route{columnCount: min(int(math.Ceil(math.Sqrt(max(rowInputBytes, rootInputBytes)/columnCostBytes))), gridWidth), verifierCount: 1}
+	chosen := route{
+		columnCount:   min(int(math.Ceil(math.Sqrt(max(rowInputBytes, rootInputBytes)/columnCostBytes))), gridWidth),
+		verifierCount: 1,
+	}
 	if columnBytes := rootInputBytes / float64(chosen.columnCount); columnBytes > 4*verifierBytes {
 		chosen.verifierCount = min(int(math.Ceil(columnBytes/verifierBytes)), rowCount)
 	}

@@ -51,8 +51,13 @@ type Service struct {
 func NewService(config Config) *Service {
 	local := &operation.Executor{Store: config.Store, Hasher: config.Hasher, Parallelism: config.Parallelism}
 	return &Service{
-		config:     config,
-		node:       collective.NewNode(collective.Config{Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed}),
+		config: config,
+		node: collective.NewNode(collective.Config{
+			Self:            config.Self,
+			Transport:       config.Transport,
+			DecodeOperation: local.Decode,
+			Seed:            config.Seed,
+		}),
 		views:      lru.New[uint64, view](maxCachedViews),
 		sweeps:     lru.New[string, priorSweep](maxCachedSweeps),
 		exchanging: semaphore.NewWeighted(1),

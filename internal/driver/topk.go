@@ -26,7 +26,11 @@ func (e *execution) computeTopRows(ctx context.Context) ([][]value.Value, error)
 		return nil, nil
 	}
 	scope := operation.Scope{Filter: query.Filter, Column: query.GroupBy[0].Column, Weight: query.Aggregates[query.TopK.Aggregate].Column}
-	groups, err := e.findTopGroups(ctx, scope, topk.Query{K: query.TopK.K, Order: topk.Order{NullSumsFirst: query.TopK.NullSumsFirst}, IncludesNullKey: true})
+	groups, err := e.findTopGroups(ctx, scope, topk.Query{
+		K:               query.TopK.K,
+		Order:           topk.Order{NullSumsFirst: query.TopK.NullSumsFirst},
+		IncludesNullKey: true,
+	})
 	if err != nil || len(groups) == 0 {
 		return nil, err
 	}
@@ -69,7 +73,9 @@ func (e *execution) findTopGroups(ctx context.Context, scope operation.Scope, qu
 // maxAddedShare is the share of new records beyond which prior bounds are too loose to try.
 const maxAddedShare = 0.1
 
-func (e *execution) maybeUpdate(ctx context.Context, whole *topKCluster, query topk.Query, prior *priorSweep) (_ topk.Result, isUpdated bool, _ error) {
+func (e *execution) maybeUpdate(
+	ctx context.Context, whole *topKCluster, query topk.Query, prior *priorSweep,
+) (_ topk.Result, isUpdated bool, _ error) {
 	if prior == nil || e.request.NoCache || e.request.Method != "" {
 		return topk.Result{}, false, nil
 	}

@@ -144,7 +144,11 @@ func computeAggregate(call plan.Aggregate, rows []row) (value.Value, error) {
 	}
 	slices.Sort(keys)
 	if call.Function == plan.Percentile {
-		percentile := rank.Percentile{Numerator: call.Fraction.Numerator, Denominator: call.Fraction.Denominator, Descending: call.Descending}
+		percentile := rank.Percentile{
+			Numerator:   call.Fraction.Numerator,
+			Denominator: call.Fraction.Denominator,
+			Descending:  call.Descending,
+		}
 		return value.New(keys[percentile.GetRank(uint64(len(keys)))-1]), nil
 	}
 	if call.Descending {

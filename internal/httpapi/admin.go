@@ -70,7 +70,13 @@ func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
 }
 
 func convertShard(shard catalog.ShardStatus) client.ShardStatus {
-	converted := client.ShardStatus{Table: shard.Table, Shard: shard.Shard, Extents: shard.ExtentCount, Records: shard.RecordCount, RawBytes: shard.RawBytes}
+	converted := client.ShardStatus{
+		Table:    shard.Table,
+		Shard:    shard.Shard,
+		Extents:  shard.ExtentCount,
+		Records:  shard.RecordCount,
+		RawBytes: shard.RawBytes,
+	}
 	if shard.NewestTime != math.MinInt64 {
 		converted.NewestRecordTime = new(time.UnixMicro(shard.NewestTime).UTC())
 	}
@@ -100,7 +106,12 @@ func (a adminAPI) unpinSnapshot(ctx context.Context, incoming *request) (any, er
 }
 
 func convertPin(pin catalog.Pin) client.Pin {
-	return client.Pin{Name: pin.Name, Snapshot: strconv.FormatUint(uint64(pin.Snapshot.ID), 10), SnapshotTime: time.UnixMicro(pin.Snapshot.Time).UTC(), PartialTables: pin.PartialTables}
+	return client.Pin{
+		Name:          pin.Name,
+		Snapshot:      strconv.FormatUint(uint64(pin.Snapshot.ID), 10),
+		SnapshotTime:  time.UnixMicro(pin.Snapshot.Time).UTC(),
+		PartialTables: pin.PartialTables,
+	}
 }
 
 func (a adminAPI) retractRecords(ctx context.Context, incoming *request) (any, error) {

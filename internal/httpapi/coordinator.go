@@ -81,7 +81,8 @@ func redirectBatch(incoming *request, node *coordinator.Coordinator) (any, error
 	if err := node.CheckReady(); err != nil {
 		return nil, err
 	}
-	workerURL := chooseWorker(node.GetCatalog().ListWorkers(), incoming.URL.Query().Get("shard"), incoming.Header.Get(client.HeaderAvoidWorker))
+	shard, avoidedURL := incoming.URL.Query().Get("shard"), incoming.Header.Get(client.HeaderAvoidWorker)
+	workerURL := chooseWorker(node.GetCatalog().ListWorkers(), shard, avoidedURL)
 	if workerURL == "" {
 		return nil, errcode.New(errcode.ShardUnavailable, "no worker accepts writes: none has joined, or each one is down, draining or full")
 	}

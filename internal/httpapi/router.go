@@ -75,7 +75,8 @@ func (r *router) addFallback(describe func(*http.Request) error) {
 
 func describeMissingRoute(nodeRole string) func(*http.Request) error {
 	return func(incoming *http.Request) error {
-		return errcode.New(errcode.NotFound, "this node is a %s, which has no route for %s %s", nodeRole, incoming.Method, incoming.URL.Path)
+		return errcode.New(errcode.NotFound, "this node is a %s, which has no route for %s %s",
+			nodeRole, incoming.Method, incoming.URL.Path)
 	}
 }
 

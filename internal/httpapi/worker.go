@@ -20,7 +20,9 @@ import (
 
 const batchesPattern = "POST /v1/tables/{table}/batches"
 
-var batchParameters = []string{"shard", "dedup", "on_error", "ignore", "map", "set", "time_zone", "date_order", "decimal_mark", "empty_rows"}
+var batchParameters = []string{
+	"shard", "dedup", "on_error", "ignore", "map", "set", "time_zone", "date_order", "decimal_mark", "empty_rows",
+}
 
 // NewStartingHandler returns the HTTP API of a node that is alive, but answers every API request with cause.
 func NewStartingHandler(config Config, cause error) http.Handler {
@@ -42,7 +44,12 @@ func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 		if err != nil {
 			return nil, err
 		}
-		return client.BatchResponse{Batch: result.Batch.String(), Records: int(result.RecordCount), Duplicate: result.Duplicate, Rejected: result.RejectedCount}, nil
+		return client.BatchResponse{
+			Batch:     result.Batch.String(),
+			Records:   int(result.RecordCount),
+			Duplicate: result.Duplicate,
+			Rejected:  result.RejectedCount,
+		}, nil
 	})
 	r.addFallback(describeMissingRoute("worker"))
 	return r
@@ -92,13 +99,18 @@ func parseBatchParameters(rawQuery string) (url.Values, error) {
 }
 
 func parseIdentity(header http.Header, dedup string) (identity worker.Identity, err error) {
-	identity = worker.Identity{Key: header.Get(client.HeaderIdempotencyKey), ProducerID: header.Get(client.HeaderProducerID), ByContent: dedup != ""}
+	identity = worker.Identity{
+		Key:        header.Get(client.HeaderIdempotencyKey),
+		ProducerID: header.Get(client.HeaderProducerID),
+		ByContent:  dedup != "",
+	}
 	if dedup != "" && dedup != "content" {
 		return identity, errcode.New(errcode.InvalidInput, "parameter dedup is %q, expected content", dedup)
 	}
 	if sequence := header.Get(client.HeaderProducerSequence); identity.ProducerID != "" || sequence != "" {
 		if identity.ProducerSequence, err = strconv.ParseUint(sequence, 10, 63); err != nil || identity.ProducerID == "" {
-			return identity, errcode.New(errcode.InvalidInput, "Producer-Id is %q and Producer-Sequence is %q; expected a name and a non-negative integer", identity.ProducerID, sequence)
+			return identity, errcode.New(errcode.InvalidInput, "Producer-Id is %q and Producer-Sequence is %q; expected a name and a non-negative integer",
+				identity.ProducerID, sequence)
 		}
 	}
 	if encoded := header.Get(client.HeaderLoad); encoded != "" {

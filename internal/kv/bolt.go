@@ -45,7 +45,11 @@ func (f BoltFile) Open() (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockTimeout, InitialMmapSize: maxFileBytes, FreelistType: bbolt.FreelistMapType})
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
+		Timeout:         lockTimeout,
+		InitialMmapSize: maxFileBytes,
+		FreelistType:    bbolt.FreelistMapType,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", path, err)
 	}

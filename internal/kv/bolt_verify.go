@@ -19,7 +19,12 @@ func verifyBolt(path string, fileBytes int64) (err error) {
 		}
 	}()
 	// Past the end of the file the mapping faults, so a corrupt 32-bit offset cannot read unrelated memory.
-	database, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, PreLoadFreelist: true, InitialMmapSize: int(fileBytes + 1<<33), Timeout: lockTimeout})
+	database, err := bbolt.Open(path, 0o600, &bbolt.Options{
+		ReadOnly:        true,
+		PreLoadFreelist: true,
+		InitialMmapSize: int(fileBytes + 1<<33),
+		Timeout:         lockTimeout,
+	})
 	if err != nil {
 		errno, isSystemError := errors.AsType[syscall.Errno](err)
 		// bbolt tries to initialize a file of length 0, which fails with EBADF in read-only mode.

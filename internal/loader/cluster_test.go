@@ -104,7 +104,12 @@ func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest)
 	case stored.Offset != update.StartOffset || !strings.HasPrefix(stored.Digest, update.StartDigest):
 		return nil, &client.Error{Code: "conflict", Message: "the load has advanced"}
 	default:
-		table.loads[update.ID] = client.Load{ID: update.ID, Offset: update.EndOffset, Digest: update.EndDigest, Records: stored.Records + uint64(rows.RowCount)}
+		table.loads[update.ID] = client.Load{
+			ID:      update.ID,
+			Offset:  update.EndOffset,
+			Digest:  update.EndDigest,
+			Records: stored.Records + uint64(rows.RowCount),
+		}
 		table.batches = append(table.batches, rows)
 	}
 	if c.writesUntilKill == 0 {

@@ -99,7 +99,8 @@ func (f *follower) findHistory() {
 	// The catalog cannot tell a first start from a restart that follows no commit.
 	for _, file := range f.files {
 		if description := file.description; description != nil && f.history[description.fingerprint] && !description.hasLoad {
-			f.notify("%s: not loaded, because it was rotated before this follower's first commit; ingest it without --follow to load it", file.file.name)
+			f.notify("%s: not loaded, because it was rotated before this follower's first commit; ingest it without --follow to load it",
+				file.file.name)
 		}
 	}
 }

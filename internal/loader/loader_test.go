@@ -164,7 +164,11 @@ func TestKilledLoadersStoreEachRecordAndRejectOnce(t *testing.T) {
 		var expectedSizes, expectedRejectLines []int
 		load := func(writesUntilKill int) error {
 			cluster.writesUntilKill, cluster.commitsBeforeKill = writesUntilKill, rapid.Bool().Draw(t, "commitsBeforeKill")
-			config := Config{Format: logformat.Common, Options: logformat.Options{Quarantine: true}, ChunkBytes: rapid.IntRange(1, 600).Draw(t, "chunkBytes")}
+			config := Config{
+				Format:     logformat.Common,
+				Options:    logformat.Options{Quarantine: true},
+				ChunkBytes: rapid.IntRange(1, 600).Draw(t, "chunkBytes"),
+			}
 			_, err := cluster.newLoader(config).LoadFile(context.Background(), path)
 			return err
 		}

@@ -67,7 +67,9 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 }
 
 // advanceLoad stores body and moves the load from stored to the end of next, atomically.
-func (f *fileLoad) advanceLoad(ctx context.Context, table string, stored client.Load, next *chunk, body []byte) (*client.BatchResponse, error) {
+func (f *fileLoad) advanceLoad(
+	ctx context.Context, table string, stored client.Load, next *chunk, body []byte,
+) (*client.BatchResponse, error) {
 	return f.config.Cluster.WriteBatch(ctx, client.BatchRequest{
 		Table: table, Shard: f.config.Shard, ContentType: client.ContentTypeBatch, Body: body,
 		Load: &client.LoadRange{

@@ -42,7 +42,12 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{directory: config.Directory, directoryLock: directoryLock, nodes: map[string]*Node{}, processes: map[string]*process{}}
+	cluster := &Cluster{
+		directory:     config.Directory,
+		directoryLock: directoryLock,
+		nodes:         map[string]*Node{},
+		processes:     map[string]*process{},
+	}
 	if err := cluster.start(ctx, &config); err != nil {
 		cluster.Kill()
 		return nil, err

@@ -30,7 +30,10 @@ func newProbeClient(tlsDirectory string) (*http.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewPeerConfig()}}, nil
+	return &http.Client{
+		Timeout:   probeTimeout,
+		Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: identity.NewPeerConfig()},
+	}, nil
 }
 
 // process is one run of a node.

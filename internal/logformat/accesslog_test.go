@@ -67,8 +67,18 @@ func TestCloudFront(t *testing.T) {
 			name: "other fields", input: "#Fields: cs-uri-stem cs-uri-query timestamp(ms) sc-bytes\n/a\t-\t1706745599123\t-\n",
 			expectedRows: "2024-01-31T23:59:59.123Z|/a|<NULL>|<NULL>|<NULL>|<NULL>",
 		},
-		{name: "mapped field", options: "map=customer=cs(Host)", input: header + record, expectedRows: "2024-01-31T23:59:59Z|/a?b=1|376|d1.cloudfront.net|302|FRA53"},
-		{name: "changed fields", options: "on_error=quarantine", input: header + record + "#Fields: date\n", expectedError: "line 4: this #Fields: line differs"},
+		{
+			name:         "mapped field",
+			options:      "map=customer=cs(Host)",
+			input:        header + record,
+			expectedRows: "2024-01-31T23:59:59Z|/a?b=1|376|d1.cloudfront.net|302|FRA53",
+		},
+		{
+			name:          "changed fields",
+			options:       "on_error=quarantine",
+			input:         header + record + "#Fields: date\n",
+			expectedError: "line 4: this #Fields: line differs",
+		},
 		{name: "no fields", input: record, expectedError: "line 1: expected CloudFront's #Fields:"},
 		{name: "short record", input: header + "2024-01-31\t23:59:59\n", expectedError: "line 3: record"},
 	})

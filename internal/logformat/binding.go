@@ -103,7 +103,8 @@ func (b *binder) bindFields(names []string) ([]binding, error) {
 		if cellIndexes != nil {
 			bindings = append(bindings, binding{column: column, cellIndexes: cellIndexes})
 		} else if field, isMapped := b.options.FieldByColumn[column.Name]; isMapped {
-			return nil, newInputError("option map fills column %q from field %q, but the fields are %s", column.Name, field, quoteNames(names))
+			return nil, newInputError("option map fills column %q from field %q, but the fields are %s",
+				column.Name, field, quoteNames(names))
 		}
 	}
 	return bindings, nil
@@ -128,7 +129,8 @@ func (b *binder) describeUnknownField(field string) string {
 	if _, isColumn := b.table.FindColumn(field); isColumn {
 		return fmt.Sprintf("field %q is unused because option map or set fills that column; discard it with option ignore", field)
 	}
-	return fmt.Sprintf("field %s matches no column of %s; rename it with option map or discard it with option ignore", quoteExcerpt(field), b.describeTable())
+	return fmt.Sprintf("field %s matches no column of %s; rename it with option map or discard it with option ignore",
+		quoteExcerpt(field), b.describeTable())
 }
 
 func (b *binder) describeTable() string {

@@ -36,7 +36,8 @@ func (p *Parser) initCloudFront(binder *binder, head []byte) (err error) {
 	for offset := 0; fields == nil; {
 		start, end := findLine(head[offset:], p.newline, true)
 		if end == 0 || head[offset+start] != '#' {
-			return newInputError("line %d: expected CloudFront's %s line before the first record", 1+p.CountLines(head[:offset+start]), fieldsDirective)
+			return newInputError("line %d: expected CloudFront's %s line before the first record",
+				1+p.CountLines(head[:offset+start]), fieldsDirective)
 		}
 		fields, offset = parseFieldsDirective(head[offset+start:offset+end]), offset+end
 		p.headerLength += end
@@ -81,7 +82,8 @@ func (s *cloudFrontSyntax) newSplitter() splitter {
 			cells = append(cells, newLogCell(field))
 		}
 		if len(cells) != len(s.fields) {
-			return nil, newRecordError("record %s has %d tab-separated fields, but the %s line has %d", quoteExcerpt(record), len(cells), fieldsDirective, len(s.fields))
+			return nil, newRecordError("record %s has %d tab-separated fields, but the %s line has %d",
+				quoteExcerpt(record), len(cells), fieldsDirective, len(s.fields))
 		}
 		dateTime = joinCells(dateTime[:0], cells, s.dateIndex, ' ', s.timeIndex)
 		if len(dateTime) == len("2006-01-02 15:04:05") {

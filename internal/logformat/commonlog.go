@@ -66,7 +66,8 @@ func (commonLogSyntax) newSplitter() splitter {
 		}
 		request, headers, ok := cutRequest(record[requestStart:], cells)
 		if !ok {
-			return nil, newRecordError("request %s is not followed by a closing quote, a status and a size", quoteExcerpt(record[requestStart:]))
+			return nil, newRecordError("request %s is not followed by a closing quote, a status and a size",
+				quoteExcerpt(record[requestStart:]))
 		}
 		timeStart := requestStart - len(`] "`) - commonLogTimeLength
 		cells[timeCell] = newLogCell(record[timeStart : timeStart+commonLogTimeLength])

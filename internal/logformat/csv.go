@@ -120,7 +120,8 @@ func (s *csvSplitter) splitRecord(record []byte) ([]cell, error) {
 	}
 	for _, index := range s.unnamedFields {
 		if text := s.cells[index].text; len(text) > 0 {
-			return nil, newRecordError("field %d has the value %s but no name in the header; discard it with option ignore=*", index+1, quoteExcerpt(text))
+			return nil, newRecordError("field %d has the value %s but no name in the header; discard it with option ignore=*",
+				index+1, quoteExcerpt(text))
 		}
 	}
 	return s.cells, nil
@@ -166,7 +167,8 @@ func (s *csvSplitter) newStrayQuoteError(field []byte, quotedLength int) error {
 	if bytes.IndexByte(field[:quotedLength], s.newline) >= 0 {
 		return errOpenQuote
 	}
-	return newRecordError("field %d has text after its closing quote: %s; write a quote inside a field twice", len(s.cells)+1, quoteExcerpt(field))
+	return newRecordError("field %d has text after its closing quote: %s; write a quote inside a field twice",
+		len(s.cells)+1, quoteExcerpt(field))
 }
 
 // unquote halves each pair of quotes in text.

@@ -26,8 +26,17 @@ func TestCSV(t *testing.T) {
 		{name: "header only", input: "object_id,size\n"},
 		{name: "quotes", input: "object_id,size\n\"a,\"\"b\"\"\r\nc\",\"1\"\n5\" disk,2\n", expectedRows: "a,\"b\"\r\nc|1\n5\" disk|2"},
 		{name: "NULL and empty text", input: "object_id,size\n,1\n\"\",\"\"\nNULL,NULL\n", expectedRows: "<NULL>|1\n|<NULL>\nNULL|<NULL>"},
-		{name: "integer range", input: "size\n-9223372036854775808\n+9223372036854775807\n\n", expectedRows: "<NULL>|-9223372036854775808\n<NULL>|9223372036854775807"},
-		{name: "map, set and ignore", options: "map=size=bytes&set=object_id=/c&ignore=x,object_id", input: "x,bytes,object_id\n0,1,/a\n", expectedRows: "/c|1"},
+		{
+			name:         "integer range",
+			input:        "size\n-9223372036854775808\n+9223372036854775807\n\n",
+			expectedRows: "<NULL>|-9223372036854775808\n<NULL>|9223372036854775807",
+		},
+		{
+			name:         "map, set and ignore",
+			options:      "map=size=bytes&set=object_id=/c&ignore=x,object_id",
+			input:        "x,bytes,object_id\n0,1,/a\n",
+			expectedRows: "/c|1",
+		},
 		{name: "empty row skipped", options: "empty_rows=skip", input: "object_id,size\n/a,1\n,\n/b,2\n", expectedRows: twoRows},
 		{name: "empty row stored", options: "empty_rows=null", input: "size\n\n7\n\n", expectedRows: "<NULL>|<NULL>\n<NULL>|7\n<NULL>|<NULL>"},
 
@@ -47,8 +56,18 @@ func TestCSV(t *testing.T) {
 		{name: "extra field", input: "object_id,size\n/a,1,2\n", expectedError: "line 2: record \"/a,1,2\" has 3 fields"},
 		{name: "unnamed field", input: ",object_id\n0,/a\n", expectedError: "no name in the header"},
 		{name: "text after a quote", input: "object_id,size\n\"a\"b,1\n", expectedError: "line 2: field 1 has text after its closing quote"},
-		{name: "open quote", options: "on_error=quarantine", input: "object_id,size\n\"a,1\nb,2\n", expectedError: "line 2: a quoted field has no closing quote"},
-		{name: "stray quote", options: "on_error=quarantine", input: "object_id,size\n\"a,1\nb,2\n\"c\",3\n", expectedError: "line 2: a quoted field has no closing quote"},
+		{
+			name:          "open quote",
+			options:       "on_error=quarantine",
+			input:         "object_id,size\n\"a,1\nb,2\n",
+			expectedError: "line 2: a quoted field has no closing quote",
+		},
+		{
+			name:          "stray quote",
+			options:       "on_error=quarantine",
+			input:         "object_id,size\n\"a,1\nb,2\n\"c\",3\n",
+			expectedError: "line 2: a quoted field has no closing quote",
+		},
 		{name: "NUL", input: "object_id\na\x00\n", expectedError: `value "a\x00" is not valid UTF-8`},
 		{name: "UTF-16", input: "\xff\xfes\x00", expectedError: "UTF-16"},
 	})
@@ -59,7 +78,12 @@ func TestCSVFromSpreadsheet(t *testing.T) {
 	const input, row = "TS;Seconds\r\n;\r\n31.01.2024 10:00;3,125\r\n;\r\n", "2024-01-31T10:00:00Z|3.125"
 	runParseCases(t, CSV, table, []parseCase{
 		{name: "decimal comma", options: "decimal_mark=comma", input: input, expectedRows: row},
-		{name: "empty rows stored", options: "decimal_mark=comma&empty_rows=null", input: input, expectedRows: "<NULL>|<NULL>\n" + row + "\n<NULL>|<NULL>"},
+		{
+			name:         "empty rows stored",
+			options:      "decimal_mark=comma&empty_rows=null",
+			input:        input,
+			expectedRows: "<NULL>|<NULL>\n" + row + "\n<NULL>|<NULL>",
+		},
 		{name: "unexpected comma", input: input, expectedError: "option decimal_mark"},
 		{name: "grouping point", options: "decimal_mark=comma", input: "seconds\n1.234\n", expectedError: `value "1.234"`},
 	})

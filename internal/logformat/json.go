@@ -48,7 +48,8 @@ func (s *jsonSyntax) checkMappedFields(head []byte) error {
 		field, isMapped := options.FieldByColumn[column.Name]
 		lastKey := field[strings.LastIndexByte(field, '.')+1:]
 		if isMapped && s.binder.aliases[field] == nil && !bytes.Contains(head, []byte(lastKey+`"`)) {
-			return newInputError("option map fills column %q from field %q, which is not in the first %d bytes", column.Name, field, len(head))
+			return newInputError("option map fills column %q from field %q, which is not in the first %d bytes",
+				column.Name, field, len(head))
 		}
 	}
 	return nil

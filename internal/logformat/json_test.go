@@ -19,7 +19,12 @@ func TestJSON(t *testing.T) {
 			input:        `{"tags":[1,{"a":"]"}],"request":{"host":"h","uri":"/a"},"size":1}` + "\n" + `{"request":null,"size":2}`,
 			expectedRows: "/a|1\n<NULL>|2",
 		},
-		{name: "bad elements quarantined", options: "on_error=quarantine", input: "[7,null," + first + `,"x",{"size":"x"},` + second + ",8]", expectedRows: twoRows},
+		{
+			name:         "bad elements quarantined",
+			options:      "on_error=quarantine",
+			input:        "[7,null," + first + `,"x",{"size":"x"},` + second + ",8]",
+			expectedRows: twoRows,
+		},
 
 		{name: "unknown field", input: first + "\n" + `{"sise":1}`, expectedError: `line 2: field "sise" matches no column`},
 		{name: "no known field", options: "ignore=*", input: `{"sise":1}`, expectedError: "line 1: no field of"},
@@ -34,7 +39,12 @@ func TestJSON(t *testing.T) {
 		{name: "array cut in an object", options: "on_error=quarantine", input: "[" + first + `,{"size":1`, expectedError: "is not terminated"},
 	})
 	runParseCases(t, NDJSON, pairTable, []parseCase{
-		{name: "cut line quarantined", options: "on_error=quarantine", input: `{"object_id":"/` + "\n" + first + "\n" + second, expectedRows: twoRows},
+		{
+			name:         "cut line quarantined",
+			options:      "on_error=quarantine",
+			input:        `{"object_id":"/` + "\n" + first + "\n" + second,
+			expectedRows: twoRows,
+		},
 		{name: "two objects on a line", input: first + first, expectedError: "expected the end of the line"},
 	})
 }

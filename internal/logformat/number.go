@@ -11,7 +11,8 @@ import (
 var (
 	errNotBigint   = errors.New("is not a bigint: expected digits without grouping, fraction, exponent or unit")
 	errBigintRange = errors.New("is outside the range of bigint")
-	errNotDouble   = errors.New("is not a double precision number: expected no grouping or unit, and a decimal point unless option decimal_mark is comma")
+	errNotDouble   = errors.New("is not a double precision number: " +
+		"expected no grouping or unit, and a decimal point unless option decimal_mark is comma")
 	errDoubleRange = errors.New("is outside the range of double precision")
 )
 

@@ -32,7 +32,8 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 	if err := reader.initLayout(binder, Parquet); err != nil {
 		return nil, err
 	}
-	opened, err := parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
+	opened, err := parquet.OpenFile(file, size,
+		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
 	if err != nil {
 		return nil, newInputError("invalid Parquet file: %w", err)
 	}

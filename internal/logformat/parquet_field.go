@@ -58,7 +58,8 @@ func (f *parquetField) readValues(vector *batch.Vector, count int) (err error) {
 			}
 			f.text = f.format(f.text[:0], next)
 			if appendText(vector, f.text); len(vector.TextBytes) > batch.MaxMemoryBytes {
-				return errcode.New(errcode.TooLarge, "%d consecutive values of a field exceed the limit of %d bytes", vector.Len(), batch.MaxMemoryBytes)
+				return errcode.New(errcode.TooLarge, "%d consecutive values of a field exceed the limit of %d bytes",
+					vector.Len(), batch.MaxMemoryBytes)
 			}
 		}
 		if count -= readCount; errors.Is(err, io.EOF) {

@@ -84,7 +84,8 @@ func TestParquetTypes(t *testing.T) {
 	table := newTable(
 		schema.Column{Name: "nanos", Type: value.Timestamp}, schema.Column{Name: "local", Type: value.Timestamp},
 		schema.Column{Name: "legacy", Type: value.Timestamp}, schema.Column{Name: "day", Type: value.Timestamp},
-		schema.Column{Name: "price", Type: value.Double}, schema.Column{Name: "count", Type: value.Bigint}, schema.Column{Name: "uri", Type: value.Text},
+		schema.Column{Name: "price", Type: value.Double}, schema.Column{Name: "count", Type: value.Bigint},
+		schema.Column{Name: "uri", Type: value.Text},
 	)
 	rows, _, err := readParquet(t, file, table, parseQuery(t, "map=uri=request.uri&ignore=tags&time_zone=Asia/Tokyo"), 0)
 	require.NoError(t, err)

@@ -43,7 +43,8 @@ func NewRejectsBatch(rejectsTable *schema.Table, source string, now time.Time, r
 	for index, expected := range RejectsColumns {
 		column, _ := rejectsTable.FindColumn(expected.Name)
 		if column.Type != expected.Type {
-			return nil, newInputError("table %q cannot hold rejects: it has no column %q of type %s", rejectsTable.Name, expected.Name, expected.Type)
+			return nil, newInputError("table %q cannot hold rejects: it has no column %q of type %s",
+				rejectsTable.Name, expected.Name, expected.Type)
 		}
 		layout.bindings = append(layout.bindings, binding{column: column, cellIndexes: []int{index}})
 	}
@@ -51,7 +52,8 @@ func NewRejectsBatch(rejectsTable *schema.Table, source string, now time.Time, r
 	rejectedAt, source := now.UTC().Format(time.RFC3339Nano), makeStorable([]byte(source))
 	cells := make([]cell, len(RejectsColumns))
 	for _, reject := range rejects {
-		for index, text := range []string{rejectedAt, source, strconv.Itoa(reject.Line), reject.Column, reject.Value, reject.Message, reject.Record} {
+		texts := []string{rejectedAt, source, strconv.Itoa(reject.Line), reject.Column, reject.Value, reject.Message, reject.Record}
+		for index, text := range texts {
 			if cells[index] = (cell{}); text != "" {
 				cells[index] = cell{kind: decodedCell, text: []byte(text)}
 			}

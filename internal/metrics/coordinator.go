@@ -22,7 +22,10 @@ func (r *Registry) NewQueryObserver() func(*coordinator.Result, error) {
 	durations := r.factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "query_duration_seconds", Help: "Duration of successful queries.", Buckets: prometheus.ExponentialBuckets(0.002, 2, 15),
 	})
-	networkBytes := r.factory.NewCounter(prometheus.CounterOpts{Name: "query_network_bytes_total", Help: "Sum of network_bytes over successful queries."})
+	networkBytes := r.factory.NewCounter(prometheus.CounterOpts{
+		Name: "query_network_bytes_total",
+		Help: "Sum of network_bytes over successful queries.",
+	})
 	return func(result *coordinator.Result, err error) {
 		outcomes.WithLabelValues(string(cmp.Or(errcode.Get(err), "ok"))).Inc()
 		if err == nil {

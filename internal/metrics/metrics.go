@@ -31,17 +31,23 @@ func NewRegistry(nodeLink *link.Link, transport *tcp.Transport) *Registry {
 	r.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
 	r.responses = r.factory.NewCounterVec(prometheus.CounterOpts{Name: "http_responses_total", Help: "Responses of the HTTP API."}, []string{"route", "status"})
 	for class, name := range []string{link.Interactive: "interactive", link.Bulk: "bulk", link.Client: "client"} {
-		r.addByteCounters("link", "TCP payload bytes of all connections", prometheus.Labels{"class": name}, nodeLink.GetCounters(link.Class(class)))
+		r.addByteCounters("link", "TCP payload bytes of all connections",
+			prometheus.Labels{"class": name}, nodeLink.GetCounters(link.Class(class)))
 	}
 	for purpose := range tcp.PurposeCount {
-		r.addByteCounters("rpc", "Bytes of calls between nodes, framing included", prometheus.Labels{"purpose": purpose.String()}, transport.GetCounters(purpose))
+		r.addByteCounters("rpc", "Bytes of calls between nodes, framing included",
+			prometheus.Labels{"purpose": purpose.String()}, transport.GetCounters(purpose))
 	}
 	return r
 }
 
 func (r *Registry) addByteCounters(prefix, help string, labels prometheus.Labels, counters *link.Counters) {
 	for direction, load := range map[string]func() uint64{"sent": counters.Sent.Load, "received": counters.Received.Load} {
-		options := prometheus.CounterOpts{Name: prefix + "_" + direction + "_bytes_total", Help: help + ", " + direction + ".", ConstLabels: labels}
+		options := prometheus.CounterOpts{
+			Name:        prefix + "_" + direction + "_bytes_total",
+			Help:        help + ", " + direction + ".",
+			ConstLabels: labels,
+		}
 		r.factory.NewCounterFunc(options, func() float64 { return float64(load()) })
 	}
 }
@@ -64,6 +70,10 @@ func (r *Registry) CountResponse(route string, statusCode int) {
 func (r *Registry) AddWorker(node *worker.Worker) {
 	r.addGauge("store_extents", "Copies of extents on this worker.", func() int { return node.GetStoreStats().ExtentCount })
 	r.addGauge("store_segments", "Segments on this worker.", func() int { return node.GetStoreStats().SegmentCount })
-	r.addGauge("store_segment_bytes", "Size of the segments, in memory or on disk.", func() int { return node.GetStoreStats().SegmentBytes })
-	r.addGauge("store_pending_compactions", "Copies that compaction has not finished with.", func() int { return node.GetStoreStats().PendingCompactionCount })
+	r.addGauge("store_segment_bytes", "Size of the segments, in memory or on disk.", func() int {
+		return node.GetStoreStats().SegmentBytes
+	})
+	r.addGauge("store_pending_compactions", "Copies that compaction has not finished with.", func() int {
+		return node.GetStoreStats().PendingCompactionCount
+	})
 }

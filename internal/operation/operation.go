@@ -96,7 +96,9 @@ func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
 }
 
 // acquire returns the scan input for ranges, and the number of records in it.
-func (e *Executor) acquire(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (input scan.Input, recordCount uint64, release func(), err error) {
+func (e *Executor) acquire(
+	ctx context.Context, scope *Scope, ranges []snapshot.BatchRange,
+) (input scan.Input, recordCount uint64, release func(), err error) {
 	slices, release, err := e.Store.Acquire(ctx, ranges)
 	for _, slice := range slices {
 		recordCount += slice.CountRecords()

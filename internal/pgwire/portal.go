@@ -37,7 +37,8 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 		return newStateError(featureNotSupported, "cached plan must not change result type")
 	}
 	if !hasFormatCount(portal.formats, len(result.Columns)) {
-		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns", len(portal.formats), len(result.Columns))
+		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
+			len(portal.formats), len(result.Columns))
 	}
 	portal.result = &Result{Columns: result.Columns, Rows: result.Rows}
 	return nil

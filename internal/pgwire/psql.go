@@ -17,6 +17,9 @@ import (
 // catalogAnswer answers a query, given the tables that its conditions select.
 type catalogAnswer func(tables []*schema.Table, text string) *Result
 
+// emptyQueryPrefixes start the queries for policies, statistics, publications and inheritance, which no table has.
+var emptyQueryPrefixes = []string{"SELECT pol.polname,", "SELECT oid, stxrelid", "SELECT pubname\n", "SELECT c.oid::pg_catalog.regclass"}
+
 // findCatalogQuery returns nil unless text is one of psql's queries.
 func findCatalogQuery(text string) catalogAnswer {
 	startsWith := func(prefix string) bool { return strings.HasPrefix(text, prefix) }
@@ -31,8 +34,7 @@ func findCatalogQuery(text string) catalogAnswer {
 		return describeRelation
 	case startsWith("SELECT a.attname,"):
 		return listAttributes
-	case slices.ContainsFunc([]string{"SELECT pol.polname,", "SELECT oid, stxrelid", "SELECT pubname\n", "SELECT c.oid::pg_catalog.regclass"}, startsWith):
-		// Policies, statistics, publications and inheritance.
+	case slices.ContainsFunc(emptyQueryPrefixes, startsWith):
 		return func([]*schema.Table, string) *Result { return newTextResult([]string{"name"}, nil) }
 	}
 	return nil

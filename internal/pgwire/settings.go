@@ -61,8 +61,13 @@ func normalizeMessageLevel(level string) (string, bool) {
 }
 
 func normalizeBoolean(text string) (string, bool) {
-	normalized, found := map[string]string{"on": "on", "true": "on", "1": "on", "off": "off", "false": "off", "0": "off"}[strings.ToLower(text)]
-	return normalized, found
+	switch strings.ToLower(text) {
+	case "on", "true", "1":
+		return "on", true
+	case "off", "false", "0":
+		return "off", true
+	}
+	return "", false
 }
 
 // normalizeEncoding admits the encodings that need no conversion.

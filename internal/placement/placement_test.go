@@ -61,7 +61,12 @@ func TestPlacementObeysConstraints(t *testing.T) {
 		workerCount := 1 + random.IntN(7)
 		request.Writer = snapshot.WorkerID(random.IntN(workerCount))
 		for id := range snapshot.WorkerID(workerCount) {
-			worker := Worker{Zone: fmt.Sprint(random.IntN(3)), IsDown: random.IntN(8) == 0, IsDraining: random.IntN(8) == 0, IsDiskFull: random.IntN(8) == 0}
+			worker := Worker{
+				Zone:       fmt.Sprint(random.IntN(3)),
+				IsDown:     random.IntN(8) == 0,
+				IsDraining: random.IntN(8) == 0,
+				IsDiskFull: random.IntN(8) == 0,
+			}
 			topology.SetWorker(id, worker)
 			isAvoided := random.IntN(5) == 0
 			if isAvoided {
@@ -165,7 +170,9 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 		}
 		isSource := func(held Copy) bool { return !held.IsIncomplete && trust[held.Worker] == Verified }
 		countGoodCopies := func() int {
-			return len(slices.DeleteFunc(slices.Clone(copies), func(held Copy) bool { return !isSource(held) || topology.nodes[held.Worker].IsDraining }))
+			return len(slices.DeleteFunc(slices.Clone(copies), func(held Copy) bool {
+				return !isSource(held) || topology.nodes[held.Worker].IsDraining
+			}))
 		}
 		hasSource := slices.ContainsFunc(copies, isSource)
 		for range 4 {

@@ -124,7 +124,9 @@ func toInt(condition bool) int {
 
 // findCheapest returns the candidate of lowest cost among the workers that accept copies.
 // A tie goes to the first one after start, in ring order.
-func (t *Topology) findCheapest(start int, getCost func(snapshot.WorkerID, *node) (c cost, isCandidate bool)) (best snapshot.WorkerID, isFound bool) {
+func (t *Topology) findCheapest(
+	start int, getCost func(snapshot.WorkerID, *node) (c cost, isCandidate bool),
+) (best snapshot.WorkerID, isFound bool) {
 	var bestCost cost
 	for offset := range t.nodes {
 		id := snapshot.WorkerID((start + 1 + offset) % len(t.nodes))

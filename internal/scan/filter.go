@@ -88,7 +88,11 @@ func newConjunction(children []condition, rowCount int) condition {
 }
 
 func (c conjunction) refine(ctx context.Context, rows *selection) *selection {
-	result := &selection{segment: rows.segment, rowCount: rows.rowCount, spans: append(growBuffer[span](nil, len(rows.spans)), rows.spans...)}
+	result := &selection{
+		segment:  rows.segment,
+		rowCount: rows.rowCount,
+		spans:    append(growBuffer[span](nil, len(rows.spans)), rows.spans...),
+	}
 	for _, operand := range c {
 		previous := result
 		result = operand.refine(ctx, previous)

@@ -43,7 +43,8 @@ func splitKeyFilter(ctx context.Context, source *segment.Segment, filter *plan.P
 	if rowCount == 0 || float64(rowCount) < minKeyFilterShare*float64(source.CountRows()) {
 		return nil, filter
 	}
-	return &keyFilter{column, ordinals[0], rowCount}, &plan.Predicate{Operator: plan.And, Children: slices.Delete(slices.Clone(operands), index, index+1)}
+	remainder := &plan.Predicate{Operator: plan.And, Children: slices.Delete(slices.Clone(operands), index, index+1)}
+	return &keyFilter{column, ordinals[0], rowCount}, remainder
 }
 
 // keyFilteredTable is the totals of a table that pass a keyFilter.

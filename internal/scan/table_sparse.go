@@ -21,7 +21,11 @@ type sparseTable struct {
 // newSparseTable counts rows if rows.weight is nil. ranges has codeCount codes.
 func newSparseTable(ctx context.Context, rows weightedRows, ranges []codeRange, codeCount int) *sparseTable {
 	wordCount := bitpack.CountSetWords(rows.key.DistinctCount + 1)
-	t := &sparseTable{codes: getZeroedBuffer[uint64](wordCount), ranks: getBuffer[uint32](wordCount), cells: getZeroedBuffer[sumCell](codeCount)}
+	t := &sparseTable{
+		codes: getZeroedBuffer[uint64](wordCount),
+		ranks: getBuffer[uint32](wordCount),
+		cells: getZeroedBuffer[sumCell](codeCount),
+	}
 	for _, codes := range ranges {
 		t.codes.AddRange(codes.getBounds())
 	}

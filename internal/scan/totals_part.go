@@ -77,7 +77,9 @@ func (p *totalsPart) appendTotals(ctx context.Context, output []keyTotal, scan p
 }
 
 // appendCodeTotals recycles ranges.
-func (p *totalsPart) appendCodeTotals(ctx context.Context, output []keyTotal, tier *tierTotals, ranges []codeRange, minWeight uint64) []keyTotal {
+func (p *totalsPart) appendCodeTotals(
+	ctx context.Context, output []keyTotal, tier *tierTotals, ranges []codeRange, minWeight uint64,
+) []keyTotal {
 	defer putBuffer(ranges)
 	start := len(output)
 	tier.scanTables(ctx, ranges, minWeight, func(totals table, codes codeRange) {

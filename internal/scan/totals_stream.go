@@ -54,7 +54,8 @@ func (s *tierStream) seekRange(hashes []keyhash.Range) {
 	for block := firstBlock; block < endBlock; block++ {
 		key.Counts.Unpack(block, s.buffer[(block-firstBlock)*bitpack.BlockSize:cap(s.buffer)])
 	}
-	s.nextCode, s.digests, s.counts = codes.start, key.Digests[codes.start:codes.end], s.buffer[codes.start%bitpack.BlockSize:cap(s.buffer)]
+	s.nextCode, s.digests = codes.start, key.Digests[codes.start:codes.end]
+	s.counts = s.buffer[codes.start%bitpack.BlockSize : cap(s.buffer)]
 }
 
 // copyThrough writes the entries whose digests are at most limit, and returns their number.

@@ -168,7 +168,10 @@ func TestTotalsOfRequestLogsEqualNaiveGrouping(t *testing.T) {
 			t.Parallel()
 			c := scanCase{random: rand.New(rand.NewPCG(seed, 1))}
 			for range 1 + c.random.IntN(4) {
-				source := &batch.Batch{RowCount: 1 + c.random.IntN(3000), Vectors: []batch.Vector{{Column: 1, Type: text.Type}, {Column: 2, Type: number.Type}, {Column: 3, Type: size.Type}}}
+				source := &batch.Batch{
+					RowCount: 1 + c.random.IntN(3000),
+					Vectors:  []batch.Vector{{Column: 1, Type: text.Type}, {Column: 2, Type: number.Type}, {Column: 3, Type: size.Type}},
+				}
 				for range source.RowCount {
 					key := int64(math.Pow(20_000, c.random.Float64()))
 					source.Vectors[0].AppendText(fmt.Append(nil, key))
@@ -208,7 +211,10 @@ func (c *cancelingContext) Err() error {
 
 func TestCanceledCallsStopAndLeaveNoPartialState(t *testing.T) {
 	key, size := plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
-	source := &batch.Batch{RowCount: 3 * blocksPerCancellationCheck * bitpack.BlockSize, Vectors: []batch.Vector{{Column: 1, Type: key.Type}, {Column: 2, Type: size.Type}}}
+	source := &batch.Batch{
+		RowCount: 3 * blocksPerCancellationCheck * bitpack.BlockSize,
+		Vectors:  []batch.Vector{{Column: 1, Type: key.Type}, {Column: 2, Type: size.Type}},
+	}
 	for row := range int64(source.RowCount) {
 		source.Vectors[0].AppendNumber(row % 3000 * (row % 7))
 		source.Vectors[1].AppendNumber(row % 1009)

@@ -97,7 +97,9 @@ func (p *valuePart) countAround(ctx context.Context, pivots []value.Key) []rank.
 	return positions
 }
 
-func (p *valuePart) sampleBetween(ctx context.Context, bracket rank.Bracket, stride uint64, random *rand.Rand) (low, high rank.Position, samples []rank.Sample) {
+func (p *valuePart) sampleBetween(
+	ctx context.Context, bracket rank.Bracket, stride uint64, random *rand.Rand,
+) (low, high rank.Position, samples []rank.Sample) {
 	lowKey, highKey := ordinalRange{}, ordinalRange{p.column.DistinctCount, p.column.DistinctCount}
 	if bracket.Low.Valid {
 		lowKey = p.findKey(bracket.Low.Key)

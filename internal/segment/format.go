@@ -191,7 +191,8 @@ func readDirectory(data []byte) (directory []directoryEntry, remaining []byte, e
 	}
 	sectionCount := uint64(binary.LittleEndian.Uint32(data[12:]))
 	end := headerSize + sectionCount*uint64(unsafe.Sizeof(directoryEntry{}))
-	if sectionCount < leadingSectionCount || end > uint64(len(data)) || crc32c.Compute(data[12:end]) != binary.LittleEndian.Uint32(data[8:]) {
+	if sectionCount < leadingSectionCount || end > uint64(len(data)) ||
+		crc32c.Compute(data[12:end]) != binary.LittleEndian.Uint32(data[8:]) {
 		return nil, nil, fmt.Errorf("%w: checksum mismatch in the directory", ErrCorrupt)
 	}
 	newSection(&directory).setBytes(data[headerSize:end])

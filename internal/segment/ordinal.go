@@ -55,7 +55,9 @@ func (c *Column) FindOrdinalAtRank(rank int) int {
 	blocks := c.duplicatesBelow.Blocks
 	block := sort.Search(len(blocks), func(block int) bool { return block*bitpack.BlockSize+int(blocks[block].Min) > rank }) - 1
 	first := block * bitpack.BlockSize
-	return first + sort.Search(min(bitpack.BlockSize, c.DistinctCount-first), func(offset int) bool { return c.CountRowsBelow(first+offset+1) > rank })
+	return first + sort.Search(min(bitpack.BlockSize, c.DistinctCount-first), func(offset int) bool {
+		return c.CountRowsBelow(first+offset+1) > rank
+	})
 }
 
 // FindCode returns the code of the value with the given ordinal.

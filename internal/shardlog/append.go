@@ -85,7 +85,11 @@ func newPendingBatch(ctx context.Context, request *AppendRequest) *pendingBatch 
 	if pending.encoded == nil {
 		pending.encoded = batch.Encode(request.Batch)
 	}
-	pending.summary = catalog.BatchSummary{Identity: request.Identity, RecordCount: uint64(request.Batch.RowCount), RawBytes: request.Batch.GetRawBytes()}
+	pending.summary = catalog.BatchSummary{
+		Identity:    request.Identity,
+		RecordCount: uint64(request.Batch.RowCount),
+		RawBytes:    request.Batch.GetRawBytes(),
+	}
 	timeColumn, _ := request.Table.FindTimeColumn() // No vector has the zero ID.
 	pending.minTime, pending.maxTime = request.Batch.GetTimeRange(timeColumn.ID)
 	return pending
@@ -98,7 +102,8 @@ func (n *Node) reserveQueueMemory(pending *pendingBatch) error {
 	ctx, cancel := context.WithTimeout(pending.ctx, limits.QueueTimeout)
 	defer cancel()
 	if n.queueMemory.Acquire(ctx, pending.reservedBytes) != nil {
-		return cmp.Or(pending.ctx.Err(), errcode.New(errcode.Overloaded, "write queue of %d bytes was full for %s", limits.QueueBytes, limits.QueueTimeout))
+		return cmp.Or(pending.ctx.Err(), errcode.New(errcode.Overloaded, "write queue of %d bytes was full for %s",
+			limits.QueueBytes, limits.QueueTimeout))
 	}
 	return nil
 }

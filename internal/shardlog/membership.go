@@ -35,7 +35,8 @@ func readMembership(fs vfs.FS, directory, workerName string) (catalog.ClusterID,
 		switch {
 		case fieldCount == 0 || path.Ext(name) == vfs.TemporarySuffix:
 		case version != membershipVersion:
-			return 0, errcode.New(errcode.Unsupported, "directory %s has format version %d, expected %d", directory, version, membershipVersion)
+			return 0, errcode.New(errcode.Unsupported, "directory %s has format version %d, expected %d",
+				directory, version, membershipVersion)
 		case name != formatMembership(workerName, clusterID):
 			return 0, errcode.New(errcode.Conflict, "directory %s belongs to another worker than %q", directory, workerName)
 		default:

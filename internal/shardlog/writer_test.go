@@ -101,7 +101,10 @@ func TestExtentsRotateBySizeRecordDayAndMidnight(t *testing.T) {
 	limits.ExtentBatches = 4
 	runCluster(t, 1, 2, limits, func(t *testing.T, c *cluster) {
 		for label, recordDay := range []time.Duration{0, 0, 0, 0, 0, 1, 0, 1, 2} {
-			_, err := c.workers[0].Append(t.Context(), AppendRequest{Table: c.table, Batch: storetest.NewBatch(label, time.Unix(0, 0).Add(recordDay*day))})
+			_, err := c.workers[0].Append(t.Context(), AppendRequest{
+				Table: c.table,
+				Batch: storetest.NewBatch(label, time.Unix(0, 0).Add(recordDay*day)),
+			})
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Minute + maxRotationDelay)

@@ -65,7 +65,9 @@ type Manifest struct {
 func (m *Manifest) CopyWithReplicas(current *Manifest) *Manifest {
 	result := &Manifest{Snapshot: m.Snapshot, Extents: slices.Clone(m.Extents)}
 	for index, extent := range m.Extents {
-		currentIndex, isListed := slices.BinarySearchFunc(current.Extents, extent.ID, func(e *Extent, id ExtentID) int { return cmp.Compare(e.ID, id) })
+		currentIndex, isListed := slices.BinarySearchFunc(current.Extents, extent.ID, func(e *Extent, id ExtentID) int {
+			return cmp.Compare(e.ID, id)
+		})
 		if isListed && !slices.Equal(extent.Replicas, current.Extents[currentIndex].Replicas) {
 			moved := *extent
 			moved.Replicas = current.Extents[currentIndex].Replicas

@@ -73,7 +73,10 @@ func (b *binder) applyTimeOperator(operator string, left, right constant, result
 	case Integer:
 		return newExact(Integer, big.NewRat(difference/calendar.Day, 1), 0)
 	case Interval:
-		return constant{dataType: Interval, interval: calendar.Interval{Days: difference / calendar.Day, Microseconds: difference % calendar.Day}}, nil
+		return constant{
+			dataType: Interval,
+			interval: calendar.Interval{Days: difference / calendar.Day, Microseconds: difference % calendar.Day},
+		}, nil
 	case Date:
 		var err error
 		if right.interval, err = addScaledInterval(calendar.Interval{}, calendar.Interval{Days: 1}, right.exact.Num().Int64()); err != nil {

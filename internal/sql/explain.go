@@ -101,7 +101,14 @@ func (d planDescriber) describeAggregate(aggregate plan.Aggregate) string {
 	if aggregate.Function == plan.Percentile {
 		argument += fmt.Sprintf(", %d/%d", aggregate.Fraction.Numerator, aggregate.Fraction.Denominator)
 	}
-	names := [...]string{plan.Count: "count", plan.Sum: "sum", plan.Min: "min", plan.Max: "max", plan.Mode: "mode", plan.Percentile: "percentile"}
+	names := [...]string{
+		plan.Count:      "count",
+		plan.Sum:        "sum",
+		plan.Min:        "min",
+		plan.Max:        "max",
+		plan.Mode:       "mode",
+		plan.Percentile: "percentile",
+	}
 	return names[aggregate.Function] + "(" + argument + ")"
 }
 

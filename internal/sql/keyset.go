@@ -83,7 +83,8 @@ func splitColumn(columnType value.Type, c constant) (split, error) {
 		return splitIntegers(columnType, c.exact), nil
 	}
 	if math.IsNaN(c.double) || math.Abs(c.double) > maxExactDouble {
-		return split{}, newUnsupportedError("comparing %s with the double %v is not supported: it would round the column", columnType, c.double)
+		return split{}, newUnsupportedError("comparing %s with the double %v is not supported: it would round the column",
+			columnType, c.double)
 	}
 	return splitIntegers(columnType, new(big.Rat).SetFloat64(c.double)), nil
 }

@@ -60,7 +60,8 @@ func addOperand(projection *[]plan.Operand, operand plan.Operand) int {
 func (r *relation) findColumn(e *expression) (plan.Column, error) {
 	var found plan.Column
 	for _, candidate := range r.columns {
-		if candidate.name != e.name || e.qualifier != "" && e.qualifier != candidate.qualifier || e.qualifier == "" && candidate.needsQualifier {
+		if candidate.name != e.name || e.qualifier != "" && e.qualifier != candidate.qualifier ||
+			e.qualifier == "" && candidate.needsQualifier {
 			continue
 		}
 		if found.ID != 0 {

@@ -35,7 +35,8 @@ func (r *replica) seal(batchCount snapshot.Sequence) error {
 	isDamaged := r.damaged
 	r.mutex.Unlock()
 	if isDamaged {
-		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches", r.extent, end, batchCount)
+		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches",
+			r.extent, end, batchCount)
 	}
 	if !wasSealed {
 		r.store.scheduleCompaction(r)

@@ -39,7 +39,10 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 				opened, err := store.Open(store.Config{FS: vfs.OS, Directory: root, Policy: storetest.SmallPolicy})
 				require.NoError(t, err)
 				defer opened.Close()
-				require.NoError(t, opened.Append(t.Context(), &store.Group{Extent: testExtent, Batches: [][]byte{batch.Encode(storetest.NewBatch(0, time.Now()))}}))
+				require.NoError(t, opened.Append(t.Context(), &store.Group{
+					Extent:  testExtent,
+					Batches: [][]byte{batch.Encode(storetest.NewBatch(0, time.Now()))},
+				}))
 				_, err = storetest.ReadLabels(opened, newRange(0, 1))
 				require.NoError(t, err)
 				require.NoError(t, opened.Seal(testExtent, 1))

@@ -56,7 +56,8 @@ func TestPolicyBoundsSegmentCountAndAmplification(t *testing.T) {
 		}
 		model.runMerges(sealedRatio)
 		merges, writes := float64(model.mergedRows)/float64(test.totalRows), float64(model.writtenRows)/float64(test.totalRows)
-		t.Logf("%s: at most %d segments, %d once sealed; each row merged %.1f times, written %.1f times", test.name, maxParts, len(model.parts), merges, writes)
+		t.Logf("%s: at most %d segments, %d once sealed; each row merged %.1f times, written %.1f times",
+			test.name, maxParts, len(model.parts), merges, writes)
 		require.LessOrEqual(t, maxParts, test.maxParts)
 		require.LessOrEqual(t, len(model.parts), test.end)
 		require.LessOrEqual(t, merges, float64(test.maxMerges))

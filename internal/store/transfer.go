@@ -94,7 +94,10 @@ func (r *replica) confirmIntact(batchCount snapshot.Sequence) bool {
 // fetchParts returns the parts written so far, even with an error. The caller holds fileLock.
 func (r *replica) fetchParts(ctx context.Context, batchCount snapshot.Sequence, sources []Source) (parts []*part, err error) {
 	for end := getPartsEnd(parts); end < batchCount; end = getPartsEnd(parts) {
-		span, data, err := fetchFromAny(ctx, sources, snapshot.BatchRange{Extent: r.extent, Span: snapshot.Span{Start: end, End: batchCount}})
+		span, data, err := fetchFromAny(ctx, sources, snapshot.BatchRange{
+			Extent: r.extent,
+			Span:   snapshot.Span{Start: end, End: batchCount},
+		})
 		if err != nil {
 			return parts, err
 		}

@@ -154,7 +154,9 @@ func (s *search) tighten(ctx context.Context, loose []candidate) error {
 	volume := Volume{TaskBytes: s.estimatePairCount(loose) * bucketBytes, MergedBytes: float64(len(loose)) * bucketBytes}
 	_, buckets, err := s.requestBuckets(ctx, "tighten", request, volume)
 	for _, bucket := range buckets {
-		index, _ := slices.BinarySearchFunc(s.bounds.candidates, bucket.prefix, func(c candidate, prefix uint64) int { return cmp.Compare(c.prefix, prefix) })
+		index, _ := slices.BinarySearchFunc(s.bounds.candidates, bucket.prefix, func(c candidate, prefix uint64) int {
+			return cmp.Compare(c.prefix, prefix)
+		})
 		s.bounds.candidates[index] = candidate{bucket.prefix, bucket.excess, bucket.excess}
 	}
 	return err

@@ -14,7 +14,9 @@ const maxOrderedRounds = 6
 
 // scanInKeyOrder passes pages of keys in tie-break order to visit, starting with
 // pageSize keys, until visit accepts or no key is left. It reports whether it got that far.
-func (s *search) scanInKeyOrder(ctx context.Context, method string, request Request, pageSize int, visit func([]keyEntry) (bool, error)) (bool, error) {
+func (s *search) scanInKeyOrder(
+	ctx context.Context, method string, request Request, pageSize int, visit func([]keyEntry) (bool, error),
+) (bool, error) {
 	request.Kind, request.Range = FirstKeys, keyhash.All
 	maxPageSize := max(min(s.limits.candidateLimit/16, int(s.limits.nodeMemoryBytes/s.KeyBytes)), s.K)
 	for range maxOrderedRounds {
@@ -45,7 +47,8 @@ func (s *search) resolveTies(ctx context.Context, pageSize int) (bool, error) {
 	return s.scanInKeyOrder(ctx, "ties", Request{}, pageSize, func(page []keyEntry) (bool, error) {
 		s.addVerified(page)
 		bound := s.getProvenBound()
-		return s.isProven() || bound == s.bounds.residual && bound > 0 && s.Order.compareKeys(s.best[s.K-1].Key.Key, page[len(page)-1].key) <= 0, nil
+		return s.isProven() ||
+			bound == s.bounds.residual && bound > 0 && s.Order.compareKeys(s.best[s.K-1].Key.Key, page[len(page)-1].key) <= 0, nil
 	})
 }
 
@@ -59,7 +62,8 @@ func (s *search) findNullSums(ctx context.Context) (bool, error) {
 		return len(s.best) == s.K && !s.best[s.K-1].Total.Valid && s.Order.compareKeys(s.best[s.K-1].Key.Key, lastKey) <= 0
 	}
 	isProven := false
-	isComplete, err := s.scanInKeyOrder(ctx, "NULL sums", Request{OnlyNullSums: true}, 2*s.K+s.limits.keyLimit, func(page []keyEntry) (bool, error) {
+	request, pageSize := Request{OnlyNullSums: true}, 2*s.K+s.limits.keyLimit
+	isComplete, err := s.scanInKeyOrder(ctx, "NULL sums", request, pageSize, func(page []keyEntry) (bool, error) {
 		candidates := make([]candidate, len(page))
 		for index, entry := range page {
 			candidates[index] = candidate{prefix: getPrefix(s.Format.hashKey(entry.key), s.bounds.bitCount), upperBound: math.MaxUint64}

@@ -30,7 +30,12 @@ func (s *search) runPilot(ctx context.Context) (*pilot, error) {
 
 func (p *pilot) newRequest(bitCount uint8, minUpperBound uint64) Request {
 	// MergeLimit is never reached. It keeps the request in one piece, so that taskEntryCount adds up.
-	return Request{Range: keyhash.Range{End: getPrefixStart(1, p.sliceBits)}, BucketBits: bitCount, MinUpperBound: minUpperBound, MergeLimit: math.MaxInt32}
+	return Request{
+		Range:         keyhash.Range{End: getPrefixStart(1, p.sliceBits)},
+		BucketBits:    bitCount,
+		MinUpperBound: minUpperBound,
+		MergeLimit:    math.MaxInt32,
+	}
 }
 
 // getScale returns the size of the hash space over that of the slice.
@@ -90,7 +95,10 @@ func (p *pilot) newSweepPlan(bitCount uint8, survivors []bucket) sweepPlan {
 	keysPerBucket := keyCount * scale / bucketCount
 	refinedBytes := (float64(survivingKeyCount) + missedSurvivorCount*keysPerBucket) * scale * refinedEntryBytes
 	plan.refineVolume = Volume{TaskBytes: refinedBytes * p.pairCount / keyCount, MergedBytes: refinedBytes}
-	plan.meanBucketVolume = Volume{TaskBytes: keysPerBucket * refinedEntryBytes * p.pairCount / keyCount, MergedBytes: keysPerBucket * refinedEntryBytes}
+	plan.meanBucketVolume = Volume{
+		TaskBytes:   keysPerBucket * refinedEntryBytes * p.pairCount / keyCount,
+		MergedBytes: keysPerBucket * refinedEntryBytes,
+	}
 	// Relays send on about 0.4 of what they receive, and every task receives the survivors.
 	const relayFactor = 1.4
 	selectionBytes := p.taskCount * estimateListBytes(plan.survivorCount, bucketCount, 0)

@@ -177,9 +177,12 @@ func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[rand
 
 func generateQuery(random *rand.Rand) Query {
 	query := Query{
-		K:               drawElement(random, 1, 1, 2, 5, 20, 150),
-		Order:           Order{LargestKeyFirst: random.IntN(4) == 0, NullSumsFirst: random.IntN(2) == 0},
-		Format:          KeyFormat{Hasher: keyhash.Hasher{DroppedBits: drawElement[uint8](random, 0, 0, keyhash.Bits-8)}, IsText: random.IntN(2) == 0},
+		K:     drawElement(random, 1, 1, 2, 5, 20, 150),
+		Order: Order{LargestKeyFirst: random.IntN(4) == 0, NullSumsFirst: random.IntN(2) == 0},
+		Format: KeyFormat{
+			Hasher: keyhash.Hasher{DroppedBits: drawElement[uint8](random, 0, 0, keyhash.Bits-8)},
+			IsText: random.IntN(2) == 0,
+		},
 		IsWeighted:      random.IntN(3) == 0,
 		IncludesNullKey: random.IntN(2) == 0,
 		Method:          drawElement(random, Planned, Planned, Planned, Planned, Planned, Planned, Shuffle, TPUT),

@@ -55,7 +55,8 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	const copiesPerNode = 3
 	// The driver holds the survivors of a slice.
 	survivorLimit := float64(8 * s.limits.candidateLimit)
-	sliceCount := max(s.countSlices(copiesPerNode*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes)), int(math.Ceil(plan.survivorCount/survivorLimit)))
+	memoryBytes := copiesPerNode * (plan.bucketVolume.TaskBytes + plan.refineVolume.TaskBytes)
+	sliceCount := max(s.countSlices(memoryBytes), int(math.Ceil(plan.survivorCount/survivorLimit)))
 	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
 	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {
 		slice.MinUpperBound = saturating.Add(s.bounds.residual, 1)

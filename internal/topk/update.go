@@ -18,7 +18,11 @@ func Update(ctx context.Context, cluster Cluster, query Query, bounds *Bounds, i
 
 func (s *search) update(ctx context.Context, bounds *Bounds, increase uint64) (Result, error) {
 	adoptBounds := func(context.Context) (bool, error) {
-		s.bounds = Bounds{bitCount: bounds.bitCount, candidates: slices.Clone(bounds.candidates), residual: saturating.Add(bounds.residual, increase)}
+		s.bounds = Bounds{
+			bitCount:   bounds.bitCount,
+			candidates: slices.Clone(bounds.candidates),
+			residual:   saturating.Add(bounds.residual, increase),
+		}
 		s.verified = map[uint64]bool{}
 		for index := range s.bounds.candidates {
 			candidate := &s.bounds.candidates[index]

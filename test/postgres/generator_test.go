@@ -124,7 +124,8 @@ func (g *generator) drawTimeText() string {
 	instant := g.drawInstant()
 	_, offset := instant.Add(time.Duration(g.IntN(3)-1) * 24 * time.Hour).In(location).Zone()
 	layout := g.pick(time.DateOnly, time.DateTime, time.DateTime, "2006-01-02 15:04", time.RFC3339Nano, "2006-1-2 15:04:05.999999 -0700")
-	return quote(instant.In(time.FixedZone("", offset)).Format(layout) + map[bool]string{true: " " + g.zone}[layout == time.DateTime && g.IntN(4) == 0])
+	return quote(instant.In(time.FixedZone("", offset)).Format(layout) + map[bool]string{true: " " + g.zone}[layout == time.DateTime &&
+		g.IntN(4) == 0])
 }
 
 // drawTime returns a constant of type timestamptz, timestamp or date.
@@ -167,12 +168,15 @@ func (g *generator) drawCondition() string {
 		format("%s %s %s", name, operator, constant),
 		format("%s %s %s", constant, operator, name),
 		format("%s %s BETWEEN %s AND %s", name, maybeNot, constant, constant),
-		format("%s %s IN (%s, %s)", g.oneOf("object_id", "customer"), maybeNot, func() string { return g.drawConstant("object_id") }, func() string { return g.drawConstant("customer") }),
+		format("%s %s IN (%s, %s)", g.oneOf("object_id", "customer"), maybeNot, func() string { return g.drawConstant("object_id") }, func() string {
+			return g.drawConstant("customer")
+		}),
 		format("status %s (ARRAY[200, %s])", g.oneOf("= ANY", "<> ALL", "> ANY", ">= ALL"), g.oneOf("404", "NULL", "0.5")),
 		format("%s IS %s NULL", name, maybeNot),
 		format("%s %s LIKE '%s' %s", g.oneOf("object_id", "object_id", "customer"), maybeNot, pattern, g.oneOf("", "", "ESCAPE '!'")),
 		format("%s %s %s", g.drawBucket, operator, g.drawTime),
-		format("%s %s (%s)::%s", g.oneOf("ts::date", "date(ts)", "ts::timestamp", "ts AT TIME ZONE "+g.drawZone(), "date_trunc('hour', ts::timestamp)"),
+		format("%s %s (%s)::%s", g.oneOf("ts::date", "date(ts)", "ts::timestamp", "ts AT TIME ZONE "+g.drawZone(),
+			"date_trunc('hour', ts::timestamp)"),
 			operator, g.drawTime, g.oneOf("date", "timestamp")),
 		format("%s", g.oneOf("true", "false", "NULL", "1 < 2", "'a' = 'b'", "NULL IS NULL", "ts < now()", "ts >= current_date")),
 		format("NOT %s", g.drawCondition),
@@ -220,7 +224,8 @@ func (g *generator) drawSeries() string {
 
 // drawQuery returns a query whose rows PostgreSQL orders completely, or would with the text in braces.
 func (g *generator) drawQuery() string {
-	smallKey, mergeable := g.oneOf("customer", "status", "date_trunc('year', ts)"), g.oneOf("count(*)", "sum(response_bytes)", "max(object_id)", "sum(latency)", "min(ts)")
+	smallKey, mergeable := g.oneOf("customer", "status",
+		"date_trunc('year', ts)"), g.oneOf("count(*)", "sum(response_bytes)", "max(object_id)", "sum(latency)", "min(ts)")
 	anyKey := func() string { return g.choose(g.drawBucket, g.oneOf(columnNames...)) }
 	trafficAggregate := func(column string) func() string {
 		return func() string { return g.drawAggregate(g.oneOf(column), g.oneOf(column)) }
@@ -232,14 +237,17 @@ func (g *generator) drawQuery() string {
 		format("SELECT %s AS key, %s AS total FROM %s GROUP BY %s %s ORDER BY total DESC %s %s %s", g.oneOf(columnNames...),
 			g.oneOf("count(*)", "sum(response_bytes)", "sum(status)"), g.drawSource, g.oneOf("1", "key"), g.oneOf("", "", "HAVING count(*) > 3"),
 			g.oneOf("", "", "NULLS LAST"), g.oneOf(", key", "{, key}"), g.drawLimit),
-		format("SELECT %s, %s, count(*) FROM %s GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 4", g.oneOf(columnNames...), g.drawTableAggregate, g.drawSource),
-		format("SELECT %s, %s FROM %s GROUP BY 1 ORDER BY 2 %s, 1 %s", smallKey, g.drawTableAggregate, g.drawSource, g.drawDirection, g.drawDirection),
+		format("SELECT %s, %s, count(*) FROM %s GROUP BY 1 ORDER BY count(*) DESC, 1 LIMIT 4",
+			g.oneOf(columnNames...), g.drawTableAggregate, g.drawSource),
+		format("SELECT %s, %s FROM %s GROUP BY 1 ORDER BY 2 %s, 1 %s",
+			smallKey, g.drawTableAggregate, g.drawSource, g.drawDirection, g.drawDirection),
 		format("SELECT %s, %s, %s FROM %s GROUP BY 1, 2 %s ORDER BY %s %s, 1 %s, 2 %s", anyKey, anyKey, mergeable, g.drawSource,
 			g.oneOf("", "", "HAVING count(*) BETWEEN 2 AND 9", "HAVING sum(status) > 400.5 OR min(customer) IS NULL"),
 			mergeable, g.drawDirection, g.drawDirection, g.oneOf("", "", "LIMIT 7 OFFSET 1")),
 		format("SELECT DISTINCT %s FROM %s ORDER BY 1 %s", anyKey, g.drawSource, g.drawDirection),
 		format("SELECT %s FROM %s", trafficAggregate("coalesce(bytes, 0)"), g.drawSeries),
-		format("SELECT s.bucket, coalesce(bytes, 0) FROM %s %s ORDER BY 1 DESC", g.drawSeries, g.oneOf("", "WHERE bytes IS NULL", "WHERE bytes > 100")),
+		format("SELECT s.bucket, coalesce(bytes, 0) FROM %s %s ORDER BY 1 DESC",
+			g.drawSeries, g.oneOf("", "WHERE bytes IS NULL", "WHERE bytes > 100")),
 		format("SELECT customer, %s FROM (SELECT customer, %s, sum(response_bytes) bytes FROM %s GROUP BY 1, 2) t GROUP BY customer ORDER BY customer",
 			trafficAggregate("t.bytes"), g.drawBucket, g.drawSource))
 }

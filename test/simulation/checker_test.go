@@ -117,7 +117,8 @@ func (c *cluster) checkFreshness(received *answer, content map[*sentBatch]bool) 
 		isRequired := batch.acknowledged.isBefore(received.started) && !batch.retractionSent.isBefore(received.ended)
 		isForbidden := !batch.sent.isBefore(received.ended) || batch.retractionAcknowledged.isBefore(received.started)
 		if isRequired && !content[batch] {
-			c.reportViolation(checkSnapshot, "snapshot %d lacks batch %d, which was acknowledged as %s before the query", received.snapshot, batch.number, batch.id)
+			c.reportViolation(checkSnapshot, "snapshot %d lacks batch %d, which was acknowledged as %s before the query",
+				received.snapshot, batch.number, batch.id)
 		} else if isForbidden && content[batch] {
 			c.reportViolation(checkSnapshot, "snapshot %d has batch %d, which was unsent or retracted", received.snapshot, batch.number)
 		}

@@ -217,7 +217,13 @@ func (w *testWorker) appendBatch(opened *catalog.OpenReply, sequence snapshot.Se
 			c.findWorker(replica.Peer).batchCounts[opened.Extent] = sequence + 1
 		}
 	})
-	reply, err := w.session.Commit(c.t.Context(), &catalog.Group{Extent: opened.Extent, Start: sequence, Batches: []catalog.BatchSummary{batch}, MinTime: now, MaxTime: now})
+	reply, err := w.session.Commit(c.t.Context(), &catalog.Group{
+		Extent:  opened.Extent,
+		Start:   sequence,
+		Batches: []catalog.BatchSummary{batch},
+		MinTime: now,
+		MaxTime: now,
+	})
 	require.NoError(c.t, err)
 	if reply.Status == catalog.Committed {
 		c.update(func() { c.retained[opened.Extent] = sequence + 1 })

@@ -56,7 +56,8 @@ func (s *Service) updateLiveness(ctx context.Context) error {
 			return err
 		}
 		for _, change := range changes {
-			s.logger.Info("worker health changed", "worker", roster.Workers[change.Incarnation.Worker].Peer.Name, "down", change.IsDown, "disk_full", change.IsDiskFull)
+			name := roster.Workers[change.Incarnation.Worker].Peer.Name
+			s.logger.Info("worker health changed", "worker", name, "down", change.IsDown, "disk_full", change.IsDiskFull)
 		}
 	}
 	return nil

@@ -68,7 +68,11 @@ func TestBackgroundTrafficFitsLeaderLink(t *testing.T) {
 			for second := range secondCount {
 				time.Sleep(time.Until(start.Add(phase + time.Duration(second)*time.Second)))
 				identity := catalog.NewKeyIdentity(fmt.Sprint(index, "/", second), [16]byte{1})
-				worker.appendBatch(extents[index], snapshot.Sequence(second), catalog.BatchSummary{Identity: identity, RecordCount: 1_200, RawBytes: 100_000})
+				worker.appendBatch(extents[index], snapshot.Sequence(second), catalog.BatchSummary{
+					Identity:    identity,
+					RecordCount: 1_200,
+					RawBytes:    100_000,
+				})
 			}
 		})
 		queries.Wait()

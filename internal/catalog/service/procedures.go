@@ -39,7 +39,10 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 		return nil, errcode.New(errcode.Conflict, "the data directory of worker %q belongs to cluster %016x, but these coordinators are cluster %016x",
 			registration.Peer.Name, registration.ClusterID, clusterID)
 	}
-	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent})
+	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, &state.RegisterWorker{
+		Registration: registration,
+		MaxExtent:    request.MaxExtent,
+	})
 	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members}, err
 }
 
@@ -108,7 +111,11 @@ func (s *Service) checkBatches(_ context.Context, request *catalog.CheckRequest)
 }
 
 func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableRequest) (*catalog.Table, error) {
-	return proposeOnce[*catalog.Table](ctx, s, request.RequestID, &state.CreateTable{Name: request.Name, Columns: request.Columns, IfNotExists: request.IfNotExists})
+	return proposeOnce[*catalog.Table](ctx, s, request.RequestID, &state.CreateTable{
+		Name:        request.Name,
+		Columns:     request.Columns,
+		IfNotExists: request.IfNotExists,
+	})
 }
 
 func (s *Service) listLoads(ctx context.Context, request *catalog.ListLoadsRequest) (*[]catalog.Load, error) {

@@ -49,7 +49,8 @@ func (s *Service) StoreReceipt(body []byte) (string, error) {
 func (s *Service) GetReceipt(ctx context.Context, id string) ([]byte, error) {
 	notFound := errcode.New(errcode.NotFound, "receipt %q does not exist", id)
 	var parsed state.ReceiptID
-	if _, err := fmt.Sscanf(id, receiptIDFormat, &parsed.Time, &parsed.Nonce); err != nil || fmt.Sprintf(receiptIDFormat, parsed.Time, parsed.Nonce) != id {
+	_, err := fmt.Sscanf(id, receiptIDFormat, &parsed.Time, &parsed.Nonce)
+	if err != nil || fmt.Sprintf(receiptIDFormat, parsed.Time, parsed.Nonce) != id {
 		return nil, notFound
 	}
 	for {

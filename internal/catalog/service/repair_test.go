@@ -173,7 +173,13 @@ func TestRandomFaultsLoseNoBatchAndEndWithTwoCopies(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, seed, 5, func(c *testCluster) {
-				c.network.SetFaults(simnet.Faults{MaxDelay: 5 * time.Millisecond, LossRate: 0.02, DuplicateRate: 0.05, StallRate: 0.01, StallDelay: 2 * time.Second})
+				c.network.SetFaults(simnet.Faults{
+					MaxDelay:      5 * time.Millisecond,
+					LossRate:      0.02,
+					DuplicateRate: 0.05,
+					StallRate:     0.01,
+					StallDelay:    2 * time.Second,
+				})
 				random, keys := rand.New(rand.NewPCG(seed, 0)), map[int]bool{}
 				for range 10 {
 					for range 3 {

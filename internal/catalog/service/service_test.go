@@ -117,7 +117,10 @@ func TestRegistrationConflicts(t *testing.T) {
 	runCluster(t, 1, 1, func(c *testCluster) {
 		original := c.workers[0]
 		client := catalog.NewClient(c.network.Listen("impostor", new(rpc.Mux)), c.peers)
-		registration := catalog.Registration{Peer: rpc.Peer{Name: original.name, Address: "elsewhere:7000"}, ClusterID: original.session.GetClusterID() + 1}
+		registration := catalog.Registration{
+			Peer:      rpc.Peer{Name: original.name, Address: "elsewhere:7000"},
+			ClusterID: original.session.GetClusterID() + 1,
+		}
 		_, err := client.Register(c.t.Context(), registration, original)
 		require.ErrorContains(c.t, err, "belongs to cluster")
 

@@ -65,7 +65,10 @@ func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
 		return nil, err
 	}
 	for index, member := range s.listMemberStatuses(ctx) {
-		status.Coordinators = append(status.Coordinators, catalog.CoordinatorStatus{Peer: s.config.Consensus.Members[index], Role: member.Role})
+		status.Coordinators = append(status.Coordinators, catalog.CoordinatorStatus{
+			Peer: s.config.Consensus.Members[index],
+			Role: member.Role,
+		})
 		status.PendingCompactions = max(status.PendingCompactions, member.PendingCompactions)
 	}
 	return status, nil

@@ -102,7 +102,8 @@ func (m *Machine) listSources(e *extent, target snapshot.WorkerID) (sources []rp
 		}
 		return rank + int(min(held.Generation, 1))
 	}
-	for _, held := range slices.SortedStableFunc(slices.Values(e.Copies), func(a, b extentCopy) int { return cmp.Compare(getRank(a), getRank(b)) }) {
+	compareRanks := func(a, b extentCopy) int { return cmp.Compare(getRank(a), getRank(b)) }
+	for _, held := range slices.SortedStableFunc(slices.Values(e.Copies), compareRanks) {
 		if held.Worker != target {
 			sources = append(sources, m.workers[held.Worker].Peer)
 		}

@@ -106,7 +106,10 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 	case c.isInGroup(original.Batch):
 		return catalog.Verdict{Outcome: catalog.Deferred}
 	case original.Digest != batch.Identity.Digest:
-		return catalog.Verdict{Outcome: catalog.Conflict, Reason: fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.Batch)}
+		return catalog.Verdict{
+			Outcome: catalog.Conflict,
+			Reason:  fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.Batch),
+		}
 	}
 	return catalog.Verdict{Outcome: catalog.Duplicate, Original: original.Batch, RecordCount: original.RecordCount}
 }
@@ -129,7 +132,10 @@ func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catal
 	producer := getRecord[producerRecord](&c.pending, key)
 	switch {
 	case producer == nil && sequence > 1:
-		return catalog.Verdict{Outcome: catalog.Gap, Reason: fmt.Sprintf("producer sequence is %d; expected 0 or 1 from a new producer", sequence)}
+		return catalog.Verdict{
+			Outcome: catalog.Gap,
+			Reason:  fmt.Sprintf("producer sequence is %d; expected 0 or 1 from a new producer", sequence),
+		}
 	case producer == nil:
 		producer = &producerRecord{First: sequence, Last: sequence}
 	case sequence < producer.First: // Batch 1 overtook batch 0.

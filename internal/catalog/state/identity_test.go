@@ -109,7 +109,8 @@ func TestRejectedGroupSealsItsExtentAndStoresNoKey(t *testing.T) {
 func TestGroupsOfOneCommandSeeEachOther(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	batches := []catalog.BatchSummary{{Identity: catalog.NewKeyIdentity("a", [16]byte{})}}
-	first, second := &catalog.Group{Extent: f.openExtent(0).Extent, Batches: batches}, &catalog.Group{Extent: f.openExtent(1).Extent, Batches: batches}
+	first := &catalog.Group{Extent: f.openExtent(0).Extent, Batches: batches}
+	second := &catalog.Group{Extent: f.openExtent(1).Extent, Batches: batches}
 	skipping := &catalog.Group{Extent: first.Extent, Start: 2, Batches: make([]catalog.BatchSummary, 1)}
 	var statuses []catalog.CommitStatus
 	for _, reply := range run[[]*catalog.CommitReply](f, &CommitGroups{Groups: []*catalog.Group{first, second, first, skipping}}) {

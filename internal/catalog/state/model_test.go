@@ -122,7 +122,8 @@ func (m *model) writeGroup() {
 		m.loadOffsets[load]++
 	}
 	if m.random.IntN(3) == 0 {
-		require.Equal(m.t, reply.Status == catalog.Committed, m.commit(extent, start, batches...).Status == catalog.Committed, "a retry changed the result")
+		require.Equal(m.t, reply.Status == catalog.Committed, m.commit(extent, start, batches...).Status == catalog.Committed,
+			"a retry changed the result")
 	}
 }
 
@@ -213,7 +214,9 @@ func (m *model) runStep() {
 		m.retract(&RetractBatch{Table: testTable, Batch: retracted.id}, func(batch *modelBatch) bool { return batch == retracted })
 	case draw < 78:
 		load := fmt.Sprint("file", m.random.IntN(3))
-		m.retract(&RetractLoad{Table: testTable, Load: load}, func(batch *modelBatch) bool { return batch.Identity.Load != nil && batch.Identity.Load.ID == load })
+		m.retract(&RetractLoad{Table: testTable, Load: load}, func(batch *modelBatch) bool {
+			return batch.Identity.Load != nil && batch.Identity.Load.ID == load
+		})
 		delete(m.loadOffsets, load)
 	case draw < 81:
 		index := m.random.IntN(len(m.workers))

@@ -22,17 +22,29 @@ type OpenExtent struct {
 
 // PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
 // concurrent requests spread out. release needs the same exclusive access as the machine's methods.
-func (m *Machine) PlanExtent(incarnation catalog.Incarnation, options catalog.ExtentOptions) (command *OpenExtent, release func(), err error) {
+func (m *Machine) PlanExtent(
+	incarnation catalog.Incarnation, options catalog.ExtentOptions,
+) (command *OpenExtent, release func(), err error) {
 	if _, err := m.findIncarnation(incarnation); err != nil {
 		return nil, nil, err
 	}
 	topology := m.topology
-	placed, isPlaced := topology.PlaceExtent(placement.Request{Writer: incarnation.Worker, IsStripe: options.IsStripe, Avoid: options.Avoid})
+	placed, isPlaced := topology.PlaceExtent(placement.Request{
+		Writer:   incarnation.Worker,
+		IsStripe: options.IsStripe,
+		Avoid:    options.Avoid,
+	})
 	if !isPlaced {
 		return nil, nil, errcode.New(errcode.ShardUnavailable, "shard %q needs %d workers that are up, not draining and not full; there are %d",
 			options.Shard, placement.ReplicaCount, topology.CountAvailableWorkers())
 	}
-	command = &OpenExtent{Incarnation: incarnation, Table: options.Table, Shard: options.Shard, IsStripe: options.IsStripe, Replaces: options.Replaces}
+	command = &OpenExtent{
+		Incarnation: incarnation,
+		Table:       options.Table,
+		Shard:       options.Shard,
+		IsStripe:    options.IsStripe,
+		Replaces:    options.Replaces,
+	}
 	for _, held := range placed.Copies {
 		command.Replicas = append(command.Replicas, held.Worker)
 	}

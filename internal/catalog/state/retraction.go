@@ -103,7 +103,10 @@ func (c *RetractLoad) apply(tx *transaction) (any, error) {
 	batchesByExtent := map[snapshot.ExtentID][]sizedBatch{}
 	for key, encoded := range kv.ScanPrefix(tx.store, newLoadBatchPrefix(t.getID(), c.Load)) {
 		id := parseLoadBatchKey(key)
-		batchesByExtent[id.Extent] = append(batchesByExtent[id.Extent], sizedBatch{sequence: id.Sequence, size: *decodeRecord[batchSize](encoded)})
+		batchesByExtent[id.Extent] = append(batchesByExtent[id.Extent], sizedBatch{
+			sequence: id.Sequence,
+			size:     *decodeRecord[batchSize](encoded),
+		})
 		tx.store.Delete(key)
 	}
 	var result catalog.Retraction

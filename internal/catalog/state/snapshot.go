@@ -67,7 +67,8 @@ func (v *View) CheckWindow(window *plan.Window) error {
 	switch {
 	case window == nil || (window.Min == math.MinInt64 && window.Max == math.MaxInt64):
 		if v.loss.IsPartial {
-			return errcode.New(errcode.Expired, "snapshot %d has expired: retention has deleted part of table %q since", v.Snapshot.ID, name)
+			return errcode.New(errcode.Expired, "snapshot %d has expired: retention has deleted part of table %q since",
+				v.Snapshot.ID, name)
 		}
 	case window.Min <= window.Max && window.Min <= v.loss.Horizon && v.loss.Horizon != noHorizon:
 		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q is complete only after %s",

@@ -50,7 +50,8 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	case loadBatchPrefix:
 		return tx.extents[parseLoadBatchKey(key).Extent] == nil
 	case identityPrefix:
-		return tx.tables[schema.TableID(firstNumber)] == nil || hasElapsed(catalog.KeyLifetime, decodeRecord[identityRecord](encoded).Time, tx.now)
+		return tx.tables[schema.TableID(firstNumber)] == nil ||
+			hasElapsed(catalog.KeyLifetime, decodeRecord[identityRecord](encoded).Time, tx.now)
 	case loadPrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:

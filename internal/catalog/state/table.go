@@ -96,7 +96,8 @@ func (tx *transaction) redefineTable(t *table, definition *catalog.Table) *catal
 // appendColumns returns a copy of base with more columns, whose IDs it assigns.
 func appendColumns(base *schema.Table, columns []schema.Column) (*schema.Table, error) {
 	if columnCount := len(base.Columns) + len(columns); columnCount == 0 || columnCount > catalog.MaxColumnCount {
-		return nil, errcode.New(errcode.InvalidInput, "table %q would have %d columns; expected 1 to %d", base.Name, columnCount, catalog.MaxColumnCount)
+		return nil, errcode.New(errcode.InvalidInput, "table %q would have %d columns; expected 1 to %d",
+			base.Name, columnCount, catalog.MaxColumnCount)
 	}
 	extended := &schema.Table{ID: base.ID, Name: base.Name, Columns: slices.Clone(base.Columns)}
 	for _, column := range columns {
@@ -199,7 +200,8 @@ func (c *DropTable) apply(tx *transaction) (any, error) {
 	}
 	for _, listed := range t.entries {
 		if holder := tx.findHoldingPin(listed.extent); holder != nil {
-			return nil, errcode.New(errcode.Conflict, "cannot drop table %q: pin %q holds its data; delete the pin first", c.Name, holder.Name)
+			return nil, errcode.New(errcode.Conflict, "cannot drop table %q: pin %q holds its data; delete the pin first",
+				c.Name, holder.Name)
 		}
 	}
 	for _, listed := range t.entries {

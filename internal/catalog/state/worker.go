@@ -60,10 +60,12 @@ func (m *Machine) findWorker(name string) (*worker, error) {
 // findIncarnation returns the worker if incarnation is its current one.
 func (m *Machine) findIncarnation(incarnation catalog.Incarnation) (*worker, error) {
 	if incarnation.Revision > m.Revision {
-		return nil, errcode.New(errcode.CatalogUnavailable, "coordinator is at revision %d, before the registration at %d", m.Revision, incarnation.Revision)
+		return nil, errcode.New(errcode.CatalogUnavailable, "coordinator is at revision %d, before the registration at %d",
+			m.Revision, incarnation.Revision)
 	}
 	if int(incarnation.Worker) >= len(m.workers) || m.workers[incarnation.Worker].Incarnation != incarnation.Revision {
-		return nil, errcode.New(errcode.ShardUnavailable, "incarnation %d of worker %d is not current", incarnation.Revision, incarnation.Worker)
+		return nil, errcode.New(errcode.ShardUnavailable, "incarnation %d of worker %d is not current",
+			incarnation.Revision, incarnation.Worker)
 	}
 	return m.workers[incarnation.Worker], nil
 }
@@ -105,7 +107,8 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 			return nil, err
 		}
 		if len(tx.workers) >= catalog.MaxWorkerCount {
-			return nil, errcode.New(errcode.InvalidInput, "cannot register worker %q: the limit is %d workers", peer.Name, catalog.MaxWorkerCount)
+			return nil, errcode.New(errcode.InvalidInput, "cannot register worker %q: the limit is %d workers",
+				peer.Name, catalog.MaxWorkerCount)
 		}
 		w = &worker{ID: snapshot.WorkerID(len(tx.workers)), Peer: peer}
 		tx.addWorker(w)
@@ -184,7 +187,8 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	removed := []snapshot.WorkerID{w.ID}
 	for _, id := range extentIDs {
 		if !tx.canRemoveCopies(tx.extents[id], removed, tx.Revision) {
-			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks two complete copies on other workers", c.Worker, id)
+			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks two complete copies on other workers",
+				c.Worker, id)
 		}
 	}
 	tx.sealExtentsOf(w)

@@ -138,7 +138,8 @@ func (c *clientConnection) run(ctx context.Context) {
 // describeFailure does not wrap cause: a dial timeout must not match context.DeadlineExceeded.
 func (c *clientConnection) describeFailure(cause error) error {
 	peer := c.route.peer
-	return errcode.New(errcode.Unreachable, "%s at %s is unreachable: %s", strings.TrimSpace("node "+peer.Name), peer.Address, cause.Error())
+	return errcode.New(errcode.Unreachable, "%s at %s is unreachable: %s",
+		strings.TrimSpace("node "+peer.Name), peer.Address, cause.Error())
 }
 
 func (c *clientConnection) dialAndReceive(ctx context.Context) error {

@@ -105,7 +105,8 @@ func (f *frame) decodeAnswer() ([]byte, error) {
 
 func checkMessageSize(direction string, method rpc.Method, message []byte) error {
 	if len(message) > MaxMessageBytes {
-		return errcode.New(errcode.TooLarge, "%s of method %d has %d bytes; the limit is %d", direction, method, len(message), MaxMessageBytes)
+		return errcode.New(errcode.TooLarge, "%s of method %d has %d bytes; the limit is %d",
+			direction, method, len(message), MaxMessageBytes)
 	}
 	return nil
 }

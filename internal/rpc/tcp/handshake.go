@@ -88,7 +88,8 @@ func (s *stream) readHandshake() (frame, error) {
 		return frame{}, fmt.Errorf("handshake: %w", err)
 	}
 	if string(preamble[:len(magic)]) != magic {
-		return frame{}, fmt.Errorf("handshake starts with %q, expected %q: not a node's --listen port, or only one side uses TLS", preamble[:len(magic)], magic)
+		return frame{}, fmt.Errorf("handshake starts with %q, expected %q: not a node's --listen port, or only one side uses TLS",
+			preamble[:len(magic)], magic)
 	}
 	if version := preamble[len(magic)]; version != wireVersion {
 		return frame{}, fmt.Errorf("peer has wire version %d; this release has version %d", version, wireVersion)

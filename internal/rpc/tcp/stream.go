@@ -33,7 +33,9 @@ type stream struct {
 }
 
 // newStream wraps connection. startTLS is tls.Client or tls.Server; it is not called if tlsConfig is nil.
-func (t *Transport) newStream(connection net.Conn, lane rpc.Lane, startTLS func(net.Conn, *tls.Config) *tls.Conn, tlsConfig *tls.Config) *stream {
+func (t *Transport) newStream(
+	connection net.Conn, lane rpc.Lane, startTLS func(net.Conn, *tls.Config) *tls.Conn, tlsConfig *tls.Config,
+) *stream {
 	setUserTimeout(connection, unresponsiveTimeout)
 	s := &stream{socket: t.config.Link.Wrap(connection, getLinkClass(lane))}
 	s.connection = s.socket

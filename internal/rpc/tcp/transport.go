@@ -125,7 +125,13 @@ func (t *Transport) getConnection(key route) (*clientConnection, error) {
 		return nil, errClosed
 	}
 	ctx, abort := context.WithCancelCause(t.ctx)
-	connection := &clientConnection{transport: t, route: key, outbox: outbox{transport: t}, abort: abort, pending: map[callID]*pendingCall{}}
+	connection := &clientConnection{
+		transport: t,
+		route:     key,
+		outbox:    outbox{transport: t},
+		abort:     abort,
+		pending:   map[callID]*pendingCall{},
+	}
 	t.connections[key] = connection
 	t.goroutines.Go(func() { connection.run(ctx) })
 	return connection, nil
