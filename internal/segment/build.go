@@ -14,8 +14,7 @@ import (
 
 // Options choose the row order of a new segment. They never change an answer.
 type Options struct {
-	// TimeColumn is the table's time column, or 0 for the timestamptz column with the smallest ID.
-	TimeColumn schema.ColumnID
+
 	// DisableClustering keeps rows in pure time order. That makes a sum over a time
 	// window 5 to 10 times cheaper, and a query on one customer 2 to 7 times more
 	// expensive, so it is off. Turn it on if queries filter on time alone.

@@ -24,9 +24,8 @@ const (
 // Block minima and maxima then prune on both columns, even with late records.
 // codes holds the result of encodeDictionary for each column. buffer is free memory of the same length.
 func (b *builder) orderRows(options Options, codes [][]uint32) (order, buffer []uint32) {
-	timeIndex := slices.IndexFunc(b.columns, func(column *decodedColumn) bool {
-		return column.id == options.TimeColumn || options.TimeColumn == 0 && column.valueType == value.Timestamp
-	})
+	// IDs ascend in the order of the table's columns, so this is its time column unless that is absent.
+	timeIndex := slices.IndexFunc(b.columns, func(column *decodedColumn) bool { return column.valueType == value.Timestamp })
 	order, buffer = make([]uint32, b.countRows()), make([]uint32, b.countRows())
 	for row := range order {
 		order[row] = uint32(row)
