@@ -44,9 +44,8 @@ func TestSummarizeSamples(t *testing.T) {
 	for index := range samples {
 		samples[index] = float64(200 - index)
 	}
-	require.Equal(t, Distribution{Mean: 100.5, P50: 100, P99: 198, Max: 200}, summarizeSamples(samples, func(sample float64) float64 {
-		return sample
-	}))
+	summary := summarizeSamples(samples, func(sample float64) float64 { return sample })
+	require.Equal(t, Distribution{Mean: 100.5, P50: 100, P99: 198, Max: 200}, summary)
 }
 
 func TestQuerySetNames(t *testing.T) {

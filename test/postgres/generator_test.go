@@ -168,9 +168,8 @@ func (g *generator) drawCondition() string {
 		format("%s %s %s", name, operator, constant),
 		format("%s %s %s", constant, operator, name),
 		format("%s %s BETWEEN %s AND %s", name, maybeNot, constant, constant),
-		format("%s %s IN (%s, %s)", g.oneOf("object_id", "customer"), maybeNot, func() string { return g.drawConstant("object_id") }, func() string {
-			return g.drawConstant("customer")
-		}),
+		format("%s %s IN (%s, %s)", g.oneOf("object_id", "customer"), maybeNot,
+			func() string { return g.drawConstant("object_id") }, func() string { return g.drawConstant("customer") }),
 		format("status %s (ARRAY[200, %s])", g.oneOf("= ANY", "<> ALL", "> ANY", ">= ALL"), g.oneOf("404", "NULL", "0.5")),
 		format("%s IS %s NULL", name, maybeNot),
 		format("%s %s LIKE '%s' %s", g.oneOf("object_id", "object_id", "customer"), maybeNot, pattern, g.oneOf("", "", "ESCAPE '!'")),

@@ -115,10 +115,8 @@ func (i *injector) degradeDisk(ctx context.Context, random *rand.Rand) {
 	victim := i.drawVictim(random)
 	operation := drawElement(random, []vfs.Operation{vfs.OperationSync, vfs.OperationWrite, vfs.OperationCreate, vfs.OperationRename, vfs.OperationRemove, vfs.OperationRead})
 	victim.setDiskFaults(drawElement(random, []diskFaults{
-		{maxSyncDelay: drawDuration(random, 4*time.Second)}, {failingOperation: operation, failureRate: 1}, {
-			failingOperation: operation,
-			failureRate:      0.3,
-		},
+		{maxSyncDelay: drawDuration(random, 4*time.Second)}, {failingOperation: operation, failureRate: 1},
+		{failingOperation: operation, failureRate: 0.3},
 	}))
 	waitForFaultEnd(ctx, random)
 	victim.setDiskFaults(diskFaults{})
