@@ -11,8 +11,6 @@ import (
 	"github.com/shardstat/shardstat/internal/bench"
 )
 
-func init() { commandConstructors = append(commandConstructors, newBenchCommand) }
-
 type benchOptions struct {
 	config       bench.Config
 	dataset      datasetFlags

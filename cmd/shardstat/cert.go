@@ -9,8 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/pki"
 )
 
-func init() { commandConstructors = append(commandConstructors, newCertCommand) }
-
 func newCertCommand() *cobra.Command {
 	var directory string
 	var hosts []string

@@ -16,8 +16,6 @@ import (
 
 const slowStartDelay = 15 * time.Second
 
-func init() { commandConstructors = append(commandConstructors, newClusterCommand) }
-
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Run a whole cluster on this machine"}
 	command.AddCommand(newClusterUpCommand())

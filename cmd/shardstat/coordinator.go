@@ -7,8 +7,6 @@ import (
 	"github.com/shardstat/shardstat/internal/daemon"
 )
 
-func init() { commandConstructors = append(commandConstructors, newCoordinatorCommand) }
-
 func newCoordinatorCommand() *cobra.Command {
 	options := &daemon.CoordinatorOptions{Options: daemon.Options{HTTPAddress: "127.0.0.1:7400"}}
 	command := &cobra.Command{

@@ -15,8 +15,6 @@ const (
 	demoRecordsPerWorker = 250_000
 )
 
-func init() { commandConstructors = append(commandConstructors, newDemoCommand) }
-
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

@@ -13,8 +13,6 @@ import (
 
 const drainPollInterval = time.Second
 
-func init() { commandConstructors = append(commandConstructors, newDrainCommand) }
-
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain WORKER",

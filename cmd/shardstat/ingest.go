@@ -18,8 +18,6 @@ import (
 	"github.com/shardstat/shardstat/internal/logformat"
 )
 
-func init() { commandConstructors = append(commandConstructors, newIngestCommand) }
-
 type ingestFlags struct {
 	*clientFlags
 	table                                                *string

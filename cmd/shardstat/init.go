@@ -15,8 +15,6 @@ import (
 
 const initRetryInterval = 50 * time.Millisecond
 
-func init() { commandConstructors = append(commandConstructors, newInitCommand) }
-
 func newInitCommand() *cobra.Command {
 	var options daemon.ClusterOptions
 	var timeout time.Duration

@@ -9,8 +9,6 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-func init() { commandConstructors = append(commandConstructors, newLoadsCommand) }
-
 func newLoadsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "loads --table TABLE", Short: "List the files that have been loaded into a table", Args: cobra.NoArgs}
 	flags, tableName := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table whose loads to list")

@@ -17,9 +17,6 @@ import (
 	"github.com/shardstat/shardstat/internal/errcode"
 )
 
-// commandConstructors lists the subcommands. Each subcommand's file appends its own.
-var commandConstructors []func() *cobra.Command
-
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "shardstat",
@@ -28,9 +25,26 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	for _, newCommand := range commandConstructors {
-		root.AddCommand(newCommand())
-	}
+	root.AddCommand(
+		newBenchCommand(),
+		newCertCommand(),
+		newClusterCommand(),
+		newCoordinatorCommand(),
+		newDemoCommand(),
+		newDrainCommand(),
+		newIngestCommand(),
+		newInitCommand(),
+		newLoadsCommand(),
+		newQueryCommand(),
+		newReceiptCommand(),
+		newRecoverCommand(),
+		newRetentionCommand(),
+		newRetractCommand(),
+		newSnapshotCommand(),
+		newStatusCommand(),
+		newTokenCommand(),
+		newWorkerCommand(),
+	)
 	configureUsageErrors(root)
 	return root
 }

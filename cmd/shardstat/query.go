@@ -10,8 +10,6 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-func init() { commandConstructors = append(commandConstructors, newQueryCommand) }
-
 func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "query SQL",

@@ -12,8 +12,6 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-func init() { commandConstructors = append(commandConstructors, newReceiptCommand) }
-
 func newReceiptCommand() *cobra.Command {
 	command := &cobra.Command{Use: "receipt", Short: "Show the stored record of a query, or run it again and compare"}
 	flags := addClientFlags(command, interactiveRetryTimeout)

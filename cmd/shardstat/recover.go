@@ -12,8 +12,6 @@ import (
 	"github.com/shardstat/shardstat/internal/daemon"
 )
 
-func init() { commandConstructors = append(commandConstructors, newRecoverCommand) }
-
 func newRecoverCommand() *cobra.Command {
 	var options daemon.ClusterOptions
 	var acceptsDataLoss bool

@@ -11,8 +11,6 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-func init() { commandConstructors = append(commandConstructors, newRetentionCommand) }
-
 const unlimitedRetention = "unlimited"
 
 func newRetentionCommand() *cobra.Command {

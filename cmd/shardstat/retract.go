@@ -10,8 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/logformat"
 )
 
-func init() { commandConstructors = append(commandConstructors, newRetractCommand) }
-
 func newRetractCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retract --table TABLE (--batch ID | --load ID)",

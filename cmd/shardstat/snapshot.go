@@ -10,8 +10,6 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-func init() { commandConstructors = append(commandConstructors, newSnapshotCommand) }
-
 func newSnapshotCommand() *cobra.Command {
 	command := &cobra.Command{Use: "snapshot", Short: "Name snapshots and exempt them from retention"}
 	flags := addClientFlags(command, interactiveRetryTimeout)

@@ -10,8 +10,6 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
-func init() { commandConstructors = append(commandConstructors, newStatusCommand) }
-
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",

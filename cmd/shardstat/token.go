@@ -8,8 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/auth"
 )
 
-func init() { commandConstructors = append(commandConstructors, newTokenCommand) }
-
 func newTokenCommand() *cobra.Command {
 	var path, roleName, description string
 	create := &cobra.Command{

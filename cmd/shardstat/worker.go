@@ -6,8 +6,6 @@ import (
 	"github.com/shardstat/shardstat/internal/daemon"
 )
 
-func init() { commandConstructors = append(commandConstructors, newWorkerCommand) }
-
 func newWorkerCommand() *cobra.Command {
 	options := &daemon.WorkerOptions{Options: daemon.Options{ListenAddress: "127.0.0.1:12500", HTTPAddress: "127.0.0.1:7500"}}
 	command := &cobra.Command{
