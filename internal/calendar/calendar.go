@@ -18,6 +18,9 @@ const (
 	Day          = 24 * Hour
 )
 
+// PostgresEpoch is the instant from which PostgreSQL counts timestamps: 2000-01-01.
+const PostgresEpoch = 946_684_800 * Second
+
 // Zone is a time zone of the IANA database. The zero Zone is UTC.
 type Zone struct {
 	location *time.Location

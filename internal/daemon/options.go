@@ -53,8 +53,8 @@ func (o *ClusterOptions) parseJoin(needsNames bool) ([]rpc.Peer, error) {
 			name, address = "", name
 		}
 		if _, _, err := net.SplitHostPort(address); err != nil || strings.Contains(address, "/") || needsNames && name == "" {
-			return nil, fmt.Errorf("--join entry %q is not NAME=HOST:PORT, with the --name and the --listen address of a coordinator",
-				entry)
+			return nil, fmt.Errorf(
+				"--join entry %q is not NAME=HOST:PORT, with the --name and the --listen address of a coordinator", entry)
 		}
 		if slices.ContainsFunc(peers, func(peer rpc.Peer) bool { return peer.Address == address || name != "" && peer.Name == name }) {
 			return nil, fmt.Errorf("--join entry %q repeats a name or an address", entry)

@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/calendar"
@@ -69,7 +68,7 @@ func matchValues(column plan.Column, cells []value.Value) plan.Predicate {
 	listed := plan.Predicate{Operator: plan.InIntervals, Column: column}
 	for _, cell := range slices.SortedFunc(slices.Values(cells), value.Compare) {
 		if cell.Valid {
-			listed.Intervals = append(listed.Intervals, plan.Interval{Start: cell.Key, End: getSuccessor(column.Type, cell.Key)})
+			listed.Intervals = append(listed.Intervals, plan.NewPointInterval(column.Type, cell.Key))
 		} else {
 			either.Children = append(either.Children, plan.Predicate{Operator: plan.IsNull, Column: column})
 		}
@@ -79,15 +78,4 @@ func matchValues(column plan.Column, cells []value.Value) plan.Predicate {
 	}
 	either.Children = append(either.Children, listed)
 	return either
-}
-
-// getSuccessor returns the interval bound just above key.
-func getSuccessor(keyType value.Type, key value.Key) value.Key {
-	switch {
-	case keyType == value.Text:
-		return key + "\x00"
-	case key.Int() == math.MaxInt64:
-		return ""
-	}
-	return value.NewIntKey(key.Int() + 1)
 }

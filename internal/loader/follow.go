@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/clock"
 )
 
 const (
@@ -69,7 +71,7 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 		if err := follower.poll(ctx); err != nil {
 			return err
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
+		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/shardstat/shardstat/internal/clock"
 )
 
 // StandardInput is the path that names standard input.
@@ -124,21 +126,12 @@ func (in *input) waitForView(ctx context.Context) (view, error) {
 	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || lastByte[0] == '\n' || !in.isPlainText() {
 		return view{size: current.size, isFinal: true}, nil
 	}
-	if err := sleep(ctx, min(settleTime, settleTime-time.Since(info.ModTime()))); err != nil {
+	if err := clock.Sleep(ctx, min(settleTime, settleTime-time.Since(info.ModTime()))); err != nil {
 		return view{}, err
 	}
 	later, _, err := in.getView()
 	current.isFinal = later.size == current.size
 	return current, err
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }
 
 // encoding is what lies between a file's bytes and its text.

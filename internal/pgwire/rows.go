@@ -16,9 +16,6 @@ import (
 	"github.com/shardstat/shardstat/internal/value"
 )
 
-// postgresEpoch is the instant from which binary timestamps count: 2000-01-01.
-const postgresEpoch = 946_684_800 * calendar.Second
-
 // hasFormatCount reports whether formats is valid for count values: none, one for all, or one each.
 func hasFormatCount(formats []int16, count int) bool {
 	return len(formats) <= 1 || len(formats) == count
@@ -87,7 +84,7 @@ func (e *rowEncoder) appendCell(buffer []byte, key value.Key, cellType value.Typ
 	case cellType == value.Numeric:
 		return appendBinaryNumeric(buffer, cellType.Format(key))
 	case cellType == value.Timestamp:
-		return binary.BigEndian.AppendUint64(buffer, uint64(key.Int()-postgresEpoch))
+		return binary.BigEndian.AppendUint64(buffer, uint64(key.Int()-calendar.PostgresEpoch))
 	case cellType == value.Double:
 		return binary.BigEndian.AppendUint64(buffer, math.Float64bits(value.DecodeDouble(key.Int())))
 	}

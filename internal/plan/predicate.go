@@ -1,6 +1,10 @@
 package plan
 
-import "github.com/shardstat/shardstat/internal/value"
+import (
+	"math"
+
+	"github.com/shardstat/shardstat/internal/value"
+)
 
 // Operator is the kind of a Predicate.
 type Operator uint8
@@ -35,4 +39,15 @@ type Predicate struct {
 type Interval struct {
 	_          struct{} `cbor:",toarray"`
 	Start, End value.Key
+}
+
+// NewPointInterval returns the interval that holds only key, a value of a physical column of keyType.
+func NewPointInterval(keyType value.Type, key value.Key) Interval {
+	switch {
+	case keyType == value.Text:
+		return Interval{Start: key, End: key + "\x00"}
+	case key.Int() == math.MaxInt64:
+		return Interval{Start: key}
+	}
+	return Interval{Start: key, End: value.NewIntKey(key.Int() + 1)}
 }

@@ -101,8 +101,8 @@ func loadNamedZone(name string) (calendar.Zone, error) {
 	case upper == "Z" || upper == "UTC" || upper == "GMT":
 		return calendar.Zone{}, nil
 	case len(name) <= 3:
-		return calendar.Zone{}, newUnsupportedError("time zone abbreviation %q is not supported: use an IANA name such as Europe/Paris",
-			name)
+		return calendar.Zone{}, newUnsupportedError(
+			"time zone abbreviation %q is not supported: use an IANA name such as Europe/Paris", name)
 	}
 	return calendar.LoadZone(abbreviate(name))
 }

@@ -162,12 +162,12 @@ func (b *binder) evaluateUnixTime(e *expression) (constant, error) {
 		return constant{}, err
 	}
 	// PostgreSQL rounds to microseconds relative to its own epoch, the year 2000.
-	const epochSeconds = 946_684_800
+	const epochSeconds = float64(calendar.PostgresEpoch / calendar.Second)
 	microseconds := math.RoundToEven((seconds.double - epochSeconds) * 1e6)
 	if math.IsNaN(microseconds) || math.Abs(microseconds) > float64(maxTime) {
 		return constant{}, newInvalidError("to_timestamp(%v) is out of range", seconds.double)
 	}
-	return newTime(Timestamp, int64(microseconds)+epochSeconds*calendar.Second)
+	return newTime(Timestamp, int64(microseconds)+calendar.PostgresEpoch)
 }
 
 func (b *binder) convertToCommonType(left, right constant) (_, _ constant, err error) {

@@ -142,9 +142,8 @@ func describeInterval(interval plan.Interval, columnType value.Type) string {
 		}
 		return columnType.Format(key)
 	}
-	isPoint := interval.End == interval.Start+"\x00" ||
-		columnType != value.Text && interval.Start != "" && interval.End == value.NewIntKey(interval.Start.Int()+1)
-	if isPoint {
+	hasBounds := columnType == value.Text || interval.Start != "" && interval.End != ""
+	if hasBounds && interval == plan.NewPointInterval(columnType, interval.Start) {
 		return cmp.Or(describeKey(interval.Start), `""`)
 	}
 	return "[" + describeKey(interval.Start) + ".." + describeKey(interval.End) + ")"

@@ -17,8 +17,8 @@ type keySet []plan.Interval
 
 func newSetFrom(start value.Key) keySet { return keySet{{Start: start}} }
 
-// unite returns the union of any intervals, which it reorders.
-func unite(intervals []plan.Interval) keySet {
+// computeUnion returns the union of any intervals, which it reorders.
+func computeUnion(intervals []plan.Interval) keySet {
 	slices.SortFunc(intervals, func(a, b plan.Interval) int { return cmp.Compare(a.Start, b.Start) })
 	var union keySet
 	for _, next := range intervals {
@@ -61,7 +61,7 @@ func (s split) selectKeys(operator string) keySet {
 	case ">":
 		return s.above
 	case "<>":
-		return unite(append(s.atLeast.complement(), s.above...))
+		return computeUnion(append(s.atLeast.complement(), s.above...))
 	}
 	return s.selectKeys(negateOperator(operator)).complement()
 }
@@ -73,7 +73,8 @@ const maxExactDouble = 1<<53 - 1
 func splitColumn(columnType value.Type, c constant) (split, error) {
 	switch columnType {
 	case value.Text:
-		return split{newSetFrom(value.Key(c.text)), newSetFrom(value.Key(c.text + "\x00"))}, nil
+		point := plan.NewPointInterval(value.Text, value.Key(c.text))
+		return split{newSetFrom(point.Start), newSetFrom(point.End)}, nil
 	case value.Timestamp:
 		return splitIntegers(columnType, new(big.Rat).SetInt64(c.time)), nil
 	case value.Double:
@@ -130,5 +131,5 @@ func findPreimage(apply func(int64) int64, zone calendar.Zone, bound int64) keyS
 	if start := findFirst(first-2*calendar.Day, transition); start < transition {
 		instants = append(instants, plan.Interval{Start: value.NewIntKey(start), End: value.NewIntKey(transition)})
 	}
-	return unite(instants)
+	return computeUnion(instants)
 }

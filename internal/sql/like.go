@@ -78,7 +78,7 @@ func findPatternKeys(pattern string) (keySet, bool) {
 	}
 	start := value.Key(prefix)
 	if pattern == "" {
-		return keySet{{Start: start, End: start + "\x00"}}, true
+		return keySet{plan.NewPointInterval(value.Text, start)}, true
 	}
 	// The end is the next text of at most the prefix's length.
 	for len(prefix) > 0 && prefix[len(prefix)-1] == 0xff {

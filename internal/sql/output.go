@@ -14,8 +14,8 @@ func (b *selectBinder) bindInput(e *expression) (plan.Column, error) {
 	case e.kind == columnReference:
 		return b.source.findColumn(e)
 	case e.hasAggregate:
-		return plan.Column{}, newInvalidError("%s: an aggregate function is not allowed in WHERE, GROUP BY or another aggregate function",
-			e)
+		return plan.Column{}, newInvalidError(
+			"%s: an aggregate function is not allowed in WHERE, GROUP BY or another aggregate function", e)
 	case e.isCall("coalesce") && !b.source.isTable:
 		column, err := b.bindInput(e.operands[0])
 		if err != nil {

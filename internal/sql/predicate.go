@@ -175,7 +175,7 @@ func (b conditionBinder) evaluateArray(e *expression) (elements []constant, err 
 func (b conditionBinder) compareTerm(operand term, operator string, c constant, source *expression) (plan.Predicate, error) {
 	if operand.constant != nil {
 		left, right, err := b.convertToCommonType(*operand.constant, c)
-		return newTruth(err == nil && !left.isNull && !right.isNull && testOrder(operator, compareConstants(left, right))), err
+		return newTruth(err == nil && !left.isNull && !right.isNull && isOrderAccepted(operator, compareConstants(left, right))), err
 	}
 	_, c, err := b.convertToCommonType(newNull(operand.dataType), c)
 	if err != nil {
@@ -195,8 +195,8 @@ func (b conditionBinder) compareTerm(operand term, operator string, c constant, 
 	return newMembership(operand.column, keys.selectKeys(operator)), nil
 }
 
-// testOrder reports whether operator holds for two values that compare as order.
-func testOrder(operator string, order int) bool {
+// isOrderAccepted reports whether operator holds for two values that compare as order.
+func isOrderAccepted(operator string, order int) bool {
 	switch operator {
 	case "=":
 		return order == 0
@@ -205,7 +205,7 @@ func testOrder(operator string, order int) bool {
 	case ">":
 		return order > 0
 	}
-	return !testOrder(negateOperator(operator), order)
+	return !isOrderAccepted(negateOperator(operator), order)
 }
 
 func mapSlice[From, To any](elements []From, convert func(From) (To, error)) (_ []To, err error) {

@@ -59,7 +59,7 @@ func combine(operator plan.Operator, operands []plan.Predicate) plan.Predicate {
 		children[index].Intervals = append(children[index].Intervals, complementForAnd(operand.Intervals)...)
 	}
 	for column, index := range leafIndexes {
-		children[index] = newMembership(column, complementForAnd(unite(children[index].Intervals)))
+		children[index] = newMembership(column, complementForAnd(computeUnion(children[index].Intervals)))
 	}
 	switch {
 	case slices.ContainsFunc(children, isTruth): // Flattening removed the neutral constant.
