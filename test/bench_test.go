@@ -94,6 +94,11 @@ func TestBenchLoadsAnExistingClusterAndDetectsWrongAnswers(t *testing.T) {
 	_, stderr, err := runCommand(t, t.TempDir(), "bench --skip-compaction-wait --seed 2 --queries sum --count 1 --warmups 0 "+arguments)
 	require.Error(t, err)
 	require.Contains(t, stderr, "1 wrong answers and 0 errors")
+
+	table := cluster.createTable(t, "bigint")
+	_, stderr, err = runCommand(t, t.TempDir(), "bench --load-only --table "+table.name+" "+arguments)
+	require.Error(t, err)
+	require.Contains(t, stderr, "exists with other columns")
 }
 
 func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {

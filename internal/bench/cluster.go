@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/localcluster"
+	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/workload"
 )
 
@@ -134,7 +135,10 @@ func (c *cluster) connectWorkers(ctx context.Context, config client.Config, shar
 func (c *cluster) prepareTable(ctx context.Context, dataset *workload.Dataset) ([]int, error) {
 	coordinator := c.getCoordinator(0)
 	_, err := coordinator.Query(ctx, client.QueryRequest{SQL: dataset.FormatCreateTable()})
-	if err != nil && client.GetErrorCode(err) != string(errcode.Conflict) {
+	if client.GetErrorCode(err) == string(errcode.Conflict) {
+		err = checkColumns(ctx, coordinator, dataset.GetTable())
+	}
+	if err != nil {
 		return nil, fmt.Errorf("create table %s: %w", dataset.TableName, err)
 	}
 	status, err := coordinator.GetStatus(ctx)
@@ -154,6 +158,20 @@ func (c *cluster) prepareTable(ctx context.Context, dataset *workload.Dataset) (
 		rowCounts[index] = int(shard.Records)
 	}
 	return rowCounts, nil
+}
+
+// checkColumns keeps generated records out of an existing table of real logs.
+func checkColumns(ctx context.Context, coordinator *client.Client, expected *schema.Table) error {
+	existing, err := coordinator.GetTable(ctx, expected.Name)
+	if err != nil {
+		return err
+	}
+	if !slices.EqualFunc(existing.Columns, expected.Columns, func(actual client.Column, column schema.Column) bool {
+		return actual.Name == column.Name && actual.Type == column.Type.String()
+	}) {
+		return errors.New("it exists with other columns than the dataset's; name another table with --table")
+	}
+	return nil
 }
 
 // getCoordinator spreads requests over the coordinators by their sequence number.
