@@ -22,3 +22,16 @@ Median of 10^9 log-normal values on 1,000 workers; candidates are the exact coun
 
 The first row was a wrong guess about our own scan: it draws eight times more values than it returns, and the search assumed that it did not. The second missed
 three rounds only because the estimated bracket, with its margin, was just above the fetch limit.
+
+## Few tasks, many segments
+
+On one worker with 10^8 records, the minimum sample of 4,096 was most of the work: each sample costs eight random reads. Milliseconds at p50, three alternated runs each, 4 threads:
+
+| Minimum sample | Unfiltered | One customer and a window |
+|---|---|---|
+| 4,096 | 5.9, 4.9, 7.9 (3 rounds) | 8.8, 8.3, 17.4 |
+| 1,024 (kept) | 3.5, 3.4, 4.1 (4 rounds) | 5.2, 5.3, 6.8 |
+| 512 | 3.3, 2.9, 3.6 (4 rounds) | 4.8, 6.7, 5.2 |
+
+That experiment exposed another wrong guess: that a task's sample has the error of one sorted run. Each segment is sampled from its own offset, so a 30-day window had brackets that were too narrow,
+and some searches took 6 rounds. Sources now list their runs; the longest of 200 windowed searches fell from 6 rounds to 4 on 10^8 records, and from 6 to 5 on 30 days of history. The sample also grows with the square root of the extent count.

@@ -12,7 +12,7 @@ import (
 // findPercentiles fills in the cells of the query's percentiles of column.
 func (e *execution) findPercentiles(ctx context.Context, filter *plan.Predicate, column plan.Column, cells []value.Value) error {
 	query := rank.Query{
-		IsText: column.Type == value.Text, TaskCount: e.whole.taskCount, KeyBytes: e.estimateKeyBytes(column),
+		IsText: column.Type == value.Text, TaskCount: e.whole.taskCount, RunCount: len(e.whole.parts), KeyBytes: e.estimateKeyBytes(column),
 		Seed: e.request.View.Result, Bisection: e.request.Method == MethodBisection,
 	}
 	var cellIndexes []int

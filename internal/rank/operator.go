@@ -61,7 +61,7 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 		if count > uint64(o.SampleSize) {
 			// The binomial error of the draw adds to that of the stride.
 			stride := count / uint64(o.SampleSize)
-			whole.variance = float64(count)*float64(stride)/(4*Oversampling) + getStrideVariance(stride+1, count)
+			whole.variance = float64(count)*float64(stride)/(4*Oversampling) + sumStrideVariances(source, stride+1, count)
 		}
 		result.sections = append(result.sections, whole)
 	}
@@ -69,7 +69,7 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 		low, high, samples := source.SampleBetween(Bracket{probe.Low, probe.High}, probe.Stride, seed)
 		next := section{low: low, high: high, samples: samples}
 		if probe.Stride > 1 {
-			next.variance = getStrideVariance(probe.Stride, high.Below-low.Below-low.Equal)
+			next.variance = sumStrideVariances(source, probe.Stride, high.Below-low.Below-low.Equal)
 		}
 		result.sections = append(result.sections, next)
 	}
@@ -80,8 +80,17 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 }
 
 // getStrideVariance bounds the variance of a rank read from every stride-th of count sorted values.
-func getStrideVariance(stride, count uint64) float64 {
-	return float64(stride) * min(float64(stride)/4, float64(count))
+func getStrideVariance(stride uint64, count float64) float64 {
+	return float64(stride) * min(float64(stride)/4, count)
+}
+
+// sumStrideVariances is getStrideVariance for count values that are spread over the runs of source.
+func sumStrideVariances(source Source, stride, count uint64) float64 {
+	share, variance := float64(count)/float64(max(source.CountValues(), 1)), 0.0
+	for _, runSize := range source.ListRunSizes() {
+		variance += getStrideVariance(stride, share*float64(runSize))
+	}
+	return variance
 }
 
 // Merge combines the reports of disjoint sets of tasks.
@@ -145,7 +154,7 @@ func (s *section) downsample(limit int, seed uint64) {
 		}
 	}
 	s.samples = kept
-	s.variance += getStrideVariance(stride, totalWeight)
+	s.variance += getStrideVariance(stride, float64(totalWeight))
 }
 
 // encode stores integer keys as differences, and each weight as the difference from the previous one.

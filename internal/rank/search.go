@@ -2,6 +2,7 @@ package rank
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -46,7 +47,9 @@ type Query struct {
 	IsText      bool
 	// TaskCount is the number of tasks, at least 1.
 	TaskCount int
-	Seed      uint64
+	// RunCount estimates the number of runs in all sources.
+	RunCount int
+	Seed     uint64
 	// KeyBytes estimates the size of a value.
 	KeyBytes float64
 	// Bisection selects the baseline with one pivot a round, which takes up to 65
@@ -58,8 +61,10 @@ type Query struct {
 
 const (
 	// defaultSampleCount is the size of a round's sample over all tasks, if there are few tasks.
-	defaultSampleCount = 4096
+	defaultSampleCount = 1024
 	minSamplesPerTask  = 32
+	// The error of a sample grows with the square root of the number of runs.
+	samplesPerRunRoot = 256
 	// maxSampleBytes reduces the sample of very long texts, down to minSampleCount or one value per task.
 	maxSampleBytes = 4 << 20
 	minSampleCount = 64
@@ -76,7 +81,7 @@ const (
 func Search(ctx context.Context, cluster Cluster, query Query) ([]value.Value, error) {
 	s := &search{Query: query, cluster: cluster}
 	if s.sampleCount == 0 {
-		s.sampleCount = max(defaultSampleCount, minSamplesPerTask*s.TaskCount)
+		s.sampleCount = max(defaultSampleCount, minSamplesPerTask*s.TaskCount, int(samplesPerRunRoot*math.Sqrt(float64(s.RunCount))))
 		s.sampleCount = min(s.sampleCount, max(int(maxSampleBytes/max(s.KeyBytes, 1)), minSampleCount, s.TaskCount))
 	}
 	s.Bisection = s.Bisection && !s.IsText

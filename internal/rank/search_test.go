@@ -24,6 +24,8 @@ type sortedSource struct {
 
 func (s sortedSource) CountValues() uint64 { return uint64(len(s.keys)) }
 
+func (s sortedSource) ListRunSizes() []uint64 { return []uint64{s.CountValues()} }
+
 func (s sortedSource) SampleAll(sampleSize int, seed uint64) []Sample {
 	return s.sample(s.keys, uint64(max(1, (len(s.keys)+sampleSize-1)/sampleSize)), seed)
 }

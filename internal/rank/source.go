@@ -12,6 +12,9 @@ const Oversampling = 8
 type Source interface {
 	// CountValues returns the size of the multiset.
 	CountValues() uint64
+	// ListRunSizes returns the sizes of the sorted runs that make up the multiset.
+	// Each run is sampled from an offset of its own, and so adds to a sample's error.
+	ListRunSizes() []uint64
 	// SampleAll returns about sampleSize values that represent the multiset, in
 	// ascending order, or all values if there are at most sampleSize. They are evenly
 	// spaced in a sorted random draw that is at least Oversampling times as large.

@@ -52,6 +52,15 @@ func (v *Values) WithContext(ctx context.Context) *Values {
 // CountValues implements rank.Source.
 func (v *Values) CountValues() uint64 { return v.valueCount }
 
+// ListRunSizes implements rank.Source.
+func (v *Values) ListRunSizes() []uint64 {
+	sizes := make([]uint64, len(v.parts))
+	for index, part := range v.parts {
+		sizes[index] = uint64(part.valueCount)
+	}
+	return sizes
+}
+
 // SampleAll implements rank.Source.
 func (v *Values) SampleAll(sampleSize int, seed uint64) []rank.Sample {
 	size := uint64(max(sampleSize, 1))
