@@ -14,7 +14,7 @@ import (
 type Client struct {
 	leader *leader.Client
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// Every element of tables was current at a schema revision >= schemaRevision.
 	tables         map[string]*Table
 	schemaRevision Revision
@@ -28,9 +28,9 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 // GetTable returns a table from a cache that is at most one heartbeat old. Call
 // FetchTable and retry if a batch does not fit the table, or the table is not found.
 func (c *Client) GetTable(ctx context.Context, name string) (*Table, error) {
-	c.mutex.Lock()
+	c.mu.Lock()
 	table := c.tables[name]
-	c.mutex.Unlock()
+	c.mu.Unlock()
 	if table != nil {
 		return table, nil
 	}
@@ -47,8 +47,8 @@ func (c *Client) FetchTable(ctx context.Context, name string) (*Table, error) {
 		return nil, err
 	}
 	c.observeSchemaRevision(list.SchemaRevision)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if list.SchemaRevision == c.schemaRevision {
 		c.tables[name] = list.Tables[0]
 	}
@@ -56,8 +56,8 @@ func (c *Client) FetchTable(ctx context.Context, name string) (*Table, error) {
 }
 
 func (c *Client) observeSchemaRevision(revision Revision) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if revision > c.schemaRevision {
 		c.schemaRevision = revision
 		clear(c.tables)

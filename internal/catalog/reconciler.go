@@ -33,7 +33,7 @@ type reconciler struct {
 	// verifiedRevision is the last revision whose assignments were all checked, and the incomplete copies reported.
 	verifiedRevision atomic.Uint64
 
-	mutex          sync.Mutex
+	mu             sync.Mutex
 	latestRevision Revision
 	damaged        map[snapshot.ExtentID]bool
 
@@ -62,15 +62,15 @@ func newReconciler(session *Session) *reconciler {
 }
 
 func (r *reconciler) observeRevision(revision Revision) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.latestRevision = max(r.latestRevision, revision)
 	r.wakeups.Notify() // Every heartbeat also retries what failed.
 }
 
 func (r *reconciler) addDamage(extent snapshot.ExtentID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.damaged[extent] = true
 	r.wakeups.Notify()
 }
@@ -101,13 +101,13 @@ func (r *reconciler) run(ctx context.Context) error {
 // synchronize exchanges reports and assignments with the leader until neither side has a change, or a call fails.
 func (r *reconciler) synchronize(ctx context.Context) {
 	incarnation := *r.session.incarnation.Load()
-	r.mutex.Lock()
+	r.mu.Lock()
 	isStale := r.needsFullList || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
 	for _, extent := range slices.Sorted(maps.Keys(r.damaged)) {
 		r.reports = append(r.reports, CopyReport{Extent: extent})
 	}
 	clear(r.damaged)
-	r.mutex.Unlock()
+	r.mu.Unlock()
 
 	client := r.session.client.leader
 	for ; isStale || len(r.reports) > 0; isStale = false {

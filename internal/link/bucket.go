@@ -24,7 +24,7 @@ type bucket struct {
 	// queues holds one FIFO semaphore per Class.
 	queues [classCount]chan struct{}
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// emptyAt is the time at which the bucket holds no tokens. It lies in the future while takers wait.
 	emptyAt time.Time
 }
@@ -58,10 +58,10 @@ func (b *bucket) take(byteCount int, class Class) {
 		b.queues[class] <- struct{}{}
 		defer func() { <-b.queues[class] }()
 	}
-	b.mutex.Lock()
+	b.mu.Lock()
 	deadline := b.computeDeadlineLocked(time.Now(), byteCount)
 	b.emptyAt = deadline
-	b.mutex.Unlock()
+	b.mu.Unlock()
 	time.Sleep(time.Until(deadline))
 }
 
@@ -70,8 +70,8 @@ func (b *bucket) tryTake(byteCount int) bool {
 	if b == nil || byteCount == 0 {
 		return true
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	now := time.Now()
 	deadline := b.computeDeadlineLocked(now, byteCount)
 	if deadline.After(now) {
@@ -86,8 +86,8 @@ func (b *bucket) refund(byteCount int) {
 	if b == nil || byteCount == 0 {
 		return
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	b.emptyAt = b.emptyAt.Add(-b.computeDuration(byteCount))
 }
 

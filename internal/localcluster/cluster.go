@@ -21,7 +21,7 @@ type Cluster struct {
 	ports         portPool
 	probeClient   *http.Client
 
-	mutex       sync.Mutex
+	mu          sync.Mutex
 	description Description
 	// nodes points into description.
 	nodes map[string]*Node
@@ -174,8 +174,8 @@ func (c *Cluster) ListCoordinators() []Node { return c.cloneNodes(c.description.
 func (c *Cluster) ListWorkers() []Node { return c.cloneNodes(c.description.Workers) }
 
 func (c *Cluster) cloneNodes(nodes []Node) []Node {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return slices.Clone(nodes)
 }
 
@@ -190,8 +190,8 @@ func (c *Cluster) Stop() { c.endNodes((*process).stop) }
 func (c *Cluster) Kill() { c.endNodes((*process).kill) }
 
 func (c *Cluster) endNodes(endProcess func(*process)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.directoryLock == nil {
 		return
 	}

@@ -8,8 +8,8 @@ import (
 
 // getNode returns node id and its latest run. It panics if the cluster has no such node.
 func (c *Cluster) getNode(id string) (Node, *process) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	node, found := c.nodes[id]
 	if !found {
 		panic(fmt.Sprintf("local cluster has no node %q", id))
@@ -38,8 +38,8 @@ func (c *Cluster) ResumeNode(id string) { c.getProcess(id).sendSignal(syscall.SI
 // addresses. It does not wait until the node is ready.
 func (c *Cluster) RestartNode(id string) error {
 	c.KillNode(id)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.directoryLock == nil {
 		return fmt.Errorf("restart node %s: the cluster is stopped", id)
 	}

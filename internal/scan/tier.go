@@ -35,15 +35,15 @@ type tierTotals struct {
 
 // lazyValue is built by its first caller that is not canceled.
 type lazyValue[T interface{ release() }] struct {
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	isBuilt bool
 	content T
 }
 
 // load returns false if ctx ended, which may have left the result of build incomplete.
 func (l *lazyValue[T]) load(ctx context.Context, build func() T) (T, bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if !l.isBuilt {
 		l.content = build()
 		if l.isBuilt = ctx.Err() == nil; !l.isBuilt {

@@ -20,8 +20,8 @@ type valuePart struct {
 	valueCount int
 	budget     *memoryBudget
 
-	// mutex guards histograms, which later, narrower brackets reuse.
-	mutex      sync.Mutex
+	// mu guards histograms, which later, narrower brackets reuse.
+	mu         sync.Mutex
 	histograms []*histogram
 }
 
@@ -50,8 +50,8 @@ func (p *valuePart) useIndex(ctx context.Context, ordinals ordinalRange, use fun
 		use(p.column)
 		return
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for _, cached := range p.histograms {
 		if cached.ordinals.start <= ordinals.start && ordinals.end <= cached.ordinals.end {
 			use(cached)

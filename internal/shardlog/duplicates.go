@@ -11,14 +11,14 @@ import (
 // first avoids that, but adds a round trip, so a writer does it only after a rejection.
 
 func (w *shardWriter) startChecking() {
-	w.node.mutex.Lock()
-	defer w.node.mutex.Unlock()
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
 	w.checkUntil = time.Now().Add(checkDuration)
 }
 
 func (w *shardWriter) isChecking() bool {
-	w.node.mutex.Lock()
-	defer w.node.mutex.Unlock()
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
 	return time.Now().Before(w.checkUntil)
 }
 

@@ -59,13 +59,13 @@ func (n *Node) pingPeer(ctx context.Context, peer rpc.Peer) error {
 // failureTracker shares one stream's discovery of a failed worker with the others.
 // The zero failureTracker is ready for use.
 type failureTracker struct {
-	mutex        sync.Mutex
+	mu           sync.Mutex
 	failureTimes map[snapshot.WorkerID]time.Time
 }
 
 func (t *failureTracker) recordFailure(worker snapshot.WorkerID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.failureTimes == nil {
 		t.failureTimes = map[snapshot.WorkerID]time.Time{}
 	}
@@ -74,8 +74,8 @@ func (t *failureTracker) recordFailure(worker snapshot.WorkerID) {
 
 // listRecent returns the workers that failed within failureLifetime, the latest first.
 func (t *failureTracker) listRecent() []snapshot.WorkerID {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	maps.DeleteFunc(t.failureTimes, func(_ snapshot.WorkerID, failureTime time.Time) bool {
 		return time.Since(failureTime) > failureLifetime
 	})
@@ -85,7 +85,7 @@ func (t *failureTracker) listRecent() []snapshot.WorkerID {
 }
 
 func (t *failureTracker) hasFailedSince(replicas []catalog.Replica, since time.Time) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	return slices.ContainsFunc(replicas, func(replica catalog.Replica) bool { return t.failureTimes[replica.Worker].After(since) })
 }

@@ -61,8 +61,8 @@ type Node struct {
 	replicatingBytes atomic.Int64
 	failures         failureTracker
 
-	// mutex guards writers, and the queue and streams of each.
-	mutex sync.Mutex
+	// mu guards writers, and the queue and streams of each.
+	mu sync.Mutex
 	// writers is nil after Close.
 	writers map[shardKey]*shardWriter
 }
@@ -128,9 +128,9 @@ func (n *Node) GetWorkerID() snapshot.WorkerID { return n.session.Load().GetWork
 
 // Close fails the appends in progress, whose results are then unknown, and stops all background work.
 func (n *Node) Close() {
-	n.mutex.Lock()
+	n.mu.Lock()
 	n.writers = nil
-	n.mutex.Unlock()
+	n.mu.Unlock()
 	n.cancel()
 	n.goroutines.Wait()
 	n.store.Close()

@@ -40,8 +40,8 @@ func (w *shardWriter) sealExtents() {
 
 // detachWriters returns the current writers, which get no further batches.
 func (n *Node) detachWriters() []*shardWriter {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	writers := slices.SortedFunc(maps.Values(n.writers), func(a, b *shardWriter) int {
 		return cmp.Or(cmp.Compare(a.key.table, b.key.table), cmp.Compare(a.key.shard, b.key.shard))
 	})

@@ -133,9 +133,9 @@ func encodeGroup(commit *catalog.Group, batches []*pendingBatch) *store.Group {
 
 func (s *stream) acknowledgeGroup(commit *catalog.Group, batches []*pendingBatch, stripeCount int) {
 	node, extent := s.writer.node, s.extent
-	node.mutex.Lock()
+	node.mu.Lock()
 	s.writer.stripeCount = stripeCount
-	node.mutex.Unlock()
+	node.mu.Unlock()
 	extent.isAbandoned, extent.maxTime = false, max(extent.maxTime, commit.MaxTime)
 	for _, pending := range batches {
 		id := catalog.BatchID{Extent: extent.id, Sequence: extent.batchCount}

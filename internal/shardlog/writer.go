@@ -48,8 +48,8 @@ type shardWriter struct {
 }
 
 func (n *Node) enqueueBatch(key shardKey, pending *pendingBatch) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	if n.writers == nil {
 		n.finishBatch(pending, AppendResult{}, n.newClosedError())
 		return
@@ -79,8 +79,8 @@ func (w *shardWriter) startGroupsLocked() {
 		w.node.goroutines.Go(func() {
 			defer w.running.Done()
 			idleStream.writeGroup(group)
-			w.node.mutex.Lock()
-			defer w.node.mutex.Unlock()
+			w.node.mu.Lock()
+			defer w.node.mu.Unlock()
 			idleStream.isBusy = false
 			w.runningCount--
 			w.startGroupsLocked()

@@ -76,8 +76,8 @@ func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange)
 
 // retainIndexedParts returns nil if span reaches into the tail.
 func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if end := r.getEndLocked(); end < span.End {
 		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)
 	}
@@ -96,10 +96,10 @@ func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 // parts already reach end. The batches below end must be committed.
 func (r *replica) indexTail(ctx context.Context, end snapshot.Sequence) error {
 	return r.indexLock.runLocked(ctx, func() error {
-		r.mutex.Lock()
+		r.mu.Lock()
 		start := getPartsEnd(r.parts)
 		records := r.tail[:min(len(r.tail), max(0, int(end)-int(start)))]
-		r.mutex.Unlock()
+		r.mu.Unlock()
 		if len(records) == 0 {
 			return nil
 		}
@@ -110,8 +110,8 @@ func (r *replica) indexTail(ctx context.Context, end snapshot.Sequence) error {
 		span := snapshot.Span{Start: start, End: start + snapshot.Sequence(len(batches))}
 		built := newPart(span, segment.Build(batches, segment.Options{}), nil)
 
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		r.parts, r.tail = append(slices.Clip(r.parts), built), r.tail[len(batches):]
 		return nil
 	})

@@ -21,21 +21,21 @@ const (
 
 // scheduleCompaction must follow every change to r that can create work.
 func (s *Store) scheduleCompaction(r *replica) {
-	s.mutex.Lock()
+	s.mu.Lock()
 	if s.replicas[r.extent] == r {
 		s.pending[r.extent] = r
 		r.changeCount++
 	}
-	s.mutex.Unlock()
+	s.mu.Unlock()
 	s.wakeups.Notify()
 }
 
 // runCompactor gives each pending replica one step in turn. It sets no timer while none is pending.
 func (s *Store) runCompactor(ctx context.Context) {
 	for ctx.Err() == nil {
-		s.mutex.RLock()
+		s.mu.RLock()
 		replicas := sortReplicas(s.pending)
-		s.mutex.RUnlock()
+		s.mu.RUnlock()
 		var dueTimes []time.Time
 		for _, r := range replicas {
 			if dueTime, isPending := s.visitReplica(ctx, r); isPending {
@@ -61,9 +61,9 @@ func (s *Store) visitReplica(ctx context.Context, r *replica) (dueTime time.Time
 	if time.Now().Before(r.retryTime) || ctx.Err() != nil {
 		return r.retryTime, true
 	}
-	s.mutex.RLock()
+	s.mu.RLock()
 	changeCount := r.changeCount
-	s.mutex.RUnlock()
+	s.mu.RUnlock()
 	err := r.fileLock.tryRunLocked(func() (err error) {
 		dueTime, err = r.runCompactionStep(ctx)
 		return err
@@ -75,8 +75,8 @@ func (s *Store) visitReplica(ctx context.Context, r *replica) (dueTime time.Time
 		r.retryTime = time.Now().Add(compactionRetryDelay)
 		return r.retryTime, true
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if !dueTime.IsZero() || changeCount != r.changeCount {
 		return dueTime, true
 	}
@@ -90,12 +90,12 @@ func (s *Store) visitReplica(ctx context.Context, r *replica) (dueTime time.Time
 // next step, or zero if there is none until r changes. The caller holds fileLock.
 func (r *replica) runCompactionStep(ctx context.Context) (time.Time, error) {
 	now, policy := time.Now(), &r.store.config.Policy
-	r.mutex.Lock()
+	r.mu.Lock()
 	committedEnd, idleTime := r.committedEnd, r.lastAppend.Add(policy.IdleDelay)
 	indexTime, hasTail := r.getIndexTimeLocked(now)
 	tailRows := countRows(r.tail)
 	isSealed, isDamaged, isRead, hasLogs := r.sealed, r.damaged, r.isReadLocked(now), len(r.logs) > 0
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	if isDamaged {
 		return time.Time{}, nil
 	}
@@ -174,9 +174,9 @@ func (r *replica) maybeMerge(ctx context.Context, ratio mergeRatio) (isMerged bo
 	if err != nil {
 		return false, err
 	}
-	r.mutex.Lock()
+	r.mu.Lock()
 	r.parts = slices.Concat(r.parts[:plan.start], []*part{merged}, r.parts[plan.end:])
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	releaseParts(inputs)
 	if !plan.persist {
 		return true, nil

@@ -10,9 +10,9 @@ import (
 // Commit tells the store that the catalog has committed the batches of extent below end.
 func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
 	if r := s.findReplica(extent); r != nil {
-		r.mutex.Lock()
+		r.mu.Lock()
 		r.committedEnd = max(r.committedEnd, min(end, r.getEndLocked()))
-		r.mutex.Unlock()
+		r.mu.Unlock()
 		s.scheduleCompaction(r)
 	}
 }
@@ -28,12 +28,12 @@ func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) err
 }
 
 func (r *replica) seal(batchCount snapshot.Sequence) error {
-	r.mutex.Lock()
+	r.mu.Lock()
 	end, wasSealed := r.getEndLocked(), r.sealed
 	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, end)), true, true
 	r.damaged = r.damaged || end < batchCount
 	isDamaged := r.damaged
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	if isDamaged {
 		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches",
 			r.extent, end, batchCount)
@@ -57,8 +57,8 @@ func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
 		}
 		r.replaceContents(nil)
 		err := r.removeUnusedFiles()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		delete(s.replicas, extent)
 		delete(s.pending, extent)
 		return err

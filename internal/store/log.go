@@ -59,9 +59,9 @@ func (s *Store) Append(ctx context.Context, group *Group) error {
 // throttleAppend slows a writer that outruns compaction.
 func (r *replica) throttleAppend(ctx context.Context) error {
 	const throttleDelay, backlogBuildCount = 250 * time.Millisecond, 8
-	r.mutex.Lock()
+	r.mu.Lock()
 	rowCount := countRows(r.tail)
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	if rowCount < backlogBuildCount*r.store.config.Policy.BuildRows {
 		return nil
 	}
@@ -79,9 +79,9 @@ func countRows(records []logRecord) int {
 // appendGroup requires logLock.
 func (r *replica) appendGroup(group *Group, records []logRecord) error {
 	groupEnd := group.Start + snapshot.Sequence(len(records))
-	r.mutex.Lock()
+	r.mu.Lock()
 	end, readOnly := r.getEndLocked(), r.readOnly
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	switch {
 	case readOnly:
 		return errcode.New(errcode.Conflict, "copy of extent %d is read-only", r.extent)
@@ -92,14 +92,14 @@ func (r *replica) appendGroup(group *Group, records []logRecord) error {
 	}
 	if err := r.writeLog(group); err != nil {
 		r.closeLog()
-		r.mutex.Lock()
+		r.mu.Lock()
 		r.readOnly = true
-		r.mutex.Unlock()
+		r.mu.Unlock()
 		return r.store.recordDiskFailure(err)
 	}
 
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	log := &r.logs[len(r.logs)-1]
 	log.End, r.lastAppend, r.committedEnd = groupEnd, time.Now(), max(r.committedEnd, group.Start)
 	for _, record := range records {
@@ -115,9 +115,9 @@ func (r *replica) writeLog(group *Group) error {
 	if r.logWriter != nil {
 		return r.logWriter.Append(group.Batches)
 	}
-	r.mutex.Lock()
+	r.mu.Lock()
 	r.logs = append(r.logs, snapshot.Span{Start: group.Start, End: group.Start})
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	id := r.getLogID(group.Start)
 	var err error
 	if r.logWriter, err = wal.Create(r.store.config.FS, r.store.getPath(id)); err != nil {
@@ -143,8 +143,8 @@ func (r *replica) trimLogs(ctx context.Context, isActive bool) error {
 		if !isActive || r.logBytes >= r.store.config.Policy.LogBytes {
 			r.closeLog()
 		}
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
+		r.mu.Lock()
+		defer r.mu.Unlock()
 		durableEnd := getPartsEnd(getDurableParts(r.parts))
 		if r.sealed && durableEnd == r.committedEnd {
 			r.logs, r.tail = nil, nil // The rest will never be committed.

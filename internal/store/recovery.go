@@ -104,16 +104,16 @@ func (r *replica) maybeRereadFiles() {
 	reread.damaged = true // The damage has been reported already.
 	err = errors.Join(err, reread.recoverFiles(files))
 	r.hasUnreadFiles = err != nil || reread.hasUnreadFiles
-	r.mutex.Lock()
+	r.mu.Lock()
 	isLonger := reread.getEndLocked() > r.getEndLocked()
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	if !isLonger {
 		releaseParts(reread.parts)
 		return
 	}
 	r.replaceContents(reread.parts)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.tail, r.logs = reread.tail, reread.logs
 }
 

@@ -26,7 +26,7 @@ type replica struct {
 	// retryTime delays compaction after a failure. Only the compactor uses it.
 	retryTime time.Time
 
-	// Lock order: fileLock, indexLock, logLock, mutex. The three are separate so that
+	// Lock order: fileLock, indexLock, logLock, mu. The three are separate so that
 	// neither an append nor a query ever waits for a merge.
 	fileLock  lock // Held to replace parts and to remove files.
 	indexLock lock // Held to turn the tail into parts.
@@ -36,7 +36,7 @@ type replica struct {
 	// hasUnreadFiles means that recovery skipped a file after an I/O error. fileLock guards it.
 	hasUnreadFiles bool
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// parts are adjacent, from sequence 0. The slice is replaced, never modified,
 	// and owns one reference to each.
 	parts []*part
@@ -75,8 +75,8 @@ func getDurableParts(parts []*part) []*part {
 
 // retainAllParts returns the current parts, which the caller must release.
 func (r *replica) retainAllParts() []*part {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	retainParts(r.parts)
 	return r.parts
 }
@@ -91,10 +91,10 @@ func (r *replica) getLogID(start snapshot.Sequence) fileID {
 
 // markDamaged records that cause makes the copy incomplete, and returns the error for a reader.
 func (r *replica) markDamaged(cause error) error {
-	r.mutex.Lock()
+	r.mu.Lock()
 	wasDamaged := r.damaged
 	r.damaged, r.readOnly = true, true
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	if !wasDamaged {
 		r.store.config.Logger.Error("copy of extent is damaged", "extent", r.extent, "error", cause)
 		if onDamage := r.store.config.OnDamage; onDamage != nil {
@@ -111,8 +111,8 @@ func (r *replica) replaceContents(parts []*part) {
 	r.logLock.acquire()
 	defer r.logLock.release()
 	r.closeLog()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	releaseParts(r.parts)
 	r.parts, r.tail, r.logs, r.committedEnd = parts, nil, nil, getPartsEnd(parts)
 	r.readOnly, r.sealed, r.damaged = true, true, false
@@ -136,8 +136,8 @@ func (r *replica) removeUnusedFiles() error {
 }
 
 func (r *replica) usesFile(id fileID) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if id.isLog() {
 		return slices.ContainsFunc(r.logs, func(log snapshot.Span) bool { return log.Start == id.Start })
 	}

@@ -40,9 +40,9 @@ func (r *replica) verifyParts() {
 
 // scrubFiles opens the files by name, which also detects their removal. The caller holds fileLock.
 func (r *replica) scrubFiles() error {
-	r.mutex.Lock()
+	r.mu.Lock()
 	parts, logs := getDurableParts(r.parts), slices.Clone(r.logs)
-	r.mutex.Unlock()
+	r.mu.Unlock()
 	var damage error
 	for _, p := range parts {
 		mapped, err := r.store.mapVerifiedPart(r.getSegmentID(p.Span))

@@ -53,7 +53,7 @@ type Store struct {
 	// unverifiedCount counts the recovered replicas that await their first verification.
 	unverifiedCount atomic.Int64
 
-	mutex    sync.RWMutex // Never held together with a replica's mutex.
+	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
 	// pending holds the replicas that may need compaction, now or after a delay.
 	pending map[snapshot.ExtentID]*replica
@@ -93,10 +93,10 @@ func Open(config Config) (*Store, error) {
 func (s *Store) Close() {
 	s.cancel()
 	s.goroutines.Wait()
-	s.mutex.Lock()
+	s.mu.Lock()
 	replicas := sortReplicas(s.replicas)
 	s.replicas = nil
-	s.mutex.Unlock()
+	s.mu.Unlock()
 	for _, r := range replicas {
 		r.fileLock.acquire()
 		r.replaceContents(nil)
@@ -106,15 +106,15 @@ func (s *Store) Close() {
 }
 
 func (s *Store) findReplica(extent snapshot.ExtentID) *replica {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	return s.replicas[extent]
 }
 
 // findOrAddReplica returns nil after Close.
 func (s *Store) findOrAddReplica(extent snapshot.ExtentID) *replica {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	if s.replicas != nil && s.replicas[extent] == nil {
 		s.replicas[extent] = newReplica(s, extent)
 	}
@@ -122,8 +122,8 @@ func (s *Store) findOrAddReplica(extent snapshot.ExtentID) *replica {
 }
 
 func (s *Store) listReplicas() []*replica {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	return sortReplicas(s.replicas)
 }
 
@@ -133,8 +133,8 @@ func sortReplicas(replicas map[snapshot.ExtentID]*replica) []*replica {
 
 // ListExtents returns the extents of which the store has a copy, in ascending order.
 func (s *Store) ListExtents() []snapshot.ExtentID {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	return slices.Sorted(maps.Keys(s.replicas))
 }
 
@@ -151,30 +151,30 @@ type Stats struct {
 func (s *Store) GetStats() Stats {
 	var stats Stats
 	for _, r := range s.listReplicas() {
-		r.mutex.Lock()
+		r.mu.Lock()
 		stats.ExtentCount++
 		stats.SegmentCount += len(r.parts)
 		for _, p := range r.parts {
 			stats.SegmentBytes += len(p.data)
 		}
-		r.mutex.Unlock()
+		r.mu.Unlock()
 	}
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	stats.PendingCompactionCount = len(s.pending) + int(s.unverifiedCount.Load())
 	return stats
 }
 
 // GetLastDiskFailure returns the time of the last failed write, or the zero time.
 func (s *Store) GetLastDiskFailure() time.Time {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	return s.lastDiskFailure
 }
 
 func (s *Store) recordDiskFailure(cause error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	s.lastDiskFailure = time.Now()
 	return errcode.New(errcode.DiskUnavailable, "disk write failed: %w", cause)
 }

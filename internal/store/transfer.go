@@ -85,8 +85,8 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 func (r *replica) confirmIntact(batchCount snapshot.Sequence) bool {
 	_ = r.seal(batchCount) // The scrub decides.
 	scrubErr := r.scrubFiles()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	r.damaged = scrubErr != nil || r.getEndLocked() < batchCount
 	return !r.damaged
 }

@@ -29,22 +29,22 @@ type FaultHook func(operation Operation, name string) error
 
 // SetFaultHook installs hook, or removes the current one if hook is nil.
 func (m *Memory) SetFaultHook(hook FaultHook) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.faultHook = hook
 }
 
 // SetCapacity makes writes fail with ENOSPC once the files total capacityBytes. 0 is unlimited.
 func (m *Memory) SetCapacity(capacityBytes int) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.capacityBytes = capacityBytes
 }
 
 // GetUsedBytes returns the total size of the files.
 func (m *Memory) GetUsedBytes() int {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return m.getUsedBytesLocked()
 }
 
@@ -59,8 +59,8 @@ func (m *Memory) getUsedBytesLocked() int {
 // Clone returns an independent copy in which everything is durable, like a
 // backup. Restarting a node on an earlier clone rolls its disk back.
 func (m *Memory) Clone() *Memory {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	clone := NewMemory()
 	for name, node := range m.files {
 		clone.addDurableFile(name, node.data)
@@ -73,8 +73,8 @@ func (m *Memory) Clone() *Memory {
 // file is dropped, kept in part, or kept with a hole. A nil random drops all of
 // them. From now on m fails every operation, so the old process changes nothing.
 func (m *Memory) Crash(random *rand.Rand) *Memory {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.crashed = true
 	return m.buildSurvivorLocked(random)
 }
@@ -83,8 +83,8 @@ func (m *Memory) Crash(random *rand.Rand) *Memory {
 // died: every write is visible, and the unsynced ones can still be lost in a later
 // Crash. From now on m fails every operation.
 func (m *Memory) KillProcess() *Memory {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	m.crashed = true
 	// m no longer modifies its inodes, so the survivor can take them over.
 	survivor := NewMemory()
@@ -94,8 +94,8 @@ func (m *Memory) KillProcess() *Memory {
 
 // CloneDurable returns an independent copy of only what has been synced.
 func (m *Memory) CloneDurable() *Memory {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	return m.buildSurvivorLocked(nil)
 }
 
@@ -138,8 +138,8 @@ func (m *Memory) addDurableFile(name string, data []byte) {
 // file's name, or "" if there is none. Existing mappings keep the old contents,
 // as a page cache would.
 func (m *Memory) Corrupt(random *rand.Rand) string {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(m.files)), func(name string) bool { return len(m.files[name].data) == 0 })
 	if len(names) == 0 {
 		return ""

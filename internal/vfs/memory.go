@@ -12,7 +12,7 @@ import (
 
 // Memory is an in-memory FS with injectable faults. Directories exist implicitly.
 type Memory struct {
-	mutex sync.Mutex
+	mu sync.Mutex
 	// files is what a process sees, and durableFiles is what a crash is sure to keep.
 	files, durableFiles map[string]*inode
 	lockedDirectories   map[string]bool
@@ -37,15 +37,15 @@ func NewMemory() *Memory {
 
 // runOperation consults the fault hook, then calls apply with the mutex held.
 func (m *Memory) runOperation(operation Operation, name string, apply func() error) error {
-	m.mutex.Lock()
+	m.mu.Lock()
 	hook := m.faultHook
-	m.mutex.Unlock()
+	m.mu.Unlock()
 	var err error
 	if hook != nil {
 		err = hook(operation, name)
 	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.crashed {
 		err = ErrCrashed
 	}
@@ -146,8 +146,8 @@ func (m *Memory) SyncDirectory(directory string) error {
 // Lock implements FS.
 func (m *Memory) Lock(directory string) (io.Closer, error) {
 	lock := &memoryLock{memory: m, directory: path.Clean(directory)}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+	m.mu.Lock()
+	defer m.mu.Unlock()
 	if m.lockedDirectories[lock.directory] {
 		return nil, &fs.PathError{Op: "lock", Path: directory, Err: syscall.EWOULDBLOCK}
 	}
@@ -161,8 +161,8 @@ type memoryLock struct {
 }
 
 func (l *memoryLock) Close() error {
-	l.memory.mutex.Lock()
-	defer l.memory.mutex.Unlock()
+	l.memory.mu.Lock()
+	defer l.memory.mu.Unlock()
 	delete(l.memory.lockedDirectories, l.directory)
 	return nil
 }
@@ -196,8 +196,8 @@ func (f *memoryFile) Sync() error {
 		return nil
 	})
 	if err != nil {
-		f.memory.mutex.Lock()
-		defer f.memory.mutex.Unlock()
+		f.memory.mu.Lock()
+		defer f.memory.mu.Unlock()
 		f.node.syncFailed = true
 	}
 	return err

@@ -29,7 +29,7 @@ const (
 type Client struct {
 	transport rpc.Transport
 
-	mutex        sync.Mutex
+	mu           sync.Mutex
 	coordinators []rpc.Peer // Distinct addresses; never shrinks.
 	leaderIndex  int
 }
@@ -45,8 +45,8 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 
 // AddCoordinator adds peer, or renames the known coordinator at its address, and returns its index.
 func (c *Client) AddCoordinator(peer rpc.Peer) int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	index := slices.IndexFunc(c.coordinators, func(known rpc.Peer) bool {
 		return cmp.Or(known.Address, known.Name) == cmp.Or(peer.Address, peer.Name)
 	})
@@ -59,20 +59,20 @@ func (c *Client) AddCoordinator(peer rpc.Peer) int {
 }
 
 func (c *Client) getCoordinator(index int) (peer rpc.Peer, coordinatorCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.coordinators[index], len(c.coordinators)
 }
 
 func (c *Client) getLeaderIndex() int {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.leaderIndex
 }
 
 func (c *Client) setLeaderIndex(index int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.leaderIndex = index
 }
 

@@ -48,7 +48,7 @@ type testWorker struct {
 	session *catalog.Session
 	stop    func() error
 
-	// These fields are guarded by cluster.mutex.
+	// These fields are guarded by cluster.mu.
 	batchCounts map[snapshot.ExtentID]snapshot.Sequence
 	isRunning   bool
 	health      catalog.Health
@@ -62,7 +62,7 @@ type testCluster struct {
 	workers      []*testWorker
 	table        schema.TableID
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// retained is the committed length of each extent whose last copy must never be deleted.
 	retained map[snapshot.ExtentID]snapshot.Sequence
 }
@@ -158,8 +158,8 @@ func (c *testCluster) acquireView(coordinator *testCoordinator, id snapshot.ID) 
 
 // listHolders returns the names of the workers whose disks hold at least batchCount batches of extent.
 func (c *testCluster) listHolders(extent snapshot.ExtentID, batchCount snapshot.Sequence) (names []string) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, worker := range c.workers {
 		if worker.batchCounts[extent] >= batchCount {
 			names = append(names, worker.name)
@@ -174,8 +174,8 @@ func (c *testCluster) waitForHolders(extent snapshot.ExtentID, expected ...strin
 }
 
 func (c *testCluster) update(change func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	change()
 }
 

@@ -36,20 +36,20 @@ type pendingCommit struct {
 type commitQueue struct {
 	wakeups wakeup.Signal
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	pending []*pendingCommit
 }
 
 func (q *commitQueue) add(commit *pendingCommit) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.pending = append(q.pending, commit)
 	q.wakeups.Notify()
 }
 
 func (q *commitQueue) takeRound() []*pendingCommit {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	count := 0
 	for byteCount := 0; count < len(q.pending); count++ {
 		if byteCount += q.pending[count].byteCount; byteCount > maxCommitBytes && count > 0 {

@@ -10,7 +10,7 @@ import (
 // leases counts the running queries of this coordinator by snapshot.
 // They are acquired inside node.View, so no expiry falls between a view and its lease.
 type leases struct {
-	mutex  sync.Mutex
+	mu     sync.Mutex
 	counts map[snapshot.ID]int
 }
 
@@ -20,8 +20,8 @@ func (l *leases) acquire(id snapshot.ID) (release func()) {
 }
 
 func (l *leases) add(id snapshot.ID, delta int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if l.counts[id] += delta; l.counts[id] == 0 {
 		delete(l.counts, id)
 	}
@@ -29,8 +29,8 @@ func (l *leases) add(id snapshot.ID, delta int) {
 
 // getOldest returns the oldest leased snapshot, or limit if that is lower.
 func (l *leases) getOldest(limit catalog.Revision) catalog.Revision {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for id := range l.counts {
 		limit = min(limit, catalog.Revision(id))
 	}

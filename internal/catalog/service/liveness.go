@@ -44,8 +44,8 @@ type observation struct {
 
 // liveness is the leader's failure detector. It is not replicated: a new leader starts from nothing.
 type liveness struct {
-	mutex sync.Mutex
-	term  uint64
+	mu   sync.Mutex
+	term uint64
 	// observations is indexed by worker.
 	observations []observation
 }
@@ -66,16 +66,16 @@ func (l *liveness) getObservationLocked(incarnation catalog.Incarnation) *observ
 }
 
 func (l *liveness) observeCall(incarnation catalog.Incarnation) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if o := l.getObservationLocked(incarnation); o != nil {
 		o.silence, o.hasCalled = 0, true
 	}
 }
 
 func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if o := l.getObservationLocked(request.Incarnation); o != nil {
 		o.silence, o.hasCalled, o.hasHeartbeat = 0, true, true
 		o.isVerified, o.health = !request.IsUnverified, request.Health
@@ -85,8 +85,8 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 // shareSuspects records the workers that writer avoids, and appends those that other writers avoided recently.
 // Otherwise a failed worker, which has just lost its load, would be everyone's first choice.
 func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.WorkerID) []snapshot.WorkerID {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	now, suspects := time.Now(), slices.Clone(avoid)
 	for index := range l.observations {
 		switch id, o := snapshot.WorkerID(index), &l.observations[index]; {
@@ -101,8 +101,8 @@ func (l *liveness) shareSuspects(writer snapshot.WorkerID, avoid []snapshot.Work
 
 // advance counts one livenessTick, and returns the workers whose recorded health must change.
 func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes []state.WorkerHealth) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	if term != l.term {
 		l.term, l.observations = term, nil
 	}
@@ -150,8 +150,8 @@ func (o *observation) updateHealth(worker state.WorkerHealth, interval, timeout 
 
 // listTrust returns, by worker, how far the recorded copies can be relied on.
 func (l *liveness) listTrust(term uint64, recorded []state.WorkerHealth, repairDelay time.Duration) []placement.Trust {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	trust := make([]placement.Trust, len(recorded))
 	interval := getHeartbeatInterval(len(recorded))
 	for id, worker := range recorded {
@@ -168,8 +168,8 @@ func (l *liveness) listTrust(term uint64, recorded []state.WorkerHealth, repairD
 
 // countPendingCompactions sums the last heartbeats of the workers that are up.
 func (l *liveness) countPendingCompactions(roster *snapshot.Roster) (count int) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	for id := range min(len(l.observations), len(roster.Workers)) {
 		if !roster.Workers[id].Down {
 			count += l.observations[id].health.PendingCompactions

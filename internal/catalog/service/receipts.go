@@ -95,7 +95,7 @@ type receiptQueue struct {
 	// wakeups has a pending notification whenever the queue is not empty and its writer is waiting.
 	wakeups wakeup.Signal
 
-	mutex     sync.Mutex
+	mu        sync.Mutex
 	receipts  []state.Receipt
 	byteCount int
 }
@@ -103,8 +103,8 @@ type receiptQueue struct {
 func getReceiptBytes(receipt state.Receipt) int { return len(receipt.Body) + receiptOverheadBytes }
 
 func (q *receiptQueue) add(receipts ...state.Receipt) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	for _, receipt := range receipts {
 		q.receipts, q.byteCount = append(q.receipts, receipt), q.byteCount+getReceiptBytes(receipt)
 	}
@@ -119,8 +119,8 @@ func (q *receiptQueue) maybeWakeLocked() {
 
 // take removes the oldest receipts that fit in maxBytes.
 func (q *receiptQueue) take(maxBytes int) (taken []state.Receipt) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	for ; len(q.receipts) > 0 && getReceiptBytes(q.receipts[0]) <= maxBytes; q.receipts = q.receipts[1:] {
 		byteCount := getReceiptBytes(q.receipts[0])
 		taken, maxBytes, q.byteCount = append(taken, q.receipts[0]), maxBytes-byteCount, q.byteCount-byteCount
@@ -129,15 +129,15 @@ func (q *receiptQueue) take(maxBytes int) (taken []state.Receipt) {
 }
 
 func (q *receiptQueue) isFull() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	return q.byteCount > maxQueuedBytes
 }
 
 // isOverdue reports whether the first receipt has waited for receiptDelay. If not, it schedules another check.
 func (q *receiptQueue) isOverdue() bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
+	q.mu.Lock()
+	defer q.mu.Unlock()
 	if len(q.receipts) > 0 && time.Since(time.UnixMicro(int64(q.receipts[0].ID.Time))) >= receiptDelay {
 		return true
 	}

@@ -45,7 +45,7 @@ type clientConnection struct {
 	// abort fails the connection with a cause.
 	abort context.CancelCauseFunc
 
-	mutex  sync.Mutex
+	mu     sync.Mutex
 	lastID callID
 	// pending is nil once the connection has failed with failure.
 	pending map[callID]*pendingCall
@@ -73,8 +73,8 @@ func (c *clientConnection) call(ctx context.Context, method rpc.Method, request 
 }
 
 func (c *clientConnection) register(call *pendingCall) (callID, error) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.failure != nil {
 		return 0, c.failure
 	}
@@ -89,16 +89,16 @@ func (c *clientConnection) register(call *pendingCall) (callID, error) {
 }
 
 func (c *clientConnection) unregister(id callID) *pendingCall {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	call := c.pending[id]
 	delete(c.pending, id)
 	return call
 }
 
 func (c *clientConnection) isPending(id callID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.pending[id] != nil
 }
 
@@ -125,8 +125,8 @@ func (c *clientConnection) run(ctx context.Context) {
 	c.abort(err)
 	c.transport.removeConnection(c)
 	c.outbox.close()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.failure = c.describeFailure(err)
 	for _, call := range c.pending {
 		call.err = c.failure

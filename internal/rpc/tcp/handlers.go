@@ -34,7 +34,7 @@ type handlerPool struct {
 	handoff    chan task
 	goroutines sync.WaitGroup
 
-	mutex                   sync.Mutex
+	mu                      sync.Mutex
 	runningCount, idleCount int
 	closed                  bool
 }
@@ -51,8 +51,8 @@ func (p *handlerPool) start(next task) {
 }
 
 func (p *handlerPool) tryStart(next task) error {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	switch {
 	case p.closed:
 		return errClosed
@@ -79,13 +79,13 @@ func (p *handlerPool) serveTasks(current task) {
 }
 
 func (p *handlerPool) waitForTask() (next task, found bool) {
-	p.mutex.Lock()
+	p.mu.Lock()
 	p.runningCount--
 	staysIdle := p.idleCount+len(p.handoff) < maxIdleGoroutines
 	if staysIdle {
 		p.idleCount++
 	}
-	p.mutex.Unlock()
+	p.mu.Unlock()
 	if staysIdle {
 		next, found = <-p.handoff
 	}
@@ -108,11 +108,11 @@ func (p *handlerPool) invokeHandler(current *task) (reply []byte, err error) {
 
 // close waits for the running handlers.
 func (p *handlerPool) close() {
-	p.mutex.Lock()
+	p.mu.Lock()
 	if !p.closed {
 		p.closed = true
 		close(p.handoff)
 	}
-	p.mutex.Unlock()
+	p.mu.Unlock()
 	p.goroutines.Wait()
 }

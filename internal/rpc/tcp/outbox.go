@@ -25,7 +25,7 @@ type outbox struct {
 	// probe describes the first cancel frame after which nothing has been received, if any.
 	probe atomic.Pointer[probe]
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// idle is false before start, after close, and while some goroutine is the writer. If idle, queue is empty.
 	idle   bool
 	closed bool
@@ -52,13 +52,13 @@ func (o *outbox) start(s *stream) {
 }
 
 func (o *outbox) send(f frame) {
-	o.mutex.Lock()
+	o.mu.Lock()
 	isWriter := o.idle
 	o.idle = false
 	if !isWriter && !o.closed {
 		o.queue = append(o.queue, f)
 	}
-	o.mutex.Unlock()
+	o.mu.Unlock()
 	if !isWriter {
 		return
 	}
@@ -74,8 +74,8 @@ func (o *outbox) send(f frame) {
 
 // withdraw removes the frame of call id, and reports whether it was still unwritten.
 func (o *outbox) withdraw(id callID) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	index := slices.IndexFunc(o.queue, func(f frame) bool { return f.id == id })
 	if index >= 0 {
 		o.queue = slices.Delete(o.queue, index, index+1)
@@ -85,15 +85,15 @@ func (o *outbox) withdraw(id callID) bool {
 
 // close drops the queued frames and all later ones.
 func (o *outbox) close() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	o.closed, o.idle, o.queue = true, false, nil
 }
 
 // takeNext gives the writer its next frame. If there is none, the caller is no longer the writer.
 func (o *outbox) takeNext() (next frame, found bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
 	if len(o.queue) == 0 {
 		o.idle, o.queue = !o.closed, nil
 		return frame{}, false

@@ -39,7 +39,7 @@ type serverConnection struct {
 	transport *Transport
 	outbox    outbox
 
-	mutex sync.Mutex
+	mu sync.Mutex
 	// unanswered holds the calls whose handlers are running. Whoever removes a call sends its answer.
 	unanswered map[callID]context.CancelFunc
 }
@@ -60,8 +60,8 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	err := c.receiveCalls(s)
 	t.config.Logger.Debug("closed a connection", "remote", connection.RemoteAddr(), "error", err)
 	c.outbox.close()
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, cancel := range c.unanswered {
 		cancel()
 	}
@@ -87,9 +87,9 @@ func (c *serverConnection) receiveCalls(s *stream) error {
 
 func (c *serverConnection) startCall(id callID, method rpc.Method, request []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
-	c.mutex.Lock()
+	c.mu.Lock()
 	c.unanswered[id] = cancel
-	c.mutex.Unlock()
+	c.mu.Unlock()
 	c.transport.handlers.start(task{ctx: ctx, id: id, method: method, request: request, responder: c})
 }
 
@@ -108,10 +108,10 @@ func (c *serverConnection) cancelCall(id callID, method rpc.Method) {
 
 // endCall cancels the handler's context, and reports whether the call was unanswered.
 func (c *serverConnection) endCall(id callID) bool {
-	c.mutex.Lock()
+	c.mu.Lock()
 	cancel, found := c.unanswered[id]
 	delete(c.unanswered, id)
-	c.mutex.Unlock()
+	c.mu.Unlock()
 	if found {
 		cancel()
 	}

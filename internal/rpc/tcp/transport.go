@@ -44,7 +44,7 @@ type Transport struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	mutex       sync.Mutex
+	mu          sync.Mutex
 	connections map[route]*clientConnection
 }
 
@@ -113,8 +113,8 @@ func (t *Transport) callSelf(ctx context.Context, method rpc.Method, request []b
 }
 
 func (t *Transport) getConnection(key route) (*clientConnection, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if existing := t.connections[key]; existing != nil {
 		if !existing.isUnresponsive() {
 			return existing, nil
@@ -138,8 +138,8 @@ func (t *Transport) getConnection(key route) (*clientConnection, error) {
 }
 
 func (t *Transport) removeConnection(connection *clientConnection) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if t.connections[connection.route] == connection {
 		delete(t.connections, connection.route)
 	}
@@ -147,9 +147,9 @@ func (t *Transport) removeConnection(connection *clientConnection) {
 
 // Close fails the pending calls, cancels the running handlers and waits for them.
 func (t *Transport) Close() {
-	t.mutex.Lock()
+	t.mu.Lock()
 	t.cancel(errClosed)
-	t.mutex.Unlock()
+	t.mu.Unlock()
 	t.goroutines.Wait()
 	t.handlers.close()
 }

@@ -120,9 +120,9 @@ func TestConcurrentCallsAreMatchedAndMeteredExactly(t *testing.T) {
 func waitForWriter(client *Transport) {
 	for _, connection := range client.connections {
 		for isIdle := false; !isIdle; runtime.Gosched() {
-			connection.outbox.mutex.Lock()
+			connection.outbox.mu.Lock()
 			isIdle = connection.outbox.idle
-			connection.outbox.mutex.Unlock()
+			connection.outbox.mu.Unlock()
 		}
 	}
 }
