@@ -34,7 +34,7 @@ had meanwhile started a pre-vote knew no leader, and its proposals then waited f
 The log is a file of its own with one fsync per round; bbolt needs two per transaction. The state is applied to an
 overlay in memory and checkpointed in the background. Raft runs with asynchronous storage writes, so an fsync of 2 s
 causes no election (a test). That also let a leader with a hung disk stay leader while it answered no worker, so it now resigns
-once a committed entry has waited 1.5 s for its disk. The election timeout is 0.7 to 1.4 s: in 2,001 simulated crashes of the leader, the next commit came
+when its disk stays behind the committed entries (see history-checker.md). The election timeout is 0.7 to 1.4 s: in 2,001 simulated crashes of the leader, the next commit came
 after 0.90 s (p50), 1.31 s (p99) and at most 1.36 s.
 
 ## Verifying bbolt

@@ -24,21 +24,29 @@ type logWriter struct {
 	responses []*raftpb.Message
 	// err is the first failure. Nothing is written after it.
 	err error
-	// stalledTicks counts the ticks for which a leader has stayed at stalledIndex, with committed entries to apply.
+	// recentCommits holds the commit index at each of the last ticks, oldest first.
+	recentCommits [lagTicks]uint64
+	// stalledTicks rises at each tick at which a leader has not applied recentCommits[0], and falls at the others.
+	// Progress does not reset it: a disk that completes one fsync a second stalls every commit too.
 	stalledTicks int
-	stalledIndex uint64
 }
 
-const maxStalledTicks = int(1500 * time.Millisecond / tickInterval)
+const (
+	lagTicks        = int(250 * time.Millisecond / tickInterval)
+	maxStalledTicks = int(time.Second / tickInterval)
+)
 
 var errStalledDisk = errors.New("the write of committed entries has stalled")
 
 // tickLogWriterLocked stops a leader whose disk lags far behind a quorum of its followers.
 // Its heartbeats would prevent an election, but it can apply only what it has written.
 func (r *replica) tickLogWriterLocked() {
-	writer, appliedIndex := &r.logWriter, r.storage.applied.Index
-	if r.leaderID != r.node.id || appliedIndex != writer.stalledIndex || appliedIndex >= r.raft.BasicStatus().GetCommit() {
-		writer.stalledTicks, writer.stalledIndex = 0, appliedIndex
+	writer := &r.logWriter
+	isLagging := r.leaderID == r.node.id && r.storage.applied.Index < writer.recentCommits[0]
+	copy(writer.recentCommits[:], writer.recentCommits[1:])
+	writer.recentCommits[lagTicks-1] = r.raft.BasicStatus().GetCommit()
+	if !isLagging {
+		writer.stalledTicks = max(0, writer.stalledTicks-1)
 	} else if writer.stalledTicks++; writer.stalledTicks >= maxStalledTicks {
 		r.stopLocked(errStalledDisk)
 	}

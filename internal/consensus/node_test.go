@@ -116,6 +116,22 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 	})
 }
 
+func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
+	runInitializedCluster(t, 3, func(c *testCluster) {
+		leader, followers := c.waitForLeader()
+		leader.disk.fs.SetFaultHook(func(operation vfs.Operation, name string) error {
+			if operation == vfs.OperationSync && strings.Contains(name, logFileName) {
+				time.Sleep(time.Second)
+			}
+			return nil
+		})
+		for startTime := time.Now(); time.Since(startTime) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+			_ = followers[0].node.WaitForBarrier(c.t.Context()) // It may fail during the election.
+		}
+		require.NotContains(c.t, []string{"", leader.name}, followers[0].node.GetStatus().Leader.Name)
+	})
+}
+
 func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		leader, followers := c.waitForLeader()
