@@ -18,7 +18,9 @@ const (
 	// A replica that answers pings can still have a hung disk. It is abandoned once it lags
 	// the other by lagTimeout plus lagFactor times the other's latency, or once neither
 	// has answered in stallTimeout. Both are extended by transferTimePerByte (4 Mbit/s).
-	lagTimeout          = 2 * time.Second
+	// A batch can wait for one group that just meets lagTimeout and then for one that misses
+	// it, so twice lagTimeout must stay below the 3 s in which writes resume.
+	lagTimeout          = 1250 * time.Millisecond
 	lagFactor           = 4
 	stallTimeout        = 30 * time.Second
 	transferTimePerByte = 2 * time.Microsecond
