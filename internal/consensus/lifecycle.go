@@ -13,6 +13,9 @@ import (
 const (
 	recoveryRetryInterval = 100 * time.Millisecond
 	diskRetryInterval     = time.Second
+	// resignationDelay lets the others elect a leader first. A replica campaigns as
+	// soon as it starts, so the member with the slow disk would otherwise win again.
+	resignationDelay = 3 * time.Second
 )
 
 // errSuperseded stops a replica that has heard from a group that may replace its own.
@@ -65,6 +68,9 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 		default:
 			err = n.runReplica(stepContext)
 			hasRecovered = !errors.Is(err, errSuperseded)
+			if errors.Is(err, errStalledDisk) {
+				_ = clock.Sleep(stepContext, resignationDelay) // an adoption cuts the wait short
+			}
 			if lagging, ok := errors.AsType[laggingError](err); ok {
 				err = n.copyMember(stepContext, copyPlan{source: lagging.leader, identity: n.storage.log.identity})
 			}

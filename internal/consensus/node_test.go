@@ -116,20 +116,26 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 	})
 }
 
-func TestLeaderWithSlowDiskIsReplaced(t *testing.T) {
-	runInitializedCluster(t, 3, func(c *testCluster) {
-		leader, followers := c.waitForLeader()
-		leader.disk.fs.SetFaultHook(func(operation vfs.Operation, name string) error {
-			if operation == vfs.OperationSync && strings.Contains(name, logFileName) {
-				time.Sleep(time.Second)
+func TestLeaderWithSlowDiskIsReplacedOnce(t *testing.T) {
+	for syncDelay := 300 * time.Millisecond; syncDelay <= 1200*time.Millisecond; syncDelay += 50 * time.Millisecond {
+		runInitializedCluster(t, 3, func(c *testCluster) {
+			leader, followers := c.waitForLeader()
+			leader.disk.fs.SetFaultHook(func(operation vfs.Operation, name string) error {
+				if operation == vfs.OperationSync && strings.Contains(name, logFileName) {
+					time.Sleep(syncDelay)
+				}
+				return nil
+			})
+			firstTerm := leader.node.GetStatus().Term
+			for startTime := time.Now(); time.Since(startTime) < 10*time.Second; time.Sleep(50 * time.Millisecond) {
+				_ = followers[0].node.WaitForBarrier(c.t.Context()) // It may fail during the election.
+				if status := followers[0].node.GetStatus(); status.Term > firstTerm {
+					require.NotEqual(c.t, leader.name, status.Leader.Name, "syncDelay %v", syncDelay)
+				}
 			}
-			return nil
+			require.NotContains(c.t, []string{"", leader.name}, followers[0].node.GetStatus().Leader.Name, "syncDelay %v", syncDelay)
 		})
-		for startTime := time.Now(); time.Since(startTime) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
-			_ = followers[0].node.WaitForBarrier(c.t.Context()) // It may fail during the election.
-		}
-		require.NotContains(c.t, []string{"", leader.name}, followers[0].node.GetStatus().Leader.Name)
-	})
+	}
 }
 
 func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
