@@ -9,7 +9,7 @@ so a parser must cost nothing in a process that never calls it.
 
 | Option | Outcome |
 |---|---|
-| PostgreSQL's grammar compiled to WebAssembly | Not tried here. The design notes report 2 s and 285 MB at first use, and a panic on a 5,000-term expression. |
+| PostgreSQL's grammar compiled to WebAssembly | Not tried here. An earlier prototype is reported to have needed 2 s and 285 MB at first use, and to have panicked on a 5,000-term expression. |
 | participle | Not tried. Precedence needs a struct per level, and a nesting limit and errors that name a feature would be written around it anyway. |
 | Recursive descent (chosen) | Parsing and binding a filtered top-k query took 40 µs on a busy machine, and its plan has 156 bytes. The few regular expressions compile at first use. |
 

@@ -142,18 +142,21 @@ type valueRun struct {
 // scanValueRuns yields the non-NULL rows of a column, in order.
 func scanValueRuns(batches []*batch.Batch, id schema.ColumnID) iter.Seq[valueRun] {
 	return func(yield func(valueRun) bool) {
-		batchStart := 0
+		nextRow := 0
 		for _, source := range batches {
-			if vector := source.FindVector(id); vector != nil {
-				start := 0
-				for _, end := range append(slices.Clip(vector.NullRows), uint32(source.RowCount)) {
-					if !yield(valueRun{vector: vector, start: start, end: int(end), firstRow: batchStart + start}) {
-						return
-					}
-					start = int(end) + 1
-				}
+			firstRow := nextRow
+			nextRow += source.RowCount
+			vector := source.FindVector(id)
+			if vector == nil {
+				continue
 			}
-			batchStart += source.RowCount
+			start := 0
+			for _, end := range append(slices.Clip(vector.NullRows), uint32(source.RowCount)) {
+				if !yield(valueRun{vector: vector, start: start, end: int(end), firstRow: firstRow + start}) {
+					return
+				}
+				start = int(end) + 1
+			}
 		}
 	}
 }

@@ -14,7 +14,8 @@ const maxIntervalDays = 20_000 * 366
 var (
 	// The groups are the sign, then hours, minutes, seconds and fraction, or digits, fraction and unit.
 	intervalFieldPattern = newLazyPattern(`^([+-]?) *(?:(\d{1,8}):(\d\d)(?::(\d\d)(\.\d+)?)?|(\d{0,18})(\.\d+)? *([a-z]*))(?:,? +|$|\B)`)
-	isoIntervalPattern   = newLazyPattern(`^p(?:([\d.-]+)y)?(?:([\d.-]+)m)?(?:([\d.-]+)w)?(?:([\d.-]+)d)?(?:t(?:([\d.-]+)h)?(?:([\d.-]+)m)?(?:([\d.-]+)s)?)?$`)
+	isoIntervalPattern   = newLazyPattern(`^p(?:([\d.-]+)y)?(?:([\d.-]+)m)?(?:([\d.-]+)w)?(?:([\d.-]+)d)?` +
+		`(?:t(?:([\d.-]+)h)?(?:([\d.-]+)m)?(?:([\d.-]+)s)?)?$`)
 )
 
 // parseInterval reads PostgreSQL's format ("1 day 02:30:00 ago") and ISO 8601 ("P1DT2H30M").
