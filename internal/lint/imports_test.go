@@ -89,7 +89,6 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 			"the reference shares only the dataset's types with the engine",
 			listInternal("workload/reference"), listInternal("batch crc32c errcode schema value wire workload"),
 		},
-		{"the history checker shares nothing with the engine", []string{"test/history"}, nil},
 	}
 	packages := loadModule(t)
 	for _, rule := range rules {
@@ -97,6 +96,21 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 			for _, dependency := range packages.listDependencies(t, directory) {
 				assert.Contains(t, rule.allowed, dependency, "%s, but %s depends on %s", rule.description, directory, dependency)
 			}
+		}
+	}
+}
+
+func TestHistoryCheckerImportsOnlyTheStandardLibrary(t *testing.T) {
+	const root = "test/history"
+	packages := loadModule(t)
+	require.Contains(t, packages, root)
+	for directory, loaded := range packages {
+		if !strings.HasPrefix(directory, root) {
+			continue
+		}
+		for _, path := range loaded.Imports {
+			isAllowed := !strings.Contains(path, ".") || strings.HasPrefix(path, modulePath+root)
+			assert.True(t, isAllowed, "%s imports %s, expected only the standard library", directory, path)
 		}
 	}
 }

@@ -109,7 +109,8 @@ func (c *checker) checkConditions() {
 	for _, condition := range c.history.Conditions {
 		c.Counts["conditions"]++
 		if condition.Failure != "" {
-			c.addViolation(RuleCondition, "[%.3fs, %.3fs] %s: %s", condition.Start.Seconds(), condition.End.Seconds(), condition.Name, condition.Failure)
+			c.addViolation(RuleCondition, "[%.3fs, %.3fs] %s: %s",
+				condition.Start.Seconds(), condition.End.Seconds(), condition.Name, condition.Failure)
 		}
 	}
 }

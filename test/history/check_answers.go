@@ -53,7 +53,8 @@ func (c *checker) checkAnswers() {
 		case read.Query.Table == Expiring:
 			c.Counts["answers unchecked because their snapshot expired first"]++
 		default:
-			c.addViolation(RuleReplay, "the contents of snapshot %s of %s could never be read: %v", read.Snapshot, read.Query.Table, read.Outcome)
+			c.addViolation(RuleReplay, "the contents of snapshot %s of %s could never be read: %v",
+				read.Snapshot, read.Query.Table, read.Outcome)
 		}
 	}
 }
@@ -64,7 +65,8 @@ func (c *checker) checkAnswer(read Read, runs []BatchRun, expected *reference) {
 	// On Expiring, a replay with a window can succeed after a part of its snapshot is gone.
 	isWhole := read.Query.Table != Expiring || read.Query.WindowEnd == 0
 	if isWhole && (read.Stats.SnapshotRecords != stats.SnapshotRecords || read.Stats.RawBytes != stats.RawBytes) {
-		c.addViolation(RuleAnswer, "%s on snapshot %s: %v: stats are %+v, expected %+v", sql, read.Snapshot, read.Outcome, read.Stats, stats)
+		c.addViolation(RuleAnswer, "%s on snapshot %s: %v: stats are %+v, expected %+v",
+			sql, read.Snapshot, read.Outcome, read.Stats, stats)
 	}
 	if read.Query.Kind == ListBatches {
 		return
@@ -94,6 +96,7 @@ func (c *checker) checkNetworkBytes(read Read) {
 	share := float64(read.Stats.NetworkBytes) / float64(read.Stats.RawBytes)
 	c.MaxNetworkShare = max(c.MaxNetworkShare, share)
 	if share == 0 || share >= maxNetworkShare {
-		c.addViolation(RuleNetworkBytes, "%s reports %+v, expected above 0 and under 1%% of the raw bytes: %v", query.FormatSQL(), read.Stats, read.Outcome)
+		c.addViolation(RuleNetworkBytes, "%s reports %+v, expected above 0 and under 1%% of the raw bytes: %v",
+			query.FormatSQL(), read.Stats, read.Outcome)
 	}
 }

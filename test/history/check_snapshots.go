@@ -98,7 +98,8 @@ func (c *checker) checkPresentBatches(read Read, runs []BatchRun) {
 		case life == nil || read.End < life.mayBegin:
 			c.addViolation(RuleUnexpectedBatch, "snapshot %s has %v, which no valid write had sent: %v", read.Snapshot, batch, read.Outcome)
 		case life.hasEnded < read.Start:
-			c.addViolation(RuleUnexpectedBatch, "snapshot %s has %v, which was removed by %v: %v", read.Snapshot, batch, life.hasEnded, read.Outcome)
+			c.addViolation(RuleUnexpectedBatch, "snapshot %s has %v, which was removed by %v: %v",
+				read.Snapshot, batch, life.hasEnded, read.Outcome)
 		default:
 			life.hasBegun = min(life.hasBegun, read.End)
 		}

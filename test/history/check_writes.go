@@ -56,7 +56,8 @@ func (c *checker) checkAcknowledgements(batch Batch, writes []Write) (id string)
 			id = write.Reply.BatchID
 		}
 		if id == "" || write.Reply.BatchID != id || write.Reply.RecordCount != batch.CountRecords() {
-			c.addViolation(RuleAcknowledgement, "%v has ID %q and %d records, but the reply is %+v: %v", batch, id, batch.CountRecords(), write.Reply, write.Outcome)
+			c.addViolation(RuleAcknowledgement, "%v has ID %q and %d records, but the reply is %+v: %v",
+				batch, id, batch.CountRecords(), write.Reply, write.Outcome)
 		}
 		if !write.Reply.Duplicate {
 			originalCount++

@@ -32,7 +32,8 @@ func runLocal(ctx context.Context, arguments []string) error {
 	holdTime := flags.Duration("hold-time", 5*time.Second, "how long each fault lasts")
 	_ = flags.Parse(arguments) // It exits on an error.
 	if clusterConfig.CoordinatorCount < 3 || clusterConfig.WorkerCount < 4 {
-		return fmt.Errorf("-coordinators is %d and -workers is %d, expected at least 3 and 4", clusterConfig.CoordinatorCount, clusterConfig.WorkerCount)
+		return fmt.Errorf("-coordinators is %d and -workers is %d, expected at least 3 and 4",
+			clusterConfig.CoordinatorCount, clusterConfig.WorkerCount)
 	}
 	if clusterConfig.IsIsolated {
 		if err := exec.Command("ip", "link", "set", "lo", "up").Run(); err != nil {

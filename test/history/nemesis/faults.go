@@ -35,11 +35,16 @@ func listFaults() []fault {
 		{name: "cut-link-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).cutLink, needsIsolation: true},
 		{name: "cut-link-follower", chooseTarget: (*Nemesis).findFollower, inject: (*Nemesis).cutLink, needsIsolation: true},
 		{name: "pause-follower", chooseTarget: (*Nemesis).findFollower, inject: (*Nemesis).pauseNode},
-		{name: "isolate-follower", chooseTarget: (*Nemesis).findFollower, inject: newPartition(dropPackets, true, true), needsIsolation: true},
+		{
+			name:           "isolate-follower",
+			chooseTarget:   (*Nemesis).findFollower,
+			inject:         newPartition(dropPackets, true, true),
+			needsIsolation: true,
+		},
 		{name: "drain-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).drainWorker},
 		{name: "replace-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).replaceWorker},
-		{name: "fill-worker", chooseTarget: func(n *Nemesis, _ context.Context) *node { return n.cluster.workers[0] }, inject: (*Nemesis).fillDisk, needsIsolation: true},
-		{name: "fill-coordinator", chooseTarget: func(n *Nemesis, _ context.Context) *node { return n.cluster.coordinators[0] }, inject: (*Nemesis).fillDisk, needsIsolation: true},
+		{name: "fill-worker", chooseTarget: (*Nemesis).getTmpfsWorker, inject: (*Nemesis).fillDisk, needsIsolation: true},
+		{name: "fill-coordinator", chooseTarget: (*Nemesis).getTmpfsCoordinator, inject: (*Nemesis).fillDisk, needsIsolation: true},
 	}
 	for _, nodeFault := range []fault{
 		{name: "kill", inject: (*Nemesis).killNode},
@@ -67,6 +72,10 @@ func listFaults() []fault {
 func (n *Nemesis) chooseWorker(context.Context) *node {
 	return recorder.ChooseElement(n.random, n.cluster.workers...)
 }
+
+func (n *Nemesis) getTmpfsWorker(context.Context) *node { return n.cluster.workers[0] }
+
+func (n *Nemesis) getTmpfsCoordinator(context.Context) *node { return n.cluster.coordinators[0] }
 
 // findLeader returns the leading coordinator, or any if there is none at the moment.
 func (n *Nemesis) findLeader(ctx context.Context) *node {

@@ -32,10 +32,18 @@ type queryResponse struct {
 }
 
 // sendQuery runs and records one query, on a new snapshot if snapshot is "".
-func (r *Recorder) sendQuery(ctx context.Context, baseURL string, query history.Query, snapshot string, timeout time.Duration) history.Read {
+func (r *Recorder) sendQuery(
+	ctx context.Context, baseURL string, query history.Query, snapshot string, timeout time.Duration,
+) history.Read {
 	ctx, cancel := context.WithTimeout(ctx, timeout+responseGrace)
 	defer cancel()
-	request := queryRequest{SQL: query.FormatSQL(), Snapshot: snapshot, TimeoutMS: timeout.Milliseconds(), NoCache: query.NoCache, Method: query.Method}
+	request := queryRequest{
+		SQL:       query.FormatSQL(),
+		Snapshot:  snapshot,
+		TimeoutMS: timeout.Milliseconds(),
+		NoCache:   query.NoCache,
+		Method:    query.Method,
+	}
 	var response queryResponse
 	read := history.Read{Query: query, IsReplay: snapshot != "", Snapshot: snapshot}
 	read.Outcome = r.callJSON(ctx, http.MethodPost, baseURL, "/v1/query", request, &response)
@@ -56,7 +64,8 @@ func copyResponse(read *history.Read, response queryResponse) error {
 	for _, values := range response.Rows {
 		row := make([]string, len(values))
 		for index, value := range values {
-			if row[index] = history.Null; value != nil {
+			row[index] = history.Null
+			if value != nil {
 				row[index] = *value
 			}
 		}

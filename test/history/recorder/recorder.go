@@ -43,7 +43,7 @@ type Recorder struct {
 	streamCount, randomCount atomic.Int64
 	followed                 *followedFile
 
-	mutex   sync.Mutex
+	mu      sync.Mutex
 	history history.History
 }
 
@@ -151,8 +151,8 @@ func (r *Recorder) waitUntil(ctx context.Context, name string, test func() error
 }
 
 func appendEvent[Event any](r *Recorder, events *[]Event, event Event) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	*events = append(*events, event)
 }
 
