@@ -1,0 +1,73 @@
+# The history checker
+
+The simulation shares its types with the engine, and leaves out HTTP, TCP, bbolt, retention and the loader. `test/history` was
+written from the promises and the user documentation, before its author read the engine. [Guarantees](../docs/guarantees.md) describes it.
+
+## Design
+
+| Problem | Options | Choice |
+|---|---|---|
+| Which batches does a snapshot hold, if some writes timed out? | Search for a linearization; ask the snapshot | Ask, with `GROUP BY batch` on the same ID. The check is then linear, and every other answer must agree with that list. |
+| Histories with thousands of batches per snapshot | Store all rows; store runs | Runs of consecutive batches with equal counts, which loses nothing. |
+| Partitions with unchanged `argv` | A namespace per node, with new addresses; one private loopback | One loopback. Each node has its own group ID, which nftables copies to the connection's mark. That also allows failures by the direction in which a connection was opened. |
+| Measuring stalls | The writers' own latency; probes | Probes at a fixed rate to each worker. A writer that retries elsewhere hides a stalled worker. |
+
+## Violations
+
+| # | Found by | Symptom | Cause | Fix |
+|---|---|---|---|---|
+| 1 | Seeds 12 and 16 | **A wrong answer with status 200**: 406 of a snapshot's 441 records | A retry fetched the manifest again to learn of moved copies, and used all of it. It lacked the extents that had expired since the query began. The coverage check compares with the manifest, so it passed. | A retry keeps its extents and takes only the replicas. |
+| 2 | Seeds 11 and 14 | No acknowledgement for over 5 s while one worker received nothing | After earlier faults the writer avoided every worker. They all tied, and the tie went to the current partner, which had just failed: three times 1.75 s. | The list is ordered, and the oldest failure is chosen first. |
+| 3 | Separate machines, a worker's disk at 10 IOPS | 3.4 s stall on its partner | The next probe waited about 1.4 s for a slow group, and then 2 s for the timeout of its own. | The timeout is 1.25 s. The stalls were then at most 2.5 s. |
+| 4 | The same on the leader's disk | No acknowledgement in the whole cluster for all 7 s | The leader resigned only after 1.5 s without any progress, and this disk made a little. | It resigns after 1 s of being 250 ms behind. |
+| 5 | The rerun after 4 | 2.2 s once, but then 6.7 s | The leader that had resigned campaigned at once, and won twice. | It waits 3 s. Four slow leaders then cost 2.2 to 2.8 s each. |
+
+1, 2, 4 and 5 have a unit test that fails without the fix. An earlier, unexplained stall of 3.5 s under load is twice the 1.75 s of 2,
+but was not reproduced.
+
+The checker had three errors of its own. It expected 503 for a sequence gap, where the API documents 409. It left its last loader
+running. Its paused nodes got SIGHUP when the calling shell exited.
+
+## Runs
+
+One shared 32-core machine, with load averages of 16 to 200; 5 workers and 3 or 5 coordinators; data in tmpfs.
+
+| Code | Seeds | Faults | Acknowledged batches | Answers checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|
+| Before the fixes | 1 to 6 | 72 | 59,893 | 13,339 | 2.6 s | none |
+| Before the fixes | 11 to 16 | 234 | 202,319 | 38,782 | over 5 s | 1 and 2, twice each |
+| Fixes 1 and 2 | 11, 12, 14, 16 again | 156 | 144,259 | 24,113 | 2.6 s | none |
+| Fixes 1 and 2 | 21 to 24 | 164 | 144,031 | 23,084 | 2.1 s | none |
+| Fixes 1 to 4 | 31 to 34 | 164 | 143,729 | 23,188 | 2.6 s | none |
+| All fixes; data on ext4 | 41 to 44 | 40 | 27,379 | 6,608 | 1.4 s | none |
+
+The runs of 12 faults found nothing; 1 and 2 appeared in the runs of 39. The longest stalls in seeds 21 to 34, which include
+up to 0.2 s between probes, were 0.4 s for a killed worker, 2.0 s for a paused or isolated one, 1.4 s for a killed, paused or isolated
+leader, and 2.6 s for a leader that accepted no connections but could still open them. No Zipfian query sent over 0.18% of the raw bytes.
+
+Ten virtual machines: 3 coordinators and 6 workers with 2 cores each, and the recorder. Stalls were computed from the probes and the times of the faults.
+
+| Code | Faults under load | Acknowledged batches | Answers checked | Violations |
+|---|---|---|---|---|
+| Fixes 1 and 2 | Power loss of a worker, a coordinator, and twice all nine; partitions, one-way too; a pause; a worker and a coordinator destroyed and replaced | 16,947 | 3,647 | none |
+| Fixes 1 and 2 | Slow disks; one-way partitions; a pause; loss, duplication and reordering; power loss of all workers, all coordinators, and four times all nine, once with two disks wiped | 11,927 | 1,912 | 3 and 4 |
+| Fixes 1 to 4 | Eight slow disks in turn; power loss of all nine, twice, once with two disks wiped | 10,943 | 1,768 | 5 |
+| All fixes | The same | 11,011 | 1,791 | none |
+
+## Whether the checker can fail
+
+Its unit tests alter a correct history in 27 ways, and each must violate exactly the expected rule. These patches from
+`test/simulation/mutations` were also run, once each:
+
+| Removed | Result |
+|---|---|
+| Deduplication | `exactly-once`, `acknowledgement`, `answer`, `refusal` and `unexpected-batch` |
+| The coverage check | `condition`: status 200 with one worker left. Killing three of five workers had left a copy of everything, so that fault now kills all but one. |
+| The restart rule | `condition`: a rolled-back coordinator crashed |
+| The workers' fsync | After a power loss of the virtual machines, 20 extents had no copy and queries failed. The run was ended after 30 of the 90 s that recovery may take. |
+| Epoch fencing | **Not detected** in six faults. It needs a commit that is delayed past a seal, which the simulation schedules. |
+
+## Not covered
+
+Files that change under a running worker, clock skew, TLS, the PostgreSQL port, receipts, copytruncate, and more than 12 workers.
+Only a few answers came from a driver's cache. About one answer in 200 stays unchecked, because its snapshot expired before the contents were read.
