@@ -50,4 +50,4 @@ their sum is stored. A test flips bits and truncates the file; each version belo
 The verification reads every pair: 380 to 470 ns each when cached (`BenchmarkOpen`, three runs on a loaded machine).
 So a coordinator's restart time grows with its keys and undo records, not only with extents. A week at 1,000 batches a second is
 over 10^9 pairs, or an extrapolated 8 minutes. Not tried: include the next key in each checksum, so that a
-lookup can verify an absence locally and the full scan can move to the background.
+lookup can verify an absence locally and the full scan can move to the background. [Range digests](state-verification.md) have since moved it there.

@@ -31,7 +31,11 @@ func (r *recorder) Restore(state kv.Reader) error {
 }
 
 func (r *recorder) Apply(state kv.Writer, command []byte) any {
-	state.Put(binary.BigEndian.AppendUint64([]byte("c"), r.nextID), command)
+	key := binary.BigEndian.AppendUint64([]byte("c"), r.nextID)
+	if state.Get(key) != nil {
+		panic(fmt.Sprintf("ID %d is in use", r.nextID))
+	}
+	state.Put(key, command)
 	r.nextID++
 	return r.nextID - 1
 }
@@ -55,6 +59,8 @@ type testMember struct {
 	name string
 	disk testDisk
 	node *Node // nil while crashed
+	// unverified, if set, wraps disk.state at each start.
+	unverified *unverifiedDisk
 }
 
 type testCluster struct {
@@ -102,9 +108,13 @@ func (c *testCluster) addMember() {
 func (c *testCluster) start(members ...*testMember) {
 	for _, member := range members {
 		mux := new(rpc.Mux)
+		var state kv.Disk = member.disk.state
+		if member.unverified != nil {
+			member.unverified.Disk, state = state, member.unverified
+		}
 		node, err := Open(Config{
 			Name: member.name, Members: c.peers, Transport: c.network.Listen(member.name, mux),
-			FS: member.disk.fs, Directory: "/data", State: member.disk.state, StateMachine: new(recorder),
+			FS: member.disk.fs, Directory: "/data", State: state, StateMachine: new(recorder),
 			CheckpointEntries: 8, RetainedEntries: 8,
 		})
 		require.NoError(c.t, err)

@@ -16,7 +16,8 @@ const MaxCommandBytes = 256 << 10
 
 // StateMachine is the replicated state. Its methods must be deterministic, must
 // not block, and are never called concurrently with each other or with Node.View.
-// They must not retain state, nor the slices that it returns.
+// They must not retain state, nor the slices that it returns. A read of corrupt state
+// aborts the method by a panic, and the next call is Restore.
 //
 // Writes to state are buffered in memory. A checkpoint commits them to disk later,
 // atomically with the applied index; the log covers the time in between.

@@ -74,6 +74,9 @@ type download struct {
 
 // stageState writes the source's state to the slot of log, as the checkpoint at log.start.
 func (d *download) stageState(ctx context.Context, log *raftLog) error {
+	if err := d.node.storage.waitForVerification(ctx); err != nil {
+		return err
+	}
 	store := d.node.storage.store
 	if err := log.slot.deleteKeys(store); err != nil {
 		return wrapDiskError(err)

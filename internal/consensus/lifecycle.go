@@ -75,6 +75,9 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 				err = n.copyMember(stepContext, copyPlan{source: lagging.leader, identity: n.storage.log.identity})
 			}
 		}
+		if corruption := n.storage.getCorruption(); corruption != nil {
+			return corruption
+		}
 		if errcode.Get(err) == errcode.DiskUnavailable {
 			return err
 		}
@@ -94,19 +97,14 @@ func (n *Node) beginStep(ctx context.Context) (context.Context, *adoption) {
 }
 
 func (n *Node) attachStorage() error {
-	opened, err := openStorage(&n.config)
+	opened, err := n.openStorage()
 	if err != nil {
 		return err
 	}
 	n.withLock(func() {
-		if err = opened.restoreStateLocked(n.config.StateMachine); err == nil {
-			n.storage = opened
-			n.publishWaitingLocked("probing the other members")
-		}
+		n.storage = opened
+		n.publishWaitingLocked("probing the other members")
 	})
-	if err != nil {
-		return errors.Join(err, opened.close())
-	}
 	return nil
 }
 
@@ -119,5 +117,8 @@ func (n *Node) detachStorage(cause error) error {
 			n.adoption = nil
 		}
 	})
+	if corruption := detached.getCorruption(); corruption != nil {
+		return detached.discardDirectory(&n.config, corruption)
+	}
 	return detached.close()
 }

@@ -119,10 +119,15 @@ func (n *Node) submitProposal(ctx context.Context, command []byte) (any, error) 
 }
 
 // View calls read with this member's applied state, while no StateMachine method
-// runs. It fails with errcode.CatalogUnavailable on an Empty or a Recovering member.
-// The state can lag behind the cluster's; see WaitForBarrier.
+// runs. It fails with errcode.CatalogUnavailable on an Empty or a Recovering member,
+// and if corruption aborts read. The state can lag behind the cluster's; see WaitForBarrier.
 func (n *Node) View(read func(state kv.Reader)) error {
-	return n.withReplica(func(r *replica) { read(r.storage.state) })
+	var hasReturned bool
+	err := n.withReplica(func(r *replica) { hasReturned = r.useStateLocked(func() { read(r.storage.state) }) })
+	if err == nil && !hasReturned {
+		return n.newUnavailableError(kv.ErrCorrupt.Error())
+	}
+	return err
 }
 
 // GetStatus returns the member's status. It is cheap, and may be called from anywhere.

@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardstat/shardstat/internal/clock"
+	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
@@ -124,10 +125,23 @@ func (r *replica) stopLocked(cause error) {
 	}
 }
 
+// useStateLocked calls use, which reads the state, and reports whether it returned.
+// Corruption can abort use in the middle of a command, so it stops the replica.
+func (r *replica) useStateLocked(use func()) bool {
+	corruption := kv.CatchCorruption(use)
+	if corruption != nil {
+		r.stopLocked(wrapDiskError(corruption))
+	}
+	return corruption == nil
+}
+
 func (r *replica) tickLocked() {
 	r.raft.Tick()
 	r.tickProposerLocked()
 	r.tickLogWriterLocked()
+	if corruption := r.storage.getCorruption(); corruption != nil {
+		r.stopLocked(corruption)
+	}
 }
 
 // processReadyLocked dispatches all of Raft's output. Afterwards storage.log holds Raft's whole log.
@@ -142,7 +156,9 @@ func (r *replica) processReadyLocked() {
 			case raft.LocalAppendThread:
 				r.enqueueWriteLocked(message)
 			case raft.LocalApplyThread:
-				r.applyEntriesLocked(message.GetEntries())
+				if !r.useStateLocked(func() { r.applyEntriesLocked(message.GetEntries()) }) {
+					return
+				}
 				r.routeMessagesLocked(message.GetResponses())
 			default:
 				r.sendLocked(message)

@@ -68,14 +68,16 @@ func (s slot) deleteKeys(store kv.Store) error {
 			return err
 		}
 		var deletions []pair
-		for key := range kv.ScanPrefix(snapshot, s.addPrefix(nil)) {
-			if deletions = append(deletions, pair{Key: bytes.Clone(key)}); len(deletions) == deletionsPerCommit {
-				break
+		err = kv.CatchCorruption(func() {
+			for key := range kv.ScanPrefix(snapshot, s.addPrefix(nil)) {
+				if deletions = append(deletions, pair{Key: bytes.Clone(key)}); len(deletions) == deletionsPerCommit {
+					break
+				}
 			}
-		}
+		})
 		snapshot.Close()
-		if len(deletions) == 0 {
-			return nil
+		if err != nil || len(deletions) == 0 {
+			return err
 		}
 		if err := store.Commit(yieldPairs(deletions)); err != nil {
 			return err
@@ -97,7 +99,12 @@ func (s slot) openCheckpoint(store kv.Store) (*checkpoint, error) {
 		return nil, err
 	}
 	opened := &checkpoint{slot: s, snapshot: snapshot}
-	if encoded := snapshot.Get(s.addPrefix(nil)); encoded != nil {
+	var encoded []byte
+	if err := kv.CatchCorruption(func() { encoded = snapshot.Get(s.addPrefix(nil)) }); err != nil {
+		snapshot.Close()
+		return nil, err
+	}
+	if encoded != nil {
 		if err := wire.Unmarshal(encoded, &opened.checkpointRecord); err != nil {
 			snapshot.Close()
 			return nil, fmt.Errorf("%w: %w", errCorrupt, err)

@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/kv"
 )
@@ -36,20 +38,52 @@ func wrapDiskError(err error) error {
 	return errcode.New(errcode.DiskUnavailable, "consensus directory: %w", err)
 }
 
-// openStorage loads the directory. A corrupt directory is discarded, and loads as an empty one.
-func openStorage(config *Config) (*storage, error) {
+// openStorage loads the directory and restores the state machine from it.
+// A corrupt directory is discarded, and loads as an empty one.
+func (n *Node) openStorage() (*storage, error) {
+	config := &n.config
 	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: drawNonce(), transfers: map[string]*transfer{}}
-	err := s.load(config)
+	loadAndRestore := func() error {
+		err := s.load(config)
+		if err == nil {
+			n.withLock(func() { err = s.restoreStateLocked(config.StateMachine) })
+		}
+		return err
+	}
+	err := loadAndRestore()
 	if errors.Is(err, errCorrupt) || errors.Is(err, kv.ErrCorrupt) {
-		config.Logger.Error("discarding the corrupt consensus directory", "directory", config.Directory, "error", err)
-		if err = errors.Join(s.close(), s.file.discard(), config.State.Discard()); err == nil {
-			err = s.load(config)
+		if err = s.discardDirectory(config, err); err == nil {
+			err = loadAndRestore()
 		}
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open consensus directory %s: %w", config.Directory, err), s.close())
 	}
 	return s, nil
+}
+
+// discardDirectory closes the storage and retires both of its files.
+func (s *storage) discardDirectory(config *Config, corruption error) error {
+	config.Logger.Error("discarding the corrupt consensus directory", "directory", config.Directory, "error", corruption)
+	return errors.Join(s.close(), s.file.discard(), config.State.Discard())
+}
+
+// getCorruption returns a disk error once the store is known to be corrupt.
+func (s *storage) getCorruption() error {
+	_, err := s.store.GetVerification()
+	return wrapDiskError(err)
+}
+
+// waitForVerification returns once a commit to the store would not block.
+func (s *storage) waitForVerification(ctx context.Context) error {
+	for {
+		if isComplete, err := s.store.GetVerification(); isComplete || err != nil {
+			return wrapDiskError(err)
+		}
+		if err := clock.Sleep(ctx, recoveryRetryInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *storage) load(config *Config) (err error) {
@@ -78,7 +112,9 @@ func (s *storage) load(config *Config) (err error) {
 // restoreStateLocked resets the state machine to the checkpoint.
 func (s *storage) restoreStateLocked(stateMachine StateMachine) error {
 	s.applied, s.state = s.checkpoint.Applied, &kv.Overlay{Base: s.checkpoint}
-	return stateMachine.Restore(s.state)
+	var err error
+	corruption := kv.CatchCorruption(func() { err = stateMachine.Restore(s.state) })
+	return errors.Join(corruption, err)
 }
 
 func (s *storage) close() error {

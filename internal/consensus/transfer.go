@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/wire"
 )
 
@@ -131,14 +132,7 @@ func (n *Node) serveReadTransfer(_ context.Context, request *readTransferRequest
 
 func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, error) {
 	if request.IsState && t.checkpoint != nil {
-		chunk, size := new(transferChunk), 0
-		for key, value := range t.checkpoint.Scan(request.StartKey, nil) {
-			chunk.Pairs = append(chunk.Pairs, pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-			if size += len(key) + len(value); size >= chunkBytes {
-				break
-			}
-		}
-		return chunk, nil
+		return t.readPairs(request.StartKey)
 	}
 	if _, ok := t.log.findPosition(request.AfterIndex); !ok || request.IsState {
 		return nil, errcode.New(errcode.InvalidInput, "transfer %x does not hold the requested chunk (state %t, index %d)",
@@ -147,6 +141,22 @@ func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, erro
 	var writer wire.Writer
 	putEntries(&writer, limitEntries(t.log.listEntriesAfter(request.AfterIndex), chunkBytes))
 	return &transferChunk{Entries: writer.Buffer}, nil
+}
+
+func (t *transfer) readPairs(startKey []byte) (*transferChunk, error) {
+	chunk, size := new(transferChunk), 0
+	err := kv.CatchCorruption(func() {
+		for key, value := range t.checkpoint.Scan(startKey, nil) {
+			chunk.Pairs = append(chunk.Pairs, pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+			if size += len(key) + len(value); size >= chunkBytes {
+				break
+			}
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return chunk, nil
 }
 
 // expireTransfersLocked ends the transfers that have been idle for transferLifetime.

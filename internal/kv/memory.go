@@ -79,6 +79,8 @@ func (s memoryStore) Commit(changes iter.Seq2[[]byte, []byte]) error {
 	return nil
 }
 
+func (memoryStore) GetVerification() (isComplete bool, err error) { return true, nil }
+
 func (memoryStore) Close() error { return nil }
 
 type memorySnapshot struct{ pairs *tree }
