@@ -1,60 +1,92 @@
 #!/usr/bin/env python3
 """Plots latency and bytes against the Zipf exponent and the worker count.
 
-Usage: bench/plot.py RESULTS_DIRECTORY OUTPUT_FILE
-The input is the JSON reports of `targets.sh exponents` and `targets.sh worker-scaling`.
+Usage:
+  bench/plot.py collect RESULTS_DIRECTORY > MEASUREMENTS.csv
+  bench/plot.py draw MEASUREMENTS.csv OUTPUT.svg
+
+RESULTS_DIRECTORY holds the JSON reports of `targets.sh exponents` and `targets.sh worker-scaling`.
 """
 
 import collections
+import csv
 import json
 import pathlib
 import sys
 
 import matplotlib.pyplot
+import matplotlib.ticker
+
+COLUMNS = ["series", "query", "routing", "exponent", "workers", "p50_ms", "network_bytes", "raw_bytes"]
+REPORT_PATTERNS = {"exponent": "exponents-routing-*-planner.json", "workers": "worker_scaling-*-planner.json"}
+LINE_STYLES = {"mode": "-", "top-100": "--", "median": "-.", "empty": ":"}
+ROUTING_COLORS = {"shared": "tab:blue", "regional": "tab:orange", "hash": "tab:green"}
 
 
-def read_series(paths, get_x, get_label):
-    """Maps each label to its (x, query set) points, sorted by x."""
-    series = collections.defaultdict(list)
-    for path in paths:
-        report = json.loads(path.read_text())
-        for query_set in report["sets"]:
-            series[get_label(report, query_set)].append((get_x(report), query_set))
-    return {label: sorted(points, key=lambda point: point[0]) for label, points in sorted(series.items())}
+def read_rows(series, report_path):
+    """Yields the values of COLUMNS for each query set of a report."""
+    report = json.loads(report_path.read_text())
+    for query_set in report["sets"]:
+        if query_set["wrong_answers"] or query_set["errors"]:
+            sys.exit(f"{report_path}: query set {query_set['name']} has wrong answers or errors")
+        yield [
+            series, query_set["name"], report["spec"]["routing"], report["spec"]["exponent"], report["cluster"]["worker_count"],
+            round(query_set["latency_ms"]["p50"], 1), query_set["network_bytes"]["p50"], query_set["queries"][0]["stats"]["raw_bytes"],
+        ]
 
 
-def draw_column(latency_axes, bytes_axes, series, x_label):
-    for label, points in series.items():
-        x_values = [x for x, _ in points]
-        latency_axes.plot(x_values, [query_set["latency_ms"]["p50"] for _, query_set in points], marker="o", label=label)
-        bytes_axes.plot(x_values, [query_set["network_bytes"]["p50"] / 1e6 for _, query_set in points], marker="o")
+def print_measurements(results_directory):
+    writer = csv.writer(sys.stdout, lineterminator="\n")
+    writer.writerow(COLUMNS)
+    for series, pattern in REPORT_PATTERNS.items():
+        paths = list(results_directory.glob(pattern))
+        if not paths:
+            sys.exit(f"{results_directory} has no report that matches {pattern}")
+        writer.writerows(sorted(row for path in paths for row in read_rows(series, path)))
+
+
+def draw_series(latency_axes, bytes_axes, rows, series):
+    """Draws one line per query and routing. The column named `series` is the x axis."""
+    lines = collections.defaultdict(list)
+    rows = sorted((row for row in rows if row["series"] == series), key=lambda row: float(row[series]))
+    for row in rows:
+        lines[row["routing"], row["query"]].append(row)
+    for (routing, query), points in sorted(lines.items()):
+        x_values = [float(row[series]) for row in points]
+        style = {"color": ROUTING_COLORS[routing], "linestyle": LINE_STYLES[query], "marker": "o", "markersize": 4}
+        latency_axes.plot(x_values, [float(row["p50_ms"]) for row in points], label=f"{query}, {routing}", **style)
+        bytes_axes.plot(x_values, [float(row["network_bytes"]) / 1e6 for row in points], **style)
+    bytes_axes.plot(
+        [float(row[series]) for row in rows], [float(row["raw_bytes"]) / 100e6 for row in rows],
+        color="tab:red", linewidth=1, label="1% of the raw data",
+    )
     latency_axes.set(yscale="log", ylabel="median latency (ms)")
-    bytes_axes.set(yscale="log", ylabel="network bytes (MB)", xlabel=x_label)
-    latency_axes.legend(fontsize="small")
+    bytes_axes.set(yscale="log", ylabel="network bytes per query (MB)")
+    for axes in latency_axes, bytes_axes:
+        axes.yaxis.set_major_formatter("{x:g}")
+        axes.legend(fontsize="small", handlelength=3.5)
+    latency_axes.yaxis.set_major_locator(matplotlib.ticker.LogLocator(subs=(1, 2, 5)))
+    latency_axes.yaxis.set_minor_formatter("")
 
 
-def write_plot(results_directory, output_file):
-    by_exponent = read_series(
-        results_directory.glob("exponents-routing-*-planner.json"),
-        lambda report: report["spec"]["exponent"],
-        lambda report, query_set: f"{query_set['name']}, {report['spec']['routing']} keys",
-    )
-    by_worker_count = read_series(
-        results_directory.glob("worker_scaling-*-planner.json"),
-        lambda report: report["cluster"]["worker_count"],
-        lambda _, query_set: query_set["name"],
-    )
-    if not by_exponent or not by_worker_count:
-        sys.exit(f"{results_directory} lacks the reports of exponents or of worker-scaling")
-    matplotlib.rcParams.update({"axes.grid": True, "grid.alpha": 0.3, "svg.fonttype": "none"})
+def draw_plot(measurements_path, output_path):
+    with open(measurements_path, newline="") as file:
+        rows = list(csv.DictReader(file))
+    matplotlib.rcParams.update({"axes.grid": True, "grid.alpha": 0.3, "svg.fonttype": "none", "svg.hashsalt": ""})
     figure, axes = matplotlib.pyplot.subplots(2, 2, figsize=(10, 7), sharex="col", layout="constrained")
-    draw_column(*axes[:, 0], by_exponent, "Zipf exponent")
-    draw_column(*axes[:, 1], by_worker_count, "workers")
-    axes[1, 1].set_xscale("log")
-    figure.savefig(output_file)
+    draw_series(*axes[:, 0], rows, "exponent")
+    draw_series(*axes[:, 1], rows, "workers")
+    axes[1, 0].set(xlabel="Zipf exponent")
+    axes[1, 1].set(xlabel="workers", xscale="log")
+    axes[1, 1].xaxis.set_major_formatter("{x:g}")
+    figure.savefig(output_path)
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
-        sys.exit(__doc__)
-    write_plot(pathlib.Path(sys.argv[1]), sys.argv[2])
+    match sys.argv[1:]:
+        case ["collect", directory]:
+            print_measurements(pathlib.Path(directory))
+        case ["draw", measurements, output]:
+            draw_plot(measurements, output)
+        case _:
+            sys.exit(__doc__)
