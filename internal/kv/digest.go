@@ -170,7 +170,8 @@ func (t *digestTree) readRange(buffer []pair, level int, start []byte, expected 
 		}
 	})
 	if fault == nil && actual != expected {
-		return nil, fmt.Errorf("%w: the range of level %d at key %.64q has digest %x, expected %x", ErrCorrupt, level, start, actual, expected)
+		return nil, fmt.Errorf("%w: the range of level %d at key %.64q has digest %x, expected %x",
+			ErrCorrupt, level, start, actual, expected)
 	}
 	return pairs, fault
 }
