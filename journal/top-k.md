@@ -47,3 +47,17 @@ few that still matter. No other node keeps state.
 
 Fewer bits in the first sweep, with survivors returned to each task as positions in its own report. By the sweep's own cost formula, 27 bits would move about 1.7 GB instead of 2.3 GB.
 But eight times as many entries would pass through the refinement, each relay would decode its inputs twice, and the round is bound by CPU on the test bed. The wait matters more than the bytes.
+
+## Near-uniform keys on a small cluster
+
+This was the one comparison that we lost: on 64 x 10^6 records, 557 ms against 376 ms for DuckDB with all records in one process. Each link carries 1.6 MB each way, which takes 130 ms. The rounds showed 106 ms of pilots and 131 ms of refinement.
+Milliseconds at p50, three alternated runs, each design added to the one before; the machine got busier during the third run of the last two.
+
+| Design | Runs | Bytes |
+|---|---|---|
+| Before | 452, 515, 481 | 104 MB |
+| A pilot of 1/1024 of the records, at least 65,536 (kept) | 406, 403, 423 | 116 MB |
+| Verifier count by a square-root cost rule that includes the selection's size (kept) | 388, 359, 618 | 122 MB |
+| Refinement bytes weigh double when choosing the bucket width (rejected) | 340, 339, 417 | 121 MB |
+
+The last design buys time with finer buckets. By the cost formula, one more bit would take regional Zipf 0.4, measured at 0.88% of the raw size, over the 1% promise; that was not run. On 1,000 workers the two kept designs went from 3.2 s and 2.29 GB to 2.75 s and 2.28 GB (one pair of runs).

@@ -14,10 +14,8 @@ import (
 const (
 	// maxTreeBytes is the most that a node of the narrow tree may receive in a round that could be an exchange.
 	maxTreeBytes = 1536 << 10
-	// columnCostBytes is what a link carries in the time that one more column's messages take.
-	columnCostBytes = 64 << 10
-	// verifierBytes is what one verifier should receive, if its column needs several.
-	verifierBytes = 512 << 10
+	// messageCostBytes is what a link carries in the time that one more message adds to a round.
+	messageCostBytes = 64
 )
 
 // route is the way that a round's reports take: the tree if columnCount is 0, and otherwise an exchange.
@@ -38,16 +36,15 @@ func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
 	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes <= maxTreeBytes {
 		return route{messageBytes: (rowOutputBytes + volume.TaskBytes/float64(taskCount)) / 2}
 	}
-	// The time for c columns is bytes/c + c*columnCostBytes.
+	// The time for n columns or verifiers is bytes/n + n*cost, which is least at the square root.
+	countShares := func(byteCount, costBytes float64, limit int) int {
+		return max(1, min(int(math.Ceil(math.Sqrt(byteCount/costBytes))), limit))
+	}
 	rootInputBytes := rowOutputBytes * float64(rowCount)
-	chosen := route{
-		columnCount:   min(int(math.Ceil(math.Sqrt(max(rowInputBytes, rootInputBytes)/columnCostBytes))), gridWidth),
-		verifierCount: 1,
-	}
-	if columnBytes := rootInputBytes / float64(chosen.columnCount); columnBytes > 4*verifierBytes {
-		chosen.verifierCount = min(int(math.Ceil(columnBytes/verifierBytes)), rowCount)
-	}
-	return chosen
+	columnCount := countShares(max(rowInputBytes, rootInputBytes), float64(taskCount*messageCostBytes), gridWidth)
+	// Each verifier also receives the column's selection, and repeats it to the relays.
+	verifierCostBytes := float64(columnCount*rowCount*messageCostBytes + 2*len(round.Request.Selection)/columnCount)
+	return route{columnCount: columnCount, verifierCount: countShares(rootInputBytes/float64(columnCount), verifierCostBytes, rowCount)}
 }
 
 // RunRound implements topk.Cluster.

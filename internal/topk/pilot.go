@@ -21,7 +21,11 @@ type pilot struct {
 }
 
 func (s *search) runPilot(ctx context.Context) (*pilot, error) {
-	p := &pilot{sliceBits: uint8(bits.Len64(s.summary.RecordCount / s.limits.pilotRecordCount)), taskCount: float64(s.TaskCount)}
+	// The whole pilot passes through the driver's link, so a smaller sweep gets a smaller pilot.
+	const sweepToPilotRatio, maxReduction = 1024, 8
+	limit := s.limits.pilotRecordCount
+	sliceRecordCount := min(max(s.summary.RecordCount/sweepToPilotRatio, limit/maxReduction), limit)
+	p := &pilot{sliceBits: uint8(bits.Len64(s.summary.RecordCount / sliceRecordCount)), taskCount: float64(s.TaskCount)}
 	size := float64(s.summary.RecordCount>>p.sliceBits) * bucketBytes
 	head, keys, err := s.requestBuckets(ctx, "pilot", p.newRequest(keyhash.Bits, 0), Volume{TaskBytes: size, MergedBytes: size})
 	p.keys, p.pairCount = keys, float64(head.taskEntryCount)
