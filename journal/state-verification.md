@@ -45,3 +45,4 @@ be right or report corruption, and the verification must find whatever a read fo
 2. A stale root page gave an earlier commit, consistent with all its digests. The root now stores its transaction ID.
 
 With `-stride 3`, all 77,190 damaged files passed, and 20,672 of them were reported as corrupt.
+With `-stride 1`, a flipped bit at each of the 114,688 offsets passed too; 16,316 were reported.
