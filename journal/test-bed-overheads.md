@@ -27,3 +27,14 @@ Pairwise merging remains for sparse lists, where the bitmap would be mostly empt
 ## Wrong guess
 
 Keeping low bits and unary bits apart was meant to remove the decoder's serial dependency. With every core busy, instruction count mattered more than latency: decoding did not get slower in absolute terms when they were interleaved, and encoding got faster.
+
+## Memory
+
+The ballast had a price: during the near-uniform mode the largest worker grew by 34 to 40 MB, against a limit of 32 MB, because the heap could grow by 8 MB plus all of what was live.
+
+| Ballast, GOGC | Growth | p50 of 3 queries, two runs |
+|---|---|---|
+| 8 MB, 100 | 34.1, 35.1 MB | 2.63, 2.35 s |
+| 20 MB, 30 (kept) | 25.3, 23.3 MB | 2.84, 2.70 s |
+
+The runs were not alternated, so the time difference is uncertain. The same commit compressed the first request to a driver, which carries the whole view and directory: 59 KB became 14 KB on the coordinator's link at 2,000 extents.

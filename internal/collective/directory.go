@@ -16,8 +16,28 @@ import (
 // row in a square grid. All calls follow rows and columns, so a node needs about
 // 2 * sqrt(workers) connections. A Directory is immutable.
 type Directory struct {
-	Peers  []rpc.Peer
+	Peers  PeerList
 	Digest uint32
+}
+
+// PeerList is a list of peers that is compressed in messages.
+type PeerList []rpc.Peer
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (l PeerList) MarshalBinary() ([]byte, error) {
+	if len(l) == 0 {
+		return nil, nil
+	}
+	return wire.Compress(wire.Marshal([]rpc.Peer(l))), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (l *PeerList) UnmarshalBinary(compressed []byte) error {
+	encoded, err := wire.Decompress(compressed)
+	if err != nil {
+		return err
+	}
+	return wire.Unmarshal(encoded, (*[]rpc.Peer)(l))
 }
 
 // NewDirectory returns the directory of peers.

@@ -14,7 +14,7 @@ import (
 type ViewDelta struct {
 	_            struct{} `cbor:",toarray"`
 	Base, Result uint64
-	// Changes has one element per changed extent, in ID order:
+	// Changes is compressed, and has one element per changed extent, in ID order:
 	//
 	//	uvarint(ID gap * 4 + kind) | replicas, retractions and minimum (unless grown) | differences of the counts and maximum
 	Changes []byte
@@ -80,7 +80,7 @@ func NewViewDelta(base []*snapshot.Extent, baseDigest uint64, next []*snapshot.E
 			base, next = base[1:], next[1:]
 		}
 	}
-	return ViewDelta{Base: baseDigest, Result: builder.digest, Changes: builder.writer.Buffer}
+	return ViewDelta{Base: baseDigest, Result: builder.digest, Changes: wire.Compress(builder.writer.Buffer)}
 }
 
 type deltaBuilder struct {
@@ -121,7 +121,11 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 func (v *view) apply(delta ViewDelta) (*view, error) {
 	next := &view{digest: v.digest, extents: make([]*extentView, 0, len(v.extents))}
 	remaining := v.extents
-	reader := wire.NewReader(delta.Changes)
+	changes, err := wire.Decompress(delta.Changes)
+	if err != nil {
+		return nil, fmt.Errorf("view delta: %w", err)
+	}
+	reader := wire.NewReader(changes)
 	for id := snapshot.ExtentID(0); reader.HasMore(); {
 		change := reader.ReadUint()
 		id += snapshot.ExtentID(change / changeKindCount)

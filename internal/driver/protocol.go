@@ -34,8 +34,8 @@ type Request struct {
 	Query *plan.Query `cbor:"1,keyasint"`
 	View  ViewDelta   `cbor:"2,keyasint"`
 	// Peers is the directory with digest DirectoryDigest, or empty if the driver should have it.
-	DirectoryDigest uint32     `cbor:"3,keyasint"`
-	Peers           []rpc.Peer `cbor:"4,keyasint,omitempty"`
+	DirectoryDigest uint32              `cbor:"3,keyasint"`
+	Peers           collective.PeerList `cbor:"4,keyasint,omitempty"`
 	// Avoided lists the workers that are down or were recently slow.
 	Avoided []snapshot.WorkerID `cbor:"5,keyasint,omitempty"`
 	// Timeout is unlimited if 0.
