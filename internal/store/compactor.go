@@ -197,6 +197,12 @@ func (r *replica) mergeParts(inputs []*part, persist bool) (*part, error) {
 	if len(inputs) > 1 {
 		data = segment.Merge(segments, segment.Options{})
 	}
+	for _, input := range inputs {
+		// The same holds if another program wrote to an input's file during the merge.
+		if _, err := input.getSegment(); err != nil {
+			return nil, r.markDamaged(err)
+		}
+	}
 	if !persist {
 		return newPart(span, data, nil), nil
 	}

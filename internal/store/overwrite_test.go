@@ -1,16 +1,23 @@
 package store_test
 
 import (
+	"bytes"
+	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/store"
 	"github.com/shardstat/shardstat/internal/store/storetest"
 	"github.com/shardstat/shardstat/internal/vfs"
@@ -56,6 +63,69 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 				_, err = storetest.ReadLabels(opened, newRange(0, 1))
 				require.Equal(t, test.expected, errcode.Get(err))
 			})
+		})
+	}
+}
+
+// stampHookFS calls onStamp after each GetStamp of a mapped file.
+type stampHookFS struct {
+	vfs.FS
+	onStamp func(name string)
+}
+
+func (fs stampHookFS) Map(name string) (vfs.Mapping, error) {
+	mapping, err := fs.FS.Map(name)
+	getStamp := mapping.GetStamp
+	mapping.GetStamp = func() vfs.Stamp {
+		defer fs.onStamp(name)
+		return getStamp()
+	}
+	return mapping, err
+}
+
+// replaceNumber overwrites each little-endian oldNumber in a file with newNumber, in place.
+func replaceNumber(name string, oldNumber, newNumber uint32) error {
+	data, err := os.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	data = bytes.ReplaceAll(data, binary.LittleEndian.AppendUint32(nil, oldNumber), binary.LittleEndian.AppendUint32(nil, newNumber))
+	modificationTime := time.Now().Add(time.Hour) // The kernel's clock may not have ticked.
+	return errors.Join(os.WriteFile(name, data, 0), os.Chtimes(name, modificationTime, modificationTime))
+}
+
+// TestWriteDuringMergeIsDetected overwrites a merge's input after each check of its stamp in turn.
+func TestWriteDuringMergeIsDetected(t *testing.T) {
+	const label = 0x12345678
+	for writeIndex, isWritten := int32(1), true; isWritten; writeIndex++ {
+		synctest.Test(t, func(t *testing.T) {
+			var remainingStampCount atomic.Int32
+			fs := stampHookFS{FS: vfs.OS, onStamp: func(name string) {
+				if strings.HasSuffix(name, "-0-1.segment") && remainingStampCount.Add(-1) == 0 {
+					assert.NoError(t, replaceNumber(name, label, label+1))
+				}
+			}}
+			opened, err := store.Open(store.Config{FS: fs, Directory: t.TempDir(), Policy: storetest.SmallPolicy})
+			require.NoError(t, err)
+			defer opened.Close()
+			persistBatch := func(sequence snapshot.Sequence) {
+				encoded := batch.Encode(storetest.NewBatch(label, time.Now()))
+				require.NoError(t, opened.Append(t.Context(), &store.Group{Extent: testExtent, Start: sequence, Batches: [][]byte{encoded}}))
+				opened.Commit(testExtent, sequence+1)
+				time.Sleep(storetest.SmallPolicy.ScrubInterval / 8)
+			}
+			persistBatch(0)
+			remainingStampCount.Store(writeIndex)
+			persistBatch(1)
+			isWritten = remainingStampCount.Swap(0) <= 0
+			require.True(t, isWritten || writeIndex > 1, "no merge read the first segment file")
+
+			if labels, err := storetest.ReadLabels(opened, newRange(0, 2)); isWritten && err != nil {
+				require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, storetest.ListLabels(label, label), labels, "write after stamp %d", writeIndex)
+			}
 		})
 	}
 }
