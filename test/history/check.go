@@ -23,6 +23,7 @@ const (
 	RuleReplay          Rule = "replay"
 	RuleAnswer          Rule = "answer"
 	RuleNetworkBytes    Rule = "network-bytes"
+	RuleReceipt         Rule = "receipt"
 	RuleWriteStall      Rule = "write-stall"
 	RuleCondition       Rule = "condition"
 )
@@ -100,6 +101,7 @@ func Check(history *History, stallLimit time.Duration) *Report {
 	c.collectContents()
 	c.checkSnapshots()
 	c.checkAnswers()
+	c.checkReceipts()
 	c.checkStalls(stallLimit)
 	c.checkConditions()
 	return c.Report

@@ -62,6 +62,10 @@ func (c *checker) checkAnswers() {
 func (c *checker) checkAnswer(read Read, runs []BatchRun, expected *reference) {
 	sql := read.Query.FormatSQL()
 	batches, stats := expected.listRecords(read.Query.Table, runs)
+	if read.isPostgres() {
+		c.Counts["answers checked from the PostgreSQL port"]++
+		stats.SnapshotRecords = 0
+	}
 	// On Expiring, a replay with a window can succeed after a part of its snapshot is gone.
 	isWhole := read.Query.Table != Expiring || read.Query.WindowEnd == 0
 	if isWhole && (read.Stats.SnapshotRecords != stats.SnapshotRecords || read.Stats.RawBytes != stats.RawBytes) {

@@ -70,10 +70,20 @@ func newExpiredRead(second int, snapshot string) Read {
 	return read
 }
 
+func newReceiptLookup(second int, read Read) ReceiptLookup {
+	var row []*string
+	for _, value := range read.Rows[0] {
+		row = append(row, &value)
+	}
+	return ReceiptLookup{Outcome: newOutcome(second), ID: read.Receipt, Reply: ReceiptReply{
+		SQL: read.Query.FormatSQL(), Snapshot: read.Snapshot, Rows: [][]*string{row}, RowCount: 1, NetworkBytes: read.Stats.NetworkBytes,
+	}}
+}
+
 // Indexes in the writes and reads of newCorrectHistory.
 const (
 	duplicateWriteIndex, unconfirmedWriteIndex, refusedWriteIndex, probeWriteIndex = 0, 1, 2, 3
-	summaryReadIndex, contentsReadIndex, zipfianReadIndex                          = 0, 1, 2
+	summaryReadIndex, contentsReadIndex, zipfianReadIndex, receiptReadIndex        = 0, 1, 2, 6
 )
 
 func newCorrectHistory() *History {
@@ -96,6 +106,9 @@ func newCorrectHistory() *History {
 		newReads(40, "3", retainedBatch),
 		[]Read{newExpiredRead(45, "1")},
 	)
+	h.Reads[receiptReadIndex].Receipt = "receipt"
+	h.ReceiptLookups = []ReceiptLookup{newReceiptLookup(21, h.Reads[receiptReadIndex]), newReceiptLookup(22, h.Reads[receiptReadIndex])}
+	h.ReceiptLookups[0].Status = http.StatusNotFound
 	h.Pins = []Pin{{Span: Span{Start: 10 * time.Second, End: 30 * time.Second}, Snapshot: "1"}}
 	h.Faults = []Fault{{Span: Span{Start: 50 * time.Second, End: 55 * time.Second}, Description: "kill", UnaffectedWorkers: []string{"worker"}}}
 	h.Conditions = []Condition{{Name: "two copies"}}
@@ -158,6 +171,9 @@ func TestAlteredHistoriesFail(t *testing.T) {
 		{"conflict is acknowledged", RuleRefusal, func(h *History) { h.Writes[refusedWriteIndex].Status = http.StatusOK }},
 		{"valid write is a conflict", RuleErrorCode, func(h *History) { h.Writes[unconfirmedWriteIndex].Status = http.StatusConflict }},
 		{"pinned snapshot expires", RuleErrorCode, addReads(newExpiredRead(20, "1"))},
+		{"receipt is lost after it was shown", RuleReceipt, func(h *History) { h.ReceiptLookups[0].Span = newOutcome(23).Span }},
+		{"receipt has another answer", RuleReceipt, func(h *History) { h.ReceiptLookups[1].Reply.Rows[0][1] = nil }},
+		{"receipt has another snapshot", RuleReceipt, func(h *History) { h.ReceiptLookups[1].Reply.Snapshot = "9" }},
 		{"writes stall", RuleWriteStall, func(h *History) { h.Writes[probeWriteIndex].End += time.Second }},
 		{"repair never ends", RuleCondition, func(h *History) { h.Conditions[0].Failure = "1 extent has one copy" }},
 	} {

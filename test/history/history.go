@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -21,15 +22,16 @@ const FormatVersion = 1
 
 // History is the record of one run. Its slices are in no particular order.
 type History struct {
-	Version     int
-	Seed        uint64
-	StartTime   time.Time
-	Writes      []Write
-	Reads       []Read
-	Retractions []Retraction
-	Pins        []Pin
-	Faults      []Fault
-	Conditions  []Condition
+	Version        int
+	Seed           uint64
+	StartTime      time.Time
+	Writes         []Write
+	Reads          []Read
+	Retractions    []Retraction
+	Pins           []Pin
+	Faults         []Fault
+	Conditions     []Condition
+	ReceiptLookups []ReceiptLookup
 }
 
 // Span is an interval on the recorder's monotonic clock, from History.StartTime.
@@ -37,7 +39,10 @@ type Span struct {
 	Start, End time.Duration
 }
 
-// Outcome is how an HTTP request ended. Status is 0 if no complete response
+// PostgresScheme starts the URL of a PostgreSQL port.
+const PostgresScheme = "postgres://"
+
+// Outcome is how a request ended, in HTTP's terms. Status is 0 if no complete response
 // arrived; the request may then take effect at any later time.
 type Outcome struct {
 	Span
@@ -54,6 +59,9 @@ func (o Outcome) IsSuccess() bool { return o.Status/100 == 2 }
 func (o Outcome) IsRetryable() bool {
 	return slices.Contains([]int{0, http.StatusTooManyRequests, http.StatusServiceUnavailable, http.StatusGatewayTimeout}, o.Status)
 }
+
+// isPostgres reports whether the request went to a PostgreSQL port, which gives no SnapshotRecords and no Cached.
+func (o Outcome) isPostgres() bool { return strings.HasPrefix(o.URL, PostgresScheme) }
 
 func (o Outcome) String() string {
 	return fmt.Sprintf("[%.3fs, %.3fs] %s: status %d %s %s", o.Start.Seconds(), o.End.Seconds(), o.URL, o.Status, o.Code, o.Message)
@@ -104,10 +112,25 @@ type Read struct {
 	Rows     [][]string `json:",omitempty"`
 	Contents []BatchRun `json:",omitempty"`
 	Stats    ReadStats
+	Receipt  string `json:",omitempty"`
 }
 
 // Null stands for SQL's NULL in Read.Rows. No generated text equals it.
 const Null = "NULL"
+
+// ReplaceNulls returns the rows of a response with Null for each nil.
+func ReplaceNulls(rows [][]*string) (replaced [][]string) {
+	for _, values := range rows {
+		row := slices.Repeat([]string{Null}, len(values))
+		for index, value := range values {
+			if value != nil {
+				row[index] = *value
+			}
+		}
+		replaced = append(replaced, row)
+	}
+	return replaced
+}
 
 // ReadStats is the part of a response's statistics that is checked.
 type ReadStats struct {
@@ -130,6 +153,21 @@ func AppendBatch(runs []BatchRun, number BatchNumber, recordCount int) []BatchRu
 		return runs
 	}
 	return append(runs, BatchRun{First: number, Last: number, RecordCount: recordCount})
+}
+
+// ReceiptLookup is one request for the receipt of a Read other than ListBatches.
+type ReceiptLookup struct {
+	Outcome
+	ID    string
+	Reply ReceiptReply
+}
+
+// ReceiptReply is the part of a receipt that is checked.
+type ReceiptReply struct {
+	SQL, Snapshot string
+	Rows          [][]*string
+	RowCount      int `json:"row_count"`
+	NetworkBytes  int `json:"network_bytes"`
 }
 
 // Retraction is one attempt to retract an acknowledged batch.

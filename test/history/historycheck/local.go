@@ -54,6 +54,7 @@ func runLocal(ctx context.Context, arguments []string) error {
 		return err
 	}
 	config.Coordinators, config.Workers = cluster.ListURLs()
+	config.PostgresURLs = cluster.ListPostgresURLs()
 	clients := recorder.New(*config)
 	injector := nemesis.New(cluster, clients, config.Seed)
 	names := strings.Split(*faultNames, ",")

@@ -61,6 +61,12 @@ func runRecord(ctx context.Context, arguments []string) error {
 	config := addRecorderFlags(flags)
 	coordinators := flags.String("coordinators", "", "comma-separated URLs of all coordinators (required)")
 	workers := flags.String("workers", "", "comma-separated URLs of all workers (required)")
+	flags.Func("postgres", "comma-separated addresses of the coordinators' PostgreSQL ports", func(addresses string) error {
+		for address := range strings.SplitSeq(addresses, ",") {
+			config.PostgresURLs = append(config.PostgresURLs, history.PostgresScheme+address)
+		}
+		return nil
+	})
 	duration := flags.Duration("duration", time.Minute, "duration of the load; all faults must end by then")
 	_ = flags.Parse(arguments) // It exits on an error.
 	if *coordinators == "" || *workers == "" {

@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardstat/shardstat/test/history"
 	"github.com/shardstat/shardstat/test/history/recorder"
 )
 
@@ -38,9 +39,9 @@ type Config struct {
 
 // node is an entry of cluster.json with its current process.
 type node struct {
-	ID, HTTP, RPC string
-	DataDirectory string `json:"data_dir"`
-	Argv          []string
+	ID, HTTP, RPC, Postgres string
+	DataDirectory           string `json:"data_dir"`
+	Argv                    []string
 
 	groupID   int
 	isOnTmpfs bool
@@ -100,6 +101,14 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 // ListURLs returns the base URLs of the HTTP API.
 func (c *Cluster) ListURLs() (coordinators, workers []string) {
 	return listURLs(c.coordinators), listURLs(c.workers)
+}
+
+// ListPostgresURLs returns the URLs of the coordinators' PostgreSQL ports.
+func (c *Cluster) ListPostgresURLs() (urls []string) {
+	for _, node := range c.coordinators {
+		urls = append(urls, history.PostgresScheme+node.Postgres)
+	}
+	return urls
 }
 
 func listURLs(nodes []*node) (urls []string) {

@@ -53,7 +53,7 @@ func (n *node) freeDisk() error {
 	return errors.Join(os.RemoveAll(n.getBallastPath()), n.resizeTmpfs(tmpfsBytes))
 }
 
-// The remaining methods require a stopped node.
+// The remaining methods require a stopped node. Those that use damageFiles also work on a paused one.
 
 func (n *node) wipeDisk() error {
 	if !n.isOnTmpfs {

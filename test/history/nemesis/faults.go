@@ -5,6 +5,7 @@ package nemesis
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
@@ -43,6 +44,9 @@ func listFaults() []fault {
 		},
 		{name: "drain-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).drainWorker},
 		{name: "replace-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).replaceWorker},
+		{name: "corrupt-running-worker", chooseTarget: (*Nemesis).chooseWorker, inject: newRunningDiskFault((*node).corruptFiles)},
+		{name: "truncate-running-worker", chooseTarget: (*Nemesis).chooseWorker, inject: newRunningDiskFault((*node).truncateFiles)},
+		{name: "unlink-running-worker", chooseTarget: (*Nemesis).chooseWorker, inject: newRunningDiskFault((*node).deleteFiles)},
 		{name: "fill-worker", chooseTarget: (*Nemesis).getTmpfsWorker, inject: (*Nemesis).fillDisk, needsIsolation: true},
 		{name: "fill-coordinator", chooseTarget: (*Nemesis).getTmpfsCoordinator, inject: (*Nemesis).fillDisk, needsIsolation: true},
 	}
@@ -122,6 +126,26 @@ func newDiskFault(damage func(*Nemesis, *node) error) func(*Nemesis, context.Con
 	return func(n *Nemesis, _ context.Context, target *node) error {
 		killNodes(target)
 		return errors.Join(damage(n, target), n.cluster.startNode(target))
+	}
+}
+
+// newRunningDiskFault returns a fault that damages the files of a running worker between two queries.
+// It restarts the worker afterwards, because only a start or the daily scrub finds damage in a file that no query reads.
+func newRunningDiskFault(damage func(*node, *rand.Rand) error) func(*Nemesis, context.Context, *node) error {
+	const cancellationDelay, signalDelay, exposureTime = 500 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second
+	return func(n *Nemesis, ctx context.Context, target *node) error {
+		err := n.recorder.RunWithoutQueries(func() error {
+			recorder.Sleep(ctx, cancellationDelay)
+			// A paused worker does not rename or remove files during the directory walk.
+			target.sendSignal(syscall.SIGSTOP)
+			defer target.sendSignal(syscall.SIGCONT)
+			recorder.Sleep(ctx, signalDelay)
+			return damage(target, n.random)
+		})
+		n.recorder.ReadAllTables(ctx, "with damaged files on "+target.ID)
+		recorder.Sleep(ctx, exposureTime)
+		killNodes(target)
+		return errors.Join(err, n.cluster.startNode(target))
 	}
 }
 

@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -43,12 +44,12 @@ func (r *Recorder) runFileWriter(ctx context.Context, random *rand.Rand) {
 	for file.err == nil && r.sleepThinkTime(ctx, random, 1) {
 		switch random.IntN(150) {
 		case 0:
-			file.err = errors.Join(file.rotateFiles(), r.appendLine(ctx))
+			file.err = errors.Join(file.rotateFiles(random), r.appendLine(ctx))
 		case 1:
 			file.err = r.restartLoader()
 		case 2:
 			file.stopLoader()
-			file.err = errors.Join(r.appendLine(ctx), file.rotateFiles(), r.appendLine(ctx), r.restartLoader())
+			file.err = errors.Join(r.appendLine(ctx), file.rotateFiles(random), r.appendLine(ctx), r.restartLoader())
 		default:
 			file.err = r.appendLine(ctx)
 		}
@@ -63,7 +64,7 @@ func (r *Recorder) appendLine(ctx context.Context) error {
 	appendEvent(r, &r.history.Writes, history.Write{Outcome: history.Outcome{Span: span}, Kind: history.FileWrite, Batch: batch})
 
 	line := formatCSV(r.config.Seed, batch)
-	if _, err := os.Stat(r.followed.path); errors.Is(err, os.ErrNotExist) {
+	if info, err := os.Stat(r.followed.path); err != nil || info.Size() == 0 {
 		line = csvHeader + line
 	}
 	file, err := openForAppend(r.followed.path)
@@ -81,15 +82,41 @@ func openForAppend(path string) (*os.File, error) {
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 }
 
-// rotateFiles renames each file to the next number, as logrotate does.
-func (f *followedFile) rotateFiles() error {
-	for number := f.rotationCount; number > 0; number-- {
-		if err := os.Rename(fmt.Sprintf("%s.%d", f.path, number), fmt.Sprintf("%s.%d", f.path, number+1)); err != nil {
+// rotateFiles does what logrotate does with compress and delaycompress, and at random with copytruncate.
+// No line is written between the copy and the truncation.
+func (f *followedFile) rotateFiles(random *rand.Rand) error {
+	getArchivePath := func(number int) string { return fmt.Sprintf("%s.%d.gz", f.path, number) }
+	for number := f.rotationCount; number > 1; number-- {
+		if err := os.Rename(getArchivePath(number), getArchivePath(number+1)); err != nil {
 			return err
 		}
 	}
-	f.rotationCount++
-	return os.Rename(f.path, f.path+".1")
+	rotatedPath := f.path + ".1"
+	if f.rotationCount++; f.rotationCount > 1 {
+		if err := compressFile(rotatedPath, getArchivePath(2)); err != nil {
+			return err
+		}
+	}
+	if random.IntN(2) == 0 {
+		return os.Rename(f.path, rotatedPath)
+	}
+	content, err := os.ReadFile(f.path)
+	return errors.Join(err, os.WriteFile(rotatedPath, content, 0o600), os.Truncate(f.path, 0))
+}
+
+// compressFile replaces the file at path with a gzip file at archivePath.
+func compressFile(path, archivePath string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	archive, err := openForAppend(archivePath)
+	if err != nil {
+		return err
+	}
+	compressor := gzip.NewWriter(archive)
+	_, err = compressor.Write(content)
+	return errors.Join(err, compressor.Close(), archive.Close(), os.Remove(path))
 }
 
 func (r *Recorder) restartLoader() error {

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/test/history"
@@ -28,6 +30,7 @@ type queryRequest struct {
 type queryResponse struct {
 	Rows     [][]*string
 	Snapshot string
+	Receipt  string
 	Stats    history.ReadStats
 }
 
@@ -35,8 +38,15 @@ type queryResponse struct {
 func (r *Recorder) sendQuery(
 	ctx context.Context, baseURL string, query history.Query, snapshot string, timeout time.Duration,
 ) history.Read {
+	r.queryGate.RLock()
+	defer r.queryGate.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout+responseGrace)
 	defer cancel()
+	isPostgres := strings.HasPrefix(baseURL, history.PostgresScheme)
+	if isPostgres {
+		// That port has no setting for the method, and does not say whether it used a cache.
+		query.Method, query.NoCache = "", true
+	}
 	request := queryRequest{
 		SQL:       query.FormatSQL(),
 		Snapshot:  snapshot,
@@ -46,7 +56,11 @@ func (r *Recorder) sendQuery(
 	}
 	var response queryResponse
 	read := history.Read{Query: query, IsReplay: snapshot != "", Snapshot: snapshot}
-	read.Outcome = r.callJSON(ctx, http.MethodPost, baseURL, "/v1/query", request, &response)
+	if isPostgres {
+		read.Outcome = r.callPostgres(ctx, baseURL, request, &response)
+	} else {
+		read.Outcome = r.callJSON(ctx, http.MethodPost, baseURL, "/v1/query", request, &response)
+	}
 	if read.IsSuccess() {
 		if err := copyResponse(&read, response); err != nil {
 			read.Status, read.Message = statusMalformed, err.Error()
@@ -56,19 +70,19 @@ func (r *Recorder) sendQuery(
 	return read
 }
 
+// RunWithoutQueries calls run while no client has a query in progress. Writes go on.
+func (r *Recorder) RunWithoutQueries(run func() error) error {
+	r.queryGate.Lock()
+	defer r.queryGate.Unlock()
+	return run()
+}
+
 func copyResponse(read *history.Read, response queryResponse) error {
 	if response.Snapshot == "" || read.IsReplay && response.Snapshot != read.Snapshot {
 		return fmt.Errorf("the response names snapshot %q, the request %q", response.Snapshot, read.Snapshot)
 	}
-	read.Snapshot, read.Stats = response.Snapshot, response.Stats
-	for _, values := range response.Rows {
-		row := make([]string, len(values))
-		for index, value := range values {
-			row[index] = history.Null
-			if value != nil {
-				row[index] = *value
-			}
-		}
+	read.Snapshot, read.Stats, read.Receipt = response.Snapshot, response.Stats, response.Receipt
+	for _, row := range history.ReplaceNulls(response.Rows) {
 		if read.Query.Kind != history.ListBatches {
 			read.Rows = append(read.Rows, row)
 			continue
@@ -113,10 +127,11 @@ func chooseQuery(random *rand.Rand, table history.Table) history.Query {
 // newReader returns a client that queries new and old snapshots of table, and abandons some of its requests.
 func (r *Recorder) newReader(table history.Table, thinkFactor int) client {
 	listBatches := history.Query{Table: table, Kind: history.ListBatches}
+	urls := slices.Concat(r.config.Coordinators, r.config.Coordinators, r.config.PostgresURLs) // A third are PostgreSQL ports.
 	return func(ctx context.Context, random *rand.Rand) {
 		var snapshots []string
 		sendQuery := func(ctx context.Context, query history.Query, snapshot string) history.Read {
-			return r.sendQuery(ctx, ChooseElement(random, r.config.Coordinators...), query, snapshot, queryTimeout)
+			return r.sendQuery(ctx, ChooseElement(random, urls...), query, snapshot, queryTimeout)
 		}
 		for r.sleepThinkTime(ctx, random, thinkFactor) {
 			queryCtx, cancel := context.WithCancel(ctx)

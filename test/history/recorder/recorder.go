@@ -1,5 +1,5 @@
-// Package recorder runs concurrent clients against a cluster's HTTP API, and
-// records their history. It injects no faults into nodes.
+// Package recorder runs concurrent clients against a cluster's HTTP and
+// PostgreSQL ports, and records their history. It injects no faults into nodes.
 package recorder
 
 import (
@@ -25,7 +25,9 @@ type Config struct {
 	Seed uint64
 	// Coordinators and Workers are the base URLs of all nodes of a cluster that has none of history.Tables.
 	Coordinators, Workers []string
-	// Binary is the shardstat executable, for `ingest --follow`.
+	// PostgresURLs has history.PostgresScheme and the address of each PostgreSQL port. It may be empty.
+	PostgresURLs []string
+	// Binary is the shardstat executable, for `ingest --follow` and `receipt verify`.
 	Binary string
 	// Directory holds the followed files and the loader's log.
 	Directory      string
@@ -42,6 +44,10 @@ type Recorder struct {
 	// streamCount numbers the batch streams of history.Events, and randomCount the random sources.
 	streamCount, randomCount atomic.Int64
 	followed                 *followedFile
+	// shownReceipts belongs to runReceiptReader until that returns.
+	shownReceipts []string
+	// queryGate is read-locked during each query.
+	queryGate sync.RWMutex
 
 	mu      sync.Mutex
 	history history.History
@@ -88,6 +94,7 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 	r.waitUntilExpired(ctx)
 	r.ReadAllTables(ctx, "after the last fault")
 	r.readMissingContents(ctx)
+	r.verifyReceipts(ctx)
 	return r.followed.err
 }
 
@@ -97,7 +104,7 @@ func (r *Recorder) listClients() []client {
 	clients := []client{
 		r.newWriter(keyIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
 		r.newWriter(contentIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
-		r.runHotWriter, r.runExpiringWriter, r.runPinner, r.runFileWriter,
+		r.runHotWriter, r.runExpiringWriter, r.runPinner, r.runFileWriter, r.runReceiptReader,
 		r.newReader(history.Events, 4), r.newReader(history.Events, 4), r.newReader(history.Events, 4),
 		r.newReader(history.Bulk, 12), r.newReader(history.Expiring, 4), r.newReader(history.Followed, 4),
 	}
