@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -362,4 +363,35 @@ func TestPercentileOfLongTextsSamplesFewerOfThem(t *testing.T) {
 			require.Less(t, round.Bytes, uint64(rowCount*textBytes/2))
 		}
 	})
+}
+
+func TestSlowDriverIsReplaced(t *testing.T) {
+	medianQuery := &plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Percentile, Column: getColumn(1), Fraction: plan.Fraction{Numerator: 50, Denominator: 100}}}}
+	for slowWorker := range 4 {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 4, keyhash.Hasher{})
+			for worker := range 4 {
+				c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(5000, 1<<30)}, 1)
+			}
+			slowName := fmt.Sprint("w", slowWorker)
+			var slowRunCount atomic.Int32
+			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				if message.To != slowName {
+					return simnet.Verdict{}
+				}
+				if message.Method == driver.Run.Method {
+					slowRunCount.Add(1)
+				}
+				// Pings are late but far from their timeout, and the rounds take longer still.
+				if message.IsReply {
+					return simnet.Verdict{Delay: 120 * time.Millisecond}
+				}
+				return simnet.Verdict{Delay: 30 * time.Millisecond}
+			})
+			for range 5 {
+				c.requireExact(medianQuery)
+			}
+			require.LessOrEqual(t, slowRunCount.Load(), int32(1))
+		})
+	}
 }

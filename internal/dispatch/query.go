@@ -128,38 +128,18 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 		}
 		events <- attempt{worker: worker, reply: reply, err: err}
 	})
+	watch := driverWatch{transport: q.config.Transport, driver: roster.Workers[worker].Peer, startTime: time.Now()}
+	watch.control = watch.driver
+	if len(roster.Workers) > 1 {
+		watch.control = roster.Workers[chooseDriver(len(roster.Workers), avoided, []snapshot.WorkerID{worker}, q.driverIndex)].Peer
+	}
 	q.calls.Go(func() {
-		peer := roster.Workers[worker].Peer
-		if err := q.watchDriver(ctx, peer, stallTimeout); ctx.Err() == nil {
+		if err := watch.waitUntilStalled(ctx); ctx.Err() == nil {
 			events <- attempt{worker: worker, err: err, isStalled: true}
-			cancel(q.watchDriver(ctx, peer, failureTimeout))
+			cancel(watch.waitUntilFailed(ctx))
 		}
 	})
 	return append(tried, worker)
-}
-
-const (
-	pingInterval = 50 * time.Millisecond
-	// A driver that misses a ping by stallTimeout is hedged, and one that then misses by failureTimeout is abandoned.
-	stallTimeout   = 150 * time.Millisecond
-	failureTimeout = 5 * time.Second
-)
-
-// watchDriver returns when the driver misses a ping or ctx ends. The timeout
-// grows with the time for which the driver has kept answering, because a long
-// query loads the cluster and is expensive to start again.
-func (q *query) watchDriver(ctx context.Context, peer rpc.Peer, minTimeout time.Duration) error {
-	for startTime := time.Now(); ; {
-		if err := clock.Sleep(ctx, max(pingInterval, time.Since(startTime)/4)); err != nil {
-			return err
-		}
-		pingContext, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(startTime))
-		_, err := driver.Ping.Call(pingContext, q.config.Transport, peer, &struct{}{})
-		cancel()
-		if err != nil {
-			return fmt.Errorf("ping of driver %s: %w", peer.Name, err)
-		}
-	}
 }
 
 // finish turns the last attempt into the caller's result.

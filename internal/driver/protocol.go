@@ -15,8 +15,14 @@ var (
 	// Run executes a query.
 	Run = rpc.Procedure[Request, Reply]{Method: 112}
 	// Ping tells a driver that is busy from one that is paused or cut off.
-	Ping = rpc.Procedure[struct{}, struct{}]{Method: 113}
+	Ping = rpc.Procedure[struct{}, PingReply]{Method: 113}
 )
+
+// PingReply is a driver's state.
+type PingReply struct {
+	// IsLoaded states that the driver has a reason to answer late: an exchange, or several queries.
+	IsLoaded bool `cbor:"1,keyasint,omitempty"`
+}
 
 // Method selects an algorithm; the empty Method leaves that to the planner.
 type Method string

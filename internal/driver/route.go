@@ -69,6 +69,8 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 		return nil, err
 	}
 	defer c.service.exchanging.Release(1)
+	c.service.load.Add(exchangeLoad)
+	defer c.service.load.Add(-exchangeLoad)
 	stats.Method += fmt.Sprintf(", %d x %d verifiers", chosen.columnCount, chosen.verifierCount)
 	return c.recordRound(stats, func() ([][]byte, collective.Stats, error) {
 		return c.root.Exchange(ctx, c.data.parts, operations, chosen.verifierCount)

@@ -5,6 +5,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -45,7 +46,11 @@ type Service struct {
 	sweeps *lru.Cache[string, priorSweep]
 	// exchanging admits one exchange at a time, which bounds the memory of relays and verifiers.
 	exchanging *semaphore.Weighted
+	// load counts the running queries, with exchangeLoad more for each exchange.
+	load atomic.Int32
 }
+
+const maxLightLoad, exchangeLoad = 2, 2
 
 // NewService returns a service that serves calls once it is registered.
 func NewService(config Config) *Service {
@@ -68,13 +73,17 @@ func NewService(config Config) *Service {
 func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	Run.Handle(mux, s.run)
-	Ping.Handle(mux, func(_ context.Context, empty *struct{}) (*struct{}, error) { return empty, nil })
+	Ping.Handle(mux, func(context.Context, *struct{}) (*PingReply, error) {
+		return &PingReply{IsLoaded: s.load.Load() > maxLightLoad}, nil
+	})
 }
 
 // Close releases the segments that queries have cached.
 func (s *Service) Close() { s.node.Close() }
 
 func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
+	s.load.Add(1)
+	defer s.load.Add(-1)
 	if request.Query == nil {
 		return nil, errcode.New(errcode.InvalidInput, "request has no query")
 	}

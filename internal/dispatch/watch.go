@@ -1,0 +1,78 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/clock"
+	"github.com/shardstat/shardstat/internal/driver"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	pingInterval = 15 * time.Millisecond
+	// A driver that misses a ping by stallTimeout is hedged, and one that then misses by failureTimeout is abandoned.
+	stallTimeout   = 150 * time.Millisecond
+	failureTimeout = 5 * time.Second
+	// A driver is also hedged after laggingPingCount pings in a row that take at
+	// least minLaggingPing, and laggingFactor times as long as another worker's.
+	laggingPingCount = 3
+	minLaggingPing   = 8 * time.Millisecond
+	laggingFactor    = 3
+)
+
+// driverWatch pings the driver of one attempt.
+type driverWatch struct {
+	transport rpc.Transport
+	// control is another worker. Its pings tell a slow driver from a busy link or cluster.
+	driver, control rpc.Peer
+	startTime       time.Time
+}
+
+// waitUntilStalled returns when the driver misses a ping or lags, or ctx ends.
+func (w *driverWatch) waitUntilStalled(ctx context.Context) error {
+	for laggingCount := 0; ; {
+		reply, elapsed, err := w.pingDriver(ctx, stallTimeout)
+		if err != nil {
+			return err
+		}
+		if reply.IsLoaded || elapsed < minLaggingPing || !w.isControlFaster(ctx, elapsed/laggingFactor) {
+			laggingCount = 0
+		} else if laggingCount++; laggingCount == laggingPingCount {
+			return fmt.Errorf("ping of driver %s took %v, and that of %s much less", w.driver.Name, elapsed, w.control.Name)
+		}
+	}
+}
+
+// waitUntilFailed returns when the driver misses a ping by failureTimeout, or ctx ends.
+func (w *driverWatch) waitUntilFailed(ctx context.Context) error {
+	for {
+		if _, _, err := w.pingDriver(ctx, failureTimeout); err != nil {
+			return err
+		}
+	}
+}
+
+// pingDriver waits for the next ping and sends it. The interval and the timeout grow with
+// the attempt's age, because a long query loads the cluster and is expensive to start again.
+func (w *driverWatch) pingDriver(ctx context.Context, minTimeout time.Duration) (*driver.PingReply, time.Duration, error) {
+	if err := clock.Sleep(ctx, max(pingInterval, time.Since(w.startTime)/4)); err != nil {
+		return nil, 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(w.startTime))
+	defer cancel()
+	sendTime := time.Now()
+	reply, err := driver.Ping.Call(ctx, w.transport, w.driver, &struct{}{})
+	if err != nil {
+		return nil, 0, fmt.Errorf("ping of driver %s: %w", w.driver.Name, err)
+	}
+	return reply, time.Since(sendTime), nil
+}
+
+func (w *driverWatch) isControlFaster(ctx context.Context, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := driver.Ping.Call(ctx, w.transport, w.control, &struct{}{})
+	return err == nil
+}
