@@ -87,7 +87,7 @@ Each fault hit a machine with one of the four drivers and nine other workers, be
 A slow machine's workers run for 2 ms out of every 40. In the healthy run, the median query moved 1.1 MB and the largest 8.1 MB. The median put 3.3 KB on the
 coordinator's link, whose whole load was 1.6 Mbit/s. The acknowledgement p99 was 40 ms.
 
-The rows marked "restarted" came after 17 more tables were loaded and dropped and all workers were restarted three times, which doubled the table's extents.
+The rows marked "restarted" came after 17 more tables were loaded and dropped and all workers were restarted three times, which raised the table's extents from about 2,000 to 3,000.
 They are about 14 ms slower at p50. I suspected the new pings of 7e766a3, but the same 250 queries took 74 and 138 ms (p50, p99) with
 the earlier coordinators and 77 and 136 ms with the new ones. The cause is in the workers or their data, and I did not isolate it.
 
