@@ -395,3 +395,28 @@ func TestSlowDriverIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestDriverReceivesOnlyTheDaysThatQueriesRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const dayCount, dayLength = 300, 86_400_000_000
+		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+		for day := range dayCount {
+			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(1, 5)}, 1)
+			c.manifest.Extents[day].MinTime, c.manifest.Extents[day].MaxTime = int64(day)*dayLength, int64(day+1)*dayLength-1
+		}
+		// Without a filter, the count is the number of extents that the window selects.
+		countDays := func(first, last int64) dispatch.Stats {
+			window := &plan.Window{Min: first*dayLength + dayLength/2, Max: last*dayLength + dayLength/2}
+			result, err := c.run(&plan.Query{Window: window, Aggregates: []plan.Aggregate{{Function: plan.Count}}})
+			require.NoError(t, err)
+			require.Equal(t, [][]value.Value{{value.NewInt(last - first + 1)}}, result.Rows)
+			return result.Stats
+		}
+		oneDay, allDays := countDays(7, 7), countDays(0, dayCount-1)
+		require.Less(t, 5*oneDay.CoordinatorBytes, allDays.CoordinatorBytes)
+		for range 40 {
+			first := c.random.Int64N(dayCount - 30)
+			countDays(first, first+c.random.Int64N(30))
+		}
+	})
+}

@@ -108,8 +108,8 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 	if roster == nil || len(tried) >= min(len(roster.Workers), maxDriversPerTry) {
 		return tried
 	}
-	avoided := q.suspects.listAvoided(roster)
-	worker := chooseDriver(len(roster.Workers), avoided, tried, q.driverIndex)
+	avoided, excluded := q.suspects.listAvoided(roster, 0), q.suspects.listAvoided(roster, driverExclusion)
+	worker := chooseDriver(len(roster.Workers), excluded, tried, q.driverIndex)
 	q.driverIndex++
 	request := driver.Request{
 		Query: q.request.Query, Avoided: avoided, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
@@ -118,21 +118,21 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Timeout = clock.GetCalleeTimeout(deadline)
 	}
+	watch := &driverWatch{transport: q.config.Transport, driver: roster.Workers[worker].Peer, startTime: time.Now()}
+	watch.control = watch.driver
+	if len(roster.Workers) > 1 {
+		watch.control = roster.Workers[chooseDriver(len(roster.Workers), excluded, []snapshot.WorkerID{worker}, q.driverIndex)].Peer
+	}
 	manifest := q.request.Manifest
 	ctx, cancel := context.WithCancelCause(ctx)
 	q.calls.Go(func() {
 		defer cancel(nil)
-		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, manifest)
+		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, manifest, watch.allowForTransfer)
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
 		events <- attempt{worker: worker, reply: reply, err: err}
 	})
-	watch := driverWatch{transport: q.config.Transport, driver: roster.Workers[worker].Peer, startTime: time.Now()}
-	watch.control = watch.driver
-	if len(roster.Workers) > 1 {
-		watch.control = roster.Workers[chooseDriver(len(roster.Workers), avoided, []snapshot.WorkerID{worker}, q.driverIndex)].Peer
-	}
 	q.calls.Go(func() {
 		if err := watch.waitUntilStalled(ctx); ctx.Err() == nil {
 			events <- attempt{worker: worker, err: err, isStalled: true}

@@ -15,6 +15,9 @@ const (
 	// driverAvoidance is longer, because a stalled driver takes longer to detect.
 	driverAvoidance = 4 * time.Second
 	maxAvoidance    = time.Minute
+	// driverExclusion is the time after an avoidance for which a worker drives no query. A slow
+	// driver delays every round, so a worker shows as a leaf whether it has recovered.
+	driverExclusion = time.Minute
 	// repetitionWindow is the time after an avoidance within which a report counts as a repetition.
 	repetitionWindow = 3 * time.Second
 )
@@ -49,14 +52,14 @@ func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration
 	}
 }
 
-// listAvoided returns the workers that are down or suspected, in ascending order.
-func (l *suspectList) listAvoided(roster *snapshot.Roster) []snapshot.WorkerID {
+// listAvoided returns the workers that are down, or were suspected at most margin ago, in ascending order.
+func (l *suspectList) listAvoided(roster *snapshot.Roster, margin time.Duration) []snapshot.WorkerID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
 	var avoided []snapshot.WorkerID
 	for index, worker := range roster.Workers {
-		if id := snapshot.WorkerID(index); worker.Down || now.Before(l.suspects[id].endTime) {
+		if id := snapshot.WorkerID(index); worker.Down || now.Before(l.suspects[id].endTime.Add(margin)) {
 			avoided = append(avoided, id)
 		}
 	}

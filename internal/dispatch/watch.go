@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/clock"
@@ -28,6 +29,14 @@ type driverWatch struct {
 	// control is another worker. Its pings tell a slow driver from a busy link or cluster.
 	driver, control rpc.Peer
 	startTime       time.Time
+	// transferEnd is the age, in nanoseconds, until which pings may queue behind the request.
+	transferEnd atomic.Int64
+}
+
+// allowForTransfer suspends the pings while byteCount bytes cross a coordinator's link at 4 Mbit/s or more.
+func (w *driverWatch) allowForTransfer(byteCount int) {
+	const timePerByte = 2 * time.Microsecond
+	w.transferEnd.Store(int64(time.Since(w.startTime) + time.Duration(byteCount)*timePerByte))
 }
 
 // waitUntilStalled returns when the driver misses a ping or lags, or ctx ends.
@@ -58,6 +67,9 @@ func (w *driverWatch) waitUntilFailed(ctx context.Context) error {
 // the attempt's age, because a long query loads the cluster and is expensive to start again.
 func (w *driverWatch) pingDriver(ctx context.Context, minTimeout time.Duration) (*driver.PingReply, time.Duration, error) {
 	if err := clock.Sleep(ctx, max(pingInterval, time.Since(w.startTime)/4)); err != nil {
+		return nil, 0, err
+	}
+	if err := clock.Sleep(ctx, time.Duration(w.transferEnd.Load())-time.Since(w.startTime)); err != nil {
 		return nil, 0, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(w.startTime))
