@@ -54,9 +54,34 @@ Ten virtual machines: 3 coordinators and 6 workers with 2 cores each, and the re
 | Fixes 1 to 4 | Eight slow disks in turn; power loss of all nine, twice, once with two disks wiped | 10,943 | 1,768 | 5 |
 | All fixes | The same | 11,011 | 1,791 | none |
 
+## Second review
+
+Another reviewer listed the promises again from the user documentation, before reading the checker, and compared the two.
+
+| Promise that no history covered | Added |
+|---|---|
+| A receipt describes its query, survives once it has been shown, and verifies later | A client that looks up new and old receipts, the rule `receipt`, and `receipt verify` after the last fault |
+| The PostgreSQL port gives the same answers and errors | The readers send a third of their queries there, through a client of the simple protocol |
+| Following survives copytruncate and compression | Half of the rotations copy and truncate, and older files are gzipped |
+| A worker never answers from a file that was changed under it | Three faults that corrupt, truncate and delete the files of a running worker, between queries |
+
+Reading the store for the last of these found a wrong answer. A merge verified its inputs and then read them from their mappings. A write
+to an input's file in between entered the output under a valid checksum, so no scrub could find it. The merge now checks its inputs' sizes and
+modification times afterwards. `TestWriteDuringMergeIsDetected` writes after each such check in turn, and read a changed value without the fix.
+The same race in a query remains, as a documented limit. It affects the queries in progress, and nothing stored.
+
+| Commit | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 0f4d521, before the additions | 71 to 74 | 164 | 144,877 | 21,390 | | 2.8 s | none |
+| eb40700 | 75 to 78 | 176 | 161,693 | 25,854 | 5,944 | 2.1 s | none |
+| eb40700, only damage under running workers | 83 | 36 | 44,472 | 7,308 | 1,803 | 0.6 s | none |
+| 7e766a3 | 91 to 94 | 176 | 164,930 | 27,053 | 6,100 | 2.2 s | none |
+
+The load average was about 95. The 2.8 s, for a leader whose packets were lost, is close to the limit of 3 s.
+
 ## Whether the checker can fail
 
-Its unit tests alter a correct history in 27 ways, and each must violate exactly the expected rule. These patches from
+Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
 `test/simulation/mutations` were also run, once each:
 
 | Removed | Result |
@@ -65,9 +90,11 @@ Its unit tests alter a correct history in 27 ways, and each must violate exactly
 | The coverage check | `condition`: status 200 with one worker left. Killing three of five workers had left a copy of everything, so that fault now kills all but one. |
 | The restart rule | `condition`: a rolled-back coordinator crashed |
 | The workers' fsync | After a power loss of the virtual machines, 20 extents had no copy and queries failed. The run was ended after 30 of the 90 s that recovery may take. |
+| The check of a segment file's size and time (an edit, not one of the patches) | `answer` three times in three corruptions of a running worker; `condition`: a truncation ended the worker |
 | Epoch fencing | **Not detected** in six faults. It needs a commit that is delayed past a seal, which the simulation schedules. |
 
 ## Not covered
 
-Files that change under a running worker, clock skew, TLS, the PostgreSQL port, receipts, copytruncate, and more than 12 workers.
+Files that change during a query or under a running coordinator, clock skew, TLS, the extended PostgreSQL protocol, quarantine, the retraction of
+loads, schema changes, and more than 12 workers.
 Only a few answers came from a driver's cache. About one answer in 200 stays unchecked, because its snapshot expired before the contents were read.

@@ -43,6 +43,8 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 |---|---|---|---|---|---|---|
 | 4eecdce | 1 to 100,000 | 1,074,978 | 159,329 | 5,453,582 | 2,023,176 | 0 |
 | 88df1a4 | 100,001 to 106,000 | 63,613 | 9,376 | 327,053 | 120,716 | 0 |
+| 0f4d521 | 200,001 to 300,000 | 1,074,935 | 158,727 | 5,491,537 | 2,010,866 | 0 |
+| 7e766a3 | 300,001 to 325,000 | 268,281 | 40,152 | 1,375,687 | 504,018 | 0 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
@@ -62,5 +64,7 @@ The third bug did not show again in the next 30,000 seeds before its fix, so bug
 | Deduplication | 199 `exactly-once` | retry, rejected group: `exactly-once`; producer gap: an assertion |
 | Restart rule | 15 panics | lost disk, majority of reports, one dead and one restarted: `refusal` |
 | Restart rule, weakened to a majority of the other members | none | majority of reports: `refusal` |
+
+At 0f4d521 all eight were detected again, by the same scenarios. The counts of random schedules differed by at most 5.
 
 Two more mutants were not detected, as expected: removing only the comparison of record counts, or only the leaf's error. Each covers for the other.
