@@ -76,8 +76,19 @@ The same race in a query remains, as a documented limit. It affects the queries 
 | eb40700 | 75 to 78 | 176 | 161,693 | 25,854 | 5,944 | 2.1 s | none |
 | eb40700, only damage under running workers | 83 | 36 | 44,472 | 7,308 | 1,803 | 0.6 s | none |
 | 7e766a3 | 91 to 94 | 176 | 164,930 | 27,053 | 6,100 | 2.2 s | none |
+| 631737e | 101 to 104 | 176 | 157,157 | 24,573 | 5,644 | 2.6 s | none |
 
-The load average was about 95. The 2.8 s, for a leader whose packets were lost, is close to the limit of 3 s.
+The load average was about 95 during the first two rows. The 2.8 s, for a leader whose packets were lost, is close to the limit of 3 s.
+
+Two runs of 200 s on the ten virtual machines each had power losses of a worker, a coordinator and twice all nine, once with two disks wiped;
+a partition and a one-way partition; pauses; and disks at 10 IOPS.
+
+| Commit | Seed | Destroyed and replaced | Acknowledged batches | Answers checked | Receipts checked | Longest stall after one failure | Violations |
+|---|---|---|---|---|---|---|---|
+| 7e766a3 | 401 | a worker | 18,737 | 4,344 | 1,006 | 2.6 s | none |
+| 631737e | 402 | a coordinator | 20,759 | 3,677 | 837 | 2.3 s | none |
+
+When a coordinator and two workers were cut off together, a worker on the majority's side stalled for 3.3 s. The 3 s cover one failed node only.
 
 ## Whether the checker can fail
 

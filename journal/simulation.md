@@ -45,6 +45,7 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 | 88df1a4 | 100,001 to 106,000 | 63,613 | 9,376 | 327,053 | 120,716 | 0 |
 | 0f4d521 | 200,001 to 300,000 | 1,074,935 | 158,727 | 5,491,537 | 2,010,866 | 0 |
 | 7e766a3 | 300,001 to 325,000 | 268,281 | 40,152 | 1,375,687 | 504,018 | 0 |
+| 631737e | 400,001 to 425,000 | 271,136 | 39,968 | 1,376,149 | 503,654 | 0 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
