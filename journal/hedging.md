@@ -28,5 +28,14 @@ A fixed delay cannot serve both a 7 ms round and a 2 s one. A child is late rela
 ## Wrong guesses
 
 - **A stalled driver was hedged on itself.** With two workers, both suspected, all three attempts went to the paused one and the query timed out. A seeded test found it. Attempts now go to distinct workers, and a driver that stays silent for 5 s is abandoned.
-- **A stalled driver was forgiven as fast as a leaf.** Detecting it took 610 ms, and after 250 ms the next query paid again. Pings now start at 50 ms, and the first avoidance of a driver lasts 4 s.
+- **A stalled driver was forgiven as fast as a leaf.** Detecting it took 610 ms, and after 250 ms the next query paid again. Pings then started at 50 ms, and the first avoidance of a driver lasts 4 s.
 - **The busiest node exceeded the whole network,** because a node's calls to itself counted as served bytes.
+- **A driver that answers its pings is healthy.** One that ran 2 ms out of every 40 answered them all, and kept a quarter of the queries. See below.
+- **The whole manifest is small enough to send once.** With 60 days stored it has 60,000 extents and took about 250 ms on the coordinator's link. Pings queued behind it, the driver was suspected, and its
+  replacement was cold too: one-day queries had a p99 of 264 to 618 ms, and in one run a p50 of 226 ms. A driver now receives only the extents in the windows that it has been asked about, and pings wait for the transfer.
+
+## A slow driver
+
+Hedging the whole query by its latency was rejected without a trial: it cannot tell a slow driver from a heavy scan, so it would double the work of exactly the queries that set the p99.
+Instead the coordinator pings a second worker whenever the driver's ping is late, and replaces the driver after three pings that were three times slower. A replaced driver was at first allowed back after 4 s, and each coordinator then paid again; it now drives nothing for a minute.
+

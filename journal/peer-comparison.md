@@ -76,3 +76,121 @@ The built-in limit does not count packet headers, which add 4.6% to a full Ether
 
 The difference is nearly constant and grows with the result. The kernel also sees the client's HTTP exchange, and the Raft entries of the snapshot
 and the receipt.
+
+## Full-size runs
+
+T10 at 097f69f and T11 at b4d4c45, while other jobs used part of the machine. Both precede the smaller percentile samples and the near-uniform changes in percentiles.md and top-k.md.
+
+zipf: 1 x 100000000 records, integer keys, seed 17029; embedded engines sorted by ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100:
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 2.9 | 2.6 to 3.2 | 5 | 1.0 | 3.85 KB | 0 |
+| mode | DuckDB | 1031.6 | 936.2 to 1089.4 | 5 | 352.0 | 0 B | 0 |
+| mode | ClickHouse embedded | 1060.0 | 979.8 to 1100.1 | 5 | 361.8 | 0 B | 0 |
+| median | shardstat | 5.2 | 4.4 to 8.7 | 5 | 1.0 | 3.31 KB | 0 |
+| median | DuckDB | 1989.0 | 1881.3 to 2094.2 | 5 | 385.7 | 0 B | 0 |
+| median | ClickHouse embedded | 1358.6 | 1257.0 to 1570.0 | 5 | 263.5 | 0 B | 0 |
+| mode:customer | shardstat | 4.9 | 4.6 to 5.2 | 5 | 1.0 | 3.58 KB | 0 |
+| mode:customer | DuckDB | 79.9 | 78.7 to 81.5 | 5 | 16.4 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 519.7 | 512.1 to 544.9 | 5 | 106.9 | 0 B | 0 |
+| median:customer | shardstat | 8.2 | 7.6 to 11.8 | 5 | 1.0 | 19.4 KB | 0 |
+| median:customer | DuckDB | 76.4 | 69.3 to 77.5 | 5 | 9.3 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 456.4 | 438.9 to 460.9 | 5 | 55.5 | 0 B | 0 |
+| mode:window | shardstat | 6.6 | 4.7 to 9.5 | 5 | 1.0 | 4.02 KB | 0 |
+| mode:window | DuckDB | 494.6 | 487.9 to 523.6 | 5 | 75.2 | 0 B | 0 |
+| mode:window | ClickHouse embedded | 793.8 | 671.1 to 848.4 | 5 | 120.6 | 0 B | 0 |
+| median:window | shardstat | 9.2 | 7.5 to 10.8 | 5 | 1.0 | 3.19 KB | 0 |
+| median:window | DuckDB | 1154.3 | 1012.7 to 1266.1 | 5 | 125.6 | 0 B | 0 |
+| median:window | ClickHouse embedded | 910.8 | 882.8 to 1095.3 | 5 | 99.1 | 0 B | 0 |
+| mode:customer:window | shardstat | 5.2 | 3.7 to 5.7 | 5 | 1.0 | 3.24 KB | 0 |
+| mode:customer:window | DuckDB | 56.1 | 49.7 to 69.5 | 5 | 10.7 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 435.9 | 408.4 to 485.5 | 5 | 83.4 | 0 B | 0 |
+| median:customer:window | shardstat | 15.9 | 6.6 to 23.1 | 5 | 1.0 | 3.48 KB | 0 |
+| median:customer:window | DuckDB | 67.2 | 62.8 to 279.5 | 5 | 4.2 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 532.3 | 459.9 to 584.1 | 5 | 33.5 | 0 B | 0 |
+
+zipf: 1 x 100000000 records, url keys, seed 17029; embedded engines sorted by ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100:
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 3.6 | 2.7 to 4.2 | 5 | 1.0 | 5.42 KB | 0 |
+| mode | DuckDB | 3605.8 | 3096.9 to 4011.1 | 5 | 1009.2 | 0 B | 0 |
+| mode | ClickHouse embedded | 6354.0 | 5300.1 to 6692.6 | 5 | 1778.4 | 0 B | 0 |
+| median | shardstat | 9.0 | 7.7 to 12.6 | 5 | 1.0 | 28.2 KB | 0 |
+| median | DuckDB | 2326.5 | 2247.7 to 2848.4 | 5 | 258.1 | 0 B | 0 |
+| median | ClickHouse embedded | 1742.3 | 1687.7 to 1915.4 | 5 | 193.3 | 0 B | 0 |
+| mode:customer | shardstat | 7.2 | 6.7 to 9.4 | 5 | 1.0 | 5.45 KB | 0 |
+| mode:customer | DuckDB | 1037.2 | 938.8 to 1170.7 | 5 | 143.2 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 2615.9 | 2382.2 to 2783.5 | 5 | 361.2 | 0 B | 0 |
+| median:customer | shardstat | 11.1 | 10.3 to 13.2 | 5 | 1.0 | 19.3 KB | 0 |
+| median:customer | DuckDB | 149.5 | 131.0 to 151.8 | 5 | 13.5 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 510.5 | 456.9 to 556.1 | 5 | 46.1 | 0 B | 0 |
+| mode:window | shardstat | 8.2 | 7.7 to 11.8 | 5 | 1.0 | 5.31 KB | 0 |
+| mode:window | DuckDB | 2416.3 | 2149.3 to 2525.4 | 5 | 292.9 | 0 B | 0 |
+| mode:window | ClickHouse embedded | 4783.1 | 4323.2 to 4997.3 | 5 | 579.8 | 0 B | 0 |
+| median:window | shardstat | 12.7 | 8.0 to 14.4 | 5 | 1.0 | 19.2 KB | 0 |
+| median:window | DuckDB | 1337.9 | 1209.7 to 1582.8 | 5 | 105.7 | 0 B | 0 |
+| median:window | ClickHouse embedded | 1248.4 | 880.2 to 1293.8 | 5 | 98.6 | 0 B | 0 |
+| mode:customer:window | shardstat | 7.1 | 6.0 to 7.4 | 5 | 1.0 | 5.62 KB | 0 |
+| mode:customer:window | DuckDB | 604.9 | 518.4 to 668.8 | 5 | 85.4 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 1589.8 | 1394.0 to 1663.6 | 5 | 224.5 | 0 B | 0 |
+| median:customer:window | shardstat | 8.2 | 8.1 to 8.9 | 5 | 1.0 | 20.5 KB | 0 |
+| median:customer:window | DuckDB | 75.6 | 69.1 to 120.1 | 5 | 9.2 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 427.4 | 414.5 to 455.9 | 5 | 52.2 | 0 B | 0 |
+
+zipf: 1 x 100000000 records, integer keys, seed 17029; embedded engines sorted by customer,ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100:
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode:customer | shardstat | 4.9 | 4.5 to 6.7 | 5 | 1.0 | 3.82 KB | 0 |
+| mode:customer | DuckDB | 21.9 | 21.1 to 25.7 | 5 | 4.4 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 32.5 | 30.5 to 34.4 | 5 | 6.6 | 0 B | 0 |
+| median:customer | shardstat | 9.5 | 9.0 to 12.9 | 5 | 1.0 | 4.11 KB | 0 |
+| median:customer | DuckDB | 23.4 | 20.7 to 23.5 | 5 | 2.5 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 21.7 | 20.4 to 30.4 | 5 | 2.3 | 0 B | 0 |
+| mode:customer:window | shardstat | 7.0 | 5.2 to 17.7 | 5 | 1.0 | 4.77 KB | 0 |
+| mode:customer:window | DuckDB | 16.9 | 13.7 to 24.4 | 5 | 2.4 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 41.6 | 39.6 to 45.3 | 5 | 5.9 | 0 B | 0 |
+| median:customer:window | shardstat | 9.2 | 8.6 to 10.4 | 5 | 1.0 | 21.7 KB | 0 |
+| median:customer:window | DuckDB | 14.0 | 11.4 to 16.5 | 5 | 1.5 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 25.2 | 19.5 to 27.3 | 5 | 2.7 | 0 B | 0 |
+
+zipf: 64 x 1000000 records, integer keys, seed 29819; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100:
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 9.3 | 5.4 to 15.3 | 5 | 1.0 | 49.2 KB | 0 |
+| mode | ClickHouse cluster, plain | 17388.3 | 17244.9 to 18487.7 | 3 | 1865.9 | 186 MB | 0 |
+| mode | ClickHouse cluster, tuned | 272.1 | 258.6 to 334.0 | 5 | 29.2 | 120 KB | 0 |
+| mode | Trino | 1108.4 | 960.7 to 1353.5 | 5 | 118.9 | 256 MB | 0 |
+| mode | DuckDB | 269.5 | 226.7 to 344.6 | 5 | 28.9 | 0 B | 0 |
+| mode | ClickHouse embedded | 419.0 | 310.5 to 527.0 | 5 | 45.0 | 0 B | 0 |
+| median | shardstat | 14.3 | 11.4 to 20.1 | 5 | 1.0 | 104 KB | 0 |
+| median | ClickHouse cluster, plain | 11308.1 | 11043.4 to 11595.5 | 4 | 791.6 | 118 MB | 0 |
+| median | ClickHouse cluster, tuned | 394.3 | 373.1 to 428.9 | 5 | 27.6 | 2.21 MB | 0 |
+| median | Trino | 893.6 | 738.7 to 1408.2 | 5 | 62.6 | 6.54 MB | 0 |
+| median | DuckDB | 1639.7 | 1382.4 to 1708.8 | 5 | 114.8 | 0 B | 0 |
+| median | ClickHouse embedded | 1078.7 | 1003.3 to 1135.4 | 5 | 75.5 | 0 B | 0 |
+
+zipf: 64 x 1000000 records, url keys, seed 29819; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100:
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 8.3 | 6.2 to 11.3 | 5 | 1.0 | 144 KB | 0 |
+| mode | ClickHouse cluster, plain | 55841.2 | 55841.2 to 55841.2 | 1 | 6697.1 | 675 MB | 0 |
+| mode | ClickHouse cluster, tuned | 794.0 | 755.3 to 867.0 | 5 | 95.2 | 157 KB | 0 |
+| mode | Trino | 4532.4 | 4005.3 to 4864.1 | 5 | 543.6 | 1.26 GB | 0 |
+| mode | DuckDB | 696.8 | 689.4 to 832.0 | 5 | 83.6 | 0 B | 0 |
+| mode | ClickHouse embedded | 1435.8 | 1279.5 to 1851.7 | 5 | 172.2 | 0 B | 0 |
+
+uniform: 64 x 1000000 records, integer keys, seed 29819; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100:
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 557.4 | 535.0 to 589.0 | 5 | 1.0 | 102 MB | 0 |
+| mode | ClickHouse cluster, plain | 43666.1 | 43666.1 to 43666.1 | 1 | 78.3 | 530 MB | 0 |
+| mode | ClickHouse cluster, tuned | 921.6 | 856.0 to 950.6 | 5 | 1.7 | 138 KB | 0 |
+| mode | Trino | 1823.7 | 1615.5 to 1954.5 | 5 | 3.3 | 766 MB | 0 |
+| mode | DuckDB | 375.6 | 293.8 to 413.1 | 5 | 0.7 | 0 B | 0 |
+| mode | ClickHouse embedded | 625.9 | 606.1 to 722.4 | 5 | 1.1 | 0 B | 0 |

@@ -18,7 +18,7 @@ Median of 10^9 log-normal values on 1,000 workers; candidates are the exact coun
 |---|---|---|---|---|---|
 | 16 | that of 16 random draws | 32,000 | 2.9 x 10^7, 2.7 x 10^5 | 4 | 0.68 MB |
 | 32 | that of the 256 draws that a scan really sorts | 64,000 | 9.4 x 10^6, 42,574 | 4 | 0.82 MB |
-| 32 | the same | 128,000 | see docs/performance.md | 3 | |
+| 32 | the same | 128,000 | | 3 | 0.61 MB |
 
 The first row was a wrong guess about our own scan: it draws eight times more values than it returns, and the search assumed that it did not. The second missed
 three rounds only because the estimated bracket, with its margin, was just above the fetch limit.
