@@ -39,3 +39,21 @@ A fixed delay cannot serve both a 7 ms round and a 2 s one. A child is late rela
 Hedging the whole query by its latency was rejected without a trial: it cannot tell a slow driver from a heavy scan, so it would double the work of exactly the queries that set the p99.
 Instead the coordinator pings a second worker whenever the driver's ping is late, and replaces the driver after three pings that were three times slower. A replaced driver was at first allowed back after 4 s, and each coordinator then paid again; it now drives nothing for a minute.
 
+p99 of the analyst mix with a 20 times slower driver, one run each:
+
+| Setup | No detection | Ping comparison | And a minute's exclusion | Healthy |
+|---|--:|--:|--:|--:|
+| 100 machines, during ingest | 578, 1,063 ms | 558 ms | not run | 121 to 221 ms |
+| One busy machine, 400,000 records per worker | 396 ms | 295 ms | not run | 119 to 142 ms |
+| The same machine, quiet | not run | 91 ms | 84 ms | 66 ms |
+
+The exclusion's gain is therefore not established: the only setup in which it ran had no miss to remove.
+
+## Sixty days of history
+
+After drivers received only the windows that they read, three alternated runs gave these p50 values in ms, with one day stored and with sixty: mode 10.5 and 12.7, 9.2 and 11.7, 10.5 and 12.2; median 23.5 and 25.8, 19.6 and 23.4, 22.5 and 24.5.
+The p99 was at most 31 ms. The remaining 2 ms are probably the coordinator's passes over 60,000 extents; that was not profiled.
+
+## Bursts
+
+Five bursts of 40 on one machine during ingest took 2.9 s at the median and 3.4 s at most, against a goal of 3 s; one burst without ingest took 1.5 s, and on 100 machines bursts took 1.0 s. Admitting fewer than 8 queries per coordinator is untried.
