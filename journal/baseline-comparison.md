@@ -142,3 +142,8 @@ The three aggregator faults and the killed and slow leaf were not run here; see 
 
 These changes came after both series, and none of the figures above includes them: `d49bea7` (the pilot and the verifiers of near-uniform
 keys), `0f4d521` (a bound on heap growth), `7e766a3` (replacing a slow driver) and `631737e` (fewer extents sent to a driver).
+
+## The analyst mix at a80fb4a
+
+One run on the shared 32-core machine, seed 4417, 1,000 queries during 1,000 batches/s: p50 53.3 ms, p99 130.0 ms, at most 162.9 ms, no wrong answer. The median query moved 1.11 MB,
+of which 2.4 KB on the coordinator's link. The acknowledgement p99 was 45.7 ms, and the largest worker grew by 37.5 MB.
