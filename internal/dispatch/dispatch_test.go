@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/operation"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -32,12 +33,21 @@ import (
 // sharedStore holds each extent as one segment, for all workers.
 type sharedStore map[snapshot.ExtentID]*segment.Segment
 
-func (s sharedStore) Acquire(_ context.Context, ranges []snapshot.BatchRange) ([]segment.Slice, func(), error) {
-	var result []segment.Slice
+func (s sharedStore) Acquire(_ context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
+	lease := segment.Lease{Validate: func() error { return nil }, Release: func() {}}
 	for _, batches := range ranges {
-		result = append(result, segment.Slice{Segment: s[batches.Extent], StartBatch: int(batches.Start), EndBatch: int(batches.End)})
+		lease.Slices = append(lease.Slices, segment.Slice{Segment: s[batches.Extent], StartBatch: int(batches.Start), EndBatch: int(batches.End)})
 	}
-	return result, func() {}, nil
+	return lease, nil
+}
+
+// overwrittenStore returns leases that are not valid.
+type overwrittenStore struct{ sharedStore }
+
+func (s overwrittenStore) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
+	lease, err := s.sharedStore.Acquire(ctx, ranges)
+	lease.Validate = func() error { return errcode.New(errcode.ShardUnavailable, "segment was overwritten") }
+	return lease, err
 }
 
 type testCluster struct {
@@ -67,9 +77,11 @@ func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.H
 	return c
 }
 
-func (c *testCluster) startWorker(index int) {
+func (c *testCluster) startWorker(index int) { c.startWorkerWithStore(index, c.store) }
+
+func (c *testCluster) startWorkerWithStore(index int, store operation.Store) {
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
-	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: c.store, Hasher: c.hasher, Seed: c.random.Uint64()})
+	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64()})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)
 }
@@ -258,6 +270,21 @@ func TestEmptyTableNeedsNoWorker(t *testing.T) {
 			require.Zero(t, c.requireExact(generateQuery(c.random)).Stats.NetworkBytes)
 		}
 	})
+}
+
+func TestResultsOfAnOverwrittenCopyAreDiscarded(t *testing.T) {
+	for _, function := range []plan.Function{plan.Sum, plan.Mode, plan.Percentile} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 2, keyhash.Hasher{})
+			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 1<<30)}, 1)
+			otherRecords := segmenttest.BuildSegment(t, c.random, []*batch.Batch{c.generateUniformBatch(10, 1<<30)})
+			c.network.Crash("w0")
+			c.startWorkerWithStore(0, overwrittenStore{sharedStore{1: otherRecords}})
+			c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{
+				{Function: function, Column: modeQuery.Aggregates[0].Column, Fraction: plan.Fraction{Numerator: 50, Denominator: 100}},
+			}})
+		})
+	}
 }
 
 func TestMissingShardIsNamedAfterTheTimeout(t *testing.T) {

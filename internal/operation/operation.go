@@ -62,8 +62,8 @@ func EncodeRank(scope *Scope, request *rank.Request) []byte {
 
 // Store gives access to a worker's batches.
 type Store interface {
-	// Acquire pins every batch of ranges until release, or fails.
-	Acquire(ctx context.Context, ranges []snapshot.BatchRange) (slices []segment.Slice, release func(), err error)
+	// Acquire pins every batch of ranges, or fails.
+	Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error)
 }
 
 // Executor runs operations on one worker.
@@ -95,13 +95,6 @@ func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
 	return nil, fmt.Errorf("operation has unknown kind %d", kind)
 }
 
-// acquire returns the scan input for ranges, and the number of records in it.
-func (e *Executor) acquire(
-	ctx context.Context, scope *Scope, ranges []snapshot.BatchRange,
-) (input scan.Input, recordCount uint64, release func(), err error) {
-	slices, release, err := e.Store.Acquire(ctx, ranges)
-	for _, slice := range slices {
-		recordCount += slice.CountRecords()
-	}
-	return scan.Input{Slices: slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}, recordCount, release, err
+func (e *Executor) newScanInput(scope *Scope, lease segment.Lease) scan.Input {
+	return scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
 }

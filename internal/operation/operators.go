@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/rank"
 	"github.com/shardstat/shardstat/internal/scan"
+	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/topk"
 	"github.com/shardstat/shardstat/internal/wire"
@@ -20,16 +21,16 @@ type aggregateOperator struct {
 }
 
 func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	input, recordCount, release, err := o.executor.acquire(ctx, &o.scope, ranges)
+	lease, err := o.executor.Store.Acquire(ctx, ranges)
 	if err != nil {
 		return nil, 0, err
 	}
-	defer release()
-	table, err := scan.Aggregate(ctx, input, o.scope.GroupBy, o.scope.Aggregates)
+	defer lease.Release()
+	table, err := scan.Aggregate(ctx, o.executor.newScanInput(&o.scope, lease), o.scope.GroupBy, o.scope.Aggregates)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, cmp.Or(lease.Validate(), err)
 	}
-	return table.Encode(), recordCount, nil
+	return table.Encode(), lease.CountRecords(), lease.Validate()
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
@@ -65,7 +66,7 @@ func (o *topKOperator) RunTask(ctx context.Context, session *collective.Session,
 		return nil, 0, err
 	}
 	report, err := o.Report(totals.source.WithContext(ctx))
-	return report, totals.recordCount, cmp.Or(ctx.Err(), err)
+	return report, totals.lease.CountRecords(), cmp.Or(ctx.Err(), totals.lease.Validate(), err)
 }
 
 type rankOperator struct {
@@ -82,7 +83,7 @@ func (o *rankOperator) RunTask(ctx context.Context, session *collective.Session,
 		return nil, 0, err
 	}
 	report := o.Report(values.source.WithContext(ctx), keyhash.Mix(int64(ranges[0].Extent)))
-	return report, values.recordCount, ctx.Err()
+	return report, values.lease.CountRecords(), cmp.Or(ctx.Err(), values.lease.Validate())
 }
 
 // scanner identifies the scan that the rounds of one search share.
@@ -93,8 +94,8 @@ type scanner struct {
 }
 
 type cachedScan[S any] struct {
-	source      S
-	recordCount uint64
+	source S
+	lease  segment.Lease
 }
 
 // loadScan returns the session's scan of ranges, and starts it if this is its first round on the node.
@@ -114,15 +115,15 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		if err := wire.Unmarshal(s.encodedScope, &scope); err != nil {
 			return cached, nil, err
 		}
-		input, recordCount, release, err := s.executor.acquire(ctx, &scope, ranges)
+		lease, err := s.executor.Store.Acquire(ctx, ranges)
 		if err != nil {
 			return cached, nil, err
 		}
-		source, err := start(input, &scope)
+		source, err := start(s.executor.newScanInput(&scope, lease), &scope)
 		if err != nil {
-			release()
+			lease.Release()
 			return cached, nil, err
 		}
-		return cachedScan[S]{source, recordCount}, func() { source.Close(); release() }, nil
+		return cachedScan[S]{source, lease}, func() { source.Close(); lease.Release() }, nil
 	})
 }

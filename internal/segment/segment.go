@@ -55,6 +55,23 @@ type Slice struct {
 	StartBatch, EndBatch int
 }
 
+// Lease keeps Slices readable until Release is called, once.
+type Lease struct {
+	Slices []Slice
+	// Validate fails if the bytes of Slices may have changed since the lease began.
+	// A result that was computed from them counts only if a later Validate succeeds.
+	Validate func() error
+	Release  func()
+}
+
+// CountRecords returns the number of rows in the lease.
+func (l Lease) CountRecords() (recordCount uint64) {
+	for _, slice := range l.Slices {
+		recordCount += slice.CountRecords()
+	}
+	return recordCount
+}
+
 // CountRecords returns the number of rows in the slice.
 func (s Slice) CountRecords() uint64 {
 	return uint64(s.Segment.batchStarts[s.EndBatch] - s.Segment.batchStarts[s.StartBatch])

@@ -13,47 +13,70 @@ import (
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/vfs"
 	"github.com/shardstat/shardstat/internal/wal"
 )
 
 // Acquire returns verified slices that hold exactly the batches of ranges, in
-// order. They stay valid until release is called, once. If a batch is missing or
-// corrupt, the error is errcode.ShardUnavailable.
+// order. If a batch is missing or corrupt, the error is errcode.ShardUnavailable.
 //
 // A range comes from the catalog, so it proves that its batches are committed.
-func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (acquired []segment.Slice, release func(), err error) {
-	var retained []*part
+func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
+	var held lease
 	for _, batchRange := range ranges {
 		if batchRange.Start >= batchRange.End {
 			continue
 		}
 		r, parts, err := s.retainRange(ctx, batchRange)
 		if err == nil {
-			retained = append(retained, parts...)
-			acquired, err = r.appendSlices(acquired, parts, batchRange.Span)
+			err = held.addParts(r, parts, batchRange.Span)
 		}
 		if err != nil {
-			releaseParts(retained)
-			return nil, nil, err
+			held.release()
+			return segment.Lease{}, err
 		}
 	}
-	return acquired, func() { releaseParts(retained) }, nil
+	return segment.Lease{Slices: held.slices, Validate: held.validate, Release: held.release}, nil
 }
 
-func (r *replica) appendSlices(acquired []segment.Slice, parts []*part, span snapshot.Span) ([]segment.Slice, error) {
+// lease holds a reference to each of parts. slices and stamps have the same indexes.
+type lease struct {
+	parts  []*part
+	slices []segment.Slice
+	// stamps[i] is the stamp that the file of parts[i] had before it was verified.
+	stamps []vfs.Stamp
+}
+
+// addParts takes over the references to parts, after an error too.
+func (l *lease) addParts(r *replica, parts []*part, span snapshot.Span) error {
+	l.parts = append(l.parts, parts...)
 	for _, p := range parts {
-		verified, err := p.getSegment()
+		stamp := p.checkStamp()
+		verified, err := p.openVerified()
 		if err != nil {
-			return nil, r.markDamaged(err)
+			return r.markDamaged(err)
 		}
-		acquired = append(acquired, segment.Slice{
+		l.stamps = append(l.stamps, stamp)
+		l.slices = append(l.slices, segment.Slice{
 			Segment:    verified,
 			StartBatch: int(max(span.Start, p.Start) - p.Start),
 			EndBatch:   int(min(span.End, p.End) - p.Start),
 		})
 	}
-	return acquired, nil
+	return nil
 }
+
+// validate also fails for a written file that verifies, because a second write may have undone what a reader saw.
+func (l *lease) validate() error {
+	for index, p := range l.parts {
+		if p.checkStamp() != l.stamps[index] {
+			return errcode.New(errcode.ShardUnavailable, "segment of batches [%d, %d) was written to during the query", p.Start, p.End)
+		}
+	}
+	return nil
+}
+
+func (l *lease) release() { releaseParts(l.parts) }
 
 // retainRange returns the parts that cover a non-empty committed range, and
 // first indexes the tail if the range reaches into it.

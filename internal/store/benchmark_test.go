@@ -48,11 +48,11 @@ func BenchmarkAcquire(b *testing.B) {
 	require.NoError(b, opened.Append(b.Context(), &store.Group{Extent: testExtent, Batches: [][]byte{encodeZipfBatch(1000)}}))
 	b.ReportAllocs()
 	for b.Loop() {
-		_, release, err := opened.Acquire(b.Context(), ranges)
+		lease, err := opened.Acquire(b.Context(), ranges)
 		if err != nil {
 			b.Fatal(err)
 		}
-		release()
+		lease.Release()
 	}
 }
 
@@ -63,8 +63,8 @@ func BenchmarkAcquireTail(b *testing.B) {
 		b.StopTimer()
 		require.NoError(b, opened.Append(b.Context(), group))
 		b.StartTimer()
-		_, release, err := opened.Acquire(b.Context(), []snapshot.BatchRange{newRange(0, int(group.Start)+1)})
+		lease, err := opened.Acquire(b.Context(), []snapshot.BatchRange{newRange(0, int(group.Start)+1)})
 		require.NoError(b, err)
-		release()
+		lease.Release()
 	}
 }

@@ -38,6 +38,7 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 	}{
 		"overwritten": {flipBit, errcode.ShardUnavailable},
 		"truncated":   {func(name string) error { return os.Truncate(name, 0) }, errcode.ShardUnavailable},
+		"restored":    {func(name string) error { return errors.Join(flipBit(name), flipBit(name)) }, ""},
 		"touched":     {func(string) error { return nil }, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,8 +59,14 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 				require.NoError(t, err)
 				require.Len(t, files, 1)
 
+				lease, err := opened.Acquire(t.Context(), []snapshot.BatchRange{newRange(0, 1)})
+				require.NoError(t, err)
+				defer lease.Release()
+				require.NoError(t, lease.Validate())
+
 				require.NoError(t, test.modify(files[0]))
 				require.NoError(t, os.Chtimes(files[0], time.Now(), time.Now())) // The kernel's clock may not have ticked.
+				require.Equal(t, errcode.ShardUnavailable, errcode.Get(lease.Validate()), "a query that ran during the write")
 				_, err = storetest.ReadLabels(opened, newRange(0, 1))
 				require.Equal(t, test.expected, errcode.Get(err))
 			})

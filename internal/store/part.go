@@ -43,6 +43,11 @@ func (p *part) isDurable() bool { return p.mapping != nil }
 // getSegment returns the verified segment. The caller holds a reference.
 func (p *part) getSegment() (*segment.Segment, error) {
 	p.checkStamp()
+	return p.openVerified()
+}
+
+// openVerified is getSegment for a caller that has called checkStamp.
+func (p *part) openVerified() (*segment.Segment, error) {
 	err := segment.ErrCorrupt
 	if !p.corrupted.Load() {
 		err = p.verify()
@@ -53,20 +58,21 @@ func (p *part) getSegment() (*segment.Segment, error) {
 	return p.open()
 }
 
-// checkStamp verifies data again if another program has written to its file.
-func (p *part) checkStamp() {
+// checkStamp verifies data again if another program has written to its file, and returns the last known stamp.
+func (p *part) checkStamp() vfs.Stamp {
 	if !p.isDurable() {
-		return
+		return vfs.Stamp{}
 	}
-	stamp := p.mapping.GetStamp()
-	if stamp == (vfs.Stamp{}) || stamp == *p.verifiedStamp.Load() {
-		return
+	stamp, verifiedStamp := p.mapping.GetStamp(), *p.verifiedStamp.Load()
+	if stamp == (vfs.Stamp{}) || stamp == verifiedStamp {
+		return verifiedStamp
 	}
 	// Reading a truncated mapping would end the process.
 	if stamp.Size < int64(len(p.mapping.Data)) || segment.Verify(p.data) != nil {
 		p.corrupted.Store(true)
 	}
 	p.verifiedStamp.Store(new(stamp))
+	return stamp
 }
 
 // reverify is getSegment with a fresh check of data.

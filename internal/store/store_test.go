@@ -183,10 +183,10 @@ func TestMappedSegmentsOutliveDeleteUntilReleased(t *testing.T) {
 	defer onDisk.Close()
 	require.NoError(t, onDisk.Restore(t.Context(), testExtent, 10, []store.Source{source.ReadChunk}))
 
-	acquired, release, err := onDisk.Acquire(t.Context(), []snapshot.BatchRange{newRange(2, 9)})
+	lease, err := onDisk.Acquire(t.Context(), []snapshot.BatchRange{newRange(2, 9)})
 	require.NoError(t, err)
-	defer release()
+	defer lease.Release()
 	require.NoError(t, onDisk.Delete(t.Context(), testExtent))
 	require.Empty(t, onDisk.ListExtents())
-	require.Equal(t, listExpectedLabels(2, 9), storetest.DecodeLabels(acquired))
+	require.Equal(t, listExpectedLabels(2, 9), storetest.DecodeLabels(lease.Slices))
 }

@@ -88,16 +88,16 @@ func (c *cluster) auditCopies() error {
 
 // sumAmountsByBatch reads every committed batch of extent, the retracted ones too.
 func sumAmountsByBatch(ctx context.Context, from *store.Store, table *schema.Table, extent *snapshot.Extent) ([][]value.Value, error) {
-	acquired, release, err := from.Acquire(ctx, []snapshot.BatchRange{{Extent: extent.ID, Span: snapshot.Span{End: extent.BatchCount}}})
+	lease, err := from.Acquire(ctx, []snapshot.BatchRange{{Extent: extent.ID, Span: snapshot.Span{End: extent.BatchCount}}})
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer lease.Release()
 	findColumn := func(name string) plan.Column {
 		column, _ := table.FindColumn(name)
 		return plan.Column{ID: column.ID, Type: column.Type}
 	}
-	sums, err := scan.Aggregate(ctx, scan.Input{Slices: acquired},
+	sums, err := scan.Aggregate(ctx, scan.Input{Slices: lease.Slices},
 		[]plan.GroupKey{{Column: findColumn("batch")}}, []plan.Aggregate{{Function: plan.Sum, Column: findColumn("amount")}})
 	if err != nil {
 		return nil, err

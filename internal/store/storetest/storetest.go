@@ -45,12 +45,12 @@ func ListLabels(labels ...int) []int {
 
 // ReadLabels returns the label column of ranges, in batch order.
 func ReadLabels(source *store.Store, ranges ...snapshot.BatchRange) ([]int, error) {
-	acquired, release, err := source.Acquire(context.Background(), ranges)
+	lease, err := source.Acquire(context.Background(), ranges)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
-	return DecodeLabels(acquired), nil
+	defer lease.Release()
+	return DecodeLabels(lease.Slices), lease.Validate()
 }
 
 // DecodeLabels returns the label column of acquired, in batch order.
