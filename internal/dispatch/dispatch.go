@@ -5,10 +5,7 @@ package dispatch
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/driver"
@@ -21,13 +18,6 @@ import (
 	"github.com/shardstat/shardstat/internal/value"
 )
 
-const (
-	// MaxRunningQueries bounds one coordinator's queries on the workers, and with it their memory.
-	MaxRunningQueries = 8
-	// MaxQueuedQueries is the number that may wait beyond those; more are errcode.Overloaded.
-	MaxQueuedQueries = 256
-)
-
 // Config configures a Dispatcher.
 type Config struct {
 	Transport rpc.Transport
@@ -36,19 +26,18 @@ type Config struct {
 
 // Dispatcher runs queries. It is safe for concurrent use.
 type Dispatcher struct {
-	config        Config
-	running       *semaphore.Weighted
-	admittedCount atomic.Int64
-	drivers       driverTable
-	suspects      suspectList
+	config    Config
+	admission *admission
+	drivers   driverTable
+	suspects  suspectList
 }
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
 	return &Dispatcher{
-		config:  config,
-		running: semaphore.NewWeighted(MaxRunningQueries),
-		drivers: driverTable{known: lru.New[driverKey, driverState](maxKnownStates)},
+		config:    config,
+		admission: newAdmission(),
+		drivers:   driverTable{known: lru.New[driverKey, driverState](maxKnownStates)},
 	}
 }
 
@@ -91,10 +80,11 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 	if len(request.Manifest.Extents) == 0 {
 		return answerEmptyTable(request.Query)
 	}
-	defer d.admittedCount.Add(-1)
-	if d.admittedCount.Add(1) > MaxRunningQueries+MaxQueuedQueries {
-		return nil, errcode.New(errcode.Overloaded, "%d queries are running and %d are waiting", MaxRunningQueries, MaxQueuedQueries)
+	dequeue, err := d.admission.enqueue()
+	if err != nil {
+		return nil, err
 	}
+	defer dequeue()
 	q := newQuery(d, request)
 	ctx = rpc.WithMeter(ctx, &q.meter)
 	const firstRetryDelay, maxRetryDelay = 10 * time.Millisecond, time.Second

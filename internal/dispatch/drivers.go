@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/collective"
@@ -15,27 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
-
-// driverCount is the number of workers that drive queries while all is well. Few
-// drivers keep their connections warm and their views recent; several share the load.
-const driverCount = 4
-
-// chooseDriver returns the index-th driver, or the next worker that is neither
-// tried nor, if possible, avoided. Some worker must be untried. The drivers lie
-// in different grid rows and columns, so their trees share no aggregator.
-func chooseDriver(workerCount int, avoided, tried []snapshot.WorkerID, index uint64) snapshot.WorkerID {
-	position := int(index % driverCount)
-	first := position * workerCount / driverCount
-	if workerCount > driverCount*driverCount {
-		first += position
-	}
-	for offset := 0; ; offset++ {
-		worker := snapshot.WorkerID((first + offset) % workerCount)
-		if !slices.Contains(tried, worker) && (offset >= workerCount || !slices.Contains(avoided, worker)) {
-			return worker
-		}
-	}
-}
 
 // driverTable remembers what each driver has received, so that requests carry only changes.
 type driverTable struct {

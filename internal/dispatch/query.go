@@ -26,16 +26,16 @@ type query struct {
 	meter   rpc.Meter
 	stats   Stats
 	calls   sync.WaitGroup
-	// driverIndex selects the next driver. It starts from the plan's hash, so that
-	// a repeated query reaches the driver that caches its bounds, and different queries spread.
-	driverIndex uint64
+	// planHash selects the driver, so that a repeated query reaches
+	// the one that caches its bounds, and different queries spread.
+	planHash uint64
 	// missing and driverErr say why the latest attempts failed.
 	missing   []snapshot.ExtentID
 	driverErr error
 }
 
 func newQuery(dispatcher *Dispatcher, request Request) *query {
-	q := &query{Dispatcher: dispatcher, request: request, driverIndex: xxh3.Hash(wire.Marshal(request.Query)) % driverCount}
+	q := &query{Dispatcher: dispatcher, request: request, planHash: xxh3.Hash(wire.Marshal(request.Query))}
 	for _, extent := range request.Manifest.Extents {
 		q.stats.RawBytes += extent.RawBytes
 		q.stats.SnapshotRecords += extent.RecordCount
@@ -58,10 +58,11 @@ const maxDriversPerTry = 3
 // runAdmitted runs the query on a driver, and on another one if that fails or stalls.
 // It returns neither a reply nor an error if a later try may succeed.
 func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
-	if err := q.running.Acquire(ctx, 1); err != nil {
+	release, err := q.admission.waitForStart(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer q.running.Release(1)
+	defer release()
 	defer q.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -109,8 +110,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 		return tried
 	}
 	avoided, excluded := q.suspects.listAvoided(roster, 0), q.suspects.listAvoided(roster, driverExclusion)
-	worker := chooseDriver(len(roster.Workers), excluded, tried, q.driverIndex)
-	q.driverIndex++
+	worker := chooseDriver(len(roster.Workers), excluded, tried, q.planHash)
 	request := driver.Request{
 		Query: q.request.Query, Avoided: avoided, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
 		RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1),
@@ -121,7 +121,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 	watch := &driverWatch{transport: q.config.Transport, driver: roster.Workers[worker].Peer, startTime: time.Now()}
 	watch.control = watch.driver
 	if len(roster.Workers) > 1 {
-		watch.control = roster.Workers[chooseDriver(len(roster.Workers), excluded, []snapshot.WorkerID{worker}, q.driverIndex)].Peer
+		watch.control = roster.Workers[chooseDriver(len(roster.Workers), excluded, []snapshot.WorkerID{worker}, q.planHash)].Peer
 	}
 	manifest := q.request.Manifest
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -30,32 +30,33 @@ func (osFS) Create(name string) (File, error) {
 
 func (osFS) ReadFile(name string) ([]byte, error) { return os.ReadFile(name) }
 
+// Map keeps the file open, because every round of a query reads its stamp, and by name that costs several times as much.
 func (osFS) Map(name string) (Mapping, error) {
 	file, err := os.Open(name)
 	if err != nil {
 		return Mapping{}, err
 	}
-	defer file.Close()
+	descriptor := int(file.Fd())
+	var data []byte
 	info, err := file.Stat()
-	if err != nil {
-		return Mapping{}, err
+	if err == nil && info.Size() > 0 { // mmap refuses a length of 0.
+		data, err = unix.Mmap(descriptor, 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
 	}
-	mapping := Mapping{Unmap: func() {}, GetStamp: func() Stamp {
-		current, err := os.Stat(name)
-		if err != nil || !os.SameFile(info, current) {
-			return Stamp{}
-		}
-		return Stamp{Size: current.Size(), ModificationTime: current.ModTime().UnixNano()}
-	}}
-	if info.Size() == 0 { // mmap refuses a length of 0.
-		return mapping, nil
-	}
-	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
+		_ = file.Close()
 		return Mapping{}, &os.PathError{Op: "mmap", Path: name, Err: err}
 	}
-	mapping.Data, mapping.Unmap = data, func() { _ = unix.Munmap(data) }
-	return mapping, nil
+	unmap := func() {
+		_ = unix.Munmap(data)
+		_ = file.Close()
+	}
+	return Mapping{Data: data, Unmap: unmap, GetStamp: func() Stamp {
+		var status unix.Stat_t
+		if readFileStatus(descriptor, &status) != nil {
+			return Stamp{}
+		}
+		return Stamp{Size: status.Size, ModificationTime: status.Mtim.Nano()}
+	}}, nil
 }
 
 func (osFS) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }

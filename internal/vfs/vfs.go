@@ -37,7 +37,7 @@ type FS interface {
 type Mapping struct {
 	Data  []byte
 	Unmap func()
-	// GetStamp returns the mapped file's current Stamp, or the zero Stamp if it has lost its name.
+	// GetStamp returns the mapped file's current Stamp, or the zero Stamp if that is unknown.
 	GetStamp func() Stamp
 }
 
