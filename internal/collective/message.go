@@ -70,7 +70,7 @@ type reply struct {
 	partial []byte
 }
 
-// encode omits what a leaf must not know, its record counts, and what it does not need.
+// encode omits what a leaf does not need.
 func (r *request) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.tasks))}
 	writer.PutUint(uint64(r.role))
@@ -91,19 +91,7 @@ func (r *request) encode() []byte {
 		writer.PutCount(r.pieceCount)
 		writer.PutCount(r.index)
 	}
-	writer.PutCount(len(r.tasks))
-	for _, task := range r.tasks {
-		writer.PutUint(uint64(task.worker))
-		writer.PutCount(len(task.parts))
-		for _, part := range task.parts {
-			writer.PutUint(uint64(part.Extent))
-			snapshot.PutSpans(writer, part.Spans)
-			if r.role != roleLeaf {
-				writer.PutUint(part.RecordCount)
-				wire.PutList(writer, part.Replicas)
-			}
-		}
-	}
+	writeTasks(writer, r.tasks, r.role)
 	return writer.Buffer
 }
 
@@ -121,23 +109,8 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
 	}
-	r.tasks = make([]task, reader.ReadCount())
-	for index := range r.tasks {
-		r.tasks[index] = task{worker: snapshot.WorkerID(reader.ReadUint()), parts: readParts(reader, r.role)}
-	}
+	r.tasks = readTasks(reader, r.role)
 	return r, reader.Finish()
-}
-
-func readParts(reader *wire.Reader, recipient role) []Part {
-	parts := make([]Part, reader.ReadCount())
-	for index := range parts {
-		part := Part{Extent: snapshot.ExtentID(reader.ReadUint()), Spans: snapshot.ReadSpans(reader)}
-		if recipient != roleLeaf {
-			part.RecordCount, part.Replicas = reader.ReadUint(), wire.ReadList[snapshot.WorkerID](reader)
-		}
-		parts[index] = part
-	}
-	return parts
 }
 
 func (r *reply) encode() []byte {

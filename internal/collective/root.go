@@ -99,7 +99,7 @@ func (r *Root) runRound(
 func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	chooseReplica := func(part Part) snapshot.WorkerID {
+	chooseReplica := func(part *Part) snapshot.WorkerID {
 		return part.Replicas[max(0, slices.IndexFunc(part.Replicas, func(worker snapshot.WorkerID) bool {
 			_, isAvoided := slices.BinarySearch(r.mu.avoided, worker)
 			return !isAvoided
@@ -111,7 +111,7 @@ func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	tasks := assignTasks(slices.DeleteFunc(slices.Clone(parts), func(part Part) bool { return r.mu.isolated[part.Extent] }), chooseReplica)
 	for _, part := range parts {
 		if r.mu.isolated[part.Extent] {
-			tasks = append(tasks, task{worker: chooseReplica(part), parts: []Part{part}})
+			tasks = append(tasks, task{worker: chooseReplica(&part), parts: []Part{part}})
 		}
 	}
 	slices.SortStableFunc(tasks, compareWorkers)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/radix"
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
@@ -24,18 +25,17 @@ type task struct {
 }
 
 // assignTasks groups parts into one task for each worker that chooseReplica returns.
-func assignTasks(parts []Part, chooseReplica func(Part) snapshot.WorkerID) []task {
-	singles := make([]task, len(parts))
-	for index, part := range parts {
-		singles[index] = task{worker: chooseReplica(part), parts: parts[index : index+1 : index+1]}
+func assignTasks(parts []Part, chooseReplica func(*Part) snapshot.WorkerID) []task {
+	order := make([]radix.Item, len(parts))
+	for index := range parts {
+		order[index] = radix.Item{Key: uint64(chooseReplica(&parts[index])), Index: uint32(index)}
 	}
-	slices.SortStableFunc(singles, compareWorkers)
-	tasks := singles[:0]
-	for _, single := range singles {
-		if last := len(tasks) - 1; last >= 0 && tasks[last].worker == single.worker {
-			tasks[last].parts = append(tasks[last].parts, single.parts[0])
-		} else {
-			tasks = append(tasks, single)
+	radix.Sort(order, make([]radix.Item, len(order)))
+	tasks, sorted, start := []task{}, make([]Part, len(parts)), 0
+	for index, item := range order {
+		sorted[index] = parts[item.Index]
+		if end := index + 1; end == len(order) || order[end].Key != item.Key {
+			tasks, start = append(tasks, task{worker: snapshot.WorkerID(item.Key), parts: sorted[start:end]}), end
 		}
 	}
 	return tasks
@@ -44,13 +44,13 @@ func assignTasks(parts []Part, chooseReplica func(Part) snapshot.WorkerID) []tas
 func compareWorkers(a, b task) int { return cmp.Compare(a.worker, b.worker) }
 
 // getAlternative returns the replica that follows worker by offset in the part's list.
-func (p Part) getAlternative(worker snapshot.WorkerID, offset int) snapshot.WorkerID {
+func (p *Part) getAlternative(worker snapshot.WorkerID, offset int) snapshot.WorkerID {
 	return p.Replicas[(slices.Index(p.Replicas, worker)+offset)%len(p.Replicas)]
 }
 
 // reassign moves each part to the replica that follows the task's worker by offset.
 func (t task) reassign(offset int) []task {
-	return assignTasks(t.parts, func(part Part) snapshot.WorkerID { return part.getAlternative(t.worker, offset) })
+	return assignTasks(t.parts, func(part *Part) snapshot.WorkerID { return part.getAlternative(t.worker, offset) })
 }
 
 func (t task) countReplicas() int {

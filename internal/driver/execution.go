@@ -13,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/operation"
 	"github.com/shardstat/shardstat/internal/plan"
-	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/value"
 )
 
@@ -44,13 +43,21 @@ type dataset struct {
 
 func newDataset(parts []collective.Part) dataset {
 	data := dataset{parts: parts, largestTask: 1}
-	recordCounts := make(map[snapshot.WorkerID]uint64, min(len(parts), 1024))
+	// recordCounts is indexed by worker.
+	var recordCounts []uint64
 	for _, part := range parts {
-		data.recordCount += part.RecordCount
-		recordCounts[part.Replicas[0]] += part.RecordCount
-		data.largestTask = max(data.largestTask, recordCounts[part.Replicas[0]])
+		worker := int(part.Replicas[0])
+		if worker >= len(recordCounts) {
+			recordCounts = append(recordCounts, make([]uint64, worker+1-len(recordCounts))...)
+		}
+		recordCounts[worker] += part.RecordCount
 	}
-	data.taskCount = max(len(recordCounts), 1)
+	for _, recordCount := range recordCounts {
+		data.recordCount += recordCount
+		data.largestTask = max(data.largestTask, recordCount)
+		data.taskCount += int(min(recordCount, 1))
+	}
+	data.taskCount = max(data.taskCount, 1)
 	return data
 }
 

@@ -59,12 +59,11 @@ func listLostExtents(extents []*extentView) []snapshot.ExtentID {
 }
 
 func listParts(extents []*extentView) []collective.Part {
-	parts := make([]collective.Part, len(extents))
+	parts, spans := make([]collective.Part, len(extents)), make([]snapshot.Span, 0, len(extents))
 	for index, extent := range extents {
-		parts[index] = collective.Part{
-			Extent: extent.id, Spans: snapshot.ListLiveSpans(extent.batchCount, extent.retracted),
-			RecordCount: extent.recordCount, Replicas: extent.replicas,
-		}
+		start := len(spans)
+		spans = snapshot.AppendLiveSpans(spans, extent.batchCount, extent.retracted)
+		parts[index] = collective.Part{Extent: extent.id, Spans: spans[start:], RecordCount: extent.recordCount, Replicas: extent.replicas}
 	}
 	return parts
 }

@@ -81,7 +81,7 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 		{"a leaf imports no other package", listInternal(leaves), nil},
 		{"the data model knows no subsystem", listInternal(dataModel), listInternal(dataModel)},
 		{"the algorithms know no storage and no routing", listInternal(algorithms + "sql"), listInternal(algorithms)},
-		{"collective knows no query", listInternal("collective"), listInternal("clock errcode keyhash lru rpc snapshot wire")},
+		{"collective knows no query", listInternal("collective"), listInternal("clock errcode keyhash lru radix rpc snapshot wire")},
 		{"consensus knows no catalog", listInternal("consensus"), listInternal(leaves + "kv rpc")},
 		{"the store knows no catalog and no query", listInternal("store"), listInternal(dataModel + "segment wal")},
 		{"the public client knows no server", []string{"client"}, listInternal("clock")},

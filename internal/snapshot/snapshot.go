@@ -47,7 +47,7 @@ type Extent struct {
 // ListRanges returns the committed batches that are not retracted.
 func (e *Extent) ListRanges() []BatchRange {
 	var ranges []BatchRange
-	for _, span := range ListLiveSpans(e.BatchCount, e.Retracted) {
+	for _, span := range AppendLiveSpans(nil, e.BatchCount, e.Retracted) {
 		ranges = append(ranges, BatchRange{Extent: e.ID, Span: span})
 	}
 	return ranges

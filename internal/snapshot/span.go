@@ -1,10 +1,6 @@
 package snapshot
 
-import (
-	"slices"
-
-	"github.com/shardstat/shardstat/internal/wire"
-)
+import "github.com/shardstat/shardstat/internal/wire"
 
 // Span is the batches with Start <= sequence < End.
 type Span struct {
@@ -12,15 +8,17 @@ type Span struct {
 	Start, End Sequence
 }
 
-// ListLiveSpans returns the first batchCount batches without the retracted ones.
-func ListLiveSpans(batchCount Sequence, retracted []Span) []Span {
-	var spans []Span
+// AppendLiveSpans appends to spans the first batchCount batches without the retracted ones.
+func AppendLiveSpans(spans []Span, batchCount Sequence, retracted []Span) []Span {
 	start := Sequence(0)
-	for _, gap := range append(slices.Clip(retracted), Span{Start: batchCount}) {
+	for _, gap := range retracted {
 		if start < gap.Start {
 			spans = append(spans, Span{Start: start, End: gap.Start})
 		}
 		start = gap.End
+	}
+	if start < batchCount {
+		spans = append(spans, Span{Start: start, End: batchCount})
 	}
 	return spans
 }
