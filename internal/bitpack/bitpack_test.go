@@ -78,6 +78,14 @@ func TestKernelsEqualNaiveEvaluation(t *testing.T) {
 		count, belowCount = extractPortable(array.getBits(block), block.getWidth(), block.Min, bounds, &mask, &output)
 		require.Equal(t, []any{expectedValues, below.Count()}, []any{output[:count], belowCount})
 
+		var filter Filter
+		for _, value := range values[:random.IntN(BlockSize)] {
+			filter.Add(value)
+			require.True(t, filter.MayContain(value))
+		}
+		expectedValues = slices.DeleteFunc(expectedValues, func(value uint32) bool { return !filter.MayContain(value) })
+		require.Equal(t, expectedValues, output[:array.ExtractFiltered(0, bounds, &filter, &mask, output[:])])
+
 		expected = selectMatching(mask, func(index int) bool { return set.GetBit(values[index]) == 1 })
 		actual, portable = mask, mask
 		array.MatchSet(0, set, &actual)

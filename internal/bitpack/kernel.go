@@ -36,6 +36,15 @@ func extractPortable(data []byte, width int, base uint32, bounds Range, mask *Ma
 	return count, belowCount
 }
 
+func extractFilteredPortable(data []byte, width int, base uint32, bounds Range, filter *Filter, mask *Mask, output *[BlockSize]uint32) (count int) {
+	extractedCount, _ := extract(data, width, base, bounds, mask, output)
+	for _, value := range output[:extractedCount] {
+		output[count] = value
+		count += convertToInt(filter.MayContain(value))
+	}
+	return count
+}
+
 func matchAtLeastPortable[T Counter](counters []T, minimum T, matches Set) {
 	for word := range matches {
 		var members uint64

@@ -61,6 +61,16 @@ func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, outp
 	return extractPortable(data, width, base, bounds, mask, output)
 }
 
+// HasVectorizedFilter reports whether Array.ExtractFiltered is as fast as Array.Extract.
+func HasVectorizedFilter() bool { return hasAVX512 }
+
+func extractFiltered(data []byte, width int, base uint32, bounds Range, filter *Filter, mask *Mask, output *[BlockSize]uint32) int {
+	if hasAVX512 {
+		return extractFilteredAVX512(&data[0], width, base, bounds.Min, bounds.Max, filter, mask, output)
+	}
+	return extractFilteredPortable(data, width, base, bounds, filter, mask, output)
+}
+
 func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 	switch data, size := unsafe.Pointer(&counters[0]), unsafe.Sizeof(minimum); {
 	case hasAVX512 && size == 1:
@@ -133,3 +143,6 @@ func extractAVX2(data *byte, width int, base, low, high uint32, mask *Mask, outp
 
 //go:noescape
 func extractAVX512(data *byte, width int, base, low, high uint32, mask *Mask, output *[BlockSize]uint32) (count, belowCount int)
+
+//go:noescape
+func extractFilteredAVX512(data *byte, width int, base, low, high uint32, filter *Filter, mask *Mask, output *[BlockSize]uint32) (count int)

@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // A block is decoded in 16 steps of 16 values. The values of one step occupy
@@ -144,6 +145,53 @@ step:
 	NEXT_STEP(step)
 	MOVQ R8, count+48(FP)
 	MOVQ R9, belowCount+56(FP)
+	RET
+
+// TEST_FILTER clears the bits of K1 whose indexes, modulo 1,024, are not set in a table of two vectors.
+#define TEST_FILTER(indexes, lowHalf, highHalf) \
+	VPSRLD   $5, indexes, Z24 \
+	VPERMI2D highHalf, lowHalf, Z24 \
+	VPRORVD  indexes, Z24, Z24 \
+	VPTESTMD Z25, Z24, K1, K1
+
+// func extractFilteredAVX512(data *byte, width int, base, low, high uint32, filter *Filter, mask *Mask, output *[BlockSize]uint32) (count int)
+TEXT ·extractFilteredAVX512(SB), NOSPLIT, $0-64
+	MOVQ data+0(FP), SI
+	MOVQ width+8(FP), CX
+	MOVQ filter+32(FP), R11
+	MOVQ mask+40(FP), DX
+	MOVQ output+48(FP), DI
+	MOVL base+16(FP), R8
+	MOVL low+20(FP), R9
+	MOVL high+24(FP), R10
+	VPBROADCASTD R8, BASE
+	VPBROADCASTD R9, LOW
+	VPBROADCASTD R10, HIGH
+	BROADCAST($1, Z25)
+	BROADCAST($const_filterMultiplier, Z26)
+	VMOVDQU32 (R11), Z27
+	VMOVDQU32 128(R11), Z28
+	VMOVDQU32 256(R11), Z29
+	PREPARE_DECODE
+	XORL R8, R8
+
+step:
+	DECODE_STEP
+	VPCMPUD GREATER_OR_EQUAL, LOW, Z22, K1, K1
+	VPCMPUD LESS_OR_EQUAL, HIGH, Z22, K1, K1
+	TEST_FILTER(Z22, Z27, 64(R11))
+	VPSRLD  $10, Z22, Z23
+	TEST_FILTER(Z23, Z28, 192(R11))
+	VPMULLD Z26, Z22, Z23
+	VPSRLD  $22, Z23, Z23
+	TEST_FILTER(Z23, Z29, 320(R11))
+	VPCOMPRESSD Z22, K1, Z22
+	VMOVDQU32   Z22, (DI)(R8*4)
+	KMOVW       K1, AX
+	POPCNTL     AX, AX
+	ADDQ        AX, R8
+	NEXT_STEP(step)
+	MOVQ R8, count+56(FP)
 	RET
 
 // func matchUint8AVX512(counters *uint8, minimum uint32, matches *uint64, wordCount int)

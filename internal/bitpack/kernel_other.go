@@ -10,6 +10,13 @@ func extract(data []byte, width int, base uint32, bounds Range, mask *Mask, outp
 	return extractPortable(data, width, base, bounds, mask, output)
 }
 
+// HasVectorizedFilter reports whether Array.ExtractFiltered is as fast as Array.Extract.
+func HasVectorizedFilter() bool { return false }
+
+func extractFiltered(data []byte, width int, base uint32, bounds Range, filter *Filter, mask *Mask, output *[BlockSize]uint32) int {
+	return extractFilteredPortable(data, width, base, bounds, filter, mask, output)
+}
+
 func matchSet(data []byte, width int, base uint32, set Set, mask *Mask) {
 	matchSetPortable(data, width, base, set, mask)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/saturating"
 	"github.com/shardstat/shardstat/internal/segment"
 )
@@ -31,6 +32,8 @@ type tierTotals struct {
 	groupShift uint32
 	table      lazyValue[table]
 	bounds     lazyValue[*groupBounds]
+	// lookup is built at most once, so a search with other needs scans the rows at most once more.
+	lookup lazyValue[*lookupTable]
 }
 
 // lazyValue is built by its first caller that is not canceled.
@@ -51,6 +54,12 @@ func (l *lazyValue[T]) load(ctx context.Context, build func() T) (T, bool) {
 		}
 	}
 	return l.content, l.isBuilt
+}
+
+func (l *lazyValue[T]) isLoaded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.isBuilt
 }
 
 func (l *lazyValue[T]) release() {
@@ -119,6 +128,10 @@ func (t *tierTotals) scanTables(ctx context.Context, ranges []codeRange, minWeig
 			visitAll(filtered, codes)
 		}
 	}
+	if lookup := t.maybeLoadLookup(ctx, ranges); lookup != nil {
+		visitPieces(lookup, ranges, t.codes, visit)
+		return
+	}
 	if t.isCached {
 		if cached, ok := t.table.load(ctx, func() table { return t.buildTable(ctx, t.codes) }); ok {
 			visitPieces(cached, ranges, t.codes, visit)
@@ -139,6 +152,27 @@ func (t *tierTotals) scanTables(ctx context.Context, ranges []codeRange, minWeig
 			ranges = ranges[1:]
 		}
 	}
+}
+
+// minLookupRatio is the number of a tier's codes per requested one from which a lookupTable is faster than a whole table.
+const minLookupRatio = 64
+
+// maybeLoadLookup returns a lookupTable for ranges if that is the cheapest way to count them, or nil.
+func (t *tierTotals) maybeLoadLookup(ctx context.Context, ranges []codeRange) *lookupTable {
+	if t.cellBytes == 0 || t.rows.weight != nil || !t.rows.key.IsHashed() || !bitpack.HasVectorizedFilter() || t.table.isLoaded() {
+		return nil
+	}
+	codeCount := 0
+	for _, codes := range ranges {
+		if codeCount += codes.countCodes(); codeCount > min(maxLookupCodes, t.codes.countCodes()/minLookupRatio) {
+			return nil
+		}
+	}
+	lookup, ok := t.lookup.load(ctx, func() *lookupTable { return newLookupTable(ctx, t.rows.selection, t.rows.key, ranges, codeCount) })
+	if !ok || !lookup.containsAll(ranges) {
+		return nil
+	}
+	return lookup
 }
 
 // pruneRanges is groupBounds.pruneRanges, for a tier with a groupShift.

@@ -196,6 +196,40 @@ func TestTotalsOfRequestLogsEqualNaiveGrouping(t *testing.T) {
 	}
 }
 
+// Each selection is counted directly or by its complement. The second set of candidates lies
+// within the first, and the third does not.
+func TestFewCandidatesInALongTailEqualNaiveGrouping(t *testing.T) {
+	key, size := plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
+	c := scanCase{random: rand.New(rand.NewPCG(1, 1))}
+	source := &batch.Batch{RowCount: 60_000, Vectors: []batch.Vector{{Column: 1, Type: key.Type}, {Column: 2, Type: size.Type}}}
+	for range source.RowCount {
+		source.Vectors[0].AppendNumber(int64(keyhash.Mix(c.random.Int64N(30_000))))
+		source.Vectors[1].AppendNumber(c.random.Int64N(100))
+	}
+	c.input.Slices = []segment.Slice{{Segment: segmenttest.BuildSegment(t, c.random, []*batch.Batch{source}), EndBatch: 1}}
+	for _, minSize := range []int64{20, 80} {
+		c.input.Filter = &plan.Predicate{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{Start: value.NewIntKey(minSize)}}}
+		matches := compileReference(*c.input.Filter)
+		c.rows = slices.DeleteFunc(segmenttest.ListRows([]*batch.Batch{source}), func(row segmenttest.Row) bool { return !matches(row) })
+		reference := newReferenceTotals(c, key, plan.Column{})
+		totals, err := NewTotals(t.Context(), c.input, key, plan.Column{})
+		require.NoError(t, err)
+		// Wide ranges also have keys that the filter excludes.
+		var ranges []keyhash.Range
+		for index := range keyhash.Hash(100) {
+			ranges = append(ranges, keyhash.Range{Start: index * (keyhash.All.End / 100), End: index*(keyhash.All.End/100) + keyhash.All.End/10_000})
+		}
+		tiers := totals.parts[0].tiers
+		tail := &tiers[len(tiers)-1]
+		reference.checkScan(t, totals, ranges[:70], 0)
+		reference.checkScan(t, totals, ranges[10:30], 2)
+		require.Equal(t, bitpack.HasVectorizedFilter(), !tail.table.isLoaded())
+		reference.checkScan(t, totals, ranges[50:], 0)
+		require.True(t, tail.table.isLoaded())
+		totals.Close()
+	}
+}
+
 // cancelingContext ends at its remainingChecks-th call of Err.
 type cancelingContext struct {
 	context.Context
