@@ -1,14 +1,7 @@
 package rank
 
 import (
-	"math"
-	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
-
 	"github.com/shardstat/shardstat/internal/value"
-	"github.com/shardstat/shardstat/internal/wire"
 )
 
 // Request is one round's question to every task.
@@ -28,21 +21,6 @@ type Probe struct {
 	_         struct{} `cbor:",toarray"`
 	Low, High value.Value
 	Stride    uint64
-}
-
-// report answers a Request for a set of tasks. Every count in it is exact.
-type report struct {
-	// sections has one element for a SampleSize, whose bracket is unbounded, or one per probe.
-	sections []section
-	pivots   []Position
-}
-
-type section struct {
-	low, high Position
-	// samples ascend strictly. They are all the values of the bracket if variance is 0.
-	samples []Sample
-	// variance estimates the squared error of a rank read from samples.
-	variance float64
 }
 
 // Operator produces and merges the reports that answer one Request.
@@ -114,104 +92,7 @@ func (o *Operator) merge(reports [][]byte) (report, error) {
 		}
 	}
 	for index := range merged.sections {
-		merged.sections[index].sortSamples()
+		merged.sections[index].sortSamples(o.IsText)
 	}
 	return merged, nil
-}
-
-// sortSamples sorts the samples and combines equal keys.
-func (s *section) sortSamples() {
-	slices.SortFunc(s.samples, func(a, b Sample) int { return strings.Compare(string(a.Key), string(b.Key)) })
-	distinct := s.samples[:0]
-	for _, sample := range s.samples {
-		if last := len(distinct) - 1; last >= 0 && distinct[last].Key == sample.Key {
-			distinct[last].Weight += sample.Weight
-		} else {
-			distinct = append(distinct, sample)
-		}
-	}
-	s.samples = distinct
-}
-
-// downsample keeps about limit samples, evenly spaced by weight.
-func (s *section) downsample(limit int, seed uint64) {
-	if len(s.samples) <= limit {
-		return
-	}
-	totalWeight := uint64(0)
-	for _, sample := range s.samples {
-		totalWeight += sample.Weight
-	}
-	stride := (totalWeight + uint64(limit) - 1) / uint64(limit)
-	kept := s.samples[:0]
-	// The first key decorrelates the offsets of different aggregators.
-	offset := (seed + xxh3.HashString(string(s.samples[0].Key))) % stride
-	for _, sample := range s.samples {
-		offset += sample.Weight
-		if offset >= stride {
-			kept = append(kept, Sample{Key: sample.Key, Weight: offset - offset%stride})
-			offset %= stride
-		}
-	}
-	s.samples = kept
-	s.variance += getStrideVariance(stride, float64(totalWeight))
-}
-
-// encode stores integer keys as differences, and each weight as the difference from the previous one.
-func (o *Operator) encode(result report) []byte {
-	var writer wire.Writer
-	writePosition := func(position Position) {
-		writer.PutUint(position.Below)
-		writer.PutUint(position.Equal)
-	}
-	for _, section := range result.sections {
-		writePosition(section.low)
-		writePosition(section.high)
-		writer.PutUint(uint64(math.Ceil(math.Sqrt(section.variance))))
-		writer.PutCount(len(section.samples))
-		var previousNumber int64
-		var previousWeight uint64
-		for _, sample := range section.samples {
-			if o.IsText {
-				writer.PutString(string(sample.Key))
-			} else {
-				writer.PutInt(sample.Key.Int() - previousNumber)
-				previousNumber = sample.Key.Int()
-			}
-			writer.PutInt(int64(sample.Weight - previousWeight))
-			previousWeight = sample.Weight
-		}
-	}
-	for _, position := range result.pivots {
-		writePosition(position)
-	}
-	return writer.Buffer
-}
-
-func (o *Operator) addEncoded(sum *report, encoded []byte) error {
-	reader := wire.NewReader(encoded)
-	readPosition := func() Position { return Position{Below: reader.ReadUint(), Equal: reader.ReadUint()} }
-	for index := range sum.sections {
-		section := &sum.sections[index]
-		section.low.Add(readPosition())
-		section.high.Add(readPosition())
-		deviation := float64(reader.ReadUint())
-		section.variance += deviation * deviation
-		var number int64
-		var sample Sample
-		for range reader.ReadCount() {
-			if o.IsText {
-				sample.Key = value.Key(reader.ReadBytes())
-			} else {
-				number += reader.ReadInt()
-				sample.Key = value.NewIntKey(number)
-			}
-			sample.Weight += uint64(reader.ReadInt())
-			section.samples = append(section.samples, sample)
-		}
-	}
-	for index := range sum.pivots {
-		sum.pivots[index].Add(readPosition())
-	}
-	return reader.Finish()
 }
