@@ -165,67 +165,75 @@ func (a *doubleAccumulator) addToState(group int, state *aggregate.State) {
 	state.Merge(plan.Sum, &a.states[group])
 }
 
-// extremeAccumulator finds the minimum or the maximum. It keeps the highest score
-// of each group, where the best value scores DistinctCount, the worst 1, and NULL 0.
+// extremeAccumulator finds the minimum or the maximum.
 type extremeAccumulator struct {
 	column   *segment.Column
 	function plan.Function
-	scores   []uint32
+	// inversion turns a sort key into a score, of which the highest is the best, and back.
+	inversion int64
+	extremes  []extreme
+}
+
+type extreme struct {
+	score int64
+	isSet bool
+}
+
+func (e *extreme) addScore(score int64) {
+	if !e.isSet || score > e.score {
+		*e = extreme{score, true}
+	}
 }
 
 func newExtremeAccumulator(column *segment.Column, function plan.Function, groupLimit int) *extremeAccumulator {
-	return &extremeAccumulator{column: column, function: function, scores: getZeroedBuffer[uint32](groupLimit)}
-}
-
-func (a *extremeAccumulator) computeScore(ordinal uint32) uint32 {
-	if nullCode := a.column.GetNullCode(); a.function == plan.Min || ordinal == nullCode {
-		return nullCode - ordinal
+	a := &extremeAccumulator{column: column, function: function, extremes: getZeroedBuffer[extreme](groupLimit)}
+	if function == plan.Min {
+		a.inversion = -1
 	}
-	return ordinal + 1
+	return a
 }
 
-func (a *extremeAccumulator) readOrdinals(rows *blockRows) []uint32 {
-	ordinals := rows.readCodes(a.column)
-	a.column.ConvertToOrdinals(ordinals)
-	return ordinals
+func (a *extremeAccumulator) computeScore(code uint32) int64 {
+	return a.column.GetSortKey(code) ^ a.inversion
 }
 
 func (a *extremeAccumulator) maybeAddSegment(int) bool {
-	a.scores[0] = uint32(a.column.DistinctCount)
+	if count := a.column.DistinctCount; count > 0 {
+		a.extremes[0].addScore(max(a.computeScore(a.column.FindCode(0)), a.computeScore(a.column.FindCode(count-1))))
+	}
 	return true
 }
 
 func (a *extremeAccumulator) addToGroup(rows *blockRows, group uint32) {
-	best, reachable := a.scores[group], uint32(a.column.DistinctCount)
-	if bounds := a.column.Codes.Blocks[rows.block]; !a.column.IsHashed() && bounds.Max != a.column.GetNullCode() {
-		reachable = max(a.computeScore(bounds.Min), a.computeScore(bounds.Max))
+	best, nullCode := &a.extremes[group], a.column.GetNullCode()
+	if bounds := a.column.Codes.Blocks[rows.block]; !a.column.IsHashed() && bounds.Max != nullCode {
+		reachable := max(a.computeScore(bounds.Min), a.computeScore(bounds.Max))
 		if rows.mask.IsFull() {
-			best = max(best, reachable)
+			best.addScore(reachable)
+		}
+		if best.isSet && best.score >= reachable {
+			return
 		}
 	}
-	if best < reachable {
-		for _, ordinal := range a.readOrdinals(rows) {
-			best = max(best, a.computeScore(ordinal))
+	for _, code := range rows.readCodes(a.column) {
+		if code != nullCode {
+			best.addScore(a.computeScore(code))
 		}
 	}
-	a.scores[group] = best
 }
 
 func (a *extremeAccumulator) addToGroups(rows *blockRows, groups []uint32) {
-	for index, ordinal := range a.readOrdinals(rows) {
-		score := &a.scores[groups[index]]
-		*score = max(*score, a.computeScore(ordinal))
+	for index, code := range rows.readCodes(a.column) {
+		if code != a.column.GetNullCode() {
+			a.extremes[groups[index]].addScore(a.computeScore(code))
+		}
 	}
 }
 
 func (a *extremeAccumulator) addToState(group int, state *aggregate.State) {
-	switch score := int(a.scores[group]); {
-	case score == 0:
-	case a.function == plan.Min:
-		state.AddExtreme(plan.Min, a.column.GetKeyAt(a.column.DistinctCount-score))
-	default:
-		state.AddExtreme(plan.Max, a.column.GetKeyAt(score-1))
+	if best := a.extremes[group]; best.isSet {
+		state.AddExtreme(a.function, a.column.GetKeyBySortKey(best.score^a.inversion))
 	}
 }
 
-func (a *extremeAccumulator) release() { putBuffer(a.scores) }
+func (a *extremeAccumulator) release() { putBuffer(a.extremes) }

@@ -169,9 +169,11 @@ func (g *grouping) listGroups(rowCounts []uint32) []radix.Item {
 	defer putBuffer(buffer)
 	for _, group := range groups {
 		_, code := key.splitGroup(group.Index)
+		if code != key.column.GetNullCode() {
+			code = key.column.GetTextOrdinal(code)
+		}
 		ordinals = append(ordinals, code)
 	}
-	key.column.ConvertToOrdinals(ordinals)
 	for index := range groups {
 		earlier, _ := key.splitGroup(groups[index].Index)
 		groups[index].Key = uint64(earlier)<<32 | uint64(ordinals[index])

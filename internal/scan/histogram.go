@@ -24,10 +24,13 @@ func newHistogram(ctx context.Context, rows *selection, column *segment.Column, 
 		defer inverse.release()
 		rows = inverse
 	}
-	if column.IsHashed() {
-		h.countHashedRows(ctx, rows, column)
-	} else {
+	switch {
+	case !column.IsHashed():
 		h.countSortedRows(ctx, rows, column)
+	case column.IsText():
+		h.countTextRows(ctx, rows, column)
+	default:
+		h.countHashedNumberRows(ctx, rows, column)
 	}
 	total := uint32(0)
 	for index, count := range h.rowsBelow {
@@ -62,18 +65,67 @@ func (h *histogram) countSortedRows(ctx context.Context, rows *selection, column
 	}
 }
 
-// countHashedRows is countSortedRows for a column whose codes are not ordinals.
-func (h *histogram) countHashedRows(ctx context.Context, rows *selection, column *segment.Column) {
+// countTextRows is countSortedRows for a text column.
+func (h *histogram) countTextRows(ctx context.Context, rows *selection, column *segment.Column) {
 	var buffer codeBuffer
 	for block, mask := range rows.scanBlocksUntilDone(ctx) {
-		ordinals := buffer.readCodes(column, block, mask)
-		column.ConvertToOrdinals(ordinals)
-		for _, ordinal := range ordinals {
-			if int(ordinal) < h.ordinals.end {
-				h.rowsBelow[max(int(ordinal)-h.ordinals.start+1, 0)]++
+		count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, buffer[:])
+		for _, code := range buffer[:count] {
+			if ordinal := int(column.GetTextOrdinal(code)); ordinal < h.ordinals.end {
+				h.rowsBelow[max(ordinal-h.ordinals.start+1, 0)]++
 			}
 		}
 	}
+}
+
+// countHashedNumberRows is countSortedRows for a column that stores the code of each ordinal, but not the reverse.
+func (h *histogram) countHashedNumberRows(ctx context.Context, rows *selection, column *segment.Column) {
+	start, end := h.ordinals.start, h.ordinals.end
+	h.rowsBelow[0] = uint32(countHashedNumbersBelow(ctx, rows, column, start))
+	if start == end {
+		return
+	}
+	codes := newRankedSet(column, func(codes bitpack.Set) {
+		column.MarkCodes([]bitpack.Range{{Min: uint32(start), Max: uint32(end - 1)}}, codes)
+	})
+	defer codes.release()
+	counts := getZeroedBuffer[uint32](end - start)
+	defer putBuffer(counts)
+	var buffer codeBuffer
+	for block, mask := range codes.scanMatches(ctx, rows, column) {
+		for _, code := range buffer.readCodes(column, block, mask) {
+			counts[codes.getRank(code)]++
+		}
+	}
+	for ordinal := start; ordinal < end; ordinal++ {
+		h.rowsBelow[ordinal-start+1] = counts[codes.getRank(column.FindCode(ordinal))]
+	}
+}
+
+// countHashedNumbersBelow returns the number of selected rows with an ordinal below end.
+func countHashedNumbersBelow(ctx context.Context, rows *selection, column *segment.Column, end int) (rowCount int) {
+	// Reading a row's number is a cache miss, which takes as long as adding this many codes to a set.
+	const readCost = 8
+	if end == 0 {
+		return 0
+	} else if readCost*rows.rowCount > end {
+		below := (&setMatcher{column: column, ordinals: []bitpack.Range{{Max: uint32(end - 1)}}}).refine(ctx, rows)
+		defer below.release()
+		return below.rowCount
+	}
+	largest := column.GetKeyAt(end - 1).Int()
+	var buffer codeBuffer
+	var numbers [bitpack.BlockSize]int64
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
+		count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, buffer[:])
+		column.ReadNumbers(buffer[:count], numbers[:])
+		for _, number := range numbers[:count] {
+			if number <= largest {
+				rowCount++
+			}
+		}
+	}
+	return rowCount
 }
 
 // CountRowsBelow implements rankIndex.

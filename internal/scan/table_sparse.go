@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
 )
@@ -12,38 +11,25 @@ import (
 
 // sparseTable is the counts or sums of scattered codes, from one scan.
 type sparseTable struct {
-	codes bitpack.Set
-	// ranks[i] is the number of codes in codes[:i]. The cell of a code is at its rank.
-	ranks []uint32
+	codes rankedSet
+	// The cell of a code is at its rank.
 	cells []sumCell
 }
 
 // newSparseTable counts rows if rows.weight is nil. ranges has codeCount codes.
 func newSparseTable(ctx context.Context, rows weightedRows, ranges []codeRange, codeCount int) *sparseTable {
-	wordCount := bitpack.CountSetWords(rows.key.DistinctCount + 1)
-	t := &sparseTable{
-		codes: getZeroedBuffer[uint64](wordCount),
-		ranks: getBuffer[uint32](wordCount),
-		cells: getZeroedBuffer[sumCell](codeCount),
-	}
-	for _, codes := range ranges {
-		t.codes.AddRange(codes.getBounds())
-	}
-	rank := 0
-	for _, word := range t.codes {
-		t.ranks, rank = append(t.ranks, uint32(rank)), rank+bits.OnesCount64(word)
-	}
+	t := &sparseTable{cells: getZeroedBuffer[sumCell](codeCount), codes: newRankedSet(rows.key, func(set bitpack.Set) {
+		for _, codes := range ranges {
+			set.AddRange(codes.getBounds())
+		}
+	})}
 	var keyBuffer, weightBuffer codeBuffer
 	var weights [bitpack.BlockSize]int64
-	for block, mask := range rows.scanBlocksUntilDone(ctx) {
-		matches := *mask
-		if rows.key.Codes.MatchSet(block, t.codes, &matches); matches.IsEmpty() {
-			continue
-		}
+	for block, matches := range t.codes.scanMatches(ctx, rows.selection, rows.key) {
 		if rows.weight != nil {
-			rows.weight.ReadNumbers(weightBuffer.readCodes(rows.weight, block, &matches), weights[:])
+			rows.weight.ReadNumbers(weightBuffer.readCodes(rows.weight, block, matches), weights[:])
 		}
-		for index, code := range keyBuffer.readCodes(rows.key, block, &matches) {
+		for index, code := range keyBuffer.readCodes(rows.key, block, matches) {
 			if cell := t.findCell(code); rows.weight == nil {
 				cell.addWeight(1, true)
 			} else {
@@ -55,7 +41,7 @@ func newSparseTable(ctx context.Context, rows weightedRows, ranges []codeRange, 
 }
 
 func (t *sparseTable) findCell(code uint32) *sumCell {
-	return &t.cells[int(t.ranks[code/64])+bits.OnesCount64(t.codes[code/64]&(1<<(code%64)-1))]
+	return &t.cells[t.codes.getRank(code)]
 }
 
 func (t *sparseTable) appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal {
@@ -66,8 +52,7 @@ func (t *sparseTable) appendTotals(output []keyTotal, codes codeRange, minWeight
 }
 
 func (t *sparseTable) release() {
-	putBuffer(t.codes)
-	putBuffer(t.ranks)
+	t.codes.release()
 	putBuffer(t.cells)
 }
 

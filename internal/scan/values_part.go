@@ -126,17 +126,17 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 		return samples
 	}
 	rowStride := max(int(stride)/rank.Oversampling, 1)
-	ordinals := p.sampleRows(rowStride, random)
+	sortKeys := p.sampleRows(rowStride, random)
 	step := int(stride) / rowStride
 	var samples []rank.Sample
-	for index := random.IntN(step); index < len(ordinals) && ordinals[index] != p.column.GetNullCode(); index += step {
-		samples = append(samples, rank.Sample{Key: p.column.GetKeyAt(int(ordinals[index])), Weight: uint64(step * rowStride)})
+	for index := random.IntN(step); index < len(sortKeys); index += step {
+		samples = append(samples, rank.Sample{Key: p.column.GetKeyBySortKey(sortKeys[index]), Weight: uint64(step * rowStride)})
 	}
 	return samples
 }
 
-// sampleRows returns the ascending ordinals, NULL last, of one random row among each stride selected rows.
-func (p *valuePart) sampleRows(stride int, random *rand.Rand) []uint32 {
+// sampleRows returns the ascending sort keys of one random row among each stride selected rows, without NULLs.
+func (p *valuePart) sampleRows(stride int, random *rand.Rand) []int64 {
 	// The rows are listed first and read afterwards, so that their cache misses overlap.
 	samples := make([]uint32, 0, p.rows.rowCount/stride+1)
 	next, skipped := random.IntN(stride), 0
@@ -155,9 +155,14 @@ func (p *valuePart) sampleRows(stride int, random *rand.Rand) []uint32 {
 	for index, row := range samples {
 		samples[index] = p.column.Codes.Get(int(row))
 	}
-	p.column.ConvertToOrdinals(samples)
-	slices.Sort(samples)
-	return samples
+	sortKeys := make([]int64, 0, len(samples))
+	for _, code := range samples {
+		if code != p.column.GetNullCode() {
+			sortKeys = append(sortKeys, p.column.GetSortKey(code))
+		}
+	}
+	slices.Sort(sortKeys)
+	return sortKeys
 }
 
 func (p *valuePart) release() {

@@ -2,7 +2,6 @@ package segment
 
 import (
 	"slices"
-	"sync"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
@@ -53,11 +52,6 @@ type Column struct {
 	numbers        bitpack.SortedArray // sorted numbers
 	codesByOrdinal bitpack.Array       // hashed numbers
 	texts          textArray           // text, which is always hashed
-
-	// ordinalsByCode inverts codesByOrdinal. It is computed on first use, because
-	// only a filtered percentile of an identifier column needs it.
-	ordinalsOnce   sync.Once
-	ordinalsByCode []uint32
 }
 
 // Tier is the codes with Start <= code < End.

@@ -84,13 +84,17 @@ func (c *Column) MarkCodes(ordinals []bitpack.Range, codes bitpack.Set) {
 		c.markTextCodes(ordinals, codes)
 		return
 	}
+	var buffer [bitpack.BlockSize]uint32
 	for _, bounds := range ordinals {
 		if !c.IsHashed() {
 			codes.AddRange(bounds)
 			continue
 		}
-		for ordinal := bounds.Min; ordinal <= bounds.Max; ordinal++ {
-			codes.Add(c.codesByOrdinal.Get(int(ordinal)))
+		for first := bounds.Min &^ (bitpack.BlockSize - 1); first <= bounds.Max; first += bitpack.BlockSize {
+			c.codesByOrdinal.Unpack(int(first/bitpack.BlockSize), buffer[:])
+			for _, code := range buffer[max(bounds.Min, first)-first : min(bounds.Max-first+1, bitpack.BlockSize)] {
+				codes.Add(code)
+			}
 		}
 	}
 }
@@ -113,22 +117,24 @@ func computeTextDigest(text []byte, ordinal int) uint64 {
 	return uint64(keyhash.Hasher{}.HashText(text))<<ordinalBits | uint64(ordinal)
 }
 
-// ConvertToOrdinals replaces each non-NULL code in codes with its ordinal.
-func (c *Column) ConvertToOrdinals(codes []uint32) {
-	nullCode := c.GetNullCode()
+// GetSortKey returns a number that orders the non-NULL codes of the column as their values.
+// It is the ordinal, except for hashed numbers, which store no ordinal per code.
+func (c *Column) GetSortKey(code uint32) int64 {
 	switch {
+	case !c.IsHashed():
+		return int64(code)
 	case c.IsText():
-		for index, code := range codes {
-			if code != nullCode {
-				codes[index] = c.GetTextOrdinal(code)
-			}
-		}
-	case c.IsHashed():
-		c.ordinalsOnce.Do(func() { c.ordinalsByCode = c.listOrdinals() })
-		for index, code := range codes {
-			codes[index] = c.ordinalsByCode[code]
-		}
+		return int64(c.GetTextOrdinal(code))
 	}
+	return keyhash.Unmix(c.Digests[code])
+}
+
+// GetKeyBySortKey returns the value that has a result of GetSortKey.
+func (c *Column) GetKeyBySortKey(sortKey int64) value.Key {
+	if c.IsHashed() && !c.IsText() {
+		return value.NewIntKey(sortKey)
+	}
+	return c.GetKeyAt(int(sortKey))
 }
 
 // listOrdinals returns the ordinal of each code. The NULL code maps to itself.
@@ -138,7 +144,9 @@ func (c *Column) listOrdinals() []uint32 {
 		ordinals[code] = uint32(code)
 	}
 	if c.IsText() {
-		c.ConvertToOrdinals(ordinals)
+		for code := range c.GetNullCode() {
+			ordinals[code] = c.GetTextOrdinal(code)
+		}
 	} else if c.IsHashed() {
 		for ordinal, code := range c.codesByOrdinal.AppendAll(nil, c.DistinctCount) {
 			ordinals[code] = uint32(ordinal)

@@ -101,11 +101,11 @@ func checkIndexes(t *testing.T, column *segment.Column, definition schema.Column
 		require.True(t, found)
 		require.Equal(t, ordinal, foundOrdinal)
 
-		codes := []uint32{column.FindCode(ordinal)}
-		require.Equal(t, key, value.Key(column.AppendKey(nil, codes[0])))
-		require.EqualValues(t, column.CountRowsBelow(ordinal+1)-rank, column.Counts.Get(int(codes[0])))
-		column.ConvertToOrdinals(codes)
-		require.EqualValues(t, ordinal, codes[0])
+		code := column.FindCode(ordinal)
+		require.Equal(t, key, value.Key(column.AppendKey(nil, code)))
+		require.EqualValues(t, column.CountRowsBelow(ordinal+1)-rank, column.Counts.Get(int(code)))
+		require.Equal(t, key, column.GetKeyBySortKey(column.GetSortKey(code)))
+		require.True(t, ordinal == 0 || column.GetSortKey(column.FindCode(ordinal-1)) < column.GetSortKey(code))
 	}
 	checkTiers(t, column)
 }
