@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/lru"
 	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/value"
 )
@@ -30,6 +31,8 @@ type Dispatcher struct {
 	admission *admission
 	drivers   driverTable
 	suspects  suspectList
+	// indexes holds the latest index of each table.
+	indexes *lru.Cache[schema.TableID, manifestIndex]
 }
 
 // New returns a Dispatcher.
@@ -38,6 +41,7 @@ func New(config Config) *Dispatcher {
 		config:    config,
 		admission: newAdmission(),
 		drivers:   driverTable{known: lru.New[driverKey, driverState](maxKnownStates)},
+		indexes:   lru.New[schema.TableID, manifestIndex](maxKnownStates / driverCount),
 	}
 }
 
@@ -99,7 +103,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 		if request.RefreshManifest != nil {
 			// Without the catalog, the known replicas are still worth another try.
 			if manifest, err := request.RefreshManifest(ctx); err == nil {
-				q.request.Manifest = q.request.Manifest.CopyWithReplicas(manifest)
+				q.setManifest(q.request.Manifest.CopyWithReplicas(manifest))
 			}
 		}
 	}

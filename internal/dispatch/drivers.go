@@ -9,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/lru"
-	"github.com/shardstat/shardstat/internal/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/schema"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -43,12 +42,12 @@ type driverState struct {
 // run calls the driver, and repeats the call in full if the driver has lost its state.
 // It tells beforeSend the size of the snapshot changes in each call.
 func (t *driverTable) run(ctx context.Context, transport rpc.Transport, roster *snapshot.Roster, worker snapshot.WorkerID,
-	request driver.Request, manifest *snapshot.Manifest, beforeSend func(byteCount int),
+	request driver.Request, index manifestIndex, beforeSend func(byteCount int),
 ) (*driver.Reply, error) {
 	key, directory := driverKey{worker, request.Query.Table}, t.getDirectory(roster)
 	empty := new(driverState)
 	for _, base := range []*driverState{cmp.Or(t.known.Find(key), empty), empty} {
-		extents := selectNeededExtents(manifest.Extents, base.extents, request.Query.Window)
+		extents := index.selectNeededExtents(base.extents, request.Query.Window)
 		request.View, request.DirectoryDigest = driver.NewViewDelta(base.extents, base.viewDigest, extents), directory.Digest
 		beforeSend(len(request.View.Changes))
 		if base.directoryDigest != directory.Digest {
@@ -64,24 +63,6 @@ func (t *driverTable) run(ctx context.Context, transport rpc.Transport, roster *
 		}
 	}
 	return nil, errcode.New(errcode.Internal, "driver %s refused a complete snapshot", directory.Peers[worker].Name)
-}
-
-// selectNeededExtents returns the extents of all that overlap window or are among
-// known. A driver thus receives old days only once a query reads them, and then keeps them.
-func selectNeededExtents(all, known []*snapshot.Extent, window *plan.Window) []*snapshot.Extent {
-	if window == nil {
-		return all
-	}
-	needed := make([]*snapshot.Extent, 0, len(known))
-	for _, extent := range all {
-		for len(known) > 0 && known[0].ID < extent.ID {
-			known = known[1:]
-		}
-		if len(known) > 0 && known[0].ID == extent.ID || extent.MinTime <= window.Max && extent.MaxTime >= window.Min {
-			needed = append(needed, extent)
-		}
-	}
-	return needed
 }
 
 func (t *driverTable) getDirectory(roster *snapshot.Roster) *collective.Directory {

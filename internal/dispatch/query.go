@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -23,9 +24,11 @@ import (
 type query struct {
 	*Dispatcher
 	request Request
-	meter   rpc.Meter
-	stats   Stats
-	calls   sync.WaitGroup
+	// index belongs to request.Manifest.
+	index manifestIndex
+	meter rpc.Meter
+	stats Stats
+	calls sync.WaitGroup
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that caches its bounds, and different queries spread.
 	planHash uint64
@@ -36,11 +39,19 @@ type query struct {
 
 func newQuery(dispatcher *Dispatcher, request Request) *query {
 	q := &query{Dispatcher: dispatcher, request: request, planHash: xxh3.Hash(wire.Marshal(request.Query))}
-	for _, extent := range request.Manifest.Extents {
-		q.stats.RawBytes += extent.RawBytes
-		q.stats.SnapshotRecords += extent.RecordCount
+	q.setManifest(request.Manifest)
+	for _, block := range q.index {
+		q.stats.RawBytes += block.rawBytes
+		q.stats.SnapshotRecords += block.recordCount
 	}
 	return q
+}
+
+func (q *query) setManifest(manifest *snapshot.Manifest) {
+	table := q.request.Query.Table
+	index := newManifestIndex(manifest.Extents, *cmp.Or(q.indexes.Find(table), new(manifestIndex)))
+	q.indexes.Put(table, &index)
+	q.request.Manifest, q.index = manifest, index
 }
 
 // attempt is one driver's run of the query.
@@ -123,11 +134,11 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 	if len(roster.Workers) > 1 {
 		watch.control = roster.Workers[chooseDriver(len(roster.Workers), excluded, []snapshot.WorkerID{worker}, q.planHash)].Peer
 	}
-	manifest := q.request.Manifest
+	index := q.index
 	ctx, cancel := context.WithCancelCause(ctx)
 	q.calls.Go(func() {
 		defer cancel(nil)
-		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, manifest, watch.allowForTransfer)
+		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, index, watch.allowForTransfer)
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}

@@ -66,11 +66,10 @@ func (w *driverWatch) waitUntilFailed(ctx context.Context) error {
 // pingDriver waits for the next ping and sends it. The interval and the timeout grow with
 // the attempt's age, because a long query loads the cluster and is expensive to start again.
 func (w *driverWatch) pingDriver(ctx context.Context, minTimeout time.Duration) (*driver.PingReply, time.Duration, error) {
-	if err := clock.Sleep(ctx, max(pingInterval, time.Since(w.startTime)/4)); err != nil {
-		return nil, 0, err
-	}
-	if err := clock.Sleep(ctx, time.Duration(w.transferEnd.Load())-time.Since(w.startTime)); err != nil {
-		return nil, 0, err
+	for delay := max(pingInterval, time.Since(w.startTime)/4); delay > 0; delay = time.Duration(w.transferEnd.Load()) - time.Since(w.startTime) {
+		if err := clock.Sleep(ctx, delay); err != nil {
+			return nil, 0, err
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(w.startTime))
 	defer cancel()

@@ -40,7 +40,7 @@ func newExtentView(extent *snapshot.Extent) *extentView {
 func (v *view) selectExtents(window *plan.Window) []*extentView {
 	var selected []*extentView
 	for _, extent := range v.extents {
-		if extent.recordCount > 0 && (window == nil || extent.minTick <= window.Max>>tickShift && extent.maxTick >= window.Min>>tickShift) {
+		if extent.recordCount > 0 && window.Overlaps(extent.minTick<<tickShift, extent.maxTick<<tickShift|(1<<tickShift-1)) {
 			selected = append(selected, extent)
 		}
 	}

@@ -37,6 +37,11 @@ type Window struct {
 	Min, Max int64
 }
 
+// Overlaps reports whether w may have a time in [minTime, maxTime]. A nil Window has every time.
+func (w *Window) Overlaps(minTime, maxTime int64) bool {
+	return w == nil || minTime <= w.Max && maxTime >= w.Min
+}
+
 // Column references a table column. The zero Column references none.
 type Column struct {
 	_    struct{} `cbor:",toarray"`
