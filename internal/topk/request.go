@@ -109,14 +109,15 @@ func (r *Request) listRanges() ([]keyhash.Range, error) {
 	if len(r.Selection) == 0 {
 		return []keyhash.Range{r.Range}, nil
 	}
-	selection, err := decodeBuckets(r.Selection)
-	ranges := make([]keyhash.Range, 0, len(selection))
-	for _, selected := range clipSelection(selection, r.SelectionBits, r.Range) {
-		ranges = append(ranges, keyhash.Range{
-			Start: max(r.Range.Start, getPrefixStart(selected.prefix, r.SelectionBits)),
-			End:   min(r.Range.End, getPrefixStart(selected.prefix+1, r.SelectionBits)),
-		})
-	}
+	ranges := make([]keyhash.Range, 0, len(r.Selection)*3/2/selectedBucketBytes)
+	err := mergeBucketLists([][]byte{r.Selection}, func(selection []bucket) {
+		for _, selected := range clipSelection(selection, r.SelectionBits, r.Range) {
+			ranges = append(ranges, keyhash.Range{
+				Start: max(r.Range.Start, getPrefixStart(selected.prefix, r.SelectionBits)),
+				End:   min(r.Range.End, getPrefixStart(selected.prefix+1, r.SelectionBits)),
+			})
+		}
+	})
 	return ranges, err
 }
 
