@@ -86,6 +86,9 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	report.PeakMemoryGrowthBytes = stopMemorySampler()
 	report.setQueries(timed, end.Sub(start))
 	report.Ingest = history.summarizeWrites(start, end)
+	if report.BurstMS != nil {
+		s.logProgress("%s: bursts take %.0f ms at p50 and %.0f ms at most", set.name, report.BurstMS.P50, report.BurstMS.Max)
+	}
 	if len(timed) > 0 {
 		s.logProgress("%s: p50 %.1f ms, p99 %.1f ms, not yet checked", set.name, report.LatencyMS.P50, report.LatencyMS.P99)
 	}
