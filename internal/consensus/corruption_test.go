@@ -110,6 +110,8 @@ func TestMemberServesButDoesNotCommitBeforeVerification(t *testing.T) {
 func TestCopyOfStateWaitsForVerification(t *testing.T) {
 	runWithUnverifiedMember(t, func(c *testCluster, member *testMember) {
 		c.crash(member)
+		// The transfer of the first restart would defer compaction, and the member would need no copy of the state.
+		time.Sleep(transferLifetime + time.Second)
 		c.commitCommands(100)
 		c.start(member)
 		c.requireNoCommit(member)
