@@ -47,13 +47,30 @@ p99 of the analyst mix with a 20 times slower driver, one run each:
 | One busy machine, 400,000 records per worker | 396 ms | 295 ms | not run | 119 to 142 ms |
 | The same machine, quiet | not run | 91 ms | 84 ms | 66 ms |
 
-The exclusion's gain is therefore not established: the only setup in which it ran had no miss to remove.
+The only setup in which the exclusion ran there had no miss to remove. At full load and during ingest, with the exclusion and with a suspect's share going to the other
+drivers ([admission.md](admission.md)), 300 queries had a p99 of 135 ms with a slow driver and 131 ms without; before both it was 480 ms against 169. The two were not measured apart.
 
 ## Sixty days of history
 
 After drivers received only the windows that they read, three alternated runs gave these p50 values in ms, with one day stored and with sixty: mode 10.5 and 12.7, 9.2 and 11.7, 10.5 and 12.2; median 23.5 and 25.8, 19.6 and 23.4, 22.5 and 24.5.
-The p99 was at most 31 ms. The remaining 2 ms are probably the coordinator's passes over 60,000 extents; that was not profiled.
+The p99 was at most 31 ms. A profile then showed two passes of the coordinator over 60,000 extents, about 2 ms each: one for the totals and one for the window, with a cache miss per extent.
 
-## Bursts
+The coordinator now keeps totals and a time range per block of 256 extents, and reuses a block whose pointers are unchanged. On a busier day, the mode's p50 with one day stored and with sixty
+was 16.1 and 20.5 ms before, and 17.6 and 17.7, then 16.9 and 15.1 after. Fusing the two passes would have saved only half. Keeping these fields in the catalog's own array would have copied 2 MB per query during ingest.
 
-Five bursts of 40 on one machine during ingest took 2.9 s at the median and 3.4 s at most, against a goal of 3 s; one burst without ingest took 1.5 s, and on 100 machines bursts took 1.0 s. Admitting fewer than 8 queries per coordinator is untried.
+## The task list
+
+Each restart of the workers with ingest adds an extent per worker. That explains the 14 ms that the p50 rose by in [separate-machines.md](separate-machines.md), at least in kind: on one machine the mix went from 53 ms
+with 2,000 extents to 69 ms with 9,000, and the empty round from 15 to 31 ms. Each segment has a fixed cost on its worker, and the driver had two more in every round. It merge-sorted the parts by worker (3.2 ms), and sent about 13 bytes of each to the
+aggregators (an estimated 9 ms of its link).
+
+The sort is now a radix sort, and a part takes about 6 bytes. The two were measured together, with the cheaper stamps of [segment-verification.md](segment-verification.md). p50 in ms, one run each:
+
+| | Before | After |
+|---|--:|--:|
+| Empty round during ingest, 2,000 extents | 14.6 | 11.1 |
+| Median during ingest | 42.9 | 37.3 |
+| Mode over 30 days, 30,000 extents | 104 | 80 |
+| Median over 30 days (with the radix sort of [percentiles.md](percentiles.md)) | 253 | 137 |
+
+Not built: caching a row's tasks on its aggregator between rounds. It needs a fallback for a lost session, and saves only link time, of which production has 100 times more per extent.

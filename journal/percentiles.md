@@ -35,3 +35,9 @@ On one worker with 10^8 records, the minimum sample of 4,096 was most of the wor
 
 That experiment exposed another wrong guess: that a task's sample has the error of one sorted run. Each segment is sampled from its own offset, so a 30-day window had brackets that were too narrow,
 and some searches took 6 rounds. Sources now list their runs; the longest of 200 windowed searches fell from 6 rounds to 4 on 10^8 records, and from 6 to 5 on 30 days of history. The sample also grows with the square root of the extent count.
+
+## Distinct values
+
+With 63 random bits per value, the median missed 100 ms on separate machines. On one machine it took 77 ms, of which 24 ms passed on the driver outside the rounds: it allocated a string
+for each fetched value, and sorted them by comparison. Integer samples are now sorted by radix, a report's keys share one allocation, and a weight that all samples have is sent once.
+Together with the shorter task list: p50 49 ms, p99 54 instead of 88 ms, and 1.46 instead of 1.61 MB (one run each). The last round still takes 21 ms, because about 250 KB cross the driver's link.

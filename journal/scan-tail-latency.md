@@ -62,3 +62,18 @@ Most of the rest is decoding sizes: their dictionary is too large to decode in a
 - The budget went from 24 to 16 MiB, with buffers counted at their real size and four size classes per doubling. While selections counted against it, a
   size-filtered median of 10^8 records kept no histogram and took 28 ms instead of 15. They are now outside it. The most that a query on
   10^8 records allocates fell from 64 to 48 MB.
+
+## Verifying candidates in the tail
+
+Eight of the 14 slowest of 300 analyst queries were a top-100, a top-10 or a mode whose second round took 36 to 67 ms. A key that is hot in one region lies in the tail of the others' dictionaries, so
+looking up a few hundred candidates counted the whole tail: 0.5 MB of cold counters, and a cache miss for most rows.
+
+| Design | Outcome |
+|---|---|
+| A set test by gather | Not built: at 0.6 ns per row it costs about as much as the counters. |
+| An index from tail codes to rows | Not built: about 2.5 more bytes per record, and a new stored format. |
+| Bounds from the stored counts | Not built: they would settle a mode, but a top-k must return exact counts. |
+| A Bloom filter of 3 x 1,024 bits, tested by permutes, then a small hash table (kept) | Top-100 over half a day: p50 113.6 and 109.4 ms before, 89.4 and 92.6 after, in alternated runs |
+
+The pass takes 0.22 ms for 1.15 MB of codes, which is 5 GB/s on each of 32 busy cores. Over all filters of the mix the p50 of a top-100 went only from 81 and 84 to 79 and 78 ms, because most of them select few rows.
+Without AVX-512 the whole tail is still counted. The slowest queries that remain are sums and percentiles with a size or URL filter.

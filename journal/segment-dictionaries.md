@@ -49,3 +49,19 @@ Choosing the kind from the queries that a table receives would remove the guess.
 | Packing bits with 32-bit stores | None: 119 to 210 ns before, 126 to 152 after. Removed. |
 
 Small segments have every index. A 10-record build takes 12 µs, which did not justify a second format.
+
+## Ranking a hashed column
+
+Evenly spread measurements look like identifiers, and are hashed. Their filtered percentiles had a p99 of 566 ms on the test bed. Each row's code was converted to its ordinal through a table
+of 4 bytes per distinct value: a cache miss per row, and heap that stayed for as long as the segment was open, up to 400 MB per day at production size.
+
+The table is gone. A bracket's codes are marked in a bitmap from the stored codes by ordinal, and so are the codes below it, unless so few rows are selected that reading their numbers is cheaper.
+Samples, minima and maxima compare the numbers themselves. p50 and p99 in ms on 1,000 workers x 10^6 distinct values, one run of 60 queries each:
+
+| Median of | Table | Bitmaps (kept) |
+|---|---|---|
+| half a day | 475, 979 | 159, 186 |
+| one customer (1.3%) | 71, 85 | 94, 110 |
+| the analyst's filters and windows | 142, 673 | 114, 371 |
+
+A small selection loses, because it pays for a bitmap of the dictionary's size. Storing the ordinals in the segment would serve both, but would add an estimated 0.8 bytes to a Zipf record's 15.0, against a budget of 16.

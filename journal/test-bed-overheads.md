@@ -38,3 +38,18 @@ The ballast had a price: during the near-uniform mode the largest worker grew by
 | 20 MB, 30 (kept) | 25.3, 23.3 MB | 2.84, 2.70 s |
 
 The runs were not alternated, so the time difference is uncertain. The same commit compressed the first request to a driver, which carries the whole view and directory: 59 KB became 14 KB on the coordinator's link at 2,000 extents.
+
+## Further attempts on the sweep
+
+At 2.7 to 2.9 s, the profile is flat: merging 8%, Rice decoding 8% and encoding 7%, collection 9%, the monitor thread 6%, system calls 12%.
+
+| Design | Result |
+|---|---|
+| Decode three numbers per load | 4.4 to 3.2 ns per number in `BenchmarkRice`, which is 2% of the query. Rejected for its complexity. |
+| Encode three numbers per store | 2.5 to 4.2 ns before, 2.1 to 3.3 after: within the noise. Rejected. |
+| `GOAMD64=v3` | 2.64 and 2.97 s, against 2.69 and 2.94. Rejected. |
+
+## A load that was not slower
+
+An unthrottled CSV load of 10^8 records ran at 14.3 and 15.9 million records/s, against the baseline's 18.0 and 19.5. That load lasts about 6 s. The baseline starts to build segments after 5 s, and the jittered delay
+starts after 2.5 to 5 s, so only the later commit did that work inside the timed part: 13% of its profile. With 4 x 10^8 records, alternated, the baseline ran at 15.2 and 14.4 million, and the later commit at 15.2 and 15.9.

@@ -1,0 +1,37 @@
+# Admitting a burst
+
+## Problem
+
+A burst of 40 analyst queries during ingest took 2.9 to 4.3 s on one machine, against a goal of 3 s. It was the main-job target furthest from
+its goal, and four times its roofline: 40 queries of 21 ms. Each of three coordinators ran 8 queries at once.
+
+In a system-wide profile of a burst, page faults took 22% of all CPU time, against 2% for the same queries one at a time. Every running query keeps its
+count tables on every worker, and a worker grew by up to 132 MB. The median query was hedged 53 times. Drivers were suspected along with leaves, so queries moved
+to workers that first needed the whole view and 1,000 new connections, which put 20 KB per query on the coordinator's link.
+
+## Options
+
+Five bursts per run, 1,000 workers x 10^6 records during 1,000 batches/s. These runs were not checked, and each left about 1,000 more extents to the next.
+[baseline-comparison.md](baseline-comparison.md) has alternated and checked runs of the first row against the last.
+
+| Design | Burst p50, maximum (ms) | Mean coordinator bytes | Worker growth (MiB) | Acknowledgement p99 (ms) |
+|---|---|--:|--:|--:|
+| 8 per coordinator | 3,009, 4,797 | 22,498 | 79 | 620 |
+| 4 | 1,908, 2,170 | 16,239 | 48 | 260 |
+| 2 | 2,000, 2,633 | 13,444 | 35 | 155 |
+| 1 | 2,143, 2,665 | 9,032 | 30 | 101 |
+| 3 younger than 0.5 s and 8 in all; a suspected driver's share goes to the other drivers (kept), two runs | 1,618, 2,035; 1,781, 2,224 | 1,654; 7,959 | 39; 40 | 123; 141 |
+
+One query per coordinator nearly saturates 32 cores, so a fixed limit of 2 to 4 would do for this workload. It was rejected because three sweeps of several
+seconds would then block every short query on that coordinator. With the age rule, each three long queries delay a later one by at most 0.5 s, until 8 are running.
+
+The last row has two changes. The limit explains its time, which lies near those of the rows for 4 and 2. The choice of driver explains its coordinator bytes, which are
+below those of a limit of 1.
+
+## Not built
+
+- **One view delta for all queries of a burst.** I expected the repeated deltas to cause the 20 KB. They did not: with stable drivers the mean is as low as 1.7 KB, because
+  the snapshots of a burst hardly differ.
+- **A limit on concurrent scans in each worker.** It would not free the tables that queries keep between rounds, and a long scan would block short ones.
+- **A new driver fetches its view from another driver.** It would spare the coordinator's link for three of the four first queries on a table, but not for the first. A view
+  takes 5 to 8 bytes per extent after compression, mostly record counts and times, so 2,000 extents exceed 10 KB in any case.
