@@ -6,7 +6,7 @@ A burst of 40 analyst queries during ingest took 2.9 to 4.3 s on one machine, ag
 its goal, and four times its roofline: 40 queries of 21 ms. Each of three coordinators ran 8 queries at once.
 
 In a system-wide profile of a burst, page faults took 22% of all CPU time, against 2% for the same queries one at a time. Every running query keeps its
-count tables on every worker, and a worker grew by up to 132 MB. The median query was hedged 53 times. Drivers were suspected along with leaves, so queries moved
+count tables on every worker, and a worker grew by up to 132 MB. The query of median latency was hedged 53 times. Drivers were suspected along with leaves, so queries moved
 to workers that first needed the whole view and 1,000 new connections, which put 20 KB per query on the coordinator's link.
 
 ## Options

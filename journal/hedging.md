@@ -60,8 +60,8 @@ was 16.1 and 20.5 ms before, and 17.6 and 17.7, then 16.9 and 15.1 after. Fusing
 
 ## The task list
 
-Each restart of the workers with ingest adds an extent per worker. That explains the 14 ms that the p50 rose by in [separate-machines.md](separate-machines.md), at least in kind: on one machine the mix went from 53 ms
-with 2,000 extents to 69 ms with 9,000, and the empty round from 15 to 31 ms. Each segment has a fixed cost on its worker, and the driver had two more in every round. It merge-sorted the parts by worker (3.2 ms), and sent about 13 bytes of each to the
+Each restart of the workers with ingest adds an extent per worker. That explains the 14 ms that the p50 rose by in [separate-machines.md](separate-machines.md), at least in kind: on one machine the mix went from 58 ms
+with 2,000 extents to 70 ms with 9,000, and the empty round from 15 to 31 ms. Each segment has a fixed cost on its worker, and the driver had two more in every round. It merge-sorted the parts by worker (3.2 ms), and sent about 13 bytes of each to the
 aggregators (an estimated 9 ms of its link).
 
 The sort is now a radix sort, and a part takes about 6 bytes. The two were measured together, with the cheaper stamps of [segment-verification.md](segment-verification.md). p50 in ms, one run each:

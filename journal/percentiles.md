@@ -38,6 +38,6 @@ and some searches took 6 rounds. Sources now list their runs; the longest of 200
 
 ## Distinct values
 
-With 63 random bits per value, the median missed 100 ms on separate machines. On one machine it took 77 ms, of which 24 ms passed on the driver outside the rounds: it allocated a string
+With 63 random bits per value, the median missed 100 ms on separate machines. On one machine it took 77 ms, of which 25 ms passed outside the rounds: the driver allocated a string
 for each fetched value, and sorted them by comparison. Integer samples are now sorted by radix, a report's keys share one allocation, and a weight that all samples have is sent once.
-Together with the shorter task list: p50 49 ms, p99 54 instead of 88 ms, and 1.46 instead of 1.61 MB (one run each). The last round still takes 21 ms, because about 250 KB cross the driver's link.
+Together with the shorter task list: p50 49 ms, p99 54 instead of 88 ms, and 1.46 instead of 1.61 MB (one run each). The last round still takes 21 ms, because an estimated 250 KB cross the driver's link.
