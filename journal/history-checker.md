@@ -90,6 +90,39 @@ a partition and a one-way partition; pauses; and disks at 10 IOPS.
 
 When a coordinator and two workers were cut off together, a worker on the majority's side stalled for 3.3 s. The 3 s cover one failed node only.
 
+## Third review
+
+At df4efbb, by a model that had not written the code. It covers the leases, the task lists, admission, the manifest index, the lookup table and hashed numbers without ordinals.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, load average about 95 | 171 to 173 | 132 | 118,718 | 18,504 | 4,536 | 2.0 s | none |
+| 8 cores for four seeds at once; 174 and 175 without partitions and full disks | 174 to 177 | 176 | 144,476 | 17,377 | 5,191 | 2.3 s | none |
+| 8 cores for each seed | 178, 179 | 88 | 82,775 | 13,676 | 2,998 | 1.7 s | none |
+| Ten virtual machines, 200 s | 403 | 11 | 20,152 | 4,087 | 938 | not computed | none |
+
+The last run had power losses of a worker, a coordinator and twice all nine, once with two disks wiped; a partition and a one-way partition; two pauses; and three disks at 10 IOPS.
+No Zipfian query sent over 0.21% of the raw bytes.
+
+### Large segments
+
+A separate program compared local clusters with a direct computation: 3 to 20 workers, 1.7 to 11.4 million records, 363 to 2,420 extents, and about 550,000 records in each worker's largest extent.
+The columns were hashed numbers and texts with NULLs and the extreme `int64` values. The queries were modes, top-k, percentiles, minimums and maximums, with filters of 1, 40, 90 and 100%, windows,
+retractions and old snapshots. All 6,635 answers of seeds 1 to 5 were right. A coverage build showed that seed 1 ran every statement of the lookup table's search, the task lists and the hashed histograms.
+
+Seeds 2 to 4 then overwrote 1 byte to 512 KiB of one worker's segment files 319 times, and restored the bytes within 30 ms. All 24,671 queries during and after that were answered correctly.
+Seed 1 chose among all workers and damaged both copies of an extent: 546 answers were right, and 68 queries failed with `shard_unavailable`.
+
+### Found at df4efbb
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 6 | **A wrong answer with status 200**, a sum of 383,693,392 for 383,691,935, still 7 s after the write had ended. No damage was reported. 9ca13c8 does the same. | Linux sets the modification time when a `write` begins. A query verified the file before the changed bytes arrived, and recorded the final stamp as verified. | While queries run, rewrite a segment file of 21 MB in one `write`, with 10 KB zeroed near its end. It failed at once when the write took 0.7 s, and in none of 20 tries when it took 3 to 14 ms. |
+| 7 | A worker exited 5 times in the 319 overwrites. The other copy answered. | A scan panics on changed bytes before its lease is validated. The handler recovers its own goroutine, but not those of `runParallel`. | The overwrites above, with 2 threads per worker. |
+
+Each segment file now holds a descriptor. With a limit of 256, writes failed with `disk_unavailable` at 237 files per worker, and queries stayed right, also after a restart. 9ca13c8 had no such limit.
+No descriptor of a segment remained after a drain or `DROP TABLE`. The retraction of a load gave the right sum.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from

@@ -46,10 +46,23 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 | 0f4d521 | 200,001 to 300,000 | 1,074,935 | 158,727 | 5,491,537 | 2,010,866 | 0 |
 | 7e766a3 | 300,001 to 325,000 | 268,281 | 40,152 | 1,375,687 | 504,018 | 0 |
 | 631737e | 400,001 to 425,000 | 271,136 | 39,968 | 1,376,149 | 503,654 | 0 |
+| df4efbb | 500,001 to 600,000 | 1,073,534 | 158,297 | 5,483,710 | 2,011,844 | 1 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
 The third bug did not show again in the next 30,000 seeds before its fix, so bugs this rare can remain.
+
+### Seed 519,204
+
+`test/simulation/run.sh -test.run Random -seed 519204 -count 1 -trace 1` violates `durability` at df4efbb, and at 9ca13c8. No answer is wrong, and no data is lost.
+
+1. A segment file of extent 10 is corrupted on w3. The repair replaces that file with a good one, and then fails on a lost message.
+2. w3's disk now holds the whole extent, but the process keeps the mapping of the corrupt file.
+3. The injector reads only the disks, so it takes the loss as repaired, and wipes w0, which has the other copy. The catalog still counts one under-replicated extent.
+4. Every later repair and query fails on w3's old mapping. With a restart of w3 added after the faults, the schedule passes.
+
+The injector is wrong in step 3: the guarantees allow another disk loss only once repair has finished. The store has a defect too: after a failed repair it does not read
+the files that it has replaced, so an intact last copy stays unavailable until a restart.
 
 ## The checks can fail
 
