@@ -110,7 +110,7 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		key.PutUint(uint64(batches.Start))
 		key.PutUint(uint64(batches.End))
 	}
-	return collective.Load(ctx, session, string(key.Buffer), func() (cached cachedScan[S], _ func(), err error) {
+	return collective.Load(ctx, session, string(key.Buffer), func() (cached cachedScan[S], release func(), err error) {
 		var scope Scope
 		if err := wire.Unmarshal(s.encodedScope, &scope); err != nil {
 			return cached, nil, err
@@ -119,9 +119,13 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		if err != nil {
 			return cached, nil, err
 		}
+		defer func() {
+			if release == nil { // start has failed or panicked.
+				lease.Release()
+			}
+		}()
 		source, err := start(s.executor.newScanInput(&scope, lease), &scope)
 		if err != nil {
-			lease.Release()
 			return cached, nil, err
 		}
 		return cachedScan[S]{source, lease}, func() { source.Close(); lease.Release() }, nil

@@ -3,6 +3,8 @@ package scan
 
 import (
 	"context"
+	"fmt"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,6 +44,7 @@ func selectRows(ctx context.Context, input Input, countedKey plan.Column) ([]*se
 }
 
 // runParallel calls run with each index in [0, count), on up to parallelism goroutines.
+// A write to a mapped segment can make run panic. That panic reaches the caller, once all goroutines have ended.
 func runParallel(count, parallelism int, run func(index int)) {
 	if min(count, parallelism) <= 1 {
 		for index := range count {
@@ -50,7 +53,13 @@ func runParallel(count, parallelism int, run func(index int)) {
 		return
 	}
 	var next atomic.Int64
+	var failure atomic.Pointer[string]
 	drain := func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				failure.Store(new(fmt.Sprintf("%v\n%s", cause, debug.Stack())))
+			}
+		}()
 		for index := next.Add(1) - 1; index < int64(count); index = next.Add(1) - 1 {
 			run(int(index))
 		}
@@ -61,4 +70,7 @@ func runParallel(count, parallelism int, run func(index int)) {
 	}
 	drain()
 	group.Wait()
+	if description := failure.Load(); description != nil {
+		panic(*description)
+	}
 }

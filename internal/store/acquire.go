@@ -13,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/segment"
 	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/vfs"
 	"github.com/shardstat/shardstat/internal/wal"
 )
 
@@ -22,78 +21,69 @@ import (
 //
 // A range comes from the catalog, so it proves that its batches are committed.
 func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
-	var held lease
+	var acquired []segment.Slice
+	var retained []*part
 	for _, batchRange := range ranges {
 		if batchRange.Start >= batchRange.End {
 			continue
 		}
-		r, parts, err := s.retainRange(ctx, batchRange)
+		r := s.findReplica(batchRange.Extent)
+		if r == nil {
+			releaseParts(retained)
+			return segment.Lease{}, newMissingCopyError(batchRange.Extent)
+		}
+		parts, err := r.retainSpan(ctx, batchRange.Span)
 		if err == nil {
-			err = held.addParts(r, parts, batchRange.Span)
+			retained = append(retained, parts...)
+			acquired, err = r.appendSlices(acquired, parts, batchRange.Span)
 		}
 		if err != nil {
-			held.release()
+			releaseParts(retained)
 			return segment.Lease{}, err
 		}
 	}
-	return segment.Lease{Slices: held.slices, Validate: held.validate, Release: held.release}, nil
+	return segment.Lease{
+		Slices: acquired, Validate: func() error { return validateParts(retained) }, Release: func() { releaseParts(retained) },
+	}, nil
 }
 
-// lease holds a reference to each of parts. slices and stamps have the same indexes.
-type lease struct {
-	parts  []*part
-	slices []segment.Slice
-	// stamps[i] is the stamp that the file of parts[i] had before it was verified.
-	stamps []vfs.Stamp
-}
-
-// addParts takes over the references to parts, after an error too.
-func (l *lease) addParts(r *replica, parts []*part, span snapshot.Span) error {
-	l.parts = append(l.parts, parts...)
+// validateParts leaves it to the next Acquire to report the damage.
+func validateParts(parts []*part) error {
 	for _, p := range parts {
-		stamp := p.checkStamp()
-		verified, err := p.openVerified()
-		if err != nil {
-			return r.markDamaged(err)
+		if err := p.checkUnchanged(); err != nil {
+			return errcode.New(errcode.ShardUnavailable, "segment of batches [%d, %d), during the query: %w", p.Start, p.End, err)
 		}
-		l.stamps = append(l.stamps, stamp)
-		l.slices = append(l.slices, segment.Slice{
+	}
+	return nil
+}
+
+func (r *replica) appendSlices(acquired []segment.Slice, parts []*part, span snapshot.Span) ([]segment.Slice, error) {
+	for _, p := range parts {
+		verified, err := p.getSegment()
+		if err != nil {
+			return nil, r.markDamaged(err)
+		}
+		acquired = append(acquired, segment.Slice{
 			Segment:    verified,
 			StartBatch: int(max(span.Start, p.Start) - p.Start),
 			EndBatch:   int(min(span.End, p.End) - p.Start),
 		})
 	}
-	return nil
+	return acquired, nil
 }
 
-// validate also fails for a written file that verifies, because a second write may have undone what a reader saw.
-func (l *lease) validate() error {
-	for index, p := range l.parts {
-		if p.checkStamp() != l.stamps[index] {
-			return errcode.New(errcode.ShardUnavailable, "segment of batches [%d, %d) was written to during the query", p.Start, p.End)
-		}
-	}
-	return nil
-}
-
-func (l *lease) release() { releaseParts(l.parts) }
-
-// retainRange returns the parts that cover a non-empty committed range, and
-// first indexes the tail if the range reaches into it.
-func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange) (*replica, []*part, error) {
-	r := s.findReplica(batchRange.Extent)
-	if r == nil {
-		return nil, nil, newMissingCopyError(batchRange.Extent)
-	}
+// retainSpan returns the parts that cover a non-empty committed span, and
+// first indexes the tail if the span reaches into it.
+func (r *replica) retainSpan(ctx context.Context, span snapshot.Span) ([]*part, error) {
 	for {
-		parts, err := r.retainIndexedParts(batchRange.Span)
+		parts, err := r.retainIndexedParts(span)
 		if parts != nil || err != nil {
-			return r, parts, err
+			return parts, err
 		}
-		if err := r.indexTail(ctx, batchRange.End); err != nil {
-			return nil, nil, err
+		if err := r.indexTail(ctx, span.End); err != nil {
+			return nil, err
 		}
-		s.scheduleCompaction(r)
+		r.store.scheduleCompaction(r)
 	}
 }
 

@@ -23,6 +23,9 @@ import (
 	"github.com/shardstat/shardstat/internal/vfs"
 )
 
+// touchFile sets a modification time that differs from the kernel's, whose clock may not have ticked since the last write.
+func touchFile(name string) error { return os.Chtimes(name, time.Now(), time.Now()) }
+
 func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 	flipBit := func(name string) error {
 		data, err := os.ReadFile(name)
@@ -32,14 +35,21 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 		data[len(data)/2] ^= 1
 		return os.WriteFile(name, data, 0)
 	}
+	replaceAfterFlip := func(name string) error {
+		data, err := os.ReadFile(name)
+		return errors.Join(err, flipBit(name), touchFile(name), os.WriteFile(name+".new", data, 0o600), os.Rename(name+".new", name))
+	}
 	for name, test := range map[string]struct {
-		modify   func(name string) error
-		expected errcode.Code
+		modify       func(name string) error
+		isFileIntact bool
 	}{
-		"overwritten": {flipBit, errcode.ShardUnavailable},
-		"truncated":   {func(name string) error { return os.Truncate(name, 0) }, errcode.ShardUnavailable},
-		"restored":    {func(name string) error { return errors.Join(flipBit(name), flipBit(name)) }, ""},
-		"touched":     {func(string) error { return nil }, ""},
+		"overwritten": {flipBit, false},
+		"truncated":   {func(name string) error { return os.Truncate(name, 0) }, false},
+		"restored":    {func(name string) error { return errors.Join(flipBit(name), flipBit(name)) }, true},
+		// This is also how a write looks whose bytes have yet to arrive.
+		"touched": {touchFile, true},
+		// A repair that fails after its last file leaves this state.
+		"replaced": {replaceAfterFlip, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -65,10 +75,24 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 				require.NoError(t, lease.Validate())
 
 				require.NoError(t, test.modify(files[0]))
-				require.NoError(t, os.Chtimes(files[0], time.Now(), time.Now())) // The kernel's clock may not have ticked.
+				require.NoError(t, touchFile(files[0]))
 				require.Equal(t, errcode.ShardUnavailable, errcode.Get(lease.Validate()), "a query that ran during the write")
 				_, err = storetest.ReadLabels(opened, newRange(0, 1))
-				require.Equal(t, test.expected, errcode.Get(err))
+				require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+
+				// A slow writer keeps its descriptor while the store restores the copy without a source.
+				writer, err := os.OpenFile(files[0], os.O_WRONLY, 0)
+				require.NoError(t, err)
+				defer writer.Close()
+				require.Equal(t, test.isFileIntact, opened.Restore(t.Context(), testExtent, 1, nil) == nil)
+				require.NoError(t, writer.Truncate(0))
+				labels, err := storetest.ReadLabels(opened, newRange(0, 1))
+				if test.isFileIntact {
+					require.NoError(t, err)
+					require.Equal(t, storetest.ListLabels(0), labels)
+				} else {
+					require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+				}
 			})
 		})
 	}

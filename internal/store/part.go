@@ -17,13 +17,13 @@ type part struct {
 	data []byte
 	// mapping is nil for a part that is only in memory.
 	mapping *vfs.Mapping
-	// verifiedStamp is the stamp that the file had before data was last verified.
-	verifiedStamp  atomic.Pointer[vfs.Stamp]
+	// stamp is the file's when it was mapped.
+	stamp          vfs.Stamp
 	referenceCount atomic.Int32
 	// open checks only the metadata, and verify checks all of data. Each runs once.
 	open   func() (*segment.Segment, error)
 	verify func() error
-	// corrupted is set if data fails a later verification.
+	// corrupted is set if data fails a later verification, or its file is written to.
 	corrupted atomic.Bool
 }
 
@@ -42,14 +42,8 @@ func (p *part) isDurable() bool { return p.mapping != nil }
 
 // getSegment returns the verified segment. The caller holds a reference.
 func (p *part) getSegment() (*segment.Segment, error) {
-	p.checkStamp()
-	return p.openVerified()
-}
-
-// openVerified is getSegment for a caller that has called checkStamp.
-func (p *part) openVerified() (*segment.Segment, error) {
-	err := segment.ErrCorrupt
-	if !p.corrupted.Load() {
+	err := p.checkUnchanged()
+	if err == nil {
 		err = p.verify()
 	}
 	if err != nil {
@@ -58,21 +52,17 @@ func (p *part) openVerified() (*segment.Segment, error) {
 	return p.open()
 }
 
-// checkStamp verifies data again if another program has written to its file, and returns the last known stamp.
-func (p *part) checkStamp() vfs.Stamp {
-	if !p.isDurable() {
-		return vfs.Stamp{}
-	}
-	stamp, verifiedStamp := p.mapping.GetStamp(), *p.verifiedStamp.Load()
-	if stamp == (vfs.Stamp{}) || stamp == verifiedStamp {
-		return verifiedStamp
-	}
-	// Reading a truncated mapping would end the process.
-	if stamp.Size < int64(len(p.mapping.Data)) || segment.Verify(p.data) != nil {
+// checkUnchanged fails, from then on, once another program has written to the file. A new
+// verification would prove nothing: a write changes the stamp first, and the bytes at any time after.
+func (p *part) checkUnchanged() error {
+	if p.isDurable() && p.mapping.GetStamp() != p.stamp {
 		p.corrupted.Store(true)
+		return fmt.Errorf("%w: the file's size or modification time has changed", segment.ErrCorrupt)
 	}
-	p.verifiedStamp.Store(new(stamp))
-	return stamp
+	if p.corrupted.Load() {
+		return segment.ErrCorrupt
+	}
+	return nil
 }
 
 // reverify is getSegment with a fresh check of data.
@@ -112,7 +102,7 @@ func (s *Store) mapPart(id fileID) (*part, error) {
 		return nil, err
 	}
 	mapped := newPart(id.Span, mapping.Data[headerBytes:], &mapping)
-	mapped.verifiedStamp.Store(new(mapping.GetStamp()))
+	mapped.stamp = mapping.GetStamp()
 	return mapped, nil
 }
 

@@ -93,16 +93,7 @@ func (r *replica) maybeRereadFiles() {
 	if !r.hasUnreadFiles || config.FS.SyncDirectory(config.Directory) != nil {
 		return
 	}
-	names, err := config.FS.List(config.Directory)
-	var files []fileID
-	for _, name := range names {
-		if id, ok := parseFileName(name); ok && id.Extent == r.extent {
-			files = append(files, id)
-		}
-	}
-	reread := newReplica(r.store, r.extent)
-	reread.damaged = true // The damage has been reported already.
-	err = errors.Join(err, reread.recoverFiles(files))
+	reread, err := r.rereadFiles()
 	r.hasUnreadFiles = err != nil || reread.hasUnreadFiles
 	r.mu.Lock()
 	isLonger := reread.getEndLocked() > r.getEndLocked()
@@ -115,6 +106,20 @@ func (r *replica) maybeRereadFiles() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.tail, r.logs = reread.tail, reread.logs
+}
+
+// rereadFiles returns an unregistered replica of the extent's present files, after an error too. The caller releases its parts.
+func (r *replica) rereadFiles() (*replica, error) {
+	names, err := r.store.config.FS.List(r.store.config.Directory)
+	var files []fileID
+	for _, name := range names {
+		if id, ok := parseFileName(name); ok && id.Extent == r.extent {
+			files = append(files, id)
+		}
+	}
+	reread := newReplica(r.store, r.extent)
+	reread.damaged = true // The damage has been reported already.
+	return reread, errors.Join(err, reread.recoverFiles(files))
 }
 
 // findLongestChain returns the adjacent candidates that reach furthest from sequence 0.

@@ -29,7 +29,15 @@ func (s *Store) ReadChunk(ctx context.Context, request *ChunkRequest) (*Chunk, e
 	if request.Range.Start >= request.Range.End || request.Offset < 0 || request.MaxBytes <= 0 {
 		return nil, errcode.New(errcode.InvalidInput, "chunk request %+v is empty", *request)
 	}
-	r, parts, err := s.retainRange(ctx, request.Range)
+	r := s.findReplica(request.Range.Extent)
+	if r == nil {
+		return nil, newMissingCopyError(request.Range.Extent)
+	}
+	return r.readChunk(ctx, request)
+}
+
+func (r *replica) readChunk(ctx context.Context, request *ChunkRequest) (*Chunk, error) {
+	parts, err := r.retainSpan(ctx, request.Range.Span)
 	if err != nil {
 		return nil, err
 	}
@@ -51,8 +59,8 @@ type Source func(context.Context, *ChunkRequest) (*Chunk, error)
 const chunkBytes = 256 << 10
 
 // Restore durably completes the store's copy of a sealed extent, taking each
-// segment from the first of sources that has it. It needs no source if the copy is
-// intact. An existing copy stays readable and on disk until the new one is complete.
+// segment from the first of sources that has it. It needs no source if the copy's files
+// are intact. An existing copy stays readable and on disk until the new one is complete.
 func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
 	r := s.findOrAddReplica(extent)
 	if r == nil {
@@ -68,7 +76,9 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 			parts, err := r.fetchParts(ctx, batchCount, sources)
 			if err != nil {
 				releaseParts(parts)
-				return err
+				if parts = r.maybeRewriteFiles(ctx, batchCount); parts == nil {
+					return err
+				}
 			}
 			r.replaceContents(parts)
 		}
@@ -89,6 +99,23 @@ func (r *replica) confirmIntact(batchCount snapshot.Sequence) bool {
 	defer r.mu.Unlock()
 	r.damaged = scrubErr != nil || r.getEndLocked() < batchCount
 	return !r.damaged
+}
+
+// maybeRewriteFiles returns new parts from the copy's own files, or nil unless those are complete.
+// They can be although the mapped ones are not: an earlier repair has replaced them, or they were
+// only touched. Another program may still be writing to them, so it copies them. The caller holds fileLock.
+func (r *replica) maybeRewriteFiles(ctx context.Context, batchCount snapshot.Sequence) []*part {
+	reread, err := r.rereadFiles()
+	defer func() { releaseParts(reread.parts) }()
+	if err != nil || reread.getEndLocked() < batchCount || reread.scrubFiles() != nil {
+		return nil
+	}
+	parts, err := r.fetchParts(ctx, batchCount, []Source{reread.readChunk})
+	if err != nil {
+		releaseParts(parts)
+		return nil
+	}
+	return parts
 }
 
 // fetchParts returns the parts written so far, even with an error. The caller holds fileLock.
