@@ -123,6 +123,36 @@ Seed 1 chose among all workers and damaged both copies of an extent: 546 answers
 Each segment file now holds a descriptor. With a limit of 256, writes failed with `disk_unavailable` at 237 files per worker, and queries stayed right, also after a restart. 9ca13c8 had no such limit.
 No descriptor of a segment remained after a drain or `DROP TABLE`. The retraction of a load gave the right sum.
 
+## Fourth review
+
+At 2a5e435, by a model that had not written the code, after the fixes for 6, 7 and simulation seed 519,204.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 8 cores for each seed, every fault | 181, 182 | 88 | 83,458 | 14,092 | 3,197 | 2.5 s | none |
+| Ten virtual machines, 200 s | 404 | 11 | 19,349 | 3,850 | 925 | not computed | none |
+
+The second row had power losses of two workers in turn, a coordinator and twice all nine, once with two disks wiped; a partition and a one-way partition; two pauses; and two disks at 10 IOPS.
+Its first start recorded nothing, because `shardstat init` had not been run. No Zipfian query sent over 0.13% of the raw bytes. Seed 183 ran its 44 faults, but its check was stopped for lack of time, so it has no result.
+
+| Local run | Result |
+|---|---|
+| The slow write of finding 6, 8 times, 0.4 to 0.7 s each | The sum was right each time. |
+| The overwrites of finding 7, seeds 4 and 6, 3 workers | 162 overwrites, and all 25,929 answers were right. No worker exited. Handlers recovered 4 panics, at least one from `runParallel`. |
+| A `touch` of every segment file on both of 2 workers, 99 times under load | All 17,663 queries were right, the slowest after 2.5 s. Every extent returned to two copies, and no descriptor leaked. |
+| The same with the other worker down | The right answer after 1.4 s, from the rewritten files, and again after a restart. |
+| 450 extents, then a restart, the retraction of a load, a drain and `DROP TABLE` | The counts and sums were right, and no segment file or descriptor remained. |
+
+The changed `TestWriteToMappedSegmentIsDetected` keeps every check against a wrong answer. A touched or restored file must now fail until `Restore`, where it had to be readable at once.
+With `TestWriteDuringMergeIsDetected`, it fails for each of six mutants: no comparison of stamps, no validation of the lease, no check after a merge, a new verification in place of damage,
+no rewrite of the worker's own files, and their use without a copy.
+
+### Found at 2a5e435
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 8 | **The wrong sum of finding 6, with status 200**, still 10 s after the write had ended. No damage was reported. [Storage](../docs/storage.md#limits) lists this case as a limit. | A worker that starts during the write records the final stamp, and verifies the file before the changed bytes arrive. | Kill the worker, begin the write of finding 6, and start the worker 30 ms later. It failed at the first attempt in 3 of 3 clusters. |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from

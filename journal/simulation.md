@@ -47,6 +47,8 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 | 7e766a3 | 300,001 to 325,000 | 268,281 | 40,152 | 1,375,687 | 504,018 | 0 |
 | 631737e | 400,001 to 425,000 | 271,136 | 39,968 | 1,376,149 | 503,654 | 0 |
 | df4efbb | 500,001 to 600,000 | 1,073,534 | 158,297 | 5,483,710 | 2,011,844 | 1 |
+| 2a5e435 | 519,001 to 519,500 | 5,608 | 910 | 27,299 | 10,038 | 0 |
+| 2a5e435 | 700,001 to 800,000 | 1,071,189 | 158,249 | 5,500,833 | 2,014,056 | 0 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
@@ -64,6 +66,8 @@ The third bug did not show again in the next 30,000 seeds before its fix, so bug
 The injector is wrong in step 3: the guarantees allow another disk loss only once repair has finished. The store has a defect too: after a failed repair it does not read
 the files that it has replaced, so an intact last copy stays unavailable until a restart.
 
+At 2a5e435 the seed passes, with the injector unchanged.
+
 ## The checks can fail
 
 `test/simulation/mutate.sh` at 88df1a4, with 200 random schedules. Each run counts under its first violation.
@@ -80,5 +84,6 @@ the files that it has replaced, so an intact last copy stays unavailable until a
 | Restart rule, weakened to a majority of the other members | none | majority of reports: `refusal` |
 
 At 0f4d521 all eight were detected again, by the same scenarios. The counts of random schedules differed by at most 5.
+At 2a5e435 only the second was run, from its regenerated patch: 6 `answer`, 1 `replay`, and the same scenario.
 
 Two more mutants were not detected, as expected: removing only the comparison of record counts, or only the leaf's error. Each covers for the other.
