@@ -36,3 +36,6 @@ old bytes under the new stamp, and the sum was wrong from then on ([history-chec
 
 The same fallback fixes simulation seed 519,204, where a failed repair had replaced a corrupt file that the worker still mapped; the injector was left as strict as it was. The write that gave the wrong sum now gave the right one in 8 of 8 attempts,
 and a query after a `touch` of both copies took 34 ms. A scan that panics on changed bytes now does so in its handler, which returns an error (finding 7).
+
+The next check showed the same wrong sum from a worker that started during the slow write (finding 8). There is no earlier stamp to compare with, so recovery uses `F_SETLEASE` after all, and only a definite
+refusal counts as damage. Copying every recently modified file was rejected: it would slow each restart after a crash, and a write has no time limit.

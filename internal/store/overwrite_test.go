@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/shardstat/shardstat/internal/batch"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -25,6 +27,59 @@ import (
 
 // touchFile sets a modification time that differs from the kernel's, whose clock may not have ticked since the last write.
 func touchFile(name string) error { return os.Chtimes(name, time.Now(), time.Now()) }
+
+// openStoreWithSegmentFile returns a store on the real file system, and the file of its one batch. It must run in a bubble.
+func openStoreWithSegmentFile(t *testing.T) (opened *store.Store, name string) {
+	root := t.TempDir()
+	opened, err := store.Open(store.Config{FS: vfs.OS, Directory: root, Policy: storetest.SmallPolicy})
+	require.NoError(t, err)
+	require.NoError(t, opened.Append(t.Context(), &store.Group{
+		Extent:  testExtent,
+		Batches: [][]byte{batch.Encode(storetest.NewBatch(0, time.Now()))},
+	}))
+	_, err = storetest.ReadLabels(opened, newRange(0, 1))
+	require.NoError(t, err)
+	require.NoError(t, opened.Seal(testExtent, 1))
+	time.Sleep(storetest.SmallPolicy.ScrubInterval / 4) // The idle extent becomes a segment file.
+	files, err := filepath.Glob(filepath.Join(root, "*.segment"))
+	require.NoError(t, err)
+	require.Len(t, files, 1)
+	return opened, files[0]
+}
+
+func TestSegmentThatIsOpenForWritingAtRecoveryIsNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		opened, name := openStoreWithSegmentFile(t)
+		opened.Close()
+		writer, err := os.OpenFile(name, os.O_WRONLY, 0)
+		require.NoError(t, err)
+		defer writer.Close()
+		if !supportsLeases(t, name) {
+			t.Skip("the file system has no leases")
+		}
+		opened, err = store.Open(store.Config{FS: vfs.OS, Directory: filepath.Dir(name), Policy: storetest.SmallPolicy})
+		require.NoError(t, err)
+		defer opened.Close()
+		_, err = storetest.ReadLabels(opened, newRange(0, 1))
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
+
+		require.NoError(t, opened.Restore(t.Context(), testExtent, 1, nil))
+		require.NoError(t, writer.Truncate(0))
+		labels, err := storetest.ReadLabels(opened, newRange(0, 1))
+		require.NoError(t, err)
+		require.Equal(t, storetest.ListLabels(0), labels)
+	})
+}
+
+// supportsLeases asks the kernel itself, about a file that is open for writing.
+func supportsLeases(t *testing.T, name string) bool {
+	const linuxSetLease = 1024
+	file, err := os.Open(name)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = unix.FcntlInt(file.Fd(), linuxSetLease, unix.F_RDLCK)
+	return runtime.GOOS == "linux" && errors.Is(err, unix.EAGAIN)
+}
 
 func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 	flipBit := func(name string) error {
@@ -53,35 +108,21 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				root := t.TempDir()
-				opened, err := store.Open(store.Config{FS: vfs.OS, Directory: root, Policy: storetest.SmallPolicy})
-				require.NoError(t, err)
+				opened, name := openStoreWithSegmentFile(t)
 				defer opened.Close()
-				require.NoError(t, opened.Append(t.Context(), &store.Group{
-					Extent:  testExtent,
-					Batches: [][]byte{batch.Encode(storetest.NewBatch(0, time.Now()))},
-				}))
-				_, err = storetest.ReadLabels(opened, newRange(0, 1))
-				require.NoError(t, err)
-				require.NoError(t, opened.Seal(testExtent, 1))
-				time.Sleep(storetest.SmallPolicy.ScrubInterval / 4) // The idle extent becomes a segment file.
-				files, err := filepath.Glob(filepath.Join(root, "*.segment"))
-				require.NoError(t, err)
-				require.Len(t, files, 1)
-
 				lease, err := opened.Acquire(t.Context(), []snapshot.BatchRange{newRange(0, 1)})
 				require.NoError(t, err)
 				defer lease.Release()
 				require.NoError(t, lease.Validate())
 
-				require.NoError(t, test.modify(files[0]))
-				require.NoError(t, touchFile(files[0]))
+				require.NoError(t, test.modify(name))
+				require.NoError(t, touchFile(name))
 				require.Equal(t, errcode.ShardUnavailable, errcode.Get(lease.Validate()), "a query that ran during the write")
 				_, err = storetest.ReadLabels(opened, newRange(0, 1))
 				require.Equal(t, errcode.ShardUnavailable, errcode.Get(err))
 
 				// A slow writer keeps its descriptor while the store restores the copy without a source.
-				writer, err := os.OpenFile(files[0], os.O_WRONLY, 0)
+				writer, err := os.OpenFile(name, os.O_WRONLY, 0)
 				require.NoError(t, err)
 				defer writer.Close()
 				require.Equal(t, test.isFileIntact, opened.Restore(t.Context(), testExtent, 1, nil) == nil)

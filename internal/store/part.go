@@ -73,6 +73,16 @@ func (p *part) reverify() (*segment.Segment, error) {
 	return p.getSegment()
 }
 
+// rejectPartsWithWriters must see the parts of existing files before they serve. A write that
+// began before a file was mapped does not change its stamp again, but may yet change its bytes.
+func rejectPartsWithWriters(parts []*part) {
+	for _, p := range parts {
+		if p.mapping.HasWriter() {
+			p.corrupted.Store(true)
+		}
+	}
+}
+
 func retainParts(parts []*part) {
 	for _, p := range parts {
 		p.referenceCount.Add(1)

@@ -38,6 +38,7 @@ func (s *Store) recoverReplicas() error {
 		if err := r.recoverFiles(files); err != nil {
 			return err
 		}
+		rejectPartsWithWriters(r.parts)
 		if isSynced && !r.damaged && len(files) > len(r.parts)+len(r.logs) {
 			_ = r.removeUnusedFiles() // A leftover only wastes space.
 		}
@@ -102,6 +103,7 @@ func (r *replica) maybeRereadFiles() {
 		releaseParts(reread.parts)
 		return
 	}
+	rejectPartsWithWriters(reread.parts)
 	r.replaceContents(reread.parts)
 	r.mu.Lock()
 	defer r.mu.Unlock()

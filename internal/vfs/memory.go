@@ -95,7 +95,7 @@ func (m *Memory) ReadFile(name string) ([]byte, error) {
 
 // Map implements FS.
 func (m *Memory) Map(name string) (Mapping, error) {
-	mapping := Mapping{Unmap: func() {}, GetStamp: func() Stamp { return Stamp{} }}
+	mapping := Mapping{Unmap: func() {}, GetStamp: func() Stamp { return Stamp{} }, HasWriter: func() bool { return false }}
 	err := m.runOnFile(OperationRead, name, func(_ string, node *inode) { mapping.Data = slices.Clip(node.data) })
 	return mapping, err
 }

@@ -50,13 +50,14 @@ func (osFS) Map(name string) (Mapping, error) {
 		_ = unix.Munmap(data)
 		_ = file.Close()
 	}
-	return Mapping{Data: data, Unmap: unmap, GetStamp: func() Stamp {
+	getStamp := func() Stamp {
 		var status unix.Stat_t
 		if readFileStatus(descriptor, &status) != nil {
 			return Stamp{}
 		}
 		return Stamp{Size: status.Size, ModificationTime: status.Mtim.Nano()}
-	}}, nil
+	}
+	return Mapping{Data: data, Unmap: unmap, GetStamp: getStamp, HasWriter: func() bool { return hasWriter(descriptor) }}, nil
 }
 
 func (osFS) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }

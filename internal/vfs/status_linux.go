@@ -3,6 +3,8 @@
 package vfs
 
 import (
+	"errors"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,4 +17,16 @@ func readFileStatus(descriptor int, status *unix.Stat_t) error {
 		return errno
 	}
 	return nil
+}
+
+// hasWriter tries to take a read lease, which Linux refuses while the file is open or mapped for writing.
+// It is false where leases are not permitted, and on network file systems, which refuse them for other reasons too.
+func hasWriter(descriptor int) bool {
+	_, err := unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, _ = unix.FcntlInt(uintptr(descriptor), unix.F_SETLEASE, unix.F_UNLCK) // The lease is this descriptor's.
+	}
+	var fileSystem unix.Statfs_t
+	return errors.Is(err, unix.EAGAIN) && unix.Fstatfs(descriptor, &fileSystem) == nil &&
+		!slices.Contains([]int64{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}, fileSystem.Type)
 }

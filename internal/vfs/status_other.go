@@ -5,3 +5,5 @@ package vfs
 import "golang.org/x/sys/unix"
 
 func readFileStatus(descriptor int, status *unix.Stat_t) error { return unix.Fstat(descriptor, status) }
+
+func hasWriter(int) bool { return false }

@@ -39,6 +39,8 @@ type Mapping struct {
 	Unmap func()
 	// GetStamp returns the mapped file's current Stamp, or the zero Stamp if that is unknown.
 	GetStamp func() Stamp
+	// HasWriter reports whether some process is known to have the file open for writing.
+	HasWriter func() bool
 }
 
 // Stamp changes whenever a file is written to.
