@@ -147,3 +147,96 @@ keys), `0f4d521` (a bound on heap growth), `7e766a3` (replacing a slow driver) a
 
 One run on the shared 32-core machine, seed 4417, 1,000 queries during 1,000 batches/s: p50 53.3 ms, p99 130.0 ms, at most 162.9 ms, no wrong answer. The median query moved 1.11 MB,
 of which 2.4 KB on the coordinator's link. The acknowledgement p99 was 45.7 ms, and the largest worker grew by 37.5 MB.
+
+## The final code
+
+These series measure `df4efbb` on one otherwise idle machine with 32 AMD EPYC cores and 125 GiB of RAM, with data in `/dev/shm`. The two commits of a series
+ran alternately, the older one first, three times, each with its own `bench` and the same seeds. Every answer was checked: none was wrong, and no query failed.
+Units are as above, and the report of each command was written with `--json`.
+
+### Bursts and top-100: `9ca13c8` against `df4efbb`
+
+```sh
+# once, with 9ca13c8
+shardstat bench --data-dir /dev/shm/analyst --workload analyst --workers 1000 --seed 8801 --load-by-shard --load-only
+# before each of the two commands below, because ingest changes the directory; segments are immutable
+rm -rf /dev/shm/copy && cp -al /dev/shm/analyst /dev/shm/copy
+(cd /dev/shm/analyst && find . -type f ! -name '*.segment' -print0 | xargs -0 cp -p --parents --remove-destination -t /dev/shm/copy)
+# for N in 1 2 3
+run="shardstat bench --data-dir /dev/shm/copy --query-seed 881$N --ingest-rate 1000"
+$run --queries analyst --count 200 --concurrency 40 --burst --warmups 40
+$run --queries top-100:window --count 60 --warmups 20
+```
+
+Each run has five bursts of 40. A burst lasts until its last query ends.
+
+| Commit | Run | Burst, p50 / maximum | Query latency | Bytes | Coordinator in kB, p50 / mean / maximum | Memory | Acknowledgement |
+|---|---|---|---|---|---|---|---|
+| `9ca13c8` | 1 | 4,657 / 5,004 | 2,973 / 4,931 / 5,004 | 1,125 kB | 18.7 / 20.4 / 72.0 | 83.1 MB | 131 / 904 / 2,118 |
+| | 2 | 1,978 / 2,159 | 1,375 / 2,156 / 2,159 | 908 kB | 10.1 / 13.6 / 51.6 | 75.8 MB | 62 / 412 / 814 |
+| | 3 | 2,405 / 2,771 | 1,619 / 2,704 / 2,769 | 1,383 kB | 16.4 / 15.8 / 73.9 | 76.8 MB | 82 / 635 / 1,077 |
+| `df4efbb` | 1 | 1,547 / 2,057 | 841 / 2,049 / 2,056 | 1,019 kB | 1.0 / 3.3 / 26.5 | 36.9 MB | 32 / 150 / 303 |
+| | 2 | 1,432 / 1,650 | 826 / 1,637 / 1,650 | 790 kB | 0.6 / 2.6 / 71.7 | 29.5 MB | 33 / 144 / 247 |
+| | 3 | 1,489 / 1,573 | 837 / 1,540 / 1,573 | 1,384 kB | 1.0 / 1.7 / 14.6 | 32.9 MB | 32 / 136 / 255 |
+
+Every burst of `df4efbb` ended within the goal of 3 s. Its mean query is below T9's 10 kB on the coordinator link, but **the largest is above it in every run**,
+and in run 2 above that of `9ca13c8`. Acknowledgements during bursts exceed T12's p99 of 100 ms on both commits.
+
+Run 1 of `9ca13c8`, the first after the load, lost 98 s of CPU time to other virtual machines, and no other run more than 2 s. Its figures may overstate the gain;
+in runs 2 and 3 the median burst became 28% and 38% shorter.
+
+The top-100 of a window has 60 queries per run, so its p99 is the slowest query. The median and the maximum were 3 rounds in every run.
+
+| Commit | Run | Latency, p50 / maximum | Bytes | Coordinator | Busiest node | Memory | Acknowledgement |
+|---|---|---|---|---|---|---|---|
+| `9ca13c8` | 1 | 127 / 365 | 5.29 MB | 3.1 kB | 538 kB | 21.6 MB | 16 / 55 / 94 |
+| | 2 | 122 / 241 | 5.29 MB | 3.1 kB | 538 kB | 21.0 MB | 16 / 54 / 79 |
+| | 3 | 117 / 334 | 5.28 MB | 3.2 kB | 537 kB | 20.9 MB | 15 / 54 / 87 |
+| `df4efbb` | 1 | 112 / 134 | 5.27 MB | 3.1 kB | 527 kB | 18.4 MB | 15 / 49 / 64 |
+| | 2 | 119 / 133 | 5.27 MB | 3.1 kB | 528 kB | 19.1 MB | 15 / 51 / 73 |
+| | 3 | 109 / 127 | 5.26 MB | 3.1 kB | 527 kB | 18.6 MB | 15 / 47 / 67 |
+
+The slowest query became faster in every pair. The ranges of the p50 overlap.
+
+### The analyst mix: `ac240a3` against `df4efbb`
+
+```sh
+# for N in 1 2 3, with a new load for each commit and run
+shardstat bench --data-dir /dev/shm/analyst --workload analyst --workers 1000 --seed 882$N --load-by-shard --load-only
+shardstat bench --data-dir /dev/shm/analyst --query-seed 883$N --queries analyst --count 300 --ingest-rate 1000 --warmups 40
+```
+
+Both commits ran the same 300 SQL statements in each pair.
+
+| Commit | Run | Latency | Rounds, p50 / maximum | Bytes | Coordinator | Busiest node | Memory | Acknowledgement | Load command | Idle worker after the load |
+|---|---|---|---|---|---|---|---|---|---|---|
+| baseline | 1 | 125 / 490 / 595 | 2 / 4 | 1,485 kB | 5.0 kB | 249 kB | 31.5 MB | 19 / 210 / 360 | 197 s | 11.7 MB |
+| | 2 | 108 / 402 / 465 | 2 / 4 | 1,381 kB | 4.9 kB | 244 kB | 24.7 MB | 17 / 202 / 333 | 141 s | 10.5 MB |
+| | 3 | 96 / 367 / 441 | 3 / 4 | 1,025 kB | 4.6 kB | 196 kB | 28.9 MB | 16 / 186 / 292 | 135 s | 10.9 MB |
+| `df4efbb` | 1 | 51 / 164 / 245 | 2 / 4 | 1,422 kB | 2.5 kB | 216 kB | 24.1 MB | 12 / 69 / 172 | 138 s | 16.0 MB |
+| | 2 | 51 / 157 / 178 | 2 / 4 | 1,354 kB | 2.6 kB | 210 kB | 23.5 MB | 12 / 70 / 132 | 139 s | 13.8 MB |
+| | 3 | 46 / 127 / 144 | 2 / 4 | 979 kB | 2.3 kB | 172 kB | 22.4 MB | 11 / 53 / 91 | 129 s | 14.7 MB |
+
+`df4efbb` meets T1's p99 of 250 ms in every run, and the baseline in none. The largest idle worker after the load has 3 to 4 MB more than the baseline's.
+The baseline's run 1 lost 263 s of CPU time to other virtual machines, load included, and no other run more than 5 s.
+
+### Zipf mode and median: `ac240a3` against `df4efbb`
+
+```sh
+# once per commit
+shardstat bench --data-dir /dev/shm/zipf --workload zipf --workers 1000 --seed 8841 --load-by-shard --load-only
+# for N in 1 2 3
+shardstat bench --data-dir /dev/shm/zipf --query-seed 885$N --queries empty,mode,median --count 300 --warmups 40
+```
+
+| Set | Commit | Run 1 | Run 2 | Run 3 | Rounds | Bytes | Coordinator | Busiest node | Memory |
+|---|---|---|---|---|---|---|---|---|---|
+| empty | baseline | 10.5 / 14.0 / 14 | 10.8 / 15.0 / 26 | 12.3 / 16.2 / 19 | 1 | 129 kB | 0.2 kB | 24 kB | 5.1-5.3 MB |
+| | `df4efbb` | 8.9 / 12.6 / 15 | 8.9 / 12.7 / 19 | 9.1 / 12.1 / 14 | 1 | 125 kB | 0.2 kB | 20 kB | 10.4-11.2 MB |
+| mode | baseline | 14.9 / 20.9 / 28 | 15.7 / 20.6 / 25 | 16.5 / 24.0 / 27 | 1 | 533 kB | 0.2 kB | 52 kB | 4.3-4.5 MB |
+| | `df4efbb` | 11.0 / 14.3 / 19 | 10.9 / 14.2 / 15 | 11.2 / 15.0 / 16 | 1 | 528-529 kB | 0.2 kB | 47 kB | 9.7-10.2 MB |
+| median | baseline | 35.0 / 40.3 / 42 | 34.7 / 40.6 / 42 | 34.1 / 40.6 / 43 | 4 | 682 kB | 0.3 kB | 124 kB | 1.2 MB |
+| | `df4efbb` | 27.7 / 34.6 / 42 | 26.8 / 33.5 / 40 | 26.7 / 33.4 / 40 | 3 | 543 kB | 0.2 kB | 96 kB | 3.7 MB |
+
+`df4efbb` has the lower p50 and p99 in every pair, and **two to three times the memory growth**. The baseline's run 3 lost 9 s of CPU time to other
+virtual machines, and no other run more than 2 s.
