@@ -173,3 +173,38 @@ mode goes from 23 to 29 ms and the median from 43 to 65 ms, and bytes grow in pr
 
 Most latencies against the exponent are medians of three queries, some of which sent a cold driver its manifest (10 to 80 KB), so differences under 40 ms mean little.
 The empty round with 100 and 300 workers ran first after a load, and was no faster than the mode.
+
+## Third run
+
+Setup B at a941d51, seed 27021, on other machines than before. No answer was wrong and no query failed. These machines were slower: the empty round took 35 ms at p50 and 47 ms at p99,
+against 28 and 42 ms in the second run. The rows are therefore no comparison of commits.
+
+| Flags | Queries | p50 ms | p99 ms | Note |
+|---|--:|--:|--:|---|
+| The analyst mix during ingest | 500 | 72 | 135 | 2.7 KB on the coordinator's link at the median, and 16.8 KB at most; acknowledgement p99 39 ms |
+| Three bursts of 40 during ingest | 120 | 457 a burst | 468 at most | at most 5.9 KB; acknowledgement p99 53 ms |
+| `--values bimodal --queries median` | 100 | 68 | **110** | 0.48 MB |
+| `--values disjoint` | 100 | 114 | **143** | 1.0 MB; rounds of 20, 21 and 40 ms |
+| `--values distinct` | 100 | 105 | **148** | 1.6 MB; rounds of 25, 18 and 31 ms |
+| `--workload uniform --queries mode` | 5 | **993** | 1,162 | 2.35 GB; busiest node 6.8 MB, 1.5 times the mean |
+| The same after 1% more data | 1 | 548 | | 82 MB, 3.5% of the cold query |
+| `--routing regional --exponent 0.2`, mode and top-100 | 2 each | 751, 933 | | 4.6% and 6.4% of the raw size |
+
+| `--queries`; p50 and p99 in ms | `--workload zipf` | `hot-shard` | `hot-key` |
+|---|---|---|---|
+| `mode` | 38, 56 | 39, 66 | 37, 63 |
+| `mode:customer` | 33, 50 | 35, 58 | 35, 60 |
+| `mode:window` | 39, 69 | 38, 58 | 38, 57 |
+| `median` | 73, **102** | 82, 118 | 79, 113 |
+| `median:customer` | 94, 144 | 75, 107 | 61, 93 |
+| `median:window` | 79, 131 | 73, 117 | 77, 114 |
+
+**What limits the median here is the round.** An empty query takes 35 ms, and each further round 16 to 22 ms whatever it carries, so three rounds need about 73 ms at p50 before any value is sent. Disjoint and
+distinct values add the last round's 400 to 700 KB. The driver's work, which [percentiles.md](percentiles.md) removed on one machine, was not the limit. Two rounds would need a first sample about 200 times
+as precise, or a fetch of 9 million values, and the goal allows 3 MB.
+
+**The near-uniform mode** spent 430 ms in the sweep and 245 ms in the refinement, 188 ms in seven small rounds, and 130 ms outside the rounds. The second run's sweep took 358 ms for about as many bytes.
+
+**CSV with a real fsync.** Each of 125 loaders kept one batch of 4,000 records in flight for 21 to 26 s, through the limited links, and reached 62,500 to 77,600 records/s. If they overlapped fully, that is about 8.5 million records/s
+in 2,100 batches/s. Their acknowledgements took 47 to 56 ms at p50 and 89 to 156 ms at p99, with a maximum of 438 ms. A following run with 8 batches in flight each was cut off by the command's timeout of 60 s for both
+runs, after 40 loaders had finished, and gives no figure.

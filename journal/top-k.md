@@ -61,3 +61,19 @@ Milliseconds at p50, three alternated runs, each design added to the one before;
 | Refinement bytes weigh double when choosing the bucket width (rejected) | 340, 339, 417 | 121 MB |
 
 The last design buys time with finer buckets. By the cost formula, one more bit would take regional Zipf 0.4, measured at 0.88% of the raw size, over the 1% promise; that was not run. On 1,000 workers the two kept designs went from 3.2 s and 2.29 GB to 2.75 s and 2.28 GB (one pair of runs).
+
+## Bytes against the exponent
+
+One machine, 1,000 workers x 10^6 records, at df4efbb with seed 27011: `bench/targets.sh T5`. The mode and the top-100 in percent of the raw size, three checked queries each. Other jobs shared the machine.
+
+| Exponent | Shared | Regional | Hash |
+|--:|---|---|---|
+| 0.2 | 0.28, 1.6 | not run | not run |
+| 0.4 | 0.0014, 0.011 | 0.31, 0.85 | 0.16, 0.32 |
+| 0.6 | 0.0015, 0.031 | 0.0097, 0.081 | 0.0076, 0.17 |
+| 0.8 | 0.0016, 0.014 | 0.0048, 0.019 | 0.0022, 0.037 |
+| 1.0 | 0.0017, 0.012 | 0.0028, 0.0077 | 0.0024, 0.0079 |
+| 1.2 | 0.0017, 0.011 | 0.0025, 0.0068 | 0.0026, 0.0070 |
+| 1.5 | 0.0017, 0.010 | 0.0025, 0.0066 | 0.0025, 0.0064 |
+
+With 10^8 keys: 0.0015 and 0.26 at exponent 0.4, and 0.0017 and 0.012 at 1.0. With 10,000 records per worker: 0.15 and 2.0; with 1,000: 1.4 and 10.
