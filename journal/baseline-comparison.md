@@ -152,7 +152,7 @@ of which 2.4 KB on the coordinator's link. The acknowledgement p99 was 45.7 ms, 
 
 These series measure `df4efbb` on one otherwise idle machine with 32 AMD EPYC cores and 125 GiB of RAM, with data in `/dev/shm`. The two commits of a series
 ran alternately, the older one first, three times, each with its own `bench` and the same seeds. Every answer was checked: none was wrong, and no query failed.
-Units are as above, and the report of each command was written with `--json`.
+Units are as above, and the report of each command was written with `--json`. The series on near-uniform keys is an exception: it did not alternate, and one run timed out.
 
 ### Bursts and top-100: `9ca13c8` against `df4efbb`
 
@@ -240,3 +240,26 @@ shardstat bench --data-dir /dev/shm/zipf --query-seed 885$N --queries empty,mode
 
 `df4efbb` has the lower p50 and p99 in every pair, and **two to three times the memory growth**. The baseline's run 3 lost 9 s of CPU time to other
 virtual machines, and no other run more than 2 s.
+
+### Near-uniform keys: `ac240a3` against `df4efbb`
+
+```sh
+# once per commit
+shardstat bench --data-dir /dev/shm/uniform --workload uniform --workers 1000 --seed 8861 --load-by-shard --load-only
+# three times, each on a new copy as above
+shardstat bench --data-dir /dev/shm/copy --queries mode --count 3 --warmups 1
+```
+
+**The commits did not alternate.** `df4efbb` rejects the baseline's `state.db` (format version 0), so it ran afterwards with its own load, on a new virtual machine of the same type.
+
+| Commit | Run | The three latencies | Rounds | Bytes | Coordinator | Busiest node | Memory | CPU time lost to other virtual machines |
+|---|---|---|---|---|---|---|---|---|
+| baseline | 1 | 6,769, 6,792, 7,283 | 8 | 2.384 GB | 41.4 kB | 11.8 MB | 24.3 MB | 27 s |
+| | 2 | 6,424, 6,455, 6,526 | 8 | 2.384 GB | 41.4 kB | 11.8 MB | 25.0 MB | 11 s |
+| | 3 | 6,612, 6,656, 6,842 | 8 | 2.385 GB | 41.3 kB | 11.8 MB | 28.4 MB | 13 s |
+| `df4efbb` | 1 | 4,035, 4,279, 4,834 | 9 | 2.303 GB | 10.5 kB | 7.0 MB | 22.2 MB | 8 s |
+| | 2 | 3,971, 3,996, **10,355** | 9 | 2.302 GB | 10.5 kB | 7.0 MB | 36.8 MB | 16 s |
+| | 3 | no report | | | | | | 24 s |
+
+`df4efbb` **misses** T7's 3 s and T9's 10 kB in both complete runs, and 32 MB of memory in run 2. The cause of the query that took 10.4 s was not investigated.
+Run 3 exceeded the command's timeout of 100 s; the other five runs took 89 to 96 s, including the check.
