@@ -133,7 +133,7 @@ At 2a5e435, by a model that had not written the code, after the fixes for 6, 7 a
 | Ten virtual machines, 200 s | 404 | 11 | 19,349 | 3,850 | 925 | not computed | none |
 
 The second row had power losses of two workers in turn, a coordinator and twice all nine, once with two disks wiped; a partition and a one-way partition; two pauses; and two disks at 10 IOPS.
-Its first start recorded nothing, because `shardstat init` had not been run. No Zipfian query sent over 0.13% of the raw bytes. Seed 183 ran its 44 faults, but its check was stopped for lack of time, so it has no result.
+Its first start recorded nothing, because `shardstat init` had not been run. No Zipfian query sent over 0.13% of the raw bytes. Seed 183 was checked later, and is not in the table: 44 faults, 42,408 acknowledged batches, 6,876 answers, 1,586 receipts, a longest stall of 1.5 s, and no violation.
 
 | Local run | Result |
 |---|---|
@@ -152,6 +152,32 @@ no rewrite of the worker's own files, and their use without a copy.
 | # | Symptom | Cause | Reproduction |
 |---|---|---|---|
 | 8 | **The wrong sum of finding 6, with status 200**, still 10 s after the write had ended. No damage was reported. [Storage](../docs/storage.md#limits) lists this case as a limit. | A worker that starts during the write records the final stamp, and verifies the file before the changed bytes arrive. | Kill the worker, begin the write of finding 6, and start the worker 30 ms later. It failed at the first attempt in 3 of 3 clusters. |
+
+## Fifth review
+
+At a941d51, by a model that had not written the code, after the fix for 8.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 8 cores for each seed, every fault | 191, 192 | 88 | 82,366 | 13,125 | 2,966 | 2.2 s | none |
+| Ten virtual machines, 200 s | 405 | 11 | 19,625 | 3,788 | 916 | not computed | none |
+
+The second row had power losses of two workers in turn, a coordinator and twice all nine, once with two disks wiped; a partition and a one-way partition; two pauses; and two disks at 10 IOPS.
+No worker reported damage in it. No Zipfian query sent over 0.06% of the raw bytes.
+
+| Local run, on ext4 | Result |
+|---|---|
+| The start during a slow write of finding 8, 12 times as root and 4 times as an ordinary user | The sum was right each time. 2a5e435 failed at the first attempt. |
+| The same, with a file that the unprivileged worker can read but does not own | The wrong sum at the first attempt. [Storage](../docs/storage.md#limits) lists this limit. |
+| The slow write of finding 6, 8 times | The sum was right each time. |
+| 48 restarts of 3 workers with 600 segment files: half as root, half after `SIGKILL`, and 36 while `tar`, `cp` or another reader had the files open | No damage was reported, no file was replaced, and all 4,800 answers were right. |
+| A start with all 600 files open for writing, as root and as an ordinary user | Every file was replaced. All 400 answers were right, before and after writes to the old files. |
+
+### Found at a941d51
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 9 | **The wrong sum of finding 6, with status 200**, still 10 s after the write had ended. The new file was not reported as damaged. 2a5e435 does the same. | `writePart` renames its file and syncs the directory before it maps the file and records the stamp, and it does not probe for a writer. A write that begins in between has set its final stamp already. Compaction uses `writePart` too, but was not tried. | `touch` the segment file and run a query, so that a repair replaces the file. Begin the write of finding 6 as soon as the name has a new inode. It failed at the first attempt in 3 of 3 clusters. |
 
 ## Whether the checker can fail
 
