@@ -39,3 +39,5 @@ and a query after a `touch` of both copies took 34 ms. A scan that panics on cha
 
 The next check showed the same wrong sum from a worker that started during the slow write (finding 8). There is no earlier stamp to compare with, so recovery uses `F_SETLEASE` after all, and only a definite
 refusal counts as damage. Copying every recently modified file was rejected: it would slow each restart after a crash, and a write has no time limit.
+
+I had assumed that a file which the worker has just written needs no probe. The third check started its write between the rename and the mapping (finding 9), so every part that will serve is now probed.

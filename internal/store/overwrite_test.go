@@ -71,6 +71,35 @@ func TestSegmentThatIsOpenForWritingAtRecoveryIsNotServed(t *testing.T) {
 	})
 }
 
+// writerFS reports a writer for every file that it maps while hasWriter is set.
+type writerFS struct {
+	vfs.FS
+	hasWriter *atomic.Bool
+}
+
+func (fs writerFS) Map(name string) (vfs.Mapping, error) {
+	mapping, err := fs.FS.Map(name)
+	mapping.HasWriter = fs.hasWriter.Load
+	return mapping, err
+}
+
+func TestNewSegmentThatIsOpenForWritingIsNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, _ := openStoreWithSegmentFile(t)
+		defer source.Close()
+		var hasWriter atomic.Bool
+		target, err := store.Open(store.Config{FS: writerFS{vfs.OS, &hasWriter}, Directory: t.TempDir(), Policy: storetest.SmallPolicy})
+		require.NoError(t, err)
+		defer target.Close()
+		for _, isOpen := range []bool{true, false} {
+			hasWriter.Store(isOpen)
+			restoreErr := target.Restore(t.Context(), testExtent, 1, []store.Source{source.ReadChunk})
+			_, readErr := storetest.ReadLabels(target, newRange(0, 1))
+			require.Equal(t, []bool{isOpen, isOpen}, []bool{restoreErr != nil, readErr != nil})
+		}
+	})
+}
+
 // supportsLeases asks the kernel itself, about a file that is open for writing.
 func supportsLeases(t *testing.T, name string) bool {
 	const linuxSetLease = 1024

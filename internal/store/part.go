@@ -73,7 +73,7 @@ func (p *part) reverify() (*segment.Segment, error) {
 	return p.getSegment()
 }
 
-// rejectPartsWithWriters must see the parts of existing files before they serve. A write that
+// rejectPartsWithWriters must see every mapped part before it is verified to serve. A write that
 // began before a file was mapped does not change its stamp again, but may yet change its bytes.
 func rejectPartsWithWriters(parts []*part) {
 	for _, p := range parts {
@@ -121,17 +121,25 @@ func (s *Store) writePart(id fileID, data []byte) (*part, error) {
 	if err := vfs.WriteFile(s.config.FS, s.getPath(id), encodeHeader(id), data); err != nil {
 		return nil, s.recordDiskFailure(err)
 	}
-	return s.mapVerifiedPart(id)
-}
-
-func (s *Store) mapVerifiedPart(id fileID) (*part, error) {
 	mapped, err := s.mapPart(id)
 	if err != nil {
 		return nil, err
 	}
+	rejectPartsWithWriters([]*part{mapped})
 	if _, err := mapped.getSegment(); err != nil {
 		mapped.release()
 		return nil, err
 	}
 	return mapped, nil
+}
+
+// verifyFile checks the file that now has the name of id.
+func (s *Store) verifyFile(id fileID) error {
+	mapped, err := s.mapPart(id)
+	if err != nil {
+		return err
+	}
+	defer mapped.release()
+	_, err = mapped.getSegment()
+	return err
 }

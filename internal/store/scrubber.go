@@ -45,9 +45,8 @@ func (r *replica) scrubFiles() error {
 	r.mu.Unlock()
 	var damage error
 	for _, p := range parts {
-		mapped, err := r.store.mapVerifiedPart(r.getSegmentID(p.Span))
+		err := r.store.verifyFile(r.getSegmentID(p.Span))
 		if err == nil {
-			mapped.release()
 			_, err = p.getSegment()
 		} else {
 			_, _ = p.reverify() // Queries can use the existing mapping if it is intact.
