@@ -1,6 +1,6 @@
 # The baseline against later commits
 
-The question was what the work after the tag `baseline` (`ac240a3`) gained and cost on the test bed: 1,000 workers x 10^6
+The question was what the work after the baseline (`ac240a3`) gained and cost on the test bed: 1,000 workers x 10^6
 records, three coordinators, 100 Mbit/s per worker and 10 Mbit/s per coordinator.
 
 All processes shared one otherwise idle virtual machine with 32 AMD EPYC cores and about 128 GB of RAM. **Data was in
@@ -65,7 +65,7 @@ The paced writer offers 4 million CSV records/s in 1,000 batches/s through the l
 | Load, million records/s | baseline | 17.9 | 19.0 | 17.7 |
 | | `92577c8` | 14.5 | 14.8 | 14.4 |
 
-**The unlimited CSV load became 19% slower**, in all three pairs. The cause was not investigated. Free memory stayed at or above 32 GB, so these runs say nothing about overload.
+**The unlimited CSV load became 19% slower**, in all three pairs. A longer load is not ([test-bed-overheads.md](test-bed-overheads.md)). Free memory stayed at or above 32 GB, so these runs say nothing about overload.
 
 ### Near-uniform keys (T7)
 
@@ -263,3 +263,35 @@ shardstat bench --data-dir /dev/shm/copy --queries mode --count 3 --warmups 1
 
 `df4efbb` **misses** T7's 3 s and T9's 10 kB in both complete runs, and 32 MB of memory in run 2. The cause of the query that took 10.4 s was not investigated.
 Run 3 exceeded the command's timeout of 100 s; the other five runs took 89 to 96 s, including the check.
+
+### Near-uniform keys: `9ca13c8` against `a941d51`
+
+Alternated on one otherwise idle machine, seed 27051, `--queries mode --count 4 --warmups 3`, all checked. Latencies in ms:
+
+| Commit | Run 1 | Run 2 | Run 3 | Memory |
+|---|---|---|---|---|
+| `9ca13c8` | 3,781, 3,906, 3,960, 3,982 | 4,095, 4,199, 4,231, 4,482 | 3,615, 3,639, 3,693, 3,777 | 22.6 to 24.1 MB |
+| `a941d51` | 3,930, 4,044, 4,240, **7,105** | 3,734, 3,903, 3,992, 3,996 | 3,728, 3,748, 3,901, **6,862** | 23.3 to 26.6 MB |
+
+The medians are equal, so the 2.7 s of the shared machine came from that machine. Both outliers sent a new driver its view, and their rounds began 270 to 420 ms late and had 35 and 128 hedges. That suggests that a late ping
+started a second driver, and that both swept at once; it was not confirmed. Only the later commit had outliers, and it also lost more CPU time to other virtual machines (31 to 61 s against 6 to 46 s), so a regression is neither shown nor excluded.
+The next design to try is a longer ping timeout for a driver that has started an exchange.
+
+## The targets at 2a5e435
+
+One run each on the shared machine, all checked, without a wrong answer or an error. The analyst runs have seed 27041, 1,000 batches/s and 40 warm-ups, and each started from a new copy of the data.
+
+| Run | Queries | Latency | Acknowledgement |
+|---|--:|---|---|
+| The mix | 1,000 | 43 / 114 / 145 | 11 / 45 / 132 |
+| Five bursts of 40 | 200 | 1,567 a burst, 1,851 at most | 42 / 141 / 292 |
+| Top-1,000 | 60 | 370 / 548 / 548 | 16 / 70 / 120 |
+| Driver killed; paused; slow | 300 each | 61 / 158 / 230; 58 / 172 / 273; 59 / 197 / 573 | at most 1,524 |
+| Aggregator killed; paused; slow | 300 each | 54 / 146 / 185; 55 / 143 / 208; 56 / 179 / 238 | at most 1,529 |
+| Leaf killed; paused; slow | 300 each | 51 / 135 / 197; 53 / 131 / 196; 49 / 135 / 185 | at most 1,518 |
+| One day stored: mode; median | 200 each | 13.5 / 17.6 / 23; 32.2 / 40.5 / 42 | |
+| Sixty days stored, one read | 100 each | 12.9 / 16.5 / 35; 31.2 / 38.1 / 40 | |
+| Sixty days stored, thirty read | 100 each | 66 / 87 / 90; 117 / 315 / 319 | |
+| 4.0 million CSV records/s for 20 s | | | 36 / 49 / 77 |
+| 1,000 batches/s with the leader paused; a worker paused | | | at most 822; 1,513 |
+| 10^8 CSV records, `--load-throttled --batch-rows 4000 --load-concurrency 2000` | | 10.7 million records/s | 68 / 1,097 / 2,579 |

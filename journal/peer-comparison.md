@@ -194,3 +194,93 @@ uniform: 64 x 1000000 records, integer keys, seed 29819; embedded engines sorted
 | mode | Trino | 1823.7 | 1615.5 to 1954.5 | 5 | 3.3 | 766 MB | 0 |
 | mode | DuckDB | 375.6 | 293.8 to 413.1 | 5 | 0.7 | 0 B | 0 |
 | mode | ClickHouse embedded | 625.9 | 606.1 to 722.4 | 5 | 1.1 | 0 B | 0 |
+
+## At 2a5e435
+
+On a machine with little other work, except during the first minutes of the first and third comparisons.
+
+zipf: 1 x 100000000 records, integer keys, seed 27031; embedded engines sorted by ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 4.1 | 3.8 to 4.3 | 5 | 1.0 | 3.59 KB | 0 |
+| mode | DuckDB | 1550.2 | 1508.7 to 1640.4 | 5 | 379.3 | 0 B | 0 |
+| mode | ClickHouse embedded | 1375.3 | 1278.4 to 1487.5 | 5 | 336.5 | 0 B | 0 |
+| median | shardstat | 8.7 | 6.4 to 11.9 | 5 | 1.0 | 3.45 KB | 0 |
+| median | DuckDB | 3095.9 | 2757.3 to 3915.8 | 5 | 356.1 | 0 B | 0 |
+| median | ClickHouse embedded | 2325.2 | 2121.1 to 2485.4 | 5 | 267.5 | 0 B | 0 |
+| mode:customer | shardstat | 8.7 | 7.9 to 10.2 | 5 | 1.0 | 3.85 KB | 0 |
+| mode:customer | DuckDB | 147.6 | 137.6 to 153.7 | 5 | 16.9 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 885.2 | 836.2 to 911.8 | 5 | 101.5 | 0 B | 0 |
+| median:customer | shardstat | 12.5 | 12.0 to 13.7 | 5 | 1.0 | 6.99 KB | 0 |
+| median:customer | DuckDB | 142.3 | 123.3 to 148.0 | 5 | 11.4 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 800.0 | 727.4 to 858.7 | 5 | 63.9 | 0 B | 0 |
+| mode:window | shardstat | 11.2 | 8.7 to 14.9 | 5 | 1.0 | 4.02 KB | 0 |
+| mode:window | DuckDB | 1061.6 | 1045.2 to 1134.1 | 5 | 94.5 | 0 B | 0 |
+| mode:window | ClickHouse embedded | 1777.0 | 1573.9 to 1797.0 | 5 | 158.1 | 0 B | 0 |
+| median:window | shardstat | 10.4 | 9.5 to 15.0 | 5 | 1.0 | 8.18 KB | 0 |
+| median:window | DuckDB | 1672.1 | 1523.0 to 1732.3 | 5 | 160.6 | 0 B | 0 |
+| median:window | ClickHouse embedded | 1358.2 | 1300.6 to 1511.5 | 5 | 130.4 | 0 B | 0 |
+| mode:customer:window | shardstat | 9.6 | 7.8 to 21.5 | 5 | 1.0 | 3.77 KB | 0 |
+| mode:customer:window | DuckDB | 104.5 | 100.5 to 107.5 | 5 | 10.9 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 826.2 | 810.5 to 864.2 | 5 | 85.8 | 0 B | 0 |
+| median:customer:window | shardstat | 9.7 | 8.6 to 10.8 | 5 | 1.0 | 3.48 KB | 0 |
+| median:customer:window | DuckDB | 98.0 | 92.0 to 101.1 | 5 | 10.1 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 641.9 | 622.6 to 716.1 | 5 | 66.4 | 0 B | 0 |
+
+zipf: 1 x 100000000 records, url keys, seed 27031; embedded engines sorted by ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 5.3 | 4.0 to 6.3 | 5 | 1.0 | 3.15 KB | 0 |
+| mode | DuckDB | 5864.7 | 5159.2 to 7192.9 | 5 | 1104.7 | 0 B | 0 |
+| mode | ClickHouse embedded | 10057.2 | 7503.0 to 12462.3 | 5 | 1894.4 | 0 B | 0 |
+| median | shardstat | 6.7 | 6.3 to 7.6 | 5 | 1.0 | 3.45 KB | 0 |
+| median | DuckDB | 3246.8 | 2926.2 to 3967.3 | 5 | 482.2 | 0 B | 0 |
+| median | ClickHouse embedded | 2382.8 | 1640.5 to 2506.7 | 5 | 353.9 | 0 B | 0 |
+| mode:customer | shardstat | 8.2 | 7.9 to 12.2 | 5 | 1.0 | 3.19 KB | 0 |
+| mode:customer | DuckDB | 1196.5 | 1112.8 to 1303.1 | 5 | 146.0 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 2554.0 | 2381.3 to 2848.4 | 5 | 311.6 | 0 B | 0 |
+| median:customer | shardstat | 8.6 | 7.8 to 9.1 | 5 | 1.0 | 3.35 KB | 0 |
+| median:customer | DuckDB | 142.0 | 140.2 to 148.4 | 5 | 16.6 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 431.5 | 416.5 to 462.7 | 5 | 50.4 | 0 B | 0 |
+| mode:window | shardstat | 9.6 | 6.8 to 17.3 | 5 | 1.0 | 5.58 KB | 0 |
+| mode:window | DuckDB | 2752.6 | 2633.2 to 3020.3 | 5 | 285.4 | 0 B | 0 |
+| mode:window | ClickHouse embedded | 5245.9 | 4245.8 to 6076.5 | 5 | 543.8 | 0 B | 0 |
+| median:window | shardstat | 9.5 | 7.4 to 11.5 | 5 | 1.0 | 8.28 KB | 0 |
+| median:window | DuckDB | 1701.1 | 1529.7 to 1951.0 | 5 | 179.8 | 0 B | 0 |
+| median:window | ClickHouse embedded | 1239.9 | 977.3 to 1331.4 | 5 | 131.1 | 0 B | 0 |
+| mode:customer:window | shardstat | 6.5 | 5.8 to 14.0 | 5 | 1.0 | 5.3 KB | 0 |
+| mode:customer:window | DuckDB | 542.7 | 526.7 to 596.7 | 5 | 82.9 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 1263.0 | 1235.8 to 1405.5 | 5 | 192.9 | 0 B | 0 |
+| median:customer:window | shardstat | 6.8 | 6.3 to 7.1 | 5 | 1.0 | 7.1 KB | 0 |
+| median:customer:window | DuckDB | 70.7 | 65.2 to 84.5 | 5 | 10.4 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 396.4 | 381.3 to 408.8 | 5 | 58.3 | 0 B | 0 |
+
+uniform: 64 x 1000000 records, integer keys, seed 27031; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 463.8 | 443.2 to 469.8 | 5 | 1.0 | 130 MB | 0 |
+| mode | ClickHouse cluster, plain | 43859.7 | 43859.7 to 43859.7 | 1 | 94.6 | 529 MB | 0 |
+| mode | ClickHouse cluster, tuned | 977.0 | 960.2 to 997.8 | 5 | 2.1 | 139 KB | 0 |
+| mode | Trino | 1814.6 | 1739.6 to 1930.8 | 5 | 3.9 | 766 MB | 0 |
+| mode | DuckDB | 378.8 | 374.9 to 398.3 | 5 | 0.8 | 0 B | 0 |
+| mode | ClickHouse embedded | 545.5 | 473.5 to 739.1 | 5 | 1.2 | 0 B | 0 |
+
+zipf: 64 x 1000000 records, integer keys, seed 27031; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 7.7 | 5.7 to 8.2 | 5 | 1.0 | 49.2 KB | 0 |
+| mode | ClickHouse cluster, plain | 20211.5 | 19167.1 to 20336.5 | 3 | 2625.5 | 185 MB | 0 |
+| mode | ClickHouse cluster, tuned | 286.9 | 279.0 to 324.8 | 5 | 37.3 | 121 KB | 0 |
+| mode | Trino | 1119.5 | 1093.8 to 1346.3 | 5 | 145.4 | 257 MB | 0 |
+| mode | DuckDB | 224.5 | 216.2 to 255.8 | 5 | 29.2 | 0 B | 0 |
+| mode | ClickHouse embedded | 364.6 | 232.2 to 427.2 | 5 | 47.4 | 0 B | 0 |
+| median | shardstat | 14.8 | 13.4 to 16.2 | 5 | 1.0 | 89.7 KB | 0 |
+| median | ClickHouse cluster, plain | 11741.0 | 11728.4 to 11949.9 | 4 | 791.4 | 118 MB | 0 |
+| median | ClickHouse cluster, tuned | 438.8 | 420.0 to 454.9 | 5 | 29.6 | 2.21 MB | 0 |
+| median | Trino | 873.0 | 829.0 to 900.8 | 5 | 58.8 | 6.49 MB | 0 |
+| median | DuckDB | 2046.6 | 1826.0 to 2095.2 | 5 | 138.0 | 0 B | 0 |
+| median | ClickHouse embedded | 1163.4 | 1138.0 to 1314.2 | 5 | 78.4 | 0 B | 0 |
