@@ -179,6 +179,25 @@ No worker reported damage in it. No Zipfian query sent over 0.06% of the raw byt
 |---|---|---|---|
 | 9 | **The wrong sum of finding 6, with status 200**, still 10 s after the write had ended. The new file was not reported as damaged. 2a5e435 does the same. | `writePart` renames its file and syncs the directory before it maps the file and records the stamp, and it does not probe for a writer. A write that begins in between has set its final stamp already. Compaction uses `writePart` too, but was not tried. | `touch` the segment file and run a query, so that a repair replaces the file. Begin the write of finding 6 as soon as the name has a new inode. It failed at the first attempt in 3 of 3 clusters. |
 
+## Sixth review
+
+At 459a468, by a model that had not written the code, after the fix for 9. It found no violation.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 8 cores, every fault | 201 | 44 | 41,530 | 7,198 | 1,671 | 1.7 s | none |
+| Ten virtual machines, 200 s | 406 | 9 | 19,035 | 3,578 | 883 | not computed | none |
+
+The second row had power losses of two workers in turn, a coordinator and twice all nine, once with two disks wiped; a partition and a one-way partition; and two pauses. It had no slow disks.
+No worker reported damage in it. No Zipfian query sent over 0.04% of the raw bytes. Both runs had three coordinators.
+
+| Slow write of 0.6 to 1.5 s, as root on ext4 | 459a468 | a941d51 |
+|---|---|---|
+| After a repair's rename (finding 9) | 18 of 18 sums right, in 3 clusters | wrong at the first attempt |
+| After a compaction's rename, not tried before | 4 of 4 right | 3 of 4 wrong |
+| During a worker's start (finding 8) | 12 of 12 right, in 3 clusters | not repeated |
+| Under queries (finding 6) | 8 of 8 right | not repeated |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from

@@ -50,6 +50,7 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 | 2a5e435 | 519,001 to 519,500 | 5,608 | 910 | 27,299 | 10,038 | 0 |
 | 2a5e435 | 700,001 to 800,000 | 1,071,189 | 158,249 | 5,500,833 | 2,014,056 | 0 |
 | a941d51 | 900,001 to 930,000 | 321,549 | 47,566 | 1,653,424 | 605,383 | 0 |
+| 459a468 | 1,000,001 to 1,046,000 | 493,552 | 73,856 | 2,542,727 | 928,615 | 0 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
