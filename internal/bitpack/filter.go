@@ -1,7 +1,7 @@
 package bitpack
 
-// Filter is a Bloom filter of values that fits in vector registers, so a test reads no
-// memory. With 300 values, it passes about 2% of the others. The zero Filter is empty.
+// Filter is a Bloom filter of values that fits in six vectors, so a test needs no
+// gather. With 300 values, it passes about 2% of the others. The zero Filter is empty.
 type Filter [3][filterBits / 32]uint32
 
 const filterBits = 1024

@@ -164,19 +164,15 @@ func (g *grouping) listGroups(rowCounts []uint32) []radix.Item {
 	if key == nil {
 		return groups
 	}
-	ordinals, buffer := getBuffer[uint32](len(groups)), getBuffer[radix.Item](len(groups))
-	defer putBuffer(ordinals)
+	buffer := getBuffer[radix.Item](len(groups))
 	defer putBuffer(buffer)
-	for _, group := range groups {
-		_, code := key.splitGroup(group.Index)
-		if code != key.column.GetNullCode() {
-			code = key.column.GetTextOrdinal(code)
-		}
-		ordinals = append(ordinals, code)
-	}
 	for index := range groups {
-		earlier, _ := key.splitGroup(groups[index].Index)
-		groups[index].Key = uint64(earlier)<<32 | uint64(ordinals[index])
+		earlier, code := key.splitGroup(groups[index].Index)
+		ordinal := code // NULL sorts last.
+		if code != key.column.GetNullCode() {
+			ordinal = key.column.GetTextOrdinal(code)
+		}
+		groups[index].Key = uint64(earlier)<<32 | uint64(ordinal)
 	}
 	radix.Sort(groups, buffer[:len(groups)])
 	return groups

@@ -195,10 +195,8 @@ func (m *setMatcher) refine(ctx context.Context, rows *selection) *selection {
 	codes := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(m.column.DistinctCount + 1)))
 	defer putBuffer(codes)
 	m.column.MarkCodes(m.ordinals, codes)
-	for block, mask := range rows.scanBlocksUntilDone(ctx) {
-		matches := *mask
-		m.column.Codes.MatchSet(block, codes, &matches)
-		result.addBlocks(block, block+1, &matches)
+	for block, matches := range rows.scanMatches(ctx, m.column, codes) {
+		result.addBlocks(block, block+1, matches)
 	}
 	return result
 }

@@ -69,8 +69,7 @@ func (h *histogram) countSortedRows(ctx context.Context, rows *selection, column
 func (h *histogram) countTextRows(ctx context.Context, rows *selection, column *segment.Column) {
 	var buffer codeBuffer
 	for block, mask := range rows.scanBlocksUntilDone(ctx) {
-		count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, buffer[:])
-		for _, code := range buffer[:count] {
+		for _, code := range buffer.readNonNullCodes(column, block, mask) {
 			if ordinal := int(column.GetTextOrdinal(code)); ordinal < h.ordinals.end {
 				h.rowsBelow[max(ordinal-h.ordinals.start+1, 0)]++
 			}
@@ -92,7 +91,7 @@ func (h *histogram) countHashedNumberRows(ctx context.Context, rows *selection, 
 	counts := getZeroedBuffer[uint32](end - start)
 	defer putBuffer(counts)
 	var buffer codeBuffer
-	for block, mask := range codes.scanMatches(ctx, rows, column) {
+	for block, mask := range rows.scanMatches(ctx, column, codes.codes) {
 		for _, code := range buffer.readCodes(column, block, mask) {
 			counts[codes.getRank(code)]++
 		}
@@ -117,9 +116,9 @@ func countHashedNumbersBelow(ctx context.Context, rows *selection, column *segme
 	var buffer codeBuffer
 	var numbers [bitpack.BlockSize]int64
 	for block, mask := range rows.scanBlocksUntilDone(ctx) {
-		count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, buffer[:])
-		column.ReadNumbers(buffer[:count], numbers[:])
-		for _, number := range numbers[:count] {
+		codes := buffer.readNonNullCodes(column, block, mask)
+		column.ReadNumbers(codes, numbers[:])
+		for _, number := range numbers[:len(codes)] {
 			if number <= largest {
 				rowCount++
 			}

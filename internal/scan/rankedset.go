@@ -1,8 +1,6 @@
 package scan
 
 import (
-	"context"
-	"iter"
 	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/bitpack"
@@ -30,19 +28,6 @@ func newRankedSet(column *segment.Column, addCodes func(bitpack.Set)) rankedSet 
 // getRank returns the number of the set's codes below code.
 func (s *rankedSet) getRank(code uint32) int {
 	return int(s.ranks[code/64]) + bits.OnesCount64(s.codes[code/64]&(1<<(code%64)-1))
-}
-
-// scanMatches is scanBlocksUntilDone for the rows whose code in column is in the set.
-func (s *rankedSet) scanMatches(ctx context.Context, rows *selection, column *segment.Column) iter.Seq2[int, *bitpack.Mask] {
-	return func(yield func(int, *bitpack.Mask) bool) {
-		var matches bitpack.Mask
-		for block, mask := range rows.scanBlocksUntilDone(ctx) {
-			matches = *mask
-			if column.Codes.MatchSet(block, s.codes, &matches); !matches.IsEmpty() && !yield(block, &matches) {
-				return
-			}
-		}
-	}
 }
 
 func (s *rankedSet) release() {

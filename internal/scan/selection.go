@@ -79,12 +79,31 @@ func (s *selection) scanBlocksUntilDone(ctx context.Context) iter.Seq2[int, *bit
 	}
 }
 
+// scanMatches is scanBlocksUntilDone for the rows whose code in column is in codes.
+func (s *selection) scanMatches(ctx context.Context, column *segment.Column, codes bitpack.Set) iter.Seq2[int, *bitpack.Mask] {
+	return func(yield func(int, *bitpack.Mask) bool) {
+		var matches bitpack.Mask
+		for block, mask := range s.scanBlocksUntilDone(ctx) {
+			matches = *mask
+			if column.Codes.MatchSet(block, codes, &matches); !matches.IsEmpty() && !yield(block, &matches) {
+				return
+			}
+		}
+	}
+}
+
 // codeBuffer holds the codes of one block.
 type codeBuffer [bitpack.BlockSize]uint32
 
 // readCodes returns the column's codes for the rows of one block that mask selects, in row order.
 func (b *codeBuffer) readCodes(column *segment.Column, block int, mask *bitpack.Mask) []uint32 {
 	count, _ := column.Codes.Extract(block, bitpack.AllValues, mask, b[:])
+	return b[:count]
+}
+
+// readNonNullCodes is readCodes without the NULLs, for a column that has a value.
+func (b *codeBuffer) readNonNullCodes(column *segment.Column, block int, mask *bitpack.Mask) []uint32 {
+	count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, b[:])
 	return b[:count]
 }
 

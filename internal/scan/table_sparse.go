@@ -25,7 +25,7 @@ func newSparseTable(ctx context.Context, rows weightedRows, ranges []codeRange, 
 	})}
 	var keyBuffer, weightBuffer codeBuffer
 	var weights [bitpack.BlockSize]int64
-	for block, matches := range t.codes.scanMatches(ctx, rows.selection, rows.key) {
+	for block, matches := range rows.scanMatches(ctx, rows.key, t.codes.codes) {
 		if rows.weight != nil {
 			rows.weight.ReadNumbers(weightBuffer.readCodes(rows.weight, block, matches), weights[:])
 		}

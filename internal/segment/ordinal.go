@@ -126,7 +126,7 @@ func (c *Column) GetSortKey(code uint32) int64 {
 	case c.IsText():
 		return int64(c.GetTextOrdinal(code))
 	}
-	return keyhash.Unmix(c.Digests[code])
+	return c.GetNumber(code)
 }
 
 // GetKeyBySortKey returns the value that has a result of GetSortKey.
