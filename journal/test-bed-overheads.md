@@ -48,6 +48,7 @@ At 2.7 to 2.9 s, the profile is flat: merging 8%, Rice decoding 8% and encoding 
 | Decode three numbers per load | 4.4 to 3.2 ns per number in `BenchmarkRice`, which is 2% of the query. Rejected for its complexity. |
 | Encode three numbers per store | 2.5 to 4.2 ns before, 2.1 to 3.3 after: within the noise. Rejected. |
 | `GOAMD64=v3` | 2.64 and 2.97 s, against 2.69 and 2.94. Rejected. |
+| Decode a selection straight into ranges | That decoding was 3.6% of the profile, much of it growing a slice. Kept, but not timed by itself; the whole query did not get faster. |
 
 ## A load that was not slower
 
