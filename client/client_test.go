@@ -14,10 +14,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 )
 
 // fakeNetwork routes by host. A host without a handler refuses connections.
@@ -76,7 +77,7 @@ func newErrorHandler(statusCode int, code string) http.HandlerFunc {
 }
 
 func TestQueryMovesOnFromDeadPausedAndLeaderlessCoordinators(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		client, network := newFakeClient(t, map[string]http.HandlerFunc{
 			"paused": replyNever, "leaderless": newErrorHandler(503, "catalog_unavailable"), "healthy": replyOK,
 		}, "http://dead", "http://paused", "http://leaderless", "http://healthy/")
@@ -93,7 +94,7 @@ func TestQueryMovesOnFromDeadPausedAndLeaderlessCoordinators(t *testing.T) {
 
 func TestSlowQueryCompletes(t *testing.T) {
 	for probeDuration, expectedAttempts := range map[time.Duration]int{0: 1, 3 * time.Second: 3} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			client, network := newFakeClient(t, map[string]http.HandlerFunc{"slow": func(writer http.ResponseWriter, request *http.Request) {
 				duration := time.Minute
 				if request.URL.Path == "/healthz" {
@@ -122,7 +123,7 @@ func TestFinalErrorsAreNotRetried(t *testing.T) {
 }
 
 func TestRetriesEndAtRetryTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		client, _ := newFakeClient(t, nil, "http://dead")
 		start := time.Now()
 		_, err := client.GetStatus(t.Context())
@@ -132,7 +133,7 @@ func TestRetriesEndAtRetryTimeout(t *testing.T) {
 }
 
 func TestWriteKeepsKeyAndTokenAcrossRedirectsAndFailover(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		client, network := newFakeClient(t, map[string]http.HandlerFunc{
 			"coordinator": func(writer http.ResponseWriter, request *http.Request) {
 				worker := "http://paused"

@@ -27,6 +27,27 @@ A schedule costs 79 ms of CPU. Growing goroutine stacks took 19% of the first pr
 One mistake: with garbage collection off, three runs of a mutant allocated 40 GB each and exhausted the machine's memory.
 The test now limits itself to 1 GiB.
 
+## A crash of the race detector
+
+One CI run at 9ca447d ended with a register dump in this package, after many that passed. The faulting address was in ThreadSanitizer's `StackDepot::Put`, which was hashing
+a stack of length -1 on behalf of `time.goFunc`. In Go 1.26, `runtime.timer.unlockAndRun` uses one detector context for all the timers of a bubble, and a timer that is already
+due runs on the thread that sets or reads it. Two such threads corrupt the context. The product is not affected: outside a bubble, each processor has its own context.
+
+A test in which 16 goroutines each fire 500 pairs of due timers:
+
+| Build | Threads | Failures in 20 runs |
+|---|--:|--:|
+| `-race` | 32 | 20 |
+| `-race` | 2 | 19 |
+| `-race` | 1 | 0 |
+| plain | 32 | 0 |
+
+| Option | Outcome |
+|---|---|
+| Never set a due timer in the product | Not enough: reading a ticker that became due meanwhile takes the same path. |
+| Correct the runtime by an overlay | The README's plain `go test -race` would still crash. |
+| **One thread for each bubble under `-race`** | Kept, for all packages. The slowest takes 40 s instead of 22 s. CI also runs these packages without `-race` on all threads, so parallel execution is still tested. |
+
 ## Bugs found
 
 | Bug | Effect | Frequency |

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/snapshot"
@@ -86,7 +86,7 @@ func (f *fakeEnvironment) sendList(list AssignmentList) []string {
 }
 
 func runSession(t *testing.T, test func(*testing.T, *fakeEnvironment)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		network, mux := simnet.New(1), new(rpc.Mux)
 		defer network.Close()
 		fake := &fakeEnvironment{lists: make(chan *AssignmentList, 1), fetchResults: make(chan error), events: make(chan string, 100)}

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -137,7 +137,7 @@ func (c *testCluster) runRound(topology string) (Stats, error) {
 func runOnEachTopology(t *testing.T, workerCount int, test func(*testing.T, *testCluster, string)) {
 	for _, topology := range topologies {
 		t.Run(topology, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { test(t, newTestCluster(t, 1, workerCount), topology) })
+			clocktest.RunInBubble(t, func(t *testing.T) { test(t, newTestCluster(t, 1, workerCount), topology) })
 		})
 	}
 }
@@ -203,7 +203,7 @@ func TestSilentCopiesAreMissingAtDeadline(t *testing.T) {
 func TestLateAndDuplicateRepliesCountOnce(t *testing.T) {
 	var successCount, hedgeCount uint64
 	for seed := range uint64(60) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			c := newTestCluster(t, seed, 3+random.IntN(40))
 			c.network.SetFaults(simnet.Faults{
@@ -223,7 +223,7 @@ func TestLateAndDuplicateRepliesCountOnce(t *testing.T) {
 }
 
 func TestSessionsEndWithNextQueryOrTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 4)
 		for range 3 {
 			_, err := c.runRound("wide")

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -76,7 +76,7 @@ type testCluster struct {
 
 // runCluster runs test in a bubble, on started members with empty directories.
 func runCluster(t *testing.T, memberCount int, seed uint64, test func(*testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &testCluster{t: t, network: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 1)), acknowledged: map[uint64]string{}}
 		defer c.network.Close()
 		c.network.SetFaults(simnet.Faults{MinDelay: 100 * time.Microsecond, MaxDelay: time.Millisecond})

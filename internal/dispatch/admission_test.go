@@ -4,11 +4,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 )
 
 func TestAdmissionStartTimes(t *testing.T) {
@@ -20,7 +21,7 @@ func TestAdmissionStartTimes(t *testing.T) {
 		"long queries admit others, up to eight": {time.Minute, []int64{0, 0, 0, 500, 500, 500, 1000, 1000, 60_000}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
 				queries, arrivalTime, startMS := newAdmission(), time.Now(), make([]int64, len(test.expectedStartMS))
 				var group sync.WaitGroup
 				for index := range startMS {

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/dispatch"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -207,7 +207,7 @@ func TestAnswersIgnoreShardingSnapshotChangesAndFailures(t *testing.T) {
 	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
 				workerCount := []int{2, 5, 14}[seed%3]
 				c := newTestCluster(t, seed, workerCount, keyhash.Hasher{DroppedBits: uint8(seed%2) * (keyhash.Bits - 8)})
 				for range 5 {
@@ -243,7 +243,7 @@ func (c *testCluster) generateUniformBatch(rowCount, keyCount int) *batch.Batch 
 }
 
 func TestRepeatedSweepReusesItsBounds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 9, keyhash.Hasher{})
 		for worker := range 9 {
 			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(70_000, 90_000), c.generateUniformBatch(300, 90_000)}, 1)
@@ -263,7 +263,7 @@ func TestRepeatedSweepReusesItsBounds(t *testing.T) {
 }
 
 func TestEmptyTableNeedsNoWorker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 0, keyhash.Hasher{})
 		c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Count}}})
 		for range 10 {
@@ -274,7 +274,7 @@ func TestEmptyTableNeedsNoWorker(t *testing.T) {
 
 func TestResultsOfAnOverwrittenCopyAreDiscarded(t *testing.T) {
 	for _, function := range []plan.Function{plan.Sum, plan.Mode, plan.Percentile} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 1<<30)}, 1)
 			otherRecords := segmenttest.BuildSegment(t, c.random, []*batch.Batch{c.generateUniformBatch(10, 1<<30)})
@@ -289,7 +289,7 @@ func TestResultsOfAnOverwrittenCopyAreDiscarded(t *testing.T) {
 
 func TestMissingShardIsNamedAfterTheTimeout(t *testing.T) {
 	for _, isSilent := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			c := newTestCluster(t, 1, 6, keyhash.Hasher{})
 			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
 			c.addExtent(3, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
@@ -307,7 +307,7 @@ func TestMissingShardIsNamedAfterTheTimeout(t *testing.T) {
 }
 
 func TestRetryFollowsMovedCopiesAndStillReadsExpiredExtents(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 6, keyhash.Hasher{})
 		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(100, 1)}, 1)
 		c.addExtent(3, []*batch.Batch{c.generateUniformBatch(10, 1000)}, 1)
@@ -327,7 +327,7 @@ func TestRetryFollowsMovedCopiesAndStillReadsExpiredExtents(t *testing.T) {
 }
 
 func TestQueriesBeyondTheQueueAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
 		const admittedCount = dispatch.MaxRunningQueries + dispatch.MaxQueuedQueries
@@ -347,7 +347,7 @@ func TestQueriesBeyondTheQueueAreRefused(t *testing.T) {
 }
 
 func TestExtentWithoutReplicasIsNamedAfterTheTimeout(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 3, keyhash.Hasher{})
 		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
 		c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
@@ -359,7 +359,7 @@ func TestExtentWithoutReplicasIsNamedAfterTheTimeout(t *testing.T) {
 }
 
 func TestTopSumsOfFewerGroupsThanTheLimitNeedNoSweep(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 4, keyhash.Hasher{})
 		for worker := range 4 {
 			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(20_000, 30)}, 1)
@@ -373,7 +373,7 @@ func TestTopSumsOfFewerGroupsThanTheLimitNeedNoSweep(t *testing.T) {
 }
 
 func TestPercentileOfLongTextsSamplesFewerOfThem(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		const rowCount, textBytes = 600, 32 << 10
 		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 		column := getColumn(slices.IndexFunc(segmenttest.Columns, func(column schema.Column) bool { return column.Type == value.Text }))
@@ -395,7 +395,7 @@ func TestPercentileOfLongTextsSamplesFewerOfThem(t *testing.T) {
 func TestSlowDriverIsReplaced(t *testing.T) {
 	medianQuery := &plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Percentile, Column: getColumn(1), Fraction: plan.Fraction{Numerator: 50, Denominator: 100}}}}
 	for slowWorker := range 4 {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			c := newTestCluster(t, 1, 4, keyhash.Hasher{})
 			for worker := range 4 {
 				c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(5000, 1<<30)}, 1)
@@ -424,7 +424,7 @@ func TestSlowDriverIsReplaced(t *testing.T) {
 }
 
 func TestDriverReceivesOnlyTheDaysThatQueriesRead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		const dayCount, dayLength = 300, 86_400_000_000
 		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 		for day := range dayCount {

@@ -5,10 +5,11 @@ import (
 	"net"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 )
 
 const (
@@ -41,7 +42,7 @@ func startTransfer(group *sync.WaitGroup, sender, receiver *Link, class Class, b
 func TestLimitIsSharedByConnectionsInEachDirection(t *testing.T) {
 	for name, rates := range map[string][2]Rate{"outbound": {testRate, 0}, "inbound": {0, testRate}} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
 				sender, receiver := New(rates[0]), New(rates[1])
 				time.Sleep(time.Hour) // Idle time must not accumulate beyond the burst.
 				start := time.Now()
@@ -59,7 +60,7 @@ func TestLimitIsSharedByConnectionsInEachDirection(t *testing.T) {
 }
 
 func TestInteractiveTransferOvertakesBulkTransfers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		sender, receiver := New(testRate), New(0)
 		var bulk sync.WaitGroup
 		for range 64 {

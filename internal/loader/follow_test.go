@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 )
 
 // startFollower returns a function that stops the follower between two polls.
@@ -92,7 +94,7 @@ func (l *rotatingLog) rotate() {
 
 func TestFollowStoresEachRecordOnceThroughRotationsAndRestarts(t *testing.T) {
 	for seed := range uint64(25) {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			cluster, random := newFakeCluster(), rand.New(rand.NewPCG(seed, 0))
 			log := &rotatingLog{t: t, random: random, path: filepath.Join(t.TempDir(), "access.log")}
 			log.writeRecords(log.path)
@@ -126,7 +128,7 @@ func TestFollowStoresEachRecordOnceThroughRotationsAndRestarts(t *testing.T) {
 }
 
 func TestFollowCountsUnterminatedLineOnlyAfterRotation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
 		defer startFollower(t, cluster, path)()
 		appendFile(t, path, strings.TrimSuffix(formatLog(0, 3), "\n"))
@@ -141,7 +143,7 @@ func TestFollowCountsUnterminatedLineOnlyAfterRotation(t *testing.T) {
 }
 
 func TestFollowLeavesOlderArchivesAlone(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
 		appendFile(t, path+".1", formatLog(0, 10))
 		require.NoError(t, os.Chtimes(path+".1", time.Time{}, time.Now()))
@@ -161,7 +163,7 @@ func TestFollowLeavesOlderArchivesAlone(t *testing.T) {
 }
 
 func TestFollowerKilledWhileCatchingUpLeavesNoGap(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
 		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 5), 5)
 		for index := range 6 {
@@ -182,7 +184,7 @@ func TestFollowStopsAtBadRecord(t *testing.T) {
 }
 
 func TestFollowerKilledBeforeFirstCommitNamesTheRotatedFile(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
 		appendFile(t, path, formatLog(0, 10))
 		cluster.writesUntilKill = 1

@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -20,6 +19,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/logformat"
 )
 
@@ -130,7 +130,7 @@ func TestContinuedLastLineIsAnError(t *testing.T) {
 }
 
 func TestUnterminatedLineOfGrowingFileWaits(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		cluster, path, log := newFakeCluster(), filepath.Join(t.TempDir(), "log"), formatLog(1000, 1003)
 		files := cluster.newLoader(Config{})
 		appendFile(t, path, log[:len(log)-3])

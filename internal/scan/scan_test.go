@@ -3,16 +3,17 @@ package scan
 import (
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 )
 
 func TestRunParallelPanicsInTheCallerAfterAllCallsEnd(t *testing.T) {
 	const callCount = 4
 	for failingIndex := range callCount {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			var finishedCount atomic.Int32
 			require.Panics(t, func() {
 				runParallel(callCount, callCount, func(index int) {

@@ -7,13 +7,13 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -43,7 +43,7 @@ func formatWorkerName(index int) string { return "w" + strconv.Itoa(index) }
 
 // runCluster calls run in a synctest bubble, a minute before midnight.
 func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run func(*testing.T, *cluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), limits: limits}
 		defer c.close()
 		time.Sleep(day - time.Minute)

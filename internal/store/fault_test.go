@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/store"
@@ -36,7 +37,7 @@ func failAfter(fs *vfs.Memory, operationCount int) (hasFailed func() bool) {
 // runAtEveryOperation repeats run with a later crash each time, until one ends before its crash.
 func runAtEveryOperation(t *testing.T, run func(t *testing.T, operationCount int, random *rand.Rand) (hasCrashed bool)) {
 	for operationCount, hasCrashed := 0, true; hasCrashed; operationCount++ {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			hasCrashed = run(t, operationCount, rand.New(rand.NewPCG(uint64(operationCount), 1)))
 		})
 	}

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/store"
@@ -48,7 +48,7 @@ func openStoreWithSegmentFile(t *testing.T) (opened *store.Store, name string) {
 }
 
 func TestSegmentThatIsOpenForWritingAtRecoveryIsNotServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		opened, name := openStoreWithSegmentFile(t)
 		opened.Close()
 		writer, err := os.OpenFile(name, os.O_WRONLY, 0)
@@ -84,7 +84,7 @@ func (fs writerFS) Map(name string) (vfs.Mapping, error) {
 }
 
 func TestNewSegmentThatIsOpenForWritingIsNotServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		source, _ := openStoreWithSegmentFile(t)
 		defer source.Close()
 		var hasWriter atomic.Bool
@@ -136,7 +136,7 @@ func TestWriteToMappedSegmentIsDetected(t *testing.T) {
 		"replaced": {replaceAfterFlip, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
 				opened, name := openStoreWithSegmentFile(t)
 				defer opened.Close()
 				lease, err := opened.Acquire(t.Context(), []snapshot.BatchRange{newRange(0, 1)})
@@ -199,7 +199,7 @@ func replaceNumber(name string, oldNumber, newNumber uint32) error {
 func TestWriteDuringMergeIsDetected(t *testing.T) {
 	const label = 0x12345678
 	for writeIndex, isWritten := int32(1), true; isWritten; writeIndex++ {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			var remainingStampCount atomic.Int32
 			fs := stampHookFS{FS: vfs.OS, onStamp: func(name string) {
 				if strings.HasSuffix(name, "-0-1.segment") && remainingStampCount.Add(-1) == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/snapshot"
 	"github.com/shardstat/shardstat/internal/store"
@@ -105,7 +106,7 @@ func advanceTime(duration time.Duration) {
 
 func runSeeds(t *testing.T, seedCount uint64, run func(t *testing.T, random *rand.Rand)) {
 	for seed := range seedCount {
-		synctest.Test(t, func(t *testing.T) {
+		clocktest.RunInBubble(t, func(t *testing.T) {
 			t.Cleanup(func() {
 				if t.Failed() {
 					t.Logf("seed %d", seed)

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/cryptotest"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/coordinator"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -53,7 +53,7 @@ type cluster struct {
 func runCluster(t *testing.T, seed uint64, coordinatorCount, workerCount int, test func(*cluster)) (digest uint64) {
 	cryptotest.SetGlobalRandom(t, seed) // Raft draws its election timeouts from crypto/rand
 	prepareRuntime(t)
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &cluster{t: t, seed: seed, trace: &trace{start: time.Now()}, network: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 0))}
 		c.history.cluster = c
 		c.client = c.network.Listen("client", new(rpc.Mux))

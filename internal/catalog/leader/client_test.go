@@ -4,11 +4,11 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -25,7 +25,7 @@ type testCluster struct {
 }
 
 func runCluster(t *testing.T, test func(*testing.T, *testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &testCluster{network: simnet.New(1)}
 		defer c.network.Close()
 		peers := []rpc.Peer{{Name: "c0"}, {Name: "c1"}, {Name: "c2"}}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/clock"
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/consensus"
 	"github.com/shardstat/shardstat/internal/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -69,7 +69,7 @@ type testCluster struct {
 
 // runCluster runs test in a bubble, on three coordinators with one table and registered workers.
 func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testCluster)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &testCluster{t: t, network: simnet.New(seed), retained: map[snapshot.ExtentID]snapshot.Sequence{}}
 		defer c.close()
 		c.network.SetFaults(healthyNetwork)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -27,7 +28,7 @@ type fixture struct {
 }
 
 func runFixture(t *testing.T, seed uint64, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		f, mux := &fixture{Network: New(seed)}, new(rpc.Mux)
 		defer f.Close()
 		mux.Handle(methodEcho, func(_ context.Context, request []byte) ([]byte, error) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -69,7 +70,7 @@ func callWithTimeout(t *testing.T, client *Transport, timeout time.Duration, req
 }
 
 func TestPausedPeerNeitherBlocksCallersNorRetainsRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		client := newClient(t, Config{Dial: func(context.Context, string) (net.Conn, error) { return dialSilentPeer(func(net.Conn) {}), nil }})
 		for range 100 {
 			start := time.Now()
@@ -84,7 +85,7 @@ func TestPausedPeerNeitherBlocksCallersNorRetainsRequests(t *testing.T) {
 }
 
 func TestBlackholedConnectionIsBoundedAndReplaced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		listener := newPipeListener()
 		serveOn(t, listener, Config{})
 		dialCount := 0
@@ -104,7 +105,7 @@ func TestBlackholedConnectionIsBoundedAndReplaced(t *testing.T) {
 }
 
 func TestSlowHandlerKeepsItsConnection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		listener := newPipeListener()
 		server, client := serveOn(t, listener, Config{}), newClient(t, Config{Dial: listener.dial})
 		go func() { _, _ = client.Call(t.Context(), server.peer, rpc.Interactive, blockMethod, nil) }()
@@ -120,14 +121,14 @@ func TestSlowHandlerKeepsItsConnection(t *testing.T) {
 }
 
 func TestUnansweredHandshakeFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		client := newClient(t, Config{Dial: newPipeListener().dial})
 		require.Equal(t, errcode.Unreachable, errcode.Get(callWithTimeout(t, client, time.Hour, nil)))
 	})
 }
 
 func TestRestartFailsPendingCallsAndIsRedialed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
 		listener := newPipeListener()
 		server := serveOn(t, listener, Config{})
 		client := newClient(t, Config{Dial: func(ctx context.Context, address string) (net.Conn, error) { return listener.dial(ctx, address) }})
