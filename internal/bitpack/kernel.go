@@ -67,6 +67,15 @@ func matchLowBitsPortable(words []uint64, bounds Range, matches Set) {
 	}
 }
 
+// listValuesPortable writes the values of set to values, which has paddingBytes beyond them.
+func listValuesPortable(set Set, values []uint16) {
+	count := 0
+	for value := range set.ScanValues() {
+		values[count] = uint16(value)
+		count++
+	}
+}
+
 // convertToInt compiles to an instruction without a branch.
 func convertToInt(flag bool) int {
 	if flag {

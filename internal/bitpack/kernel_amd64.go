@@ -11,7 +11,7 @@ import (
 // GODEBUG=cpu.avx512f=off selects the AVX2 kernels.
 var (
 	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
-	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
 )
 
 // selectedLanes[mask] lists the indexes of the bits of mask, for extractAVX2.
@@ -96,6 +96,14 @@ func matchLowBits(words []uint64, bounds Range, matches Set) {
 	matchLowBitsPortable(words, bounds, matches)
 }
 
+func listValues(set Set, values []uint16) {
+	if hasAVX512 && len(set) > 0 {
+		listValuesAVX512(set, &values[0])
+	} else {
+		listValuesPortable(set, values)
+	}
+}
+
 // maybeDecodeSorted decodes one block of a SortedArray, if a vectorized kernel can.
 func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
 	if !hasAVX512 || block.Width > maxWidth || len(output) < sortedBlockSize || len(data) < 8*int(block.Width)+paddingBytes {
@@ -104,6 +112,9 @@ func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
 	decodeSortedAVX512(&data[0], int(block.Width), block.First, (*[sortedBlockSize]int64)(output))
 	return true
 }
+
+//go:noescape
+func listValuesAVX512(set Set, values *uint16)
 
 //go:noescape
 func decodeSortedAVX512(data *byte, width int, first int64, output *[sortedBlockSize]int64)

@@ -13,4 +13,6 @@ func TestAVX2KernelsEqualNaiveEvaluation(t *testing.T) {
 	TestKernelsEqualNaiveEvaluation(t)
 	TestMatchAtLeastEqualsComparison(t)
 	TestMatchLowBitsEqualsComparison(t)
+	TestRiceCoderEqualsNaiveCoding(t)
+	TestRiceCoderRefusesMalformedInput(t)
 }

@@ -9,7 +9,9 @@
 
 DATA laneIndexes<>+0(SB)/8, $0x0706050403020100
 DATA laneIndexes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
-GLOBL laneIndexes<>(SB), RODATA|NOPTR, $16
+DATA laneIndexes<>+16(SB)/8, $0x1716151413121110
+DATA laneIndexes<>+24(SB)/8, $0x1f1e1d1c1b1a1918
+GLOBL laneIndexes<>(SB), RODATA|NOPTR, $32
 
 #define PERMUTATION Z16
 #define SHIFTS      Z17
@@ -298,5 +300,28 @@ step:
 	ADDQ          $128, DI
 	INCL          BX
 	CMPL          BX, $4
+	JNE           step
+	RET
+
+// func listValuesAVX512(set Set, values *uint16)
+TEXT ·listValuesAVX512(SB), NOSPLIT, $0-32
+	MOVQ         set_base+0(FP), SI
+	MOVQ         set_len+8(FP), CX
+	MOVQ         values+24(FP), DI
+	VPMOVZXBW    laneIndexes<>(SB), Z22
+	MOVL         $32, AX
+	VPBROADCASTW AX, Z23
+	ADDQ         CX, CX
+
+step:
+	KMOVD         (SI), K1
+	POPCNTL       (SI), AX
+	VPXORQ        Z24, Z24, Z24 // Zen 4 and 5 would wait for the previous value, even with zero masking.
+	VPCOMPRESSW   Z22, K1, Z24
+	VMOVDQU16     Z24, (DI)
+	VPADDW        Z23, Z22, Z22
+	LEAQ          (DI)(AX*2), DI
+	ADDQ          $4, SI
+	DECQ          CX
 	JNE           step
 	RET

@@ -30,3 +30,13 @@ func matchLowBits(words []uint64, bounds Range, matches Set) {
 }
 
 func maybeDecodeSorted([]byte, SortedBlock, []int64) bool { return false }
+
+func listValues(set Set, values []uint16) { listValuesPortable(set, values) }
+
+func packRice(lowBits []byte, unary Set, numbers []uint64, sequence Sequence, shift int) int {
+	return packRicePortable(lowBits, unary, numbers, sequence, shift)
+}
+
+func unpackRice(numbers []uint64, lowBits []byte, unaryEnds []uint16, sequence Sequence, shift int) {
+	unpackRicePortable(numbers, lowBits, unaryEnds, sequence, shift)
+}

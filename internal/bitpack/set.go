@@ -3,6 +3,7 @@ package bitpack
 import (
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Set is a set of values: bit v%64 of word v/64 is set if it contains v.
@@ -35,6 +36,17 @@ func (s Set) ScanValues() iter.Seq[int] {
 			}
 		}
 	}
+}
+
+// AppendValues appends the values of the set in ascending order, modulo 1<<16.
+func (s Set) AppendValues(values []uint16) []uint16 {
+	count := 0
+	for _, word := range s {
+		count += bits.OnesCount64(word)
+	}
+	values = slices.Grow(values, count+paddingBytes/2)
+	listValues(s, values[len(values):cap(values)])
+	return values[:len(values)+count]
 }
 
 // MatchSet clears the bits of mask whose values in the block are not in set.

@@ -62,7 +62,7 @@ func (a *SortedArray) getInBlock(block *SortedBlock, index int) int64 {
 
 // Decode sets numbers to the values from index start on, which is a multiple of BlockSize.
 func (a *SortedArray) Decode(start int, numbers []int64) {
-	data := a.getBytes()
+	data := getBytes(a.Words)
 	for blockIndex := start / sortedBlockSize; len(numbers) > 0; blockIndex++ {
 		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), sortedBlockSize)]
 		numbers = numbers[len(chunk):]
@@ -78,13 +78,13 @@ func (a *SortedArray) Decode(start int, numbers []int64) {
 // maxUnalignedWidth is the width up to which a value lies within one unaligned word.
 const maxUnalignedWidth = 57
 
-func (a *SortedArray) getBytes() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(a.Words))), 8*len(a.Words))
+func getBytes(words []uint64) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(words))), 8*len(words))
 }
 
 // Gather sets numbers[i] to the value at indexes[i], or to 0 if that index is not below valueCount.
 func (a *SortedArray) Gather(indexes []uint32, valueCount uint32, numbers []int64) {
-	blocks, data := a.Blocks, a.getBytes()
+	blocks, data := a.Blocks, getBytes(a.Words)
 	numbers = numbers[:len(indexes)]
 	for position, index := range indexes {
 		if index >= valueCount {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/bitpack"
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/wire"
 )
@@ -17,157 +18,167 @@ type bucket struct {
 
 // getPrefix returns the first bitCount bits of hash.
 func getPrefix(hash keyhash.Hash, bitCount uint8) uint64 {
-	return uint64(hash) >> (keyhash.Bits - bitCount)
+	return uint64(hash) >> ((keyhash.Bits - bitCount) & 63)
 }
 
 // getPrefixStart returns the smallest hash that starts with prefix.
 func getPrefixStart(prefix uint64, bitCount uint8) keyhash.Hash {
-	return keyhash.Hash(prefix << (keyhash.Bits - bitCount))
+	return keyhash.Hash(prefix << ((keyhash.Bits - bitCount) & 63))
 }
 
 // A bucket list has ascending prefixes and is coded in blocks, ended by a zero
 // count. Most buckets of a large list have an excess of 1, so only the others,
 // the exceptions, store theirs:
 //
-//	count | exceptionCount | rice(prefix gaps) | rice(exception index gaps) | rice(excess - 2)
+//	count | exceptionCount | rice(prefixes) | rice(indexes of the exceptions) | rice(their excesses)
 const bucketBlockSize = 1024
 
-// bucketEncoder appends a bucket list to a payload.
-type bucketEncoder struct {
-	writer                        wire.Writer
-	rice                          riceCoder
-	prefixGaps, indexGaps, excess []uint64
-	nextPrefix                    uint64
-	// pending is scratch space for the encoder's user.
-	pending []bucket
-	// plainRun counts the block's buckets since its last exception.
-	plainRun uint64
+var (
+	exceptionIndexes  = bitpack.Sequence{IsAscending: true}
+	exceptionExcesses = bitpack.Sequence{Min: 2}
+	plainExcesses     = slices.Repeat([]uint64{1}, bucketBlockSize)
+)
+
+// blockCoder holds the scratch space that any number of lists share.
+type blockCoder struct {
+	rice              bitpack.RiceCoder
+	matches           [bucketBlockSize / 64]uint64
+	offsets           []uint16
+	indexes, excesses []uint64
 }
 
-var bucketEncoderPool = sync.Pool{New: func() any { return new(bucketEncoder) }}
+// writeBlock appends block, whose prefixes are at least minPrefix and whose excesses have capacity for a full block.
+func (c *blockCoder) writeBlock(writer *wire.Writer, block bucketRun, minPrefix uint64) {
+	matches := bitpack.Set(c.matches[:(block.countBuckets()+63)/64])
+	padded := block.excesses[:64*len(matches)]
+	clear(padded[block.countBuckets():])
+	bitpack.MatchAtLeast(padded, exceptionExcesses.Min, matches)
+	c.offsets = matches.AppendValues(c.offsets[:0])
+	c.indexes, c.excesses = resize(c.indexes, len(c.offsets)), resize(c.excesses, len(c.offsets))
+	indexes, excesses := c.indexes[:len(c.offsets)], c.excesses[:len(c.offsets)]
+	for exception, index := range c.offsets {
+		indexes[exception], excesses[exception] = uint64(index), padded[index]
+	}
+
+	writer.PutCount(block.countBuckets())
+	writer.PutCount(len(indexes))
+	writer.PutBytes(c.rice.Encode(block.prefixes, bitpack.Sequence{Min: minPrefix, IsAscending: true}))
+	if len(indexes) > 0 {
+		writer.PutBytes(c.rice.Encode(indexes, exceptionIndexes))
+		writer.PutBytes(c.rice.Encode(excesses, exceptionExcesses))
+	}
+}
+
+// bucketCursor is a position in an encoded bucket list.
+type bucketCursor struct {
+	reader *wire.Reader
+	// The buckets before the position have prefix < nextPrefix <= 1<<keyhash.Bits, and excess <= maxExcess.
+	nextPrefix, maxExcess uint64
+}
+
+// appendBlock appends the cursor's next block to run. It appends nothing at
+// the end of the list, or if the list is malformed, which the reader then reports.
+func (c *blockCoder) appendBlock(run bucketRun, cursor *bucketCursor) bucketRun {
+	count := cursor.reader.ReadUint()
+	if count == 0 {
+		return run
+	}
+	extended := run.resize(run.countBuckets() + int(min(count, bucketBlockSize)))
+	if _, block := extended.splitAt(run.countBuckets()); count > bucketBlockSize || !c.readBlock(block, cursor) {
+		cursor.reader.Fail()
+		return run
+	}
+	return extended
+}
+
+// readBlock fills block with what follows its count, and reports whether that is well formed.
+func (c *blockCoder) readBlock(block bucketRun, cursor *bucketCursor) bool {
+	reader, count := cursor.reader, uint64(len(block.excesses))
+	exceptionCount := reader.ReadUint()
+	if exceptionCount > count || !c.rice.Decode(block.prefixes, bitpack.Sequence{Min: cursor.nextPrefix, IsAscending: true}, reader.ReadBytes()) ||
+		block.prefixes[count-1] >= 1<<keyhash.Bits {
+		return false
+	}
+	c.indexes, c.excesses = resize(c.indexes, int(exceptionCount)), resize(c.excesses, int(exceptionCount))
+	if exceptionCount > 0 && (!c.rice.Decode(c.indexes, exceptionIndexes, reader.ReadBytes()) || !c.rice.Decode(c.excesses, exceptionExcesses, reader.ReadBytes())) {
+		return false
+	}
+	copy(block.excesses, plainExcesses)
+	excesses, maxExcess := c.excesses[:len(c.indexes)], max(cursor.maxExcess, 1)
+	for exception, index := range c.indexes {
+		if index >= count {
+			return false
+		}
+		block.excesses[index], maxExcess = excesses[exception], max(maxExcess, excesses[exception])
+	}
+	cursor.nextPrefix, cursor.maxExcess = block.prefixes[count-1]+1, maxExcess
+	return true
+}
+
+// bucketEncoder builds a bucket list.
+type bucketEncoder struct {
+	writer wire.Writer
+	coder  blockCoder
+	// block holds the buckets that are not yet written, whose prefixes are at least nextPrefix.
+	block      bucketRun
+	nextPrefix uint64
+	// pending is scratch space for the encoder's user.
+	pending bucketRun
+}
+
+var bucketEncoderPool = sync.Pool{New: func() any { return &bucketEncoder{block: bucketRun{}.resize(bucketBlockSize).resize(0)} }}
 
 // newBucketEncoder returns an encoder that is valid until release.
-func newBucketEncoder() *bucketEncoder { return bucketEncoderPool.Get().(*bucketEncoder) }
+func newBucketEncoder() *bucketEncoder {
+	encoder := bucketEncoderPool.Get().(*bucketEncoder)
+	encoder.startList() // A scan that panicked may have left a list unfinished.
+	return encoder
+}
 
-// release recycles the encoder, which must have finished its list.
 func (e *bucketEncoder) release() { bucketEncoderPool.Put(e) }
 
-// add appends buckets, whose prefixes must exceed all earlier ones.
-func (e *bucketEncoder) add(buckets []bucket) {
-	for len(buckets) > 0 {
-		count := min(len(buckets), bucketBlockSize-len(e.prefixGaps))
-		e.addToBlock(buckets[:count])
-		buckets = buckets[count:]
-		if len(e.prefixGaps) == bucketBlockSize {
+func (e *bucketEncoder) startList() {
+	e.writer.Buffer, e.block, e.nextPrefix = e.writer.Buffer[:0], e.block.resize(0), 0
+}
+
+// add appends run, whose prefixes must exceed all earlier ones.
+func (e *bucketEncoder) add(run bucketRun) {
+	for run.countBuckets() > 0 {
+		var head bucketRun
+		head, run = run.splitAt(min(run.countBuckets(), bucketBlockSize-e.block.countBuckets()))
+		if e.block = e.block.appendRun(head); e.block.countBuckets() == bucketBlockSize {
 			e.flushBlock()
 		}
 	}
 }
 
-func (e *bucketEncoder) addToBlock(buckets []bucket) {
-	start, exceptionCount := len(e.prefixGaps), len(e.excess)
-	e.prefixGaps = resize(e.prefixGaps, start+len(buckets))
-	prefixGaps := e.prefixGaps[start:]
-	indexGaps := resize(e.indexGaps, exceptionCount+len(buckets))
-	excess := resize(e.excess, exceptionCount+len(buckets))
-	nextPrefix, plainRun := e.nextPrefix, e.plainRun
-	for index, bucket := range buckets {
-		prefixGaps[index] = bucket.prefix - nextPrefix
-		nextPrefix = bucket.prefix + 1
-		indexGaps[exceptionCount], excess[exceptionCount] = plainRun, bucket.excess-2
-		isException := isLess(1, bucket.excess)
-		exceptionCount += int(isException)
-		plainRun = (plainRun + 1) & (isException - 1)
-	}
-	e.indexGaps, e.excess = indexGaps[:exceptionCount], excess[:exceptionCount]
-	e.nextPrefix, e.plainRun = nextPrefix, plainRun
-}
-
 func (e *bucketEncoder) flushBlock() {
-	if len(e.prefixGaps) == 0 {
-		return
+	if count := e.block.countBuckets(); count > 0 {
+		e.coder.writeBlock(&e.writer, e.block, e.nextPrefix)
+		e.block, e.nextPrefix = e.block.resize(0), e.block.prefixes[count-1]+1
 	}
-	e.writer.PutCount(len(e.prefixGaps))
-	e.writer.PutCount(len(e.excess))
-	e.rice.write(&e.writer, e.prefixGaps)
-	e.rice.write(&e.writer, e.indexGaps)
-	e.rice.write(&e.writer, e.excess)
-	e.prefixGaps, e.indexGaps, e.excess, e.plainRun = e.prefixGaps[:0], e.indexGaps[:0], e.excess[:0], 0
 }
 
-// finish returns the encoded list, which is valid until the encoder starts another one.
+// finish returns the encoded list, which is valid until the encoder's next call, and starts another.
 func (e *bucketEncoder) finish() []byte {
+	defer e.startList()
 	e.flushBlock()
 	e.writer.PutCount(0)
-	encoded := e.writer.Buffer
-	e.writer.Buffer, e.nextPrefix = encoded[:0], 0
-	return encoded
-}
-
-// bucketCursor is a position in an encoded bucket list.
-type bucketCursor struct {
-	reader     *wire.Reader
-	nextPrefix uint64
-}
-
-// bucketDecoder holds the scratch space that any number of cursors share.
-type bucketDecoder struct {
-	rice               riceCoder
-	gaps, excessValues []uint64
-}
-
-// appendBlock appends the cursor's next block to buckets. It appends nothing at
-// the end of the list, or if the list is malformed, which the reader then reports.
-func (d *bucketDecoder) appendBlock(buckets []bucket, cursor *bucketCursor) []bucket {
-	count := cursor.reader.ReadUint()
-	if count == 0 {
-		return buckets
-	}
-	exceptionCount := cursor.reader.ReadUint()
-	if count > bucketBlockSize || exceptionCount > count {
-		cursor.reader.Fail()
-		return buckets
-	}
-	start := len(buckets)
-	buckets = resize(buckets, start+int(count))
-	block := buckets[start:]
-
-	d.gaps = resize(d.gaps, len(block))
-	d.rice.read(cursor.reader, d.gaps)
-	nextPrefix := cursor.nextPrefix
-	for index, gap := range d.gaps {
-		block[index] = bucket{prefix: nextPrefix + gap, excess: 1}
-		nextPrefix += gap + 1
-	}
-	cursor.nextPrefix = nextPrefix
-
-	d.gaps, d.excessValues = d.gaps[:exceptionCount], resize(d.excessValues, int(exceptionCount))
-	d.rice.read(cursor.reader, d.gaps)
-	d.rice.read(cursor.reader, d.excessValues)
-	index := uint64(0)
-	for exception, gap := range d.gaps {
-		if index += gap; index >= count {
-			cursor.reader.Fail()
-			return buckets[:start]
-		}
-		block[index].excess = d.excessValues[exception] + 2
-		index++
-	}
-	return buckets
+	return e.writer.Buffer
 }
 
 // encodeBuckets returns the encoding of a whole list.
 func encodeBuckets(buckets []bucket) []byte {
 	encoder := newBucketEncoder()
 	defer encoder.release()
-	encoder.add(buckets)
+	encoder.add(newBucketRun(buckets))
 	return slices.Clone(encoder.finish())
 }
 
 // decodeBuckets is the inverse of encodeBuckets.
 func decodeBuckets(encoded []byte) ([]bucket, error) {
 	var buckets []bucket
-	err := mergeBucketLists([][]byte{encoded}, func(chunk []bucket) { buckets = append(buckets, chunk...) })
+	err := mergeBucketLists([][]byte{encoded}, 0, func(chunk bucketRun) { buckets = chunk.appendTo(buckets) })
 	return buckets, err
 }
 

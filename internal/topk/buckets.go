@@ -2,7 +2,6 @@ package topk
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/saturating"
@@ -13,38 +12,43 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	encoder := newBucketEncoder()
 	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
-	buckets := encoder.pending[:0]
+	run := encoder.pending.resize(0)
 	source.ScanBounds(ranges, head.residual+1, func(entries []Entry) {
-		buckets = appendBucketMaxima(buckets, entries, o.BucketBits, head.residual)
-		if completeCount := len(buckets) - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
-			encoder.add(buckets[:completeCount])
+		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
+		if completeCount := run.countBuckets() - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
+			complete, last := run.splitAt(completeCount)
+			encoder.add(complete)
 			head.taskEntryCount += uint64(completeCount)
-			buckets = append(buckets[:0], buckets[completeCount])
+			run = run.resize(0).appendRun(last)
 		}
 	})
-	buckets = limitLength(buckets, o.MergeLimit, &head, getBucketExcess)
-	encoder.add(buckets)
-	head.taskEntryCount += uint64(len(buckets))
-	encoder.pending = buckets
+	if encoder.pending = run; o.MergeLimit > 0 && run.countBuckets() > o.MergeLimit {
+		run = newBucketRun(limitLength(run.appendTo(nil), o.MergeLimit, &head, getBucketExcess))
+	}
+	encoder.add(run)
+	head.taskEntryCount += uint64(run.countBuckets())
 	return head.encodeReport(encoder.finish())
 }
 
-// appendBucketMaxima folds entries, which continue buckets in hash order, into buckets.
-func appendBucketMaxima(buckets []bucket, entries []Entry, bitCount uint8, residual uint64) []bucket {
-	last := len(buckets) - 1
+// appendBucketMaxima folds entries, which continue run in hash order, into run.
+func appendBucketMaxima(run bucketRun, entries []Entry, bitCount uint8, residual uint64) bucketRun {
+	last := run.countBuckets() - 1
 	current := bucket{prefix: 1 << keyhash.Bits}
 	if last >= 0 {
-		current = buckets[last]
+		current = bucket{run.prefixes[last], run.excesses[last]}
 	}
-	buckets = resize(buckets, len(buckets)+len(entries))
+	run = run.resize(last + 1 + len(entries))
+	prefixes, excesses := run.prefixes, run.excesses[:len(run.prefixes)]
 	for index := range entries {
-		prefix := getPrefix(entries[index].Hash, bitCount)
-		isNew := isLess(0, prefix^current.prefix)
-		current = bucket{prefix, max(current.excess&(isNew-1), entries[index].Weight-residual)}
-		last += int(isNew)
-		buckets[last] = current
+		next := bucket{getPrefix(entries[index].Hash, bitCount), entries[index].Weight - residual}
+		if next.prefix == current.prefix {
+			next.excess = max(next.excess, current.excess)
+			last--
+		}
+		last, current = last+1, next
+		prefixes[last], excesses[last] = next.prefix, next.excess
 	}
-	return buckets[:last+1]
+	return run.resize(last + 1)
 }
 
 // mergeBuckets merges reports. A final report, which covers every task, applies
@@ -59,13 +63,13 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 		minExcess = max(o.MinUpperBound, head.residual) - head.residual
 	} else {
 		deduction = max(o.getAllowedResidual(head), head.residual) - head.residual
-		head.residual += deduction
+		head.residual, minExcess = head.residual+deduction, deduction+1
 	}
 	var buckets []bucket
-	err = mergeBucketLists(lists, func(chunk []bucket) {
-		for _, merged := range chunk {
-			if merged.excess >= minExcess && merged.excess > deduction {
-				buckets = append(buckets, bucket{merged.prefix, merged.excess - deduction})
+	err = mergeBucketLists(lists, minExcess, func(chunk bucketRun) {
+		for index, excess := range chunk.excesses {
+			if excess >= minExcess {
+				buckets = append(buckets, bucket{chunk.prefixes[index], excess - deduction})
 			}
 		}
 	})
@@ -78,15 +82,14 @@ func (o *Operator) splitBuckets(head header, lists [][]byte, count int) ([][]byt
 	pieces := make([][]byte, 0, count)
 	encoder := newBucketEncoder()
 	defer encoder.release()
-	err := mergeBucketLists(lists, func(chunk []bucket) {
+	err := mergeBucketLists(lists, 0, func(chunk bucketRun) {
 		for len(pieces) < count-1 {
-			endPrefix := getPrefix(o.getBoundary(len(pieces)+1, count), o.BucketBits)
-			length := sort.Search(len(chunk), func(i int) bool { return chunk[i].prefix >= endPrefix })
-			if length == len(chunk) {
+			inside, outside := chunk.splitAt(chunk.countBelow(getPrefix(o.getBoundary(len(pieces)+1, count), o.BucketBits)))
+			if outside.countBuckets() == 0 {
 				break
 			}
-			encoder.add(chunk[:length])
-			pieces, chunk = append(pieces, head.encodeReport(encoder.finish())), chunk[length:]
+			encoder.add(inside)
+			pieces, chunk = append(pieces, head.encodeReport(encoder.finish())), outside
 		}
 		encoder.add(chunk)
 	})

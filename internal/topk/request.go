@@ -110,12 +110,12 @@ func (r *Request) listRanges() ([]keyhash.Range, error) {
 		return []keyhash.Range{r.Range}, nil
 	}
 	ranges := make([]keyhash.Range, 0, len(r.Selection)*3/2/selectedBucketBytes)
-	err := mergeBucketLists([][]byte{r.Selection}, func(selection []bucket) {
-		for _, selected := range clipSelection(selection, r.SelectionBits, r.Range) {
-			ranges = append(ranges, keyhash.Range{
-				Start: max(r.Range.Start, getPrefixStart(selected.prefix, r.SelectionBits)),
-				End:   min(r.Range.End, getPrefixStart(selected.prefix+1, r.SelectionBits)),
-			})
+	err := mergeBucketLists([][]byte{r.Selection}, 0, func(selection bucketRun) {
+		for _, prefix := range selection.prefixes {
+			start, end := max(r.Range.Start, getPrefixStart(prefix, r.SelectionBits)), min(r.Range.End, getPrefixStart(prefix+1, r.SelectionBits))
+			if start < end {
+				ranges = append(ranges, keyhash.Range{Start: start, End: end})
+			}
 		}
 	})
 	return ranges, err
