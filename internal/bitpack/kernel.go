@@ -1,6 +1,9 @@
 package bitpack
 
-import "math/bits"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 // The portable kernels define the behavior of the vectorized ones. Most take
 // one block's packed bits with their padding, its width and its minimum.
@@ -46,10 +49,30 @@ func extractFilteredPortable(data []byte, width int, base uint32, bounds Range, 
 }
 
 func matchAtLeastPortable[T Counter](counters []T, minimum T, matches Set) {
+	if bytes, areBytes := any(counters).([]uint8); areBytes {
+		matchUint8Portable(bytes, uint8(minimum), matches)
+		return
+	}
 	for word := range matches {
 		var members uint64
 		for bit, counter := range counters[word*64:][:64] {
 			members |= uint64(convertToInt(counter >= minimum)) << (bit & 63)
+		}
+		matches[word] = members
+	}
+}
+
+// matchUint8Portable compares the eight bytes of a word at once.
+func matchUint8Portable(counters []uint8, minimum uint8, matches Set) {
+	const lowBits, highBits, gatherMultiplier = 0x0101010101010101, 0x8080808080808080, 0x0002040810204081
+	minimums := uint64(minimum) * lowBits
+	for word := range matches {
+		var members uint64
+		for _, values := range (*[8]uint64)(unsafe.Pointer((*[64]uint8)(counters[word*64:]))) {
+			// A byte's high bit states that its low 7 bits reach the minimum's, which decides if the high bits are equal.
+			lowReaches := values | highBits - minimums&^highBits
+			reaches := (values&lowReaches | (values|lowReaches)&^minimums) & highBits
+			members = members>>8 | reaches*gatherMultiplier&(0xff<<56)
 		}
 		matches[word] = members
 	}

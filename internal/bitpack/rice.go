@@ -92,19 +92,15 @@ func (c *RiceCoder) Decode(numbers []uint64, sequence Sequence, encoded []byte) 
 // unary, which is empty. It returns the number of unary bits.
 func packRicePortable(lowBits []byte, unary Set, numbers []uint64, sequence Sequence, shift int) (unaryBits int) {
 	width, ascendingMask := uint64(shift)&63, -uint64(convertToInt(sequence.IsAscending))
-	floor, position := sequence.Min, uint64(0)
+	floor, fixedFloor := sequence.Min, sequence.Min&^ascendingMask
+	var position, pending, lowPosition uint64
 	for _, number := range numbers {
-		position += (number - floor) >> width
+		gap := number - floor
+		floor, position = (number+1)&ascendingMask|fixedFloor, position+gap>>width
 		unary[position/64] |= 1 << (position % 64)
-		floor, position = floor+(number+1-floor)&ascendingMask, position+1
-	}
-	floor = sequence.Min
-	var pending, pendingBits, offset uint64
-	for _, number := range numbers {
-		pending |= (number - floor) & (1<<width - 1) << (pendingBits & 63)
-		floor, pendingBits = floor+(number+1-floor)&ascendingMask, pendingBits+width
-		binary.LittleEndian.PutUint64(lowBits[offset:offset+8], pending)
-		pending, pendingBits, offset = pending>>(pendingBits&56), pendingBits%8, offset+pendingBits/8
+		pending |= gap & (1<<width - 1) << (lowPosition % 8)
+		binary.LittleEndian.PutUint64(lowBits[lowPosition/8:lowPosition/8+8:lowPosition/8+8], pending)
+		position, pending, lowPosition = position+1, pending>>((lowPosition%8+width)&56), lowPosition+width
 	}
 	return int(position)
 }
@@ -113,7 +109,7 @@ func unpackRicePortable(numbers []uint64, lowBits []byte, unaryEnds []uint16, se
 	width, ascendingMask := uint64(shift)&63, -uint64(convertToInt(sequence.IsAscending))
 	floor, position, previousEnd := sequence.Min, uint64(0), unaryEnds[0]
 	for index, end := range unaryEnds[1:][:len(numbers)] {
-		low := binary.LittleEndian.Uint64(lowBits[position/8:position/8+8]) >> (position % 8) & (1<<width - 1)
+		low := binary.LittleEndian.Uint64(lowBits[position/8:position/8+8:position/8+8]) >> (position % 8) & (1<<width - 1)
 		gap := uint64(end-previousEnd-1)<<width | low
 		numbers[index] = floor + gap
 		floor, position, previousEnd = floor+(gap+1)&ascendingMask, position+width, end
