@@ -1,8 +1,11 @@
 package collective
 
 import (
+	"cmp"
 	"context"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,7 +23,10 @@ type Directory struct {
 	Digest uint32
 }
 
-// PeerList is a list of peers that is compressed in messages.
+// PeerList is a list of peers that is compressed in messages. Peers with adjacent names
+// tend to have adjacent addresses, so they are encoded in name order, in three columns:
+//
+//	count | differences between successive indexes | front-coded names | front-coded addresses
 type PeerList []rpc.Peer
 
 // MarshalBinary implements encoding.BinaryMarshaler.
@@ -28,7 +34,23 @@ func (l PeerList) MarshalBinary() ([]byte, error) {
 	if len(l) == 0 {
 		return nil, nil
 	}
-	return wire.Compress(wire.Marshal([]rpc.Peer(l))), nil
+	order := make([]int, len(l))
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int {
+		return cmp.Or(len(l[a].Name)-len(l[b].Name), strings.Compare(l[a].Name, l[b].Name))
+	})
+	var indexes, names, addresses wire.Writer
+	indexes.PutCount(len(l))
+	previousIndex, previous := 0, rpc.Peer{}
+	for _, index := range order {
+		indexes.PutInt(int64(index - previousIndex))
+		putFrontCoded(&names, previous.Name, l[index].Name)
+		putFrontCoded(&addresses, previous.Address, l[index].Address)
+		previousIndex, previous = index, l[index]
+	}
+	return wire.Compress(slices.Concat(indexes.Buffer, names.Buffer, addresses.Buffer)), nil
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
@@ -37,7 +59,45 @@ func (l *PeerList) UnmarshalBinary(compressed []byte) error {
 	if err != nil {
 		return err
 	}
-	return wire.Unmarshal(encoded, (*[]rpc.Peer)(l))
+	reader := wire.NewReader(encoded)
+	peers := make(PeerList, reader.ReadCount())
+	sorted, index := make([]*rpc.Peer, 0, len(peers)), int64(0)
+	for range peers {
+		if index += reader.ReadInt(); index < 0 || index >= int64(len(peers)) {
+			return wire.ErrMalformed
+		}
+		sorted = append(sorted, &peers[index])
+	}
+	var name, address string
+	for _, peer := range sorted {
+		name = readFrontCoded(reader, name)
+		peer.Name = name
+	}
+	for _, peer := range sorted {
+		address = readFrontCoded(reader, address)
+		peer.Address = address
+	}
+	*l = peers
+	return reader.Finish()
+}
+
+// putFrontCoded appends the length of the prefix that text shares with previous, and the rest of text.
+func putFrontCoded(writer *wire.Writer, previous, text string) {
+	length := 0
+	for length < min(len(previous), len(text)) && previous[length] == text[length] {
+		length++
+	}
+	writer.PutCount(length)
+	writer.PutString(text[length:])
+}
+
+func readFrontCoded(reader *wire.Reader, previous string) string {
+	length := reader.ReadUint()
+	if length > uint64(len(previous)) {
+		reader.Fail()
+		return ""
+	}
+	return previous[:length] + reader.ReadString()
 }
 
 // NewDirectory returns the directory of peers.
