@@ -429,7 +429,9 @@ func TestDriverReceivesOnlyTheDaysThatQueriesRead(t *testing.T) {
 		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 		for day := range dayCount {
 			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(1, 5)}, 1)
-			c.manifest.Extents[day].MinTime, c.manifest.Extents[day].MaxTime = int64(day)*dayLength, int64(day+1)*dayLength-1
+			// Regular times would compress to almost nothing.
+			c.manifest.Extents[day].MinTime = int64(day)*dayLength + c.random.Int64N(dayLength/4)
+			c.manifest.Extents[day].MaxTime = int64(day+1)*dayLength - c.random.Int64N(dayLength/4)
 		}
 		// Without a filter, the count is the number of extents that the window selects.
 		countDays := func(first, last int64) dispatch.Stats {

@@ -14,9 +14,7 @@ import (
 type ViewDelta struct {
 	_            struct{} `cbor:",toarray"`
 	Base, Result uint64
-	// Changes is compressed, and has one element per changed extent, in ID order:
-	//
-	//	uvarint(ID gap * 4 + kind) | replicas, retractions and minimum (unless grown) | differences of the counts and maximum
+	// Changes is an encoded changeList, with one change per changed extent, in ID order.
 	Changes []byte
 }
 
@@ -28,36 +26,15 @@ const (
 	changeKindCount = 4
 )
 
-func (e *extentView) writePlacement(writer *wire.Writer) {
-	wire.PutList(writer, e.replicas)
-	snapshot.PutSpans(writer, e.retracted)
-	writer.PutInt(e.minTick)
-}
-
-func readPlacement(reader *wire.Reader, id snapshot.ExtentID) extentView {
-	extent := extentView{id: id, replicas: wire.ReadList[snapshot.WorkerID](reader), retracted: snapshot.ReadSpans(reader)}
-	extent.minTick = reader.ReadInt()
-	extent.maxTick = extent.minTick
-	return extent
-}
-
-func (e *extentView) writeGrowth(writer *wire.Writer, base *extentView) {
-	writer.PutInt(int64(e.batchCount) - int64(base.batchCount))
-	writer.PutInt(int64(e.recordCount - base.recordCount))
-	writer.PutInt(e.maxTick - base.maxTick)
-}
-
-func (e *extentView) readGrowth(reader *wire.Reader) {
-	e.batchCount += snapshot.Sequence(reader.ReadInt())
-	e.recordCount += uint64(reader.ReadInt())
-	e.maxTick += reader.ReadInt()
-}
-
 func (e *extentView) computeDigest() uint64 {
 	writer := wire.Writer{Buffer: make([]byte, 0, 64)}
 	writer.PutUint(uint64(e.id))
-	e.writePlacement(&writer)
-	e.writeGrowth(&writer, new(extentView))
+	wire.PutList(&writer, e.replicas)
+	snapshot.PutSpans(&writer, e.retracted)
+	writer.PutUint(uint64(e.batchCount))
+	writer.PutUint(e.recordCount)
+	writer.PutInt(e.minTick)
+	writer.PutInt(e.maxTick)
 	return xxh3.Hash(writer.Buffer)
 }
 
@@ -80,11 +57,11 @@ func NewViewDelta(base []*snapshot.Extent, baseDigest uint64, next []*snapshot.E
 			base, next = base[1:], next[1:]
 		}
 	}
-	return ViewDelta{Base: baseDigest, Result: builder.digest, Changes: wire.Compress(builder.writer.Buffer)}
+	return ViewDelta{Base: baseDigest, Result: builder.digest, Changes: builder.changes.encode()}
 }
 
 type deltaBuilder struct {
-	writer     wire.Writer
+	changes    changeList
 	digest     uint64
 	previousID snapshot.ExtentID
 }
@@ -92,7 +69,7 @@ type deltaBuilder struct {
 // addChange records that before became after. Either may be nil.
 func (b *deltaBuilder) addChange(before, after *extentView) {
 	writeKind := func(id snapshot.ExtentID, kind uint64) {
-		b.writer.PutUint(uint64(id-b.previousID)*changeKindCount + kind)
+		b.changes.putField(fieldHeader, int64(uint64(id-b.previousID)*changeKindCount+kind))
 		b.previousID = id
 	}
 	previousDigest := b.digest
@@ -109,11 +86,10 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 	case before != nil && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) &&
 		slices.Equal(before.retracted, after.retracted):
 		writeKind(after.id, extentGrown)
-		after.writeGrowth(&b.writer, before)
+		b.changes.putGrowth(before, after)
 	default:
 		writeKind(after.id, extentReplaced)
-		after.writePlacement(&b.writer)
-		after.writeGrowth(&b.writer, &extentView{maxTick: after.minTick})
+		b.changes.putExtent(after)
 	}
 }
 
@@ -121,13 +97,12 @@ func (b *deltaBuilder) addChange(before, after *extentView) {
 func (v *view) apply(delta ViewDelta) (*view, error) {
 	next := &view{digest: v.digest, extents: make([]*extentView, 0, len(v.extents))}
 	remaining := v.extents
-	changes, err := wire.Decompress(delta.Changes)
+	changes, err := decodeChangeList(delta.Changes)
 	if err != nil {
 		return nil, fmt.Errorf("view delta: %w", err)
 	}
-	reader := wire.NewReader(changes)
-	for id := snapshot.ExtentID(0); reader.HasMore(); {
-		change := reader.ReadUint()
+	for id := snapshot.ExtentID(0); changes.hasMore(); {
+		change := uint64(changes.readField(fieldHeader))
 		id += snapshot.ExtentID(change / changeKindCount)
 		for len(remaining) > 0 && remaining[0].id < id {
 			next.extents, remaining = append(next.extents, remaining[0]), remaining[1:]
@@ -141,14 +116,15 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 		case extentRemoved:
 			continue
 		case extentReplaced:
-			extent = readPlacement(reader, id)
+			extent = changes.readExtent(id)
+		case extentGrown:
+			changes.readGrowth(&extent)
 		}
-		extent.readGrowth(reader)
 		next.extents = append(next.extents, &extent)
 		next.digest += extent.computeDigest()
 	}
 	next.extents = append(next.extents, remaining...)
-	if err := reader.Finish(); err != nil || next.digest != delta.Result {
+	if changes.isTruncated || next.digest != delta.Result {
 		return nil, fmt.Errorf("view delta gives digest %d, expected %d: %w", next.digest, delta.Result, wire.ErrMalformed)
 	}
 	return next, nil
