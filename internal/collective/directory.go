@@ -117,6 +117,9 @@ const maxCachedDirectories = 2
 // FindDirectory returns the directory with the given digest if the node has it, or nil.
 func (n *Node) FindDirectory(digest uint32) *Directory { return n.directories.Find(digest) }
 
+// PutDirectory caches directory.
+func (n *Node) PutDirectory(directory *Directory) { n.directories.Put(directory.Digest, directory) }
+
 var fetchDirectory = rpc.Procedure[uint32, Directory]{Method: methodServe + 1}
 
 func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, error) {
@@ -128,17 +131,22 @@ func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, er
 
 // getDirectory returns the directory of request, from its sender if necessary.
 func (n *Node) getDirectory(ctx context.Context, request *request) (*Directory, error) {
-	if directory := n.directories.Find(request.directory); directory != nil {
+	return n.FetchDirectory(ctx, request.directory, request.sender)
+}
+
+// FetchDirectory returns the directory with the given digest, from source unless the node has it.
+func (n *Node) FetchDirectory(ctx context.Context, digest uint32, source rpc.Peer) (*Directory, error) {
+	if directory := n.directories.Find(digest); directory != nil {
 		return directory, nil
 	}
 	if err := n.fetchingDirectory.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer n.fetchingDirectory.Release(1)
-	if directory := n.directories.Find(request.directory); directory != nil {
+	if directory := n.directories.Find(digest); directory != nil {
 		return directory, nil
 	}
-	directory, err := fetchDirectory.Call(ctx, n.config.Transport, request.sender, &request.directory)
+	directory, err := fetchDirectory.Call(ctx, n.config.Transport, source, &digest)
 	if err == nil {
 		n.directories.Put(directory.Digest, directory)
 	}

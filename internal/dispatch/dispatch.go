@@ -29,7 +29,7 @@ type Config struct {
 type Dispatcher struct {
 	config    Config
 	admission *admission
-	drivers   driverTable
+	drivers   *driverTable
 	suspects  suspectList
 	// indexes holds the latest index of each table.
 	indexes *lru.Cache[schema.TableID, manifestIndex]
@@ -40,8 +40,8 @@ func New(config Config) *Dispatcher {
 	return &Dispatcher{
 		config:    config,
 		admission: newAdmission(),
-		drivers:   driverTable{known: lru.New[driverKey, driverState](maxKnownStates)},
-		indexes:   lru.New[schema.TableID, manifestIndex](maxKnownStates / driverCount),
+		drivers:   newDriverTable(),
+		indexes:   lru.New[schema.TableID, manifestIndex](maxKnownTables),
 	}
 }
 

@@ -72,18 +72,23 @@ func newTestCluster(t *testing.T, seed uint64, workerCount int, hasher keyhash.H
 		c.roster.Workers = append(c.roster.Workers, snapshot.Worker{Peer: rpc.Peer{Name: fmt.Sprint("w", index)}})
 		c.startWorker(index)
 	}
-	c.dispatcher = dispatch.New(dispatch.Config{Transport: c.network.Listen("c0", new(rpc.Mux)), GetRoster: func() *snapshot.Roster { return c.roster }})
+	c.dispatcher = c.startCoordinator("c0")
 	t.Cleanup(c.network.Close)
 	return c
 }
 
+func (c *testCluster) startCoordinator(name string) *dispatch.Dispatcher {
+	return dispatch.New(dispatch.Config{Transport: c.network.Listen(name, new(rpc.Mux)), GetRoster: func() *snapshot.Roster { return c.roster }})
+}
+
 func (c *testCluster) startWorker(index int) { c.startWorkerWithStore(index, c.store) }
 
-func (c *testCluster) startWorkerWithStore(index int, store operation.Store) {
+func (c *testCluster) startWorkerWithStore(index int, store operation.Store) *rpc.Mux {
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
 	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64()})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)
+	return mux
 }
 
 // addExtent stores batches on worker and its successor, and commits the first batchCount.

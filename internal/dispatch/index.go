@@ -41,7 +41,7 @@ func newManifestIndex(extents []*snapshot.Extent, previous manifestIndex) (index
 
 // selectNeededExtents returns the extents that overlap window or are among known. A
 // driver thus receives old days only once a query reads them, and then keeps them.
-func (index manifestIndex) selectNeededExtents(known []*snapshot.Extent, window *plan.Window) []*snapshot.Extent {
+func (index manifestIndex) selectNeededExtents(known extentCursor, window *plan.Window) []*snapshot.Extent {
 	needed := make([]*snapshot.Extent, 0, len(known))
 	for _, block := range index {
 		hasKnown := len(known) > 0 && known[0].ID <= block.extents[len(block.extents)-1].ID
@@ -49,15 +49,28 @@ func (index manifestIndex) selectNeededExtents(known []*snapshot.Extent, window 
 			continue
 		}
 		for _, extent := range block.extents {
-			for len(known) > 0 && known[0] != extent && known[0].ID < extent.ID {
-				known = known[1:]
-			}
-			if len(known) > 0 && (known[0] == extent || known[0].ID == extent.ID) {
-				needed, known = append(needed, extent), known[1:]
-			} else if window.Overlaps(extent.MinTime, extent.MaxTime) {
+			if known.skipPastExtent(extent) || window.Overlaps(extent.MinTime, extent.MaxTime) {
 				needed = append(needed, extent)
 			}
 		}
 	}
 	return needed
+}
+
+// extentCursor is the remainder of a list of extents that is sorted by ID.
+type extentCursor []*snapshot.Extent
+
+// skipPastExtent removes the extents up to the ID of extent, and reports whether that ID was among them.
+// It does not read an extent whose pointer matches.
+func (c *extentCursor) skipPastExtent(extent *snapshot.Extent) bool {
+	for len(*c) > 0 {
+		next := (*c)[0]
+		if next != extent && next.ID > extent.ID {
+			break
+		}
+		if *c = (*c)[1:]; next == extent || next.ID == extent.ID {
+			return true
+		}
+	}
+	return false
 }

@@ -7,11 +7,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shardstat/shardstat/internal/clock"
 	"github.com/shardstat/shardstat/internal/collective"
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -29,6 +29,8 @@ type query struct {
 	meter rpc.Meter
 	stats Stats
 	calls sync.WaitGroup
+	// copiedBytes sums driverCall.copiedBytes.
+	copiedBytes atomic.Uint64
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that caches its bounds, and different queries spread.
 	planHash uint64
@@ -126,19 +128,20 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 		Query: q.request.Query, Avoided: avoided, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
 		RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1),
 	}
-	if deadline, ok := ctx.Deadline(); ok {
-		request.Timeout = clock.GetCalleeTimeout(deadline)
-	}
 	watch := &driverWatch{transport: q.config.Transport, driver: roster.Workers[worker].Peer, startTime: time.Now()}
 	watch.control = watch.driver
 	if len(roster.Workers) > 1 {
 		watch.control = roster.Workers[chooseDriver(len(roster.Workers), excluded, []snapshot.WorkerID{worker}, q.planHash)].Peer
 	}
-	index := q.index
+	call := &driverCall{
+		Dispatcher: q.Dispatcher, worker: worker, request: request, index: q.index, tried: tried,
+		directory: q.drivers.getDirectory(roster), views: q.drivers.getViews(request.Query.Table), beforeSend: watch.allowForTransfer,
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	q.calls.Go(func() {
 		defer cancel(nil)
-		reply, err := q.drivers.run(ctx, q.config.Transport, roster, worker, request, index, watch.allowForTransfer)
+		reply, err := call.run(ctx)
+		q.copiedBytes.Add(call.copiedBytes)
 		if err != nil && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -166,7 +169,7 @@ func (q *query) finish(ctx context.Context, reply *driver.Reply, err error) (*Re
 		return nil, err
 	}
 	q.stats.CoordinatorBytes = q.meter.Sent.Load() + q.meter.Received.Load()
-	q.stats.NetworkBytes += q.stats.CoordinatorBytes
+	q.stats.NetworkBytes += q.stats.CoordinatorBytes + q.copiedBytes.Load()
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, q.stats.CoordinatorBytes)
 	return &Result{Rows: reply.Rows, Stats: q.stats}, nil
 }

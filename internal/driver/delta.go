@@ -38,6 +38,14 @@ func (e *extentView) computeDigest() uint64 {
 	return xxh3.Hash(writer.Buffer)
 }
 
+// ComputeViewDigest returns the digest of the view of extents. The digests of disjoint views add up to that of their union.
+func ComputeViewDigest(extents []*snapshot.Extent) (digest uint64) {
+	for _, extent := range extents {
+		digest += newExtentView(extent).computeDigest()
+	}
+	return digest
+}
+
 // NewViewDelta returns the changes from base, whose view has baseDigest, to next.
 // It does work only for the extents whose pointers differ.
 func NewViewDelta(base []*snapshot.Extent, baseDigest uint64, next []*snapshot.Extent) ViewDelta {
@@ -128,22 +136,4 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 		return nil, fmt.Errorf("view delta gives digest %d, expected %d: %w", next.digest, delta.Result, wire.ErrMalformed)
 	}
 	return next, nil
-}
-
-// resolveView returns the view that delta describes, or nil if its base is not cached.
-func (s *Service) resolveView(delta ViewDelta) (*view, error) {
-	if cached := s.views.Find(delta.Result); cached != nil {
-		return cached, nil
-	}
-	base := new(view)
-	if delta.Base != 0 {
-		if base = s.views.Find(delta.Base); base == nil {
-			return nil, nil
-		}
-	}
-	result, err := base.apply(delta)
-	if err == nil {
-		s.views.Put(result.digest, result)
-	}
-	return result, err
 }

@@ -37,6 +37,7 @@ const (
 // Request is a query with its snapshot. The snapshot and the directory are sent
 // as changes to what the driver is expected to have, to spare the coordinator's link.
 type Request struct {
+	// Query is nil in a request that only fills the driver's caches.
 	Query *plan.Query `cbor:"1,keyasint"`
 	View  ViewDelta   `cbor:"2,keyasint"`
 	// Peers is the directory with digest DirectoryDigest, or empty if the driver should have it.
@@ -47,15 +48,21 @@ type Request struct {
 	// Timeout is unlimited if 0.
 	Timeout time.Duration `cbor:"6,keyasint,omitempty"`
 	// RecordBytes is the mean raw size of a record, which bounds that of a key.
-	RecordBytes uint64 `cbor:"7,keyasint,omitempty"`
-	Method      Method `cbor:"8,keyasint,omitempty"`
-	NoCache     bool   `cbor:"9,keyasint,omitempty"`
+	RecordBytes uint64    `cbor:"7,keyasint,omitempty"`
+	Method      Method    `cbor:"8,keyasint,omitempty"`
+	NoCache     bool      `cbor:"9,keyasint,omitempty"`
+	Owner       ViewOwner `cbor:"10,keyasint"`
 }
 
-// Reply is the outcome of a Request. Rows is the result only if IsStale and Missing are unset.
+// CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.
+type CacheMisses struct {
+	View      bool `cbor:"1,keyasint,omitempty"`
+	Directory bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Reply is the outcome of a Request. Rows is the result only if CacheMisses and Missing are unset.
 type Reply struct {
-	// IsStale states that the driver lacks the request's base view or directory.
-	IsStale bool `cbor:"1,keyasint,omitempty"`
+	CacheMisses CacheMisses `cbor:"1,keyasint,omitempty"`
 	// Missing lists the extents of which no copy answered.
 	Missing []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
 	Rows    rowcodec.Rows       `cbor:"3,keyasint,omitempty"`

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/collective"
-	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/finish"
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/lru"
@@ -32,25 +31,21 @@ type Config struct {
 	Seed uint64
 }
 
-// The capacities of a driver's caches.
-const (
-	maxCachedViews  = 32
-	maxCachedSweeps = 8
-)
+const maxCachedSweeps = 8
 
 // Service is the query role of a worker.
 type Service struct {
 	config Config
 	node   *collective.Node
-	views  *lru.Cache[uint64, view]
+	views  viewCache
 	sweeps *lru.Cache[string, priorSweep]
 	// exchanging admits one exchange at a time, which bounds the memory of relays and verifiers.
 	exchanging *semaphore.Weighted
-	// load counts the running queries, with exchangeLoad more for each exchange.
+	// load counts the running queries, with exchangeLoad more for each exchange, and copyLoad for each copy.
 	load atomic.Int32
 }
 
-const maxLightLoad, exchangeLoad = 2, 2
+const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
 
 // NewService returns a service that serves calls once it is registered.
 func NewService(config Config) *Service {
@@ -63,7 +58,6 @@ func NewService(config Config) *Service {
 			DecodeOperation: local.Decode,
 			Seed:            config.Seed,
 		}),
-		views:      lru.New[uint64, view](maxCachedViews),
 		sweeps:     lru.New[string, priorSweep](maxCachedSweeps),
 		exchanging: semaphore.NewWeighted(1),
 	}
@@ -73,6 +67,8 @@ func NewService(config Config) *Service {
 func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	Run.Handle(mux, s.run)
+	Copy.Handle(mux, s.serveCopy)
+	FetchExtents.Handle(mux, s.serveExtents)
 	Ping.Handle(mux, func(context.Context, *struct{}) (*PingReply, error) {
 		return &PingReply{IsLoaded: s.load.Load() > maxLightLoad}, nil
 	})
@@ -84,9 +80,6 @@ func (s *Service) Close() { s.node.Close() }
 func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	s.load.Add(1)
 	defer s.load.Add(-1)
-	if request.Query == nil {
-		return nil, errcode.New(errcode.InvalidInput, "request has no query")
-	}
 	var deadline time.Time
 	if request.Timeout > 0 {
 		deadline = time.Now().Add(request.Timeout)
@@ -94,10 +87,11 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	directory := s.node.FindDirectory(request.DirectoryDigest)
 	if len(request.Peers) > 0 {
 		directory = collective.NewDirectory(request.Peers)
+		s.node.PutDirectory(directory)
 	}
-	current, err := s.resolveView(request.View)
-	if err != nil || current == nil || directory == nil {
-		return &Reply{IsStale: true}, err
+	current, err := s.views.resolveView(request.Owner, request.View)
+	if current == nil || directory == nil || request.Query == nil {
+		return &Reply{CacheMisses: CacheMisses{View: current == nil, Directory: directory == nil}}, err
 	}
 
 	root := s.node.StartQuery(directory, request.Avoided, deadline)
