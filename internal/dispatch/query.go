@@ -147,6 +147,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, tried []snapshot.WorkerID
 		}
 		events <- attempt{worker: worker, reply: reply, err: err}
 	})
+	q.calls.Go(func() { watch.watchForExchange(ctx) })
 	q.calls.Go(func() {
 		if err := watch.waitUntilStalled(ctx); ctx.Err() == nil {
 			events <- attempt{worker: worker, err: err, isStalled: true}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -16,6 +17,9 @@ const (
 	// A driver that misses a ping by stallTimeout is hedged, and one that then misses by failureTimeout is abandoned.
 	stallTimeout   = 150 * time.Millisecond
 	failureTimeout = 5 * time.Second
+	// exchangeAllowance extends a ping's timeout once the driver has started an exchange,
+	// which can saturate every worker, and which a second driver would run again.
+	exchangeAllowance = 2 * time.Second
 	// A driver is also hedged after laggingPingCount pings in a row that take at
 	// least minLaggingPing, and laggingFactor times as long as another worker's.
 	laggingPingCount = 3
@@ -30,13 +34,22 @@ type driverWatch struct {
 	driver, control rpc.Peer
 	startTime       time.Time
 	// transferEnd is the age, in nanoseconds, until which pings may queue behind the request.
-	transferEnd atomic.Int64
+	transferEnd        atomic.Int64
+	hasStartedExchange atomic.Bool
 }
 
 // allowForTransfer suspends the pings while byteCount bytes cross a coordinator's link at 4 Mbit/s or more.
 func (w *driverWatch) allowForTransfer(byteCount int) {
 	const timePerByte = 2 * time.Microsecond
 	w.transferEnd.Store(int64(time.Since(w.startTime) + time.Duration(byteCount)*timePerByte))
+}
+
+// watchForExchange returns when the driver has started an exchange or failed, or ctx ends.
+func (w *driverWatch) watchForExchange(ctx context.Context) {
+	if clock.Sleep(ctx, pingInterval) == nil {
+		_, err := driver.WaitForExchange.Call(ctx, w.transport, w.driver, &struct{}{})
+		w.hasStartedExchange.Store(err == nil)
+	}
 }
 
 // waitUntilStalled returns when the driver misses a ping or lags, or ctx ends.
@@ -71,12 +84,21 @@ func (w *driverWatch) pingDriver(ctx context.Context, minTimeout time.Duration) 
 			return nil, 0, err
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, minTimeout+2*time.Since(w.startTime))
-	defer cancel()
+	timeout := minTimeout + 2*time.Since(w.startTime)
+	ctx, cancelAfterAllowance := context.WithTimeout(ctx, timeout+exchangeAllowance)
+	defer cancelAfterAllowance()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// The exchange may start while the ping is in flight.
+	defer time.AfterFunc(timeout, func() {
+		if !w.hasStartedExchange.Load() {
+			cancel(context.DeadlineExceeded)
+		}
+	}).Stop()
 	sendTime := time.Now()
 	reply, err := driver.Ping.Call(ctx, w.transport, w.driver, &struct{}{})
 	if err != nil {
-		return nil, 0, fmt.Errorf("ping of driver %s: %w", w.driver.Name, err)
+		return nil, 0, fmt.Errorf("ping of driver %s: %w", w.driver.Name, cmp.Or(context.Cause(ctx), err))
 	}
 	return reply, time.Since(sendTime), nil
 }

@@ -16,6 +16,8 @@ var (
 	Run = rpc.Procedure[Request, Reply]{Method: 112}
 	// Ping tells a driver that is busy from one that is paused or cut off.
 	Ping = rpc.Procedure[struct{}, PingReply]{Method: 113}
+	// WaitForExchange returns when the driver starts an exchange, before its load can delay the reply.
+	WaitForExchange = rpc.Procedure[struct{}, struct{}]{Method: 116}
 )
 
 // PingReply is a driver's state.

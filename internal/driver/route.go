@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxTreeBytes is the most that a node of the narrow tree may receive in a round that could be an exchange.
+	// maxTreeBytes is the most that a path through the narrow tree may wait for in a round that could be an exchange.
 	maxTreeBytes = 1536 << 10
 	// messageCostBytes is what a link carries in the time that one more message adds to a round.
 	messageCostBytes = 64
@@ -33,7 +33,10 @@ func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
 	rowOutputBytes := min(rowInputBytes, volume.MergedBytes)
 	narrowFanIn := max(math.Sqrt(float64(gridWidth)), min(float64(taskCount), collective.MaxDirectLeaves))
 	narrowInputBytes := min(volume.TaskBytes, volume.MergedBytes*narrowFanIn)
-	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes <= maxTreeBytes {
+	// Each level sends the whole selection to its children, one after another.
+	const narrowLevelCount = 4
+	selectionBytes := float64(len(round.Request.Selection)) * min(float64(taskCount), narrowLevelCount*math.Sqrt(float64(gridWidth)))
+	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes+selectionBytes <= maxTreeBytes {
 		return route{messageBytes: (rowOutputBytes + volume.TaskBytes/float64(taskCount)) / 2}
 	}
 	// The time for n columns or verifiers is bytes/n + n*cost, which is least at the square root.
@@ -65,10 +68,10 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	for index := range columns {
 		operations[index] = operation.EncodeTopK(&c.scope, &columns[index])
 	}
-	if err := c.service.exchanging.Acquire(ctx, 1); err != nil {
+	if err := c.service.exchange.acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer c.service.exchanging.Release(1)
+	defer c.service.exchange.release()
 	c.service.load.Add(exchangeLoad)
 	defer c.service.load.Add(-exchangeLoad)
 	stats.Method += fmt.Sprintf(", %d x %d verifiers", chosen.columnCount, chosen.verifierCount)

@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardstat/shardstat/internal/collective"
 	"github.com/shardstat/shardstat/internal/finish"
 	"github.com/shardstat/shardstat/internal/keyhash"
@@ -35,12 +33,11 @@ const maxCachedSweeps = 8
 
 // Service is the query role of a worker.
 type Service struct {
-	config Config
-	node   *collective.Node
-	views  viewCache
-	sweeps *lru.Cache[string, priorSweep]
-	// exchanging admits one exchange at a time, which bounds the memory of relays and verifiers.
-	exchanging *semaphore.Weighted
+	config   Config
+	node     *collective.Node
+	views    viewCache
+	sweeps   *lru.Cache[string, priorSweep]
+	exchange *exchangeLock
 	// load counts the running queries, with exchangeLoad more for each exchange, and copyLoad for each copy.
 	load atomic.Int32
 }
@@ -58,8 +55,8 @@ func NewService(config Config) *Service {
 			DecodeOperation: local.Decode,
 			Seed:            config.Seed,
 		}),
-		sweeps:     lru.New[string, priorSweep](maxCachedSweeps),
-		exchanging: semaphore.NewWeighted(1),
+		sweeps:   lru.New[string, priorSweep](maxCachedSweeps),
+		exchange: newExchangeLock(),
 	}
 }
 
@@ -69,6 +66,9 @@ func (s *Service) Register(mux *rpc.Mux) {
 	Run.Handle(mux, s.run)
 	Copy.Handle(mux, s.serveCopy)
 	FetchExtents.Handle(mux, s.serveExtents)
+	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+		return &struct{}{}, s.exchange.waitUntilHeld(ctx)
+	})
 	Ping.Handle(mux, func(context.Context, *struct{}) (*PingReply, error) {
 		return &PingReply{IsLoaded: s.load.Load() > maxLightLoad}, nil
 	})
