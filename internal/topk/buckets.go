@@ -1,6 +1,7 @@
 package topk
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
@@ -33,20 +34,19 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 // appendBucketMaxima folds entries, which continue run in hash order, into run.
 func appendBucketMaxima(run bucketRun, entries []Entry, bitCount uint8, residual uint64) bucketRun {
 	last := run.countBuckets() - 1
-	current := bucket{prefix: 1 << keyhash.Bits}
+	current := bucket{prefix: math.MaxUint64} // -1, which precedes every prefix
 	if last >= 0 {
 		current = bucket{run.prefixes[last], run.excesses[last]}
 	}
 	run = run.resize(last + 1 + len(entries))
 	prefixes, excesses := run.prefixes, run.excesses[:len(run.prefixes)]
 	for index := range entries {
-		next := bucket{getPrefix(entries[index].Hash, bitCount), entries[index].Weight - residual}
-		if next.prefix == current.prefix {
-			next.excess = max(next.excess, current.excess)
-			last--
-		}
-		last, current = last+1, next
-		prefixes[last], excesses[last] = next.prefix, next.excess
+		// With a few keys per bucket, a branch here would be unpredictable.
+		prefix := getPrefix(entries[index].Hash, bitCount)
+		isNew := (current.prefix - prefix) >> 63
+		current = bucket{prefix, max(current.excess&(isNew-1), entries[index].Weight-residual)}
+		last += int(isNew)
+		prefixes[last], excesses[last] = current.prefix, current.excess
 	}
 	return run.resize(last + 1)
 }
