@@ -75,7 +75,7 @@ type sweepPlan struct {
 	bucketVolume, refineVolume Volume
 	// meanBucketVolume is the cost of refining a bucket chosen at random.
 	meanBucketVolume Volume
-	costBytes        float64
+	totalBytes       float64
 }
 
 // refinedEntryBytes is the size of one key's entry at full hash resolution.
@@ -103,11 +103,10 @@ func (p *pilot) newSweepPlan(bitCount uint8, survivors []bucket) sweepPlan {
 		TaskBytes:   keysPerBucket * refinedEntryBytes * p.pairCount / keyCount,
 		MergedBytes: keysPerBucket * refinedEntryBytes,
 	}
-	// Relays send on about 0.4 of what they receive. Every task receives the survivors,
-	// which the root, a verifier and a relay each send in turn while the tasks wait.
-	const relayFactor, selectionFactor = 1.4, 3
+	// Relays send on about 0.4 of what they receive, and every task receives the survivors.
+	const relayFactor = 1.4
 	selectionBytes := p.taskCount * estimateListBytes(plan.survivorCount, bucketCount, 0)
-	plan.costBytes = relayFactor*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes) + selectionFactor*selectionBytes
+	plan.totalBytes = relayFactor*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes) + selectionBytes
 	return plan
 }
 
@@ -146,7 +145,7 @@ func (s *search) planSweep(ctx context.Context, p *pilot, minUpperBound uint64) 
 	minBits := min(p.sliceBits+minSliceBucketBits, keyhash.Bits)
 	best := p.newSweepPlan(keyhash.Bits, p.sumBuckets(keyhash.Bits, minUpperBound))
 	for bitCount := uint8(keyhash.Bits - 1); bitCount >= minBits; bitCount-- {
-		if plan := p.newSweepPlan(bitCount, p.sumBuckets(bitCount, minUpperBound)); plan.costBytes < best.costBytes {
+		if plan := p.newSweepPlan(bitCount, p.sumBuckets(bitCount, minUpperBound)); plan.totalBytes < best.totalBytes {
 			best = plan
 		}
 	}
@@ -155,7 +154,7 @@ func (s *search) planSweep(ctx context.Context, p *pilot, minUpperBound uint64) 
 		volume := Volume{TaskBytes: best.bucketVolume.TaskBytes / p.getScale(), MergedBytes: best.bucketVolume.MergedBytes / p.getScale()}
 		_, survivors, err := s.requestBuckets(ctx, "pilot", p.newRequest(bitCount, minUpperBound), volume)
 		plan := p.newSweepPlan(bitCount, survivors)
-		if err != nil || plan.costBytes >= best.costBytes {
+		if err != nil || plan.totalBytes >= best.totalBytes {
 			return best, err
 		}
 		best = plan
