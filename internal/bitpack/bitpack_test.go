@@ -133,6 +133,20 @@ func TestMatchLowBitsEqualsComparison(t *testing.T) {
 	}
 }
 
+func TestAppendValuesEqualsScanValues(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 0))
+	for trial := range 200 {
+		set, expected := make(Set, random.IntN(1100)), []uint16{7}
+		for range len(set) * (1 << (trial % 11)) / 2 {
+			set.Add(uint32(random.IntN(64 * len(set))))
+		}
+		for value := range set.ScanValues() {
+			expected = append(expected, uint16(value))
+		}
+		require.True(t, slices.Equal(expected, set.AppendValues([]uint16{7})), "trial %d", trial)
+	}
+}
+
 func TestSetAddRangeAddsExactlyItsValues(t *testing.T) {
 	for low := range uint32(130) {
 		for high := low; high < 200; high += 3 {

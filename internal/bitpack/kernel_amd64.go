@@ -10,8 +10,8 @@ import (
 
 // GODEBUG=cpu.avx512f=off selects the AVX2 kernels.
 var (
-	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT
-	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasBMI2
+	hasAVX2   = cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
+	hasAVX512 = hasAVX2 && cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2
 )
 
 // selectedLanes[mask] lists the indexes of the bits of mask, for extractAVX2.
@@ -83,6 +83,8 @@ func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 		matchUint8AVX2((*uint8)(data), uint32(minimum), &matches[0], len(matches))
 	case hasAVX2 && size == 4:
 		matchUint32AVX2((*uint32)(data), uint32(minimum), &matches[0], len(matches))
+	case hasAVX2:
+		matchUint64AVX2((*uint64)(data), uint64(minimum), &matches[0], len(matches))
 	default:
 		matchAtLeastPortable(counters, minimum, matches)
 	}
@@ -97,9 +99,13 @@ func matchLowBits(words []uint64, bounds Range, matches Set) {
 }
 
 func listValues(set Set, values []uint16) {
-	if hasAVX512 && len(set) > 0 {
+	switch {
+	case len(set) == 0:
+	case hasAVX512:
 		listValuesAVX512(set, &values[0])
-	} else {
+	case hasAVX2:
+		listValuesAVX2(set, &values[0])
+	default:
 		listValuesPortable(set, values)
 	}
 }
@@ -112,6 +118,9 @@ func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
 	decodeSortedAVX512(&data[0], int(block.Width), block.First, (*[sortedBlockSize]int64)(output))
 	return true
 }
+
+//go:noescape
+func listValuesAVX2(set Set, values *uint16)
 
 //go:noescape
 func listValuesAVX512(set Set, values *uint16)
@@ -130,6 +139,9 @@ func matchUint32AVX2(counters *uint32, minimum uint32, matches *uint64, wordCoun
 
 //go:noescape
 func matchUint32AVX512(counters *uint32, minimum uint32, matches *uint64, wordCount int)
+
+//go:noescape
+func matchUint64AVX2(counters *uint64, minimum uint64, matches *uint64, wordCount int)
 
 //go:noescape
 func matchUint64AVX512(counters *uint64, minimum uint64, matches *uint64, wordCount int)

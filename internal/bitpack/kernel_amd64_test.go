@@ -4,15 +4,18 @@ package bitpack
 
 import "testing"
 
-func TestAVX2KernelsEqualNaiveEvaluation(t *testing.T) {
-	if !hasAVX512 {
-		t.Skip("the other tests already run without AVX-512")
+func TestFallbackKernelsEqualNaiveEvaluation(t *testing.T) {
+	defer func(avx2, avx512 bool) { hasAVX2, hasAVX512 = avx2, avx512 }(hasAVX2, hasAVX512)
+	testKernels := func(t *testing.T) {
+		TestKernelsEqualNaiveEvaluation(t)
+		TestMatchAtLeastEqualsComparison(t)
+		TestMatchLowBitsEqualsComparison(t)
+		TestAppendValuesEqualsScanValues(t)
+		TestRiceCoderEqualsNaiveCoding(t)
+		TestRiceCoderRefusesMalformedInput(t)
 	}
 	hasAVX512 = false
-	defer func() { hasAVX512 = true }()
-	TestKernelsEqualNaiveEvaluation(t)
-	TestMatchAtLeastEqualsComparison(t)
-	TestMatchLowBitsEqualsComparison(t)
-	TestRiceCoderEqualsNaiveCoding(t)
-	TestRiceCoderRefusesMalformedInput(t)
+	t.Run("without AVX-512", testKernels)
+	hasAVX2 = false
+	t.Run("without AVX2", testKernels)
 }

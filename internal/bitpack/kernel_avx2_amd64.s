@@ -192,3 +192,90 @@ step:
 	JNE     step
 	VZEROUPPER
 	RET
+
+// func matchUint64AVX2(counters *uint64, minimum uint64, matches *uint64, wordCount int)
+TEXT ·matchUint64AVX2(SB), NOSPLIT, $0-32
+	MOVQ         counters+0(FP), SI
+	MOVQ         minimum+8(FP), AX
+	MOVQ         matches+16(FP), DI
+	MOVQ         wordCount+24(FP), CX
+	SHLQ         $3, CX
+	VPCMPEQQ     Y3, Y3, Y3
+	VPSLLQ       $63, Y3, Y3 // AVX2 compares only signed words, so both sides flip their sign bits.
+	VMOVQ        AX, X2
+	VPBROADCASTQ X2, Y2
+	VPXOR        Y3, Y2, Y2
+
+step:
+	VPXOR     (SI), Y3, Y0
+	VPXOR     32(SI), Y3, Y1
+	VPCMPGTQ  Y0, Y2, Y0
+	VPCMPGTQ  Y1, Y2, Y1
+	VPACKSSDW Y1, Y0, Y0
+	VPERMQ    $0xd8, Y0, Y0
+	VMOVMSKPS Y0, AX
+	NOTL      AX
+	MOVB      AX, (DI)
+	ADDQ      $64, SI
+	INCQ      DI
+	DECQ      CX
+	JNE       step
+	VZEROUPPER
+	RET
+
+#define LIST_LOWEST(offset) \
+	TZCNTQ AX, DX \
+	ADDL   BX, DX \
+	MOVW   DX, offset(DI) \
+	BLSRQ  AX, AX
+
+#define LIST_BYTE(offset) \
+	MOVBLZX   offset(SI), AX \
+	VPMOVZXBW (R9)(AX*8), X1 \
+	VPADDW    X0, X1, X1 \
+	VMOVDQU   X1, (DI) \
+	VPADDW    X2, X0, X0 \
+	POPCNTL   AX, AX \
+	LEAQ      (DI)(AX*2), DI
+
+// func listValuesAVX2(set Set, values *uint16)
+TEXT ·listValuesAVX2(SB), NOSPLIT, $0-32
+	MOVQ         set_base+0(FP), SI
+	MOVQ         set_len+8(FP), CX
+	MOVQ         values+24(FP), DI
+	LEAQ         ·selectedLanes(SB), R9
+	MOVL         $8, AX
+	VMOVD        AX, X2
+	VPBROADCASTW X2, X2
+	XORL         BX, BX
+
+word:
+	MOVQ    (SI), AX
+	POPCNTQ AX, R8
+	CMPL    R8, $4
+	JHI     dense
+	LIST_LOWEST(0)
+	LIST_LOWEST(2)
+	LIST_LOWEST(4)
+	LIST_LOWEST(6)
+	LEAQ    (DI)(R8*2), DI
+
+next:
+	ADDQ $8, SI
+	ADDL $64, BX
+	DECQ CX
+	JNE  word
+	RET
+
+dense:
+	VMOVD        BX, X0
+	VPBROADCASTW X0, X0
+	LIST_BYTE(0)
+	LIST_BYTE(1)
+	LIST_BYTE(2)
+	LIST_BYTE(3)
+	LIST_BYTE(4)
+	LIST_BYTE(5)
+	LIST_BYTE(6)
+	LIST_BYTE(7)
+	JMP          next

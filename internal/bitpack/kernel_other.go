@@ -34,7 +34,7 @@ func maybeDecodeSorted([]byte, SortedBlock, []int64) bool { return false }
 func listValues(set Set, values []uint16) { listValuesPortable(set, values) }
 
 func packRice(lowBits []byte, unary Set, numbers []uint64, sequence Sequence, shift int) int {
-	return packRicePortable(lowBits, unary, numbers, sequence, shift)
+	return packRicePortable(lowBits, unary, 0, numbers, sequence, shift)
 }
 
 func unpackRice(numbers []uint64, lowBits []byte, unaryEnds []uint16, sequence Sequence, shift int) {

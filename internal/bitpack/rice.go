@@ -89,11 +89,12 @@ func (c *RiceCoder) Decode(numbers []uint64, sequence Sequence, encoded []byte) 
 }
 
 // packRicePortable writes the gaps of numbers to lowBits, which is padded, and to
-// unary, which is empty. It returns the number of unary bits.
-func packRicePortable(lowBits []byte, unary Set, numbers []uint64, sequence Sequence, shift int) (unaryBits int) {
+// unary, which is empty from unaryBits on. It returns the new number of unary bits.
+func packRicePortable(lowBits []byte, unary Set, unaryBits int, numbers []uint64, sequence Sequence, shift int) int {
 	width, ascendingMask := uint64(shift)&63, -uint64(convertToInt(sequence.IsAscending))
 	floor, fixedFloor := sequence.Min, sequence.Min&^ascendingMask
-	var position, pending, lowPosition uint64
+	position := uint64(unaryBits)
+	var pending, lowPosition uint64
 	for _, number := range numbers {
 		gap := number - floor
 		floor, position = (number+1)&ascendingMask|fixedFloor, position+gap>>width

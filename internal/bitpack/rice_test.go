@@ -61,6 +61,10 @@ func TestRiceCoderEqualsNaiveCoding(t *testing.T) {
 		if trial%3 == 0 {
 			gaps[random.IntN(count)] = random.Uint64() >> (63 - random.IntN(outlierBits))
 		}
+		if trial < 48 { // The longest unary code of each shift.
+			count, gaps = MaxRiceCount, make([]uint64, MaxRiceCount)
+			gaps[random.IntN(count)] = MaxRiceCount<<(trial/2+1) - 1
+		}
 		numbers, decoded := convertGaps(gaps, sequence), make([]uint64, count+1)
 		encoded := slices.Clone(coder.Encode(numbers, sequence))
 		require.Equal(t, encodeBitByBit(gaps, encoded[0]), encoded, "trial %d", trial)
@@ -78,7 +82,7 @@ func TestRiceCoderRefusesMalformedInput(t *testing.T) {
 	}
 	require.False(t, coder.Decode(numbers, Sequence{}, append(encoded, 1)))
 	require.False(t, coder.Decode(numbers[:1], Sequence{}, []byte{maxRiceShift + 1, 0, 0, 0, 0, 0, 0, 0, 0, 1}))
-	require.Panics(t, func() { coder.Encode([]uint64{0, 1 << 40, 900}, Sequence{IsAscending: true}) })
+	require.Panics(t, func() { coder.Encode([]uint64{0, 1 << 30, 900}, Sequence{IsAscending: true}) })
 }
 
 // BenchmarkRice codes one task's bucket prefixes in a sweep. One operation is 1,024 numbers.
