@@ -198,6 +198,68 @@ No worker reported damage in it. No Zipfian query sent over 0.04% of the raw byt
 | During a worker's start (finding 8) | 12 of 12 right, in 3 clusters | not repeated |
 | Under queries (finding 6) | 8 of 8 right | not repeated |
 
+## Seventh review
+
+At cba5b69, by a model that had not written the code. It covers the Rice codec, the merge in counters, copies between drivers, and the ping allowance of an exchange.
+It found no wrong answer and no lost batch. It ended at findings 10 and 11, so the sample of large top-k queries is small.
+
+| Promise | Checked by |
+|---|---|
+| Durable acknowledgement, repair, receipts, writes within 3 s, under 1% of the bytes | The histories |
+| A snapshot holds each acknowledged batch once, omits retracted and expired ones, and replays on any coordinator | The histories; many extents |
+| A failed copy between drivers changes no answer | Many extents |
+| Exact ties and sums beyond 64 bits, with every kernel, while a driver, relay or verifier fails | Large top-k |
+| `shard_unavailable` means missing data, and `timeout` a query that needs longer | Large top-k: **violated** |
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 12 cores for both seeds, every fault | 211, 212 | 88 | 81,549 | 13,365 | 3,063 | 2.1 s | none |
+| Ten virtual machines, 200 s | 407 | 9 | 19,244 | 3,800 | 891 | not computed | none |
+
+The second row had the sixth review's kinds of faults. No Zipfian query sent over 0.15% of the raw bytes.
+
+### Large top-k
+
+A separate program compared modes and top-k with a direct computation on 8 million records, with near-uniform and mildly skewed keys. Totals were near 2^8, 2^32 and 2^64, beyond that, and negative.
+For 150 s it killed or paused one worker at a time, whose goroutine dump had just shown a driver, a relay or a verifier. The load average was 58 to 93, and the query timeout 60 s.
+
+| Kernels | Workers | Faults | Right answers | With buckets through verifiers | Of those, during a fault | Wrong answers | `shard_unavailable` |
+|---|---|---|---|---|---|---|---|
+| AVX-512 | 12 | 40 | 57 | 37 | 20 | 0 | 3 |
+| AVX2 | 9 | 32 | 36 | 8 | 4 | 0 | 4 |
+| `purego` | 9 | 33 | 26 | 9 | 3 | 0 | 3 |
+| Those three and `cpu.avx2=off`, mixed | 16 | 34 | 30 | 21 | 9 | 0 | 3 |
+
+All 13 errors came at the timeout, on sums of negative values or of the whole `int64` range.
+One worker of the last row ended without a message when the calling shell exited. A stopped `sleep` got SIGHUP at such an exit, so that is the likely cause; the worker's exit status was not recorded.
+
+### Many extents
+
+A table started with 2,400 extents on 9 workers, and had 4,358 batches in all. In 150 s, 250 were retracted and 800 expired, during 78 kills and pauses of one or two workers, mostly drivers, or of a coordinator.
+All 1,245 listings of a snapshot and 1,218 queries on those snapshots were right, and no query took over 2.7 s. A coverage build counted 90 copies: 21 failed at the source, and 8 at the driver.
+The program wrongly flagged 10 `catalog_unavailable` responses of the restarting coordinator, which the API documents.
+
+### Found at cba5b69
+
+Without any fault, cba5b69 and 9ca447d both answered a top-1,000 of negative sums with `shard_unavailable` after 60 s, on the loaded machine.
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 10 | A slow query on a healthy cluster fails with 503, "no copy of shards [w0] answered before the timeout". The [API](../docs/http-api.md#errors) has 504 `timeout` for a query that needs longer, and advises another node after a 503. | At its deadline, `gather` abandons the children that are still running and reports their extents as missing. | The query of 11 with `"timeout_ms": 1000`: 3 of 3 attempts. |
+| 11 | A top-k of negative sums takes 15 to 26 s on 8 million records. The answer is right. | The same six `ties` rounds run three times before the shuffle. They took 22 of the 26 s, and each was hedged. | `ingest` one file with `k` uniform below 10^6 and `v` from -1,000 to -1. Run `EXPLAIN ANALYZE SELECT k, sum(v) FROM t GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 3`. |
+
+### Changed tests
+
+| Change | As strict as before? |
+|---|---|
+| `RunInBubble`, and the added CI step | Nearly: no bubble has both the race detector and several threads. Without the mutexes of `dispatch/drivers.go`, the simulation reported 4 races. |
+| `minTransferEntries = 4` in the simulation's overlay | Yes. No check changed, and plain `go test` still uses 512. |
+| `TestDriverReceivesOnlyTheDaysThatQueriesRead` | Yes. Its data changed and its assertions did not. It fails if the coordinator ignores the window. |
+| The Rice tests | Stricter: exact bytes, malformed input, and every kernel. |
+| The bucket merge test | Stricter at the counters' limits. It draws `maxGap` and `maxExcess` per seed, where the old one drew them per list. Both detect a counter width taken from the first list, and the old one passes on the new code. |
+
+Without the mutex of `driver.viewCache`, `-race` reported nothing in `internal/driver`, `internal/dispatch` or the simulation: 4 runs of that on one thread, and 3 on 20.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
