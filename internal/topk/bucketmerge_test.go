@@ -14,14 +14,17 @@ import (
 )
 
 func TestMergedBucketListsEqualNaiveSums(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 2))
-		// The sums lie on both sides of the limit of each counter width.
-		maxGap := drawElement[uint64](random, 1, 3, 100, 1000, 1<<24)
-		maxExcess := drawElement[uint64](random, 1, 2, 51, 64, 900, 1<<30, 1<<62, math.MaxUint64)
+		var maxGap, maxExcess uint64
 		expected := map[uint64]uint64{}
 		var lists [][]byte
 		for range 1 + random.IntN(9) {
+			// The sums lie on both sides of the limit of each counter width. The lists of an even seed are alike.
+			if len(lists) == 0 || seed%2 == 1 {
+				maxGap = drawElement[uint64](random, 1, 3, 100, 1000, 1<<24)
+				maxExcess = drawElement[uint64](random, 1, 2, 51, 64, 900, 1<<30, 1<<62, math.MaxUint64)
+			}
 			var buckets []bucket
 			prefix := drawElement[uint64](random, 0, 0, 0, 1<<20)
 			for range drawElement(random, 0, 1, bucketBlockSize, 3000, 3000) {

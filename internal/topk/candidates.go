@@ -106,9 +106,9 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	if s.bounds.residual == 1 && !s.IsWeighted && s.estimateBound() <= 1 {
 		return s.resolveTies(ctx, s.K)
 	}
-	// No bound excludes a sum that is not positive, but there may be fewer than K keys in all.
+	// No bound excludes a sum that is not positive.
 	if s.bounds.residual == 0 && s.IsWeighted && len(s.bounds.candidates) < s.K && s.estimateBound() == 0 {
-		return s.resolveTies(ctx, 2*s.K)
+		return s.countAllKeys(ctx)
 	}
 	if !s.canPruneUnlisted(s.estimateBound()) {
 		return false, nil

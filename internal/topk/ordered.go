@@ -18,9 +18,8 @@ func (s *search) scanInKeyOrder(
 	ctx context.Context, method string, request Request, pageSize int, visit func([]keyEntry) (bool, error),
 ) (bool, error) {
 	request.Kind, request.Range = FirstKeys, keyhash.All
-	maxPageSize := max(min(s.limits.candidateLimit/16, int(s.limits.nodeMemoryBytes/s.KeyBytes)), s.K)
 	for range maxOrderedRounds {
-		request.MergeLimit = min(pageSize, maxPageSize)
+		request.MergeLimit = min(pageSize, s.getMaxPageSize())
 		pageBytes := float64(request.MergeLimit) * (s.KeyBytes + totalBytes)
 		_, page, err := s.requestKeys(ctx, method, request, Volume{TaskBytes: pageBytes * float64(s.TaskCount), MergedBytes: pageBytes})
 		if err != nil || len(page) == 0 {
@@ -32,6 +31,24 @@ func (s *search) scanInKeyOrder(
 		request.After, pageSize = value.New(page[len(page)-1].key), 4*request.MergeLimit
 	}
 	return false, nil
+}
+
+func (s *search) getMaxPageSize() int {
+	return max(min(s.limits.candidateLimit/16, int(s.limits.nodeMemoryBytes/s.KeyBytes)), s.K)
+}
+
+// countAllKeys finishes a search that no bound can prune: in one round if the keys fit a page, and otherwise by a shuffle.
+func (s *search) countAllKeys(ctx context.Context) (bool, error) {
+	hasMoreKeys := false
+	_, err := s.scanInKeyOrder(ctx, "ties", Request{}, s.getMaxPageSize(), func(page []keyEntry) (bool, error) {
+		s.addVerified(page)
+		hasMoreKeys = len(page) >= s.getMaxPageSize()
+		return true, nil
+	})
+	if err == nil && hasMoreKeys {
+		return s.shuffle(ctx)
+	}
+	return true, err
 }
 
 // resolveTies finishes a search whose K-th weight may equal the residual. Once
