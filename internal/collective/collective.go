@@ -51,7 +51,7 @@ type Node struct {
 	queries  *queryCounter
 
 	directories *lru.Cache[uint32, Directory]
-	// fetchingDirectory admits one fetch at a time.
+	// fetchingDirectory is held by the fetch whose result other callers wait for.
 	fetchingDirectory *semaphore.Weighted
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -139,10 +140,13 @@ func (n *Node) FetchDirectory(ctx context.Context, digest uint32, source rpc.Pee
 	if directory := n.directories.Find(digest); directory != nil {
 		return directory, nil
 	}
-	if err := n.fetchingDirectory.Acquire(ctx, 1); err != nil {
-		return nil, err
+	// Concurrent callers share one fetch, but its source may be silent.
+	const maxSharedWait = 250 * time.Millisecond
+	waitContext, cancel := context.WithTimeout(ctx, maxSharedWait)
+	defer cancel()
+	if n.fetchingDirectory.Acquire(waitContext, 1) == nil {
+		defer n.fetchingDirectory.Release(1)
 	}
-	defer n.fetchingDirectory.Release(1)
 	if directory := n.directories.Find(digest); directory != nil {
 		return directory, nil
 	}

@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/errcode"
@@ -31,4 +33,19 @@ func TestSelectionBeyondTheViewIsRefused(t *testing.T) {
 	service.views.putView(1, &view{digest: 1, extents: []*extentView{{id: 1}, {id: 2}}})
 	_, err := service.serveExtents(t.Context(), &ExtentSelection{View: 1, Runs: []ExtentRun{{SkippedCount: 1, SelectedCount: 2}}})
 	require.Equal(t, errcode.InvalidInput, errcode.Get(err))
+}
+
+func TestViewCacheServesOwnersConcurrently(t *testing.T) {
+	var cache viewCache
+	var owners sync.WaitGroup
+	for owner := range ViewOwner(maxCachedViews / maxViewsPerOwner) {
+		owners.Go(func() {
+			for number := range uint64(200) {
+				added := &view{digest: uint64(owner+1)<<32 | number}
+				cache.putView(owner, added)
+				assert.Same(t, added, cache.findView(added.digest))
+			}
+		})
+	}
+	owners.Wait()
 }
