@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -126,6 +127,7 @@ func (g *gathering) handleTimer(ctx context.Context, isDeadline bool) {
 		switch child := &g.children[index]; {
 		case child.isDone:
 		case isDeadline:
+			g.stats.HasTimedOut = true
 			g.abandonChild(child)
 		case len(child.attempts) < child.attemptCount:
 			g.stats.HedgeCount++
@@ -137,8 +139,15 @@ func (g *gathering) handleTimer(ctx context.Context, isDeadline bool) {
 func (g *gathering) startAttempt(ctx context.Context, child *childState) {
 	next := &attempt{calls: child.listCalls(len(child.attempts))}
 	child.attempts = append(child.attempts, next)
+	g.startCalls(ctx, child, next, 0)
+}
+
+func (g *gathering) startCalls(ctx context.Context, child *childState, next *attempt, delay time.Duration) {
 	for index := range next.calls {
 		g.calls.Go(func() {
+			if delay > 0 && clock.Sleep(ctx, delay) != nil {
+				return
+			}
 			result := outcome{child: child, attempt: next, call: &next.calls[index]}
 			startTime := time.Now()
 			result.reply, result.err = g.send(ctx, *result.call)
@@ -195,6 +204,7 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) error {
 	case result.err != nil:
 		if !errors.Is(result.err, context.Canceled) {
 			g.addSuspect(result.call.worker)
+			g.stats.FailedWorkers = computeUnion(g.stats.FailedWorkers, []snapshot.WorkerID{result.call.worker})
 		}
 		g.failAttempt(ctx, child, current, listExtents(result.call.request.tasks))
 	case len(result.reply.missing) > 0:
@@ -211,6 +221,9 @@ func (g *gathering) addSuspect(worker snapshot.WorkerID) {
 	g.stats.Suspects = computeUnion(g.stats.Suspects, []snapshot.WorkerID{worker})
 }
 
+// repeatDelay is the interval at which a failed replica is asked again while another one is silent.
+const repeatDelay = time.Second
+
 // failAttempt starts the child's next attempt, or abandons the child if all have failed.
 func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *attempt, missing []snapshot.ExtentID) {
 	failed.hasFailed = true
@@ -221,12 +234,12 @@ func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *
 		g.startAttempt(ctx, child)
 		return
 	}
-	for _, other := range child.attempts {
-		if !other.hasFailed {
-			return
-		}
+	if !slices.ContainsFunc(child.attempts, func(other *attempt) bool { return !other.hasFailed }) {
+		g.abandonChild(child)
+	} else if failed.calls[0].request.role == roleLeaf {
+		// The repetition is not among child.attempts, so it does not delay abandoning the child.
+		g.startCalls(ctx, child, &attempt{calls: failed.calls}, repeatDelay)
 	}
-	g.abandonChild(child)
 }
 
 func (g *gathering) abandonChild(child *childState) {

@@ -122,6 +122,8 @@ func (r *reply) encode() []byte {
 	writer.PutUint(r.stats.MaxNodeBytes)
 	writer.PutUint(r.stats.HedgeCount)
 	wire.PutList(writer, r.stats.Suspects)
+	wire.PutList(writer, r.stats.FailedWorkers)
+	writer.PutBool(r.stats.HasTimedOut)
 	writer.PutUint(uint64(r.stats.SlowestWorker))
 	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
 	writer.PutBytes(r.partial)
@@ -138,6 +140,8 @@ func decodeReply(encoded []byte) (*reply, error) {
 			MaxNodeBytes:    reader.ReadUint(),
 			HedgeCount:      reader.ReadUint(),
 			Suspects:        wire.ReadList[snapshot.WorkerID](reader),
+			FailedWorkers:   wire.ReadList[snapshot.WorkerID](reader),
+			HasTimedOut:     reader.ReadBool(),
 			SlowestWorker:   snapshot.WorkerID(reader.ReadUint()),
 			SlowestDuration: time.Duration(reader.ReadUint()) * time.Microsecond,
 		},

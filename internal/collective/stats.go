@@ -17,6 +17,10 @@ type Stats struct {
 	HedgeCount   uint64
 	// Suspects lists the workers that failed, or that a hedge overtook.
 	Suspects []snapshot.WorkerID
+	// FailedWorkers lists the Suspects that failed.
+	FailedWorkers []snapshot.WorkerID
+	// HasTimedOut states that some child was still running at its deadline.
+	HasTimedOut bool
 	// SlowestWorker is the leaf whose answer took longest.
 	SlowestWorker   snapshot.WorkerID
 	SlowestDuration time.Duration
@@ -28,6 +32,8 @@ func (s *Stats) Add(other Stats) {
 	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
 	s.HedgeCount += other.HedgeCount
 	s.Suspects = computeUnion(s.Suspects, other.Suspects)
+	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)
+	s.HasTimedOut = s.HasTimedOut || other.HasTimedOut
 	if other.SlowestDuration > s.SlowestDuration {
 		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration
 	}

@@ -37,6 +37,8 @@ type query struct {
 	// missing and driverErr say why the latest attempts failed.
 	missing   []snapshot.ExtentID
 	driverErr error
+	// hasProbed states that selectUnreachable has run.
+	hasProbed bool
 }
 
 func newQuery(dispatcher *Dispatcher, request Request) *query {
@@ -88,7 +90,7 @@ func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
 		event := <-events
 		switch {
 		case event.reply != nil:
-			return q.readReply(event.reply), nil
+			return q.readReply(ctx, event.reply), nil
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case collective.IsPermanent(event.err):
@@ -104,16 +106,21 @@ func (q *query) runAdmitted(ctx context.Context) (*driver.Reply, error) {
 }
 
 // readReply records the cost of reply, and returns it if it is an answer.
-func (q *query) readReply(reply *driver.Reply) *driver.Reply {
+func (q *query) readReply(ctx context.Context, reply *driver.Reply) *driver.Reply {
 	q.suspects.add(reply.Total.Suspects, firstAvoidance)
 	q.stats.NetworkBytes += reply.Total.Bytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
 	q.stats.RoundCount += reply.RoundCount
 	q.stats.Rounds, q.stats.Cached = reply.Rounds, reply.IsCached
-	if q.missing = reply.Missing; len(q.missing) > 0 {
-		return nil
+	switch {
+	case len(reply.Missing) == 0:
+		return reply
+	case !reply.Total.HasTimedOut:
+		q.missing = reply.Missing
+	case !q.hasProbed: // A later try leaves too little time for pings.
+		q.missing, q.driverErr, q.hasProbed = q.selectUnreachable(ctx, reply.Missing, reply.Total.FailedWorkers), nil, true
 	}
-	return reply
+	return nil
 }
 
 // maybeStartAttempt starts the query on a worker that is not in tried, if one is allowed, and appends it.
@@ -166,6 +173,8 @@ func (q *query) finish(ctx context.Context, reply *driver.Reply, err error) (*Re
 	case isTimeout && q.driverErr != nil:
 		return nil, errcode.New(errcode.ShardUnavailable, "no worker could run the query on %s before the timeout: %w",
 			q.formatShardNames(nil), q.driverErr)
+	case isTimeout && errcode.Get(err) == errcode.Timeout:
+		return nil, fmt.Errorf("query did not finish before its timeout: %w", err)
 	default:
 		return nil, err
 	}

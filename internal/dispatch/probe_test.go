@@ -1,0 +1,60 @@
+package dispatch_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/batch"
+	"github.com/shardstat/shardstat/internal/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/keyhash"
+	"github.com/shardstat/shardstat/internal/segment"
+	"github.com/shardstat/shardstat/internal/snapshot"
+)
+
+// blockingStore stands for a scan that outlasts the query.
+type blockingStore struct{}
+
+func (blockingStore) Acquire(ctx context.Context, _ []snapshot.BatchRange) (segment.Lease, error) {
+	<-ctx.Done()
+	return segment.Lease{}, ctx.Err()
+}
+
+func TestTimeoutNamesOnlyUnreachableShards(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 12, keyhash.Hasher{})
+		for worker := range 12 {
+			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		}
+		for _, worker := range []int{1, 2} {
+			c.network.Crash(c.roster.Workers[worker].Peer.Name)
+			c.startWorkerWithStore(worker, blockingStore{})
+		}
+		_, err := c.run(modeQuery)
+		require.Equal(t, errcode.Timeout, errcode.Get(err), "error: %v", err)
+
+		// One copy of shard7 is silent, and the worker with the other answers pings but fails its task.
+		c.network.Pause("w7")
+		c.network.Crash("w8")
+		c.startWorkerWithStore(8, overwrittenStore{c.store})
+		_, err = c.run(modeQuery)
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+		require.ErrorContains(t, err, "[shard7]")
+	})
+}
+
+func TestRestartedReplicaAnswersWhileTheOtherIsSilent(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 12, keyhash.Hasher{})
+		c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		c.network.Pause("w1")
+		c.network.Crash("w2")
+		startTime := time.Now()
+		time.AfterFunc(5*time.Second, func() { c.startWorker(2) })
+		c.requireExact(modeQuery)
+		require.Less(t, time.Since(startTime), 7*time.Second)
+	})
+}
