@@ -260,6 +260,62 @@ Without any fault, cba5b69 and 9ca447d both answered a top-1,000 of negative sum
 
 Without the mutex of `driver.viewCache`, `-race` reported nothing in `internal/driver`, `internal/dispatch` or the simulation: 4 runs of that on one thread, and 3 on 20.
 
+## Eighth review
+
+At 3986aee, by a model that had not written the code. It covers the fixes of findings 10 and 11, the repeated call to a failed replica, and the bounded wait in `FetchDirectory`.
+It found no wrong answer, lost batch, hang or unexpected exit. Findings 10 and 11 are fixed, and 12 and 13 are new. The local checks shared 32 cores, at a load average of 42 and 69 in two readings.
+
+| Promise | Checked by |
+|---|---|
+| Durable acknowledgement, snapshots, repair, receipts, writes within 3 s, under 1% of the bytes | The histories |
+| Exact answers with every kernel, while a driver, relay or verifier fails | Near-uniform top-k |
+| Exact sums that are not positive; `timeout` for a slow query on a healthy cluster | Findings 10 and 11 |
+| No partial answer, and no repeated task counted twice | Both copies unreachable |
+| A failed replica is asked again every second while the other is silent | Both copies unreachable: **violated** (12) |
+| An outage fails with `shard_unavailable` | Both copies unreachable: **violated** (13) |
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 221, 222 | 88 | 72,204 | 10,787 | 2,707 | 1.9 s | none |
+| Ten virtual machines, 200 s | 408 | 9 | 17,524 | 3,740 | 893 | not computed | none |
+
+The second row had the sixth review's kinds of faults. No Zipfian query sent over 0.05% of the raw bytes.
+
+### Near-uniform top-k
+
+A separate program compared modes and top-k, by count and by two positive sums, with a direct computation on 8 million records with keys uniform below 10^6.
+For 240 s it killed or paused one of 12 workers at a time, whose goroutine dump had just shown a driver, a relay or any role of an exchange.
+Every query had a round of buckets through verifiers. None failed, and none took over 3.6 s.
+
+| Kernels | Faults | Right answers | Of those, a fault began during the query | Wrong answers |
+|---|---|---|---|---|
+| AVX-512 | 99 | 1,269 | 198 | 0 |
+| AVX2 | 100 | 1,406 | 200 | 0 |
+| `purego` | 103 | 953 | 206 | 0 |
+
+### Findings 10 and 11
+
+A top-k of negative sums on those records had one `ties` round and then the shuffle. It took 7 to 11 s on 4 workers with one shard, and 4 to 6 s on 12 with a shard each; all 8 answers were right.
+So were 144 answers on 5 to 150,000 integer or text keys, with zero and null sums, ties, and sums below -2^63.
+
+With timeouts of 100 ms to 2 s, 79 of 80 such queries failed with 504 `timeout`. One with 200 ms named a healthy shard, which [architecture.md](../docs/architecture.md#failures-during-a-query) allows.
+
+### Both copies unreachable
+
+Both workers of a shard were killed, paused, or one of each, before a query on 4, 12 or 16 workers. All 72 queries during an outage failed with `shard_unavailable`.
+In 48 more, one worker returned after 2 s of the 12 s timeout. 41 were answered within 3.1 s, and the other 7 are finding 12. All 45 answers were right.
+A message can name only some of the unavailable shards, such as 8 of 20.
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 12 | A killed replica restarts while the other is paused, and is not asked again until the deadline. Of 12 such queries, 3 failed with `shard_unavailable`, and 4 were answered after 11.8 s or more. | If the first attempt fails before the second has started, `failAttempt` starts the second and returns without scheduling a repetition. | Swap the workers in `TestRestartedReplicaAnswersWhileTheOtherIsSilent`: crash and restart w1, and pause w2. It failed 3 of 3 runs. |
+| 13 | An outage that begins during a query, with at least one copy paused, fails with 504 `timeout` and names no shard: 10 of 27 failed queries with a 2 s timeout, and 4 of 12 with 30 s. cba5b69 named the shards in 15 of 15. | The driver reports healthy extents as missing too: 72 to 216 in a build with logging, of which 18 were unavailable. `selectUnreachable` probes only the first 32. The next try reports 18, but `hasProbed` discards that. | Load the 8 million records into 18 shards on each of 12 workers, in worker order. Run a top-10 by count, and within 120 ms pause both replicas of the last shards. |
+
+### Changed tests
+
+No test became less strict. The bucket merge test has twice the seeds, and draws its limits per list on half of them. The other changes only add tests.
+Without the mutex of `driver.viewCache`, `-race` now fails in `internal/driver`. No test was added for the bounded wait in `FetchDirectory`, and this review only read it.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from

@@ -73,6 +73,7 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 | a941d51 | 900,001 to 930,000 | 321,549 | 47,566 | 1,653,424 | 605,383 | 0 |
 | 459a468 | 1,000,001 to 1,046,000 | 493,552 | 73,856 | 2,542,727 | 928,615 | 0 |
 | cba5b69 | 3,000,001 to 3,050,000 | 538,651 | 79,110 | 2,746,995 | 1,003,854 | 0 |
+| 3986aee | 5,000,001 to 5,040,000 | 431,394 | 63,926 | 2,205,238 | 804,488 | 0 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
@@ -110,5 +111,6 @@ At 2a5e435 the seed passes, with the injector unchanged.
 At 0f4d521 all eight were detected again, by the same scenarios. The counts of random schedules differed by at most 5.
 At 2a5e435 only the second was run, from its regenerated patch: 6 `answer`, 1 `replay`, and the same scenario.
 At cba5b69 all eight were detected, by the same scenarios. The counts of random schedules differed from the table by at most 4.
+The same holds at 3986aee.
 
 Two more mutants were not detected, as expected: removing only the comparison of record counts, or only the leaf's error. Each covers for the other.
