@@ -232,7 +232,6 @@ func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *
 	}
 	if len(child.attempts) < child.attemptCount {
 		g.startAttempt(ctx, child)
-		return
 	}
 	if !slices.ContainsFunc(child.attempts, func(other *attempt) bool { return !other.hasFailed }) {
 		g.abandonChild(child)

@@ -81,7 +81,7 @@ func (r *Root) runRound(
 		gathered, err := p.gather(ctx, plan(p, tasks))
 		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)
-		if r.recordFailures(gathered.stats.Suspects, err) && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
+		if r.recordFailures(gathered.stats.Suspects, err) && !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
 			continue
 		}
 		var expected coverage

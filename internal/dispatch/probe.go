@@ -3,53 +3,57 @@ package dispatch
 import (
 	"context"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/driver"
 	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
-// maxProbedExtents bounds the pings after a timeout, when every extent may be late.
-const maxProbedExtents = 32
+// maxProbedWorkers bounds the pings and new connections after a timeout, when every task may be late.
+const maxProbedWorkers = 64
 
-// selectUnreachable tells a slow query from an outage. Of the first of the sorted extents, it returns
-// those of which every replica is among failedWorkers or does not answer a ping before ctx ends.
-func (q *query) selectUnreachable(ctx context.Context, extents []snapshot.ExtentID, failedWorkers []snapshot.WorkerID) (unreachable []snapshot.ExtentID) {
-	extents = extents[:min(len(extents), maxProbedExtents)]
-	isReachable := make([]bool, len(extents))
-	var pings sync.WaitGroup
+// selectUnreachable tells a slow query from an outage. Of the sorted extents, it returns those of which every
+// replica is among failedWorkers, is down in the catalog, or was pinged and has not answered when ctx ends.
+func (q *query) selectUnreachable(ctx context.Context, ids []snapshot.ExtentID, failedWorkers []snapshot.WorkerID) (unreachable []snapshot.ExtentID) {
+	var extents []*snapshot.Extent
+	isReplica := map[snapshot.WorkerID]bool{}
 	for _, extent := range q.request.Manifest.Extents {
-		if index, isListed := slices.BinarySearch(extents, extent.ID); isListed {
-			replicas := slices.DeleteFunc(slices.Clone(extent.Replicas), func(worker snapshot.WorkerID) bool { return slices.Contains(failedWorkers, worker) })
-			pings.Go(func() { isReachable[index] = q.pingAny(ctx, replicas) })
+		if _, isListed := slices.BinarySearch(ids, extent.ID); isListed {
+			extents = append(extents, extent)
+			for _, replica := range extent.Replicas {
+				isReplica[replica] = true
+			}
 		}
 	}
-	pings.Wait()
-	for index, extent := range extents {
-		if !isReachable[index] {
-			unreachable = append(unreachable, extent)
-		}
-	}
-	return unreachable
-}
 
-// pingAny reports whether one of workers answers before ctx ends.
-func (d *Dispatcher) pingAny(ctx context.Context, workers []snapshot.WorkerID) bool {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var hasAnswer atomic.Bool
-	var pings sync.WaitGroup
-	for index, worker := range d.config.GetRoster().Workers {
-		if slices.Contains(workers, snapshot.WorkerID(index)) {
-			pings.Go(func() {
-				if _, err := driver.Ping.Call(ctx, d.config.Transport, worker.Peer, &struct{}{}); err == nil {
-					hasAnswer.Store(true)
-					cancel()
+	isReachable, pingCount := map[snapshot.WorkerID]bool{}, 0
+	answers := make(chan snapshot.WorkerID, maxProbedWorkers)
+	for index, worker := range q.config.GetRoster().Workers {
+		switch id := snapshot.WorkerID(index); {
+		case !isReplica[id] || worker.Down || slices.Contains(failedWorkers, id):
+		case pingCount == maxProbedWorkers:
+			isReachable[id] = true
+		default:
+			pingCount++
+			q.calls.Go(func() {
+				if _, err := driver.Ping.Call(ctx, q.config.Transport, worker.Peer, &struct{}{}); err == nil {
+					answers <- id
 				}
 			})
 		}
 	}
-	pings.Wait()
-	return hasAnswer.Load()
+	hasReachableReplica := func(extent *snapshot.Extent) bool {
+		return slices.ContainsFunc(extent.Replicas, func(id snapshot.WorkerID) bool { return isReachable[id] })
+	}
+	for extents = slices.DeleteFunc(extents, hasReachableReplica); len(extents) > 0 && ctx.Err() == nil; {
+		select {
+		case id := <-answers:
+			isReachable[id] = true
+			extents = slices.DeleteFunc(extents, hasReachableReplica)
+		case <-ctx.Done():
+		}
+	}
+	for _, extent := range extents {
+		unreachable = append(unreachable, extent.ID)
+	}
+	return unreachable
 }

@@ -2,6 +2,7 @@ package dispatch_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -46,15 +47,37 @@ func TestTimeoutNamesOnlyUnreachableShards(t *testing.T) {
 	})
 }
 
+func TestTimeoutNamesAnOutageAmongManySlowTasks(t *testing.T) {
+	// The outage of the larger cluster is beyond the pinged workers, so only the catalog can show it.
+	for workerCount, isDown := range map[int]bool{50: false, 100: true} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, workerCount, keyhash.Hasher{})
+			for index := range workerCount {
+				c.addExtent(index, []*batch.Batch{c.generateUniformBatch(1, 5)}, 1)
+				c.startWorkerWithStore(index, blockingStore{})
+				if worker := &c.roster.Workers[index]; index >= workerCount-2 {
+					c.network.Pause(worker.Peer.Name)
+					worker.Down = isDown
+				}
+			}
+			_, err := c.run(modeQuery)
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+			require.ErrorContains(t, err, fmt.Sprintf("[shard%d]", workerCount-2))
+		})
+	}
+}
+
 func TestRestartedReplicaAnswersWhileTheOtherIsSilent(t *testing.T) {
-	clocktest.RunInBubble(t, func(t *testing.T) {
-		c := newTestCluster(t, 1, 12, keyhash.Hasher{})
-		c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
-		c.network.Pause("w1")
-		c.network.Crash("w2")
-		startTime := time.Now()
-		time.AfterFunc(5*time.Second, func() { c.startWorker(2) })
-		c.requireExact(modeQuery)
-		require.Less(t, time.Since(startTime), 7*time.Second)
-	})
+	for silent, restarted := range map[string]int{"w1": 2, "w2": 1} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 12, keyhash.Hasher{})
+			c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+			c.network.Pause(silent)
+			c.network.Crash(fmt.Sprint("w", restarted))
+			startTime := time.Now()
+			time.AfterFunc(5*time.Second, func() { c.startWorker(restarted) })
+			c.requireExact(modeQuery)
+			require.Less(t, time.Since(startTime), 7*time.Second)
+		})
+	}
 }
