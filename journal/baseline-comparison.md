@@ -295,3 +295,21 @@ One run each on the shared machine, all checked, without a wrong answer or an er
 | 4.0 million CSV records/s for 20 s | | | 36 / 49 / 77 |
 | 1,000 batches/s with the leader paused; a worker paused | | | at most 822; 1,513 |
 | 10^8 CSV records, `--load-throttled --batch-rows 4000 --load-concurrency 2000` | | 10.7 million records/s | 68 / 1,097 / 2,579 |
+
+## The analyst mix: `9ca447d` against `3986aee`
+
+Alternated on a Zen 3 machine that ran nothing else: seeds 28031 and 28032, 150 checked queries a run, 1,000 batches/s, each run on a new copy. p99 in ms by run, and the most bytes of any query on the coordinator's link:
+
+| Commit | Healthy | Driver paused | Driver killed | Coordinator |
+|---|---|---|---|--:|
+| `9ca447d` | 168, 133, 138 | 241, 219, 223 | 158, 137, 143 | 9.4 kB |
+| `3986aee` | 188, 139, 134 | 229, 196, 211 | 153, 144, 126 | 5.6 kB |
+
+Copying views between drivers costs no latency that these runs show. On the shared Zen 5 machine, `3986aee` with seeds 28021 and 28022, one checked run each:
+
+| Run | Queries | Latency | Acknowledgement | Coordinator, at most |
+|---|--:|---|---|--:|
+| The mix | 1,000 | 42 / 110 / 138 | 11 / 47 / 120 | 4.6 kB |
+| Five bursts of 40 | 200 | 1,164 a burst, 1,375 at most | 31 / 129 / 231 | 4.8 kB |
+| Driver slow | 300 | 42 / 111 / 206 | 11 / 44 / 137 | 4.7 kB |
+| Top-1,000 | 60 | 311 / **953** / 953 | 13 / 91 / 267 | 27.9 kB with the result |

@@ -74,3 +74,24 @@ The sort is now a radix sort, and a part takes about 6 bytes. The two were measu
 | Median over 30 days (with the radix sort of [percentiles.md](percentiles.md)) | 253 | 137 |
 
 Not built: caching a row's tasks on its aggregator between rounds. It needs a fallback for a lost session, and saves only link time, of which production has 100 times more per extent.
+
+## A driver that its own exchange delays
+
+Some near-uniform queries took twice the time and twice the CPU. A build that logged pings showed one missed ping in 40 queries, in the only slow one: an exchange saturates the machine
+when the query is 100 ms old and its ping timeout is still short, and a second driver then repeats the sweep. Pings that did arrive took up to 427 ms.
+
+| Option | Outcome |
+|---|---|
+| Ping another worker after the miss, and wait if that is late too | In the logged case it answered in 50 ms. |
+| Report the exchange in the ping's reply | That reply is the one that is late. |
+| **A call that returns when the driver starts an exchange, and then 2 s more per ping** | Kept. None of 140 queries on that machine took twice the time. A driver that stalls during an exchange is replaced 2 s later. |
+
+Its test failed in 17 of 192 runs for another reason. A worker that was fetching the directory from the silent driver held a semaphore, which the next driver's requests waited for. That wait now ends after 250 ms.
+
+## A timeout or an outage
+
+A parent cannot tell a silent leaf from a busy one, so a slow query named a healthy shard as unavailable. The coordinator now pings the replicas of the late extents.
+
+- Ending the query after those pings broke a test that had passed only through a retry in the last 100 ms. A failed replica was never asked again while the other was silent; now it is, every second.
+- Counting suspects as unreachable was wrong, because they include workers that a hedge merely overtook.
+- Probing only the first 32 extents missed real outages ([history-checker.md](history-checker.md), finding 13).

@@ -31,3 +31,8 @@ holds channels, which cannot be shared between the simulation's virtual-time bub
 Front coding looked right for URLs. It removes only the directory, and the part that distinguishes two URLs is the larger one. Entropy coding gains on that part too.
 
 What remains is the threshold round, about 28 MB of hashes when the k-th count is below the task count.
+
+## A miss
+
+At 3986aee with seeds 28021 and 28022, one of 60 queries took 953 ms, and the next 373 ms. Its filter, `LIKE '/assets/%'`, led the planner past the threshold to a sweep with 16-bit buckets, which took
+484 ms in the tree and 215 ms to refine. No design has been tried for it.

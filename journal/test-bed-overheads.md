@@ -50,6 +50,8 @@ At 2.7 to 2.9 s, the profile is flat: merging 8%, Rice decoding 8% and encoding 
 | `GOAMD64=v3` | 2.64 and 2.97 s, against 2.69 and 2.94. Rejected. |
 | Decode a selection straight into ranges | That decoding was 3.6% of the profile, much of it growing a slice. Kept, but not timed by itself; the whole query did not get faster. |
 
+[sweep-kernels.md](sweep-kernels.md) has the design that did gain.
+
 ## A load that was not slower
 
 An unthrottled CSV load of 10^8 records ran at 14.3 and 15.9 million records/s, against the baseline's 18.0 and 19.5. That load lasts about 6 s. The baseline starts to build segments after 5 s, and the jittered delay
