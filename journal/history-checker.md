@@ -316,6 +316,35 @@ A message can name only some of the unavailable shards, such as 8 of 20.
 No test became less strict. The bucket merge test has twice the seeds, and draws its limits per list on half of them. The other changes only add tests.
 Without the mutex of `driver.viewCache`, `-race` now fails in `internal/driver`. No test was added for the bounded wait in `FetchDirectory`, and this review only read it.
 
+## Ninth review
+
+At dfbe650, by a model that had not written the code. Findings 12 and 13 are fixed. **Seed 231 failed** with one `error-code` violation, finding 14, and was not run again.
+It found no wrong answer, lost batch or hang. The local checks shared 32 cores, at a load average of up to 45 in three readings.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 231 | 44 | 38,547 | 6,035 | 1,480 | 2.2 s | one `error-code` (14) |
+| Ten virtual machines, 200 s | 409 | 9 | 19,477 | 3,933 | 900 | not computed | none |
+
+The second row had the sixth review's kinds of faults. No Zipfian query sent over 0.05% of the raw bytes.
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 14 | 1.2 s into a network split, a worker refused a valid batch with 409 `sequence_gap`: "producer sequence is 3516; expected 3512". Other workers had already acknowledged 3512 to 3515. A retry on another worker 22 ms later was stored. | Not confirmed. 3512 was next when the split began, which suggests a verdict from stale catalog state. | Seen once, in `test/history/soak.sh 231 231 1 -fault-count 44`. |
+
+| Check on real processes | Result |
+|---|---|
+| Finding 12: one of two failed replicas returns after 2 s, on 4, 12 and 16 workers | 48 of 48 answers right, within 3.1 s |
+| Both copies fail before the query | 72 of 72 `shard_unavailable` |
+| Finding 13: both fail within 120 ms of its start | All 68 failures with a 2 s timeout, and all 8 with 30 s, named the expected shards. One more query was answered rightly. |
+| Both fail once a relay runs or the query has ended; in half of the cases one returns | 113 right answers, and 5 failures that named the expected shards |
+| Slow query on a healthy cluster, timeouts of 200 ms to 2 s | 64 of 64 `timeout` |
+| The same with 100 ms | 10 of 16 `timeout`; 6 named healthy shards, which [architecture.md](../docs/architecture.md#failures-during-a-query) allows |
+| The same on 12 workers, alternating with 3986aee, 22 queries each at 100 ms, 200 ms and 1 s | 8, 2 and 0 gave status 503, against 9, 3 and 0 before |
+
+Reading the change showed no double counting or hang: a child accepts one attempt, and repetitions and pings end with their context. No test became less strict.
+Reverting `gather.go` or `probe.go` fails a test. Reverting `root.go` fails none in `collective`, `dispatch` or `driver`. The limit of 64 pinged workers was not tried on real processes.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from

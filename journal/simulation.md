@@ -74,6 +74,7 @@ The first two were found while a stand-in ran the queries. All three are fixed.
 | 459a468 | 1,000,001 to 1,046,000 | 493,552 | 73,856 | 2,542,727 | 928,615 | 0 |
 | cba5b69 | 3,000,001 to 3,050,000 | 538,651 | 79,110 | 2,746,995 | 1,003,854 | 0 |
 | 3986aee | 5,000,001 to 5,040,000 | 431,394 | 63,926 | 2,205,238 | 804,488 | 0 |
+| dfbe650 | 6,000,001 to 6,015,000 | 161,644 | 23,821 | 825,703 | 301,839 | 0 |
 
 The first took 17 minutes in 8 processes. Batches and answers count only the time with faults. A fault counts when it is drawn,
 also if it is a disk loss that the guarantees rule out at that moment.
