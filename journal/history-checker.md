@@ -330,7 +330,7 @@ The second row had the sixth review's kinds of faults. No Zipfian query sent ove
 
 | # | Symptom | Cause | Reproduction |
 |---|---|---|---|
-| 14 | 1.2 s into a network split, a worker refused a valid batch with 409 `sequence_gap`: "producer sequence is 3516; expected 3512". Other workers had already acknowledged 3512 to 3515. A retry on another worker 22 ms later was stored. | Not confirmed. 3512 was next when the split began, which suggests a verdict from stale catalog state. | Seen once, in `test/history/soak.sh 231 231 1 -fault-count 44`. |
+| 14 | 1.2 s into a network split, a worker refused a valid batch with 409 `sequence_gap`: "producer sequence is 3516; expected 3512". Other workers had already acknowledged 3512 to 3515. A retry on another worker 22 ms later was stored. | From the code and logs, not from a test: `checkBatches` uses `readLocal`, so a deposed leader answers from stale state, and `applyVerdicts` returns its gap to the client. The refusal came 0.28 s after an election, and 35 ms before the old leader stepped down. dfbe650 did not change this code. | Seen once, in `test/history/soak.sh 231 231 1 -fault-count 44`. |
 
 | Check on real processes | Result |
 |---|---|
