@@ -57,3 +57,9 @@ not measured.
 A short timeout per attempt would find a paused leader quickly, but would send a busy one a duplicate of every call. The
 client keeps the first attempt running and asks the other coordinators after 400 ms. In ten simulated runs each, commits
 resumed within 1.32 s of a crash and 1.34 s of a pause, election included.
+
+## Refusals need the latest state
+
+A batch's identity is checked on the leader's local state, which costs no log entry. A deposed leader can then report committed batches as a gap, which probably caused
+finding 14 of [history-checker.md](history-checker.md). A refusal is now confirmed after a barrier, so accepted batches still cost no entry.
+No deterministic test covers this yet, and the independent check has not been repeated since.

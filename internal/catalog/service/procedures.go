@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -104,10 +105,17 @@ func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*s
 	return &batchCounts[0], nil
 }
 
-func (s *Service) checkBatches(_ context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
-	return readLocal(s, func(store kv.Reader) (*[]catalog.Verdict, error) {
+// checkBatches confirms a refusal on the latest state, because a deposed leader would report
+// committed batches as a gap. The commit checks the accepted batches again.
+func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
+	check := func(store kv.Reader) (*[]catalog.Verdict, error) {
 		return new(state.CheckBatches(store, request.Table, request.Group.Batches, time.Now())), nil
-	})
+	}
+	verdicts, err := readLocal(s, check)
+	if err == nil && slices.ContainsFunc(*verdicts, func(verdict catalog.Verdict) bool { return verdict.GetError() != nil }) {
+		return readLatest(ctx, s, check)
+	}
+	return verdicts, err
 }
 
 func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableRequest) (*catalog.Table, error) {
