@@ -144,6 +144,17 @@ func (c *testCluster) findCoordinator(role consensus.Role) (found *testCoordinat
 	return found
 }
 
+// isolateLeader disconnects the leader from the other coordinators, but not from the workers.
+func (c *testCluster) isolateLeader() *testCoordinator {
+	leader := c.findCoordinator(consensus.Leader)
+	for _, peer := range c.peers {
+		if peer.Name != leader.name {
+			c.network.Partition([]string{leader.name}, []string{peer.Name})
+		}
+	}
+	return leader
+}
+
 func (c *testCluster) getStatus() *catalog.Status {
 	status, err := c.findCoordinator(consensus.Follower).GetStatus(c.t.Context())
 	require.NoError(c.t, err)

@@ -49,12 +49,7 @@ func TestSnapshotsSurviveRestartOfAllCoordinators(t *testing.T) {
 
 func TestDeposedLeaderServesNoSnapshot(t *testing.T) {
 	runCluster(t, 1, 2, func(c *testCluster) {
-		deposed := c.findCoordinator(consensus.Leader)
-		for _, peer := range c.peers {
-			if peer.Name != deposed.name {
-				c.network.Partition([]string{deposed.name}, []string{peer.Name})
-			}
-		}
+		deposed := c.isolateLeader()
 		c.workers[0].writeExtent()
 		ctx, cancel := context.WithTimeout(c.t.Context(), 10*time.Second)
 		defer cancel()
@@ -63,6 +58,28 @@ func TestDeposedLeaderServesNoSnapshot(t *testing.T) {
 		c.network.Heal()
 		require.Equal(c.t, uint64(1), countRecords(c.acquireView(deposed, 0)))
 	})
+}
+
+func TestDeposedLeaderReportsNoGapAfterCommittedBatch(t *testing.T) {
+	newBatch := func(sequence uint64) catalog.BatchSummary {
+		return catalog.BatchSummary{Identity: catalog.Identity{Kind: catalog.ByProducer, Sequence: sequence}, RecordCount: 1}
+	}
+	staleLeaderCount := 0
+	for seed := range uint64(20) {
+		runCluster(t, seed, 2, func(c *testCluster) {
+			opened := c.workers[0].openExtent(catalog.ExtentOptions{})
+			deposed := c.isolateLeader()
+			require.Equal(c.t, catalog.Committed, c.workers[0].appendBatch(opened, 0, newBatch(1)).Status)
+			if deposed.GetConsensusStatus().Role == consensus.Leader {
+				staleLeaderCount++
+			}
+			// The second worker has not called the new leader yet.
+			verdicts, err := c.workers[1].session.CheckBatches(c.t.Context(), c.table, []catalog.BatchSummary{newBatch(2), newBatch(4)})
+			require.NoError(c.t, err)
+			require.Equal(c.t, []catalog.Outcome{catalog.New, catalog.Gap}, []catalog.Outcome{verdicts[0].Outcome, verdicts[1].Outcome})
+		})
+	}
+	require.Positive(t, staleLeaderCount, "the deposed leader stepped down before the check in every run")
 }
 
 func TestCommitsResumeAfterLeaderFails(t *testing.T) {
