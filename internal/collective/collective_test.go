@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -104,6 +105,7 @@ func newTestCluster(t *testing.T, seed uint64, workerCount int) *testCluster {
 	}
 	t.Cleanup(c.network.Close)
 	c.directory = NewDirectory(peers)
+	c.workers[0].node.PutDirectory(c.directory)
 	return c
 }
 
@@ -193,10 +195,49 @@ func TestSilentCopiesAreMissingAtDeadline(t *testing.T) {
 	runOnEachTopology(t, 16, func(t *testing.T, c *testCluster, topology string) {
 		c.network.Pause("w9")
 		c.network.Pause("w10")
-		_, err := c.runRound(topology)
+		stats, err := c.runRound(topology)
+		require.True(t, stats.HasTimedOut)
 		missing, ok := errors.AsType[*MissingError](err)
 		require.True(t, ok, "error: %v", err)
 		require.Contains(t, missing.Extents, snapshot.ExtentID(19))
+	})
+}
+
+func TestRoundIsNotRepeatedAfterSubtreeTimesOut(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		// Neither worker is an aggregator, so their row replies shortly before the root's deadline.
+		c := newTestCluster(t, 1, 100)
+		c.network.Pause("w16")
+		c.network.Pause("w17")
+		// Every repetition would start with a call from the root to w2.
+		startTime := time.Now()
+		var lateMessageCount atomic.Int32
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.From == "w0" && message.To == "w2" && time.Since(startTime) > time.Minute {
+				lateMessageCount.Add(1)
+			}
+			return simnet.Verdict{}
+		})
+		_, err := c.runRound("wide")
+		require.Error(t, err)
+		require.Zero(t, lateMessageCount.Load())
+	})
+}
+
+func TestSilentSourceDoesNotBlockOtherDirectoryFetches(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 3)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		c.network.Pause("w1")
+		node := c.workers[2].node
+		go func() { _, _ = node.FetchDirectory(ctx, c.directory.Digest, c.directory.Peers[1]) }()
+		synctest.Wait()
+		startTime := time.Now()
+		directory, err := node.FetchDirectory(ctx, c.directory.Digest, c.directory.Peers[0])
+		require.NoError(t, err)
+		require.Equal(t, c.directory, directory)
+		require.Less(t, time.Since(startTime), time.Second)
 	})
 }
 

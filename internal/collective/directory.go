@@ -124,20 +124,15 @@ func (n *Node) PutDirectory(directory *Directory) { n.directories.Put(directory.
 var fetchDirectory = rpc.Procedure[uint32, Directory]{Method: methodServe + 1}
 
 func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, error) {
-	if directory := n.directories.Find(*digest); directory != nil {
+	if directory := n.FindDirectory(*digest); directory != nil {
 		return directory, nil
 	}
 	return nil, errcode.New(errcode.Unreachable, "worker %s has no directory with digest %d", n.config.Self.Name, *digest)
 }
 
-// getDirectory returns the directory of request, from its sender if necessary.
-func (n *Node) getDirectory(ctx context.Context, request *request) (*Directory, error) {
-	return n.FetchDirectory(ctx, request.directory, request.sender)
-}
-
 // FetchDirectory returns the directory with the given digest, from source unless the node has it.
 func (n *Node) FetchDirectory(ctx context.Context, digest uint32, source rpc.Peer) (*Directory, error) {
-	if directory := n.directories.Find(digest); directory != nil {
+	if directory := n.FindDirectory(digest); directory != nil {
 		return directory, nil
 	}
 	// Concurrent callers share one fetch, but its source may be silent.
@@ -147,12 +142,12 @@ func (n *Node) FetchDirectory(ctx context.Context, digest uint32, source rpc.Pee
 	if n.fetchingDirectory.Acquire(waitContext, 1) == nil {
 		defer n.fetchingDirectory.Release(1)
 	}
-	if directory := n.directories.Find(digest); directory != nil {
+	if directory := n.FindDirectory(digest); directory != nil {
 		return directory, nil
 	}
 	directory, err := fetchDirectory.Call(ctx, n.config.Transport, source, &digest)
 	if err == nil {
-		n.directories.Put(directory.Digest, directory)
+		n.PutDirectory(directory)
 	}
 	return directory, err
 }

@@ -221,7 +221,7 @@ func (g *gathering) addSuspect(worker snapshot.WorkerID) {
 	g.stats.Suspects = computeUnion(g.stats.Suspects, []snapshot.WorkerID{worker})
 }
 
-// repeatDelay is the interval at which a failed replica is asked again while another one is silent.
+// repeatDelay is the interval at which a failed replica is asked again until another one answers.
 const repeatDelay = time.Second
 
 // failAttempt starts the child's next attempt, or abandons the child if all have failed.

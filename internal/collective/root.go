@@ -32,8 +32,8 @@ type Root struct {
 
 // StartQuery makes the node the root of a query until Root.Close. Rounds avoid
 // the given workers where they can, and fail at deadline unless it is zero.
+// Other nodes fetch directory from this node's cache; see PutDirectory.
 func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, deadline time.Time) *Root {
-	n.directories.Put(directory.Digest, directory)
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
 	root.mu.avoided, root.mu.isolated = computeUnion(nil, avoided), map[snapshot.ExtentID]bool{}

@@ -44,7 +44,7 @@ func (n *Node) serve(ctx context.Context, session *Session, request *request) (*
 		return serveLeaf(ctx, session, request, operator)
 	}
 	ctx = rpc.WithMeter(ctx, &session.meter)
-	directory, err := n.getDirectory(ctx, request)
+	directory, err := n.FetchDirectory(ctx, request.directory, request.sender)
 	if err != nil {
 		return nil, err
 	}

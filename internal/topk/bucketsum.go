@@ -73,6 +73,7 @@ func addInCounters[T bitpack.Counter](a *runAdder, buffer *[]T, runs []bucketRun
 }
 
 // addToCounters returns the number of leading buckets of run that have a counter.
+// It and readCounters are not inlined, so that their loops do not share registers with the caller.
 //
 //go:noinline
 func addToCounters[T bitpack.Counter](counters []T, start uint64, run *bucketRun) int {

@@ -17,11 +17,9 @@ const maxOrderedRounds = 6
 func (s *search) scanInKeyOrder(
 	ctx context.Context, method string, request Request, pageSize int, visit func([]keyEntry) (bool, error),
 ) (bool, error) {
-	request.Kind, request.Range = FirstKeys, keyhash.All
 	for range maxOrderedRounds {
 		request.MergeLimit = min(pageSize, s.getMaxPageSize())
-		pageBytes := float64(request.MergeLimit) * (s.KeyBytes + totalBytes)
-		_, page, err := s.requestKeys(ctx, method, request, Volume{TaskBytes: pageBytes * float64(s.TaskCount), MergedBytes: pageBytes})
+		page, err := s.requestPage(ctx, method, request)
 		if err != nil || len(page) == 0 {
 			return true, err
 		}
@@ -33,19 +31,23 @@ func (s *search) scanInKeyOrder(
 	return false, nil
 }
 
+// requestPage returns the first request.MergeLimit keys after request.After.
+func (s *search) requestPage(ctx context.Context, method string, request Request) ([]keyEntry, error) {
+	request.Kind, request.Range = FirstKeys, keyhash.All
+	pageBytes := float64(request.MergeLimit) * (s.KeyBytes + totalBytes)
+	_, page, err := s.requestKeys(ctx, method, request, Volume{TaskBytes: pageBytes * float64(s.TaskCount), MergedBytes: pageBytes})
+	return page, err
+}
+
 func (s *search) getMaxPageSize() int {
 	return max(min(s.limits.candidateLimit/16, int(s.limits.nodeMemoryBytes/s.KeyBytes)), s.K)
 }
 
 // countAllKeys finishes a search that no bound can prune: in one round if the keys fit a page, and otherwise by a shuffle.
 func (s *search) countAllKeys(ctx context.Context) (bool, error) {
-	hasMoreKeys := false
-	_, err := s.scanInKeyOrder(ctx, "ties", Request{}, s.getMaxPageSize(), func(page []keyEntry) (bool, error) {
-		s.addVerified(page)
-		hasMoreKeys = len(page) >= s.getMaxPageSize()
-		return true, nil
-	})
-	if err == nil && hasMoreKeys {
+	page, err := s.requestPage(ctx, "ties", Request{MergeLimit: s.getMaxPageSize()})
+	s.addVerified(page)
+	if err == nil && len(page) >= s.getMaxPageSize() {
 		return s.shuffle(ctx)
 	}
 	return true, err
