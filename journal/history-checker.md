@@ -345,6 +345,9 @@ The second row had the sixth review's kinds of faults. No Zipfian query sent ove
 Reading the change showed no double counting or hang: a child accepts one attempt, and repetitions and pings end with their context. No test became less strict.
 Reverting `gather.go` or `probe.go` fails a test. Reverting `root.go` fails none in `collective`, `dispatch` or `driver`. The limit of 64 pinged workers was not tried on real processes.
 
+The author then [fixed finding 14](catalog-link.md#refusals-need-the-latest-state), after which seed 231 had no violation, and added tests for `root.go` and for the bounded wait in `FetchDirectory`.
+The fix of finding 11 took its query from 14.6 to 3.6 s.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from

@@ -47,6 +47,7 @@ The mode of regional Zipf 0.4 went from 709, 739 and 726 ms to 511, 516 and 526.
   With seed 28001 it chose 32 bits instead of 29, and moved 2.43 GB. The pilot sees only tens of survivors, so the first result was luck. Reverted.
 - **"A branch is cheaper than a mask when folding a task's maxima."** With a few keys per bucket it mispredicts: 647 ms against 516 for regional Zipf 0.4.
 - **"A tree round costs what its reports weigh."** A refinement of 159 MB took 730 to 780 ms in the tree, and 380 to 420 ms as an exchange. The route now counts the selection too.
+- **"A pooled encoder is empty."** A scan that panicked on a damaged file returned its encoder to the pool with an unfinished list, which the next report would have continued.
 
 ## What remains
 
