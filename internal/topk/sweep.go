@@ -25,6 +25,7 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 	if lowerBound := pilot.estimateBound(reusableKeyCount); float64(lowerBound) >= minBoundShare*float64(bound) {
 		bound = min(bound, lowerBound)
 	}
+	leaders, leaderBits := s.verified, s.bounds.bitCount
 	s.bounds, s.verified = Bounds{bitCount: keyhash.Bits, residual: bound - 1}, map[uint64]bool{}
 	// Where too many keys tie at the bound to list, leave them to resolveTies.
 	tieCount := pilot.countTies(bound)
@@ -35,6 +36,12 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 		s.keepCandidates(pilot.keys)
 	} else if err := s.sweepSlices(ctx, pilot); err != nil {
 		return false, err
+	}
+	// An estimate would count a verified leader twice: in best and as a candidate.
+	for _, candidate := range s.bounds.candidates {
+		if leaders[getPrefix(keyhash.Hash(candidate.prefix), leaderBits)] {
+			s.verified[candidate.prefix] = true
+		}
 	}
 	s.isReusable = true
 	if isProven, err := s.verifySurvivors(ctx); err != nil || isProven {
