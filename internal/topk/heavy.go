@@ -3,8 +3,6 @@ package topk
 import (
 	"cmp"
 	"context"
-	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
@@ -67,55 +65,6 @@ func (s *search) findHeavyBuckets(ctx context.Context, method string, request Re
 	s.summary = head.summary
 	s.replaceBounds(head, buckets)
 	return err
-}
-
-// residualShare is the part of the bound that a threshold round leaves to the tasks'
-// residuals. A larger share shortens the reports and leaves more survivors.
-const residualShare = 0.45
-
-// pruneByThreshold asks for the keys above a threshold proportional to each
-// report's weight, so that the residuals add up to residualShare of the bound.
-func (s *search) pruneByThreshold(ctx context.Context) (bool, error) {
-	// An estimate far below the residual is too low, and would lengthen the reports.
-	if s.estimateBound() < s.bounds.residual/4 {
-		if err := s.tighten(ctx, s.listLeaders()); err != nil {
-			return false, err
-		}
-	}
-	bound := s.estimateBound()
-	rate := residualShare * float64(max(bound, 1)) / float64(max(s.summary.Weight, 1))
-	if !s.isThresholdPromising(rate) {
-		return false, nil
-	}
-	// A bucket may hold a few records of other keys, as long as they weigh little against the bound.
-	const noiseBits = 7
-	bitCount := max(bits.Len64(s.summary.RecordCount)-1, bits.Len64(uint64(min(1/rate, 1<<keyhash.Bits)))+noiseBits)
-	if bitCount < int(s.bounds.bitCount) && len(s.verified) == 0 {
-		s.bounds.bitCount = uint8(bitCount)
-	}
-	request := Request{ResidualRate: float32(rate), MergeLimit: s.limits.candidateLimit}
-	if err := s.findHeavyBuckets(ctx, "threshold", request); err != nil {
-		return false, err
-	}
-	s.thresholdBound = bound
-	return s.verifySurvivors(ctx)
-}
-
-// isThresholdPromising reports whether reports with the given ResidualRate are likely to stay short.
-func (s *search) isThresholdPromising(rate float64) bool {
-	recordCount, limit := float64(s.summary.RecordCount), float64(s.limits.candidateLimit)
-	if min(1/rate, recordCount) <= limit {
-		return true // no report can be longer
-	}
-	// With little data, the top of the tree can afford to do all the pruning.
-	if recordCount <= float64(4*s.limits.pilotRecordCount) && rate*recordCount >= 8 {
-		return true
-	}
-	// A residual of twice the mean record's weight removes the long tail of most distributions.
-	// Where tasks are small, it is enough that rows reach it.
-	taskRecordCount := recordCount / float64(s.TaskCount)
-	rowRecordCount := taskRecordCount * math.Sqrt(float64(s.TaskCount))
-	return rate*taskRecordCount >= 2 || taskRecordCount <= limit/2 && rate*rowRecordCount >= 1.5
 }
 
 // runTPUT is the three-round baseline, with keys in every round and no limit on

@@ -94,9 +94,12 @@ type search struct {
 	isReusable bool
 }
 
+// minBitCount is the shortest prefix of a candidate.
+const minBitCount = 16
+
 func newSearch(cluster Cluster, query Query, limits limits) *search {
 	// Two bits more than the record count make most buckets hold one key.
-	bitCount := uint8(min(max(bits.Len64(query.RecordCount)+2, 16), keyhash.Bits))
+	bitCount := uint8(min(max(bits.Len64(query.RecordCount)+2, minBitCount), keyhash.Bits))
 	limits.candidateLimit = max(limits.candidateLimit, 4*query.K)
 	return &search{Query: query, limits: limits, cluster: cluster, bounds: Bounds{bitCount: bitCount}, verified: map[uint64]bool{}}
 }
@@ -118,7 +121,7 @@ func (s *search) run(ctx context.Context) (Result, error) {
 		return s.runSteps(ctx, s.runTPUT, s.shuffle)
 	default:
 		return s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, s.verifySurvivors, s.shuffleIfSmall,
-			s.pruneByThreshold, s.sweep, s.shuffle)
+			s.pruneByThreshold, s.sweepIfSmall, s.sweep, s.shuffle)
 	}
 }
 

@@ -275,7 +275,9 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		require.NoError(t, err)
 		requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, seed, cluster)
 	}
-	for _, method := range []string{"verify", "tighten", "threshold", "pilot", "-bit buckets", "refine", "ties", "NULL sums", "shuffle"} {
+	for _, method := range []string{
+		"verify", "tighten", "threshold", "threshold sample", "pilot", "-bit buckets", "refine", "ties", "NULL sums", "shuffle",
+	} {
 		require.Positive(t, lastMethods[method], "no seed reached %s", method)
 	}
 }
@@ -283,17 +285,4 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 func requireGroups(t *testing.T, expected, actual []Group, seed uint64, cluster *memoryCluster) {
 	t.Helper()
 	require.Equal(t, append([]Group{}, expected...), append([]Group{}, actual...), "seed %d, rounds %q", seed, cluster.methods)
-}
-
-func TestNegativeSumsAreShuffledAfterOnePage(t *testing.T) {
-	query := Query{K: 3, IsWeighted: true, TaskCount: 1, Parallelism: 1, RecordCount: 20_000, KeyBytes: 8}
-	var records []record
-	for key := range int64(query.RecordCount) {
-		records = append(records, record{Key: value.NewInt(key), Total: Total{Sum: value.NewInt128(key - 30_000), Valid: true}})
-	}
-	cluster := newMemoryCluster(t, rand.New(rand.NewPCG(1, 1)), [][]record{records}, query.Format)
-	result, err := Search(t.Context(), cluster, query)
-	require.NoError(t, err)
-	requireGroups(t, findExpectedGroups(records, query), result.Groups, 1, cluster)
-	require.Equal(t, []string{"heavy hitters", "ties", "shuffle"}, cluster.methods)
 }

@@ -4,10 +4,35 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/keyhash"
 	"github.com/shardstat/shardstat/internal/saturating"
 )
+
+func (s *search) isSweepSmall() bool { return s.summary.RecordCount <= s.limits.pilotRecordCount }
+
+// sweepIfSmall sums every bucket in one round, which for few records costs less than
+// a pilot and a refinement. It relies on the estimates, unless a verification has disproved them.
+func (s *search) sweepIfSmall(ctx context.Context) (bool, error) {
+	if !s.isSweepSmall() || len(s.verified) > 0 {
+		return false, nil
+	}
+	s.thresholdBound = 0
+	// Keys of weight 1 are too many to list; if they matter, resolveTies finds them.
+	bound := max(s.getLikelyBound(), 2)
+	// At most about K pairs of keys share a bucket.
+	bitCount := uint8(min(max(2*bits.Len64(s.summary.RecordCount)-bits.Len(uint(s.K)), minBitCount), keyhash.Bits))
+	size := float64(s.summary.RecordCount) * bucketBytes
+	request := Request{Range: keyhash.All, BucketBits: bitCount, MinUpperBound: bound}
+	_, buckets, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", bitCount), request, Volume{TaskBytes: size, MergedBytes: size})
+	if err != nil {
+		return false, err
+	}
+	s.bounds = Bounds{bitCount: bitCount, residual: bound - 1}
+	s.keepCandidates(buckets)
+	return s.verifySurvivors(ctx)
+}
 
 // sweep bounds every key by its bucket, for distributions too flat for a threshold.
 func (s *search) sweep(ctx context.Context) (bool, error) {
