@@ -348,6 +348,51 @@ Reverting `gather.go` or `probe.go` fails a test. Reverting `root.go` fails none
 The author then [fixed finding 14](catalog-link.md#refusals-need-the-latest-state), after which seed 231 had no violation, and added tests for `root.go` and for the bounded wait in `FetchDirectory`.
 The fix of finding 11 took its query from 14.6 to 3.6 s.
 
+## Tenth review
+
+At cd76060, by a model that had not written the code. It covers the fix of finding 14, the directory cache, the sampled threshold, the small sweep and the leaders kept through a sweep.
+It found no violation. The local checks shared 32 cores, at load averages of 61 to 247 in three readings.
+
+| Promise | Checked by |
+|---|---|
+| Durable acknowledgement, one copy per identity, no false refusal, repair, restart after a power loss | The histories; the simulation |
+| Fixed snapshots, no partial answer, receipts, under 1% of the bytes | The histories |
+| Following, retraction, retention and pins | The histories |
+| Drain, overload, writes within 3 s | The local histories |
+| Exact modes and top-k under each plan, while a worker fails | The comparison below |
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 241, 242 | 88 | 82,651 | 12,880 | 3,054 | 2.1 s | none |
+| Ten virtual machines, 200 s | 410 | 11 | 16,871 | 3,128 | 725 | not computed | none |
+| Simulation | 8,000,000 to 8,002,999 | 31,662 | 167,588 | 60,880 | | | none |
+
+The second row had power losses of a worker, a coordinator and twice all nine; three partitions and two one-way partitions; and two pauses. No disk was wiped or slow.
+No Zipfian query sent over 0.05% of the raw bytes.
+
+A separate program compared modes and top-k with a direct computation, on 16, 32 and 64 workers with 5, 3 and 4 million records. The 32 had uneven shards.
+It drew k from 1 to 5,000, and selections from 10,000 records to the whole table. Keys were integers and texts: distinct, tied, uniform or weakly skewed.
+Totals were counts, and sums that were positive, negative, zero, NULL or beyond 64 bits. For half of the time it killed or paused one random worker at a time, 179 times in all.
+No query failed, and the slowest took 17 s. With some records withheld from the cluster, the program flagged 53 of 137 answers.
+
+| Rounds in `round_details` | Answers, all right | Of those, while a worker was down or paused |
+|---|---|---|
+| Any | 2,173 | 806 |
+| `threshold sample` | 511 | 197 |
+| The same, followed by `threshold` | 101 | 40 |
+| `N-bit buckets` without a pilot | 214 | 97 |
+| The same, but followed by a pilot and a full sweep | 37 | 7 |
+| `verify`, then a pilot and a sweep | 418 | 141 |
+
+Reading the changes showed no wrong answer, hang or unbounded memory. `TestSearchMatchesNaiveTwin` also passed 40,000 new seeds, with up to 5,000 records.
+No assertion became less strict. The small sweep takes some of that test's cases from the full sweep, so its 1,200 seeds reach `Update` 91 times instead of 119.
+
+| Mutant | Result |
+|---|---|
+| No barrier before a refusal; a residual that ignores `MinUpperBound`; a small sweep's residual 1 too low; wrong leaders kept | Each fails a test. |
+| The threshold's residual is `MinUpperBound-2` instead of `MinUpperBound-1` | **Not detected** in `topk`, `driver` or `dispatch`. It gave a wrong answer at the 1,581st of the new seeds. |
+| `sweepIfSmall` runs although buckets were verified at another width | **Not detected** in `topk`, nor by 20,000 of the new seeds. |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
