@@ -27,7 +27,7 @@ func newCertCommand() *cobra.Command {
 		},
 	}
 	create.Flags().StringVar(&directory, "tls-dir", "", "output `DIR` (required)")
-	create.Flags().StringSliceVar(&hosts, "host", nil, "name, wildcard or IP address by which clients reach nodes, besides loopback")
+	create.Flags().StringSliceVar(&hosts, "host", nil, "name, wildcard or IP address by which clients reach nodes, besides loopback (default: those in DIR)")
 	create.Flags().Uint16Var(&dayCount, "days", 730, "lifetime of the node certificate")
 	requireFlags(create, "tls-dir")
 	command := &cobra.Command{Use: "cert", Short: "Create certificates for mutual TLS"}

@@ -11,7 +11,11 @@ import (
 	"github.com/shardstat/shardstat/internal/clock"
 )
 
-const drainPollInterval = time.Second
+const (
+	drainPollInterval = time.Second
+	// drainTargetCount is the number of other workers that two copies of an extent need.
+	drainTargetCount = 2
+)
 
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -57,6 +61,9 @@ func waitUntilDrained(command *cobra.Command, cluster *client.Client, workerID s
 			return fmt.Errorf("the drain of worker %q was canceled", workerID)
 		case worker.Extents != reportedCount:
 			fmt.Fprintf(command.ErrOrStderr(), "worker %s is %s and holds %d extents\n", workerID, worker.State, worker.Extents)
+			if upCount := countWorkers(status, client.WorkerUp); upCount < drainTargetCount {
+				fmt.Fprintf(command.ErrOrStderr(), "the drain waits for %d other workers to be up; it has %d\n", drainTargetCount, upCount)
+			}
 			reportedCount = worker.Extents
 		}
 		if clock.Sleep(command.Context(), drainPollInterval) != nil {

@@ -22,6 +22,8 @@ func TestUsageErrorsFailAndNameTheirCause(t *testing.T) {
 	commands.requireFailure(`unknown command "pinn"`, "snapshot", "pinn", "invoice")
 	commands.requireFailure("expected a subcommand", "cluster")
 	commands.requireFailure("usage: shardstat query SQL", "query", "SELECT", "1")
+	commands.requireFailure("snapshot ID is empty", "query", "--snapshot", "", "SELECT 1")
+	commands.requireFailure("snapshot ID is empty", "snapshot", "pin", "invoice", "")
 	commands.requireFailure("--workers", "cluster", "up", "--data-dir", t.TempDir())
 	commands.requireFailure("is a directory; name the files", "ingest", "--table", "t", t.TempDir())
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 )
+
+var errEmptySnapshot = errors.New("the snapshot ID is empty; omit it to take a new snapshot")
 
 func newQueryCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,6 +32,10 @@ func newQueryCommand() *cobra.Command {
 	set.BoolVar(&request.NoCache, "no-cache", false, "bypass everything cached from earlier queries")
 	set.StringVar(&request.Method, "method", "", "use a baseline instead of the planner: shuffle, tput or bisection")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		// An empty shell variable must not turn a query of a pinned snapshot into one of a new snapshot.
+		if set.Changed("snapshot") && request.Snapshot == "" {
+			return errEmptySnapshot
+		}
 		request.SQL, request.TimeoutMS = arguments[0], timeout.Milliseconds()
 		result, err := cluster.Query(command.Context(), request)
 		if err != nil {

@@ -36,7 +36,9 @@ func newSnapshotCommand() *cobra.Command {
 func pinSnapshot(command *cobra.Command, cluster *client.Client, arguments []string) error {
 	snapshotID := ""
 	if len(arguments) == 2 {
-		snapshotID = arguments[1]
+		if snapshotID = arguments[1]; snapshotID == "" {
+			return errEmptySnapshot
+		}
 	}
 	pin, err := cluster.PinSnapshot(command.Context(), arguments[0], snapshotID)
 	if err != nil {

@@ -37,10 +37,9 @@ func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
 	for _, coordinator := range status.Coordinators {
 		coordinators.addRow(coordinator.ID, coordinator.State, coordinator.Address)
 	}
-	workers, countByState := newTextTable("worker", "state", "zone", "extents", "http"), map[string]int{}
+	workers := newTextTable("worker", "state", "zone", "extents", "http")
 	for _, worker := range status.Workers {
 		workers.addRow(worker.ID, worker.State, worker.Zone, worker.Extents, worker.HTTP)
-		countByState[worker.State]++
 	}
 	shards := newTextTable("table", "shard", "extents", "records", "raw bytes", "newest record", "age")
 	for _, shard := range status.Shards {
@@ -57,9 +56,20 @@ func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
 		fmt.Fprintln(output)
 	}
 	_, err := fmt.Fprintf(output, "workers: %d up, %d down, %d draining, %d drained\nextents: %d, %d under-replicated, %d unavailable, %d being repaired\n",
-		countByState[client.WorkerUp], countByState[client.WorkerDown], countByState[client.WorkerDraining], countByState[client.WorkerDrained],
+		countWorkers(status, client.WorkerUp), countWorkers(status, client.WorkerDown),
+		countWorkers(status, client.WorkerDraining), countWorkers(status, client.WorkerDrained),
 		status.Extents, status.UnderReplicatedExtents, status.UnavailableExtents, status.RunningRepairs)
 	return err
+}
+
+func countWorkers(status *client.Status, state string) int {
+	count := 0
+	for _, worker := range status.Workers {
+		if worker.State == state {
+			count++
+		}
+	}
+	return count
 }
 
 const day = 24 * time.Hour

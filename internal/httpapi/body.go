@@ -61,5 +61,8 @@ func (r *request) decodeJSON(target any) error {
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return errcode.New(errcode.TooLarge, "the request body exceeds the limit of %d bytes", MaxJSONBytes)
 	}
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
+		return errcode.New(errcode.InvalidInput, "field %q has a JSON %s; expected type %s", mismatch.Field, mismatch.Value, mismatch.Type.Kind())
+	}
 	return errcode.New(errcode.InvalidInput, "the request body is not the expected JSON object: %w", err)
 }

@@ -4,6 +4,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -65,7 +66,10 @@ func lockDirectory(directory string) (*os.File, error) {
 	}
 	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		file.Close()
-		return nil, fmt.Errorf("another cluster is running in %s: %w", directory, err)
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("another cluster is running in %s", directory)
+		}
+		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	return file, nil
 }

@@ -62,7 +62,7 @@ func (l *layout) resize(config *Config, pool *portPool) error {
 	case workerCount < 2 || workerCount > MaxWorkerCount:
 		return fmt.Errorf("worker count %d is outside [2, %d]: every batch is stored on two workers", workerCount, MaxWorkerCount)
 	case workerCount < len(l.Workers):
-		return fmt.Errorf("worker count %d is below the %d workers that hold data in %s", workerCount, len(l.Workers), config.Directory)
+		return fmt.Errorf("worker count %d is below the %d workers of %s; a local cluster cannot shrink", workerCount, len(l.Workers), config.Directory)
 	case coordinatorCount < 1 || coordinatorCount > MaxCoordinatorCount:
 		return fmt.Errorf("coordinator count %d is outside [1, %d]", coordinatorCount, MaxCoordinatorCount)
 	case len(l.Coordinators) > 0 && coordinatorCount != len(l.Coordinators):

@@ -38,7 +38,8 @@ const (
 
 // Create writes a node certificate to directory, valid for lifetime. Clients
 // accept it for loopback and for hosts, which are names, wildcards or IP
-// addresses. The authority in directory signs it, and is created if missing.
+// addresses; without any, for those of the certificate that it replaces.
+// The authority in directory signs it, and is created if missing.
 func Create(directory string, hosts []string, lifetime time.Duration) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -50,6 +51,15 @@ func Create(directory string, hosts []string, lifetime time.Duration) error {
 	template := newTemplate("shardstat node", lifetime)
 	template.KeyUsage = x509.KeyUsageDigitalSignature
 	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
+	certificatePath, keyPath := filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile)
+	if _, err := os.Stat(certificatePath); err == nil && len(hosts) == 0 {
+		previous, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		if err != nil {
+			return fmt.Errorf("read the hosts of %s: %w", certificatePath, err)
+		}
+		template.DNSNames, template.IPAddresses = previous.Leaf.DNSNames, previous.Leaf.IPAddresses
+		return issueCertificate(template, &authority, certificatePath, keyPath)
+	}
 	for _, host := range append([]string{nodeServerName, "localhost", "127.0.0.1", "::1"}, hosts...) {
 		if address := net.ParseIP(host); address != nil {
 			template.IPAddresses = append(template.IPAddresses, address)
@@ -57,7 +67,7 @@ func Create(directory string, hosts []string, lifetime time.Duration) error {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return issueCertificate(template, &authority, filepath.Join(directory, NodeFile), filepath.Join(directory, NodeKeyFile))
+	return issueCertificate(template, &authority, certificatePath, keyPath)
 }
 
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {

@@ -252,8 +252,16 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		query.RecordCount = uint64(drawElement(random, 0, 5, 300, 2000))
 		tasks := generateTasks(random, query, int(query.RecordCount))
 		cluster := newMemoryCluster(t, random, tasks, query.Format)
-		result, err := newSearch(cluster, query, limits).run(t.Context())
+		search := newSearch(cluster, query, limits)
+		result, err := search.run(t.Context())
 		require.NoError(t, err)
+		// A first round of keys moves exact totals to best, so only bucket rounds bound every key.
+		if query.Method == Planned && slices.ContainsFunc(cluster.methods, func(m string) bool { return m == "threshold" || m == "-bit buckets" }) {
+			requireValidBounds(t, search, slices.Concat(tasks...), seed)
+		}
+		if sweepIndex := slices.Index(cluster.methods, "-bit buckets"); sweepIndex >= 0 && slices.Contains(cluster.methods[:sweepIndex], "verify") {
+			require.Contains(t, cluster.methods[:sweepIndex], "pilot", "seed %d: sweepIfSmall changed the width of verified prefixes", seed)
+		}
 		requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, seed, cluster)
 		for _, method := range cluster.methods {
 			lastMethods[method]++
@@ -279,6 +287,21 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		"verify", "tighten", "threshold", "threshold sample", "pilot", "-bit buckets", "refine", "ties", "NULL sums", "shuffle",
 	} {
 		require.Positive(t, lastMethods[method], "no seed reached %s", method)
+	}
+}
+
+// requireValidBounds checks the invariant of search, which a rare tie may be needed to turn into a wrong answer.
+func requireValidBounds(t *testing.T, s *search, records []record, seed uint64) {
+	t.Helper()
+	upperBounds := map[uint64]uint64{}
+	for _, candidate := range s.bounds.candidates {
+		upperBounds[candidate.prefix] = candidate.upperBound
+	}
+	for _, group := range sumRecords(records) {
+		if group.Key.Valid {
+			prefix := getPrefix(s.Format.hashKey(group.Key.Key), s.bounds.bitCount)
+			require.LessOrEqual(t, group.Total.Sum.Clamp(), max(upperBounds[prefix], s.bounds.residual), "seed %d", seed)
+		}
 	}
 }
 

@@ -200,7 +200,7 @@ func (c *DropTable) apply(tx *transaction) (any, error) {
 	}
 	for _, listed := range t.entries {
 		if holder := tx.findHoldingPin(listed.extent); holder != nil {
-			return nil, errcode.New(errcode.Conflict, "cannot drop table %q: pin %q holds its data; delete the pin first",
+			return nil, errcode.New(errcode.Conflict, "cannot drop table %q: pin %q holds its data; unpin it first",
 				c.Name, holder.Name)
 		}
 	}

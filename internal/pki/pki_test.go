@@ -1,0 +1,27 @@
+package pki
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRenewalKeepsHostsUnlessItNamesSome(t *testing.T) {
+	directory := t.TempDir()
+	createCertificate := func(hosts ...string) (verifyHost func(string) error) {
+		require.NoError(t, Create(directory, hosts, time.Hour))
+		identity, err := Load(directory)
+		require.NoError(t, err)
+		return identity.certificate.Leaf.VerifyHostname
+	}
+	createCertificate("*.example.com", "192.0.2.1")
+
+	verifyHost := createCertificate()
+	require.NoError(t, verifyHost("c0.example.com"))
+	require.NoError(t, verifyHost("192.0.2.1"))
+
+	verifyHost = createCertificate("example.org")
+	require.NoError(t, verifyHost("example.org"))
+	require.Error(t, verifyHost("c0.example.com"))
+}
