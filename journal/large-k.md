@@ -53,7 +53,7 @@ The top-2,000 column has 50 other queries, to show whether a design holds beyond
 - A verified leader stayed a candidate after the sweep, so the estimate counted it twice and was up to twice the bound. Three verifications then replaced one or none.
 - Tightening won on the 22 by luck. On this dataset the true bound lets at most 65,000 keys exceed a residual, just below the limit of 65,536, and for the top-2,000 it does not. The sample measures the reports instead, for 8 to 16 ms.
 - The 22 were timed with 5 more prefix bits than the record count has. On distinct keys, up to one record in 64 would then collide and look like a count of 2. The kept width allows about k collisions, for about 1 MB more.
-- Two queries still spent 190 ms on the driver, copying 65,000 candidates that could not reach the bound. The threshold's last merge now drops those below three quarters of the estimate: 411 and 396 ms became 253 and 241.
+- Two queries still spent 190 ms on the driver, mostly copying tens of thousands of candidates that could not reach the bound. The threshold's last merge now drops those below three quarters of the estimate: 411 and 396 ms became 253 and 241.
 
 The slowest of the 150 went from 1,425 to 436 ms, and their mean from 364 to 294. The mode, top-10 and top-100 of the mix kept their rounds and bytes.
 
