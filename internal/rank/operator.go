@@ -1,6 +1,8 @@
 package rank
 
 import (
+	"math"
+
 	"github.com/shardstat/shardstat/internal/value"
 )
 
@@ -11,7 +13,7 @@ type Request struct {
 	Probes     []Probe `cbor:"2,keyasint,omitempty"`
 	// Pivots are ascending keys whose positions are requested.
 	Pivots []value.Key `cbor:"3,keyasint,omitempty"`
-	// MergeLimit, if not 0, is the length to which aggregators reduce a sample with a stride above 1.
+	// MergeLimit, if not 0, is the least length to which aggregators reduce a sample with a stride above 1.
 	MergeLimit int    `cbor:"4,keyasint,omitempty"`
 	Seed       uint64 `cbor:"5,keyasint,omitempty"`
 }
@@ -71,13 +73,19 @@ func sumStrideVariances(source Source, stride, count uint64) float64 {
 	return variance
 }
 
+// maxStrideGrowth limits the stride of a merged sample to a multiple of its probe's. With MergeLimit
+// alone, an aggregator that holds the whole bracket would return a sample far coarser than requested.
+const maxStrideGrowth = 4
+
 // Merge combines the reports of disjoint sets of tasks.
 func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 	merged, err := o.merge(reports)
 	if o.MergeLimit > 0 {
 		for index := range merged.sections {
-			if o.SampleSize > 0 || o.Probes[index].Stride > 1 {
-				merged.sections[index].downsample(o.MergeLimit, o.Seed)
+			if o.SampleSize > 0 {
+				merged.sections[index].downsample(o.MergeLimit, math.MaxUint64, o.Seed)
+			} else if stride := o.Probes[index].Stride; stride > 1 {
+				merged.sections[index].downsample(o.MergeLimit, maxStrideGrowth*stride, o.Seed)
 			}
 		}
 	}

@@ -57,8 +57,8 @@ func sortIntSamples(samples []Sample) []Sample {
 	return sorted
 }
 
-// downsample keeps about limit samples, evenly spaced by weight.
-func (s *section) downsample(limit int, seed uint64) {
+// downsample keeps about limit samples, evenly spaced by weight, or more if their stride would exceed maxStride.
+func (s *section) downsample(limit int, maxStride, seed uint64) {
 	if len(s.samples) <= limit {
 		return
 	}
@@ -66,7 +66,7 @@ func (s *section) downsample(limit int, seed uint64) {
 	for _, sample := range s.samples {
 		totalWeight += sample.Weight
 	}
-	stride := (totalWeight + uint64(limit) - 1) / uint64(limit)
+	stride := min((totalWeight+uint64(limit)-1)/uint64(limit), maxStride)
 	kept := s.samples[:0]
 	// The first key decorrelates the offsets of different aggregators.
 	offset := (seed + xxh3.HashString(string(s.samples[0].Key))) % stride

@@ -105,12 +105,11 @@ func (h *histogram) countHashedNumberRows(ctx context.Context, rows *selection, 
 func countHashedNumbersBelow(ctx context.Context, rows *selection, column *segment.Column, end int) (rowCount int) {
 	// Reading a row's number is a cache miss, which takes as long as adding this many codes to a set.
 	const readCost = 8
-	if end == 0 {
-		return 0
-	} else if readCost*rows.rowCount > end {
-		below := (&setMatcher{column: column, ordinals: []bitpack.Range{{Max: uint32(end - 1)}}}).refine(ctx, rows)
-		defer below.release()
-		return below.rowCount
+	if readCost*rows.rowCount >= min(end, column.DistinctCount-end) {
+		if end <= column.DistinctCount/2 {
+			return countOrdinalMatches(ctx, rows, column, ordinalRange{0, end})
+		}
+		return rows.rowCount - rows.countNulls(column) - countOrdinalMatches(ctx, rows, column, ordinalRange{end, column.DistinctCount})
 	}
 	largest := column.GetKeyAt(end - 1).Int()
 	var buffer codeBuffer
@@ -125,6 +124,17 @@ func countHashedNumbersBelow(ctx context.Context, rows *selection, column *segme
 		}
 	}
 	return rowCount
+}
+
+// countOrdinalMatches returns the number of selected rows whose ordinal is in ordinals. Its cost grows with their number.
+func countOrdinalMatches(ctx context.Context, rows *selection, column *segment.Column, ordinals ordinalRange) int {
+	if ordinals.start == ordinals.end {
+		return 0
+	}
+	bounds := bitpack.Range{Min: uint32(ordinals.start), Max: uint32(ordinals.end - 1)}
+	matches := (&setMatcher{column: column, ordinals: []bitpack.Range{bounds}}).refine(ctx, rows)
+	defer matches.release()
+	return matches.rowCount
 }
 
 // CountRowsBelow implements rankIndex.
