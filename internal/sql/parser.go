@@ -130,8 +130,19 @@ func (p *parser) fail(err error) {
 	}
 }
 
+// alternativesByFeature names what to use instead of the unsupported features that have a substitute.
+var alternativesByFeature = map[string]string{
+	"INSERT":                   "load records with shardstat ingest or the batch endpoint",
+	"function avg":             "select sum and count",
+	"function percentile_cont": "percentile_disc returns a stored value instead of interpolating",
+}
+
 func (p *parser) failUnsupported(feature string) {
-	p.fail(newUnsupportedError("%s is not supported", feature))
+	message := feature + " is not supported"
+	if alternative, found := alternativesByFeature[feature]; found {
+		message += "; " + alternative
+	}
+	p.fail(newUnsupportedError("%s", message))
 }
 
 // failExpected reports the token as unsupported if PostgreSQL knows it, and as a syntax error otherwise.
