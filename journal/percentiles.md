@@ -41,3 +41,35 @@ and some searches took 6 rounds. Sources now list their runs; the longest of 200
 With 63 random bits per value, the median missed 100 ms on separate machines. On one machine it took 77 ms, of which 25 ms passed outside the rounds: the driver allocated a string
 for each fetched value, and sorted them by comparison. Integer samples are now sorted by radix, a report's keys share one allocation, and a weight that all samples have is sent once.
 Together with the shorter task list: p50 49 ms, p99 54 instead of 88 ms, and 1.46 instead of 1.61 MB (one run each). The last round still takes 21 ms, because an estimated 250 KB cross the driver's link.
+
+## Disjoint ranges
+
+When each worker has its own range of values, the median took 152 ms on one machine, against a goal of 100 ms. This distribution had been run only on separate machines, where its 143 ms were
+put down to the cost of a round. That was a wrong guess. The fetch took 88 ms, and 767 KB of it crossed one link.
+
+Eight workers under one aggregator held the whole bracket. The aggregator reduced their 32,000 samples to its limit of 256, so the stride grew 125 times instead of 4, and the next bracket had over 100,000 values.
+One snapshot always draws the same samples, so repeating one median shows one outcome: on another seed it took four rounds and 63 ms. The designs therefore ran 100 random fractions,
+and 80 percentiles of random windows (fractions 0.5, 0.5, 0.95 and 0.99). One run each, seed 30001; all answers equalled the first row's.
+
+| Design | Unfiltered: p50, p90 in ms | Rounds | MB | Windows: p50, p90 |
+|---|---|--:|--:|---|
+| Before | 204, 276 | 3.4 | 1.6 | 217, 296 |
+| A fetch limit of 32,000 instead of 128,000 | 85, 95 | 4 | 1.1 | 183, 240 |
+| Aggregators keep 1,024 samples | 105, 137 | 3 | 2.0 | 167, 206 |
+| An aggregator's stride is at most 16 times the probe's | 64, 75 | 3 | 0.9 | 158, 208 |
+| 8 times | 52, 61 | 3 | 0.8 | 162, 190 |
+| 4 times (kept) | 41, 46 | 3 | 0.8 | 157, 186 |
+| The same, and a filtered count marks the shorter side of the pivot (kept) | 41, 46 | 3 | 0.8 | 101, 133 |
+
+A factor of 4 is what aggregators already applied to evenly spread values, so those keep their bytes. The last row matters only for hashed columns: a worker whose values were all below the bracket marked all its codes to count them.
+
+Alternated on a machine that ran nothing else, `3003a35` against `df51f95`, seed 30011, all checked. p50 / maximum in ms, by run:
+
+| Queries | Before | After |
+|---|---|---|
+| Disjoint, 30 unfiltered | 123 / 168, 136 / 157, 129 / 150 | 40 / 50, 41 / 46, 38 / 43 |
+| Disjoint, 30 with the mix's filters | 131 / 250, 153 / 322, 140 / 268 | 101 / 164, 99 / 167, 105 / 145 |
+| Log-normal, 60 unfiltered | 27 / 32, 31 / 39, 27 / 34 | 25 / 36, 27 / 35, 27 / 33 |
+
+What remains in a filtered query is the few workers inside the bracket, each of which builds a histogram of all its 10^6 values in one thread.
+A fetch limit in bytes was not built. On distinct values, a fetch just below the limit takes 65 ms where another round would take about 20, but only because the test bed's links are 100 times slower than production's.
