@@ -44,8 +44,8 @@ Together with the shorter task list: p50 49 ms, p99 54 instead of 88 ms, and 1.4
 
 ## Disjoint ranges
 
-When each worker has its own range of values, the median took 152 ms on one machine, against a goal of 100 ms. This distribution had been run only on separate machines, where its 143 ms were
-put down to the cost of a round. That was a wrong guess. The fetch took 88 ms, and 767 KB of it crossed one link.
+When each worker has its own range of values, the median took 152 ms on one machine, against a goal of 100 ms. Its 143 ms on separate machines had been
+put down to slow rounds and an unavoidable last one. The second half was a wrong guess. The fetch took 88 ms, and 767 KB of it crossed one link.
 
 Eight workers under one aggregator held the whole bracket. The aggregator reduced their 32,000 samples to its limit of 256, so the stride grew 125 times instead of 4, and the next bracket had over 100,000 values.
 One snapshot always draws the same samples, so repeating one median shows one outcome: on another seed it took four rounds and 63 ms. The designs therefore ran 100 random fractions,
