@@ -393,6 +393,53 @@ No assertion became less strict. The small sweep takes some of that test's cases
 | The threshold's residual is `MinUpperBound-2` instead of `MinUpperBound-1` | **Not detected** in `topk`, `driver` or `dispatch`. It gave a wrong answer at the 1,581st of the new seeds. |
 | `sweepIfSmall` runs although buckets were verified at another width | **Not detected** in `topk`, nor by 20,000 of the new seeds. |
 
+## Eleventh review
+
+At df51f95, by a model that had not written the code. It covers the maximum stride of an aggregator's sample, and the filtered count on a hashed `bigint` column.
+It found no violation. On the 32 local cores, CPU steal averaged 49% during the faults of the histories (64% at most), and 17% during the comparison.
+
+| Promise | Checked by |
+|---|---|
+| Durable acknowledgement, one copy per identity, fixed snapshots, no partial answer, repair | The histories; the simulation |
+| Following, retraction of batches, retention, pins, receipts, under 1% of the bytes | The histories |
+| Drain, overload, writes within 3 s | The local histories |
+| Exact percentiles through aggregators, which five or six workers do not use | The comparison below |
+| Retraction of loads, removal of a drained worker, a pin that blocks `DROP TABLE`, keys kept for 7 days and receipts for 400, the daily scrub | Not by the history checker |
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 251, 252 | 88 | 63,023 | 10,821 | 2,822 | 1.6 s | none |
+| Ten virtual machines, 200 s | 411 | 11 | 16,751 | 3,157 | 768 | not computed | none |
+| Simulation | 11,000,000 to 11,001,999 | 21,060 | 108,227 | 39,837 | | | none |
+
+The second row had power losses of a worker, a coordinator, all six workers and twice all nine; two partitions and two one-way partitions; and two pauses.
+No Zipfian query sent over 0.051% of the raw bytes. In the first row, 128 more answers stayed unchecked, because their snapshots had expired.
+
+A separate program compared percentiles with a direct computation: 1 to 24 per query, with fractions from 0 to 1, in both directions. Columns were hashed `bigint` with NULLs and duplicates,
+doubles with NaN, timestamps and texts, and each type also had ranges that are disjoint per shard. Filters were absent, windows, or selected from 0.001% to 99.99% of the rows.
+For half of the time, one random worker was killed or paused, 109 times in all. No query failed, and the slowest took 0.84 s.
+With one record in 100,000 withheld from the cluster, the program flagged 158 of 361 answers.
+
+| Workers | Records | Answers, all right | Of those, while a worker was down or paused | Most rounds for one column |
+|---|---|---|---|---|
+| 32 | 4 million | 6,945 | 2,866 | 4 |
+| 64, uneven shards | 5 million | 5,411 | 2,694 | 3 |
+| 100 | 6 million | 4,292 | 2,697 | 5 |
+
+The same 5,604 queries on 100 workers reported 1.1% more bytes than at cd76060, in one run each. A single percentile reported at most 0.11% of the raw bytes.
+Twelve percentiles of a text column that is disjoint per shard, filtered to at most nine shards, reported 1.9 MB on average, but **up to 60 MB, or 9% of the raw bytes**.
+Of 3,215 such queries, 179 exceeded 1%; at cd76060, 190 of 3,280 did, with up to 71 MB. The three largest of each commit had 5 to 9 hedges, and the 60 MB query ran with no worker down.
+That column is not Zipfian, so promise 5 does not apply. The figures include the charge for abandoned subtrees; the bytes on the links were not measured.
+
+Reading the changes showed no wrong answer, hang, panic or unbounded memory. No assertion became less strict, and both undetected mutants of the tenth review now fail a test.
+
+| Mutant | Result |
+|---|---|
+| NULLs not subtracted, or those of the whole segment; three bounds off by one; no check for an empty range; no maximum stride; a limit of one sample; a downsampled fetch | Each fails a test. |
+| `number < largest` in `countHashedNumbersBelow` | **Not detected** in `scan`, `operation`, `driver`, `dispatch`, `test` or `test/postgres`, nor in `scan` with the file of cd76060. In the comparison, 19 of 1,179 answers were wrong, and two more queries reached their timeout. |
+| `downsample` adds no variance; aggregators do not downsample the first round | **Not detected** in `rank`, `driver` or `dispatch`. |
+| `>` instead of `>=` in the cost comparison | Not detected in `scan`. For a selection with rows, it only chooses the other exact path. |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
