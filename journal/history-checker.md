@@ -440,6 +440,8 @@ Reading the changes showed no wrong answer, hang, panic or unbounded memory. No 
 | `downsample` adds no variance; aggregators do not downsample the first round | **Not detected** in `rank`, `driver` or `dispatch`. |
 | `>` instead of `>=` in the cost comparison | Not detected in `scan`. For a selection with rows, it only chooses the other exact path. |
 
+`TestHistogramOfHashedNumbersAtEveryPivot` and `TestMergeDownsamples` were added afterwards, and fail on the three mutants of the second and third rows.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
@@ -457,5 +459,5 @@ Its unit tests alter a correct history in 30 ways, and each must violate exactly
 ## Not covered
 
 Files that change during a query or under a running coordinator, clock skew, TLS, the extended PostgreSQL protocol, quarantine, the retraction of
-loads, schema changes, and more than 12 workers.
-Only a few answers came from a driver's cache. About one answer in 200 stays unchecked, because its snapshot expired before the contents were read.
+loads, schema changes, and more than 12 workers. With five or six workers, no query uses an aggregator.
+Only a few answers came from a driver's cache. Between one answer in 200 and one in 85 stays unchecked, because its snapshot expired before the contents were read.
