@@ -313,3 +313,61 @@ Copying views between drivers costs no latency that these runs show. On the shar
 | Five bursts of 40 | 200 | 1,164 a burst, 1,375 at most | 31 / 129 / 231 | 4.8 kB |
 | Driver slow | 300 | 42 / 111 / 206 | 11 / 44 / 137 | 4.7 kB |
 | Top-1,000 | 60 | 311 / **953** / 953 | 13 / 91 / 267 | 27.9 kB with the result |
+
+## The analyst mix: `ac240a3` against `3e2b175`
+
+Alternated on a machine that ran nothing else, but whose host did: 1,000 x 500,000 records, seeds 29051 and 29052, 200 checked queries a run, 1,000 batches/s.
+
+| Commit | p50 / p99, by run | CPU seconds lost to other virtual machines | Coordinator, at most |
+|---|---|---|--:|
+| baseline | 104 / 333, 86 / 244, 125 / 309 | 219, 80, 313 | 13 kB |
+| `3e2b175` | 55 / 123, 46 / 105, 61 / 146 | 43, 5, 94 | 5.3 kB |
+
+The baseline lost more CPU time, which may overstate the gain. Its quietest run still has a higher p99 than the busiest of `3e2b175`.
+
+## All targets at d86011b and 419b8d6
+
+One run each on the shared machine, all checked, without a wrong answer or an error. The commits differ in [percentiles of disjoint ranges](percentiles.md#disjoint-ranges), whose miss the first series exposed.
+The host was busier during the second: its mix lost 302 s of CPU time, and its medians 744 s. Bisection, which the change does not touch, took 335 ms in the first series and 569 ms in the second.
+
+| Run | Queries | d86011b, seeds 29021 to 29048 | 419b8d6, seeds 30021 to 30043 |
+|---|--:|---|---|
+| The mix | 1,000 | 48 / 118 / 253 | 63 / 145 / 383 |
+| Top-1,000 | 100 | 302 / 596 / **620** | 380 / 574 / **744** |
+| Five bursts of 40 | 200 | 1,169 a burst, 1,326 at most | 1,482 a burst, 1,582 at most |
+| p99 with the driver killed, paused, slow | 200 each | 94, 104, 107 | 157, 157, 117 |
+| The same for an aggregator | 200 each | 95, 106, 125 | 122, 139, 130 |
+| The same for a leaf | 200 each | 99, 91, 98 | 112, 125, 128 |
+| Longest acknowledgement during those faults | | 1,526 | 2,801 (leaf paused) |
+| Median, log-normal: unfiltered; the mix's filters | 300 each | 25 / 30; 32 / 71 | 36 / 49; 45 / 83 |
+| Bimodal | 300 each | 16 / 20; 30 / 67 | 24 / 34; 39 / 72 |
+| Distinct | 300 each | 60 / 66; 97 / 239 | 73 / 86; 128 / 302 |
+| Disjoint | 300 each | **152 / 171**; 146 / 282 | 49 / 56; 224 / 348 |
+
+The filtered disjoint medians are slower in the second series, though faster in all three alternated pairs of percentiles.md. They wait for a few single-threaded workers, so the busy host is the likely cause; that was not confirmed.
+
+| Run, at d86011b only | Queries | Result |
+|---|--:|---|
+| Empty; Zipf mode | 300 each | 9.8 / 14.8 / 17; 11.5 / 17.1 / 26 |
+| Regional top-100 | 30 | 55 / 60 / 60 and 6.1 MB; TPUT takes 315 ms and 23.9 MB |
+| Near-uniform mode, no warm-up | 20 | 2,055 at p50; 3,170 for the first, and at most 2,190 for the others |
+| The same after 1% more records | 1 | 360, 55 MB |
+| p99 of a windowed mode, the worst of seven sets: balanced; hot shard; hot key | 100 each | 36; 43; 47 |
+| One day stored; sixty stored and one read; thirty read, p50 of mode and median | 100 each | 11.8, 28.2; 10.6, 27.1; 56.7, 102.8 |
+| 10^8 CSV records through the limited links | | 11.7 million records/s, acknowledged in 87 / 127 / 210 |
+| Longest acknowledgement with a worker killed, paused; the leader killed, paused | | 19, 1,508; 1,005, 821 |
+
+### A coordinator's memory and the number of batches
+
+With 60,000 extents, a restarted coordinator had 121 MB resident after 60,000 batches, and 310 MB after 600,000. An earlier commit had shown 152 and 134 MB, from which we had concluded too much.
+Heap profiles at df51f95 and 419b8d6, of all three coordinators after a restart:
+
+| Workers | Batches | Resident, MiB | Live heap, MiB | Of that, the log |
+|--:|--:|---|---|--:|
+| 16 | 60,000 | 73 to 104 | 38 to 41 | 6 |
+| 16 | 600,000 | 118 to 141 | 45 to 54 | 12 |
+| 1,000 | 600,000 | 259 to 294 | 56, 62 and 112 | 17 |
+
+The restored extents take 21 to 30 MiB in every row. The log grows with batches until it is compacted, at twice the 8 MiB that it retains. The 112 includes 52 MiB of bbolt's pooled pages.
+The rest is garbage: in the last row, encoding the log again allocated 136 MiB, and a checkpoint 134 MiB. Both are bounded, but more than 600,000 batches were not run.
+Sizing the log's buffer in advance would remove most of the first; it was not tried.

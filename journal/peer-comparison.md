@@ -284,3 +284,121 @@ zipf: 64 x 1000000 records, integer keys, seed 27031; embedded engines sorted by
 | median | Trino | 873.0 | 829.0 to 900.8 | 5 | 58.8 | 6.49 MB | 0 |
 | median | DuckDB | 2046.6 | 1826.0 to 2095.2 | 5 | 138.0 | 0 B | 0 |
 | median | ClickHouse embedded | 1163.4 | 1138.0 to 1314.2 | 5 | 78.4 | 0 B | 0 |
+
+## At d86011b
+
+On the shared machine, with no other work of ours.
+
+zipf: 1 x 100000000 records, integer keys, seed 29047; embedded engines sorted by ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 4.4 | 4.0 to 4.8 | 5 | 1.0 | 3.87 KB | 0 |
+| mode | DuckDB | 1621.3 | 1458.1 to 1719.2 | 5 | 365.9 | 0 B | 0 |
+| mode | ClickHouse embedded | 1344.4 | 1321.1 to 1452.9 | 5 | 303.4 | 0 B | 0 |
+| median | shardstat | 6.4 | 5.3 to 8.9 | 5 | 1.0 | 3.46 KB | 0 |
+| median | DuckDB | 2416.8 | 2281.4 to 2547.0 | 5 | 377.6 | 0 B | 0 |
+| median | ClickHouse embedded | 2144.2 | 1071.0 to 2188.3 | 5 | 335.0 | 0 B | 0 |
+| mode:customer | shardstat | 7.4 | 6.5 to 7.8 | 5 | 1.0 | 3.86 KB | 0 |
+| mode:customer | DuckDB | 113.5 | 110.0 to 118.5 | 5 | 15.4 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 765.3 | 713.3 to 831.3 | 5 | 104.1 | 0 B | 0 |
+| median:customer | shardstat | 9.3 | 9.0 to 9.6 | 5 | 1.0 | 6.92 KB | 0 |
+| median:customer | DuckDB | 122.3 | 114.3 to 127.4 | 5 | 13.2 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 716.3 | 685.0 to 748.5 | 5 | 77.2 | 0 B | 0 |
+| mode:window | shardstat | 9.6 | 5.4 to 11.3 | 5 | 1.0 | 4.03 KB | 0 |
+| mode:window | DuckDB | 752.6 | 677.4 to 821.9 | 5 | 78.5 | 0 B | 0 |
+| mode:window | ClickHouse embedded | 1160.3 | 1028.6 to 1244.2 | 5 | 121.0 | 0 B | 0 |
+| median:window | shardstat | 4.7 | 4.4 to 6.9 | 5 | 1.0 | 8.21 KB | 0 |
+| median:window | DuckDB | 1096.4 | 947.9 to 1107.6 | 5 | 235.0 | 0 B | 0 |
+| median:window | ClickHouse embedded | 791.5 | 717.1 to 899.2 | 5 | 169.6 | 0 B | 0 |
+| mode:customer:window | shardstat | 5.7 | 4.2 to 5.9 | 5 | 1.0 | 3.25 KB | 0 |
+| mode:customer:window | DuckDB | 51.7 | 49.3 to 57.7 | 5 | 9.1 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 391.1 | 375.7 to 443.8 | 5 | 68.6 | 0 B | 0 |
+| median:customer:window | shardstat | 5.6 | 5.3 to 5.8 | 5 | 1.0 | 7.06 KB | 0 |
+| median:customer:window | DuckDB | 60.9 | 59.4 to 66.8 | 5 | 10.9 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 403.9 | 371.5 to 420.0 | 5 | 72.1 | 0 B | 0 |
+
+zipf: 1 x 100000000 records, url keys, seed 29047; embedded engines sorted by ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 4.7 | 4.4 to 6.1 | 5 | 1.0 | 5.45 KB | 0 |
+| mode | DuckDB | 5650.8 | 5306.9 to 5762.9 | 5 | 1190.0 | 0 B | 0 |
+| mode | ClickHouse embedded | 9258.3 | 8784.0 to 9608.1 | 5 | 1949.8 | 0 B | 0 |
+| median | shardstat | 6.6 | 5.9 to 7.5 | 5 | 1.0 | 7.76 KB | 0 |
+| median | DuckDB | 3151.9 | 2477.0 to 3390.6 | 5 | 479.4 | 0 B | 0 |
+| median | ClickHouse embedded | 2122.0 | 1995.6 to 2226.2 | 5 | 322.8 | 0 B | 0 |
+| mode:customer | shardstat | 6.7 | 6.5 to 9.1 | 5 | 1.0 | 5.45 KB | 0 |
+| mode:customer | DuckDB | 1301.9 | 1206.1 to 1363.3 | 5 | 194.6 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 2511.2 | 2252.0 to 2708.9 | 5 | 375.4 | 0 B | 0 |
+| median:customer | shardstat | 9.4 | 8.8 to 11.4 | 5 | 1.0 | 7.21 KB | 0 |
+| median:customer | DuckDB | 167.6 | 154.9 to 174.2 | 5 | 17.8 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 584.5 | 562.9 to 634.3 | 5 | 62.1 | 0 B | 0 |
+| mode:window | shardstat | 11.9 | 7.7 to 14.2 | 5 | 1.0 | 5.62 KB | 0 |
+| mode:window | DuckDB | 2789.5 | 2734.4 to 2872.8 | 5 | 233.5 | 0 B | 0 |
+| mode:window | ClickHouse embedded | 4963.3 | 4525.4 to 5086.1 | 5 | 415.4 | 0 B | 0 |
+| median:window | shardstat | 7.5 | 6.2 to 9.3 | 5 | 1.0 | 3.33 KB | 0 |
+| median:window | DuckDB | 1521.1 | 1375.1 to 1735.8 | 5 | 202.3 | 0 B | 0 |
+| median:window | ClickHouse embedded | 1224.7 | 1076.8 to 1302.4 | 5 | 162.9 | 0 B | 0 |
+| mode:customer:window | shardstat | 6.7 | 6.3 to 22.6 | 5 | 1.0 | 5.66 KB | 0 |
+| mode:customer:window | DuckDB | 669.6 | 644.8 to 696.4 | 5 | 99.6 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 1728.9 | 1628.4 to 1853.3 | 5 | 257.2 | 0 B | 0 |
+| median:customer:window | shardstat | 7.4 | 6.7 to 9.6 | 5 | 1.0 | 3.51 KB | 0 |
+| median:customer:window | DuckDB | 103.6 | 103.1 to 109.2 | 5 | 14.0 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 602.8 | 579.9 to 629.7 | 5 | 81.3 | 0 B | 0 |
+
+zipf: 1 x 100000000 records, integer keys, seed 29047; embedded engines sorted by customer,ts; 4 cores; Mbit/s (0 is unlimited): workers 0, coordinators 0, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode:customer | shardstat | 8.2 | 7.9 to 8.4 | 5 | 1.0 | 4.33 KB | 0 |
+| mode:customer | DuckDB | 29.7 | 29.2 to 30.4 | 5 | 3.6 | 0 B | 0 |
+| mode:customer | ClickHouse embedded | 44.1 | 41.1 to 50.6 | 5 | 5.4 | 0 B | 0 |
+| median:customer | shardstat | 9.6 | 9.3 to 10.8 | 5 | 1.0 | 7.95 KB | 0 |
+| median:customer | DuckDB | 24.0 | 21.8 to 28.7 | 5 | 2.5 | 0 B | 0 |
+| median:customer | ClickHouse embedded | 39.4 | 27.7 to 44.4 | 5 | 4.1 | 0 B | 0 |
+| mode:customer:window | shardstat | 7.1 | 5.8 to 9.7 | 5 | 1.0 | 4.02 KB | 0 |
+| mode:customer:window | DuckDB | 18.2 | 17.2 to 19.8 | 5 | 2.6 | 0 B | 0 |
+| mode:customer:window | ClickHouse embedded | 57.8 | 54.4 to 59.8 | 5 | 8.2 | 0 B | 0 |
+| median:customer:window | shardstat | 8.4 | 6.9 to 9.4 | 5 | 1.0 | 7.79 KB | 0 |
+| median:customer:window | DuckDB | 16.7 | 16.1 to 18.0 | 5 | 2.0 | 0 B | 0 |
+| median:customer:window | ClickHouse embedded | 25.2 | 24.1 to 28.4 | 5 | 3.0 | 0 B | 0 |
+
+zipf: 64 x 1000000 records, integer keys, seed 29046; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 6.4 | 5.4 to 7.9 | 5 | 1.0 | 49.1 KB | 0 |
+| mode | ClickHouse cluster, plain | 18176.2 | 17674.4 to 18493.4 | 3 | 2846.4 | 185 MB | 0 |
+| mode | ClickHouse cluster, tuned | 245.4 | 239.9 to 261.0 | 5 | 38.4 | 119 KB | 0 |
+| mode | Trino | 880.7 | 749.8 to 1212.6 | 5 | 137.9 | 257 MB | 0 |
+| mode | DuckDB | 175.6 | 171.2 to 199.5 | 5 | 27.5 | 0 B | 0 |
+| mode | ClickHouse embedded | 298.8 | 208.5 to 368.4 | 5 | 46.8 | 0 B | 0 |
+| median | shardstat | 11.1 | 9.3 to 13.0 | 5 | 1.0 | 90.6 KB | 0 |
+| median | ClickHouse cluster, plain | 10965.9 | 10909.9 to 11383.5 | 4 | 991.0 | 117 MB | 0 |
+| median | ClickHouse cluster, tuned | 382.7 | 369.6 to 388.1 | 5 | 34.6 | 2.2 MB | 0 |
+| median | Trino | 608.6 | 595.3 to 673.6 | 5 | 55.0 | 6.5 MB | 0 |
+| median | DuckDB | 1670.6 | 1517.7 to 1917.7 | 5 | 151.0 | 0 B | 0 |
+| median | ClickHouse embedded | 1022.7 | 517.4 to 1179.5 | 5 | 92.4 | 0 B | 0 |
+
+zipf: 64 x 1000000 records, url keys, seed 29046; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 6.3 | 5.9 to 9.5 | 5 | 1.0 | 141 KB | 0 |
+| mode | ClickHouse cluster, plain | 56351.9 | 56351.9 to 56351.9 | 1 | 8930.6 | 674 MB | 0 |
+| mode | ClickHouse cluster, tuned | 815.7 | 747.4 to 825.4 | 5 | 129.3 | 154 KB | 0 |
+| mode | Trino | 3549.6 | 3053.4 to 3657.5 | 5 | 562.5 | 1.26 GB | 0 |
+| mode | DuckDB | 544.4 | 519.8 to 778.1 | 5 | 86.3 | 0 B | 0 |
+| mode | ClickHouse embedded | 1212.1 | 999.6 to 1347.1 | 5 | 192.1 | 0 B | 0 |
+
+uniform: 64 x 1000000 records, integer keys, seed 29046; embedded engines sorted by ts; 32 cores; Mbit/s (0 is unlimited): workers 100, coordinators 10, initiators 100
+
+| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |
+|---|---|--:|--:|--:|--:|--:|--:|
+| mode | shardstat | 334.2 | 317.4 to 377.0 | 5 | 1.0 | 116 MB | 0 |
+| mode | ClickHouse cluster, plain | 43555.6 | 43555.6 to 43555.6 | 1 | 130.3 | 530 MB | 0 |
+| mode | ClickHouse cluster, tuned | 865.1 | 795.7 to 913.9 | 5 | 2.6 | 136 KB | 0 |
+| mode | Trino | 1557.4 | 1498.3 to 1656.1 | 5 | 4.7 | 766 MB | 0 |
+| mode | DuckDB | 305.2 | 277.8 to 312.6 | 5 | 0.9 | 0 B | 0 |
+| mode | ClickHouse embedded | 594.5 | 467.5 to 752.2 | 5 | 1.8 | 0 B | 0 |

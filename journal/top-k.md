@@ -77,3 +77,6 @@ One machine, 1,000 workers x 10^6 records, at df4efbb with seed 27011: `bench/ta
 | 1.5 | 0.0017, 0.010 | 0.0025, 0.0066 | 0.0025, 0.0064 |
 
 With 10^8 keys: 0.0015 and 0.26 at exponent 0.4, and 0.0017 and 0.012 at 1.0. With 10,000 records per worker: 0.15 and 2.0; with 1,000: 1.4 and 10.
+
+At cd76060, seed 29011 gave the same table from exponent 0.4, to within one in the last digit, but 3.2 for the top-100 of 10,000 records per worker.
+At 419b8d6, seed 30051 and exponent 0.2 gave 0.28 and 1.6 (shared), 4.5 and 6.4 (regional), and 0.16 and 0.19 (hash).
