@@ -344,7 +344,7 @@ The host was busier during the second: its mix lost 302 s of CPU time, and its m
 | Distinct | 300 each | 60 / 66; 97 / 239 | 73 / 86; 128 / 302 |
 | Disjoint | 300 each | **152 / 171**; 146 / 282 | 49 / 56; 224 / 348 |
 
-The filtered disjoint medians are slower in the second series, though faster in all three alternated pairs of percentiles.md. They wait for a few single-threaded workers, so the busy host is the likely cause; that was not confirmed.
+The acknowledgement of 2,801 ms is close to the limit of 3 s, and was not investigated. The filtered disjoint medians are slower in the second series, though faster in all three alternated pairs of percentiles.md. They wait for a few single-threaded workers, so the busy host is the likely cause; that was not confirmed.
 
 | Run, at d86011b only | Queries | Result |
 |---|--:|---|
@@ -352,7 +352,7 @@ The filtered disjoint medians are slower in the second series, though faster in 
 | Regional top-100 | 30 | 55 / 60 / 60 and 6.1 MB; TPUT takes 315 ms and 23.9 MB |
 | Near-uniform mode, no warm-up | 20 | 2,055 at p50; 3,170 for the first, and at most 2,190 for the others |
 | The same after 1% more records | 1 | 360, 55 MB |
-| p99 of a windowed mode, the worst of seven sets: balanced; hot shard; hot key | 100 each | 36; 43; 47 |
+| p99 of a windowed mode, the worst ratio of seven sets: balanced; hot shard; hot key | 100 each | 36; 43; 47 |
 | One day stored; sixty stored and one read; thirty read, p50 of mode and median | 100 each | 11.8, 28.2; 10.6, 27.1; 56.7, 102.8 |
 | 10^8 CSV records through the limited links | | 11.7 million records/s, acknowledged in 87 / 127 / 210 |
 | Longest acknowledgement with a worker killed, paused; the leader killed, paused | | 19, 1,508; 1,005, 821 |

@@ -441,6 +441,7 @@ Reading the changes showed no wrong answer, hang, panic or unbounded memory. No 
 | `>` instead of `>=` in the cost comparison | Not detected in `scan`. For a selection with rows, it only chooses the other exact path. |
 
 `TestHistogramOfHashedNumbersAtEveryPivot` and `TestMergeDownsamples` were added afterwards, and fail on the three mutants of the second and third rows.
+One more pivot in `TestValuesEqualSortedRows`, just above a selected value, was tried first and did not detect `number < largest`.
 
 ## Whether the checker can fail
 

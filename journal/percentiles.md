@@ -63,6 +63,15 @@ and 80 percentiles of random windows (fractions 0.5, 0.5, 0.95 and 0.99). One ru
 
 A factor of 4 is what aggregators already applied to evenly spread values, so those keep their bytes. The last row matters only for hashed columns: a worker whose values were all below the bracket marked all its codes to count them.
 
+Two alternated pairs on other distributions (seed 30002, the same queries) ran while the host took about half of the CPU time, so they show neither a gain nor a loss. The p50 in ms, before and after:
+
+| Values | Unfiltered | Windows |
+|---|---|---|
+| Distinct | 172, 188; 141, 132 | 338, 371; 189, 240 |
+| Log-normal, normally 27 unfiltered | 103, 97; **166, 248** | 112, 88; **153, 232** |
+
+The log-normal runs kept their rounds and bytes, and their unfiltered case was repeated below. Distinct values and log-normal windows have no alternated runs on a quiet machine.
+
 Alternated on a machine that ran nothing else, `3003a35` against `df51f95`, seed 30011, all checked. p50 / maximum in ms, by run:
 
 | Queries | Before | After |
@@ -72,4 +81,5 @@ Alternated on a machine that ran nothing else, `3003a35` against `df51f95`, seed
 | Log-normal, 60 unfiltered | 27 / 32, 31 / 39, 27 / 34 | 25 / 36, 27 / 35, 27 / 33 |
 
 What remains in a filtered query is the few workers inside the bracket, each of which builds a histogram of all its 10^6 values in one thread.
-A fetch limit in bytes was not built. On distinct values, a fetch just below the limit takes 65 ms where another round would take about 20, but only because the test bed's links are 100 times slower than production's.
+Marking the shorter side is done by the histogram alone. In `Column.MarkCodes` it would also serve wide range filters on hashed columns; that was not built.
+A fetch limit in bytes was not built either. On distinct values, a fetch just below the limit takes 65 ms where another round would take about 20, but only because the test bed's links are 100 times slower than production's.

@@ -126,7 +126,7 @@ func countHashedNumbersBelow(ctx context.Context, rows *selection, column *segme
 	return rowCount
 }
 
-// countOrdinalMatches returns the number of selected rows whose ordinal is in ordinals. Its cost grows with their number.
+// countOrdinalMatches returns the number of selected rows whose ordinal is in ordinals. It marks one code per ordinal.
 func countOrdinalMatches(ctx context.Context, rows *selection, column *segment.Column, ordinals ordinalRange) int {
 	if ordinals.start == ordinals.end {
 		return 0
