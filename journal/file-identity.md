@@ -57,3 +57,11 @@ store them twice when a loader is killed between the two commits and its success
 If a follower is killed before its first commit and the log rotates, the catalog and the directory look exactly as they do at a first start. A marker
 in the catalog would not help, because an unreachable cluster is the usual reason for having no commit. A local state file would, but it adds a
 second source of truth and a writable path. The follower instead names every file that it leaves out, and the manual gives the remedy.
+
+## The encoding belongs to a view
+
+`TestStandardInputHasTheIdentityOfItsContent` failed once with "the compressed data is truncated or corrupt", and then passed 400 times. Following a pipe, the loader had taken a view
+of 0 bytes and found it plain. The copy of the pipe then arrived, and the next read found gzip's magic bytes beyond the view. The follower ended with that error, before it stored anything.
+
+The encoding is now detected from the view's bytes alone. Ignoring decoding errors until a pipe ends would also have passed that test, but would have left the calls of one pass free to disagree.
+`TestViewIgnoresMagicBytesBeyondItsSize` gave the same error before the change, without depending on timing.

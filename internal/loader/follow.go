@@ -87,7 +87,7 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 	for {
 		view, _, err := file.getView()
 		view.isFinal = view.isFinal || (err == nil && file.copyDone == nil)
-		if err == nil && (view.isFinal || file.isPlainText()) {
+		if err == nil && (view.isFinal || file.isPlainText(view)) {
 			err = load.catchUp(ctx, view)
 		}
 		switch {
@@ -186,13 +186,13 @@ func (f *follower) findFile(ctx context.Context, path string) (*followedFile, er
 }
 
 // isFinished reports whether nothing more will be appended to file.
-func (f *follower) isFinished(file *followedFile) bool {
+func (f *follower) isFinished(file *followedFile, view view) bool {
 	// While a copytruncate rotation is copying, the live file still has the copy's load.
 	hasWriterMoved := file.stored.ID != "" && slices.ContainsFunc(f.files, func(other *followedFile) bool {
 		return other.isLive && other.stored.ID != "" && other.stored.ID != file.stored.ID
 	})
 	idleTime := time.Since(file.changedAt)
-	return !file.file.isPlainText() || (!file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime)))
+	return !file.file.isPlainText(view) || (!file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime)))
 }
 
 func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
@@ -211,7 +211,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	if !isChanged && file.loadedView.isFinal {
 		return nil
 	}
-	if view.isFinal = f.isFinished(file); !isChanged && !view.isFinal {
+	if view.isFinal = f.isFinished(file, view); !isChanged && !view.isFinal {
 		return nil
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()

@@ -122,7 +122,9 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 }
 
 func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
-	head, err := f.readHead(ctx, file.file, view{size: file.info.Size(), isFinal: !file.file.isPlainText()})
+	listed := view{size: file.info.Size()}
+	listed.isFinal = !file.file.isPlainText(listed)
+	head, err := f.readHead(ctx, file.file, listed)
 	if err != nil {
 		return rotatedFile{}, err
 	}

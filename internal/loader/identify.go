@@ -33,7 +33,7 @@ type head struct {
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
 func (f *fileLoad) identify(ctx context.Context, view view) error {
-	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding() == parquetEncoding) {
+	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
 		return f.identifyParquet(ctx, view)
 	}
 	head, err := f.readHead(ctx, f.file, view)

@@ -123,7 +123,7 @@ func (in *input) waitForView(ctx context.Context) (view, error) {
 		return current, err
 	}
 	var lastByte [1]byte
-	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || lastByte[0] == '\n' || !in.isPlainText() {
+	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || lastByte[0] == '\n' || !in.isPlainText(current) {
 		return view{size: current.size, isFinal: true}, nil
 	}
 	if err := clock.Sleep(ctx, min(settleTime, settleTime-time.Since(info.ModTime()))); err != nil {
@@ -162,17 +162,18 @@ func detectEncoding(magic []byte) encoding {
 	return plainEncoding
 }
 
-func (in *input) getEncoding() encoding {
+// getEncoding reads no byte beyond view, so that its result does not change while the file grows.
+func (in *input) getEncoding(view view) encoding {
 	var magic [magicLength]byte
-	length, _ := in.file.ReadAt(magic[:], 0) // A read error recurs when the content is read.
+	length, _ := in.file.ReadAt(magic[:min(magicLength, view.size)], 0) // A read error recurs when the content is read.
 	return detectEncoding(magic[:length])
 }
 
-func (in *input) isPlainText() bool { return in.getEncoding() == plainEncoding }
+func (in *input) isPlainText(view view) bool { return in.getEncoding(view) == plainEncoding }
 
 // openText returns the uncompressed UTF-8 content of view from offset on.
 func (in *input) openText(view view, offset uint64) (io.ReadCloser, error) {
-	encoding := in.getEncoding()
+	encoding := in.getEncoding(view)
 	if encoding == plainEncoding {
 		return plainReader{io.NewSectionReader(in.file, int64(offset), max(0, view.size-int64(offset)))}, nil
 	}
