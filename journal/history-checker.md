@@ -443,6 +443,41 @@ Reading the changes showed no wrong answer, hang, panic or unbounded memory. No 
 `TestHistogramOfHashedNumbersAtEveryPivot` and `TestMergeDownsamples` were added afterwards, and fail on the three mutants of the second and third rows.
 One more pivot in `TestValuesEqualSortedRows`, just above a selected value, was tried first and did not detect `number < largest`.
 
+## Twelfth review
+
+At cc06efc, by a model that had not written the code. It covers the detection of an input's encoding from the bytes of its view.
+It found no regression, and nothing stored twice. **Findings 15 to 17 are new**, and df51f95 has them too. Finding 15 stores a wrong value.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 261, 262 | 88 | 76,432 | 13,100 | 3,039 | 2.6 s | none |
+
+CPU steal averaged 8% (19% at most), and the checks below ran at the same time. No Zipfian query sent over 0.053% of the raw bytes. 68 more answers stayed unchecked, because their snapshots had expired.
+
+The real binary followed inputs of 300 records into three workers, and every stored key, count and size was compared with the input. The first 0 to 4 bytes arrived 1.6 s before the rest,
+or the first four one at a time. Each text input ran with and without `--format`. Files were live, rotated, or rotated with a kill and restart of the follower.
+
+| Promise | Input | Right |
+|---|---|---|
+| Encodings are recognized; each record once | Standard input and named pipes: plain, UTF-8 with a byte-order mark, gzip, zstd, pzstd, UTF-16 in both byte orders, Parquet | 180 of 180 |
+| The same through rotation, compression and restarts | Files: plain, UTF-8 with a byte-order mark, gzip, zstd, pzstd | 180 of 180 |
+| | Files: UTF-16 | **36 of 72** (finding 15) |
+| | Live Parquet files | **4 of 6** (finding 17) |
+| An unterminated last line waits | A pause inside a line: pipes and plain files | 6 of 6 |
+| | The same in UTF-16 files, or between two gzip members or zstd frames | **0 of 7** (finding 15) |
+| A partly written archive is tried again | Half of an archive for 3 s, or its whole magic number for 64 s | 5 of 5 |
+| | Part of the magic number for 64 s | **0 of 4** (finding 16) |
+| A pipe is followed to its end | `gzip -c FILE \| shardstat ingest --follow -` 2,000 times, and 500 times with zstd | 2,500 of 2,500 |
+
+df51f95 also passed the last row 2,500 times, so only `TestViewIgnoresMagicBytesBeyondItsSize` shows the fix: it fails there and passes at cc06efc. No assertion became less strict.
+In the second row, 24 cases were run again, because the check had added a byte-order mark only to the rotated copy, which makes it a different file.
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 15 | **A follower stores a partly written line**: `response_bytes` is 100 for 100150. When the line is continued, the follower exits, and loading the file again fails and asks for a retraction. A partial line that does not parse ends the follower at once. In 4 restarts after that, it left out the rotated file as "rotated before this follower's first commit"; `ingest` without `--follow` loaded it in the one case tried. | `isFinished` and `describeRotatedFile` treat every view that is not plain text as final, even of the live file. Truncated UTF-16 gives no decoding error, nor does an archive that ends between members or frames. | Follow a UTF-16 file with a byte-order mark that ends in `"GET /a HTTP/1.1" 200 100`, and append `150\n` 2 s later. Or append the two parts as gzip members or zstd frames. |
+| 16 | A rotated file with only part of its magic number is read as text, and the follower exits. With `--format combined --on-error quarantine`, it first stores `\x1f` as a rejected record. Loading the files again stored the rest. | After a minute without a change the view is final, and `detectEncoding` calls a prefix of a magic number plain. | Write 1 byte of `access.log.1.gz`, or 3 of `access.log.1.zst`, and the rest 64 s later. |
+| 17 | A partly written Parquet input ends the follower with "invalid Parquet file". Nothing is stored. | The error is not a `decodeError`. With `--format parquet`, `followPipe` also opens an empty view, which counts as plain text. | Follow a file that holds only `PAR1`, or delay a pipe by 1.5 s with `--format parquet`. |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
