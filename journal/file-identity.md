@@ -65,3 +65,13 @@ of 0 bytes and found it plain. The copy of the pipe then arrived, and the next r
 
 The encoding is now detected from the view's bytes alone. Ignoring decoding errors until a pipe ends would also have passed that test, but would have left the calls of one pass free to disagree.
 `TestViewIgnoresMagicBytesBeyondItsSize` gave the same error before the change, without depending on timing.
+
+## An encoded file can be unfinished too
+
+We had assumed that a compressed or UTF-16 file which decodes is complete, and so counted its unterminated last line at once. UTF-16 decodes at any length, and an archive between any two members or frames.
+A follower stored 100 for 100150 (finding 15 of [history-checker.md](history-checker.md)). Encoded files now finish by the same rules as plain ones.
+Keeping the shortcut for rotated archives alone was rejected, because a compressor that writes several frames may cut them anywhere.
+
+Reading that code showed a second fault: only a plain file was checked for a rewrite, so a truncated and refilled UTF-16 or gzip file was read on from its old offset. An encoded file is now identified again whenever it changes.
+The costs, not measured: a follower decodes an archive once more when it becomes final and up to twice per change, and `ingest` waits up to 0.5 s for an encoded file that has just been written.
+Findings 16 and 17 stop the follower without storing a wrong record, and remain as limits in the manual.

@@ -186,13 +186,13 @@ func (f *follower) findFile(ctx context.Context, path string) (*followedFile, er
 }
 
 // isFinished reports whether nothing more will be appended to file.
-func (f *follower) isFinished(file *followedFile, view view) bool {
+func (f *follower) isFinished(file *followedFile) bool {
 	// While a copytruncate rotation is copying, the live file still has the copy's load.
 	hasWriterMoved := file.stored.ID != "" && slices.ContainsFunc(f.files, func(other *followedFile) bool {
 		return other.isLive && other.stored.ID != "" && other.stored.ID != file.stored.ID
 	})
 	idleTime := time.Since(file.changedAt)
-	return !file.file.isPlainText(view) || (!file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime)))
+	return !file.isLive && (idleTime >= abandonedIdleTime || (hasWriterMoved && idleTime >= reopenedIdleTime))
 }
 
 func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
@@ -207,11 +207,15 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
 	if isChanged {
 		file.changedAt = time.Now()
+		if !file.file.isPlainText(view) {
+			// A textSource detects the rewrite of a plain file only, so an encoded one is identified again.
+			file.source = nil
+		}
 	}
 	if !isChanged && file.loadedView.isFinal {
 		return nil
 	}
-	if view.isFinal = f.isFinished(file, view); !isChanged && !view.isFinal {
+	if view.isFinal = f.isFinished(file); !isChanged && !view.isFinal {
 		return nil
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
@@ -226,7 +230,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		return err
 	case isUndecodable, errors.Is(err, errUnverifiable):
 		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.
-		if notice := err.Error(); view.isFinal && notice != file.lastNotice {
+		if notice := err.Error(); (view.isFinal || isUndecodable) && notice != file.lastNotice {
 			f.notify("%s: skipped until it changes: %s", file.file.name, notice)
 			file.lastNotice = notice
 		}

@@ -122,9 +122,7 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 }
 
 func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
-	listed := view{size: file.info.Size()}
-	listed.isFinal = !file.file.isPlainText(listed)
-	head, err := f.readHead(ctx, file.file, listed)
+	head, err := f.readHead(ctx, file.file, view{size: file.info.Size()})
 	if err != nil {
 		return rotatedFile{}, err
 	}

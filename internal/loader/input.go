@@ -109,7 +109,7 @@ func (in *input) getView() (view, os.FileInfo, error) {
 }
 
 // waitForView returns the content of an input that is not followed. It is final
-// unless the last line is unterminated and the file is seen to grow.
+// unless the last line may be unterminated and the file is seen to grow.
 func (in *input) waitForView(ctx context.Context) (view, error) {
 	if in.copyDone != nil {
 		select {
@@ -123,7 +123,7 @@ func (in *input) waitForView(ctx context.Context) (view, error) {
 		return current, err
 	}
 	var lastByte [1]byte
-	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || lastByte[0] == '\n' || !in.isPlainText(current) {
+	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || (lastByte[0] == '\n' && in.isPlainText(current)) {
 		return view{size: current.size, isFinal: true}, nil
 	}
 	if err := clock.Sleep(ctx, min(settleTime, settleTime-time.Since(info.ModTime()))); err != nil {
