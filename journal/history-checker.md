@@ -478,6 +478,40 @@ In the second row, 24 cases were run again, because the check had added a byte-o
 | 16 | A rotated file with only part of its magic number is read as text, and the follower exits. With `--format combined --on-error quarantine`, it first stores `\x1f` as a rejected record. Loading the files again stored the rest. | After a minute without a change the view is final, and `detectEncoding` calls a prefix of a magic number plain. | Write 1 byte of `access.log.1.gz`, or 3 of `access.log.1.zst`, and the rest 64 s later. |
 | 17 | A partly written Parquet input ends the follower with "invalid Parquet file". Nothing is stored. | The error is not a `decodeError`. With `--format parquet`, `followPipe` also opens an empty view, which counts as plain text. | Follow a file that holds only `PAR1`, or delay a pipe by 1.5 s with `--format parquet`. |
 
+## Thirteenth review
+
+At ad6de60, by a model that had not written the code. It covers finishing an encoded file by the rules of a plain one, and identifying it again when it changes.
+Finding 15 is fixed. **Findings 18 to 20 are new.** Finding 18 stores records twice, where cc06efc exited. Finding 19 stores a wrong value, and cc06efc has it too.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 271, 272 | 88 | 76,982 | 13,444 | 3,050 | 1.9 s | none |
+
+CPU steal averaged 9% (25% at most), and the checks below ran at the same time. No Zipfian query sent over 0.032% of the raw bytes. 51 more answers stayed unchecked, because their snapshots had expired.
+
+The real binary loaded access logs into three workers, and every stored key, count and size was compared with the input. The encoded inputs were UTF-16 in both byte orders, gzip members and zstd frames.
+
+| Promise | Input | Right | At cc06efc |
+|---|---|---|---|
+| An unterminated last line waits | Encoded files cut in a number, in the request, inside CRLF, or one byte into a code unit, member or frame; live or rotated, with and without a follower restart | 64 of 64 | 0 of 4 |
+| | `ingest` without `--follow` of an encoded file that is continued after 0.3 s | 4 of 4 | 0 of 4 |
+| It counts once the writer has moved on, or after a minute | Rotated encoded files | 8 of 8 | not run |
+| Each record once through copytruncate | Encoded files refilled shorter or longer: at once, after 2.5 s, or while the follower is down | 36 of 36 | 0 of 4 |
+| | 12 rotations of an encoded file that grows every 0.1 s | 4 of 4 | 0 of 4 |
+| | Encoded files rotated while the coordinators are paused | **4 of 16** (finding 18) | 0 of 16 |
+| | The same with plain files | 4 of 4 | 4 of 4 |
+| Each record once through compression | logrotate with gzip and zstd, rename and copytruncate, with and without `delaycompress` and restarts | 16 of 16 | not run |
+
+In 8 cases of the first row, the archive ended inside a member or frame. The check expected the 150 earlier records during the pause, but the follower reported the truncation and stored them only once the archive was complete.
+If the writer of a UTF-16 file writes no new byte-order mark after copytruncate, the follower exits and `ingest` refuses the file (2 of 2). Their message is about a CSV header and does not name the encoding.
+No assertion became less strict: the change only adds tests. Three of the four fail at cc06efc.
+
+| # | Symptom | Cause | Reproduction |
+|---|---|---|---|
+| 18 | **A follower stores records twice** and keeps running. It reports only "begins like load … and then differs". | `identify` reads the head, calls the coordinators, and then reads the content again. After a rewrite in between, the new content is stored under the old fingerprint, and at the next poll under its own. `readMore` compares the head of a plain file only. An encoded file now passes through this interval at every change. | Follow an encoded file of 100 records. Send SIGSTOP to the coordinators and append 10 records. After 1.5 s, copy the file to `.1`, truncate it and write 40 new records, then send SIGCONT. All 40 were stored twice, in 8 of 8 cases. With 200 new records, 108 were stored twice in 4 of 4 UTF-16 cases, and none in 4 compressed ones. |
+| 19 | **`ingest` stores part of a line and exits with 0**: `response_bytes` is 3125 for 312519. Loading the rotated copy then fails and asks for a retraction. | A UTF-16 file that is truncated during the read ends without an error, and its view is final. `readMore` compares the length of a plain file only. | Run `ingest --on-error quarantine` on a UTF-16 file of a million records, and truncate it after 0.3 s. Of 4 runs, 1 stored a wrong value and 3 quarantined a record; the copy failed to load in all 4. cc06efc gave the same counts. A plain file gave "truncated or rewritten", and its copy completed the load. |
+| 20 | A rotated file without any line terminator, older than the follower's first commit, is loaded after a minute instead of being named and left out. cc06efc did so for a plain file, but left out an archive. | `describeRotatedFile` finds no record in a view that is not final, so the file never counts as history. | Write a JSON array on one line without a terminator to `access.log.1.gz`, and start a follower. Its 50 records were absent after 8 s and stored after 66 s. |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
