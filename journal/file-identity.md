@@ -75,3 +75,7 @@ Keeping the shortcut for rotated archives alone was rejected, because a compress
 Reading that code showed a second fault: only a plain file was checked for a rewrite, so a truncated and refilled UTF-16 or gzip file was read on from its old offset. An encoded file is now identified again whenever it changes.
 The costs, not measured: a follower decodes an archive once more when it becomes final and up to twice per change, and `ingest` waits up to 0.5 s for an encoded file that has just been written.
 Findings 16 and 17 stop the follower without storing a wrong record, and remain as limits in the manual.
+
+Identifying again was not enough, and at first made things worse: a rewrite during the identification stored records twice (finding 18), where the follower had exited before.
+The missing piece was the check that plain files have after each read, whose absence also caused finding 19. A pass now keeps the first and last 4 KiB of its view as they are in the file,
+and each read of an encoded file compares them afterwards. Finding 20 remains: such an archive is now treated like a plain file.

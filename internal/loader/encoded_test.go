@@ -1,17 +1,22 @@
 package loader
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/logformat"
 )
 
 // appendEncoded appends text to a file in a form that decodes without an error after each call.
@@ -96,4 +101,54 @@ func TestLoadLeavesUnterminatedLineOfGrowingEncodedFile(t *testing.T) {
 		require.NoError(t, <-result)
 		require.Equal(t, listRange(0, 123), cluster.listNumbers("requests"))
 	})
+}
+
+// interruptingCluster calls a function before each ListLoads and WriteBatch.
+type interruptingCluster struct {
+	*fakeCluster
+	onListLoads, onWriteBatch func()
+}
+
+func (c *interruptingCluster) ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error) {
+	c.onListLoads()
+	return c.fakeCluster.ListLoads(ctx, table, idPrefix)
+}
+
+func (c *interruptingCluster) WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error) {
+	c.onWriteBatch()
+	return c.fakeCluster.WriteBatch(ctx, batch)
+}
+
+func TestEncodedFileRewrittenDuringIdentificationStoresNothing(t *testing.T) {
+	runEncodedCases(t, func(t *testing.T, cluster *fakeCluster, path string, appendText appendEncoded) {
+		appendText(t, path, formatLog(0, 40))
+		files := cluster.newLoader(Config{})
+		files.config.Cluster = &interruptingCluster{fakeCluster: cluster, onWriteBatch: func() {}, onListLoads: sync.OnceFunc(func() {
+			require.NoError(t, os.Truncate(path, 0))
+			appendText(t, path, formatLog(40, 50))
+		})}
+		_, err := files.LoadFile(t.Context(), path)
+		require.ErrorIs(t, err, errRewritten)
+		_, err = files.LoadFile(t.Context(), path)
+		require.NoError(t, err)
+		require.Equal(t, listRange(40, 50), cluster.listNumbers("requests"))
+	})
+}
+
+func TestUTF16FileTruncatedDuringLoadIsCompletedFromItsCopy(t *testing.T) {
+	const recordCount = 20_000
+	cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
+	for _, name := range []string{path, path + ".1"} {
+		appendUTF16(t, name, formatLog(0, recordCount))
+		require.NoError(t, os.Chtimes(name, time.Time{}, time.Now().Add(-time.Hour)))
+	}
+	files := cluster.newLoader(Config{ChunkBytes: 1000, Options: logformat.Options{Quarantine: true}})
+	files.config.Cluster = &interruptingCluster{fakeCluster: cluster, onListLoads: func() {}, onWriteBatch: sync.OnceFunc(func() {
+		assert.NoError(t, os.Truncate(path, 0))
+	})}
+	_, err := files.LoadFile(t.Context(), path)
+	require.ErrorIs(t, err, errRewritten)
+	_, err = files.LoadFile(t.Context(), path+".1")
+	require.NoError(t, err)
+	require.Equal(t, listRange(0, recordCount), cluster.listNumbers("requests"))
 }

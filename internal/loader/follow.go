@@ -207,10 +207,6 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
 	if isChanged {
 		file.changedAt = time.Now()
-		if !file.file.isPlainText(view) {
-			// A textSource detects the rewrite of a plain file only, so an encoded one is identified again.
-			file.source = nil
-		}
 	}
 	if !isChanged && file.loadedView.isFinal {
 		return nil

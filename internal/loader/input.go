@@ -38,6 +38,8 @@ type view struct {
 	size int64
 	// isFinal is set if the input does not continue after size, so that an unterminated last record counts.
 	isFinal bool
+	// guarded is set for a pass that stores records, all of whose reads must see the same content.
+	guarded *guardedFile
 }
 
 func openInput(ctx context.Context, path string) (*input, error) {
@@ -177,9 +179,13 @@ func (in *input) openText(view view, offset uint64) (io.ReadCloser, error) {
 	if encoding == plainEncoding {
 		return plainReader{io.NewSectionReader(in.file, int64(offset), max(0, view.size-int64(offset)))}, nil
 	}
-	reader, err := newDecoder(bufio.NewReaderSize(io.NewSectionReader(in.file, 0, view.size), 256<<10), encoding)
+	var file io.ReaderAt = in.file
+	if view.guarded != nil {
+		file = view.guarded
+	}
+	reader, err := newDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, view.size), 256<<10), encoding)
 	if err != nil {
-		return nil, &decodeError{err}
+		return nil, wrapDecodeError(err)
 	}
 	reader = &decodingReader{reader}
 	if _, err := io.CopyN(io.Discard, reader, int64(offset)); err != nil {
@@ -217,12 +223,19 @@ func (e *decodeError) Error() string {
 	return "the compressed data is truncated or corrupt: " + e.cause.Error()
 }
 
+func wrapDecodeError(cause error) error {
+	if errors.Is(cause, errRewritten) {
+		return cause
+	}
+	return &decodeError{cause}
+}
+
 type decodingReader struct{ io.ReadCloser }
 
 func (r *decodingReader) Read(buffer []byte) (int, error) {
 	length, err := r.ReadCloser.Read(buffer)
 	if err != nil && !errors.Is(err, io.EOF) {
-		err = &decodeError{err}
+		err = wrapDecodeError(err)
 	}
 	return length, err
 }

@@ -127,6 +127,11 @@ type fileLoad struct {
 
 // catchUp stores the records in view that are not stored yet.
 func (f *fileLoad) catchUp(ctx context.Context, view view) error {
+	view.guarded = newGuardedFile(f.file, view.size)
+	if !f.file.isPlainText(view) {
+		// The guard covers this pass only, and the file may have been rewritten since the last.
+		f.source = nil
+	}
 	var conflict error
 	for {
 		if f.source == nil {

@@ -1,20 +1,12 @@
 package loader
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/logformat"
 )
-
-// errRewritten means that bytes which had been read have changed, as after a copytruncate rotation.
-var errRewritten = errors.New("the file was truncated or rewritten while it was being read")
-
-// guardBytes is the length of textSource.tail.
-const guardBytes = 4 << 10
 
 // textSource cuts a text file into chunks of whole records.
 type textSource struct {
@@ -90,12 +82,7 @@ func (s *textSource) readMore(content io.Reader, pending []byte, count int, view
 }
 
 func (s *textSource) isUnchanged() bool {
-	isAt := func(expected []byte, offset int64) bool {
-		actual := make([]byte, len(expected))
-		length, _ := s.file.file.ReadAt(actual, offset)
-		return bytes.Equal(actual[:length], expected)
-	}
-	return isAt(s.tail, int64(s.prefix.length)-int64(len(s.tail))) && isAt(s.head, 0)
+	return s.file.hasBytesAt(s.tail, int64(s.prefix.length)-int64(len(s.tail))) && s.file.hasBytesAt(s.head, 0)
 }
 
 // skipTerminator handles a file that was loaded with an unterminated last line and has grown since.
