@@ -512,6 +512,34 @@ No assertion became less strict: the change only adds tests. Three of the four f
 | 19 | **`ingest` stores part of a line and exits with 0**: `response_bytes` is 3125 for 312519. Loading the rotated copy then fails and asks for a retraction. | A UTF-16 file that is truncated during the read ends without an error, and its view is final. `readMore` compares the length of a plain file only. | Run `ingest --on-error quarantine` on a UTF-16 file of a million records, and truncate it after 0.3 s. Of 4 runs, 1 stored a wrong value and 3 quarantined a record; the copy failed to load in all 4. cc06efc gave the same counts. A plain file gave "truncated or rewritten", and its copy completed the load. |
 | 20 | A rotated file without any line terminator, older than the follower's first commit, is loaded after a minute instead of being named and left out. cc06efc did so for a plain file, but left out an archive. | `describeRotatedFile` finds no record in a view that is not final, so the file never counts as history. | Write a JSON array on one line without a terminator to `access.log.1.gz`, and start a follower. Its 50 records were absent after 8 s and stored after 66 s. |
 
+## Fourteenth review
+
+At 5b60c2f, by a model that had not written the code. It covers the check for a rewrite at every read of an encoded file.
+Findings 18 and 19 are fixed, and there is no new finding. Findings 16, 17 and 20 remain as documented limits and were not run again.
+
+| Machine | Seeds | Faults | Acknowledged batches | Answers checked | Receipts checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 32 shared cores, every fault | 281, 282 | 88 | 79,898 | 13,517 | 3,084 | 2.6 s | none |
+
+CPU steal averaged 4% (20% at most), and the checks below ran at the same time. No Zipfian query sent over 0.034% of the raw bytes. 53 more answers stayed unchecked, because their snapshots had expired.
+
+The real binary loaded access logs into one coordinator and three workers, and every stored key, count and size was compared with the input. The encoded inputs were UTF-16 in both byte orders, gzip members and zstd frames.
+
+| Promise | Input | Right | At ad6de60 |
+|---|---|---|---|
+| Each record once through copytruncate | Encoded files rotated while the coordinator is paused, and refilled with 0, 40, 110 or 200 records (finding 18) | 16 of 16 | 6 of 16 |
+| | The same with plain files | 4 of 4 | 4 of 4 |
+| | The same, refilled in another encoding | 24 of 24 | not run |
+| | 20 rotations of an encoded file that grows every 0.1 s | 8 of 8 | not run |
+| An interrupted load can be completed | `ingest` of 500,000 encoded records, truncated during the read, then of the copy (finding 19) | 12 of 12 | 0 of 2 (UTF-16) |
+| | An encoded file rewritten 0.3 s after `ingest` starts, then loaded again with its copy | 12 of 12 | not run |
+| An unterminated last line waits | Encoded files cut in a number or in the request, live or rotated (finding 15) | 16 of 16 | not run |
+| Each record once through compression | logrotate with gzip and zstd, rename and copytruncate, with and without `delaycompress` and restarts | 16 of 16 | not run |
+
+In the 12 cases of finding 19, `ingest` exited with 1 and "truncated or rewritten", and quarantined nothing.
+When a gzip or zstd file was replaced by a longer one after 0.3 s, the first `ingest` reported "the compressed data is truncated or corrupt" instead (4 of 4); the second completed the load.
+No assertion became less strict: the change only adds two tests, and both fail at ad6de60.
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
