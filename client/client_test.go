@@ -18,7 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 )
 
 // fakeNetwork routes by host. A host without a handler refuses connections.

@@ -12,7 +12,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/clock"
+	"github.com/shardstat/shardstat/internal/base/clock"
 )
 
 const (

@@ -258,7 +258,7 @@ Without any fault, cba5b69 and 9ca447d both answered a top-1,000 of negative sum
 | The Rice tests | Stricter: exact bytes, malformed input, and every kernel. |
 | The bucket merge test | Stricter at the counters' limits. It draws `maxGap` and `maxExcess` per seed, where the old one drew them per list. Both detect a counter width taken from the first list, and the old one passes on the new code. |
 
-Without the mutex of `driver.viewCache`, `-race` reported nothing in `internal/driver`, `internal/dispatch` or the simulation: 4 runs of that on one thread, and 3 on 20.
+Without the mutex of `driver.viewCache`, `-race` reported nothing in `internal/query/driver`, `internal/query/dispatch` or the simulation: 4 runs of that on one thread, and 3 on 20.
 
 ## Eighth review
 
@@ -314,7 +314,7 @@ A message can name only some of the unavailable shards, such as 8 of 20.
 ### Changed tests
 
 No test became less strict. The bucket merge test has twice the seeds, and draws its limits per list on half of them. The other changes only add tests.
-Without the mutex of `driver.viewCache`, `-race` now fails in `internal/driver`. No test was added for the bounded wait in `FetchDirectory`, and this review only read it.
+Without the mutex of `driver.viewCache`, `-race` now fails in `internal/query/driver`. No test was added for the bounded wait in `FetchDirectory`, and this review only read it.
 
 ## Ninth review
 

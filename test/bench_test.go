@@ -11,10 +11,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/bench"
-	"github.com/shardstat/shardstat/internal/localcluster"
-	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/bench"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // runCommand runs shardstat with space-separated arguments and temporaryDirectory as TMPDIR.

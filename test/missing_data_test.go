@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // On the shards {1} and {2, 2}, each statement has another answer if the second shard is left out.

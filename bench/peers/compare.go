@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/bench"
-	"github.com/shardstat/shardstat/internal/workload"
-	"github.com/shardstat/shardstat/internal/workload/reference"
+	"github.com/shardstat/shardstat/internal/tools/bench"
+	"github.com/shardstat/shardstat/internal/tools/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload/reference"
 )
 
 const (

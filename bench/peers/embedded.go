@@ -10,7 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // endMarker is what a shell is told to print after each result.

@@ -11,7 +11,7 @@ import (
 	"os/signal"
 	"strings"
 
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // testBed is what every engine is given.

@@ -9,7 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const rowsPerParquetFile = 1_000_000

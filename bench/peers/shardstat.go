@@ -11,8 +11,8 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/bench"
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/bench"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const (

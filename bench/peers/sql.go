@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // medianBucketWidth is about the square root of the largest value, which balances the two

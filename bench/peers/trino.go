@@ -10,7 +10,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const (

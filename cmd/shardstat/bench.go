@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/bench"
+	"github.com/shardstat/shardstat/internal/tools/bench"
 )
 
 type benchOptions struct {

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/shardstat/shardstat/internal/bench"
-	"github.com/shardstat/shardstat/internal/workload"
+	"github.com/shardstat/shardstat/internal/tools/bench"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const (

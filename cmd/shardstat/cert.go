@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/pki"
+	"github.com/shardstat/shardstat/internal/server/pki"
 )
 
 func newCertCommand() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/link"
-	"github.com/shardstat/shardstat/internal/localcluster"
+	"github.com/shardstat/shardstat/internal/rpc/link"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
 const slowStartDelay = 15 * time.Second

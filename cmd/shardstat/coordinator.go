@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/internal/catalog/service"
-	"github.com/shardstat/shardstat/internal/daemon"
+	"github.com/shardstat/shardstat/internal/server/daemon"
 )
 
 func newCoordinatorCommand() *cobra.Command {

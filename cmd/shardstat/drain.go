@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/clock"
+	"github.com/shardstat/shardstat/internal/base/clock"
 )
 
 const (

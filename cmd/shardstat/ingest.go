@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/loader"
-	"github.com/shardstat/shardstat/internal/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/loader"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 type ingestFlags struct {

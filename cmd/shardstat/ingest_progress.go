@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/loader"
+	"github.com/shardstat/shardstat/internal/ingest/loader"
 )
 
 // progressPrinter redraws one line on a terminal, and prints a line now and then elsewhere.

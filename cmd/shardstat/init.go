@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/clock"
-	"github.com/shardstat/shardstat/internal/consensus"
-	"github.com/shardstat/shardstat/internal/daemon"
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/server/daemon"
 )
 
 const initRetryInterval = 50 * time.Millisecond

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/daemon"
+	"github.com/shardstat/shardstat/internal/server/daemon"
 )
 
 // addClusterFlags registers the flags of every command that speaks the protocol between nodes.

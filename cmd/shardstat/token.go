@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/auth"
+	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
 func newTokenCommand() *cobra.Command {

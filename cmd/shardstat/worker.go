@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/daemon"
+	"github.com/shardstat/shardstat/internal/server/daemon"
 )
 
 func newWorkerCommand() *cobra.Command {

@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/schema"
-	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // Limits. A request that exceeds one fails with errcode.InvalidInput.

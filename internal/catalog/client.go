@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/schema"
 )
 
 // Client is a worker's access to the catalog. It is safe for concurrent use.

@@ -1,8 +1,8 @@
 package catalog
 
 import (
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/wire"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // BatchSummary is what the catalog records about one batch.

@@ -4,8 +4,8 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/wire"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
 // IdentityKind selects how the catalog recognizes a batch that was sent before.

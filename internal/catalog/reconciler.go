@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/wakeup"
+	"github.com/shardstat/shardstat/internal/base/wakeup"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/shardstat/shardstat/internal/wire"
+	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
 // Procedure is a method with typed messages, encoded by wire.Marshal.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 // Peer is the recipient of a call. A node refuses calls that name another node.

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/localcluster"
-	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 var fixtureVersion = flag.String("write-fixture", "", "write testdata/`VERSION`.tar.zst with the current code")

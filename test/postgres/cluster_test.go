@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/auth"
-	"github.com/shardstat/shardstat/internal/localcluster"
-	"github.com/shardstat/shardstat/internal/localcluster/clustertest"
-	"github.com/shardstat/shardstat/internal/pki"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/pki"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
 // testCluster is a running cluster with TLS and tokens.

@@ -7,13 +7,13 @@ import (
 	"path"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/coordinator"
-	"github.com/shardstat/shardstat/internal/plan"
-	"github.com/shardstat/shardstat/internal/scan"
-	"github.com/shardstat/shardstat/internal/schema"
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/store"
-	"github.com/shardstat/shardstat/internal/value"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // placement is where the catalog says that the table's extents are.

@@ -13,11 +13,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/clock/clocktest"
-	"github.com/shardstat/shardstat/internal/consensus"
-	"github.com/shardstat/shardstat/internal/coordinator"
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
 )
 
 // healthyNetwork has delays, so that messages are reordered, and no other fault.

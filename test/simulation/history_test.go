@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/worker"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/server/worker"
 )
 
 // event orders what clients do and see. The zero event has not happened.

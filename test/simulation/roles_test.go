@@ -5,18 +5,18 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/auth"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/service"
-	"github.com/shardstat/shardstat/internal/consensus"
-	"github.com/shardstat/shardstat/internal/coordinator"
-	"github.com/shardstat/shardstat/internal/logformat"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/shardlog"
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/sql"
-	"github.com/shardstat/shardstat/internal/store"
-	"github.com/shardstat/shardstat/internal/worker"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+	"github.com/shardstat/shardstat/internal/server/worker"
+	"github.com/shardstat/shardstat/internal/storage/replication"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 const dataDirectory = "/data"
@@ -27,7 +27,7 @@ var (
 		BuildRows: 16, BuildBytes: 1 << 20, IdleDelay: time.Second, PersistBytes: 2 << 10,
 		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second,
 	}
-	writerLimits = shardlog.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}
+	writerLimits = replication.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}
 )
 
 // These procedures take the place of HTTP, so that the messages of clients suffer faults too.
@@ -106,7 +106,7 @@ func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), err
 	name := p.machine.name
 	node, err := worker.Start(ctx, worker.Config{
 		Mux: p.mux, Parallelism: 1,
-		Storage: shardlog.Config{
+		Storage: replication.Config{
 			FS: p.disk.fs, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
 			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: storePolicy, Limits: writerLimits,
 			Seed: p.seed, Logger: c.trace.newLogger(name),

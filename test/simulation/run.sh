@@ -67,9 +67,9 @@ func sortChildren(children map[canceler]int) (sorted []canceler) {\
 	return sorted\
 }'
 	# The simulated data is tiny. With the driver's thresholds divided by 8,192, its queries still use the grid exchange.
-	edit_file "$(grep -l 'maxTreeBytes =' "$repository"/internal/driver/*.go)" 's|Bytes = \([0-9]*\) << 10|Bytes = \1 / 8|; s|messageCostBytes = [0-9]*|messageCostBytes = 1|'
+	edit_file "$(grep -l 'maxTreeBytes =' "$repository"/internal/query/driver/*.go)" 's|Bytes = \([0-9]*\) << 10|Bytes = \1 / 8|; s|messageCostBytes = [0-9]*|messageCostBytes = 1|'
 	# Likewise, its drivers still copy views from each other.
-	edit_file "$repository/internal/dispatch/transfer.go" 's|minTransferEntries = [0-9]*|minTransferEntries = 4|'
+	edit_file "$repository/internal/query/dispatch/transfer.go" 's|minTransferEntries = [0-9]*|minTransferEntries = 4|'
 	for replacement in "${@:2}"; do
 		replacements+=("\"${replacement%%=*}\": \"${replacement#*=}\"")
 	done

@@ -7,11 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/errcode"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
-	"github.com/shardstat/shardstat/internal/vfs"
-	"github.com/shardstat/shardstat/internal/worker"
+	"github.com/shardstat/shardstat/internal/server/worker"
 )
 
 func TestScenarioLostCommitReplyCommitsOnce(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/wire"
 )
 
 // The first byte of a reply says what follows it.

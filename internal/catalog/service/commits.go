@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wakeup"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/state"
-	"github.com/shardstat/shardstat/internal/clock"
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/wakeup"
-	"github.com/shardstat/shardstat/internal/wire"
 )
 
 // A replication round costs the leader's link about ten times what a commit does, and rounds

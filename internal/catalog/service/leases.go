@@ -4,7 +4,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // leases counts the running queries of this coordinator by snapshot.

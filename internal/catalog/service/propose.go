@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
-	"github.com/shardstat/shardstat/internal/clock"
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/kv"
 )
 
 // retryDelay separates the attempts of a call while the catalog is unavailable.

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/wakeup"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/state"
-	"github.com/shardstat/shardstat/internal/consensus"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/wakeup"
 )
 
 // DefaultRepairDelay outlasts a restart of a worker's process.

@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/snapshot"
 )
 
 // maxChangeCount bounds worker.changes. A worker that falls further behind gets a full list.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/placement"
-	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 const benchmarkWorkerCount = 1_000

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/wire"
 )
 
 // requestLifetime is how long a repeated RequestID gets the first result.

@@ -3,9 +3,9 @@ package state
 import (
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/snapshot"
-	"github.com/shardstat/shardstat/internal/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 type batchSize struct {

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/shardstat/shardstat/internal/kv"
-	"github.com/shardstat/shardstat/internal/wire"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
 // keyPrefix is the first byte of a key, and selects the type of its value.

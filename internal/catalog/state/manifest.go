@@ -5,9 +5,9 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/kv"
-	"github.com/shardstat/shardstat/internal/placement"
-	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // entry is one extent of a table, laid out so that building a manifest is a sequential scan.

@@ -3,7 +3,7 @@ package state
 import (
 	"bytes"
 
-	"github.com/shardstat/shardstat/internal/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
 // ReceiptID identifies a receipt. A coordinator issues it without asking the others.

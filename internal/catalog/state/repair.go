@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/placement"
-	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // listAllExtents yields every extent with its table, in a deterministic order.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/kv"
-	"github.com/shardstat/shardstat/internal/snapshot"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // retraction excludes Span from the snapshots at Revision and later.

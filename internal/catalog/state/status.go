@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/placement"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
 )
 
 // ListWorkerHealth returns the recorded health of every worker, indexed by ID.

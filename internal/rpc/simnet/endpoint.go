@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/clock"
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 

@@ -7,8 +7,8 @@ import (
 	"io"
 	"strings"
 
-	"github.com/shardstat/shardstat/internal/crc32c"
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/crc32c"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 

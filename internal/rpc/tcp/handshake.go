@@ -5,9 +5,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/errcode"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/wire"
 )
 
 // Each side first sends the preamble: magic and its wire version in one byte.

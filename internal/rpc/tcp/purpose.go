@@ -1,8 +1,8 @@
 package tcp
 
 import (
-	"github.com/shardstat/shardstat/internal/link"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 // Purpose is a range of method numbers. Byte counts are kept per purpose.

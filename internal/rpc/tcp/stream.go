@@ -6,8 +6,8 @@ import (
 	"net"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/link"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 const (

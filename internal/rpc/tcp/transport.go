@@ -12,9 +12,9 @@ import (
 	"net"
 	"sync"
 
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/link"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 var errClosed = errcode.New(errcode.Unreachable, "node is shutting down")

@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardstat/shardstat/internal/errcode"
-	"github.com/shardstat/shardstat/internal/link"
-	"github.com/shardstat/shardstat/internal/pki"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/link"
+	"github.com/shardstat/shardstat/internal/server/pki"
 )
 
 const (

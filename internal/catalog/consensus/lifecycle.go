@@ -1,0 +1,124 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	recoveryRetryInterval = 100 * time.Millisecond
+	diskRetryInterval     = time.Second
+	// resignationDelay lets the others elect a leader first. A replica campaigns as
+	// soon as it starts, so the member with the slow disk would otherwise win again.
+	resignationDelay = 3 * time.Second
+)
+
+// errSuperseded stops a replica that has heard from a group that may replace its own.
+var errSuperseded = errors.New("another member belongs to a newer cluster generation")
+
+// laggingError stops a replica that needs entries which its leader has compacted.
+type laggingError struct{ leader rpc.Peer }
+
+func (e laggingError) Error() string { return "copying the state of the leader " + e.leader.Name }
+
+// run is the life of the member. After a disk error nothing in memory is known to
+// be durable, so it starts again from the directory, as a new process would.
+func (n *Node) run(ctx context.Context) error {
+	for {
+		cause := n.alternateSteps(ctx)
+		closeErr := n.detachStorage(cause)
+		if ctx.Err() != nil {
+			return closeErr
+		}
+		for cause != nil {
+			n.withLock(func() { n.publishWaitingLocked(cause.Error()) })
+			if clock.Sleep(ctx, diskRetryInterval) != nil {
+				return nil
+			}
+			cause = n.attachStorage()
+		}
+	}
+}
+
+// alternateSteps moves between recovery and replication until a disk error or the end of ctx.
+func (n *Node) alternateSteps(ctx context.Context) error {
+	// hasRecovered means that the log holds everything this member has ever acknowledged,
+	// and that its term is at least every term in which it has voted.
+	hasRecovered := false
+	for ctx.Err() == nil {
+		stepContext, pending := n.beginStep(ctx)
+		var err error
+		switch {
+		case pending != nil:
+			var isAdopted bool
+			isAdopted, err = n.adoptIdentity(ctx, pending.request)
+			hasRecovered = hasRecovered || isAdopted
+			pending.outcome <- err
+		case !hasRecovered:
+			if err = n.recoverLog(stepContext); err != nil {
+				n.withLock(func() { n.publishWaitingLocked(err.Error()) })
+				_ = clock.Sleep(stepContext, recoveryRetryInterval) // an adoption cuts the wait short
+			}
+			hasRecovered = err == nil
+		default:
+			err = n.runReplica(stepContext)
+			hasRecovered = !errors.Is(err, errSuperseded)
+			if errors.Is(err, errStalledDisk) {
+				_ = clock.Sleep(stepContext, resignationDelay) // an adoption cuts the wait short
+			}
+			if lagging, ok := errors.AsType[laggingError](err); ok {
+				err = n.copyMember(stepContext, copyPlan{source: lagging.leader, identity: n.storage.log.identity})
+			}
+		}
+		if corruption := n.storage.getCorruption(); corruption != nil {
+			return corruption
+		}
+		if errcode.Get(err) == errcode.DiskUnavailable {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// beginStep returns the context of the next step, and takes the pending adoption, if any.
+func (n *Node) beginStep(ctx context.Context) (context.Context, *adoption) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.interrupt()
+	ctx, n.interrupt = context.WithCancel(ctx)
+	pending := n.adoption
+	n.adoption = nil
+	return ctx, pending
+}
+
+func (n *Node) attachStorage() error {
+	opened, err := n.openStorage()
+	if err != nil {
+		return err
+	}
+	n.withLock(func() {
+		n.storage = opened
+		n.publishWaitingLocked("probing the other members")
+	})
+	return nil
+}
+
+func (n *Node) detachStorage(cause error) error {
+	detached := n.storage
+	n.withLock(func() {
+		n.storage = nil
+		if n.adoption != nil {
+			n.adoption.outcome <- cause
+			n.adoption = nil
+		}
+	})
+	if corruption := detached.getCorruption(); corruption != nil {
+		return detached.discardDirectory(&n.config, corruption)
+	}
+	return detached.close()
+}

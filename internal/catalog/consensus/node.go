@@ -1,0 +1,182 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// proposalTimeout bounds Propose, so that a client moves on to another member.
+const proposalTimeout = 5 * time.Second
+
+// Node is one member. Its methods are safe for concurrent use.
+type Node struct {
+	config        Config
+	members       membership
+	id            uint64
+	directoryLock io.Closer
+	stop          context.CancelCauseFunc
+	stopped       chan error
+	status        atomic.Pointer[Status]
+
+	// mu also serializes Raft and the state machine. It is never held across an RPC or a disk write.
+	mu sync.Mutex
+	// storage is nil while the directory is closed. Only run replaces it.
+	storage *storage
+	// replica is nil unless the member takes part in Raft.
+	replica *replica
+	// adoption is a request that run has not started yet, and interrupt ends run's current step.
+	adoption  *adoption
+	interrupt context.CancelFunc
+}
+
+// Open starts a member, whatever its directory holds. It does not wait for other members.
+func Open(config Config) (*Node, error) {
+	members, err := newMembership(config.Members)
+	if err != nil {
+		return nil, err
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.CheckpointEntries = cmp.Or(config.CheckpointEntries, defaultCheckpointEntries)
+	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
+	n := &Node{config: config, members: members, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
+	if n.id == 0 {
+		return nil, errcode.New(errcode.InvalidInput, "member name %q is not among the members %q", config.Name, members.listNames())
+	}
+	if err := config.FS.MakeDirectory(config.Directory); err != nil {
+		return nil, fmt.Errorf("create consensus directory: %w", err)
+	}
+	if n.directoryLock, err = config.FS.Lock(config.Directory); err != nil {
+		return nil, fmt.Errorf("lock consensus directory: %w", err)
+	}
+	if err := n.attachStorage(); err != nil {
+		return nil, errors.Join(err, n.directoryLock.Close())
+	}
+	var ctx context.Context
+	ctx, n.stop = context.WithCancelCause(context.Background())
+	go func() {
+		n.stopped <- errors.Join(n.run(ctx), n.directoryLock.Close())
+		close(n.stopped)
+	}()
+	return n, nil
+}
+
+// Register adds the member's handlers to mux.
+func (n *Node) Register(mux *rpc.Mux) {
+	mux.Handle(methodDeliver, n.serveDeliver)
+	probeProcedure.Handle(mux, n.serveProbe)
+	adoptProcedure.Handle(mux, n.serveAdopt)
+	openTransferProcedure.Handle(mux, n.serveOpenTransfer)
+	readTransferProcedure.Handle(mux, n.serveReadTransfer)
+}
+
+// Propose commits command, and returns the result of StateMachine.Apply on this
+// member. It applies command at most once. After errcode.CatalogUnavailable or
+// the end of ctx, command may have been applied, or may be applied later.
+func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
+	switch {
+	case len(command) == 0:
+		return nil, errcode.New(errcode.InvalidInput, "command is empty")
+	case len(command) > MaxCommandBytes:
+		return nil, errcode.New(errcode.TooLarge, "catalog command has %d bytes, the limit is %d", len(command), MaxCommandBytes)
+	}
+	return n.submitProposal(ctx, command)
+}
+
+// WaitForBarrier returns once this member has applied every command that was
+// committed before the call, so that a View after it is linearizable.
+func (n *Node) WaitForBarrier(ctx context.Context) error {
+	_, err := n.submitProposal(ctx, nil)
+	return err
+}
+
+func (n *Node) submitProposal(ctx context.Context, command []byte) (any, error) {
+	submitted := &proposal{command: command, outcome: make(chan outcome, 1)}
+	if err := n.withReplica(func(r *replica) { r.enqueueProposalLocked(submitted) }); err != nil {
+		return nil, err
+	}
+	defer submitted.isAbandoned.Store(true)
+	timeout := time.NewTimer(proposalTimeout)
+	defer timeout.Stop()
+	select {
+	case outcome := <-submitted.outcome:
+		return outcome.result, outcome.err
+	case <-timeout.C:
+		return nil, n.newUnavailableError(fmt.Sprintf("no commit within %v", proposalTimeout))
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// View calls read with this member's applied state, while no StateMachine method
+// runs. It fails with errcode.CatalogUnavailable on an Empty or a Recovering member,
+// and if corruption aborts read. The state can lag behind the cluster's; see WaitForBarrier.
+func (n *Node) View(read func(state kv.Reader)) error {
+	var hasReturned bool
+	err := n.withReplica(func(r *replica) { hasReturned = r.useStateLocked(func() { read(r.storage.state) }) })
+	if err == nil && !hasReturned {
+		return n.newUnavailableError(kv.ErrCorrupt.Error())
+	}
+	return err
+}
+
+// GetStatus returns the member's status. It is cheap, and may be called from anywhere.
+func (n *Node) GetStatus() Status { return *n.status.Load() }
+
+// Close stops the member.
+func (n *Node) Close() error {
+	n.stop(errors.New("the member is shutting down"))
+	return <-n.stopped
+}
+
+func (n *Node) withLock(action func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	action()
+}
+
+// withReplica runs action under the mutex, if the member takes part in Raft.
+func (n *Node) withReplica(action func(*replica)) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.replica == nil {
+		status := n.GetStatus()
+		return n.newUnavailableError(fmt.Sprintf("it is %s: %s", status.Role, status.Reason))
+	}
+	action(n.replica)
+	return nil
+}
+
+func (n *Node) newUnavailableError(cause string) error {
+	return errcode.New(errcode.CatalogUnavailable, "coordinator %s is unavailable: %s", n.config.Name, cause)
+}
+
+// publishWaitingLocked publishes the status of a member without a replica.
+func (n *Node) publishWaitingLocked(reason string) {
+	status := Status{Role: Recovering, Reason: reason}
+	if s := n.storage; s != nil {
+		status.ClusterID, status.Term, status.AppliedIndex = s.log.identity.ClusterID, s.log.term, s.applied.Index
+		if status.ClusterID == 0 {
+			status.Role = Empty
+		}
+	}
+	n.publishStatusLocked(status)
+}
+
+func (n *Node) publishStatusLocked(status Status) {
+	previous := n.status.Swap(&status)
+	if previous == nil || previous.Role != status.Role || previous.Leader != status.Leader || previous.Reason != status.Reason {
+		n.config.Logger.Info("consensus status",
+			"role", status.Role, "leader", status.Leader.Name, "term", status.Term, "reason", status.Reason)
+	}
+}

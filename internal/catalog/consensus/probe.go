@@ -1,0 +1,106 @@
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	methodDeliver rpc.Method = 1
+	probeTimeout             = time.Second
+)
+
+var (
+	probeProcedure        = rpc.Procedure[probeRequest, report]{Method: 2}
+	adoptProcedure        = rpc.Procedure[adoptRequest, struct{}]{Method: 3}
+	openTransferProcedure = rpc.Procedure[openTransferRequest, transferOffer]{Method: 4}
+	readTransferProcedure = rpc.Procedure[readTransferRequest, transferChunk]{Method: 5, Lane: rpc.Bulk}
+)
+
+type probeRequest struct {
+	Recipient string `cbor:"1,keyasint"`
+	// Names is the sender's membership. Quorums intersect only if all members agree on it.
+	Names []string `cbor:"2,keyasint"`
+}
+
+// report is a member's answer to a probe. Recovering members answer too.
+type report struct {
+	Name     string   `cbor:"1,keyasint"`
+	Nonce    uint64   `cbor:"2,keyasint"`
+	Identity identity `cbor:"3,keyasint"`
+	Term     uint64   `cbor:"4,keyasint"`
+	Last     position `cbor:"5,keyasint"`
+	Role     Role     `cbor:"6,keyasint"`
+	// HasCommitted means that the member knows a leader and has applied an entry of its term.
+	HasCommitted bool `cbor:"7,keyasint"`
+}
+
+// compareReports orders members by the freshness of their logs.
+func compareReports(a, b report) int {
+	return cmp.Or(cmp.Compare(a.Identity.Generation, b.Identity.Generation), a.Last.compare(b.Last))
+}
+
+func (n *Node) serveProbe(_ context.Context, request *probeRequest) (*report, error) {
+	if names := n.members.listNames(); !slices.Equal(request.Names, names) {
+		return nil, errcode.New(errcode.Conflict, "member %s is configured with the members %q, not %q",
+			n.config.Name, names, request.Names)
+	}
+	return withStorage(n, request.Recipient, func(*storage) (*report, error) { return new(n.buildReportLocked()), nil })
+}
+
+func (n *Node) buildReportLocked() report {
+	s, status := n.storage, n.GetStatus()
+	return report{
+		Name: n.config.Name, Nonce: s.nonce, Identity: s.log.identity, Term: s.log.term, Last: s.log.getLast(),
+		Role: status.Role, HasCommitted: status.Leader.Name != "" && s.applied.Term == s.log.term,
+	}
+}
+
+// withStorage serves a request that is addressed to recipient, under the mutex.
+func withStorage[Reply any](n *Node, recipient string, serve func(*storage) (*Reply, error)) (*Reply, error) {
+	if recipient != n.config.Name {
+		return nil, errcode.New(errcode.Conflict, "a request for member %q reached member %q", recipient, n.config.Name)
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.storage == nil {
+		return nil, n.newUnavailableError("its directory is not open")
+	}
+	return serve(n.storage)
+}
+
+// probeMembers probes every member but skippedName in parallel. It returns the
+// reports in the order of the members, and the error of the first member that gave none.
+func probeMembers(ctx context.Context, transport rpc.Transport, members membership, skippedName string) ([]report, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	replies, failures := make([]*report, len(members)), make([]error, len(members))
+	var probes sync.WaitGroup
+	for index, peer := range members {
+		if peer.Name != skippedName {
+			probes.Go(func() {
+				replies[index], failures[index] = probeProcedure.Call(ctx, transport, peer, &probeRequest{
+					Recipient: peer.Name,
+					Names:     members.listNames(),
+				})
+			})
+		}
+	}
+	probes.Wait()
+	var reports []report
+	var firstFailure error
+	for index, reply := range replies {
+		if reply != nil {
+			reports = append(reports, *reply)
+		} else if err := failures[index]; err != nil && firstFailure == nil {
+			firstFailure = errcode.New(errcode.Get(err), "member %s did not answer: %w", members[index].Name, err)
+		}
+	}
+	return reports, firstFailure
+}

@@ -1,0 +1,68 @@
+package consensus
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+func (n *Node) serveDeliver(_ context.Context, request []byte) ([]byte, error) {
+	received, err := decodeEnvelope(request)
+	if err != nil {
+		return nil, err
+	}
+	if unavailableErr := n.withReplica(func(r *replica) { err = r.receiveLocked(received) }); unavailableErr != nil {
+		// The leader repeats this call with every heartbeat, so the reply is kept short.
+		return nil, errcode.New(errcode.Unreachable, "recovering")
+	}
+	return nil, err
+}
+
+func (r *replica) receiveLocked(received *envelope) error {
+	if received.to != r.node.id || r.senders[received.from] == nil {
+		return errcode.New(errcode.Conflict, "a message from member ID %d to ID %d reached ID %d", received.from, received.to, r.node.id)
+	}
+	if err := r.storage.checkIdentityLocked(identity{ClusterID: received.clusterID, Generation: received.generation}); err != nil {
+		if r.storage.isSupersededBy(received.clusterID, received.generation) {
+			r.stopLocked(errSuperseded)
+		}
+		return err
+	}
+	for _, message := range received.messages {
+		if r.node.replica == r {
+			r.stepLocked(message)
+			r.processReadyLocked()
+		}
+	}
+	return nil
+}
+
+func (r *replica) stepLocked(message *raftpb.Message) {
+	switch message.GetType() {
+	case raftpb.MsgProp:
+		r.acceptBatchLocked(message)
+		return
+	case raftpb.MsgSnap:
+		// Raft needs only the position, if this log has it: as an empty append, it yields the acknowledgement.
+		snapshot := position{Term: message.GetLogTerm(), Index: message.GetIndex()}
+		if message.GetTerm() >= r.storage.log.term && snapshot.Index > r.storage.applied.Index && !r.storage.log.hasPosition(snapshot) {
+			r.stopLocked(laggingError{leader: r.node.members.getPeer(message.GetFrom())})
+			return
+		}
+		message.Type, message.Commit = raftpb.MsgApp.Enum(), message.Index
+	case raftpb.MsgVote:
+		r.voteRequests[message.GetFrom()] = message
+	case raftpb.MsgVoteResp:
+		// A vote for an earlier process of this member was granted for a log that may be lost.
+		if !bytes.Equal(message.GetContext(), r.encodeNonce()) {
+			return
+		}
+	}
+	_ = r.raft.Step(message) // Step refuses only messages that no member sends
+}
+
+func (r *replica) encodeNonce() []byte { return binary.LittleEndian.AppendUint64(nil, r.nonce) }

@@ -1,0 +1,214 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/wakeup"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+)
+
+// A follower starts an election 0.7 to 1.4 s after the last heartbeat. Ticks that a
+// starved process misses are dropped, and no disk write delays a heartbeat.
+const (
+	tickInterval   = 50 * time.Millisecond
+	heartbeatTicks = 2
+	electionTicks  = 14
+)
+
+// Flow control keeps a follower that catches up from delaying heartbeats on the leader's link.
+const (
+	maxMessageBytes     = 32 << 10
+	maxInflightBytes    = 64 << 10
+	maxInflightMessages = 64
+)
+
+// replica is one period in which a member takes part in Raft. Its fields are
+// guarded by Node.mu; its goroutines do the network and disk I/O without it.
+type replica struct {
+	node    *Node
+	storage *storage
+	raft    *raft.RawNode
+	// nonce tells this replica's batches and vote requests from those of earlier processes.
+	nonce        uint64
+	leaderID     uint64
+	voteRequests map[uint64]*raftpb.Message // the latest from each candidate
+
+	proposer     proposer
+	sequencer    sequencer
+	logWriter    logWriter
+	checkpointer checkpointer
+	senders      map[uint64]*sender
+
+	stop  context.CancelCauseFunc
+	tasks sync.WaitGroup
+}
+
+// runReplica takes part in Raft until ctx ends or the replica stops itself, and
+// returns the cause. Unless that is a disk error, the log is then durable.
+func (n *Node) runReplica(ctx context.Context) error {
+	r, err := newReplica(n)
+	if err != nil {
+		return err
+	}
+	ctx, r.stop = context.WithCancelCause(ctx)
+	n.withLock(func() {
+		n.replica = r
+		// Pre-vote makes this harmless if there is a leader, and it saves an election timeout if there is none.
+		_ = r.raft.Campaign()
+		r.processReadyLocked()
+	})
+	r.tasks.Go(func() { r.runLogWriter(ctx) })
+	for _, id := range slices.Sorted(maps.Keys(r.senders)) {
+		r.tasks.Go(func() { r.runSender(ctx, r.senders[id]) })
+	}
+	for clock.Sleep(ctx, tickInterval) == nil {
+		r.withLockIfRunning(r.tickLocked)
+	}
+	n.withLock(func() { r.stopLocked(context.Cause(ctx)) })
+	r.tasks.Wait()
+	if err := r.checkpointer.err; err != nil {
+		return err
+	}
+	if err := r.flushLog(); err != nil {
+		return err
+	}
+	return context.Cause(ctx)
+}
+
+func newReplica(n *Node) (*replica, error) {
+	s := n.storage
+	rawNode, err := raft.NewRawNode(&raft.Config{
+		ID: n.id, Storage: raftStorage{log: &s.log, commitIndex: s.applied.Index}, Applied: s.applied.Index,
+		HeartbeatTick: heartbeatTicks, ElectionTick: electionTicks, PreVote: true, CheckQuorum: true, AsyncStorageWrites: true,
+		MaxSizePerMsg: maxMessageBytes, MaxInflightBytes: maxInflightBytes, MaxInflightMsgs: maxInflightMessages,
+		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
+	})
+	r := &replica{
+		node: n, storage: s, raft: rawNode, nonce: drawNonce(), voteRequests: map[uint64]*raftpb.Message{},
+		sequencer: newSequencer(), logWriter: logWriter{wakeups: wakeup.NewSignal()}, senders: map[uint64]*sender{},
+	}
+	for index, peer := range n.members {
+		if id := uint64(index + 1); id != n.id {
+			r.senders[id] = &sender{id: id, peer: peer, wakeups: wakeup.NewSignal()}
+		}
+	}
+	return r, err
+}
+
+// withLockIfRunning runs action under the mutex unless the replica has stopped, then processes Raft's output.
+func (r *replica) withLockIfRunning(action func()) {
+	r.node.withLock(func() {
+		if r.node.replica == r {
+			action()
+			r.processReadyLocked()
+		}
+	})
+}
+
+func (r *replica) stopLocked(cause error) {
+	if r.node.replica == r {
+		r.node.replica = nil
+		r.node.publishWaitingLocked(cause.Error())
+		r.proposer.failProposals(r.node.newUnavailableError(cause.Error()))
+		r.stop(cause)
+	}
+}
+
+// useStateLocked calls use, which reads the state, and reports whether it returned.
+// Corruption can abort use in the middle of a command, so it stops the replica.
+func (r *replica) useStateLocked(use func()) bool {
+	corruption := kv.CatchCorruption(use)
+	if corruption != nil {
+		r.stopLocked(wrapDiskError(corruption))
+	}
+	return corruption == nil
+}
+
+func (r *replica) tickLocked() {
+	r.raft.Tick()
+	r.tickProposerLocked()
+	r.tickLogWriterLocked()
+	if corruption := r.storage.getCorruption(); corruption != nil {
+		r.stopLocked(corruption)
+	}
+}
+
+// processReadyLocked dispatches all of Raft's output. Afterwards storage.log holds Raft's whole log.
+func (r *replica) processReadyLocked() {
+	for r.node.replica == r && r.raft.HasReady() {
+		ready := r.raft.Ready()
+		if ready.SoftState != nil {
+			r.leaderID = ready.Lead
+		}
+		for _, message := range ready.Messages {
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				r.enqueueWriteLocked(message)
+			case raft.LocalApplyThread:
+				if !r.useStateLocked(func() { r.applyEntriesLocked(message.GetEntries()) }) {
+					return
+				}
+				r.routeMessagesLocked(message.GetResponses())
+			default:
+				r.sendLocked(message)
+			}
+		}
+		r.maybeSendBatchLocked()
+		r.publishStatusLocked()
+	}
+}
+
+// routeMessagesLocked delivers the responses that waited for a write or for an apply.
+func (r *replica) routeMessagesLocked(messages []*raftpb.Message) {
+	for _, message := range messages {
+		if message.GetTo() == r.node.id {
+			_ = r.raft.Step(message) // Raft accepts its own messages
+		} else {
+			r.sendLocked(message)
+		}
+	}
+}
+
+func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
+	s, stateMachine := r.storage, r.node.config.StateMachine
+	for _, entry := range entries {
+		content, err := decodeEntry(entry.GetData())
+		if err != nil {
+			panic(fmt.Sprintf("apply committed entry %d: %v", entry.GetIndex(), err))
+		}
+		if content.generation != 0 {
+			stateMachine.StartGeneration(s.state, content.generation)
+		}
+		results := make([]any, len(content.commands))
+		for index, command := range content.commands {
+			results[index] = stateMachine.Apply(s.state, command)
+		}
+		s.applied = position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		r.checkpointer.pendingBytes += len(entry.GetData())
+		r.proposer.observeEntry(entry.GetTerm(), content.batch, results)
+	}
+	r.maybeStartCheckpointLocked()
+}
+
+func (r *replica) publishStatusLocked() {
+	s := r.storage
+	status := Status{
+		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID),
+		Term: s.log.term, AppliedIndex: s.applied.Index,
+	}
+	if r.leaderID == r.node.id {
+		status.Role = Leader
+	}
+	r.node.publishStatusLocked(status)
+}

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+)
+
+// storage is a member's open directory and the state loaded from it.
+type storage struct {
+	store kv.Store
+	file  logFile
+	// nonce is reported to probes. A request that repeats it was made after this storage was opened.
+	nonce uint64
+
+	// The remaining fields are guarded by Node.mu. Only Node.run and the replica
+	// that it starts write log, so run reads it without the mutex between replicas.
+
+	// log.start.Index <= checkpoint.Applied.Index <= applied.Index <= the last durable index.
+	log        raftLog
+	checkpoint *checkpoint
+	applied    position
+	// state is checkpoint plus the writes of the entries up to applied.
+	state *kv.Overlay
+	// transfers holds the copy in progress for each requesting member.
+	transfers map[string]*transfer
+}
+
+// wrapDiskError classifies an error after which the storage must be opened again.
+func wrapDiskError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errcode.New(errcode.DiskUnavailable, "consensus directory: %w", err)
+}
+
+// openStorage loads the directory and restores the state machine from it.
+// A corrupt directory is discarded, and loads as an empty one.
+func (n *Node) openStorage() (*storage, error) {
+	config := &n.config
+	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: drawNonce(), transfers: map[string]*transfer{}}
+	loadAndRestore := func() error {
+		err := s.load(config)
+		if err == nil {
+			n.withLock(func() { err = s.restoreStateLocked(config.StateMachine) })
+		}
+		return err
+	}
+	err := loadAndRestore()
+	if errors.Is(err, errCorrupt) || errors.Is(err, kv.ErrCorrupt) {
+		if err = s.discardDirectory(config, err); err == nil {
+			err = loadAndRestore()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open consensus directory %s: %w", config.Directory, err), s.close())
+	}
+	return s, nil
+}
+
+// discardDirectory closes the storage and retires both of its files.
+func (s *storage) discardDirectory(config *Config, corruption error) error {
+	config.Logger.Error("discarding the corrupt consensus directory", "directory", config.Directory, "error", corruption)
+	return errors.Join(s.close(), s.file.discard(), config.State.Discard())
+}
+
+// getCorruption returns a disk error once the store is known to be corrupt.
+func (s *storage) getCorruption() error {
+	_, err := s.store.GetVerification()
+	return wrapDiskError(err)
+}
+
+// waitForVerification returns once a commit to the store would not block.
+func (s *storage) waitForVerification(ctx context.Context) error {
+	for {
+		if isComplete, err := s.store.GetVerification(); isComplete || err != nil {
+			return wrapDiskError(err)
+		}
+		if err := clock.Sleep(ctx, recoveryRetryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func (s *storage) load(config *Config) (err error) {
+	if s.log, err = s.file.readLog(); err != nil {
+		return err
+	}
+	if s.store, err = config.State.Open(); err != nil {
+		return err
+	}
+	if s.log.identity.ClusterID == 0 {
+		// A checkpoint without a log is the remainder of an interrupted copy or of a deleted file.
+		if err := s.log.slot.deleteKeys(s.store); err != nil {
+			return err
+		}
+	}
+	if s.checkpoint, err = s.log.slot.openCheckpoint(s.store); err != nil {
+		return err
+	}
+	if record := s.checkpoint.checkpointRecord; record.ClusterID != s.log.identity.ClusterID || !s.log.hasPosition(record.Applied) {
+		return fmt.Errorf("%w: the checkpoint (cluster %x, index %d) does not match the log (cluster %x, indexes %d to %d)", errCorrupt,
+			record.ClusterID, record.Applied.Index, s.log.identity.ClusterID, s.log.start.Index, s.log.getLast().Index)
+	}
+	return nil
+}
+
+// restoreStateLocked resets the state machine to the checkpoint.
+func (s *storage) restoreStateLocked(stateMachine StateMachine) error {
+	s.applied, s.state = s.checkpoint.Applied, &kv.Overlay{Base: s.checkpoint}
+	var err error
+	corruption := kv.CatchCorruption(func() { err = stateMachine.Restore(s.state) })
+	return errors.Join(corruption, err)
+}
+
+func (s *storage) close() error {
+	for _, transfer := range s.transfers {
+		transfer.close()
+	}
+	if s.checkpoint != nil {
+		s.checkpoint.Close()
+	}
+	err := s.file.close()
+	if s.store != nil {
+		err = errors.Join(err, s.store.Close())
+	}
+	s.store, s.checkpoint = nil, nil
+	return err
+}
+
+// installLog durably replaces the member's log, and its state too if log names
+// the other slot. No replica may be running.
+//
+// The member may have voted in any term up to log.term and lost the record of it,
+// so the new log records a vote for itself, which rules out another one in that term.
+func (n *Node) installLog(log raftLog) error {
+	s := n.storage
+	log.term, log.vote = max(log.term, s.log.term), n.id
+	if err := s.file.rewriteLog(&log); err != nil {
+		return wrapDiskError(err)
+	}
+	if log.slot == s.log.slot {
+		n.withLock(func() { s.log = log })
+		return nil
+	}
+	staged, err := log.slot.openCheckpoint(s.store)
+	if err != nil {
+		return wrapDiskError(err)
+	}
+	n.withLock(func() {
+		s.checkpoint.Close()
+		s.log, s.checkpoint = log, staged
+		err = s.restoreStateLocked(n.config.StateMachine)
+	})
+	if err != nil {
+		return wrapDiskError(err)
+	}
+	return wrapDiskError(log.slot.getOther().deleteKeys(s.store))
+}

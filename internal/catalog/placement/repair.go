@@ -1,0 +1,94 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// Trust is how far the catalog's record of one worker's copies can be relied on.
+type Trust uint8
+
+// The levels of trust.
+const (
+	// Unverified workers are starting, or went down a moment ago. Their copies are not
+	// replaced yet, but do not justify a delete either: the disk may have been wiped.
+	Unverified Trust = iota
+	// Verified workers are up and have compared their disks with the catalog.
+	Verified
+	// Lost workers have been down for so long that their copies are replaced.
+	Lost
+)
+
+// Repair is the next change to the copies of one sealed extent. At most one field is set.
+type Repair struct {
+	// Add is a worker that must fetch a copy.
+	Add []snapshot.WorkerID
+	// Remove lists surplus copies. Two complete copies on Verified workers remain.
+	Remove []snapshot.WorkerID
+}
+
+// PlanRepair returns the next step towards exactly two complete copies. trust is indexed by worker.
+// A complete copy on a worker that is down is never removed, because the worker may return.
+func (t *Topology) PlanRepair(copies []Copy, trust []Trust) Repair {
+	var expectedCount, sourceCount int
+	anchor := copies[0].Worker
+	for _, held := range copies {
+		worker := &t.nodes[held.Worker]
+		canComplete := !held.IsIncomplete || !worker.IsDiskFull
+		if trust[held.Worker] != Lost && !worker.IsDraining && canComplete {
+			expectedCount++
+			anchor = held.Worker
+		}
+		if !worker.IsDown && !held.IsIncomplete {
+			sourceCount++
+		}
+	}
+	switch {
+	case expectedCount < ReplicaCount && sourceCount > 0:
+		return Repair{Add: t.chooseRepairTarget(copies, anchor)}
+	case len(copies) > ReplicaCount:
+		return Repair{Remove: t.listSurplus(copies, trust)}
+	}
+	return Repair{}
+}
+
+// chooseRepairTarget prefers a partner of anchor, unless it holds far more than the mean.
+func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID) []snapshot.WorkerID {
+	const slackCopyCount = 4
+	copyLimit := 3*t.copyCount/(2*max(t.availableCount, 1)) + slackCopyCount
+	target, isFound := t.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *node) (cost, bool) {
+		isPartner := candidate.primaries[anchor] > 0 || candidate.secondaries[anchor] > 0
+		hasCopy := slices.ContainsFunc(copies, func(held Copy) bool { return held.Worker == id })
+		return cost{
+			toInt(candidate.Zone == t.nodes[anchor].Zone),
+			toInt(!isPartner || candidate.copyCount >= copyLimit),
+			candidate.copyCount,
+		}, !hasCopy
+	})
+	if !isFound {
+		return nil
+	}
+	return []snapshot.WorkerID{target}
+}
+
+// listSurplus keeps the oldest verified copies, which are the local one and its usual partner.
+func (t *Topology) listSurplus(copies []Copy, trust []Trust) (surplus []snapshot.WorkerID) {
+	var verified []snapshot.WorkerID
+	for _, held := range copies {
+		if worker := &t.nodes[held.Worker]; trust[held.Worker] == Verified && !held.IsIncomplete && !worker.IsDraining {
+			verified = append(verified, held.Worker)
+		}
+	}
+	if len(verified) < ReplicaCount {
+		return nil
+	}
+	first := verified[0]
+	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.nodes[id].Zone != t.nodes[first].Zone }))]
+	for _, held := range copies {
+		if held.Worker != first && held.Worker != second && (held.IsIncomplete || trust[held.Worker] == Verified) {
+			surplus = append(surplus, held.Worker)
+		}
+	}
+	return surplus
+}

@@ -1,0 +1,70 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// Request describes a new extent.
+type Request struct {
+	Writer   snapshot.WorkerID
+	IsStripe bool
+	// Avoid lists workers that are chosen only if there are no others, and then from its end.
+	Avoid []snapshot.WorkerID
+}
+
+// PlaceExtent returns an open extent on two distinct workers, in distinct zones if possible.
+// It fails if fewer than two workers accept copies.
+//
+// The writer is the primary, so that data stays where it was produced, unless the writer
+// cannot hold it or the extent is a stripe.
+func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
+	if t.availableCount < ReplicaCount {
+		return Extent{}, false
+	}
+	primary := request.Writer
+	if request.IsStripe || !t.nodes[primary].AcceptsCopies() || slices.Contains(request.Avoid, primary) {
+		primary = t.chooseRemotePrimary(request)
+	}
+	copies := []Copy{{Worker: primary}, {Worker: t.chooseSecondary(request, primary)}}
+	return Extent{Copies: copies, IsOpen: true, IsStripe: request.IsStripe}, true
+}
+
+// getAvoidance ranks the workers that a request excludes: a hot writer, then those that failed.
+// Their order matters when all are avoided: a tie would choose the worker that has just failed again.
+func (r Request) getAvoidance(id snapshot.WorkerID) int {
+	if index := slices.Index(r.Avoid, id); index >= 0 {
+		return 1 + len(r.Avoid) - index
+	}
+	return toInt(r.IsStripe && id == r.Writer)
+}
+
+func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {
+	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *node) (cost, bool) {
+		return cost{request.getAvoidance(id), candidate.stripeCount}, true
+	})
+	t.stripeCursor = int(primary)
+	return primary
+}
+
+// chooseSecondary keeps the number of distinct pairs near the number of workers, because
+// each pair is a way to lose data. It adds a pair only to even out the write load.
+func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID) snapshot.WorkerID {
+	zone := t.nodes[primary].Zone
+	secondary, _ := t.findCheapest(int(primary), func(id snapshot.WorkerID, candidate *node) (cost, bool) {
+		writeLoad := len(candidate.openPrimaries)
+		if candidate.openPrimaries[primary] > 0 {
+			writeLoad = 0 // The pair is in use, so choosing it again loads no other worker.
+		}
+		return cost{
+			request.getAvoidance(id),
+			toInt(candidate.Zone == zone),
+			writeLoad,
+			toInt(candidate.primaries[primary] == 0),
+			len(candidate.primaries) - toInt(candidate.primaries[primary] > 0),
+			toInt(candidate.secondaries[primary] == 0),
+		}, id != primary
+	})
+	return secondary
+}

@@ -1,0 +1,140 @@
+// Package placement decides which workers hold each extent. It does no I/O and reads no clock.
+package placement
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// ReplicaCount is the number of copies that every extent should have.
+const ReplicaCount = 2
+
+// Worker is what placement knows about one worker.
+type Worker struct {
+	Zone                           string
+	IsDown, IsDraining, IsDiskFull bool
+}
+
+// AcceptsCopies reports whether the worker may receive new data.
+func (w Worker) AcceptsCopies() bool { return !w.IsDown && !w.IsDraining && !w.IsDiskFull }
+
+// Copy is one worker's copy of an extent.
+type Copy struct {
+	Worker snapshot.WorkerID
+	// IsIncomplete marks a copy that is being fetched, because it is new, lost or damaged.
+	IsIncomplete bool
+}
+
+// Extent is what placement knows about one extent.
+type Extent struct {
+	// Copies has distinct workers. The first is the primary, and the others are its secondaries.
+	Copies           []Copy
+	IsOpen, IsStripe bool
+}
+
+// multiset counts occurrences of workers. It has no zero entries.
+type multiset map[snapshot.WorkerID]int
+
+func (m multiset) add(worker snapshot.WorkerID, delta int) {
+	if m[worker] += delta; m[worker] == 0 {
+		delete(m, worker)
+	}
+}
+
+// node is a worker with its load.
+type node struct {
+	Worker
+	copyCount int
+	// stripeCount counts the open stripes whose primary this worker is.
+	stripeCount int
+	// secondaries and primaries count the extents shared with each partner, by the partner's role.
+	secondaries, primaries multiset
+	// openPrimaries is primaries, for open extents only.
+	openPrimaries multiset
+}
+
+// Topology is the workers and their load. The zero Topology has no workers.
+type Topology struct {
+	nodes []node
+	// availableCount counts the workers that accept copies.
+	availableCount int
+	copyCount      int
+	// stripeCursor rotates ties between the candidates for a stripe.
+	stripeCursor int
+}
+
+// SetWorker updates a worker, or adds it if id is the number of workers.
+func (t *Topology) SetWorker(id snapshot.WorkerID, worker Worker) {
+	if int(id) == len(t.nodes) {
+		t.nodes = append(t.nodes, node{secondaries: multiset{}, primaries: multiset{}, openPrimaries: multiset{}})
+	} else if t.nodes[id].AcceptsCopies() {
+		t.availableCount--
+	}
+	t.nodes[id].Worker = worker
+	if worker.AcceptsCopies() {
+		t.availableCount++
+	}
+}
+
+// CountAvailableWorkers returns the number of workers that accept copies.
+func (t *Topology) CountAvailableWorkers() int { return t.availableCount }
+
+// AddExtent adds extent to the load of its workers.
+func (t *Topology) AddExtent(extent Extent) { t.addLoad(extent, 1) }
+
+// RemoveExtent undoes AddExtent.
+func (t *Topology) RemoveExtent(extent Extent) { t.addLoad(extent, -1) }
+
+// ReplaceExtent removes one extent and adds another.
+func (t *Topology) ReplaceExtent(removed, added Extent) {
+	t.RemoveExtent(removed)
+	t.AddExtent(added)
+}
+
+func (t *Topology) addLoad(extent Extent, delta int) {
+	primary := extent.Copies[0].Worker
+	t.copyCount += delta * len(extent.Copies)
+	t.nodes[primary].copyCount += delta
+	if extent.IsOpen && extent.IsStripe {
+		t.nodes[primary].stripeCount += delta
+	}
+	for _, held := range extent.Copies[1:] {
+		secondary := &t.nodes[held.Worker]
+		secondary.copyCount += delta
+		secondary.primaries.add(primary, delta)
+		t.nodes[primary].secondaries.add(held.Worker, delta)
+		if extent.IsOpen {
+			secondary.openPrimaries.add(primary, delta)
+		}
+	}
+}
+
+// cost ranks a candidate. Costs compare lexicographically, and the lowest wins.
+type cost [6]int
+
+func (c cost) isBelow(other cost) bool { return slices.Compare(c[:], other[:]) < 0 }
+
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// findCheapest returns the candidate of lowest cost among the workers that accept copies.
+// A tie goes to the first one after start, in ring order.
+func (t *Topology) findCheapest(
+	start int, getCost func(snapshot.WorkerID, *node) (c cost, isCandidate bool),
+) (best snapshot.WorkerID, isFound bool) {
+	var bestCost cost
+	for offset := range t.nodes {
+		id := snapshot.WorkerID((start + 1 + offset) % len(t.nodes))
+		if candidate := &t.nodes[id]; candidate.AcceptsCopies() {
+			if c, isCandidate := getCost(id, candidate); isCandidate && (!isFound || c.isBelow(bestCost)) {
+				best, bestCost, isFound = id, c, true
+			}
+		}
+	}
+	return best, isFound
+}

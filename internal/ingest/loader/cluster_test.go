@@ -1,0 +1,179 @@
+package loader
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+var errKilled = errors.New("the loader was killed")
+
+// fakeCluster has the catalog's compare-and-set on loads, and keeps the batches in memory.
+type fakeCluster struct {
+	mu     sync.Mutex
+	tables map[string]*fakeTable
+	// If writesUntilKill is positive, that write fails: after its commit if commitsBeforeKill, else before it.
+	writesUntilKill   int
+	commitsBeforeKill bool
+}
+
+type fakeTable struct {
+	columns []schema.Column
+	loads   map[string]client.Load
+	batches []*batch.Batch
+}
+
+func newFakeCluster() *fakeCluster { return &fakeCluster{tables: map[string]*fakeTable{}} }
+
+func (c *fakeCluster) createTable(name string, columns []schema.Column) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tables[name] == nil {
+		c.tables[name] = &fakeTable{columns: columns, loads: map[string]client.Load{}}
+	}
+}
+
+func (c *fakeCluster) Query(_ context.Context, query client.QueryRequest) (*client.QueryResponse, error) {
+	for name, columns := range map[string][]schema.Column{"requests": logformat.AccessLogColumns, "requests_rejects": logformat.RejectsColumns} {
+		if query.SQL == formatCreateTable(name, columns) {
+			c.createTable(name, columns)
+			return &client.QueryResponse{}, nil
+		}
+	}
+	return nil, fmt.Errorf("unexpected statement %s", query.SQL)
+}
+
+func (c *fakeCluster) GetTable(_ context.Context, name string) (*client.Table, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tables[name] == nil {
+		return nil, &client.Error{Code: "not_found", Message: "no table " + name}
+	}
+	table := &client.Table{Name: name}
+	for index, column := range c.tables[name].columns {
+		table.Columns = append(table.Columns, client.Column{ID: uint16(index + 1), Name: column.Name, Type: column.Type.String()})
+	}
+	return table, nil
+}
+
+func (c *fakeCluster) ListLoads(_ context.Context, table, idPrefix string) ([]client.Load, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var loads []client.Load
+	for _, id := range slices.Sorted(maps.Keys(c.tables[table].loads)) {
+		if strings.HasPrefix(id, idPrefix) {
+			loads = append(loads, c.tables[table].loads[id])
+		}
+	}
+	return loads, nil
+}
+
+func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest) (*client.BatchResponse, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.writesUntilKill--
+	if c.writesUntilKill == 0 && !c.commitsBeforeKill {
+		return nil, errKilled
+	}
+	rows, err := batch.Decode(request.Body)
+	if err != nil {
+		return nil, err
+	}
+	table, update := c.tables[request.Table], request.Load
+	switch stored := table.loads[update.ID]; {
+	case len(update.EndDigest) > 2048 || update.EndOffset <= update.StartOffset:
+		return nil, fmt.Errorf("invalid load range %+v", update)
+	case stored.Offset == update.EndOffset && stored.Digest == update.EndDigest:
+		return &client.BatchResponse{Duplicate: true}, nil
+	case stored.Offset != update.StartOffset || !strings.HasPrefix(stored.Digest, update.StartDigest):
+		return nil, &client.Error{Code: "conflict", Message: "the load has advanced"}
+	default:
+		table.loads[update.ID] = client.Load{
+			ID:      update.ID,
+			Offset:  update.EndOffset,
+			Digest:  update.EndDigest,
+			Records: stored.Records + uint64(rows.RowCount),
+		}
+		table.batches = append(table.batches, rows)
+	}
+	if c.writesUntilKill == 0 {
+		return nil, errKilled
+	}
+	return &client.BatchResponse{}, nil
+}
+
+// listNumbers returns the sorted values of the third column: response_bytes, or a reject's line.
+func (c *fakeCluster) listNumbers(table string) []int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var numbers []int
+	if c.tables[table] != nil {
+		for _, rows := range c.tables[table].batches {
+			for row := range rows.RowCount {
+				numbers = append(numbers, int(rows.FindVector(3).Numbers[row]))
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
+}
+
+func (c *fakeCluster) newLoader(config Config) *Loader {
+	config.Cluster, config.Table = c, "requests"
+	return New(config)
+}
+
+// listRange returns the integers with start <= i < end.
+func listRange(start, end int) []int {
+	var numbers []int
+	for number := start; number < end; number++ {
+		numbers = append(numbers, number)
+	}
+	return numbers
+}
+
+// formatLog returns an access log whose sizes, which identify the records, are listRange(start, end).
+func formatLog(start, end int) string {
+	var log strings.Builder
+	for size := start; size < end; size++ {
+		fmt.Fprintf(&log, "192.0.2.1 - - [31/Jan/2024:%02d:%02d:%02d +0000] \"GET /a HTTP/1.1\" 200 %d\n", size/3600%24, size/60%60, size%60, size)
+	}
+	return log.String()
+}
+
+func appendFile(t require.TestingT, path, text string) {
+	file, err := os.OpenFile(path, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)
+	require.NoError(t, err)
+	_, err = file.WriteString(text)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func compressGzip(t require.TestingT, text string) string {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := writer.Write([]byte(text))
+	require.NoError(t, errors.Join(err, writer.Close()))
+	return compressed.String()
+}
+
+func compressZstd(t testing.TB, text string) string {
+	encoder, err := zstd.NewWriter(nil)
+	require.NoError(t, err)
+	return string(encoder.EncodeAll([]byte(text), nil))
+}

@@ -1,0 +1,139 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// listRotatedFiles returns the paths that extend path by a number or a date, as
+// in access.log.1, access.log.2.gz and access.log-20240131.zst.
+func listRotatedFiles(path string) ([]string, error) {
+	entries, err := os.ReadDir(filepath.Dir(path))
+	var paths []string
+	for _, entry := range entries {
+		if suffix, found := strings.CutPrefix(entry.Name(), filepath.Base(path)); found && isRotationSuffix(suffix) && entry.Type().IsRegular() {
+			paths = append(paths, path+suffix)
+		}
+	}
+	return paths, err
+}
+
+func isRotationSuffix(suffix string) bool {
+	suffix = strings.TrimSuffix(strings.TrimSuffix(suffix, ".gz"), ".zst")
+	return len(suffix) >= 2 && strings.ContainsAny(suffix[:1], ".-_") && suffix[1]-'0' <= 9 && strings.Trim(suffix, "0123456789.-_:T") == ""
+}
+
+// rotatedFile is what the follower knows about a file when it first finds it under a rotated name.
+type rotatedFile struct {
+	fingerprint string
+	// hasLoad is set if the catalog has a load with the fingerprint.
+	hasLoad      bool
+	modifiedTime time.Time
+	// firstRecordTime is in Unix microseconds, or 0 if it is unknown.
+	firstRecordTime int64
+}
+
+// isNewerThan needs both times to agree, because compression may reset the modification time.
+func (r rotatedFile) isNewerThan(other rotatedFile) bool {
+	return r.modifiedTime.After(other.modifiedTime) && (other.firstRecordTime == 0 || r.firstRecordTime > other.firstRecordTime)
+}
+
+// isHistory reports whether file precedes the work of an earlier follower. That
+// follower may have left the two newest of the loaded files unfinished, because
+// a writer keeps appending to a renamed file for a while, and has not seen the
+// files that were rotated after them.
+func isHistory(file rotatedFile, files []rotatedFile) bool {
+	loadedCount, newerCount := 0, 0
+	for _, other := range files {
+		if other.hasLoad {
+			loadedCount++
+			if other.isNewerThan(file) {
+				newerCount++
+			}
+		}
+	}
+	return newerCount >= min(2, loadedCount)
+}
+
+// compareAge orders first the files that were live earlier, then those that were rotated unseen, then the live one.
+func compareAge(a, b *followedFile) int {
+	getRank := func(file *followedFile) int {
+		switch {
+		case file.description != nil:
+			return 1
+		case file.wasLive && !file.isLive:
+			return 0
+		}
+		return 2
+	}
+	if a.description == nil || b.description == nil {
+		return cmp.Compare(getRank(a), getRank(b))
+	}
+	first, second := a.description, b.description
+	return cmp.Or(cmp.Compare(first.firstRecordTime, second.firstRecordTime), first.modifiedTime.Compare(second.modifiedTime))
+}
+
+// findHistory sets f.history from the rotated files that exist at the start.
+func (f *follower) findHistory() {
+	var files []rotatedFile
+	for _, file := range f.files {
+		// A file and its archive count as one.
+		hasFingerprint := func(other rotatedFile) bool { return other.fingerprint == file.description.fingerprint }
+		if file.description != nil && !slices.ContainsFunc(files, hasFingerprint) {
+			files = append(files, *file.description)
+		}
+	}
+	f.history = map[string]bool{}
+	for _, file := range files {
+		f.history[file.fingerprint] = isHistory(file, files)
+	}
+	// The catalog cannot tell a first start from a restart that follows no commit.
+	for _, file := range f.files {
+		if description := file.description; description != nil && f.history[description.fingerprint] && !description.hasLoad {
+			f.notify("%s: not loaded, because it was rotated before this follower's first commit; ingest it without --follow to load it",
+				file.file.name)
+		}
+	}
+}
+
+// describeRotatedFiles describes each file that was never live, as soon as it has a record.
+func (f *follower) describeRotatedFiles(ctx context.Context) error {
+	for _, file := range f.files {
+		if file.wasLive || file.description != nil || file.info.Size() == file.loadedView.size {
+			continue
+		}
+		description, err := f.describeRotatedFile(ctx, file)
+		if _, isUndecodable := errors.AsType[*decodeError](err); err == nil {
+			file.description = &description
+		} else if !isUndecodable && !errors.Is(err, errNoRecords) {
+			return fmt.Errorf("%s: %w", file.file.name, err)
+		}
+	}
+	return nil
+}
+
+func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
+	head, err := f.readHead(ctx, file.file, view{size: file.info.Size()})
+	if err != nil {
+		return rotatedFile{}, err
+	}
+	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, head.fingerprint)
+	described := rotatedFile{fingerprint: head.fingerprint, hasLoad: len(loads) > 0, modifiedTime: file.info.ModTime()}
+	if result, err := head.parser.ParseChunk(head.data[head.parser.GetHeaderLength():], 1); err == nil {
+		for _, vector := range slices.Backward(result.Batch.Vectors) {
+			if vector.Type == value.Timestamp {
+				described.firstRecordTime = vector.Numbers[0]
+			}
+		}
+	}
+	return described, err
+}

@@ -1,0 +1,162 @@
+// Package loader loads files into a table, each record exactly once.
+//
+// The loader keeps no state of its own. The catalog holds one entry per file,
+// a load, with the length and the digest of the stored prefix, and every batch
+// advances that entry by compare-and-set in its commit. A file is recognized by
+// its content, so it does not matter whether it was renamed, copied or
+// compressed, whether a loader was killed, or whether two run at once.
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+)
+
+// defaultChunkBytes is the default of Config.ChunkBytes.
+const defaultChunkBytes = 8 << 20
+
+// Cluster is the part of client.Client that a Loader uses.
+type Cluster interface {
+	Query(ctx context.Context, query client.QueryRequest) (*client.QueryResponse, error)
+	GetTable(ctx context.Context, table string) (*client.Table, error)
+	ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error)
+	WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error)
+}
+
+// Config configures a Loader.
+type Config struct {
+	Cluster Cluster
+	Table   string
+	// Shard defaults to the shard of the worker that receives each batch.
+	Shard string
+	// Source and Shard scope the identity of files: equal files of two sources are both loaded.
+	Source string
+	// Format is inferred for each file if it is empty.
+	Format  logformat.Format
+	Options logformat.Options
+	// ChunkBytes is the size of the input of one batch, unless a record is larger.
+	ChunkBytes int
+	// Notify receives messages for the user, from any goroutine.
+	Notify func(message string)
+}
+
+// Loader is safe for concurrent use.
+type Loader struct {
+	config Config
+	// The totals of all files, for progress reports.
+	parsedCount, storedCount, rejectedCount atomic.Uint64
+}
+
+// New returns a Loader.
+func New(config Config) *Loader {
+	if config.ChunkBytes == 0 {
+		config.ChunkBytes = defaultChunkBytes
+	}
+	return &Loader{config: config}
+}
+
+// Counts are numbers of records.
+type Counts struct{ Parsed, Stored, Rejected uint64 }
+
+// GetCounts returns the totals of all files so far.
+func (l *Loader) GetCounts() Counts {
+	return Counts{Parsed: l.parsedCount.Load(), Stored: l.storedCount.Load(), Rejected: l.rejectedCount.Load()}
+}
+
+// Summary describes what LoadFile did.
+type Summary struct {
+	// LoadID is empty if the file has no record.
+	LoadID string
+	// PriorCount is the number of records that had been stored before.
+	PriorCount, StoredCount, RejectedCount uint64
+}
+
+// LoadFile stores the records of path that are not stored yet; "-" is standard
+// input. Without quarantine, a bad record anywhere in the file stores nothing.
+// After any error, loading the file again completes it.
+func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
+	file, err := openInput(ctx, path)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer file.close()
+	view, err := file.waitForView(ctx)
+	if err != nil {
+		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
+	}
+	load := &fileLoad{Loader: l, file: file, isStaged: !l.config.Options.Quarantine}
+	if err := load.catchUp(ctx, view); err != nil {
+		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
+	}
+	if !view.isFinal {
+		l.notify("%s: the file is being written; an unterminated last line is left for the next run", file.name)
+	}
+	return load.summary, nil
+}
+
+func (l *Loader) notify(format string, arguments ...any) {
+	if l.config.Notify != nil {
+		l.config.Notify(fmt.Sprintf(format, arguments...))
+	}
+}
+
+// chunkSource cuts a file into chunks, from the end of its stored prefix.
+type chunkSource interface {
+	// readChunks calls yield with each chunk in view that it has not yielded yet.
+	readChunks(view view, yield func(*chunk) error) error
+}
+
+// fileLoad moves one file into the table. It is not safe for concurrent use.
+type fileLoad struct {
+	*Loader
+	file *input
+	// isStaged defers the first upload until every record has been parsed.
+	isStaged bool
+	// source is nil until the file has been identified, and again after an error.
+	source chunkSource
+	// stored is the catalog's entry as of the last reply, while source is set.
+	stored  client.Load
+	summary Summary
+}
+
+// catchUp stores the records in view that are not stored yet.
+func (f *fileLoad) catchUp(ctx context.Context, view view) error {
+	view.guarded = newGuardedFile(f.file, view.size)
+	if !f.file.isPlainText(view) {
+		// The guard covers this pass only, and the file may have been rewritten since the last.
+		f.source = nil
+	}
+	var conflict error
+	for {
+		if f.source == nil {
+			previous := f.stored
+			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if conflict != nil && f.stored.ID == previous.ID && f.stored.Digest == previous.Digest {
+				f.source = nil
+				return conflict
+			}
+		}
+		err := f.transfer(ctx, view)
+		if err == nil {
+			return nil
+		}
+		f.source = nil
+		if !isConflict(err) {
+			return err
+		}
+		// Another loader, or a request of a killed one, has advanced the load.
+		conflict = err
+	}
+}
+
+func isConflict(err error) bool { return client.GetErrorCode(err) == string(errcode.Conflict) }

@@ -1,0 +1,137 @@
+package loader
+
+import (
+	"context"
+	"os"
+	"runtime"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+const (
+	// maxParallelChunks bounds the memory of one file. More would wait for the reader, which is serial.
+	maxParallelChunks = 8
+	// maxStagedMemoryBytes is the size of the encoded batches beyond which staging uses a temporary file.
+	maxStagedMemoryBytes = 32 << 20
+)
+
+// chunk is a run of records that becomes one batch.
+type chunk struct {
+	// startOffset is the origin of Reject.Offset. It exceeds the previous endOffset after a header.
+	startOffset, endOffset uint64
+	endDigest              string
+	parse                  func() (logformat.Result, error)
+
+	// isEncoded is closed once the fields below are set.
+	isEncoded chan struct{}
+	body      []byte
+	rowCount  int
+	rejects   []logformat.Reject
+	err       error
+}
+
+func (c *chunk) encode() {
+	defer close(c.isEncoded)
+	var result logformat.Result
+	if result, c.err = c.parse(); c.err == nil {
+		c.body, c.rowCount, c.rejects = batch.Encode(result.Batch), result.Batch.RowCount, result.Rejects
+	}
+	c.parse = nil // Releases the input.
+}
+
+// transfer stores the rest of view.
+func (f *fileLoad) transfer(ctx context.Context, view view) error {
+	upload := func(next *chunk) error { return f.storeChunk(ctx, next) }
+	if !f.isStaged {
+		return f.encodeChunks(ctx, view, upload)
+	}
+	var staged stage
+	defer staged.close()
+	if err := f.encodeChunks(ctx, view, staged.addChunk); err != nil {
+		return err
+	}
+	return staged.replayChunks(upload)
+}
+
+// encodeChunks reads on one goroutine, parses on several, and calls consume with the chunks in order.
+func (f *fileLoad) encodeChunks(ctx context.Context, view view, consume func(*chunk) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queue := make(chan *chunk, min(runtime.GOMAXPROCS(0), maxParallelChunks))
+	var readErr error
+	go func() {
+		defer close(queue)
+		readErr = f.source.readChunks(view, func(next *chunk) error {
+			next.isEncoded = make(chan struct{})
+			go next.encode()
+			queue <- next
+			return ctx.Err()
+		})
+	}()
+	var err error
+	for next := range queue {
+		if <-next.isEncoded; err != nil {
+			continue
+		}
+		if err = next.err; err == nil {
+			f.parsedCount.Add(uint64(next.rowCount))
+			err = consume(next)
+		}
+		if err != nil {
+			cancel()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return readErr
+}
+
+// stage holds encoded chunks until all of a file is known to be valid.
+type stage struct {
+	chunks    []*chunk
+	bodySizes []int
+	byteCount int
+	// overflow holds the bodies that chunks does not, in order.
+	overflow *os.File
+}
+
+func (s *stage) addChunk(next *chunk) (err error) {
+	s.chunks, s.bodySizes = append(s.chunks, next), append(s.bodySizes, len(next.body))
+	if s.byteCount += len(next.body); s.byteCount <= maxStagedMemoryBytes {
+		return nil
+	}
+	if s.overflow == nil {
+		if s.overflow, err = createTemporaryFile(); err != nil {
+			return err
+		}
+	}
+	_, err = s.overflow.Write(next.body)
+	next.body = nil
+	return err
+}
+
+func (s *stage) replayChunks(consume func(*chunk) error) error {
+	offset := int64(0)
+	for index, next := range s.chunks {
+		if next.body == nil {
+			next.body = make([]byte, s.bodySizes[index])
+			if _, err := s.overflow.ReadAt(next.body, offset); err != nil {
+				return err
+			}
+			offset += int64(len(next.body))
+		}
+		if err := consume(next); err != nil {
+			return err
+		}
+		next.body = nil
+	}
+	return nil
+}
+
+func (s *stage) close() {
+	if s.overflow != nil {
+		_ = s.overflow.Close()
+	}
+}

@@ -1,0 +1,64 @@
+package loader
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// getNewTableColumns returns nil if format does not create a missing table.
+func getNewTableColumns(format logformat.Format) []schema.Column {
+	if format.IsAccessLog() {
+		return logformat.AccessLogColumns
+	}
+	return nil
+}
+
+// getTable returns the definition of a table. It creates a missing one if newColumns is not nil.
+func (l *Loader) getTable(ctx context.Context, name string, newColumns []schema.Column) (*schema.Table, error) {
+	table, err := l.config.Cluster.GetTable(ctx, name)
+	if client.GetErrorCode(err) == string(errcode.NotFound) {
+		if newColumns == nil {
+			return nil, fmt.Errorf("%w; create it with CREATE TABLE, or name an access log's format with --format", err)
+		}
+		if _, err := l.config.Cluster.Query(ctx, client.QueryRequest{SQL: formatCreateTable(name, newColumns)}); err != nil {
+			return nil, fmt.Errorf("create table %q: %w", name, err)
+		}
+		table, err = l.config.Cluster.GetTable(ctx, name)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return convertTable(table)
+}
+
+func formatCreateTable(name string, columns []schema.Column) string {
+	quote := func(identifier string) string { return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"` }
+	definitions := make([]string, len(columns))
+	for index, column := range columns {
+		definitions[index] = quote(column.Name) + " " + column.Type.String()
+	}
+	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s)", quote(name), strings.Join(definitions, ", "))
+}
+
+func convertTable(table *client.Table) (*schema.Table, error) {
+	typeByName := map[string]value.Type{}
+	for _, columnType := range []value.Type{value.Bigint, value.Text, value.Timestamp, value.Double} {
+		typeByName[columnType.String()] = columnType
+	}
+	converted := &schema.Table{ID: schema.TableID(table.ID), Name: table.Name}
+	for _, column := range table.Columns {
+		columnType, isKnown := typeByName[column.Type]
+		if !isKnown {
+			return nil, fmt.Errorf("column %q of table %q has the unknown type %q", column.Name, table.Name, column.Type)
+		}
+		converted.Columns = append(converted.Columns, schema.Column{ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType})
+	}
+	return converted, nil
+}

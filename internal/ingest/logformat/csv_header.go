@@ -1,0 +1,115 @@
+package logformat
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+const (
+	csvDelimiters = ",;\t|"
+	// maxTitleLines limits the lines above a header, such as a report's title or "sep=;".
+	maxTitleLines = 20
+)
+
+// csvHeader is one reading of a line as the header.
+type csvHeader struct {
+	syntax *csvSyntax
+	names  []string
+	// start and end are the bounds of the line in the input.
+	start, end int
+	// matchCount is the number of names that fill a column.
+	matchCount int
+	// isCertain is set if there are several names and all of them fill a column.
+	isCertain bool
+}
+
+// isBetterThan prefers the first certain header, because the lines after it are records.
+func (h csvHeader) isBetterThan(other csvHeader) bool {
+	if h.isCertain && (!other.isCertain || h.start < other.start) {
+		return true
+	}
+	return !other.isCertain && h.matchCount > other.matchCount
+}
+
+func (p *Parser) initCSV(binder *binder, head []byte) error {
+	fields := binder.listFields()
+	var best csvHeader
+	for _, delimiter := range []byte(csvDelimiters) {
+		if header := findCSVHeader(head, delimiter, p.newline, fields); header.isBetterThan(best) {
+			best = header
+		}
+	}
+	if best.matchCount == 0 {
+		start, end := findLine(head, p.newline, true)
+		return newInputError("line %d: %s is not a CSV header that names a column of %s; the delimiter is a comma, semicolon, tab or |",
+			1+p.CountLines(head[:start]), quoteExcerpt(trimTerminator(head[start:end])), binder.describeTable())
+	}
+	var err error
+	if p.bindings, err = binder.bindHeader(best.names); err != nil {
+		return fmt.Errorf("line %d: %w", 1+p.CountLines(head[:best.start]), err)
+	}
+	best.syntax.fieldCount, best.syntax.emptyRows = len(best.names), p.options.EmptyRows
+	hasTime := slices.ContainsFunc(p.bindings, func(binding binding) bool { return binding.column.Type == value.Timestamp })
+	if p.options.EmptyRows == "" && hasTime && len(best.names) > 1 {
+		// A record of a log has at least its time, so a row of delimiters is a spreadsheet's empty row.
+		best.syntax.emptyRows = SkipEmptyRows
+	}
+	for index, name := range best.names {
+		if name == "" && !p.options.ignoresUnknownFields() {
+			best.syntax.unnamedFields = append(best.syntax.unnamedFields, index)
+		}
+	}
+	p.syntax = best.syntax
+	p.headerLength += best.end
+	return nil
+}
+
+// findCSVHeader returns the line that names the most fields. A line qualifies
+// only if it has more values than each line above it, so a record is not taken for a title.
+func findCSVHeader(head []byte, delimiter, newline byte, fields []string) csvHeader {
+	var best csvHeader
+	offset, maxValueCount := 0, 0
+	for range maxTitleLines + 1 {
+		start, end := findLine(head[offset:], newline, true)
+		if best.isCertain || end == 0 || end-start > MaxRecordBytes {
+			break
+		}
+		header := splitCSVHeader(trimTerminator(head[offset+start:offset+end]), delimiter, newline)
+		header.start, header.end, offset = offset+start, offset+end, offset+end
+		values := slices.DeleteFunc(slices.Clone(header.names), func(name string) bool { return name == "" })
+		if len(values) <= maxValueCount || len(header.names) > 4*batch.MaxVectors {
+			continue
+		}
+		maxValueCount = len(values)
+		for _, name := range values {
+			if findName(fields, name) >= 0 {
+				header.matchCount++
+			}
+		}
+		if header.isCertain = header.matchCount == len(values) && len(values) > 1; header.isBetterThan(best) {
+			best = header
+		}
+	}
+	return best
+}
+
+func splitCSVHeader(line []byte, delimiter, newline byte) csvHeader {
+	delimiterCount := bytes.Count(line, []byte{delimiter})
+	syntax := &csvSyntax{
+		delimiter:  delimiter,
+		newline:    newline,
+		skipsSpace: delimiterCount > 0 && delimiterCount == bytes.Count(line, []byte{delimiter, ' '}),
+	}
+	header, splitter := csvHeader{syntax: syntax}, csvSplitter{csvSyntax: syntax}
+	if splitter.splitFields(line) == nil {
+		for _, name := range splitter.cells {
+			header.names = append(header.names, strings.TrimSpace(string(name.text)))
+		}
+	}
+	return header
+}

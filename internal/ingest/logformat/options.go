@@ -1,0 +1,101 @@
+package logformat
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/calendar"
+)
+
+// The values of Options.DateOrder and Options.EmptyRows.
+const (
+	DayFirst   = "dmy"
+	MonthFirst = "mdy"
+
+	SkipEmptyRows  = "skip"
+	StoreEmptyRows = "null"
+)
+
+// Options controls how records become rows. With the zero value, everything
+// that is bad or ambiguous is an error.
+type Options struct {
+	// Quarantine collects bad records in Result.Rejects instead of failing.
+	Quarantine bool
+	// IgnoredFields lists the fields to discard. "*" discards every field that matches no column.
+	IgnoredFields []string
+	// FieldByColumn fills columns from fields of another name. Dots select nested fields.
+	FieldByColumn map[string]string
+	// ConstantByColumn gives columns the same value in every row.
+	ConstantByColumn map[string]string
+	// TimeZone is the zone of timestamps that name none. nil is UTC.
+	TimeZone *time.Location
+	// DateOrder decides how to read a date such as 01/02/2024.
+	DateOrder string
+	// HasDecimalComma reads 0,25 instead of 0.25 in double precision columns.
+	HasDecimalComma bool
+	// EmptyRows decides whether a CSV row without a value is padding or a record of NULLs.
+	EmptyRows string
+}
+
+// ParseOptions reads the parameters on_error, ignore, map, set, time_zone, date_order,
+// decimal_mark and empty_rows, which the HTTP API and the command line share.
+func ParseOptions(parameters url.Values) (Options, error) {
+	for _, choice := range [][]string{
+		{"on_error", "reject", "quarantine"},
+		{"date_order", DayFirst, MonthFirst},
+		{"decimal_mark", "point", "comma"},
+		{"empty_rows", SkipEmptyRows, StoreEmptyRows},
+	} {
+		if text := parameters.Get(choice[0]); text != "" && !slices.Contains(choice[1:], text) {
+			return Options{}, newInputError("option %s is %q, expected %s or %s", choice[0], text, choice[1], choice[2])
+		}
+	}
+	options := Options{
+		Quarantine:      parameters.Get("on_error") == "quarantine",
+		DateOrder:       parameters.Get("date_order"),
+		HasDecimalComma: parameters.Get("decimal_mark") == "comma",
+		EmptyRows:       parameters.Get("empty_rows"),
+	}
+	for _, list := range parameters["ignore"] {
+		options.IgnoredFields = append(options.IgnoredFields, strings.Split(list, ",")...)
+	}
+	var err error
+	if options.FieldByColumn, err = parseAssignments("map", parameters["map"]); err != nil {
+		return Options{}, err
+	}
+	if options.ConstantByColumn, err = parseAssignments("set", parameters["set"]); err != nil {
+		return Options{}, err
+	}
+	if name := parameters.Get("time_zone"); name != "" {
+		zone, err := calendar.LoadZone(name)
+		if err != nil {
+			return Options{}, newInputError("option time_zone is %q, expected an IANA zone name such as Europe/Berlin", name)
+		}
+		options.TimeZone = zone.GetLocation()
+	}
+	return options, nil
+}
+
+func parseAssignments(option string, assignments []string) (map[string]string, error) {
+	textByColumn := map[string]string{}
+	for _, assignment := range assignments {
+		column, text, found := strings.Cut(assignment, "=")
+		if !found {
+			return nil, newInputError("option %s is %q, expected COLUMN=VALUE", option, assignment)
+		}
+		if _, isDuplicate := textByColumn[column]; isDuplicate {
+			return nil, newInputError("option %s names column %q twice", option, column)
+		}
+		textByColumn[column] = text
+	}
+	return textByColumn, nil
+}
+
+// isIgnored reports whether field may be discarded.
+func (o *Options) isIgnored(field string) bool {
+	return o.ignoresUnknownFields() || findName(o.IgnoredFields, field) >= 0
+}
+
+func (o *Options) ignoresUnknownFields() bool { return slices.Contains(o.IgnoredFields, "*") }

@@ -1,0 +1,199 @@
+package logformat
+
+import (
+	"bytes"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// The limits on input, beside those of package batch.
+const (
+	// MaxBodyBytes limits an uncompressed request body.
+	MaxBodyBytes = 64 << 20
+	// MaxRecordBytes limits one record, which is usually one line.
+	MaxRecordBytes = 1 << 20
+	// MaxRejects limits the quarantined records of one batch.
+	MaxRejects = 100_000
+)
+
+// syntax is the part of a Parser that depends on the format. It is immutable.
+type syntax interface {
+	// findRecord returns the bounds of the first record of data, with its
+	// terminator; end is 0 if there is none. Only if isFinal does an
+	// unterminated record count.
+	findRecord(data []byte, isFinal bool) (start, end int)
+	// newSplitter returns a splitter for use by one goroutine.
+	newSplitter() splitter
+}
+
+// splitter cuts a record into cells, which are valid until the next call. No
+// cells and no error mean that the record is padding or a comment. A
+// *recordError affects this record only; any other error ends the input.
+type splitter func(record []byte) ([]cell, error)
+
+// Parser parses the records of one text input. It is safe for concurrent use.
+type Parser struct {
+	layout
+	syntax syntax
+	// newline is the last byte of a line terminator.
+	newline      byte
+	headerLength int
+}
+
+// Result is the outcome of parsing a chunk. It does not refer to the input.
+type Result struct {
+	Batch   *batch.Batch
+	Rejects []Reject
+}
+
+// ParseBody parses a whole input. Its errors are errcode.InvalidInput or errcode.TooLarge.
+func ParseBody(body []byte, format Format, table *schema.Table, options Options) (Result, error) {
+	if len(body) > MaxBodyBytes {
+		return Result{}, errcode.New(errcode.TooLarge, "body has %d bytes, the limit is %d", len(body), MaxBodyBytes)
+	}
+	parser, err := NewParser(format, table, options, body)
+	if err != nil {
+		return Result{}, err
+	}
+	header, records := body[:parser.headerLength], body[parser.headerLength:]
+	result, trailer, err := parser.parseRecords(records, 1+parser.CountLines(header), true)
+	if err != nil {
+		return Result{}, err
+	}
+	return result, parser.CheckTrailer(trailer, 1+parser.CountLines(body[:len(body)-len(trailer)]))
+}
+
+// NewParser returns a parser for the text input that begins with head, which must include the header.
+func NewParser(format Format, table *schema.Table, options Options, head []byte) (*Parser, error) {
+	if bytes.HasPrefix(head, []byte("\xff\xfe")) || bytes.HasPrefix(head, []byte("\xfe\xff")) {
+		return nil, newInputError("line 1: the input is UTF-16, expected UTF-8")
+	}
+	parser := &Parser{newline: '\n'}
+	if bytes.IndexByte(head, '\n') < 0 && bytes.IndexByte(bytes.TrimSuffix(head, []byte("\r")), '\r') >= 0 {
+		parser.newline = '\r'
+	}
+	if bytes.HasPrefix(head, []byte(byteOrderMark)) {
+		parser.headerLength = len(byteOrderMark)
+	}
+	binder := &binder{table: table, options: &options}
+	err := parser.initLayout(binder, format)
+	if err != nil {
+		return nil, err
+	}
+	switch head = head[parser.headerLength:]; format {
+	case CSV:
+		err = parser.initCSV(binder, head)
+	case NDJSON, JSON, Cloudflare:
+		err = parser.initJSON(binder, head, format)
+	case Common, Combined:
+		err = parser.initCommonLog(binder)
+	case CloudFront:
+		err = parser.initCloudFront(binder, head)
+	default:
+		err = newInputError("format %q is not a text format", format)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parser, nil
+}
+
+// GetHeaderLength returns the offset in the input at which the records begin.
+func (p *Parser) GetHeaderLength() int { return p.headerLength }
+
+// CountLines returns the number of line terminators in data.
+func (p *Parser) CountLines(data []byte) int { return bytes.Count(data, []byte{p.newline}) }
+
+// FindRecordEnd returns the offset in data after its first complete record, or 0.
+// data begins between two records, and isFinal says that the input ends with it.
+func (p *Parser) FindRecordEnd(data []byte, isFinal bool) int {
+	_, end := p.syntax.findRecord(data, isFinal)
+	return end
+}
+
+// AppendRecordEnds appends to ends the offset in data after each complete
+// record, up to as many records as one batch can hold.
+func (p *Parser) AppendRecordEnds(ends []int, data []byte, isFinal bool) []int {
+	offset := 0
+	for range p.getMaxChunkRecords() {
+		end := p.FindRecordEnd(data[offset:], isFinal)
+		if end == 0 {
+			break
+		}
+		offset += end
+		ends = append(ends, offset)
+	}
+	return ends
+}
+
+// MeasureTerminator returns the length of the terminator at the start of rest,
+// the input that follows a record whose last byte is lastByte. That length is 0
+// unless the record was taken as unterminated from an input that has since
+// grown. ok is false if rest continues the record instead.
+func (p *Parser) MeasureTerminator(lastByte byte, rest []byte) (length int, ok bool) {
+	if objects, isJSON := p.syntax.(*jsonSyntax); lastByte == p.newline || (isJSON && !objects.isLines) {
+		return 0, true
+	}
+	line, _, found := bytes.Cut(rest, []byte{p.newline})
+	if found {
+		length = len(line) + 1
+	}
+	return length, len(trimTerminator(line)) == 0
+}
+
+// CheckTrailer verifies trailer, the bytes after the last record of a finished
+// input, which begin on line firstLine.
+func (p *Parser) CheckTrailer(trailer []byte, firstLine int) error {
+	if objects, isJSON := p.syntax.(*jsonSyntax); isJSON && objects.isArray && !bytes.Contains(trailer, []byte("]")) {
+		return newInputError("line %d: the JSON array has no closing bracket; the input is truncated", firstLine+p.CountLines(trailer))
+	}
+	return nil
+}
+
+// ParseChunk parses records that begin on line firstLine of the input, and end at an offset from AppendRecordEnds.
+func (p *Parser) ParseChunk(chunk []byte, firstLine int) (Result, error) {
+	result, _, err := p.parseRecords(chunk, firstLine, false)
+	return result, err
+}
+
+func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (result Result, trailer []byte, err error) {
+	builder := p.newBuilder(min(p.CountLines(chunk)+1, len(chunk)/minTypicalRecordBytes))
+	builder.isTextVerified = isValidText(chunk)
+	split := p.syntax.newSplitter()
+	// Lines are counted only up to a bad record: line is the line at countedOffset.
+	line, countedOffset := firstLine, 0
+	for offset := 0; ; {
+		start, end := p.syntax.findRecord(chunk[offset:], true)
+		if end == 0 && !hasTrailer {
+			// What looks like padding here was found to be a record with the input that follows it in view.
+			end = len(chunk) - offset
+		}
+		if end == 0 {
+			return builder.finish(), chunk[offset:], nil
+		}
+		start, offset = offset+start, offset+end
+		record := trimTerminator(chunk[start:offset])
+		if err := builder.appendRecord(record, split); err != nil {
+			line, countedOffset = line+p.CountLines(chunk[countedOffset:start]), start
+			if err := builder.rejectRecord(err, "line", Reject{Line: line, Offset: start}, record); err != nil {
+				return Result{}, nil, err
+			}
+		}
+	}
+}
+
+// ErrLongRecord ends an input even with quarantine, which could not store the record.
+var ErrLongRecord = errcode.New(errcode.TooLarge, "record is longer than the limit of 1 MiB, or has a quote or bracket that is not closed")
+
+func (b *builder) appendRecord(record []byte, split splitter) error {
+	if len(record) > MaxRecordBytes {
+		return ErrLongRecord
+	}
+	cells, err := split(record)
+	if err != nil || cells == nil {
+		return err
+	}
+	return b.appendRow(cells)
+}

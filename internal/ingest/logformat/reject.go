@@ -1,0 +1,97 @@
+package logformat
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// Reject is a quarantined record. Its strings are valid text values.
+type Reject struct {
+	// Line is the record's first line in the input, or its row in a Parquet file, from 1.
+	Line int
+	// Offset is the record's offset in its chunk: bytes, or rows for Parquet.
+	Offset int
+	// Column and Value are empty if the record as a whole is bad.
+	Column, Value   string
+	Message, Record string
+}
+
+// RejectsColumns are the columns of a table of rejects.
+var RejectsColumns = []schema.Column{
+	{Name: "rejected_at", Type: value.Timestamp},
+	{Name: "source", Type: value.Text},
+	{Name: "line", Type: value.Bigint},
+	{Name: "column_name", Type: value.Text},
+	{Name: "column_value", Type: value.Text},
+	{Name: "message", Type: value.Text},
+	{Name: "record", Type: value.Text},
+}
+
+// GetRejectsTableName returns the name of the table that holds the rejects of table.
+func GetRejectsTableName(table string) string { return table + "_rejects" }
+
+// NewRejectsBatch returns rejects as a batch of rejectsTable, which must have RejectsColumns.
+func NewRejectsBatch(rejectsTable *schema.Table, source string, now time.Time, rejects []Reject) (*batch.Batch, error) {
+	layout := &layout{options: &Options{}}
+	for index, expected := range RejectsColumns {
+		column, _ := rejectsTable.FindColumn(expected.Name)
+		if column.Type != expected.Type {
+			return nil, newInputError("table %q cannot hold rejects: it has no column %q of type %s",
+				rejectsTable.Name, expected.Name, expected.Type)
+		}
+		layout.bindings = append(layout.bindings, binding{column: column, cellIndexes: []int{index}})
+	}
+	builder := layout.newBuilder(len(rejects))
+	rejectedAt, source := now.UTC().Format(time.RFC3339Nano), makeStorable([]byte(source))
+	cells := make([]cell, len(RejectsColumns))
+	for _, reject := range rejects {
+		texts := []string{rejectedAt, source, strconv.Itoa(reject.Line), reject.Column, reject.Value, reject.Message, reject.Record}
+		for index, text := range texts {
+			if cells[index] = (cell{}); text != "" {
+				cells[index] = cell{kind: decodedCell, text: []byte(text)}
+			}
+		}
+		if err := builder.appendRow(cells); err != nil {
+			return nil, err
+		}
+	}
+	return builder.finish().Batch, nil
+}
+
+// recordError says why one record is bad.
+type recordError struct {
+	// If column is set, cause is a predicate that follows the value: "is not a bigint".
+	column string
+	value  []byte
+	cause  error
+}
+
+func newRecordError(format string, arguments ...any) error {
+	return &recordError{cause: fmt.Errorf(format, arguments...)}
+}
+
+func (e *recordError) Error() string {
+	if e.column == "" {
+		return e.cause.Error()
+	}
+	return fmt.Sprintf("value %s %s", quoteExcerpt(e.value), e.cause)
+}
+
+// locate returns the error with its position.
+func (e *recordError) locate(unit string, number int) error {
+	code := errcode.InvalidInput
+	if errors.Is(e.cause, errLongText) {
+		code = errcode.TooLarge
+	}
+	if e.column == "" {
+		return errcode.New(code, "%s %d: %s", unit, number, e.Error())
+	}
+	return errcode.New(code, "%s %d, column %q: %s", unit, number, e.column, e.Error())
+}

@@ -1,0 +1,82 @@
+package batch
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// frameRows is the number of integers that share one base and bit width. Short
+// frames keep the widths small for timestamps and for heavy-tailed sizes.
+const frameRows = 256
+
+const wordBytes = 8
+
+// putIntegers appends integers in frame-of-reference form. Each frame is its
+// minimum as a varint, a bit width, and the differences packed into little-endian words.
+func putIntegers(writer *wire.Writer, integers []int64) {
+	for frame := range slices.Chunk(integers, frameRows) {
+		base, maximum := frame[0], frame[0]
+		for _, integer := range frame {
+			base, maximum = min(base, integer), max(maximum, integer)
+		}
+		width := uint(bits.Len64(uint64(maximum - base)))
+		writer.PutInt(base)
+		writer.PutUint(uint64(width))
+		writer.Buffer = appendFrame(writer.Buffer, frame, base, width)
+	}
+}
+
+func appendFrame(buffer []byte, frame []int64, base int64, width uint) []byte {
+	word, usedBits := uint64(0), uint(0)
+	for _, integer := range frame {
+		difference := uint64(integer - base)
+		word |= difference << usedBits
+		if usedBits += width; usedBits >= 64 {
+			buffer = binary.LittleEndian.AppendUint64(buffer, word)
+			usedBits -= 64
+			word = difference >> (width - usedBits)
+		}
+	}
+	if usedBits > 0 {
+		buffer = binary.LittleEndian.AppendUint64(buffer, word)
+	}
+	return buffer
+}
+
+// readIntegers is the inverse of putIntegers.
+func readIntegers(reader *wire.Reader, count int) []int64 {
+	integers := make([]int64, count)
+	for frame := range slices.Chunk(integers, frameRows) {
+		base, width := reader.ReadInt(), reader.ReadUint()
+		size := (len(frame)*int(min(width, 64)) + 63) / 64 * wordBytes
+		packed := reader.ReadFixed(size)
+		if width > 64 || len(packed) != size {
+			reader.Fail()
+			break
+		}
+		unpackFrame(frame, packed, base, uint(width))
+	}
+	return integers
+}
+
+func unpackFrame(frame []int64, packed []byte, base int64, width uint) {
+	mask := uint64(1)<<width - 1
+	word, availableBits := uint64(0), uint(0)
+	for index := range frame {
+		difference := word
+		if availableBits < width {
+			next := binary.LittleEndian.Uint64(packed)
+			packed = packed[wordBytes:]
+			difference |= next << availableBits
+			word = next >> (width - availableBits)
+			availableBits += 64
+		} else {
+			word >>= width
+		}
+		availableBits -= width
+		frame[index] = base + int64(difference&mask)
+	}
+}

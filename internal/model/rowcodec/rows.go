@@ -1,0 +1,60 @@
+package rowcodec
+
+import (
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// Rows is rows of equal, non-zero length. As a field of a message it is encoded as
+// the number of rows, the number of columns, and then the cells row by row, all compressed.
+type Rows [][]value.Value
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (r Rows) MarshalBinary() ([]byte, error) {
+	if len(r) == 0 {
+		return nil, nil
+	}
+	var writer wire.Writer
+	writer.PutCount(len(r))
+	writer.PutCount(len(r[0]))
+	columns := make([]Column, len(r[0]))
+	for _, row := range r {
+		for index, cell := range row {
+			columns[index].EncodeCell(&writer, cell)
+		}
+	}
+	return wire.Compress(writer.Buffer), nil
+}
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler. The keys of a row share one allocation.
+func (r *Rows) UnmarshalBinary(encoded []byte) error {
+	if *r = nil; len(encoded) == 0 {
+		return nil
+	}
+	encoded, err := wire.Decompress(encoded)
+	if err != nil {
+		return err
+	}
+	reader := wire.NewReader(encoded)
+	rowCount, columnCount := reader.ReadCount(), reader.ReadCount()
+	if rowCount*columnCount > len(encoded) {
+		return wire.ErrMalformed
+	}
+	*r = make(Rows, rowCount)
+	cells, columns, keyEnds := make([]value.Value, rowCount*columnCount), make([]Column, columnCount), make([]int, columnCount)
+	var buffer []byte
+	for rowIndex := range *r {
+		row := cells[rowIndex*columnCount:][:columnCount:columnCount]
+		buffer = buffer[:0]
+		for index := range row {
+			buffer, row[index].Valid = columns[index].DecodeCell(reader, buffer)
+			keyEnds[index] = len(buffer)
+		}
+		keys, start := value.Key(buffer), 0
+		for index, end := range keyEnds {
+			row[index].Key, start = keys[start:end], end
+		}
+		(*r)[rowIndex] = row
+	}
+	return reader.Finish()
+}

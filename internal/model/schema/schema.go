@@ -1,0 +1,45 @@
+// Package schema describes tables and their columns.
+package schema
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// TableID identifies a table. IDs start at 1 and are never reused.
+type TableID uint32
+
+// ColumnID identifies a column within its table. IDs start at 1 and are never reused.
+type ColumnID uint16
+
+// Column is a named, typed, nullable column.
+type Column struct {
+	ID   ColumnID   `cbor:"1,keyasint"`
+	Name string     `cbor:"2,keyasint"`
+	Type value.Type `cbor:"3,keyasint"`
+}
+
+// Table is one version of a table's definition. It is immutable once published.
+type Table struct {
+	ID      TableID  `cbor:"1,keyasint"`
+	Name    string   `cbor:"2,keyasint"`
+	Columns []Column `cbor:"3,keyasint"`
+}
+
+// FindColumn returns the column with the given name.
+func (t *Table) FindColumn(name string) (Column, bool) {
+	return t.findFirst(func(column Column) bool { return column.Name == name })
+}
+
+// FindTimeColumn returns the table's time column: its first timestamptz column.
+func (t *Table) FindTimeColumn() (Column, bool) {
+	return t.findFirst(func(column Column) bool { return column.Type == value.Timestamp })
+}
+
+func (t *Table) findFirst(matches func(Column) bool) (Column, bool) {
+	if index := slices.IndexFunc(t.Columns, matches); index >= 0 {
+		return t.Columns[index], true
+	}
+	return Column{}, false
+}

@@ -1,0 +1,75 @@
+package aggregate
+
+import (
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/rowcodec"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// An encoded Table is a sequence of varints, with key cells as in package rowcodec:
+//
+//	version | group count | per group: key cells, then states
+const encodingVersion = 1
+
+// Encode returns the table in the form that MergeEncoded reads.
+func (t *Table) Encode() []byte {
+	var writer wire.Writer
+	writer.PutUint(encodingVersion)
+	writer.PutCount(len(t.keys))
+	columns := make([]rowcodec.Column, len(t.groupBy))
+	for group, key := range t.keys {
+		for index := range columns {
+			var cell value.Value
+			cell, key = cutCell(key)
+			columns[index].EncodeCell(&writer, cell)
+		}
+		states := t.getStates(group)
+		for index := range states {
+			states[index].encode(&writer, &t.aggregates[index])
+		}
+	}
+	return writer.Buffer
+}
+
+// MergeEncoded adds the records that an encoded table of the same definition has seen.
+func (t *Table) MergeEncoded(encoded []byte) error {
+	reader := wire.NewReader(encoded)
+	if version := reader.ReadUint(); version != encodingVersion {
+		return errcode.New(errcode.Unsupported, "aggregate table has format version %d, expected %d", version, encodingVersion)
+	}
+	groupCount := reader.ReadUint()
+	if groupCount > plan.MaxResultRows {
+		groupCount = 0
+		reader.Fail()
+	}
+	columns := make([]rowcodec.Column, len(t.groupBy))
+	t.Reserve(int(groupCount))
+	var key GroupKey
+	var cell []byte
+	for range groupCount {
+		key = key[:0]
+		for index := range columns {
+			var isValid bool
+			if cell, isValid = columns[index].DecodeCell(reader, cell[:0]); isValid {
+				key = key.AppendText(cell)
+			} else {
+				key = key.AppendNull()
+			}
+		}
+		states, err := t.FindStates(key)
+		if err != nil {
+			return err
+		}
+		for index := range states {
+			states[index].mergeEncoded(reader, &t.aggregates[index])
+		}
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("decode aggregate table of %d bytes: %w", len(encoded), err)
+	}
+	return nil
+}

@@ -1,0 +1,184 @@
+package aggregate
+
+import (
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// A record has these columns.
+var (
+	textColumn   = plan.Column{ID: 1, Type: value.Text}
+	numberColumn = plan.Column{ID: 2, Type: value.Bigint}
+	doubleColumn = plan.Column{ID: 3, Type: value.Double}
+
+	groupBy    = []plan.GroupKey{{Column: textColumn}, {Column: numberColumn}}
+	aggregates = []plan.Aggregate{
+		{Function: plan.Count, Column: textColumn}, {Function: plan.Sum, Column: numberColumn}, {Function: plan.Sum, Column: doubleColumn},
+		{Function: plan.Min, Column: textColumn}, {Function: plan.Max, Column: doubleColumn},
+	}
+)
+
+func drawDouble(random *rand.Rand) float64 {
+	return math.Ldexp(random.NormFloat64(), []int{-1070, -20, 0, 60, 900}[random.IntN(5)])
+}
+
+func drawRecord(random *rand.Rand) []value.Value {
+	record := []value.Value{
+		value.New(value.Key(strings.Repeat("ab", random.IntN(3)*40) + "\x00c"[:random.IntN(3)])),
+		value.NewInt([]int64{math.MinInt64, math.MaxInt64, -1, 0, 1, 2}[random.IntN(6)]),
+		value.NewInt(value.EncodeDouble(drawDouble(random))),
+	}
+	if index := random.IntN(6); index < len(record) {
+		record[index] = value.Value{}
+	}
+	return record
+}
+
+func buildTable(t testing.TB, keys []plan.GroupKey, records [][]value.Value) *Table {
+	table := NewTable(keys, aggregates)
+	for _, record := range records {
+		var key GroupKey
+		for _, definition := range keys {
+			key = key.AppendValue(record[definition.Column.ID-1])
+		}
+		states, err := table.FindStates(key)
+		require.NoError(t, err)
+		for index, call := range aggregates {
+			if cell := record[call.Column.ID-1]; cell.Valid {
+				states[index].Add(call, cell.Key)
+			}
+		}
+	}
+	return table
+}
+
+func mergeInRandomTree(t *testing.T, random *rand.Rand, keys []plan.GroupKey, records [][]value.Value) *Table {
+	if random.IntN(1+len(records)) < 3 {
+		return buildTable(t, keys, records)
+	}
+	table, split := NewTable(keys, aggregates), random.IntN(len(records))
+	require.NoError(t, table.MergeEncoded(mergeInRandomTree(t, random, keys, records[split:]).Encode()))
+	require.NoError(t, table.MergeEncoded(mergeInRandomTree(t, random, keys, records[:split]).Encode()))
+	return table
+}
+
+func TestResultDoesNotDependOnMergeOrder(t *testing.T) {
+	for seed := range uint64(90) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		keys, records := groupBy[:seed%3], make([][]value.Value, random.IntN(200))
+		for index := range records {
+			records[index] = drawRecord(random)
+		}
+		expected, err := buildTable(t, keys, records).ListRows()
+		require.NoError(t, err)
+		actual, err := mergeInRandomTree(t, random, keys, records).ListRows()
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, actual, "seed %d", seed)
+	}
+}
+
+func sumDoubles(numbers ...float64) (float64, error) {
+	var sum doubleSum
+	for _, number := range numbers {
+		sum.add(number)
+	}
+	return sum.round()
+}
+
+func TestDoubleSumIsCorrectlyRounded(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 500 {
+		var numbers []float64
+		exact := new(big.Rat)
+		for range random.IntN(12) {
+			number := drawDouble(random)
+			if len(numbers) > 0 && random.IntN(3) == 0 {
+				number = -numbers[random.IntN(len(numbers))]
+			}
+			numbers = append(numbers, number)
+			exact.Add(exact, new(big.Rat).SetFloat64(number))
+		}
+		expected, _ := exact.Float64()
+		actual, err := sumDoubles(numbers...)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, numbers)
+	}
+}
+
+func TestDoubleSumBeyondTheFiniteRange(t *testing.T) {
+	for _, test := range [][]float64{ // The expected sum comes first.
+		{math.MaxFloat64, math.MaxFloat64, math.MaxFloat64, -math.MaxFloat64},
+		{math.Inf(-1), 1, math.Inf(-1)},
+		{math.NaN(), math.Inf(1), math.Inf(-1)},
+		{math.NaN(), 1, math.NaN()},
+	} {
+		actual, err := sumDoubles(test[1:]...)
+		require.NoError(t, err)
+		require.Equal(t, value.EncodeDouble(test[0]), value.EncodeDouble(actual), test)
+	}
+	_, err := sumDoubles(math.MaxFloat64, math.MaxFloat64)
+	require.ErrorContains(t, err, "out of range")
+}
+
+// buildSeries returns the count and the sum of each of count five-minute buckets.
+func buildSeries(t testing.TB, count int) *Table {
+	table := NewTable(groupBy[1:], aggregates[:2])
+	for index := range int64(count) {
+		states, err := table.FindStates(GroupKey{}.AppendInt(1_700_000_000_000_000 + index*300_000_000))
+		require.NoError(t, err)
+		states[0].AddCount(100)
+		states[1].AddSum(value.NewInt128(1_000_000))
+	}
+	return table
+}
+
+func TestSeriesEncodingIsCompactAndBounded(t *testing.T) {
+	table := buildSeries(t, plan.MaxResultRows)
+	require.Less(t, len(table.Encode()), 7*plan.MaxResultRows+32)
+	require.NoError(t, table.MergeEncoded(table.Encode()))
+	_, err := table.FindStates(GroupKey{}.AppendNull())
+	require.Equal(t, errcode.TooLarge, errcode.Get(err))
+}
+
+func TestLongKeysAreBounded(t *testing.T) {
+	table, text := NewTable(groupBy, nil), make([]byte, MaxTableBytes/16)
+	var err error
+	for number := int64(0); err == nil && number < 16; number++ {
+		_, err = table.FindStates(GroupKey{}.AppendText(text).AppendInt(number))
+	}
+	require.Equal(t, errcode.TooLarge, errcode.Get(err))
+}
+
+func FuzzMergeEncoded(f *testing.F) {
+	random := rand.New(rand.NewPCG(1, 0))
+	f.Add(buildTable(f, groupBy, [][]value.Value{drawRecord(random), drawRecord(random), drawRecord(random)}).Encode())
+	f.Add([]byte{encodingVersion + 1})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		table := NewTable(groupBy, aggregates)
+		if table.MergeEncoded(encoded) != nil {
+			return
+		}
+		require.NoError(t, NewTable(groupBy, aggregates).MergeEncoded(table.Encode()))
+		require.Error(t, NewTable(groupBy, aggregates).MergeEncoded(encoded[:len(encoded)-1]))
+		require.Error(t, NewTable(groupBy, aggregates).MergeEncoded(append(slices.Clone(encoded), 0)))
+	})
+}
+
+func BenchmarkMergeMonthOfBuckets(b *testing.B) {
+	table := buildSeries(b, 30*288)
+	encoded := table.Encode()
+	for b.Loop() {
+		require.NoError(b, table.MergeEncoded(encoded))
+	}
+	b.ReportMetric(float64(len(encoded)), "encoded-bytes")
+}

@@ -1,0 +1,99 @@
+// Package collective applies an operation to every task of a snapshot and brings
+// the partial results to one node, through a tree or a grid exchange. It retries
+// and hedges on other nodes, checks coverage and counts bytes. It knows no query.
+package collective
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/lru"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Operator is a decoded operation. Its results must be pure functions of the
+// operation and the batch ranges, because any replica may compute them, twice.
+type Operator interface {
+	// RunTask returns the partial result of ranges, and the number of records that it found in them.
+	RunTask(ctx context.Context, session *Session, ranges []snapshot.BatchRange) (partial []byte, recordCount uint64, err error)
+	// Merge combines the partial results of disjoint sets of tasks.
+	Merge(partials [][]byte) ([]byte, error)
+}
+
+// ExchangeOperator is an Operator whose results can be divided among verifiers.
+type ExchangeOperator interface {
+	Operator
+	// Split merges partials into count pieces, each for one verifier.
+	Split(partials [][]byte, count int) ([][]byte, error)
+	// Finalize reduces the pieces that one verifier received, or the results of several verifiers.
+	Finalize(partials [][]byte) ([]byte, error)
+}
+
+// Config configures a Node.
+type Config struct {
+	Self      rpc.Peer
+	Transport rpc.Transport
+	// DecodeOperation returns the Operator for an encoded operation.
+	DecodeOperation func(operation []byte) (Operator, error)
+	// Seed must differ between runs of the same node.
+	Seed uint64
+}
+
+// Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.
+type Node struct {
+	config   Config
+	sessions *sessionTable
+	queries  *queryCounter
+
+	directories *lru.Cache[uint32, Directory]
+	// fetchingDirectory is held by the fetch whose result other callers wait for.
+	fetchingDirectory *semaphore.Weighted
+}
+
+// The methods 96 to 111 belong to this package.
+const methodServe rpc.Method = 96
+
+// NewNode returns a node that serves calls once it is registered.
+func NewNode(config Config) *Node {
+	return &Node{
+		config:            config,
+		sessions:          new(sessionTable),
+		queries:           newQueryCounter(config.Seed),
+		directories:       lru.New[uint32, Directory](maxCachedDirectories),
+		fetchingDirectory: semaphore.NewWeighted(1),
+	}
+}
+
+// Register adds the node's handlers to mux.
+func (n *Node) Register(mux *rpc.Mux) {
+	mux.Handle(methodServe, n.serveEncoded)
+	fetchDirectory.Handle(mux, n.serveDirectory)
+}
+
+// Close releases what queries have cached on the node.
+func (n *Node) Close() { n.sessions.close() }
+
+// MissingError reports that no copy of some extents answered.
+type MissingError struct {
+	Extents []snapshot.ExtentID
+}
+
+func (e *MissingError) Error() string {
+	return fmt.Sprintf("no copy of extents %v answered", e.Extents)
+}
+
+func newMissingError(extents []snapshot.ExtentID) *MissingError {
+	slices.Sort(extents)
+	return &MissingError{Extents: slices.Compact(extents)}
+}
+
+// IsPermanent reports whether err is a property of the query, so that another node would fail alike.
+func IsPermanent(err error) bool {
+	code := errcode.Get(err)
+	return code == errcode.TooLarge || code == errcode.InvalidInput || code == errcode.Unsupported
+}

@@ -1,0 +1,135 @@
+package collective
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Root runs the rounds of one query. It is safe for concurrent use.
+type Root struct {
+	node      *Node
+	directory *Directory
+	session   *Session
+	deadline  time.Time
+
+	mu struct {
+		sync.Mutex
+		// avoided grows with the suspects of each round.
+		avoided []snapshot.WorkerID
+		// isolated holds the extents that get tasks of their own.
+		isolated map[snapshot.ExtentID]bool
+	}
+}
+
+// StartQuery makes the node the root of a query until Root.Close. Rounds avoid
+// the given workers where they can, and fail at deadline unless it is zero.
+// Other nodes fetch directory from this node's cache; see PutDirectory.
+func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, deadline time.Time) *Root {
+	query := n.queries.start()
+	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
+	root.mu.avoided, root.mu.isolated = computeUnion(nil, avoided), map[snapshot.ExtentID]bool{}
+	return root
+}
+
+// Close ends the query. Other nodes learn of it with this node's next query, or by a timeout.
+func (r *Root) Close() {
+	r.node.queries.finish(r.session.id)
+	r.node.sessions.release(r.session)
+}
+
+// Reduce applies operation to parts, and returns partial results that cover each
+// part exactly once. isNarrow selects the tree for large requests or results.
+func (r *Root) Reduce(ctx context.Context, parts []Part, operation []byte, isNarrow bool) ([][]byte, Stats, error) {
+	shared := envelope{operation: operation, isNarrow: isNarrow}
+	return r.runRound(ctx, parts, [][]byte{operation}, shared, func(p *parent, tasks []task) []child {
+		return p.planTree(tasks, 0)
+	})
+}
+
+// Exchange applies each of operations to parts in a grid column of its own, with
+// verifierCount verifiers each, and returns one finalized result per operation.
+func (r *Root) Exchange(ctx context.Context, parts []Part, operations [][]byte, verifierCount int) ([][]byte, Stats, error) {
+	return r.runRound(ctx, parts, operations, envelope{pieceCount: verifierCount}, func(p *parent, tasks []task) []child {
+		return p.planColumns(tasks, operations)
+	})
+}
+
+func (r *Root) runRound(
+	ctx context.Context, parts []Part, operations [][]byte, shared envelope, plan func(*parent, []task) []child,
+) ([][]byte, Stats, error) {
+	var stats Stats
+	if len(parts) == 0 {
+		return nil, stats, nil
+	}
+	ctx = rpc.WithMeter(ctx, &r.session.meter)
+	shared.query, shared.directory = r.session.id, r.directory.Digest
+	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
+	for {
+		var tasks []task
+		tasks, shared.avoided = r.assignParts(parts)
+		p := r.node.newParent(r.session, r.directory, shared)
+		p.deadline = r.deadline
+		gathered, err := p.gather(ctx, plan(p, tasks))
+		stats.Add(gathered.stats)
+		r.session.reportBytes(&stats)
+		if r.recordFailures(gathered.stats.Suspects, err) && !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
+			continue
+		}
+		var expected coverage
+		for _, operation := range operations {
+			expected.add(getCoverage(tasks, xxh3.Hash(operation)))
+		}
+		if err == nil && gathered.coverage != expected {
+			err = errcode.New(errcode.Internal, "round covered %+v, expected %+v", gathered.coverage, expected)
+		}
+		return gathered.partials, stats, err
+	}
+}
+
+// assignParts gives each part to its first replica that is not avoided.
+func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	chooseReplica := func(part *Part) snapshot.WorkerID {
+		return part.Replicas[max(0, slices.IndexFunc(part.Replicas, func(worker snapshot.WorkerID) bool {
+			_, isAvoided := slices.BinarySearch(r.mu.avoided, worker)
+			return !isAvoided
+		}))]
+	}
+	if len(r.mu.isolated) == 0 {
+		return assignTasks(parts, chooseReplica), r.mu.avoided
+	}
+	tasks := assignTasks(slices.DeleteFunc(slices.Clone(parts), func(part Part) bool { return r.mu.isolated[part.Extent] }), chooseReplica)
+	for _, part := range parts {
+		if r.mu.isolated[part.Extent] {
+			tasks = append(tasks, task{worker: chooseReplica(&part), parts: []Part{part}})
+		}
+	}
+	slices.SortStableFunc(tasks, compareWorkers)
+	return tasks, r.mu.avoided
+}
+
+// recordFailures records a round's failures, and reports whether another try could succeed.
+// A task fails on every worker if each lacks a different one of its extents, so
+// missing extents are tried once more in tasks of their own.
+func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.mu.avoided = computeUnion(r.mu.avoided, suspects)
+	isolatedCount := len(r.mu.isolated)
+	if missing, ok := errors.AsType[*MissingError](err); ok {
+		for _, extent := range missing.Extents {
+			r.mu.isolated[extent] = true
+		}
+	}
+	return len(r.mu.isolated) > isolatedCount
+}

@@ -1,0 +1,50 @@
+package collective
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// Stats describes the work below one node.
+type Stats struct {
+	_ struct{} `cbor:",toarray"`
+	// Bytes counts each byte sent between the nodes once.
+	Bytes uint64
+	// MaxNodeBytes is the most that one node has sent plus received for the whole query.
+	MaxNodeBytes uint64
+	HedgeCount   uint64
+	// Suspects lists the workers that failed, or that a hedge overtook.
+	Suspects []snapshot.WorkerID
+	// FailedWorkers lists the Suspects that failed.
+	FailedWorkers []snapshot.WorkerID
+	// HasTimedOut states that some child was still running at its deadline.
+	HasTimedOut bool
+	// SlowestWorker is the leaf whose answer took longest.
+	SlowestWorker   snapshot.WorkerID
+	SlowestDuration time.Duration
+}
+
+// Add includes other, which describes different calls.
+func (s *Stats) Add(other Stats) {
+	s.Bytes += other.Bytes
+	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
+	s.HedgeCount += other.HedgeCount
+	s.Suspects = computeUnion(s.Suspects, other.Suspects)
+	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)
+	s.HasTimedOut = s.HasTimedOut || other.HasTimedOut
+	if other.SlowestDuration > s.SlowestDuration {
+		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration
+	}
+}
+
+// computeUnion returns the sorted union of two sets, without modifying either.
+func computeUnion(a, b []snapshot.WorkerID) []snapshot.WorkerID {
+	if len(b) == 0 {
+		return a
+	}
+	union := slices.Concat(a, b)
+	slices.Sort(union)
+	return slices.Compact(union)
+}

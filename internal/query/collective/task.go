@@ -1,0 +1,82 @@
+package collective
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// Part is some batches of one extent.
+type Part struct {
+	Extent snapshot.ExtentID
+	Spans  []snapshot.Span
+	// RecordCount is the catalog's count for Spans.
+	RecordCount uint64
+	// Replicas lists the copies in order of preference. It is not empty.
+	Replicas []snapshot.WorkerID
+}
+
+// task is the parts that one worker reads together. Lists of tasks are sorted by worker.
+type task struct {
+	worker snapshot.WorkerID
+	parts  []Part
+}
+
+// assignTasks groups parts into one task for each worker that chooseReplica returns.
+func assignTasks(parts []Part, chooseReplica func(*Part) snapshot.WorkerID) []task {
+	order := make([]radix.Item, len(parts))
+	for index := range parts {
+		order[index] = radix.Item{Key: uint64(chooseReplica(&parts[index])), Index: uint32(index)}
+	}
+	radix.Sort(order, make([]radix.Item, len(order)))
+	tasks, sorted, start := []task{}, make([]Part, len(parts)), 0
+	for index, item := range order {
+		sorted[index] = parts[item.Index]
+		if end := index + 1; end == len(order) || order[end].Key != item.Key {
+			tasks, start = append(tasks, task{worker: snapshot.WorkerID(item.Key), parts: sorted[start:end]}), end
+		}
+	}
+	return tasks
+}
+
+func compareWorkers(a, b task) int { return cmp.Compare(a.worker, b.worker) }
+
+// getAlternative returns the replica that follows worker by offset in the part's list.
+func (p *Part) getAlternative(worker snapshot.WorkerID, offset int) snapshot.WorkerID {
+	return p.Replicas[(slices.Index(p.Replicas, worker)+offset)%len(p.Replicas)]
+}
+
+// reassign moves each part to the replica that follows the task's worker by offset.
+func (t task) reassign(offset int) []task {
+	return assignTasks(t.parts, func(part *Part) snapshot.WorkerID { return part.getAlternative(t.worker, offset) })
+}
+
+func (t task) countReplicas() int {
+	count := 1
+	for _, part := range t.parts {
+		count = max(count, len(part.Replicas))
+	}
+	return count
+}
+
+func (t task) listRanges() []snapshot.BatchRange {
+	var ranges []snapshot.BatchRange
+	for _, part := range t.parts {
+		for _, span := range part.Spans {
+			ranges = append(ranges, snapshot.BatchRange{Extent: part.Extent, Span: span})
+		}
+	}
+	return ranges
+}
+
+func listExtents(tasks []task) []snapshot.ExtentID {
+	var extents []snapshot.ExtentID
+	for _, task := range tasks {
+		for _, part := range task.parts {
+			extents = append(extents, part.Extent)
+		}
+	}
+	return extents
+}

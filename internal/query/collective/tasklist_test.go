@@ -1,0 +1,49 @@
+package collective
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+func generatePart(random *rand.Rand) Part {
+	part := Part{Extent: snapshot.ExtentID(random.Uint64N(1 << 40)), RecordCount: random.Uint64() >> random.IntN(64)}
+	for range 1 + random.IntN(2) {
+		start := snapshot.Sequence(random.IntN(2))
+		part.Spans = append(part.Spans, snapshot.Span{Start: start, End: start + 1 + snapshot.Sequence(random.IntN(1000))})
+		part.Replicas = append(part.Replicas, snapshot.WorkerID(500*random.IntN(3)))
+	}
+	return part
+}
+
+func TestTasksSurviveEncodingAndLeavesGetNoRecordCount(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		parts := make([]Part, random.IntN(50))
+		for index := range parts {
+			parts[index] = generatePart(random)
+		}
+		tasks := assignTasks(parts, func(part *Part) snapshot.WorkerID { return part.Replicas[0] })
+		transmit := func(recipient role) []task {
+			var writer wire.Writer
+			writeTasks(&writer, tasks, recipient)
+			reader := wire.NewReader(writer.Buffer)
+			received := readTasks(reader, recipient)
+			require.NoError(t, reader.Finish())
+			return received
+		}
+		require.Equal(t, tasks, transmit(roleAggregator), "seed %d", seed)
+
+		leafTasks := transmit(roleLeaf)
+		for _, task := range tasks {
+			for index := range task.parts {
+				task.parts[index].RecordCount, task.parts[index].Replicas = 0, nil
+			}
+		}
+		require.Equal(t, tasks, leafTasks, "seed %d", seed)
+	}
+}

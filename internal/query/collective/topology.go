@@ -1,0 +1,184 @@
+package collective
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// call is a request to one worker.
+type call struct {
+	worker  snapshot.WorkerID
+	request request
+}
+
+// child is a share of a parent's work. Any one of its attempts does all of it.
+type child struct {
+	tasks        []task
+	attemptCount int
+	// listCalls returns the calls of an attempt. They cover tasks between them.
+	listCalls func(attempt int) []call
+}
+
+// MaxDirectLeaves is the number of tasks up to which a level of aggregators only adds latency.
+const MaxDirectLeaves = 8
+
+// planTree returns the children of a node at the given level; the root's level is 0.
+// The wide tree has rows below the root. The narrow tree has groups of rows, rows
+// and groups within a row: twice the hops, but far fewer messages through one link.
+func (p *parent) planTree(tasks []task, level int) []child {
+	width := p.directory.GetWidth()
+	side := getSquareSide(width)
+	getRow := func(worker int) int { return worker / width }
+	levels := []func(int) int{getRow}
+	if p.envelope.isNarrow {
+		getRowGroup := func(worker int) int { return getRow(worker) / side }
+		getColumnGroup := func(worker int) int { return worker % width / side }
+		levels = []func(int) int{getRowGroup, getRow, getColumnGroup}
+	}
+	for ; level < len(levels) && len(tasks) > MaxDirectLeaves; level++ {
+		groups := groupTasks(tasks, levels[level])
+		if len(groups) == 1 {
+			continue
+		}
+		children := make([]child, len(groups))
+		for index, group := range groups {
+			if len(group) == 1 {
+				children[index] = p.newLeaf(group[0])
+				continue
+			}
+			workers := p.rankWorkers(group, int(p.self)%width)
+			children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleAggregator, index: level + 1, tasks: group})
+		}
+		return children
+	}
+	return p.planLeaves(tasks)
+}
+
+// groupTasks splits tasks into runs with the same group number.
+func groupTasks(tasks []task, getGroup func(worker int) int) [][]task {
+	var groups [][]task
+	start := 0
+	for end := 1; end <= len(tasks); end++ {
+		if end == len(tasks) || getGroup(int(tasks[end].worker)) != getGroup(int(tasks[start].worker)) {
+			groups, start = append(groups, tasks[start:end]), end
+		}
+	}
+	return groups
+}
+
+func (p *parent) groupByRow(tasks []task) [][]task {
+	width := p.directory.GetWidth()
+	return groupTasks(tasks, func(worker int) int { return worker / width })
+}
+
+func (p *parent) planLeaves(tasks []task) []child {
+	children := make([]child, len(tasks))
+	for index, task := range tasks {
+		children[index] = p.newLeaf(task)
+	}
+	return children
+}
+
+// newLeaf returns the child that tries each replica of a task in turn.
+func (p *parent) newLeaf(whole task) child {
+	firstOffset := 0
+	if p.prefersAlternative(whole) {
+		firstOffset = 1
+	}
+	return child{tasks: []task{whole}, attemptCount: whole.countReplicas(), listCalls: func(attempt int) []call {
+		tasks := []task{whole}
+		if offset := firstOffset + attempt; offset > 0 {
+			tasks = whole.reassign(offset)
+		}
+		calls := make([]call, len(tasks))
+		for index := range tasks {
+			calls[index] = call{tasks[index].worker, request{envelope: p.envelope, role: roleLeaf, tasks: tasks[index : index+1]}}
+		}
+		return calls
+	}}
+}
+
+// prefersAlternative reports whether the task's worker was avoided after the root assigned it.
+func (p *parent) prefersAlternative(whole task) bool {
+	isAvoided := func(worker snapshot.WorkerID) bool { return slices.Contains(p.envelope.avoided, worker) }
+	return isAvoided(whole.worker) && !slices.ContainsFunc(whole.reassign(1), func(t task) bool { return isAvoided(t.worker) })
+}
+
+// maxDelegateAttempts bounds the workers that try one role.
+const maxDelegateAttempts = 3
+
+// newDelegate returns the child that offers a role to each of workers in turn.
+// A later attempt avoids the earlier workers as leaves too.
+func (p *parent) newDelegate(workers []snapshot.WorkerID, delegated request) child {
+	return child{tasks: delegated.tasks, attemptCount: len(workers), listCalls: func(attempt int) []call {
+		next := delegated
+		if attempt > 0 {
+			next.avoided = computeUnion(next.avoided, workers[:attempt])
+		}
+		return []call{{workers[attempt], next}}
+	}}
+}
+
+// rankWorkers returns the workers of tasks that should act for them, best first:
+// the node itself, else the one in column, then those after it that are not avoided.
+func (p *parent) rankWorkers(tasks []task, column int) []snapshot.WorkerID {
+	width := p.directory.GetWidth()
+	start := slices.IndexFunc(tasks, func(t task) bool { return t.worker == p.self && int(t.worker)%width == column })
+	if start < 0 {
+		start = slices.IndexFunc(tasks, func(t task) bool { return int(t.worker)%width == column })
+	}
+	if start < 0 {
+		start = column % len(tasks)
+	}
+	var workers []snapshot.WorkerID
+	for offset := 0; offset < len(tasks) && len(workers) < maxDelegateAttempts; offset++ {
+		worker := tasks[(start+offset)%len(tasks)].worker
+		if !slices.Contains(p.envelope.avoided, worker) && !slices.Contains(workers, worker) {
+			workers = append(workers, worker)
+		}
+	}
+	if len(workers) < maxDelegateAttempts && !slices.Contains(workers, p.self) {
+		workers = append(workers, p.self)
+	}
+	return workers
+}
+
+// An exchange sends each task's results along its row, then along a column:
+//
+//	root -> column head -> verifiers (one per row, in the column)
+//	     -> relays (one per row, in the column) -> leaves (the relay's row)
+//
+// Each column has its own operation, and each of its verifiers one piece of the result.
+
+// planColumns spreads the operations evenly over the grid's columns.
+func (p *parent) planColumns(tasks []task, operations [][]byte) []child {
+	rows := p.groupByRow(tasks)
+	children := make([]child, len(operations))
+	for index, operation := range operations {
+		delegated := request{envelope: p.envelope, role: roleColumn, tasks: tasks}
+		delegated.operation, delegated.column = operation, index*p.directory.GetWidth()/len(operations)
+		children[index] = p.newDelegate(p.rankWorkers(rows[0], delegated.column), delegated)
+	}
+	return children
+}
+
+func (p *parent) planVerifiers(tasks []task) []child {
+	rows := p.groupByRow(tasks)
+	children := make([]child, p.envelope.pieceCount)
+	for piece := range children {
+		workers := p.rankWorkers(rows[piece%len(rows)], p.envelope.column)
+		children[piece] = p.newDelegate(workers, request{envelope: p.envelope, role: roleVerifier, index: piece, tasks: tasks})
+	}
+	return children
+}
+
+func (p *parent) planRelays(tasks []task, piece int) []child {
+	rows := p.groupByRow(tasks)
+	children := make([]child, len(rows))
+	for index, row := range rows {
+		workers := p.rankWorkers(row, p.envelope.column)
+		children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleRelay, index: piece, tasks: row})
+	}
+	return children
+}

@@ -1,0 +1,89 @@
+package dispatch
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/driver"
+)
+
+// driverCall hands one query and its snapshot to one driver.
+type driverCall struct {
+	*Dispatcher
+	worker    snapshot.WorkerID
+	request   driver.Request
+	index     manifestIndex
+	directory *collective.Directory
+	views     *tableViews
+	// tried lists the drivers that have failed or stalled on this query.
+	tried []snapshot.WorkerID
+	// beforeSend receives the size of the snapshot changes in each request.
+	beforeSend func(byteCount int)
+	// copiedBytes counts the traffic between the driver and those that it has copied from.
+	copiedBytes uint64
+}
+
+// viewUpdate is what a driver is expected to have, and what the query needs.
+type viewUpdate struct {
+	base           driverView
+	extents        []*snapshot.Extent
+	needsDirectory bool
+}
+
+// run returns the driver's reply to the query. It repeats the request if the driver has lost its state, at last in full.
+func (c *driverCall) run(ctx context.Context) (*driver.Reply, error) {
+	const maxRequestCount = 3
+	for requestCount := 1; requestCount <= maxRequestCount; requestCount++ {
+		update := c.planUpdate()
+		if requestCount == maxRequestCount {
+			update.base, update.needsDirectory = driverView{worker: c.worker}, true
+		} else if c.needsTransfer(update) {
+			if err := c.transferMissing(ctx, update); err != nil {
+				return nil, err
+			}
+			update = c.planUpdate()
+		}
+		if reply, err := c.sendRequest(ctx, c.request, update); err != nil || reply.CacheMisses == (driver.CacheMisses{}) {
+			return reply, err
+		}
+	}
+	return nil, errcode.New(errcode.Internal, "driver %s refused a complete snapshot", c.directory.Peers[c.worker].Name)
+}
+
+func (c *driverCall) planUpdate() viewUpdate {
+	base := findView(c.views.listViews(), c.worker)
+	return viewUpdate{
+		base:           base,
+		extents:        c.index.selectNeededExtents(base.extents, c.request.Query.Window),
+		needsDirectory: !c.drivers.hasDirectory(c.worker, c.directory),
+	}
+}
+
+func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, update viewUpdate) (*driver.Reply, error) {
+	request.Owner, request.DirectoryDigest = c.views.owner, c.directory.Digest
+	request.View = driver.NewViewDelta(update.base.extents, update.base.digest, update.extents)
+	if update.needsDirectory {
+		request.Peers = c.directory.Peers
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		request.Timeout = clock.GetCalleeTimeout(deadline)
+	}
+	c.beforeSend(len(request.View.Changes))
+	reply, err := driver.Run.Call(ctx, c.config.Transport, c.directory.Peers[c.worker], &request)
+	if err == nil {
+		c.recordOutcome(update.base, driverView{c.worker, update.extents, request.View.Result}, reply.CacheMisses)
+	}
+	return reply, err
+}
+
+// recordOutcome records what the driver has after a request to turn base into next.
+func (c *driverCall) recordOutcome(base, next driverView, misses driver.CacheMisses) {
+	if misses.View {
+		next = driverView{worker: c.worker}
+	}
+	c.views.replaceView(base, next)
+	c.drivers.recordDirectory(c.worker, c.directory, !misses.Directory)
+}

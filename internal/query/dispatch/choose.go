@@ -1,0 +1,45 @@
+package dispatch
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// driverCount is the number of workers that drive queries while all is well. Few
+// drivers keep their connections warm and their views recent; several share the load.
+const driverCount = 4
+
+// chooseDriver returns the first of scanDriverCandidates that is neither tried
+// nor, if possible, excluded. Some worker must be untried.
+func chooseDriver(workerCount int, excluded, tried []snapshot.WorkerID, planHash uint64) snapshot.WorkerID {
+	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(tried, excluded), tried} {
+		for worker := range scanDriverCandidates(workerCount, planHash) {
+			if !slices.Contains(skipped, worker) {
+				return worker
+			}
+		}
+	}
+	panic("every worker has been tried as the driver")
+}
+
+// scanDriverCandidates yields every worker at least once, best first. A driver's share of the queries
+// moves to the other drivers, because any other worker first needs the whole view and new connections.
+// The drivers lie in different grid rows and columns, so their trees share no aggregator.
+func scanDriverCandidates(workerCount int, planHash uint64) iter.Seq[snapshot.WorkerID] {
+	return func(yield func(snapshot.WorkerID) bool) {
+		for offset := range workerCount {
+			for step := range uint64(driverCount) {
+				position := int((planHash + step) % driverCount)
+				first := position * workerCount / driverCount
+				if workerCount > driverCount*driverCount {
+					first += position
+				}
+				if !yield(snapshot.WorkerID((first + offset) % workerCount)) {
+					return
+				}
+			}
+		}
+	}
+}

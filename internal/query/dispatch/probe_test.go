@@ -1,0 +1,83 @@
+package dispatch_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// blockingStore stands for a scan that outlasts the query.
+type blockingStore struct{}
+
+func (blockingStore) Acquire(ctx context.Context, _ []snapshot.BatchRange) (segment.Lease, error) {
+	<-ctx.Done()
+	return segment.Lease{}, ctx.Err()
+}
+
+func TestTimeoutNamesOnlyUnreachableShards(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 12, keyhash.Hasher{})
+		for worker := range 12 {
+			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+		}
+		for _, worker := range []int{1, 2} {
+			c.network.Crash(c.roster.Workers[worker].Peer.Name)
+			c.startWorkerWithStore(worker, blockingStore{})
+		}
+		_, err := c.run(modeQuery)
+		require.Equal(t, errcode.Timeout, errcode.Get(err), "error: %v", err)
+
+		// One copy of shard7 is silent, and the worker with the other answers pings but fails its task.
+		c.network.Pause("w7")
+		c.network.Crash("w8")
+		c.startWorkerWithStore(8, overwrittenStore{c.store})
+		_, err = c.run(modeQuery)
+		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+		require.ErrorContains(t, err, "[shard7]")
+	})
+}
+
+func TestTimeoutNamesAnOutageAmongManySlowTasks(t *testing.T) {
+	// The outage of the larger cluster is beyond the pinged workers, so only the catalog can show it.
+	for workerCount, isDown := range map[int]bool{50: false, 100: true} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, workerCount, keyhash.Hasher{})
+			for index := range workerCount {
+				c.addExtent(index, []*batch.Batch{c.generateUniformBatch(1, 5)}, 1)
+				c.startWorkerWithStore(index, blockingStore{})
+				if worker := &c.roster.Workers[index]; index >= workerCount-2 {
+					c.network.Pause(worker.Peer.Name)
+					worker.Down = isDown
+				}
+			}
+			_, err := c.run(modeQuery)
+			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
+			require.ErrorContains(t, err, fmt.Sprintf("[shard%d]", workerCount-2))
+		})
+	}
+}
+
+func TestRestartedReplicaAnswersWhileTheOtherIsSilent(t *testing.T) {
+	for silent, restarted := range map[string]int{"w1": 2, "w2": 1} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 12, keyhash.Hasher{})
+			c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+			c.network.Pause(silent)
+			c.network.Crash(fmt.Sprint("w", restarted))
+			startTime := time.Now()
+			time.AfterFunc(5*time.Second, func() { c.startWorker(restarted) })
+			c.requireExact(modeQuery)
+			require.Less(t, time.Since(startTime), 7*time.Second)
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package dispatch
+
+import (
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// A single failure or delay of a worker may be transient, so it is avoided only
+// briefly. Each repetition soon after quadruples the time, so that a worker that
+// stays slow delays a few queries in all.
+const (
+	firstAvoidance = 250 * time.Millisecond
+	// driverAvoidance is longer, because a stalled driver takes longer to detect.
+	driverAvoidance = 4 * time.Second
+	maxAvoidance    = time.Minute
+	// driverExclusion is the time after an avoidance for which a worker drives no query. A slow
+	// driver delays every round, so a worker shows as a leaf whether it has recovered.
+	driverExclusion = time.Minute
+	// repetitionWindow is the time after an avoidance within which a report counts as a repetition.
+	repetitionWindow = 3 * time.Second
+)
+
+// suspectList remembers the workers that recent queries found failed or slow.
+type suspectList struct {
+	mu       sync.Mutex
+	suspects map[snapshot.WorkerID]suspicion
+}
+
+type suspicion struct {
+	duration time.Duration
+	endTime  time.Time
+}
+
+func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.suspects == nil {
+		l.suspects = map[snapshot.WorkerID]suspicion{}
+	}
+	now := time.Now()
+	for _, worker := range workers {
+		previous, duration := l.suspects[worker], minDuration
+		if now.Before(previous.endTime) {
+			continue
+		}
+		if now.Before(previous.endTime.Add(repetitionWindow + previous.duration)) {
+			duration = min(max(4*previous.duration, minDuration), maxAvoidance)
+		}
+		l.suspects[worker] = suspicion{duration, now.Add(duration)}
+	}
+}
+
+// listAvoided returns the workers that are down, or were suspected at most margin ago, in ascending order.
+func (l *suspectList) listAvoided(roster *snapshot.Roster, margin time.Duration) []snapshot.WorkerID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	var avoided []snapshot.WorkerID
+	for index, worker := range roster.Workers {
+		if id := snapshot.WorkerID(index); worker.Down || now.Before(l.suspects[id].endTime.Add(margin)) {
+			avoided = append(avoided, id)
+		}
+	}
+	return avoided
+}

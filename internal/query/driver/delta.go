@@ -1,0 +1,139 @@
+package driver
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// ViewDelta turns the view with digest Base into the one with digest Result.
+type ViewDelta struct {
+	_            struct{} `cbor:",toarray"`
+	Base, Result uint64
+	// Changes is an encoded changeList, with one change per changed extent, in ID order.
+	Changes []byte
+}
+
+// The kinds of change.
+const (
+	extentGrown = iota
+	extentReplaced
+	extentRemoved
+	changeKindCount = 4
+)
+
+func (e *extentView) computeDigest() uint64 {
+	writer := wire.Writer{Buffer: make([]byte, 0, 64)}
+	writer.PutUint(uint64(e.id))
+	wire.PutList(&writer, e.replicas)
+	snapshot.PutSpans(&writer, e.retracted)
+	writer.PutUint(uint64(e.batchCount))
+	writer.PutUint(e.recordCount)
+	writer.PutInt(e.minTick)
+	writer.PutInt(e.maxTick)
+	return xxh3.Hash(writer.Buffer)
+}
+
+// ComputeViewDigest returns the digest of the view of extents. The digests of disjoint views add up to that of their union.
+func ComputeViewDigest(extents []*snapshot.Extent) (digest uint64) {
+	for _, extent := range extents {
+		digest += newExtentView(extent).computeDigest()
+	}
+	return digest
+}
+
+// NewViewDelta returns the changes from base, whose view has baseDigest, to next.
+// It does work only for the extents whose pointers differ.
+func NewViewDelta(base []*snapshot.Extent, baseDigest uint64, next []*snapshot.Extent) ViewDelta {
+	builder := deltaBuilder{digest: baseDigest}
+	for len(base) > 0 || len(next) > 0 {
+		switch {
+		case len(base) > 0 && len(next) > 0 && base[0] == next[0]:
+			base, next = base[1:], next[1:]
+		case len(next) == 0 || len(base) > 0 && base[0].ID < next[0].ID:
+			builder.addChange(newExtentView(base[0]), nil)
+			base = base[1:]
+		case len(base) == 0 || next[0].ID < base[0].ID:
+			builder.addChange(nil, newExtentView(next[0]))
+			next = next[1:]
+		default:
+			builder.addChange(newExtentView(base[0]), newExtentView(next[0]))
+			base, next = base[1:], next[1:]
+		}
+	}
+	return ViewDelta{Base: baseDigest, Result: builder.digest, Changes: builder.changes.encode()}
+}
+
+type deltaBuilder struct {
+	changes    changeList
+	digest     uint64
+	previousID snapshot.ExtentID
+}
+
+// addChange records that before became after. Either may be nil.
+func (b *deltaBuilder) addChange(before, after *extentView) {
+	writeKind := func(id snapshot.ExtentID, kind uint64) {
+		b.changes.putField(fieldHeader, int64(uint64(id-b.previousID)*changeKindCount+kind))
+		b.previousID = id
+	}
+	previousDigest := b.digest
+	if before != nil {
+		b.digest -= before.computeDigest()
+	}
+	if after != nil {
+		b.digest += after.computeDigest()
+	}
+	switch {
+	case b.digest == previousDigest:
+	case after == nil:
+		writeKind(before.id, extentRemoved)
+	case before != nil && before.minTick == after.minTick && slices.Equal(before.replicas, after.replicas) &&
+		slices.Equal(before.retracted, after.retracted):
+		writeKind(after.id, extentGrown)
+		b.changes.putGrowth(before, after)
+	default:
+		writeKind(after.id, extentReplaced)
+		b.changes.putExtent(after)
+	}
+}
+
+// apply returns the view that delta describes, after checking its digest.
+func (v *view) apply(delta ViewDelta) (*view, error) {
+	next := &view{digest: v.digest, extents: make([]*extentView, 0, len(v.extents))}
+	remaining := v.extents
+	changes, err := decodeChangeList(delta.Changes)
+	if err != nil {
+		return nil, fmt.Errorf("view delta: %w", err)
+	}
+	for id := snapshot.ExtentID(0); changes.hasMore(); {
+		change := uint64(changes.readField(fieldHeader))
+		id += snapshot.ExtentID(change / changeKindCount)
+		for len(remaining) > 0 && remaining[0].id < id {
+			next.extents, remaining = append(next.extents, remaining[0]), remaining[1:]
+		}
+		var extent extentView
+		if len(remaining) > 0 && remaining[0].id == id {
+			extent, remaining = *remaining[0], remaining[1:]
+			next.digest -= extent.computeDigest()
+		}
+		switch change % changeKindCount {
+		case extentRemoved:
+			continue
+		case extentReplaced:
+			extent = changes.readExtent(id)
+		case extentGrown:
+			changes.readGrowth(&extent)
+		}
+		next.extents = append(next.extents, &extent)
+		next.digest += extent.computeDigest()
+	}
+	next.extents = append(next.extents, remaining...)
+	if changes.isTruncated || next.digest != delta.Result {
+		return nil, fmt.Errorf("view delta gives digest %d, expected %d: %w", next.digest, delta.Result, wire.ErrMalformed)
+	}
+	return next, nil
+}

@@ -1,0 +1,94 @@
+package driver
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/rowcodec"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// The procedures that a coordinator calls on a driver.
+var (
+	// Run executes a query.
+	Run = rpc.Procedure[Request, Reply]{Method: 112}
+	// Ping tells a driver that is busy from one that is paused or cut off.
+	Ping = rpc.Procedure[struct{}, PingReply]{Method: 113}
+	// WaitForExchange returns when the driver starts an exchange, before its load can delay the reply.
+	WaitForExchange = rpc.Procedure[struct{}, struct{}]{Method: 116}
+)
+
+// PingReply is a driver's state.
+type PingReply struct {
+	// IsLoaded states that the driver has a reason to answer late: an exchange, or several queries.
+	IsLoaded bool `cbor:"1,keyasint,omitempty"`
+}
+
+// Method selects an algorithm; the empty Method leaves that to the planner.
+type Method string
+
+// The baselines. Each applies to its kind of aggregate and leaves the others to the planner.
+const (
+	MethodShuffle   Method = "shuffle"
+	MethodTPUT      Method = "tput"
+	MethodBisection Method = "bisection"
+)
+
+// Request is a query with its snapshot. The snapshot and the directory are sent
+// as changes to what the driver is expected to have, to spare the coordinator's link.
+type Request struct {
+	// Query is nil in a request that only fills the driver's caches.
+	Query *plan.Query `cbor:"1,keyasint"`
+	View  ViewDelta   `cbor:"2,keyasint"`
+	// Peers is the directory with digest DirectoryDigest, or empty if the driver should have it.
+	DirectoryDigest uint32              `cbor:"3,keyasint"`
+	Peers           collective.PeerList `cbor:"4,keyasint,omitempty"`
+	// Avoided lists the workers that are down or were recently slow.
+	Avoided []snapshot.WorkerID `cbor:"5,keyasint,omitempty"`
+	// Timeout is unlimited if 0.
+	Timeout time.Duration `cbor:"6,keyasint,omitempty"`
+	// RecordBytes is the mean raw size of a record, which bounds that of a key.
+	RecordBytes uint64    `cbor:"7,keyasint,omitempty"`
+	Method      Method    `cbor:"8,keyasint,omitempty"`
+	NoCache     bool      `cbor:"9,keyasint,omitempty"`
+	Owner       ViewOwner `cbor:"10,keyasint"`
+}
+
+// CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.
+type CacheMisses struct {
+	View      bool `cbor:"1,keyasint,omitempty"`
+	Directory bool `cbor:"2,keyasint,omitempty"`
+}
+
+// Reply is the outcome of a Request. Rows is the result only if CacheMisses and Missing are unset.
+type Reply struct {
+	CacheMisses CacheMisses `cbor:"1,keyasint,omitempty"`
+	// Missing lists the extents of which no copy answered.
+	Missing []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
+	Rows    rowcodec.Rows       `cbor:"3,keyasint,omitempty"`
+	// Rounds details the first maxDetailedRounds rounds. Total covers all RoundCount.
+	Rounds     []RoundStats     `cbor:"4,keyasint,omitempty"`
+	RoundCount int              `cbor:"5,keyasint,omitempty"`
+	Total      collective.Stats `cbor:"6,keyasint"`
+	// IsCached states that the result used bounds from an earlier query.
+	IsCached bool `cbor:"7,keyasint,omitempty"`
+}
+
+// maxDetailedRounds keeps the statistics within a few KB of the coordinator's link.
+const maxDetailedRounds = 80
+
+// RoundStats describes one round for EXPLAIN ANALYZE.
+type RoundStats struct {
+	_      struct{} `cbor:",toarray"`
+	Method string
+	// Bound is the total that a key had to reach, if one was known.
+	Bound string
+	// Candidates counts the keys or values that could still be an answer before the round.
+	Candidates  uint64
+	Bytes       uint64
+	Elapsed     time.Duration
+	SlowestNode string
+	Hedges      uint64
+}

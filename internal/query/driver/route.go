@@ -1,0 +1,81 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"strconv"
+
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/operation"
+	"github.com/shardstat/shardstat/internal/query/topk"
+)
+
+const (
+	// maxTreeBytes is the most that a path through the narrow tree may wait for in a round that could be an exchange.
+	maxTreeBytes = 1536 << 10
+	// messageCostBytes is what a link carries in the time that one more message adds to a round.
+	messageCostBytes = 64
+)
+
+// route is the way that a round's reports take: the tree if columnCount is 0, and otherwise an exchange.
+type route struct {
+	// messageBytes estimates the size of a report in the tree.
+	messageBytes               float64
+	columnCount, verifierCount int
+}
+
+// chooseRoute uses the tree unless that would overload one link. An exchange gets
+// only as many columns and verifiers as its volume needs, because each costs messages.
+func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
+	volume, rowCount := round.Volume, max(1, taskCount/gridWidth)
+	rowInputBytes := volume.TaskBytes / float64(rowCount)
+	rowOutputBytes := min(rowInputBytes, volume.MergedBytes)
+	narrowFanIn := max(math.Sqrt(float64(gridWidth)), min(float64(taskCount), collective.MaxDirectLeaves))
+	narrowInputBytes := min(volume.TaskBytes, volume.MergedBytes*narrowFanIn)
+	// Each level sends the whole selection to its children, one after another.
+	const narrowLevelCount = 4
+	selectionBytes := float64(len(round.Request.Selection)) * min(float64(taskCount), narrowLevelCount*math.Sqrt(float64(gridWidth)))
+	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes+selectionBytes <= maxTreeBytes {
+		return route{messageBytes: (rowOutputBytes + volume.TaskBytes/float64(taskCount)) / 2}
+	}
+	// The time for n columns or verifiers is bytes/n + n*cost, which is least at the square root.
+	countShares := func(byteCount, costBytes float64, limit int) int {
+		return max(1, min(int(math.Ceil(math.Sqrt(byteCount/costBytes))), limit))
+	}
+	rootInputBytes := rowOutputBytes * float64(rowCount)
+	columnCount := countShares(max(rowInputBytes, rootInputBytes), float64(taskCount*messageCostBytes), gridWidth)
+	// Each verifier also receives the column's selection, and repeats it to the relays.
+	verifierCostBytes := float64(columnCount*rowCount*messageCostBytes + 2*len(round.Request.Selection)/columnCount)
+	return route{columnCount: columnCount, verifierCount: countShares(rootInputBytes/float64(columnCount), verifierCostBytes, rowCount)}
+}
+
+// RunRound implements topk.Cluster.
+func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte, error) {
+	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CandidateCount)}
+	if round.Bound > 0 {
+		stats.Bound = strconv.FormatUint(round.Bound, 10)
+	}
+	chosen := chooseRoute(&round, c.data.taskCount, c.directory.GetWidth())
+	if chosen.columnCount == 0 {
+		return c.reduce(ctx, c.data, stats, operation.EncodeTopK(&c.scope, &round.Request), chosen.messageBytes)
+	}
+	columns, err := round.Request.Divide(chosen.columnCount)
+	if err != nil {
+		return nil, err
+	}
+	operations := make([][]byte, len(columns))
+	for index := range columns {
+		operations[index] = operation.EncodeTopK(&c.scope, &columns[index])
+	}
+	if err := c.service.exchange.acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer c.service.exchange.release()
+	c.service.load.Add(exchangeLoad)
+	defer c.service.load.Add(-exchangeLoad)
+	stats.Method += fmt.Sprintf(", %d x %d verifiers", chosen.columnCount, chosen.verifierCount)
+	return c.recordRound(stats, func() ([][]byte, collective.Stats, error) {
+		return c.root.Exchange(ctx, c.data.parts, operations, chosen.verifierCount)
+	})
+}

@@ -1,0 +1,114 @@
+// Package driver runs a plan as rounds on the workers. Every worker can drive a
+// query, and every worker serves the rounds of other drivers.
+package driver
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/lru"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/operation"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Config configures a Service.
+type Config struct {
+	Self      rpc.Peer
+	Transport rpc.Transport
+	Store     operation.Store
+	// Hasher must be the same on every worker.
+	Hasher keyhash.Hasher
+	// Parallelism is the number of threads that one scan may use.
+	Parallelism int
+	// Seed must differ between runs of the same worker.
+	Seed uint64
+}
+
+const maxCachedSweeps = 8
+
+// Service is the query role of a worker.
+type Service struct {
+	config   Config
+	node     *collective.Node
+	views    viewCache
+	sweeps   *lru.Cache[string, priorSweep]
+	exchange *exchangeLock
+	// load counts the running queries, with exchangeLoad more for each exchange, and copyLoad for each copy.
+	load atomic.Int32
+}
+
+const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
+
+// NewService returns a service that serves calls once it is registered.
+func NewService(config Config) *Service {
+	local := &operation.Executor{Store: config.Store, Hasher: config.Hasher, Parallelism: config.Parallelism}
+	return &Service{
+		config: config,
+		node: collective.NewNode(collective.Config{
+			Self:            config.Self,
+			Transport:       config.Transport,
+			DecodeOperation: local.Decode,
+			Seed:            config.Seed,
+		}),
+		sweeps:   lru.New[string, priorSweep](maxCachedSweeps),
+		exchange: newExchangeLock(),
+	}
+}
+
+// Register adds the service's handlers to mux.
+func (s *Service) Register(mux *rpc.Mux) {
+	s.node.Register(mux)
+	Run.Handle(mux, s.run)
+	Copy.Handle(mux, s.serveCopy)
+	FetchExtents.Handle(mux, s.serveExtents)
+	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
+		return &struct{}{}, s.exchange.waitUntilHeld(ctx)
+	})
+	Ping.Handle(mux, func(context.Context, *struct{}) (*PingReply, error) {
+		return &PingReply{IsLoaded: s.load.Load() > maxLightLoad}, nil
+	})
+}
+
+// Close releases the segments that queries have cached.
+func (s *Service) Close() { s.node.Close() }
+
+func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
+	s.load.Add(1)
+	defer s.load.Add(-1)
+	var deadline time.Time
+	if request.Timeout > 0 {
+		deadline = time.Now().Add(request.Timeout)
+	}
+	directory := s.node.FindDirectory(request.DirectoryDigest)
+	if len(request.Peers) > 0 {
+		directory = collective.NewDirectory(request.Peers)
+		s.node.PutDirectory(directory)
+	}
+	current, err := s.views.resolveView(request.Owner, request.View)
+	if current == nil || directory == nil || request.Query == nil {
+		return &Reply{CacheMisses: CacheMisses{View: current == nil, Directory: directory == nil}}, err
+	}
+
+	root := s.node.StartQuery(directory, request.Avoided, deadline)
+	defer root.Close()
+	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectExtents(request.Query.Window)}
+	if lost := listLostExtents(e.extents); len(lost) > 0 {
+		return &Reply{Missing: lost}, nil
+	}
+	e.whole = newDataset(listParts(e.extents))
+	groupRows, err := e.computeGroupRows(ctx)
+	reply := &e.mu.reply
+	if missing, ok := errors.AsType[*collective.MissingError](err); ok {
+		reply.Missing = missing.Extents
+		return reply, nil
+	}
+	if err == nil {
+		reply.Rows, err = postprocess.Apply(request.Query, groupRows)
+	}
+	return reply, err
+}

@@ -1,0 +1,173 @@
+package rank
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// Cluster runs the rounds of a search.
+type Cluster interface {
+	// RunRound returns reports that together cover every task exactly once.
+	RunRound(ctx context.Context, round Round) ([][]byte, error)
+}
+
+// Round is a request, with its description for the user.
+type Round struct {
+	Request Request
+	Method  string
+	// CandidateCount is the number of values that may still be an answer.
+	CandidateCount uint64
+}
+
+// Percentile selects the value at rank max(1, ceil(n * Numerator / Denominator)) of n.
+type Percentile struct {
+	Numerator, Denominator uint64
+	// Descending counts ranks from the largest value.
+	Descending bool
+}
+
+// GetRank returns the 1-based ascending rank among count values, count >= 1.
+func (p Percentile) GetRank(count uint64) uint64 {
+	high, low := bits.Mul64(count, p.Numerator)
+	quotient, remainder := bits.Div64(high, low, p.Denominator)
+	rank := max(1, quotient+min(remainder, 1))
+	if p.Descending {
+		return count + 1 - rank
+	}
+	return rank
+}
+
+// Query describes a search. Only Percentiles and IsText affect the answer.
+type Query struct {
+	Percentiles []Percentile
+	IsText      bool
+	// TaskCount is the number of tasks, at least 1.
+	TaskCount int
+	// RunCount estimates the number of runs in all sources.
+	RunCount int
+	Seed     uint64
+	// KeyBytes estimates the size of a value.
+	KeyBytes float64
+	// Bisection selects the baseline with one pivot a round, which takes up to 65
+	// rounds and does not apply to text; see journal/percentiles.md.
+	Bisection bool
+	// sampleCount overrides the default in tests.
+	sampleCount int
+}
+
+const (
+	// defaultSampleCount is the size of a round's sample over all tasks, if there are few tasks.
+	defaultSampleCount = 1024
+	minSamplesPerTask  = 32
+	// The error of a sample grows with the square root of the number of runs.
+	samplesPerRunRoot = 256
+	// maxSampleBytes reduces the sample of very long texts, down to minSampleCount or one value per task.
+	maxSampleBytes = 4 << 20
+	minSampleCount = 64
+	// fetchFactor is the multiple of the sample size below which a bracket is fetched whole.
+	fetchFactor = 4
+	// After sampledRounds rounds, evenPivotCount more pivots remove 6 bits of an
+	// integer's range a round, so every search ends within 5 + 11 = 16 rounds.
+	// They come late because each costs a filtered task a comparison per value.
+	sampledRounds  = 5
+	evenPivotCount = 63
+)
+
+// Search returns the value of each percentile, or NULLs if there is no value.
+func Search(ctx context.Context, cluster Cluster, query Query) ([]value.Value, error) {
+	s := &search{Query: query, cluster: cluster}
+	if s.sampleCount == 0 {
+		s.sampleCount = max(defaultSampleCount, minSamplesPerTask*s.TaskCount, int(samplesPerRunRoot*math.Sqrt(float64(s.RunCount))))
+		s.sampleCount = min(s.sampleCount, max(int(maxSampleBytes/max(s.KeyBytes, 1)), minSampleCount, s.TaskCount))
+	}
+	s.Bisection = s.Bisection && !s.IsText
+	targets, err := s.start(ctx)
+	for roundIndex := 1; err == nil; roundIndex++ {
+		open := slices.DeleteFunc(slices.Clone(targets), func(t *target) bool { return t.answer.Valid })
+		if len(open) == 0 {
+			break
+		}
+		err = s.probe(ctx, open, roundIndex)
+	}
+	answers := make([]value.Value, len(query.Percentiles))
+	for index, target := range targets {
+		answers[index] = target.answer
+	}
+	return answers, err
+}
+
+type search struct {
+	Query
+	cluster Cluster
+}
+
+func (s *search) runRound(ctx context.Context, round Round, roundIndex int) (report, error) {
+	round.Request.Seed = s.Seed + uint64(roundIndex)
+	// An aggregator's downsampling then adds at most half as much variance as its tasks' strides.
+	round.Request.MergeLimit = max(s.sampleCount/128, 8*minSamplesPerTask, 4*s.sampleCount/s.TaskCount)
+	reports, err := s.cluster.RunRound(ctx, round)
+	if err != nil {
+		return report{}, err
+	}
+	return (&Operator{Request: round.Request, IsText: s.IsText}).merge(reports)
+}
+
+// start counts and samples all values. It returns no target if there is no value.
+func (s *search) start(ctx context.Context) ([]*target, error) {
+	round := Round{Method: "sample", Request: Request{SampleSize: max(s.sampleCount/s.TaskCount, 1)}}
+	if s.Bisection {
+		round.Request.SampleSize = 1
+	}
+	result, err := s.runRound(ctx, round, 0)
+	if err != nil || result.sections[0].high.Below == 0 {
+		return nil, err
+	}
+	whole := result.sections[0]
+	targets := make([]*target, len(s.Percentiles))
+	for index, percentile := range s.Percentiles {
+		targets[index] = &target{rank: percentile.GetRank(whole.high.Below), countBelowHigh: whole.high.Below}
+		targets[index].readSection(Bracket{}, whole)
+	}
+	return targets, nil
+}
+
+// probe runs one round that all open targets share.
+func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) error {
+	round := Round{Method: "fetch"}
+	request := &round.Request
+	for _, target := range targets {
+		round.CandidateCount += target.countBelowHigh - target.countAtLow
+		if s.Bisection {
+			round.Method, request.Pivots = "bisection", append(request.Pivots, target.listEvenPivots(1)...)
+			continue
+		}
+		probe := Probe{Low: target.guess.Low, High: target.guess.High, Stride: 1}
+		if target.guessCount > fetchFactor*uint64(s.sampleCount) {
+			round.Method, probe.Stride = "pivots", target.guessCount/uint64(s.sampleCount)
+		}
+		request.Probes = append(request.Probes, probe)
+		if roundIndex >= sampledRounds && !s.IsText {
+			request.Pivots = append(request.Pivots, target.listEvenPivots(evenPivotCount)...)
+		}
+	}
+	slices.Sort(request.Pivots)
+	request.Pivots = slices.Compact(request.Pivots)
+
+	result, err := s.runRound(ctx, round, roundIndex)
+	if err != nil {
+		return err
+	}
+	for index, target := range targets {
+		for pivotIndex, position := range result.pivots {
+			target.narrow(value.New(request.Pivots[pivotIndex]), position)
+		}
+		if !s.Bisection {
+			target.readSection(target.guess, result.sections[index])
+		}
+	}
+	return nil
+}

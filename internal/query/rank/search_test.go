@@ -1,0 +1,168 @@
+package rank
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// sortedSource is a Source over sorted keys. If isMisleading, its samples are as bad as possible.
+type sortedSource struct {
+	keys         []value.Key
+	isMisleading bool
+}
+
+func (s sortedSource) CountValues() uint64 { return uint64(len(s.keys)) }
+
+func (s sortedSource) ListRunSizes() []uint64 { return []uint64{s.CountValues()} }
+
+func (s sortedSource) SampleAll(sampleSize int, seed uint64) []Sample {
+	return s.sample(s.keys, uint64(max(1, (len(s.keys)+sampleSize-1)/sampleSize)), seed)
+}
+
+func (s sortedSource) sample(keys []value.Key, stride, seed uint64) []Sample {
+	var samples []Sample
+	for index := seed % stride; index < uint64(len(keys)); index += stride {
+		key := keys[index]
+		if s.isMisleading && stride > 1 {
+			key = keys[0]
+		}
+		samples = append(samples, Sample{key, stride})
+	}
+	return samples
+}
+
+func (s sortedSource) CountAround(pivots []value.Key) []Position {
+	var positions []Position
+	for _, pivot := range pivots {
+		below := sort.Search(len(s.keys), func(i int) bool { return s.keys[i] >= pivot })
+		through := sort.Search(len(s.keys), func(i int) bool { return s.keys[i] > pivot })
+		positions = append(positions, Position{uint64(below), uint64(through - below)})
+	}
+	return positions
+}
+
+func (s sortedSource) SampleBetween(bracket Bracket, stride, seed uint64) (low, high Position, samples []Sample) {
+	high.Below = s.CountValues()
+	if bracket.Low.Valid {
+		low = s.CountAround([]value.Key{bracket.Low.Key})[0]
+	}
+	if bracket.High.Valid {
+		high = s.CountAround([]value.Key{bracket.High.Key})[0]
+	}
+	return low, high, s.sample(s.keys[low.Below+low.Equal:high.Below], stride, seed)
+}
+
+type memoryCluster struct {
+	sources    []sortedSource
+	isText     bool
+	roundCount int
+}
+
+func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, error) {
+	c.roundCount++
+	operator := Operator{IsText: c.isText}
+	if err := wire.Unmarshal(wire.Marshal(round.Request), &operator.Request); err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(1, 1))
+	var rows [][]byte
+	for row := range slices.Chunk(c.sources, 8) {
+		var reports [][]byte
+		for _, source := range row {
+			reports = append(reports, operator.Report(source, random.Uint64()))
+		}
+		merged, err := operator.Merge(reports)
+		if err != nil {
+			return nil, err
+		}
+		rows = append(rows, merged)
+	}
+	return rows, nil
+}
+
+func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func findExpected(sorted []value.Key, percentile Percentile) value.Value {
+	if len(sorted) == 0 {
+		return value.Value{}
+	}
+	product := new(big.Rat).SetFrac(new(big.Int).SetUint64(percentile.Numerator), new(big.Int).SetUint64(percentile.Denominator))
+	product.Mul(product, big.NewRat(int64(len(sorted)), 1))
+	index := sort.Search(len(sorted), func(i int) bool { return big.NewRat(int64(i+1), 1).Cmp(product) >= 0 })
+	if percentile.Descending {
+		index = len(sorted) - 1 - index
+	}
+	return value.New(sorted[index])
+}
+
+func generateCluster(random *rand.Rand, query Query, valueCount int, isMisleading bool) (*memoryCluster, []value.Key) {
+	generateNumber := drawElement(random,
+		func(int) int64 { return int64(random.Uint64()) },
+		func(int) int64 { return int64(math.Exp(8 + 2*random.NormFloat64())) },
+		func(int) int64 { return drawElement[int64](random, math.MinInt64, -1, math.MaxInt64) },
+		func(index int) int64 { return int64(index) })
+	chooseTask := drawElement(random,
+		func(int) int { return random.IntN(query.TaskCount) },
+		func(index int) int { return index * query.TaskCount / valueCount },
+		func(index int) int { return random.IntN(query.TaskCount) * (index % 10 / 9) })
+	cluster := &memoryCluster{sources: make([]sortedSource, query.TaskCount), isText: query.IsText}
+	var all []value.Key
+	for index := range valueCount {
+		key := value.NewIntKey(generateNumber(index))
+		if query.IsText {
+			key = value.Key(fmt.Sprint(key.Int())[1:])
+		}
+		source := &cluster.sources[chooseTask(index)]
+		source.keys, source.isMisleading, all = append(source.keys, key), isMisleading, append(all, key)
+	}
+	for _, source := range cluster.sources {
+		slices.Sort(source.keys)
+	}
+	slices.Sort(all)
+	return cluster, all
+}
+
+func TestSearchMatchesNaiveTwin(t *testing.T) {
+	for seed := range uint64(800) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		query := Query{
+			IsText: random.IntN(4) == 0, TaskCount: drawElement(random, 1, 3, 40), Seed: seed,
+			Bisection: random.IntN(8) == 0, sampleCount: drawElement(random, 2, 50, 400),
+		}
+		for range 1 + random.IntN(3) {
+			denominator := drawElement[uint64](random, 1, 2, 100, math.MaxUint64-1)
+			query.Percentiles = append(query.Percentiles, Percentile{random.Uint64N(denominator + 1), denominator, random.IntN(3) == 0})
+		}
+		cluster, sorted := generateCluster(random, query, drawElement(random, 0, 1, 2, 100, 3000), !query.IsText && random.IntN(3) == 0)
+		answers, err := Search(t.Context(), cluster, query)
+		require.NoError(t, err)
+		for index, percentile := range query.Percentiles {
+			require.Equal(t, findExpected(sorted, percentile), answers[index], "seed %d", seed)
+		}
+		if !query.IsText && !query.Bisection {
+			require.LessOrEqual(t, cluster.roundCount, 16, "seed %d", seed)
+		}
+	}
+}
+
+func TestMedianTakesFewRounds(t *testing.T) {
+	for seed := range uint64(12) {
+		query := Query{Percentiles: []Percentile{{1, 2, false}}, TaskCount: 64, Seed: seed}
+		cluster, sorted := generateCluster(rand.New(rand.NewPCG(seed, 2)), query, 100_000, false)
+		answers, err := Search(t.Context(), cluster, query)
+		require.NoError(t, err)
+		require.Equal(t, findExpected(sorted, query.Percentiles[0]), answers[0])
+		require.LessOrEqual(t, cluster.roundCount, 3, "seed %d", seed)
+	}
+}

@@ -1,0 +1,239 @@
+package scan
+
+import (
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// accumulator computes one aggregate for every group of one selection.
+type accumulator interface {
+	// maybeAddSegment adds a whole segment of rowCount rows to group 0, if its indexes suffice.
+	maybeAddSegment(rowCount int) bool
+	addToGroup(rows *blockRows, group uint32)
+	// addToGroups adds the i-th of rows to groups[i].
+	addToGroups(rows *blockRows, groups []uint32)
+	addToState(group int, state *aggregate.State)
+	release()
+}
+
+// countAccumulator counts the rows in which column is not NULL, or all rows if column is nil.
+type countAccumulator struct {
+	column *segment.Column
+	counts []uint32
+}
+
+func newCountAccumulator(column *segment.Column, groupLimit int) *countAccumulator {
+	return &countAccumulator{column: column, counts: getZeroedBuffer[uint32](groupLimit)}
+}
+
+func (a *countAccumulator) maybeAddSegment(rowCount int) bool {
+	if a.column != nil {
+		rowCount -= a.column.NullCount
+	}
+	a.counts[0] += uint32(rowCount)
+	return true
+}
+
+func (a *countAccumulator) addToGroup(rows *blockRows, group uint32) {
+	count := rows.mask.Count()
+	if a.column != nil {
+		nulls := *rows.mask
+		a.column.Codes.Match(rows.block, a.column.GetNullRange(), &nulls)
+		count -= nulls.Count()
+	}
+	a.counts[group] += uint32(count)
+}
+
+func (a *countAccumulator) addToGroups(rows *blockRows, groups []uint32) {
+	counts := a.counts
+	if a.column == nil {
+		for _, group := range groups {
+			counts[group]++
+		}
+		return
+	}
+	nullCode := a.column.GetNullCode()
+	for index, code := range rows.readCodes(a.column) {
+		counts[groups[index]] += (code - nullCode) >> 31 // 1 for every code below nullCode.
+	}
+}
+
+func (a *countAccumulator) addToState(group int, state *aggregate.State) {
+	state.AddCount(uint64(a.counts[group]))
+}
+
+func (a *countAccumulator) release() { putBuffer(a.counts) }
+
+// sumAccumulator sums a bigint column.
+type sumAccumulator struct {
+	numberReader
+	sums []value.Int128
+	// valueCounts tells a sum of 0 from NULL.
+	valueCounts *countAccumulator
+}
+
+func newSumAccumulator(rows *selection, column *segment.Column, valueCounts *countAccumulator) *sumAccumulator {
+	useCount := 0
+	for index := range rows.spans {
+		count := rows.spans[index].mask.Count()
+		useCount += min(count, bitpack.BlockSize-count)
+	}
+	return &sumAccumulator{newNumberReader(column, useCount), getZeroedBuffer[value.Int128](len(valueCounts.counts)), valueCounts}
+}
+
+func (a *sumAccumulator) maybeAddSegment(int) bool {
+	a.sums[0] = a.column.Sum
+	return true
+}
+
+// addToGroup decodes the selected rows or the unselected ones, whichever are fewer.
+func (a *sumAccumulator) addToGroup(rows *blockRows, group uint32) {
+	var sum value.Int128
+	switch count := rows.mask.Count(); {
+	case count == bitpack.BlockSize:
+		sum = a.column.GetBlockSum(rows.block)
+	case count > bitpack.BlockSize/2:
+		unselected := bitpack.NewMask(rows.segmentRowCount - rows.block*bitpack.BlockSize)
+		unselected.Remove(rows.mask)
+		excess := sumNumbers(a.readNumbers(rows.codes.readCodes(a.column, rows.block, &unselected)))
+		sum = a.column.GetBlockSum(rows.block).Subtract(excess)
+	default:
+		sum = sumNumbers(a.readNumbers(rows.readCodes(a.column)))
+	}
+	a.sums[group] = a.sums[group].Add(sum)
+}
+
+// sumNumbers adds the halves of one block's numbers apart, so that no addition needs a carry.
+func sumNumbers(numbers []int64) value.Int128 {
+	var high, low int64
+	for _, number := range numbers {
+		high, low = high+number>>32, low+int64(uint32(number))
+	}
+	return value.Int128{High: high >> 32, Low: uint64(high) << 32}.Add(value.NewInt128(low))
+}
+
+func (a *sumAccumulator) addToGroups(rows *blockRows, groups []uint32) {
+	sums := a.sums
+	for index, number := range a.readNumbers(rows.readCodes(a.column))[:len(groups)] {
+		sum := &sums[groups[index]]
+		*sum = sum.Add(value.NewInt128(number))
+	}
+}
+
+func (a *sumAccumulator) addToState(group int, state *aggregate.State) {
+	if a.valueCounts.counts[group] > 0 {
+		state.AddSum(a.sums[group])
+	}
+}
+
+func (a *sumAccumulator) release() {
+	putBuffer(a.sums)
+	a.numberReader.release()
+}
+
+// doubleAccumulator sums a double precision column.
+type doubleAccumulator struct {
+	numberReader
+	states []aggregate.State
+}
+
+func newDoubleAccumulator(column *segment.Column, groupLimit int) *doubleAccumulator {
+	return &doubleAccumulator{newNumberReader(column, 0), make([]aggregate.State, groupLimit)}
+}
+
+func (a *doubleAccumulator) maybeAddSegment(int) bool { return false }
+
+func (a *doubleAccumulator) addToGroup(rows *blockRows, group uint32) {
+	var buffer codeBuffer
+	groups := buffer[:rows.mask.Count()]
+	fillGroups(groups, group)
+	a.addToGroups(rows, groups)
+}
+
+func (a *doubleAccumulator) addToGroups(rows *blockRows, groups []uint32) {
+	for index, number := range a.readNumbers(rows.readCodes(a.column)) {
+		if rows.codes[index] != a.column.GetNullCode() {
+			a.states[groups[index]].AddDouble(value.DecodeDouble(number))
+		}
+	}
+}
+
+func (a *doubleAccumulator) addToState(group int, state *aggregate.State) {
+	state.Merge(plan.Sum, &a.states[group])
+}
+
+// extremeAccumulator finds the minimum or the maximum.
+type extremeAccumulator struct {
+	column   *segment.Column
+	function plan.Function
+	// inversion turns a sort key into a score, of which the highest is the best, and back.
+	inversion int64
+	extremes  []extreme
+}
+
+type extreme struct {
+	score int64
+	isSet bool
+}
+
+func (e *extreme) addScore(score int64) {
+	if !e.isSet || score > e.score {
+		*e = extreme{score, true}
+	}
+}
+
+func newExtremeAccumulator(column *segment.Column, function plan.Function, groupLimit int) *extremeAccumulator {
+	a := &extremeAccumulator{column: column, function: function, extremes: getZeroedBuffer[extreme](groupLimit)}
+	if function == plan.Min {
+		a.inversion = -1
+	}
+	return a
+}
+
+func (a *extremeAccumulator) computeScore(code uint32) int64 {
+	return a.column.GetSortKey(code) ^ a.inversion
+}
+
+func (a *extremeAccumulator) maybeAddSegment(int) bool {
+	if count := a.column.DistinctCount; count > 0 {
+		a.extremes[0].addScore(max(a.computeScore(a.column.FindCode(0)), a.computeScore(a.column.FindCode(count-1))))
+	}
+	return true
+}
+
+func (a *extremeAccumulator) addToGroup(rows *blockRows, group uint32) {
+	best, nullCode := &a.extremes[group], a.column.GetNullCode()
+	if bounds := a.column.Codes.Blocks[rows.block]; !a.column.IsHashed() && bounds.Max != nullCode {
+		reachable := max(a.computeScore(bounds.Min), a.computeScore(bounds.Max))
+		if rows.mask.IsFull() {
+			best.addScore(reachable)
+		}
+		if best.isSet && best.score >= reachable {
+			return
+		}
+	}
+	for _, code := range rows.readCodes(a.column) {
+		if code != nullCode {
+			best.addScore(a.computeScore(code))
+		}
+	}
+}
+
+func (a *extremeAccumulator) addToGroups(rows *blockRows, groups []uint32) {
+	for index, code := range rows.readCodes(a.column) {
+		if code != a.column.GetNullCode() {
+			a.extremes[groups[index]].addScore(a.computeScore(code))
+		}
+	}
+}
+
+func (a *extremeAccumulator) addToState(group int, state *aggregate.State) {
+	if best := a.extremes[group]; best.isSet {
+		state.AddExtreme(a.function, a.column.GetKeyBySortKey(best.score^a.inversion))
+	}
+}
+
+func (a *extremeAccumulator) release() { putBuffer(a.extremes) }

@@ -1,0 +1,68 @@
+package scan
+
+import (
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// codesPerBucketHint trades the size of bucketIndex.hints against the search that follows one.
+const codesPerBucketHint = 64
+
+// bucketIndex maps the codes of a timestamp column, which are in time order, to buckets.
+type bucketIndex struct {
+	// Digit d is the codes from endCodes[d-1] up to endCodes[d], in the bucket that
+	// starts at starts[d]. The last digit is NULL, and has no start.
+	endCodes []uint32
+	starts   []int64
+	// hints[i] is the digit of the code firstCode + i*codesPerBucketHint.
+	firstCode uint32
+	hints     []uint32
+}
+
+// newBucketIndex covers the codes of the blocks that have selected rows.
+func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.Bucketer) *bucketIndex {
+	index, lastCode := &bucketIndex{firstCode: column.GetNullCode()}, uint32(0)
+	for block := range rows.scanBlocks() {
+		bounds := column.Codes.Blocks[block]
+		index.firstCode, lastCode = min(index.firstCode, bounds.Min), max(lastCode, bounds.Max)
+	}
+	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
+		span := bucketer.FindSpan(column.GetNumber(code))
+		lastOrdinal, found := column.FindOrdinal(value.NewIntKey(span.Last))
+		if code = uint32(lastOrdinal); found {
+			code++
+		}
+		if last := len(index.starts) - 1; last >= 0 && index.starts[last] == span.Start {
+			index.endCodes[last] = code
+		} else {
+			index.starts, index.endCodes = append(index.starts, span.Start), append(index.endCodes, code)
+		}
+	}
+	index.endCodes = append(index.endCodes, column.GetNullCode()+1)
+	index.hints = make([]uint32, (lastCode-index.firstCode)/codesPerBucketHint+1)
+	digit := uint32(0)
+	for position := range index.hints {
+		digit = index.advanceDigit(digit, index.firstCode+uint32(position)*codesPerBucketHint)
+		index.hints[position] = digit
+	}
+	return index
+}
+
+func (b *bucketIndex) advanceDigit(digit, code uint32) uint32 {
+	for code >= b.endCodes[digit] {
+		digit++
+	}
+	return digit
+}
+
+func (b *bucketIndex) findDigit(code uint32) uint32 {
+	return b.advanceDigit(b.hints[(code-b.firstCode)/codesPerBucketHint], code)
+}
+
+func (b *bucketIndex) convertToDigits(codes []uint32) {
+	index := *b // A copy stays in registers across the stores to codes.
+	for position, code := range codes {
+		codes[position] = index.findDigit(code)
+	}
+}

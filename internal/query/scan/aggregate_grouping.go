@@ -1,0 +1,207 @@
+package scan
+
+import (
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// Arrays indexed by group number have between these many elements, by the number
+// of selected rows, before a hash table is the cheaper way to number groups.
+const (
+	minDenseGroups = 1 << 12
+	maxDenseGroups = 1 << 17
+)
+
+// grouping numbers the groups of one selection. Each key maps a row to a digit: its
+// dictionary code, or the index of its time bucket. A group number is the mixed-radix
+// number of these digits, except that a key which would make it too large
+// renumbers the combinations that occur, through a hash table.
+type grouping struct {
+	keys []groupingKey
+	// groupLimit is above every group number, unless hasOverflowed.
+	groupLimit    int
+	hasOverflowed bool
+}
+
+type groupingKey struct {
+	column  *segment.Column
+	buckets *bucketIndex // Nil for a plain column.
+	radix   uint32
+	// A pair is the number formed by the earlier keys, above this key's digit.
+	// groupsByPair[pairs[group]] == group; it is nil if the key is dense.
+	groupsByPair map[uint64]uint32
+	pairs        []uint64
+}
+
+func newGrouping(rows *selection, groupBy []plan.GroupKey) (*grouping, error) {
+	g := &grouping{groupLimit: 1}
+	denseLimit := min(max(rows.rowCount, minDenseGroups), maxDenseGroups)
+	for _, definition := range groupBy {
+		column := rows.segment.GetColumn(definition.Column.ID)
+		key := groupingKey{column: column, radix: column.GetNullCode() + 1}
+		if definition.Bucket != nil {
+			bucketer, err := calendar.NewBucketer(*definition.Bucket)
+			if err != nil {
+				return nil, err
+			}
+			key.buckets = newBucketIndex(rows, column, bucketer)
+			key.radix = uint32(len(key.buckets.endCodes))
+		}
+		if g.groupLimit *= int(key.radix); g.groupLimit > denseLimit {
+			key.groupsByPair, g.groupLimit = map[uint64]uint32{}, min(rows.rowCount, plan.MaxResultRows)
+		}
+		g.keys = append(g.keys, key)
+	}
+	return g, nil
+}
+
+// numberRows returns the group of each row. If the block's bounds show that they
+// are all in one group, it returns only that, and true.
+func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uint32, isUniform bool) {
+	buffer[0] = 0
+	groups, isUniform = buffer[:1], true
+	for index := range g.keys {
+		key := &g.keys[index]
+		bounds := key.column.Codes.Blocks[rows.block]
+		if digit := key.findDigit(bounds.Min); isUniform && digit == key.findDigit(bounds.Max) {
+			key.appendDigits(groups, []uint32{digit})
+		} else {
+			digits := rows.readCodes(key.column)
+			if key.buckets != nil {
+				key.buckets.convertToDigits(digits)
+			}
+			if isUniform {
+				groups, isUniform = buffer[:len(digits)], false
+				fillGroups(groups, groups[0])
+			}
+			key.appendDigits(groups, digits)
+		}
+		g.hasOverflowed = g.hasOverflowed || len(key.pairs) > plan.MaxResultRows
+	}
+	return groups, isUniform
+}
+
+func fillGroups(groups []uint32, group uint32) {
+	for filled := copy(groups, []uint32{group}); filled < len(groups); {
+		filled += copy(groups[filled:], groups[:filled])
+	}
+}
+
+func (k *groupingKey) findDigit(code uint32) uint32 {
+	if k.buckets != nil {
+		return k.buckets.findDigit(code)
+	}
+	return code
+}
+
+// appendDigits extends each of groups by the corresponding digit.
+func (k *groupingKey) appendDigits(groups, digits []uint32) {
+	digits = digits[:len(groups)]
+	if k.groupsByPair == nil {
+		base := k.radix
+		for index, digit := range digits {
+			groups[index] = groups[index]*base + digit
+		}
+		return
+	}
+	var group uint32
+	for index, digit := range digits {
+		pair := uint64(groups[index])<<32 | uint64(digit)
+		if index == 0 || pair != k.pairs[group] {
+			var found bool
+			if group, found = k.groupsByPair[pair]; !found {
+				group = uint32(len(k.pairs))
+				k.groupsByPair[pair], k.pairs = group, append(k.pairs, pair)
+			}
+		}
+		groups[index] = group
+	}
+}
+
+// readRowCounts sets counts[digit] from the indexes of a segment of rowCount rows.
+func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
+	nullDigit, rowsBelow := k.radix-1, 0
+	for digit := range nullDigit {
+		if k.buckets == nil {
+			counts[digit] = k.column.Counts.Get(int(digit))
+		} else {
+			counts[digit] = uint32(k.column.CountRowsBelow(int(k.buckets.endCodes[digit])) - rowsBelow)
+		}
+		rowsBelow += int(counts[digit])
+	}
+	counts[nullDigit] = uint32(rowCount - rowsBelow)
+}
+
+// splitGroup returns the number that the earlier keys form, and this key's digit.
+func (k *groupingKey) splitGroup(group uint32) (earlier, digit uint32) {
+	if k.groupsByPair != nil {
+		return uint32(k.pairs[group] >> 32), uint32(k.pairs[group])
+	}
+	return group / k.radix, group % k.radix
+}
+
+// findTextKey returns the last key if it is a text, and otherwise nil.
+func (g *grouping) findTextKey() *groupingKey {
+	if last := len(g.keys) - 1; last >= 0 && g.keys[last].column.IsText() {
+		return &g.keys[last]
+	}
+	return nil
+}
+
+// listGroups returns a pooled buffer with each group that has rows as an Index. If the last key is a
+// text, they are in its order, in which the dictionary is stored and the result compresses best.
+func (g *grouping) listGroups(rowCounts []uint32) []radix.Item {
+	var groups []radix.Item
+	for group, rowCount := range rowCounts {
+		if rowCount > 0 {
+			groups = append(growBuffer(groups, 1), radix.Item{Index: uint32(group)})
+		}
+	}
+	key := g.findTextKey()
+	if key == nil {
+		return groups
+	}
+	buffer := getBuffer[radix.Item](len(groups))
+	defer putBuffer(buffer)
+	for index := range groups {
+		earlier, code := key.splitGroup(groups[index].Index)
+		ordinal := code // NULL sorts last.
+		if code != key.column.GetNullCode() {
+			ordinal = key.column.GetTextOrdinal(code)
+		}
+		groups[index].Key = uint64(earlier)<<32 | uint64(ordinal)
+	}
+	radix.Sort(groups, buffer[:len(groups)])
+	return groups
+}
+
+// prefetchKeys overlaps the cache misses of later calls of appendKey.
+func (g *grouping) prefetchKeys(groups []radix.Item) {
+	if key := g.findTextKey(); key != nil {
+		for _, group := range groups {
+			if _, code := key.splitGroup(group.Index); code != key.column.GetNullCode() {
+				key.column.PrefetchText(code)
+			}
+		}
+	}
+}
+
+// appendKey appends the cells of the first keyCount keys, which together have the number group.
+func (g *grouping) appendKey(cells aggregate.GroupKey, keyCount int, group uint32) aggregate.GroupKey {
+	if keyCount == 0 {
+		return cells
+	}
+	key := &g.keys[keyCount-1]
+	earlier, digit := key.splitGroup(group)
+	switch cells = g.appendKey(cells, keyCount-1, earlier); {
+	case digit == key.radix-1:
+		return cells.AppendNull()
+	case key.buckets != nil:
+		return cells.AppendInt(key.buckets.starts[digit])
+	}
+	var buffer [256]byte
+	return cells.AppendText(key.column.AppendKey(buffer[:0], digit))
+}

@@ -1,0 +1,39 @@
+package scan
+
+import (
+	"context"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+func TestLikePatternEqualsRegexp(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	drawText := func(alphabet ...string) (text string) {
+		for range random.IntN(7) {
+			text += alphabet[random.IntN(len(alphabet))]
+		}
+		return text
+	}
+	for range 3000 {
+		pattern := drawText("a", "a", "é", "%", "%", "_", "_", `\%`, `\_`, `\\`)
+		compiled, expected := compileLikePattern(pattern), convertLikeToRegexp(pattern)
+		for range 30 {
+			text := drawText("a", "a", "a", "é", "é", "\n", "%", "_", `\`)
+			require.Equal(t, expected.MatchString(text), compiled.matchText([]byte(text)), "pattern %q, text %q", pattern, text)
+		}
+	}
+}
+
+func TestSelectRowsStopsWhenCanceled(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	segmentSlices, _ := segmenttest.BuildSlices(t, random, segmenttest.GenerateBatches(random, 100))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := selectRows(ctx, Input{Slices: segmentSlices}, plan.Column{})
+	require.ErrorIs(t, err, context.Canceled)
+}

@@ -1,0 +1,52 @@
+package scan
+
+import (
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// numberReader decodes the numbers of a column; NULL reads as 0.
+type numberReader struct {
+	column *segment.Column
+	// numbersByCode is the decoded dictionary, once usesUntilDecoding more numbers have been read.
+	numbersByCode     []int64
+	usesUntilDecoding int
+	numbers           [bitpack.BlockSize]int64
+}
+
+const (
+	// maxDecodedCodes limits a decoded dictionary to 2 MiB.
+	maxDecodedCodes = 1 << 18
+	// decodingSpeedup is how many numbers are decoded in sequence in the time of one at a random code.
+	decodingSpeedup = 4
+)
+
+// newNumberReader returns a reader for at least useCount numbers.
+func newNumberReader(column *segment.Column, useCount int) numberReader {
+	reader := numberReader{column: column, usesUntilDecoding: column.DistinctCount / decodingSpeedup}
+	if useCount >= reader.usesUntilDecoding {
+		reader.usesUntilDecoding = 0
+	}
+	return reader
+}
+
+// readNumbers returns the numbers of one block's codes, which are valid until the next call.
+func (r *numberReader) readNumbers(codes []uint32) []int64 {
+	if count := r.column.DistinctCount; r.numbersByCode == nil && r.usesUntilDecoding <= 0 && count < maxDecodedCodes {
+		r.numbersByCode = getBuffer[int64](count + 1)[:count+1]
+		r.column.DecodeNumbers(0, r.numbersByCode[:count])
+		r.numbersByCode[count] = 0
+	}
+	numbers, dictionary := r.numbers[:len(codes)], r.numbersByCode
+	if dictionary == nil {
+		r.usesUntilDecoding -= len(codes)
+		r.column.ReadNumbers(codes, numbers)
+		return numbers
+	}
+	for index, code := range codes {
+		numbers[index] = dictionary[code]
+	}
+	return numbers
+}
+
+func (r *numberReader) release() { putBuffer(r.numbersByCode) }

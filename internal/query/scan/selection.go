@@ -1,0 +1,167 @@
+package scan
+
+import (
+	"context"
+	"iter"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// selection is a set of rows of one segment.
+type selection struct {
+	segment  *segment.Segment
+	rowCount int
+	// spans are ascending and disjoint, and none has an empty mask.
+	spans []span
+	// keyFilter, if set, is a condition that the rows have yet to pass. Only Totals sets it.
+	keyFilter *keyFilter
+}
+
+// span selects rows of the blocks with startBlock <= index < endBlock. Its mask is full, or it has one block.
+type span struct {
+	startBlock, endBlock int32
+	mask                 bitpack.Mask
+}
+
+// selectAllRows returns the selection of every row of source.
+func selectAllRows(source *segment.Segment) *selection {
+	rows := &selection{segment: source}
+	fullBlockCount := source.CountRows() / bitpack.BlockSize
+	full, last := bitpack.NewMask(bitpack.BlockSize), bitpack.NewMask(source.CountRows()%bitpack.BlockSize)
+	rows.addBlocks(0, fullBlockCount, &full)
+	rows.addBlocks(fullBlockCount, fullBlockCount+1, &last)
+	return rows
+}
+
+// addBlocks selects mask in blocks that follow all selected ones.
+func (s *selection) addBlocks(startBlock, endBlock int, mask *bitpack.Mask) {
+	if startBlock >= endBlock || mask.IsEmpty() {
+		return
+	}
+	s.rowCount += (endBlock - startBlock) * mask.Count()
+	if last := len(s.spans) - 1; last >= 0 && int(s.spans[last].endBlock) == startBlock && mask.IsFull() && s.spans[last].mask.IsFull() {
+		s.spans[last].endBlock = int32(endBlock)
+		return
+	}
+	s.spans = append(growBuffer(s.spans, 1), span{startBlock: int32(startBlock), endBlock: int32(endBlock), mask: *mask})
+}
+
+// isComplete reports whether every row is selected, so that the segment's indexes describe the selection.
+func (s *selection) isComplete() bool { return s.rowCount == s.segment.CountRows() }
+
+// scanBlocks yields the index and the read-only mask of each block with selected rows, in order.
+func (s *selection) scanBlocks() iter.Seq2[int, *bitpack.Mask] {
+	return func(yield func(int, *bitpack.Mask) bool) {
+		for index := range s.spans {
+			current := &s.spans[index]
+			for block := current.startBlock; block < current.endBlock; block++ {
+				if !yield(int(block), &current.mask) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// blocksPerCancellationCheck blocks take at most about a millisecond.
+const blocksPerCancellationCheck = 256
+
+// scanBlocksUntilDone is scanBlocks, but stops soon after ctx ends.
+func (s *selection) scanBlocksUntilDone(ctx context.Context) iter.Seq2[int, *bitpack.Mask] {
+	return func(yield func(int, *bitpack.Mask) bool) {
+		blockCount := uint(0)
+		for block, mask := range s.scanBlocks() {
+			if blockCount++; blockCount%blocksPerCancellationCheck == 0 && ctx.Err() != nil || !yield(block, mask) {
+				return
+			}
+		}
+	}
+}
+
+// scanMatches is scanBlocksUntilDone for the rows whose code in column is in codes.
+func (s *selection) scanMatches(ctx context.Context, column *segment.Column, codes bitpack.Set) iter.Seq2[int, *bitpack.Mask] {
+	return func(yield func(int, *bitpack.Mask) bool) {
+		var matches bitpack.Mask
+		for block, mask := range s.scanBlocksUntilDone(ctx) {
+			matches = *mask
+			if column.Codes.MatchSet(block, codes, &matches); !matches.IsEmpty() && !yield(block, &matches) {
+				return
+			}
+		}
+	}
+}
+
+// codeBuffer holds the codes of one block.
+type codeBuffer [bitpack.BlockSize]uint32
+
+// readCodes returns the column's codes for the rows of one block that mask selects, in row order.
+func (b *codeBuffer) readCodes(column *segment.Column, block int, mask *bitpack.Mask) []uint32 {
+	count, _ := column.Codes.Extract(block, bitpack.AllValues, mask, b[:])
+	return b[:count]
+}
+
+// readNonNullCodes is readCodes without the NULLs, for a column that has a value.
+func (b *codeBuffer) readNonNullCodes(column *segment.Column, block int, mask *bitpack.Mask) []uint32 {
+	count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, b[:])
+	return b[:count]
+}
+
+// countNulls returns the number of selected rows in which column is NULL.
+func (s *selection) countNulls(column *segment.Column) int {
+	if column.NullCount == 0 || s.isComplete() {
+		return column.NullCount
+	}
+	count := 0
+	for block, mask := range s.scanBlocks() {
+		nulls := *mask
+		column.Codes.Match(block, column.GetNullRange(), &nulls)
+		count += nulls.Count()
+	}
+	return count
+}
+
+// maybeInvert returns the unselected rows if there are fewer of them than selected
+// rows, and otherwise nil. Scanning them and subtracting from an index is then cheaper.
+func (s *selection) maybeInvert() *selection {
+	if s.rowCount <= s.segment.CountRows()/2 {
+		return nil
+	}
+	inverse := &selection{segment: s.segment}
+	full := bitpack.NewMask(bitpack.BlockSize)
+	addDifference := func(block int, selected *bitpack.Mask) {
+		mask := bitpack.NewMask(s.segment.CountRows() - block*bitpack.BlockSize)
+		mask.Remove(selected)
+		inverse.addBlocks(block, block+1, &mask)
+	}
+	next := 0
+	for index := range s.spans {
+		current := &s.spans[index]
+		inverse.addBlocks(next, int(current.startBlock), &full)
+		addDifference(int(current.startBlock), &current.mask)
+		next = int(current.endBlock)
+	}
+	if lastBlock := bitpack.CountBlocks(s.segment.CountRows()) - 1; next <= lastBlock {
+		inverse.addBlocks(next, lastBlock, &full)
+		addDifference(lastBlock, &bitpack.Mask{})
+	}
+	return inverse
+}
+
+// shrinkBuffer returns to the pool what doubling has left unused in a large selection.
+func (s *selection) shrinkBuffer() {
+	const minBytes = 256 << 10
+	if countBytes(s.spans) >= minBytes && 4*cap(s.spans) > 5*len(s.spans) {
+		spans := append(getBuffer[span](len(s.spans)), s.spans...)
+		putBuffer(s.spans)
+		s.spans = spans
+	}
+}
+
+// release recycles the selection's memory. A nil selection is allowed.
+func (s *selection) release() {
+	if s != nil {
+		putBuffer(s.spans)
+		s.spans = nil
+	}
+}

@@ -1,0 +1,204 @@
+package sql
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+// Parse parses exactly one statement, with an optional trailing semicolon.
+func Parse(text string) (Statement, error) {
+	statements, err := ParseAll(text)
+	if err != nil {
+		return nil, err
+	}
+	if len(statements) != 1 {
+		return nil, errcode.New(errcode.SyntaxError, "expected one SQL statement, found %d", len(statements))
+	}
+	return statements[0].Statement, nil
+}
+
+// Parsed is a statement with its own part of the SQL text.
+type Parsed struct {
+	Statement Statement
+	Text      string
+	// ParameterCount is the largest n among the statement's $n.
+	ParameterCount int
+}
+
+// ParseAll parses any number of statements separated by semicolons.
+func ParseAll(text string) ([]Parsed, error) {
+	if len(text) > MaxTextBytes {
+		return nil, errcode.New(errcode.TooLarge, "the SQL text has %d bytes; the limit is %d", len(text), MaxTextBytes)
+	}
+	p := parser{lexer: lexer{source: strings.TrimPrefix(text, "\ufeff")}}
+	p.advance()
+	var statements []Parsed
+	for p.token.kind != endToken {
+		if p.accept(";") {
+			continue
+		}
+		start := p.token.start
+		p.parameterCount = 0
+		statement := p.parseStatement()
+		statements = append(statements, Parsed{statement, p.getSourceSince(start), p.parameterCount})
+		if p.token.kind != endToken && !p.isAt(";") {
+			p.failExpected("the end of the statement")
+		}
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	return statements, nil
+}
+
+// parser is a recursive-descent parser. After the first failure its token stays
+// the end token, so every loop ends and callers check err once.
+type parser struct {
+	lexer          lexer
+	token          token
+	previousEnd    int
+	depth          int
+	parameterCount int
+	err            error
+}
+
+// Both lists are padded with spaces. No reserved word is an identifier unless quoted.
+const (
+	reservedWords = " all and any array as asc between case cast collate create cross current_date current_timestamp" +
+		" default desc distinct else end except false fetch for from full group having ilike in inner intersect into is" +
+		" isnull join lateral left like limit natural not notnull null offset on only or order outer primary right select" +
+		" similar some table then true union unique using when where window with "
+	unsupportedWords = " analyze call case check close constraint copy cross declare default delete except exists filter" +
+		" for foreign full grant ilike index inner insert intersect into join lateral left listen merge natural over" +
+		" partition prepare primary references release rename revoke right savepoint similar symmetric temp temporary" +
+		" truncate union unique unlogged update vacuum values view window with "
+)
+
+func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
+
+func (p *parser) advance() token {
+	consumed := p.token
+	if p.err == nil {
+		next, err := p.lexer.readToken()
+		p.token, p.previousEnd = next, consumed.end
+		if err != nil {
+			p.fail(err)
+		}
+	}
+	return consumed
+}
+
+func (p *parser) getSourceSince(start int) string {
+	return p.lexer.source[start:max(start, p.previousEnd)]
+}
+
+// isAt reports whether the token is one of the given keywords or symbols.
+func (p *parser) isAt(texts ...string) bool {
+	return (p.token.kind == wordToken || p.token.kind == symbolToken) && slices.Contains(texts, p.token.text)
+}
+
+// accept consumes a sequence of keywords or symbols if all of it follows, and nothing otherwise.
+func (p *parser) accept(sequence ...string) bool {
+	if !p.isAt(sequence[0]) {
+		return false
+	}
+	saved := *p
+	for _, text := range sequence {
+		if !p.isAt(text) {
+			*p = saved
+			return false
+		}
+		p.advance()
+	}
+	return true
+}
+
+func (p *parser) expect(sequence ...string) {
+	for _, text := range sequence {
+		if !p.accept(text) {
+			p.failExpected(strings.ToUpper(text))
+		}
+	}
+}
+
+func (p *parser) fail(err error) {
+	if p.err == nil {
+		p.err, p.token = err, token{}
+	}
+}
+
+// alternativesByFeature names what to use instead of the unsupported features that have a substitute.
+var alternativesByFeature = map[string]string{
+	"INSERT":                   "load records with shardstat ingest or the batch endpoint",
+	"function avg":             "select sum and count",
+	"function percentile_cont": "percentile_disc returns a stored value instead of interpolating",
+}
+
+func (p *parser) failUnsupported(feature string) {
+	message := feature + " is not supported"
+	if alternative, found := alternativesByFeature[feature]; found {
+		message += "; " + alternative
+	}
+	p.fail(newUnsupportedError("%s", message))
+}
+
+// failExpected reports the token as unsupported if PostgreSQL knows it, and as a syntax error otherwise.
+func (p *parser) failExpected(expected string) {
+	switch text := p.token.text; {
+	case p.err != nil:
+	case p.token.kind == wordToken && containsWord(unsupportedWords, text):
+		p.failUnsupported(strings.ToUpper(text))
+	case p.token.kind == symbolToken && strings.ContainsAny(text, "~!@#%^&|"):
+		p.failUnsupported("operator " + text)
+	case p.token.kind == endToken:
+		p.fail(p.lexer.newError(p.token.start, "expected "+expected+", found the end of the input"))
+	default:
+		found := abbreviate(p.lexer.source[p.token.start:p.token.end])
+		p.fail(p.lexer.newError(p.token.start, fmt.Sprintf("expected %s, found %q", expected, found)))
+	}
+}
+
+// checkNesting fails if depth exceeds MaxNesting.
+func (p *parser) checkNesting(depth int) {
+	if depth > MaxNesting {
+		p.fail(errcode.New(errcode.TooLarge, "the statement is nested more than %d levels deep", MaxNesting))
+	}
+}
+
+func (p *parser) isAtIdentifier() bool {
+	return p.token.kind == quotedIdentifierToken || p.token.kind == wordToken && !containsWord(reservedWords, p.token.text)
+}
+
+func (p *parser) parseIdentifier(role string) string {
+	if !p.isAtIdentifier() {
+		p.failExpected(role)
+	}
+	return p.advance().text
+}
+
+// parseTableName parses a table name. Every table is in the schema "public".
+func (p *parser) parseTableName() string {
+	name := p.parseIdentifier("a table name")
+	if !p.accept(".") {
+		return name
+	}
+	if name != "public" {
+		p.fail(newUnsupportedError("schema %q is not supported: use SHOW TABLES or SHOW COLUMNS FROM table", abbreviate(name)))
+	}
+	return p.parseIdentifier("a table name")
+}
+
+// parseList parses between 1 and maxLength comma-separated elements.
+func parseList[T any](p *parser, maxLength int, parseElement func() T) []T {
+	elements := []T{parseElement()}
+	for p.accept(",") {
+		if len(elements) == maxLength {
+			p.fail(errcode.New(errcode.TooLarge, "a list has more than %d elements", maxLength))
+		}
+		elements = append(elements, parseElement())
+	}
+	return elements
+}

@@ -1,0 +1,210 @@
+package sql
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+)
+
+var shouldRewrite = flag.Bool("rewrite", false, "rewrite the expected output in testdata")
+
+var environment = Environment{
+	Now: time.Date(2021, 9, 5, 12, 0, 0, 0, time.UTC),
+	Table: &schema.Table{ID: 1, Name: "t", Columns: []schema.Column{
+		{ID: 1, Name: "ts", Type: value.Timestamp}, {ID: 2, Name: "url", Type: value.Text},
+		{ID: 3, Name: "size", Type: value.Bigint}, {ID: 4, Name: "latency", Type: value.Double},
+	}},
+}
+
+// listRecords returns 100 records, one a minute from 2021-09-05 03:00Z, with the sizes 1 to 100.
+func listRecords() (records [][]value.Value) {
+	for index := range int64(100) {
+		records = append(records, []value.Value{
+			value.NewInt(time.Date(2021, 9, 5, 3, int(index), 0, 0, time.UTC).UnixMicro()),
+			[]value.Value{value.New("/a"), value.New("/b"), {}, {}, value.New("/c")}[index%5],
+			value.NewInt(index + 1),
+			value.NewInt(value.EncodeDouble([]float64{1, math.NaN(), 3, 0.1}[index%4])),
+		})
+	}
+	return records
+}
+
+func bindText(text string) (*Bound, error) {
+	statement, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return Bind(statement.(*Select), environment)
+}
+
+// runText returns the rows of a SELECT, the plan of an EXPLAIN, or the fields of another statement.
+func runText(text string) ([]string, error) {
+	statement, err := Parse(text)
+	switch statement := statement.(type) {
+	case nil:
+		return nil, err
+	case *Explain:
+		bound, err := Bind(statement.Select, environment)
+		if err != nil {
+			return nil, err
+		}
+		return DescribePlan(bound.Query, environment.Table), nil
+	case *Select:
+		return runSelect(statement)
+	}
+	fields, err := json.Marshal(statement)
+	return []string{fmt.Sprintf("%T %s", statement, fields)}, err
+}
+
+func runSelect(query *Select) ([]string, error) {
+	bound, err := Bind(query, environment)
+	if err != nil {
+		return nil, err
+	}
+	if bound.Query != nil {
+		var decoded plan.Query
+		if err := wire.Unmarshal(wire.Marshal(bound.Query), &decoded); err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(DescribePlan(&decoded, environment.Table), func(line string) bool { return strings.Contains(line, " LIKE ") }) {
+			return nil, newUnsupportedError("plantest does not evaluate LIKE")
+		}
+		bound.Rows, err = plantest.Evaluate(&decoded, listRecords())
+	}
+	lines := []string{fmt.Sprint(bound.Columns)}
+	for _, row := range bound.Rows {
+		texts := slices.Repeat([]string{"NULL"}, len(row))
+		for index, cell := range row {
+			if cell.Valid {
+				texts[index] = bound.Columns[index].Type.Format(cell.Key)
+			}
+		}
+		lines = append(lines, strings.Join(texts, " | "))
+	}
+	return lines, err
+}
+
+// listScripts returns the content of each file in testdata. A script is a sequence
+// of statements, one a line, each followed by its output, indented.
+func listScripts(t testing.TB) map[string]string {
+	paths, err := filepath.Glob("testdata/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	scripts := map[string]string{}
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		scripts[path] = string(content)
+	}
+	return scripts
+}
+
+func listStatements(script string) []string {
+	return slices.DeleteFunc(strings.Split(script, "\n"), func(line string) bool { return line == "" || line[0] == '\t' })
+}
+
+func TestScripts(t *testing.T) {
+	for path, script := range listScripts(t) {
+		var transcript []string
+		for _, text := range listStatements(script) {
+			lines, err := runText(text)
+			if err != nil {
+				lines = []string{fmt.Sprintf("%s: %v", errcode.Get(err), err)}
+			}
+			transcript = append(transcript, text+"\n\t"+strings.Join(lines, "\n\t")+"\n")
+		}
+		if actual := strings.Join(transcript, "\n"); *shouldRewrite {
+			require.NoError(t, os.WriteFile(path, []byte(actual), 0o644))
+		} else {
+			require.Equal(t, script, actual, path)
+		}
+	}
+}
+
+func FuzzStatement(f *testing.F) {
+	for _, script := range listScripts(f) {
+		for _, text := range listStatements(script) {
+			f.Add(text)
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		_, err := runText(text)
+		require.NotEqual(t, errcode.Internal, errcode.Get(err), err)
+		if statements, _ := ParseAll(text); len(statements) == 1 {
+			if query, isSelect := statements[0].Statement.(*Select); isSelect {
+				_, _, err = Describe(query, environment.Table, make([]Parameter, statements[0].ParameterCount))
+				require.NotEqual(t, errcode.Internal, errcode.Get(err), err)
+			}
+		}
+	})
+}
+
+func TestLimits(t *testing.T) {
+	const count = 50_000
+	for _, text := range []string{
+		"SELECT 1" + strings.Repeat(" ", MaxTextBytes),
+		"SELECT " + strings.Repeat("(", count),
+		"SELECT 1" + strings.Repeat(" + 1", count),
+		"SELECT 1" + strings.Repeat("::text", count),
+		"SELECT 1" + strings.Repeat(", 1", MaxListLength),
+		"SELECT 1 WHERE " + strings.Repeat("NOT ", count) + "true",
+		strings.Repeat("SELECT 1 FROM (", count),
+		"SELECT 1 FROM generate_series(now(), now() + '1 year', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
+		"SELECT s" + strings.Repeat(", s", 99) + " FROM generate_series(now(), now() + '1 day', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
+	} {
+		_, err := runText(text)
+		require.Equal(t, errcode.TooLarge, errcode.Get(err), "%.40s: %v", text, err)
+	}
+}
+
+func TestLongConditionsBecomeOneLeaf(t *testing.T) {
+	const count = 20_000
+	var numbers []string
+	for number := range count {
+		numbers = append(numbers, fmt.Sprint(2*number))
+	}
+	for _, condition := range []string{"size IN (" + strings.Join(numbers, ",") + ")", "NOT (size <> " + strings.Join(numbers, " AND size <> ") + ")"} {
+		bound, err := bindText("SELECT count(*) FROM t WHERE " + condition)
+		require.NoError(t, err)
+		require.Equal(t, count, len(bound.Query.Filter.Intervals))
+	}
+}
+
+func TestDescribeInfersParameterTypes(t *testing.T) {
+	statement, err := Parse("SELECT date_bin($1, ts, $2) AS bucket, percentile_disc($3) WITHIN GROUP (ORDER BY latency) FROM t " +
+		"WHERE url = ANY($4) AND size > $5 AND ts > now() - $6 * interval '1 day' GROUP BY 1 LIMIT $7")
+	require.NoError(t, err)
+	declared := make([]Parameter, 7)
+	declared[4].Type = Numeric
+	columns, parameters, err := Describe(statement.(*Select), environment.Table, declared)
+	require.NoError(t, err)
+	require.Equal(t, []Column{{"bucket", value.Timestamp}, {"percentile_disc", value.Double}}, columns)
+	require.Equal(t, []Parameter{
+		{Type: Interval}, {Type: Timestamp}, {Type: Double}, {Type: Text, IsArray: true}, {Type: Numeric}, {Type: Double}, {Type: Integer},
+	}, parameters)
+}
+
+func BenchmarkParseAndBind(b *testing.B) {
+	const text = "SELECT url, count(*) FROM t WHERE ts >= now() - interval '1 day' AND size IN (200, 304) GROUP BY url ORDER BY count(*) DESC, url LIMIT 10"
+	var bound *Bound
+	for b.Loop() {
+		bound, _ = bindText(text)
+	}
+	b.ReportMetric(float64(len(wire.Marshal(bound.Query))), "plan-bytes")
+}

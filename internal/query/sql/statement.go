@@ -1,0 +1,107 @@
+// Package sql compiles a subset of PostgreSQL's dialect. Parse turns text into a
+// Statement, and Bind resolves the names, times and parameters of a SELECT into a
+// plan.Query. Whatever lies outside the subset is an error that names it.
+package sql
+
+import (
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// Limits on SQL text.
+const (
+	// MaxTextBytes is the largest text that Parse and ParseAll accept.
+	MaxTextBytes = 1 << 20
+	// MaxNesting is the deepest nesting of expressions and subqueries.
+	MaxNesting = 100
+	// MaxListLength is the longest select list, GROUP BY, ORDER BY or column list.
+	MaxListLength = 256
+	// MaxParameters is the largest n in $n.
+	MaxParameters = 65535
+)
+
+// Statement is a pointer to one of the statement types below. It is immutable.
+type Statement interface{ isStatement() }
+
+// Select is a query.
+type Select struct {
+	isDistinct    bool
+	items         []selectItem
+	from          *fromClause
+	where, having *expression
+	groupBy       []*expression
+	orderBy       []orderItem
+	limit, offset *expression
+}
+
+// GetTableName returns the table that the query reads, or "" if it selects only constants.
+func (s *Select) GetTableName() string {
+	switch {
+	case s.from == nil:
+		return ""
+	case s.from.subquery != nil:
+		return s.from.subquery.GetTableName()
+	}
+	return s.from.table
+}
+
+// Explain is EXPLAIN [ANALYZE].
+type Explain struct {
+	Analyze bool
+	Select  *Select
+}
+
+// CreateTable is CREATE TABLE. Columns are numbered from 1.
+type CreateTable struct {
+	Name        string
+	IfNotExists bool
+	Columns     []schema.Column
+}
+
+// DropTable is DROP TABLE.
+type DropTable struct {
+	Name     string
+	IfExists bool
+}
+
+// AddColumn is ALTER TABLE ... ADD COLUMN.
+type AddColumn struct {
+	Table       string
+	IfNotExists bool
+	Name        string
+	Type        value.Type
+}
+
+// ShowTables is SHOW TABLES.
+type ShowTables struct{}
+
+// ShowColumns is SHOW COLUMNS FROM or DESCRIBE.
+type ShowColumns struct{ Table string }
+
+// Set is SET or RESET of a session setting. Name is lowercase, and is "all" for RESET ALL.
+type Set struct {
+	Name, Value string
+	// IsDefault restores the initial value, and IsLocal limits the change to the transaction.
+	IsDefault, IsLocal bool
+}
+
+// Show is SHOW of a session setting. Name is lowercase.
+type Show struct{ Name string }
+
+// Transaction starts or ends a transaction block. Tag is BEGIN, COMMIT or ROLLBACK.
+type Transaction struct{ Tag string }
+
+// Deallocate is DEALLOCATE of one prepared statement, or of all if Name is empty.
+type Deallocate struct{ Name string }
+
+func (*Select) isStatement()      {}
+func (*Explain) isStatement()     {}
+func (*CreateTable) isStatement() {}
+func (*DropTable) isStatement()   {}
+func (*AddColumn) isStatement()   {}
+func (*ShowTables) isStatement()  {}
+func (*ShowColumns) isStatement() {}
+func (*Set) isStatement()         {}
+func (*Show) isStatement()        {}
+func (*Transaction) isStatement() {}
+func (*Deallocate) isStatement()  {}

@@ -1,0 +1,125 @@
+package topk
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+)
+
+// reportBuckets lists the largest weight of each bucket, less the residual.
+func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head header) []byte {
+	encoder := newBucketEncoder()
+	defer encoder.release()
+	// The last bucket is incomplete, because the next chunk may continue it.
+	run := encoder.pending.resize(0)
+	source.ScanBounds(ranges, head.residual+1, func(entries []Entry) {
+		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
+		if completeCount := run.countBuckets() - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
+			complete, last := run.splitAt(completeCount)
+			encoder.add(complete)
+			head.taskEntryCount += uint64(completeCount)
+			run = run.resize(0).appendRun(last)
+		}
+	})
+	if encoder.pending = run; o.MergeLimit > 0 && run.countBuckets() > o.MergeLimit {
+		run = newBucketRun(limitLength(run.appendTo(nil), o.MergeLimit, &head, getBucketExcess))
+	}
+	encoder.add(run)
+	head.taskEntryCount += uint64(run.countBuckets())
+	return head.encodeReport(encoder.finish())
+}
+
+// appendBucketMaxima folds entries, which continue run in hash order, into run.
+func appendBucketMaxima(run bucketRun, entries []Entry, bitCount uint8, residual uint64) bucketRun {
+	last := run.countBuckets() - 1
+	current := bucket{prefix: math.MaxUint64} // -1, which precedes every prefix
+	if last >= 0 {
+		current = bucket{run.prefixes[last], run.excesses[last]}
+	}
+	run = run.resize(last + 1 + len(entries))
+	prefixes, excesses := run.prefixes, run.excesses[:len(run.prefixes)]
+	for index := range entries {
+		// With a few keys per bucket, a branch here would be unpredictable.
+		prefix := getPrefix(entries[index].Hash, bitCount)
+		isNew := (current.prefix - prefix) >> 63
+		current = bucket{prefix, max(current.excess&(isNew-1), entries[index].Weight-residual)}
+		last += int(isNew)
+		prefixes[last], excesses[last] = current.prefix, current.excess
+	}
+	return run.resize(last + 1)
+}
+
+// mergeBuckets merges reports. A final report, which covers every task, applies
+// MinUpperBound; any other spends the residual that it is allowed.
+func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucket, error) {
+	head, lists, err := openReports(reports)
+	if err != nil {
+		return head, nil, err
+	}
+	var deduction, minExcess uint64
+	if isFinal {
+		minExcess = max(o.MinUpperBound, head.residual) - head.residual
+	} else {
+		deduction = max(o.getAllowedResidual(head), head.residual) - head.residual
+		head.residual, minExcess = head.residual+deduction, deduction+1
+	}
+	var buckets []bucket
+	err = mergeBucketLists(lists, minExcess, func(chunk bucketRun) {
+		for index, excess := range chunk.excesses {
+			if excess >= minExcess {
+				buckets = append(buckets, bucket{chunk.prefixes[index], excess - deduction})
+			}
+		}
+	})
+	buckets = limitLength(buckets, o.MergeLimit, &head, getBucketExcess)
+	return head, buckets, err
+}
+
+// splitBuckets merges lists into one report per piece of the request's range.
+func (o *Operator) splitBuckets(head header, lists [][]byte, count int) ([][]byte, error) {
+	pieces := make([][]byte, 0, count)
+	encoder := newBucketEncoder()
+	defer encoder.release()
+	err := mergeBucketLists(lists, 0, func(chunk bucketRun) {
+		for len(pieces) < count-1 {
+			inside, outside := chunk.splitAt(chunk.countBelow(getPrefix(o.getBoundary(len(pieces)+1, count), o.BucketBits)))
+			if outside.countBuckets() == 0 {
+				break
+			}
+			encoder.add(inside)
+			pieces, chunk = append(pieces, head.encodeReport(encoder.finish())), outside
+		}
+		encoder.add(chunk)
+	})
+	for len(pieces) < count {
+		pieces = append(pieces, head.encodeReport(encoder.finish()))
+	}
+	return pieces, err
+}
+
+func getBucketExcess(bucket *bucket) *uint64 { return &bucket.excess }
+
+// limitLength shortens a report's entries to at most limit, unless limit is 0,
+// by moving the largest excess that does not fit to the residual.
+func limitLength[T any](entries []T, limit int, head *header, getExcess func(*T) *uint64) []T {
+	if limit == 0 || len(entries) <= limit {
+		return entries
+	}
+	excesses := make([]uint64, len(entries))
+	for index := range entries {
+		excesses[index] = *getExcess(&entries[index])
+	}
+	slices.Sort(excesses)
+	deduction := excesses[len(excesses)-1-limit]
+	head.residual = saturating.Add(head.residual, deduction)
+	kept := entries[:0]
+	for index := range entries {
+		if excess := getExcess(&entries[index]); *excess > deduction {
+			*excess -= deduction
+			kept = append(kept, entries[index])
+		}
+	}
+	return kept
+}

@@ -1,0 +1,119 @@
+package topk
+
+import (
+	"context"
+	"math"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// Cluster runs the rounds of a search.
+type Cluster interface {
+	// RunRound returns reports that together cover every task exactly once for
+	// each hash of the round's range. They may have passed through Merge, Split and Finalize.
+	RunRound(ctx context.Context, round Round) ([][]byte, error)
+}
+
+// Round is a request with the estimates that choose its route through the cluster.
+type Round struct {
+	Request Request
+	Volume  Volume
+	// Method, the estimated Bound and the CandidateCount that can reach it describe the round to the user.
+	Method         string
+	Bound          uint64
+	CandidateCount int
+}
+
+// Volume estimates the size of a round's reports.
+type Volume struct {
+	// TaskBytes is the size of all tasks' reports together.
+	TaskBytes float64
+	// MergedBytes is the size of one report that merges them all.
+	MergedBytes float64
+}
+
+// Approximate encoded sizes, for estimates only.
+const (
+	bucketBytes         = 4
+	selectedBucketBytes = 2
+	totalBytes          = 2
+	// decodedKeyBytes is the memory that merging needs per distinct key, besides the key.
+	decodedKeyBytes = 96
+)
+
+func (s *search) newOperator(request Request) *Operator {
+	return &Operator{Request: request, Format: s.Format}
+}
+
+// runRound runs request, and returns the reports unmerged.
+func (s *search) runRound(ctx context.Context, method string, request Request, volume Volume) ([][]byte, error) {
+	if request.Kind != Buckets {
+		request.Order = s.Order
+	}
+	bound := s.estimateBound()
+	return s.cluster.RunRound(ctx, Round{
+		Request: request, Volume: volume,
+		Method: method, Bound: bound, CandidateCount: len(s.listSurvivors(bound)),
+	})
+}
+
+func (s *search) requestBuckets(ctx context.Context, method string, request Request, volume Volume) (header, []bucket, error) {
+	reports, err := s.runRound(ctx, method, request, volume)
+	if err != nil {
+		return header{}, nil, err
+	}
+	return s.newOperator(request).mergeBuckets(reports, true)
+}
+
+func (s *search) requestKeys(ctx context.Context, method string, request Request, volume Volume) (header, []keyEntry, error) {
+	reports, err := s.runRound(ctx, method, request, volume)
+	if err != nil {
+		return header{}, nil, err
+	}
+	request.Order = s.Order
+	return s.newOperator(request).mergeKeys(reports)
+}
+
+// countExactly adds the best groups among the keys that request selects to the
+// verified groups. pairCount and keyCount estimate the (task, key) pairs and the distinct keys.
+func (s *search) countExactly(ctx context.Context, method string, request Request, pairCount, keyCount float64) error {
+	request.Kind, request.K = Keys, s.K
+	entryBytes := s.KeyBytes + totalBytes
+	volume := Volume{TaskBytes: pairCount * entryBytes, MergedBytes: keyCount * entryBytes}
+	memoryBytes := volume.TaskBytes + min(pairCount, keyCount*s.Parallelism)*(s.KeyBytes+decodedKeyBytes)
+	return s.forEachSlice(request, volume, s.countSlices(memoryBytes), func(slice Request, volume Volume) error {
+		_, entries, err := s.requestKeys(ctx, method, slice, volume)
+		s.addVerified(entries)
+		return err
+	})
+}
+
+// countSlices returns the number of hash slices that keeps a step within each
+// node's budget, if it needs memoryBytes over all nodes.
+func (s *search) countSlices(memoryBytes float64) int {
+	return max(1, int(math.Ceil(memoryBytes/s.Parallelism/s.limits.nodeMemoryBytes)))
+}
+
+// forEachSlice divides request and volume into sliceCount parts, and runs them in turn.
+func (s *search) forEachSlice(request Request, volume Volume, sliceCount int, run func(Request, Volume) error) error {
+	parts, err := request.Divide(sliceCount)
+	if err != nil {
+		return err
+	}
+	volume.TaskBytes /= float64(sliceCount)
+	volume.MergedBytes /= float64(sliceCount)
+	for _, part := range parts {
+		if err := run(part, volume); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addVerified records entries whose totals are exact.
+func (s *search) addVerified(entries []keyEntry) {
+	for _, entry := range entries {
+		s.best = append(s.best, Group{Key: value.New(entry.key), Total: entry.total})
+	}
+	s.best = s.Order.selectBest(s.best, s.K)
+}

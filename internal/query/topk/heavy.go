@@ -1,0 +1,88 @@
+package topk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+)
+
+// maxKWithIntKeys is the largest K whose first round sends integer keys.
+const maxKWithIntKeys = 16
+
+// findHeavyHitters asks each task for its heaviest keys. For a small K it asks
+// for the keys themselves, which can prove the answer in this one round.
+// Otherwise it asks for hashes, which allow a much longer list for the same bytes.
+func (s *search) findHeavyHitters(ctx context.Context) (bool, error) {
+	if !s.IsWeighted && (s.K == 1 || !s.Format.IsText && s.K <= maxKWithIntKeys) {
+		limit := s.limits.keyLimit + s.K
+		return false, s.findHeavyKeys(ctx, Request{TaskLimit: limit, MergeLimit: 4 * limit})
+	}
+	// Tasks may all list the same keys, but with many tasks the lists only have to give an estimate.
+	taskLimit := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
+	return false, s.findHeavyBuckets(ctx, "heavy hitters", Request{TaskLimit: taskLimit, MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)})
+}
+
+func (s *search) findHeavyKeys(ctx context.Context, request Request) error {
+	request.Kind, request.Range = Keys, keyhash.All
+	entryBytes := s.KeyBytes + 2*totalBytes
+	volume := Volume{TaskBytes: float64(s.TaskCount*request.TaskLimit) * entryBytes, MergedBytes: float64(request.MergeLimit) * entryBytes}
+	head, entries, err := s.requestKeys(ctx, "heavy hitters", request, volume)
+	s.summary = head.summary
+	s.replaceBounds(head, nil)
+	var exact []keyEntry
+	for _, entry := range entries {
+		lowerBound, upperBound := entry.total.Sum.Clamp(), saturating.Add(entry.excess, head.residual)
+		if lowerBound == upperBound {
+			exact = append(exact, entry)
+			continue
+		}
+		prefix := getPrefix(s.Format.hashKey(entry.key), s.bounds.bitCount)
+		s.bounds.candidates = append(s.bounds.candidates, candidate{prefix, upperBound, lowerBound})
+	}
+	s.addVerified(exact)
+	// Of the keys that share a prefix, the largest upper bound stands for all.
+	slices.SortFunc(s.bounds.candidates, func(a, b candidate) int {
+		return cmp.Or(comparePrefixes(a, b), cmp.Compare(b.upperBound, a.upperBound))
+	})
+	s.bounds.candidates = slices.CompactFunc(s.bounds.candidates, func(a, b candidate) bool { return a.prefix == b.prefix })
+	return err
+}
+
+// findHeavyBuckets replaces the bounds by those of a request with limits.
+func (s *search) findHeavyBuckets(ctx context.Context, method string, request Request) error {
+	request.Range, request.BucketBits = keyhash.All, s.bounds.bitCount
+	taskLength, mergedLength := float64(request.TaskLimit), float64(request.MergeLimit)
+	if request.ResidualRate > 0 {
+		// At most 1/ResidualRate keys exceed a report's residual; skewed data has a small share of that.
+		taskLength = min(mergedLength, 1/float64(request.ResidualRate)/8, float64(s.summary.RecordCount)/float64(s.TaskCount))
+		mergedLength = taskLength
+	}
+	volume := Volume{TaskBytes: float64(s.TaskCount) * taskLength * bucketBytes, MergedBytes: mergedLength * bucketBytes}
+	head, buckets, err := s.requestBuckets(ctx, method, request, volume)
+	s.summary = head.summary
+	s.replaceBounds(head, buckets)
+	return err
+}
+
+// runTPUT is the three-round baseline, with keys in every round and no limit on
+// a report's length. It leaves sums, and bounds that give no threshold, to the shuffle.
+func (s *search) runTPUT(ctx context.Context) (bool, error) {
+	if s.IsWeighted {
+		return s.findHeavyHitters(ctx)
+	}
+	if err := s.findHeavyKeys(ctx, Request{TaskLimit: s.K}); err != nil {
+		return false, err
+	}
+	bound := s.estimateBound()
+	if bound <= uint64(s.TaskCount) {
+		return false, nil
+	}
+	if err := s.findHeavyKeys(ctx, Request{ResidualRate: float32(float64(bound-1) / float64(s.summary.Weight))}); err != nil {
+		return false, err
+	}
+	err := s.verify(ctx, s.listSurvivors(bound))
+	return s.isProven(), err
+}

@@ -1,0 +1,187 @@
+package topk
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// keyEntry is one key of a report. total sums only the tasks that listed the key,
+// so it is exact if the request has no limit. excess is stored only if it has one.
+type keyEntry struct {
+	key    value.Key
+	total  Total
+	excess uint64
+}
+
+func (e keyEntry) toGroup() Group { return Group{Key: value.New(e.key), Total: e.total} }
+
+const intKeySize = 8
+
+func (o *Operator) hasKeyExcess() bool { return o.Kind == Keys && !o.IsDivisible() }
+
+func (o *Operator) writeKey(writer *wire.Writer, key value.Key, total Total, excess uint64) {
+	if o.Format.IsText {
+		writer.PutCount(len(key))
+	}
+	writer.Buffer = append(writer.Buffer, key...)
+	writeTotal(writer, total)
+	if o.hasKeyExcess() {
+		writer.PutUint(excess)
+	}
+}
+
+func (o *Operator) encodeKeys(entries []keyEntry) []byte {
+	var writer wire.Writer
+	for _, entry := range entries {
+		o.writeKey(&writer, entry.key, entry.total, entry.excess)
+	}
+	return writer.Buffer
+}
+
+// encodeKeyReport returns the report with an encoded key list, which it compresses if the keys are text.
+func (o *Operator) encodeKeyReport(head header, list []byte) []byte {
+	if o.Format.IsText {
+		list = wire.Compress(list)
+	}
+	return head.encodeReport(list)
+}
+
+// reportKeys lists the selected keys; with a limit, only those above the residual.
+func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header) []byte {
+	minWeight := uint64(0)
+	if o.hasKeyExcess() {
+		minWeight = head.residual + 1
+	}
+	var writer wire.Writer
+	var key []byte
+	source.ScanEntries(ranges, minWeight, func(entries []Entry) {
+		head.taskEntryCount += uint64(len(entries))
+		for _, entry := range entries {
+			key = source.AppendKey(key[:0], entry)
+			o.writeKey(&writer, value.Key(key), source.GetTotal(entry), entry.Weight-head.residual)
+		}
+	})
+	return o.encodeKeyReport(head, writer.Buffer)
+}
+
+// reportFirstKeys lists the task's first MergeLimit keys. A key among the first
+// MergeLimit of all tasks is in the list of every task that has it, so its merged total is exact.
+func (o *Operator) reportFirstKeys(source Source, ranges []keyhash.Range, head header) []byte {
+	var first []keyEntry
+	var last value.Value // valid once MergeLimit keys precede any later key
+	var buffer []byte
+	source.ScanEntries(ranges, 0, func(entries []Entry) {
+		for _, entry := range entries {
+			if o.OnlyNullSums && (entry.Weight > 0 || source.GetTotal(entry).Valid) {
+				continue
+			}
+			buffer = source.AppendKey(buffer[:0], entry)
+			if o.After.Valid && !o.Order.isKeyAfter(buffer, o.After.Key) || last.Valid && o.Order.isKeyAfter(buffer, last.Key) {
+				continue
+			}
+			first = append(first, keyEntry{key: value.Key(buffer), total: source.GetTotal(entry)})
+			if len(first) >= 2*o.MergeLimit {
+				first = o.keepFirstKeys(first)
+				last = value.New(first[len(first)-1].key)
+			}
+		}
+	})
+	return o.encodeKeyReport(head, o.encodeKeys(o.keepFirstKeys(first)))
+}
+
+// isKeyAfter is compareKeys(a, b) > 0, without converting a.
+func (o Order) isKeyAfter(a []byte, b value.Key) bool {
+	if o.LargestKeyFirst {
+		return string(a) < string(b)
+	}
+	return string(a) > string(b)
+}
+
+func (o *Operator) keepFirstKeys(entries []keyEntry) []keyEntry {
+	slices.SortFunc(entries, func(a, b keyEntry) int { return o.Order.compareKeys(a.key, b.key) })
+	return entries[:min(len(entries), o.MergeLimit)]
+}
+
+func (o *Operator) keepBestKeys(entries []keyEntry) []keyEntry {
+	if o.K == 0 || len(entries) <= o.K {
+		return entries
+	}
+	slices.SortFunc(entries, func(a, b keyEntry) int { return o.Order.compareGroups(a.toGroup(), b.toGroup()) })
+	return entries[:o.K]
+}
+
+func (o *Operator) mergeKeys(reports [][]byte) (header, []keyEntry, error) {
+	head, lists, err := openReports(reports)
+	if err != nil {
+		return head, nil, err
+	}
+	entries, err := o.sumKeys(lists)
+	if o.Kind == FirstKeys {
+		return head, o.keepFirstKeys(entries), err
+	}
+	entries = limitLength(entries, o.MergeLimit, &head, func(entry *keyEntry) *uint64 { return &entry.excess })
+	return head, entries, err
+}
+
+// sumKeys adds the entries of equal keys, and returns them in order of first appearance.
+func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
+	var entries []keyEntry
+	indexes := map[value.Key]int{}
+	for _, list := range lists {
+		if o.Format.IsText {
+			var err error
+			if list, err = wire.Decompress(list); err != nil {
+				return nil, err
+			}
+		}
+		reader := wire.NewReader(list)
+		for reader.HasMore() {
+			size := intKeySize
+			if o.Format.IsText {
+				size = reader.ReadCount()
+			}
+			key := reader.ReadFixed(size)
+			index, isKnown := indexes[value.Key(key)]
+			if !isKnown {
+				index = len(entries)
+				entries = append(entries, keyEntry{key: value.Key(key)})
+				indexes[entries[index].key] = index
+			}
+			entry := &entries[index]
+			entry.total = entry.total.Add(readTotal(reader))
+			if o.hasKeyExcess() {
+				entry.excess = saturating.Add(entry.excess, reader.ReadUint())
+			}
+		}
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+// splitKeys merges lists into one report per piece of the request's range.
+func (o *Operator) splitKeys(head header, lists [][]byte, count int) ([][]byte, error) {
+	entries, err := o.sumKeys(lists)
+	ends := make([]keyhash.Hash, count-1)
+	for index := range ends {
+		ends[index] = o.getBoundary(index+1, count)
+	}
+	pieces := make([][]byte, count)
+	for _, entry := range entries {
+		hash := o.Format.hashKey(entry.key)
+		index := sort.Search(len(ends), func(i int) bool { return ends[i] > hash })
+		writer := wire.Writer{Buffer: pieces[index]}
+		o.writeKey(&writer, entry.key, entry.total, 0)
+		pieces[index] = writer.Buffer
+	}
+	for index, piece := range pieces {
+		pieces[index] = o.encodeKeyReport(head, piece)
+	}
+	return pieces, err
+}

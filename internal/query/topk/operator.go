@@ -1,0 +1,79 @@
+package topk
+
+import (
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// KeyFormat states how the keys of one column are hashed and encoded.
+type KeyFormat struct {
+	Hasher keyhash.Hasher
+	IsText bool
+}
+
+func (f KeyFormat) hashKey(key value.Key) keyhash.Hash {
+	if f.IsText {
+		return f.Hasher.HashText([]byte(key))
+	}
+	return f.Hasher.HashInt(key.Int())
+}
+
+// Operator produces and merges the reports that answer one Request.
+type Operator struct {
+	Request
+	Format KeyFormat
+}
+
+// Report answers the request for one task.
+func (o *Operator) Report(source Source) ([]byte, error) {
+	ranges, err := o.listRanges()
+	if err != nil {
+		return nil, err
+	}
+	head := header{summary: source.GetSummary()}
+	head.residual = o.getAllowedResidual(head)
+	if o.TaskLimit > 0 {
+		head.residual = max(head.residual, source.FindMinWeight(o.TaskLimit)-1)
+	}
+	switch o.Kind {
+	case Buckets:
+		return o.reportBuckets(source, ranges, head), nil
+	case Keys:
+		return o.reportKeys(source, ranges, head), nil
+	default:
+		return o.reportFirstKeys(source, ranges, head), nil
+	}
+}
+
+// Merge combines the reports of disjoint sets of tasks.
+func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
+	if o.Kind == Buckets {
+		head, buckets, err := o.mergeBuckets(reports, false)
+		return head.encodeReport(encodeBuckets(buckets)), err
+	}
+	head, entries, err := o.mergeKeys(reports)
+	return o.encodeKeyReport(head, o.encodeKeys(entries)), err
+}
+
+// Split merges reports, and returns one report for each request of Divide(count).
+func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
+	head, lists, err := openReports(reports)
+	if err != nil {
+		return nil, err
+	}
+	if o.Kind == Buckets {
+		return o.splitBuckets(head, lists, count)
+	}
+	return o.splitKeys(head, lists, count)
+}
+
+// Finalize merges reports that together cover every task, and keeps only what
+// the search needs. Finalized reports of disjoint hash ranges combine by Finalize again.
+func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
+	if o.Kind == Buckets {
+		head, buckets, err := o.mergeBuckets(reports, true)
+		return head.encodeReport(encodeBuckets(buckets)), err
+	}
+	head, entries, err := o.mergeKeys(reports)
+	return o.encodeKeyReport(head, o.encodeKeys(o.keepBestKeys(entries))), err
+}

@@ -1,0 +1,128 @@
+package topk
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+)
+
+func (s *search) isSweepSmall() bool { return s.summary.RecordCount <= s.limits.pilotRecordCount }
+
+// sweepIfSmall sums every bucket in one round, which for few records costs less than
+// a pilot and a refinement. It relies on the estimates, unless a verification has disproved them.
+func (s *search) sweepIfSmall(ctx context.Context) (bool, error) {
+	if !s.isSweepSmall() || len(s.verified) > 0 {
+		return false, nil
+	}
+	s.thresholdBound = 0
+	// Keys of weight 1 are too many to list; if they matter, resolveTies finds them.
+	bound := max(s.getLikelyBound(), 2)
+	// At most about K pairs of keys share a bucket.
+	bitCount := uint8(min(max(2*bits.Len64(s.summary.RecordCount)-bits.Len(uint(s.K)), minBitCount), keyhash.Bits))
+	size := float64(s.summary.RecordCount) * bucketBytes
+	request := Request{Range: keyhash.All, BucketBits: bitCount, MinUpperBound: bound}
+	_, buckets, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", bitCount), request, Volume{TaskBytes: size, MergedBytes: size})
+	if err != nil {
+		return false, err
+	}
+	s.bounds = Bounds{bitCount: bitCount, residual: bound - 1}
+	s.keepCandidates(buckets)
+	return s.verifySurvivors(ctx)
+}
+
+// sweep bounds every key by its bucket, for distributions too flat for a threshold.
+func (s *search) sweep(ctx context.Context) (bool, error) {
+	s.thresholdBound = 0
+	if err := s.verify(ctx, s.listLeaders()); err != nil || s.isProven() {
+		return true, err
+	}
+	pilot, err := s.runPilot(ctx)
+	if err != nil {
+		return false, err
+	}
+	bound := max(s.getProvenBound(), pilot.estimateBound(s.K), 1)
+	// Where the totals are close together, a lower bound costs little and leaves room for Update.
+	const reusableKeyCount, minBoundShare = 128, 0.75
+	if lowerBound := pilot.estimateBound(reusableKeyCount); float64(lowerBound) >= minBoundShare*float64(bound) {
+		bound = min(bound, lowerBound)
+	}
+	leaders, leaderBits := s.verified, s.bounds.bitCount
+	s.bounds, s.verified = Bounds{bitCount: keyhash.Bits, residual: bound - 1}, map[uint64]bool{}
+	// Where too many keys tie at the bound to list, leave them to resolveTies.
+	tieCount := pilot.countTies(bound)
+	if float64(tieCount)*pilot.getScale() > float64(s.limits.candidateLimit/2) {
+		s.bounds.residual = bound
+	}
+	if pilot.sliceBits == 0 {
+		s.keepCandidates(pilot.keys)
+	} else if err := s.sweepSlices(ctx, pilot); err != nil {
+		return false, err
+	}
+	// An estimate would count a verified leader twice: in best and as a candidate.
+	for _, candidate := range s.bounds.candidates {
+		if leaders[getPrefix(keyhash.Hash(candidate.prefix), leaderBits)] {
+			s.verified[candidate.prefix] = true
+		}
+	}
+	s.isReusable = true
+	if isProven, err := s.verifySurvivors(ctx); err != nil || isProven {
+		return true, err
+	}
+	if tieCount = pilot.countTies(s.bounds.residual); tieCount == 0 {
+		return false, nil
+	}
+	return s.resolveTies(ctx, 2*s.K*len(pilot.keys)/tieCount)
+}
+
+func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
+	plan, err := s.planSweep(ctx, pilot, saturating.Add(s.bounds.residual, 1))
+	if err != nil {
+		return err
+	}
+	// A node holds its own report, a relay's input and output, and a verifier's input.
+	const copiesPerNode = 3
+	// The driver holds the survivors of a slice.
+	survivorLimit := float64(8 * s.limits.candidateLimit)
+	memoryBytes := copiesPerNode * (plan.bucketVolume.TaskBytes + plan.refineVolume.TaskBytes)
+	sliceCount := max(s.countSlices(memoryBytes), int(math.Ceil(plan.survivorCount/survivorLimit)))
+	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
+	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {
+		slice.MinUpperBound = saturating.Add(s.bounds.residual, 1)
+		_, survivors, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", plan.bitCount), slice, volume)
+		if err == nil && len(survivors) > 0 && plan.bitCount < keyhash.Bits {
+			survivors, err = s.refine(ctx, slice, survivors, plan.meanBucketVolume)
+		}
+		s.keepCandidates(survivors)
+		return err
+	})
+}
+
+// refine separates the keys of the buckets that survived request.
+func (s *search) refine(ctx context.Context, request Request, survivors []bucket, meanBucket Volume) ([]bucket, error) {
+	for index := range survivors {
+		survivors[index].excess = 1
+	}
+	request.Selection, request.SelectionBits, request.BucketBits = encodeBuckets(survivors), request.BucketBits, keyhash.Bits
+	// A survivor has a heavy key, which most tasks list, besides those of any bucket.
+	count, heavyPairCount := float64(len(survivors)), float64(min(request.MinUpperBound, uint64(s.TaskCount)))
+	volume := Volume{
+		TaskBytes:   count * (meanBucket.TaskBytes + heavyPairCount*refinedEntryBytes),
+		MergedBytes: count * (meanBucket.MergedBytes + refinedEntryBytes),
+	}
+	_, refined, err := s.requestBuckets(ctx, "refine", request, volume)
+	return refined, err
+}
+
+// keepCandidates adds the buckets above the residual, which rises if there are too many.
+func (s *search) keepCandidates(buckets []bucket) {
+	for _, bucket := range buckets {
+		if bucket.excess > s.bounds.residual {
+			s.bounds.candidates = append(s.bounds.candidates, candidate{bucket.prefix, bucket.excess, bucket.excess})
+		}
+	}
+	s.bounds.limitCandidates(s.limits.candidateLimit)
+}

@@ -1,0 +1,147 @@
+package console_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+const (
+	browserTimeout = 2 * time.Minute
+	pollInterval   = 20 * time.Millisecond
+	imageMarkup    = `<img src=x onerror='document.title=1' class=injected>`
+	scriptMarkup   = `</td><script class=injected>document.title=1</script>&amp;`
+)
+
+// browser is one tab of a headless Chromium.
+type browser struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+func startBrowser(t *testing.T) *browser {
+	path, err := exec.LookPath("chromium")
+	if err != nil && os.Getenv("CI") == "" {
+		t.Skip("chromium is not on PATH")
+	}
+	require.NoError(t, err)
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1280, 900),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
+	t.Cleanup(cancelTimeout)
+	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	return &browser{t: t, ctx: ctx}
+}
+
+func (b *browser) perform(steps ...chromedp.Action[chromedp.Void]) {
+	b.t.Helper()
+	require.NoError(b.t, chromedp.Do(b.ctx, steps...))
+}
+
+func (b *browser) waitUntilVisible(selector string) {
+	b.t.Helper()
+	b.perform(chromedp.WaitVisible(chromedp.CSS(selector)))
+}
+
+// listProperty returns a property of each element that matches selector.
+func (b *browser) listProperty(selector, property string) []string {
+	b.t.Helper()
+	texts, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.%s)",
+		selector, property)))
+	require.NoError(b.t, err)
+	return texts
+}
+
+func (b *browser) submitQuery(sql string) {
+	b.t.Helper()
+	b.perform(chromedp.SetValue(chromedp.CSS("#sql"), sql), chromedp.Click(chromedp.CSS("#run")))
+	// The click disables the button until the response has been rendered.
+	for len(b.listProperty("#run:disabled", "id")) > 0 {
+		time.Sleep(pollInterval)
+	}
+}
+
+func connect(t *testing.T, cluster *localcluster.Cluster, token string) *client.Client {
+	api, err := client.New(client.Config{Servers: localcluster.ListURLs(cluster.ListCoordinators()), Token: token})
+	require.NoError(t, err)
+	t.Cleanup(api.Close)
+	_, err = api.Query(t.Context(), client.QueryRequest{SQL: `CREATE TABLE requests (object_id text, "<b class=injected>" bigint)`})
+	require.NoError(t, err)
+	return api
+}
+
+func TestConsoleShowsMarkupAsText(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	tokensFile := filepath.Join(t.TempDir(), "tokens")
+	token, err := auth.CreateToken(tokensFile, auth.Write, "")
+	require.NoError(t, err)
+	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, CoordinatorArguments: []string{"--tokens-file", tokensFile}})
+	api := connect(t, cluster, token)
+	records := strings.Repeat(`{"object_id": "`+imageMarkup+`"}`+"\n", 4) + strings.Repeat(`{"object_id": "`+scriptMarkup+`"}`+"\n", 2) + `{"object_id": null}`
+	_, err = api.WriteBatch(t.Context(), client.BatchRequest{Table: "requests", ContentType: client.ContentTypeNDJSON, Body: []byte(records)})
+	require.NoError(t, err)
+	cluster.KillNode("w2")
+	require.Eventually(t, func() bool {
+		status, err := api.GetStatus(t.Context())
+		return err == nil && slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDown })
+	}, browserTimeout, pollInterval)
+
+	page.perform(chromedp.Navigate(cluster.ListCoordinators()[0].HTTP))
+	page.waitUntilVisible("#token")
+	page.perform(chromedp.SendKeys(chromedp.CSS("#token"), token+"\t"))
+	page.waitUntilVisible("#health-map .down")
+	require.ElementsMatch(t, []string{"worker up", "worker up", "worker down"}, page.listProperty("#health-map > *", "className"))
+	page.waitUntilVisible("#tables td")
+	require.Contains(t, page.listProperty("#tables td", "textContent"), "<b class=injected>")
+
+	page.submitQuery("SELECT object_id, count(*) FROM requests GROUP BY object_id ORDER BY count(*) DESC, object_id LIMIT 3")
+	require.Equal(t, []string{imageMarkup, "4", scriptMarkup, "2", "NULL", "1"}, page.listProperty("#result-table td:not(.chart)", "textContent"))
+	require.Equal(t, []string{"100%", "50%", "25%"}, page.listProperty("#result-table .bar", "style.width"))
+	require.NotEmpty(t, page.listProperty("#rounds:not([hidden]) tbody tr", "textContent"))
+	require.Empty(t, page.listProperty(".injected", "outerHTML"))
+
+	page.submitQuery(`SELECT count(*) FROM "` + imageMarkup + `"`)
+	require.Contains(t, strings.Join(page.listProperty("#query-error:not([hidden])", "textContent"), ""), imageMarkup)
+	require.Empty(t, page.listProperty(".injected, #result:not([hidden])", "outerHTML"))
+	require.Equal(t, []string{"shardstat"}, page.listProperty("title", "textContent"))
+	_, err = chromedp.Run(page.ctx, chromedp.Evaluate[string](`document.body.innerHTML = "<b>"`))
+	require.ErrorContains(t, err, "TrustedHTML", "the content security policy is in force")
+}
+
+func TestPageOfAnotherOriginCannotWrite(t *testing.T) {
+	t.Parallel()
+	page := startBrowser(t)
+	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1})
+	api := connect(t, cluster, "")
+	otherOrigin := httptest.NewServer(http.NotFoundHandler())
+	defer otherOrigin.Close()
+
+	page.perform(chromedp.Navigate(otherOrigin.URL))
+	script := fmt.Sprintf(`fetch(%q, {method: "POST", mode: "no-cors", body: '{"sql": "DROP TABLE requests"}'}).then(response => response.type)`,
+		cluster.ListCoordinators()[0].HTTP+"/v1/query")
+	responseType, err := chromedp.Run(page.ctx, chromedp.Evaluate[string](script, chromedp.EvalAwaitPromise))
+	require.NoError(t, err)
+	require.Equal(t, "opaque", responseType, "the request reached the coordinator")
+	_, err = api.GetTable(t.Context(), "requests")
+	require.NoError(t, err)
+}

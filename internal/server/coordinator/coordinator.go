@@ -1,0 +1,63 @@
+// Package coordinator assembles the coordinator role: the catalog, and the
+// execution of SQL statements for both HTTP and the PostgreSQL protocol.
+// It owns no socket and no disk, so a simulation runs the same code as a process.
+package coordinator
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Config configures a Coordinator.
+type Config struct {
+	// Catalog.Consensus also holds what the parts share: Transport and Logger.
+	Catalog service.Config
+	// Mux receives the coordinator's handlers.
+	Mux *rpc.Mux
+	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
+	OnQuery func(result *Result, err error)
+}
+
+// Coordinator is a running coordinator. It is safe for concurrent use.
+type Coordinator struct {
+	catalog    *service.Service
+	dispatcher *dispatch.Dispatcher
+	onQuery    func(*Result, error)
+	logger     *slog.Logger
+}
+
+// Start opens the coordinator's directory. It does not wait for other nodes.
+func Start(config Config) (*Coordinator, error) {
+	catalogService, err := service.Open(config.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	catalogService.Register(config.Mux)
+	return &Coordinator{
+		catalog:    catalogService,
+		dispatcher: dispatch.New(dispatch.Config{Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster}),
+		onQuery:    config.OnQuery,
+		logger:     cmp.Or(config.Catalog.Consensus.Logger, slog.New(slog.DiscardHandler)),
+	}, nil
+}
+
+// GetCatalog returns the coordinator's member of the catalog.
+func (c *Coordinator) GetCatalog() *service.Service { return c.catalog }
+
+// CheckReady returns an error that says what the coordinator waits for, or nil if it can serve requests.
+func (c *Coordinator) CheckReady() error {
+	if status := c.catalog.GetConsensusStatus(); status.Leader.Name == "" {
+		return errcode.New(errcode.CatalogUnavailable, "coordinator is %s: %s", status.Role, cmp.Or(status.Reason, "no leader is known"))
+	}
+	return nil
+}
+
+// Close stops the coordinator.
+func (c *Coordinator) Close() error {
+	return c.catalog.Close()
+}

@@ -1,0 +1,117 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+// The default and the largest Request.Timeout.
+const (
+	DefaultTimeout = 30 * time.Second
+	MaxTimeout     = time.Hour
+)
+
+// Request is one statement to execute.
+type Request struct {
+	Statement sql.Statement
+	// SQL is the text of Statement, for the receipt.
+	SQL        string
+	Zone       calendar.Zone
+	Parameters []sql.Parameter
+	// Snapshot is the decimal ID of an earlier snapshot, or empty for a new one.
+	Snapshot string
+	NoCache  bool
+	// Method overrides the planner; see dispatch.Request.
+	Method string
+	// Timeout is DefaultTimeout if zero.
+	Timeout time.Duration
+	Role    auth.Role
+}
+
+// Result is the outcome of a statement.
+type Result struct {
+	// Command is the command tag, such as "SELECT" or "CREATE TABLE".
+	Command string
+	Columns []sql.Column
+	Rows    [][]value.Value
+	// Snapshot is 0 and Receipt is empty unless the statement read a table.
+	Snapshot snapshot.ID
+	Receipt  string
+	// Window is nil unless the query bounds the time column.
+	Window  *plan.Window
+	Stats   dispatch.Stats
+	Elapsed time.Duration
+}
+
+// Execute runs a statement. Canceling ctx stops its work on every node.
+func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, error) {
+	if request.Timeout < 0 || request.Timeout > MaxTimeout {
+		return nil, errcode.New(errcode.InvalidInput, "timeout %s is outside [0, %s]", request.Timeout, MaxTimeout)
+	}
+	if err := request.Role.Require(getRequiredRole(request.Statement)); err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.Timeout, DefaultTimeout))
+	defer cancel()
+	result, err := c.executeStatement(ctx, request)
+	if err == nil {
+		result.Elapsed = time.Since(start)
+	} else {
+		result = nil
+	}
+	if query, isQuery := request.Statement.(*sql.Select); isQuery && query.GetTableName() != "" && c.onQuery != nil {
+		c.onQuery(result, err)
+	}
+	return result, err
+}
+
+func getRequiredRole(statement sql.Statement) auth.Role {
+	switch statement.(type) {
+	case *sql.CreateTable:
+		return auth.Write
+	case *sql.AddColumn, *sql.DropTable:
+		return auth.Admin
+	}
+	return auth.Read
+}
+
+func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*Result, error) {
+	switch statement := request.Statement.(type) {
+	case *sql.Select:
+		return c.executeSelect(ctx, request, statement)
+	case *sql.Explain:
+		return c.executeExplain(ctx, request, statement)
+	}
+	if request.Snapshot != "" {
+		return nil, errcode.New(errcode.InvalidInput, "snapshot %q is set, but only SELECT and EXPLAIN read a snapshot", request.Snapshot)
+	}
+	switch statement := request.Statement.(type) {
+	case *sql.CreateTable:
+		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.IfNotExists)
+		return &Result{Command: "CREATE TABLE"}, err
+	case *sql.AddColumn:
+		column := schema.Column{Name: statement.Name, Type: statement.Type}
+		_, err := c.catalog.AddColumn(ctx, statement.Table, column, statement.IfNotExists)
+		return &Result{Command: "ALTER TABLE"}, err
+	case *sql.DropTable:
+		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
+	case *sql.ShowTables:
+		return c.showTables(ctx)
+	case *sql.ShowColumns:
+		return c.showColumns(ctx, statement.Table)
+	}
+	return nil, errcode.New(errcode.Unsupported,
+		"SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")
+}

@@ -1,0 +1,101 @@
+package coordinator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+const (
+	receiptVersion = 1
+	// maxReceiptRowBytes limits the rows in a receipt, which crosses the leader's link once per follower.
+	maxReceiptRowBytes = 1024
+)
+
+// storedReceipt is a client.Receipt in the catalog. Times are Unix microseconds.
+type storedReceipt struct {
+	Version      int             `cbor:"1,keyasint"`
+	CreatedAt    int64           `cbor:"2,keyasint"`
+	SQL          string          `cbor:"3,keyasint"`
+	Parameters   []sql.Parameter `cbor:"4,keyasint,omitempty"`
+	TimeZone     string          `cbor:"5,keyasint"`
+	Window       *plan.Window    `cbor:"6,keyasint,omitempty"`
+	Snapshot     string          `cbor:"7,keyasint"`
+	ColumnNames  []string        `cbor:"8,keyasint"`
+	ColumnTypes  []string        `cbor:"9,keyasint"`
+	Rows         [][]*string     `cbor:"10,keyasint"`
+	RowCount     int             `cbor:"11,keyasint"`
+	AnswerDigest string          `cbor:"12,keyasint"`
+	NetworkBytes uint64          `cbor:"13,keyasint"`
+}
+
+// storeReceipt returns the receipt's ID, or "" if the catalog refuses it: the answer is right without one.
+func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
+	response := result.FormatResponse()
+	receipt := storedReceipt{
+		Version: receiptVersion, CreatedAt: time.Now().UnixMicro(),
+		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
+		Window: result.Window, Snapshot: response.Snapshot,
+		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
+		NetworkBytes: result.Stats.NetworkBytes,
+	}
+	for _, column := range response.Columns {
+		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)
+	}
+	id, err := c.catalog.StoreReceipt(wire.Marshal(&receipt))
+	if err != nil {
+		c.logger.Warn("query has no receipt", "snapshot", result.Snapshot, "error", err)
+	}
+	return id
+}
+
+// truncateRows returns the longest prefix of rows that fits maxReceiptRowBytes.
+func truncateRows(rows [][]*string) [][]*string {
+	byteCount := 0
+	for index, row := range rows {
+		for _, text := range row {
+			if byteCount += 2; text != nil {
+				byteCount += len(*text)
+			}
+		}
+		if byteCount > maxReceiptRowBytes {
+			return rows[:index]
+		}
+	}
+	return rows
+}
+
+// GetReceipt returns the stored record of a query.
+func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receipt, error) {
+	encoded, err := c.catalog.GetReceipt(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var stored storedReceipt
+	if err := wire.Unmarshal(encoded, &stored); err != nil {
+		return nil, fmt.Errorf("receipt %s: %w", id, err)
+	}
+	if stored.Version != receiptVersion {
+		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads version %d",
+			id, stored.Version, receiptVersion)
+	}
+	receipt := &client.Receipt{
+		ID: id, CreatedAt: time.UnixMicro(stored.CreatedAt).UTC(),
+		SQL: stored.SQL, TimeZone: stored.TimeZone, TimeBounds: formatWindow(stored.Window), Snapshot: stored.Snapshot,
+		Rows: stored.Rows, RowCount: stored.RowCount, AnswerDigest: stored.AnswerDigest, NetworkBytes: stored.NetworkBytes,
+	}
+	for index, name := range stored.ColumnNames {
+		receipt.Columns = append(receipt.Columns, client.Column{Name: name, Type: stored.ColumnTypes[index]})
+	}
+	if len(stored.Parameters) > 0 {
+		receipt.Parameters, err = json.Marshal(stored.Parameters)
+	}
+	return receipt, err
+}

@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// FormatResponse returns the result as HTTP clients receive it, and as receipts digest it.
+func (r *Result) FormatResponse() *client.QueryResponse {
+	response := &client.QueryResponse{
+		Columns: make([]client.Column, len(r.Columns)), Rows: make([][]*string, len(r.Rows)),
+		Command: r.Command, Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), Stats: formatStats(&r.Stats, r.Elapsed),
+	}
+	if r.Snapshot != 0 {
+		response.Snapshot = strconv.FormatUint(uint64(r.Snapshot), 10)
+	}
+	for index, column := range r.Columns {
+		response.Columns[index] = client.Column{Name: column.Name, Type: column.Type.String()}
+	}
+	for rowIndex, row := range r.Rows {
+		response.Rows[rowIndex] = make([]*string, len(row))
+		for index, cell := range row {
+			if cell.Valid {
+				response.Rows[rowIndex][index] = new(r.Columns[index].Type.Format(cell.Key))
+			}
+		}
+	}
+	return response
+}
+
+// formatWindow leaves a bound open if it excludes no timestamp that can be stored.
+func formatWindow(window *plan.Window) *client.TimeBounds {
+	if window == nil {
+		return nil
+	}
+	bounds := new(client.TimeBounds)
+	if window.Min > batch.MinTimestamp {
+		bounds.Start = new(time.UnixMicro(min(window.Min, batch.MaxTimestamp)).UTC())
+	}
+	if window.Max < batch.MaxTimestamp {
+		bounds.End = new(time.UnixMicro(max(window.Max+1, batch.MinTimestamp)).UTC())
+	}
+	return bounds
+}
+
+func formatStats(stats *dispatch.Stats, elapsed time.Duration) client.QueryStats {
+	formatted := client.QueryStats{
+		NetworkBytes: stats.NetworkBytes, CoordinatorBytes: stats.CoordinatorBytes, MaxNodeBytes: stats.MaxNodeBytes,
+		RawBytes: stats.RawBytes, SnapshotRecords: stats.SnapshotRecords,
+		Rounds: stats.RoundCount, ElapsedMS: toMilliseconds(elapsed), Cached: stats.Cached,
+	}
+	for _, round := range stats.Rounds {
+		formatted.RoundDetails = append(formatted.RoundDetails, client.RoundDetails{
+			Method: round.Method, Bound: round.Bound, Candidates: round.Candidates, Bytes: round.Bytes,
+			ElapsedMS: toMilliseconds(round.Elapsed), SlowestNode: round.SlowestNode, Hedges: round.Hedges,
+		})
+	}
+	return formatted
+}
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }

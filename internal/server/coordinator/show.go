@@ -1,0 +1,57 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// The result columns of the statements that are not queries.
+var (
+	explainColumns     = []sql.Column{{Name: "QUERY PLAN", Type: value.Text}}
+	showTablesColumns  = []sql.Column{{Name: "table_name", Type: value.Text}}
+	showColumnsColumns = []sql.Column{{Name: "column_name", Type: value.Text}, {Name: "data_type", Type: value.Text}}
+)
+
+// ListTables returns the current definition of every table, sorted by name.
+func (c *Coordinator) ListTables(ctx context.Context) ([]*schema.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	tables, err := c.catalog.ListTables(ctx)
+	schemas := make([]*schema.Table, len(tables))
+	for index, table := range tables {
+		schemas[index] = table.Schema
+	}
+	return schemas, err
+}
+
+func (c *Coordinator) showTables(ctx context.Context) (*Result, error) {
+	tables, err := c.ListTables(ctx)
+	result := &Result{Command: "SHOW", Columns: showTablesColumns}
+	for _, table := range tables {
+		result.Rows = append(result.Rows, newTextRow(table.Name))
+	}
+	return result, err
+}
+
+func (c *Coordinator) showColumns(ctx context.Context, tableName string) (*Result, error) {
+	table, err := c.catalog.GetTable(ctx, tableName)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Command: "SHOW", Columns: showColumnsColumns}
+	for _, column := range table.Schema.Columns {
+		result.Rows = append(result.Rows, newTextRow(column.Name, column.Type.String()))
+	}
+	return result, nil
+}
+
+func newTextRow(texts ...string) []value.Value {
+	row := make([]value.Value, len(texts))
+	for index, text := range texts {
+		row[index] = value.NewText(text)
+	}
+	return row
+}

@@ -1,0 +1,81 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+	"github.com/shardstat/shardstat/internal/server/httpapi"
+)
+
+// CoordinatorOptions configures a coordinator process. ListenAddress defaults to its address in Join.
+type CoordinatorOptions struct {
+	Options
+	// PostgresAddress is empty if the coordinator has no PostgreSQL port.
+	PostgresAddress string
+	// RepairDelay is how long a worker is down before its copies are replaced. Zero is the catalog's default.
+	RepairDelay time.Duration
+}
+
+// RunCoordinator serves until ctx ends.
+func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
+	members, err := options.parseJoin(true)
+	if err != nil {
+		return err
+	}
+	selfIndex := slices.IndexFunc(members, func(member rpc.Peer) bool { return member.Name == options.Name })
+	if selfIndex < 0 {
+		return fmt.Errorf("--name %q is not among the coordinators in --join", options.Name)
+	}
+	options.ListenAddress = cmp.Or(options.ListenAddress, members[selfIndex].Address)
+	p, err := startProcess(ctx, &options.Options)
+	if err != nil {
+		return err
+	}
+	defer p.close()
+	var postgresListener net.Listener
+	if options.PostgresAddress != "" {
+		if postgresListener, err = p.listen("--postgres", options.PostgresAddress); err != nil {
+			return err
+		}
+		defer postgresListener.Close()
+	}
+	node, err := coordinator.Start(coordinator.Config{
+		Catalog: service.Config{RepairDelay: options.RepairDelay, Consensus: consensus.Config{
+			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
+			FS: vfs.OS, Directory: options.DataDirectory, State: kv.BoltFile(filepath.Join(options.DataDirectory, "state.db")),
+		}},
+		Mux: &p.mux, OnQuery: p.metrics.NewQueryObserver(),
+	})
+	if err != nil {
+		return err
+	}
+	p.metrics.AddCatalog(node.GetCatalog())
+	shutdownSteps := []func(context.Context){p.finishRequests}
+	if postgresListener != nil {
+		shutdownSteps = append(shutdownSteps, p.servePostgres(postgresListener, node).Shutdown)
+	}
+	p.setHandler(httpapi.NewCoordinatorHandler(p.httpConfig, node))
+	p.logger.Info("listening", "listen", p.rpcListener.Addr(), "http", p.httpListener.Addr())
+
+	<-ctx.Done()
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	var shutdown sync.WaitGroup
+	for _, step := range shutdownSteps {
+		shutdown.Go(func() { step(shutdownContext) })
+	}
+	shutdown.Wait()
+	return node.Close()
+}

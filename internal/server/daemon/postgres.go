@@ -1,0 +1,60 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"net"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+	"github.com/shardstat/shardstat/internal/server/pgwire"
+)
+
+// servePostgres serves the PostgreSQL protocol with the TLS and the tokens of the HTTP port.
+func (p *process) servePostgres(listener net.Listener, node *coordinator.Coordinator) *pgwire.Server {
+	tokens := p.httpConfig.Tokens
+	config := pgwire.Config{NeedsPassword: tokens != nil, Logger: p.logger}
+	config.Authenticate = func(token string) (pgwire.Executor, error) {
+		_, err := tokens.Authenticate(token)
+		return &postgresExecutor{node: node, tokens: tokens, token: token}, err
+	}
+	if p.identity != nil {
+		config.TLS = p.identity.NewServerConfig()
+	}
+	return pgwire.Serve(p.link.WrapListener(listener), config)
+}
+
+// postgresExecutor checks its token at every call, so that revoking one reaches open sessions.
+type postgresExecutor struct {
+	node   *coordinator.Coordinator
+	tokens *auth.Tokens
+	token  string
+}
+
+func (e *postgresExecutor) ListTables(ctx context.Context) ([]*schema.Table, error) {
+	if _, err := e.tokens.Authenticate(e.token); err != nil {
+		return nil, err
+	}
+	return e.node.ListTables(ctx)
+}
+
+func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) (*pgwire.Result, error) {
+	role, err := e.tokens.Authenticate(e.token)
+	if err != nil {
+		return nil, err
+	}
+	result, err := e.node.Execute(ctx, &coordinator.Request{
+		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, Parameters: request.Parameters,
+		Snapshot: request.Snapshot, NoCache: request.NoCache, Timeout: request.Timeout, Role: role,
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &pgwire.Result{Columns: result.Columns, Rows: result.Rows}
+	if result.Receipt != "" {
+		response.Notice = fmt.Sprintf("snapshot=%d network_bytes=%d raw_bytes=%d receipt=%s",
+			result.Snapshot, result.Stats.NetworkBytes, result.Stats.RawBytes, result.Receipt)
+	}
+	return response, nil
+}

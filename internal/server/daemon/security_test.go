@@ -1,0 +1,159 @@
+package daemon_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/server/pki"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+// securedCluster uses TLS and tokens, both created with the command line.
+type securedCluster struct {
+	*localcluster.Cluster
+	tlsDirectory, tokensFile string
+	tokenByRole              map[string]string
+}
+
+func startSecuredCluster(t *testing.T) *securedCluster {
+	cluster := &securedCluster{
+		tlsDirectory: t.TempDir(),
+		tokensFile:   filepath.Join(t.TempDir(), "tokens"),
+		tokenByRole:  map[string]string{"invalid": "guess"},
+	}
+	_, err := runCommand(t, "cert", "create", "--tls-dir", cluster.tlsDirectory)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(cluster.tlsDirectory, pki.AuthorityKeyFile)), "nodes do not need the authority's key")
+	for _, role := range []string{"read", "write", "admin"} {
+		cluster.tokenByRole[role], err = runCommand(t, "token", "create", "--tokens-file", cluster.tokensFile, "--role", role)
+		require.NoError(t, err)
+	}
+	arguments := []string{"--tokens-file", cluster.tokensFile, "--pprof"}
+	cluster.Cluster = clustertest.Start(t, localcluster.Config{
+		TLSDirectory:         cluster.tlsDirectory,
+		WorkerArguments:      arguments,
+		CoordinatorArguments: arguments,
+	})
+	runQuery(t, cluster.connect(t, "write"), createTableSQL)
+	return cluster
+}
+
+func (c *securedCluster) connect(t *testing.T, role string) *client.Client {
+	config := client.Config{Token: c.tokenByRole[role], CAFile: filepath.Join(c.tlsDirectory, pki.AuthorityFile)}
+	return clustertest.NewClient(t, config, c.ListCoordinators()...)
+}
+
+func TestRolesOverTLS(t *testing.T) {
+	t.Parallel()
+	cluster := startSecuredCluster(t)
+	writeSample(t, cluster.connect(t, "write"), "w0")
+	require.Equal(t, "/b", formatRows(runQuery(t, cluster.connect(t, "read"), "SELECT mode(object_id) FROM requests")))
+
+	identity, err := pki.Load(cluster.tlsDirectory)
+	require.NoError(t, err)
+	transport := &http.Transport{TLSClientConfig: identity.NewPeerConfig()}
+	coordinatorURL, workerURL := cluster.ListCoordinators()[0].HTTP, cluster.ListWorkers()[0].HTTP
+	roles := []string{"none", "invalid", "read", "write", "admin"}
+	for _, test := range []struct{ requiredRole, method, url, body string }{
+		{"none", "GET", coordinatorURL + "/", ""},
+		{"none", "GET", workerURL + "/healthz", ""},
+		{"none", "GET", coordinatorURL + "/readyz", ""},
+		{"read", "GET", workerURL + "/metrics", ""},
+		{"read", "GET", workerURL + "/v1/tables", ""},
+		{"read", "GET", workerURL + "/v1/tables/requests/loads", ""},
+		{"read", "GET", coordinatorURL + "/v1/status", ""},
+		{"read", "GET", coordinatorURL + "/v1/pins", ""},
+		{"read", "GET", coordinatorURL + "/v1/receipts/1", ""},
+		{"read", "POST", coordinatorURL + "/v1/query", `{"sql": "SELECT 1"}`},
+		{"write", "POST", coordinatorURL + "/v1/query", `{"sql": "CREATE TABLE other (a text)"}`},
+		{"write", "POST", coordinatorURL + batchesPath, ""},
+		{"write", "POST", workerURL + batchesPath, ""},
+		{"write", "PUT", coordinatorURL + "/v1/pins/a", ""},
+		{"admin", "DELETE", coordinatorURL + "/v1/pins/a", ""},
+		{"admin", "POST", coordinatorURL + "/v1/query", `{"sql": "ALTER TABLE other ADD COLUMN b text"}`},
+		{"admin", "POST", coordinatorURL + "/v1/query", `{"sql": "DROP TABLE other"}`},
+		{"admin", "POST", coordinatorURL + "/v1/tables/requests/retractions", ""},
+		{"admin", "PUT", coordinatorURL + "/v1/tables/requests/retention", ""},
+		{"admin", "PUT", coordinatorURL + "/v1/workers/missing/drain", ""},
+		{"admin", "DELETE", coordinatorURL + "/v1/workers/missing", ""},
+		{"admin", "GET", workerURL + "/debug/pprof/goroutine", ""},
+	} {
+		for index, role := range roles {
+			received := sendRequest(t, transport, test.method, test.url, test.body, headers{"Authorization": "Bearer " + cluster.tokenByRole[role]})
+			switch {
+			case index >= slices.Index(roles, test.requiredRole):
+				require.NotContains(t, []int{http.StatusUnauthorized, http.StatusForbidden}, received.StatusCode, "%s: %v", role, test)
+			case role == "none" || role == "invalid":
+				received.requireError(t, http.StatusUnauthorized, "unauthenticated", "token")
+			default:
+				received.requireError(t, http.StatusForbidden, "forbidden", test.requiredRole)
+			}
+		}
+	}
+	plainURL := strings.Replace(coordinatorURL, "https:", "http:", 1)
+	require.Equal(t, http.StatusBadRequest, sendGet(t, plainURL+"/healthz", nil).StatusCode)
+}
+
+func TestSIGHUPRevokesTokens(t *testing.T) {
+	t.Parallel()
+	cluster := startSecuredCluster(t)
+	api := cluster.connect(t, "admin")
+	runQuery(t, api, "SELECT 1")
+	require.NoError(t, os.WriteFile(cluster.tokensFile, nil, 0o600))
+	require.NoError(t, syscall.Kill(cluster.ListCoordinators()[0].PID, syscall.SIGHUP))
+	require.Eventually(t, func() bool {
+		_, err := api.ListTables(t.Context())
+		return client.GetErrorCode(err) == "unauthenticated"
+	}, convergenceTimeout, pollInterval)
+}
+
+func TestExposedAddressNeedsTLSAndTokens(t *testing.T) {
+	t.Parallel()
+	cluster := startSecuredCluster(t)
+	coordinatorAddress := cluster.ListCoordinators()[0].RPC
+	const loopback, everywhere = "127.0.0.1:0", "0.0.0.0:0"
+	for _, protection := range [][]string{nil, {"--tls-dir", cluster.tlsDirectory}, {"--tokens-file", cluster.tokensFile}} {
+		for _, arguments := range [][]string{
+			{"worker", "--listen", everywhere, "--http", loopback},
+			{"worker", "--listen", loopback, "--http", ":0"},
+			{"coordinator", "--listen", loopback, "--http", loopback, "--postgres", everywhere},
+		} {
+			_, err := runCommand(t, slices.Concat(arguments, protection, []string{"--name", "n", "--join", "n=" + coordinatorAddress, "--data-dir", t.TempDir()})...)
+			require.ErrorContains(t, err, "--insecure")
+		}
+	}
+}
+
+func TestPagesOfOtherOriginsCannotReadOrWrite(t *testing.T) {
+	t.Parallel()
+	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	coordinatorURL, workerURL := cluster.ListCoordinators()[0].HTTP, cluster.ListWorkers()[0].HTTP
+	for _, header := range []headers{
+		{"Origin": "http://other.example"},
+		{"Origin": "http://127.0.0.1:1"},
+		{"Origin": "null"},
+		{"Sec-Fetch-Site": "cross-site"},
+		{"Sec-Fetch-Site": "same-site"},
+		{"Host": "rebound.example", "Origin": "http://rebound.example", "Sec-Fetch-Site": "same-origin"},
+		{"Host": "localhost.rebound.example"},
+	} {
+		header["Content-Type"] = client.ContentTypeCSV
+		sendPost(t, coordinatorURL+"/v1/query", `{"sql": "DROP TABLE requests"}`, header).requireError(t, http.StatusForbidden, "forbidden", "")
+		sendPost(t, workerURL+batchesPath+"?dedup=content", sampleCSV, header).requireError(t, http.StatusForbidden, "forbidden", "")
+		sendGet(t, coordinatorURL+"/v1/status", header).requireError(t, http.StatusForbidden, "forbidden", "")
+	}
+	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+	for _, header := range []headers{{"Origin": coordinatorURL, "Sec-Fetch-Site": "same-origin"}, {"Host": "localhost:7400"}, {"Host": "[::1]:7400"}} {
+		require.Equal(t, http.StatusOK, sendGet(t, coordinatorURL+"/v1/status", header).StatusCode)
+	}
+	require.Equal(t, http.StatusOK, sendGet(t, coordinatorURL, headers{"Sec-Fetch-Site": "cross-site"}).StatusCode, "a link to the console")
+}

@@ -1,0 +1,157 @@
+package httpapi
+
+import (
+	"context"
+	"math"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+)
+
+// maxRetentionSeconds is 100 years.
+const maxRetentionSeconds = 100 * 365 * 24 * 60 * 60
+
+// adminAPI serves the routes that only a coordinator's catalog can answer.
+type adminAPI struct{ catalog *service.Service }
+
+func addAdminRoutes(r *router, catalogService *service.Service) {
+	api := adminAPI{catalog: catalogService}
+	r.addCatalogEndpoint("GET /v1/status", auth.Read, api.getStatus)
+	r.addCatalogEndpoint("GET /v1/pins", auth.Read, api.listPins)
+	r.addCatalogEndpoint("PUT /v1/pins/{name}", auth.Write, api.pinSnapshot)
+	r.addCatalogEndpoint("DELETE /v1/pins/{name}", auth.Admin, api.unpinSnapshot)
+	r.addCatalogEndpoint("POST /v1/tables/{table}/retractions", auth.Admin, api.retractRecords)
+	r.addCatalogEndpoint("PUT /v1/tables/{table}/retention", auth.Admin, api.setRetention)
+	r.addCatalogEndpoint("PUT /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
+	r.addCatalogEndpoint("DELETE /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
+	r.addCatalogEndpoint("DELETE /v1/workers/{worker}", auth.Admin, api.removeWorker)
+}
+
+func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error) {
+	status, err := a.catalog.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	shards := status.Shards
+	if incoming.URL.Query().Get("shards") == "false" {
+		shards = nil
+	}
+	return client.Status{
+		Coordinators: convertAll(status.Coordinators, convertCoordinator),
+		Workers:      convertAll(status.Workers, convertWorker),
+		Shards:       convertAll(shards, convertShard),
+		Extents:      status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount,
+		UnavailableExtents: status.UnavailableCount, RunningRepairs: status.RepairCount,
+	}, nil
+}
+
+func convertCoordinator(member catalog.CoordinatorStatus) client.CoordinatorStatus {
+	return client.CoordinatorStatus{ID: member.Peer.Name, Address: member.Peer.Address, State: member.Role}
+}
+
+func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
+	state := client.WorkerUp
+	switch {
+	case worker.IsDraining && worker.ExtentCount == 0:
+		state = client.WorkerDrained
+	case worker.IsDown:
+		state = client.WorkerDown
+	case worker.IsDraining:
+		state = client.WorkerDraining
+	}
+	return client.WorkerStatus{ID: worker.Peer.Name, HTTP: worker.HTTPURL, Zone: worker.Zone, State: state, Extents: worker.ExtentCount}
+}
+
+func convertShard(shard catalog.ShardStatus) client.ShardStatus {
+	converted := client.ShardStatus{
+		Table:    shard.Table,
+		Shard:    shard.Shard,
+		Extents:  shard.ExtentCount,
+		Records:  shard.RecordCount,
+		RawBytes: shard.RawBytes,
+	}
+	if shard.NewestTime != math.MinInt64 {
+		converted.NewestRecordTime = new(time.UnixMicro(shard.NewestTime).UTC())
+	}
+	return converted
+}
+
+func (a adminAPI) listPins(ctx context.Context, _ *request) (any, error) {
+	pins, err := a.catalog.ListPins(ctx)
+	return client.PinList{Pins: convertAll(pins, convertPin)}, err
+}
+
+func (a adminAPI) pinSnapshot(ctx context.Context, incoming *request) (any, error) {
+	var body client.PinRequest
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	snapshotID, err := coordinator.ParseSnapshotID(body.Snapshot)
+	if err != nil {
+		return nil, err
+	}
+	pin, err := a.catalog.PinSnapshot(ctx, incoming.PathValue("name"), snapshotID)
+	return convertPin(pin), err
+}
+
+func (a adminAPI) unpinSnapshot(ctx context.Context, incoming *request) (any, error) {
+	return okBody, a.catalog.UnpinSnapshot(ctx, incoming.PathValue("name"))
+}
+
+func convertPin(pin catalog.Pin) client.Pin {
+	return client.Pin{
+		Name:          pin.Name,
+		Snapshot:      strconv.FormatUint(uint64(pin.Snapshot.ID), 10),
+		SnapshotTime:  time.UnixMicro(pin.Snapshot.Time).UTC(),
+		PartialTables: pin.PartialTables,
+	}
+}
+
+func (a adminAPI) retractRecords(ctx context.Context, incoming *request) (any, error) {
+	var body client.RetractRequest
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	retraction, err := a.runRetraction(ctx, incoming.PathValue("table"), body)
+	return client.RetractResponse{Batches: retraction.BatchCount, Records: retraction.RecordCount}, err
+}
+
+func (a adminAPI) runRetraction(ctx context.Context, table string, body client.RetractRequest) (catalog.Retraction, error) {
+	if (body.Batch == "") == (body.Load == "") {
+		return catalog.Retraction{}, errcode.New(errcode.InvalidInput, `the request must have exactly one of the fields "batch" and "load"`)
+	}
+	if body.Load != "" {
+		return a.catalog.RetractLoad(ctx, table, body.Load)
+	}
+	batchID, err := catalog.ParseBatchID(body.Batch)
+	if err != nil {
+		return catalog.Retraction{}, err
+	}
+	return a.catalog.RetractBatch(ctx, table, batchID)
+}
+
+func (a adminAPI) setRetention(ctx context.Context, incoming *request) (any, error) {
+	body := client.RetentionRequest{RetentionSeconds: -1}
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	if body.RetentionSeconds < 0 || body.RetentionSeconds > maxRetentionSeconds {
+		return nil, errcode.New(errcode.InvalidInput, "retention_seconds is missing or outside [0, %d]", maxRetentionSeconds)
+	}
+	return okBody, a.catalog.SetRetention(ctx, incoming.PathValue("table"), time.Duration(body.RetentionSeconds)*time.Second)
+}
+
+func (a adminAPI) setDraining(ctx context.Context, incoming *request) (any, error) {
+	return okBody, a.catalog.SetDraining(ctx, incoming.PathValue("worker"), incoming.Method == http.MethodPut)
+}
+
+func (a adminAPI) removeWorker(ctx context.Context, incoming *request) (any, error) {
+	return okBody, a.catalog.RemoveWorker(ctx, incoming.PathValue("worker"))
+}

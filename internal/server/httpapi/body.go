@@ -1,0 +1,68 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+const (
+	// MaxJSONBytes limits a JSON request. It leaves room for the escapes in the longest SQL text.
+	MaxJSONBytes = 2 * sql.MaxTextBytes
+	// bodyIdleTimeout is how long a client may pause while it sends a body.
+	bodyIdleTimeout = 30 * time.Second
+)
+
+// bodyReader reads a request's body, and fails if the client stops sending.
+type bodyReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (r *request) newBodyReader() *bodyReader {
+	return &bodyReader{body: r.Body, controller: http.NewResponseController(r.writer)}
+}
+
+// extendBodyDeadline fails only if the client is gone, which the next read reports.
+func extendBodyDeadline(controller *http.ResponseController) {
+	_ = controller.SetReadDeadline(time.Now().Add(bodyIdleTimeout))
+}
+
+// Read removes the deadline at the end of the body, because net/http cancels a request whose read deadline expires.
+func (b *bodyReader) Read(buffer []byte) (int, error) {
+	extendBodyDeadline(b.controller)
+	byteCount, err := b.body.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		_ = b.controller.SetReadDeadline(time.Time{})
+	}
+	return byteCount, err
+}
+
+// decodeJSON reads the body into target, which an empty body leaves unchanged.
+// An unknown field is an error, so that a misspelled option never changes an answer.
+func (r *request) decodeJSON(target any) error {
+	decoder := json.NewDecoder(http.MaxBytesReader(r.writer, io.NopCloser(r.newBodyReader()), MaxJSONBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(target)
+	if err == nil {
+		// Reading to the end also lets net/http notice a client that disconnects.
+		if _, err = decoder.Token(); err == nil {
+			err = errors.New("more data follows the first value")
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return errcode.New(errcode.TooLarge, "the request body exceeds the limit of %d bytes", MaxJSONBytes)
+	}
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
+		return errcode.New(errcode.InvalidInput, "field %q has a JSON %s; expected type %s", mismatch.Field, mismatch.Value, mismatch.Type.Kind())
+	}
+	return errcode.New(errcode.InvalidInput, "the request body is not the expected JSON object: %w", err)
+}

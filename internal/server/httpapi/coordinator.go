@@ -1,0 +1,116 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/klauspost/compress/gzhttp"
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/console"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+)
+
+// NewCoordinatorHandler returns the HTTP API of a coordinator, and its web console.
+func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Handler {
+	r := newRouter(config, node.CheckReady)
+	r.addEndpoint("POST /v1/query", auth.Read, func(incoming *request) (any, error) {
+		queryRequest, err := parseQueryRequest(incoming)
+		if err != nil {
+			return nil, err
+		}
+		result, err := node.Execute(incoming.Context(), queryRequest)
+		if err != nil {
+			return nil, err
+		}
+		return result.FormatResponse(), nil
+	})
+	r.addCatalogEndpoint("GET /v1/receipts/{id}", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
+		return node.GetReceipt(ctx, incoming.PathValue("id"))
+	})
+	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) { return redirectBatch(incoming, node) })
+	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().GetTable)
+	addAdminRoutes(r, node.GetCatalog())
+	console.Register(r.mux)
+	r.addFallback(describeMissingRoute("coordinator"))
+	// The coordinator has the slowest link, and a large result or status compresses severalfold.
+	return gzhttp.GzipHandler(r)
+}
+
+func parseQueryRequest(incoming *request) (*coordinator.Request, error) {
+	var body client.QueryRequest
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	if body.SQL == "" {
+		return nil, errcode.New(errcode.InvalidInput, `the request has no "sql" field`)
+	}
+	if maxTimeoutMS := coordinator.MaxTimeout.Milliseconds(); body.TimeoutMS < 0 || body.TimeoutMS > maxTimeoutMS {
+		return nil, errcode.New(errcode.InvalidInput, "timeout_ms %d is outside [0, %d]", body.TimeoutMS, maxTimeoutMS)
+	}
+	request := &coordinator.Request{
+		SQL: body.SQL, Snapshot: body.Snapshot, NoCache: body.NoCache, Method: body.Method,
+		Timeout: time.Duration(body.TimeoutMS) * time.Millisecond, Role: incoming.role,
+	}
+	var err error
+	if body.TimeZone != "" {
+		if request.Zone, err = calendar.LoadZone(body.TimeZone); err != nil {
+			return nil, err
+		}
+	}
+	if body.Parameters != nil {
+		if err := json.Unmarshal(body.Parameters, &request.Parameters); err != nil {
+			return nil, errcode.New(errcode.InvalidInput, "malformed parameters: %w", err)
+		}
+	}
+	request.Statement, err = sql.Parse(body.SQL)
+	return request, err
+}
+
+// redirectBatch does not read the body, so that records stay off the coordinator's link.
+func redirectBatch(incoming *request, node *coordinator.Coordinator) (any, error) {
+	if err := node.CheckReady(); err != nil {
+		return nil, err
+	}
+	shard, avoidedURL := incoming.URL.Query().Get("shard"), incoming.Header.Get(client.HeaderAvoidWorker)
+	workerURL := chooseWorker(node.GetCatalog().ListWorkers(), shard, avoidedURL)
+	if workerURL == "" {
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker accepts writes: none has joined, or each one is down, draining or full")
+	}
+	return redirect{Location: workerURL + incoming.URL.RequestURI()}, nil
+}
+
+// chooseWorker returns the URL of a worker that accepts writes, or "". A shard goes to
+// the worker with its name, and otherwise stays with one worker by rendezvous hashing.
+func chooseWorker(workers []catalog.WorkerStatus, shard, avoidedURL string) (workerURL string) {
+	seed := xxh3.HashString(shard)
+	if shard == "" {
+		seed = rand.Uint64()
+	}
+	var bestScore uint64
+	for index := range workers {
+		candidate := &workers[index]
+		score := xxh3.HashStringSeed(candidate.Peer.Name, seed) | 1
+		switch {
+		case !candidate.AcceptsWrites():
+			continue
+		case candidate.HTTPURL == avoidedURL:
+			score = 0
+		case candidate.Peer.Name == shard:
+			return candidate.HTTPURL
+		}
+		if score >= bestScore {
+			workerURL, bestScore = candidate.HTTPURL, score
+		}
+	}
+	return workerURL
+}

@@ -1,0 +1,155 @@
+// Package httpapi serves the HTTP API of coordinators and workers. Package client defines its JSON types.
+package httpapi
+
+import (
+	"log/slog"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"net/url"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+// MaxConcurrentRequests limits the API requests in progress on one node.
+const MaxConcurrentRequests = 1024
+
+// Config is what the handlers of both roles share.
+type Config struct {
+	// Tokens is nil if clients need no token.
+	Tokens *auth.Tokens
+	// RequireLocalHost refuses a Host header that DNS could point at this node. It
+	// keeps web pages away from a node that only its loopback address protects.
+	RequireLocalHost bool
+	// Metrics serves /metrics.
+	Metrics http.Handler
+	// EnableProfiling serves /debug/pprof/.
+	EnableProfiling bool
+	// OnResponse is called after each API request, with its route pattern and status code.
+	OnResponse func(pattern string, statusCode int)
+	Logger     *slog.Logger
+}
+
+// request is an authenticated API request.
+type request struct {
+	*http.Request
+	writer http.ResponseWriter
+	role   auth.Role
+}
+
+// endpoint returns the response's JSON body, or a redirect.
+type endpoint func(*request) (any, error)
+
+// router applies the checks that every request passes.
+type router struct {
+	config Config
+	mux    *http.ServeMux
+	// slots counts the API requests in progress.
+	slots *semaphore.Weighted
+}
+
+// newRouter returns a router with the routes of every node. checkReady says why the node is not ready.
+func newRouter(config Config, checkReady func() error) *router {
+	r := &router{config: config, mux: http.NewServeMux(), slots: semaphore.NewWeighted(MaxConcurrentRequests)}
+	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, nil) })
+	r.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) { r.respond(writer, okBody, checkReady()) })
+	r.addHandler("GET /metrics", auth.Read, config.Metrics)
+	if config.EnableProfiling {
+		r.addHandler("GET /debug/pprof/", auth.Admin, http.HandlerFunc(pprof.Index))
+		r.addHandler("GET /debug/pprof/profile", auth.Admin, http.HandlerFunc(pprof.Profile))
+		r.addHandler("GET /debug/pprof/trace", auth.Admin, http.HandlerFunc(pprof.Trace))
+	}
+	return r
+}
+
+// addFallback answers the requests that match no route.
+func (r *router) addFallback(describe func(*http.Request) error) {
+	r.mux.HandleFunc("/", func(writer http.ResponseWriter, incoming *http.Request) {
+		r.respond(writer, nil, describe(incoming))
+	})
+}
+
+func describeMissingRoute(nodeRole string) func(*http.Request) error {
+	return func(incoming *http.Request) error {
+		return errcode.New(errcode.NotFound, "this node is a %s, which has no route for %s %s",
+			nodeRole, incoming.Method, incoming.URL.Path)
+	}
+}
+
+func (r *router) addHandler(pattern string, required auth.Role, handler http.Handler) {
+	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
+		if _, err := r.authorize(incoming, required); err != nil {
+			r.respond(writer, nil, err)
+			return
+		}
+		handler.ServeHTTP(writer, incoming)
+	})
+}
+
+func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint) {
+	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
+		var body any
+		role, err := r.authorize(incoming, required)
+		switch {
+		case err != nil:
+		case r.slots.TryAcquire(1):
+			defer r.slots.Release(1)
+			body, err = serve(&request{Request: incoming, writer: writer, role: role})
+		default:
+			err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
+		}
+		r.config.OnResponse(pattern, r.respond(writer, body, err))
+	})
+}
+
+func (r *router) authorize(incoming *http.Request, required auth.Role) (auth.Role, error) {
+	scheme, token, _ := strings.Cut(incoming.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = ""
+	}
+	role, err := r.config.Tokens.Authenticate(strings.TrimSpace(token))
+	if err != nil {
+		return 0, err
+	}
+	return role, role.Require(required)
+}
+
+func (r *router) ServeHTTP(writer http.ResponseWriter, incoming *http.Request) {
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	if incoming.ContentLength != 0 {
+		extendBodyDeadline(http.NewResponseController(writer)) // net/http reads the body of a refused request too.
+	}
+	if err := r.checkOrigin(incoming); err != nil {
+		r.respond(writer, nil, err)
+		return
+	}
+	r.mux.ServeHTTP(writer, incoming)
+}
+
+// checkOrigin refuses what a browser sends for a page of another origin, except a link to the console.
+func (r *router) checkOrigin(incoming *http.Request) error {
+	if r.config.RequireLocalHost && !isFixedHost(incoming.Host) {
+		return errcode.New(errcode.Forbidden, "Host %q is not localhost or an IP address, and the node has no --tokens-file", incoming.Host)
+	}
+	if origin := incoming.Header.Get("Origin"); origin != "" {
+		if parsed, err := url.Parse(origin); err != nil || parsed.Host != incoming.Host {
+			return errcode.New(errcode.Forbidden, "Origin %q differs from Host %q", origin, incoming.Host)
+		}
+	}
+	site := incoming.Header.Get("Sec-Fetch-Site")
+	if (site == "cross-site" || site == "same-site") && incoming.URL.Path != "/" {
+		return errcode.New(errcode.Forbidden, "the request comes from a page of another origin (Sec-Fetch-Site: %s)", site)
+	}
+	return nil
+}
+
+// isFixedHost reports whether no DNS server decides the address of hostPort.
+func isFixedHost(hostPort string) bool {
+	host := (&url.URL{Host: hostPort}).Hostname()
+	_, err := netip.ParseAddr(host)
+	return err == nil || strings.EqualFold(host, "localhost")
+}

@@ -1,0 +1,67 @@
+package httpapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+// catalogTimeout limits a request that only reads or changes the catalog.
+const catalogTimeout = 10 * time.Second
+
+// tableReader is the part of the catalog that every node serves. Its reads are linearizable.
+type tableReader interface {
+	ListTables(ctx context.Context) ([]*catalog.Table, error)
+	ListLoads(ctx context.Context, table, idPrefix string) ([]catalog.Load, error)
+}
+
+// addCatalogEndpoint adds an endpoint that runs within catalogTimeout.
+func (r *router) addCatalogEndpoint(pattern string, required auth.Role, serve func(context.Context, *request) (any, error)) {
+	r.addEndpoint(pattern, required, func(incoming *request) (any, error) {
+		ctx, cancel := context.WithTimeout(incoming.Context(), catalogTimeout)
+		defer cancel()
+		return serve(ctx, incoming)
+	})
+}
+
+func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.Context, name string) (*catalog.Table, error)) {
+	r.addCatalogEndpoint("GET /v1/tables", auth.Read, func(ctx context.Context, _ *request) (any, error) {
+		tables, err := reader.ListTables(ctx)
+		return client.TableList{Tables: convertAll(tables, convertTable)}, err
+	})
+	r.addCatalogEndpoint("GET /v1/tables/{table}", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
+		table, err := fetchTable(ctx, incoming.PathValue("table"))
+		if err != nil {
+			return nil, err
+		}
+		return convertTable(table), nil
+	})
+	r.addCatalogEndpoint("GET /v1/tables/{table}/loads", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
+		loads, err := reader.ListLoads(ctx, incoming.PathValue("table"), incoming.URL.Query().Get("prefix"))
+		return client.LoadList{Loads: convertAll(loads, convertLoad)}, err
+	})
+}
+
+// convertAll never returns nil, which JSON would encode as null.
+func convertAll[From, To any](elements []From, convert func(From) To) []To {
+	converted := make([]To, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
+}
+
+func convertTable(table *catalog.Table) client.Table {
+	converted := client.Table{ID: uint32(table.Schema.ID), Name: table.Schema.Name, RetentionSeconds: int64(table.Retention / time.Second)}
+	for _, column := range table.Schema.Columns {
+		converted.Columns = append(converted.Columns, client.Column{Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID)})
+	}
+	return converted
+}
+
+func convertLoad(load catalog.Load) client.Load {
+	return client.Load{ID: load.ID, Name: load.Name, Offset: load.Offset, Digest: load.Digest, Records: load.RecordCount}
+}

@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/server/worker"
+)
+
+const batchesPattern = "POST /v1/tables/{table}/batches"
+
+var batchParameters = []string{
+	"shard", "dedup", "on_error", "ignore", "map", "set", "time_zone", "date_order", "decimal_mark", "empty_rows",
+}
+
+// NewStartingHandler returns the HTTP API of a node that is alive, but answers every API request with cause.
+func NewStartingHandler(config Config, cause error) http.Handler {
+	r := newRouter(config, func() error { return cause })
+	r.addFallback(func(*http.Request) error { return cause })
+	return r
+}
+
+// NewWorkerHandler returns the HTTP API of a worker.
+func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
+	r := newRouter(config, func() error { return nil })
+	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().FetchTable)
+	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) {
+		batchRequest, err := parseBatchRequest(incoming)
+		if err != nil {
+			return nil, err
+		}
+		result, err := node.WriteBatch(incoming.Context(), batchRequest)
+		if err != nil {
+			return nil, err
+		}
+		return client.BatchResponse{
+			Batch:     result.Batch.String(),
+			Records:   int(result.RecordCount),
+			Duplicate: result.Duplicate,
+			Rejected:  result.RejectedCount,
+		}, nil
+	})
+	r.addFallback(describeMissingRoute("worker"))
+	return r
+}
+
+func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
+	parameters, err := parseBatchParameters(incoming.URL.RawQuery)
+	if err != nil {
+		return nil, err
+	}
+	batchRequest := &worker.BatchRequest{Table: incoming.PathValue("table"), Shard: parameters.Get("shard")}
+	if batchRequest.Identity, err = parseIdentity(incoming.Header, parameters.Get("dedup")); err != nil {
+		return nil, err
+	}
+	if batchRequest.Options, err = logformat.ParseOptions(parameters); err != nil {
+		return nil, err
+	}
+	if contentType := incoming.Header.Get("Content-Type"); contentType != client.ContentTypeBatch {
+		if batchRequest.Format, err = logformat.GetBodyFormat(contentType); err != nil {
+			return nil, err
+		}
+	}
+	switch encoding := strings.ToLower(incoming.Header.Get("Content-Encoding")); encoding {
+	case "", "identity":
+		batchRequest.Body, batchRequest.BodyBytes = incoming.newBodyReader(), max(0, incoming.ContentLength)
+	case "gzip", "x-gzip":
+		if batchRequest.Body, err = gzip.NewReader(incoming.newBodyReader()); err != nil {
+			return nil, errcode.New(errcode.InvalidInput, "the body does not match Content-Encoding %s: %w", encoding, err)
+		}
+	default:
+		return nil, errcode.New(errcode.InvalidInput, "Content-Encoding %q is not gzip", encoding)
+	}
+	return batchRequest, nil
+}
+
+func parseBatchParameters(rawQuery string) (url.Values, error) {
+	parameters, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, errcode.New(errcode.InvalidInput, "malformed query string: %w", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if !slices.Contains(batchParameters, name) {
+			return nil, errcode.New(errcode.InvalidInput, "parameter %q is not one of %s", name, strings.Join(batchParameters, ", "))
+		}
+	}
+	return parameters, nil
+}
+
+func parseIdentity(header http.Header, dedup string) (identity worker.Identity, err error) {
+	identity = worker.Identity{
+		Key:        header.Get(client.HeaderIdempotencyKey),
+		ProducerID: header.Get(client.HeaderProducerID),
+		ByContent:  dedup != "",
+	}
+	if dedup != "" && dedup != "content" {
+		return identity, errcode.New(errcode.InvalidInput, "parameter dedup is %q, expected content", dedup)
+	}
+	if sequence := header.Get(client.HeaderProducerSequence); identity.ProducerID != "" || sequence != "" {
+		if identity.ProducerSequence, err = strconv.ParseUint(sequence, 10, 63); err != nil || identity.ProducerID == "" {
+			return identity, errcode.New(errcode.InvalidInput, "Producer-Id is %q and Producer-Sequence is %q; expected a name and a non-negative integer",
+				identity.ProducerID, sequence)
+		}
+	}
+	if encoded := header.Get(client.HeaderLoad); encoded != "" {
+		var load client.LoadRange
+		if err := json.Unmarshal([]byte(encoded), &load); err != nil {
+			return identity, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
+		}
+		identity.Load = new(catalog.LoadRange(load))
+	}
+	return identity, nil
+}

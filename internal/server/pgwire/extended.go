@@ -1,0 +1,190 @@
+package pgwire
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// preparedStatement is the outcome of a Parse message. parsed.Statement is nil for empty text.
+type preparedStatement struct {
+	parsed sql.Parsed
+	// parameterOIDs holds 0 for an undeclared type until the statement is described.
+	parameterOIDs []uint32
+	isDescribed   bool
+	columns       []sql.Column
+}
+
+func (s *session) handleExtendedMessage(ctx context.Context, message pgproto3.FrontendMessage) error {
+	switch message := message.(type) {
+	case *pgproto3.Parse:
+		return s.handleParse(message)
+	case *pgproto3.Bind:
+		return s.handleBind(ctx, message)
+	case *pgproto3.Describe:
+		return s.handleDescribe(ctx, message)
+	case *pgproto3.Execute:
+		portal, err := s.findPortal(message.Portal)
+		if err != nil {
+			return err
+		}
+		return s.executePortal(ctx, portal, int(message.MaxRows))
+	case *pgproto3.Close:
+		if message.ObjectType == 'S' {
+			delete(s.statements, message.Name)
+		} else {
+			delete(s.portals, message.Name)
+		}
+		s.backend.Send(&pgproto3.CloseComplete{})
+		return nil
+	}
+	return newStateError(protocolViolation, "unexpected message %T", message)
+}
+
+func (s *session) findStatement(name string) (*preparedStatement, error) {
+	if statement := s.statements[name]; statement != nil {
+		return statement, nil
+	}
+	return nil, newStateError(undefinedStatement, "prepared statement %q does not exist", name)
+}
+
+func (s *session) findPortal(name string) (*portal, error) {
+	if portal := s.portals[name]; portal != nil {
+		return portal, nil
+	}
+	return nil, newStateError(undefinedPortal, "portal %q does not exist", name)
+}
+
+func (s *session) handleParse(message *pgproto3.Parse) error {
+	delete(s.statements, "")
+	if s.statements[message.Name] != nil {
+		return newStateError(duplicateStatement, "prepared statement %q already exists", message.Name)
+	}
+	const overheadBytes = 1024
+	preparedBytes := len(message.Query)
+	for name, statement := range s.statements {
+		preparedBytes += overheadBytes + len(name) + len(statement.parsed.Text) + 4*len(statement.parameterOIDs)
+	}
+	if preparedBytes > MaxPreparedBytes {
+		return newStateError(programLimitExceeded, "the session's prepared statements exceed %d bytes", MaxPreparedBytes)
+	}
+	statement := &preparedStatement{}
+	switch statements, err := sql.ParseAll(message.Query); {
+	case err != nil:
+		return err
+	case len(statements) > 1:
+		return errcode.New(errcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
+	case len(statements) == 1:
+		statement.parsed = statements[0]
+	}
+	statement.parameterOIDs = make([]uint32, max(statement.parsed.ParameterCount, len(message.ParameterOIDs)))
+	copy(statement.parameterOIDs, message.ParameterOIDs)
+	s.statements[message.Name] = statement
+	s.backend.Send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (s *session) handleDescribe(ctx context.Context, message *pgproto3.Describe) error {
+	if message.ObjectType != 'S' {
+		portal, err := s.findPortal(message.Name)
+		if err != nil {
+			return err
+		}
+		return s.describePortal(ctx, portal)
+	}
+	statement, err := s.findStatement(message.Name)
+	if err == nil {
+		err = s.describeStatement(ctx, statement)
+	}
+	if err != nil {
+		return err
+	}
+	s.backend.Send(&pgproto3.ParameterDescription{ParameterOIDs: statement.parameterOIDs})
+	s.backend.Send(newRowDescription(statement.columns, nil))
+	return nil
+}
+
+// describeStatement determines the columns and the parameter types of statement, once.
+func (s *session) describeStatement(ctx context.Context, statement *preparedStatement) (err error) {
+	if statement.isDescribed {
+		return nil
+	}
+	switch parsed := statement.parsed.Statement.(type) {
+	case *sql.Select:
+		statement.columns, err = s.describeSelect(ctx, parsed, statement.parameterOIDs)
+	case *sql.Explain:
+		_, err = s.describeSelect(ctx, parsed.Select, statement.parameterOIDs)
+		statement.columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
+	case *sql.ShowTables, *sql.ShowColumns, *sql.Show:
+		var result *Result
+		if result, err = s.runStatement(ctx, statement.parsed, nil); err == nil {
+			statement.columns = result.Columns
+		}
+	}
+	statement.isDescribed = err == nil
+	return err
+}
+
+// describeSelect returns the columns of query, and replaces each undeclared type in parameterOIDs.
+func (s *session) describeSelect(ctx context.Context, query *sql.Select, parameterOIDs []uint32) (_ []sql.Column, err error) {
+	declared := make([]sql.Parameter, len(parameterOIDs))
+	for index, oid := range parameterOIDs {
+		if declared[index], err = findParameterType(s.types, oid); err != nil {
+			return nil, err
+		}
+	}
+	var table *schema.Table
+	if name := query.GetTableName(); name != "" {
+		tables, err := s.executor.ListTables(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if index := slices.IndexFunc(tables, func(table *schema.Table) bool { return table.Name == name }); index >= 0 {
+			table = tables[index]
+		}
+	}
+	columns, inferred, err := sql.Describe(query, table, declared)
+	for index, parameter := range inferred {
+		if declared[index].Type == sql.Unknown {
+			parameterOIDs[index] = getParameterOID(s.types, parameter)
+		}
+	}
+	return columns, err
+}
+
+func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error {
+	statement, err := s.findStatement(message.PreparedStatement)
+	if err != nil {
+		return err
+	}
+	if len(message.Parameters) != len(statement.parameterOIDs) || !hasFormatCount(message.ParameterFormatCodes, len(message.Parameters)) {
+		return newStateError(protocolViolation, "bind message supplies %d parameters in %d formats, but prepared statement %q requires %d",
+			len(message.Parameters), len(message.ParameterFormatCodes), message.PreparedStatement, len(statement.parameterOIDs))
+	}
+	if delete(s.portals, message.DestinationPortal); len(s.portals) == MaxPortals {
+		return newStateError(programLimitExceeded, "the session already has %d portals", MaxPortals)
+	}
+	if slices.ContainsFunc(statement.parameterOIDs, isUndeclared) {
+		if err := s.describeStatement(ctx, statement); err != nil {
+			return err
+		}
+	}
+	parameters := make([]sql.Parameter, len(message.Parameters))
+	for index, data := range message.Parameters {
+		parameters[index], err = decodeParameter(s.types, statement.parameterOIDs[index], getFormat(message.ParameterFormatCodes, index), data)
+		if err != nil {
+			return fmt.Errorf("parameter $%d: %w", index+1, err)
+		}
+	}
+	s.portals[message.DestinationPortal] = &portal{
+		parsed: statement.parsed, parameters: parameters, formats: slices.Clone(message.ResultFormatCodes), describedColumns: statement.columns,
+	}
+	s.backend.Send(&pgproto3.BindComplete{})
+	return nil
+}

@@ -1,0 +1,92 @@
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// flushBytes is how much of a result is buffered before it is written.
+const flushBytes = 64 << 10
+
+// portal is a statement with its parameters and, once it has run, its unsent rows.
+type portal struct {
+	parsed     sql.Parsed
+	parameters []sql.Parameter
+	formats    []int16
+	// describedColumns, if set, are the columns that the client expects.
+	describedColumns []sql.Column
+	result           *Result
+}
+
+// runPortal runs the portal's statement, once.
+func (s *session) runPortal(ctx context.Context, portal *portal) error {
+	if portal.result != nil {
+		return nil
+	}
+	result, err := s.runStatement(ctx, portal.parsed, portal.parameters)
+	if err != nil {
+		return err
+	}
+	hasSameType := func(a, b sql.Column) bool { return a.Type == b.Type }
+	if portal.describedColumns != nil && !slices.EqualFunc(portal.describedColumns, result.Columns, hasSameType) {
+		return newStateError(featureNotSupported, "cached plan must not change result type")
+	}
+	if !hasFormatCount(portal.formats, len(result.Columns)) {
+		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
+			len(portal.formats), len(result.Columns))
+	}
+	portal.result = &Result{Columns: result.Columns, Rows: result.Rows}
+	return nil
+}
+
+// describePortal runs a query to learn its columns, which saves a separate read of the catalog.
+func (s *session) describePortal(ctx context.Context, portal *portal) error {
+	if !returnsRows(portal.parsed.Statement) {
+		s.backend.Send(&pgproto3.NoData{})
+		return nil
+	}
+	if err := s.runPortal(ctx, portal); err != nil {
+		return err
+	}
+	s.backend.Send(newRowDescription(portal.result.Columns, portal.formats))
+	return nil
+}
+
+// executePortal sends the portal's next maxRows rows, or all of them if maxRows is 0.
+func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int) error {
+	if portal.parsed.Statement == nil {
+		s.backend.Send(&pgproto3.EmptyQueryResponse{})
+		return nil
+	}
+	if err := s.runPortal(ctx, portal); err != nil {
+		return err
+	}
+	rows := portal.result.Rows
+	if maxRows > 0 {
+		rows = rows[:min(maxRows, len(rows))]
+	}
+	portal.result.Rows = portal.result.Rows[len(rows):]
+	encoder := rowEncoder{columns: portal.result.Columns, formats: portal.formats, zone: s.settings.getZone()}
+	bufferedBytes := 0
+	for _, row := range rows {
+		message, size := encoder.encodeRow(row)
+		s.backend.Send(message)
+		if bufferedBytes += size; bufferedBytes >= flushBytes {
+			if err := cmp.Or(s.backend.Flush(), ctx.Err()); err != nil {
+				return err
+			}
+			bufferedBytes = 0
+		}
+	}
+	if len(portal.result.Rows) > 0 {
+		s.backend.Send(&pgproto3.PortalSuspended{})
+	} else {
+		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(getCommandTag(portal.parsed.Statement, len(rows)))})
+	}
+	return nil
+}

@@ -1,0 +1,169 @@
+package pgwire
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// session is one connection. Other goroutines use only key and cancelStatement.
+type session struct {
+	server     *Server
+	connection net.Conn
+	reader     *clientReader
+	backend    *pgproto3.Backend
+	executor   Executor
+	types      *pgtype.Map
+
+	key             pgproto3.BackendKeyData
+	cancelStatement atomic.Pointer[context.CancelFunc]
+
+	// reportedSettings are the values that the client has last been told.
+	settings, initialSettings, reportedSettings settings
+	// transaction is nil outside a transaction block.
+	transaction *transaction
+
+	statements map[string]*preparedStatement
+	portals    map[string]*portal
+	// isSkipping is set from an error in the extended protocol until the next Sync.
+	isSkipping bool
+}
+
+func newSession(server *Server, connection net.Conn) *session {
+	s := &session{server: server, types: pgtype.NewMap(), statements: map[string]*preparedStatement{}, portals: map[string]*portal{}}
+	s.setConnection(connection)
+	return s
+}
+
+func (s *session) setConnection(connection net.Conn) {
+	s.connection, s.reader = connection, &clientReader{connection: connection}
+	s.backend = pgproto3.NewBackend(s.reader, connection)
+	s.backend.SetMaxBodyLen(maxPasswordBytes)
+}
+
+// run serves the session. It returns the error that ends it, if any.
+func (s *session) run(ctx context.Context) error {
+	if err := s.connection.SetDeadline(time.Now().Add(StartupTimeout)); err != nil {
+		return err
+	}
+	startup, err := s.receiveStartup()
+	if startup == nil {
+		return err
+	}
+	if err := cmp.Or(s.start(startup), s.connection.SetDeadline(time.Time{})); err != nil {
+		return err
+	}
+	if s.server.draining.Err() != nil { // Clearing the deadline may have undone that of Shutdown.
+		return errShutdown
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.reader.chunks = make(chan []byte, readAheadChunks)
+	s.server.goroutines.Go(func() { s.reader.readAhead(ctx, cancel) })
+	for {
+		message, err := s.backend.Receive()
+		switch tooLong, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); {
+		case isTooLong:
+			return newStateError(programLimitExceeded, "a message has %d bytes; the limit is %d", tooLong.ActualBodyLen, MaxMessageBytes)
+		case err != nil && s.server.draining.Err() != nil:
+			return errShutdown
+		case err != nil:
+			return newStateError(protocolViolation, "read a message: %v", err)
+		}
+		if _, isLast := message.(*pgproto3.Terminate); isLast {
+			return nil
+		}
+		if err := s.handleMessage(ctx, message); err != nil {
+			return err
+		}
+	}
+}
+
+// handleMessage reports a failed statement to the client, and returns only errors of the connection.
+func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMessage) error {
+	if _, isSync := message.(*pgproto3.Sync); isSync {
+		s.isSkipping = false
+		return s.sendReady()
+	}
+	if s.isSkipping {
+		return nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.cancelStatement.Store(&cancel)
+
+	switch message := message.(type) {
+	case *pgproto3.Flush:
+		return s.backend.Flush()
+	case *pgproto3.Query:
+		if err := s.runSimpleQuery(ctx, message.String); err != nil {
+			s.backend.Send(newErrorResponse("ERROR", err))
+		}
+		return s.sendReady()
+	}
+	if err := s.handleExtendedMessage(ctx, message); err != nil {
+		s.isSkipping = true
+		s.backend.Send(newErrorResponse("ERROR", err))
+		return s.backend.Flush()
+	}
+	return nil
+}
+
+func (s *session) runSimpleQuery(ctx context.Context, text string) error {
+	if answer := findCatalogQuery(text); answer != nil {
+		result, err := answerCatalogQuery(ctx, s.executor, answer, text)
+		if err != nil {
+			return err
+		}
+		return s.sendSimpleResult(ctx, &portal{parsed: sql.Parsed{Statement: &sql.Select{}}, result: result})
+	}
+	statements, err := sql.ParseAll(text)
+	if err == nil && len(statements) == 0 {
+		s.backend.Send(&pgproto3.EmptyQueryResponse{})
+	}
+	for index := 0; err == nil && index < len(statements); index++ {
+		err = s.sendSimpleResult(ctx, &portal{parsed: statements[index]})
+	}
+	return err
+}
+
+func (s *session) sendSimpleResult(ctx context.Context, portal *portal) error {
+	if returnsRows(portal.parsed.Statement) {
+		if err := s.describePortal(ctx, portal); err != nil {
+			return err
+		}
+	}
+	return s.executePortal(ctx, portal, 0)
+}
+
+// sendReady ends an exchange of messages.
+func (s *session) sendReady() error {
+	for _, definition := range settingDefinitions {
+		if reported, found := s.reportedSettings[definition.name]; definition.isReported && (!found || reported != s.settings[definition.name]) {
+			s.backend.Send(&pgproto3.ParameterStatus{Name: definition.name, Value: s.settings[definition.name]})
+		}
+	}
+	s.reportedSettings = s.settings
+	status := byte('T')
+	if s.transaction == nil {
+		status = 'I'
+		clear(s.portals)
+	}
+	s.backend.Send(&pgproto3.ReadyForQuery{TxStatus: status})
+	return s.backend.Flush()
+}
+
+// sendNotice sends a NOTICE or a WARNING, unless client_min_messages suppresses it.
+func (s *session) sendNotice(severity, message string) {
+	if level := s.settings[minMessagesSetting]; level != "error" && (level != "warning" || severity == "WARNING") {
+		s.backend.Send(&pgproto3.NoticeResponse{Severity: severity, SeverityUnlocalized: severity, Code: "00000", Message: message})
+	}
+}

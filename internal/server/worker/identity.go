@@ -1,0 +1,63 @@
+package worker
+
+import (
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+// MaxKeyBytes limits an idempotency key and a producer ID.
+const MaxKeyBytes = 1024
+
+// Identity is how a retry of a batch is recognized. Exactly one of Key,
+// ProducerID, Load and ByContent is set.
+type Identity struct {
+	Key              string
+	ProducerID       string
+	ProducerSequence uint64
+	Load             *catalog.LoadRange
+	ByContent        bool
+}
+
+func (i *Identity) validate() error {
+	methodCount := 0
+	for _, isSet := range []bool{i.Key != "", i.ProducerID != "", i.Load != nil, i.ByContent} {
+		if isSet {
+			methodCount++
+		}
+	}
+	if methodCount != 1 {
+		return errcode.New(errcode.InvalidInput, "the request gives %d ways to recognize a retry, expected exactly one: "+
+			"an Idempotency-Key header that is unique to the batch; Producer-Id and Producer-Sequence headers, numbered without gaps; "+
+			"or the parameter dedup=content, which takes any batch with identical records for a retry", methodCount)
+	}
+	if length := len(i.Key) + len(i.ProducerID); length > MaxKeyBytes {
+		return errcode.New(errcode.InvalidInput, "the idempotency key or producer ID has %d bytes; the limit is %d", length, MaxKeyBytes)
+	}
+	return nil
+}
+
+// bind returns the catalog's identity of records.
+func (i *Identity) bind(records logformat.Result) (catalog.Identity, error) {
+	switch {
+	case i.Load != nil:
+		return catalog.NewLoadIdentity(*i.Load)
+	case i.ProducerID != "":
+		return catalog.NewProducerIdentity(i.ProducerID, i.ProducerSequence, computeDigest(records)), nil
+	case i.ByContent:
+		return catalog.NewContentIdentity(computeDigest(records)), nil
+	}
+	return catalog.NewKeyIdentity(i.Key, computeDigest(records)), nil
+}
+
+// computeDigest covers the quarantined records too, so that requests that differ only in those are not duplicates.
+func computeDigest(records logformat.Result) batch.Digest {
+	digest := records.Batch.ComputeDigest()
+	for _, reject := range records.Rejects {
+		digest = xxh3.Hash128(append(digest[:], reject.Record...)).Bytes()
+	}
+	return digest
+}

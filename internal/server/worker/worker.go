@@ -1,0 +1,73 @@
+// Package worker assembles the worker role: storage, ingest and query execution.
+// It owns no socket and no disk, so a simulation runs the same code as a process.
+package worker
+
+import (
+	"context"
+	"runtime"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/replication"
+	"github.com/shardstat/shardstat/internal/storage/store"
+)
+
+// Config configures a Worker.
+type Config struct {
+	// Storage also holds what the parts share: Self, Transport, Catalog, Seed and Logger.
+	Storage replication.Config
+	// Mux receives the worker's handlers.
+	Mux    *rpc.Mux
+	Hasher keyhash.Hasher
+	// Parallelism is the number of cores that scans and parsers use. Zero is GOMAXPROCS.
+	Parallelism int
+}
+
+// Worker is a running worker. It is safe for concurrent use.
+type Worker struct {
+	name    string
+	catalog *catalog.Client
+	log     *replication.Node
+	queries *driver.Service
+	// ingestBudget counts bytes, up to MaxIngestBytes.
+	ingestBudget *semaphore.Weighted
+	parserSlots  *semaphore.Weighted
+}
+
+// Start recovers the worker's directory, and waits until the catalog has registered it or ctx ends.
+func Start(ctx context.Context, config Config) (*Worker, error) {
+	if config.Parallelism == 0 {
+		config.Parallelism = runtime.GOMAXPROCS(0)
+	}
+	storage := config.Storage
+	log, err := replication.Open(ctx, storage)
+	if err != nil {
+		return nil, err
+	}
+	log.Register(config.Mux)
+	queries := driver.NewService(driver.Config{
+		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(),
+		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,
+	})
+	queries.Register(config.Mux)
+	return &Worker{
+		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries,
+		ingestBudget: semaphore.NewWeighted(MaxIngestBytes), parserSlots: semaphore.NewWeighted(int64(config.Parallelism)),
+	}, nil
+}
+
+// GetCatalog returns the worker's client of the catalog.
+func (w *Worker) GetCatalog() *catalog.Client { return w.catalog }
+
+// GetStoreStats summarizes the worker's data.
+func (w *Worker) GetStoreStats() store.Stats { return w.log.GetStore().GetStats() }
+
+// Close stops the worker. Stop the transport first, so that callers see an unreachable node and try another.
+func (w *Worker) Close() {
+	w.queries.Close()
+	w.log.Close()
+}

@@ -1,0 +1,206 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+)
+
+// cluster is three coordinators with the real catalog, and workers whose index is their ID.
+type cluster struct {
+	t            *testing.T
+	random       *rand.Rand
+	network      *simnet.Network
+	members      []rpc.Peer
+	coordinators []*service.Service
+	workers      []*Node
+	disks        []*vfs.Memory
+	limits       Limits
+	table        *schema.Table
+}
+
+func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }
+
+func formatWorkerName(index int) string { return "w" + strconv.Itoa(index) }
+
+// runCluster calls run in a synctest bubble, a minute before midnight.
+func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run func(*testing.T, *cluster)) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := &cluster{t: t, random: rand.New(rand.NewPCG(seed, 0)), network: simnet.New(seed), limits: limits}
+		defer c.close()
+		time.Sleep(day - time.Minute)
+		c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
+		c.startCoordinators()
+		c.workers = make([]*Node, workerCount)
+		for index := range workerCount {
+			c.disks = append(c.disks, vfs.NewMemory())
+			c.startWorker(index)
+		}
+		table, err := c.coordinators[0].CreateTable(t.Context(), "requests", storetest.Columns, false)
+		require.NoError(t, err)
+		c.table = table.Schema
+		run(t, c)
+	})
+}
+
+func (c *cluster) startCoordinators() {
+	c.members = []rpc.Peer{newPeer("c0"), newPeer("c1"), newPeer("c2")}
+	for _, member := range c.members {
+		mux := new(rpc.Mux)
+		coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
+			Name: member.Name, Members: c.members, Transport: c.network.Listen(member.Name, mux),
+			FS: vfs.NewMemory(), Directory: "raft", State: new(kv.Memory),
+		}})
+		require.NoError(c.t, err)
+		coordinator.Register(mux)
+		c.coordinators = append(c.coordinators, coordinator)
+	}
+	require.NoError(c.t, consensus.Initialize(c.t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.members))
+}
+
+func (c *cluster) close() {
+	for index := range c.workers {
+		c.crashWorker(index)
+	}
+	for _, coordinator := range c.coordinators {
+		require.NoError(c.t, coordinator.Close())
+	}
+	c.network.Close()
+}
+
+func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
+	mux := new(rpc.Mux)
+	transport := c.network.Listen(name, mux)
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	node, err := Open(ctx, Config{
+		FS: disk, Directory: "data", Self: newPeer(name), Zone: name, Transport: transport,
+		Catalog: catalog.NewClient(transport, c.members), Policy: storetest.SmallPolicy, Limits: c.limits, Seed: c.random.Uint64(),
+	})
+	if err == nil {
+		node.Register(mux)
+	}
+	return node, err
+}
+
+func (c *cluster) startWorker(index int) {
+	node, err := c.openNode(formatWorkerName(index), c.disks[index])
+	require.NoError(c.t, err)
+	c.workers[index] = node
+}
+
+// crashWorker cuts the power of a worker, unless it is down.
+func (c *cluster) crashWorker(index int) {
+	if node := c.workers[index]; node != nil {
+		c.network.Crash(formatWorkerName(index))
+		c.disks[index], c.workers[index] = c.disks[index].Crash(c.random), nil
+		node.Close()
+	}
+}
+
+// newRequest returns the batch with the given label, which is also its idempotency key.
+func (c *cluster) newRequest(label int) AppendRequest {
+	labeled := storetest.NewBatch(label, time.Unix(0, 0))
+	return AppendRequest{Table: c.table, Batch: labeled, Identity: catalog.NewKeyIdentity(strconv.Itoa(label), labeled.ComputeDigest())}
+}
+
+func (c *cluster) appendLabel(worker, label int) (AppendResult, error) {
+	return c.workers[worker].Append(c.t.Context(), c.newRequest(label))
+}
+
+// appendLabels stores the batches in [start, end) one at a time, and returns the last result.
+func (c *cluster) appendLabels(worker, start, end int) (result AppendResult) {
+	c.t.Helper()
+	for label := start; label < end; label++ {
+		var err error
+		result, err = c.appendLabel(worker, label)
+		require.NoError(c.t, err)
+		require.False(c.t, result.Duplicate)
+	}
+	return result
+}
+
+func (c *cluster) listExtents() []*snapshot.Extent {
+	view, err := c.coordinators[0].AcquireView(c.t.Context(), c.table.Name, 0)
+	require.NoError(c.t, err)
+	defer view.Release()
+	return view.Manifest.Extents
+}
+
+// findSecondary returns the other replica of the last extent.
+func (c *cluster) findSecondary() int {
+	extents := c.listExtents()
+	return int(extents[len(extents)-1].Replicas[1])
+}
+
+func (c *cluster) listRunningReplicas(extent *snapshot.Extent) []snapshot.WorkerID {
+	return slices.DeleteFunc(slices.Clone(extent.Replicas), func(worker snapshot.WorkerID) bool { return c.workers[worker] == nil })
+}
+
+// readAllCopies returns the table's sorted labels, if every extent has two equal copies on running workers.
+func (c *cluster) readAllCopies() ([]int, error) {
+	labels := []int{}
+	for _, extent := range c.listExtents() {
+		var copies [][]int
+		for _, worker := range c.listRunningReplicas(extent) {
+			copyLabels, err := storetest.ReadLabels(c.workers[worker].GetStore(), extent.ListRanges()...)
+			if err != nil {
+				return nil, fmt.Errorf("worker %d: %w", worker, err)
+			}
+			copies = append(copies, copyLabels)
+		}
+		if len(copies) != 2 {
+			return nil, fmt.Errorf("extent %d has %d copies", extent.ID, len(copies))
+		}
+		require.Equal(c.t, copies[0], copies[1])
+		require.Len(c.t, copies[0], int(extent.RecordCount))
+		labels = append(labels, copies[0]...)
+	}
+	slices.Sort(labels)
+	return labels, nil
+}
+
+// requireTwoCopies checks that the table is exactly the batches in [0, labelCount), on two workers each.
+func (c *cluster) requireTwoCopies(labelCount int) {
+	c.t.Helper()
+	expected := []int{}
+	for label := range labelCount {
+		expected = append(expected, storetest.ListLabels(label)...)
+	}
+	labels, err := c.readAllCopies()
+	require.NoError(c.t, err)
+	require.Equal(c.t, expected, labels)
+}
+
+// waitUntilRepaired reads no data, so that only the workers' own checks can start a repair.
+func (c *cluster) waitUntilRepaired() {
+	time.Sleep(15 * time.Second)
+	for range 120 {
+		status, err := c.coordinators[0].GetStatus(c.t.Context())
+		require.NoError(c.t, err)
+		hasSurplusCopy := slices.ContainsFunc(c.listExtents(), func(extent *snapshot.Extent) bool { return len(c.listRunningReplicas(extent)) > 2 })
+		if status.UnderReplicatedCount+status.RepairCount == 0 && !hasSurplusCopy {
+			return
+		}
+		time.Sleep(time.Second)
+	}
+	c.t.Fatal("repair did not finish")
+}

@@ -1,0 +1,57 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+)
+
+// The catalog checks identities as it commits, and that check alone is authoritative.
+// A duplicate found there has already been appended, which costs the extent. Checking
+// first avoids that, but adds a round trip, so a writer does it only after a rejection.
+
+func (w *shardWriter) startChecking() {
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
+	w.checkUntil = time.Now().Add(checkDuration)
+}
+
+func (w *shardWriter) isChecking() bool {
+	w.node.mu.Lock()
+	defer w.node.mu.Unlock()
+	return time.Now().Before(w.checkUntil)
+}
+
+// maybeCheckIdentities answers the batches that the catalog would reject, and
+// divides the others into those to append now and those for a later group.
+func (s *stream) maybeCheckIdentities(group []*pendingBatch) (batches, deferred []*pendingBatch, err error) {
+	if len(group) == 0 || !s.writer.isChecking() {
+		return group, nil, nil
+	}
+	node := s.writer.node
+	ctx, cancel := node.newCatalogContext()
+	defer cancel()
+	verdicts, err := node.session.Load().CheckBatches(ctx, s.writer.key.table, summarizeGroup(group).Batches)
+	if err != nil {
+		return group, nil, err
+	}
+	batches, deferred = node.applyVerdicts(group, verdicts)
+	return batches, deferred, nil
+}
+
+// applyVerdicts answers every batch that is neither New nor Deferred.
+func (n *Node) applyVerdicts(group []*pendingBatch, verdicts []catalog.Verdict) (batches, deferred []*pendingBatch) {
+	for index, pending := range group {
+		switch verdict := verdicts[index]; verdict.Outcome {
+		case catalog.New:
+			batches = append(batches, pending)
+		case catalog.Deferred:
+			deferred = append(deferred, pending)
+		case catalog.Duplicate:
+			n.finishBatch(pending, AppendResult{Batch: verdict.Original, RecordCount: verdict.RecordCount, Duplicate: true}, nil)
+		default:
+			n.finishBatch(pending, AppendResult{}, verdict.GetError())
+		}
+	}
+	return batches, deferred
+}

@@ -1,0 +1,91 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	// A paused or partitioned peer is detected within pingInterval + pingTimeout.
+	pingInterval = 250 * time.Millisecond
+	pingTimeout  = 1500 * time.Millisecond
+	// failureLifetime is how long a writer avoids a failed worker. By then the
+	// catalog knows from the heartbeats whether it is down.
+	failureLifetime = 30 * time.Second
+)
+
+// runWhileAlive runs call, and cancels it if peer stops answering pings. A timeout on
+// the call itself cannot tell a paused peer from a large transfer on a slow link.
+// A call that ends within pingInterval sends no ping.
+func (n *Node) runWhileAlive(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var pinger sync.WaitGroup
+	defer pinger.Wait()
+	defer cancel(nil)
+	pinger.Go(func() {
+		for clock.Sleep(ctx, pingInterval) == nil {
+			if err := n.pingPeer(ctx, peer); err != nil {
+				cancel(errcode.New(errcode.Unreachable, "ping: %w", err))
+			}
+		}
+	})
+	err := call(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (n *Node) pingPeer(ctx context.Context, peer rpc.Peer) error {
+	if peer.Name == n.config.Self.Name {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
+	defer cancel()
+	_, err := pingProcedure.Call(ctx, n.config.Transport, peer, nil)
+	return err
+}
+
+// failureTracker shares one stream's discovery of a failed worker with the others.
+// The zero failureTracker is ready for use.
+type failureTracker struct {
+	mu           sync.Mutex
+	failureTimes map[snapshot.WorkerID]time.Time
+}
+
+func (t *failureTracker) recordFailure(worker snapshot.WorkerID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.failureTimes == nil {
+		t.failureTimes = map[snapshot.WorkerID]time.Time{}
+	}
+	t.failureTimes[worker] = time.Now()
+}
+
+// listRecent returns the workers that failed within failureLifetime, the latest first.
+func (t *failureTracker) listRecent() []snapshot.WorkerID {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	maps.DeleteFunc(t.failureTimes, func(_ snapshot.WorkerID, failureTime time.Time) bool {
+		return time.Since(failureTime) > failureLifetime
+	})
+	return slices.SortedFunc(maps.Keys(t.failureTimes), func(a, b snapshot.WorkerID) int {
+		return cmp.Or(t.failureTimes[b].Compare(t.failureTimes[a]), cmp.Compare(a, b))
+	})
+}
+
+func (t *failureTracker) hasFailedSince(replicas []catalog.Replica, since time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(replicas, func(replica catalog.Replica) bool { return t.failureTimes[replica.Worker].After(since) })
+}

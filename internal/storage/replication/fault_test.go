@@ -1,0 +1,267 @@
+package replication
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+)
+
+var seedCount = flag.Uint64("seeds", 6, "number of random fault schedules")
+
+func failSync(operation vfs.Operation, _ string) error {
+	if operation == vfs.OperationSync {
+		return syscall.EIO
+	}
+	return nil
+}
+
+// The clock is the bubble's, so the bound checks the protocol's timeouts and not the machine.
+func TestWritesResumeWithinThreeSecondsOfAnyOneFailure(t *testing.T) {
+	for name, injectFailure := range map[string]func(c *cluster, secondary int){
+		"crashed replica":   func(c *cluster, secondary int) { c.crashWorker(secondary) },
+		"restarted replica": func(c *cluster, secondary int) { c.crashWorker(secondary); c.startWorker(secondary) },
+		"paused replica":    func(c *cluster, secondary int) { c.network.Pause(formatWorkerName(secondary)) },
+		"lost requests":     func(c *cluster, secondary int) { c.network.Block("w0", formatWorkerName(secondary)) },
+		"lost replies":      func(c *cluster, secondary int) { c.network.Block(formatWorkerName(secondary), "w0") },
+		"full disk":         func(c *cluster, secondary int) { c.disks[secondary].SetCapacity(1) },
+		"failed fsync":      func(c *cluster, secondary int) { c.disks[secondary].SetFaultHook(failSync) },
+		"hung disk": func(c *cluster, secondary int) {
+			c.disks[secondary].SetFaultHook(func(vfs.Operation, string) error { time.Sleep(10 * time.Second); return nil })
+		},
+		"paused leader":  func(c *cluster, _ int) { c.network.Pause(c.coordinators[0].GetConsensusStatus().Leader.Name) },
+		"crashed leader": func(c *cluster, _ int) { c.network.Crash(c.coordinators[0].GetConsensusStatus().Leader.Name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
+				c.appendLabels(0, 0, 5)
+				injectFailure(c, c.findSecondary())
+				failureTime := time.Now()
+				c.appendLabels(0, 5, 10)
+				t.Logf("resumed after %s", time.Since(failureTime))
+				require.Less(t, time.Since(failureTime), 3*time.Second)
+			})
+		})
+	}
+}
+
+func TestSlowTransferCausesNoFailover(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.Method != appendProcedure.Method {
+				return simnet.Verdict{}
+			}
+			return simnet.Verdict{Delay: time.Duration(len(message.Payload)) * time.Microsecond}
+		})
+		first := c.appendLabels(0, 0, 1)
+		// Three million incompressible bytes take 3 s on this link.
+		request := c.newRequest(1)
+		for ; request.Batch.RowCount < 375_000; request.Batch.RowCount++ {
+			request.Batch.Vectors[0].AppendNumber(0)
+			request.Batch.Vectors[1].AppendNumber(int64(c.random.Uint64()))
+		}
+		c.disks[0].SetFaultHook(refuseReads)
+		c.disks[c.findSecondary()].SetFaultHook(refuseReads)
+		result, err := c.workers[0].Append(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, first.Batch.Extent, result.Batch.Extent)
+	})
+}
+
+// refuseReads keeps a large batch from being indexed, which is slow under the race detector.
+func refuseReads(operation vfs.Operation, _ string) error {
+	if operation == vfs.OperationRead {
+		return syscall.EMFILE
+	}
+	return nil
+}
+
+func TestWriterWithAFailedDiskRefusesThenWritesElsewhere(t *testing.T) {
+	for _, workerCount := range []int{2, 3} {
+		runCluster(t, 1, workerCount, DefaultLimits, func(t *testing.T, c *cluster) {
+			c.appendLabels(0, 0, 5)
+			c.disks[0].SetFaultHook(failSync)
+			_, err := c.appendLabel(0, 5)
+			require.Equal(t, errcode.DiskUnavailable, errcode.Get(err))
+			c.requireTwoCopies(5)
+			if workerCount == 2 {
+				time.Sleep(3 * time.Second)
+				_, err = c.appendLabel(0, 5)
+				require.Equal(t, errcode.DiskUnavailable, errcode.Get(err), "one healthy disk is not enough")
+				c.disks[0].SetFaultHook(nil)
+				time.Sleep(time.Minute)
+			}
+			c.appendLabels(0, 5, 10)
+			c.requireTwoCopies(10)
+		})
+	}
+}
+
+func TestCommitWithAnUnknownResultIsStoredOnce(t *testing.T) {
+	for _, isReplyLost := range []bool{false, true} {
+		runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+			c.appendLabels(0, 0, 3)
+			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				return simnet.Verdict{Drop: message.Method == catalog.CommitProcedure.Method && message.IsReply == isReplyLost}
+			})
+			_, err := c.appendLabel(0, 3)
+			require.Equal(t, errcode.CatalogUnavailable, errcode.Get(err))
+			c.network.SetFilter(nil)
+			c.appendLabels(0, 4, 6)
+			result, err := c.appendLabel(1, 3)
+			require.NoError(t, err)
+			require.Equal(t, isReplyLost, result.Duplicate)
+			c.requireTwoCopies(6)
+		})
+	}
+}
+
+func TestRepairRestoresTwoCopiesWithoutAQuery(t *testing.T) {
+	for name, getNextDisk := range map[string]func(c *cluster, current, backup *vfs.Memory) *vfs.Memory{
+		"destroyed":   func(*cluster, *vfs.Memory, *vfs.Memory) *vfs.Memory { return nil },
+		"wiped":       func(*cluster, *vfs.Memory, *vfs.Memory) *vfs.Memory { return vfs.NewMemory() },
+		"rolled back": func(_ *cluster, _, backup *vfs.Memory) *vfs.Memory { return backup },
+		"corrupted": func(c *cluster, current, _ *vfs.Memory) *vfs.Memory {
+			current.Corrupt(c.random)
+			return current
+		},
+	} {
+		for victim := range 2 {
+			t.Run(fmt.Sprintf("%s/%d", name, victim), func(t *testing.T) {
+				runCluster(t, uint64(victim), 4, DefaultLimits, func(_ *testing.T, c *cluster) {
+					c.appendLabels(victim, 0, 30)
+					backup := c.disks[victim].Clone()
+					c.appendLabels(victim, 30, 60)
+					c.appendLabels((victim+1)%4, 60, 90)
+					c.crashWorker(victim)
+					if disk := getNextDisk(c, c.disks[victim], backup); disk != nil {
+						c.disks[victim] = disk
+						c.startWorker(victim)
+					}
+					c.waitUntilRepaired()
+					c.requireTwoCopies(90)
+				})
+			})
+		}
+	}
+}
+
+func TestSurplusCopyIsDeletedWhenAWorkerReturns(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 20)
+		c.crashWorker(0)
+		c.waitUntilRepaired()
+		require.NotZero(t, c.disks[2].GetUsedBytes())
+		c.startWorker(0)
+		c.waitUntilRepaired()
+		require.Zero(t, c.disks[2].GetUsedBytes())
+		c.requireTwoCopies(20)
+	})
+}
+
+// Clients retry each batch through random workers until it is acknowledged, while
+// workers lose power and messages are lost, delayed and duplicated. At most one
+// disk is lost at a time, because two copies tolerate no more.
+func TestRandomFaultsKeepEveryBatchOnceOnTwoWorkers(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, seed, 4, DefaultLimits, func(_ *testing.T, c *cluster) {
+				c.network.SetFaults(simnet.Faults{
+					MinDelay: time.Millisecond, MaxDelay: 20 * time.Millisecond,
+					LossRate: 0.01, DuplicateRate: 0.05, StallRate: 0.005, StallDelay: 3 * time.Second,
+				})
+				load := startLoad(c)
+				for range 8 {
+					injectRandomFault(c)
+					load.workers.Store(new(slices.Clone(c.workers)))
+				}
+				c.network.SetFaults(simnet.Faults{})
+				labelCount := load.stop()
+				c.waitUntilRepaired()
+				c.requireTwoCopies(labelCount)
+			})
+		})
+	}
+}
+
+func injectRandomFault(c *cluster) {
+	victim := c.random.IntN(len(c.workers))
+	name, duration := formatWorkerName(victim), time.Duration(c.random.Int64N(int64(4*time.Second)))
+	switch c.random.IntN(6) {
+	case 0:
+		c.network.Pause(name)
+		time.Sleep(duration)
+		c.network.Resume(name)
+	case 1:
+		c.network.Block(name, formatWorkerName(c.random.IntN(len(c.workers))))
+		c.network.Block(c.members[c.random.IntN(len(c.members))].Name, name)
+		time.Sleep(duration)
+		c.network.Heal()
+	case 2:
+		c.disks[victim].SetFaultHook(failSync)
+		time.Sleep(duration)
+		c.disks[victim].SetFaultHook(nil)
+	case 3:
+		backup := c.disks[victim].Clone()
+		time.Sleep(duration)
+		c.crashWorker(victim)
+		c.disks[victim] = []*vfs.Memory{backup, vfs.NewMemory()}[c.random.IntN(2)]
+		c.startWorker(victim)
+		c.waitUntilRepaired()
+	default:
+		time.Sleep(duration)
+		c.crashWorker(victim)
+		c.startWorker(victim)
+	}
+}
+
+// load is a few clients that store consecutive labels.
+type load struct {
+	workers   atomic.Pointer[[]*Node]
+	nextLabel atomic.Int64
+	isStopped atomic.Bool
+	clients   sync.WaitGroup
+}
+
+func startLoad(c *cluster) *load {
+	l := &load{}
+	l.workers.Store(new(slices.Clone(c.workers)))
+	for client := range 5 {
+		l.clients.Go(func() {
+			for worker := client; !l.isStopped.Load() && c.t.Context().Err() == nil; {
+				request := c.newRequest(int(l.nextLabel.Add(1) - 1))
+				for ; c.t.Context().Err() == nil; worker++ {
+					time.Sleep(300 * time.Millisecond)
+					workers := *l.workers.Load()
+					ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+					_, err := workers[worker%len(workers)].Append(ctx, request)
+					cancel()
+					if err == nil {
+						break
+					}
+				}
+			}
+		})
+	}
+	return l
+}
+
+// stop returns the number of labels, all acknowledged.
+func (l *load) stop() int {
+	l.isStopped.Store(true)
+	l.clients.Wait()
+	return int(l.nextLabel.Load())
+}

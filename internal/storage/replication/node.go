@@ -1,0 +1,144 @@
+// Package replication is the storage role of a worker. As a writer it replicates
+// batches to two workers and commits them in the catalog. As a replica it keeps
+// the copies that the catalog assigns to it, and repairs them.
+package replication
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"path"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/store"
+)
+
+// Config configures a Node.
+type Config struct {
+	FS vfs.FS
+	// Directory is the worker's data directory.
+	Directory string
+	Self      rpc.Peer
+	HTTPURL   string
+	Zone      string
+	Transport rpc.Transport
+	Catalog   *catalog.Client
+	// Policy is store.DefaultPolicy if zero.
+	Policy store.Policy
+	// Limits is DefaultLimits if zero.
+	Limits Limits
+	Seed   uint64
+	Logger *slog.Logger
+	// OnIdle and RunLongTask are those of store.Config.
+	OnIdle      func()
+	RunLongTask func(task func())
+	// OnFatal, if set, is called if another process takes the worker's name. It must not block.
+	OnFatal func(error)
+}
+
+// Node is the storage role of one worker process.
+type Node struct {
+	config Config
+	store  *store.Store
+	// session is nil only during Open.
+	session atomic.Pointer[catalog.Session]
+	// ctx ends with Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// queueMemory counts the bytes of the batches that are queued or being written.
+	queueMemory *semaphore.Weighted
+	// replicatingBytes is the size of the appends that share the node's link now.
+	replicatingBytes atomic.Int64
+	failures         failureTracker
+
+	// mu guards writers, and the queue and streams of each.
+	mu sync.Mutex
+	// writers is nil after Close.
+	writers map[shardKey]*shardWriter
+}
+
+// Open recovers the worker's directory and registers with the catalog. It waits
+// for the catalog until ctx ends, because only the registration shows that the
+// directory belongs to this cluster. Call Register before Append.
+func Open(ctx context.Context, config Config) (*Node, error) {
+	config.Limits = cmp.Or(config.Limits, DefaultLimits)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	n := &Node{config: config, queueMemory: semaphore.NewWeighted(config.Limits.QueueBytes), writers: map[shardKey]*shardWriter{}}
+	var err error
+	n.store, err = store.Open(store.Config{
+		FS: config.FS, Directory: path.Join(config.Directory, "extents"), Policy: config.Policy,
+		Seed: config.Seed, Logger: config.Logger,
+		OnIdle: config.OnIdle, RunLongTask: config.RunLongTask, OnDamage: n.reportDamage,
+	})
+	if err != nil {
+		return nil, err
+	}
+	session, err := n.joinCluster(ctx)
+	if err != nil {
+		n.store.Close()
+		return nil, err
+	}
+	n.session.Store(session)
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.goroutines.Go(func() {
+		if err := session.Run(n.ctx); err != nil && config.OnFatal != nil {
+			config.OnFatal(err)
+		}
+	})
+	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
+	return n, nil
+}
+
+func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
+	config := &n.config
+	clusterID, err := readMembership(config.FS, config.Directory, config.Self.Name)
+	if err != nil {
+		return nil, err
+	}
+	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
+	session, err := config.Catalog.Register(ctx, registration, replicaStorage{n})
+	if err != nil || clusterID != 0 {
+		return session, err
+	}
+	return session, writeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID())
+}
+
+// reportDamage may drop a report during Open, because the session then checks every copy.
+func (n *Node) reportDamage(extent snapshot.ExtentID) {
+	if session := n.session.Load(); session != nil {
+		session.ReportDamage(extent)
+	}
+}
+
+// GetStore returns the worker's copies of extents.
+func (n *Node) GetStore() *store.Store { return n.store }
+
+// GetWorkerID returns the worker's index in the roster.
+func (n *Node) GetWorkerID() snapshot.WorkerID { return n.session.Load().GetWorkerID() }
+
+// Close fails the appends in progress, whose results are then unknown, and stops all background work.
+func (n *Node) Close() {
+	n.mu.Lock()
+	n.writers = nil
+	n.mu.Unlock()
+	n.cancel()
+	n.goroutines.Wait()
+	n.store.Close()
+}
+
+// catalogTimeout covers several elections. After it, a client should try another worker.
+const catalogTimeout = 20 * time.Second
+
+func (n *Node) newCatalogContext() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(n.ctx, catalogTimeout)
+}

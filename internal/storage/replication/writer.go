@@ -1,0 +1,128 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+const (
+	// A group takes batches while it is below maxGroupBytes and maxGroupBatches,
+	// and while their load ranges, which can be long, keep the commit below Raft's limit.
+	maxGroupBytes     = 4 << 20
+	maxGroupBatches   = 1024
+	maxGroupLoadBytes = 64 << 10
+	// maxStripedGroups is the number of groups that a hot shard has in flight.
+	maxStripedGroups = 16
+	// maxStripedGroupBytes replaces maxGroupBytes for a hot shard. A group is the unit
+	// of interleaving, so small ones divide a short time window evenly among the stripes.
+	maxStripedGroupBytes = 256 << 10
+)
+
+type shardKey struct {
+	table schema.TableID
+	shard string
+}
+
+// shardWriter divides one shard's batches into groups, and hands each to a stream.
+// Batches that arrive while the streams are busy form the next group, so an idle
+// writer adds no delay and a busy one shares each fsync and commit.
+//
+// The node's mutex guards all fields. len(queue) > 0 implies runningCount > 0.
+type shardWriter struct {
+	node *Node
+	key  shardKey
+
+	queue        []*pendingBatch
+	runningCount int
+	running      sync.WaitGroup
+	// home is the only stream while stripeCount is 0. Otherwise groups go round-robin
+	// to stripes[:stripeCount], so that any time window is spread over all of them.
+	home                    *stream
+	stripes                 []*stream
+	stripeCount, nextStripe int
+	// checkUntil is the time until which identities are checked before each append.
+	checkUntil time.Time
+}
+
+func (n *Node) enqueueBatch(key shardKey, pending *pendingBatch) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.writers == nil {
+		n.finishBatch(pending, AppendResult{}, n.newClosedError())
+		return
+	}
+	writer := n.writers[key]
+	if writer == nil {
+		writer = &shardWriter{node: n, key: key}
+		writer.home = &stream{writer: writer}
+		n.writers[key] = writer
+	}
+	writer.queue = append(writer.queue, pending)
+	writer.startGroupsLocked()
+}
+
+func (w *shardWriter) startGroupsLocked() {
+	for len(w.queue) > 0 {
+		idleStream := w.findIdleStreamLocked()
+		if idleStream == nil {
+			return
+		}
+		size := findGroupSize(w.queue, idleStream.isStripe)
+		group := slices.Clone(w.queue[:size])
+		w.queue = slices.Delete(w.queue, 0, size)
+		idleStream.isBusy = true
+		w.runningCount++
+		w.running.Add(1)
+		w.node.goroutines.Go(func() {
+			defer w.running.Done()
+			idleStream.writeGroup(group)
+			w.node.mu.Lock()
+			defer w.node.mu.Unlock()
+			idleStream.isBusy = false
+			w.runningCount--
+			w.startGroupsLocked()
+		})
+	}
+}
+
+func (w *shardWriter) findIdleStreamLocked() *stream {
+	if w.stripeCount == 0 && !w.home.isBusy {
+		return w.home
+	}
+	if w.runningCount >= maxStripedGroups {
+		return nil
+	}
+	for range w.stripeCount {
+		index := w.nextStripe % w.stripeCount
+		w.nextStripe = index + 1
+		if index == len(w.stripes) {
+			w.stripes = append(w.stripes, &stream{writer: w, isStripe: true})
+		}
+		if !w.stripes[index].isBusy {
+			return w.stripes[index]
+		}
+	}
+	return nil
+}
+
+// findGroupSize returns the number of batches, at least 1, that form the next group of queue.
+func findGroupSize(queue []*pendingBatch, isStriped bool) int {
+	groupBytes, loadBytes, maxBytes := 0, 0, maxGroupBytes
+	if isStriped {
+		maxBytes = maxStripedGroupBytes
+	}
+	for index, pending := range queue {
+		groupBytes += len(pending.encoded)
+		if load := pending.summary.Identity.Load; load != nil {
+			loadBytes += len(load.ID) + len(load.Name) + len(load.StartDigest) + len(load.EndDigest)
+		}
+		isFull := groupBytes > maxBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
+		if index > 0 && isFull {
+			return index
+		}
+	}
+	return len(queue)
+}

@@ -1,0 +1,170 @@
+// Package segmenttest generates random batches and segments for property tests.
+package segmenttest
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// Columns are the columns of the generated batches. Columns[i].ID is i+1.
+var Columns = []schema.Column{
+	{ID: 1, Name: "ts", Type: value.Timestamp},
+	{ID: 2, Name: "object", Type: value.Bigint},
+	{ID: 3, Name: "url", Type: value.Text},
+	{ID: 4, Name: "size", Type: value.Bigint},
+	{ID: 5, Name: "customer", Type: value.Text},
+	{ID: 6, Name: "extreme", Type: value.Bigint},
+	{ID: 7, Name: "latency", Type: value.Double},
+}
+
+// Row holds one value for each of Columns.
+type Row []value.Value
+
+// GenerateBatches returns rowCount rows in batches of random sizes. The key
+// distribution, the share of NULLs and the set of missing vectors are random too.
+func GenerateBatches(random *rand.Rand, rowCount int) []*batch.Batch {
+	source := generator{
+		random:    random,
+		keyCount:  []float64{3, 100, 1e4, 1e6}[random.IntN(4)],
+		isUniform: random.IntN(3) == 0,
+		nullShare: []float64{0, 0, 0.01, 0.4}[random.IntN(4)],
+	}
+	maxBatchRows := 1 + rowCount/(1+random.IntN(20))
+	batches := []*batch.Batch{source.generateBatch(0)}
+	for remaining := rowCount; remaining > 0; {
+		batchRows := min(random.IntN(maxBatchRows+1), remaining)
+		batches = append(batches, source.generateBatch(batchRows))
+		remaining -= batchRows
+	}
+	return batches
+}
+
+type generator struct {
+	random    *rand.Rand
+	keyCount  float64
+	isUniform bool
+	nullShare float64
+	time      int64
+}
+
+func (g *generator) generateBatch(rowCount int) *batch.Batch {
+	result := batch.New(&schema.Table{Columns: Columns})
+	result.RowCount = rowCount
+	for range rowCount {
+		g.time += g.random.Int64N(1000)
+		for index := range result.Vectors {
+			if g.random.Float64() < g.nullShare {
+				result.Vectors[index].AppendNull()
+			} else {
+				g.appendValue(&result.Vectors[index])
+			}
+		}
+	}
+	if g.nullShare > 0 && g.random.IntN(4) == 0 {
+		index := g.random.IntN(len(result.Vectors))
+		result.Vectors = slices.Delete(result.Vectors, index, index+1)
+	}
+	return result
+}
+
+func (g *generator) drawKey() int64 {
+	if g.isUniform {
+		return g.random.Int64N(int64(g.keyCount))
+	}
+	return int64(math.Pow(g.keyCount, g.random.Float64()))
+}
+
+func (g *generator) appendValue(vector *batch.Vector) {
+	switch Columns[vector.Column-1].Name {
+	case "ts":
+		isLate := g.random.IntN(50) == 0
+		if isLate {
+			vector.AppendNumber(g.random.Int64N(g.time + 1))
+		} else {
+			vector.AppendNumber(g.time)
+		}
+	case "object":
+		vector.AppendNumber(keyhash.Unmix(keyhash.Mix(g.drawKey()) ^ 0x5bd1e995<<20))
+	case "url":
+		key := int(g.drawKey())
+		text := fmt.Sprintf("/é/%s%x%s", strings.Repeat("dir/", key%5), key/3, strings.Repeat("\x00", key%3))
+		vector.AppendText([]byte(text[:len(text)*min(key, 1)]))
+	case "size":
+		vector.AppendNumber(int64(math.Exp(6 + 2*g.random.NormFloat64())))
+	case "customer":
+		vector.AppendText(fmt.Appendf(nil, "c%d", int(math.Pow(60, g.random.Float64()))))
+	case "extreme":
+		vector.AppendNumber([]int64{math.MinInt64, math.MaxInt64, math.MaxInt64, -1, 0, 1, 7}[g.random.IntN(7)])
+	default:
+		vector.AppendNumber(value.EncodeDouble(g.random.NormFloat64()))
+	}
+}
+
+// ListRows returns the rows of batches.
+func ListRows(batches []*batch.Batch) []Row {
+	var rows []Row
+	for _, source := range batches {
+		start := len(rows)
+		for range source.RowCount {
+			rows = append(rows, make(Row, len(Columns)))
+		}
+		for _, vector := range source.Vectors {
+			for index, row := range rows[start:] {
+				if vector.Type == value.Text {
+					row[vector.Column-1] = value.New(value.Key(vector.GetText(index)))
+				} else {
+					row[vector.Column-1] = value.NewInt(vector.Numbers[index])
+				}
+			}
+			for _, index := range vector.NullRows {
+				rows[start+int(index)][vector.Column-1] = value.Value{}
+			}
+		}
+	}
+	return rows
+}
+
+// BuildSegment returns the segment of batches, from a random tree of builds and merges with random options.
+func BuildSegment(t testing.TB, random *rand.Rand, batches []*batch.Batch) *segment.Segment {
+	options := segment.Options{DisableClustering: random.IntN(4) == 0}
+	var data []byte
+	if random.IntN(3) > 0 {
+		data = segment.Build(batches, options)
+	} else {
+		split := random.IntN(len(batches) + 1)
+		data = segment.Merge([]*segment.Segment{BuildSegment(t, random, batches[:split]), BuildSegment(t, random, batches[split:])}, options)
+	}
+	require.NoError(t, segment.Verify(data))
+	opened, err := segment.Open(data)
+	require.NoError(t, err)
+	return opened
+}
+
+// BuildSlices divides batches among segments, and returns slices that cover most
+// of them, with the rows of those slices. Some slices cut their segment.
+func BuildSlices(t testing.TB, random *rand.Rand, batches []*batch.Batch) (result []segment.Slice, rows []Row) {
+	for len(batches) > 0 {
+		batchCount := 1 + random.IntN(len(batches))
+		slice := segment.Slice{Segment: BuildSegment(t, random, batches[:batchCount]), EndBatch: batchCount}
+		if random.IntN(3) == 0 {
+			slice.StartBatch = random.IntN(batchCount/2 + 1)
+			slice.EndBatch -= random.IntN(batchCount/2 + 1)
+		}
+		result = append(result, slice)
+		rows = append(rows, ListRows(batches[slice.StartBatch:slice.EndBatch])...)
+		batches = batches[batchCount:]
+	}
+	return result, rows
+}

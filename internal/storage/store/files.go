@@ -1,0 +1,86 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/shardstat/shardstat/internal/base/crc32c"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// All files of a store are in one directory:
+//
+//	<extent>-<start>-<start>.log    a write-ahead log: the header record, then one record per batch from start
+//	<extent>-<start>-<end>.segment  the header, then the segment of the batches in [start, end)
+//
+// The header repeats the name, so that a misplaced file is detected:
+//
+//	"SSEXTENT" | version (4 bytes) | CRC-32C of the rest (4) | extent (8) | start (4) | end (4) | zeros
+const (
+	logSuffix      = "log"
+	segmentSuffix  = "segment"
+	headerMagic    = "SSEXTENT"
+	formatVersion  = 1
+	versionOffset  = 8
+	checksumOffset = 12
+	fieldsOffset   = 16
+	// headerBytes keeps a mapped segment aligned to a cache line.
+	headerBytes = 64
+)
+
+var errUnsupportedVersion = errors.New("unsupported format version")
+
+// fileID identifies a file by the batches that it holds. A log has an empty span.
+type fileID snapshot.BatchRange
+
+func (id fileID) isLog() bool { return id.Start == id.End }
+
+func (id fileID) formatName() string {
+	suffix := segmentSuffix
+	if id.isLog() {
+		suffix = logSuffix
+	}
+	return fmt.Sprintf("%s%d-%d.%s", formatExtentPrefix(id.Extent), id.Start, id.End, suffix)
+}
+
+func formatExtentPrefix(extent snapshot.ExtentID) string { return fmt.Sprintf("%d-", extent) }
+
+func parseFileName(name string) (id fileID, ok bool) {
+	_, err := fmt.Sscanf(name, "%d-%d-%d", &id.Extent, &id.Start, &id.End)
+	return id, err == nil && id.Start <= id.End && id.formatName() == name
+}
+
+func (s *Store) getPath(id fileID) string { return path.Join(s.config.Directory, id.formatName()) }
+
+func encodeHeader(id fileID) []byte {
+	header := make([]byte, fieldsOffset, headerBytes)
+	header = binary.LittleEndian.AppendUint64(header, uint64(id.Extent))
+	header = binary.LittleEndian.AppendUint32(header, uint32(id.Start))
+	header = binary.LittleEndian.AppendUint32(header, uint32(id.End))[:headerBytes]
+	copy(header, headerMagic)
+	binary.LittleEndian.PutUint32(header[versionOffset:], formatVersion)
+	binary.LittleEndian.PutUint32(header[checksumOffset:], computeHeaderChecksum(header))
+	return header
+}
+
+// computeHeaderChecksum covers the version, which tells a later format from a flipped bit.
+func computeHeaderChecksum(header []byte) uint32 {
+	return crc32c.Compute(header[:checksumOffset], header[fieldsOffset:headerBytes])
+}
+
+// checkHeader checks that data starts with the header of id.
+func checkHeader(data []byte, id fileID) error {
+	if len(data) < headerBytes || binary.LittleEndian.Uint32(data[checksumOffset:]) != computeHeaderChecksum(data) {
+		return fmt.Errorf("header of %s is truncated or fails its checksum", id.formatName())
+	}
+	if version := binary.LittleEndian.Uint32(data[versionOffset:]); version != formatVersion {
+		return fmt.Errorf("%s has %w %d, expected %d", id.formatName(), errUnsupportedVersion, version, formatVersion)
+	}
+	if !bytes.Equal(data[:headerBytes], encodeHeader(id)) {
+		return fmt.Errorf("header of %s names another file", id.formatName())
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package store
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// Commit tells the store that the catalog has committed the batches of extent below end.
+func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
+	if r := s.findReplica(extent); r != nil {
+		r.mu.Lock()
+		r.committedEnd = max(r.committedEnd, min(end, r.getEndLocked()))
+		r.mu.Unlock()
+		s.scheduleCompaction(r)
+	}
+}
+
+// Seal tells the store the final length of extent. It fails unless the copy holds
+// that many batches without known damage.
+func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) error {
+	r := s.findReplica(extent)
+	if r == nil {
+		return newMissingCopyError(extent)
+	}
+	return r.seal(batchCount)
+}
+
+func (r *replica) seal(batchCount snapshot.Sequence) error {
+	r.mu.Lock()
+	end, wasSealed := r.getEndLocked(), r.sealed
+	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, end)), true, true
+	r.damaged = r.damaged || end < batchCount
+	isDamaged := r.damaged
+	r.mu.Unlock()
+	if isDamaged {
+		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches",
+			r.extent, end, batchCount)
+	}
+	if !wasSealed {
+		r.store.scheduleCompaction(r)
+	}
+	return nil
+}
+
+// Delete removes the store's copy of extent, if it has one. A crash can undo the
+// removal of any of its files, which the next inventory then reports.
+func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
+	r := s.findReplica(extent)
+	if r == nil {
+		return nil
+	}
+	return r.fileLock.runLocked(ctx, func() error {
+		if s.findReplica(extent) != r {
+			return nil
+		}
+		r.replaceContents(nil)
+		err := r.removeUnusedFiles()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.replicas, extent)
+		delete(s.pending, extent)
+		return err
+	})
+}

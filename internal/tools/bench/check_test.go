@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/workload"
+)
+
+func TestCheckAnswersClassifiesEveryExecution(t *testing.T) {
+	dataset, _ := newTestHistory(t)
+	newCount := func(firstShardRows int, rows ...[]*string) *execution {
+		return &execution{
+			query: workload.Query{Kind: workload.Count}, sql: "count", rowCounts: []int{firstShardRows, 1, 1, 1, 1},
+			response: &client.QueryResponse{Rows: rows, Snapshot: "7"},
+		}
+	}
+	set := &SetReport{executions: []*execution{
+		newCount(1, []*string{new("5")}),
+		newCount(2, []*string{new("6")}),
+		newCount(2, []*string{new("5")}),
+		newCount(1, []*string{nil}),
+		newCount(1),
+		{sql: "count", response: &client.QueryResponse{Snapshot: "8"}, snapshotError: errors.New("batch missing")},
+		{sql: "count", err: errors.New("timeout")},
+	}}
+	s := &session{config: new(NewConfig()), dataset: dataset, report: Report{Sets: []*SetReport{set}}}
+	require.NoError(t, s.checkAnswers(t.Context()))
+	require.Equal(t, 2, set.CorrectCount)
+	require.Equal(t, []string{
+		`count (snapshot 7): row 0 is ["5"], expected ["6"]`,
+		`count (snapshot 7): row 0 is ["NULL"], expected ["5"]`,
+		"count (snapshot 7): the result has 0 rows, expected 1",
+		"count (snapshot 8): batch missing",
+	}, set.WrongAnswers)
+	require.ErrorContains(t, s.report.GetFailure(), "4 wrong answers and 1 errors")
+}
+
+func TestSummarizeSamples(t *testing.T) {
+	samples := make([]float64, 200)
+	for index := range samples {
+		samples[index] = float64(200 - index)
+	}
+	summary := summarizeSamples(samples, func(sample float64) float64 { return sample })
+	require.Equal(t, Distribution{Mean: 100.5, P50: 100, P99: 198, Max: 200}, summary)
+}
+
+func TestQuerySetNames(t *testing.T) {
+	dataset, _ := newTestHistory(t)
+	for name, expectedSQL := range map[string]string{
+		"top-5:customer": "SELECT object_id, count(*) FROM requests WHERE customer = 'c009.example.com' GROUP BY object_id ORDER BY count(*) DESC, object_id LIMIT 5",
+		"p99.9":          "SELECT percentile_disc(0.999) WITHIN GROUP (ORDER BY response_bytes) FROM requests",
+		"sum:1d":         "SELECT sum(response_bytes) FROM requests WHERE ts >= '2026-01-01T00:00:00Z' AND ts < '2026-01-02T00:00:00Z'",
+	} {
+		sets, err := newQuerySets(dataset, &QueryConfig{Sets: []string{name}, Count: 1})
+		require.NoError(t, err)
+		require.Equal(t, expectedSQL, dataset.FormatSQL(sets[0].timed[0]))
+	}
+	for _, name := range []string{"top-0", "p101", "mean", "mode:2d", "mode:1", "mode:"} {
+		_, err := newQuerySets(dataset, &QueryConfig{Sets: []string{name}, Count: 1})
+		require.ErrorContains(t, err, name)
+	}
+}
