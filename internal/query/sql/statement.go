@@ -89,7 +89,17 @@ type Set struct {
 type Show struct{ Name string }
 
 // Transaction starts or ends a transaction block. Tag is BEGIN, COMMIT or ROLLBACK.
-type Transaction struct{ Tag string }
+type Transaction struct {
+	Tag string
+	// ReadOnly is "on" for BEGIN READ ONLY, "off" for BEGIN READ WRITE, and otherwise empty.
+	ReadOnly string
+}
+
+// CloseAll is CLOSE ALL, which connection pools send to reset a session.
+type CloseAll struct{}
+
+// Unlisten is UNLISTEN, which connection pools send to reset a session.
+type Unlisten struct{}
 
 // Deallocate is DEALLOCATE of one prepared statement, or of all if Name is empty.
 type Deallocate struct{ Name string }
@@ -105,3 +115,5 @@ func (*Set) isStatement()         {}
 func (*Show) isStatement()        {}
 func (*Transaction) isStatement() {}
 func (*Deallocate) isStatement()  {}
+func (*CloseAll) isStatement()    {}
+func (*Unlisten) isStatement()    {}

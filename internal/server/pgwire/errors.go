@@ -17,6 +17,8 @@ const (
 	featureNotSupported  = "0A000"
 	invalidValue         = "22023"
 	invalidBinaryValue   = "22P03"
+	readOnlyTransaction  = "25006"
+	inFailedTransaction  = "25P02"
 	undefinedStatement   = "26000"
 	invalidAuthorization = "28000"
 	undefinedPortal      = "34000"

@@ -62,8 +62,9 @@ func (s *session) findPortal(name string) (*portal, error) {
 }
 
 func (s *session) handleParse(message *pgproto3.Parse) error {
-	delete(s.statements, "")
-	if s.statements[message.Name] != nil {
+	if message.Name == "" {
+		delete(s.statements, "")
+	} else if s.statements[message.Name] != nil {
 		return newStateError(duplicateStatement, "prepared statement %q already exists", message.Name)
 	}
 	const overheadBytes = 1024

@@ -40,7 +40,7 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
 			len(portal.formats), len(result.Columns))
 	}
-	portal.result = &Result{Columns: result.Columns, Rows: result.Rows}
+	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
 	return nil
 }
 
@@ -86,7 +86,8 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 	if len(portal.result.Rows) > 0 {
 		s.backend.Send(&pgproto3.PortalSuspended{})
 	} else {
-		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(getCommandTag(portal.parsed.Statement, len(rows)))})
+		tag := cmp.Or(portal.result.commandTag, getCommandTag(portal.parsed.Statement, len(rows)))
+		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})
 	}
 	return nil
 }

@@ -1,7 +1,7 @@
 // Package pgwire serves the PostgreSQL wire protocol, simple and extended.
 //
-// It owns what belongs to a session: settings, prepared statements and transaction
-// blocks, which only group statements. An Executor runs everything else.
+// It owns what belongs to a session: settings, prepared statements and
+// transactions. An Executor runs everything else.
 package pgwire
 
 import (
@@ -37,7 +37,7 @@ const (
 
 // Executor runs statements with the privileges of one client.
 type Executor interface {
-	// Execute runs any statement but Set, Show, Transaction and Deallocate.
+	// Execute runs a query, a SHOW of tables or columns, or a schema change.
 	Execute(ctx context.Context, request Request) (*Result, error)
 	// ListTables returns the current definition of every table.
 	ListTables(ctx context.Context) ([]*schema.Table, error)
@@ -62,6 +62,8 @@ type Result struct {
 	Rows    [][]value.Value
 	// Notice, if set, reports the snapshot and the cost of a query.
 	Notice string
+	// commandTag, if set, replaces the tag of the statement.
+	commandTag string
 }
 
 // Config configures a Server.

@@ -28,7 +28,7 @@ type session struct {
 
 	// reportedSettings are the values that the client has last been told.
 	settings, initialSettings, reportedSettings settings
-	// transaction is nil outside a transaction block.
+	// transaction is nil between transactions.
 	transaction *transaction
 
 	statements map[string]*preparedStatement
@@ -89,32 +89,36 @@ func (s *session) run(ctx context.Context) error {
 
 // handleMessage reports a failed statement to the client, and returns only errors of the connection.
 func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMessage) error {
-	if _, isSync := message.(*pgproto3.Sync); isSync {
-		s.isSkipping = false
-		return s.sendReady()
-	}
-	if s.isSkipping {
+	if _, isSync := message.(*pgproto3.Sync); s.isSkipping && !isSync {
 		return nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.cancelStatement.Store(&cancel)
 
+	var err error
 	switch message := message.(type) {
 	case *pgproto3.Flush:
 		return s.backend.Flush()
+	case *pgproto3.Sync:
+		s.isSkipping = false
 	case *pgproto3.Query:
-		if err := s.runSimpleQuery(ctx, message.String); err != nil {
-			s.backend.Send(newErrorResponse("ERROR", err))
+		err = s.runSimpleQuery(ctx, message.String)
+	default:
+		if err := s.handleExtendedMessage(ctx, message); err != nil {
+			s.isSkipping = true
+			s.failStatement(err)
+			return s.backend.Flush()
 		}
-		return s.sendReady()
+		return nil
 	}
-	if err := s.handleExtendedMessage(ctx, message); err != nil {
-		s.isSkipping = true
-		s.backend.Send(newErrorResponse("ERROR", err))
-		return s.backend.Flush()
+	if err == nil {
+		err = s.commitImplicitTransaction(ctx)
 	}
-	return nil
+	if err != nil {
+		s.failStatement(err)
+	}
+	return s.sendReady()
 }
 
 func (s *session) runSimpleQuery(ctx context.Context, text string) error {
@@ -129,8 +133,19 @@ func (s *session) runSimpleQuery(ctx context.Context, text string) error {
 	if err == nil && len(statements) == 0 {
 		s.backend.Send(&pgproto3.EmptyQueryResponse{})
 	}
-	for index := 0; err == nil && index < len(statements); index++ {
-		err = s.sendSimpleResult(ctx, &portal{parsed: statements[index]})
+	for index, parsed := range statements {
+		s.ensureTransaction().isMultiStatement = len(statements) > 1
+		portal := &portal{parsed: parsed}
+		if err = s.runPortal(ctx, portal); err == nil && index == len(statements)-1 && !returnsRows(parsed.Statement) {
+			// As in PostgreSQL, a failed commit replaces the last statement's command tag instead of following it.
+			err = s.commitImplicitTransaction(ctx)
+		}
+		if err == nil {
+			err = s.sendSimpleResult(ctx, portal)
+		}
+		if err != nil {
+			break
+		}
 	}
 	return err
 }
@@ -152,12 +167,10 @@ func (s *session) sendReady() error {
 		}
 	}
 	s.reportedSettings = s.settings
-	status := byte('T')
 	if s.transaction == nil {
-		status = 'I'
 		clear(s.portals)
 	}
-	s.backend.Send(&pgproto3.ReadyForQuery{TxStatus: status})
+	s.backend.Send(&pgproto3.ReadyForQuery{TxStatus: s.getTransactionStatus()})
 	return s.backend.Flush()
 }
 

@@ -26,7 +26,10 @@ const (
 	timeoutSetting     = "statement_timeout"
 	minMessagesSetting = "client_min_messages"
 	snapshotSetting    = "shardstat.snapshot"
-	noCacheSetting     = "shardstat.no_cache"
+	// readOnlySetting starts each transaction with the value of defaultReadOnlySetting.
+	readOnlySetting        = "transaction_read_only"
+	defaultReadOnlySetting = "default_transaction_read_only"
+	noCacheSetting         = "shardstat.no_cache"
 )
 
 var settingDefinitions = [...]setting{
@@ -35,6 +38,9 @@ var settingDefinitions = [...]setting{
 	{minMessagesSetting, "notice", false, normalizeMessageLevel},
 	{snapshotSetting, "", false, keepValue},
 	{noCacheSetting, "off", false, normalizeBoolean},
+	{readOnlySetting, "off", false, normalizeBoolean},
+	{defaultReadOnlySetting, "off", true, normalizeBoolean},
+	{"in_hot_standby", "off", true, nil},
 	{"application_name", "", true, keepValue},
 	{"client_encoding", "UTF8", true, normalizeEncoding},
 	{"DateStyle", "ISO, MDY", true, normalizeDateStyle},
@@ -155,7 +161,7 @@ func (s settings) apply(statement *sql.Set, initial settings) (settings, error) 
 	case !statement.IsDefault:
 		return s.withValue(statement.Name, statement.Value)
 	case statement.Name == "all":
-		return initial, nil
+		return initial.withValue(readOnlySetting, s[readOnlySetting]) // RESET ALL must not make a transaction writable.
 	default:
 		return s.withValue(statement.Name, initial[definition.name])
 	}

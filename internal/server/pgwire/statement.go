@@ -8,13 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
-// transaction is a transaction block. It isolates nothing and scopes only settings.
-type transaction struct {
-	// The settings that ROLLBACK and COMMIT leave. SET LOCAL changes neither.
-	onRollback, onCommit settings
-	hasChangedSchema     bool
-}
-
 // returnsRows reports whether statement has a result set. Such a statement has no side effect.
 func returnsRows(statement sql.Statement) bool {
 	switch statement.(type) {
@@ -42,67 +35,59 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 		return statement.Tag
 	case *sql.Deallocate:
 		return "DEALLOCATE"
+	case *sql.CloseAll:
+		return "CLOSE CURSOR ALL"
+	case *sql.Unlisten:
+		return "UNLISTEN"
 	}
 	return "SHOW"
 }
 
 func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameters []sql.Parameter) (*Result, error) {
+	block := s.ensureTransaction()
+	if statement, isTransaction := parsed.Statement.(*sql.Transaction); isTransaction {
+		return s.applyTransaction(ctx, statement)
+	}
+	if block.hasFailed {
+		return nil, errFailedTransaction
+	}
 	switch statement := parsed.Statement.(type) {
 	case *sql.Set:
 		return &Result{}, s.applySet(statement)
 	case *sql.Show:
 		definition, err := findSetting(statement.Name)
 		return newTextResult([]string{definition.name}, [][]string{{s.settings[definition.name]}}), err
-	case *sql.Transaction:
-		s.applyTransaction(statement.Tag)
-		return &Result{}, nil
 	case *sql.Deallocate:
 		if statement.Name == "" {
 			clear(s.statements)
 		}
 		delete(s.statements, statement.Name)
 		return &Result{}, nil
+	case *sql.CloseAll:
+		clear(s.portals)
+		return &Result{}, nil
+	case *sql.Unlisten: // No session listens.
+		return &Result{}, nil
 	}
-	result, err := s.executor.Execute(ctx, s.settings.newRequest(parsed, parameters))
-	if err != nil {
-		return nil, err
+	request := s.settings.newRequest(parsed, parameters)
+	switch {
+	case block.schemaChange != nil:
+		return nil, errAfterSchemaChange
+	case returnsRows(parsed.Statement):
+		return s.executeRequest(ctx, request)
+	case s.settings[readOnlySetting] == "on":
+		return nil, newStateError(readOnlyTransaction, "cannot execute %s in a read-only transaction", getCommandTag(parsed.Statement, 0))
 	}
-	if s.transaction != nil && !returnsRows(parsed.Statement) {
-		s.transaction.hasChangedSchema = true
-	}
-	if result.Notice != "" {
+	block.schemaChange = &request
+	return &Result{}, nil
+}
+
+func (s *session) executeRequest(ctx context.Context, request Request) (*Result, error) {
+	result, err := s.executor.Execute(ctx, request)
+	if err == nil && result.Notice != "" {
 		s.sendNotice("NOTICE", result.Notice)
 	}
-	return result, nil
-}
-
-func (s *session) applySet(statement *sql.Set) error {
-	changed, err := s.settings.apply(statement, s.initialSettings)
-	switch {
-	case err != nil:
-		return err
-	case s.transaction == nil && statement.IsLocal:
-		s.sendNotice("WARNING", "SET LOCAL has no effect outside a transaction block")
-		return nil
-	case s.transaction != nil && !statement.IsLocal:
-		s.transaction.onCommit, err = s.transaction.onCommit.apply(statement, s.initialSettings)
-	}
-	s.settings = changed
-	return err
-}
-
-func (s *session) applyTransaction(tag string) {
-	switch block := s.transaction; {
-	case tag == "BEGIN" && block == nil:
-		s.transaction = &transaction{onRollback: s.settings, onCommit: s.settings}
-	case tag == "COMMIT" && block != nil:
-		s.settings, s.transaction = block.onCommit, nil
-	case tag == "ROLLBACK" && block != nil:
-		s.settings, s.transaction = block.onRollback, nil
-		if block.hasChangedSchema {
-			s.sendNotice("WARNING", "CREATE, ALTER and DROP took effect at once and were not rolled back")
-		}
-	}
+	return result, err
 }
 
 func newTextResult(columnNames []string, rows [][]string) *Result {
