@@ -42,7 +42,7 @@ func formatCreateTable(name string, columns []schema.Column) string {
 	quote := func(identifier string) string { return `"` + strings.ReplaceAll(identifier, `"`, `""`) + `"` }
 	definitions := make([]string, len(columns))
 	for index, column := range columns {
-		definitions[index] = quote(column.Name) + " " + column.Type.String()
+		definitions[index] = quote(column.Name) + " " + column.FormatType()
 	}
 	return fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (%s)", quote(name), strings.Join(definitions, ", "))
 }

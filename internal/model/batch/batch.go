@@ -18,7 +18,7 @@ type Batch struct {
 func New(table *schema.Table) *Batch {
 	vectors := make([]Vector, len(table.Columns))
 	for index, column := range table.Columns {
-		vectors[index] = Vector{Column: column.ID, Type: column.Type}
+		vectors[index] = Vector{Column: column.ID, Type: column.Type.GetStorageType()}
 	}
 	return &Batch{Vectors: vectors}
 }
@@ -36,7 +36,8 @@ func (b *Batch) FindVector(column schema.ColumnID) *Vector {
 // Vector is one column of a batch. A NULL row holds 0 or the empty text.
 type Vector struct {
 	Column schema.ColumnID
-	Type   value.Type
+	// Type is the storage type of the column.
+	Type value.Type
 	// Numbers holds the physical int64 of each row, for every type but Text.
 	Numbers []int64
 	// TextEnds[row] is the offset in TextBytes at which the row's text ends.

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"slices"
+	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -38,8 +39,35 @@ func (b *Batch) Validate(table *schema.Table) error {
 		if columnIndex < 0 {
 			return errcode.New(errcode.InvalidInput, "table %q has no column with ID %d", table.Name, vector.Column)
 		}
-		if column := table.Columns[columnIndex]; column.Type != vector.Type {
-			return errcode.New(errcode.InvalidInput, "column %q has type %s, but the batch holds %s", column.Name, column.Type, vector.Type)
+		if err := vector.checkColumnType(table.Columns[columnIndex]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkColumnType checks that each value belongs to the column's type, which may be narrower than its storage type.
+func (v *Vector) checkColumnType(column schema.Column) error {
+	if column.Type.GetStorageType() != v.Type {
+		return errcode.New(errcode.InvalidInput, "column %q has type %s, but the batch holds %s", column.Name, column.Type, v.Type)
+	}
+	if column.Type == v.Type {
+		return nil
+	}
+	for row := range v.Len() {
+		var isValid bool
+		switch column.Type {
+		case value.Varchar:
+			isValid = column.MaxLength == 0 || utf8.RuneCount(v.GetText(row)) <= column.MaxLength
+		case value.Inet:
+			key := value.Key(v.GetText(row))
+			_, isNull := slices.BinarySearch(v.NullRows, uint32(row))
+			isValid = isNull || key.Inet().IsValid() && value.NewInetKey(key.Inet()) == key
+		default:
+			isValid = column.Type.IsValidNumber(v.Numbers[row])
+		}
+		if !isValid {
+			return errcode.New(errcode.InvalidInput, "the value in record %d, column %q does not fit type %s", row+1, column.Name, column.FormatType())
 		}
 	}
 	return nil

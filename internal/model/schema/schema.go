@@ -2,6 +2,7 @@
 package schema
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -18,6 +19,16 @@ type Column struct {
 	ID   ColumnID   `cbor:"1,keyasint"`
 	Name string     `cbor:"2,keyasint"`
 	Type value.Type `cbor:"3,keyasint"`
+	// MaxLength is the n of varchar(n), in characters, or 0 if the length is unlimited.
+	MaxLength int `cbor:"4,keyasint,omitempty"`
+}
+
+// FormatType returns the column's type as it is declared, such as "character varying(64)".
+func (c Column) FormatType() string {
+	if c.MaxLength > 0 {
+		return fmt.Sprintf("%s(%d)", c.Type, c.MaxLength)
+	}
+	return c.Type.String()
 }
 
 // Table is one version of a table's definition. It is immutable once published.

@@ -47,7 +47,7 @@ func (a Int128) Clamp() uint64 {
 	return a.Low
 }
 
-// Key returns the key of a as a Numeric.
+// Key returns the key of a as a WideInteger.
 func (a Int128) Key() Key {
 	var buffer [16]byte
 	return Key(binary.BigEndian.AppendUint64(AppendIntKey(buffer[:0], a.High), a.Low))

@@ -1,46 +1,16 @@
 // Package value defines the SQL types and their order-preserving encodings.
 //
 // The engine has two physical types: int64 and text. A timestamp is its Unix
-// microseconds, and a double is the int64 returned by EncodeDouble, so filters,
-// ranks and ties need no code per SQL type.
+// microseconds, a double is the int64 returned by EncodeDouble, and an inet is a
+// text whose byte order is that of addresses, so filters, ranks and ties need no
+// code per SQL type.
 package value
 
 import (
 	"encoding/binary"
 	"math"
-	"strconv"
 	"strings"
-	"time"
 )
-
-// Type is a SQL type. The numbers are part of the stored and wire formats.
-type Type uint8
-
-// The SQL types. Numeric is the type of sum(bigint) and is never a column type.
-const (
-	Bigint Type = iota + 1
-	Text
-	Timestamp
-	Double
-	Numeric
-)
-
-// String returns PostgreSQL's name for the type.
-func (t Type) String() string {
-	switch t {
-	case Bigint:
-		return "bigint"
-	case Text:
-		return "text"
-	case Timestamp:
-		return "timestamptz"
-	case Double:
-		return "double precision"
-	case Numeric:
-		return "numeric"
-	}
-	return "type " + strconv.Itoa(int(t))
-}
 
 // Key is a non-NULL value, encoded so that byte order is SQL order: text as is,
 // an int64 as 8 big-endian bytes with the sign bit inverted, and an Int128
@@ -112,32 +82,10 @@ func Compare(a, b Value) int {
 	return 1
 }
 
-// Format returns the text that clients receive for key. Timestamps are RFC 3339 in UTC.
-func (t Type) Format(key Key) string {
-	switch t {
-	case Bigint:
-		return strconv.FormatInt(key.Int(), 10)
-	case Timestamp:
-		return time.UnixMicro(key.Int()).UTC().Format(time.RFC3339Nano)
-	case Double:
-		return formatDouble(DecodeDouble(key.Int()))
-	case Numeric:
-		return key.Int128().String()
-	default:
-		return string(key)
+// EncodeBoolean returns the physical int64 of a Boolean.
+func EncodeBoolean(truth bool) int64 {
+	if truth {
+		return 1
 	}
-}
-
-// formatDouble follows PostgreSQL's float8out: the shortest digits that round-trip,
-// with an exponent outside [1e-4, 1e15).
-func formatDouble(number float64) string {
-	switch magnitude := math.Abs(number); {
-	case math.IsInf(number, 1):
-		return "Infinity"
-	case math.IsInf(number, -1):
-		return "-Infinity"
-	case magnitude != 0 && (magnitude < 1e-4 || magnitude >= 1e15):
-		return strconv.FormatFloat(number, 'e', -1, 64)
-	}
-	return strconv.FormatFloat(number, 'f', -1, 64)
+	return 0
 }

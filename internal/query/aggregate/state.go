@@ -40,7 +40,7 @@ func (s *State) Add(aggregate plan.Aggregate, key value.Key) {
 		s.AddExtreme(aggregate.Function, key)
 	case aggregate.Column.Type == value.Double:
 		s.AddDouble(value.DecodeDouble(key.Int()))
-	case aggregate.Column.Type == value.Numeric:
+	case aggregate.Column.Type == value.WideInteger:
 		s.AddSum(key.Int128())
 	default:
 		s.AddSum(value.NewInt128(key.Int()))

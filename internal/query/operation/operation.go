@@ -84,13 +84,13 @@ func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
 	switch kind {
 	case kindAggregate:
 		operator := &aggregateOperator{executor: e}
-		return operator, wire.Unmarshal(scope, &operator.scope)
+		return operator, wire.UnmarshalStrictly(scope, &operator.scope)
 	case kindTopK:
 		operator := &topKOperator{scanner: scans, Operator: topk.Operator{Format: topk.KeyFormat{Hasher: e.Hasher, IsText: isText}}}
-		return operator, wire.Unmarshal(request, &operator.Request)
+		return operator, wire.UnmarshalStrictly(request, &operator.Request)
 	case kindRank:
 		operator := &rankOperator{scanner: scans, Operator: rank.Operator{IsText: isText}}
-		return operator, wire.Unmarshal(request, &operator.Request)
+		return operator, wire.UnmarshalStrictly(request, &operator.Request)
 	}
 	return nil, fmt.Errorf("operation has unknown kind %d", kind)
 }

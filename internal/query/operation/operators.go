@@ -112,7 +112,7 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 	}
 	return collective.Load(ctx, session, string(key.Buffer), func() (cached cachedScan[S], release func(), err error) {
 		var scope Scope
-		if err := wire.Unmarshal(s.encodedScope, &scope); err != nil {
+		if err := wire.UnmarshalStrictly(s.encodedScope, &scope); err != nil {
 			return cached, nil, err
 		}
 		lease, err := s.executor.Store.Acquire(ctx, ranges)

@@ -3,6 +3,7 @@
 package plan
 
 import (
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -29,6 +30,13 @@ type Query struct {
 	TopK *TopK `cbor:"6,keyasint,omitempty"`
 	// Finish orders, limits and projects the group rows.
 	Finish Finish `cbor:"7,keyasint,omitzero"`
+}
+
+// UnmarshalCBOR refuses a plan with an unknown field, whatever message holds it. A node
+// that skipped the field would answer a different question than the coordinator asked.
+func (q *Query) UnmarshalCBOR(encoded []byte) error {
+	type queryFields Query // It lacks this method, which would otherwise recurse.
+	return wire.UnmarshalStrictly(encoded, (*queryFields)(q))
 }
 
 // Window is the values t of the time column with Min <= t <= Max.
@@ -82,7 +90,7 @@ func (a Aggregate) GetResultType() value.Type {
 	case a.Function == Count:
 		return value.Bigint
 	case a.Function == Sum && a.Column.Type == value.Bigint:
-		return value.Numeric
+		return value.WideInteger
 	}
 	return a.Column.Type
 }

@@ -59,7 +59,7 @@ func (t Type) isTime() bool { return t >= Date }
 
 // getConstantType returns the type of the constants that a column holds.
 func getConstantType(columnType value.Type) Type {
-	return [...]Type{value.Bigint: Integer, value.Text: Text, value.Timestamp: Timestamp, value.Double: Double, value.Numeric: Numeric}[columnType]
+	return [...]Type{value.Bigint: Integer, value.Text: Text, value.Timestamp: Timestamp, value.Double: Double, value.WideInteger: Numeric}[columnType]
 }
 
 // findCommonType returns the type in which values of types a and b are compared or combined.

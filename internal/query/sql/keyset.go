@@ -102,7 +102,7 @@ func splitIntegers(columnType value.Type, bound *big.Rat) split {
 // newIntegerSetFrom returns the keys from start upward; start may be outside the column's range.
 func newIntegerSetFrom(columnType value.Type, start *big.Int) keySet {
 	size := 8
-	if columnType == value.Numeric {
+	if columnType == value.WideInteger {
 		size = 16
 	}
 	// A key is its number plus half of the range, as big-endian bytes.

@@ -40,7 +40,7 @@ func (b *selectBinder) bindDefault(operand plan.Operand, columnType value.Type, 
 	case err != nil:
 		return operand, newInvalidError("%s: %w", e, err)
 	case operand.Default.Valid || fallback.isNull:
-	case columnType != value.Numeric:
+	case columnType != value.WideInteger:
 		operand.Default, _, err = fallback.toCell()
 	case fallback.scale == 0 && fallback.exact.Num().IsInt64():
 		operand.Default = value.New(value.NewInt128(fallback.exact.Num().Int64()).Key())

@@ -59,25 +59,20 @@ func (p *parser) parseAddColumn() *AddColumn {
 	p.expect("add")
 	p.accept("column")
 	statement.IfNotExists = p.accept("if", "not", "exists")
-	column := p.parseColumnDefinition()
-	statement.Name, statement.Type = column.Name, column.Type
+	statement.Column = p.parseColumnDefinition()
 	return statement
 }
 
 func (p *parser) parseColumnDefinition() schema.Column {
 	column := schema.Column{Name: p.parseIdentifier("a column name")}
-	switch typeName := p.parseTypeName(); typeName {
-	case "int8":
-		column.Type = value.Bigint
-	case "text":
-		column.Type = value.Text
-	case "timestamptz":
-		column.Type = value.Timestamp
-	case "float8":
-		column.Type = value.Double
-	default:
-		p.fail(newUnsupportedError("type %s of column %q is not supported: use bigint, text, timestamptz or double precision",
-			typeName, column.Name))
+	typeName := p.parseTypeName()
+	if column.Type, _ = value.FindType(typeName); !column.Type.IsColumnType() {
+		p.fail(newUnsupportedError("type %s of column %q is not supported: use bigint, integer, smallint, double precision, real, "+
+			"text, varchar, timestamptz, boolean or inet", typeName, column.Name))
+	}
+	if column.Type == value.Varchar && p.accept("(") {
+		column.MaxLength = int(parseDigits(p.advance().text))
+		p.expect(")")
 	}
 	if p.isAt("not") {
 		p.failUnsupported("NOT NULL")
@@ -97,6 +92,10 @@ func (p *parser) parseTypeName() string {
 		return "timestamp"
 	case p.accept("double", "precision"), p.accept("float"):
 		return "float8"
+	case p.accept("character", "varying"):
+		return "varchar"
+	case p.accept("int"), p.accept("integer"):
+		return "int4"
 	case p.accept("bigint"):
 		return "int8"
 	case p.accept("boolean"):

@@ -67,7 +67,9 @@ func (r *relation) findColumn(e *expression) (plan.Column, error) {
 		if found.ID != 0 {
 			return found, newInvalidError("column reference %q is ambiguous", e.name)
 		}
-		found = candidate.column
+		if found = candidate.column; found.Type != found.Type.GetStorageType() {
+			return found, newUnsupportedError("column %q of type %s is not supported in a query", e.name, found.Type)
+		}
 	}
 	if found.ID == 0 {
 		return found, newInvalidError("column %q %w", e.String(), ErrUndefinedColumn)

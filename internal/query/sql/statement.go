@@ -5,7 +5,6 @@ package sql
 
 import (
 	"github.com/shardstat/shardstat/internal/model/schema"
-	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // Limits on SQL text.
@@ -68,8 +67,7 @@ type DropTable struct {
 type AddColumn struct {
 	Table       string
 	IfNotExists bool
-	Name        string
-	Type        value.Type
+	Column      schema.Column
 }
 
 // ShowTables is SHOW TABLES.

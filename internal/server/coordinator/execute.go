@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
@@ -102,8 +101,7 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*
 		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.IfNotExists)
 		return &Result{Command: "CREATE TABLE"}, err
 	case *sql.AddColumn:
-		column := schema.Column{Name: statement.Name, Type: statement.Type}
-		_, err := c.catalog.AddColumn(ctx, statement.Table, column, statement.IfNotExists)
+		_, err := c.catalog.AddColumn(ctx, statement.Table, statement.Column, statement.IfNotExists)
 		return &Result{Command: "ALTER TABLE"}, err
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)

@@ -43,7 +43,7 @@ func (c *Coordinator) showColumns(ctx context.Context, tableName string) (*Resul
 	}
 	result := &Result{Command: "SHOW", Columns: showColumnsColumns}
 	for _, column := range table.Schema.Columns {
-		result.Rows = append(result.Rows, newTextRow(column.Name, column.Type.String()))
+		result.Rows = append(result.Rows, newTextRow(column.Name, column.FormatType()))
 	}
 	return result, nil
 }

@@ -1,13 +1,6 @@
 package pgwire
 
 import (
-	"encoding/binary"
-	"fmt"
-	"math"
-	"strconv"
-	"strings"
-	"time"
-
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -32,17 +25,11 @@ func newRowDescription(columns []sql.Column, formats []int16) pgproto3.BackendMe
 	if columns == nil {
 		return &pgproto3.NoData{}
 	}
-	oids := [...]uint32{
-		value.Bigint: pgtype.Int8OID, value.Text: pgtype.TextOID, value.Timestamp: pgtype.TimestamptzOID,
-		value.Double: pgtype.Float8OID, value.Numeric: pgtype.NumericOID,
-	}
 	fields := make([]pgproto3.FieldDescription, len(columns))
 	for index, column := range columns {
 		fields[index] = pgproto3.FieldDescription{
-			Name: []byte(column.Name), DataTypeOID: oids[column.Type], DataTypeSize: 8, TypeModifier: -1, Format: getFormat(formats, index),
-		}
-		if column.Type == value.Text || column.Type == value.Numeric {
-			fields[index].DataTypeSize = -1
+			Name: []byte(column.Name), DataTypeOID: getTypeOID(column.Type), DataTypeSize: getTypeSize(column.Type),
+			TypeModifier: -1, Format: getFormat(formats, index),
 		}
 	}
 	return &pgproto3.RowDescription{Fields: fields}
@@ -76,58 +63,8 @@ func (e *rowEncoder) encodeRow(row []value.Value) (*pgproto3.DataRow, int) {
 }
 
 func (e *rowEncoder) appendCell(buffer []byte, key value.Key, cellType value.Type, isBinary bool) []byte {
-	switch {
-	case cellType == value.Timestamp && !isBinary:
-		return appendTimestamp(buffer, key.Int(), e.zone)
-	case cellType == value.Text || !isBinary:
-		return append(buffer, cellType.Format(key)...)
-	case cellType == value.Numeric:
-		return appendBinaryNumeric(buffer, cellType.Format(key))
-	case cellType == value.Timestamp:
-		return binary.BigEndian.AppendUint64(buffer, uint64(key.Int()-calendar.PostgresEpoch))
-	case cellType == value.Double:
-		return binary.BigEndian.AppendUint64(buffer, math.Float64bits(value.DecodeDouble(key.Int())))
+	if isBinary {
+		return appendBinaryCell(buffer, key, cellType)
 	}
-	return binary.BigEndian.AppendUint64(buffer, uint64(key.Int()))
-}
-
-// appendTimestamp appends instant in PostgreSQL's ISO style, such as 2021-09-05 01:00:00.5-03.
-func appendTimestamp(buffer []byte, instant int64, zone calendar.Zone) []byte {
-	offset := zone.GetOffset(instant)
-	local := time.UnixMicro(instant + offset).UTC()
-	year, era := local.Year(), ""
-	if year < 1 {
-		year, era = 1-year, " BC"
-	}
-	buffer = local.AppendFormat(fmt.Appendf(buffer, "%04d", year), "-01-02 15:04:05.999999")
-	sign := byte('+')
-	if offset < 0 {
-		sign, offset = '-', -offset
-	}
-	layout := "15"
-	if offset%calendar.Minute != 0 {
-		layout = time.TimeOnly
-	} else if offset%calendar.Hour != 0 {
-		layout = "15:04"
-	}
-	return append(time.UnixMicro(offset).UTC().AppendFormat(append(buffer, sign), layout), era...)
-}
-
-// appendBinaryNumeric appends a decimal integer as four 16-bit header fields
-// (digit count, weight, sign, scale), followed by its digits in base 10,000.
-func appendBinaryNumeric(buffer []byte, decimal string) []byte {
-	var sign uint16
-	decimal, isNegative := strings.CutPrefix(decimal, "-")
-	if isNegative {
-		sign = 0x4000
-	}
-	digitCount := (len(decimal) + 3) / 4
-	for _, field := range [...]uint16{uint16(digitCount), uint16(digitCount - 1), sign, 0} {
-		buffer = binary.BigEndian.AppendUint16(buffer, field)
-	}
-	for end := len(decimal) - 4*(digitCount-1); end <= len(decimal); end += 4 {
-		digit, _ := strconv.Atoi(decimal[max(0, end-4):end])
-		buffer = binary.BigEndian.AppendUint16(buffer, uint16(digit))
-	}
-	return buffer
+	return append(buffer, cellType.FormatInZone(key, e.zone.GetLocation())...)
 }
