@@ -66,6 +66,8 @@ command line. Logs are in DIR/logs. A node that dies is not restarted.`,
 	flags.Var(&workerBandwidth, "worker-bandwidth", "limit on each worker's traffic in each direction, such as 100Mbit")
 	flags.Var(&coordinatorBandwidth, "coordinator-bandwidth", "limit on each coordinator's traffic in each direction, such as 10Mbit")
 	flags.IntVar(&config.WorkerThreads, "worker-threads", 0, "cores per worker (default 1 if workers outnumber cores, else all)")
+	flags.Var(&config.WorkerMemory, "worker-memory", "memory budget of each worker, such as 2GiB (default a share of the machine)")
+	flags.Var(&config.CoordinatorMemory, "coordinator-memory", "memory budget of each coordinator (default a share of the machine)")
 	flags.BoolVar(&config.FreePorts, "free-ports", false, "give a new cluster unused ports instead of those from 7400")
 	flags.BoolVar(&enableProfiling, "pprof", false, "serve /debug/pprof/ on every node")
 	requireFlags(command, "data-dir")

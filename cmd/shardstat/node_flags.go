@@ -30,6 +30,7 @@ func addNodeFlags(command *cobra.Command, options *daemon.Options) {
 	flags.BoolVar(&options.Insecure, "insecure", false, "allow addresses other than loopback without TLS or tokens")
 	flags.BoolVar(&options.EnableProfiling, "pprof", false, "serve /debug/pprof/ to the admin role")
 	flags.IntVar(&options.ThreadCount, "threads", 0, "number of cores to use (default all)")
+	flags.Var(&options.Memory, "memory", "this node's whole memory budget, such as 2GiB (default the cgroup's limit, or else the machine)")
 	requireFlags(command, "data-dir")
 }
 

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -19,6 +20,8 @@ type Config struct {
 	Catalog service.Config
 	// Mux receives the coordinator's handlers.
 	Mux *rpc.Mux
+	// Memory is the node's budget. Nil is unlimited.
+	Memory *memory.Budget
 	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
 	OnQuery func(result *Result, err error)
 }
@@ -27,6 +30,7 @@ type Config struct {
 type Coordinator struct {
 	catalog    *service.Service
 	dispatcher *dispatch.Dispatcher
+	memory     *memory.Budget
 	onQuery    func(*Result, error)
 	logger     *slog.Logger
 }
@@ -41,6 +45,7 @@ func Start(config Config) (*Coordinator, error) {
 	return &Coordinator{
 		catalog:    catalogService,
 		dispatcher: dispatch.New(dispatch.Config{Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster}),
+		memory:     config.Memory,
 		onQuery:    config.OnQuery,
 		logger:     cmp.Or(config.Catalog.Consensus.Logger, slog.New(slog.DiscardHandler)),
 	}, nil

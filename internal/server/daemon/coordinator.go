@@ -56,7 +56,7 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
 			FS: vfs.OS, Directory: options.DataDirectory, State: kv.BoltFile(filepath.Join(options.DataDirectory, "state.db")),
 		}},
-		Mux: &p.mux, OnQuery: p.metrics.NewQueryObserver(),
+		Mux: &p.mux, Memory: p.memory, OnQuery: p.metrics.NewQueryObserver(),
 	})
 	if err != nil {
 		return err

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 	"github.com/shardstat/shardstat/internal/rpc/tcp"
@@ -45,6 +46,7 @@ type process struct {
 	mux       rpc.Mux
 	transport *tcp.Transport
 	metrics   *metrics.Registry
+	memory    *memory.Budget
 
 	rpcListener, httpListener net.Listener
 	httpConfig                httpapi.Config
@@ -62,6 +64,9 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		options: options,
 		link:    link.New(options.Bandwidth),
 		logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.Name),
+	}
+	if p.memory, err = newBudget(options.Memory); err != nil {
+		return nil, err
 	}
 	if p.identity, err = pki.Load(options.TLSDirectory); err != nil {
 		return nil, err
@@ -93,6 +98,18 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 	}
 	p.serveHTTP()
 	return p, nil
+}
+
+// newBudget returns the process's budget of size, which is the machine's if zero.
+func newBudget(size memory.Size) (budget *memory.Budget, err error) {
+	if size == 0 {
+		if size, err = memory.GetMachineSize(); err != nil {
+			return nil, err
+		}
+	}
+	budget = memory.NewBudget(size)
+	budget.LimitRuntime()
+	return budget, nil
 }
 
 func (p *process) listen(flag, address string) (net.Listener, error) {

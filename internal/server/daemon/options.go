@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 	"github.com/shardstat/shardstat/internal/rpc/tcp"
@@ -39,6 +40,8 @@ type Options struct {
 	EnableProfiling bool
 	// ThreadCount is GOMAXPROCS, or 0 for the runtime's default.
 	ThreadCount int
+	// Memory is the node's whole budget, or 0 for the limit of its cgroup or machine.
+	Memory memory.Size
 }
 
 // parseJoin returns the coordinators. Only a worker can do without their names.

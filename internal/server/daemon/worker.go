@@ -3,7 +3,6 @@ package daemon
 import (
 	"context"
 	"math/rand/v2"
-	"os"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -33,21 +32,8 @@ type WorkerOptions struct {
 	AdvertisedHost string
 }
 
-// Segments are mapped, which leaves a live heap of about 2 MB, so by default a
-// query would trigger a collection every 2 MB. The ballast is never touched: it
-// takes no memory but counts toward the collector's goal. With gcPercent, the
-// heap may then grow by 6 MB plus 30% of what is live (see journal/test-bed-overheads.md).
-const (
-	ballastBytes = 20 << 20
-	gcPercent    = 30
-)
-
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
 func RunWorker(ctx context.Context, options *WorkerOptions) error {
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	coordinators, err := options.parseJoin(false)
 	if err != nil {
 		return err
@@ -66,7 +52,7 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
 	go p.logJoinFailures(startContext, storage.Catalog)
-	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux})
+	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory})
 	endStart()
 	if err != nil && ctx.Err() != nil {
 		return nil

@@ -8,7 +8,9 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -25,6 +27,8 @@ type Config struct {
 	Hasher keyhash.Hasher
 	// Parallelism is the number of cores that scans and parsers use. Zero is GOMAXPROCS.
 	Parallelism int
+	// Memory is the node's budget. Nil is unlimited.
+	Memory *memory.Budget
 }
 
 // Worker is a running worker. It is safe for concurrent use.
@@ -33,6 +37,8 @@ type Worker struct {
 	catalog *catalog.Client
 	log     *replication.Node
 	queries *driver.Service
+	memory  *memory.Budget
+	cores   *cpu.Scheduler
 	// ingestBudget counts bytes, up to MaxIngestBytes.
 	ingestBudget *semaphore.Weighted
 	parserSlots  *semaphore.Weighted
@@ -43,6 +49,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	if config.Parallelism == 0 {
 		config.Parallelism = runtime.GOMAXPROCS(0)
 	}
+	cores := cpu.NewScheduler(config.Parallelism)
 	storage := config.Storage
 	log, err := replication.Open(ctx, storage)
 	if err != nil {
@@ -55,7 +62,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	})
 	queries.Register(config.Mux)
 	return &Worker{
-		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries,
+		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries, memory: config.Memory, cores: cores,
 		ingestBudget: semaphore.NewWeighted(MaxIngestBytes), parserSlots: semaphore.NewWeighted(int64(config.Parallelism)),
 	}, nil
 }

@@ -1,10 +1,13 @@
 package localcluster
 
 import (
+	"cmp"
 	"fmt"
 	"runtime"
 	"strconv"
 	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
 )
 
 // Limits on the size of a local cluster, which follow from the default ports.
@@ -13,7 +16,12 @@ const (
 	MaxCoordinatorCount = 9
 )
 
-const defaultCoordinatorCount = 3
+const (
+	defaultCoordinatorCount = 3
+	// A default budget is at least this large, even if the sum then exceeds the machine: most nodes use little of theirs.
+	minWorkerMemory      memory.Size = 256 << 20
+	minCoordinatorMemory memory.Size = 1 << 30
+)
 
 // Config describes a local cluster.
 type Config struct {
@@ -32,6 +40,8 @@ type Config struct {
 	FreePorts bool
 	// WorkerThreads is each worker's GOMAXPROCS. Zero is 1 if workers outnumber cores, and all cores otherwise.
 	WorkerThreads int
+	// WorkerMemory and CoordinatorMemory are each node's budget. Nodes for which it is zero divide the machine's memory.
+	WorkerMemory, CoordinatorMemory memory.Size
 	// TLSDirectory, if set, holds the certificates with which every port uses TLS.
 	TLSDirectory string
 	// WorkerArguments and CoordinatorArguments are appended to the command lines of one role.
@@ -44,6 +54,18 @@ func (c *Config) getWorkerThreads(workerCount int) int {
 		return 1
 	}
 	return c.WorkerThreads
+}
+
+// divideMemory returns the budget of each worker and of each coordinator on a machine of machineSize.
+func (c *Config) divideMemory(machineSize memory.Size, workerCount, coordinatorCount int) (workerSize, coordinatorSize memory.Size) {
+	divide := func(size memory.Size, nodeCount int) memory.Size { return size / memory.Size(nodeCount) >> 20 << 20 }
+	coordinatorShare := divide(machineSize, workerCount+coordinatorCount)
+	if c.WorkerMemory > 0 {
+		coordinatorShare = divide(machineSize-c.WorkerMemory*memory.Size(workerCount), coordinatorCount)
+	}
+	coordinatorSize = cmp.Or(c.CoordinatorMemory, max(minCoordinatorMemory, coordinatorShare))
+	workerShare := divide(machineSize-coordinatorSize*memory.Size(coordinatorCount), workerCount)
+	return cmp.Or(c.WorkerMemory, max(minWorkerMemory, workerShare)), coordinatorSize
 }
 
 // formatCommand returns the arguments that the node commands and init share.
@@ -76,15 +98,18 @@ func (c *Config) describeNode(role, id string, ports nodePorts, bandwidth string
 // describeCluster returns the nodes of layout, none of them started.
 func (c *Config) describeCluster(layout *layout) Description {
 	var description Description
+	machineSize, _ := memory.GetMachineSize() // If it is unknown, the minimums apply.
+	workerMemory, coordinatorMemory := c.divideMemory(machineSize, len(layout.Workers), len(layout.Coordinators))
 	for index, ports := range layout.Coordinators {
 		node := c.describeNode("coordinator", formatCoordinatorID(index), ports, c.CoordinatorBandwidth, layout)
 		node.Postgres = formatAddress(ports.Postgres)
-		node.Argv = append(append(node.Argv, "--postgres", node.Postgres), c.CoordinatorArguments...)
+		node.Argv = append(append(node.Argv, "--postgres", node.Postgres, "--memory", coordinatorMemory.String()), c.CoordinatorArguments...)
 		description.Coordinators = append(description.Coordinators, node)
 	}
 	threadCount := c.getWorkerThreads(len(layout.Workers))
 	for index, ports := range layout.Workers {
 		node := c.describeNode("worker", "w"+strconv.Itoa(index), ports, c.WorkerBandwidth, layout)
+		node.Argv = append(node.Argv, "--memory", workerMemory.String())
 		if threadCount > 0 {
 			node.Argv = append(node.Argv, "--threads", strconv.Itoa(threadCount))
 			node.threadCount = threadCount

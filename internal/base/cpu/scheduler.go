@@ -1,0 +1,235 @@
+// Package cpu shares a node's cores among queries and background work.
+//
+// The Go scheduler is fair to goroutines, so a query that needs 1 ms waits for every goroutine of every heavy query.
+// Here a Job must hold a core to compute, and a free core goes to the job that has attained the least service so far.
+// That favors cheap queries without knowing any cost in advance.
+//
+// Scheduling is cooperative: work runs inside Job.Run, and calls ForEach or Yield after each morsel of about 0.1 to 1 ms.
+// All functions accept a context without a job, and then schedule nothing.
+package cpu
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// timeSlice is the service after which a job drops to the second level. Each further level is twice as long.
+	timeSlice = 2 * time.Millisecond
+	// backgroundInterval is how often a background job gets a timeSlice while queries want every core.
+	backgroundInterval = 4 * timeSlice
+	// stallTimeout is how long the holders of all cores may go without yielding before one more job runs. They may be
+	// blocked on a disk, or on a mutex that a waiting job holds, so this also rules out deadlocks.
+	stallTimeout = 5 * timeSlice
+	// backgroundLevel is below the level of any query.
+	backgroundLevel = 64
+)
+
+// Scheduler grants cores to jobs. It is safe for concurrent use. A nil *Scheduler schedules nothing.
+type Scheduler struct {
+	coreCount int
+	// isContended is len(waiting) > 0, which lets Yield return without the mutex.
+	isContended atomic.Bool
+
+	// mu also guards the fields of the jobs.
+	mu sync.Mutex
+	// heldCount exceeds coreCount after a stall, until the holders yield.
+	heldCount int
+	// waiting holds the jobs that have a goroutine waiting for a core.
+	waiting      []*Job
+	lastSequence uint64
+	lastYield    time.Time
+	// stallTimer is nil unless it is pending.
+	stallTimer *time.Timer
+}
+
+// NewScheduler returns a Scheduler of coreCount cores.
+func NewScheduler(coreCount int) *Scheduler { return &Scheduler{coreCount: coreCount} }
+
+// Job is the work of one query on this node, over all its rounds, or one background activity.
+// It needs no closing. A nil *Job runs at once.
+type Job struct {
+	scheduler    *Scheduler
+	sequence     uint64
+	isBackground bool
+
+	heldCount int
+	// service is the time for which the job has held cores, up to chargedAt. For a background job it restarts at every turn.
+	service   time.Duration
+	chargedAt time.Time
+	turnStart time.Time
+	// grants has one channel per waiting goroutine, which is closed to give it a core.
+	grants []chan struct{}
+}
+
+// NewJob returns the job of a query, or of other work that a client waits for.
+func (s *Scheduler) NewJob() *Job { return s.newJob(false) }
+
+// NewBackgroundJob returns a job that gets the idle cores, and a small share of one core if none is idle.
+func (s *Scheduler) NewBackgroundJob() *Job { return s.newJob(true) }
+
+func (s *Scheduler) newJob(isBackground bool) *Job {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastSequence++
+	return &Job{scheduler: s, sequence: s.lastSequence, isBackground: isBackground}
+}
+
+// chargeLocked brings the job's service up to now, and returns its level. A lower level runs first.
+func (j *Job) chargeLocked(now time.Time) int {
+	if j.heldCount > 0 {
+		j.service += time.Duration(j.heldCount) * now.Sub(j.chargedAt)
+	}
+	j.chargedAt = now
+	if !j.isBackground {
+		return bits.Len64(uint64(j.service / timeSlice))
+	}
+	if now.Sub(j.turnStart) >= backgroundInterval {
+		j.service, j.turnStart = 0, now
+	}
+	if j.service < timeSlice {
+		return 1
+	}
+	return backgroundLevel
+}
+
+// precedesLocked orders jobs by level. Within a level the older job runs first,
+// so that equal queries finish one after another instead of all at the end.
+func (j *Job) precedesLocked(other *Job, now time.Time) bool {
+	level, otherLevel := j.chargeLocked(now), other.chargeLocked(now)
+	return level < otherLevel || level == otherLevel && j.sequence < other.sequence
+}
+
+// addCoresLocked changes the number of cores that j holds.
+func (s *Scheduler) addCoresLocked(j *Job, coreCount int, now time.Time) {
+	j.chargeLocked(now)
+	j.heldCount += coreCount
+	s.heldCount += coreCount
+	s.lastYield = now
+}
+
+// findNextLocked returns the waiting job that runs next. There must be one.
+func (s *Scheduler) findNextLocked(now time.Time) *Job {
+	next := s.waiting[0]
+	for _, candidate := range s.waiting[1:] {
+		if candidate.precedesLocked(next, now) {
+			next = candidate
+		}
+	}
+	return next
+}
+
+func (s *Scheduler) enqueueLocked(j *Job) chan struct{} {
+	grant := make(chan struct{})
+	if j.grants = append(j.grants, grant); len(j.grants) == 1 {
+		s.waiting = append(s.waiting, j)
+		s.isContended.Store(true)
+	}
+	if s.stallTimer == nil {
+		s.stallTimer = time.AfterFunc(stallTimeout, s.checkForStall)
+	}
+	return grant
+}
+
+// dequeueLocked reports whether grant was still waiting.
+func (s *Scheduler) dequeueLocked(j *Job, grant chan struct{}) bool {
+	index := slices.Index(j.grants, grant)
+	if index < 0 {
+		return false
+	}
+	if j.grants = slices.Delete(j.grants, index, index+1); len(j.grants) == 0 {
+		s.waiting = slices.DeleteFunc(s.waiting, func(other *Job) bool { return other == j })
+		s.isContended.Store(len(s.waiting) > 0)
+	}
+	return true
+}
+
+// grantCoresLocked gives cores to waiting jobs until maxHeldCount are held.
+func (s *Scheduler) grantCoresLocked(maxHeldCount int, now time.Time) {
+	for s.heldCount < maxHeldCount && len(s.waiting) > 0 {
+		next := s.findNextLocked(now)
+		grant := next.grants[0]
+		s.dequeueLocked(next, grant)
+		s.addCoresLocked(next, 1, now)
+		close(grant)
+	}
+}
+
+func (s *Scheduler) checkForStall() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	if now.Sub(s.lastYield) >= stallTimeout {
+		s.grantCoresLocked(s.heldCount+1, now)
+	}
+	if len(s.waiting) == 0 {
+		s.stallTimer = nil
+	} else {
+		s.stallTimer.Reset(stallTimeout - now.Sub(s.lastYield))
+	}
+}
+
+// acquire waits for a core, and returns false without one if done is closed first.
+func (j *Job) acquire(done <-chan struct{}) bool {
+	s := j.scheduler
+	s.mu.Lock()
+	if s.heldCount < s.coreCount {
+		s.addCoresLocked(j, 1, time.Now())
+		s.mu.Unlock()
+		return true
+	}
+	grant := s.enqueueLocked(j)
+	s.mu.Unlock()
+	return j.waitForGrant(grant, done)
+}
+
+func (j *Job) waitForGrant(grant chan struct{}, done <-chan struct{}) bool {
+	select {
+	case <-grant:
+		return true
+	case <-done:
+		j.scheduler.mu.Lock()
+		defer j.scheduler.mu.Unlock()
+		return !j.scheduler.dequeueLocked(j, grant)
+	}
+}
+
+// takeCore exceeds the core count if necessary. Canceled work uses it to unwind without waiting.
+func (j *Job) takeCore() {
+	j.scheduler.mu.Lock()
+	defer j.scheduler.mu.Unlock()
+	j.scheduler.addCoresLocked(j, 1, time.Now())
+}
+
+func (j *Job) release() {
+	s, now := j.scheduler, time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.addCoresLocked(j, -1, now)
+	s.grantCoresLocked(s.coreCount, now)
+}
+
+// yield passes one core of j to a job that precedes it, and waits for another.
+func (j *Job) yield(done <-chan struct{}) {
+	s := j.scheduler
+	s.mu.Lock()
+	now := time.Now()
+	s.lastYield = now
+	if j.heldCount <= 0 || s.heldCount <= s.coreCount && (len(s.waiting) == 0 || !s.findNextLocked(now).precedesLocked(j, now)) {
+		s.mu.Unlock()
+		return
+	}
+	s.addCoresLocked(j, -1, now)
+	grant := s.enqueueLocked(j)
+	s.grantCoresLocked(s.coreCount, now)
+	s.mu.Unlock()
+	if !j.waitForGrant(grant, done) {
+		j.takeCore()
+	}
+}

@@ -1,0 +1,131 @@
+// Package memory divides one budget per node among the page cache and the work in progress.
+//
+// Work reserves bytes before it allocates them. Each Class of work has a limit of its own, so a
+// merge never waits for a query, nor a query for a merge. The page cache borrows every byte that
+// work has not reserved, and is told to shrink when work needs it.
+//
+// A nil *Budget and a nil *Reservation are valid, and grant everything.
+package memory
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// Class is a kind of work.
+type Class int
+
+// The classes of work.
+const (
+	// Query covers scans, messages, partial results, the caches between rounds, and results.
+	Query Class = iota
+	// SQL covers the text, the tokens and the syntax tree of statements.
+	SQL
+	// Ingest covers request bodies and parsed batches.
+	Ingest
+	// Merge covers building, merging, converting and copying segments.
+	Merge
+	// ClassCount is the number of classes.
+	ClassCount
+)
+
+var classes = [ClassCount]struct {
+	name    string
+	percent int64
+}{Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Merge: {"merges", 15}}
+
+func (c Class) String() string { return classes[c].name }
+
+const (
+	// accountedPercent of the budget goes to the page cache and the reservations together.
+	// The remainder is for garbage that awaits collection, stacks, connections and metadata.
+	accountedPercent = 72
+	// cacheStepCount is the resolution of the page cache's capacity, which keeps small reservations from resizing it.
+	cacheStepCount = 64
+	// unlimitedBytes stands for the size of a nil Budget.
+	unlimitedBytes = 16 << 30
+)
+
+// Budget is the memory of one node. It is safe for concurrent use.
+type Budget struct {
+	totalBytes    int64
+	pools         [ClassCount]pool
+	reservedBytes atomic.Int64
+	// cacheBytes is the capacity that resizeCache has received last.
+	cacheBytes atomic.Int64
+
+	// resizeMu orders the calls of resizeCache. It is never acquired under the mutex of a pool.
+	resizeMu    sync.Mutex
+	resizeCache func(capacityBytes int64)
+}
+
+// NewBudget returns a Budget of the given size, without reservations.
+func NewBudget(size Size) *Budget {
+	b := &Budget{totalBytes: int64(size), resizeCache: func(int64) {}}
+	for class := range ClassCount {
+		b.pools[class].budget, b.pools[class].class = b, class
+		b.pools[class].limitBytes = b.totalBytes * classes[class].percent / 100
+	}
+	b.cacheBytes.Store(b.GetCacheBytes())
+	return b
+}
+
+// GetTotalBytes returns the size of the budget.
+func (b *Budget) GetTotalBytes() int64 {
+	if b == nil {
+		return unlimitedBytes
+	}
+	return b.totalBytes
+}
+
+// GetMaxReservationBytes returns the size above which a reservation of class fails with errcode.TooLarge.
+func (b *Budget) GetMaxReservationBytes(class Class) int64 {
+	if b == nil {
+		return unlimitedBytes
+	}
+	return b.pools[class].getLargeLimit()
+}
+
+// GetReservedBytes returns the sum of the reservations of class.
+func (b *Budget) GetReservedBytes(class Class) int64 {
+	if b == nil {
+		return 0
+	}
+	b.pools[class].mu.Lock()
+	defer b.pools[class].mu.Unlock()
+	return b.pools[class].usedBytes
+}
+
+// GetCacheBytes returns the capacity that the page cache may have now.
+func (b *Budget) GetCacheBytes() int64 {
+	if b == nil {
+		return unlimitedBytes
+	}
+	stepBytes := max(1, b.totalBytes/cacheStepCount)
+	return (b.totalBytes*accountedPercent/100 - b.reservedBytes.Load()) / stepBytes * stepBytes
+}
+
+// SetCacheResizer registers the page cache. It calls resize at once, and again whenever the capacity changes.
+// The reservation that shrinks the cache waits for resize, which must evict down to capacityBytes and reserve nothing.
+func (b *Budget) SetCacheResizer(resize func(capacityBytes int64)) {
+	if b == nil {
+		resize(unlimitedBytes)
+		return
+	}
+	b.resizeMu.Lock()
+	defer b.resizeMu.Unlock()
+	b.resizeCache = resize
+	resize(b.cacheBytes.Load())
+}
+
+func (b *Budget) maybeResizeCache() {
+	if b.GetCacheBytes() == b.cacheBytes.Load() {
+		return
+	}
+	b.resizeMu.Lock()
+	defer b.resizeMu.Unlock()
+	for capacity := b.GetCacheBytes(); capacity != b.cacheBytes.Load(); capacity = b.GetCacheBytes() {
+		b.resizeCache(capacity)
+		b.cacheBytes.Store(capacity)
+	}
+}

@@ -1,0 +1,48 @@
+package memory
+
+import (
+	"errors"
+	"os"
+	"runtime/debug"
+	"sync"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// runtimeLimitPercent of the budget is the Go memory limit. The rest is for what the runtime does not count:
+	// the executable, and the kernel's socket buffers and page tables.
+	runtimeLimitPercent = 88
+
+	// By default the collector lets the heap double. That wastes most of a heap that consists of cached pages, which
+	// hold no pointers and cost nothing to mark, so the heap may grow by only gcPercent. An idle node has a live heap
+	// of about 2 MB, and would then collect several times per query. The ballast prevents that: it is never touched,
+	// so it takes no memory, but it counts toward the collector's goal. See journal/test-bed-overheads.md.
+	gcPercent    = 30
+	ballastBytes = 20 << 20
+)
+
+var getBallast = sync.OnceValue(func() []byte { return make([]byte, ballastBytes) })
+
+// GetMachineSize returns the limit of the process's cgroup, or the machine's memory if that is less.
+func GetMachineSize() (Size, error) {
+	machineBytes, err := memlimit.FromSystem()
+	if err != nil {
+		return 0, errors.New("the size of the machine's memory is unknown, so --memory is required")
+	}
+	if cgroupBytes, err := memlimit.FromCgroup(); err == nil {
+		machineBytes = min(machineBytes, cgroupBytes)
+	}
+	return Size(machineBytes), nil
+}
+
+// LimitRuntime makes the garbage collector keep the process within the budget. GOMEMLIMIT and GOGC take precedence.
+func (b *Budget) LimitRuntime() {
+	limitBytes := b.totalBytes*runtimeLimitPercent/100 + int64(len(getBallast()))
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(limitBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}
