@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -113,7 +113,7 @@ func (i *injector) degradeNetwork(ctx context.Context, random *rand.Rand) {
 
 func (i *injector) degradeDisk(ctx context.Context, random *rand.Rand) {
 	victim := i.drawVictim(random)
-	operation := drawElement(random, []vfs.Operation{vfs.OperationSync, vfs.OperationWrite, vfs.OperationCreate, vfs.OperationRename, vfs.OperationRemove, vfs.OperationRead})
+	operation := drawElement(random, []vfstest.Operation{vfstest.OperationSync, vfstest.OperationWrite, vfstest.OperationCreate, vfstest.OperationRename, vfstest.OperationRemove, vfstest.OperationRead})
 	victim.setDiskFaults(drawElement(random, []diskFaults{
 		{maxSyncDelay: drawDuration(random, 4*time.Second)}, {failingOperation: operation, failureRate: 1},
 		{failingOperation: operation, failureRate: 0.3},

@@ -8,18 +8,18 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // disk is everything that a machine stores. Only coordinators use state.
 type disk struct {
-	fs    *vfs.Memory
+	fs    *vfstest.Memory
 	state *kv.Memory
 }
 
-func newDisk() disk { return disk{vfs.NewMemory(), new(kv.Memory)} }
+func newDisk() disk { return disk{vfstest.NewMemory(), new(kv.Memory)} }
 
 func (d disk) clone() disk { return disk{d.fs.Clone(), d.state.Clone()} }
 
@@ -55,7 +55,7 @@ type diskFaults struct {
 	// maxSyncDelay bounds the random duration of an fsync.
 	maxSyncDelay time.Duration
 	// failingOperation fails with failureRate.
-	failingOperation vfs.Operation
+	failingOperation vfstest.Operation
 	failureRate      float64
 	// The process dies before this many more operations have run, unless it is 0.
 	operationsUntilCrash int
@@ -79,7 +79,7 @@ func (m *machine) start() {
 	p.transport = m.cluster.network.Listen(m.name, p.mux)
 	var ctx context.Context
 	ctx, m.kill = context.WithCancel(context.Background())
-	p.disk.fs.SetFaultHook(func(operation vfs.Operation, _ string) error { return m.beginDiskOperation(ctx, operation) })
+	p.disk.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error { return m.beginDiskOperation(ctx, operation) })
 	m.cluster.processes.Go(func() { m.runProcess(ctx, p) })
 }
 
@@ -165,7 +165,7 @@ func (m *machine) copyDisk() disk {
 }
 
 // copyDurableFiles returns the files that would survive a power loss now.
-func (m *machine) copyDurableFiles() *vfs.Memory {
+func (m *machine) copyDurableFiles() *vfstest.Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return m.disk.fs.CloneDurable()
@@ -191,14 +191,14 @@ func (m *machine) setDiskFaults(faults diskFaults) {
 }
 
 // beginDiskOperation injects the disk faults for the process whose lifetime is ctx.
-func (m *machine) beginDiskOperation(ctx context.Context, operation vfs.Operation) (err error) {
+func (m *machine) beginDiskOperation(ctx context.Context, operation vfstest.Operation) (err error) {
 	var delay time.Duration
 	m.update(func() {
 		if ctx.Err() != nil {
 			return
 		}
 		faults := &m.diskFaults
-		if operation == vfs.OperationSync {
+		if operation == vfstest.OperationSync {
 			delay = drawDuration(m.random, max(faults.maxSyncDelay, defaultMaxSyncDelay))
 		}
 		if operation == faults.failingOperation && m.random.Float64() < faults.failureRate {

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/server/worker"
@@ -101,7 +101,7 @@ func TestScenarioProducerGapIsRetryable(t *testing.T) {
 
 // With one usable disk there is no second copy, so nothing may be acknowledged.
 func TestScenarioFailedDisksAcknowledgeNothing(t *testing.T) {
-	for _, operation := range []vfs.Operation{vfs.OperationSync, vfs.OperationWrite} {
+	for _, operation := range []vfstest.Operation{vfstest.OperationSync, vfstest.OperationWrite} {
 		runScenario(t, 3, func(c *cluster) {
 			for _, m := range c.workers[1:] {
 				m.setDiskFaults(diskFaults{failingOperation: operation, failureRate: 1})

@@ -28,7 +28,53 @@ func (osFS) Create(name string) (File, error) {
 	return file, nil
 }
 
+func (osFS) OpenForAppend(name string, size int64) (File, error) {
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		err = file.Truncate(min(size, info.Size()))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (osFS) GetSpace(directory string) (Space, error) {
+	var status unix.Statfs_t
+	if err := unix.Statfs(directory, &status); err != nil {
+		return Space{}, &os.PathError{Op: "statfs", Path: directory, Err: err}
+	}
+	blockBytes := uint64(status.Bsize)
+	return Space{FreeBytes: int64(status.Bavail * blockBytes), TotalBytes: int64(status.Blocks * blockBytes)}, nil
+}
+
 func (osFS) ReadFile(name string) ([]byte, error) { return os.ReadFile(name) }
+
+func (osFS) Open(name string) (Reader, error) {
+	file, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	disableReadahead(file)
+	return osReader{File: file, size: info.Size()}, nil
+}
+
+type osReader struct {
+	*os.File
+	size int64
+}
+
+func (r osReader) GetSize() int64 { return r.size }
+
+func (r osReader) DropCache() { dropCache(r.File) }
 
 // Map keeps the file open, because every round of a query reads its stamp, and by name that costs several times as much.
 func (osFS) Map(name string) (Mapping, error) {

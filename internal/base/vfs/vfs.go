@@ -1,5 +1,5 @@
 // Package vfs is the file system that storage code runs on: the operating
-// system's, or an in-memory one that loses unsynced writes in a simulated crash.
+// system's, or in tests the in-memory one of package vfstest.
 package vfs
 
 import (
@@ -14,8 +14,13 @@ import (
 type FS interface {
 	// Create makes an empty file. It fails if name exists.
 	Create(name string) (File, error)
+	// OpenForAppend cuts an existing file to at most size bytes, and continues it.
+	OpenForAppend(name string, size int64) (File, error)
 	// ReadFile returns a copy of the contents of name.
 	ReadFile(name string) ([]byte, error)
+	// Open opens name for reading at any offset. The Reader keeps reading the
+	// same file after name is removed or replaced.
+	Open(name string) (Reader, error)
 	// Map returns the contents of name without copying them. They are read-only,
 	// and stay valid until Mapping.Unmap, even if the file is removed.
 	Map(name string) (Mapping, error)
@@ -29,8 +34,26 @@ type FS interface {
 	MakeDirectory(directory string) error
 	// SyncDirectory makes the names in directory durable.
 	SyncDirectory(directory string) error
+	// GetSpace measures the disk that holds directory.
+	GetSpace(directory string) (Space, error)
 	// Lock gives this process exclusive use of directory, or fails at once.
 	Lock(directory string) (io.Closer, error)
+}
+
+// Space is the size of a disk, and the part of it that this process may still fill.
+type Space struct {
+	FreeBytes, TotalBytes int64
+}
+
+// Reader is a file that is open for reading. It is safe for concurrent use. The
+// operating system reads no more from the disk than ReadAt asks for.
+type Reader interface {
+	io.ReaderAt
+	io.Closer
+	// GetSize returns the size that the file had when it was opened.
+	GetSize() int64
+	// DropCache asks the operating system to forget its copy of the file, so that the next read reaches the disk.
+	DropCache()
 }
 
 // Mapping is a file in memory. If another program writes to the file, Data changes with it.
@@ -62,9 +85,21 @@ const TemporarySuffix = ".tmp"
 // WriteFile durably replaces name with the concatenation of parts. After an
 // error or a crash, name has either its old or its new contents.
 func WriteFile(fs FS, name string, parts ...[]byte) error {
+	return StreamFile(fs, name, func(output io.Writer) error {
+		for _, part := range parts {
+			if _, err := output.Write(part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// StreamFile is WriteFile for contents that write produces piece by piece.
+func StreamFile(fs FS, name string, write func(output io.Writer) error) error {
 	temporaryName := name + TemporarySuffix
 	_ = fs.Remove(temporaryName) // If a leftover cannot be removed, Create fails.
-	err := writeNewFile(fs, temporaryName, parts)
+	err := writeNewFile(fs, temporaryName, write)
 	if err == nil {
 		err = fs.Rename(temporaryName, name)
 	}
@@ -75,15 +110,13 @@ func WriteFile(fs FS, name string, parts ...[]byte) error {
 	return fs.SyncDirectory(path.Dir(name))
 }
 
-func writeNewFile(fs FS, name string, parts [][]byte) error {
+func writeNewFile(fs FS, name string, write func(output io.Writer) error) error {
 	file, err := fs.Create(name)
 	if err != nil {
 		return err
 	}
-	for _, part := range parts {
-		if _, err := file.Write(part); err != nil {
-			return errors.Join(err, file.Close())
-		}
+	if err := write(file); err != nil {
+		return errors.Join(err, file.Close())
 	}
 	return errors.Join(file.Sync(), file.Close())
 }

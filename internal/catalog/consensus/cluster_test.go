@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -47,11 +47,11 @@ func (r *recorder) Flush(state kv.Writer) {
 func (r *recorder) StartGeneration(_ kv.Writer, firstID uint64) { r.nextID = firstID }
 
 type testDisk struct {
-	fs    *vfs.Memory
+	fs    *vfstest.Memory
 	state *kv.Memory
 }
 
-func newTestDisk() testDisk { return testDisk{vfs.NewMemory(), new(kv.Memory)} }
+func newTestDisk() testDisk { return testDisk{vfstest.NewMemory(), new(kv.Memory)} }
 
 func (d testDisk) clone() testDisk { return testDisk{d.fs.Clone(), d.state.Clone()} }
 

@@ -10,12 +10,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 )
 
 // writeLogRecords returns a log file, and the end offset and last position of each of its records.
 func writeLogRecords(t *testing.T) (content []byte, ends []int, lasts []position) {
-	file := logFile{fs: vfs.NewMemory(), directory: "/data"}
+	file := logFile{fs: vfstest.NewMemory(), directory: "/data"}
 	require.NoError(t, file.fs.MakeDirectory(file.directory))
 	start := position{Term: 1, Index: 4}
 	require.NoError(t, file.rewriteLog(&raftLog{identity: identity{ClusterID: 7}, term: 1, start: start}))

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
@@ -88,8 +88,8 @@ func TestSlowFsyncCausesNoElection(t *testing.T) {
 		leader, _ := c.waitForLeader()
 		term := leader.node.GetStatus().Term
 		for _, member := range c.members {
-			member.disk.fs.SetFaultHook(func(operation vfs.Operation, name string) error {
-				if operation == vfs.OperationSync && strings.Contains(name, logFileName) {
+			member.disk.fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+				if operation == vfstest.OperationSync && strings.Contains(name, logFileName) {
 					time.Sleep(2 * time.Second)
 				}
 				return nil
@@ -104,7 +104,7 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		leader, followers := c.waitForLeader()
 		resumed := make(chan struct{})
-		leader.disk.fs.SetFaultHook(func(vfs.Operation, string) error {
+		leader.disk.fs.SetFaultHook(func(vfstest.Operation, string) error {
 			<-resumed
 			return nil
 		})
@@ -120,8 +120,8 @@ func TestLeaderWithSlowDiskIsReplacedOnce(t *testing.T) {
 	for syncDelay := 300 * time.Millisecond; syncDelay <= 1200*time.Millisecond; syncDelay += 50 * time.Millisecond {
 		runInitializedCluster(t, 3, func(c *testCluster) {
 			leader, followers := c.waitForLeader()
-			leader.disk.fs.SetFaultHook(func(operation vfs.Operation, name string) error {
-				if operation == vfs.OperationSync && strings.Contains(name, logFileName) {
+			leader.disk.fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+				if operation == vfstest.OperationSync && strings.Contains(name, logFileName) {
 					time.Sleep(syncDelay)
 				}
 				return nil
@@ -142,8 +142,8 @@ func TestFailedFsyncIsNeverAcknowledged(t *testing.T) {
 	runInitializedCluster(t, 3, func(c *testCluster) {
 		leader, followers := c.waitForLeader()
 		for _, follower := range followers {
-			follower.disk.fs.SetFaultHook(func(operation vfs.Operation, _ string) error {
-				if operation == vfs.OperationSync {
+			follower.disk.fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+				if operation == vfstest.OperationSync {
 					return errors.New("input/output error")
 				}
 				return nil

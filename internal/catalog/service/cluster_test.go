@@ -15,7 +15,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -36,7 +36,7 @@ var healthyNetwork = simnet.Faults{MinDelay: 100 * time.Microsecond, MaxDelay: t
 type testCoordinator struct {
 	*Service // nil while stopped
 	name     string
-	fs       *vfs.Memory
+	fs       *vfstest.Memory
 	state    *kv.Memory
 }
 
@@ -76,7 +76,7 @@ func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testClust
 		for index := range 3 {
 			name := fmt.Sprint("c", index)
 			c.peers = append(c.peers, rpc.Peer{Name: name, Address: name + ":7000"})
-			c.coordinators = append(c.coordinators, &testCoordinator{name: name, fs: vfs.NewMemory(), state: new(kv.Memory)})
+			c.coordinators = append(c.coordinators, &testCoordinator{name: name, fs: vfstest.NewMemory(), state: new(kv.Memory)})
 		}
 		for _, coordinator := range c.coordinators {
 			c.startCoordinator(coordinator)

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -145,7 +145,7 @@ func (c *testCluster) injectFault(random *rand.Rand) {
 	case 2:
 		c.stopCoordinator(coordinator)
 		if random.IntN(2) == 0 {
-			coordinator.fs, coordinator.state = vfs.NewMemory(), new(kv.Memory)
+			coordinator.fs, coordinator.state = vfstest.NewMemory(), new(kv.Memory)
 		}
 		time.Sleep(outage / 4)
 		c.startCoordinator(coordinator)

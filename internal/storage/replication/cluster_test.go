@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -32,7 +33,7 @@ type cluster struct {
 	members      []rpc.Peer
 	coordinators []*service.Service
 	workers      []*Node
-	disks        []*vfs.Memory
+	disks        []*vfstest.Memory
 	limits       Limits
 	table        *schema.Table
 }
@@ -51,7 +52,7 @@ func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run f
 		c.startCoordinators()
 		c.workers = make([]*Node, workerCount)
 		for index := range workerCount {
-			c.disks = append(c.disks, vfs.NewMemory())
+			c.disks = append(c.disks, vfstest.NewMemory())
 			c.startWorker(index)
 		}
 		table, err := c.coordinators[0].CreateTable(t.Context(), "requests", storetest.Columns, false)
@@ -67,7 +68,7 @@ func (c *cluster) startCoordinators() {
 		mux := new(rpc.Mux)
 		coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
 			Name: member.Name, Members: c.members, Transport: c.network.Listen(member.Name, mux),
-			FS: vfs.NewMemory(), Directory: "raft", State: new(kv.Memory),
+			FS: vfstest.NewMemory(), Directory: "raft", State: new(kv.Memory),
 		}})
 		require.NoError(c.t, err)
 		coordinator.Register(mux)

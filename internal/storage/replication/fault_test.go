@@ -14,15 +14,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
 var seedCount = flag.Uint64("seeds", 6, "number of random fault schedules")
 
-func failSync(operation vfs.Operation, _ string) error {
-	if operation == vfs.OperationSync {
+func failSync(operation vfstest.Operation, _ string) error {
+	if operation == vfstest.OperationSync {
 		return syscall.EIO
 	}
 	return nil
@@ -39,7 +39,7 @@ func TestWritesResumeWithinThreeSecondsOfAnyOneFailure(t *testing.T) {
 		"full disk":         func(c *cluster, secondary int) { c.disks[secondary].SetCapacity(1) },
 		"failed fsync":      func(c *cluster, secondary int) { c.disks[secondary].SetFaultHook(failSync) },
 		"hung disk": func(c *cluster, secondary int) {
-			c.disks[secondary].SetFaultHook(func(vfs.Operation, string) error { time.Sleep(10 * time.Second); return nil })
+			c.disks[secondary].SetFaultHook(func(vfstest.Operation, string) error { time.Sleep(10 * time.Second); return nil })
 		},
 		"paused leader":  func(c *cluster, _ int) { c.network.Pause(c.coordinators[0].GetConsensusStatus().Leader.Name) },
 		"crashed leader": func(c *cluster, _ int) { c.network.Crash(c.coordinators[0].GetConsensusStatus().Leader.Name) },
@@ -81,8 +81,8 @@ func TestSlowTransferCausesNoFailover(t *testing.T) {
 }
 
 // refuseReads keeps a large batch from being indexed, which is slow under the race detector.
-func refuseReads(operation vfs.Operation, _ string) error {
-	if operation == vfs.OperationRead {
+func refuseReads(operation vfstest.Operation, _ string) error {
+	if operation == vfstest.OperationRead {
 		return syscall.EMFILE
 	}
 	return nil
@@ -129,11 +129,11 @@ func TestCommitWithAnUnknownResultIsStoredOnce(t *testing.T) {
 }
 
 func TestRepairRestoresTwoCopiesWithoutAQuery(t *testing.T) {
-	for name, getNextDisk := range map[string]func(c *cluster, current, backup *vfs.Memory) *vfs.Memory{
-		"destroyed":   func(*cluster, *vfs.Memory, *vfs.Memory) *vfs.Memory { return nil },
-		"wiped":       func(*cluster, *vfs.Memory, *vfs.Memory) *vfs.Memory { return vfs.NewMemory() },
-		"rolled back": func(_ *cluster, _, backup *vfs.Memory) *vfs.Memory { return backup },
-		"corrupted": func(c *cluster, current, _ *vfs.Memory) *vfs.Memory {
+	for name, getNextDisk := range map[string]func(c *cluster, current, backup *vfstest.Memory) *vfstest.Memory{
+		"destroyed":   func(*cluster, *vfstest.Memory, *vfstest.Memory) *vfstest.Memory { return nil },
+		"wiped":       func(*cluster, *vfstest.Memory, *vfstest.Memory) *vfstest.Memory { return vfstest.NewMemory() },
+		"rolled back": func(_ *cluster, _, backup *vfstest.Memory) *vfstest.Memory { return backup },
+		"corrupted": func(c *cluster, current, _ *vfstest.Memory) *vfstest.Memory {
 			current.Corrupt(c.random)
 			return current
 		},
@@ -218,7 +218,7 @@ func injectRandomFault(c *cluster) {
 		backup := c.disks[victim].Clone()
 		time.Sleep(duration)
 		c.crashWorker(victim)
-		c.disks[victim] = []*vfs.Memory{backup, vfs.NewMemory()}[c.random.IntN(2)]
+		c.disks[victim] = []*vfstest.Memory{backup, vfstest.NewMemory()}[c.random.IntN(2)]
 		c.startWorker(victim)
 		c.waitUntilRepaired()
 	default:

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -124,8 +124,8 @@ func TestFullQueueWaitsThenRefuses(t *testing.T) {
 	runCluster(t, 1, 2, limits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
 		for _, disk := range c.disks {
-			disk.SetFaultHook(func(operation vfs.Operation, _ string) error {
-				if operation == vfs.OperationWrite {
+			disk.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+				if operation == vfstest.OperationWrite {
 					time.Sleep(3 * time.Second)
 				}
 				return nil
@@ -184,7 +184,7 @@ func TestHotWriterStripesOverOtherWorkers(t *testing.T) {
 }
 
 func TestDirectoryOfAnotherWorkerOrClusterIsRefused(t *testing.T) {
-	var foreignDisk *vfs.Memory
+	var foreignDisk *vfstest.Memory
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 1)
 		foreignDisk = c.disks[0].Clone()

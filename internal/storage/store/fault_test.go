@@ -17,17 +17,18 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
 
 // failAfter fails every operation after the first operationCount, and reports whether it did.
-func failAfter(fs *vfs.Memory, operationCount int) (hasFailed func() bool) {
+func failAfter(fs *vfstest.Memory, operationCount int) (hasFailed func() bool) {
 	var usedCount atomic.Int64
-	fs.SetFaultHook(func(vfs.Operation, string) error {
+	fs.SetFaultHook(func(vfstest.Operation, string) error {
 		if usedCount.Add(1) > int64(operationCount) {
-			return vfs.ErrCrashed
+			return vfstest.ErrCrashed
 		}
 		return nil
 	})
@@ -45,7 +46,7 @@ func runAtEveryOperation(t *testing.T, run func(t *testing.T, operationCount int
 
 func TestPowerLossAtEveryOperationKeepsAcknowledgedBatches(t *testing.T) {
 	runAtEveryOperation(t, func(t *testing.T, operationCount int, random *rand.Rand) bool {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		hasCrashed := failAfter(f.fs, operationCount)
 		durableCount := f.fillExtent(rand.New(rand.NewPCG(1, 1)), 70)
 		_ = f.Seal(testExtent, snapshot.Sequence(durableCount))
@@ -74,7 +75,7 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 	detectedCount := 0
 	runSeeds(t, 100, func(t *testing.T, random *rand.Rand) {
 		const batchCount = 70
-		source, original := openFixture(t, vfs.NewMemory()), openFixture(t, vfs.NewMemory())
+		source, original := openFixture(t, vfstest.NewMemory()), openFixture(t, vfstest.NewMemory())
 		source.fillExtent(random, batchCount)
 		original.fillExtent(random, batchCount)
 		damagedDisk := original.fs.Clone()
@@ -102,7 +103,7 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 
 func TestScrubFindsDamageWithoutAQuery(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		f.fillExtent(random, 70)
 		advanceTime(2 * storetest.SmallPolicy.ScrubInterval)
 		require.Empty(t, f.damaged)
@@ -114,7 +115,7 @@ func TestScrubFindsDamageWithoutAQuery(t *testing.T) {
 
 func TestPowerLossDuringRestoreKeepsTheReadableBatches(t *testing.T) {
 	runAtEveryOperation(t, func(t *testing.T, operationCount int, random *rand.Rand) bool {
-		source, short := openFixture(t, vfs.NewMemory()), openFixture(t, vfs.NewMemory())
+		source, short := openFixture(t, vfstest.NewMemory()), openFixture(t, vfstest.NewMemory())
 		source.fillExtent(rand.New(rand.NewPCG(1, 1)), 120)
 		short.fillExtent(rand.New(rand.NewPCG(2, 2)), 60)
 		require.Error(t, short.Seal(testExtent, 120))
@@ -133,7 +134,7 @@ func TestPowerLossDuringRestoreKeepsTheReadableBatches(t *testing.T) {
 
 func TestRestoreSurvivesBadSourcesAndAMergingSource(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
-		source, f := openFixture(t, vfs.NewMemory()), openFixture(t, vfs.NewMemory())
+		source, f := openFixture(t, vfstest.NewMemory()), openFixture(t, vfstest.NewMemory())
 		source.fillExtent(random, 70)
 		corruptChunk := func(ctx context.Context, request *store.ChunkRequest) (*store.Chunk, error) {
 			chunk, err := source.ReadChunk(ctx, request)
@@ -152,7 +153,7 @@ func TestRestoreSurvivesBadSourcesAndAMergingSource(t *testing.T) {
 			request.MaxBytes = 200
 			return source.ReadChunk(ctx, request)
 		}
-		empty := openFixture(t, vfs.NewMemory())
+		empty := openFixture(t, vfstest.NewMemory())
 		require.NoError(t, f.Restore(t.Context(), testExtent, 70, []store.Source{empty.ReadChunk, readSmallChunk}))
 		f.requireBatches(0, 70)
 		require.NoError(t, f.Restore(t.Context(), testExtent, 70, nil), "an intact copy needs no source")
@@ -160,11 +161,11 @@ func TestRestoreSurvivesBadSourcesAndAMergingSource(t *testing.T) {
 }
 
 func TestDiskFailureRefusesAppendsWhileReadsGoOn(t *testing.T) {
-	for name, injectFailure := range map[string]func(*vfs.Memory){
-		"full disk": func(fs *vfs.Memory) { fs.SetCapacity(fs.GetUsedBytes() + 10) },
-		"failed fsync": func(fs *vfs.Memory) {
-			fs.SetFaultHook(func(operation vfs.Operation, _ string) error {
-				if operation == vfs.OperationSync {
+	for name, injectFailure := range map[string]func(*vfstest.Memory){
+		"full disk": func(fs *vfstest.Memory) { fs.SetCapacity(fs.GetUsedBytes() + 10) },
+		"failed fsync": func(fs *vfstest.Memory) {
+			fs.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+				if operation == vfstest.OperationSync {
 					return syscall.EIO
 				}
 				return nil
@@ -173,7 +174,7 @@ func TestDiskFailureRefusesAppendsWhileReadsGoOn(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, 5, func(t *testing.T, random *rand.Rand) {
-				f := openFixture(t, vfs.NewMemory())
+				f := openFixture(t, vfstest.NewMemory())
 				f.fillExtent(random, 30)
 				injectFailure(f.fs)
 				require.Equal(t, errcode.DiskUnavailable, errcode.Get(f.appendGroup(30, 32)))
@@ -195,11 +196,11 @@ func TestDiskFailureRefusesAppendsWhileReadsGoOn(t *testing.T) {
 
 func TestReadErrorDuringRecoveryLosesNothing(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		batchCount := f.fillExtent(random, 1+random.IntN(70))
 		survivor := f.fs.Crash(random)
-		survivor.SetFaultHook(func(operation vfs.Operation, name string) error {
-			if operation == vfs.OperationRead && name != directory {
+		survivor.SetFaultHook(func(operation vfstest.Operation, name string) error {
+			if operation == vfstest.OperationRead && name != directory {
 				return syscall.EIO
 			}
 			return nil
@@ -215,7 +216,7 @@ func TestReadErrorDuringRecoveryLosesNothing(t *testing.T) {
 
 func TestOpenRefusesALaterFormatVersion(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		f.fillExtent(random, 5)
 		require.NoError(t, f.Seal(testExtent, 5))
 		synctest.Wait()

@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/store"
@@ -27,11 +28,11 @@ const (
 type fixture struct {
 	*store.Store
 	t       *testing.T
-	fs      *vfs.Memory
+	fs      *vfstest.Memory
 	damaged chan snapshot.ExtentID
 }
 
-func openFixture(t *testing.T, fs *vfs.Memory) *fixture {
+func openFixture(t *testing.T, fs *vfstest.Memory) *fixture {
 	t.Helper()
 	f := &fixture{t: t, fs: fs, damaged: make(chan snapshot.ExtentID, 100)}
 	var err error
@@ -119,7 +120,7 @@ func runSeeds(t *testing.T, seedCount uint64, run func(t *testing.T, random *ran
 
 func TestAcquireReturnsExactlyTheRangeWhileCompactionRuns(t *testing.T) {
 	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		for end := 0; end < 150; {
 			start := end
 			end += 1 + random.IntN(6)
@@ -135,7 +136,7 @@ func TestAcquireReturnsExactlyTheRangeWhileCompactionRuns(t *testing.T) {
 
 func TestAppendChecksThePreviousSequence(t *testing.T) {
 	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		require.Equal(t, errcode.Conflict, errcode.Get(f.appendGroup(2, 3)), "no copy")
 		require.NoError(t, f.appendGroup(0, 2))
 		require.NoError(t, f.appendGroup(2, 3))
@@ -152,7 +153,7 @@ func TestAppendChecksThePreviousSequence(t *testing.T) {
 
 func TestSealedExtentBecomesOneSegmentWithoutItsUncommittedTail(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		f.fillExtent(random, 40)
 		require.NoError(t, f.appendGroup(40, 43))
 		require.NoError(t, f.Seal(testExtent, 40))
@@ -166,7 +167,7 @@ func TestSealedExtentBecomesOneSegmentWithoutItsUncommittedTail(t *testing.T) {
 
 func TestIdleExtentKeepsNoLog(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
-		f := openFixture(t, vfs.NewMemory())
+		f := openFixture(t, vfstest.NewMemory())
 		f.fillExtent(random, 40)
 		advanceTime(storetest.SmallPolicy.IdleDelay)
 		require.NotContains(t, f.listFiles(), ".log")
@@ -177,7 +178,7 @@ func TestIdleExtentKeepsNoLog(t *testing.T) {
 }
 
 func TestMappedSegmentsOutliveDeleteUntilReleased(t *testing.T) {
-	source := openFixture(t, vfs.NewMemory())
+	source := openFixture(t, vfstest.NewMemory())
 	require.NoError(t, source.appendGroup(0, 10))
 	onDisk, err := store.Open(store.Config{FS: vfs.OS, Directory: t.TempDir()})
 	require.NoError(t, err)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 )
 
 func readValidRecords(t *testing.T, fs vfs.FS) [][]byte {
@@ -31,13 +32,13 @@ func TestReaderSeesAPrefixThatIncludesEverySyncedRecord(t *testing.T) {
 		for index := range 6 {
 			payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, random.IntN(40)))
 		}
-		memory := vfs.NewMemory()
+		memory := vfstest.NewMemory()
 		writer, err := Create(memory, "d/log")
 		require.NoError(t, err)
 		require.NoError(t, writer.Append(payloads[:2]))
-		memory.SetFaultHook(func(operation vfs.Operation, _ string) error {
-			if operation == vfs.OperationSync {
-				return vfs.ErrCrashed
+		memory.SetFaultHook(func(operation vfstest.Operation, _ string) error {
+			if operation == vfstest.OperationSync {
+				return vfstest.ErrCrashed
 			}
 			return nil
 		})

@@ -1,6 +1,9 @@
-package vfs
+// Package vfstest is an in-memory vfs.FS for tests. It loses unsynced writes in a
+// simulated crash, fills up, fails operations and corrupts files.
+package vfstest
 
 import (
+	"cmp"
 	"io"
 	"io/fs"
 	"maps"
@@ -8,6 +11,8 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
 // Memory is an in-memory FS with injectable faults. Directories exist implicitly.
@@ -19,6 +24,7 @@ type Memory struct {
 	capacityBytes       int
 	faultHook           FaultHook
 	crashed             bool
+	openReaderCount     int
 }
 
 // inode is the contents of one file. data is only appended to or replaced, so
@@ -28,6 +34,8 @@ type inode struct {
 	syncedBytes int
 	// syncFailed is set by a failed Sync, after which no more bytes become durable.
 	syncFailed bool
+	// unreadableOffsets holds the offsets of the bytes whose reads fail.
+	unreadableOffsets []int
 }
 
 // NewMemory returns an empty file system of unlimited capacity.
@@ -71,8 +79,8 @@ func (m *Memory) runOnFile(operation Operation, name string, apply func(name str
 	})
 }
 
-// Create implements FS.
-func (m *Memory) Create(name string) (File, error) {
+// Create implements vfs.FS.
+func (m *Memory) Create(name string) (vfs.File, error) {
 	file := &memoryFile{memory: m, name: path.Clean(name), node: &inode{}}
 	err := m.runOperation(OperationCreate, file.name, func() error {
 		if m.files[file.name] != nil {
@@ -87,20 +95,52 @@ func (m *Memory) Create(name string) (File, error) {
 	return file, nil
 }
 
-// ReadFile implements FS.
-func (m *Memory) ReadFile(name string) ([]byte, error) {
-	mapping, err := m.Map(name)
-	return slices.Clone(mapping.Data), err
+// OpenForAppend implements vfs.FS.
+func (m *Memory) OpenForAppend(name string, size int64) (file vfs.File, err error) {
+	err = m.runOnFile(OperationWrite, name, func(name string, node *inode) {
+		node.data = slices.Clip(node.data[:min(int(size), len(node.data))])
+		node.syncedBytes = min(node.syncedBytes, len(node.data))
+		file = &memoryFile{memory: m, name: name, node: node}
+	})
+	return file, err
 }
 
-// Map implements FS.
-func (m *Memory) Map(name string) (Mapping, error) {
-	mapping := Mapping{Unmap: func() {}, GetStamp: func() Stamp { return Stamp{} }, HasWriter: func() bool { return false }}
+// GetSpace implements vfs.FS.
+func (m *Memory) GetSpace(string) (vfs.Space, error) {
+	const unlimitedBytes = 1 << 50
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	totalBytes := cmp.Or(int64(m.capacityBytes), unlimitedBytes)
+	return vfs.Space{FreeBytes: max(0, totalBytes-int64(m.getUsedBytesLocked())), TotalBytes: totalBytes}, nil
+}
+
+// ReadFile implements vfs.FS.
+func (m *Memory) ReadFile(name string) ([]byte, error) {
+	file, err := m.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return io.ReadAll(io.NewSectionReader(file, 0, file.GetSize()))
+}
+
+// Open implements vfs.FS.
+func (m *Memory) Open(name string) (vfs.Reader, error) {
+	var reader vfs.Reader
+	err := m.runOnFile(OperationRead, name, func(name string, node *inode) {
+		reader = &memoryReader{memoryFile: memoryFile{memory: m, name: name, node: node}, size: int64(len(node.data))}
+		m.openReaderCount++
+	})
+	return reader, err
+}
+
+// Map implements vfs.FS.
+func (m *Memory) Map(name string) (vfs.Mapping, error) {
+	mapping := vfs.Mapping{Unmap: func() {}, GetStamp: func() vfs.Stamp { return vfs.Stamp{} }, HasWriter: func() bool { return false }}
 	err := m.runOnFile(OperationRead, name, func(_ string, node *inode) { mapping.Data = slices.Clip(node.data) })
 	return mapping, err
 }
 
-// Rename implements FS.
+// Rename implements vfs.FS.
 func (m *Memory) Rename(oldName, newName string) error {
 	return m.runOnFile(OperationRename, oldName, func(name string, node *inode) {
 		delete(m.files, name)
@@ -108,12 +148,12 @@ func (m *Memory) Rename(oldName, newName string) error {
 	})
 }
 
-// Remove implements FS.
+// Remove implements vfs.FS.
 func (m *Memory) Remove(name string) error {
 	return m.runOnFile(OperationRemove, name, func(name string, _ *inode) { delete(m.files, name) })
 }
 
-// List implements FS.
+// List implements vfs.FS.
 func (m *Memory) List(directory string) (names []string, err error) {
 	err = m.runOperation(OperationRead, directory, func() error {
 		for _, name := range slices.Sorted(maps.Keys(m.files)) {
@@ -126,10 +166,10 @@ func (m *Memory) List(directory string) (names []string, err error) {
 	return names, err
 }
 
-// MakeDirectory implements FS.
+// MakeDirectory implements vfs.FS.
 func (m *Memory) MakeDirectory(string) error { return nil }
 
-// SyncDirectory implements FS.
+// SyncDirectory implements vfs.FS.
 func (m *Memory) SyncDirectory(directory string) error {
 	directory = path.Clean(directory)
 	return m.runOperation(OperationSync, directory, func() error {
@@ -143,7 +183,7 @@ func (m *Memory) SyncDirectory(directory string) error {
 	})
 }
 
-// Lock implements FS.
+// Lock implements vfs.FS.
 func (m *Memory) Lock(directory string) (io.Closer, error) {
 	lock := &memoryLock{memory: m, directory: path.Clean(directory)}
 	m.mu.Lock()

@@ -1,6 +1,8 @@
-package vfs
+package vfstest
 
 import (
+	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path"
@@ -8,22 +10,32 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
 func TestContract(t *testing.T) {
-	for name, fileSystem := range map[string]FS{"OS": OS, "Memory": NewMemory()} {
+	for name, fileSystem := range map[string]vfs.FS{"Limited": vfs.LimitOpenFiles(NewMemory(), 1), "OS": vfs.OS, "Memory": NewMemory()} {
 		t.Run(name, func(t *testing.T) {
 			directory := path.Join(t.TempDir(), "a", "b")
 			fileName := path.Join(directory, "file")
 			require.NoError(t, fileSystem.MakeDirectory(directory))
-			require.NoError(t, WriteFile(fileSystem, fileName, []byte("old")))
-			mapped, err := fileSystem.Map(fileName)
+			require.NoError(t, vfs.WriteFile(fileSystem, fileName, []byte("old")))
+			reader, err := fileSystem.Open(fileName)
 			require.NoError(t, err)
-			defer mapped.Unmap()
+			defer reader.Close()
 
-			require.NoError(t, WriteFile(fileSystem, fileName, []byte("ne"), []byte("w")))
+			require.NoError(t, vfs.WriteFile(fileSystem, fileName, []byte("ne"), []byte("w")))
 			require.Equal(t, "new", readText(t, fileSystem, fileName))
-			require.Equal(t, "old", string(mapped.Data))
+			require.Equal(t, "old", readOpenFile(t, reader))
+			file, err := fileSystem.OpenForAppend(fileName, 2)
+			require.NoError(t, err)
+			_, err = file.Write([]byte("xt"))
+			require.NoError(t, errors.Join(err, file.Close()))
+			require.Equal(t, "next", readText(t, fileSystem, fileName))
+			space, err := fileSystem.GetSpace(directory)
+			require.NoError(t, err)
+			require.True(t, 0 < space.FreeBytes && space.FreeBytes < space.TotalBytes)
 			names, err := fileSystem.List(directory)
 			require.NoError(t, err)
 			require.Equal(t, []string{"file"}, names)
@@ -42,7 +54,7 @@ func TestContract(t *testing.T) {
 	}
 }
 
-func readText(t *testing.T, fileSystem FS, name string) string {
+func readText(t *testing.T, fileSystem vfs.FS, name string) string {
 	t.Helper()
 	data, err := fileSystem.ReadFile(name)
 	require.NoError(t, err)
@@ -54,7 +66,7 @@ func TestWriteFileIsAtomicInACrashAtAnyOperation(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		memory := NewMemory()
-		require.NoError(t, WriteFile(memory, "d/file", []byte("old")))
+		require.NoError(t, vfs.WriteFile(memory, "d/file", []byte("old")))
 		remainingCount := random.IntN(7)
 		memory.SetFaultHook(func(Operation, string) error {
 			if remainingCount--; remainingCount < 0 {
@@ -62,7 +74,7 @@ func TestWriteFileIsAtomicInACrashAtAnyOperation(t *testing.T) {
 			}
 			return nil
 		})
-		err := WriteFile(memory, "d/file", []byte("new"))
+		err := vfs.WriteFile(memory, "d/file", []byte("new"))
 		text := readText(t, memory.Crash(random), "d/file")
 		require.True(t, text == "new" || text == "old" && err != nil, "seed %d: %q", seed, text)
 		outcomes[text] = true
@@ -101,8 +113,37 @@ func TestCrashDropsUnsyncedWritesAndNames(t *testing.T) {
 func TestFullDiskKeepsTheOldFile(t *testing.T) {
 	memory := NewMemory()
 	memory.SetCapacity(5)
-	require.NoError(t, WriteFile(memory, "file", []byte("old")))
-	require.ErrorIs(t, WriteFile(memory, "file", []byte("new")), syscall.ENOSPC)
+	require.NoError(t, vfs.WriteFile(memory, "file", []byte("old")))
+	require.ErrorIs(t, vfs.WriteFile(memory, "file", []byte("new")), syscall.ENOSPC)
 	require.Equal(t, "old", readText(t, memory, "file"))
 	require.Equal(t, 3, memory.GetUsedBytes())
+}
+
+func readOpenFile(t *testing.T, reader vfs.Reader) string {
+	t.Helper()
+	data, err := io.ReadAll(io.NewSectionReader(reader, 0, reader.GetSize()))
+	require.NoError(t, err)
+	return string(data)
+}
+
+func TestLimitedReadersShareDescriptorsAndSurviveRemoval(t *testing.T) {
+	memory := NewMemory()
+	limited, readers := vfs.LimitOpenFiles(memory, 2), map[string]vfs.Reader{}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		require.NoError(t, vfs.WriteFile(limited, name, []byte(name)))
+		var err error
+		readers[name], err = limited.Open(name)
+		require.NoError(t, err)
+	}
+	require.Equal(t, 2, memory.CountOpenReaders())
+	require.NoError(t, limited.Remove("a"))
+	require.NoError(t, vfs.WriteFile(limited, "b", []byte("new")))
+	for name, reader := range readers {
+		require.Equal(t, name, readOpenFile(t, reader))
+	}
+	require.Equal(t, 4, memory.CountOpenReaders())
+	for _, reader := range readers {
+		require.NoError(t, reader.Close())
+	}
+	require.Zero(t, memory.CountOpenReaders())
 }

@@ -1,4 +1,4 @@
-package vfs
+package vfstest
 
 import (
 	"errors"
@@ -110,6 +110,7 @@ func (m *Memory) buildSurvivorLocked(random *rand.Rand) *Memory {
 		}
 		if node != nil {
 			survivor.addDurableFile(name, node.tearData(random))
+			survivor.files[name].unreadableOffsets = slices.Clone(node.unreadableOffsets)
 		}
 	}
 	return survivor
@@ -135,8 +136,7 @@ func (m *Memory) addDurableFile(name string, data []byte) {
 }
 
 // Corrupt flips a bit in a random non-empty file, or truncates it, and returns the
-// file's name, or "" if there is none. Existing mappings keep the old contents,
-// as a page cache would.
+// file's name, or "" if there is none.
 func (m *Memory) Corrupt(random *rand.Rand) string {
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -1,0 +1,67 @@
+package pagecache
+
+import (
+	"context"
+	"sync/atomic"
+)
+
+// Access is one reader of the cache, such as a query with all its rounds and
+// goroutines. A nil Access is an anonymous reader whose disk bytes are not counted.
+type Access struct {
+	id        uint32
+	diskBytes atomic.Int64
+}
+
+const (
+	bypassID = iota
+	anonymousID
+	firstQueryID
+)
+
+var accessCount atomic.Uint32
+
+// NewAccess returns the Access of a new query.
+func NewAccess() *Access { return &Access{id: max(firstQueryID, firstQueryID+accessCount.Add(1))} }
+
+// NewBypassAccess returns an Access for a merge or a copy, which reads each page once.
+// It uses cached values, but neither adds any nor makes them stay longer.
+func NewBypassAccess() *Access { return &Access{id: bypassID} }
+
+func (a *Access) getID() uint32 {
+	if a == nil {
+		return anonymousID
+	}
+	return a.id
+}
+
+func (a *Access) isBypassing() bool { return a.getID() == bypassID }
+
+// AddDiskBytes records a read from a file.
+func (a *Access) AddDiskBytes(byteCount int) {
+	if a != nil {
+		a.diskBytes.Add(int64(byteCount))
+	}
+}
+
+// TakeDiskBytes returns the bytes that were read from files since the previous call.
+func (a *Access) TakeDiskBytes() int64 {
+	if a == nil {
+		return 0
+	}
+	return a.diskBytes.Swap(0)
+}
+
+type accessKey struct{}
+
+// WithAccess returns a context whose reads belong to access.
+func WithAccess(ctx context.Context, access *Access) context.Context {
+	return context.WithValue(ctx, accessKey{}, access)
+}
+
+// GetAccess returns the Access of WithAccess, or a new one if ctx has none.
+func GetAccess(ctx context.Context) *Access {
+	if access, ok := ctx.Value(accessKey{}).(*Access); ok {
+		return access
+	}
+	return NewAccess()
+}

@@ -1,0 +1,165 @@
+package pagefile
+
+import (
+	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+)
+
+// Section is a list of pages. A nil Section has none.
+//
+// The bytes of a page are read-only, start at a multiple of 8, and stay valid for
+// as long as the caller refers to them, even after an eviction or Reader.Close.
+type Section struct {
+	reader *Reader
+	directoryEntry
+	// pages is loaded at the first read, and evicted like a page, because a worker
+	// has thousands of files of which queries use a few columns.
+	pages pagecache.Slot[[]page]
+}
+
+type page struct {
+	blockReference
+	data    pagecache.Slot[[]byte]
+	decoded pagecache.Slot[any]
+}
+
+// CountPages returns the number of pages.
+func (s *Section) CountPages() int {
+	if s == nil {
+		return 0
+	}
+	return s.pageCount
+}
+
+// CountBytes returns the total size of the pages.
+func (s *Section) CountBytes() int {
+	if s == nil {
+		return 0
+	}
+	return s.byteCount
+}
+
+func (s *Section) loadPages(access *pagecache.Access) ([]page, error) {
+	if s == nil {
+		return nil, nil
+	}
+	if pages, isCached := s.pages.Find(access); isCached {
+		return pages, nil
+	}
+	// Even a reader that bypasses the cache keeps the page index, or it would read it again for each page.
+	return s.pages.Load(s.reader.owner, nil, func() ([]page, int, error) {
+		blocks, err := s.readPageIndex(access)
+		pages := make([]page, len(blocks))
+		for index, block := range blocks {
+			pages[index].blockReference = block
+		}
+		return pages, len(pages) * int(unsafe.Sizeof(page{})), err
+	})
+}
+
+func (s *Section) readPageIndex(access *pagecache.Access) ([]blockReference, error) {
+	if s.pageCount == 1 {
+		return []blockReference{s.root}, nil
+	}
+	encoded, err := s.reader.readBlock(access, s.root)
+	blocks := make([]blockReference, len(encoded)/referenceBytes)
+	for index := range blocks {
+		blocks[index] = decodeReference(encoded[index*referenceBytes:])
+	}
+	return blocks, err
+}
+
+// ReadPage returns one page.
+func (s *Section) ReadPage(access *pagecache.Access, pageIndex int) ([]byte, error) {
+	pages, err := s.loadPages(access)
+	if err != nil {
+		return nil, err
+	}
+	p := &pages[pageIndex]
+	if data, isCached := s.reader.findPage(access, p); isCached {
+		return data, nil
+	}
+	return p.data.Load(s.reader.owner, access, func() ([]byte, int, error) {
+		data, err := s.reader.readBlock(access, p.blockReference)
+		return data, cap(data), err
+	})
+}
+
+func (r *Reader) findPage(access *pagecache.Access, p *page) (data []byte, isCached bool) {
+	if r.data != nil {
+		return r.getHeapBlock(p.blockReference), true
+	}
+	return p.data.Find(access)
+}
+
+// ReadPages returns the pages with the given indexes. It reads those that are not
+// cached in parallel, and neighbours with one call if pageIndexes is ascending.
+func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]byte, error) {
+	pages, err := s.loadPages(access)
+	if err != nil {
+		return nil, err
+	}
+	contents := make([][]byte, len(pageIndexes))
+	var missingBlocks []blockReference
+	var missingPositions []int
+	for position, pageIndex := range pageIndexes {
+		var isCached bool
+		if contents[position], isCached = s.reader.findPage(access, &pages[pageIndex]); !isCached {
+			missingBlocks, missingPositions = append(missingBlocks, pages[pageIndex].blockReference), append(missingPositions, position)
+		}
+	}
+	err = s.reader.readBlocks(access, missingBlocks, func(blockIndex int, data []byte) {
+		position, copied := missingPositions[blockIndex], cloneAligned(data)
+		contents[position] = copied
+		pages[pageIndexes[position]].data.Put(s.reader.owner, access, copied, cap(copied))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return contents, nil
+}
+
+// ReadAll returns the concatenation of all pages in a new buffer, and does not cache
+// them. It is for a caller that caches the whole in a pagecache.Slot, or needs it once.
+func (s *Section) ReadAll(access *pagecache.Access) ([]byte, error) {
+	if s == nil {
+		return nil, nil
+	}
+	blocks, err := s.readPageIndex(access)
+	if err != nil {
+		return nil, err
+	}
+	offsets := make([]int, len(blocks)+1)
+	for index, block := range blocks {
+		offsets[index+1] = offsets[index] + int(block.size)
+	}
+	whole := allocateAligned(s.byteCount)
+	if err := s.reader.readBlocks(access, blocks, func(index int, data []byte) { copy(whole[offsets[index]:], data) }); err != nil {
+		return nil, err
+	}
+	return whole, nil
+}
+
+// ReadDecoded returns the decoded form of a page, and caches that instead of its bytes. decode
+// also returns the heap bytes that its result keeps alive. A page has only one decoded form.
+func ReadDecoded[T any](s *Section, access *pagecache.Access, pageIndex int, decode func(data []byte) (T, int, error)) (decoded T, err error) {
+	pages, err := s.loadPages(access)
+	if err != nil {
+		return decoded, err
+	}
+	p := &pages[pageIndex]
+	value, err := p.decoded.Load(s.reader.owner, access, func() (_ any, costBytes int, err error) {
+		data, isCached := s.reader.findPage(access, p)
+		if !isCached {
+			if data, err = s.reader.readBlock(access, p.blockReference); err != nil {
+				return nil, 0, err
+			}
+		}
+		return decode(data)
+	})
+	if err != nil {
+		return decoded, err
+	}
+	return value.(T), nil
+}
