@@ -44,7 +44,25 @@ type View struct {
 	Table *catalog.Table
 	// Manifest may lack expired extents. Only a query that passes CheckWindow may read it.
 	Manifest *snapshot.Manifest
-	loss     loss
+	// RetainedSince is nil unless retention had removed a record of the table when the snapshot was taken.
+	// Otherwise the snapshot excludes each record whose time is before it, in microseconds since the
+	// Unix epoch. The extents of Manifest still hold such records, so the query must filter them out.
+	// A record whose time is NULL is not excluded: it expires with its extent.
+	RetainedSince *int64
+	loss          loss
+}
+
+// GetCompleteSince returns the time from which the view has every record, or math.MinInt64 if it lacks none.
+// It is after RetainedSince if records were deleted after the snapshot was taken, or by release 0.1.0.
+func (v *View) GetCompleteSince() int64 {
+	completeSince := int64(math.MinInt64)
+	if v.loss.Horizon != noHorizon {
+		completeSince = v.loss.Horizon + 1
+	}
+	if v.RetainedSince != nil {
+		completeSince = max(completeSince, *v.RetainedSince)
+	}
+	return completeSince
 }
 
 // loss is what retention has taken from one table in one snapshot.
@@ -70,9 +88,9 @@ func (v *View) CheckWindow(window *plan.Window) error {
 			return errcode.New(errcode.Expired, "snapshot %d has expired: retention has deleted part of table %q since",
 				v.Snapshot.ID, name)
 		}
-	case window.Min <= window.Max && window.Min <= v.loss.Horizon && v.loss.Horizon != noHorizon:
-		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q is complete only after %s",
-			name, time.UnixMicro(v.loss.Horizon).UTC().Format(time.RFC3339Nano))
+	case window.Min <= window.Max && window.Min < v.GetCompleteSince():
+		return errcode.New(errcode.Expired, "the time window starts inside expired data: table %q is complete only from %s",
+			name, time.UnixMicro(v.GetCompleteSince()).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }
