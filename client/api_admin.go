@@ -65,8 +65,22 @@ type Status struct {
 	UnderReplicatedExtents int `json:"under_replicated_extents"`
 	// UnavailableExtents counts those of them with no copy on a live worker.
 	UnavailableExtents int `json:"unavailable_extents"`
+	// UnavailableRanges says which tables and times they hold. Queries on those fail.
+	UnavailableRanges []UnavailableRange `json:"unavailable_ranges"`
 	// RunningRepairs counts the copies that are being made now.
 	RunningRepairs int `json:"running_repairs"`
+}
+
+// UnavailableRange describes unavailable extents of one table that are adjacent in time.
+type UnavailableRange struct {
+	Table string `json:"table"`
+	// OldestRecordTime and NewestRecordTime are nil if the records have no time.
+	OldestRecordTime *time.Time `json:"oldest_record_time"`
+	NewestRecordTime *time.Time `json:"newest_record_time"`
+	Extents          int        `json:"extents"`
+	Records          uint64     `json:"records"`
+	// Workers names the workers whose copies are down or damaged.
+	Workers []string `json:"workers"`
 }
 
 // CoordinatorStatus describes one member of the catalog.
@@ -82,6 +96,8 @@ const (
 	WorkerUp       = "up"
 	WorkerDown     = "down"
 	WorkerDraining = "draining"
+	// WorkerFull is a worker that answers queries, but takes no new data because its disk is full or refuses writes.
+	WorkerFull = "full"
 	// WorkerDrained is a worker that holds no data and can be shut down.
 	WorkerDrained = "drained"
 )
@@ -94,6 +110,10 @@ type WorkerStatus struct {
 	State string `json:"state"`
 	// Extents is the number of extent copies that the worker holds.
 	Extents int `json:"extents"`
+	// DiskFreeBytes, DiskTotalBytes and Version are from the last heartbeat. They are zero while the worker is down.
+	DiskFreeBytes  int64  `json:"disk_free_bytes"`
+	DiskTotalBytes int64  `json:"disk_total_bytes"`
+	Version        string `json:"version"`
 }
 
 // ShardStatus describes one shard of one table.

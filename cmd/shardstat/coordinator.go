@@ -3,7 +3,6 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/daemon"
 )
 
@@ -25,7 +24,7 @@ the catalog from the others, or waits for 'shardstat init'.`,
 	addNodeFlags(command, &options.Options)
 	command.Flags().StringVar(&options.PostgresAddress, "postgres", "127.0.0.1:7432",
 		"`HOST:PORT` of the PostgreSQL protocol; empty for none")
-	command.Flags().DurationVar(&options.RepairDelay, "repair-delay", service.DefaultRepairDelay,
-		"how long a worker is down before its copies are replaced")
+	command.Flags().DurationVar(&options.RepairDelay, "repair-delay", 0,
+		"how long a worker is down before all its copies are replaced (default 15s for each table's last day, 15m for the rest)")
 	return command
 }

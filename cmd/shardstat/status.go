@@ -1,13 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/bench"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -37,10 +40,6 @@ func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
 	for _, coordinator := range status.Coordinators {
 		coordinators.addRow(coordinator.ID, coordinator.State, coordinator.Address)
 	}
-	workers := newTextTable("worker", "state", "zone", "extents", "http")
-	for _, worker := range status.Workers {
-		workers.addRow(worker.ID, worker.State, worker.Zone, worker.Extents, worker.HTTP)
-	}
 	shards := newTextTable("table", "shard", "extents", "records", "raw bytes", "newest record", "age")
 	for _, shard := range status.Shards {
 		var newest, age any = "-", "-"
@@ -49,17 +48,46 @@ func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
 		}
 		shards.addRow(shard.Table, shard.Shard, shard.Extents, shard.Records, shard.RawBytes, newest, age)
 	}
-	for _, table := range []*textTable{coordinators, workers, shards} {
+	tables := []*textTable{coordinators, newWorkerTable(status.Workers), shards}
+	if len(status.UnavailableRanges) > 0 {
+		tables = append(tables, newUnavailableTable(status.UnavailableRanges))
+	}
+	for _, table := range tables {
 		if err := table.write(output); err != nil {
 			return err
 		}
 		fmt.Fprintln(output)
 	}
-	_, err := fmt.Fprintf(output, "workers: %d up, %d down, %d draining, %d drained\nextents: %d, %d under-replicated, %d unavailable, %d being repaired\n",
+	_, err := fmt.Fprintf(output, "workers: %d up, %d down, %d draining, %d drained, %d full\n"+
+		"extents: %d, %d under-replicated, %d unavailable, %d being repaired\n",
 		countWorkers(status, client.WorkerUp), countWorkers(status, client.WorkerDown),
-		countWorkers(status, client.WorkerDraining), countWorkers(status, client.WorkerDrained),
+		countWorkers(status, client.WorkerDraining), countWorkers(status, client.WorkerDrained), countWorkers(status, client.WorkerFull),
 		status.Extents, status.UnderReplicatedExtents, status.UnavailableExtents, status.RunningRepairs)
 	return err
+}
+
+func newWorkerTable(workers []client.WorkerStatus) *textTable {
+	table := newTextTable("worker", "state", "zone", "extents", "http", "disk free", "version")
+	for _, worker := range workers {
+		freeSpace := "-"
+		if worker.DiskTotalBytes > 0 {
+			freeSpace = fmt.Sprintf("%s (%d%%)", bench.FormatBytes(float64(worker.DiskFreeBytes)), 100*worker.DiskFreeBytes/worker.DiskTotalBytes)
+		}
+		table.addRow(worker.ID, worker.State, worker.Zone, worker.Extents, worker.HTTP, freeSpace, cmp.Or(worker.Version, "-"))
+	}
+	return table
+}
+
+func newUnavailableTable(ranges []client.UnavailableRange) *textTable {
+	table := newTextTable("unavailable table", "oldest record", "newest record", "extents", "records", "copies on")
+	for _, unavailable := range ranges {
+		var oldest, newest any = "-", "-"
+		if unavailable.OldestRecordTime != nil {
+			oldest, newest = *unavailable.OldestRecordTime, *unavailable.NewestRecordTime
+		}
+		table.addRow(unavailable.Table, oldest, newest, unavailable.Extents, unavailable.Records, strings.Join(unavailable.Workers, ","))
+	}
+	return table
 }
 
 func countWorkers(status *client.Status, state string) int {

@@ -10,13 +10,16 @@ import (
 // releaseVersion is set by scripts/release.sh through the linker.
 var releaseVersion string
 
-// formatVersion describes this executable. Outside a release, its version is the
+// getVersion returns the release of this executable. Outside a release, it is the
 // module version that the go command derived from the commit.
-func formatVersion() string {
+func getVersion() string {
 	var moduleVersion string
 	if buildInfo, ok := debug.ReadBuildInfo(); ok {
 		moduleVersion = buildInfo.Main.Version
 	}
-	version := cmp.Or(releaseVersion, moduleVersion, "(devel)")
-	return fmt.Sprintf("%s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	return cmp.Or(releaseVersion, moduleVersion, "(devel)")
+}
+
+func formatVersion() string {
+	return fmt.Sprintf("%s %s %s/%s", getVersion(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

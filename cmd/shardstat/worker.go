@@ -8,6 +8,7 @@ import (
 
 func newWorkerCommand() *cobra.Command {
 	options := &daemon.WorkerOptions{Options: daemon.Options{ListenAddress: "127.0.0.1:12500", HTTPAddress: "127.0.0.1:7500"}}
+	options.Version = getVersion()
 	command := &cobra.Command{
 		Use:   "worker --data-dir DIR --join ADDRESSES",
 		Short: "Run a worker: it stores batches and runs queries on them",

@@ -57,13 +57,6 @@ type RegisterReply struct {
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
 }
 
-// Health is what a worker reports about itself.
-type Health struct {
-	// IsDiskFull excludes the worker from new extents and from repairs.
-	IsDiskFull         bool `cbor:"1,keyasint,omitempty"`
-	PendingCompactions int  `cbor:"2,keyasint,omitempty"`
-}
-
 // HeartbeatRequest tells the leader that a worker is up.
 type HeartbeatRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`

@@ -16,8 +16,6 @@ import (
 const (
 	// fullListInterval bounds how long a missing or an orphaned copy stays undetected.
 	fullListInterval = time.Hour
-	// maxFetchDelay bounds the exponential backoff after failed fetches.
-	maxFetchDelay = 30 * time.Second
 	// maxReportCount keeps one request within the size limit of a log entry.
 	maxReportCount = 4_000
 )
@@ -41,24 +39,15 @@ type reconciler struct {
 	appliedRevision Revision
 	needsFullList   bool
 	reports         []CopyReport
-	// queue holds the copies to fetch, except the one in running. One fetch at a time bounds the rate of repair.
-	queue   []*fetch
-	running *fetch
-}
-
-// fetch is the work of completing one copy.
-type fetch struct {
-	Assignment
-	delay     time.Duration
-	notBefore time.Time
-	cancel    context.CancelFunc
-	// err is set when done is closed.
-	done chan struct{}
-	err  error
+	fetches         fetchQueue
 }
 
 func newReconciler(session *Session) *reconciler {
-	return &reconciler{session: session, wakeups: wakeup.NewSignal(), damaged: map[snapshot.ExtentID]bool{}}
+	wakeups := wakeup.NewSignal()
+	return &reconciler{
+		session: session, wakeups: wakeups, damaged: map[snapshot.ExtentID]bool{},
+		fetches: fetchQueue{storage: session.storage, wakeups: wakeups, fetches: map[snapshot.ExtentID]*fetch{}},
+	}
 }
 
 func (r *reconciler) observeRevision(revision Revision) {
@@ -78,17 +67,13 @@ func (r *reconciler) addDamage(extent snapshot.ExtentID) {
 func (r *reconciler) run(ctx context.Context) error {
 	fullListTicker := time.NewTicker(fullListInterval)
 	defer fullListTicker.Stop()
-	defer r.stopRunningFetch()
+	defer r.fetches.removeAll()
 	for {
+		r.reports = append(r.reports, r.fetches.collectFinished()...)
+		r.fetches.startDue(ctx) // The next copy need not wait for the report of the last.
 		r.synchronize(ctx)
-		r.maybeStartFetch(ctx)
-		var fetchDone chan struct{}
-		if r.running != nil {
-			fetchDone = r.running.done
-		}
+		r.fetches.startDue(ctx)
 		select {
-		case <-fetchDone:
-			r.finishFetch()
 		case <-r.wakeups:
 		case <-fullListTicker.C:
 			r.needsFullList = true
@@ -140,13 +125,7 @@ func (r *reconciler) applyList(list *AssignmentList) {
 	if !list.IsFull {
 		return
 	}
-	extents := slices.Clone(r.session.storage.ListExtents())
-	for _, queued := range r.queue {
-		extents = append(extents, queued.Extent)
-	}
-	if r.running != nil {
-		extents = append(extents, r.running.Extent)
-	}
+	extents := slices.Concat(r.session.storage.ListExtents(), r.fetches.listExtents())
 	for _, extent := range extents {
 		_, isListed := slices.BinarySearchFunc(list.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
 			return cmp.Compare(assignment.Extent, extent)
@@ -158,65 +137,18 @@ func (r *reconciler) applyList(list *AssignmentList) {
 }
 
 func (r *reconciler) applyAssignment(assignment Assignment) {
-	if running := r.running; running != nil && running.Extent == assignment.Extent {
-		if assignment.State == CopyIncomplete && assignment.Generation == running.Generation {
-			running.Sources = assignment.Sources
-			return
-		}
-		r.stopRunningFetch()
+	if assignment.State == CopyIncomplete {
+		r.fetches.assign(assignment)
+		return
 	}
-	r.queue = slices.DeleteFunc(r.queue, func(queued *fetch) bool { return queued.Extent == assignment.Extent })
-
-	storage := r.session.storage
-	switch assignment.State {
+	r.fetches.remove(assignment.Extent)
+	switch storage := r.session.storage; assignment.State {
 	case CopyComplete:
 		if storage.SealExtent(assignment.Extent, assignment.BatchCount) != nil {
 			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
 		}
-	case CopyIncomplete:
-		r.queue = append(r.queue, &fetch{Assignment: assignment})
 	case CopyRemoved:
 		// After a failure, the next full list finds the copy again.
 		_ = storage.DeleteExtent(assignment.Extent)
-	}
-}
-
-func (r *reconciler) maybeStartFetch(ctx context.Context) {
-	if r.running != nil {
-		return
-	}
-	now := time.Now()
-	index := slices.IndexFunc(r.queue, func(queued *fetch) bool { return !queued.notBefore.After(now) })
-	if index < 0 {
-		return
-	}
-	started, assignment := r.queue[index], r.queue[index].Assignment
-	r.running, r.queue = started, slices.Delete(r.queue, index, index+1)
-	ctx, started.cancel = context.WithCancel(ctx)
-	started.done = make(chan struct{})
-	go func() {
-		defer close(started.done)
-		started.err = r.session.storage.FetchExtent(ctx, assignment.Extent, assignment.BatchCount, assignment.Sources)
-	}()
-}
-
-func (r *reconciler) finishFetch() {
-	finished := r.running
-	finished.cancel()
-	r.running = nil
-	if finished.err == nil {
-		r.reports = append(r.reports, CopyReport{Extent: finished.Extent, IsComplete: true, Generation: finished.Generation})
-		return
-	}
-	finished.delay = min(max(2*finished.delay, retryInterval), maxFetchDelay)
-	finished.notBefore = time.Now().Add(finished.delay)
-	r.queue = append(r.queue, finished)
-}
-
-func (r *reconciler) stopRunningFetch() {
-	if r.running != nil {
-		r.running.cancel()
-		<-r.running.done
-		r.running = nil
 	}
 }

@@ -120,14 +120,24 @@ func TestListOfDeposedLeaderIsIgnored(t *testing.T) {
 	})
 }
 
-func TestFetchesRunOneAtATimeAndEndBeforeDelete(t *testing.T) {
+func TestFetchesAreLimitedAndEndBeforeDelete(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
-		assignments := []Assignment{{Extent: 7, State: CopyIncomplete, Generation: 8}, {Extent: 8, State: CopyIncomplete, Generation: 9}}
-		require.Equal(t, []string{"fetch 7"}, fake.sendList(AssignmentList{Revision: 10, Assignments: assignments}))
+		var assignments []Assignment
+		for extent := range snapshot.ExtentID(maxRunningFetchCount + 1) {
+			assignments = append(assignments, Assignment{Extent: 11 + extent, State: CopyIncomplete, Generation: 9})
+		}
+		events := fake.sendList(AssignmentList{Revision: 10, Assignments: assignments})
+		require.ElementsMatch(t, []string{"fetch 12", "fetch 13", "fetch 14", "fetch 15"}, events)
 		require.Empty(t, fake.sendList(AssignmentList{Revision: 11, Assignments: assignments}))
-		events := fake.sendList(AssignmentList{Revision: 12, Assignments: []Assignment{{Extent: 7, State: CopyRemoved}}})
-		require.Equal(t, []string{"cancel 7", "delete 7", "fetch 8"}, events)
+		events = fake.sendList(AssignmentList{Revision: 12, Assignments: []Assignment{{Extent: 13, State: CopyRemoved}}})
+		require.Equal(t, []string{"cancel 13", "delete 13", "fetch 11"}, events)
+	})
+}
 
+func TestFailedFetchIsRetriedAndThenReported(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		assignments := []Assignment{{Extent: 8, State: CopyIncomplete, Generation: 9}}
+		require.Equal(t, []string{"fetch 8"}, fake.sendList(AssignmentList{Revision: 10, Assignments: assignments}))
 		fake.fetchResults <- errors.New("no source is reachable")
 		require.Equal(t, []string{"fetch 8"}, fake.collectEvents())
 		fake.fetchResults <- nil

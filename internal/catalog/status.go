@@ -13,6 +13,8 @@ type Status struct {
 	// UnderReplicatedCount counts the extents with fewer than two complete copies on
 	// workers that are up, and UnavailableCount those of them with none.
 	UnderReplicatedCount, UnavailableCount int
+	// Unavailable says which records the unavailable extents hold. It is sorted by table, then time.
+	Unavailable []UnavailableRange
 	// RepairCount counts the copies that are queued or being fetched on workers that are up.
 	RepairCount int
 	// PendingCompactions sums the last heartbeats of the workers that are up.
@@ -34,6 +36,20 @@ type WorkerStatus struct {
 	IsDown, IsDraining, IsDiskFull bool
 	// ExtentCount is the number of copies assigned to the worker.
 	ExtentCount int
+	// Disk and Version are from the last heartbeat. They are zero if the worker is down, or the leader is new.
+	Disk    DiskSpace
+	Version string
+}
+
+// UnavailableRange describes extents of one table, with overlapping or adjacent times, that have no complete copy on a worker that is up.
+type UnavailableRange struct {
+	Table string
+	// MinTime and MaxTime bound the time column, in microseconds. Without a value, MinTime > MaxTime.
+	MinTime, MaxTime int64
+	ExtentCount      int
+	RecordCount      uint64
+	// Workers names the workers with a copy that is down or damaged, in ascending order.
+	Workers []string
 }
 
 // AcceptsWrites reports whether clients should be sent to the worker.

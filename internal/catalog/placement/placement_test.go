@@ -156,19 +156,19 @@ func TestStripesAddNoPairsAndHaveDistinctPrimaries(t *testing.T) {
 func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 	for seed := range uint64(5_000) {
 		random, topology := rand.New(rand.NewPCG(seed, 0)), new(Topology)
-		trust := make([]Trust, 7)
-		for id := range trust {
+		states := make([]CopyVerificationState, 7)
+		for id := range states {
 			worker := Worker{Zone: fmt.Sprint(random.IntN(2)), IsDown: random.IntN(5) == 0, IsDraining: random.IntN(6) == 0}
 			topology.SetWorker(snapshot.WorkerID(id), worker)
-			if trust[id] = Verified; worker.IsDown {
-				trust[id] = Lost
+			if states[id] = Verified; worker.IsDown {
+				states[id] = Lost
 			}
 		}
 		var copies []Copy
-		for _, id := range random.Perm(len(trust))[:2+random.IntN(3)] {
+		for _, id := range random.Perm(len(states))[:2+random.IntN(3)] {
 			copies = append(copies, Copy{Worker: snapshot.WorkerID(id), IsIncomplete: random.IntN(4) == 0})
 		}
-		isSource := func(held Copy) bool { return !held.IsIncomplete && trust[held.Worker] == Verified }
+		isSource := func(held Copy) bool { return !held.IsIncomplete && states[held.Worker] == Verified }
 		countGoodCopies := func() int {
 			return len(slices.DeleteFunc(slices.Clone(copies), func(held Copy) bool {
 				return !isSource(held) || topology.nodes[held.Worker].IsDraining
@@ -176,10 +176,10 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 		}
 		hasSource := slices.ContainsFunc(copies, isSource)
 		for range 4 {
-			repair := topology.PlanRepair(copies, trust)
+			repair := topology.PlanRepair(copies, false, states)
 			copies = slices.DeleteFunc(copies, func(held Copy) bool {
 				isRemoved := slices.Contains(repair.Remove, held.Worker)
-				require.False(t, isRemoved && !held.IsIncomplete && trust[held.Worker] == Lost, "seed %d: a copy that may return was removed", seed)
+				require.False(t, isRemoved && !held.IsIncomplete && states[held.Worker] == Lost, "seed %d: a copy that may return was removed", seed)
 				return isRemoved
 			})
 			require.True(t, repair.Remove == nil || countGoodCopies() == 2, "seed %d", seed)
@@ -187,10 +187,10 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 				copies = append(copies, Copy{Worker: id, IsIncomplete: true})
 			}
 			for index, held := range copies {
-				copies[index].IsIncomplete = held.IsIncomplete && (!hasSource || trust[held.Worker] == Lost)
+				copies[index].IsIncomplete = held.IsIncomplete && (!hasSource || states[held.Worker] == Lost)
 			}
 		}
-		require.Equal(t, Repair{}, topology.PlanRepair(copies, trust), "seed %d", seed)
+		require.Equal(t, Repair{}, topology.PlanRepair(copies, false, states), "seed %d", seed)
 		if hasSource && topology.CountAvailableWorkers() >= 2 {
 			require.Equal(t, 2, countGoodCopies(), "seed %d", seed)
 		}
@@ -198,9 +198,40 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 }
 
 func TestUnverifiedCopyNeitherIsReplacedNorJustifiesRemoval(t *testing.T) {
-	topology, trust := newTestTopology(4, 1), []Trust{Unverified, Verified, Unverified, Verified}
-	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}}, trust))
-	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}, {Worker: 2}}, trust))
+	topology, states := newTestTopology(4, 1), []CopyVerificationState{Unverified, Verified, Unverified, Verified}
+	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}}, false, states))
+	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}, {Worker: 2}}, false, states))
+}
+
+func TestAbsentWorkerLosesOnlyRecentAndIncompleteCopies(t *testing.T) {
+	topology, states := newTestTopology(3, 1), []CopyVerificationState{Absent, Verified, Verified}
+	topology.SetWorker(0, Worker{IsDown: true})
+	complete, replacement := []Copy{{Worker: 0}, {Worker: 1}}, Repair{Add: []snapshot.WorkerID{2}}
+	require.Equal(t, Repair{}, topology.PlanRepair(complete, false, states))
+	require.Equal(t, replacement, topology.PlanRepair(complete, true, states))
+	require.Equal(t, replacement, topology.PlanRepair([]Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1}}, false, states))
+}
+
+func TestLostDiskIsSharedByManyTargetsButFewPairs(t *testing.T) {
+	const workerCount, dayCount = 100, 60
+	topology, states := newTestTopology(workerCount, 1), slices.Repeat([]CopyVerificationState{Verified}, workerCount)
+	var extents []Extent
+	for index := range workerCount * dayCount {
+		extents = append(extents, openExtent(t, topology, Request{Writer: snapshot.WorkerID(index % workerCount)}))
+	}
+	topology.SetWorker(7, Worker{Zone: "0", IsDown: true})
+	states[7] = Lost
+	fetchCounts, totalCount := map[snapshot.WorkerID]int{}, 0
+	for _, extent := range extents {
+		for _, target := range topology.PlanRepair(extent.Copies, false, states).Add {
+			topology.ReplaceExtent(extent, Extent{Copies: append(slices.Clip(extent.Copies), Copy{Worker: target, IsIncomplete: true})})
+			fetchCounts[target]++
+			totalCount++
+			require.LessOrEqual(t, fetchCounts[target], fetchesPerTarget)
+		}
+	}
+	require.Equal(t, 2*dayCount, totalCount)
+	require.LessOrEqual(t, len(fetchCounts), totalCount/fetchesPerTarget+2)
 }
 
 func BenchmarkPlaceExtent(b *testing.B) {

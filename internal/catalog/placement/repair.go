@@ -6,17 +6,20 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// Trust is how far the catalog's record of one worker's copies can be relied on.
-type Trust uint8
+// CopyVerificationState is how far the catalog's record of one worker's copies can be relied on.
+type CopyVerificationState uint8
 
-// The levels of trust.
+// The states.
 const (
 	// Unverified workers are starting, or went down a moment ago. Their copies are not
 	// replaced yet, but do not justify a delete either: the disk may have been wiped.
-	Unverified Trust = iota
+	Unverified CopyVerificationState = iota
 	// Verified workers are up and have compared their disks with the catalog.
 	Verified
-	// Lost workers have been down for so long that their copies are replaced.
+	// Absent workers have been down for longer than the restart of a process takes, but
+	// may be rebooting. Only their copies of recent extents are replaced.
+	Absent
+	// Lost workers have been down for so long that all their copies are replaced.
 	Lost
 )
 
@@ -28,17 +31,21 @@ type Repair struct {
 	Remove []snapshot.WorkerID
 }
 
-// PlanRepair returns the next step towards exactly two complete copies. trust is indexed by worker.
+// PlanRepair returns the next step towards exactly two complete copies. states is indexed by worker.
 // A complete copy on a worker that is down is never removed, because the worker may return.
-func (t *Topology) PlanRepair(copies []Copy, trust []Trust) Repair {
+func (t *Topology) PlanRepair(copies []Copy, isRecent bool, states []CopyVerificationState) Repair {
 	var expectedCount, sourceCount int
 	anchor := copies[0].Worker
 	for _, held := range copies {
 		worker := &t.nodes[held.Worker]
 		canComplete := !held.IsIncomplete || !worker.IsDiskFull
-		if trust[held.Worker] != Lost && !worker.IsDraining && canComplete {
+		// Waiting for a reboot saves nothing if the copy there has yet to be fetched.
+		isReplaced := states[held.Worker] == Lost || states[held.Worker] == Absent && (isRecent || held.IsIncomplete)
+		if !isReplaced && !worker.IsDraining && canComplete {
 			expectedCount++
-			anchor = held.Worker
+			if !held.IsIncomplete && !worker.IsDown {
+				anchor = held.Worker
+			}
 		}
 		if !worker.IsDown && !held.IsIncomplete {
 			sourceCount++
@@ -48,21 +55,27 @@ func (t *Topology) PlanRepair(copies []Copy, trust []Trust) Repair {
 	case expectedCount < ReplicaCount && sourceCount > 0:
 		return Repair{Add: t.chooseRepairTarget(copies, anchor)}
 	case len(copies) > ReplicaCount:
-		return Repair{Remove: t.listSurplus(copies, trust)}
+		return Repair{Remove: t.listSurplus(copies, states)}
 	}
 	return Repair{}
 }
 
-// chooseRepairTarget prefers a partner of anchor, unless it holds far more than the mean.
+// fetchesPerTarget is how many copies a worker has to fetch before others are preferred. A lost disk is thus
+// shared by many targets, but does not make a new pair of workers, a new way to lose data, for each extent.
+const fetchesPerTarget = 8
+
+// chooseRepairTarget prefers a partner of anchor, unless it has its share of fetches or holds far more than the mean.
 func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID) []snapshot.WorkerID {
 	const slackCopyCount = 4
 	copyLimit := 3*t.copyCount/(2*max(t.availableCount, 1)) + slackCopyCount
 	target, isFound := t.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *node) (cost, bool) {
-		isPartner := candidate.primaries[anchor] > 0 || candidate.secondaries[anchor] > 0
+		isPartner := candidate.primaries[anchor] > 0 || candidate.secondaries[anchor] > 0 || candidate.fetchSources[anchor] > 0
 		hasCopy := slices.ContainsFunc(copies, func(held Copy) bool { return held.Worker == id })
 		return cost{
 			toInt(candidate.Zone == t.nodes[anchor].Zone),
+			candidate.incompleteCount / fetchesPerTarget,
 			toInt(!isPartner || candidate.copyCount >= copyLimit),
+			candidate.incompleteCount,
 			candidate.copyCount,
 		}, !hasCopy
 	})
@@ -73,10 +86,10 @@ func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID) [
 }
 
 // listSurplus keeps the oldest verified copies, which are the local one and its usual partner.
-func (t *Topology) listSurplus(copies []Copy, trust []Trust) (surplus []snapshot.WorkerID) {
+func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (surplus []snapshot.WorkerID) {
 	var verified []snapshot.WorkerID
 	for _, held := range copies {
-		if worker := &t.nodes[held.Worker]; trust[held.Worker] == Verified && !held.IsIncomplete && !worker.IsDraining {
+		if worker := &t.nodes[held.Worker]; states[held.Worker] == Verified && !held.IsIncomplete && !worker.IsDraining {
 			verified = append(verified, held.Worker)
 		}
 	}
@@ -86,7 +99,7 @@ func (t *Topology) listSurplus(copies []Copy, trust []Trust) (surplus []snapshot
 	first := verified[0]
 	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.nodes[id].Zone != t.nodes[first].Zone }))]
 	for _, held := range copies {
-		if held.Worker != first && held.Worker != second && (held.IsIncomplete || trust[held.Worker] == Verified) {
+		if held.Worker != first && held.Worker != second && (held.IsIncomplete || states[held.Worker] == Verified) {
 			surplus = append(surplus, held.Worker)
 		}
 	}

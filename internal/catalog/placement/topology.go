@@ -45,7 +45,10 @@ func (m multiset) add(worker snapshot.WorkerID, delta int) {
 // node is a worker with its load.
 type node struct {
 	Worker
-	copyCount int
+	// incompleteCount counts those of the worker's copies that it has yet to fetch.
+	copyCount, incompleteCount int
+	// fetchSources counts, for each other worker, the incomplete copies here of which it has a copy too.
+	fetchSources multiset
 	// stripeCount counts the open stripes whose primary this worker is.
 	stripeCount int
 	// secondaries and primaries count the extents shared with each partner, by the partner's role.
@@ -67,7 +70,7 @@ type Topology struct {
 // SetWorker updates a worker, or adds it if id is the number of workers.
 func (t *Topology) SetWorker(id snapshot.WorkerID, worker Worker) {
 	if int(id) == len(t.nodes) {
-		t.nodes = append(t.nodes, node{secondaries: multiset{}, primaries: multiset{}, openPrimaries: multiset{}})
+		t.nodes = append(t.nodes, node{secondaries: multiset{}, primaries: multiset{}, openPrimaries: multiset{}, fetchSources: multiset{}})
 	} else if t.nodes[id].AcceptsCopies() {
 		t.availableCount--
 	}
@@ -93,6 +96,7 @@ func (t *Topology) ReplaceExtent(removed, added Extent) {
 }
 
 func (t *Topology) addLoad(extent Extent, delta int) {
+	t.addFetchLoad(extent, delta)
 	primary := extent.Copies[0].Worker
 	t.copyCount += delta * len(extent.Copies)
 	t.nodes[primary].copyCount += delta
@@ -106,6 +110,18 @@ func (t *Topology) addLoad(extent Extent, delta int) {
 		t.nodes[primary].secondaries.add(held.Worker, delta)
 		if extent.IsOpen {
 			secondary.openPrimaries.add(primary, delta)
+		}
+	}
+}
+
+func (t *Topology) addFetchLoad(extent Extent, delta int) {
+	for _, held := range extent.Copies {
+		if held.IsIncomplete {
+			target := &t.nodes[held.Worker]
+			target.incompleteCount += delta
+			for _, source := range extent.Copies {
+				target.fetchSources.add(source.Worker, delta)
+			}
 		}
 	}
 }

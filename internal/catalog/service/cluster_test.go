@@ -61,6 +61,7 @@ type testCluster struct {
 	coordinators []*testCoordinator
 	workers      []*testWorker
 	table        schema.TableID
+	repairDelay  time.Duration
 
 	mu sync.Mutex
 	// retained is the committed length of each extent whose last copy must never be deleted.
@@ -70,7 +71,7 @@ type testCluster struct {
 // runCluster runs test in a bubble, on three coordinators with one table and registered workers.
 func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testCluster)) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New(seed), retained: map[snapshot.ExtentID]snapshot.Sequence{}}
+		c := &testCluster{t: t, network: simnet.New(seed), repairDelay: testRepairDelay, retained: map[snapshot.ExtentID]snapshot.Sequence{}}
 		defer c.close()
 		c.network.SetFaults(healthyNetwork)
 		for index := range 3 {
@@ -104,7 +105,7 @@ func (c *testCluster) close() {
 
 func (c *testCluster) startCoordinator(coordinator *testCoordinator) {
 	mux := new(rpc.Mux)
-	service, err := Open(Config{RepairDelay: testRepairDelay, Consensus: consensus.Config{
+	service, err := Open(Config{RepairDelay: c.repairDelay, Consensus: consensus.Config{
 		Name: coordinator.name, Members: c.peers, Transport: c.network.Listen(coordinator.name, mux),
 		FS: coordinator.fs, Directory: "/data", State: coordinator.state, CheckpointEntries: 16, RetainedEntries: 16,
 	}})

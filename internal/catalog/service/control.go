@@ -63,18 +63,6 @@ func (s *Service) updateLiveness(ctx context.Context) error {
 	return nil
 }
 
-func (s *Service) repairExtents(ctx context.Context) error {
-	term := s.node.GetStatus().Term
-	command, err := readLocal(s, func(kv.Reader) (*state.RepairExtents, error) {
-		return s.machine.PlanRepairs(s.liveness.listTrust(term, s.machine.ListWorkerHealth(), s.config.RepairDelay)), nil
-	})
-	if command == nil {
-		return err
-	}
-	s.logger.Info("changing the copies of extents", "extent_count", len(command.Repairs))
-	return s.executeOnce(ctx, command)
-}
-
 func (s *Service) enforceRetention(ctx context.Context) error {
 	plan, err := readLocal(s, func(kv.Reader) (state.RetentionPlan, error) { return s.machine.PlanRetention(time.Now()), nil })
 	if err == nil && len(plan.Seal) > 0 {

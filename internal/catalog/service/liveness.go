@@ -33,8 +33,8 @@ func getHeartbeatInterval(workerCount int) time.Duration {
 // observation is what this leader has seen of one incarnation.
 type observation struct {
 	incarnation catalog.Revision
-	// silence is the time since the last call, or since the observation began.
-	silence time.Duration
+	// timeSinceCall is the time since the last call, or since the observation began.
+	timeSinceCall time.Duration
 	// hasCalled and hasHeartbeat are false until the first call of each kind.
 	hasCalled, hasHeartbeat bool
 	isVerified              bool
@@ -69,7 +69,7 @@ func (l *liveness) observeCall(incarnation catalog.Incarnation) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o := l.getObservationLocked(incarnation); o != nil {
-		o.silence, o.hasCalled = 0, true
+		o.timeSinceCall, o.hasCalled = 0, true
 	}
 }
 
@@ -77,7 +77,7 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o := l.getObservationLocked(request.Incarnation); o != nil {
-		o.silence, o.hasCalled, o.hasHeartbeat = 0, true, true
+		o.timeSinceCall, o.hasCalled, o.hasHeartbeat = 0, true, true
 		o.isVerified, o.health = !request.IsUnverified, request.Health
 	}
 }
@@ -110,7 +110,7 @@ func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes 
 	timeout, upCount, lateCount := interval+heartbeatGrace, 0, 0
 	for _, worker := range recorded {
 		if o := l.getObservationLocked(worker.Incarnation); o != nil {
-			if o.silence += livenessTick; !worker.IsDown {
+			if o.timeSinceCall += livenessTick; !worker.IsDown {
 				upCount++
 				if o.isLate(interval) {
 					lateCount++
@@ -132,14 +132,14 @@ func (l *liveness) advance(term uint64, recorded []state.WorkerHealth) (changes 
 }
 
 func (o *observation) isLate(interval time.Duration) bool {
-	return o.silence > interval+heartbeatGrace/2
+	return o.timeSinceCall > interval+heartbeatGrace/2
 }
 
 func (o *observation) updateHealth(worker state.WorkerHealth, interval, timeout time.Duration) state.WorkerHealth {
 	switch {
-	case o.silence > timeout:
+	case o.timeSinceCall > timeout:
 		worker.IsDown, o.isVerified = true, false
-	case o.hasCalled && o.silence <= interval:
+	case o.hasCalled && o.timeSinceCall <= interval:
 		worker.IsDown = false
 	}
 	if o.hasHeartbeat {
@@ -148,32 +148,22 @@ func (o *observation) updateHealth(worker state.WorkerHealth, interval, timeout 
 	return worker
 }
 
-// listTrust returns, by worker, how far the recorded copies can be relied on.
-func (l *liveness) listTrust(term uint64, recorded []state.WorkerHealth, repairDelay time.Duration) []placement.Trust {
+// listCopyVerification returns, by worker, how far the recorded copies can be relied on.
+func (l *liveness) listCopyVerification(term uint64, recorded []state.WorkerHealth, delays repairDelays) []placement.CopyVerificationState {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	trust := make([]placement.Trust, len(recorded))
+	states := make([]placement.CopyVerificationState, len(recorded))
 	interval := getHeartbeatInterval(len(recorded))
 	for id, worker := range recorded {
 		switch o := l.getObservationLocked(worker.Incarnation); {
 		case o == nil || term != l.term:
-		case worker.IsDown && o.silence > interval+heartbeatGrace+repairDelay:
-			trust[id] = placement.Lost
+		case worker.IsDown && o.timeSinceCall > interval+heartbeatGrace+delays.allExtents:
+			states[id] = placement.Lost
+		case worker.IsDown && o.timeSinceCall > interval+heartbeatGrace+delays.recentExtents:
+			states[id] = placement.Absent
 		case !worker.IsDown && o.isVerified && !o.isLate(interval):
-			trust[id] = placement.Verified
+			states[id] = placement.Verified
 		}
 	}
-	return trust
-}
-
-// countPendingCompactions sums the last heartbeats of the workers that are up.
-func (l *liveness) countPendingCompactions(roster *snapshot.Roster) (count int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for id := range min(len(l.observations), len(roster.Workers)) {
-		if !roster.Workers[id].Down {
-			count += l.observations[id].health.PendingCompactions
-		}
-	}
-	return count
+	return states
 }

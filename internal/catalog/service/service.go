@@ -16,14 +16,11 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// DefaultRepairDelay outlasts a restart of a worker's process.
-const DefaultRepairDelay = 15 * time.Second
-
 // Config configures a Service.
 type Config struct {
 	// Consensus configures this member. Open sets its StateMachine.
 	Consensus consensus.Config
-	// RepairDelay is how long a worker is down before its copies are replaced. Zero selects DefaultRepairDelay.
+	// RepairDelay is how long a worker is down before its copies are replaced. Zero selects defaultRepairDelays.
 	RepairDelay time.Duration
 }
 
@@ -49,7 +46,6 @@ type Service struct {
 
 // Open starts the catalog. It does not wait for other coordinators.
 func Open(config Config) (*Service, error) {
-	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	s := &Service{
 		config:   config,
 		logger:   cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
@@ -76,6 +72,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	s.registerWorkerProcedures(mux)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
+	listHealthProcedure.Handle(mux, s.listHealth)
 }
 
 // Close tries to store the queued receipts, and stops the service.

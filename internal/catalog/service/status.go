@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
-	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -24,16 +23,10 @@ type memberStatus struct {
 	// OldestRead is the oldest revision that a running or future query on an
 	// unpinned snapshot reads there, or nil if it is unknown.
 	OldestRead *catalog.Revision `cbor:"2,keyasint,omitempty"`
-	// PendingCompactions is set by the leader.
-	PendingCompactions int `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *Service) getMemberStatus(context.Context, *struct{}) (*memberStatus, error) {
-	role := s.node.GetStatus().Role
-	status := &memberStatus{Role: string(role)}
-	if role == consensus.Leader {
-		status.PendingCompactions = s.liveness.countPendingCompactions(s.GetRoster())
-	}
+	status := &memberStatus{Role: string(s.node.GetStatus().Role)}
 	// On a member without usable state, OldestRead stays unknown.
 	_ = s.node.View(func(kv.Reader) { status.OldestRead = new(s.leases.getOldest(s.machine.GetRevision())) })
 	return status, nil
@@ -69,8 +62,8 @@ func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
 			Peer: s.config.Consensus.Members[index],
 			Role: member.Role,
 		})
-		status.PendingCompactions = max(status.PendingCompactions, member.PendingCompactions)
 	}
+	s.addWorkerHealth(ctx, status)
 	return status, nil
 }
 

@@ -50,7 +50,7 @@ func BenchmarkCommitThenManifest(b *testing.B) {
 
 func BenchmarkControlScans(b *testing.B) {
 	runWithExtents(b, func(b *testing.B, f *fixture, _ snapshot.ExtentID) {
-		trust := slices.Repeat([]placement.Trust{placement.Verified}, benchmarkWorkerCount)
+		trust := slices.Repeat([]placement.CopyVerificationState{placement.Verified}, benchmarkWorkerCount)
 		for b.Loop() {
 			f.machine.PlanRepairs(trust)
 			f.machine.PlanRetention(f.now)

@@ -91,7 +91,7 @@ func TestRepairMovesOldSnapshotsToNewReplicas(t *testing.T) {
 	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
 	require.True(t, f.machine.GetRoster().Workers[0].Down)
 	f.requireError(errcode.Conflict, &RemoveWorker{Worker: "w0"})
-	run[any](f, f.machine.PlanRepairs([]placement.Trust{placement.Lost, placement.Verified, placement.Verified}))
+	run[any](f, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}))
 
 	assignment := f.listAssignments(2, 0).Assignments[0]
 	require.Equal(t, catalog.CopyIncomplete, assignment.State)
@@ -114,7 +114,7 @@ func TestRestartCancelsPlannedRemoval(t *testing.T) {
 	run[any](f, &SealExtents{Extents: []snapshot.ExtentID{extent}})
 	run[any](f, &RepairExtents{Repairs: []ExtentRepair{{Extent: extent, Add: []snapshot.WorkerID{2}}}})
 	f.reportCopy(2, catalog.CopyReport{Extent: extent, IsComplete: true, Generation: f.machine.Revision})
-	removal := f.machine.PlanRepairs([]placement.Trust{placement.Verified, placement.Verified, placement.Verified})
+	removal := f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Verified, placement.Verified, placement.Verified})
 	require.Equal(t, []snapshot.WorkerID{2}, removal.Repairs[0].Remove)
 
 	f.register(1) // Its disk may be empty now.

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
@@ -39,23 +40,27 @@ type RepairExtents struct {
 }
 
 // PlanRepairs returns the next step towards two complete copies of every extent, or nil.
-// trust is indexed by worker.
-func (m *Machine) PlanRepairs(trust []placement.Trust) *RepairExtents {
+// states is indexed by worker.
+func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairExtents {
 	command := &RepairExtents{PlannedAt: m.Revision}
 	var copies []placement.Copy
+	recentSince := map[*table]int64{}
+	if slices.Contains(states, placement.Absent) {
+		recentSince = m.getRecentStartTimes()
+	}
 	for t, e := range m.listAllExtents() {
 		if e.IsOpen || t.IsDropped {
 			continue
 		}
 		copies = e.toPlacement(copies).Copies
-		repair := m.topology.PlanRepair(copies, trust)
+		repair := m.topology.PlanRepair(copies, e.getNewestTime() >= recentSince[t], states)
 		if repair.Add == nil && repair.Remove == nil {
 			continue
 		}
 		if repair.Add != nil {
 			// Later extents of this plan must see the load of the new copy.
 			current, planned := e.toPlacement(nil), e.toPlacement(nil)
-			planned.Copies = append(planned.Copies, placement.Copy{Worker: repair.Add[0]})
+			planned.Copies = append(planned.Copies, placement.Copy{Worker: repair.Add[0], IsIncomplete: true})
 			m.topology.ReplaceExtent(current, planned)
 			defer m.topology.ReplaceExtent(planned, current)
 		}
@@ -68,6 +73,27 @@ func (m *Machine) PlanRepairs(trust []placement.Trust) *RepairExtents {
 		return nil
 	}
 	return command
+}
+
+// getRecentStartTimes returns the start of each table's last day of records. It is measured from the newest
+// record and not from now, so that the result is the same for a table that is loaded with a delay.
+func (m *Machine) getRecentStartTimes() map[*table]int64 {
+	const recentDuration = 24 * time.Hour
+	startTimes := map[*table]int64{}
+	for t, e := range m.listAllExtents() {
+		if e.Totals.BatchCount > 0 && e.ExpiredAt == 0 {
+			startTimes[t] = max(startTimes[t], e.getNewestTime()-recentDuration.Microseconds())
+		}
+	}
+	return startTimes
+}
+
+// getNewestTime returns the time of the newest record, or that of the last commit if the records have none or a later one.
+func (e *extent) getNewestTime() int64 {
+	if e.Totals.MinTime > e.Totals.MaxTime {
+		return e.Time
+	}
+	return max(0, min(e.Totals.MaxTime, e.Time))
 }
 
 func (c *RepairExtents) apply(tx *transaction) (any, error) {

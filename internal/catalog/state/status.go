@@ -1,9 +1,11 @@
 package state
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
@@ -38,17 +40,20 @@ func (m *Machine) GetStatus() *catalog.Status {
 	status := &catalog.Status{Workers: m.ListWorkers()}
 	for _, t := range m.listTables() {
 		status.Shards = append(status.Shards, t.listShards()...)
+		var unavailable []*extent
 		for _, listed := range t.entries {
-			if listed.extent.Totals.BatchCount > 0 {
-				m.countCopies(listed.extent, status)
+			if listed.extent.Totals.BatchCount > 0 && m.countCopies(listed.extent, status) == 0 {
+				unavailable = append(unavailable, listed.extent)
 			}
 		}
+		status.UnavailableCount += len(unavailable)
+		status.Unavailable = append(status.Unavailable, m.mergeUnavailableRanges(t, unavailable)...)
 	}
 	return status
 }
 
-func (m *Machine) countCopies(e *extent, status *catalog.Status) {
-	completeCount := 0
+// countCopies adds e to the counts of status, and returns its number of complete copies on workers that are up.
+func (m *Machine) countCopies(e *extent, status *catalog.Status) (completeCount int) {
 	for _, held := range e.Copies {
 		switch {
 		case m.workers[held.Worker].IsDown:
@@ -62,9 +67,31 @@ func (m *Machine) countCopies(e *extent, status *catalog.Status) {
 	if completeCount < placement.ReplicaCount {
 		status.UnderReplicatedCount++
 	}
-	if completeCount == 0 {
-		status.UnavailableCount++
+	return completeCount
+}
+
+// mergeUnavailableRanges joins extents that are at most an hour apart, so that 60 consecutive days make one line.
+// Those without any time come last, as one range.
+func (m *Machine) mergeUnavailableRanges(t *table, extents []*extent) (ranges []catalog.UnavailableRange) {
+	maxGap := time.Hour.Microseconds()
+	slices.SortFunc(extents, func(a, b *extent) int { return cmp.Compare(a.Totals.MinTime, b.Totals.MinTime) })
+	for _, e := range extents {
+		last := len(ranges) - 1
+		if last < 0 || ranges[last].MinTime <= ranges[last].MaxTime && e.Totals.MinTime > ranges[last].MaxTime+maxGap {
+			ranges = append(ranges, catalog.UnavailableRange{Table: t.getName(), MinTime: e.Totals.MinTime, MaxTime: e.Totals.MaxTime})
+		}
+		merged := &ranges[len(ranges)-1]
+		merged.MaxTime = max(merged.MaxTime, e.Totals.MaxTime)
+		merged.ExtentCount++
+		merged.RecordCount += e.Totals.RecordCount
+		for _, held := range e.Copies {
+			name := m.workers[held.Worker].Peer.Name
+			if index, isListed := slices.BinarySearch(merged.Workers, name); !isListed {
+				merged.Workers = slices.Insert(merged.Workers, index, name)
+			}
+		}
 	}
+	return ranges
 }
 
 func (t *table) listShards() []catalog.ShardStatus {

@@ -30,6 +30,8 @@ type WorkerOptions struct {
 	Zone string
 	// AdvertisedHost replaces the host of the addresses that the worker registers.
 	AdvertisedHost string
+	// Version is the release that the worker reports.
+	Version string
 }
 
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
@@ -113,7 +115,7 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	}
 	return replication.Config{
 		FS: vfs.OS, Directory: options.DataDirectory,
-		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone,
+		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
 		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory, RunLongTask: runWithSpareThread,
 	}, err

@@ -49,6 +49,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Shards:       convertAll(shards, convertShard),
 		Extents:      status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount,
 		UnavailableExtents: status.UnavailableCount, RunningRepairs: status.RepairCount,
+		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil
 }
 
@@ -65,8 +66,24 @@ func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
 		state = client.WorkerDown
 	case worker.IsDraining:
 		state = client.WorkerDraining
+	case worker.IsDiskFull:
+		state = client.WorkerFull
 	}
-	return client.WorkerStatus{ID: worker.Peer.Name, HTTP: worker.HTTPURL, Zone: worker.Zone, State: state, Extents: worker.ExtentCount}
+	return client.WorkerStatus{
+		ID: worker.Peer.Name, HTTP: worker.HTTPURL, Zone: worker.Zone, State: state, Extents: worker.ExtentCount,
+		DiskFreeBytes: worker.Disk.FreeBytes, DiskTotalBytes: worker.Disk.TotalBytes, Version: worker.Version,
+	}
+}
+
+func convertUnavailableRange(unavailable catalog.UnavailableRange) client.UnavailableRange {
+	converted := client.UnavailableRange{
+		Table: unavailable.Table, Extents: unavailable.ExtentCount, Records: unavailable.RecordCount, Workers: unavailable.Workers,
+	}
+	if unavailable.MinTime <= unavailable.MaxTime {
+		converted.OldestRecordTime = new(time.UnixMicro(unavailable.MinTime).UTC())
+		converted.NewestRecordTime = new(time.UnixMicro(unavailable.MaxTime).UTC())
+	}
+	return converted
 }
 
 func convertShard(shard catalog.ShardStatus) client.ShardStatus {

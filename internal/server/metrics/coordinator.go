@@ -46,12 +46,12 @@ func (r *Registry) AddCatalog(catalog *service.Service) {
 		emit("catalog_is_leader", "1 if this coordinator is the leader.", toGauge(member.Role == consensus.Leader))
 		emit("catalog_applied_index", "Index of the last log entry that this coordinator applied.", float64(member.AppliedIndex))
 		if member.Role == consensus.Leader {
-			emitClusterStatus(catalog, emit)
+			emitClusterStatus(catalog, emit, metrics)
 		}
 	}))
 }
 
-func emitClusterStatus(catalog *service.Service, emit func(name, help string, value float64)) {
+func emitClusterStatus(catalog *service.Service, emit func(name, help string, value float64), metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()
 	status, err := catalog.GetStatus(ctx)
@@ -70,6 +70,8 @@ func emitClusterStatus(catalog *service.Service, emit func(name, help string, va
 	emit("extents_under_replicated", "Extents with fewer than two copies on live workers.", float64(status.UnderReplicatedCount))
 	emit("extents_unavailable", "Extents without a copy on a live worker.", float64(status.UnavailableCount))
 	emit("repairs", "Copies that are queued or being fetched.", float64(status.RepairCount))
+	emitWorkerHealth(status.Workers, metrics)
+	emitUnavailableRecords(status.Unavailable, metrics)
 }
 
 // uncheckedCollector is a prometheus.Collector whose set of metrics varies between scrapes.

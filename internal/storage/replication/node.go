@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -30,6 +31,8 @@ type Config struct {
 	Self      rpc.Peer
 	HTTPURL   string
 	Zone      string
+	// Version is the release that heartbeats report.
+	Version   string
 	Transport rpc.Transport
 	Catalog   *catalog.Client
 	// Policy is store.DefaultPolicy if zero.
@@ -60,6 +63,9 @@ type Node struct {
 	// replicatingBytes is the size of the appends that share the node's link now.
 	replicatingBytes atomic.Int64
 	failures         failureTracker
+	// diskSpace is the last measurement, and heartbeats asks for the next.
+	diskSpace  atomic.Pointer[catalog.DiskSpace]
+	heartbeats wakeup.Signal
 
 	// mu guards writers, and the queue and streams of each.
 	mu sync.Mutex
@@ -83,6 +89,8 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.heartbeats = wakeup.NewSignal()
+	n.measureDiskSpace()
 	session, err := n.joinCluster(ctx)
 	if err != nil {
 		n.store.Close()
@@ -95,6 +103,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 			config.OnFatal(err)
 		}
 	})
+	n.goroutines.Go(n.monitorDisk)
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
 	return n, nil
 }

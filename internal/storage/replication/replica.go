@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/store"
@@ -40,17 +39,11 @@ func (n *Node) Register(mux *rpc.Mux) {
 }
 
 const (
-	// diskFailureLifetime is how long a failed write keeps new copies away from the worker.
-	diskFailureLifetime = 15 * time.Second
 	// chunkTimeout allows for a source that must first index its tail.
 	chunkTimeout = time.Minute
 	// minChunkPause bounds repair to 64 MiB/s on a fast link.
 	minChunkPause = 4 * time.Millisecond
 )
-
-func (n *Node) hasDiskFailedRecently() bool {
-	return time.Since(n.store.GetLastDiskFailure()) < diskFailureLifetime
-}
 
 // replicaStorage implements catalog.Storage.
 type replicaStorage struct{ node *Node }
@@ -63,10 +56,6 @@ func (s replicaStorage) SealExtent(extent snapshot.ExtentID, batchCount snapshot
 
 func (s replicaStorage) DeleteExtent(extent snapshot.ExtentID) error {
 	return s.node.store.Delete(s.node.ctx, extent)
-}
-
-func (s replicaStorage) GetHealth() catalog.Health {
-	return catalog.Health{IsDiskFull: s.node.hasDiskFailedRecently(), PendingCompactions: s.node.store.GetStats().PendingCompactionCount}
 }
 
 func (s replicaStorage) FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, peers []rpc.Peer) error {

@@ -160,7 +160,7 @@ func (s *stream) prepareExtent(maxTime int64) error {
 	ctx, cancel := node.newCatalogContext()
 	defer cancel()
 	reply, err := node.session.Load().OpenExtent(ctx, options)
-	if errcode.Get(err) == errcode.ShardUnavailable && node.hasDiskFailedRecently() {
+	if errcode.Get(err) == errcode.ShardUnavailable && node.isDiskFull() {
 		return errcode.New(errcode.DiskUnavailable, "disk of worker %s is full or failing: %w", node.config.Self.Name, err)
 	} else if err != nil {
 		return err

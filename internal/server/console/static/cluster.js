@@ -2,7 +2,7 @@
 
 import { createElement, formatCount, getElement, renderSummary, renderTable } from "./view.js";
 
-const WORKER_STATES = ["up", "down", "draining", "drained"];
+const WORKER_STATES = ["up", "full", "down", "draining", "drained"];
 // A map with more workers than this uses small cells.
 const MAX_LARGE_CELLS = 160;
 const MAX_NAMED_WORKERS = 20;

@@ -1,0 +1,35 @@
+package catalog
+
+// Health is what a worker reports about itself in each heartbeat.
+type Health struct {
+	// IsDiskFull excludes the worker from new extents and from repairs. A worker sets it while
+	// its disk is below the reserve, and for some seconds after a write has failed for any reason.
+	IsDiskFull         bool      `cbor:"1,keyasint,omitempty"`
+	PendingCompactions int       `cbor:"2,keyasint,omitempty"`
+	Disk               DiskSpace `cbor:"3,keyasint,omitzero"`
+	// Version is the release of the worker's executable.
+	Version string `cbor:"4,keyasint,omitempty"`
+}
+
+// DiskSpace describes the file system of a worker's data directory. The zero DiskSpace is unknown.
+type DiskSpace struct {
+	_                     struct{} `cbor:",toarray"`
+	FreeBytes, TotalBytes int64
+}
+
+// getReserveBytes returns the space that new extents must leave free, so that the
+// open ones can still be sealed and their logs turned into segments.
+func (d DiskSpace) getReserveBytes() int64 {
+	const reserveDivisor, maxReserveBytes = 50, 1 << 30
+	return min(d.TotalBytes/reserveDivisor, maxReserveBytes)
+}
+
+// IsBelowReserve reports whether the disk counts as full.
+func (d DiskSpace) IsBelowReserve() bool { return d.FreeBytes < d.getReserveBytes() }
+
+// NeedsSpace reports whether deleting data would let the worker resume writes, or keep it from
+// stopping them. It is false for a disk that fails for another reason while it has room.
+func (h Health) NeedsSpace() bool {
+	const lowSpaceDivisor = 10
+	return h.Disk.FreeBytes < 2*h.Disk.getReserveBytes() || h.IsDiskFull && h.Disk.FreeBytes < h.Disk.TotalBytes/lowSpaceDivisor
+}

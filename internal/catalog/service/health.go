@@ -1,0 +1,63 @@
+package service
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// listHealthProcedure returns the last heartbeat of each worker, by name. Heartbeats
+// are too frequent to replicate, so only the leader has them.
+var listHealthProcedure = rpc.Procedure[struct{}, map[string]catalog.Health]{Method: 63, Lane: rpc.Bulk}
+
+func (s *Service) listHealth(context.Context, *struct{}) (*map[string]catalog.Health, error) {
+	workers, healthByName := s.GetRoster().Workers, map[string]catalog.Health{}
+	for id, health := range s.liveness.listHealth() {
+		if id < len(workers) {
+			healthByName[workers[id].Peer.Name] = health
+		}
+	}
+	return &healthByName, nil
+}
+
+// addWorkerHealth completes status from the leader's heartbeats. If the leader does not answer, those fields stay zero.
+func (s *Service) addWorkerHealth(ctx context.Context, status *catalog.Status) {
+	ctx, cancel := context.WithTimeout(ctx, memberStatusTimeout)
+	defer cancel()
+	healthByName, err := listHealthProcedure.Call(ctx, s.config.Consensus.Transport, s.node.GetStatus().Leader, &struct{}{})
+	if err != nil {
+		return
+	}
+	for index := range status.Workers {
+		if worker := &status.Workers[index]; !worker.IsDown {
+			health := (*healthByName)[worker.Peer.Name]
+			worker.Disk, worker.Version = health.Disk, health.Version
+			status.PendingCompactions += health.PendingCompactions
+		}
+	}
+}
+
+// listHealth returns the last heartbeats, indexed by worker. That of a worker that is late is zero.
+func (l *liveness) listHealth() []catalog.Health {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	healths, interval := make([]catalog.Health, len(l.observations)), getHeartbeatInterval(len(l.observations))
+	for id := range l.observations {
+		if o := &l.observations[id]; o.timeSinceCall <= interval+heartbeatGrace {
+			healths[id] = o.health
+		}
+	}
+	return healths
+}
+
+// listWorkersNeedingSpace returns the running workers whose disks are full, or nearly so.
+func (l *liveness) listWorkersNeedingSpace() (workers []snapshot.WorkerID) {
+	for id, health := range l.listHealth() {
+		if health.NeedsSpace() {
+			workers = append(workers, snapshot.WorkerID(id))
+		}
+	}
+	return workers
+}
