@@ -2,11 +2,8 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -100,11 +97,11 @@ func waitUntil(t *testing.T, description string, isDone func() bool) {
 // TestThirdPartyLogs loads the logs in $SHARDSTAT_TEST_LOGS, whose expected.json lists their statistics.
 func TestThirdPartyLogs(t *testing.T) {
 	t.Parallel()
-	directory := cmp.Or(os.Getenv("SHARDSTAT_TEST_LOGS"), "../../../shared/logs")
-	encoded, err := os.ReadFile(filepath.Join(directory, "expected.json"))
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skip("no third-party logs in", directory)
+	directory := os.Getenv("SHARDSTAT_TEST_LOGS")
+	if directory == "" {
+		t.Skip("SHARDSTAT_TEST_LOGS is not set")
 	}
+	encoded, err := os.ReadFile(filepath.Join(directory, "expected.json"))
 	require.NoError(t, err)
 	var expectedByFile map[string]struct {
 		Format          string `json:"format"`

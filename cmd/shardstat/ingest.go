@@ -21,7 +21,7 @@ import (
 type ingestFlags struct {
 	*clientFlags
 	table                                                *string
-	shard, source, format                                string
+	shard, source, format, logFormat                     string
 	onError, timeZone, dateOrder, decimalMark, emptyRows string
 	constants, mappings, ignoredFields                   []string
 	follow                                               bool
@@ -48,6 +48,7 @@ from its file, unless --on-error is quarantine.`,
 	set.StringVar(&flags.source, "source", "",
 		"origin of the files; equal files of different sources are all loaded (default: the host name)")
 	set.StringVar(&flags.format, "format", "", "csv, ndjson, json, parquet, common, combined, cloudfront or cloudflare (default: inferred)")
+	set.StringVar(&flags.logFormat, "log-format", "", "layout of an access log: an nginx log_format or Apache LogFormat `STRING` (default: detected)")
 	set.StringArrayVar(&flags.constants, "set", nil, "give a column one value in every record, as `COLUMN=VALUE`")
 	set.StringArrayVar(&flags.mappings, "map", nil, "fill a column from a field, as `COLUMN=FIELD`; dots select nested fields")
 	set.StringArrayVar(&flags.ignoredFields, "ignore", nil,
@@ -78,8 +79,11 @@ func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
 			return config, err
 		}
 	}
+	if f.logFormat != "" && f.format != "" && config.Format != logformat.Common && config.Format != logformat.Combined {
+		return config, fmt.Errorf("--log-format describes the lines of an access log, but --format is %s", f.format)
+	}
 	config.Options, err = logformat.ParseOptions(url.Values{
-		"set": f.constants, "map": f.mappings, "ignore": f.ignoredFields, "on_error": {f.onError},
+		"set": f.constants, "map": f.mappings, "ignore": f.ignoredFields, "on_error": {f.onError}, "log_format": {f.logFormat},
 		"time_zone": {f.timeZone}, "date_order": {f.dateOrder}, "decimal_mark": {f.decimalMark}, "empty_rows": {f.emptyRows},
 	})
 	return config, err

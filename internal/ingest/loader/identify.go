@@ -92,7 +92,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view view) (head, er
 		data = data[:bytes.LastIndexAny(data, "\r\n")+1]
 	}
 	isEmpty := len(bytes.Trim(data, " \t\r\n\ufeff")) == 0
-	format := cmp.Or(l.config.Format, logformat.InferFormat(file.name, data))
+	format := cmp.Or(l.config.Format, logformat.InferFormat(file.name, data, &l.config.Options))
 	switch {
 	case isEmpty && l.config.Format == "":
 		return head{}, errNoRecords
@@ -100,11 +100,17 @@ func (l *Loader) readHead(ctx context.Context, file *input, view view) (head, er
 		return head{}, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
 	}
 	table, err := l.getTable(ctx, l.config.Table, getNewTableColumns(format))
+	if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
+		return head{}, logformat.NewUnrecognizedError(data, l.config.Table)
+	}
 	if err != nil || isEmpty {
 		return head{}, cmp.Or(err, errNoRecords)
 	}
 	parser, err := logformat.NewParser(format, table, l.config.Options, data)
-	if err != nil && l.config.Format == "" {
+	if err == nil && view.isFinal {
+		err = parser.CheckMappedFields(data)
+	}
+	if err != nil && l.config.Format == "" && !format.IsAccessLog() {
 		return head{}, fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)
 	} else if err != nil {
 		return head{}, err

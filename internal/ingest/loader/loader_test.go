@@ -120,7 +120,7 @@ func TestBadFileStoresNothing(t *testing.T) {
 
 	requireLoad(t, files, log, 300)
 	requireLoadError(t, files, log+formatLog(300, 302)+"garbage\n", "line 303")
-	requireLoadError(t, newFakeCluster().newLoader(Config{}), "a,b\n", "create it with CREATE TABLE")
+	requireLoadError(t, newFakeCluster().newLoader(Config{}), "a,b\n", `line 1: "a,b" is not in a known log format`)
 }
 
 func TestContinuedLastLineIsAnError(t *testing.T) {

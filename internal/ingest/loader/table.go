@@ -2,6 +2,7 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -11,6 +12,8 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
+
+var errNoTable = errors.New("only an access log creates its table, and this file is not in a known access log format (see --log-format)")
 
 // getNewTableColumns returns nil if format does not create a missing table.
 func getNewTableColumns(format logformat.Format) []schema.Column {
@@ -25,7 +28,7 @@ func (l *Loader) getTable(ctx context.Context, name string, newColumns []schema.
 	table, err := l.config.Cluster.GetTable(ctx, name)
 	if client.GetErrorCode(err) == string(errcode.NotFound) {
 		if newColumns == nil {
-			return nil, fmt.Errorf("%w; create it with CREATE TABLE, or name an access log's format with --format", err)
+			return nil, fmt.Errorf("%w; define table %q with CREATE TABLE", errNoTable, name)
 		}
 		if _, err := l.config.Cluster.Query(ctx, client.QueryRequest{SQL: formatCreateTable(name, newColumns)}); err != nil {
 			return nil, fmt.Errorf("create table %q: %w", name, err)

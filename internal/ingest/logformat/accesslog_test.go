@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -35,9 +36,9 @@ func TestCommonLog(t *testing.T) {
 			name: "virtual host and no size", options: "set=pop=fra", input: "example.com:443 " + commonLogOrigin + `"GET /a HTTP/2.0" 304 -`,
 			expectedRows: "2024-02-01T00:00:00Z|/a|<NULL>|example.com|304|fra",
 		},
-		{name: "no time", input: commonLogRecord + "\ngarbage\n", expectedError: `line 2: record "garbage" has no [`},
+		{name: "no time", input: commonLogRecord + "\ngarbage\n", expectedError: `line 2: record "garbage" does not match the layout of the first record`},
 		{name: "bad time", input: `h - - [31/Feb/2024:20:00:00 -0400] "GET /a" 200 5`, expectedError: `line 1, column "ts"`},
-		{name: "bad size", input: commonLogRecord + "x", expectedError: "not followed by a closing quote, a status and a size"},
+		{name: "bad size", input: commonLogRecord + "x", expectedError: "not followed by a status, a size"},
 		{name: "missing terminator", input: commonLogRecord + ` "-" "agent"` + commonLogRecord, expectedError: "holds two records"},
 	})
 }
@@ -79,6 +80,19 @@ func TestCloudFront(t *testing.T) {
 			input:         header + record + "#Fields: date\n",
 			expectedError: "line 4: this #Fields: line differs",
 		},
+		{name: "no time", input: "#Fields: date cs-uri-stem sc-bytes\n", expectedError: "date and time"},
+		{name: "no size", options: "ignore=*", input: "#Fields: date time cs-uri-stem\n", expectedError: "expected sc-bytes"},
+		{name: "no object", input: "#Fields: date time sc-bytes\n", expectedError: "expected cs-uri-stem"},
+		{name: "IIS", input: "#Software: IIS\r\n" + header + strings.ReplaceAll(record, "\t", " "), expectedRows: row},
+		{
+			name: "Akamai", options: "map=object_id=cs-uri", input: "#Fields: date time cs-uri sc-bytes\n2024-01-31\t23:59:59\t/h/a\t1\n",
+			expectedRows: "2024-01-31T23:59:59Z|/h/a|1|<NULL>|<NULL>|<NULL>",
+		},
+		{
+			name: "JSON", input: `{"date":"2024-01-31","time":"23:59:59","sc-bytes":"1","cs-uri-stem":"/a","cs-uri-query":"-","x-host-header":"h"}`,
+			expectedRows: "2024-01-31T23:59:59Z|/a|1|h|<NULL>|<NULL>",
+		},
+		{name: "JSON without time", input: `{"date":"2024-01-31","sc-bytes":"1","cs-uri-stem":"/a"}`, expectedError: "date and time"},
 		{name: "no fields", input: record, expectedError: "line 1: expected CloudFront's #Fields:"},
 		{name: "short record", input: header + "2024-01-31\t23:59:59\n", expectedError: "line 3: record"},
 	})
@@ -93,8 +107,15 @@ func TestCloudflare(t *testing.T) {
 			expectedRows: `2024-04-10T23:00:00.1Z|/a?b\x00|9|h|200|SEA`,
 		},
 		{
-			name: "fallback fields", input: `{"EdgeEndTimestamp":"2024-04-10T23:00:00Z","ClientRequestPath":"/a","EdgeColoID":7}`,
+			name: "fallback fields", input: `{"EdgeEndTimestamp":"2024-04-10T23:00:00Z","ClientRequestPath":"/a","EdgeResponseBodyBytes":null,"EdgeColoID":7}`,
 			expectedRows: "2024-04-10T23:00:00Z|/a|<NULL>|<NULL>|<NULL>|7",
+		},
+		{name: "no size", options: "ignore=*", input: `{"EdgeEndTimestamp":1712790001,"ClientRequestURI":"/a"}`, expectedError: "expected EdgeResponseBytes"},
+		{name: "no time", input: `{"EdgeResponseBytes":1,"ClientRequestURI":"/a"}`, expectedError: "expected EdgeStartTimestamp"},
+		{name: "no object", input: `{"EdgeEndTimestamp":1712790001,"EdgeResponseBytes":1}`, expectedError: "expected ClientRequestURI"},
+		{
+			name: "path, and size waived", options: "map=object_id=path&ignore=response_bytes", input: `{"EdgeEndTimestamp":1712790000,"ClientRequestURI":"/a?b"}`,
+			expectedRows: "2024-04-10T23:00:00Z|/a|<NULL>|<NULL>|<NULL>|<NULL>",
 		},
 		{name: "another log", input: `{"uri":"/a"}`, expectedError: "line 1: no field of"},
 	})

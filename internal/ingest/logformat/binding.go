@@ -15,6 +15,8 @@ type binding struct {
 	column schema.Column
 	// cellIndexes lists cells of the record. The first that is not NULL gives the value.
 	cellIndexes []int
+	// extractPart, if set, returns the part of the cell's text that is the value.
+	extractPart func(text []byte) []byte
 }
 
 // binder matches the fields of an input with the columns of a table.
@@ -30,10 +32,10 @@ func (b *binder) checkOptions() error {
 	mapped, constant := b.options.FieldByColumn, b.options.ConstantByColumn
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(mapped)), slices.Sorted(maps.Keys(constant))) {
 		if _, found := b.table.FindColumn(name); !found {
-			return newInputError("option map or set names %q, which is not a column of %s", name, b.describeTable())
+			return newInputError("--map or --set names %q, which is not a column of %s", name, b.describeTable())
 		}
 		if _, isConstant := constant[name]; isConstant && mapped[name] != "" {
-			return newInputError("options map and set both name column %q", name)
+			return newInputError("--map and --set both name column %q", name)
 		}
 	}
 	return nil
@@ -43,13 +45,31 @@ func (b *binder) checkOptions() error {
 // and the size. An access log's other fields are optional.
 func (b *binder) checkAccessLogColumns() error {
 	mappedFields := slices.Collect(maps.Values(b.options.FieldByColumn))
-	for _, required := range AccessLogColumns[:3] {
+	for _, required := range AccessLogColumns[:requiredColumnCount] {
 		_, found := b.table.FindColumn(required.Name)
 		if !found && !slices.Contains(mappedFields, required.Name) && !b.options.isIgnored(required.Name) {
 			return newInputError("%s", b.describeUnknownField(required.Name))
 		}
 	}
 	return nil
+}
+
+// listRequiredColumns returns the columns that an access log must have a field for. A
+// log without one would give an invoice of NULLs, so --ignore '*' does not waive them.
+func (b *binder) listRequiredColumns() []schema.Column {
+	var columns []schema.Column
+	for _, standard := range AccessLogColumns[:requiredColumnCount] {
+		column, found := b.table.FindColumn(standard.Name)
+		if found && b.listColumnFields(column) != nil && findName(b.options.IgnoredFields, column.Name) < 0 {
+			columns = append(columns, column)
+		}
+	}
+	return columns
+}
+
+func (b *binder) describeMissingField(column schema.Column) string {
+	return fmt.Sprintf("has no field for column %q: expected %s; name another field with --map, or pass --ignore %s to store NULL",
+		column.Name, strings.Join(b.listColumnFields(column), ", or "), column.Name)
 }
 
 // listColumnFields returns the names of the fields that can fill column.
@@ -60,6 +80,9 @@ func (b *binder) listColumnFields(column schema.Column) []string {
 	field, isMapped := b.options.FieldByColumn[column.Name]
 	if !isMapped {
 		field = column.Name
+	}
+	if targetParts[field] != nil && b.aliases != nil {
+		field = "object_id"
 	}
 	if aliases, found := b.aliases[field]; found {
 		return aliases
@@ -103,7 +126,7 @@ func (b *binder) bindFields(names []string) ([]binding, error) {
 		if cellIndexes != nil {
 			bindings = append(bindings, binding{column: column, cellIndexes: cellIndexes})
 		} else if field, isMapped := b.options.FieldByColumn[column.Name]; isMapped {
-			return nil, newInputError("option map fills column %q from field %q, but the fields are %s",
+			return nil, newInputError("--map fills column %q from field %q, but the fields are %s",
 				column.Name, field, quoteNames(names))
 		}
 	}
@@ -127,9 +150,9 @@ func (b *binder) bindHeader(names []string) ([]binding, error) {
 
 func (b *binder) describeUnknownField(field string) string {
 	if _, isColumn := b.table.FindColumn(field); isColumn {
-		return fmt.Sprintf("field %q is unused because option map or set fills that column; discard it with option ignore", field)
+		return fmt.Sprintf("field %q is unused because --map or --set fills that column; discard it with --ignore", field)
 	}
-	return fmt.Sprintf("field %s matches no column of %s; rename it with option map or discard it with option ignore",
+	return fmt.Sprintf("field %s matches no column of %s; rename it with --map or discard it with --ignore",
 		quoteExcerpt(field), b.describeTable())
 }
 

@@ -39,7 +39,7 @@ const (
 
 // builder accumulates the rows and the rejects of one chunk.
 type builder struct {
-	*layout
+	*rowMapping
 	// vectors[i] is the column of bindings[i]. Between calls, each has rowCount <= maxRowCount rows.
 	vectors     []batch.Vector
 	rowCount    int
@@ -48,11 +48,13 @@ type builder struct {
 	// isTextVerified is set if the whole chunk is valid text, and so is each inputCell.
 	isTextVerified bool
 	escapeBuffer   []byte
+	// part is the result of the last binding.extractPart.
+	part cell
 }
 
-func (l *layout) newBuilder(rowCapacity int) *builder {
-	b := &builder{layout: l, maxRowCount: min(batch.MaxRows, batch.MaxMemoryBytes/l.getFixedRowBytes())}
-	for _, binding := range l.bindings {
+func (m *rowMapping) newBuilder(rowCapacity int) *builder {
+	b := &builder{rowMapping: m, maxRowCount: min(batch.MaxRows, batch.MaxMemoryBytes/m.getFixedRowBytes())}
+	for _, binding := range m.bindings {
 		b.vectors = append(b.vectors, newVector(binding.column, min(rowCapacity, b.maxRowCount)))
 	}
 	return b
@@ -75,6 +77,12 @@ func (b *builder) appendRow(cells []cell) error {
 	}
 	for index := range b.bindings {
 		source := b.bindings[index].selectCell(cells)
+		if extractPart := b.bindings[index].extractPart; extractPart != nil {
+			if b.part = (cell{kind: source.kind, text: extractPart(source.text)}); len(b.part.text) == 0 {
+				b.part = cell{}
+			}
+			source = &b.part
+		}
 		if err := b.appendCell(&b.vectors[index], source); err != nil {
 			b.discardPartialRow()
 			return &recordError{column: b.bindings[index].column.Name, value: source.text, cause: err}
@@ -93,7 +101,7 @@ func (b *binding) selectCell(cells []cell) *cell {
 }
 
 var (
-	errNested   = errors.New("is an object or array; select a nested field with option map")
+	errNested   = errors.New("is an object or array; select a nested field with --map")
 	errLongText = errors.New("is longer than the limit of 64 KiB")
 )
 
@@ -121,7 +129,7 @@ func (b *builder) appendCell(vector *batch.Vector, source *cell) error {
 	switch {
 	case err == nil:
 		vector.AppendNumber(number)
-	case isNullSpelling(text):
+	case isNullSpelling(text), b.isLog && string(text) == "-":
 		vector.AppendNull()
 	default:
 		return err
@@ -132,7 +140,7 @@ func (b *builder) appendCell(vector *batch.Vector, source *cell) error {
 func (b *builder) appendText(vector *batch.Vector, source *cell) error {
 	text := source.text
 	if (source.kind != inputCell || !b.isTextVerified) && !isValidText(text) {
-		if !b.isAccessLog {
+		if !b.isLog {
 			return errInvalidText
 		}
 		b.escapeBuffer = appendEscapedText(b.escapeBuffer[:0], text)

@@ -8,30 +8,77 @@ import (
 
 const fieldsDirective = "#Fields:"
 
-// cloudFrontAliases names the fields of CloudFront's standard logs. The two
-// names with a space are cells that the splitter appends to the logged ones.
+// The fields that are joined from two logged fields.
+const (
+	dateTimeField     = "date and time"
+	stemAndQueryField = "cs-uri-stem and cs-uri-query"
+)
+
+// cloudFrontAliases names the fields of the W3C extended log format, as CloudFront, Akamai and IIS write it.
 var cloudFrontAliases = map[string][]string{
-	"ts":             {"timestamp(ms)", "date time", "timestamp"},
-	"object_id":      {"request target"},
+	"ts":             {"timestamp(ms)", dateTimeField, "timestamp"},
+	"object_id":      {stemAndQueryField, "cs-uri"},
 	"response_bytes": {"sc-bytes"},
-	"customer":       {"x-host-header", "cs(Host)"},
+	"customer":       {"x-host-header", "cs(Host)", "cs-host"},
 	"status":         {"sc-status"},
 	"pop":            {"x-edge-location"},
-	"client_ip":      {"c-ip"},
+	"client_ip":      {"c-ip", "cs-ip"},
 	"method":         {"cs-method"},
 	"referer":        {"cs(Referer)"},
 	"user_agent":     {"cs(User-Agent)"},
 }
 
-// cloudFrontSyntax is the W3C extended log format with tabs between the fields.
-type cloudFrontSyntax struct {
-	newline byte
-	fields  []string
-	// The indexes of the fields that are combined, or -1.
-	dateIndex, timeIndex, stemIndex, queryIndex int
+// fieldJoiner computes dateTimeField and stemAndQueryField. Each goroutine needs its own copy.
+type fieldJoiner struct {
+	// The indexes of the cells, or -1.
+	dateIndex, timeIndex, stemIndex, queryIndex, dateTimeIndex, targetIndex int
+	dateTime, target                                                        []byte
 }
 
-func (p *Parser) initCloudFront(binder *binder, head []byte) (err error) {
+func newFieldJoiner(names []string) fieldJoiner {
+	return fieldJoiner{
+		dateIndex: findName(names, "date"), timeIndex: findName(names, "time"),
+		stemIndex: findName(names, "cs-uri-stem"), queryIndex: findName(names, "cs-uri-query"),
+		dateTimeIndex: slices.Index(names, dateTimeField), targetIndex: slices.Index(names, stemAndQueryField),
+	}
+}
+
+func (j *fieldJoiner) joinCells(cells []cell) {
+	if j.dateTimeIndex >= 0 {
+		// A date without its time is NULL, and not midnight.
+		if j.dateTime = j.dateTime[:0]; cells[j.dateIndex].kind != nullCell && cells[j.timeIndex].kind != nullCell {
+			j.dateTime = append(append(append(j.dateTime, cells[j.dateIndex].text...), ' '), cells[j.timeIndex].text...)
+			if !bytes.ContainsAny(cells[j.timeIndex].text, "Z+- ") {
+				j.dateTime = append(j.dateTime, 'Z') // The format specifies UTC, whatever Options.TimeZone says.
+			}
+		}
+		cells[j.dateTimeIndex] = newJoinedCell(j.dateTime)
+	}
+	if j.targetIndex >= 0 {
+		j.target = append(j.target[:0], cells[j.stemIndex].text...)
+		if j.queryIndex >= 0 && cells[j.queryIndex].kind != nullCell {
+			j.target = append(append(j.target, '?'), cells[j.queryIndex].text...)
+		}
+		cells[j.targetIndex] = newJoinedCell(j.target)
+	}
+}
+
+func newJoinedCell(text []byte) cell {
+	if len(text) == 0 {
+		return cell{}
+	}
+	return cell{kind: decodedCell, text: text}
+}
+
+// w3cSyntax is the W3C extended log format. CloudFront and Akamai separate the fields by tabs, and IIS by spaces.
+type w3cSyntax struct {
+	newline byte
+	fields  []string
+	// names has fields, followed by the joined fields that can be computed from them.
+	names []string
+}
+
+func (p *Parser) initW3C(binder *binder, head []byte) (err error) {
 	var fields []string
 	for offset := 0; fields == nil; {
 		start, end := findLine(head[offset:], p.newline, true)
@@ -42,16 +89,15 @@ func (p *Parser) initCloudFront(binder *binder, head []byte) (err error) {
 		fields, offset = parseFieldsDirective(head[offset+start:offset+end]), offset+end
 		p.headerLength += end
 	}
-	syntax := &cloudFrontSyntax{
-		newline: p.newline, fields: fields,
-		dateIndex: findName(fields, "date"), timeIndex: findName(fields, "time"),
-		stemIndex: findName(fields, "cs-uri-stem"), queryIndex: findName(fields, "cs-uri-query"),
+	syntax := &w3cSyntax{newline: p.newline, fields: fields, names: slices.Clone(fields)}
+	if findName(fields, "date") >= 0 && findName(fields, "time") >= 0 {
+		syntax.names = append(syntax.names, dateTimeField)
 	}
-	if syntax.stemIndex < 0 && !p.options.isIgnored("object_id") {
-		return newInputError("the %s line has no cs-uri-stem; to load the file without it, set option ignore=object_id", fieldsDirective)
+	if findName(fields, "cs-uri-stem") >= 0 {
+		syntax.names = append(syntax.names, stemAndQueryField)
 	}
 	p.syntax, binder.aliases = syntax, cloudFrontAliases
-	p.bindings, err = binder.bindFields(append(slices.Clip(fields), "date time", "request target"))
+	p.bindings, err = binder.bindAccessLog(syntax.names)
 	return err
 }
 
@@ -63,47 +109,33 @@ func parseFieldsDirective(line []byte) []string {
 	return nil
 }
 
-func (s *cloudFrontSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
+func (s *w3cSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
 	return findLine(data, s.newline, isFinal)
 }
 
-func (s *cloudFrontSyntax) newSplitter() splitter {
-	var cells []cell
-	var dateTime, target []byte
+func (s *w3cSyntax) newSplitter() splitter {
+	cells, joiner := make([]cell, len(s.names)), newFieldJoiner(s.names)
 	return func(record []byte) ([]cell, error) {
-		if record[0] == '#' {
+		if record = trimPadding(record); len(record) == 0 || record[0] == '#' {
 			if fields := parseFieldsDirective(record); fields != nil && !slices.Equal(fields, s.fields) {
 				return nil, newInputError("this %s line differs from the first one; load the two parts as separate files", fieldsDirective)
 			}
 			return nil, nil
 		}
+		separator := []byte("\t")
+		if bytes.IndexByte(record, '\t') < 0 {
+			separator[0] = ' '
+		}
 		cells = cells[:0]
-		for field := range bytes.SplitSeq(record, []byte("\t")) {
+		for field := range bytes.SplitSeq(record, separator) {
 			cells = append(cells, newLogCell(field))
 		}
 		if len(cells) != len(s.fields) {
-			return nil, newRecordError("record %s has %d tab-separated fields, but the %s line has %d",
+			return nil, newRecordError("record %s has %d fields, but the %s line has %d",
 				quoteExcerpt(record), len(cells), fieldsDirective, len(s.fields))
 		}
-		dateTime = joinCells(dateTime[:0], cells, s.dateIndex, ' ', s.timeIndex)
-		if len(dateTime) == len("2006-01-02 15:04:05") {
-			// CloudFront logs in UTC, whatever Options.TimeZone says.
-			dateTime = append(dateTime, 'Z')
-		}
-		target = joinCells(target[:0], cells, s.stemIndex, '?', s.queryIndex)
-		cells = append(cells, newLogCell(dateTime), newLogCell(target))
+		cells = cells[:len(s.names)]
+		joiner.joinCells(cells)
 		return cells, nil
 	}
-}
-
-// joinCells appends the first cell and, unless it is missing or NULL, separator and the second.
-func joinCells(buffer []byte, cells []cell, firstIndex int, separator byte, secondIndex int) []byte {
-	if firstIndex < 0 {
-		return buffer
-	}
-	buffer = append(buffer, cells[firstIndex].text...)
-	if secondIndex >= 0 && cells[secondIndex].kind != nullCell {
-		buffer = append(append(buffer, separator), cells[secondIndex].text...)
-	}
-	return buffer
 }

@@ -13,6 +13,9 @@ type csvSyntax struct {
 	// skipsSpace is set if the header has a space after each delimiter.
 	skipsSpace bool
 	fieldCount int
+	// names holds the fields of the header, and bit n of nameLengths is set if a name's length is n modulo 64.
+	names       []string
+	nameLengths uint64
 	// unnamedFields lists the fields without a name, which must be empty.
 	unnamedFields []int
 	emptyRows     string
@@ -91,7 +94,7 @@ func measureQuoted(text []byte) int {
 }
 
 var (
-	errEmptyRow = errors.New("the row has no value: set option empty_rows to skip if it is padding, or to null if it is a record")
+	errEmptyRow = errors.New("the row has no value: set --empty-rows to skip if it is padding, or to null if it is a record")
 	// errOpenQuote ends the input even with quarantine, because the field has consumed later records.
 	errOpenQuote = newInputError("a quoted field has no closing quote")
 )
@@ -106,8 +109,14 @@ type csvSplitter struct {
 func (s *csvSyntax) newSplitter() splitter { return (&csvSplitter{csvSyntax: s}).splitRecord }
 
 func (s *csvSplitter) splitRecord(record []byte) ([]cell, error) {
+	if len(record) > 0 && record[0] == byteOrderMark[0] {
+		record = bytes.TrimPrefix(record, []byte(byteOrderMark))
+	}
 	if err := s.splitFields(record); err != nil {
 		return nil, err
+	}
+	if s.isHeader() {
+		return nil, s.checkRepeatedHeader()
 	}
 	if s.cells[0].kind == nullCell && s.emptyRows != StoreEmptyRows && !slices.ContainsFunc(s.cells, isNotNull) {
 		if s.emptyRows == SkipEmptyRows || len(s.cells) != s.fieldCount {
@@ -120,7 +129,7 @@ func (s *csvSplitter) splitRecord(record []byte) ([]cell, error) {
 	}
 	for _, index := range s.unnamedFields {
 		if text := s.cells[index].text; len(text) > 0 {
-			return nil, newRecordError("field %d has the value %s but no name in the header; discard it with option ignore=*",
+			return nil, newRecordError("field %d has the value %s but no name in the header; discard it with --ignore '*'",
 				index+1, quoteExcerpt(text))
 		}
 	}

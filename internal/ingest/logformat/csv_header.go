@@ -46,7 +46,8 @@ func (p *Parser) initCSV(binder *binder, head []byte) error {
 	}
 	if best.matchCount == 0 {
 		start, end := findLine(head, p.newline, true)
-		return newInputError("line %d: %s is not a CSV header that names a column of %s; the delimiter is a comma, semicolon, tab or |",
+		return newInputError("line %d: %s is not a CSV header that names a column of %s; "+
+			"the delimiter is a comma, semicolon, tab or |; declare an access log's layout with --log-format",
 			1+p.CountLines(head[:start]), quoteExcerpt(trimTerminator(head[start:end])), binder.describeTable())
 	}
 	var err error
@@ -54,6 +55,10 @@ func (p *Parser) initCSV(binder *binder, head []byte) error {
 		return fmt.Errorf("line %d: %w", 1+p.CountLines(head[:best.start]), err)
 	}
 	best.syntax.fieldCount, best.syntax.emptyRows = len(best.names), p.options.EmptyRows
+	best.syntax.names = best.names
+	for _, name := range best.names {
+		best.syntax.nameLengths |= 1 << (len(name) % 64)
+	}
 	hasTime := slices.ContainsFunc(p.bindings, func(binding binding) bool { return binding.column.Type == value.Timestamp })
 	if p.options.EmptyRows == "" && hasTime && len(best.names) > 1 {
 		// A record of a log has at least its time, so a row of delimiters is a spreadsheet's empty row.
@@ -112,4 +117,38 @@ func splitCSVHeader(line []byte, delimiter, newline byte) csvHeader {
 		}
 	}
 	return header
+}
+
+// isHeader reports whether the current record has the fields of the header in any order, as where files were concatenated.
+func (s *csvSplitter) isHeader() bool {
+	if len(s.cells) != len(s.names) {
+		return false
+	}
+	for index := range s.cells {
+		if s.nameLengths>>(len(trimSpace(s.cells[index].text))%64)&1 == 0 {
+			return false
+		}
+	}
+	for _, name := range s.names {
+		if !slices.ContainsFunc(s.cells, func(source cell) bool { return isSpellingOf(source, name) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func isSpellingOf(source cell, name string) bool {
+	text := trimSpace(source.text)
+	return len(text) == len(name) && (name == "" || text[0]|0x20 == name[0]|0x20) && normalizeName(string(text)) == normalizeName(name)
+}
+
+// checkRepeatedHeader returns nil if the current record, for which isHeader is true, can be skipped.
+func (s *csvSplitter) checkRepeatedHeader() error {
+	switch {
+	case len(s.names) == 1:
+		return newRecordError("%s could be a repeated header or a value; remove the line if it is a header", quoteExcerpt(s.cells[0].text))
+	case !slices.EqualFunc(s.cells, s.names, isSpellingOf):
+		return newInputError("this header has another order than the first one; load the two parts as separate files")
+	}
+	return nil
 }

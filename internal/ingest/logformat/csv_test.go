@@ -48,7 +48,7 @@ func TestCSV(t *testing.T) {
 		{name: "misspelled field", input: "object_id,sise\n/a,1\n", expectedError: `line 1: field "sise" matches no column`},
 		{name: "misspelled mapping", options: "map=size=byte&ignore=*", input: "object_id,bytes\n/a,1\n", expectedError: `from field "byte"`},
 		{name: "field and constant", options: "set=size=1", input: "object_id,size\n/a,1\n", expectedError: `field "size" is unused`},
-		{name: "bad constant", options: "set=size=x", input: "object_id\n/a\n", expectedError: `option set, column "size": value "x"`},
+		{name: "bad constant", options: "set=size=x", input: "object_id\n/a\n", expectedError: `--set, column "size": value "x"`},
 		{name: "constant of no column", options: "set=sise=1", input: "object_id\n/a\n", expectedError: `names "sise"`},
 		{name: "repeated field", input: "size,SIZE\n1,2\n", expectedError: `field "SIZE" occurs twice`},
 		{name: "no header", input: "/a,1\nsize,2\n", expectedError: `line 1: "/a,1" is not a CSV header`},
@@ -84,7 +84,7 @@ func TestCSVFromSpreadsheet(t *testing.T) {
 			input:        input,
 			expectedRows: "<NULL>|<NULL>\n" + row + "\n<NULL>|<NULL>",
 		},
-		{name: "unexpected comma", input: input, expectedError: "option decimal_mark"},
+		{name: "unexpected comma", input: input, expectedError: "--decimal-mark"},
 		{name: "grouping point", options: "decimal_mark=comma", input: "seconds\n1.234\n", expectedError: `value "1.234"`},
 	})
 }

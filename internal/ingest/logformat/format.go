@@ -42,6 +42,9 @@ const (
 	whitespace    = " \t\r\n"
 )
 
+// requiredColumnCount is the number of AccessLogColumns that every access log must fill.
+const requiredColumnCount = 3
+
 // AccessLogColumns are the columns of a table that is created for an access log.
 var AccessLogColumns = []schema.Column{
 	{Name: "ts", Type: value.Timestamp},
@@ -67,7 +70,10 @@ func (f Format) IsAccessLog() bool {
 }
 
 // GetBodyFormat returns the format of a request body with the given Content-Type header.
-func GetBodyFormat(contentType string) (Format, error) {
+func GetBodyFormat(contentType string, options *Options) (Format, error) {
+	if options.layout != nil {
+		return Combined, nil
+	}
 	mediaType, _, _ := mime.ParseMediaType(contentType) // A malformed header is reported below.
 	switch mediaType {
 	case "text/csv", "text/tab-separated-values":
@@ -77,13 +83,17 @@ func GetBodyFormat(contentType string) (Format, error) {
 	case "application/json":
 		return JSON, nil
 	}
-	return "", newInputError("Content-Type %q is not text/csv, application/x-ndjson or application/json", contentType)
+	return "", newInputError("Content-Type %q is not text/csv, application/x-ndjson or application/json, "+
+		"and the request has no parameter log_format for an access log", contentType)
 }
 
 // InferFormat returns the format of the file fileName, whose uncompressed
 // content begins with head. Text in no other format is taken for CSV, which
 // NewParser confirms by finding a header that names columns of the table.
-func InferFormat(fileName string, head []byte) Format {
+func InferFormat(fileName string, head []byte, options *Options) Format {
+	if options.layout != nil {
+		return Combined
+	}
 	if bytes.HasPrefix(head, []byte(parquetMagic)) {
 		return Parquet
 	}
@@ -92,19 +102,35 @@ func InferFormat(fileName string, head []byte) Format {
 			return CSV
 		}
 	}
-	head = bytes.TrimLeft(bytes.TrimPrefix(head, []byte(byteOrderMark)), whitespace)
+	head = bytes.TrimLeft(trimPadding(head), whitespace)
+	record, offset := findFirstRecord(head, '\n')
+	content := detectEnvelope(record).removePrefix(record)
 	switch {
-	case bytes.HasPrefix(head, []byte("#Version:")), bytes.HasPrefix(head, []byte(fieldsDirective)):
+	case bytes.HasPrefix(head, []byte("#Version:")), bytes.Contains(head[:offset], []byte(fieldsDirective)):
 		return CloudFront
-	case bytes.HasPrefix(head, []byte("{")), bytes.HasPrefix(head, []byte("[")):
-		if isCloudflareLog(head) {
-			return Cloudflare
-		}
-		return NDJSON
-	case isCommonLog(head):
+	case startsWithJSON(content):
+		return inferJSONFormat(head[offset+len(record)-len(content):])
+	case accessLogSignPattern.Match(content):
 		return Combined
 	}
 	return CSV
+}
+
+// startsWithJSON tells an array of objects from a log line that begins with a bracketed time.
+func startsWithJSON(line []byte) bool {
+	line = bytes.TrimLeft(line, whitespace)
+	if elements, isArray := bytes.CutPrefix(line, []byte("[")); isArray {
+		elements = bytes.TrimLeft(elements, whitespace)
+		return len(elements) == 0 || elements[0] == '{' || elements[0] == ']'
+	}
+	return bytes.HasPrefix(line, []byte("{"))
+}
+
+// NewUnrecognizedError describes a file for which InferFormat found no format, and whose table does not exist.
+func NewUnrecognizedError(head []byte, tableName string) error {
+	record, offset := findFirstRecord(head, '\n')
+	return newInputError("line %d: %s is not in a known log format; declare an access log's layout with --log-format, "+
+		"or, if the file is CSV, first define table %q with CREATE TABLE", 1+bytes.Count(head[:offset], []byte("\n")), quoteExcerpt(record), tableName)
 }
 
 func newInputError(format string, arguments ...any) error {

@@ -14,42 +14,44 @@ type jsonSyntax struct {
 	// isLines is set if each line is a record, so that a malformed one does not affect the next.
 	isLines, isArray bool
 	// fields names the cells. A nested field is its keys, joined by dots.
-	fields      []string
-	isAccessLog bool
+	fields []string
+	// The remaining fields are set for the log of a CDN.
+	isAccessLog, isCloudFront bool
+	requiredColumns           []requiredColumn
 }
 
 func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error) {
-	if format == Cloudflare {
-		binder.aliases = cloudflareAliases
+	syntax := &jsonSyntax{binder: binder, newline: p.newline, fields: binder.listFields(), isAccessLog: format.IsAccessLog()}
+	if syntax.isAccessLog {
+		syntax.initCDNFields(format)
 	}
-	syntax := &jsonSyntax{binder: binder, newline: p.newline, fields: binder.listFields(), isAccessLog: p.isAccessLog}
 	start, end := findLine(head, p.newline, true)
-	firstLine := bytes.TrimSpace(head[start:end])
+	firstLine := bytes.TrimSpace(p.envelope.removePrefix(trimPadding(head[start:end])))
 	if syntax.isArray = bytes.HasPrefix(firstLine, []byte("[")); syntax.isArray {
 		p.headerLength += bytes.IndexByte(head, '[') + 1
 	} else if len(firstLine) == 0 || firstLine[len(firstLine)-1] != '{' {
 		syntax.isLines = format != JSON || json.Valid(firstLine)
 	}
 	p.syntax = syntax
-	if p.bindings, err = binder.bindFields(syntax.fields); err != nil {
-		return err
+	if p.bindings, err = binder.bindFields(syntax.fields); syntax.isAccessLog {
+		binder.addTargetParts(p.bindings)
 	}
-	return syntax.checkMappedFields(head)
+	return err
 }
 
-// checkMappedFields detects a misspelled field in option map when all unknown
-// fields are discarded, which would otherwise give a column of NULLs.
-func (s *jsonSyntax) checkMappedFields(head []byte) error {
-	options := s.binder.options
-	if !s.isAccessLog && !options.ignoresUnknownFields() || !bytes.Contains(head, []byte("}")) {
+// CheckMappedFields detects a misspelled field in Options.FieldByColumn when a JSON input's unknown
+// fields are discarded, which would otherwise give a column of NULLs. A field may be absent from any
+// record, so the result means something only if head is a large sample or the whole input.
+func (p *Parser) CheckMappedFields(head []byte) error {
+	objects, isJSON := p.syntax.(*jsonSyntax)
+	if !isJSON || (!objects.isAccessLog && !p.options.ignoresUnknownFields()) || !bytes.Contains(head, []byte("}")) {
 		return nil
 	}
-	for _, column := range s.binder.table.Columns {
-		field, isMapped := options.FieldByColumn[column.Name]
+	for _, column := range objects.binder.table.Columns {
+		field, isMapped := p.options.FieldByColumn[column.Name]
 		lastKey := field[strings.LastIndexByte(field, '.')+1:]
-		if isMapped && s.binder.aliases[field] == nil && !bytes.Contains(head, []byte(lastKey+`"`)) {
-			return newInputError("option map fills column %q from field %q, which is not in the first %d bytes",
-				column.Name, field, len(head))
+		if isMapped && slices.Equal(objects.binder.listColumnFields(column), []string{field}) && !bytes.Contains(head, []byte(lastKey+`"`)) {
+			return newInputError("--map fills column %q from field %q, which is not in the first %d bytes", column.Name, field, len(head))
 		}
 	}
 	return nil
@@ -104,17 +106,19 @@ type jsonSplitter struct {
 	hasCell []bool
 	// unescaped holds the text of the current record's cells that contain escapes.
 	unescaped []byte
+	joiner    fieldJoiner
 }
 
 func (s *jsonSyntax) newSplitter() splitter {
 	splitter := &jsonSplitter{jsonSyntax: s, cells: make([]cell, len(s.fields)), hasCell: make([]bool, len(s.fields))}
+	splitter.joiner = newFieldJoiner(s.fields)
 	return splitter.splitRecord
 }
 
 func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	clear(s.cells)
 	clear(s.hasCell)
-	s.unescaped = s.unescaped[:0]
+	s.unescaped, record = s.unescaped[:0], trimPadding(record)
 	start := skipSpace(record, 0)
 	if start == len(record) {
 		return nil, nil
@@ -131,7 +135,7 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	case !slices.Contains(s.hasCell, true) && skipSpace(record, start+1) < end-1:
 		return nil, newRecordError("no field of %s is a column of %s", quoteExcerpt(record), s.binder.describeTable())
 	}
-	return s.cells, nil
+	return s.cells, s.finishCDNRecord()
 }
 
 // readObject reads the object at offset into s.cells, and returns the offset after it.

@@ -139,6 +139,10 @@ func appendUnescaped(buffer, content []byte) (_ []byte, ok bool) {
 			buffer, content = append(buffer, "\"\\/\b\f\n\r\t"[index]), content[2:]
 			continue
 		}
+		if hasByteEscape(content) {
+			buffer, content = append(buffer, content[:byteEscapeLength]...), content[byteEscapeLength:]
+			continue
+		}
 		character := parseUnicodeEscape(content)
 		if character < 0 {
 			return buffer, false
@@ -153,7 +157,20 @@ func appendUnescaped(buffer, content []byte) (_ []byte, ok bool) {
 	}
 }
 
-const unicodeEscapeLength = len(`\u0000`)
+const (
+	unicodeEscapeLength = len(`\u0000`)
+	byteEscapeLength    = len(`\x00`)
+)
+
+// hasByteEscape reports whether text begins with \xNN. That is not JSON, but nginx writes it unless
+// log_format has escape=json. It is stored as logged, so that it equals the value from a text log.
+func hasByteEscape(text []byte) bool {
+	if len(text) < byteEscapeLength || text[1] != 'x' {
+		return false
+	}
+	_, err := hex.Decode(make([]byte, 1), text[2:byteEscapeLength])
+	return err == nil
+}
 
 // parseUnicodeEscape returns the code unit of the \uXXXX at the start of text, or -1.
 func parseUnicodeEscape(text []byte) rune {

@@ -28,17 +28,22 @@ func TestJSON(t *testing.T) {
 
 		{name: "unknown field", input: first + "\n" + `{"sise":1}`, expectedError: `line 2: field "sise" matches no column`},
 		{name: "no known field", options: "ignore=*", input: `{"sise":1}`, expectedError: "line 1: no field of"},
-		{name: "misspelled mapping", options: "map=size=byte&ignore=*", input: `{"object_id":"/a","bytes":1}`, expectedError: `from field "byte"`},
 		{name: "repeated field", input: `{"size":1,"size":2}`, expectedError: `field "size" occurs twice`},
 		{name: "fraction", input: "[\n" + first + ",\n" + `{"size":1.5}]`, expectedError: `line 3, column "size": value "1.5"`},
 		{name: "nested value", input: `{"object_id":["a"]}`, expectedError: "is an object or array"},
-		{name: "lone surrogate", input: `{"object_id":"\ud83d"}`, expectedError: "is not valid UTF-8"},
-		{name: "escaped NUL", input: `{"object_id":"\u0000"}`, expectedError: "contains NUL"},
+		{name: "lone surrogate", input: `{"object_id":"\ud83d"}`, expectedRows: `\xED\xA0\xBD|<NULL>`},
+		{name: "escaped NUL", input: `{"object_id":"\u0000"}`, expectedRows: `\x00|<NULL>`},
 		{name: "trailing comma", input: `{"size":1,}`, expectedError: "invalid JSON at byte 11: expected a key"},
 		{name: "array cut after an object", input: "[" + first + ",", expectedError: "no closing bracket"},
 		{name: "array cut in an object", options: "on_error=quarantine", input: "[" + first + `,{"size":1`, expectedError: "is not terminated"},
 	})
 	runParseCases(t, NDJSON, pairTable, []parseCase{
+		{name: "absent mapped field", options: "map=size=bytes&ignore=*", input: `{"object_id":"/a"}`, expectedRows: "/a|<NULL>"},
+		{name: "nginx's default escapes", input: `{"object_id":"/\x22a\x5C","size":"-"}`, expectedRows: `/\x22a\x5C|<NULL>`},
+		{name: "nginx's raw bytes", input: "{\"object_id\":\"/caf\xe9\"}", expectedRows: `/caf\xE9|<NULL>`},
+		{name: "NUL padding", input: "\x00\x00" + first + "\n\x00" + second, expectedRows: twoRows},
+		{name: "Fastly", input: "<134>2024-03-01T10:00:00Z cache-fra1 logs[1]: " + first, expectedRows: "/a|1"},
+		{name: "RFC 5424", input: "<134>1 2024-03-01T10:00:00Z cache-fra1 logs 1 - - " + first, expectedRows: "/a|1"},
 		{
 			name:         "cut line quarantined",
 			options:      "on_error=quarantine",

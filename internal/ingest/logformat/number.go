@@ -12,7 +12,7 @@ var (
 	errNotBigint   = errors.New("is not a bigint: expected digits without grouping, fraction, exponent or unit")
 	errBigintRange = errors.New("is outside the range of bigint")
 	errNotDouble   = errors.New("is not a double precision number: " +
-		"expected no grouping or unit, and a decimal point unless option decimal_mark is comma")
+		"expected no grouping or unit, and a decimal point unless --decimal-mark is comma")
 	errDoubleRange = errors.New("is outside the range of double precision")
 )
 

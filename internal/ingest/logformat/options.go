@@ -37,10 +37,14 @@ type Options struct {
 	HasDecimalComma bool
 	// EmptyRows decides whether a CSV row without a value is padding or a record of NULLs.
 	EmptyRows string
+	// layout is the declared layout of an access log. If it is nil, the first record decides.
+	layout *accessLayout
 }
 
-// ParseOptions reads the parameters on_error, ignore, map, set, time_zone, date_order,
-// decimal_mark and empty_rows, which the HTTP API and the command line share.
+// OptionNames lists the parameters of ParseOptions. On the command line each is a flag, with hyphens for underscores.
+var OptionNames = []string{"on_error", "ignore", "map", "set", "time_zone", "date_order", "decimal_mark", "empty_rows", "log_format"}
+
+// ParseOptions reads the parameters in OptionNames, which the HTTP API and the command line share.
 func ParseOptions(parameters url.Values) (Options, error) {
 	for _, choice := range [][]string{
 		{"on_error", "reject", "quarantine"},
@@ -49,7 +53,7 @@ func ParseOptions(parameters url.Values) (Options, error) {
 		{"empty_rows", SkipEmptyRows, StoreEmptyRows},
 	} {
 		if text := parameters.Get(choice[0]); text != "" && !slices.Contains(choice[1:], text) {
-			return Options{}, newInputError("option %s is %q, expected %s or %s", choice[0], text, choice[1], choice[2])
+			return Options{}, newInputError("%s is %q, expected %s or %s", GetFlagName(choice[0]), text, choice[1], choice[2])
 		}
 	}
 	options := Options{
@@ -71,22 +75,28 @@ func ParseOptions(parameters url.Values) (Options, error) {
 	if name := parameters.Get("time_zone"); name != "" {
 		zone, err := calendar.LoadZone(name)
 		if err != nil {
-			return Options{}, newInputError("option time_zone is %q, expected an IANA zone name such as Europe/Berlin", name)
+			return Options{}, newInputError("--time-zone is %q, expected an IANA zone name such as Europe/Berlin", name)
 		}
 		options.TimeZone = zone.GetLocation()
 	}
-	return options, nil
+	if format := parameters.Get("log_format"); format != "" {
+		options.layout, err = parseLayout(format)
+	}
+	return options, err
 }
+
+// GetFlagName returns the command-line flag of an option. Error messages name options by their flags.
+func GetFlagName(option string) string { return "--" + strings.ReplaceAll(option, "_", "-") }
 
 func parseAssignments(option string, assignments []string) (map[string]string, error) {
 	textByColumn := map[string]string{}
 	for _, assignment := range assignments {
 		column, text, found := strings.Cut(assignment, "=")
 		if !found {
-			return nil, newInputError("option %s is %q, expected COLUMN=VALUE", option, assignment)
+			return nil, newInputError("--%s is %q, expected COLUMN=VALUE", option, assignment)
 		}
 		if _, isDuplicate := textByColumn[column]; isDuplicate {
-			return nil, newInputError("option %s names column %q twice", option, column)
+			return nil, newInputError("--%s names column %q twice", option, column)
 		}
 		textByColumn[column] = text
 	}

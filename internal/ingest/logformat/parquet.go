@@ -18,7 +18,7 @@ const parquetBlockRows = 4096
 
 // ParquetReader reads a Parquet file in row order, decoding only the fields that fill a column.
 type ParquetReader struct {
-	layout
+	rowMapping
 	// fields[i] is the leaf of the schema that fills bindings[i]. A nested field's name has dots.
 	fields       []*parquetField
 	rowCount     int64
@@ -29,7 +29,7 @@ type ParquetReader struct {
 func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Options) (_ *ParquetReader, err error) {
 	defer recoverParquetPanic(&err)
 	reader, binder := &ParquetReader{}, &binder{table: table, options: &options}
-	if err := reader.initLayout(binder, Parquet); err != nil {
+	if err := reader.initMapping(binder, Parquet); err != nil {
 		return nil, err
 	}
 	opened, err := parquet.OpenFile(file, size,

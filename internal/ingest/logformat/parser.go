@@ -35,8 +35,9 @@ type splitter func(record []byte) ([]cell, error)
 
 // Parser parses the records of one text input. It is safe for concurrent use.
 type Parser struct {
-	layout
-	syntax syntax
+	rowMapping
+	syntax   syntax
+	envelope syslogEnvelope
 	// newline is the last byte of a line terminator.
 	newline      byte
 	headerLength int
@@ -78,26 +79,35 @@ func NewParser(format Format, table *schema.Table, options Options, head []byte)
 		parser.headerLength = len(byteOrderMark)
 	}
 	binder := &binder{table: table, options: &options}
-	err := parser.initLayout(binder, format)
-	if err != nil {
+	if err := parser.initMapping(binder, format); err != nil {
 		return nil, err
 	}
-	switch head = head[parser.headerLength:]; format {
-	case CSV:
-		err = parser.initCSV(binder, head)
-	case NDJSON, JSON, Cloudflare:
-		err = parser.initJSON(binder, head, format)
-	case Common, Combined:
-		err = parser.initCommonLog(binder)
-	case CloudFront:
-		err = parser.initCloudFront(binder, head)
-	default:
-		err = newInputError("format %q is not a text format", format)
-	}
-	if err != nil {
+	if err := parser.initSyntax(binder, head[parser.headerLength:], format); err != nil {
 		return nil, err
 	}
 	return parser, nil
+}
+
+func (p *Parser) initSyntax(binder *binder, head []byte, format Format) error {
+	if format == CSV {
+		return p.initCSV(binder, head)
+	}
+	record, _ := findFirstRecord(head, p.newline)
+	if layout := p.options.layout; layout == nil || layout.checkLine(record) != nil {
+		p.envelope = detectEnvelope(record)
+	}
+	switch format {
+	case Common, Combined:
+		return p.initAccessLog(binder, head)
+	case CloudFront:
+		if !startsWithJSON(p.envelope.removePrefix(record)) {
+			return p.initW3C(binder, head)
+		}
+		return p.initJSON(binder, head, format)
+	case NDJSON, JSON, Cloudflare:
+		return p.initJSON(binder, head, format)
+	}
+	return newInputError("format %q is not a text format", format)
 }
 
 // GetHeaderLength returns the offset in the input at which the records begin.
@@ -161,7 +171,7 @@ func (p *Parser) ParseChunk(chunk []byte, firstLine int) (Result, error) {
 func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (result Result, trailer []byte, err error) {
 	builder := p.newBuilder(min(p.CountLines(chunk)+1, len(chunk)/minTypicalRecordBytes))
 	builder.isTextVerified = isValidText(chunk)
-	split := p.syntax.newSplitter()
+	split := p.envelope.wrapSplitter(p.syntax.newSplitter())
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
 	for offset := 0; ; {

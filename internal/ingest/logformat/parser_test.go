@@ -115,11 +115,11 @@ func TestLimitsAreTooLarge(t *testing.T) {
 }
 
 func TestParseOptionsNamesTheBadOption(t *testing.T) {
-	for _, query := range []string{"on_error=skip", "date_order=ymd", "empty_rows=x", "map=a", "set=a=1&set=a=2", "time_zone=Mars"} {
+	for _, query := range []string{"on_error=skip", "date_order=ymd", "empty_rows=x", "map=a", "set=a=1&set=a=2", "time_zone=Mars", "log_format=text", "log_format=%25Z", "log_format=$host$status"} {
 		parameters, err := url.ParseQuery(query)
 		require.NoError(t, err)
 		_, err = ParseOptions(parameters)
-		require.ErrorContains(t, err, "option "+strings.Split(query, "=")[0])
+		require.ErrorContains(t, err, GetFlagName(strings.Split(query, "=")[0]))
 	}
 }
 
@@ -132,15 +132,15 @@ func TestInferFormat(t *testing.T) {
 		"# note\n" + commonLogRecord:    Combined,
 		"ts,line\n1," + commonLogRecord: CSV,
 	} {
-		require.Equal(t, expected, InferFormat("file", []byte(head)), head)
+		require.Equal(t, expected, InferFormat("file", []byte(head), &Options{}), head)
 	}
-	require.Equal(t, CSV, InferFormat("report.CSV.gz", []byte("[title]\n")))
+	require.Equal(t, CSV, InferFormat("report.CSV.gz", []byte("[title]\n"), &Options{}))
 }
 
 func TestGetBodyFormat(t *testing.T) {
-	format, err := GetBodyFormat("Text/CSV; charset=utf-8")
+	format, err := GetBodyFormat("Text/CSV; charset=utf-8", &Options{})
 	require.NoError(t, err)
 	require.Equal(t, CSV, format)
-	_, err = GetBodyFormat("application/x-www-form-urlencoded")
+	_, err = GetBodyFormat("application/x-www-form-urlencoded", &Options{})
 	require.ErrorContains(t, err, "text/csv")
 }

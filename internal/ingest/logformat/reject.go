@@ -39,16 +39,16 @@ func GetRejectsTableName(table string) string { return table + "_rejects" }
 
 // NewRejectsBatch returns rejects as a batch of rejectsTable, which must have RejectsColumns.
 func NewRejectsBatch(rejectsTable *schema.Table, source string, now time.Time, rejects []Reject) (*batch.Batch, error) {
-	layout := &layout{options: &Options{}}
+	mapping := &rowMapping{options: &Options{}}
 	for index, expected := range RejectsColumns {
 		column, _ := rejectsTable.FindColumn(expected.Name)
 		if column.Type != expected.Type {
 			return nil, newInputError("table %q cannot hold rejects: it has no column %q of type %s",
 				rejectsTable.Name, expected.Name, expected.Type)
 		}
-		layout.bindings = append(layout.bindings, binding{column: column, cellIndexes: []int{index}})
+		mapping.bindings = append(mapping.bindings, binding{column: column, cellIndexes: []int{index}})
 	}
-	builder := layout.newBuilder(len(rejects))
+	builder := mapping.newBuilder(len(rejects))
 	rejectedAt, source := now.UTC().Format(time.RFC3339Nano), makeStorable([]byte(source))
 	cells := make([]cell, len(RejectsColumns))
 	for _, reject := range rejects {

@@ -14,7 +14,7 @@ var (
 	errTimestampRange = errors.New("has a date or time field out of range")
 	errUnixTimeRange  = errors.New("is not a Unix time between 1979 and 2286 in seconds, milliseconds, microseconds or nanoseconds")
 	errUnknownZone    = errors.New("has an unknown or ambiguous time zone: expected Z, UTC, GMT or an offset such as +02:00")
-	errLocalTime      = errors.New("does not occur exactly once in the zone of option time_zone: add an offset")
+	errLocalTime      = errors.New("does not occur exactly once in the zone of --time-zone: add an offset")
 )
 
 const (

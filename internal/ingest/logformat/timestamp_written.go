@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-var errDateOrder = errors.New("could have the day or the month first: set option date_order to dmy or mdy")
+var errDateOrder = errors.New("could have the day or the month first: set --date-order to dmy or mdy")
 
 // getWrittenPattern matches an optional weekday, a date, and optionally a clock time and a zone.
 var getWrittenPattern = sync.OnceValue(func() *regexp.Regexp {

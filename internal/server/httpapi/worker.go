@@ -20,9 +20,7 @@ import (
 
 const batchesPattern = "POST /v1/tables/{table}/batches"
 
-var batchParameters = []string{
-	"shard", "dedup", "on_error", "ignore", "map", "set", "time_zone", "date_order", "decimal_mark", "empty_rows",
-}
+var batchParameters = append([]string{"shard", "dedup"}, logformat.OptionNames...)
 
 // NewStartingHandler returns the HTTP API of a node that is alive, but answers every API request with cause.
 func NewStartingHandler(config Config, cause error) http.Handler {
@@ -68,7 +66,7 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 		return nil, err
 	}
 	if contentType := incoming.Header.Get("Content-Type"); contentType != client.ContentTypeBatch {
-		if batchRequest.Format, err = logformat.GetBodyFormat(contentType); err != nil {
+		if batchRequest.Format, err = logformat.GetBodyFormat(contentType, &batchRequest.Options); err != nil {
 			return nil, err
 		}
 	}

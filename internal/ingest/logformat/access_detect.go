@@ -1,0 +1,115 @@
+package logformat
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"regexp"
+	"strings"
+)
+
+const commonLogTimeLength = len("02/Jan/2006:15:04:05 -0700")
+
+// The layouts that are detected. Either may continue with a quoted referer and user agent.
+const (
+	detectedFormat            = `$remote_addr - $remote_user [$time_local] "$request" $status $body_bytes_sent`
+	detectedVirtualHostFormat = "$host " + detectedFormat
+)
+
+var (
+	// accessLogSignPattern matches what an access log of any layout is likely to have: a time as in the common log format, or a request line.
+	accessLogSignPattern = regexp.MustCompile(`\d\d/[A-Z][a-z]{2}/\d{4}:\d\d:\d\d:\d\d|\b[A-Z]{3,7} /\S* HTTP/\d`)
+	// A server's port has at most four digits in practice, and a client's port has five.
+	virtualHostPattern = regexp.MustCompile(`^(?:\S+:\d{1,4}|[\w*.-]*[A-Za-z_][\w.-]*(?::\d+)?)$`)
+)
+
+// findFirstRecord returns the first line of head that is neither blank nor a comment, and its offset. It is nil if there is none.
+func findFirstRecord(head []byte, newline byte) (record []byte, offset int) {
+	for {
+		start, end := findLine(head[offset:], newline, true)
+		if end == 0 {
+			return nil, offset
+		}
+		if record = trimPadding(trimTerminator(head[offset+start : offset+end])); len(record) > 0 && record[0] != '#' {
+			return record, offset + start
+		}
+		offset += end
+	}
+}
+
+// detectLayout returns the layout of a log from its first record. It looks at no
+// other record, so that a log has the same layout however much of it is written.
+func detectLayout(record []byte) (*accessLayout, error) {
+	requestStart := findRequestStart(record)
+	if requestStart < 0 {
+		return nil, errors.New(`it has no [02/Jan/2006:15:04:05 -0700] followed by a quoted request`)
+	}
+	format, err := chooseFormat(string(record[:requestStart-len(`[] "`)-commonLogTimeLength]))
+	if err != nil {
+		return nil, err
+	}
+	layout, err := newDetectedLayout(format)
+	if err != nil {
+		return nil, err
+	}
+	if layout.checkLine(record) != nil {
+		return nil, errors.New("the request is not followed by a status, a size, and then a quoted field or the end of the line")
+	}
+	return layout, nil
+}
+
+func newDetectedLayout(format string) (*accessLayout, error) {
+	layout, err := parseLayout(format)
+	if err == nil {
+		layout.isDetected = true
+	}
+	return layout, err
+}
+
+// chooseFormat decides whether origin, the text before the time, is `client - user ` or `host client - user `.
+func chooseFormat(origin string) (string, error) {
+	first, afterFirst := cutList(origin)
+	second, afterSecond := cutList(afterFirst)
+	_, addressErr := netip.ParseAddr(first)
+	isHost := addressErr != nil && virtualHostPattern.MatchString(first)
+	user, hasIdent := strings.CutPrefix(afterSecond, "- ")
+	switch {
+	case second == "-" && afterSecond != "" && (!hasIdent || user == ""):
+		return detectedFormat, nil
+	case isHost && hasIdent && user != "":
+		return detectedVirtualHostFormat, nil
+	case hasIdent && user != "":
+		return "", errors.New("its first field could be the host, a proxy or the client")
+	}
+	return "", errors.New("the fields before the time are not `client - user` or `host client - user`")
+}
+
+// cutList cuts a listShape value and the space after it from text.
+func cutList(text string) (list, rest string) {
+	length := max(0, measureList([]byte(text)))
+	return text[:length], strings.TrimPrefix(text[length:], " ")
+}
+
+// findRequestStart returns the offset after the first `[time] "` in text, or -1.
+func findRequestStart(text []byte) int {
+	for offset := commonLogTimeLength + 1; offset < len(text); offset++ {
+		bracket := bytes.IndexByte(text[offset:], ']')
+		if bracket < 0 {
+			break
+		}
+		offset += bracket
+		timeStart := offset - commonLogTimeLength
+		if bytes.HasPrefix(text[offset:], []byte(`] "`)) && text[timeStart-1] == '[' && isCommonLogTime(text[timeStart:offset]) {
+			return offset + len(`] "`)
+		}
+	}
+	return -1
+}
+
+// hasSecondRecord reports whether line has a second `[time] "` whose quote opens a
+// field. A client can put the same bytes at the end of a field only.
+func hasSecondRecord(line []byte) bool {
+	rest := line[max(0, findRequestStart(line)):]
+	start := findRequestStart(rest)
+	return start >= 0 && start < len(rest) && rest[start] != ' '
+}

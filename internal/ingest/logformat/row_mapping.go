@@ -1,0 +1,56 @@
+package logformat
+
+import (
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+// rowMapping is what turns cells into rows. It is immutable.
+type rowMapping struct {
+	options  *Options
+	bindings []binding
+	// constants holds one row for each column of Options.ConstantByColumn.
+	constants []batch.Vector
+	// isLog is set for the formats that servers write. They have "-" for a missing number, and
+	// may contain any byte that a client sent, so invalid text is escaped as \xNN instead of refused.
+	isLog bool
+}
+
+// initMapping sets everything but the bindings, which depend on the header.
+func (m *rowMapping) initMapping(binder *binder, format Format) error {
+	m.options, m.isLog = binder.options, format != CSV && format != Parquet
+	if err := binder.checkOptions(); err != nil {
+		return err
+	}
+	converter := m.newBuilder(0)
+	for _, column := range binder.table.Columns {
+		if text, isConstant := m.options.ConstantByColumn[column.Name]; isConstant {
+			vector := newVector(column, 1)
+			if err := converter.appendCell(&vector, &cell{kind: decodedCell, text: []byte(text)}); err != nil {
+				return newInputError("--set, column %q: value %s %w", column.Name, quoteExcerpt(text), err)
+			}
+			m.constants = append(m.constants, vector)
+		}
+	}
+	if format.IsAccessLog() {
+		return binder.checkAccessLogColumns()
+	}
+	return nil
+}
+
+// getFixedRowBytes returns the size of a row, apart from text that comes from the input.
+func (m *rowMapping) getFixedRowBytes() int {
+	rowBytes := cellBytes * (len(m.bindings) + len(m.constants))
+	for _, constant := range m.constants {
+		rowBytes += len(constant.TextBytes)
+	}
+	return max(rowBytes, cellBytes)
+}
+
+// getMaxChunkRecords returns a record count that leaves most of a batch for text.
+func (m *rowMapping) getMaxChunkRecords() int {
+	count := max(1, batch.MaxMemoryBytes/8/m.getFixedRowBytes())
+	if m.options.Quarantine {
+		return min(count, MaxRejects)
+	}
+	return count
+}
