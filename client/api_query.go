@@ -43,6 +43,8 @@ type Column struct {
 	Type string `json:"type"`
 	// ID is the stable ID of a table's column, and 0 in a result.
 	ID uint16 `json:"id,omitempty"`
+	// MaxLength is the n of a table's varchar(n) column.
+	MaxLength int `json:"max_length,omitempty"`
 }
 
 // TimeBounds is the window Start <= t < End that the WHERE clause puts on the

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 // StandardInput is the path that names standard input.
@@ -150,11 +151,10 @@ const (
 const magicLength = 4
 
 func detectEncoding(magic []byte) encoding {
-	switch {
-	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+	switch compression := logformat.DetectCompression(magic); {
+	case compression == "gzip":
 		return gzipEncoding
-	// The second form is a skippable frame, with which pzstd begins.
-	case string(magic) == "\x28\xb5\x2f\xfd", len(magic) == magicLength && magic[0]&0xf0 == 0x50 && string(magic[1:]) == "\x2a\x4d\x18":
+	case compression == "zstd":
 		return zstdEncoding
 	case bytes.HasPrefix(magic, []byte("\xff\xfe")), bytes.HasPrefix(magic, []byte("\xfe\xff")):
 		return utf16Encoding

@@ -51,17 +51,15 @@ func formatCreateTable(name string, columns []schema.Column) string {
 }
 
 func convertTable(table *client.Table) (*schema.Table, error) {
-	typeByName := map[string]value.Type{}
-	for _, columnType := range []value.Type{value.Bigint, value.Text, value.Timestamp, value.Double} {
-		typeByName[columnType.String()] = columnType
-	}
 	converted := &schema.Table{ID: schema.TableID(table.ID), Name: table.Name}
 	for _, column := range table.Columns {
-		columnType, isKnown := typeByName[column.Type]
+		columnType, isKnown := value.FindType(column.Type)
 		if !isKnown {
 			return nil, fmt.Errorf("column %q of table %q has the unknown type %q", column.Name, table.Name, column.Type)
 		}
-		converted.Columns = append(converted.Columns, schema.Column{ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType})
+		converted.Columns = append(converted.Columns, schema.Column{
+			ID: schema.ColumnID(column.ID), Name: column.Name, Type: columnType, MaxLength: column.MaxLength,
+		})
 	}
 	return converted, nil
 }

@@ -1,10 +1,10 @@
 package logformat
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -50,19 +50,39 @@ type builder struct {
 	escapeBuffer   []byte
 	// part is the result of the last binding.extractPart.
 	part cell
+	// timeIndex is the binding whose values must not precede timeCutoff, or -1.
+	timeIndex  int
+	timeCutoff int64
+	// rejectBytes is the size of rejects, and reservedBytes what Options.ReserveMemory has granted.
+	rejectBytes, reservedBytes int
 }
 
 func (m *rowMapping) newBuilder(rowCapacity int) *builder {
-	b := &builder{rowMapping: m, maxRowCount: min(batch.MaxRows, batch.MaxMemoryBytes/m.getFixedRowBytes())}
-	for _, binding := range m.bindings {
+	b := &builder{rowMapping: m, timeIndex: -1, maxRowCount: min(batch.MaxRows, batch.MaxMemoryBytes/m.getFixedRowBytes())}
+	for index, binding := range m.bindings {
 		b.vectors = append(b.vectors, newVector(binding.column, min(rowCapacity, b.maxRowCount)))
+		if m.options.GetTimeCutoff != nil && binding.column.ID == m.timeColumn {
+			b.timeIndex, b.timeCutoff = index, m.options.GetTimeCutoff()
+		}
 	}
 	return b
 }
 
+// reserveMemory extends the reservation to what the builder holds, and what finish will add.
+func (b *builder) reserveMemory() error {
+	byteCount := b.rejectBytes + b.rowCount*b.getConstantRowBytes()
+	for index := range b.vectors {
+		vector := &b.vectors[index]
+		byteCount += 8*cap(vector.Numbers) + 4*(cap(vector.TextEnds)+cap(vector.NullRows)) + cap(vector.TextBytes)
+	}
+	missingBytes := byteCount - b.reservedBytes
+	b.reservedBytes = max(b.reservedBytes, byteCount)
+	return b.options.reserveMemory(missingBytes)
+}
+
 func newVector(column schema.Column, rowCapacity int) batch.Vector {
-	vector := batch.Vector{Column: column.ID, Type: column.Type}
-	if column.Type == value.Text {
+	vector := batch.Vector{Column: column.ID, Type: column.Type.GetStorageType()}
+	if vector.Type == value.Text {
 		vector.TextEnds = make([]uint32, 0, rowCapacity)
 	} else {
 		vector.Numbers = make([]int64, 0, rowCapacity)
@@ -83,13 +103,23 @@ func (b *builder) appendRow(cells []cell) error {
 			}
 			source = &b.part
 		}
-		if err := b.appendCell(&b.vectors[index], source); err != nil {
+		if err := b.appendCell(&b.vectors[index], &b.bindings[index].column, source); err != nil {
 			b.discardPartialRow()
 			return &recordError{column: b.bindings[index].column.Name, value: source.text, cause: err}
 		}
 	}
+	if b.timeIndex >= 0 && b.vectors[b.timeIndex].Numbers[b.rowCount] < b.timeCutoff && !isLastRowNull(&b.vectors[b.timeIndex]) {
+		b.discardPartialRow()
+		binding := &b.bindings[b.timeIndex]
+		cause := fmt.Errorf("%w, %s", errExpired, value.Timestamp.Format(value.NewIntKey(b.timeCutoff)))
+		return &recordError{column: binding.column.Name, value: binding.selectCell(cells).text, cause: cause}
+	}
 	b.rowCount++
 	return nil
+}
+
+func isLastRowNull(vector *batch.Vector) bool {
+	return len(vector.NullRows) > 0 && int(vector.NullRows[len(vector.NullRows)-1]) == vector.Len()-1
 }
 
 func (b *binding) selectCell(cells []cell) *cell {
@@ -98,59 +128,6 @@ func (b *binding) selectCell(cells []cell) *cell {
 		source = &cells[b.cellIndexes[next]]
 	}
 	return source
-}
-
-var (
-	errNested   = errors.New("is an object or array; select a nested field with --map")
-	errLongText = errors.New("is longer than the limit of 64 KiB")
-)
-
-func (b *builder) appendCell(vector *batch.Vector, source *cell) error {
-	switch {
-	case source.kind == nullCell:
-		vector.AppendNull()
-		return nil
-	case source.kind == nestedCell:
-		return errNested
-	case vector.Type == value.Text:
-		return b.appendText(vector, source)
-	}
-	text := trimSpace(source.text)
-	var number int64
-	var err error
-	switch vector.Type {
-	case value.Bigint:
-		number, err = parseBigint(text)
-	case value.Timestamp:
-		number, err = parseTimestamp(text, b.options)
-	default:
-		number, err = parseDouble(text, b.options.HasDecimalComma)
-	}
-	switch {
-	case err == nil:
-		vector.AppendNumber(number)
-	case isNullSpelling(text), b.isLog && string(text) == "-":
-		vector.AppendNull()
-	default:
-		return err
-	}
-	return nil
-}
-
-func (b *builder) appendText(vector *batch.Vector, source *cell) error {
-	text := source.text
-	if (source.kind != inputCell || !b.isTextVerified) && !isValidText(text) {
-		if !b.isLog {
-			return errInvalidText
-		}
-		b.escapeBuffer = appendEscapedText(b.escapeBuffer[:0], text)
-		text = b.escapeBuffer
-	}
-	if len(text) > batch.MaxTextBytes {
-		return errLongText
-	}
-	appendText(vector, text)
-	return nil
 }
 
 // appendText is Vector.AppendText, which would grow a large buffer by 25% at a
@@ -196,7 +173,9 @@ func (b *builder) rejectRecord(err error, unit string, reject Reject, record []b
 	}
 	reject.Column, reject.Message = recordErr.column, recordErr.Error()
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
+	reject.IsExpired = errors.Is(recordErr.cause, errExpired)
 	b.rejects = append(b.rejects, reject)
+	b.rejectBytes += int(unsafe.Sizeof(reject)) + len(reject.Value) + len(reject.Message) + len(reject.Record)
 	return nil
 }
 
@@ -223,17 +202,4 @@ func repeatRow(row batch.Vector, rowCount int) batch.Vector {
 		}
 	}
 	return vector
-}
-
-// isNullSpelling reports whether text means NULL in a column that is not text.
-func isNullSpelling(text []byte) bool {
-	return len(text) == 0 || string(text) == `\N` || bytes.EqualFold(text, []byte("null"))
-}
-
-// trimSpace is bytes.TrimSpace with an inlined test for the usual case.
-func trimSpace(text []byte) []byte {
-	if len(text) > 0 && text[0]-'!' < 0x5f && text[len(text)-1]-'!' < 0x5f {
-		return text
-	}
-	return bytes.TrimSpace(text)
 }

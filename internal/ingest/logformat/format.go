@@ -136,3 +136,17 @@ func NewUnrecognizedError(head []byte, tableName string) error {
 func newInputError(format string, arguments ...any) error {
 	return errcode.New(errcode.InvalidInput, format, arguments...)
 }
+
+// DetectCompression returns "gzip" or "zstd" if data begins with that format's magic number, and otherwise "".
+func DetectCompression(data []byte) string {
+	const zstdMagicLength = 4
+	switch {
+	case bytes.HasPrefix(data, []byte("\x1f\x8b")):
+		return "gzip"
+	// The second form is a skippable frame, with which pzstd begins.
+	case bytes.HasPrefix(data, []byte("\x28\xb5\x2f\xfd")),
+		len(data) >= zstdMagicLength && data[0]&0xf0 == 0x50 && string(data[1:zstdMagicLength]) == "\x2a\x4d\x18":
+		return "zstd"
+	}
+	return ""
+}

@@ -3,17 +3,16 @@ package logformat
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-var (
-	errNotBigint   = errors.New("is not a bigint: expected digits without grouping, fraction, exponent or unit")
-	errBigintRange = errors.New("is outside the range of bigint")
-	errNotDouble   = errors.New("is not a double precision number: " +
-		"expected no grouping or unit, and a decimal point unless --decimal-mark is comma")
-	errDoubleRange = errors.New("is outside the range of double precision")
+// What a number must look like, for error messages.
+const (
+	integerSyntax = "digits without grouping, fraction, exponent or unit"
+	floatSyntax   = "no grouping or unit, and a decimal point unless --decimal-mark is comma"
 )
 
 // maxSafeDigits is the length of the longest digit strings that always fit in an int64.
@@ -43,38 +42,51 @@ func countDigits(text []byte) int {
 	return count
 }
 
-// parseBigint also accepts a fraction of zeros, which data frames write for a
+// parseInteger also accepts a fraction of zeros, which data frames write for a
 // column with NULLs. "1.000" is refused: many locales write 1000 that way.
-func parseBigint(text []byte) (int64, error) {
-	if number := parseDigits(text); number >= 0 {
-		return number, nil
+func parseInteger(text []byte, columnType value.Type) (int64, error) {
+	number, err := parseDigits(text), error(nil)
+	if number < 0 {
+		integer, fraction, _ := bytes.Cut(text, []byte("."))
+		if number, err = strconv.ParseInt(string(integer), 10, 64); len(fraction) == 3 || len(bytes.TrimLeft(fraction, "0")) > 0 {
+			err = strconv.ErrSyntax
+		}
 	}
-	integer, fraction, _ := bytes.Cut(text, []byte("."))
-	if len(fraction) == 3 || len(bytes.TrimLeft(fraction, "0")) > 0 {
-		return 0, errNotBigint
+	if err == nil && !columnType.CanHold(number) {
+		err = strconv.ErrRange
 	}
-	number, err := strconv.ParseInt(string(integer), 10, 64)
-	return number, classifyNumberError(err, errNotBigint, errBigintRange)
+	return number, describeNumberError(err, columnType, integerSyntax)
 }
 
-// parseDouble returns the physical int64 of a double.
-func parseDouble(text []byte, hasDecimalComma bool) (int64, error) {
+// parseFloat returns the physical int64 of a Double or a Real.
+func parseFloat(text []byte, columnType value.Type, hasDecimalComma bool) (int64, error) {
 	if bytes.ContainsAny(text, "xX_") || (hasDecimalComma && bytes.IndexByte(text, '.') >= 0) {
-		return 0, errNotDouble
+		return 0, describeNumberError(strconv.ErrSyntax, columnType, floatSyntax)
 	}
 	if hasDecimalComma {
 		text = bytes.Replace(text, []byte(","), []byte("."), 1)
 	}
-	number, err := strconv.ParseFloat(string(text), 64)
-	return value.EncodeDouble(number), classifyNumberError(err, errNotDouble, errDoubleRange)
+	bitSize := 64
+	if columnType == value.Real {
+		bitSize = 32
+	}
+	number, err := strconv.ParseFloat(string(text), bitSize)
+	if err == nil && number == 0 && bytes.ContainsAny(text, "123456789") {
+		if _, underflowErr := columnType.ParseNumber(string(text)); underflowErr != nil {
+			err = strconv.ErrRange
+		}
+	}
+	return value.EncodeDouble(number), describeNumberError(err, columnType, floatSyntax)
 }
 
-func classifyNumberError(err, syntaxError, rangeError error) error {
+func describeNumberError(err error, columnType value.Type, syntax string) error {
 	switch {
 	case err == nil:
 		return nil
 	case errors.Is(err, strconv.ErrRange):
-		return rangeError
+		return fmt.Errorf("is outside the range of %s", columnType)
+	case columnType == value.Integer:
+		return fmt.Errorf("is not an integer: expected %s", syntax)
 	}
-	return syntaxError
+	return fmt.Errorf("is not a %s: expected %s", columnType, syntax)
 }

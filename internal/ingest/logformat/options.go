@@ -37,6 +37,10 @@ type Options struct {
 	HasDecimalComma bool
 	// EmptyRows decides whether a CSV row without a value is padding or a record of NULLs.
 	EmptyRows string
+	// GetTimeCutoff, if set, is called for each chunk. A record with an earlier time, in Unix microseconds, is bad.
+	GetTimeCutoff func() int64
+	// ReserveMemory, if set, is told each increase of the memory of a chunk's result. Its error ends the parse.
+	ReserveMemory func(byteCount int64) error
 	// layout is the declared layout of an access log. If it is nil, the first record decides.
 	layout *accessLayout
 }
@@ -109,3 +113,10 @@ func (o *Options) isIgnored(field string) bool {
 }
 
 func (o *Options) ignoresUnknownFields() bool { return slices.Contains(o.IgnoredFields, "*") }
+
+func (o *Options) reserveMemory(byteCount int) error {
+	if o.ReserveMemory == nil || byteCount <= 0 {
+		return nil
+	}
+	return o.ReserveMemory(int64(byteCount))
+}

@@ -13,12 +13,20 @@ import (
 
 // parquetField reads one leaf of the schema, through all row groups.
 type parquetField struct {
-	// chunks holds the row groups that have not been opened.
-	chunks []parquet.ColumnChunk
+	// chunks holds the row groups that have not been finished. reader, if set, reads the first.
+	chunks []parquetColumnChunk
 	reader parquet.ColumnChunkValueReader
-	buffer []parquet.Value
-	format parquetFormatter
-	text   []byte
+	// pendingNullCount is the number of NULLs that precede the next value of reader.
+	pendingNullCount int
+	buffer           []parquet.Value
+	format           parquetFormatter
+	text             []byte
+}
+
+type parquetColumnChunk struct {
+	parquet.ColumnChunk
+	pages     pageCursor
+	readCount int64
 }
 
 func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
@@ -31,9 +39,10 @@ func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
 		return nil, err
 	}
 	field := &parquetField{buffer: make([]parquet.Value, parquetBlockRows), format: format}
-	for _, rowGroup := range file.RowGroups() {
+	for index, rowGroup := range file.RowGroups() {
 		if rowGroup.NumRows() > 0 {
-			field.chunks = append(field.chunks, rowGroup.ColumnChunks()[leaf.ColumnIndex])
+			pages := newPageCursor(file, &file.Metadata().RowGroups[index].Columns[leaf.ColumnIndex].MetaData)
+			field.chunks = append(field.chunks, parquetColumnChunk{ColumnChunk: rowGroup.ColumnChunks()[leaf.ColumnIndex], pages: pages})
 		}
 	}
 	return field, nil
@@ -44,13 +53,10 @@ func (f *parquetField) readValues(vector *batch.Vector, count int) (err error) {
 	defer recoverParquetPanic(&err)
 	vector.Type = value.Text
 	for count > 0 {
-		if f.reader == nil {
-			if len(f.chunks) == 0 {
-				return newInputError("invalid Parquet file: a field has fewer values than the file has rows")
-			}
-			f.reader, f.chunks = parquet.NewColumnChunkValueReader(f.chunks[0]), f.chunks[1:]
+		readCount, err := f.fillBuffer(count)
+		if err != nil {
+			return newInputError("invalid Parquet file: %w", err)
 		}
-		readCount, err := f.reader.ReadValues(f.buffer[:count])
 		for _, next := range f.buffer[:readCount] {
 			if next.IsNull() {
 				vector.AppendNull()
@@ -62,12 +68,33 @@ func (f *parquetField) readValues(vector *batch.Vector, count int) (err error) {
 					vector.Len(), batch.MaxMemoryBytes)
 			}
 		}
-		if count -= readCount; errors.Is(err, io.EOF) {
-			err, f.reader = f.reader.Close(), nil
-		}
-		if err != nil {
-			return newInputError("invalid Parquet file: %w", err)
-		}
+		count -= readCount
 	}
 	return nil
+}
+
+// fillBuffer reads up to maxCount values into f.buffer, and possibly none.
+func (f *parquetField) fillBuffer(maxCount int) (int, error) {
+	if count := min(maxCount, f.pendingNullCount); count > 0 {
+		clear(f.buffer[:count]) // The zero value is NULL.
+		f.pendingNullCount -= count
+		return count, nil
+	}
+	if len(f.chunks) == 0 {
+		return 0, errors.New("a field has fewer values than the file has rows")
+	}
+	current := &f.chunks[0]
+	if f.reader == nil {
+		f.reader = parquet.NewColumnChunkValueReader(current.ColumnChunk)
+	}
+	count, err := f.reader.ReadValues(f.buffer[:maxCount])
+	current.readCount += int64(count)
+	if errors.Is(err, io.EOF) {
+		err, f.reader, f.chunks = f.reader.Close(), nil, f.chunks[1:]
+	} else if err != nil {
+		if f.pendingNullCount = current.pages.countEmptyPageNulls(current.readCount); f.pendingNullCount > 0 {
+			current.readCount, err = current.readCount+int64(f.pendingNullCount), nil
+		}
+	}
+	return count, err
 }

@@ -18,6 +18,9 @@ const (
 	MaxRejects = 100_000
 )
 
+// reservationIntervalBytes is the input that is parsed between two calls of Options.ReserveMemory.
+const reservationIntervalBytes = 64 << 10
+
 // syntax is the part of a Parser that depends on the format. It is immutable.
 type syntax interface {
 	// findRecord returns the bounds of the first record of data, with its
@@ -169,13 +172,23 @@ func (p *Parser) ParseChunk(chunk []byte, firstLine int) (Result, error) {
 }
 
 func (p *Parser) parseRecords(chunk []byte, firstLine int, hasTrailer bool) (result Result, trailer []byte, err error) {
-	builder := p.newBuilder(min(p.CountLines(chunk)+1, len(chunk)/minTypicalRecordBytes))
-	builder.isTextVerified = isValidText(chunk)
+	rowCapacity := min(p.CountLines(chunk)+1, len(chunk)/minTypicalRecordBytes)
+	initialBytes := min(rowCapacity*cellBytes*len(p.bindings), batch.MaxMemoryBytes)
+	if err := p.options.reserveMemory(initialBytes); err != nil {
+		return Result{}, nil, err
+	}
+	builder := p.newBuilder(rowCapacity)
+	builder.isTextVerified, builder.reservedBytes = isValidText(chunk), initialBytes
 	split := p.envelope.wrapSplitter(p.syntax.newSplitter())
 	// Lines are counted only up to a bad record: line is the line at countedOffset.
 	line, countedOffset := firstLine, 0
-	for offset := 0; ; {
+	for offset, reservedOffset := 0, 0; ; {
 		start, end := p.syntax.findRecord(chunk[offset:], true)
+		if end == 0 || offset-reservedOffset >= reservationIntervalBytes {
+			if reservedOffset, err = offset, builder.reserveMemory(); err != nil {
+				return Result{}, nil, err
+			}
+		}
 		if end == 0 && !hasTrailer {
 			// What looks like padding here was found to be a record with the input that follows it in view.
 			end = len(chunk) - offset

@@ -42,7 +42,9 @@ func listRows(t testing.TB, table *schema.Table, rows *batch.Batch) []string {
 			switch vector := rows.FindVector(column.ID); {
 			case vector == nil || slices.Contains(vector.NullRows, uint32(row)):
 				texts = append(texts, nullText)
-			case column.Type == value.Text:
+			case column.Type == value.Inet:
+				texts = append(texts, column.Type.Format(value.Key(vector.GetText(row))))
+			case vector.Type == value.Text:
 				require.True(t, isValidText(vector.GetText(row)))
 				texts = append(texts, string(vector.GetText(row)))
 			default:
@@ -92,8 +94,8 @@ func TestQuarantineKeepsGoodRecordsAndLocatesBadOnes(t *testing.T) {
 	require.NoError(t, err)
 	const origin = "1970-01-01T00:00:00Z|host:a.csv|"
 	require.Equal(t, []string{
-		origin + `4|size|x|value "x" ` + errNotBigint.Error() + "|bad,x",
-		origin + `5|size|y|value "y" ` + errNotBigint.Error() + "|,y",
+		origin + `4|size|x|value "x" ` + "is not a bigint: expected " + integerSyntax + "|bad,x",
+		origin + `5|size|y|value "y" ` + "is not a bigint: expected " + integerSyntax + "|,y",
 		origin + `7|object_id|\xFF|value "\xff" ` + errInvalidText.Error() + `|\xFF,2`,
 		origin + `8|<NULL>|<NULL>|record "short" has 1 fields, but the header has 2|short`,
 	}, listRows(t, rejectsTable, rejects))

@@ -21,6 +21,8 @@ type Reject struct {
 	// Column and Value are empty if the record as a whole is bad.
 	Column, Value   string
 	Message, Record string
+	// IsExpired is set if the only fault of the record is a time before Options.GetTimeCutoff.
+	IsExpired bool
 }
 
 // RejectsColumns are the columns of a table of rejects.
@@ -89,6 +91,8 @@ func (e *recordError) locate(unit string, number int) error {
 	code := errcode.InvalidInput
 	if errors.Is(e.cause, errLongText) {
 		code = errcode.TooLarge
+	} else if errors.Is(e.cause, errExpired) {
+		code = errcode.Expired
 	}
 	if e.column == "" {
 		return errcode.New(code, "%s %d: %s", unit, number, e.Error())

@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // rowMapping is what turns cells into rows. It is immutable.
@@ -13,6 +14,8 @@ type rowMapping struct {
 	// isLog is set for the formats that servers write. They have "-" for a missing number, and
 	// may contain any byte that a client sent, so invalid text is escaped as \xNN instead of refused.
 	isLog bool
+	// timeColumn is the zero ID if the table has none.
+	timeColumn schema.ColumnID
 }
 
 // initMapping sets everything but the bindings, which depend on the header.
@@ -21,11 +24,13 @@ func (m *rowMapping) initMapping(binder *binder, format Format) error {
 	if err := binder.checkOptions(); err != nil {
 		return err
 	}
+	timeColumn, _ := binder.table.FindTimeColumn()
+	m.timeColumn = timeColumn.ID
 	converter := m.newBuilder(0)
 	for _, column := range binder.table.Columns {
 		if text, isConstant := m.options.ConstantByColumn[column.Name]; isConstant {
 			vector := newVector(column, 1)
-			if err := converter.appendCell(&vector, &cell{kind: decodedCell, text: []byte(text)}); err != nil {
+			if err := converter.appendCell(&vector, &column, &cell{kind: decodedCell, text: []byte(text)}); err != nil {
 				return newInputError("--set, column %q: value %s %w", column.Name, quoteExcerpt(text), err)
 			}
 			m.constants = append(m.constants, vector)
@@ -39,11 +44,15 @@ func (m *rowMapping) initMapping(binder *binder, format Format) error {
 
 // getFixedRowBytes returns the size of a row, apart from text that comes from the input.
 func (m *rowMapping) getFixedRowBytes() int {
-	rowBytes := cellBytes * (len(m.bindings) + len(m.constants))
+	return max(cellBytes*len(m.bindings)+m.getConstantRowBytes(), cellBytes)
+}
+
+func (m *rowMapping) getConstantRowBytes() int {
+	rowBytes := cellBytes * len(m.constants)
 	for _, constant := range m.constants {
 		rowBytes += len(constant.TextBytes)
 	}
-	return max(rowBytes, cellBytes)
+	return rowBytes
 }
 
 // getMaxChunkRecords returns a record count that leaves most of a batch for text.

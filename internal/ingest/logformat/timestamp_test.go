@@ -85,12 +85,12 @@ func TestCivilTimeAgreesWithPackageTimeOnEveryDay(t *testing.T) {
 
 func TestParseDouble(t *testing.T) {
 	for text, expected := range map[string]string{"1.5e3": "1500", "-0": "0", "nan": "NaN", "-Infinity": "-Infinity", ".25": "0.25"} {
-		encoded, err := parseDouble([]byte(text), false)
+		encoded, err := parseFloat([]byte(text), value.Double, false)
 		require.NoError(t, err)
 		require.Equal(t, expected, value.Double.Format(value.NewIntKey(encoded)))
 	}
 	for _, text := range []string{"1,5", "0x1p2", "1e999", "5%"} {
-		_, err := parseDouble([]byte(text), false)
+		_, err := parseFloat([]byte(text), value.Double, false)
 		require.Error(t, err, text)
 	}
 }

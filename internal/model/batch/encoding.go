@@ -90,6 +90,11 @@ func verifyHeader(encoded []byte) error {
 // satisfies the invariants of Batch and the size limits, which are checked before
 // memory is allocated. The result does not refer to encoded.
 func Decode(encoded []byte) (*Batch, error) {
+	return DecodeWithBudget(encoded, func(int64) error { return nil })
+}
+
+// DecodeWithBudget is Decode that calls reserve before each allocation, and stops at its error.
+func DecodeWithBudget(encoded []byte, reserve func(byteCount int64) error) (*Batch, error) {
 	if err := verifyHeader(encoded); err != nil {
 		return nil, err
 	}
@@ -99,7 +104,7 @@ func Decode(encoded []byte) (*Batch, error) {
 		return nil, err
 	}
 	decoded := &Batch{RowCount: rowCount, Vectors: make([]Vector, vectorCount)}
-	decoder := decoder{Reader: reader, rowCount: rowCount}
+	decoder := decoder{Reader: reader, rowCount: rowCount, reserve: reserve}
 	for index := range decoded.Vectors {
 		if err := decoder.readVector(&decoded.Vectors[index]); err != nil {
 			return nil, err
@@ -119,11 +124,15 @@ type decoder struct {
 	rowCount int
 	// memoryBytes is the size of the vectors read so far, as GetMemoryBytes counts it.
 	memoryBytes int
+	reserve     func(byteCount int64) error
 }
 
 func (d *decoder) reserveMemory(size int) error {
 	d.memoryBytes += size
-	return checkMemory(d.memoryBytes)
+	if err := checkMemory(d.memoryBytes); err != nil {
+		return err
+	}
+	return d.reserve(int64(size))
 }
 
 func (d *decoder) readVector(vector *Vector) error {

@@ -77,7 +77,9 @@ func TestBadBatchesAreRefusedWithTheirCause(t *testing.T) {
 		{"?shard=" + strings.Repeat("s", 256), sampleCSV, nil, "256 bytes"},
 		{"", sampleCSV, headers{client.HeaderIdempotencyKey: strings.Repeat("k", 1025)}, "1025 bytes"},
 		{"", sampleCSV, headers{"Content-Type": "text/html"}, "text/html"},
-		{"", sampleCSV, headers{"Content-Encoding": "br"}, `"br"`},
+		{"", compressGzip(t, sampleCSV), nil, "no header Content-Encoding: gzip"},
+		{"?map=bytes", sampleCSV, nil, "--map is the parameter map"},
+		{"?log_format=combined", "garbage", nil, "line 1"},
 		{"", sampleCSV, headers{"Content-Encoding": "gzip"}, "gzip"},
 		{"", compressGzip(t, sampleCSV)[:40], headers{"Content-Encoding": "gzip"}, "unexpected EOF"},
 		{"", sampleCSV, headers{"Content-Type": client.ContentTypeBatch}, "batch"},
@@ -88,6 +90,9 @@ func TestBadBatchesAreRefusedWithTheirCause(t *testing.T) {
 		maps.Copy(header, test.header)
 		sendPost(t, workerURL+batchesPath+test.query, test.body, header).requireError(t, http.StatusBadRequest, "invalid_input", test.expectedMessage)
 	}
+	brotliHeaders := newCSVHeaders("key")
+	brotliHeaders["Content-Encoding"] = "br"
+	sendPost(t, workerURL+batchesPath, sampleCSV, brotliHeaders).requireError(t, http.StatusUnsupportedMediaType, "unsupported", "gzip, zstd")
 	bombHeaders := newCSVHeaders("key")
 	bombHeaders["Content-Encoding"] = "gzip"
 	bomb := strings.Repeat(compressGzip(t, strings.Repeat("\n", 1<<20)), logformat.MaxBodyBytes>>20+1)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
-	"github.com/shardstat/shardstat/internal/server/worker"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 )
 
@@ -33,7 +32,9 @@ func announceBody(t *testing.T, node localcluster.Node, target string, bodyBytes
 
 func TestOverloadIsRefusedUntilItEnds(t *testing.T) {
 	t.Parallel()
-	cluster, _ := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	// The share of this budget that is for ingest holds two of the largest bodies.
+	const workerMemory, admittedBodyCount = 768 << 20, 2
+	cluster, _ := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerMemory: workerMemory})
 	const batchTarget = batchesPath + "?dedup=content"
 	_, statusCode := announceBody(t, cluster.ListWorkers()[0], batchTarget, logformat.MaxBodyBytes+1)
 	require.Equal(t, http.StatusRequestEntityTooLarge, statusCode)
@@ -43,7 +44,7 @@ func TestOverloadIsRefusedUntilItEnds(t *testing.T) {
 		target                   string
 		bodyBytes, admittedCount int
 	}{
-		"memory":   {cluster.ListWorkers()[0], batchTarget, logformat.MaxBodyBytes - 1, worker.MaxIngestBytes / logformat.MaxBodyBytes},
+		"memory":   {cluster.ListWorkers()[0], batchTarget, logformat.MaxBodyBytes - 1, admittedBodyCount},
 		"requests": {cluster.ListCoordinators()[0], "/v1/query", 100, httpapi.MaxConcurrentRequests},
 	} {
 		var admitted net.Conn

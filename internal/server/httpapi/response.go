@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"time"
 
@@ -56,6 +57,10 @@ func (r *router) respond(writer http.ResponseWriter, body any, err error) int {
 	} else if target, isRedirect := body.(redirect); isRedirect {
 		statusCode = http.StatusTemporaryRedirect
 		header.Set("Location", target.Location)
+	}
+	if errors.Is(err, errUnsupportedEncoding) {
+		statusCode = http.StatusUnsupportedMediaType
+		header.Set("Accept-Encoding", acceptedEncodings)
 	}
 	switch statusCode {
 	case http.StatusUnauthorized:

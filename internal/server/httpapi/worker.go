@@ -1,11 +1,13 @@
 package httpapi
 
 import (
-	"compress/gzip"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,11 +38,11 @@ func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) {
 		batchRequest, err := parseBatchRequest(incoming)
 		if err != nil {
-			return nil, err
+			return nil, addParameterNames(err)
 		}
 		result, err := node.WriteBatch(incoming.Context(), batchRequest)
 		if err != nil {
-			return nil, err
+			return nil, addParameterNames(err)
 		}
 		return client.BatchResponse{
 			Batch:     result.Batch.String(),
@@ -70,17 +72,33 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 			return nil, err
 		}
 	}
-	switch encoding := strings.ToLower(incoming.Header.Get("Content-Encoding")); encoding {
+	batchRequest.Body, batchRequest.BodyBytes = incoming.newBodyReader(), max(0, incoming.ContentLength)
+	switch encoding := strings.TrimPrefix(strings.ToLower(incoming.Header.Get("Content-Encoding")), "x-"); encoding {
 	case "", "identity":
-		batchRequest.Body, batchRequest.BodyBytes = incoming.newBodyReader(), max(0, incoming.ContentLength)
-	case "gzip", "x-gzip":
-		if batchRequest.Body, err = gzip.NewReader(incoming.newBodyReader()); err != nil {
-			return nil, errcode.New(errcode.InvalidInput, "the body does not match Content-Encoding %s: %w", encoding, err)
-		}
+	case worker.GzipEncoding, worker.ZstdEncoding:
+		batchRequest.Encoding = encoding
 	default:
-		return nil, errcode.New(errcode.InvalidInput, "Content-Encoding %q is not gzip", encoding)
+		return nil, errcode.New(errcode.Unsupported, "Content-Encoding is %q: %w", encoding, errUnsupportedEncoding)
 	}
 	return batchRequest, nil
+}
+
+var (
+	errUnsupportedEncoding = errors.New("expected " + acceptedEncodings)
+	flagPattern            = regexp.MustCompile(`--[a-z-]+`)
+)
+
+const acceptedEncodings = worker.GzipEncoding + ", " + worker.ZstdEncoding
+
+// addParameterNames translates for an HTTP client the command-line flags that an error of package logformat names.
+func addParameterNames(err error) error {
+	flags := flagPattern.FindAllString(err.Error(), -1)
+	for _, option := range logformat.OptionNames {
+		if flag := logformat.GetFlagName(option); slices.Contains(flags, flag) {
+			err = fmt.Errorf("%w; over HTTP, %s is the parameter %s", err, flag, option)
+		}
+	}
+	return err
 }
 
 func parseBatchParameters(rawQuery string) (url.Values, error) {

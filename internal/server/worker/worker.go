@@ -6,8 +6,6 @@ import (
 	"context"
 	"runtime"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -39,9 +37,6 @@ type Worker struct {
 	queries *driver.Service
 	memory  *memory.Budget
 	cores   *cpu.Scheduler
-	// ingestBudget counts bytes, up to MaxIngestBytes.
-	ingestBudget *semaphore.Weighted
-	parserSlots  *semaphore.Weighted
 }
 
 // Start recovers the worker's directory, and waits until the catalog has registered it or ctx ends.
@@ -63,7 +58,6 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	queries.Register(config.Mux)
 	return &Worker{
 		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries, memory: config.Memory, cores: cores,
-		ingestBudget: semaphore.NewWeighted(MaxIngestBytes), parserSlots: semaphore.NewWeighted(int64(config.Parallelism)),
 	}, nil
 }
 

@@ -9,7 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -27,9 +29,11 @@ type BatchRequest struct {
 	// Shard defaults to the worker's name.
 	Shard    string
 	Identity Identity
-	// Body is uncompressed. BodyBytes is its size, or 0 if that is unknown.
+	// BodyBytes is the size of Body, or 0 if that is unknown.
 	Body      io.Reader
 	BodyBytes int64
+	// Encoding is empty, GzipEncoding or ZstdEncoding.
+	Encoding string
 	// Format is empty if Body is the result of batch.Encode.
 	Format  logformat.Format
 	Options logformat.Options
@@ -48,23 +52,20 @@ type write struct {
 	worker *Worker
 	shard  string
 	body   []byte
-	memory reservation
+	memory *memory.Reservation
 }
 
 // WriteBatch stores a batch, at most once per identity. After an error that is
 // not about the request itself, the batch may or may not be stored.
 func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchResult, error) {
-	current := &write{BatchRequest: request, worker: w, shard: cmp.Or(request.Shard, w.name), memory: reservation{budget: w.ingestBudget}}
-	defer current.memory.release()
+	current := &write{BatchRequest: request, worker: w, shard: cmp.Or(request.Shard, w.name)}
+	current.memory = w.memory.NewReservation(memory.Ingest, "the batch")
+	defer current.memory.Release()
 	if err := cmp.Or(request.Identity.validate(), catalog.CheckName("shard", current.shard)); err != nil {
 		return nil, err
 	}
-	maxBytes := int64(logformat.MaxBodyBytes)
-	if request.Format == "" {
-		maxBytes = batch.MaxEncodedBytes
-	}
 	var err error
-	if current.body, err = current.memory.readBody(request.Body, request.BodyBytes, maxBytes); err != nil {
+	if current.body, err = readRequestBody(current.memory, request); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
@@ -101,29 +102,38 @@ func (w *write) run(ctx context.Context) (*BatchResult, error) {
 	return w.store(ctx, table.Schema, parsed)
 }
 
-// parse runs on at most one goroutine per core, which bounds the memory that is not yet reserved.
+// parse replaces the reservation of any earlier parse with that of its result.
 func (w *write) parse(ctx context.Context, table *schema.Table) (parsed logformat.Result, err error) {
-	if err := w.worker.parserSlots.Acquire(ctx, 1); err != nil {
-		return parsed, errcode.New(errcode.Overloaded, "no parser became free: %w", err)
-	}
-	defer w.worker.parserSlots.Release(1)
-	if w.Format != "" {
-		return logformat.ParseBody(w.body, w.Format, table, w.Options)
-	}
-	if parsed.Batch, err = batch.Decode(w.body); err == nil {
-		err = parsed.Batch.Validate(table)
+	w.memory.Shrink(w.memory.GetBytes() - int64(cap(w.body)))
+	err = w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) (err error) {
+		options := w.Options
+		options.ReserveMemory = func(byteCount int64) error { return cmp.Or(w.memory.TryGrow(byteCount), cpu.Yield(ctx)) }
+		if w.Format == "" {
+			parsed.Batch, err = decodeBatch(w.body, table, options.ReserveMemory)
+			return err
+		}
+		if parsed, err = logformat.ParseBody(w.body, w.Format, table, options); err != nil {
+			return err
+		}
+		// This is the buffer that batch.Encode allocates.
+		return w.memory.TryGrow(int64(parsed.Batch.GetMemoryBytes() / 2))
+	})
+	return parsed, err
+}
+
+func decodeBatch(encoded []byte, table *schema.Table, reserve func(byteCount int64) error) (*batch.Batch, error) {
+	decoded, err := batch.DecodeWithBudget(encoded, reserve)
+	if err == nil {
+		err = decoded.Validate(table)
 	}
 	if errcode.Get(err) == errcode.Internal {
 		err = errcode.New(errcode.InvalidInput, "malformed batch: %w", err)
 	}
-	return parsed, err
+	return decoded, err
 }
 
 // store writes the rejects first, so that an acknowledged batch never lacks them.
 func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat.Result) (*BatchResult, error) {
-	if err := w.memory.grow(int64(parsed.Batch.GetMemoryBytes())); err != nil {
-		return nil, err
-	}
 	identity, err := w.Identity.bind(parsed)
 	if err != nil {
 		return nil, err
