@@ -16,7 +16,8 @@ func newTestGroup() *Group {
 	return &Group{Extent: 7, Start: 3, MinTime: math.MaxInt64, MaxTime: math.MinInt64, Batches: []BatchSummary{
 		{RecordCount: 1, RawBytes: 2},
 		{Identity: NewKeyIdentity("key", [16]byte{1})},
-		{Identity: NewContentIdentity([16]byte{2})},
+		{Identity: NewContentIdentity([16]byte{2}, "")},
+		{Identity: NewContentIdentity([16]byte{2}, "ams1")},
 		{Identity: NewProducerIdentity("producer", math.MaxUint64, [16]byte{3})},
 		{Identity: Identity{Kind: ByLoad, Load: load}},
 	}}

@@ -19,6 +19,8 @@ const (
 	ByContent
 	ByProducer
 	ByLoad
+	// ByShardContent is ByContent within one shard.
+	ByShardContent
 )
 
 // Hash stands for a key or a producer ID of any length.
@@ -27,8 +29,10 @@ type Hash [16]byte
 // Identity makes a batch idempotent within its table.
 type Identity struct {
 	Kind IdentityKind
-	// Hash is set for ByKey, ByContent and ByProducer.
+	// Hash is set for ByKey, ByContent, ByShardContent and ByProducer.
 	Hash Hash
+	// Shard is set for ByShardContent.
+	Shard string
 	// Digest is set for ByKey and ByProducer. It tells a retry from other records.
 	Digest uint64
 	// Sequence is set for ByProducer.
@@ -42,8 +46,14 @@ func NewKeyIdentity(key string, digest [16]byte) Identity {
 	return Identity{Kind: ByKey, Hash: hashName(key), Digest: binary.LittleEndian.Uint64(digest[:])}
 }
 
-// NewContentIdentity returns the identity shared by all batches with the given content digest.
-func NewContentIdentity(digest [16]byte) Identity { return Identity{Kind: ByContent, Hash: digest} }
+// NewContentIdentity returns the identity shared by all batches with the given content digest that name
+// shard. It is empty for a request that names none, since its retry may reach another worker's default shard.
+func NewContentIdentity(digest [16]byte, shard string) Identity {
+	if shard == "" {
+		return Identity{Kind: ByContent, Hash: digest}
+	}
+	return Identity{Kind: ByShardContent, Hash: digest, Shard: shard}
+}
 
 // NewProducerIdentity returns the identity of one batch of a producer, whose
 // sequence numbers start at 0 or 1 and increase by 1.
@@ -112,7 +122,7 @@ const (
 	Duplicate
 	// Deferred batches collide with a New batch of the same group. They belong in a later group.
 	Deferred
-	// Conflict batches reuse an identity for other records, or do not continue their load.
+	// Conflict batches reuse an identity for other records, repeat a retracted batch, or do not continue their load.
 	Conflict
 	// Gap batches skip a sequence number of their producer.
 	Gap
@@ -145,6 +155,9 @@ func (i *Identity) encode(writer *wire.Writer) {
 	switch i.Kind {
 	case ByContent:
 		writer.Buffer = append(writer.Buffer, i.Hash[:]...)
+	case ByShardContent:
+		writer.Buffer = append(writer.Buffer, i.Hash[:]...)
+		writer.PutString(i.Shard)
 	case ByKey, ByProducer:
 		writer.Buffer = binary.LittleEndian.AppendUint64(append(writer.Buffer, i.Hash[:]...), i.Digest)
 		if i.Kind == ByProducer {
@@ -165,6 +178,9 @@ func (i *Identity) decode(reader *wire.Reader) {
 	case Anonymous:
 	case ByContent:
 		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))
+	case ByShardContent:
+		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))
+		i.Shard = reader.ReadString()
 	case ByKey, ByProducer:
 		var digest [8]byte
 		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))

@@ -93,9 +93,14 @@ func (f *openedFixture) checkIdentities(t *testing.T) {
 	for key := range rowsByKey {
 		request := newKeyRequest(key)
 		response, err := f.client.WriteBatch(t.Context(), request)
-		require.NoError(t, err)
-		require.True(t, response.Duplicate, "key %q", key)
-		require.Equal(t, f.BatchByKey[key], response.Batch)
+		if rowsByKey[key] == retractedRows {
+			require.Equal(t, "conflict", client.GetErrorCode(err))
+			require.ErrorContains(t, err, f.BatchByKey[key]+", which was retracted")
+		} else {
+			require.NoError(t, err)
+			require.True(t, response.Duplicate, "key %q", key)
+			require.Equal(t, f.BatchByKey[key], response.Batch)
+		}
 
 		request.Body = formatCSV(appendedRows)
 		_, err = f.client.WriteBatch(t.Context(), request)

@@ -148,6 +148,11 @@ func TestAlteredHistoriesFail(t *testing.T) {
 		{"batch is lost before its retraction", RuleMissingBatch, addReads(newReads(25, "9", repeatedBatch, unconfirmedBatch)...)},
 		{"batch within the retention expires", RuleMissingBatch, addReads(newReads(20, "9", expiredBatch)...)},
 		{"retracted batch returns", RuleUnexpectedBatch, addReads(newReads(35, "9", retractedBatch, repeatedBatch, unconfirmedBatch)...)},
+		{"retracted batch is acknowledged", RuleRefusal, func(h *History) {
+			repeat := newWrite(35, retractedBatch)
+			repeat.Reply.Duplicate = true
+			h.Writes = append(h.Writes, repeat)
+		}},
 		{"expired batch returns", RuleUnexpectedBatch, addReads(newReads(60, "9", expiredBatch, retainedBatch)...)},
 		{"refused batch is stored", RuleUnexpectedBatch, addReads(newReads(45, "9", repeatedBatch, unconfirmedBatch, refusedBatch)...)},
 		{"batch is read before it is sent", RuleUnexpectedBatch, addReads(newReads(45, "9", repeatedBatch, unconfirmedBatch, lateBatch)...)},

@@ -15,7 +15,10 @@ var refusalStatuses = map[WriteKind]int{
 
 // checkWrites checks each response, and starts the lifetime of each valid batch.
 func (c *checker) checkWrites() {
-	attempts := map[Batch][]Write{}
+	attempts, retractions := map[Batch][]Write{}, map[Batch][]Retraction{}
+	for _, retraction := range c.history.Retractions {
+		retractions[retraction.Batch] = append(retractions[retraction.Batch], retraction)
+	}
 	for _, write := range c.history.Writes {
 		if status, mustFail := refusalStatuses[write.Kind]; mustFail {
 			c.Counts["writes that must be refused"]++
@@ -25,7 +28,7 @@ func (c *checker) checkWrites() {
 			continue
 		}
 		attempts[write.Batch] = append(attempts[write.Batch], write)
-		if write.Kind != FileWrite && !write.IsSuccess() {
+		if write.Kind != FileWrite && !c.checkWriteOfRetractedBatch(write, retractions[write.Batch]) && !write.IsSuccess() {
 			c.Counts["writes that failed"]++
 			c.checkRetryable(write.Outcome, "write of "+write.Batch.String())
 		}
@@ -43,6 +46,18 @@ func (c *checker) checkWrites() {
 		}
 		owners[id] = batch
 	}
+}
+
+// checkWriteOfRetractedBatch requires that no write is acknowledged after a retraction of its batch.
+// It reports whether the write was refused, and one of retractions can be the cause.
+func (c *checker) checkWriteOfRetractedBatch(write Write, retractions []Retraction) (isRefusalValid bool) {
+	for _, retraction := range retractions {
+		if write.IsSuccess() && retraction.IsSuccess() && retraction.End < write.Start {
+			c.addViolation(RuleRefusal, "%v was acknowledged after its retraction: %v", write.Batch, write.Outcome)
+		}
+		isRefusalValid = isRefusalValid || write.Status == http.StatusConflict && retraction.Start <= write.End
+	}
+	return isRefusalValid
 }
 
 // checkAcknowledgements returns the ID that all acknowledgements of batch must agree on, or "" if it has none.

@@ -41,9 +41,17 @@ func (c *cluster) sendBatch(ctx context.Context, batch *sentBatch, through *mach
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
 	defer cancel()
 	c.history.recordEvent(&batch.sent)
+	_, wasRetracted := c.history.getRetraction(batch)
 	result, err := writeProcedure.Call(ctx, c.client, newPeer(through.name), &batch.request)
 	operation := fmt.Sprintf("write batch %d through %s", batch.number, through.name)
+	if mayBeRetracted, _ := c.history.getRetraction(batch); mayBeRetracted && errcode.Get(err) == errcode.Conflict {
+		c.checkError(operation, err, errcode.Conflict)
+		return nil
+	}
 	if err == nil {
+		if wasRetracted {
+			c.reportViolation(checkRefusal, "batch %d was acknowledged after its retraction", batch.number)
+		}
 		c.history.recordAcknowledgement(batch, result)
 		operation += fmt.Sprintf(" as %s, duplicate=%t", result.Batch.String(), result.Duplicate)
 	}

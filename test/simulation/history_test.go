@@ -122,3 +122,10 @@ func (h *history) drawSnapshot(random *rand.Rand) snapshot.ID {
 	}
 	return drawElement(random, h.answers).snapshot
 }
+
+// getRetraction reports how far the retraction of batch has got.
+func (h *history) getRetraction(batch *sentBatch) (isSent, isAcknowledged bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return batch.retractionSent != 0, batch.retractionAcknowledged != 0
+}

@@ -44,6 +44,8 @@ func (r *recorder) Flush(state kv.Writer) {
 	state.Put(counterKey, binary.BigEndian.AppendUint64(nil, r.nextID))
 }
 
+func (*recorder) Migrate(kv.Writer) (isCurrent bool) { return true }
+
 func (r *recorder) StartGeneration(_ kv.Writer, firstID uint64) { r.nextID = firstID }
 
 type testDisk struct {

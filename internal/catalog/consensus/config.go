@@ -22,6 +22,9 @@ const MaxCommandBytes = 256 << 10
 // Writes to state are buffered in memory. A checkpoint commits them to disk later,
 // atomically with the applied index; the log covers the time in between.
 type StateMachine interface {
+	// Migrate does nothing and returns true if state needs no conversion from an earlier format.
+	// Otherwise it converts a part of state, and is called again once its writes are durable.
+	Migrate(state kv.Writer) (isCurrent bool)
 	// Restore discards all in-memory state and rebuilds it from state, which may be
 	// empty. It is called at every start, and whenever state is replaced.
 	Restore(state kv.Reader) error

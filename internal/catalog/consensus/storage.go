@@ -46,6 +46,9 @@ func (n *Node) openStorage() (*storage, error) {
 	loadAndRestore := func() error {
 		err := s.load(config)
 		if err == nil {
+			err = s.migrateState(config)
+		}
+		if err == nil {
 			n.withLock(func() { err = s.restoreStateLocked(config.StateMachine) })
 		}
 		return err
@@ -107,6 +110,29 @@ func (s *storage) load(config *Config) (err error) {
 			record.ClusterID, record.Applied.Index, s.log.identity.ClusterID, s.log.start.Index, s.log.getLast().Index)
 	}
 	return nil
+}
+
+// migrateState converts the checkpoint in place. Each part is one atomic commit,
+// so after a crash or a failed write the next start continues from the last one.
+func (s *storage) migrateState(config *Config) error {
+	for partCount := 0; ; partCount++ {
+		changes, isCurrent := &kv.Overlay{Base: s.checkpoint}, false
+		if err := kv.CatchCorruption(func() { isCurrent = config.StateMachine.Migrate(changes) }); err != nil || isCurrent {
+			return err
+		}
+		if partCount == 0 {
+			config.Logger.Info("migrating the catalog state", "directory", config.Directory)
+		}
+		if err := s.log.slot.commitChanges(s.store, changes.ListChanges(), nil); err != nil {
+			return err
+		}
+		migrated, err := s.log.slot.openCheckpoint(s.store)
+		if err != nil {
+			return err
+		}
+		s.checkpoint.Close()
+		s.checkpoint = migrated
+	}
 }
 
 // restoreStateLocked resets the state machine to the checkpoint.

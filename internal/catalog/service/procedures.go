@@ -105,14 +105,14 @@ func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*s
 	return &batchCounts[0], nil
 }
 
-// checkBatches confirms a refusal on the latest state, because a deposed leader would report
-// committed batches as a gap. The commit checks the accepted batches again.
+// checkBatches confirms a refusal or a duplicate on the latest state, because a deposed leader would report committed
+// batches as a gap, and acknowledge a retracted one. The commit checks the new batches again.
 func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
 	check := func(store kv.Reader) (*[]catalog.Verdict, error) {
-		return new(state.CheckBatches(store, request.Table, request.Group.Batches, time.Now())), nil
+		return new(s.machine.CheckBatches(store, request.Table, request.Group.Batches, time.Now())), nil
 	}
 	verdicts, err := readLocal(s, check)
-	if err == nil && slices.ContainsFunc(*verdicts, func(verdict catalog.Verdict) bool { return verdict.GetError() != nil }) {
+	if err == nil && slices.ContainsFunc(*verdicts, func(verdict catalog.Verdict) bool { return verdict.Outcome != catalog.New }) {
 		return readLatest(ctx, s, check)
 	}
 	return verdicts, err

@@ -73,12 +73,19 @@ type Proposal struct {
 	// RequestID, if nonzero, makes a successful command idempotent.
 	RequestID catalog.RequestID
 	Command   Command
+	// IsVersion1 marks a command that release 0.1.0 left in the log. Other members may have applied
+	// and acknowledged it before the upgrade, so it must have the effect that it had in that release.
+	IsVersion1 bool
 }
 
 // Encode returns varints for the format version, the time, the request ID and the command's type, then the command as CBOR.
 func (p Proposal) Encode() []byte {
 	var writer wire.Writer
-	writer.PutUint(formatVersion)
+	if p.IsVersion1 {
+		writer.PutUint(version1)
+	} else {
+		writer.PutUint(formatVersion)
+	}
 	writer.PutInt(p.Time.UnixMicro())
 	writer.PutUint(uint64(p.RequestID))
 	writer.PutCount(slices.Index(commandTypes, reflect.TypeOf(p.Command).Elem()))
@@ -88,10 +95,12 @@ func (p Proposal) Encode() []byte {
 
 func decodeProposal(encoded []byte) (Proposal, error) {
 	reader := wire.NewReader(encoded)
-	if version := reader.ReadUint(); version != formatVersion {
+	version := reader.ReadUint()
+	if version != formatVersion && version != version1 {
 		return Proposal{}, fmt.Errorf("catalog command has format version %d; this release reads version %d", version, formatVersion)
 	}
 	proposal := Proposal{Time: time.UnixMicro(reader.ReadInt()), RequestID: catalog.RequestID(reader.ReadUint())}
+	proposal.IsVersion1 = version == version1
 	commandType, body := reader.ReadUint(), reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
 		return Proposal{}, fmt.Errorf("catalog command: %w", err)

@@ -3,23 +3,9 @@ package state
 import (
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
-
-type batchSize struct {
-	_                     struct{} `cbor:",toarray"`
-	RecordCount, RawBytes uint64
-}
-
-// commitRecord is the undo record of one commit. The first one after a snapshot
-// holds the extent's totals in that snapshot, so a snapshot copies nothing.
-type commitRecord struct {
-	_       struct{} `cbor:",toarray"`
-	Before  totals
-	Batches []batchSize
-}
 
 // CommitGroups commits or refuses each group by itself, and returns a []*catalog.CommitReply.
 type CommitGroups struct {
@@ -29,7 +15,7 @@ type CommitGroups struct {
 func (c *CommitGroups) apply(tx *transaction) (any, error) {
 	replies := make([]*catalog.CommitReply, len(c.Groups))
 	for index, group := range c.Groups {
-		tx.Revision++ // The key of an undo record is unique only if each group has its own revision.
+		tx.Revision++ // The key of a history chunk is unique only if each group has its own revision.
 		replies[index] = tx.commitGroup(group)
 	}
 	return replies, nil
@@ -45,7 +31,7 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.Sealed}
 	}
-	check := newIdentityCheck(tx.store, e.Table, group, tx.now)
+	check := tx.newIdentityCheck(tx.store, e.Table, group, tx.now)
 	if verdicts, areAllNew := check.classifyGroup(); !areAllNew {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.Rejected, Verdicts: verdicts}
@@ -56,14 +42,15 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 }
 
 func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
-	record := commitRecord{Before: e.Totals, Batches: make([]batchSize, len(group.Batches))}
-	for index, batch := range group.Batches {
-		record.Batches[index] = batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}
+	tx.recordCommit(e, group.Batches)
+	previousRecordCount := e.Totals.RecordCount
+	for _, batch := range group.Batches {
 		e.Totals.RecordCount += batch.RecordCount
 		e.Totals.RawBytes += batch.RawBytes
+		if batch.Identity.Kind != catalog.Anonymous && batch.Identity.Load == nil {
+			tx.unsweptKeyCount++
+		}
 	}
-	tx.store.Put(newKey(commitPrefix, uint64(e.ID), uint64(tx.Revision)), wire.Marshal(&record))
-	tx.sweepDebt += 1 + len(group.Batches)
 
 	e.Totals.BatchCount += snapshot.Sequence(len(group.Batches))
 	if group.MinTime <= group.MaxTime {
@@ -73,7 +60,7 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 		e.FirstCommit = tx.Revision
 	}
 	e.Time = tx.now
-	tx.tables[e.Table].writeLoad.AddRecords(e.Writer, e.Totals.RecordCount-record.Before.RecordCount, time.UnixMicro(tx.now))
+	tx.tables[e.Table].writeLoad.AddRecords(e.Writer, e.Totals.RecordCount-previousRecordCount, time.UnixMicro(tx.now))
 	tx.finishChange(e)
 }
 

@@ -48,6 +48,8 @@ type extent struct {
 	Retractions []retraction     `cbor:"12,keyasint,omitempty"`
 	ExpiredAt   catalog.Revision `cbor:"13,keyasint,omitempty"`
 
+	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
+	openChunk *historyChunk
 	// previous, if not nil, was the published version from previousAt until ChangedAt.
 	previous   *snapshot.Extent
 	previousAt catalog.Revision
@@ -146,6 +148,7 @@ func (tx *transaction) sealExtent(e *extent) {
 	case e.Totals.BatchCount == 0:
 		tx.removeExtent(e)
 	default:
+		tx.closeChunk(e)
 		tx.changeCopies(e, func() { e.IsOpen = false })
 	}
 }

@@ -5,21 +5,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
-
-// identityRecord remembers one batch for catalog.KeyLifetime.
-type identityRecord struct {
-	_           struct{} `cbor:",toarray"`
-	Time        int64
-	Digest      uint64
-	Batch       catalog.BatchID
-	RecordCount uint64
-}
 
 // producerRecord says that exactly the sequence numbers from First to Last are committed. First <= 1.
 type producerRecord struct {
@@ -37,27 +30,32 @@ func newLoadKey(table schema.TableID, id string) []byte {
 	return append(newKey(loadPrefix, uint64(table)), id...)
 }
 
-// newLoadBatchPrefix returns the start of the keys of one load's batches.
-func newLoadBatchPrefix(table schema.TableID, id string) []byte {
-	return append(newKey(loadBatchPrefix, uint64(table), uint64(len(id))), id...)
+// newLoadExtentPrefix returns the start of the keys that list the extents with batches of one load.
+func newLoadExtentPrefix(table schema.TableID, id string) []byte {
+	return append(newKey(loadExtentPrefix, uint64(table), uint64(len(id))), id...)
+}
+
+func newLoadExtentKey(table schema.TableID, id string, extent snapshot.ExtentID) []byte {
+	return appendNumbers(newLoadExtentPrefix(table, id), uint64(extent))
 }
 
 // identityCheck classifies the batches of one group. Each batch sees the New ones before it.
 type identityCheck struct {
 	// pending holds the records of the New batches, on top of the store.
 	pending kv.Overlay
+	extents map[snapshot.ExtentID]*extent
 	table   schema.TableID
 	group   *catalog.Group
 	now     int64
 }
 
-func newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
-	return &identityCheck{pending: kv.Overlay{Base: store}, table: table, group: group, now: now}
+func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
+	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now}
 }
 
 // CheckBatches returns the verdicts that a commit of batches would get at time now.
-func CheckBatches(store kv.Reader, table schema.TableID, batches []catalog.BatchSummary, now time.Time) []catalog.Verdict {
-	verdicts, _ := newIdentityCheck(store, table, &catalog.Group{Batches: batches}, now.UnixMicro()).classifyGroup()
+func (m *Machine) CheckBatches(store kv.Reader, table schema.TableID, batches []catalog.BatchSummary, now time.Time) []catalog.Verdict {
+	verdicts, _ := m.newIdentityCheck(store, table, &catalog.Group{Batches: batches}, now.UnixMicro()).classifyGroup()
 	return verdicts
 }
 
@@ -69,6 +67,8 @@ func (c *identityCheck) classifyGroup() (verdicts []catalog.Verdict, areAllNew b
 		switch batch.Identity.Kind {
 		case catalog.ByKey, catalog.ByContent:
 			verdicts[index] = c.classifyByKey(batch, id)
+		case catalog.ByShardContent:
+			verdicts[index] = c.classifyByShardContent(batch, id)
 		case catalog.ByProducer:
 			verdicts[index] = c.classifyByProducer(batch, id)
 		case catalog.ByLoad:
@@ -90,33 +90,72 @@ func (c *identityCheck) isInGroup(id catalog.BatchID) bool {
 }
 
 func (c *identityCheck) newIdentityKey(identity *catalog.Identity) []byte {
-	key := append(append(newKey(identityPrefix, uint64(c.table)), byte(identity.Kind)), identity.Hash[:]...)
+	hash := identity.Hash
+	if identity.Kind == catalog.ByShardContent {
+		hash = xxh3.Hash128(append(hash[:], identity.Shard...)).Bytes()
+	}
+	key := append(append(newKey(identityPrefix, uint64(c.table)), byte(identity.Kind)), hash[:]...)
 	if identity.Kind == catalog.ByProducer {
 		key = appendNumbers(key, identity.Sequence)
 	}
 	return key
 }
 
+// findOriginal returns the record of the batch that is remembered under identity, or nil.
+func (c *identityCheck) findOriginal(identity *catalog.Identity) *identityRecord {
+	original := decodeIdentityRecord(c.pending.Get(c.newIdentityKey(identity)))
+	if original == nil || hasElapsed(catalog.KeyLifetime, original.time, c.now) {
+		return nil
+	}
+	return original
+}
+
 // classifyRepeat returns the verdict on a batch whose identity is remembered, or New.
 func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description string) catalog.Verdict {
-	original := getRecord[identityRecord](&c.pending, c.newIdentityKey(&batch.Identity))
-	switch {
-	case original == nil || hasElapsed(catalog.KeyLifetime, original.Time, c.now):
+	switch original := c.findOriginal(&batch.Identity); {
+	case original == nil:
 		return catalog.Verdict{Outcome: catalog.New}
-	case c.isInGroup(original.Batch):
+	case c.isInGroup(original.batch):
 		return catalog.Verdict{Outcome: catalog.Deferred}
-	case original.Digest != batch.Identity.Digest:
+	case original.digest != batch.Identity.Digest:
 		return catalog.Verdict{
 			Outcome: catalog.Conflict,
-			Reason:  fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.Batch),
+			Reason:  fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.batch),
+		}
+	default:
+		return c.classifyDuplicate(original.batch, original.recordCount)
+	}
+}
+
+// classifyDuplicate returns the verdict on a batch that equals the committed batch original. If that one
+// is retracted, an acknowledgement would promise records that no query sees. Storing them again would be
+// wrong too, because the request may be a late retry of the very batch that was retracted.
+func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount uint64) catalog.Verdict {
+	if e := c.extents[original.Extent]; e != nil {
+		if retracted := e.findRetraction(original.Sequence); retracted != nil {
+			reason := fmt.Sprintf("the request repeats batch %s, which was retracted from the snapshots after %d; "+
+				"to store its records again, send them with a new Idempotency-Key", original, retracted.Revision)
+			return catalog.Verdict{Outcome: catalog.Conflict, Reason: reason}
 		}
 	}
-	return catalog.Verdict{Outcome: catalog.Duplicate, Original: original.Batch, RecordCount: original.RecordCount}
+	return catalog.Verdict{Outcome: catalog.Duplicate, Original: original, RecordCount: recordCount}
 }
 
 func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.BatchID) {
-	record := &identityRecord{Time: c.now, Digest: batch.Identity.Digest, Batch: id, RecordCount: batch.RecordCount}
-	c.pending.Put(c.newIdentityKey(&batch.Identity), wire.Marshal(record))
+	record := identityRecord{time: c.now, digest: batch.Identity.Digest, batch: id, recordCount: batch.RecordCount}
+	c.pending.Put(c.newIdentityKey(&batch.Identity), record.encode())
+}
+
+// classifyByShardContent also finds equal content that reached the same shard without a shard in its
+// identity, which is how release 0.1.0 remembered every digest.
+func (c *identityCheck) classifyByShardContent(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
+	unscoped := catalog.BatchSummary{Identity: catalog.NewContentIdentity(batch.Identity.Hash, "")}
+	if original := c.findOriginal(&unscoped.Identity); original != nil {
+		if e := c.extents[original.batch.Extent]; c.isInGroup(original.batch) || e != nil && e.Shard == batch.Identity.Shard {
+			return c.classifyRepeat(&unscoped, "the content digest")
+		}
+	}
+	return c.classifyByKey(batch, id)
 }
 
 func (c *identityCheck) classifyByKey(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
@@ -169,16 +208,17 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 	case isStored && c.isInGroup(record.LastBatch):
 		return catalog.Verdict{Outcome: catalog.Deferred}
 	case load.Offset == next.EndOffset && load.Digest == next.EndDigest:
-		return catalog.Verdict{Outcome: catalog.Duplicate, Original: record.LastBatch, RecordCount: record.LastRecordCount}
+		return c.classifyDuplicate(record.LastBatch, record.LastRecordCount)
 	default:
 		reason := fmt.Sprintf("batch at offset %d does not continue load %q, which is at offset %d", next.StartOffset, next.ID, load.Offset)
 		return catalog.Verdict{Outcome: catalog.Conflict, Reason: reason}
 	}
 	load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+batch.RecordCount
+	if record.LastBatch.Extent != id.Extent {
+		c.pending.Put(newLoadExtentKey(c.table, next.ID, id.Extent), nil)
+	}
 	record.LastBatch, record.LastRecordCount = id, batch.RecordCount
 	c.pending.Put(key, wire.Marshal(record))
-	batchKey := appendNumbers(newLoadBatchPrefix(c.table, next.ID), uint64(id.Extent), uint64(id.Sequence))
-	c.pending.Put(batchKey, wire.Marshal(&batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}))
 	return catalog.Verdict{Outcome: catalog.New}
 }
 

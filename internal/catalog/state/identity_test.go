@@ -27,7 +27,7 @@ func (f *fixture) writeIdentities(identities ...catalog.Identity) (outcomes []ca
 	for _, identity := range identities {
 		batches = append(batches, catalog.BatchSummary{Identity: identity, RecordCount: 10})
 	}
-	predicted := CheckBatches(f.store, f.table, batches, f.now)
+	predicted := f.machine.CheckBatches(f.store, f.table, batches, f.now)
 	actual := f.commit(f.openExtent(0).Extent, 0, batches...).Verdicts
 	if actual == nil {
 		actual = make([]catalog.Verdict, len(batches))
@@ -51,7 +51,7 @@ func TestIdentities(t *testing.T) {
 	}
 	diverged := load(10, 20)
 	diverged.Load.StartDigest = "other"
-	content := catalog.NewContentIdentity([16]byte{1})
+	content := func(shard string) catalog.Identity { return catalog.NewContentIdentity([16]byte{1}, shard) }
 	type (
 		group    = []catalog.Identity
 		outcomes = []catalog.Outcome
@@ -60,25 +60,29 @@ func TestIdentities(t *testing.T) {
 		earlier, last group
 		expected      outcomes
 	}{
-		"equal records under two keys": {group{key("a", 1)}, group{key("b", 1)}, outcomes{catalog.New}},
-		"key again":                    {group{key("a", 1)}, group{key("b", 1), key("a", 1)}, outcomes{catalog.New, catalog.Duplicate}},
-		"key with other records":       {group{key("a", 1)}, group{key("a", 2)}, outcomes{catalog.Conflict}},
-		"key twice in a group":         {nil, group{key("a", 1), key("a", 2)}, outcomes{catalog.New, catalog.Deferred}},
-		"content again":                {group{content}, group{content}, outcomes{catalog.Duplicate}},
-		"no identity":                  {group{{}}, group{{}, {}}, outcomes{catalog.New, catalog.New}},
-		"key named like a producer":    {group{key("shipper", 1)}, group{producer(0, 2)}, outcomes{catalog.New}},
-		"producer in order":            {group{producer(0, 1)}, group{producer(1, 1), producer(2, 1)}, outcomes{catalog.New, catalog.New}},
-		"producer gap":                 {group{producer(1, 1)}, group{producer(3, 1)}, outcomes{catalog.Gap}},
-		"producer starts late":         {nil, group{producer(2, 1)}, outcomes{catalog.Gap}},
-		"producer 1 overtakes 0":       {group{producer(1, 1)}, group{producer(0, 1), producer(0, 1)}, outcomes{catalog.New, catalog.Deferred}},
-		"producer retry":               {group{producer(0, 1), producer(1, 2)}, group{producer(0, 1)}, outcomes{catalog.Duplicate}},
-		"producer restarts numbering":  {group{producer(0, 1), producer(1, 2)}, group{producer(0, 3)}, outcomes{catalog.Conflict}},
-		"load continues":               {group{load(0, 10)}, group{load(10, 20), load(20, 30)}, outcomes{catalog.New, catalog.New}},
-		"load retry":                   {group{load(0, 10)}, group{load(0, 10)}, outcomes{catalog.Duplicate}},
-		"load overlaps":                {group{load(0, 10)}, group{load(0, 15)}, outcomes{catalog.Conflict}},
-		"load skips":                   {nil, group{load(10, 20)}, outcomes{catalog.Conflict}},
-		"load of another file":         {group{load(0, 10)}, group{diverged}, outcomes{catalog.Conflict}},
-		"two loaders in a group":       {nil, group{load(0, 10), load(0, 15)}, outcomes{catalog.New, catalog.Deferred}},
+		"equal records under two keys":  {group{key("a", 1)}, group{key("b", 1)}, outcomes{catalog.New}},
+		"key again":                     {group{key("a", 1)}, group{key("b", 1), key("a", 1)}, outcomes{catalog.New, catalog.Duplicate}},
+		"key with other records":        {group{key("a", 1)}, group{key("a", 2)}, outcomes{catalog.Conflict}},
+		"key twice in a group":          {nil, group{key("a", 1), key("a", 2)}, outcomes{catalog.New, catalog.Deferred}},
+		"content again":                 {group{content("")}, group{content("")}, outcomes{catalog.Duplicate}},
+		"content again in its shard":    {group{content("a")}, group{content("a")}, outcomes{catalog.Duplicate}},
+		"content in another shard":      {group{content("a")}, group{content("b")}, outcomes{catalog.New}},
+		"unscoped content, same shard":  {group{content("")}, group{content("w0")}, outcomes{catalog.Duplicate}},
+		"unscoped content, other shard": {group{content("")}, group{content("b")}, outcomes{catalog.New}},
+		"no identity":                   {group{{}}, group{{}, {}}, outcomes{catalog.New, catalog.New}},
+		"key named like a producer":     {group{key("shipper", 1)}, group{producer(0, 2)}, outcomes{catalog.New}},
+		"producer in order":             {group{producer(0, 1)}, group{producer(1, 1), producer(2, 1)}, outcomes{catalog.New, catalog.New}},
+		"producer gap":                  {group{producer(1, 1)}, group{producer(3, 1)}, outcomes{catalog.Gap}},
+		"producer starts late":          {nil, group{producer(2, 1)}, outcomes{catalog.Gap}},
+		"producer 1 overtakes 0":        {group{producer(1, 1)}, group{producer(0, 1), producer(0, 1)}, outcomes{catalog.New, catalog.Deferred}},
+		"producer retry":                {group{producer(0, 1), producer(1, 2)}, group{producer(0, 1)}, outcomes{catalog.Duplicate}},
+		"producer restarts numbering":   {group{producer(0, 1), producer(1, 2)}, group{producer(0, 3)}, outcomes{catalog.Conflict}},
+		"load continues":                {group{load(0, 10)}, group{load(10, 20), load(20, 30)}, outcomes{catalog.New, catalog.New}},
+		"load retry":                    {group{load(0, 10)}, group{load(0, 10)}, outcomes{catalog.Duplicate}},
+		"load overlaps":                 {group{load(0, 10)}, group{load(0, 15)}, outcomes{catalog.Conflict}},
+		"load skips":                    {nil, group{load(10, 20)}, outcomes{catalog.Conflict}},
+		"load of another file":          {group{load(0, 10)}, group{diverged}, outcomes{catalog.Conflict}},
+		"two loaders in a group":        {nil, group{load(0, 10), load(0, 15)}, outcomes{catalog.New, catalog.Deferred}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, 2, nil)
@@ -87,6 +91,27 @@ func TestIdentities(t *testing.T) {
 			}
 			f.restart(t)
 			require.Equal(t, test.expected, f.writeIdentities(test.last...))
+		})
+	}
+}
+
+func TestRetryOfRetractedBatchIsConflict(t *testing.T) {
+	for name, identity := range map[string]catalog.Identity{
+		"key":              catalog.NewKeyIdentity("a", [16]byte{1}),
+		"content":          catalog.NewContentIdentity([16]byte{1}, ""),
+		"content in shard": catalog.NewContentIdentity([16]byte{1}, "w0"),
+		"producer":         catalog.NewProducerIdentity("shipper", 0, [16]byte{1}),
+		"load":             newLoadIdentity(t, "file", 0, 10),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2, nil)
+			extent, batch := f.openExtent(0).Extent, catalog.BatchSummary{Identity: identity, RecordCount: 1}
+			f.commit(extent, 0, catalog.BatchSummary{}, batch, catalog.BatchSummary{})
+			run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: catalog.BatchID{Extent: extent, Sequence: 1}})
+			f.restart(t)
+			verdict := f.commit(extent, 3, batch).Verdicts[0]
+			require.Equal(t, catalog.Conflict, verdict.Outcome)
+			require.Contains(t, verdict.Reason, fmt.Sprintf("batch %d.1, which was retracted", extent))
 		})
 	}
 }

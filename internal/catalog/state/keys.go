@@ -14,12 +14,16 @@ type keyPrefix byte
 
 // Records that Restore loads into memory.
 const (
-	headerPrefix keyPrefix = 'H' // -> header
-	tablePrefix  keyPrefix = 'T' // table -> table
-	workerPrefix keyPrefix = 'W' // worker -> worker
-	extentPrefix keyPrefix = 'E' // extent -> extent
-	pinPrefix    keyPrefix = 'P' // revision -> pin
+	headerPrefix    keyPrefix = 'H' // -> header
+	tablePrefix     keyPrefix = 'T' // table -> table
+	workerPrefix    keyPrefix = 'W' // worker -> worker
+	extentPrefix    keyPrefix = 'E' // extent -> extent
+	pinPrefix       keyPrefix = 'P' // revision -> pin
+	openChunkPrefix keyPrefix = 'O' // extent -> historyChunk
 )
+
+// migrationPrefix is present only during a migration, which also uses the prefixes of migration_version1.go.
+const migrationPrefix keyPrefix = 'M' // -> migrationProgress
 
 // snapshotPrefix is never swept, so that an ID stays valid as long as its data.
 const snapshotPrefix keyPrefix = 'S' // snapshot -> time
@@ -27,8 +31,8 @@ const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 // Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
 const (
 	firstSweptPrefix keyPrefix = 'a'
-	loadBatchPrefix  keyPrefix = 'b' // table, length of load ID, load ID, extent, sequence -> batchSize
-	commitPrefix     keyPrefix = 'c' // extent, revision -> commitRecord
+	loadExtentPrefix keyPrefix = 'e' // table, length of load ID, load ID, extent -> nothing
+	chunkPrefix      keyPrefix = 'h' // extent, revision of the last commit -> historyChunk
 	identityPrefix   keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
 	loadPrefix       keyPrefix = 'l' // table, load ID -> loadRecord
 	producerPrefix   keyPrefix = 'p' // table, hash -> producerRecord
@@ -52,6 +56,9 @@ func appendNumbers(key []byte, numbers ...uint64) []byte {
 
 // getFirstNumber returns the number that follows the prefix.
 func getFirstNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[1:]) }
+
+// getLastNumber returns the number that ends key.
+func getLastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-keyNumberBytes:]) }
 
 // getRecord returns the record under key, or nil.
 func getRecord[Record any](store kv.Reader, key []byte) *Record {

@@ -19,7 +19,7 @@ import (
 )
 
 // formatVersion is the version of the stored state and of commands.
-const formatVersion = 1
+const formatVersion = 2
 
 // header is the machine's counters.
 type header struct {
@@ -32,6 +32,8 @@ type header struct {
 	// An unknown extent below MinExtent may have been lost with the end of the log, so workers keep it.
 	MinExtent   snapshot.ExtentID `cbor:"6,keyasint"`
 	SweepCursor []byte            `cbor:"7,keyasint,omitempty"`
+	// LastSnapshot is at least the revision of the latest snapshot.
+	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
 }
 
 // Machine implements consensus.StateMachine. Restore must be called first.
@@ -59,10 +61,10 @@ type memory struct {
 	compactable   map[*table]bool
 	isRosterStale bool
 
-	// topology, sweepDebt and each table's writeLoad only guide the leader. They may differ
+	// topology, unsweptKeyCount and each table's writeLoad only guide the leader. They may differ
 	// between members, so no stored record depends on them.
-	topology  *placement.Topology
-	sweepDebt int
+	topology        *placement.Topology
+	unsweptKeyCount int
 }
 
 // transaction is the context of one command. The command runs at Machine.Revision.
@@ -71,6 +73,8 @@ type transaction struct {
 	store kv.Writer
 	// now is the proposer's clock, in microseconds since the Unix epoch.
 	now int64
+	// isVersion1 is Proposal.IsVersion1.
+	isVersion1 bool
 }
 
 // Restore implements consensus.StateMachine.
@@ -100,6 +104,7 @@ func (m *Machine) Restore(store kv.Reader) error {
 	if err := restoreRecords(store, extentPrefix, m.restoreExtent); err != nil {
 		return err
 	}
+	m.restoreOpenChunks(store)
 	m.publishRoster()
 	return restoreRecords(store, pinPrefix, func(stored *pin) { m.pins = append(m.pins, stored) })
 }
@@ -119,9 +124,12 @@ func restoreRecords[Record any](store kv.Reader, prefix keyPrefix, add func(*Rec
 func (m *Machine) Flush(store kv.Writer) {
 	store.Put(newKey(headerPrefix), wire.Marshal(&m.header))
 	for key, record := range m.unflushed {
-		if record == nil {
+		switch record := record.(type) {
+		case nil:
 			store.Delete([]byte(key))
-		} else {
+		case *historyChunk:
+			store.Put([]byte(key), record.encode())
+		default:
 			store.Put([]byte(key), wire.Marshal(record))
 		}
 	}
@@ -136,8 +144,8 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 		panic(err)
 	}
 	m.Revision++
-	m.sweepDebt++
-	tx := &transaction{Machine: m, store: store, now: proposal.Time.UnixMicro()}
+	m.unsweptKeyCount++
+	tx := &transaction{Machine: m, store: store, now: proposal.Time.UnixMicro(), isVersion1: proposal.IsVersion1}
 	result := tx.applyOnce(proposal)
 	m.compactTables()
 	if m.isRosterStale {

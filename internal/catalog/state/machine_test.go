@@ -185,7 +185,7 @@ func TestDroppedTableLeavesNothingBehind(t *testing.T) {
 	f.enforceRetention()
 	run[any](f, &Sweep{})
 	f.restart(t)
-	for _, prefix := range []keyPrefix{tablePrefix, extentPrefix, commitPrefix, identityPrefix, producerPrefix, loadPrefix, loadBatchPrefix} {
+	for _, prefix := range []keyPrefix{tablePrefix, extentPrefix, chunkPrefix, openChunkPrefix, identityPrefix, producerPrefix, loadPrefix, loadExtentPrefix} {
 		require.Zero(t, countKeys(f.store, prefix), "prefix %c", prefix)
 	}
 
@@ -215,7 +215,7 @@ func TestIdentifiersOfLostCommandsAreNeitherReusedNorDeleted(t *testing.T) {
 
 func TestUnknownVersionsAreRefused(t *testing.T) {
 	r := newReplica(t)
-	require.PanicsWithError(t, "catalog command has format version 2; this release reads version 1", func() { r.machine.Apply(r.store, []byte{2}) })
-	r.store.Put(newKey(headerPrefix), wire.Marshal(header{Version: 2}))
-	require.ErrorContains(t, r.machine.Restore(r.store), "format version 2")
+	require.PanicsWithError(t, "catalog command has format version 3; this release reads version 2", func() { r.machine.Apply(r.store, []byte{3}) })
+	r.store.Put(newKey(headerPrefix), wire.Marshal(header{Version: 3}))
+	require.ErrorContains(t, r.machine.Restore(r.store), "format version 3")
 }

@@ -79,7 +79,7 @@ func (e *extent) buildVersion(committed totals, revision catalog.Revision) *snap
 		if retracted.Revision <= revision {
 			version.Retracted = append(version.Retracted, retracted.Span)
 			version.RecordCount -= retracted.Size.RecordCount
-			version.RawBytes -= retracted.Size.RawBytes
+			version.RawBytes -= min(retracted.Size.RawBytes, version.RawBytes) // Prorated sizes can exceed the remainder.
 		}
 	}
 	return version
@@ -93,10 +93,7 @@ func (e *extent) findVersion(store kv.Reader, revision catalog.Revision) *snapsh
 	if e.previous != nil && e.previousAt <= revision {
 		return e.previous
 	}
-	for _, encoded := range store.Scan(newKey(commitPrefix, uint64(e.ID), uint64(revision+1)), newKey(commitPrefix, uint64(e.ID+1))) {
-		return e.buildVersion(decodeRecord[commitRecord](encoded).Before, revision)
-	}
-	return e.buildVersion(e.Totals, revision)
+	return e.buildVersion(e.findTotals(store, revision), revision)
 }
 
 // listExtents returns the extents as of revision, without those that had expired by retainedAt >= revision.

@@ -70,7 +70,7 @@ func (m *model) predictOutcome(batch catalog.BatchSummary, earlier []catalog.Bat
 	}
 	for _, original := range m.batches {
 		if original.Identity.Hash == batch.Identity.Hash && m.now.Sub(time.UnixMicro(original.time)) < catalog.KeyLifetime {
-			if original.Identity.Digest != batch.Identity.Digest {
+			if original.Identity.Digest != batch.Identity.Digest || original.isRetracted && m.machine.extents[original.id.Extent] != nil {
 				return catalog.Conflict, catalog.BatchID{}
 			}
 			return catalog.Duplicate, original.id

@@ -2,13 +2,14 @@ package state
 
 import (
 	"cmp"
-	"encoding/binary"
+	"iter"
 	"slices"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -20,24 +21,23 @@ type retraction struct {
 	Size     batchSize
 }
 
-type sizedBatch struct {
-	sequence snapshot.Sequence
-	size     batchSize
-}
-
-func (e *extent) isRetracted(sequence snapshot.Sequence) bool {
+// findRetraction returns the retraction that excludes a batch, or nil.
+func (e *extent) findRetraction(sequence snapshot.Sequence) *retraction {
 	index := sort.Search(len(e.Retractions), func(index int) bool { return e.Retractions[index].Span.End > sequence })
-	return index < len(e.Retractions) && e.Retractions[index].Span.Start <= sequence
+	if index < len(e.Retractions) && e.Retractions[index].Span.Start <= sequence {
+		return &e.Retractions[index]
+	}
+	return nil
 }
 
-// retractBatches excludes ascending batches of e, which may be nil, and adds those that were still visible to result.
-func (tx *transaction) retractBatches(e *extent, batches []sizedBatch, result *catalog.Retraction) {
-	if e == nil || e.ExpiredAt != 0 {
+// retractBatches excludes ascending batches of e, and adds those that were still visible to result.
+func (tx *transaction) retractBatches(e *extent, batches iter.Seq[sizedBatch], result *catalog.Retraction) {
+	if e.ExpiredAt != 0 {
 		return
 	}
 	var added []retraction
-	for _, batch := range batches {
-		if e.isRetracted(batch.sequence) {
+	for batch := range batches {
+		if e.findRetraction(batch.sequence) != nil {
 			continue
 		}
 		if len(added) == 0 || added[len(added)-1].Span.End != batch.sequence {
@@ -58,7 +58,7 @@ func (tx *transaction) retractBatches(e *extent, batches []sizedBatch, result *c
 }
 
 // RetractBatch returns a catalog.Retraction, which is zero if the batch was already retracted.
-// The batch's idempotency key stays in use.
+// The batch's identity stays in use, so that a late retry is refused and cannot store it again.
 type RetractBatch struct {
 	Table string          `cbor:"1,keyasint"`
 	Batch catalog.BatchID `cbor:"2,keyasint"`
@@ -74,10 +74,9 @@ func (c *RetractBatch) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.NotFound, "table %q has no batch %d.%d", c.Table, c.Batch.Extent, sequence)
 	}
 	var result catalog.Retraction
-	for _, encoded := range kv.ScanPrefix(tx.store, newKey(commitPrefix, uint64(e.ID))) {
-		record := decodeRecord[commitRecord](encoded)
-		if index := int(sequence - record.Before.BatchCount); index < len(record.Batches) {
-			tx.retractBatches(e, []sizedBatch{{sequence: sequence, size: record.Batches[index]}}, &result)
+	for batch := range tx.listBatches(e) {
+		if batch.sequence == sequence {
+			tx.retractBatches(e, slices.Values([]sizedBatch{batch}), &result)
 			break
 		}
 	}
@@ -95,31 +94,30 @@ func (c *RetractLoad) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	loadKey := newLoadKey(t.getID(), c.Load)
-	if len(c.Load) > catalog.MaxLoadIDBytes || tx.store.Get(loadKey) == nil {
+	if len(c.Load) > catalog.MaxLoadIDBytes || tx.store.Get(newLoadKey(t.getID(), c.Load)) == nil {
 		return nil, errcode.New(errcode.NotFound, "table %q has no load %q", c.Table, c.Load)
 	}
-	tx.store.Delete(loadKey)
-	batchesByExtent := map[snapshot.ExtentID][]sizedBatch{}
-	for key, encoded := range kv.ScanPrefix(tx.store, newLoadBatchPrefix(t.getID(), c.Load)) {
-		id := parseLoadBatchKey(key)
-		batchesByExtent[id.Extent] = append(batchesByExtent[id.Extent], sizedBatch{
-			sequence: id.Sequence,
-			size:     *decodeRecord[batchSize](encoded),
-		})
-		tx.store.Delete(key)
-	}
-	var result catalog.Retraction
-	for id, batches := range batchesByExtent { // The extents are independent, so their order is irrelevant.
-		tx.retractBatches(tx.extents[id], batches, &result)
-	}
-	return result, nil
+	return tx.retractLoad(t.getID(), c.Load), nil
 }
 
-func parseLoadBatchKey(key []byte) catalog.BatchID {
-	suffix := key[len(key)-2*keyNumberBytes:]
-	return catalog.BatchID{
-		Extent:   snapshot.ExtentID(binary.BigEndian.Uint64(suffix)),
-		Sequence: snapshot.Sequence(binary.BigEndian.Uint64(suffix[keyNumberBytes:])),
+func (tx *transaction) retractLoad(table schema.TableID, load string) (result catalog.Retraction) {
+	tx.store.Delete(newLoadKey(table, load))
+	for key := range kv.ScanPrefix(tx.store, newLoadExtentPrefix(table, load)) {
+		if e := tx.extents[snapshot.ExtentID(getLastNumber(key))]; e != nil {
+			tx.retractBatches(e, tx.listLoadBatches(e, load), &result)
+		}
+		tx.store.Delete(key)
+	}
+	return result
+}
+
+// listLoadBatches yields the batches of e that belong to a load, or to a retracted one with the same ID.
+func (tx *transaction) listLoadBatches(e *extent, load string) iter.Seq[sizedBatch] {
+	return func(yield func(sizedBatch) bool) {
+		for batch := range tx.listBatches(e) {
+			if batch.load == load && !yield(batch) {
+				return
+			}
+		}
 	}
 }

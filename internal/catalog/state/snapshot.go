@@ -25,6 +25,7 @@ func (c *TakeSnapshot) apply(tx *transaction) (any, error) {
 }
 
 func (tx *transaction) takeSnapshot() catalog.Snapshot {
+	tx.LastSnapshot = tx.Revision
 	tx.store.Put(newKey(snapshotPrefix, uint64(tx.Revision)), wire.Marshal(tx.now))
 	return catalog.Snapshot{ID: snapshot.ID(tx.Revision), Time: tx.now}
 }

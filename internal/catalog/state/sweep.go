@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -11,24 +12,26 @@ import (
 const (
 	// sweepKeyCount is the number of keys that one Sweep examines.
 	sweepKeyCount = 2_000
-	// sweepDebtLimit is the number of written keys that make a Sweep due. The cursor thus moves
-	// four times as fast as the store grows, and at most a third of the keys are garbage.
-	sweepDebtLimit = sweepKeyCount / 4
+	// unsweptKeyLimit is the number of written keys that make a Sweep due. The cursor thus moves eight
+	// times as fast as keys are added, so at a steady rate about a sixteenth of the keys are garbage.
+	unsweptKeyLimit = sweepKeyCount / 8
+	// chunkRewriteCost is the number of keys that take as long to examine as one history chunk takes to rewrite.
+	chunkRewriteCost = 20
 )
 
-// Sweep deletes the expired and orphaned records among the next sweepKeyCount keys, cyclically.
+// Sweep deletes the expired and orphaned records among the next sweepKeyCount keys, cyclically, and shrinks old history.
 // Readers ignore such records, so a cursor suffices and a commit maintains no index by time.
 type Sweep struct{}
 
 // IsSweepDue reports whether enough has been written since the last Sweep.
-func (m *Machine) IsSweepDue() bool { return m.sweepDebt >= sweepDebtLimit }
+func (m *Machine) IsSweepDue() bool { return m.unsweptKeyCount >= unsweptKeyLimit }
 
 func (*Sweep) apply(tx *transaction) (any, error) {
 	start := tx.SweepCursor
 	if start == nil {
 		start = newKey(firstSweptPrefix)
 	}
-	tx.SweepCursor, tx.sweepDebt = nil, max(tx.sweepDebt-sweepDebtLimit, 0)
+	tx.SweepCursor, tx.unsweptKeyCount = nil, max(tx.unsweptKeyCount-unsweptKeyLimit, 0)
 	keyCount := 0
 	for key, encoded := range tx.store.Scan(start, newKey(endSweptPrefix)) {
 		if keyCount++; keyCount > sweepKeyCount {
@@ -37,6 +40,9 @@ func (*Sweep) apply(tx *transaction) (any, error) {
 		}
 		if tx.isGarbage(key, encoded) {
 			tx.store.Delete(key)
+		} else if keyPrefix(key[0]) == chunkPrefix && readChunkHeader(wire.NewReader(encoded)).isProratingDue(tx.now) {
+			tx.store.Put(key, decodeChunkAt(encoded, tx.now).encode())
+			keyCount += chunkRewriteCost
 		}
 	}
 	return nil, nil
@@ -45,13 +51,13 @@ func (*Sweep) apply(tx *transaction) (any, error) {
 func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	firstNumber := getFirstNumber(key)
 	switch keyPrefix(key[0]) {
-	case commitPrefix:
+	case chunkPrefix:
 		return tx.extents[snapshot.ExtentID(firstNumber)] == nil
-	case loadBatchPrefix:
-		return tx.extents[parseLoadBatchKey(key).Extent] == nil
+	case loadExtentPrefix:
+		return tx.extents[snapshot.ExtentID(getLastNumber(key))] == nil
 	case identityPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil ||
-			hasElapsed(catalog.KeyLifetime, decodeRecord[identityRecord](encoded).Time, tx.now)
+			hasElapsed(catalog.KeyLifetime, decodeIdentityRecord(encoded).time, tx.now)
 	case loadPrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:

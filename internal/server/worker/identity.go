@@ -40,15 +40,15 @@ func (i *Identity) validate() error {
 	return nil
 }
 
-// bind returns the catalog's identity of records.
-func (i *Identity) bind(records logformat.Result) (catalog.Identity, error) {
+// bind returns the catalog's identity of records. explicitShard is empty if the request names no shard.
+func (i *Identity) bind(records logformat.Result, explicitShard string) (catalog.Identity, error) {
 	switch {
 	case i.Load != nil:
 		return catalog.NewLoadIdentity(*i.Load)
 	case i.ProducerID != "":
 		return catalog.NewProducerIdentity(i.ProducerID, i.ProducerSequence, computeDigest(records)), nil
 	case i.ByContent:
-		return catalog.NewContentIdentity(computeDigest(records)), nil
+		return catalog.NewContentIdentity(computeDigest(records), explicitShard), nil
 	}
 	return catalog.NewKeyIdentity(i.Key, computeDigest(records)), nil
 }

@@ -134,7 +134,7 @@ func decodeBatch(encoded []byte, table *schema.Table, reserve func(byteCount int
 
 // store writes the rejects first, so that an acknowledged batch never lacks them.
 func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat.Result) (*BatchResult, error) {
-	identity, err := w.Identity.bind(parsed)
+	identity, err := w.Identity.bind(parsed, w.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +167,11 @@ func (w *write) storeRejects(ctx context.Context, table *schema.Table, rejects [
 	digest := sha256.New()
 	digest.Write(wire.Marshal([]any{table.ID, w.Identity}))
 	digest.Write(w.body)
-	identity := catalog.NewContentIdentity([16]byte(digest.Sum(nil)))
+	var identityShard string
+	if w.Identity.ByContent {
+		identityShard = w.Shard
+	}
+	identity := catalog.NewContentIdentity([16]byte(digest.Sum(nil)), identityShard)
 	_, err = w.worker.log.Append(ctx, replication.AppendRequest{Table: rejectsTable.Schema, Shard: w.shard, Batch: records, Identity: identity})
 	return err
 }

@@ -30,6 +30,8 @@ const (
 
 // writeRequest is a batch with the identity that it is sent under.
 type writeRequest struct {
+	// isRepeat is set if the batch has been acknowledged before.
+	isRepeat bool
 	kind     history.WriteKind
 	batch    history.Batch
 	identity identityKind
@@ -108,6 +110,8 @@ func (r *Recorder) retryWrite(ctx context.Context, random *rand.Rand, request wr
 		}
 		if write := r.sendWrite(ctx, r.chooseWriteURL(random), request, timeout); write.IsSuccess() {
 			return write.Reply.BatchID
+		} else if write.Status == http.StatusConflict && request.isRepeat {
+			return "" // The batch is retracted, or the checker reports the status.
 		}
 		if !r.sleepThinkTime(ctx, random, 1) {
 			return ""
@@ -135,6 +139,7 @@ func (r *Recorder) newWriter(identity identityKind) client {
 			refused.batch.Number = history.NewBatchNumber(refusedStream, index)
 			switch choice := random.IntN(50); {
 			case choice < 2:
+				earlier.isRepeat = true
 				r.retryWrite(ctx, random, earlier)
 				continue
 			case choice == 2:

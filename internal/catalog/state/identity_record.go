@@ -1,0 +1,50 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// identityRecord remembers one batch for catalog.KeyLifetime. A production cluster
+// has 6 x 10^8 of them, so it is encoded as varints instead of CBOR.
+type identityRecord struct {
+	time        int64
+	digest      uint64
+	batch       catalog.BatchID
+	recordCount uint64
+}
+
+const digestBytes = 8
+
+func (r *identityRecord) encode() []byte {
+	writer := wire.Writer{Buffer: make([]byte, 0, 32)}
+	writer.PutInt(r.time)
+	writer.PutUint(uint64(r.batch.Extent))
+	writer.PutUint(uint64(r.batch.Sequence))
+	writer.PutUint(r.recordCount)
+	if r.digest == 0 { // The key of a content identity is its digest.
+		return writer.Buffer
+	}
+	return binary.LittleEndian.AppendUint64(writer.Buffer, r.digest)
+}
+
+// decodeIdentityRecord returns nil if encoded is nil. It panics on failure, like decodeRecord.
+func decodeIdentityRecord(encoded []byte) *identityRecord {
+	if encoded == nil {
+		return nil
+	}
+	reader := wire.NewReader(encoded)
+	record := &identityRecord{time: reader.ReadInt()}
+	record.batch = catalog.BatchID{Extent: snapshot.ExtentID(reader.ReadUint()), Sequence: snapshot.Sequence(reader.ReadUint())}
+	if record.recordCount = reader.ReadUint(); reader.HasMore() {
+		record.digest = binary.LittleEndian.Uint64(reader.ReadFixed(digestBytes))
+	}
+	if err := reader.Finish(); err != nil {
+		panic(fmt.Errorf("catalog identity record: %w", err))
+	}
+	return record
+}

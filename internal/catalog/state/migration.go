@@ -1,0 +1,69 @@
+package state
+
+import (
+	"bytes"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+)
+
+// Each member migrates its own checkpoint, and the checkpoints are at different log indexes. The
+// members stay equivalent because a version 1 command in the log keeps its effect (see
+// Proposal.IsVersion1): it gives the same answers whether it is applied before or after the migration.
+
+// migrationKeyCount is the number of keys that one call of Migrate converts, which bounds its memory.
+const migrationKeyCount = 50_000
+
+// migrationStep converts every version 1 record with one prefix, in the order of their keys.
+type migrationStep struct {
+	prefix  keyPrefix
+	convert func(store kv.Writer, key, encoded []byte)
+}
+
+var migrationSteps = []migrationStep{
+	{version1LoadBatchPrefix, convertLoadBatch},
+	{version1CommitPrefix, convertCommits},
+	{identityPrefix, convertIdentity},
+}
+
+// migrationProgress is stored together with the converted records, so a migration resumes after a crash.
+type migrationProgress struct {
+	Step    int    `cbor:"1,keyasint"`
+	NextKey []byte `cbor:"2,keyasint"`
+}
+
+// Migrate implements consensus.StateMachine.
+func (*Machine) Migrate(store kv.Writer) (isCurrent bool) {
+	return migrateKeys(store, migrationKeyCount)
+}
+
+// migrateKeys converts up to keyCount keys, unless the state is current.
+func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
+	stored := getRecord[header](store, newKey(headerPrefix))
+	if stored == nil || stored.Version != version1 {
+		return true
+	}
+	progress := getRecord[migrationProgress](store, newKey(migrationPrefix))
+	if progress == nil {
+		progress = new(migrationProgress)
+	}
+	for ; progress.Step < len(migrationSteps); progress.Step, progress.NextKey = progress.Step+1, nil {
+		step := migrationSteps[progress.Step]
+		if progress.NextKey == nil {
+			progress.NextKey = newKey(step.prefix)
+		}
+		for key, encoded := range store.Scan(progress.NextKey, newKey(step.prefix+1)) {
+			if keyCount--; keyCount < 0 {
+				progress.NextKey = bytes.Clone(key)
+				store.Put(newKey(migrationPrefix), wire.Marshal(progress))
+				return false
+			}
+			step.convert(store, key, encoded)
+		}
+	}
+	// Overestimating LastSnapshot only adds a version to the history of each open extent.
+	stored.Version, stored.LastSnapshot = formatVersion, stored.Revision
+	store.Put(newKey(headerPrefix), wire.Marshal(stored))
+	store.Delete(newKey(migrationPrefix))
+	return false
+}
