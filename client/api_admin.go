@@ -9,17 +9,13 @@ type Table struct {
 	Columns []Column `json:"columns"`
 	// RetentionSeconds is 0 if the table keeps its records indefinitely.
 	RetentionSeconds int64 `json:"retention_seconds"`
+	// RetainedSince is the time before which the table now refuses records, or nil if it accepts any.
+	RetainedSince *time.Time `json:"retained_since,omitempty"`
 }
 
 // TableList is the body of GET /v1/tables.
 type TableList struct {
 	Tables []Table `json:"tables"`
-}
-
-// RetentionRequest is the body of PUT /v1/tables/{table}/retention.
-type RetentionRequest struct {
-	// RetentionSeconds is 0 to keep records indefinitely.
-	RetentionSeconds int64 `json:"retention_seconds"`
 }
 
 // RetractRequest is the body of POST /v1/tables/{table}/retractions. Exactly one field is set.
@@ -36,7 +32,7 @@ type RetractResponse struct {
 
 // PinRequest is the body of PUT /v1/pins/{name}.
 type PinRequest struct {
-	// Snapshot is the ID of the snapshot to pin. If empty, a new one is taken.
+	// Snapshot is the ID of the snapshot to pin, or the name of another pin. If empty, a new one is taken.
 	Snapshot string `json:"snapshot,omitempty"`
 }
 
@@ -46,7 +42,7 @@ type Pin struct {
 	Snapshot string `json:"snapshot"`
 	// SnapshotTime is the value of now() in the snapshot.
 	SnapshotTime time.Time `json:"snapshot_time"`
-	// PartialTables names the tables whose oldest data had expired before the pin was created.
+	// PartialTables names the tables whose oldest data had been purged before the pin was created.
 	PartialTables []string `json:"partial_tables,omitempty"`
 }
 
@@ -57,10 +53,13 @@ type PinList struct {
 
 // Status is the body of GET /v1/status.
 type Status struct {
-	Coordinators []CoordinatorStatus `json:"coordinators"`
-	Workers      []WorkerStatus      `json:"workers"`
-	Shards       []ShardStatus       `json:"shards"`
-	Extents      int                 `json:"extents"`
+	// Time is the catalog time. Nothing expires unless TimeConfirmed says that a majority of the clocks agrees.
+	Time          time.Time           `json:"time"`
+	TimeConfirmed bool                `json:"time_confirmed"`
+	Coordinators  []CoordinatorStatus `json:"coordinators"`
+	Workers       []WorkerStatus      `json:"workers"`
+	Shards        []ShardStatus       `json:"shards"`
+	Extents       int                 `json:"extents"`
 	// UnderReplicatedExtents counts the extents with fewer than two copies on live workers.
 	UnderReplicatedExtents int `json:"under_replicated_extents"`
 	// UnavailableExtents counts those of them with no copy on a live worker.
@@ -89,6 +88,8 @@ type CoordinatorStatus struct {
 	Address string `json:"address"`
 	// State is "leader", "follower", "recovering", "empty" or "unreachable".
 	State string `json:"state"`
+	// ClockSkewSeconds is the coordinator's wall clock minus the catalog time, or nil if it is unreachable.
+	ClockSkewSeconds *float64 `json:"clock_skew_seconds"`
 }
 
 // The values of WorkerStatus.State.

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
-	"time"
 )
 
 // Query runs one SQL statement.
@@ -47,12 +46,6 @@ func (c *Client) ListLoads(ctx context.Context, table, idPrefix string) ([]Load,
 // Retract removes a batch or a load from later snapshots. Earlier snapshots are unchanged.
 func (c *Client) Retract(ctx context.Context, table string, retraction RetractRequest) (*RetractResponse, error) {
 	return callJSON[RetractResponse](ctx, c, http.MethodPost, getTablePath(table)+"/retractions", retraction)
-}
-
-// SetRetention sets how long table keeps its records; 0 keeps them indefinitely.
-func (c *Client) SetRetention(ctx context.Context, table string, retention time.Duration) error {
-	body := RetentionRequest{RetentionSeconds: int64(retention / time.Second)}
-	return c.call(ctx, http.MethodPut, getTablePath(table)+"/retention", body, nil)
 }
 
 // GetReceipt returns the stored record of a query.

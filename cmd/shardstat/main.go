@@ -35,14 +35,17 @@ func newRootCommand() *cobra.Command {
 		newIngestCommand(),
 		newInitCommand(),
 		newLoadsCommand(),
+		newPurgeCommand(),
 		newQueryCommand(),
 		newReceiptCommand(),
 		newRecoverCommand(),
+		newResetTimeCommand(),
 		newRetentionCommand(),
 		newRetractCommand(),
 		newSnapshotCommand(),
 		newStatusCommand(),
 		newTokenCommand(),
+		newUndropCommand(),
 		newWorkerCommand(),
 	)
 	configureUsageErrors(root)

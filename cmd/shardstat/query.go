@@ -27,7 +27,7 @@ func newQueryCommand() *cobra.Command {
 	format := addFormatFlag(command, "csv", "json")
 	isRaw := set.Bool("raw", false, "with --format csv, do not put an apostrophe before text that a spreadsheet would evaluate")
 	timeout := set.Duration("timeout", 30*time.Second, "how long the query may run or wait for missing data")
-	set.StringVar(&request.Snapshot, "snapshot", "", "`ID` of an earlier snapshot to read (default: a new one)")
+	set.StringVar(&request.Snapshot, "snapshot", "", "`ID` of an earlier snapshot to read, or the name of a pin (default: a new one)")
 	set.StringVar(&request.TimeZone, "time-zone", "", "IANA `ZONE` in which dates and times are resolved (default UTC)")
 	set.BoolVar(&request.NoCache, "no-cache", false, "bypass everything cached from earlier queries")
 	set.StringVar(&request.Method, "method", "", "use a baseline instead of the planner: shuffle, tput or bisection")

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"strconv"
 	"strings"
@@ -17,8 +19,9 @@ func newRetentionCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "retention --table TABLE [DURATION]",
 		Short: "Show or set how long a table keeps its records",
-		Long:  "Show or set how long a table keeps its records. DURATION is days (60d), hours (36h), seconds (90s) or unlimited.",
-		Args:  cobra.MaximumNArgs(1),
+		Long: "Show or set how long a table keeps its records. DURATION is days (60d), hours (36h), seconds (90s) or unlimited.\n" +
+			"A change prints what it expires. A longer retention restores the records that expired within the last day, unless they are purged.",
+		Args: cobra.MaximumNArgs(1),
 	}
 	flags, tableName := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table whose retention to show or set")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
@@ -27,7 +30,7 @@ func newRetentionCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return cluster.SetRetention(command.Context(), *tableName, retention)
+			return changeRetention(command, cluster, *tableName, retention)
 		}
 		table, err := cluster.GetTable(command.Context(), *tableName)
 		if err != nil {
@@ -37,6 +40,44 @@ func newRetentionCommand() *cobra.Command {
 		return err
 	})
 	return command
+}
+
+func changeRetention(command *cobra.Command, cluster *client.Client, table string, retention time.Duration) error {
+	change, err := cluster.ChangeRetention(command.Context(), table, retention)
+	if err != nil {
+		return err
+	}
+	output, previous := command.OutOrStdout(), formatRetention(time.Duration(change.PreviousRetentionSeconds)*time.Second)
+	fmt.Fprintf(output, "retention of table %s: %s, was %s\n", escapeText(table), formatRetention(retention), previous)
+	if change.RetainedSince != nil {
+		fmt.Fprintf(output, "records before %s have expired\n", change.RetainedSince.Format(time.RFC3339Nano))
+	}
+	if change.ExpiryStopped && retention > 0 {
+		fmt.Fprintln(output, "expiry is stopped until a majority of the clocks agrees; see 'shardstat status'")
+	}
+	countBefore, errBefore := countRecords(command.Context(), cluster, table, change.SnapshotBefore)
+	countAfter, errAfter := countRecords(command.Context(), cluster, table, change.SnapshotAfter)
+	switch err := cmp.Or(errBefore, errAfter); {
+	case err != nil:
+		fmt.Fprintf(command.ErrOrStderr(), "the retention is set, but its effect could not be counted: %v\n", err)
+	case countAfter > countBefore:
+		fmt.Fprintf(output, "this change restores %d records; the table has %d\n", countAfter-countBefore, countAfter)
+	case countAfter < countBefore:
+		fmt.Fprintf(output, "this change expires %d of %d records; for a day, setting the retention back to %s restores them\n",
+			countBefore-countAfter, countBefore, previous)
+	default:
+		fmt.Fprintf(output, "this change expires none of %d records\n", countBefore)
+	}
+	return nil
+}
+
+func countRecords(ctx context.Context, cluster *client.Client, table, snapshot string) (uint64, error) {
+	statement := `SELECT count(*) FROM "` + strings.ReplaceAll(table, `"`, `""`) + `"`
+	result, err := cluster.Query(ctx, client.QueryRequest{SQL: statement, Snapshot: snapshot})
+	if err != nil {
+		return 0, err
+	}
+	return strconv.ParseUint(*result.Rows[0][0], 10, 64)
 }
 
 // parseRetention refuses "6m": read as minutes, it would delete what the user meant to keep for months.

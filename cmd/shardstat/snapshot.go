@@ -45,7 +45,7 @@ func pinSnapshot(command *cobra.Command, cluster *client.Client, arguments []str
 		return err
 	}
 	for _, table := range pin.PartialTables {
-		fmt.Fprintf(command.ErrOrStderr(), "the oldest data of table %q had expired before the pin\n", table)
+		fmt.Fprintf(command.ErrOrStderr(), "the oldest data of table %q had been purged before the pin\n", table)
 	}
 	_, err = fmt.Fprintln(command.OutOrStdout(), pin.Snapshot)
 	return err

@@ -29,16 +29,16 @@ func newStatusCommand() *cobra.Command {
 		if *format == "json" {
 			return writeJSON(command.OutOrStdout(), status)
 		}
-		return writeStatus(command.OutOrStdout(), status, time.Now())
+		return writeStatus(command.OutOrStdout(), status, status.Time)
 	})
 	return command
 }
 
 // writeStatus ends with the summary, which stays visible below the rows of 1,000 workers.
 func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
-	coordinators := newTextTable("coordinator", "state", "address")
+	coordinators := newTextTable("coordinator", "state", "address", "clock skew")
 	for _, coordinator := range status.Coordinators {
-		coordinators.addRow(coordinator.ID, coordinator.State, coordinator.Address)
+		coordinators.addRow(coordinator.ID, coordinator.State, coordinator.Address, formatClockSkew(coordinator.ClockSkewSeconds))
 	}
 	shards := newTextTable("table", "shard", "extents", "records", "raw bytes", "newest record", "age")
 	for _, shard := range status.Shards {
@@ -58,6 +58,7 @@ func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
 		}
 		fmt.Fprintln(output)
 	}
+	fmt.Fprintln(output, describeCatalogTime(status))
 	_, err := fmt.Fprintf(output, "workers: %d up, %d down, %d draining, %d drained, %d full\n"+
 		"extents: %d, %d under-replicated, %d unavailable, %d being repaired\n",
 		countWorkers(status, client.WorkerUp), countWorkers(status, client.WorkerDown),

@@ -49,6 +49,9 @@ type Table struct {
 	Schema *schema.Table `cbor:"1,keyasint"`
 	// Retention is 0 if the table keeps its records indefinitely.
 	Retention time.Duration `cbor:"2,keyasint,omitempty"`
+	// RetainedSince is the time before which the table refused records when it was listed, in
+	// microseconds since the Unix epoch, or nil if it accepted any. It is never stored.
+	RetainedSince *int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // Snapshot is one point in the catalog's history.
@@ -62,7 +65,7 @@ type Snapshot struct {
 type Pin struct {
 	Name     string   `cbor:"1,keyasint"`
 	Snapshot Snapshot `cbor:"2,keyasint"`
-	// PartialTables names the tables whose oldest data had expired before the pin was
+	// PartialTables names the tables whose oldest data had been purged before the pin was
 	// created. They answer only queries whose windows start after that data.
 	PartialTables []string `cbor:"3,keyasint,omitempty"`
 }

@@ -31,7 +31,7 @@ const (
 	Committed CommitStatus = iota
 	// Sealed means that the extent ends before the group. The batches need a new extent.
 	Sealed
-	// Rejected is Sealed, caused by a batch that is not New.
+	// Rejected is Sealed, caused by a batch that is not New, or has a record before the table's cutoff.
 	Rejected
 )
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -137,6 +138,8 @@ type Verdict struct {
 	RecordCount uint64  `cbor:"3,keyasint,omitempty"`
 	// Reason explains a Conflict or a Gap.
 	Reason string `cbor:"4,keyasint,omitempty"`
+	// Cutoff, if not nil, is the time before which the table refuses a New batch's records, in microseconds since the Unix epoch.
+	Cutoff *int64 `cbor:"20,keyasint,omitempty"`
 }
 
 // GetError returns the client's error for a Conflict or a Gap, and otherwise nil.
@@ -148,6 +151,15 @@ func (v Verdict) GetError() error {
 		return errcode.New(errcode.SequenceGap, "%s", v.Reason)
 	}
 	return nil
+}
+
+// CheckCutoff returns errcode.Expired if the table refuses a New batch whose oldest record is at minTime.
+func (v Verdict) CheckCutoff(minTime int64) error {
+	if v.Cutoff == nil || minTime >= *v.Cutoff {
+		return nil
+	}
+	return errcode.New(errcode.Expired, "the batch has a record of %s, but the table's retention keeps only records from %s on",
+		time.UnixMicro(minTime).UTC().Format(time.RFC3339Nano), time.UnixMicro(*v.Cutoff).UTC().Format(time.RFC3339Nano))
 }
 
 func (i *Identity) encode(writer *wire.Writer) {

@@ -1,10 +1,17 @@
 package catalog
 
-import "github.com/shardstat/shardstat/internal/rpc"
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/rpc"
+)
 
 // Status is the state of the cluster.
 type Status struct {
-	Coordinators []CoordinatorStatus
+	// Time is the catalog time. Nothing expires unless it IsTimeConfirmed by a majority of the clocks.
+	Time            time.Time
+	IsTimeConfirmed bool
+	Coordinators    []CoordinatorStatus
 	// Workers is in the order of the roster, without removed workers.
 	Workers []WorkerStatus
 	// Shards is sorted by table, then shard.
@@ -26,6 +33,8 @@ type CoordinatorStatus struct {
 	Peer rpc.Peer
 	// Role is a consensus.Role, or "unreachable".
 	Role string
+	// ClockSkew is the member's wall clock minus the catalog time, or nil if the member is unreachable.
+	ClockSkew *time.Duration
 }
 
 // WorkerStatus describes one worker.

@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -20,16 +19,6 @@ func (s *Service) CreateTable(ctx context.Context, name string, columns []schema
 // AddColumn appends a column to a table and assigns its ID.
 func (s *Service) AddColumn(ctx context.Context, table string, column schema.Column, ifNotExists bool) (*catalog.Table, error) {
 	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table, Column: column, IfNotExists: ifNotExists})
-}
-
-// DropTable deletes a table; running queries finish first. It fails with errcode.Conflict while a pin holds data of the table.
-func (s *Service) DropTable(ctx context.Context, name string, ifExists bool) error {
-	return s.execute(ctx, &state.DropTable{Name: name, IfExists: ifExists})
-}
-
-// SetRetention sets how long a table keeps its records; 0 keeps them indefinitely.
-func (s *Service) SetRetention(ctx context.Context, table string, retention time.Duration) error {
-	return s.execute(ctx, &state.SetRetention{Table: table, Retention: retention})
 }
 
 // GetTable returns a table, or errcode.NotFound.
@@ -54,7 +43,9 @@ func (s *Service) ListTables(ctx context.Context) ([]*catalog.Table, error) {
 }
 
 func (s *Service) listTables(ctx context.Context, request *catalog.ListTablesRequest) (*catalog.TableList, error) {
-	return readLatest(ctx, s, func(kv.Reader) (*catalog.TableList, error) { return s.machine.ListTables(request.Name) })
+	return readLatest(ctx, s, func(kv.Reader) (*catalog.TableList, error) {
+		return s.machine.ListTables(request.Name, s.getCatalogTime())
+	})
 }
 
 // ListLoads returns the loads of table whose IDs begin with idPrefix, sorted by ID.
@@ -64,12 +55,16 @@ func (s *Service) ListLoads(ctx context.Context, table, idPrefix string) ([]cata
 
 // RetractBatch removes a batch from later snapshots.
 func (s *Service) RetractBatch(ctx context.Context, table string, batch catalog.BatchID) (catalog.Retraction, error) {
-	return propose[catalog.Retraction](ctx, s, &state.RetractBatch{Table: table, Batch: batch})
+	retraction, err := propose[catalog.Retraction](ctx, s, &state.RetractBatch{Table: table, Batch: batch})
+	s.logAction(ctx, err, "retract", "table", table, "batch", batch.String(), "record_count", retraction.RecordCount)
+	return retraction, err
 }
 
 // RetractLoad removes all batches of a load from later snapshots, and forgets the load's offset.
 func (s *Service) RetractLoad(ctx context.Context, table, loadID string) (catalog.Retraction, error) {
-	return propose[catalog.Retraction](ctx, s, &state.RetractLoad{Table: table, Load: loadID})
+	retraction, err := propose[catalog.Retraction](ctx, s, &state.RetractLoad{Table: table, Load: loadID})
+	s.logAction(ctx, err, "retract", "table", table, "load", loadID, "record_count", retraction.RecordCount)
+	return retraction, err
 }
 
 // PinSnapshot names a snapshot, or a new one if id is 0, and exempts its data from retention.
@@ -79,7 +74,9 @@ func (s *Service) PinSnapshot(ctx context.Context, name string, id snapshot.ID) 
 
 // UnpinSnapshot deletes a pin.
 func (s *Service) UnpinSnapshot(ctx context.Context, name string) error {
-	return s.execute(ctx, &state.UnpinSnapshot{Name: name})
+	err := s.execute(ctx, &state.UnpinSnapshot{Name: name})
+	s.logAction(ctx, err, "unpin", "pin", name)
+	return err
 }
 
 // ListPins returns the pins, oldest first.

@@ -2,24 +2,18 @@ package service
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
-	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 const (
-	repairInterval    = time.Second
-	retentionInterval = 2 * time.Second
-	sweepInterval     = 100 * time.Millisecond
-	// maxLeaseWait is how long after its expiry an extent is kept for the queries of an unreachable coordinator.
-	maxLeaseWait = 10 * time.Minute
+	repairInterval = time.Second
+	sweepInterval  = 100 * time.Millisecond
 	// maxHealthChangeCount keeps one command within the size limit.
 	maxHealthChangeCount = 4_000
 )
@@ -42,6 +36,8 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("liveness", livenessTick, s.updateLiveness)
 	start("repair", repairInterval, s.repairExtents)
 	start("retention", retentionInterval, s.enforceRetention)
+	start("space", reclaimInterval, s.reclaimSpace)
+	start("time", clockReadInterval, s.recordTime)
 	start("sweep", sweepInterval, s.sweepGarbage)
 }
 
@@ -61,44 +57,6 @@ func (s *Service) updateLiveness(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func (s *Service) enforceRetention(ctx context.Context) error {
-	plan, err := readLocal(s, func(kv.Reader) (state.RetentionPlan, error) { return s.machine.PlanRetention(time.Now()), nil })
-	if err == nil && len(plan.Seal) > 0 {
-		err = s.executeOnce(ctx, &state.SealExtents{Extents: plan.Seal})
-	}
-	if err == nil && len(plan.Expire) > 0 {
-		s.logger.Info("expiring extents", "extent_count", len(plan.Expire))
-		err = s.executeOnce(ctx, &state.ExpireExtents{Extents: plan.Expire})
-	}
-	if err == nil && len(plan.Purge) > 0 {
-		err = s.purgeExtents(ctx, plan.Purge)
-	}
-	return err
-}
-
-// purgeExtents deletes the candidates that no running query needs. A query that starts later cannot
-// need them either: they are in no pin, so every coordinator that has seen the expiry leaves them out.
-func (s *Service) purgeExtents(ctx context.Context, candidates []state.ExpiredExtent) error {
-	oldestRead, isAnyUnknown := catalog.Revision(math.MaxUint64), false
-	for _, member := range s.listMemberStatuses(ctx) {
-		if member.OldestRead == nil {
-			isAnyUnknown = true
-		} else {
-			oldestRead = min(oldestRead, *member.OldestRead)
-		}
-	}
-	var unneeded []snapshot.ExtentID
-	for _, candidate := range candidates {
-		if candidate.ExpiredAt <= oldestRead && (!isAnyUnknown || time.Since(candidate.ExpiryTime) >= maxLeaseWait) {
-			unneeded = append(unneeded, candidate.ID)
-		}
-	}
-	if len(unneeded) == 0 {
-		return nil
-	}
-	return s.executeOnce(ctx, &state.PurgeExtents{Extents: unneeded})
 }
 
 func (s *Service) sweepGarbage(ctx context.Context) error {

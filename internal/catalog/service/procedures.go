@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -44,6 +43,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 		Registration: registration,
 		MaxExtent:    request.MaxExtent,
 	})
+	s.maybeConfirmTime(ctx)
 	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members}, err
 }
 
@@ -109,7 +109,9 @@ func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*s
 // batches as a gap, and acknowledge a retracted one. The commit checks the new batches again.
 func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
 	check := func(store kv.Reader) (*[]catalog.Verdict, error) {
-		return new(s.machine.CheckBatches(store, request.Table, request.Group.Batches, time.Now())), nil
+		now := s.GetTime()
+		verdicts := s.machine.CheckBatches(store, request.Table, request.Group.Batches, now)
+		return new(s.machine.AddCutoff(verdicts, request.Table, now.UnixMicro())), nil
 	}
 	verdicts, err := readLocal(s, check)
 	if err == nil && slices.ContainsFunc(*verdicts, func(verdict catalog.Verdict) bool { return verdict.Outcome != catalog.New }) {

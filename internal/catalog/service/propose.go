@@ -16,7 +16,13 @@ const retryDelay = 50 * time.Millisecond
 
 // proposeOnce commits command at most once. Value is the type of its result.
 func proposeOnce[Value any](ctx context.Context, s *Service, requestID catalog.RequestID, command state.Command) (value Value, err error) {
-	result, err := s.node.Propose(ctx, state.Proposal{Time: time.Now(), RequestID: requestID, Command: command}.Encode())
+	if needsEpoch(command) {
+		if err := s.maybeStartEpoch(ctx); err != nil {
+			return value, err
+		}
+	}
+	proposal := state.Proposal{Time: time.UnixMicro(s.timeSource.GetEstimate(s.machine.GetTime())), RequestID: requestID, Command: command}
+	result, err := s.node.Propose(ctx, proposal.Encode())
 	if err != nil {
 		return value, err
 	}

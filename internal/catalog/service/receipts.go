@@ -40,7 +40,7 @@ func (s *Service) StoreReceipt(body []byte) (string, error) {
 	if s.receipts.isFull() {
 		return "", errcode.New(errcode.Overloaded, "over %d bytes of receipts are waiting for replication", maxQueuedBytes)
 	}
-	id := state.ReceiptID{Time: uint64(time.Now().UnixMicro()), Nonce: rand.Uint32() | 1<<31}
+	id := state.ReceiptID{Time: uint64(s.GetTime().UnixMicro()), Nonce: rand.Uint32() | 1<<31}
 	s.receipts.add(state.Receipt{ID: id, Body: body})
 	return fmt.Sprintf(receiptIDFormat, id.Time, id.Nonce), nil
 }
@@ -58,7 +58,7 @@ func (s *Service) GetReceipt(ctx context.Context, id string) ([]byte, error) {
 		if err != nil || body != nil {
 			return body, err
 		}
-		if time.Since(time.UnixMicro(int64(parsed.Time))).Abs() > maxReceiptLag || clock.Sleep(ctx, receiptDelay/2) != nil {
+		if s.GetTime().Sub(time.UnixMicro(int64(parsed.Time))).Abs() > maxReceiptLag || clock.Sleep(ctx, receiptDelay/2) != nil {
 			return nil, notFound
 		}
 	}
@@ -95,8 +95,10 @@ type receiptQueue struct {
 	// wakeups has a pending notification whenever the queue is not empty and its writer is waiting.
 	wakeups wakeup.Signal
 
-	mu        sync.Mutex
-	receipts  []state.Receipt
+	mu       sync.Mutex
+	receipts []state.Receipt
+	// queuedAt is parallel to receipts. The time in an ID is the catalog time, which can stand still.
+	queuedAt  []time.Time
 	byteCount int
 }
 
@@ -107,6 +109,7 @@ func (q *receiptQueue) add(receipts ...state.Receipt) {
 	defer q.mu.Unlock()
 	for _, receipt := range receipts {
 		q.receipts, q.byteCount = append(q.receipts, receipt), q.byteCount+getReceiptBytes(receipt)
+		q.queuedAt = append(q.queuedAt, time.Now())
 	}
 	q.maybeWakeLocked()
 }
@@ -121,7 +124,7 @@ func (q *receiptQueue) maybeWakeLocked() {
 func (q *receiptQueue) take(maxBytes int) (taken []state.Receipt) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for ; len(q.receipts) > 0 && getReceiptBytes(q.receipts[0]) <= maxBytes; q.receipts = q.receipts[1:] {
+	for ; len(q.receipts) > 0 && getReceiptBytes(q.receipts[0]) <= maxBytes; q.receipts, q.queuedAt = q.receipts[1:], q.queuedAt[1:] {
 		byteCount := getReceiptBytes(q.receipts[0])
 		taken, maxBytes, q.byteCount = append(taken, q.receipts[0]), maxBytes-byteCount, q.byteCount-byteCount
 	}
@@ -138,7 +141,7 @@ func (q *receiptQueue) isFull() bool {
 func (q *receiptQueue) isOverdue() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if len(q.receipts) > 0 && time.Since(time.UnixMicro(int64(q.receipts[0].ID.Time))) >= receiptDelay {
+	if len(q.receipts) > 0 && time.Since(q.queuedAt[0]) >= receiptDelay {
 		return true
 	}
 	q.maybeWakeLocked()

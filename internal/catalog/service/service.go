@@ -7,11 +7,13 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -22,6 +24,8 @@ type Config struct {
 	Consensus consensus.Config
 	// RepairDelay is how long a worker is down before its copies are replaced. Zero selects defaultRepairDelays.
 	RepairDelay time.Duration
+	// ReadWallClock is time.Now if nil. Tests replace it to inject skew.
+	ReadWallClock func() time.Time
 }
 
 // Service is the catalog on one coordinator, leader or not. It is safe for concurrent use.
@@ -32,12 +36,16 @@ type Service struct {
 	config Config
 	logger *slog.Logger
 	node   *consensus.Node
-	// machine may be used only inside node.View, except for GetRoster.
+	// machine may be used only inside node.View, except for GetRoster and GetTime.
 	machine  *state.Machine
 	liveness liveness
 	leases   leases
 	commits  commitQueue
 	receipts receiptQueue
+
+	timeSource      timesource.Source
+	startedAt       time.Time
+	hasStartedEpoch atomic.Bool
 
 	stop   context.CancelFunc
 	closed <-chan struct{}
@@ -46,13 +54,17 @@ type Service struct {
 
 // Open starts the catalog. It does not wait for other coordinators.
 func Open(config Config) (*Service, error) {
+	if config.ReadWallClock == nil {
+		config.ReadWallClock = time.Now
+	}
 	s := &Service{
-		config:   config,
-		logger:   cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
-		machine:  new(state.Machine),
-		leases:   leases{counts: map[snapshot.ID]int{}},
-		commits:  commitQueue{wakeups: wakeup.NewSignal()},
-		receipts: receiptQueue{wakeups: wakeup.NewSignal()},
+		startedAt: time.Now(),
+		config:    config,
+		logger:    cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
+		machine:   new(state.Machine),
+		leases:    leases{counts: map[snapshot.ID]int{}},
+		commits:   commitQueue{wakeups: wakeup.NewSignal()},
+		receipts:  receiptQueue{wakeups: wakeup.NewSignal()},
 	}
 	config.Consensus.StateMachine = s.machine
 	var err error
@@ -62,6 +74,7 @@ func Open(config Config) (*Service, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop, s.closed = stop, ctx.Done()
 	s.startControlLoops(ctx)
+	s.tasks.Go(func() { s.runClockReader(ctx) })
 	s.tasks.Go(func() { s.runCommitter(ctx) })
 	s.tasks.Go(func() { s.runReceiptWriter(ctx) })
 	return s, nil
@@ -71,6 +84,7 @@ func Open(config Config) (*Service, error) {
 func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	s.registerWorkerProcedures(mux)
+	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	listHealthProcedure.Handle(mux, s.listHealth)
 }

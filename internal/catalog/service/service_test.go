@@ -155,8 +155,11 @@ func TestRunningQueryDelaysDeletion(t *testing.T) {
 		extent := c.workers[0].writeExtent().Extent
 		follower := c.findCoordinator(consensus.Follower)
 		running := c.acquireView(follower, 0)
-		require.NoError(c.t, follower.SetRetention(c.t.Context(), testTable, time.Second))
+		_, err := follower.SetRetention(c.t.Context(), testTable, time.Second)
+		require.NoError(c.t, err)
 		c.waitUntil("the extent expires", func() bool { return countRecords(c.acquireView(follower, 0)) == 0 })
+		_, err = follower.PurgeTable(c.t.Context(), testTable, false)
+		require.NoError(c.t, err)
 		replayed := c.acquireView(follower, running.Snapshot.ID)
 		require.Equal(c.t, errcode.Expired, errcode.Get(replayed.CheckWindow(nil)))
 		replayed.Release()

@@ -23,10 +23,12 @@ type memberStatus struct {
 	// OldestRead is the oldest revision that a running or future query on an
 	// unpinned snapshot reads there, or nil if it is unknown.
 	OldestRead *catalog.Revision `cbor:"2,keyasint,omitempty"`
+	// ClockSkew is the wall clock minus the catalog time there.
+	ClockSkew *time.Duration `cbor:"20,keyasint,omitempty"`
 }
 
 func (s *Service) getMemberStatus(context.Context, *struct{}) (*memberStatus, error) {
-	status := &memberStatus{Role: string(s.node.GetStatus().Role)}
+	status := &memberStatus{Role: string(s.node.GetStatus().Role), ClockSkew: new(s.config.ReadWallClock().Round(0).Sub(s.GetTime()))}
 	// On a member without usable state, OldestRead stays unknown.
 	_ = s.node.View(func(kv.Reader) { status.OldestRead = new(s.leases.getOldest(s.machine.GetRevision())) })
 	return status, nil
@@ -53,16 +55,18 @@ func (s *Service) listMemberStatuses(ctx context.Context) []memberStatus {
 
 // GetStatus returns the state of the cluster.
 func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
-	status, err := readLatest(ctx, s, func(kv.Reader) (*catalog.Status, error) { return s.machine.GetStatus(), nil })
+	status, err := readLatest(ctx, s, func(kv.Reader) (*catalog.Status, error) { return s.machine.GetStatus(s.getCatalogTime()), nil })
 	if err != nil {
 		return nil, err
 	}
 	for index, member := range s.listMemberStatuses(ctx) {
 		status.Coordinators = append(status.Coordinators, catalog.CoordinatorStatus{
-			Peer: s.config.Consensus.Members[index],
-			Role: member.Role,
+			Peer:      s.config.Consensus.Members[index],
+			Role:      member.Role,
+			ClockSkew: member.ClockSkew,
 		})
 	}
+	status.Time = s.GetTime()
 	s.addWorkerHealth(ctx, status)
 	return status, nil
 }

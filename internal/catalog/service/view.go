@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"strconv"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -35,6 +36,21 @@ func (s *Service) GetSnapshot(ctx context.Context, id snapshot.ID) (catalog.Snap
 		return found, nil // A snapshot never changes, so a stale member that has it is right.
 	}
 	return readLatest(ctx, s, find)
+}
+
+// ResolveSnapshot returns the ID of the snapshot that reference names, by its decimal ID or a
+// pin's name. For the empty reference it returns 0, which asks other methods for a new snapshot.
+func (s *Service) ResolveSnapshot(ctx context.Context, reference string) (snapshot.ID, error) {
+	if reference == "" {
+		return 0, nil
+	}
+	resolve := func(store kv.Reader) (catalog.Snapshot, error) { return s.machine.ResolveSnapshot(store, reference) }
+	found, err := readLocal(s, resolve)
+	// A stale member is right about an ID, but a name may have been pinned again.
+	if err != nil || reference != strconv.FormatUint(uint64(found.ID), 10) {
+		found, err = readLatest(ctx, s, resolve)
+	}
+	return found.ID, err
 }
 
 // AcquireView returns table as of the snapshot with the given ID, or as of a new one if id is 0.

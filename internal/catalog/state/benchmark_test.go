@@ -53,7 +53,7 @@ func BenchmarkControlScans(b *testing.B) {
 		trust := slices.Repeat([]placement.CopyVerificationState{placement.Verified}, benchmarkWorkerCount)
 		for b.Loop() {
 			f.machine.PlanRepairs(trust)
-			f.machine.PlanRetention(f.now)
+			f.machine.PlanRetention(f.now.UnixMicro())
 		}
 	})
 }

@@ -35,14 +35,20 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[AddColumn](),
 	reflect.TypeFor[DropTable](),
 	reflect.TypeFor[SetRetention](),
-	reflect.TypeFor[ExpireExtents](),
-	reflect.TypeFor[PurgeExtents](),
+	reflect.TypeFor[version1ExpireExtents](),
+	reflect.TypeFor[DeleteExtents](),
 	reflect.TypeFor[RetractBatch](),
 	reflect.TypeFor[RetractLoad](),
 	reflect.TypeFor[PinSnapshot](),
 	reflect.TypeFor[UnpinSnapshot](),
 	reflect.TypeFor[StoreReceipts](),
 	reflect.TypeFor[Sweep](),
+	reflect.TypeFor[StartEpoch](),
+	reflect.TypeFor[RecordTime](),
+	reflect.TypeFor[ResetTime](),
+	reflect.TypeFor[PurgeTable](),
+	reflect.TypeFor[PurgeDueData](),
+	reflect.TypeFor[RestoreTable](),
 }
 
 // Result is the outcome of one command.
@@ -68,7 +74,7 @@ func GetValue[Value any](result Result) (value Value, err error) {
 
 // Proposal is one command as the log stores it.
 type Proposal struct {
-	// Time is the proposer's clock.
+	// Time is the proposer's estimate of the catalog time. The command runs at that of the previous one if that is later.
 	Time time.Time
 	// RequestID, if nonzero, makes a successful command idempotent.
 	RequestID catalog.RequestID

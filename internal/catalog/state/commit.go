@@ -27,14 +27,16 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 		// A writer never reuses a sequence number, so this is a retry of a committed group.
 		return tx.acknowledgeCommit(e)
 	}
-	if e == nil || !e.IsOpen || group.Start != e.Totals.BatchCount {
+	// A batch without times would be hidden from the start in an expired extent.
+	if e == nil || !e.IsOpen || group.Start != e.Totals.BatchCount || e.isExpired(tx.tables[e.Table].getCutoff(tx.now)) {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.Sealed}
 	}
+	cutoff := tx.tables[e.Table].getCutoff(tx.now)
 	check := tx.newIdentityCheck(tx.store, e.Table, group, tx.now)
-	if verdicts, areAllNew := check.classifyGroup(); !areAllNew {
+	if verdicts, areAllNew := check.classifyGroup(); !areAllNew || group.MinTime < cutoff {
 		tx.sealExtent(e)
-		return &catalog.CommitReply{Status: catalog.Rejected, Verdicts: verdicts}
+		return &catalog.CommitReply{Status: catalog.Rejected, Verdicts: addCutoff(verdicts, cutoff)}
 	}
 	check.storeIdentities(tx.store)
 	tx.appendGroup(e, group)
@@ -60,6 +62,7 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 		e.FirstCommit = tx.Revision
 	}
 	e.Time = tx.now
+	tx.recordCommitTime(tx.tables[e.Table], group)
 	tx.tables[e.Table].writeLoad.AddRecords(e.Writer, e.Totals.RecordCount-previousRecordCount, time.UnixMicro(tx.now))
 	tx.finishChange(e)
 }

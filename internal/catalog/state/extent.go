@@ -42,11 +42,13 @@ type extent struct {
 	// FirstCommit is the revision of the first commit, and ChangedAt that of the last commit, retraction or expiry.
 	FirstCommit catalog.Revision `cbor:"9,keyasint,omitempty"`
 	ChangedAt   catalog.Revision `cbor:"10,keyasint,omitempty"`
-	// Time is the time of the opening, the last commit or the expiry, whichever is latest.
+	// Time is the time of the last commit, or of the opening before that.
 	Time int64 `cbor:"11,keyasint"`
 	// Retractions is sorted by sequence, and its spans are disjoint.
-	Retractions []retraction     `cbor:"12,keyasint,omitempty"`
-	ExpiredAt   catalog.Revision `cbor:"13,keyasint,omitempty"`
+	Retractions []retraction `cbor:"12,keyasint,omitempty"`
+	// ExpiredAt and PurgeTime are the revision and the time of the purge, or 0 before it.
+	ExpiredAt catalog.Revision `cbor:"13,keyasint,omitempty"`
+	PurgeTime int64            `cbor:"20,keyasint,omitempty"`
 
 	// openChunk holds the latest commits of an open extent, and is nil if the store has them all.
 	openChunk *historyChunk

@@ -49,6 +49,7 @@ type fixture struct {
 
 func newFixture(t testing.TB, workerCount int, twin *replica) *fixture {
 	f := &fixture{replica: newReplica(t), t: t, twin: twin, now: time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)}
+	run[any](f, &StartEpoch{MajorityTime: f.now.UnixMicro()})
 	f.table = run[*catalog.Table](f, &CreateTable{Name: testTable, Columns: testColumns}).Schema.ID
 	for index := range workerCount {
 		f.workers = append(f.workers, f.register(index))
@@ -112,14 +113,17 @@ func (f *fixture) getView(taken catalog.Snapshot) *View {
 	return view
 }
 
-// enforceRetention expires and purges whatever is due.
+// enforceRetention purges and deletes whatever is due.
 func (f *fixture) enforceRetention() {
-	run[any](f, &ExpireExtents{Extents: f.machine.PlanRetention(f.now).Expire})
-	purge := &PurgeExtents{}
-	for _, expired := range f.machine.PlanRetention(f.now).Purge {
-		purge.Extents = append(purge.Extents, expired.ID)
+	run[any](f, &RecordTime{IsConfirmed: f.machine.IsTimeConfirmed()})
+	for _, due := range f.machine.PlanRetention(f.now.UnixMicro()).Purge {
+		run[any](f, due.Command)
 	}
-	run[any](f, purge)
+	deletion := &DeleteExtents{}
+	for _, purged := range f.machine.PlanRetention(f.now.UnixMicro()).Delete {
+		deletion.Extents = append(deletion.Extents, purged.ID)
+	}
+	run[any](f, deletion)
 }
 
 func countKeys(store kv.Reader, prefix keyPrefix) (keyCount int) {

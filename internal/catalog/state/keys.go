@@ -28,6 +28,9 @@ const migrationPrefix keyPrefix = 'M' // -> migrationProgress
 // snapshotPrefix is never swept, so that an ID stays valid as long as its data.
 const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 
+// skippedExtentsPrefix lists the ranges of extent IDs that StartEpoch has skipped. It is never swept.
+const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start
+
 // Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
 const (
 	firstSweptPrefix keyPrefix = 'a'

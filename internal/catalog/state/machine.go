@@ -30,23 +30,30 @@ type header struct {
 	NextTable      schema.TableID    `cbor:"4,keyasint"`
 	NextExtent     snapshot.ExtentID `cbor:"5,keyasint"`
 	// An unknown extent below MinExtent may have been lost with the end of the log, so workers keep it.
-	MinExtent   snapshot.ExtentID `cbor:"6,keyasint"`
-	SweepCursor []byte            `cbor:"7,keyasint,omitempty"`
+	MinExtent snapshot.ExtentID `cbor:"6,keyasint"`
+	// Time is the catalog time in microseconds since the Unix epoch, or 0 before the first StartEpoch.
+	Time int64 `cbor:"20,keyasint,omitempty"`
+	// HasConfirmedTime is set while a majority of the clocks agrees. Nothing expires without it.
+	HasConfirmedTime bool `cbor:"21,keyasint,omitempty"`
+	// IDOffset is the distance from an epoch's time to its first ID.
+	IDOffset    int64  `cbor:"22,keyasint,omitempty"`
+	SweepCursor []byte `cbor:"7,keyasint,omitempty"`
 	// LastSnapshot is at least the revision of the latest snapshot.
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
 }
 
 // Machine implements consensus.StateMachine. Restore must be called first.
-// Only GetRoster is safe for concurrent use.
+// Only GetRoster and GetTime are safe for concurrent use.
 type Machine struct {
 	memory
-	roster atomic.Pointer[snapshot.Roster]
+	roster        atomic.Pointer[snapshot.Roster]
+	publishedTime atomic.Int64
 }
 
 // memory is what Restore rebuilds.
 type memory struct {
 	header
-	// tables includes the dropped tables that still have extents; tablesByName does not.
+	// tables includes the dropped tables that are restorable or still have extents; tablesByName does not.
 	tables        map[schema.TableID]*table
 	tablesByName  map[string]*table
 	workers       []*worker // Indexed by ID.
@@ -71,7 +78,7 @@ type memory struct {
 type transaction struct {
 	*Machine
 	store kv.Writer
-	// now is the proposer's clock, in microseconds since the Unix epoch.
+	// now is the catalog time, in microseconds since the Unix epoch.
 	now int64
 	// isVersion1 is Proposal.IsVersion1.
 	isVersion1 bool
@@ -106,6 +113,7 @@ func (m *Machine) Restore(store kv.Reader) error {
 	}
 	m.restoreOpenChunks(store)
 	m.publishRoster()
+	m.publishedTime.Store(m.Time)
 	return restoreRecords(store, pinPrefix, func(stored *pin) { m.pins = append(m.pins, stored) })
 }
 
@@ -145,7 +153,8 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	}
 	m.Revision++
 	m.unsweptKeyCount++
-	tx := &transaction{Machine: m, store: store, now: proposal.Time.UnixMicro(), isVersion1: proposal.IsVersion1}
+	tx := &transaction{Machine: m, store: store, isVersion1: proposal.IsVersion1}
+	tx.advanceTime(proposal.Time.UnixMicro())
 	result := tx.applyOnce(proposal)
 	m.compactTables()
 	if m.isRosterStale {
@@ -158,7 +167,8 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 	// firstID does not fit a table ID. The lost commands cannot plausibly have created this many tables.
 	const skippedTableCount = 1 << 20
-	m.Revision = max(m.Revision+1, catalog.Revision(firstID))
+	firstID = m.getFirstRecoveredID(firstID)
+	m.Revision = catalog.Revision(firstID)
 	m.SchemaRevision = m.Revision
 	m.NextTable += skippedTableCount
 	m.skipExtentsBelow(snapshot.ExtentID(firstID))

@@ -151,7 +151,10 @@ func TestRetentionAndPins(t *testing.T) {
 	checkWindow := func(taken catalog.Snapshot, day int) errcode.Code {
 		return errcode.Get(f.getView(taken).CheckWindow(&plan.Window{Min: dayStarts[day], Max: math.MaxInt64}))
 	}
+	run[any](f, &SetRetention{Table: testTable})
 	old := f.takeSnapshot()
+	run[any](f, &SetRetention{Table: testTable, Retention: 36 * time.Hour})
+	run[any](f, &PurgeTable{Name: testTable})
 	f.enforceRetention()
 	for _, taken := range []catalog.Snapshot{old, f.takeSnapshot()} {
 		require.Equal(t, errcode.Expired, checkWindow(taken, 0))
@@ -163,6 +166,7 @@ func TestRetentionAndPins(t *testing.T) {
 	f.requireError(errcode.Conflict, &PinSnapshot{Name: "dispute"})
 	f.requireError(errcode.NotFound, &PinSnapshot{Name: "other", Snapshot: 1})
 	f.now = f.now.Add(24 * time.Hour)
+	run[any](f, &PurgeTable{Name: testTable})
 	f.enforceRetention()
 	f.restart(t)
 	require.Equal(t, errcode.Expired, checkWindow(old, 0))
@@ -182,6 +186,7 @@ func TestDroppedTableLeavesNothingBehind(t *testing.T) {
 	run[any](f, &DropTable{Name: testTable})
 	require.Equal(t, catalog.Sealed, f.commit(empty, 0, catalog.BatchSummary{}).Status)
 	f.restart(t)
+	f.now = f.now.Add(catalog.UndoPeriod)
 	f.enforceRetention()
 	run[any](f, &Sweep{})
 	f.restart(t)
@@ -195,12 +200,13 @@ func TestDroppedTableLeavesNothingBehind(t *testing.T) {
 }
 
 func TestIdentifiersOfLostCommandsAreNeitherReusedNorDeleted(t *testing.T) {
-	const firstID = 1 << 50
+	const firstID = 1 << 52
 	f := newFixture(t, 2, nil)
-	run[any](f, &RegisterWorker{Registration: catalog.Registration{Peer: rpc.Peer{Name: "w2"}}, MaxExtent: 40})
-	require.Equal(t, snapshot.ExtentID(41), f.listAssignments(0, 0).MinExtent)
+	lostExtent := f.machine.NextExtent + 40
+	run[any](f, &RegisterWorker{Registration: catalog.Registration{Peer: rpc.Peer{Name: "w2"}}, MaxExtent: lostExtent})
+	require.Equal(t, lostExtent+1, f.listAssignments(0, 0).MinExtent)
 	extent := f.writeExtent(0)
-	require.Equal(t, snapshot.ExtentID(41), extent)
+	require.Equal(t, lostExtent+1, extent)
 
 	f.machine.StartGeneration(f.store, firstID)
 	require.Equal(t, catalog.Sealed, f.commit(extent, 1, catalog.BatchSummary{}).Status)

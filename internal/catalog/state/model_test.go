@@ -146,8 +146,9 @@ func (m *model) expireBatches() {
 		newestTimes[batch.id.Extent] = batch.time
 	}
 	for _, batch := range m.batches {
-		batch.isExpired = batch.isExpired || m.now.Sub(time.UnixMicro(newestTimes[batch.id.Extent])) >= modelRetention
+		batch.isExpired = batch.isExpired || m.now.Sub(time.UnixMicro(newestTimes[batch.id.Extent])) > modelRetention
 	}
+	run[any](m.fixture, &PurgeTable{Name: testTable})
 	m.enforceRetention()
 }
 

@@ -2,9 +2,11 @@ package state
 
 import (
 	"slices"
+	"strconv"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -26,8 +28,12 @@ func (p *pin) getLoss(table schema.TableID) loss {
 
 func (p *pin) getKey() string { return string(newKey(pinPrefix, uint64(p.CreatedAt))) }
 
-// findHoldingPin returns a pin whose snapshot needs e, or nil.
+// findHoldingPin returns a pin whose snapshot needs e, or nil. A table cannot be dropped while a pin holds
+// its data, and a pin that is created afterwards does not prevent the purge.
 func (m *Machine) findHoldingPin(e *extent) *pin {
+	if m.tables[e.Table].isPurged() {
+		return nil
+	}
 	for _, p := range m.pins {
 		if e.FirstCommit != 0 && e.FirstCommit <= catalog.Revision(p.Snapshot.ID) && e.isRetainedAt(p.CreatedAt) {
 			return p
@@ -38,6 +44,27 @@ func (m *Machine) findHoldingPin(e *extent) *pin {
 
 func (m *Machine) findPinIndex(name string) int {
 	return slices.IndexFunc(m.pins, func(p *pin) bool { return p.Name == name })
+}
+
+// ResolveSnapshot returns the snapshot that reference names: by its decimal ID, or by a pin's name.
+func (m *Machine) ResolveSnapshot(store kv.Reader, reference string) (catalog.Snapshot, error) {
+	var found catalog.Snapshot
+	id, err := strconv.ParseUint(reference, 10, 64)
+	if err == nil && id != 0 {
+		found, err = FindSnapshot(store, snapshot.ID(id))
+	} else {
+		err = errcode.New(errcode.InvalidInput, "snapshot %q is neither a positive integer nor the name of a pin", reference)
+	}
+	index := m.findPinIndex(reference)
+	if index < 0 {
+		return found, err
+	}
+	pinned := m.pins[index].Snapshot
+	if err == nil && found != pinned {
+		return catalog.Snapshot{}, errcode.New(errcode.Conflict, "%q is both a snapshot ID and the name of the pin of snapshot %d; "+
+			"pin that snapshot under another name, and delete pin %[1]q", reference, pinned.ID)
+	}
+	return pinned, nil
 }
 
 // ListPins returns the pins, oldest first.
@@ -76,12 +103,12 @@ func (c *PinSnapshot) apply(tx *transaction) (any, error) {
 	} else if p.Snapshot, err = FindSnapshot(tx.store, c.Snapshot); err != nil {
 		return nil, err
 	}
-	for _, t := range tx.listTables() {
-		tableLoss := t.Expiry.getLoss(catalog.Revision(p.Snapshot.ID))
+	for _, t := range slices.Concat(tx.listTables(), tx.listRestorableTables()) {
+		tableLoss := t.getLoss(p.Snapshot)
 		if tableLoss != (loss{Horizon: noHorizon}) {
 			p.Losses[t.getID()] = tableLoss
 		}
-		if tableLoss.IsPartial {
+		if tableLoss.IsPartial && !t.IsDropped {
 			p.PartialTables = append(p.PartialTables, t.getName())
 		}
 	}

@@ -49,11 +49,11 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 		recentSince = m.getRecentStartTimes()
 	}
 	for t, e := range m.listAllExtents() {
-		if e.IsOpen || t.IsDropped {
+		if e.IsOpen || t.isPurged() {
 			continue
 		}
 		copies = e.toPlacement(copies).Copies
-		repair := m.topology.PlanRepair(copies, e.getNewestTime() >= recentSince[t], states)
+		repair := m.topology.PlanRepair(copies, e.getRecencyTime() >= recentSince[t], states)
 		if repair.Add == nil && repair.Remove == nil {
 			continue
 		}
@@ -82,14 +82,14 @@ func (m *Machine) getRecentStartTimes() map[*table]int64 {
 	startTimes := map[*table]int64{}
 	for t, e := range m.listAllExtents() {
 		if e.Totals.BatchCount > 0 && e.ExpiredAt == 0 {
-			startTimes[t] = max(startTimes[t], e.getNewestTime()-recentDuration.Microseconds())
+			startTimes[t] = max(startTimes[t], e.getRecencyTime()-recentDuration.Microseconds())
 		}
 	}
 	return startTimes
 }
 
-// getNewestTime returns the time of the newest record, or that of the last commit if the records have none or a later one.
-func (e *extent) getNewestTime() int64 {
+// getRecencyTime returns the time of the newest record, or that of the last commit if the records have none or a later one.
+func (e *extent) getRecencyTime() int64 {
 	if e.Totals.MinTime > e.Totals.MaxTime {
 		return e.Time
 	}

@@ -5,18 +5,81 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-const (
-	// noHorizon is the horizon of a table none of whose timestamps has expired.
-	noHorizon = math.MinInt64
-	// maxPlannedCount bounds the extents in one planned command.
-	maxPlannedCount = 2_000
-	// abandonedExtentAge is the age at which an open extent without batches is sealed.
-	abandonedExtentAge = time.Hour
-)
+// Data leaves a table in three steps:
+//
+//  1. A record expires when the table's cutoff passes it (cutoff.go). Later snapshots exclude it, but a longer retention restores it.
+//  2. An extent is purged once all its records have been expired for catalog.UndoPeriod, or on request (purge.go). That is final.
+//  3. A purged extent is deleted from the catalog, and then by the workers, once no pin or running query needs it.
+
+// noHorizon is the horizon of a table none of whose timestamps has been purged.
+const noHorizon = math.MinInt64
+
+// SetRetention sets how long a table keeps its records; 0 keeps them indefinitely. It returns a catalog.RetentionChange.
+type SetRetention struct {
+	Table     string        `cbor:"1,keyasint"`
+	Retention time.Duration `cbor:"2,keyasint"`
+}
+
+func (c *SetRetention) apply(tx *transaction) (any, error) {
+	t, err := tx.findTable(c.Table)
+	if err != nil {
+		return nil, err
+	}
+	if c.Retention < 0 {
+		return nil, errcode.New(errcode.InvalidInput, "retention %s of table %q is negative", c.Retention, c.Table)
+	}
+	change := catalog.RetentionChange{PreviousRetention: t.Definition.Retention, IsExpiryStopped: !tx.HasConfirmedTime}
+	tx.redefineTable(t, &catalog.Table{Schema: t.Definition.Schema, Retention: c.Retention})
+	if tx.isVersion1 {
+		return nil, nil
+	}
+	change.Before = tx.takeSnapshot().ID
+	tx.Revision++
+	tx.startCutoffPeriod(t, t.getCutoff(tx.now))
+	after := tx.takeSnapshot()
+	change.After, change.RetainedSince = after.ID, t.getRetainedSince(after)
+	return change, nil
+}
+
+func (tx *transaction) sealExtentsOfTable(t *table) {
+	for _, listed := range t.entries {
+		tx.sealExtent(listed.extent)
+	}
+}
+
+// getNewestTime returns the time that decides when the whole of e expires:
+// that of its newest record, or of its last commit if no record has a time.
+func (e *extent) getNewestTime() int64 {
+	if e.Totals.MinTime > e.Totals.MaxTime {
+		return e.Time
+	}
+	return e.Totals.MaxTime
+}
+
+// isExpired reports whether e has batches, and cutoff excludes all of them.
+func (e *extent) isExpired(cutoff int64) bool {
+	return e.Totals.BatchCount > 0 && e.getNewestTime() < cutoff
+}
+
+// removeExpiredExtents returns the versions that cutoff does not exclude as a whole. It does not modify versions.
+func (m *Machine) removeExpiredExtents(versions []*snapshot.Extent, cutoff int64) []*snapshot.Extent {
+	isExpired := func(version *snapshot.Extent) bool {
+		if version.MinTime > version.MaxTime {
+			// An expired extent takes no commit, so a later commit proves that it had not expired.
+			return m.extents[version.ID].Time < cutoff
+		}
+		return version.MaxTime < cutoff
+	}
+	if !slices.ContainsFunc(versions, isExpired) {
+		return versions
+	}
+	return slices.DeleteFunc(slices.Clone(versions), isExpired)
+}
 
 // revisionSpan is the revisions with Start <= revision < End.
 type revisionSpan struct {
@@ -24,8 +87,8 @@ type revisionSpan struct {
 	Start, End catalog.Revision
 }
 
-// expiry summarizes the expired extents of a table, so that their records can be deleted.
-type expiry struct {
+// purgeSummary describes the purged extents of a table, so that their catalog records can be deleted.
+type purgeSummary struct {
 	_ struct{} `cbor:",toarray"`
 	// Horizon is their highest MaxTime.
 	Horizon int64
@@ -33,108 +96,26 @@ type expiry struct {
 	Partial []revisionSpan
 }
 
-func (x *expiry) addExtent(e *extent) {
-	x.Horizon = max(x.Horizon, e.Totals.MaxTime)
+func (s *purgeSummary) addExtent(e *extent) {
+	s.Horizon = max(s.Horizon, e.Totals.MaxTime)
 	span := revisionSpan{Start: e.FirstCommit, End: e.ExpiredAt}
-	for last := len(x.Partial) - 1; last >= 0 && x.Partial[last].End >= span.Start; last-- {
-		span.Start = min(span.Start, x.Partial[last].Start)
-		x.Partial = x.Partial[:last]
+	for last := len(s.Partial) - 1; last >= 0 && s.Partial[last].End >= span.Start; last-- {
+		span.Start = min(span.Start, s.Partial[last].Start)
+		s.Partial = s.Partial[:last]
 	}
-	x.Partial = append(x.Partial, span)
+	s.Partial = append(s.Partial, span)
 }
 
-func (x *expiry) getLoss(revision catalog.Revision) loss {
-	isPartial := slices.ContainsFunc(x.Partial, func(span revisionSpan) bool { return span.Start <= revision && revision < span.End })
-	return loss{Horizon: x.Horizon, IsPartial: isPartial}
+// getLoss returns what purges have taken from the table in a snapshot.
+func (t *table) getLoss(taken catalog.Snapshot) loss {
+	if retainedSince := t.getRetainedSince(taken); retainedSince != nil && t.getPurgedBefore() <= *retainedSince {
+		return loss{Horizon: t.Expiry.Horizon} // The snapshot excludes every purged extent anyway.
+	}
+	revision := catalog.Revision(taken.ID)
+	isPartial := slices.ContainsFunc(t.Expiry.Partial, func(span revisionSpan) bool { return span.Start <= revision && revision < span.End })
+	return loss{Horizon: t.Expiry.Horizon, IsPartial: isPartial}
 }
 
 func (e *extent) isRetainedAt(revision catalog.Revision) bool {
 	return e.ExpiredAt == 0 || revision < e.ExpiredAt
-}
-
-// isDue reports whether all records of e are older than the table's retention.
-// Without a timestamp, the time of the last commit counts.
-func (t *table) isDue(e *extent, now int64) bool {
-	newestTime := e.Totals.MaxTime
-	if e.Totals.MinTime > e.Totals.MaxTime {
-		newestTime = e.Time
-	}
-	retention := t.Definition.Retention
-	return retention > 0 && e.ExpiredAt == 0 && e.Totals.BatchCount > 0 && hasElapsed(retention, newestTime, now)
-}
-
-// expireExtent removes e from later snapshots. Its copies remain until PurgeExtents.
-func (tx *transaction) expireExtent(e *extent) {
-	tx.sealExtent(e)
-	if e.Totals.BatchCount == 0 || e.ExpiredAt != 0 {
-		return
-	}
-	e.ExpiredAt, e.Time = tx.Revision, tx.now
-	t := tx.tables[e.Table]
-	t.Expiry.addExtent(e)
-	tx.saveTable(t)
-	tx.finishChange(e)
-}
-
-// ExpireExtents expires those of Extents that are due.
-type ExpireExtents struct {
-	Extents []snapshot.ExtentID `cbor:"1,keyasint"`
-}
-
-func (c *ExpireExtents) apply(tx *transaction) (any, error) {
-	for _, id := range c.Extents {
-		if e := tx.extents[id]; e != nil && tx.tables[e.Table].isDue(e, tx.now) {
-			tx.expireExtent(e)
-		}
-	}
-	return nil, nil
-}
-
-// PurgeExtents deletes those of Extents that have expired and that no pin holds.
-// The proposer makes sure that no running query needs them.
-type PurgeExtents struct {
-	Extents []snapshot.ExtentID `cbor:"1,keyasint"`
-}
-
-func (c *PurgeExtents) apply(tx *transaction) (any, error) {
-	for _, id := range c.Extents {
-		if e := tx.extents[id]; e != nil && tx.isPurgeable(e) {
-			tx.removeExtent(e)
-		}
-	}
-	return nil, nil
-}
-
-func (m *Machine) isPurgeable(e *extent) bool { return e.ExpiredAt != 0 && m.findHoldingPin(e) == nil }
-
-// ExpiredExtent is an extent that only queries on snapshots before ExpiredAt can still need.
-type ExpiredExtent struct {
-	ID         snapshot.ExtentID
-	ExpiredAt  catalog.Revision
-	ExpiryTime time.Time
-}
-
-// RetentionPlan lists extents by the command that is due for them.
-type RetentionPlan struct {
-	Seal, Expire []snapshot.ExtentID
-	Purge        []ExpiredExtent
-}
-
-// PlanRetention returns the next steps of retention at time now.
-func (m *Machine) PlanRetention(now time.Time) (plan RetentionPlan) {
-	for t, e := range m.listAllExtents() {
-		switch {
-		case e.Totals.BatchCount == 0 && hasElapsed(abandonedExtentAge, e.Time, now.UnixMicro()):
-			plan.Seal = append(plan.Seal, e.ID)
-		case t.isDue(e, now.UnixMicro()):
-			plan.Expire = append(plan.Expire, e.ID)
-		case m.isPurgeable(e):
-			plan.Purge = append(plan.Purge, ExpiredExtent{ID: e.ID, ExpiredAt: e.ExpiredAt, ExpiryTime: time.UnixMicro(e.Time)})
-		}
-	}
-	return RetentionPlan{Seal: limitPlan(plan.Seal), Expire: limitPlan(plan.Expire), Purge: limitPlan(plan.Purge)}
-}
-
-func limitPlan[Element any](elements []Element) []Element {
-	return elements[:min(len(elements), maxPlannedCount)]
 }

@@ -66,16 +66,16 @@ func (v *View) GetCompleteSince() int64 {
 	return completeSince
 }
 
-// loss is what retention has taken from one table in one snapshot.
+// loss is what purges have taken from one table in one snapshot.
 type loss struct {
 	_ struct{} `cbor:",toarray"`
-	// Horizon is at least the time of every expired record.
+	// Horizon is at least the time of every purged record.
 	Horizon int64
-	// IsPartial is set if an extent of the snapshot expired after the snapshot was taken.
+	// IsPartial is set if an extent of the snapshot was purged after the snapshot was taken.
 	IsPartial bool
 }
 
-// IsPartial reports whether some of the snapshot's data has expired since it was taken.
+// IsPartial reports whether some of the snapshot's data has been purged since it was taken.
 func (v *View) IsPartial() bool { return v.loss.IsPartial }
 
 // CheckWindow returns errcode.Expired unless expired data is irrelevant to a query with
@@ -106,10 +106,13 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 	if revision < t.CreatedAt {
 		return nil, errcode.New(errcode.Expired, "table %q was created after snapshot %d", tableName, taken.ID)
 	}
-	view, retainedAt := &View{Snapshot: taken, Table: t.Definition, loss: t.Expiry.getLoss(revision)}, m.Revision
+	view, retainedAt := &View{Snapshot: taken, Table: t.Definition, RetainedSince: t.getRetainedSince(taken), loss: t.getLoss(taken)}, m.Revision
 	if index := slices.IndexFunc(m.pins, func(p *pin) bool { return p.Snapshot.ID == taken.ID }); index >= 0 {
 		view.loss, retainedAt = m.pins[index].getLoss(t.getID()), m.pins[index].CreatedAt
 	}
 	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt)}
+	if view.RetainedSince != nil {
+		view.Manifest.Extents = m.removeExpiredExtents(view.Manifest.Extents, *view.RetainedSince)
+	}
 	return view, nil
 }

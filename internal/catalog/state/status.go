@@ -35,11 +35,11 @@ func (m *Machine) ListWorkers() []catalog.WorkerStatus {
 	return workers
 }
 
-// GetStatus returns the replicated part of the cluster's status.
-func (m *Machine) GetStatus() *catalog.Status {
-	status := &catalog.Status{Workers: m.ListWorkers()}
+// GetStatus returns the replicated part of the cluster's status at the catalog time now.
+func (m *Machine) GetStatus(now int64) *catalog.Status {
+	status := &catalog.Status{IsTimeConfirmed: m.HasConfirmedTime, Workers: m.ListWorkers()}
 	for _, t := range m.listTables() {
-		status.Shards = append(status.Shards, t.listShards()...)
+		status.Shards = append(status.Shards, t.listShards(t.getCutoff(now))...)
 		var unavailable []*extent
 		for _, listed := range t.entries {
 			if listed.extent.Totals.BatchCount > 0 && m.countCopies(listed.extent, status) == 0 {
@@ -94,11 +94,11 @@ func (m *Machine) mergeUnavailableRanges(t *table, extents []*extent) (ranges []
 	return ranges
 }
 
-func (t *table) listShards() []catalog.ShardStatus {
+func (t *table) listShards(cutoff int64) []catalog.ShardStatus {
 	shardsByName := map[string]*catalog.ShardStatus{}
 	for _, listed := range t.entries {
 		published := listed.published
-		if published == nil {
+		if published == nil || listed.extent.isExpired(cutoff) {
 			continue
 		}
 		shard := shardsByName[published.Shard]

@@ -3,7 +3,6 @@ package state
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -15,7 +14,14 @@ type table struct {
 	Definition *catalog.Table   `cbor:"1,keyasint"`
 	CreatedAt  catalog.Revision `cbor:"2,keyasint"`
 	IsDropped  bool             `cbor:"3,keyasint,omitempty"`
-	Expiry     expiry           `cbor:"4,keyasint"`
+	Expiry     purgeSummary     `cbor:"4,keyasint"`
+	// Cutoffs is the history of the cutoff, oldest first. It is empty until the table has a retention.
+	Cutoffs []cutoffPeriod `cbor:"20,keyasint,omitempty"`
+	// PurgedBefore is the time before which records may be deleted, so the cutoff never goes back below it.
+	// What release 0.1.0 deleted does not count: it may have accepted older records afterwards.
+	PurgedBefore *int64 `cbor:"21,keyasint,omitempty"`
+	// Drop is set while the table IsDropped and can be restored.
+	Drop *restorableDrop `cbor:"22,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -29,6 +35,9 @@ func (t *table) getID() schema.TableID { return t.Definition.Schema.ID }
 
 func (t *table) getName() string { return t.Definition.Schema.Name }
 
+// isPurged reports whether the table is dropped for good.
+func (t *table) isPurged() bool { return t.IsDropped && t.Drop == nil }
+
 func (m *Machine) addTable(t *table) {
 	m.tables[t.getID()] = t
 	if !t.IsDropped {
@@ -36,10 +45,10 @@ func (m *Machine) addTable(t *table) {
 	}
 }
 
-// saveTable schedules the table's record for Flush. A dropped table ends with its last extent.
+// saveTable schedules the table's record for Flush. A purged table ends with its last extent.
 func (m *Machine) saveTable(t *table) {
 	key := string(newKey(tablePrefix, uint64(t.getID())))
-	if t.IsDropped && len(t.entries) == 0 {
+	if t.isPurged() && len(t.entries) == 0 {
 		delete(m.tables, t.getID())
 		m.unflushed[key] = nil
 	} else {
@@ -70,21 +79,31 @@ func (m *Machine) listTables() []*table {
 	return tables
 }
 
-// ListTables returns the table with the given name, or every table if name is empty.
-func (m *Machine) ListTables(name string) (*catalog.TableList, error) {
+// ListTables returns the table with the given name, or every table if name is empty, with its cutoff at time now.
+func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error) {
 	list := &catalog.TableList{SchemaRevision: m.SchemaRevision}
 	if name != "" {
 		t, err := m.findTable(name)
 		if err != nil {
 			return nil, err
 		}
-		list.Tables = append(list.Tables, t.Definition)
+		list.Tables = append(list.Tables, t.describeAt(now))
 		return list, nil
 	}
 	for _, t := range m.listTables() {
-		list.Tables = append(list.Tables, t.Definition)
+		list.Tables = append(list.Tables, t.describeAt(now))
 	}
 	return list, nil
+}
+
+func (t *table) describeAt(now int64) *catalog.Table {
+	cutoff := t.getCutoff(now)
+	if cutoff == noCutoff {
+		return t.Definition
+	}
+	description := *t.Definition
+	description.RetainedSince = &cutoff
+	return &description
 }
 
 func (tx *transaction) redefineTable(t *table, definition *catalog.Table) *catalog.Table {
@@ -113,6 +132,13 @@ func appendColumns(base *schema.Table, columns []schema.Column) (*schema.Table, 
 	return extended, nil
 }
 
+func (m *Machine) checkNewTable(name string) error {
+	if len(m.tablesByName) >= catalog.MaxTableCount {
+		return errcode.New(errcode.InvalidInput, "cannot create table %q: the limit is %d tables", name, catalog.MaxTableCount)
+	}
+	return catalog.CheckName("table", name)
+}
+
 // CreateTable returns a *catalog.Table.
 type CreateTable struct {
 	Name        string          `cbor:"1,keyasint"`
@@ -127,18 +153,15 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 		}
 		return nil, errcode.New(errcode.Conflict, "table %q already exists", c.Name)
 	}
-	if err := catalog.CheckName("table", c.Name); err != nil {
+	if err := tx.checkNewTable(c.Name); err != nil {
 		return nil, err
-	}
-	if len(tx.tablesByName) >= catalog.MaxTableCount {
-		return nil, errcode.New(errcode.InvalidInput, "cannot create table %q: the limit is %d tables", c.Name, catalog.MaxTableCount)
 	}
 	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name}, c.Columns)
 	if err != nil {
 		return nil, err
 	}
 	tx.NextTable++
-	t := &table{CreatedAt: tx.Revision, Expiry: expiry{Horizon: noHorizon}}
+	t := &table{CreatedAt: tx.Revision, Expiry: purgeSummary{Horizon: noHorizon}}
 	tx.redefineTable(t, &catalog.Table{Schema: tableSchema})
 	tx.addTable(t)
 	return t.Definition, nil
@@ -164,51 +187,4 @@ func (c *AddColumn) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	return tx.redefineTable(t, &catalog.Table{Schema: tableSchema, Retention: t.Definition.Retention}), nil
-}
-
-// SetRetention sets how long a table keeps its records; 0 keeps them indefinitely.
-type SetRetention struct {
-	Table     string        `cbor:"1,keyasint"`
-	Retention time.Duration `cbor:"2,keyasint"`
-}
-
-func (c *SetRetention) apply(tx *transaction) (any, error) {
-	t, err := tx.findTable(c.Table)
-	if err != nil {
-		return nil, err
-	}
-	if c.Retention < 0 {
-		return nil, errcode.New(errcode.InvalidInput, "retention %s of table %q is negative", c.Retention, c.Table)
-	}
-	tx.redefineTable(t, &catalog.Table{Schema: t.Definition.Schema, Retention: c.Retention})
-	return nil, nil
-}
-
-// DropTable expires all extents of a table and frees its name. It fails while a pin holds data of the table.
-type DropTable struct {
-	Name     string `cbor:"1,keyasint"`
-	IfExists bool   `cbor:"2,keyasint,omitempty"`
-}
-
-func (c *DropTable) apply(tx *transaction) (any, error) {
-	t, err := tx.findTable(c.Name)
-	if err != nil {
-		if c.IfExists {
-			return nil, nil
-		}
-		return nil, err
-	}
-	for _, listed := range t.entries {
-		if holder := tx.findHoldingPin(listed.extent); holder != nil {
-			return nil, errcode.New(errcode.Conflict, "cannot drop table %q: pin %q holds its data; unpin it first",
-				c.Name, holder.Name)
-		}
-	}
-	for _, listed := range t.entries {
-		tx.expireExtent(listed.extent)
-	}
-	t.IsDropped, tx.SchemaRevision = true, tx.Revision
-	delete(tx.tablesByName, c.Name)
-	tx.saveTable(t)
-	return nil, nil
 }

@@ -114,7 +114,7 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		tx.addWorker(w)
 		tx.isRosterStale = true
 	}
-	tx.skipExtentsBelow(c.MaxExtent + 1)
+	tx.keepLostExtents(c.MaxExtent)
 	tx.sealExtentsOf(w)
 	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer
 	w.Peer, w.HTTPURL, w.Zone, w.Incarnation = peer, c.Registration.HTTPURL, c.Registration.Zone, tx.Revision

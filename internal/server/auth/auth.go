@@ -5,6 +5,7 @@
 package auth
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -54,10 +55,18 @@ func (r Role) Require(required Role) error {
 // Only digests are compared, so the time of a lookup reveals nothing about a token.
 type digest = [sha256.Size]byte
 
+// loggedDigitCount is enough of a digest to find its line in the tokens file.
+const loggedDigitCount = 12
+
+type entry struct {
+	role Role
+	name string
+}
+
 // Tokens is the content of a tokens file. A nil Tokens gives Admin to every client.
 type Tokens struct {
-	path  string
-	roles atomic.Pointer[map[digest]Role]
+	path    string
+	entries atomic.Pointer[map[digest]entry]
 }
 
 // LoadTokens reads the tokens file at path.
@@ -72,7 +81,7 @@ func (t *Tokens) Reload() error {
 	if err != nil {
 		return err
 	}
-	roles := map[digest]Role{}
+	entries := map[digest]entry{}
 	for index, line := range strings.Split(string(content), "\n") {
 		fields := strings.Fields(line)
 		if len(fields) == 0 || strings.HasPrefix(fields[0], "#") {
@@ -82,9 +91,9 @@ func (t *Tokens) Reload() error {
 		if err != nil {
 			return fmt.Errorf("%s, line %d: %w", t.path, index+1, err)
 		}
-		roles[tokenDigest] = role
+		entries[tokenDigest] = entry{role: role, name: cmp.Or(strings.Join(fields[2:], " "), "sha256:"+fields[1][:loggedDigitCount])}
 	}
-	t.roles.Store(&roles)
+	t.entries.Store(&entries)
 	return nil
 }
 
@@ -106,11 +115,19 @@ func (t *Tokens) Authenticate(token string) (Role, error) {
 	if token == "" {
 		return 0, errcode.New(errcode.Unauthenticated, "the request has no token")
 	}
-	role, found := (*t.roles.Load())[sha256.Sum256([]byte(token))]
-	if !found {
+	found, isFound := (*t.entries.Load())[sha256.Sum256([]byte(token))]
+	if !isFound {
 		return 0, errcode.New(errcode.Unauthenticated, "the token is not valid")
 	}
-	return role, nil
+	return found.role, nil
+}
+
+// GetName returns the name of a valid token for the log: its description, or else the start of its digest.
+func (t *Tokens) GetName(token string) string {
+	if t == nil {
+		return "(none)"
+	}
+	return (*t.entries.Load())[sha256.Sum256([]byte(token))].name
 }
 
 // CreateToken returns a new token, and appends its entry to the tokens file at path.

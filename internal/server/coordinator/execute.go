@@ -28,7 +28,7 @@ type Request struct {
 	SQL        string
 	Zone       calendar.Zone
 	Parameters []sql.Parameter
-	// Snapshot is the decimal ID of an earlier snapshot, or empty for a new one.
+	// Snapshot is the decimal ID of an earlier snapshot or a pin's name, or empty for a new one.
 	Snapshot string
 	NoCache  bool
 	// Method overrides the planner; see dispatch.Request.

@@ -22,22 +22,13 @@ type boundQuery struct {
 	view *service.View
 }
 
-// ParseSnapshotID parses a decimal snapshot ID. The empty text is 0, which asks for a new snapshot.
-func ParseSnapshotID(text string) (snapshot.ID, error) {
-	id, err := strconv.ParseUint(text, 10, 64)
-	if text != "" && (err != nil || id == 0) {
-		return 0, errcode.New(errcode.InvalidInput, "snapshot ID %q is not a positive integer", text)
-	}
-	return snapshot.ID(id), nil
-}
-
 // bindQuery takes or finds the snapshot of request. After success the caller must call release.
 func (c *Coordinator) bindQuery(ctx context.Context, request *Request, statement *sql.Select) (*boundQuery, error) {
-	snapshotID, err := ParseSnapshotID(request.Snapshot)
+	snapshotID, err := c.catalog.ResolveSnapshot(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	query := &boundQuery{environment: sql.Environment{Now: time.Now(), Zone: request.Zone, Parameters: request.Parameters}}
+	query := &boundQuery{environment: sql.Environment{Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters}}
 	if tableName := statement.GetTableName(); tableName != "" {
 		if query.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); err != nil {
 			return nil, err

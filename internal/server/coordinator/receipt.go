@@ -40,7 +40,7 @@ type storedReceipt struct {
 func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
 	response := result.FormatResponse()
 	receipt := storedReceipt{
-		Version: receiptVersion, CreatedAt: time.Now().UnixMicro(),
+		Version: receiptVersion, CreatedAt: c.catalog.GetTime().UnixMicro(),
 		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
 		Window: result.Window, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
@@ -44,7 +45,7 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 	if err != nil {
 		return nil, err
 	}
-	result, err := e.node.Execute(ctx, &coordinator.Request{
+	result, err := e.node.Execute(service.WithTokenName(ctx, e.tokens.GetName(e.token)), &coordinator.Request{
 		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, Parameters: request.Parameters,
 		Snapshot: request.Snapshot, NoCache: request.NoCache, Timeout: request.Timeout, Role: role,
 	})

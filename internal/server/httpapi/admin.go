@@ -12,11 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/auth"
-	"github.com/shardstat/shardstat/internal/server/coordinator"
 )
-
-// maxRetentionSeconds is 100 years.
-const maxRetentionSeconds = 100 * 365 * 24 * 60 * 60
 
 // adminAPI serves the routes that only a coordinator's catalog can answer.
 type adminAPI struct{ catalog *service.Service }
@@ -28,7 +24,7 @@ func addAdminRoutes(r *router, catalogService *service.Service) {
 	r.addCatalogEndpoint("PUT /v1/pins/{name}", auth.Write, api.pinSnapshot)
 	r.addCatalogEndpoint("DELETE /v1/pins/{name}", auth.Admin, api.unpinSnapshot)
 	r.addCatalogEndpoint("POST /v1/tables/{table}/retractions", auth.Admin, api.retractRecords)
-	r.addCatalogEndpoint("PUT /v1/tables/{table}/retention", auth.Admin, api.setRetention)
+	api.addRetentionRoutes(r)
 	r.addCatalogEndpoint("PUT /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}/drain", auth.Admin, api.setDraining)
 	r.addCatalogEndpoint("DELETE /v1/workers/{worker}", auth.Admin, api.removeWorker)
@@ -44,6 +40,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		shards = nil
 	}
 	return client.Status{
+		Time: status.Time.UTC(), TimeConfirmed: status.IsTimeConfirmed,
 		Coordinators: convertAll(status.Coordinators, convertCoordinator),
 		Workers:      convertAll(status.Workers, convertWorker),
 		Shards:       convertAll(shards, convertShard),
@@ -54,7 +51,11 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 }
 
 func convertCoordinator(member catalog.CoordinatorStatus) client.CoordinatorStatus {
-	return client.CoordinatorStatus{ID: member.Peer.Name, Address: member.Peer.Address, State: member.Role}
+	converted := client.CoordinatorStatus{ID: member.Peer.Name, Address: member.Peer.Address, State: member.Role}
+	if member.ClockSkew != nil {
+		converted.ClockSkewSeconds = new(member.ClockSkew.Round(time.Millisecond).Seconds())
+	}
+	return converted
 }
 
 func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
@@ -110,7 +111,7 @@ func (a adminAPI) pinSnapshot(ctx context.Context, incoming *request) (any, erro
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err
 	}
-	snapshotID, err := coordinator.ParseSnapshotID(body.Snapshot)
+	snapshotID, err := a.catalog.ResolveSnapshot(ctx, body.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -152,17 +153,6 @@ func (a adminAPI) runRetraction(ctx context.Context, table string, body client.R
 		return catalog.Retraction{}, err
 	}
 	return a.catalog.RetractBatch(ctx, table, batchID)
-}
-
-func (a adminAPI) setRetention(ctx context.Context, incoming *request) (any, error) {
-	body := client.RetentionRequest{RetentionSeconds: -1}
-	if err := incoming.decodeJSON(&body); err != nil {
-		return nil, err
-	}
-	if body.RetentionSeconds < 0 || body.RetentionSeconds > maxRetentionSeconds {
-		return nil, errcode.New(errcode.InvalidInput, "retention_seconds is missing or outside [0, %d]", maxRetentionSeconds)
-	}
-	return okBody, a.catalog.SetRetention(ctx, incoming.PathValue("table"), time.Duration(body.RetentionSeconds)*time.Second)
 }
 
 func (a adminAPI) setDraining(ctx context.Context, incoming *request) (any, error) {

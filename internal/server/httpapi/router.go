@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
@@ -98,6 +99,7 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 		case err != nil:
 		case r.slots.TryAcquire(1):
 			defer r.slots.Release(1)
+			incoming = incoming.WithContext(service.WithTokenName(incoming.Context(), r.config.Tokens.GetName(getToken(incoming))))
 			body, err = serve(&request{Request: incoming, writer: writer, role: role})
 		default:
 			err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
@@ -106,12 +108,16 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 	})
 }
 
-func (r *router) authorize(incoming *http.Request, required auth.Role) (auth.Role, error) {
+func getToken(incoming *http.Request) string {
 	scheme, token, _ := strings.Cut(incoming.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") {
-		token = ""
+		return ""
 	}
-	role, err := r.config.Tokens.Authenticate(strings.TrimSpace(token))
+	return strings.TrimSpace(token)
+}
+
+func (r *router) authorize(incoming *http.Request, required auth.Role) (auth.Role, error) {
+	role, err := r.config.Tokens.Authenticate(getToken(incoming))
 	if err != nil {
 		return 0, err
 	}

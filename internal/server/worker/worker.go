@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/replication"
@@ -45,6 +46,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		config.Parallelism = runtime.GOMAXPROCS(0)
 	}
 	cores := cpu.NewScheduler(config.Parallelism)
+	timesource.ServeWallClock(config.Mux)
 	storage := config.Storage
 	log, err := replication.Open(ctx, storage)
 	if err != nil {

@@ -25,6 +25,9 @@ type Limits struct {
 // DefaultLimits makes a production worker's day one extent.
 var DefaultLimits = Limits{QueueBytes: 256 << 20, QueueTimeout: 10 * time.Second, ExtentRecords: 1 << 27, ExtentBatches: 1 << 20}
 
+// maxRecordLead exceeds the error of a log that gives local times as UTC. Only placement depends on it.
+const maxRecordLead = day
+
 // AppendRequest is one batch for one shard.
 type AppendRequest struct {
 	Table *schema.Table
@@ -68,6 +71,7 @@ func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult,
 		return AppendResult{}, err
 	}
 	pending := newPendingBatch(ctx, &request)
+	key.isFuture = pending.maxTime > time.Now().Add(maxRecordLead).UnixMicro()
 	if err := n.reserveQueueMemory(pending); err != nil {
 		return AppendResult{}, err
 	}

@@ -39,12 +39,16 @@ func (s *stream) maybeCheckIdentities(group []*pendingBatch) (batches, deferred 
 	return batches, deferred, nil
 }
 
-// applyVerdicts answers every batch that is neither New nor Deferred.
+// applyVerdicts answers every batch that is neither New nor Deferred, or has a record before the table's cutoff.
 func (n *Node) applyVerdicts(group []*pendingBatch, verdicts []catalog.Verdict) (batches, deferred []*pendingBatch) {
 	for index, pending := range group {
 		switch verdict := verdicts[index]; verdict.Outcome {
 		case catalog.New:
-			batches = append(batches, pending)
+			if err := verdict.CheckCutoff(pending.minTime); err != nil {
+				n.finishBatch(pending, AppendResult{}, err)
+			} else {
+				batches = append(batches, pending)
+			}
 		case catalog.Deferred:
 			deferred = append(deferred, pending)
 		case catalog.Duplicate:

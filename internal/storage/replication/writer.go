@@ -24,6 +24,9 @@ const (
 type shardKey struct {
 	table schema.TableID
 	shard string
+	// isFuture separates the batches that have a record beyond maxRecordLead. Such a record keeps
+	// its extent on disk, and makes every time window up to it read the extent.
+	isFuture bool
 }
 
 // shardWriter divides one shard's batches into groups, and hands each to a stream.

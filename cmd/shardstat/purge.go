@@ -1,0 +1,38 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+func newPurgeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "purge --table TABLE [--dropped]",
+		Short: "Delete a table's expired records, or a dropped table, now and for good",
+		Args:  cobra.NoArgs,
+	}
+	flags, table := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table to purge")
+	isDropped := command.Flags().Bool("dropped", false, "purge the dropped tables of this name; implied if no other table has it")
+	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) (err error) {
+		var purged *client.PurgeResponse
+		if !*isDropped {
+			purged, err = cluster.PurgeExpired(command.Context(), *table)
+		}
+		if *isDropped || client.GetErrorCode(err) == string(errcode.NotFound) {
+			purged, err = cluster.PurgeDropped(command.Context(), *table)
+		}
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "purged %d records in %d extents from table %s\n", purged.Records, purged.Extents, escapeText(*table))
+		if purged.PinnedExtents > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "pins keep %d of these extents on disk; see 'shardstat snapshot list'\n", purged.PinnedExtents)
+		}
+		return nil
+	})
+	return command
+}

@@ -1,0 +1,23 @@
+package service
+
+import "context"
+
+type tokenNameKey struct{}
+
+// WithTokenName returns a context whose destructive calls are logged with tokenName.
+func WithTokenName(ctx context.Context, tokenName string) context.Context {
+	return context.WithValue(ctx, tokenNameKey{}, tokenName)
+}
+
+// logAction logs a call that removes or restores data. A failure is logged too, because a call that times out may still take effect.
+func (s *Service) logAction(ctx context.Context, err error, action string, attributes ...any) {
+	tokenName, hasToken := ctx.Value(tokenNameKey{}).(string)
+	if !hasToken {
+		tokenName = "(system)"
+	}
+	attributes = append([]any{"action", action, "token", tokenName}, attributes...)
+	if err != nil {
+		attributes = append(attributes, "error", err)
+	}
+	s.logger.Info("audit", attributes...)
+}

@@ -1,0 +1,65 @@
+package service
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+)
+
+// witnessWait is how long after its start a coordinator waits for workers to confirm its time.
+const witnessWait = 3 * time.Second
+
+// needsEpoch reports whether command can issue an ID or depend on the time. The others must not wait
+// for an epoch, because a lone coordinator confirms its time with the workers that register.
+func needsEpoch(command state.Command) bool {
+	switch command.(type) {
+	case *state.StartEpoch, *state.RegisterWorker, *state.SetWorkerHealth, *state.ReportCopies, *state.RepairExtents,
+		*state.CreateTable, *state.Sweep:
+		return false
+	}
+	return true
+}
+
+// maybeStartEpoch commits a state.StartEpoch unless this process has done so.
+//
+// A cluster that was restored from a copy of all its directories cannot be told from one that has restarted. In both,
+// every process is new. So each process moves the IDs beyond those of any lost history before it proposes a command.
+func (s *Service) maybeStartEpoch(ctx context.Context) error {
+	if s.hasStartedEpoch.Load() {
+		return nil
+	}
+	// The barrier brings the committed time and the roster up to date. Concurrent callers may each start an epoch.
+	if err := s.node.WaitForBarrier(ctx); err != nil {
+		return err
+	}
+	command, err := s.planEpoch(ctx)
+	if err != nil || s.hasStartedEpoch.Load() {
+		return err
+	}
+	if err := s.executeOnce(ctx, command); err != nil {
+		return err
+	}
+	s.hasStartedEpoch.Store(true)
+	return nil
+}
+
+func (s *Service) planEpoch(ctx context.Context) (*state.StartEpoch, error) {
+	for {
+		readings, witnessCount := s.readClocks(ctx)
+		majorityTime, isConfirmed := s.timeSource.AddReadings(readings, witnessCount)
+		if isConfirmed || len(s.config.Consensus.Members) >= minWitnessCount || time.Since(s.startedAt) >= witnessWait {
+			// The earliest clock is the safe guess, because the catalog time can be corrected only forwards.
+			command := &state.StartEpoch{MajorityTime: majorityTime, EarliestWallTime: s.config.ReadWallClock().UnixMicro(), Nonce: rand.Uint64()}
+			for _, reading := range readings {
+				command.EarliestWallTime = min(command.EarliestWallTime, reading.WallTime)
+			}
+			return command, nil
+		}
+		if err := clock.Sleep(ctx, retryDelay); err != nil {
+			return nil, err
+		}
+	}
+}

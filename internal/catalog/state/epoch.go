@@ -1,0 +1,71 @@
+package state
+
+import (
+	"cmp"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/timesource"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// maxRandomIDStep is far above the number of IDs that a cluster issues between two backups,
+// and over ten thousand average steps fit below 2^53.
+const maxRandomIDStep = 1 << 40
+
+// StartEpoch moves revisions, and thus snapshot IDs, and extent IDs away from any that a lost continuation
+// of this state can have issued. It also starts the catalog time of a new or upgraded cluster.
+//
+// An epoch starts at the confirmed time in microseconds, plus header.IDOffset. A cluster issues less than one ID per
+// microsecond, so that is above every ID of a lost continuation. If the time is not confirmed, or is behind
+// the IDs, nothing tells how far a lost continuation went, and the epoch starts at a random distance instead.
+type StartEpoch struct {
+	// MajorityTime is the time on which a majority of the clocks agrees, or 0.
+	MajorityTime int64 `cbor:"1,keyasint,omitempty"`
+	// EarliestWallTime is the first catalog time, if there is no MajorityTime.
+	EarliestWallTime int64  `cbor:"2,keyasint"`
+	Nonce            uint64 `cbor:"3,keyasint"`
+}
+
+func (c *StartEpoch) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+	if tx.Time == 0 {
+		tx.setTime(cmp.Or(c.MajorityTime, c.EarliestWallTime))
+	}
+	if c.MajorityTime != 0 {
+		tx.setTimeConfirmed(true)
+	}
+	epochTime := cmp.Or(c.MajorityTime, tx.now)
+	nextID, firstID := max(int64(tx.Revision), int64(tx.NextExtent)), epochTime+tx.IDOffset
+	// The epoch that another coordinator has just started can be ahead by the difference between their times.
+	if c.MajorityTime == 0 || firstID+timesource.Tolerance.Microseconds() < nextID {
+		firstID = max(firstID, nextID) + int64(c.Nonce%maxRandomIDStep)
+		tx.IDOffset = firstID - epochTime
+	}
+	tx.Revision = max(tx.Revision, catalog.Revision(firstID))
+	if end := snapshot.ExtentID(firstID); end > tx.NextExtent {
+		tx.store.Put(newKey(skippedExtentsPrefix, uint64(end)), wire.Marshal(tx.NextExtent))
+		tx.NextExtent = end
+	}
+	return nil, nil
+}
+
+// keepLostExtents handles a worker's highest extent. If this catalog never issued that ID, then the
+// coordinators have lost commands and the workers have not, so their unknown extents must not be deleted.
+func (tx *transaction) keepLostExtents(maxExtent snapshot.ExtentID) {
+	tx.skipExtentsBelow(maxExtent + 1)
+	for key, encoded := range tx.store.Scan(newKey(skippedExtentsPrefix, uint64(maxExtent+1)), newKey(skippedExtentsPrefix+1)) {
+		if *decodeRecord[snapshot.ExtentID](encoded) <= maxExtent {
+			tx.MinExtent = max(tx.MinExtent, snapshot.ExtentID(getFirstNumber(key)))
+		}
+		break
+	}
+}
+
+// getFirstRecoveredID returns the first ID after a recovery, which proposes firstID from the clock of one machine.
+// If that is behind the IDs, its low bits serve as the random distance.
+func (m *Machine) getFirstRecoveredID(firstID uint64) uint64 {
+	if nextID := max(uint64(m.Revision)+1, uint64(m.NextExtent)); firstID <= nextID {
+		return nextID + maxRandomIDStep + firstID%maxRandomIDStep
+	}
+	return firstID
+}

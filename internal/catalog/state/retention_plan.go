@@ -1,0 +1,86 @@
+package state
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+const (
+	// maxPlannedCount bounds the extents in one planned command.
+	maxPlannedCount = 2_000
+	// abandonedExtentAge is the age at which an open extent without batches is sealed.
+	abandonedExtentAge = time.Hour
+)
+
+// PurgedExtent is an extent that only queries on snapshots before Revision can still need.
+type PurgedExtent struct {
+	ID snapshot.ExtentID
+	// Revision and Time are those of the purge.
+	Revision catalog.Revision
+	Time     int64
+}
+
+// PlannedPurge is a command with the name of its table, for the log.
+type PlannedPurge struct {
+	TableName string
+	Command   *PurgeDueData
+}
+
+// RetentionPlan lists what is due, by command.
+type RetentionPlan struct {
+	Seal   []snapshot.ExtentID
+	Purge  []PlannedPurge
+	Delete []PurgedExtent
+}
+
+// PlanRetention returns the next steps of retention at the catalog time now.
+func (m *Machine) PlanRetention(now int64) (plan RetentionPlan) {
+	for _, id := range slices.Sorted(maps.Keys(m.tables)) {
+		t := m.tables[id]
+		finalCutoff, isPurgeDue := t.getFinalCutoff(now), m.isDropFinal(t, now)
+		for _, listed := range t.entries {
+			switch e := listed.extent; {
+			case e.Totals.BatchCount == 0 && hasElapsed(abandonedExtentAge, e.Time, now):
+				plan.Seal = append(plan.Seal, e.ID)
+			case m.isDeletable(e):
+				plan.Delete = append(plan.Delete, PurgedExtent{ID: e.ID, Revision: e.ExpiredAt, Time: max(e.PurgeTime, e.Time)})
+			case e.ExpiredAt == 0 && e.isExpired(finalCutoff):
+				isPurgeDue = m.HasConfirmedTime
+			}
+		}
+		if isPurgeDue {
+			plan.Purge = append(plan.Purge, PlannedPurge{TableName: t.getName(), Command: &PurgeDueData{Table: id}})
+		}
+	}
+	return RetentionPlan{Seal: limitPlan(plan.Seal), Purge: plan.Purge, Delete: limitPlan(plan.Delete)}
+}
+
+// PlanEarlyPurge returns the purge of the table that has the most dropped or expired bytes on workers, or nil.
+func (m *Machine) PlanEarlyPurge(workers []snapshot.WorkerID, now int64) *PlannedPurge {
+	bytesByTable := map[*table]uint64{}
+	for _, id := range workers {
+		for _, e := range m.workers[id].held {
+			if t := m.tables[e.Table]; t.Drop != nil || (e.ExpiredAt == 0 && e.isExpired(t.getCutoff(now)) && m.findHoldingPin(e) == nil) {
+				bytesByTable[t] += e.Totals.RawBytes
+			}
+		}
+	}
+	var largest *table
+	for t, byteCount := range bytesByTable {
+		if largest == nil || byteCount > bytesByTable[largest] || (byteCount == bytesByTable[largest] && t.getID() < largest.getID()) {
+			largest = t
+		}
+	}
+	if largest == nil {
+		return nil
+	}
+	return &PlannedPurge{TableName: largest.getName(), Command: &PurgeDueData{Table: largest.getID(), IsEarly: true}}
+}
+
+func limitPlan[Element any](elements []Element) []Element {
+	return elements[:min(len(elements), maxPlannedCount)]
+}
