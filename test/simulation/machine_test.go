@@ -9,17 +9,17 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
-	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // disk is everything that a machine stores. Only coordinators use state.
 type disk struct {
 	fs    *vfstest.Memory
-	state *kv.Memory
+	state *kvtest.Memory
 }
 
-func newDisk() disk { return disk{vfstest.NewMemory(), new(kv.Memory)} }
+func newDisk() disk { return disk{vfstest.NewMemory(), new(kvtest.Memory)} }
 
 func (d disk) clone() disk { return disk{d.fs.Clone(), d.state.Clone()} }
 

@@ -99,7 +99,7 @@ func (n *Node) seedGroup(group identity) error {
 		if err := log.slot.deleteKeys(s.store); err != nil {
 			return wrapDiskError(err)
 		}
-		if err := log.slot.commitChanges(s.store, yieldPairs(nil), &checkpointRecord{ClusterID: group.ClusterID}); err != nil {
+		if err := log.slot.commitRecord(s.store, &checkpointRecord{ClusterID: group.ClusterID}); err != nil {
 			return wrapDiskError(err)
 		}
 	}

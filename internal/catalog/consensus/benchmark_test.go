@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,7 @@ func BenchmarkCommit(b *testing.B) {
 		mux, directory := new(rpc.Mux), b.TempDir()
 		node, err := Open(Config{
 			Name: peer.Name, Members: peers, Transport: network.Listen(peer.Name, mux), FS: vfs.OS, Directory: directory,
-			State: kv.BoltFile(filepath.Join(directory, "state.db")), StateMachine: new(recorder),
+			State: kv.Directory{Path: directory}, StateMachine: new(recorder),
 		})
 		require.NoError(b, err)
 		defer node.Close()

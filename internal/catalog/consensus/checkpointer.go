@@ -23,10 +23,6 @@ func (r *replica) maybeStartCheckpointLocked() {
 	if !isDue || r.checkpointer.isRunning {
 		return
 	}
-	// A commit would wait for the verification, and the replica could not stop meanwhile.
-	if isVerified, _ := s.store.GetVerification(); !isVerified {
-		return
-	}
 	r.checkpointer = checkpointer{isRunning: true}
 	config.StateMachine.Flush(s.state)
 	changes, slot := s.state.ListChanges(), s.log.slot

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
@@ -50,10 +51,10 @@ func (r *recorder) StartGeneration(_ kv.Writer, firstID uint64) { r.nextID = fir
 
 type testDisk struct {
 	fs    *vfstest.Memory
-	state *kv.Memory
+	state *kvtest.Memory
 }
 
-func newTestDisk() testDisk { return testDisk{vfstest.NewMemory(), new(kv.Memory)} }
+func newTestDisk() testDisk { return testDisk{vfstest.NewMemory(), new(kvtest.Memory)} }
 
 func (d testDisk) clone() testDisk { return testDisk{d.fs.Clone(), d.state.Clone()} }
 
@@ -61,8 +62,8 @@ type testMember struct {
 	name string
 	disk testDisk
 	node *Node // nil while crashed
-	// unverified, if set, wraps disk.state at each start.
-	unverified *unverifiedDisk
+	// failing, if set, wraps disk.state at each start.
+	failing *failingDisk
 }
 
 type testCluster struct {
@@ -111,8 +112,8 @@ func (c *testCluster) start(members ...*testMember) {
 	for _, member := range members {
 		mux := new(rpc.Mux)
 		var state kv.Disk = member.disk.state
-		if member.unverified != nil {
-			member.unverified.Disk, state = state, member.unverified
+		if member.failing != nil {
+			member.failing.Disk, state = state, member.failing
 		}
 		node, err := Open(Config{
 			Name: member.name, Members: c.peers, Transport: c.network.Listen(member.name, mux),

@@ -16,7 +16,7 @@ const MaxCommandBytes = 256 << 10
 
 // StateMachine is the replicated state. Its methods must be deterministic, must
 // not block, and are never called concurrently with each other or with Node.View.
-// They must not retain state, nor the slices that it returns. A read of corrupt state
+// They must not retain state, nor the slices that it returns. A read of state that fails
 // aborts the method by a panic, and the next call is Restore.
 //
 // Writes to state are buffered in memory. A checkpoint commits them to disk later,
@@ -51,7 +51,7 @@ type Config struct {
 	// FS and Directory hold the log. Open creates Directory.
 	FS        vfs.FS
 	Directory string
-	// State holds the checkpoint: a kv.BoltFile, which may be inside Directory, or a kv.Memory.
+	// State holds the checkpoint: usually a kv.Directory with the same path as Directory.
 	State        kv.Disk
 	StateMachine StateMachine
 	// Logger may be nil.

@@ -3,11 +3,13 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -74,27 +76,31 @@ type download struct {
 
 // stageState writes the source's state to the slot of log, as the checkpoint at log.start.
 func (d *download) stageState(ctx context.Context, log *raftLog) error {
-	if err := d.node.storage.waitForVerification(ctx); err != nil {
-		return err
-	}
 	store := d.node.storage.store
 	if err := log.slot.deleteKeys(store); err != nil {
 		return wrapDiskError(err)
 	}
+	loader := kv.NewLoader(func(changes iter.Seq2[[]byte, []byte]) error { return log.slot.commitChanges(store, changes, nil) })
 	for request := (readTransferRequest{IsState: true}); ; {
 		chunk, err := d.readChunk(ctx, request)
 		if err != nil {
 			return err
 		}
 		if len(chunk.Pairs) == 0 {
-			record := &checkpointRecord{ClusterID: log.identity.ClusterID, Applied: log.start}
-			return wrapDiskError(log.slot.commitChanges(store, yieldPairs(nil), record))
+			break
 		}
-		if err := log.slot.commitChanges(store, yieldPairs(chunk.Pairs), nil); err != nil {
-			return wrapDiskError(err)
+		for _, pair := range chunk.Pairs {
+			if err := loader.Put(pair.Key, pair.Value); err != nil {
+				return wrapDiskError(err)
+			}
 		}
 		request.StartKey = slices.Concat(chunk.Pairs[len(chunk.Pairs)-1].Key, []byte{0})
 	}
+	if err := loader.Flush(); err != nil {
+		return wrapDiskError(err)
+	}
+	record := &checkpointRecord{ClusterID: log.identity.ClusterID, Applied: log.start}
+	return wrapDiskError(log.slot.commitRecord(store, record))
 }
 
 func (d *download) appendEntries(ctx context.Context, log *raftLog, last position) error {

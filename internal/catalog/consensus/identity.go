@@ -11,8 +11,9 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// formatVersion is the version of the log file and of the messages between members.
-const formatVersion = 1
+// formatVersion is the version of the log file and of the messages between members. Version 2 has the
+// layout of version 1. It keeps release 0.1.0 away from state and commands that it cannot read.
+const formatVersion = 2
 
 // maxMembers bounds the size of a cluster.
 const maxMembers = 9

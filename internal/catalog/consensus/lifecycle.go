@@ -3,10 +3,12 @@ package consensus
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -28,20 +30,35 @@ func (e laggingError) Error() string { return "copying the state of the leader "
 
 // run is the life of the member. After a disk error nothing in memory is known to
 // be durable, so it starts again from the directory, as a new process would.
-func (n *Node) run(ctx context.Context) error {
-	for {
-		cause := n.alternateSteps(ctx)
-		closeErr := n.detachStorage(cause)
-		if ctx.Err() != nil {
-			return closeErr
-		}
+// openErr is the reason why the storage is not attached yet, or nil.
+func (n *Node) run(ctx context.Context, openErr error) error {
+	for cause := openErr; ; {
 		for cause != nil {
 			n.withLock(func() { n.publishWaitingLocked(cause.Error()) })
+			if errors.Is(cause, kv.ErrUnreadable) {
+				n.maybeDiscardUnreadable(ctx, cause)
+			}
 			if clock.Sleep(ctx, diskRetryInterval) != nil {
 				return nil
 			}
 			cause = n.attachStorage()
 		}
+		cause = n.alternateSteps(ctx)
+		if closeErr := n.detachStorage(cause); ctx.Err() != nil {
+			return closeErr
+		}
+	}
+}
+
+// maybeDiscardUnreadable discards the directory if the other members have a leader without this one. A read error
+// can be temporary, and can hit several members at once, so the directory is kept as long as it may be needed.
+func (n *Node) maybeDiscardUnreadable(ctx context.Context, cause error) {
+	if clock.Sleep(ctx, resignationDelay) != nil {
+		return
+	}
+	others, _ := probeMembers(ctx, n.config.Transport, n.members, n.config.Name) // A member that does not answer is no leader.
+	if slices.ContainsFunc(others, func(other report) bool { return other.Role == Leader && other.HasCommitted }) {
+		_ = n.discardDirectory(cause) // After a failure, the directory is found unreadable again.
 	}
 }
 
@@ -75,8 +92,8 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 				err = n.copyMember(stepContext, copyPlan{source: lagging.leader, identity: n.storage.log.identity})
 			}
 		}
-		if corruption := n.storage.getCorruption(); corruption != nil {
-			return corruption
+		if failure := n.storage.getFailure(); failure != nil {
+			return failure
 		}
 		if errcode.Get(err) == errcode.DiskUnavailable {
 			return err
@@ -117,8 +134,9 @@ func (n *Node) detachStorage(cause error) error {
 			n.adoption = nil
 		}
 	})
-	if corruption := detached.getCorruption(); corruption != nil {
-		return detached.discardDirectory(&n.config, corruption)
+	failure, err := detached.getFailure(), detached.close()
+	if isCorruption(failure) {
+		err = errors.Join(err, n.discardDirectory(failure))
 	}
-	return detached.close()
+	return err
 }

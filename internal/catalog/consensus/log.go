@@ -9,6 +9,9 @@ import (
 // raftLog is the Raft state of a member, in memory. While the member replicates,
 // it is ahead of the log file by the writes in progress.
 type raftLog struct {
+	// isVersion1 is set if the log was read from a file of release 0.1.0.
+	isVersion1 bool
+
 	identity identity
 	// slot selects the checkpoint that belongs to this log.
 	slot       slot

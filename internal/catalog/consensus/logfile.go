@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
 // The log file is a sequence of records, one per fsync, so a crash can tear only the last:
@@ -55,9 +56,12 @@ func (f *logFile) readLog() (raftLog, error) {
 		return raftLog{}, err
 	}
 	content, err := f.fs.ReadFile(f.getPath())
-	if errors.Is(err, fs.ErrNotExist) {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return raftLog{}, nil
-	} else if err != nil {
+	case kv.IsDeviceError(err):
+		return raftLog{}, fmt.Errorf("%w: %w", kv.ErrUnreadable, err)
+	case err != nil:
 		return raftLog{}, err
 	}
 	return decodeLog(content)
@@ -158,7 +162,8 @@ func decodeLog(content []byte) (raftLog, error) {
 }
 
 func readLogHeader(reader *wire.Reader, log *raftLog) error {
-	if version := reader.ReadUint(); version != formatVersion {
+	version := reader.ReadUint()
+	if log.isVersion1 = version == 1; version != formatVersion && !log.isVersion1 {
 		return errcode.New(errcode.Unsupported, "the consensus log has format version %d, expected %d", version, formatVersion)
 	}
 	var header logHeader

@@ -67,5 +67,5 @@ func TestUnknownLogVersionIsRefused(t *testing.T) {
 	binary.LittleEndian.PutUint64(content, xxh3.HashSeed(content[checksumBytes:ends[0]], 0))
 	_, err := decodeLog(content)
 	require.Equal(t, errcode.Unsupported, errcode.Get(err))
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }

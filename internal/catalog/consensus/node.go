@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -59,16 +60,25 @@ func Open(config Config) (*Node, error) {
 	if n.directoryLock, err = config.FS.Lock(config.Directory); err != nil {
 		return nil, fmt.Errorf("lock consensus directory: %w", err)
 	}
-	if err := n.attachStorage(); err != nil {
-		return nil, errors.Join(err, n.directoryLock.Close())
+	openErr := n.attachStorage()
+	if openErr != nil {
+		if !isDiskFault(openErr) {
+			return nil, errors.Join(openErr, n.directoryLock.Close())
+		}
+		n.withLock(func() { n.publishWaitingLocked(openErr.Error()) })
 	}
 	var ctx context.Context
 	ctx, n.stop = context.WithCancelCause(context.Background())
 	go func() {
-		n.stopped <- errors.Join(n.run(ctx), n.directoryLock.Close())
+		n.stopped <- errors.Join(n.run(ctx, openErr), n.directoryLock.Close())
 		close(n.stopped)
 	}()
 	return n, nil
+}
+
+// isDiskFault reports whether waiting, or a copy from another member, can resolve err. An exit would only repeat it.
+func isDiskFault(err error) bool {
+	return errors.Is(err, kv.ErrUnreadable) || kv.IsDeviceError(err) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Register adds the member's handlers to mux.
@@ -120,18 +130,28 @@ func (n *Node) submitProposal(ctx context.Context, command []byte) (any, error) 
 
 // View calls read with this member's applied state, while no StateMachine method
 // runs. It fails with errcode.CatalogUnavailable on an Empty or a Recovering member,
-// and if corruption aborts read. The state can lag behind the cluster's; see WaitForBarrier.
+// and if a disk error aborts read. The state can lag behind the cluster's; see WaitForBarrier.
 func (n *Node) View(read func(state kv.Reader)) error {
 	var hasReturned bool
 	err := n.withReplica(func(r *replica) { hasReturned = r.useStateLocked(func() { read(r.storage.state) }) })
 	if err == nil && !hasReturned {
-		return n.newUnavailableError(kv.ErrCorrupt.Error())
+		return n.newUnavailableError("a read of its state has failed")
 	}
 	return err
 }
 
 // GetStatus returns the member's status. It is cheap, and may be called from anywhere.
 func (n *Node) GetStatus() Status { return *n.status.Load() }
+
+// GetStateBytes returns the size of the checkpoint on disk, or 0 while the directory is closed.
+func (n *Node) GetStateBytes() uint64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.storage == nil {
+		return 0
+	}
+	return n.storage.store.GetDiskBytes()
+}
 
 // Close stops the member.
 func (n *Node) Close() error {

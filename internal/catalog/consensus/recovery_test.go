@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
 
@@ -19,7 +20,7 @@ var diskLosses = map[string]func(current, backup testDisk) testDisk{
 	"log rolled back":   func(current, backup testDisk) testDisk { return testDisk{backup.fs, current.state} },
 	"state rolled back": func(current, backup testDisk) testDisk { return testDisk{current.fs, backup.state} },
 	"log deleted":       func(current, _ testDisk) testDisk { return testDisk{newTestDisk().fs, current.state} },
-	"state deleted":     func(current, _ testDisk) testDisk { return testDisk{current.fs, new(kv.Memory)} },
+	"state deleted":     func(current, _ testDisk) testDisk { return testDisk{current.fs, new(kvtest.Memory)} },
 	"log corrupted": func(current, _ testDisk) testDisk {
 		current.fs.Corrupt(rand.New(rand.NewPCG(1, 1)))
 		return current

@@ -126,21 +126,21 @@ func (r *replica) stopLocked(cause error) {
 }
 
 // useStateLocked calls use, which reads the state, and reports whether it returned.
-// Corruption can abort use in the middle of a command, so it stops the replica.
+// A failed read can abort use in the middle of a command, so it stops the replica.
 func (r *replica) useStateLocked(use func()) bool {
-	corruption := kv.CatchCorruption(use)
-	if corruption != nil {
-		r.stopLocked(wrapDiskError(corruption))
+	readFailure := kv.CatchReadFailure(use)
+	if readFailure != nil {
+		r.stopLocked(wrapDiskError(readFailure))
 	}
-	return corruption == nil
+	return readFailure == nil
 }
 
 func (r *replica) tickLocked() {
 	r.raft.Tick()
 	r.tickProposerLocked()
 	r.tickLogWriterLocked()
-	if corruption := r.storage.getCorruption(); corruption != nil {
-		r.stopLocked(corruption)
+	if failure := r.storage.getFailure(); failure != nil {
+		r.stopLocked(failure)
 	}
 }
 

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 
@@ -16,28 +15,9 @@ import (
 // The key that consists of the slot alone holds the checkpointRecord.
 type slot byte
 
-// deletionsPerCommit bounds the memory that clearing a slot needs.
-const deletionsPerCommit = 10_000
-
 type checkpointRecord struct {
 	ClusterID uint64   `cbor:"1,keyasint"`
 	Applied   position `cbor:"2,keyasint"`
-}
-
-// pair is a key with its value, or with nil for a deletion.
-type pair struct {
-	_          struct{} `cbor:",toarray"`
-	Key, Value []byte
-}
-
-func yieldPairs(pairs []pair) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		for _, pair := range pairs {
-			if !yield(pair.Key, pair.Value) {
-				return
-			}
-		}
-	}
 }
 
 func (s slot) getOther() slot { return s ^ 1 }
@@ -60,29 +40,14 @@ func (s slot) commitChanges(store kv.Store, changes iter.Seq2[[]byte, []byte], r
 	})
 }
 
+// commitRecord makes the slot's keys a checkpoint.
+func (s slot) commitRecord(store kv.Store, record *checkpointRecord) error {
+	return s.commitChanges(store, new(kv.Overlay).ListChanges(), record)
+}
+
 // deleteKeys empties the slot.
 func (s slot) deleteKeys(store kv.Store) error {
-	for {
-		snapshot, err := store.OpenSnapshot()
-		if err != nil {
-			return err
-		}
-		var deletions []pair
-		err = kv.CatchCorruption(func() {
-			for key := range kv.ScanPrefix(snapshot, s.addPrefix(nil)) {
-				if deletions = append(deletions, pair{Key: bytes.Clone(key)}); len(deletions) == deletionsPerCommit {
-					break
-				}
-			}
-		})
-		snapshot.Close()
-		if err != nil || len(deletions) == 0 {
-			return err
-		}
-		if err := store.Commit(yieldPairs(deletions)); err != nil {
-			return err
-		}
-	}
+	return store.DeleteRange(s.addPrefix(nil), (s + 1).addPrefix(nil))
 }
 
 // checkpoint is a kv.Snapshot of the state machine's keys in one slot.
@@ -100,7 +65,7 @@ func (s slot) openCheckpoint(store kv.Store) (*checkpoint, error) {
 	}
 	opened := &checkpoint{slot: s, snapshot: snapshot}
 	var encoded []byte
-	if err := kv.CatchCorruption(func() { encoded = snapshot.Get(s.addPrefix(nil)) }); err != nil {
+	if err := kv.CatchReadFailure(func() { encoded = snapshot.Get(s.addPrefix(nil)) }); err != nil {
 		snapshot.Close()
 		return nil, err
 	}
@@ -116,7 +81,7 @@ func (s slot) openCheckpoint(store kv.Store) (*checkpoint, error) {
 func (c *checkpoint) Get(key []byte) []byte { return c.snapshot.Get(c.slot.addPrefix(key)) }
 
 func (c *checkpoint) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
-	slotEnd := []byte{byte(c.slot) + 1}
+	slotEnd := (c.slot + 1).addPrefix(nil)
 	if end != nil {
 		slotEnd = c.slot.addPrefix(end)
 	}

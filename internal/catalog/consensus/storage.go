@@ -1,11 +1,9 @@
 package consensus
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
@@ -54,8 +52,8 @@ func (n *Node) openStorage() (*storage, error) {
 		return err
 	}
 	err := loadAndRestore()
-	if errors.Is(err, errCorrupt) || errors.Is(err, kv.ErrCorrupt) {
-		if err = s.discardDirectory(config, err); err == nil {
+	if isCorruption(err) {
+		if err = errors.Join(s.close(), n.discardDirectory(err)); err == nil {
 			err = loadAndRestore()
 		}
 	}
@@ -65,33 +63,28 @@ func (n *Node) openStorage() (*storage, error) {
 	return s, nil
 }
 
-// discardDirectory closes the storage and retires both of its files.
-func (s *storage) discardDirectory(config *Config, corruption error) error {
-	config.Logger.Error("discarding the corrupt consensus directory", "directory", config.Directory, "error", corruption)
-	return errors.Join(s.close(), s.file.discard(), config.State.Discard())
+func isCorruption(err error) bool { return errors.Is(err, errCorrupt) || errors.Is(err, kv.ErrCorrupt) }
+
+// discardDirectory retires the log and the state, which must be closed.
+func (n *Node) discardDirectory(damage error) error {
+	config := &n.config
+	config.Logger.Error("discarding the damaged consensus directory", "directory", config.Directory, "error", damage)
+	file := logFile{fs: config.FS, directory: config.Directory}
+	return errors.Join(file.discard(), config.State.Discard())
 }
 
-// getCorruption returns a disk error once the store is known to be corrupt.
-func (s *storage) getCorruption() error {
-	_, err := s.store.GetVerification()
-	return wrapDiskError(err)
-}
-
-// waitForVerification returns once a commit to the store would not block.
-func (s *storage) waitForVerification(ctx context.Context) error {
-	for {
-		if isComplete, err := s.store.GetVerification(); isComplete || err != nil {
-			return wrapDiskError(err)
-		}
-		if err := clock.Sleep(ctx, recoveryRetryInterval); err != nil {
-			return err
-		}
-	}
-}
+// getFailure returns a disk error once the store has failed.
+func (s *storage) getFailure() error { return wrapDiskError(s.store.GetFailure()) }
 
 func (s *storage) load(config *Config) (err error) {
 	if s.log, err = s.file.readLog(); err != nil {
 		return err
+	}
+	if s.log.isVersion1 {
+		// Release 0.1.0 would discard a directory with migrated state as corrupt, but it refuses a newer log.
+		if err := s.file.rewriteLog(&s.log); err != nil {
+			return err
+		}
 	}
 	if s.store, err = config.State.Open(); err != nil {
 		return err
@@ -117,7 +110,7 @@ func (s *storage) load(config *Config) (err error) {
 func (s *storage) migrateState(config *Config) error {
 	for partCount := 0; ; partCount++ {
 		changes, isCurrent := &kv.Overlay{Base: s.checkpoint}, false
-		if err := kv.CatchCorruption(func() { isCurrent = config.StateMachine.Migrate(changes) }); err != nil || isCurrent {
+		if err := kv.CatchReadFailure(func() { isCurrent = config.StateMachine.Migrate(changes) }); err != nil || isCurrent {
 			return err
 		}
 		if partCount == 0 {
@@ -139,8 +132,8 @@ func (s *storage) migrateState(config *Config) error {
 func (s *storage) restoreStateLocked(stateMachine StateMachine) error {
 	s.applied, s.state = s.checkpoint.Applied, &kv.Overlay{Base: s.checkpoint}
 	var err error
-	corruption := kv.CatchCorruption(func() { err = stateMachine.Restore(s.state) })
-	return errors.Join(corruption, err)
+	readFailure := kv.CatchReadFailure(func() { err = stateMachine.Restore(s.state) })
+	return errors.Join(readFailure, err)
 }
 
 func (s *storage) close() error {

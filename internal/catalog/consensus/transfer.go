@@ -50,6 +50,11 @@ type readTransferRequest struct {
 	AfterIndex uint64 `cbor:"6,keyasint"`
 }
 
+type pair struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value []byte
+}
+
 // transferChunk has no pairs at the end of the state.
 type transferChunk struct {
 	Pairs   []pair `cbor:"1,keyasint"`
@@ -145,7 +150,7 @@ func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, erro
 
 func (t *transfer) readPairs(startKey []byte) (*transferChunk, error) {
 	chunk, size := new(transferChunk), 0
-	err := kv.CatchCorruption(func() {
+	err := kv.CatchReadFailure(func() {
 		for key, value := range t.checkpoint.Scan(startKey, nil) {
 			chunk.Pairs = append(chunk.Pairs, pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 			if size += len(key) + len(value); size >= chunkBytes {

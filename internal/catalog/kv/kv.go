@@ -1,37 +1,11 @@
 // Package kv is an ordered key-value store with atomic, durable commits and
-// immutable snapshots. BoltFile keeps it on disk, and Memory simulates a disk.
+// immutable snapshots. Directory keeps it on disk, and package kvtest simulates a disk.
 package kv
 
 import (
-	"errors"
 	"iter"
 	"slices"
 )
-
-// ErrCorrupt reports a store that fails its checksums.
-var ErrCorrupt = errors.New("key-value store is corrupt")
-
-// abortedRead is the panic value of a read that has found corruption.
-type abortedRead struct{ error }
-
-// AbortRead ends a read of a Snapshot that has found corruption.
-func AbortRead(corruption error) { panic(abortedRead{corruption}) }
-
-// CatchCorruption calls use, which reads a Snapshot. A read that finds corruption
-// does not return: it aborts use, and CatchCorruption returns the ErrCorrupt.
-func CatchCorruption(use func()) (err error) {
-	defer func() {
-		switch cause := recover().(type) {
-		case nil:
-		case abortedRead:
-			err = cause.error
-		default:
-			panic(cause)
-		}
-	}()
-	use()
-	return nil
-}
 
 // Reader reads keys in byte order. The slices that it returns are read-only,
 // and valid only as long as the Reader: copy what must outlive it.
@@ -53,7 +27,7 @@ type Writer interface {
 }
 
 // Snapshot is an immutable view of a Store. It is not safe for concurrent use.
-// Its reads panic on corruption, outside CatchCorruption.
+// A read that fails panics, and CatchReadFailure recovers from that.
 type Snapshot interface {
 	Reader
 	Close()
@@ -64,19 +38,23 @@ type Store interface {
 	// OpenSnapshot returns the state after the latest Commit.
 	OpenSnapshot() (Snapshot, error)
 	// Commit applies changes atomically and durably. A nil value deletes its key.
-	// After an error, either all changes or none are stored. It first waits for the verification.
+	// After an error, either all changes or none are stored.
 	Commit(changes iter.Seq2[[]byte, []byte]) error
-	// GetVerification reports whether the verification that Open started is complete.
-	// Once that, a read or a commit has found corruption, it returns the ErrCorrupt.
-	GetVerification() (isComplete bool, err error)
+	// DeleteRange is a Commit that deletes the keys with start <= key < end, however many there are.
+	DeleteRange(start, end []byte) error
+	// GetFailure returns the first error of a read, a write or background work, or nil. A store that
+	// has failed must be closed. It can be opened again, unless the error is ErrCorrupt.
+	GetFailure() error
+	// GetDiskBytes returns the size of the store's files.
+	GetDiskBytes() uint64
 	// Close releases the store. Every Snapshot must be closed first.
 	Close() error
 }
 
 // Disk is the location of one Store.
 type Disk interface {
-	// Open opens the store, or creates an empty one, and verifies it in the background.
-	// It returns ErrCorrupt only for corruption that is evident without that.
+	// Open opens the store, or creates an empty one. It returns ErrCorrupt only for
+	// corrupt metadata: the pairs are verified whenever they are read from the disk.
 	Open() (Store, error)
 	// Discard retires the closed store, so that the next Open creates an empty one.
 	Discard() error

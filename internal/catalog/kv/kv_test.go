@@ -1,13 +1,16 @@
-package kv
+package kv_test
 
 import (
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 )
 
 func drawKey(random *rand.Rand) []byte {
@@ -18,29 +21,30 @@ func drawKey(random *rand.Rand) []byte {
 	return key
 }
 
-func checkReader(t *testing.T, random *rand.Rand, expected map[string]string, reader Reader) {
+func checkReader(t *testing.T, random *rand.Rand, expected map[string]string, reader kv.Reader) {
 	t.Helper()
 	start, end := drawKey(random), drawKey(random)
 	value, isPresent := expected[string(start)]
 	require.Equal(t, isPresent, reader.Get(start) != nil)
 	require.Equal(t, value, string(reader.Get(start)))
+	pairs, isInRange := reader.Scan(start, end), func(key string) bool { return key >= string(start) && key < string(end) }
 	if random.IntN(2) == 0 {
-		end = getPrefixEnd(start)
+		pairs, isInRange = kv.ScanPrefix(reader, start), func(key string) bool { return strings.HasPrefix(key, string(start)) }
 	}
 	var expectedPairs, actualPairs []string
 	for _, key := range slices.Sorted(maps.Keys(expected)) {
-		if key >= string(start) && (end == nil || key < string(end)) {
+		if isInRange(key) {
 			expectedPairs = append(expectedPairs, key, expected[key])
 		}
 	}
-	for key, value := range reader.Scan(start, end) {
+	for key, value := range pairs {
 		actualPairs = append(actualPairs, string(key), string(value))
 	}
 	require.Equal(t, expectedPairs, actualPairs)
 }
 
 func TestOverlayAndStoresMatchMap(t *testing.T) {
-	for name, disk := range map[string]Disk{"memory": new(Memory), "bolt": BoltFile(filepath.Join(t.TempDir(), "state.db"))} {
+	for name, disk := range map[string]kv.Disk{"memory": new(kvtest.Memory), "directory": kv.Directory{Path: t.TempDir()}} {
 		t.Run(name, func(t *testing.T) {
 			random := rand.New(rand.NewPCG(1, 2))
 			expected := map[string]string{}
@@ -49,7 +53,7 @@ func TestOverlayAndStoresMatchMap(t *testing.T) {
 				require.NoError(t, err)
 				snapshot, err := store.OpenSnapshot()
 				require.NoError(t, err)
-				overlay, committed := &Overlay{Base: snapshot}, maps.Clone(expected)
+				overlay, committed := &kv.Overlay{Base: snapshot}, maps.Clone(expected)
 				for range 30 {
 					if key, value := drawKey(random), "value"[:random.IntN(6)]; random.IntN(3) == 0 {
 						overlay.Delete(key)
@@ -61,6 +65,11 @@ func TestOverlayAndStoresMatchMap(t *testing.T) {
 					checkReader(t, random, expected, overlay)
 				}
 				require.NoError(t, store.Commit(overlay.ListChanges()))
+				if start := drawKey(random); random.IntN(4) == 0 {
+					end := append(slices.Clone(start), 'b')
+					require.NoError(t, store.DeleteRange(start, end))
+					maps.DeleteFunc(expected, func(key, _ string) bool { return key >= string(start) && key < string(end) })
+				}
 				checkReader(t, random, committed, snapshot)
 				snapshot.Close()
 				require.NoError(t, store.Close())
@@ -70,7 +79,7 @@ func TestOverlayAndStoresMatchMap(t *testing.T) {
 }
 
 func TestScanDoesNotObserveItsOwnWrites(t *testing.T) {
-	overlay := &Overlay{Base: new(Overlay)}
+	overlay := &kv.Overlay{Base: new(kv.Overlay)}
 	overlay.Put([]byte("a"), nil)
 	overlay.Put([]byte("b"), nil)
 	var keys []string
@@ -83,7 +92,7 @@ func TestScanDoesNotObserveItsOwnWrites(t *testing.T) {
 }
 
 func TestCrashedMemoryRefusesCommits(t *testing.T) {
-	disk, changes := new(Memory), new(Overlay)
+	disk, changes := new(kvtest.Memory), new(kv.Overlay)
 	store, err := disk.Open()
 	require.NoError(t, err)
 	disk.Crash()

@@ -18,7 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -37,7 +37,7 @@ type testCoordinator struct {
 	*Service // nil while stopped
 	name     string
 	fs       *vfstest.Memory
-	state    *kv.Memory
+	state    *kvtest.Memory
 }
 
 // testWorker is a catalog.Storage whose extents are batch counts.
@@ -77,7 +77,7 @@ func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testClust
 		for index := range 3 {
 			name := fmt.Sprint("c", index)
 			c.peers = append(c.peers, rpc.Peer{Name: name, Address: name + ":7000"})
-			c.coordinators = append(c.coordinators, &testCoordinator{name: name, fs: vfstest.NewMemory(), state: new(kv.Memory)})
+			c.coordinators = append(c.coordinators, &testCoordinator{name: name, fs: vfstest.NewMemory(), state: new(kvtest.Memory)})
 		}
 		for _, coordinator := range c.coordinators {
 			c.startCoordinator(coordinator)

@@ -12,7 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
@@ -145,7 +145,7 @@ func (c *testCluster) injectFault(random *rand.Rand) {
 	case 2:
 		c.stopCoordinator(coordinator)
 		if random.IntN(2) == 0 {
-			coordinator.fs, coordinator.state = vfstest.NewMemory(), new(kv.Memory)
+			coordinator.fs, coordinator.state = vfstest.NewMemory(), new(kvtest.Memory)
 		}
 		time.Sleep(outage / 4)
 		c.startCoordinator(coordinator)

@@ -99,6 +99,9 @@ func (s *Service) Close() error {
 // GetConsensusStatus returns this member's role. It is ready if it knows a leader.
 func (s *Service) GetConsensusStatus() consensus.Status { return s.node.GetStatus() }
 
+// GetStateBytes returns the size of this member's copy of the catalog on disk.
+func (s *Service) GetStateBytes() uint64 { return s.node.GetStateBytes() }
+
 // GetRoster returns the workers as this coordinator knows them, without blocking.
 // It includes every worker of a View that was acquired before the call.
 func (s *Service) GetRoster() *snapshot.Roster { return s.machine.GetRoster() }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -18,6 +17,9 @@ import (
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
 )
+
+// catalogCacheDivisor gives the cache of catalog blocks a part of the memory that a worker gives its page cache.
+const catalogCacheDivisor = 16
 
 // CoordinatorOptions configures a coordinator process. ListenAddress defaults to its address in Join.
 type CoordinatorOptions struct {
@@ -54,7 +56,8 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 	node, err := coordinator.Start(coordinator.Config{
 		Catalog: service.Config{RepairDelay: options.RepairDelay, Consensus: consensus.Config{
 			Name: options.Name, Members: members, Transport: p.transport, Logger: p.logger,
-			FS: vfs.OS, Directory: options.DataDirectory, State: kv.BoltFile(filepath.Join(options.DataDirectory, "state.db")),
+			FS: vfs.OS, Directory: options.DataDirectory,
+			State: kv.Directory{Path: options.DataDirectory, CacheBytes: p.memory.GetTotalBytes() / catalogCacheDivisor},
 		}},
 		Mux: &p.mux, Memory: p.memory, OnQuery: p.metrics.NewQueryObserver(),
 	})

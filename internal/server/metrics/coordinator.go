@@ -45,6 +45,7 @@ func (r *Registry) AddCatalog(catalog *service.Service) {
 		emit("catalog_has_leader", "1 if this coordinator knows a leader.", toGauge(member.Leader.Name != ""))
 		emit("catalog_is_leader", "1 if this coordinator is the leader.", toGauge(member.Role == consensus.Leader))
 		emit("catalog_applied_index", "Index of the last log entry that this coordinator applied.", float64(member.AppliedIndex))
+		emit("catalog_size_bytes", "Size of this coordinator's catalog state on disk.", float64(catalog.GetStateBytes()))
 		if member.Role == consensus.Leader {
 			emitClusterStatus(catalog, emit, metrics)
 		}

@@ -16,7 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
-	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -68,7 +68,7 @@ func (c *cluster) startCoordinators() {
 		mux := new(rpc.Mux)
 		coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
 			Name: member.Name, Members: c.members, Transport: c.network.Listen(member.Name, mux),
-			FS: vfstest.NewMemory(), Directory: "raft", State: new(kv.Memory),
+			FS: vfstest.NewMemory(), Directory: "raft", State: new(kvtest.Memory),
 		}})
 		require.NoError(c.t, err)
 		coordinator.Register(mux)

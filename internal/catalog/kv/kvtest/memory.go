@@ -1,20 +1,27 @@
-package kv
+// Package kvtest simulates the disk of a key-value store.
+package kvtest
 
 import (
 	"bytes"
 	"errors"
 	"iter"
 	"sync"
+
+	"github.com/tidwall/btree"
+
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
-var errClosed = errors.New("key-value store is closed")
+var errCrashed = errors.New("key-value store has crashed")
 
-// Memory is a simulated Disk. The zero Memory is empty and ready for use.
+type tree = btree.Map[string, []byte]
+
+// Memory is a simulated kv.Disk. The zero Memory is empty and ready for use.
 type Memory struct {
-	mu        sync.Mutex
-	pairs     tree
-	isCorrupt bool
-	hasFailed bool
+	mu         sync.Mutex
+	pairs      tree
+	isCorrupt  bool
+	hasCrashed bool
 }
 
 // Clone returns an independent disk with the committed content of m.
@@ -27,29 +34,29 @@ func (m *Memory) Clone() *Memory {
 // Crash returns the disk that a restarted process finds. From then on, m refuses commits.
 func (m *Memory) Crash() *Memory {
 	m.mu.Lock()
-	m.hasFailed = true
+	m.hasCrashed = true
 	m.mu.Unlock()
 	return m.Clone()
 }
 
-// Corrupt makes Open return ErrCorrupt until Discard is called.
+// Corrupt makes Open return kv.ErrCorrupt until Discard is called.
 func (m *Memory) Corrupt() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.isCorrupt = true
 }
 
-// Open implements Disk.
-func (m *Memory) Open() (Store, error) {
+// Open implements kv.Disk.
+func (m *Memory) Open() (kv.Store, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.isCorrupt {
-		return nil, ErrCorrupt
+		return nil, kv.ErrCorrupt
 	}
 	return memoryStore{m}, nil
 }
 
-// Discard implements Disk.
+// Discard implements kv.Disk.
 func (m *Memory) Discard() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -59,15 +66,15 @@ func (m *Memory) Discard() error {
 
 type memoryStore struct{ disk *Memory }
 
-func (s memoryStore) OpenSnapshot() (Snapshot, error) {
+func (s memoryStore) OpenSnapshot() (kv.Snapshot, error) {
 	return memorySnapshot{&s.disk.Clone().pairs}, nil
 }
 
 func (s memoryStore) Commit(changes iter.Seq2[[]byte, []byte]) error {
 	s.disk.mu.Lock()
 	defer s.disk.mu.Unlock()
-	if s.disk.hasFailed {
-		return errClosed
+	if s.disk.hasCrashed {
+		return errCrashed
 	}
 	for key, value := range changes {
 		if value == nil {
@@ -79,7 +86,22 @@ func (s memoryStore) Commit(changes iter.Seq2[[]byte, []byte]) error {
 	return nil
 }
 
-func (memoryStore) GetVerification() (isComplete bool, err error) { return true, nil }
+func (s memoryStore) DeleteRange(start, end []byte) error {
+	deletions := new(kv.Overlay)
+	for key := range (memorySnapshot{&s.disk.Clone().pairs}).Scan(start, end) {
+		deletions.Delete(key)
+	}
+	return s.Commit(deletions.ListChanges())
+}
+
+func (memoryStore) GetFailure() error { return nil }
+
+func (s memoryStore) GetDiskBytes() (diskBytes uint64) {
+	for key, value := range (memorySnapshot{&s.disk.Clone().pairs}).Scan(nil, nil) {
+		diskBytes += uint64(len(key) + len(value))
+	}
+	return diskBytes
+}
 
 func (memoryStore) Close() error { return nil }
 
@@ -91,7 +113,11 @@ func (s memorySnapshot) Get(key []byte) []byte {
 }
 
 func (s memorySnapshot) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
-	return scanTree(s.pairs, start, end)
+	return func(yield func(key, value []byte) bool) {
+		s.pairs.Ascend(string(start), func(key string, value []byte) bool {
+			return (end == nil || key < string(end)) && yield([]byte(key), value)
+		})
+	}
 }
 
 func (memorySnapshot) Close() {}
