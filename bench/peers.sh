@@ -13,13 +13,15 @@ case ${1:-} in
   worker-url) flags=("${single_worker[@]}" -key-type url) ;;
   # The best case of the peers: their tables are sorted by the column that the queries filter on.
   worker-sorted) flags=("${single_worker[@]}" -sort-key customer,ts -queries mode:customer,median:customer,mode:customer:window,median:customer:window) ;;
+  wide) flags=("${single_worker[@]}" -workload wide -queries wide -worker-memory 8GiB -repeats 3) ;;
+  wide-sorted) flags=("${single_worker[@]}" -workload wide -queries wide -worker-memory 8GiB -repeats 3 -sort-key customer,url,ts) ;;
   cluster-zipf) flags=("${cluster[@]}") ;;
   cluster-url) flags=("${cluster[@]}" -key-type url -queries mode) ;;
   cluster-uniform) flags=("${cluster[@]}" -workload uniform -queries mode) ;;
   # The full shuffle is bound by the links, so equal times mean equal limits.
   bandwidth-limit) flags=(-shards 8 -threads "$(nproc)" -engines shardstat,shardstat-built-in -workload uniform -queries mode -method shuffle) ;;
   *)
-    echo "usage: $0 worker-integer|worker-url|worker-sorted|cluster-zipf|cluster-url|cluster-uniform|bandwidth-limit [FLAG...]" >&2
+    echo "usage: $0 worker-integer|worker-url|worker-sorted|wide|wide-sorted|cluster-zipf|cluster-url|cluster-uniform|bandwidth-limit [FLAG...]" >&2
     exit 2
     ;;
 esac

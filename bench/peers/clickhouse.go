@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -60,18 +61,17 @@ func startClickHouse(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err := bed.loadClickHouse(ctx, workers); err != nil {
 		return nil, err
 	}
-	runPlain := func(ctx context.Context, query workload.Query) (string, error) {
-		return bed.runPlainQuery(newClickHouseQueryFunc(ctx, initiator, nil), query, "all_requests",
-			"quantileExactWeighted(0.5)(response_bytes, 1)")
+	runPlain := func(ctx context.Context, query workload.Query) ([][]string, error) {
+		return bed.runPlainQuery(newClickHouseQueryFunc(ctx, initiator, nil), &distributedClickHouse, "all_requests", query)
 	}
-	runTuned := func(ctx context.Context, query workload.Query) (string, error) {
-		where := bed.formatWhere(query.Filter)
-		if query.Kind != workload.Mode {
-			return computeMedianByBuckets(newClickHouseQueryFunc(ctx, initiator, nil), "all_requests", where,
+	runTuned := func(ctx context.Context, query workload.Query) ([][]string, error) {
+		if !isMode(query) {
+			return bed.computeMedianByBuckets(newClickHouseQueryFunc(ctx, initiator, nil), "all_requests", query,
 				fmt.Sprintf("intDiv(response_bytes, %d)", medianBucketWidth))
 		}
 		run := newClickHouseQueryFunc(ctx, initiator, url.Values{"distributed_group_by_no_merge": {"1"}})
-		return getFirstValue(run("SELECT object_id, total FROM (" + formatModeSQL("all_resharded", where) + ") ORDER BY total DESC, object_id LIMIT 1"))
+		return run("SELECT object_id FROM (" + bed.formatKeyCounts(&distributedClickHouse, "all_resharded", query) +
+			" ORDER BY total DESC, object_id LIMIT 1) ORDER BY total DESC, object_id LIMIT 1")
 	}
 	variants := []*variant{{"ClickHouse cluster, plain", hosts, runPlain}, {"ClickHouse cluster, tuned", hosts, runTuned}}
 	return variants, cmp.Or(limitLinks(ctx, workers, bed.workerMegabits), limitLinks(ctx, hosts[:1], bed.initiatorMegabits))
@@ -124,8 +124,8 @@ func (b *testBed) loadClickHouse(ctx context.Context, workers []*host) error {
 		var records workload.Records
 		b.dataset.FillRecords(&records, shard, 0, b.dataset.GetRowCount(shard))
 		var body []byte
-		for row, keyID := range records.KeyIDs {
-			start, owner := len(body), uint64(b.dataset.GetIntegerKey(keyID))%uint64(len(workers))
+		for row, key := range records[workload.KeyColumn] {
+			start, owner := len(body), uint64(key)%uint64(len(workers))
 			body = b.appendRowBinary(body, &records, row)
 			bodies[owner][shard] = append(bodies[owner][shard], body[start:]...)
 		}
@@ -152,18 +152,14 @@ func runForEach(hosts []*host, process func(index int, host *host) error) error 
 }
 
 func (b *testBed) appendRowBinary(body []byte, records *workload.Records, row int) []byte {
-	appendInteger := func(number int64) { body = binary.LittleEndian.AppendUint64(body, uint64(number)) }
-	appendText := func(text []byte) { body = append(binary.AppendUvarint(body, uint64(len(text))), text...) }
-	appendInteger(records.Times[row])
-	if b.dataset.Spec.KeyType == workload.IntegerKeys {
-		appendInteger(b.dataset.GetIntegerKey(records.KeyIDs[row]))
-		appendInteger(records.Values[row])
-		appendInteger(int64(records.Customers[row]))
-		return body
+	var buffer [256]byte
+	for _, column := range b.dataset.ListColumns() {
+		if code := records[column.ID][row]; column.Type == value.Text {
+			text := column.AppendValue(buffer[:0], code)
+			body = append(binary.AppendUvarint(body, uint64(len(text))), text...)
+		} else {
+			body = binary.LittleEndian.AppendUint64(body, uint64(code))
+		}
 	}
-	var buffer [128]byte
-	appendText(b.dataset.AppendKey(buffer[:0], records.KeyIDs[row]))
-	appendInteger(records.Values[row])
-	appendText(b.dataset.AppendCustomer(buffer[:0], records.Customers[row]))
 	return body
 }

@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
+	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	// A variant's runs of a set stop early once they have taken timeBudget. Warm-ups, which
 	// fill caches and let a JIT compiler work, stop after warmupBudget.
 	timeBudget     = 40 * time.Second
-	warmupBudget   = 8 * time.Second
+	warmupBudget   = 4 * time.Second
 	maxWarmupCount = 5
 )
 
@@ -26,42 +27,58 @@ const (
 type variant struct {
 	name string
 	// hosts is empty if the engine is one process.
-	hosts []*host
-	// runQuery returns the single value of a mode or a median.
-	runQuery func(context.Context, workload.Query) (string, error)
+	hosts    []*host
+	runQuery func(context.Context, workload.Query) ([][]string, error)
 }
 
 // measurement is the timed runs of one variant on one query set.
 type measurement struct {
-	durations  []time.Duration
-	sentBytes  []int64
-	wrongCount int
+	durations []time.Duration
+	sentBytes []int64
+	tasks     []reference.Task
 }
 
-// compareVariants prints a Markdown table in which times are relative to the first variant.
+// compareVariants prints a Markdown table in which times are relative to the first variant, and then checks every answer.
 func compareVariants(ctx context.Context, dataset *workload.Dataset, variants []*variant, sets []string, repeatCount int) error {
-	fmt.Println("| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Wrong answers |")
-	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
-	wrongCount := 0
+	fmt.Println("| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links |")
+	fmt.Println("|---|---|--:|--:|--:|--:|--:|")
+	var tasks []reference.Task
+	var taskNames []string
+	logRatioSum := 0.0
 	for _, set := range sets {
-		log.Printf("timing %s", set)
 		measurements, err := measureSet(ctx, dataset, variants, set, repeatCount)
 		if err != nil {
 			return fmt.Errorf("%s: %w", set, err)
 		}
+		bestPeerRatio := math.Inf(1)
 		for index, result := range measurements {
 			median := getMedian(result.durations)
-			fmt.Printf("| %s | %s | %.1f | %.1f to %.1f | %d | %.1f | %s | %d |\n", set, variants[index].name,
+			ratio := median.Seconds() / getMedian(measurements[0].durations).Seconds()
+			fmt.Printf("| %s | %s | %.1f | %.1f to %.1f | %d | %.1f | %s |\n", set, variants[index].name,
 				1e3*median.Seconds(), 1e3*slices.Min(result.durations).Seconds(), 1e3*slices.Max(result.durations).Seconds(),
-				len(result.durations), median.Seconds()/getMedian(measurements[0].durations).Seconds(),
-				bench.FormatBytes(float64(getMedian(result.sentBytes))), result.wrongCount)
-			wrongCount += result.wrongCount
+				len(result.durations), ratio, bench.FormatBytes(float64(getMedian(result.sentBytes))))
+			if index > 0 {
+				bestPeerRatio = min(bestPeerRatio, ratio)
+			}
+			for _, task := range result.tasks {
+				if !slices.ContainsFunc(tasks, func(known reference.Task) bool { return reflect.DeepEqual(known, task) }) {
+					tasks, taskNames = append(tasks, task), append(taskNames, set+" on "+variants[index].name)
+				}
+			}
+		}
+		logRatioSum += math.Log(bestPeerRatio)
+	}
+	fmt.Printf("\nGeometric mean of the fastest other engine's time ratio: %.1f\n", math.Exp(logRatioSum/float64(len(sets))))
+	differences, err := reference.CheckAnswers(ctx, dataset, tasks, reference.NewLocalCounter(dataset, 0, 1))
+	for index, difference := range differences {
+		if difference != nil {
+			err = errors.Join(err, fmt.Errorf("wrong answer to %s: %w", taskNames[index], difference))
 		}
 	}
-	if wrongCount > 0 {
-		return fmt.Errorf("%d answers were wrong", wrongCount)
+	if err == nil {
+		fmt.Println("Every answer is right.")
 	}
-	return nil
+	return err
 }
 
 func getMedian[T ~int64](samples []T) T {
@@ -71,31 +88,24 @@ func getMedian[T ~int64](samples []T) T {
 // measureSet alternates between the variants, so that noise on the machine affects all alike.
 func measureSet(ctx context.Context, dataset *workload.Dataset, variants []*variant, set string, repeatCount int) ([]measurement, error) {
 	random := rand.New(rand.NewPCG(dataset.Spec.Seed, 0))
-	tasks := make([]reference.Task, 1+repeatCount) // the warm-up query comes first
-	for index := range tasks {
-		query, err := bench.DrawQuery(dataset, set, random)
-		if err != nil {
+	queries := make([]workload.Query, 1+repeatCount) // The warm-up query comes first.
+	for index := range queries {
+		var err error
+		if queries[index], err = bench.DrawQuery(dataset, set, random); err != nil {
 			return nil, err
-		} else if query.Kind != workload.Mode && query.Permille != 500 {
-			return nil, errors.New("only mode and median are supported")
 		}
-		tasks[index] = reference.Task{Query: query, RowCounts: dataset.ListRowCounts()}
-	}
-	answers, err := reference.ComputeAnswers(ctx, dataset, tasks)
-	if err != nil {
-		return nil, err
 	}
 	for _, variant := range variants {
 		for start, count := time.Now(), 0; count < maxWarmupCount && time.Since(start) < warmupBudget; count++ {
-			if _, err := variant.runQuery(ctx, tasks[0].Query); err != nil {
+			if _, err := variant.runQuery(ctx, queries[0]); err != nil {
 				return nil, fmt.Errorf("%s: %w", variant.name, err)
 			}
 		}
 	}
 	measurements := make([]measurement, len(variants))
-	for taskIndex := 1; taskIndex < len(tasks); taskIndex++ {
+	for _, query := range queries[1:] {
 		for index, variant := range variants {
-			if err := measurements[index].addRun(ctx, variant, tasks[taskIndex].Query, answers[taskIndex][0][0]); err != nil {
+			if err := measurements[index].addRun(ctx, variant, reference.Task{Query: query, RowCounts: dataset.ListRowCounts()}); err != nil {
 				return nil, fmt.Errorf("%s: %w", variant.name, err)
 			}
 		}
@@ -103,7 +113,7 @@ func measureSet(ctx context.Context, dataset *workload.Dataset, variants []*vari
 	return measurements, nil
 }
 
-func (m *measurement) addRun(ctx context.Context, variant *variant, query workload.Query, expected string) error {
+func (m *measurement) addRun(ctx context.Context, variant *variant, task reference.Task) error {
 	var elapsed time.Duration
 	for _, duration := range m.durations {
 		elapsed += duration
@@ -112,15 +122,12 @@ func (m *measurement) addRun(ctx context.Context, variant *variant, query worklo
 		return nil
 	}
 	bytesBefore, start := countSentBytes(variant.hosts), time.Now()
-	actual, err := variant.runQuery(ctx, query)
-	if err != nil {
+	var err error
+	if task.Answer, err = variant.runQuery(ctx, task.Query); err != nil {
 		return err
 	}
 	m.durations = append(m.durations, time.Since(start))
 	m.sentBytes = append(m.sentBytes, countSentBytes(variant.hosts)-bytesBefore)
-	if actual != expected {
-		log.Printf("%s answered %q, expected %q", variant.name, actual, expected)
-		m.wrongCount++
-	}
+	m.tasks = append(m.tasks, task)
 	return nil
 }

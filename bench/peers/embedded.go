@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -56,9 +57,9 @@ func runStatements(run queryFunc, statements ...string) error {
 }
 
 // newEmbeddedVariants returns the plain variant of a single-process engine.
-func (b *testBed) newEmbeddedVariants(name string, run queryFunc, medianExpression string) []*variant {
-	return []*variant{{name: name, runQuery: func(_ context.Context, query workload.Query) (string, error) {
-		return b.runPlainQuery(run, query, "requests", medianExpression)
+func (b *testBed) newEmbeddedVariants(name string, run queryFunc, dialect *workload.Dialect) []*variant {
+	return []*variant{{name: name, runQuery: func(_ context.Context, query workload.Query) ([][]string, error) {
+		return b.runPlainQuery(run, dialect, "requests", query)
 	}}}
 }
 
@@ -72,7 +73,7 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bed.newEmbeddedVariants("DuckDB", run, "quantile_disc(response_bytes, 0.5)"), runStatements(run,
+	return bed.newEmbeddedVariants("DuckDB", run, &duckDB), runStatements(run,
 		fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet' ORDER BY %s", parquetDirectory, bed.sortKey),
 		"CHECKPOINT",
 		fmt.Sprintf("SET threads = %d", bed.threadCount))
@@ -89,11 +90,23 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bed.newEmbeddedVariants("ClickHouse embedded", run, "quantileExactLow(0.5)(response_bytes)"), runStatements(run,
-		fmt.Sprintf("CREATE TABLE requests (ts Int64, object_id %s, response_bytes Int64, customer %s) "+
-			"ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
-			bed.selectKeyType("Int64", "String"), bed.selectKeyType("Int64", "LowCardinality(String)"), bed.sortKey),
-		fmt.Sprintf("INSERT INTO requests SELECT * FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8", parquetDirectory),
+	return bed.newEmbeddedVariants("ClickHouse embedded", run, &embeddedClickHouse), runStatements(run,
+		fmt.Sprintf("CREATE TABLE requests (%s) ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
+			bed.dataset.JoinColumns(", ", formatClickHouseColumn), bed.sortKey),
+		fmt.Sprintf("INSERT INTO requests SELECT %s FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8",
+			bed.dataset.JoinColumns(", ", func(column *workload.Column) string { return column.Name }), parquetDirectory),
 		"OPTIMIZE TABLE requests FINAL",
 		fmt.Sprintf("SET max_threads = %d, use_query_condition_cache = 0", bed.threadCount))
+}
+
+func formatClickHouseColumn(column *workload.Column) string {
+	switch {
+	case column.Type == value.Double:
+		return column.Name + " Float64"
+	case column.Type != value.Text:
+		return column.Name + " Int64"
+	case hasFewValues(column):
+		return column.Name + " LowCardinality(String)"
+	}
+	return column.Name + " String"
 }

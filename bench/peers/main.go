@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os/signal"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/tools/bench"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -20,6 +22,7 @@ type testBed struct {
 	// directory holds the engines' data. toolDirectory holds the engines that install-peers.sh installs.
 	directory, toolDirectory string
 	shardstatBinary, method  string
+	workerMemory             string
 	// sortKey is the physical order of the tables of DuckDB and embedded ClickHouse.
 	sortKey string
 	// Link rates in Mbit/s; 0 is unlimited.
@@ -58,6 +61,7 @@ func run(ctx context.Context) error {
 	flag.StringVar(&bed.toolDirectory, "tools", "", "directory that install-peers.sh filled")
 	flag.StringVar(&bed.shardstatBinary, "shardstat", "", "shardstat executable")
 	flag.StringVar(&bed.method, "method", "", "shardstat baseline to use instead of the planner")
+	flag.StringVar(&bed.workerMemory, "worker-memory", "", "--memory of each shardstat worker")
 	flag.StringVar(&bed.sortKey, "sort-key", "ts", "columns by which DuckDB and embedded ClickHouse sort their tables")
 	flag.IntVar(&bed.workerMegabits, "worker-mbit", 100, "link rate of each worker; 0 is unlimited")
 	flag.IntVar(&bed.coordinatorMegabits, "coordinator-mbit", 10, "link rate of each shardstat coordinator; 0 is unlimited")
@@ -67,10 +71,11 @@ func run(ctx context.Context) error {
 	preset := flag.String("workload", "zipf", fmt.Sprintf("one of %v", workload.ListPresets()))
 	shardCount := flag.Int("shards", 64, "shard count")
 	recordCount := flag.Int("records", 1_000_000, "records per shard")
-	keyType := flag.String("key-type", string(workload.IntegerKeys), "integer or url")
+	keyType := flag.String("key-type", "", "integer or url, instead of the workload's")
+	dayCount := flag.Int("days", 1, "time span of the records")
 	seed := flag.Uint64("seed", 1, "seed of the records and windows")
 	engines := flag.String("engines", "shardstat", "comma-separated engines; shardstat is compared with the others")
-	sets := flag.String("queries", "mode,median", "comma-separated mode or median sets, with the modifiers customer and window")
+	sets := flag.String("queries", "mode,median", "comma-separated query sets of shardstat bench; the cluster peers run only modes and medians")
 	repeatCount := flag.Int("repeats", 5, "timed runs of each query on each engine")
 	flag.Parse()
 
@@ -78,7 +83,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	spec.KeyType, spec.Seed = workload.KeyType(*keyType), *seed
+	spec.KeyType, spec.Seed, spec.Days = cmp.Or(workload.KeyType(*keyType), spec.KeyType), *seed, *dayCount
 	if bed.dataset, err = workload.NewDataset(spec); err != nil {
 		return err
 	}
@@ -88,9 +93,9 @@ func run(ctx context.Context) error {
 	}
 	fmt.Printf("%s: %d x %d records, %s keys, seed %d; embedded engines sorted by %s; %d cores; "+
 		"Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
-		*preset, *shardCount, *recordCount, *keyType, *seed, bed.sortKey, bed.threadCount,
+		*preset, *shardCount, *recordCount, spec.KeyType, *seed, bed.sortKey, bed.threadCount,
 		bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
-	return compareVariants(ctx, bed.dataset, variants, strings.Split(*sets, ","), *repeatCount)
+	return compareVariants(ctx, bed.dataset, variants, bench.ExpandSetNames(bed.dataset, strings.Split(*sets, ",")), *repeatCount)
 }
 
 // startEngines loads each engine on all cores and unlimited links, and then applies the limits.

@@ -1,25 +1,25 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-const rowsPerParquetFile = 1_000_000
-
-type parquetRow[Key int64 | string] struct {
-	Time          int64 `parquet:"ts"`
-	ObjectID      Key   `parquet:"object_id"`
-	ResponseBytes int64 `parquet:"response_bytes"`
-	Customer      Key   `parquet:"customer,dict"`
-}
+const (
+	rowsPerParquetFile = 1_000_000
+	rowsPerWrite       = 4096
+)
 
 // writeParquetOnce returns a directory with the dataset as Parquet files, in shard and row order.
 func (b *testBed) writeParquetOnce() (string, error) {
@@ -31,34 +31,67 @@ func (b *testBed) writeParquetOnce() (string, error) {
 		return "", err
 	}
 	var group errgroup.Group
-	group.SetLimit(max(1, runtime.NumCPU()/2))
+	group.SetLimit(max(1, runtime.NumCPU()/4))
 	for shard, rowCount := range b.dataset.ListRowCounts() {
 		for startRow := 0; startRow < rowCount; startRow += rowsPerParquetFile {
 			group.Go(func() error {
-				var records workload.Records
-				b.dataset.FillRecords(&records, shard, startRow, min(startRow+rowsPerParquetFile, rowCount))
-				return b.writeParquetFile(filepath.Join(b.parquetDirectory, fmt.Sprintf("%05d-%010d.parquet", shard, startRow)), &records)
+				generated := b.dataset.GenerateBatch(shard, startRow, min(startRow+rowsPerParquetFile, rowCount))
+				return b.writeParquetFile(filepath.Join(b.parquetDirectory, fmt.Sprintf("%05d-%010d.parquet", shard, startRow)), generated)
 			})
 		}
 	}
 	return b.parquetDirectory, group.Wait()
 }
 
-func (b *testBed) writeParquetFile(path string, records *workload.Records) error {
-	if b.dataset.Spec.KeyType == workload.IntegerKeys {
-		return writeRows(path, records, b.dataset.GetIntegerKey, func(customer uint16) int64 { return int64(customer) })
-	}
-	var buffer [128]byte
-	return writeRows(path, records,
-		func(keyID uint64) string { return string(b.dataset.AppendKey(buffer[:0], keyID)) },
-		func(customer uint16) string { return string(b.dataset.AppendCustomer(buffer[:0], customer)) })
+// hasFewValues reports whether a text column is worth a dictionary.
+func hasFewValues(column *workload.Column) bool {
+	return column.ID != workload.KeyColumn && column.ID != workload.ClientIPColumn && column.ID != workload.RequestIDColumn
 }
 
-func writeRows[Key int64 | string](path string, records *workload.Records, getKey func(uint64) Key, getCustomer func(uint16) Key) error {
-	rows := make([]parquetRow[Key], len(records.Times))
-	for row := range rows {
-		rows[row] = parquetRow[Key]{records.Times[row], getKey(records.KeyIDs[row]), records.Values[row], getCustomer(records.Customers[row])}
+func newParquetNode(column *workload.Column) parquet.Node {
+	switch {
+	case column.Type == value.Double:
+		return parquet.Leaf(parquet.DoubleType)
+	case column.Type != value.Text:
+		return parquet.Int(64)
+	case hasFewValues(column):
+		return parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 	}
-	return parquet.WriteFile(path, rows, parquet.Compression(&parquet.Snappy), parquet.DataPageVersion(1),
-		parquet.DefaultEncodingFor(parquet.ByteArray, &parquet.Plain))
+	return parquet.Encoded(parquet.String(), &parquet.Plain)
+}
+
+func getParquetValue(vector *batch.Vector, row int) parquet.Value {
+	switch vector.Type {
+	case value.Text:
+		return parquet.ByteArrayValue(vector.GetText(row))
+	case value.Double:
+		return parquet.DoubleValue(value.DecodeDouble(vector.Numbers[row]))
+	}
+	return parquet.Int64Value(vector.Numbers[row])
+}
+
+func (b *testBed) writeParquetFile(path string, records *batch.Batch) error {
+	nodes := parquet.Group{}
+	for _, column := range b.dataset.ListColumns() {
+		nodes[column.Name] = newParquetNode(&column)
+	}
+	fileSchema := parquet.NewSchema("requests", nodes)
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	writer := parquet.NewWriter(file, fileSchema, parquet.Compression(&parquet.Snappy), parquet.DataPageVersion(1))
+	values := make([]parquet.Value, records.RowCount)
+	for index, column := range b.dataset.ListColumns() {
+		leaf, _ := fileSchema.Lookup(column.Name)
+		for row := range values {
+			values[row] = getParquetValue(&records.Vectors[index], row).Level(0, 0, leaf.ColumnIndex)
+		}
+		for page := range slices.Chunk(values, rowsPerWrite) {
+			if _, err := writer.ColumnWriters()[leaf.ColumnIndex].WriteRowValues(page); err != nil {
+				return errors.Join(err, file.Close())
+			}
+		}
+	}
+	return errors.Join(writer.Close(), file.Close())
 }

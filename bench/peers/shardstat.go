@@ -53,7 +53,7 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 		return nil, err
 	}
 	cluster, err := client.New(config.Client)
-	return &variant{name, hosts, func(ctx context.Context, query workload.Query) (string, error) {
+	return &variant{name, hosts, func(ctx context.Context, query workload.Query) ([][]string, error) {
 		response, err := cluster.Query(ctx, client.QueryRequest{
 			SQL:       b.dataset.FormatSQL(query),
 			NoCache:   true,
@@ -61,9 +61,9 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 			TimeoutMS: 300_000,
 		})
 		if err != nil {
-			return "", err
+			return nil, err
 		}
-		return getFirstValue(bench.ConvertRows(response), nil)
+		return bench.ConvertRows(response), nil
 	}}, err
 }
 
@@ -80,6 +80,9 @@ func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordi
 		if index >= coordinatorCount {
 			name := "w" + strconv.Itoa(index-coordinatorCount)
 			argv, megabits = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(workerThreads)}, workerMegabits
+			if b.workerMemory != "" {
+				argv = append(argv, "--memory", b.workerMemory)
+			}
 		}
 		argv = append(argv, "--data-dir", "data", "--insecure",
 			"--listen", fmt.Sprintf("%s:%d", node.address, shardstatRPCPort), "--http", fmt.Sprintf("%s:%d", node.address, shardstatHTTPPort))

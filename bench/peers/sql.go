@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -15,18 +18,6 @@ const medianBucketWidth = 4096
 // queryFunc returns the rows of a statement.
 type queryFunc func(sql string) ([][]string, error)
 
-// formatWhere returns the condition of filter. Peers store ts as an integer.
-func (b *testBed) formatWhere(filter workload.Filter) string {
-	conditions := []string{"1 = 1"}
-	if filter.StartTime != 0 {
-		conditions = append(conditions, fmt.Sprintf("ts >= %d AND ts < %d", filter.StartTime, filter.EndTime))
-	}
-	for _, customer := range filter.Customers {
-		conditions = append(conditions, "customer = "+b.dataset.FormatCustomerLiteral(customer))
-	}
-	return strings.Join(conditions, " AND ")
-}
-
 func (b *testBed) selectKeyType(integerType, textType string) string {
 	if b.dataset.Spec.KeyType == workload.URLKeys {
 		return textType
@@ -34,36 +25,19 @@ func (b *testBed) selectKeyType(integerType, textType string) string {
 	return integerType
 }
 
-func formatModeSQL(table, where string) string {
-	return fmt.Sprintf("SELECT object_id, count(*) AS total FROM %s WHERE %s GROUP BY object_id ORDER BY total DESC, object_id LIMIT 1",
-		table, where)
-}
-
-// runPlainQuery runs a mode, or a median with the engine's exact aggregate.
-func (b *testBed) runPlainQuery(run queryFunc, query workload.Query, table, medianExpression string) (string, error) {
-	where := b.formatWhere(query.Filter)
-	if query.Kind == workload.Mode {
-		return getFirstValue(run(formatModeSQL(table, where)))
-	}
-	return getFirstValue(run(fmt.Sprintf("SELECT %s FROM %s WHERE %s", medianExpression, table, where)))
-}
-
-func getFirstValue(rows [][]string, err error) (string, error) {
-	if err != nil || len(rows) == 0 {
-		return "", err
-	}
-	return rows[0][0], nil
-}
-
 // computeMedianByBuckets is the tuned median: it counts by bucket, and then by value within
 // one bucket. bucketExpression is response_bytes divided by medianBucketWidth.
-func computeMedianByBuckets(run queryFunc, table, where, bucketExpression string) (string, error) {
+func (b *testBed) computeMedianByBuckets(run queryFunc, table string, query workload.Query, bucketExpression string) ([][]string, error) {
+	if len(query.GroupBy) > 0 || !slices.Equal(query.Aggregates, []workload.Aggregate{workload.NewPercentile(workload.ValueColumn, 500)}) {
+		return nil, errors.New("only mode and median are supported")
+	}
+	where := cmp.Or(b.dataset.FormatFilter(&duckDB, query.Filter), "1 = 1")
 	countBy := func(expression, condition string) ([][]string, error) {
 		return run(fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE %s GROUP BY %[1]s ORDER BY %[1]s", expression, table, condition))
 	}
 	buckets, err := countBy(bucketExpression, where)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	total := 0
 	for _, row := range buckets {
@@ -73,7 +47,7 @@ func computeMedianByBuckets(run queryFunc, table, where, bucketExpression string
 	values, err := countBy("response_bytes", fmt.Sprintf("%s AND response_bytes >= %d AND response_bytes < %d",
 		where, bucket*medianBucketWidth, (bucket+1)*medianBucketWidth))
 	median, _ := findRank(values, rank)
-	return strconv.Itoa(median), err
+	return [][]string{{strconv.Itoa(median)}}, err
 }
 
 // findRank returns the value whose row of (value, count) contains rank, and the rank within that row.

@@ -81,9 +81,9 @@ func startTrino(ctx context.Context, bed *testBed) ([]*variant, error) {
 	}
 	run := func(sql string) ([][]string, error) { return runTrino(ctx, hosts[0], sql) }
 	err = waitUntil(ctx, func() error {
-		nodeCount, err := getFirstValue(run("SELECT count(*) FROM system.runtime.nodes WHERE state = 'active'"))
-		if err == nil && nodeCount != strconv.Itoa(len(hosts)) {
-			err = fmt.Errorf("%s of %d nodes are active", nodeCount, len(hosts))
+		rows, err := run("SELECT count(*) FROM system.runtime.nodes WHERE state = 'active'")
+		if err == nil && rows[0][0] != strconv.Itoa(len(hosts)) {
+			err = fmt.Errorf("%s of %d nodes are active", rows[0][0], len(hosts))
 		}
 		return err
 	})
@@ -100,12 +100,11 @@ func startTrino(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err := limitLinks(ctx, hosts[1:], bed.workerMegabits*bed.dataset.Spec.ShardCount/trinoWorkerCount); err != nil {
 		return nil, err
 	}
-	return []*variant{{"Trino", hosts, func(_ context.Context, query workload.Query) (string, error) {
-		where := bed.formatWhere(query.Filter)
-		if query.Kind == workload.Mode {
-			return getFirstValue(run(formatModeSQL(table, where)))
+	return []*variant{{"Trino", hosts, func(_ context.Context, query workload.Query) ([][]string, error) {
+		if isMode(query) {
+			return bed.runPlainQuery(run, &duckDB, table, query) // The two engines spell a mode alike.
 		}
-		return computeMedianByBuckets(run, table, where, fmt.Sprintf("response_bytes / %d", medianBucketWidth))
+		return bed.computeMedianByBuckets(run, table, query, fmt.Sprintf("response_bytes / %d", medianBucketWidth))
 	}}}, limitLinks(ctx, hosts[:1], bed.initiatorMegabits)
 }
 

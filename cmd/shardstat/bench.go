@@ -44,6 +44,8 @@ the engine; a wrong answer or an error gives a non-zero exit status.
 	options.addQueryFlags(flags)
 	flags.StringVar(&options.jsonPath, "json", "", "also write the report, with every query, as JSON to `FILE`")
 	flags.IntVar(&options.slowestCount, "show-rounds", 0, "print the rounds of each set's median query and of its `N` slowest")
+	flags.StringSliceVar(&options.config.CheckerURLs, "checkers", nil,
+		"comma-separated `URLS` of bench-checker processes that share the check of the answers (default: check in this process)")
 	options.server = addClientFlags(command, client.DefaultRetryTimeout)
 	command.PersistentFlags().Lookup("server").Usage = "comma-separated coordinator `URLS` of an existing cluster (default: start a local one)"
 	return command

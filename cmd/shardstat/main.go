@@ -26,7 +26,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-		newBenchCommand(),
+		newBenchCommand(), newCheckerCommand(),
 		newCertCommand(),
 		newClusterCommand(),
 		newCoordinatorCommand(),

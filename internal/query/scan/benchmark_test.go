@@ -88,7 +88,7 @@ func (d *benchmarkData) listFilters() []namedFilter {
 	}
 	newCustomer := func(customer uint16) plan.Predicate {
 		if d.Spec.KeyType == workload.URLKeys {
-			name := value.Key(d.AppendCustomer(nil, customer))
+			name := value.Key(d.GetColumn(workload.CustomerColumn).FormatValue(int64(customer)))
 			return d.newInterval(workload.CustomerColumn, name, name+"\x00")
 		}
 		return d.newInterval(workload.CustomerColumn, value.NewIntKey(int64(customer)), value.NewIntKey(int64(customer)+1))

@@ -2,36 +2,34 @@ package bench
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
-	"slices"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/workload/reference"
 )
 
-// checkAnswers compares the answer of every execution, warm-ups included, with the reference.
+// checkAnswers checks the answer of every execution, warm-ups included, with package reference.
 func (s *session) checkAnswers(ctx context.Context) error {
 	var tasks []reference.Task
-	taskIndexByKey, taskIndexes := map[string]int{}, map[*execution]int{}
+	taskIndexByDigest, taskIndexes := map[[sha256.Size]byte]int{}, map[*execution]int{}
 	for _, set := range s.report.Sets {
 		for _, execution := range set.executions {
 			if execution.rowCounts == nil {
 				continue
 			}
-			key := fmt.Sprint(execution.sql, execution.rowCounts)
-			if _, isKnown := taskIndexByKey[key]; !isKnown {
-				taskIndexByKey[key] = len(tasks)
-				tasks = append(tasks, reference.Task{Query: execution.query, RowCounts: execution.rowCounts})
+			answer := ConvertRows(execution.response)
+			digest := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", execution.sql, execution.rowCounts, answer))
+			if _, isKnown := taskIndexByDigest[digest]; !isKnown {
+				taskIndexByDigest[digest] = len(tasks)
+				tasks = append(tasks, reference.Task{Query: execution.query, RowCounts: execution.rowCounts, Answer: answer})
 			}
-			taskIndexes[execution] = taskIndexByKey[key]
+			taskIndexes[execution] = taskIndexByDigest[digest]
 		}
 	}
-	if len(tasks) > 0 {
-		s.logProgress("computing %d reference answers", len(tasks))
-	}
-	answers, err := reference.ComputeAnswers(ctx, s.dataset, tasks)
+	differences, err := reference.CheckAnswers(ctx, s.dataset, tasks, s.countRecords)
 	if err != nil {
-		return err
+		return fmt.Errorf("check the answers: %w", err)
 	}
 	for _, set := range s.report.Sets {
 		for _, execution := range set.executions {
@@ -40,33 +38,27 @@ func (s *session) checkAnswers(ctx context.Context) error {
 				set.Errors = append(set.Errors, fmt.Sprintf("%s: %v", execution.sql, execution.err))
 			case execution.snapshotError != nil:
 				set.addWrongAnswer(execution, execution.snapshotError)
+			case differences[taskIndexes[execution]] != nil:
+				set.addWrongAnswer(execution, differences[taskIndexes[execution]])
 			default:
-				if err := compareAnswers(answers[taskIndexes[execution]], ConvertRows(execution.response)); err != nil {
-					set.addWrongAnswer(execution, err)
-				} else {
-					set.CorrectCount++
-				}
+				set.CorrectCount++
 			}
 		}
 	}
 	return nil
 }
 
-func (r *SetReport) addWrongAnswer(execution *execution, cause error) {
-	r.WrongAnswers = append(r.WrongAnswers, fmt.Sprintf("%s (snapshot %s): %v", execution.sql, execution.response.Snapshot, cause))
+// countRecords is the reference.Counter of the run.
+func (s *session) countRecords(ctx context.Context, requests []*reference.Request) ([]*reference.Tally, error) {
+	s.logProgress("checking %d answers in a pass over the records", len(requests))
+	if len(s.config.CheckerURLs) > 0 {
+		return reference.NewRemoteCounter(s.config.Spec, s.config.CheckerURLs)(ctx, requests)
+	}
+	return reference.NewLocalCounter(s.dataset, 0, 1)(ctx, requests)
 }
 
-// compareAnswers returns an error that names the first difference.
-func compareAnswers(expected, actual reference.Answer) error {
-	for index := range min(len(expected), len(actual)) {
-		if !slices.Equal(expected[index], actual[index]) {
-			return fmt.Errorf("row %d is %q, expected %q", index, actual[index], expected[index])
-		}
-	}
-	if len(actual) != len(expected) {
-		return fmt.Errorf("the result has %d rows, expected %d", len(actual), len(expected))
-	}
-	return nil
+func (r *SetReport) addWrongAnswer(execution *execution, cause error) {
+	r.WrongAnswers = append(r.WrongAnswers, fmt.Sprintf("%s (snapshot %s): %v", execution.sql, execution.response.Snapshot, cause))
 }
 
 // ConvertRows returns the rows of response in the form of a reference answer.

@@ -14,7 +14,7 @@ func TestCheckAnswersClassifiesEveryExecution(t *testing.T) {
 	dataset, _ := newTestHistory(t)
 	newCount := func(firstShardRows int, rows ...[]*string) *execution {
 		return &execution{
-			query: workload.Query{Kind: workload.Count}, sql: "count", rowCounts: []int{firstShardRows, 1, 1, 1, 1},
+			query: workload.NewScalarQuery(workload.RecordCount), sql: "count", rowCounts: []int{firstShardRows, 1, 1, 1, 1},
 			response: &client.QueryResponse{Rows: rows, Snapshot: "7"},
 		}
 	}
@@ -31,8 +31,8 @@ func TestCheckAnswersClassifiesEveryExecution(t *testing.T) {
 	require.NoError(t, s.checkAnswers(t.Context()))
 	require.Equal(t, 2, set.CorrectCount)
 	require.Equal(t, []string{
-		`count (snapshot 7): row 0 is ["5"], expected ["6"]`,
-		`count (snapshot 7): row 0 is ["NULL"], expected ["5"]`,
+		`count (snapshot 7): row 0, ["5"]: the count is 5, expected 6`,
+		`count (snapshot 7): row 0, ["NULL"]: the count is NULL, expected 5`,
 		"count (snapshot 7): the result has 0 rows, expected 1",
 		"count (snapshot 8): batch missing",
 	}, set.WrongAnswers)

@@ -29,6 +29,9 @@ type Config struct {
 	Ingest  IngestConfig
 	Fault   FaultConfig
 
+	// CheckerURLs, if set, are the `bench-checker` processes that regenerate the records, instead of this one.
+	CheckerURLs []string
+
 	// Progress receives one line per step.
 	Progress io.Writer
 }

@@ -58,7 +58,7 @@ func (s *session) newExecutions(queries []workload.Query) []*execution {
 func (s *session) measureSet(ctx context.Context, set querySet) error {
 	s.logProgress("running %s", set.name)
 	warmups, timed := s.newExecutions(set.warmups), s.newExecutions(set.timed)
-	faultQuery := emptyQuery
+	faultQuery := newEmptyQuery(s.dataset)
 	if len(timed) > 0 {
 		faultQuery = set.timed[len(timed)/faultDelayDivisor]
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/batch"
-	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const progressInterval = 5 * time.Second
@@ -128,7 +127,7 @@ func (s *session) newBatchRequest(rows rowRange) client.BatchRequest {
 	}
 	if s.config.Load.CSV {
 		request.ContentType = client.ContentTypeCSV
-		request.Body = s.dataset.AppendCSV([]byte(workload.CSVHeader), rows.shard, rows.startRow, rows.endRow)
+		request.Body = s.dataset.AppendCSV([]byte(s.dataset.FormatCSVHeader()), rows.shard, rows.startRow, rows.endRow)
 	} else {
 		request.ContentType = client.ContentTypeBatch
 		request.Body = batch.Encode(s.dataset.GenerateBatch(rows.shard, rows.startRow, rows.endRow))

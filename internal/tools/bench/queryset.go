@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,15 +16,22 @@ import (
 const QuerySetSyntax = `A query set is a query, followed by any number of ":" and a modifier, as in top-100:customer:window.
 
 Queries:
-  mode, top-K    the most frequent object_id; the K most frequent with their counts
+  mode, top-K    the most frequent key; the K most frequent with their counts
+  bytes-K        the K keys with the largest sum(response_bytes)
   median, pN     a percentile of response_bytes, as in p99.9
   count, sum     count(*); sum(response_bytes)
   analyst        the analyst mix
+  production     the production mix, on the workloads cdn and wide
   empty          a count that no record matches: the cost of one round without work
   idle           no query: the background traffic
 
+Lists of named queries, each of which is timed as a set, and can also be given by its name:
+  wide           46 queries on the workload wide
+  grouped        a mode, a top-3 and percentiles for every customer or time bucket
+  history        modes, rankings, percentiles and the invoice, over all days
+
 Modifiers:
-  customer       one customer, who has 1.3% of the records
+  customer       one customer, who has about 1% of the records
   window         a window of half the dataset's time span, at a random offset
   Nd             a window of the last N days, as in 30d
   mix            the filters and windows of the analyst mix`
@@ -33,11 +42,39 @@ type querySet struct {
 	warmups, timed []workload.Query
 }
 
-var emptyQuery = workload.Query{Kind: workload.Count, Filter: workload.Filter{MinValue: math.MaxInt64}}
+func newEmptyQuery(dataset *workload.Dataset) workload.Query {
+	query := workload.NewScalarQuery(workload.RecordCount)
+	query.Filter.Conditions = []workload.Condition{dataset.NewLowerBound(workload.ValueColumn, math.MaxInt64)}
+	return query
+}
+
+// listNamedQueries returns the lists of named queries that dataset has the columns for.
+func listNamedQueries(dataset *workload.Dataset) map[string][]workload.NamedQuery {
+	lists := map[string][]workload.NamedQuery{"grouped": dataset.ListGroupedQueries(), "history": dataset.ListHistoryQueries()}
+	if dataset.Spec.Table == workload.WideTable {
+		lists["wide"] = dataset.ListWideQueries()
+	}
+	return lists
+}
+
+// ExpandSetNames replaces each list of named queries by the names in it.
+func ExpandSetNames(dataset *workload.Dataset, setNames []string) (expanded []string) {
+	lists := listNamedQueries(dataset)
+	for _, name := range setNames {
+		if lists[name] == nil {
+			expanded = append(expanded, name)
+		}
+		for _, query := range lists[name] {
+			expanded = append(expanded, query.Name)
+		}
+	}
+	return expanded
+}
 
 func newQuerySets(dataset *workload.Dataset, config *QueryConfig) ([]querySet, error) {
-	sets := make([]querySet, len(config.Sets))
-	for index, name := range config.Sets {
+	names := ExpandSetNames(dataset, config.Sets)
+	sets := make([]querySet, len(names))
+	for index, name := range names {
 		sets[index].name = name
 		if name == "idle" {
 			continue
@@ -67,7 +104,7 @@ func DrawQuery(dataset *workload.Dataset, setName string, random *rand.Rand) (wo
 	for _, modifier := range parts[1:] {
 		switch dayCount, err := strconv.Atoi(strings.TrimSuffix(modifier, "d")); {
 		case modifier == "customer":
-			filter.Customers = []uint16{workload.TypicalCustomer}
+			filter.Conditions = append(slices.Clip(filter.Conditions), dataset.NewMembership(workload.CustomerColumn, workload.TypicalCustomer))
 		case modifier == "window":
 			filter.StartTime = workload.StartTime + random.Int64N(halfSpan)
 			filter.EndTime = filter.StartTime + halfSpan
@@ -84,24 +121,38 @@ func DrawQuery(dataset *workload.Dataset, setName string, random *rand.Rand) (wo
 
 func drawBaseQuery(dataset *workload.Dataset, name string, random *rand.Rand) (workload.Query, error) {
 	switch name {
-	case "mode", "count", "sum":
-		return workload.Query{Kind: workload.Kind(name)}, nil
+	case "mode":
+		return workload.NewScalarQuery(workload.NewMode(workload.KeyColumn)), nil
+	case "count":
+		return workload.NewScalarQuery(workload.RecordCount), nil
+	case "sum":
+		return workload.NewScalarQuery(workload.TotalBytes), nil
 	case "median":
-		return workload.Query{Kind: workload.Percentile, Permille: 500}, nil
+		name = "p50"
 	case "analyst":
 		return dataset.DrawAnalystQuery(random), nil
+	case "production":
+		if dataset.Spec.Table == workload.NarrowTable {
+			return workload.Query{}, errors.New("the production mix needs the workload cdn or wide")
+		}
+		return dataset.DrawProductionQuery(random), nil
 	case "empty":
-		return emptyQuery, nil
+		return newEmptyQuery(dataset), nil
 	}
-	if text, isTopK := strings.CutPrefix(name, "top-"); isTopK {
-		if k, err := strconv.Atoi(text); err == nil && k >= 1 {
-			return workload.Query{Kind: workload.TopK, K: k}, nil
+	for prefix, aggregate := range map[string]workload.Aggregate{"top-": workload.RecordCount, "bytes-": workload.TotalBytes} {
+		if k, err := strconv.Atoi(strings.TrimPrefix(name, prefix)); err == nil && k >= 1 && strings.HasPrefix(name, prefix) {
+			return workload.NewTopKQuery(workload.KeyColumn, k, aggregate), nil
 		}
 	}
 	if text, isPercentile := strings.CutPrefix(name, "p"); isPercentile {
 		if percent, err := strconv.ParseFloat(text, 64); err == nil && percent >= 0 && percent <= 100 {
-			return workload.Query{Kind: workload.Percentile, Permille: int(math.Round(10 * percent))}, nil
+			return workload.NewScalarQuery(workload.NewPercentile(workload.ValueColumn, int(math.Round(10*percent)))), nil
 		}
 	}
-	return workload.Query{}, fmt.Errorf("query %q is not mode, top-K, median, pN, count, sum, analyst, empty or idle", name)
+	for _, list := range listNamedQueries(dataset) {
+		if index := slices.IndexFunc(list, func(query workload.NamedQuery) bool { return query.Name == name }); index >= 0 {
+			return list[index].Query, nil
+		}
+	}
+	return workload.Query{}, fmt.Errorf("query %q is not one that --help lists for this workload", name)
 }

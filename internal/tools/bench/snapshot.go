@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -64,18 +64,26 @@ func (h *writeHistory) resolveSnapshot(dataset *workload.Dataset, start, end tim
 	return rowCounts, nil
 }
 
-// findIncludedBatches returns the candidates whose first record, their marker, is in the snapshot.
+// markerColumns identify the marker of a batch, which is one of its records.
+var markerColumns = [3]schema.ColumnID{workload.TimeColumn, workload.KeyColumn, workload.ValueColumn}
+
+// findIncludedBatches returns the candidates whose marker is in the snapshot.
 func findIncludedBatches(dataset *workload.Dataset, candidates []rowRange, replay replayFunc) ([]rowRange, error) {
-	markers, timeLiterals := make([][3]string, len(candidates)), make([]string, len(candidates))
-	var records workload.Records
+	markers := make([][3]string, len(candidates))
+	var records, markerRecords workload.Records
 	for index, rows := range candidates {
-		dataset.FillRecords(&records, rows.shard, rows.startRow, rows.startRow+1)
-		timestamp := workload.FormatTime(records.Times[0])
-		markers[index] = [3]string{timestamp, string(dataset.AppendKey(nil, records.KeyIDs[0])), strconv.FormatInt(records.Values[0], 10)}
-		timeLiterals[index] = "'" + timestamp + "'"
+		dataset.FillRecords(&records, rows.shard, rows.startRow, rows.endRow)
+		row := dataset.FindRarestKey(&records)
+		for position, id := range markerColumns {
+			markers[index][position], markerRecords[id] = dataset.GetColumn(id).FormatValue(records[id][row]), append(markerRecords[id], records[id][row])
+		}
 	}
-	resultRows, err := replay(fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE ts IN (%s) GROUP BY %[1]s",
-		"ts, object_id, response_bytes", dataset.TableName, strings.Join(timeLiterals, ", ")))
+	var names, conditions []string
+	for _, id := range markerColumns {
+		names, conditions = append(names, dataset.GetColumn(id).Name), append(conditions, dataset.NewMembership(id, markerRecords[id]...).SQL)
+	}
+	resultRows, err := replay(fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE %s GROUP BY %[1]s",
+		strings.Join(names, ", "), dataset.TableName, strings.Join(conditions, " AND ")))
 	if err != nil {
 		return nil, err
 	}

@@ -1,9 +1,10 @@
 package workload
 
 import (
+	"bytes"
 	"fmt"
-	"strconv"
-	"time"
+	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -13,38 +14,23 @@ import (
 // DefaultTableName is the initial Dataset.TableName.
 const DefaultTableName = "requests"
 
-// The column IDs, which are those that CREATE TABLE assigns.
-const (
-	TimeColumn schema.ColumnID = iota + 1
-	KeyColumn
-	ValueColumn
-	CustomerColumn
-)
-
-// CSVHeader is the header line for the records of AppendCSV.
-const CSVHeader = "ts,object_id,response_bytes,customer\n"
-
-func (d *Dataset) getKeyColumnType() value.Type {
-	if d.Spec.KeyType == URLKeys {
-		return value.Text
-	}
-	return value.Bigint
-}
-
 // GetTable returns the definition of the dataset's table, with table ID 1.
 func (d *Dataset) GetTable() *schema.Table {
-	return &schema.Table{ID: 1, Name: d.TableName, Columns: []schema.Column{
-		{ID: TimeColumn, Name: "ts", Type: value.Timestamp},
-		{ID: KeyColumn, Name: "object_id", Type: d.getKeyColumnType()},
-		{ID: ValueColumn, Name: "response_bytes", Type: value.Bigint},
-		{ID: CustomerColumn, Name: "customer", Type: d.getKeyColumnType()},
-	}}
+	table := &schema.Table{ID: 1, Name: d.TableName}
+	for _, column := range d.columns {
+		table.Columns = append(table.Columns, column.Column)
+	}
+	return table
+}
+
+// JoinColumns returns formatColumn of every column, with separator between them.
+func (d *Dataset) JoinColumns(separator string, formatColumn func(*Column) string) string {
+	return strings.Join(listTexts(len(d.columns), func(index int) string { return formatColumn(&d.columns[index]) }), separator)
 }
 
 // FormatCreateTable returns the statement that creates GetTable.
 func (d *Dataset) FormatCreateTable() string {
-	return fmt.Sprintf("CREATE TABLE %s (ts timestamptz, object_id %s, response_bytes bigint, customer %[2]s)",
-		d.TableName, d.getKeyColumnType())
+	return fmt.Sprintf("CREATE TABLE %s (%s)", d.TableName, d.JoinColumns(", ", func(c *Column) string { return c.Name + " " + c.Type.String() }))
 }
 
 // GenerateBatch returns rows [startRow, endRow) of shard as a new batch.
@@ -53,17 +39,18 @@ func (d *Dataset) GenerateBatch(shard, startRow, endRow int) *batch.Batch {
 	d.FillRecords(&records, shard, startRow, endRow)
 	result := batch.New(d.GetTable())
 	result.RowCount = endRow - startRow
-	result.FindVector(TimeColumn).Numbers = records.Times
-	result.FindVector(ValueColumn).Numbers = records.Values
-	keys, customers := result.FindVector(KeyColumn), result.FindVector(CustomerColumn)
-	if d.Spec.KeyType == URLKeys {
-		fillTextVector(keys, records.KeyIDs, 60, d.AppendKey)
-		fillTextVector(customers, records.Customers, 16, d.AppendCustomer)
-		return result
-	}
-	keys.Numbers, customers.Numbers = make([]int64, result.RowCount), make([]int64, result.RowCount)
-	for row, keyID := range records.KeyIDs {
-		keys.Numbers[row], customers.Numbers[row] = d.GetIntegerKey(keyID), int64(records.Customers[row])
+	for index, column := range d.columns {
+		vector, codes := &result.Vectors[index], records[column.ID]
+		switch column.Type {
+		case value.Text:
+			column.fillTextVector(vector, codes)
+		case value.Double:
+			for _, code := range codes {
+				vector.AppendNumber(value.EncodeDouble(float64(code) / doubleScale))
+			}
+		default:
+			vector.Numbers = codes
+		}
 	}
 	return result
 }
@@ -77,23 +64,37 @@ func (d *Dataset) GenerateShard(shard, batchRows int) []*batch.Batch {
 	return batches
 }
 
-func fillTextVector[T any](vector *batch.Vector, ids []T, expectedLength int, appendText func([]byte, T) []byte) {
-	vector.TextEnds, vector.TextBytes = make([]uint32, len(ids)), make([]byte, 0, len(ids)*expectedLength)
-	for row, id := range ids {
-		vector.TextBytes = appendText(vector.TextBytes, id)
+func (c *Column) fillTextVector(vector *batch.Vector, codes []int64) {
+	const sampleRowCount = 64
+	vector.TextEnds = make([]uint32, len(codes))
+	for row, code := range codes {
+		if row == sampleRowCount {
+			vector.TextBytes = slices.Grow(vector.TextBytes, len(vector.TextBytes)*len(codes)/sampleRowCount*9/8)
+		}
+		vector.TextBytes = c.appendText(vector.TextBytes, code)
 		vector.TextEnds[row] = uint32(len(vector.TextBytes))
 	}
 }
 
-// AppendCSV appends rows [startRow, endRow) of shard as CSV lines, without CSVHeader.
+// FormatCSVHeader returns the header line for the records of AppendCSV.
+func (d *Dataset) FormatCSVHeader() string {
+	return d.JoinColumns(",", func(column *Column) string { return column.Name }) + "\n"
+}
+
+// AppendCSV appends rows [startRow, endRow) of shard as CSV lines, without a header.
 func (d *Dataset) AppendCSV(buffer []byte, shard, startRow, endRow int) []byte {
 	var records Records
 	d.FillRecords(&records, shard, startRow, endRow)
-	for row, keyID := range records.KeyIDs {
-		buffer = append(time.UnixMicro(records.Times[row]).UTC().AppendFormat(buffer, time.RFC3339Nano), ',')
-		buffer = append(d.AppendKey(buffer, keyID), ',')
-		buffer = append(strconv.AppendInt(buffer, records.Values[row], 10), ',')
-		buffer = append(d.AppendCustomer(buffer, records.Customers[row]), '\n')
+	for row := range endRow - startRow {
+		for index := range d.columns {
+			start := len(buffer)
+			buffer = d.columns[index].AppendValue(buffer, records[index+1][row])
+			if bytes.IndexByte(buffer[start:], ',') >= 0 { // No text has a quotation mark.
+				buffer = append(slices.Insert(buffer, start, '"'), '"')
+			}
+			buffer = append(buffer, ',')
+		}
+		buffer[len(buffer)-1] = '\n'
 	}
 	return buffer
 }

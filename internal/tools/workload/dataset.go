@@ -11,8 +11,9 @@ const StartTime int64 = 1_767_225_600_000_000
 
 // Durations in microseconds.
 const (
-	Hour = int64(time.Hour / time.Microsecond)
-	Day  = 24 * Hour
+	Minute = int64(time.Minute / time.Microsecond)
+	Hour   = 60 * Minute
+	Day    = 24 * Hour
 )
 
 // Each shard has one independent random sequence per purpose.
@@ -39,16 +40,14 @@ type Dataset struct {
 	keySamplers     []*zipfSampler
 	customerSampler *zipfSampler
 	quantiles       []int64
+	// requestLog is nil for a NarrowTable.
+	requestLog *requestLog
+	// columns[i] has ID i+1.
+	columns []Column
 }
 
-// Records is a range of one shard's rows, before keys and customers are formatted.
-type Records struct {
-	Times []int64
-	// KeyIDs below Spec.KeyCount can repeat. Any other ID occurs once in the dataset.
-	KeyIDs    []uint64
-	Values    []int64
-	Customers []uint16
-}
+// Records is a range of one shard's rows, indexed by column ID and then by row. A cell is the code of its value; see Column.
+type Records [RequestIDColumn + 1][]int64
 
 // NewDataset returns the dataset of spec.
 func NewDataset(spec Spec) (*Dataset, error) {
@@ -59,8 +58,13 @@ func NewDataset(spec Spec) (*Dataset, error) {
 		TableName:       DefaultTableName,
 		Spec:            spec,
 		keySamplers:     newKeySamplers(&spec),
-		customerSampler: newZipfSampler(CustomerCount, 1, 1),
-		quantiles:       newLogNormalQuantiles(),
+		customerSampler: newZipfSampler(narrowCustomerCount, 1, 1),
+		quantiles:       newLogNormalQuantiles(math.Log(20_000), 1.8),
+	}
+	dataset.columns = dataset.listNarrowColumns()
+	if spec.Table != NarrowTable {
+		dataset.requestLog, dataset.customerSampler = newRequestLog(&spec), newPowerLawSampler(logCustomerCount, 1.01)
+		dataset.columns = dataset.requestLog.listColumns(spec.Table)
 	}
 	dataset.rowCounts = dataset.computeRowCounts()
 	return dataset, nil
@@ -114,70 +118,25 @@ func (d *Dataset) getColumnSeed(shard, stream int) uint64 {
 
 // FillRecords replaces the content of records by rows [startRow, endRow) of shard.
 func (d *Dataset) FillRecords(records *Records, shard, startRow, endRow int) {
-	rowCount := endRow - startRow
-	records.Times = resizeSlice(records.Times, rowCount)
-	records.KeyIDs = resizeSlice(records.KeyIDs, rowCount)
-	records.Values = resizeSlice(records.Values, rowCount)
-	records.Customers = resizeSlice(records.Customers, rowCount)
-	d.fillTimes(records.Times, shard, startRow)
-	d.fillKeyIDs(records.KeyIDs, shard, startRow)
-	d.fillValues(records.Values, shard, startRow)
-	seed := d.getColumnSeed(shard, customerStream)
-	for index := range records.Customers {
-		records.Customers[index] = uint16(d.customerSampler.drawRank(drawBits(seed, uint64(startRow+index))))
+	for _, column := range d.columns {
+		records[column.ID] = slices.Grow(records[column.ID][:0], endRow-startRow)[:endRow-startRow]
+	}
+	if d.requestLog != nil {
+		d.fillRequestLog(records, shard, startRow)
+	} else {
+		d.fillNarrowRecords(records, shard, startRow)
 	}
 }
 
-func resizeSlice[T any](elements []T, length int) []T {
-	return slices.Grow(elements[:0], length)[:length]
+// getRowInterval returns the microseconds between two rows of shard.
+func (d *Dataset) getRowInterval(shard int) float64 {
+	return float64(d.GetEndTime()-StartTime) / float64(d.rowCounts[shard])
 }
 
-func (d *Dataset) fillTimes(times []int64, shard, startRow int) {
-	seed := d.getColumnSeed(shard, timeStream)
-	interval := float64(d.GetEndTime()-StartTime) / float64(d.rowCounts[shard])
-	lateThreshold := uint32(d.Spec.LateShare * (1 << 32))
-	for index := range times {
-		random := drawBits(seed, uint64(startRow+index))
-		fraction := float64(random>>44) / (1 << 20)
-		offset := int64((float64(startRow+index) + fraction) * interval)
-		if uint32(random) < lateThreshold {
-			// The median delay is 4 minutes.
-			offset = max(0, offset-int64(fraction*fraction*fraction*fraction*float64(Hour)))
-		}
-		times[index] = StartTime + offset
+// GetCustomerCount returns the number of customers, whose codes are counted from 0 by descending traffic.
+func (d *Dataset) GetCustomerCount() int {
+	if d.requestLog != nil {
+		return logCustomerCount
 	}
-}
-
-func (d *Dataset) fillKeyIDs(keyIDs []uint64, shard, startRow int) {
-	sampler, seed := d.keySamplers[shard], d.getColumnSeed(shard, keyStream)
-	keyCount, stride, offset := uint64(d.Spec.KeyCount), uint64(1), uint64(0)
-	switch d.Spec.Routing {
-	case Regional:
-		offset = uint64(shard%RegionCount) * (keyCount / RegionCount)
-	case HashRouted:
-		stride, offset = uint64(d.Spec.ShardCount), uint64(shard)
-	}
-	for index := range keyIDs {
-		keyID := sampler.drawRank(drawBits(seed, uint64(startRow+index)))*stride + offset
-		keyIDs[index] = min(keyID, keyID-keyCount) // keyID modulo keyCount, without a branch
-	}
-	if d.Spec.HotKeyShare > 0 || d.Spec.SingletonShare > 0 {
-		d.replaceKeyIDs(keyIDs, shard, startRow)
-	}
-}
-
-// replaceKeyIDs applies Spec.HotKeyShare and Spec.SingletonShare.
-func (d *Dataset) replaceKeyIDs(keyIDs []uint64, shard, startRow int) {
-	seed := d.getColumnSeed(shard, keyClassStream)
-	hotThreshold := uint32(d.Spec.HotKeyShare * (1 << 32))
-	singletonThreshold := uint32((d.Spec.HotKeyShare + d.Spec.SingletonShare) * (1 << 32))
-	for index := range keyIDs {
-		row := uint64(startRow + index)
-		switch class := uint32(drawBits(seed, row)); {
-		case class < hotThreshold:
-			keyIDs[index] = 0
-		case class < singletonThreshold:
-			keyIDs[index] = uint64(shard+1)<<40 | row
-		}
-	}
+	return narrowCustomerCount
 }

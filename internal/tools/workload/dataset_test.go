@@ -24,9 +24,11 @@ func generateRecords(dataset *Dataset, shard int) *Records {
 	return &records
 }
 
-func countKeyIDs(dataset *Dataset, shard int) map[uint64]int {
-	counts := map[uint64]int{}
-	for _, keyID := range generateRecords(dataset, shard).KeyIDs {
+func countKeyIDs(dataset *Dataset, shard int) map[int64]int {
+	counts := map[int64]int{}
+	keyIDs := make([]int64, dataset.GetRowCount(shard))
+	dataset.fillKeyIDs(keyIDs, shard, 0)
+	for _, keyID := range keyIDs {
 		counts[keyID]++
 	}
 	return counts
@@ -64,7 +66,7 @@ func TestSkewedPresetsHaveTheirShares(t *testing.T) {
 	require.InDelta(t, 0.4+0.6*0.06, float64(countKeyIDs(newTestDataset(t, "hot-key", 2, 100_000), 1)[0])/100_000, 0.01)
 
 	matchCount := 0
-	for _, customer := range generateRecords(newTestDataset(t, "zipf", 1, 100_000), 0).Customers {
+	for _, customer := range generateRecords(newTestDataset(t, "zipf", 1, 100_000), 0)[CustomerColumn] {
 		if customer == TypicalCustomer {
 			matchCount++
 		}
@@ -83,20 +85,22 @@ func TestRoutingSeparatesKeys(t *testing.T) {
 
 func TestTimesCoverTheDays(t *testing.T) {
 	history := newTestDataset(t, "history", 1, 10_000)
-	times := generateRecords(history, 0).Times
+	times := generateRecords(history, 0)[TimeColumn]
 	require.True(t, slices.IsSorted(times))
 	require.InDelta(t, StartTime, times[0], float64(Hour))
 	require.InDelta(t, StartTime+60*Day, times[len(times)-1], float64(Hour))
-	require.False(t, slices.IsSorted(generateRecords(newTestDataset(t, "analyst", 1, 10_000), 0).Times))
+	require.False(t, slices.IsSorted(generateRecords(newTestDataset(t, "analyst", 1, 10_000), 0)[TimeColumn]))
 }
 
 func TestValuesStayBelowTheirBound(t *testing.T) {
-	for _, distribution := range ValueDistributions {
+	for distribution, maxValue := range map[ValueDistribution]int64{
+		LogNormalValues: 20_000_000, DistinctValues: math.MaxInt64, DisjointValues: 2 << disjointRangeBits, BimodalValues: bimodalHighValue,
+	} {
 		dataset := newTestDataset(t, "zipf", 2, 50_000)
 		dataset.Spec.Values = distribution
-		values := generateRecords(dataset, 1).Values
+		values := generateRecords(dataset, 1)[ValueColumn]
 		require.GreaterOrEqual(t, slices.Min(values), int64(0), distribution)
-		require.LessOrEqual(t, slices.Max(values), dataset.GetMaxValue(), distribution)
+		require.LessOrEqual(t, slices.Max(values), maxValue, distribution)
 	}
 }
 
@@ -111,6 +115,44 @@ func TestBatchMatchesCSV(t *testing.T) {
 	}
 }
 
+func TestValuesParseToTheirCodes(t *testing.T) {
+	for _, preset := range []string{"zipf", "analyst", "cdn", "wide"} {
+		dataset := newTestDataset(t, preset, 2, 2000)
+		records := generateRecords(dataset, 1)
+		for _, column := range dataset.ListColumns() {
+			for _, code := range records[column.ID] {
+				parsed, isValid := column.ParseValue(column.FormatValue(code))
+				require.True(t, isValid && parsed == code, "%s: %s", column.Name, column.FormatValue(code))
+			}
+			_, isValid := column.ParseValue(column.FormatValue(records[column.ID][0]) + "x")
+			require.False(t, isValid, column.Name)
+		}
+	}
+}
+
+func TestCDNHasItsIrregularities(t *testing.T) {
+	const recordCount = 200_000
+	records := generateRecords(newTestDataset(t, "cdn", 1, recordCount), 0)
+	firstRows, shares := map[int64]int{}, map[string]float64{}
+	for row, url := range records[KeyColumn] {
+		if _, isKnown := firstRows[url]; !isKnown {
+			firstRows[url] = row
+		}
+		first := firstRows[url]
+		for name, isMatch := range map[string]bool{
+			"one hit":        url&oneHitObject != 0,
+			"late":           records[TimeColumn][row] < StartTime+int64(row)*Day/recordCount-3e6,
+			"other customer": records[CustomerColumn][row] != records[CustomerColumn][first],
+			"other size":     records[StatusColumn][row]+records[StatusColumn][first] == 400 && records[ValueColumn][row] != records[ValueColumn][first],
+		} {
+			if isMatch {
+				shares[name] += 1.0 / recordCount
+			}
+		}
+	}
+	require.InDeltaMapValues(t, map[string]float64{"one hit": 0.1, "late": 0.01, "other customer": 0.025, "other size": 0.01}, shares, 0.008)
+}
+
 func TestInvalidSpecIsRefused(t *testing.T) {
 	_, err := NewSpec("zpif", 1, 1)
 	require.ErrorContains(t, err, `workload "zpif"`)
@@ -122,7 +164,7 @@ func TestInvalidSpecIsRefused(t *testing.T) {
 
 func BenchmarkGenerateBatch(b *testing.B) {
 	const batchRows = 10_000
-	for _, preset := range []string{"zipf", "analyst"} {
+	for _, preset := range []string{"zipf", "analyst", "cdn", "wide"} {
 		b.Run(preset, func(b *testing.B) {
 			dataset := newTestDataset(b, preset, 1, batchRows)
 			for b.Loop() {

@@ -1,9 +1,11 @@
 package workload
 
 import (
-	"encoding/binary"
-	"encoding/hex"
+	"fmt"
 	"strconv"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // SectionCount is the number of first path segments of URL keys.
@@ -20,37 +22,47 @@ var (
 	}
 )
 
-// GetIntegerKey returns the object_id of keyID under IntegerKeys. Distinct IDs have distinct keys.
-func (d *Dataset) GetIntegerKey(keyID uint64) int64 { return int64(drawBits(d.Spec.Seed, keyID)) }
-
-// GetSection returns the index of the first path segment of keyID's URL.
-func (d *Dataset) GetSection(keyID uint64) int {
-	return int(uint64(d.GetIntegerKey(keyID)) % SectionCount)
+func (d *Dataset) listNarrowColumns() []Column {
+	columns := []Column{
+		newNumberColumn(TimeColumn, "ts", value.Timestamp),
+		newNumberColumn(KeyColumn, "object_id", value.Bigint),
+		newNumberColumn(ValueColumn, "response_bytes", value.Bigint),
+		newNumberColumn(CustomerColumn, "customer", value.Bigint),
+	}
+	if d.Spec.KeyType == URLKeys {
+		columns[KeyColumn-1] = newTextColumn(KeyColumn, "object_id", appendNarrowURL, parseNarrowURL)
+		columns[CustomerColumn-1] = newEnumeratedColumn(CustomerColumn, "customer", listTexts(narrowCustomerCount, func(customer int) string {
+			return fmt.Sprintf("c%03d.example.com", customer)
+		}))
+	}
+	return columns
 }
 
-// AppendKey appends the object_id of keyID as clients see it: a decimal integer, or a
-// URL such as /video/2024/07/sports-trailer-9f86d081884c7d65.mp4.
-func (d *Dataset) AppendKey(buffer []byte, keyID uint64) []byte {
-	key := d.GetIntegerKey(keyID)
-	if d.Spec.KeyType == IntegerKeys {
-		return strconv.AppendInt(buffer, key, 10)
-	}
-	section, choices := d.GetSection(keyID), scramble(uint64(key))
+// appendNarrowURL appends a URL such as /video/2024/07/sports-trailer-9f86d081884c7d65.mp4. The low bits of code are its section.
+func appendNarrowURL(buffer []byte, code int64) []byte {
+	section, choices := uint64(code)%SectionCount, scramble(uint64(code))
 	month := byte(1 + choices>>32%12)
 	buffer = append(buffer, sectionPrefixes[section]...)
 	buffer = append(buffer, '2', '0', '2', '2'+byte(choices>>10%4), '/', '0'+month/10, '0'+month%10, '/')
 	buffer = append(append(buffer, pathWords[choices%32]...), '-')
 	buffer = append(append(buffer, pathWords[choices>>5%32]...), '-')
-	var digest [8]byte
-	binary.BigEndian.PutUint64(digest[:], uint64(key))
-	return append(hex.AppendEncode(buffer, digest[:]), sectionExtensions[section]...)
+	return append(appendHex(buffer, uint64(code), 16), sectionExtensions[section]...)
 }
 
-// AppendCustomer appends customer as clients see it: a decimal integer, or a host name.
-func (d *Dataset) AppendCustomer(buffer []byte, customer uint16) []byte {
-	if d.Spec.KeyType == IntegerKeys {
-		return strconv.AppendUint(buffer, uint64(customer), 10)
+func parseNarrowURL(text string) int64 {
+	return int64(parseHex(text[strings.LastIndexByte(text, '-')+1:], 16))
+}
+
+// appendHex appends the low digitCount hexadecimal digits of number.
+func appendHex(buffer []byte, number uint64, digitCount int) []byte {
+	for shift := 4 * (digitCount - 1); shift >= 0; shift -= 4 {
+		buffer = append(buffer, "0123456789abcdef"[number>>shift&15])
 	}
-	buffer = append(buffer, 'c', '0'+byte(customer/100), '0'+byte(customer/10%10), '0'+byte(customer%10))
-	return append(buffer, ".example.com"...)
+	return buffer
+}
+
+// parseHex reads the first digitCount digits of text. It returns 0 if they are malformed.
+func parseHex(text string, digitCount int) uint64 {
+	number, _ := strconv.ParseUint(text[:min(len(text), digitCount)], 16, 64)
+	return number
 }

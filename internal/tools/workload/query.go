@@ -2,99 +2,149 @@ package workload
 
 import (
 	"fmt"
-	"strconv"
+	"math"
 	"strings"
-	"time"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
-// Kind is what a Query computes.
-type Kind string
-
-// The query kinds. Mode and TopK rank object_id; Percentile and Sum read response_bytes.
-const (
-	Mode       Kind = "mode"
-	TopK       Kind = "top-k"
-	Percentile Kind = "percentile"
-	Count      Kind = "count"
-	Sum        Kind = "sum"
-)
-
-// Query is one query on a dataset.
+// Query is one query on a dataset. Its result has the columns of GroupBy, followed by those of Aggregates.
 type Query struct {
-	Kind Kind
-	// K is the row limit of a TopK.
-	K int
+	Filter Filter
+	// GroupBy has at most two keys. Without a Limit, the result is in their ascending order.
+	GroupBy    []GroupKey
+	Aggregates []Aggregate
+	// Limit, if positive, keeps the groups with the largest first aggregate, which is a Count or a Sum.
+	// With two keys, it does so for each value of the first.
+	Limit int
+	// OuterPermille, if positive, makes the result one percentile of the first aggregate, over all
+	// buckets of the window. The only key is then a time bucket, and an empty bucket counts as 0.
+	OuterPermille int
+}
+
+// GroupKey is a column, or a time bucket.
+type GroupKey struct {
+	Column schema.ColumnID
+	// BucketWidth, if positive, is in microseconds. Buckets start at multiples of it, plus BucketOffset.
+	BucketWidth, BucketOffset int64
+	// Zone, if set, is a time zone whose days are the buckets throughout the dataset.
+	Zone string
+}
+
+// Function is an aggregate function.
+type Function string
+
+// The aggregate functions.
+const (
+	Count      Function = "count"
+	Sum        Function = "sum"
+	Max        Function = "max"
+	Mode       Function = "mode"
+	Percentile Function = "percentile"
+)
+
+// Aggregate is one aggregate call. A Count has no Column.
+type Aggregate struct {
+	Function Function
+	Column   schema.ColumnID
 	// Permille is the fraction of a Percentile, in thousandths.
 	Permille int
-	Filter   Filter
+}
+
+// The aggregates that most queries use.
+var (
+	RecordCount = Aggregate{Function: Count}
+	TotalBytes  = Aggregate{Function: Sum, Column: ValueColumn}
+)
+
+// NewMode returns the mode of column.
+func NewMode(column schema.ColumnID) Aggregate { return Aggregate{Function: Mode, Column: column} }
+
+// NewPercentile returns a percentile of column.
+func NewPercentile(column schema.ColumnID, permille int) Aggregate {
+	return Aggregate{Function: Percentile, Column: column, Permille: permille}
+}
+
+// NewScalarQuery returns the query whose result is one row of aggregates.
+func NewScalarQuery(aggregates ...Aggregate) Query { return Query{Aggregates: aggregates} }
+
+// NewTopKQuery returns the query for the k values of key with the largest first aggregate.
+func NewTopKQuery(key schema.ColumnID, k int, aggregates ...Aggregate) Query {
+	return Query{GroupBy: []GroupKey{{Column: key}}, Aggregates: aggregates, Limit: k}
 }
 
 // Filter is a conjunction of conditions. The zero value of a field is no condition.
 type Filter struct {
 	// StartTime <= ts < EndTime, in Unix microseconds.
 	StartTime, EndTime int64
-	// Customers lists the customers that match.
-	Customers []uint16
-	// MinValue <= response_bytes.
-	MinValue int64
-	// Section is 1 + the GetSection of the keys that match. It needs URLKeys.
-	Section int
+	Conditions         []Condition
 }
 
-// FormatSQL returns query as a statement that shardstat and PostgreSQL both accept.
-func (d *Dataset) FormatSQL(query Query) string {
-	source := " FROM " + d.TableName
-	if conditions := d.formatConditions(query.Filter); len(conditions) > 0 {
-		source += " WHERE " + strings.Join(conditions, " AND ")
-	}
-	switch query.Kind {
-	case Mode:
-		return "SELECT mode() WITHIN GROUP (ORDER BY object_id)" + source
-	case TopK:
-		return "SELECT object_id, count(*)" + source + " GROUP BY object_id ORDER BY count(*) DESC, object_id LIMIT " + strconv.Itoa(query.K)
-	case Percentile:
-		return fmt.Sprintf("SELECT percentile_disc(%g) WITHIN GROUP (ORDER BY response_bytes)%s", float64(query.Permille)/1000, source)
-	case Sum:
-		return "SELECT sum(response_bytes)" + source
-	}
-	return "SELECT count(*)" + source
+// Condition is one condition in two equivalent forms: as SQL, and as a test that code&Mask lies in one of Ranges.
+type Condition struct {
+	SQL    string
+	Column schema.ColumnID
+	Mask   int64
+	Ranges []CodeRange
 }
 
-func (d *Dataset) formatConditions(filter Filter) []string {
-	var conditions, customers []string
-	if filter.StartTime != 0 {
-		conditions = append(conditions, "ts >= '"+FormatTime(filter.StartTime)+"'")
+// CodeRange is the codes with Min <= code <= Max.
+type CodeRange struct{ Min, Max int64 }
+
+// NewMembership returns the condition that column has one of codes.
+func (d *Dataset) NewMembership(id schema.ColumnID, codes ...int64) Condition {
+	column, condition := d.GetColumn(id), Condition{Column: id, Mask: -1}
+	var literals []string
+	for _, code := range codes {
+		literals, condition.Ranges = append(literals, column.FormatLiteral(code)), append(condition.Ranges, CodeRange{code, code})
 	}
-	if filter.EndTime != 0 {
-		conditions = append(conditions, "ts < '"+FormatTime(filter.EndTime)+"'")
+	if condition.SQL = column.Name + " = " + literals[0]; len(codes) > 1 {
+		condition.SQL = fmt.Sprintf("%s IN (%s)", column.Name, strings.Join(literals, ", "))
 	}
-	for _, customer := range filter.Customers {
-		customers = append(customers, d.FormatCustomerLiteral(customer))
-	}
-	if len(customers) == 1 {
-		conditions = append(conditions, "customer = "+customers[0])
-	} else if len(customers) > 1 {
-		conditions = append(conditions, "customer IN ("+strings.Join(customers, ", ")+")")
-	}
-	if filter.MinValue != 0 {
-		conditions = append(conditions, "response_bytes >= "+strconv.FormatInt(filter.MinValue, 10))
-	}
-	if filter.Section != 0 {
-		conditions = append(conditions, "object_id LIKE '"+sectionPrefixes[filter.Section-1]+"%'")
-	}
-	return conditions
+	return condition
 }
 
-// FormatCustomerLiteral returns customer as a SQL literal.
-func (d *Dataset) FormatCustomerLiteral(customer uint16) string {
-	literal := string(d.AppendCustomer(nil, customer))
-	if d.Spec.KeyType == URLKeys {
-		return "'" + literal + "'"
-	}
-	return literal
+// NewLowerBound returns the condition that a column of numbers is at least minCode.
+func (d *Dataset) NewLowerBound(id schema.ColumnID, minCode int64) Condition {
+	column := d.GetColumn(id)
+	return Condition{column.Name + " >= " + column.FormatLiteral(minCode), id, -1, []CodeRange{{minCode, math.MaxInt64}}}
 }
 
-// FormatTime returns Unix microseconds as RFC 3339 in UTC.
-func FormatTime(microseconds int64) string {
-	return time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano)
+// newKeyPattern returns the condition that the key is like pattern, which holds if its code's bits in mask are one of bitPatterns.
+func (d *Dataset) newKeyPattern(pattern string, mask int64, bitPatterns ...int64) Condition {
+	condition := Condition{SQL: fmt.Sprintf("%s LIKE '%s'", d.GetColumn(KeyColumn).Name, pattern), Column: KeyColumn, Mask: mask}
+	for _, bits := range bitPatterns {
+		condition.Ranges = append(condition.Ranges, CodeRange{bits, bits})
+	}
+	return condition
+}
+
+// listContentBits returns the bits in a URL's code of each content type that isMatch accepts.
+func listContentBits(isMatch func(contentType) bool) (bitPatterns []int64) {
+	for index, content := range contentTypes {
+		if isMatch(content) {
+			bitPatterns = append(bitPatterns, int64(index)<<contentShift)
+		}
+	}
+	return bitPatterns
+}
+
+func (d *Dataset) newDirectoryPattern(directory string) Condition {
+	return d.newKeyPattern("%/"+directory+"/%", contentMask, listContentBits(func(c contentType) bool { return c.directory == directory })...)
+}
+
+func (d *Dataset) newExtensionPattern(extension string) Condition {
+	return d.newKeyPattern("%"+extension, contentMask|1<<signedShift, listContentBits(func(c contentType) bool { return c.extension == extension })...)
+}
+
+func (d *Dataset) newSignaturePattern() Condition {
+	return d.newKeyPattern("%?s=%", 1<<signedShift, 1<<signedShift)
+}
+
+func (d *Dataset) newPrefixPattern(owner int64, directory string) Condition {
+	bitPatterns := listContentBits(func(c contentType) bool { return c.directory == directory })
+	for index := range bitPatterns {
+		bitPatterns[index] |= owner << ownerShift
+	}
+	return d.newKeyPattern("/"+d.requestLog.owners[owner]+"/"+directory+"/%", urlCodeMask&^(1<<contentShift-1), bitPatterns...)
 }

@@ -34,16 +34,28 @@ const (
 	URLKeys KeyType = "url"
 )
 
+// TableKind selects the columns of a dataset.
+type TableKind string
+
+// The table kinds.
+const (
+	// NarrowTable has a time, a key, a size and a customer, which are independent of each other.
+	NarrowTable TableKind = ""
+	// CDNTable has the 7 columns that analysts query most. A URL determines its customer and its size, with exceptions.
+	CDNTable TableKind = "cdn"
+	// WideTable has the 14 columns of a full request log. A URL always determines its customer.
+	WideTable TableKind = "wide"
+)
+
 // Fixed properties of every dataset.
 const (
-	RegionCount   = 20
-	CustomerCount = 1000
-	// TypicalCustomer has 1.3% of the records. Customer 0, the busiest, has 13%.
+	RegionCount = 20
+	// TypicalCustomer has a little over 1% of the records. Customer 0, the busiest, has about 10%.
 	TypicalCustomer = 9
 
 	maxShardCount  = 1 << 16
 	maxKeyCount    = 1 << 31
-	maxRecordCount = 1<<32 - 1
+	maxRecordCount = 1 << 40
 )
 
 // Spec determines a dataset.
@@ -54,8 +66,10 @@ type Spec struct {
 	RecordsPerShard int `json:"records_per_shard"`
 	Days            int `json:"days"`
 
-	KeyType  KeyType `json:"key_type"`
-	KeyCount int     `json:"key_count"`
+	// A table other than NarrowTable has URLKeys and sizes of its own, and no HotKeyShare.
+	Table    TableKind `json:"table,omitempty"`
+	KeyType  KeyType   `json:"key_type"`
+	KeyCount int       `json:"key_count"`
 	// Exponent is the Zipf exponent of key popularity; 0 is uniform.
 	Exponent float64           `json:"exponent"`
 	Routing  Routing           `json:"routing"`
@@ -69,7 +83,7 @@ type Spec struct {
 	HotKeyShare float64 `json:"hot_key_share"`
 	// SingletonShare is the fraction of records with a key that occurs nowhere else.
 	SingletonShare float64 `json:"singleton_share"`
-	// LateShare is the fraction of records that arrive up to an hour after their timestamp.
+	// LateShare is the fraction of records that arrive after their timestamp: by up to an hour in a NarrowTable, and otherwise a day.
 	LateShare float64 `json:"late_share"`
 }
 
@@ -85,6 +99,14 @@ var presets = map[string]func(*Spec){
 	"analyst": func(s *Spec) {
 		s.KeyType, s.Routing, s.Exponent = URLKeys, Regional, 0.9
 		s.UnevenShards, s.SingletonShare, s.LateShare = true, 0.05, 0.01
+	},
+	"cdn": func(s *Spec) {
+		s.Table, s.KeyType, s.KeyCount, s.Exponent = CDNTable, URLKeys, 20_000_000, 0.9
+		s.Routing, s.SingletonShare, s.LateShare = Regional, 0.1, 0.01
+	},
+	"wide": func(s *Spec) {
+		s.Table, s.KeyType, s.KeyCount, s.Exponent = WideTable, URLKeys, 20_000_000, 0.9
+		s.SingletonShare = 0.6
 	},
 }
 
@@ -121,6 +143,10 @@ func (s *Spec) validate() error {
 		return fmt.Errorf("key type %q is not %s or %s", s.KeyType, IntegerKeys, URLKeys)
 	case s.Routing != Shared && s.Routing != Regional && s.Routing != HashRouted:
 		return fmt.Errorf("routing %q is not %s, %s or %s", s.Routing, Shared, Regional, HashRouted)
+	case s.Table != NarrowTable && s.Table != CDNTable && s.Table != WideTable:
+		return fmt.Errorf("table kind %q is not empty, %s or %s", s.Table, CDNTable, WideTable)
+	case s.Table != NarrowTable && (s.KeyType != URLKeys || s.Routing == HashRouted || s.Values != LogNormalValues || s.HotKeyShare != 0):
+		return fmt.Errorf("a %s table has no other key type or value distribution, no hash routing and no hot key", s.Table)
 	case !slices.Contains(ValueDistributions, s.Values):
 		return fmt.Errorf("value distribution %q is not one of %v", s.Values, ValueDistributions)
 	}

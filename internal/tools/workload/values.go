@@ -26,27 +26,20 @@ const (
 	bimodalHighValue  = 1_000_000_000
 )
 
-// newLogNormalQuantiles returns 2^quantileBits+1 evenly spaced quantiles of LogNormalValues.
-func newLogNormalQuantiles() []int64 {
+// newLogNormalQuantiles returns 2^quantileBits+1 evenly spaced quantiles.
+func newLogNormalQuantiles(logMean, logSigma float64) []int64 {
 	quantiles := make([]int64, 1<<quantileBits+1)
 	for index := range quantiles {
 		probability := (float64(index) + 0.5) / float64(len(quantiles))
-		quantiles[index] = int64(20_000 * math.Exp(1.8*math.Sqrt2*math.Erfinv(2*probability-1)))
+		quantiles[index] = int64(math.Round(math.Exp(logMean)) * math.Exp(logSigma*math.Sqrt2*math.Erfinv(2*probability-1)))
 	}
 	return quantiles
 }
 
-// GetMaxValue returns an upper bound on response_bytes. The lower bound is 0.
-func (d *Dataset) GetMaxValue() int64 {
-	switch d.Spec.Values {
-	case LogNormalValues:
-		return d.quantiles[len(d.quantiles)-1]
-	case DisjointValues:
-		return int64(d.Spec.ShardCount) << disjointRangeBits
-	case BimodalValues:
-		return bimodalHighValue
-	}
-	return math.MaxInt64
+// drawFromQuantiles maps 64 random bits to a value, by interpolation. It ignores the lowest bit.
+func drawFromQuantiles(quantiles []int64, random uint64) int64 {
+	interval := quantiles[random>>(64-quantileBits):]
+	return interval[0] + (interval[1]-interval[0])*int64(uint32(random>>1))>>32
 }
 
 func (d *Dataset) fillValues(values []int64, shard, startRow int) {
@@ -57,8 +50,7 @@ func (d *Dataset) fillValues(values []int64, shard, startRow int) {
 	switch d.Spec.Values {
 	case LogNormalValues:
 		for index, random := range values {
-			interval := d.quantiles[random>>(63-quantileBits):]
-			values[index] = interval[0] + (interval[1]-interval[0])*int64(uint32(random))>>32
+			values[index] = drawFromQuantiles(d.quantiles, uint64(random)<<1)
 		}
 	case DisjointValues:
 		for index, random := range values {

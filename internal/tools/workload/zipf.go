@@ -50,6 +50,11 @@ func newZipfSampler(rankCount int, exponent, offset float64) *zipfSampler {
 	return sampler
 }
 
+// newPowerLawSampler gives rank r about the probability of [r+1, r+2) under the density x^-exponent.
+func newPowerLawSampler(rankCount int, exponent float64) *zipfSampler {
+	return newZipfSampler(rankCount, exponent, 1/math.Ln2)
+}
+
 // assignAliases is Vose's method: each slot with less than the mean weight is filled
 // from a slot with more.
 func (z *zipfSampler) assignAliases(weights []float64) {

@@ -16,52 +16,52 @@ var getAllRows = sync.OnceValue(func() []int32 {
 	return rows
 })
 
-// filter evaluates a workload.Filter, one condition at a time.
-type filter struct {
-	workload.Filter
-	dataset         *workload.Dataset
-	isCustomerMatch [workload.CustomerCount]bool
-	buffer          [chunkRows]int32
-}
-
-func newFilter(dataset *workload.Dataset, conditions workload.Filter) *filter {
-	result := &filter{Filter: conditions, dataset: dataset}
-	result.EndTime = cmp.Or(result.EndTime, math.MaxInt64)
-	for _, customer := range conditions.Customers {
-		result.isCustomerMatch[customer] = true
-	}
-	return result
-}
-
-// selectRows returns the matches among the first rowCount rows of chunk. The result is
-// valid until the next call.
-func (f *filter) selectRows(chunk *chunk, rowCount int) []int32 {
-	if chunk.maxTime < f.StartTime || chunk.minTime >= f.EndTime {
+// selectRows returns the matches among the first rowCount rows of chunk. The result may use buffer.
+func selectRows(filter *workload.Filter, chunk *chunk, rowCount int, buffer *[chunkRows]int32) []int32 {
+	window := workload.CodeRange{Min: filter.StartTime, Max: cmp.Or(filter.EndTime, math.MaxInt64) - 1}
+	if chunk.maxTime < window.Min || chunk.minTime > window.Max {
 		return nil
 	}
-	rows, records := getAllRows()[:rowCount], &chunk.records
-	if len(f.Customers) > 0 {
-		rows = f.keepRows(rows, func(row int32) bool { return f.isCustomerMatch[records.Customers[row]] })
+	rows := getAllRows()[:rowCount]
+	if chunk.minTime < window.Min || chunk.maxTime > window.Max {
+		rows = keepRowsInRange(rows, chunk.records[workload.TimeColumn], -1, window, buffer)
 	}
-	if f.MinValue != 0 {
-		rows = f.keepRows(rows, func(row int32) bool { return records.Values[row] >= f.MinValue })
-	}
-	if f.Section != 0 {
-		rows = f.keepRows(rows, func(row int32) bool { return f.dataset.GetSection(records.KeyIDs[row]) == f.Section-1 })
-	}
-	if chunk.minTime < f.StartTime || chunk.maxTime >= f.EndTime {
-		rows = f.keepRows(rows, func(row int32) bool { return records.Times[row] >= f.StartTime && records.Times[row] < f.EndTime })
+	for _, condition := range filter.Conditions {
+		if codes := chunk.records[condition.Column]; len(condition.Ranges) == 1 {
+			rows = keepRowsInRange(rows, codes, condition.Mask, condition.Ranges[0], buffer)
+		} else {
+			rows = keepRowsInRanges(rows, codes, condition.Mask, condition.Ranges, buffer)
+		}
 	}
 	return rows
 }
 
-func (f *filter) keepRows(rows []int32, isMatch func(row int32) bool) []int32 {
+// countInRange returns 1 if code lies in accepted, and otherwise 0. It compiles without a branch.
+func countInRange(code int64, accepted workload.CodeRange) int {
+	if uint64(code-accepted.Min) <= uint64(accepted.Max-accepted.Min) {
+		return 1
+	}
+	return 0
+}
+
+func keepRowsInRange(rows []int32, codes []int64, mask int64, accepted workload.CodeRange, buffer *[chunkRows]int32) []int32 {
 	keptCount := 0
 	for _, row := range rows {
-		f.buffer[keptCount] = row
-		if isMatch(row) {
-			keptCount++
-		}
+		buffer[uint(keptCount)%chunkRows] = row
+		keptCount += countInRange(codes[row]&mask, accepted)
 	}
-	return f.buffer[:keptCount]
+	return buffer[:keptCount]
+}
+
+func keepRowsInRanges(rows []int32, codes []int64, mask int64, ranges []workload.CodeRange, buffer *[chunkRows]int32) []int32 {
+	keptCount := 0
+	for _, row := range rows {
+		matchCount := 0
+		for _, accepted := range ranges {
+			matchCount |= countInRange(codes[row]&mask, accepted)
+		}
+		buffer[keptCount] = row
+		keptCount += matchCount
+	}
+	return buffer[:keptCount]
 }

@@ -2,10 +2,12 @@ package reference
 
 import (
 	"cmp"
+	"context"
 	"encoding/csv"
-	"maps"
 	"math/big"
 	"math/rand/v2"
+	"net/http/httptest"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -14,120 +16,278 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-type parsedRecord struct {
-	time, value   int64
-	key, customer string
+// naiveTable is the twin of the checker. It computes answers from CSV text and SQL conditions, by sorting.
+type naiveTable struct {
+	dataset *workload.Dataset
+	shards  [][][]string
 }
 
-func parseShard(t *testing.T, dataset *workload.Dataset, shard, rowCount int) []parsedRecord {
-	lines, err := csv.NewReader(strings.NewReader(string(dataset.AppendCSV(nil, shard, 0, rowCount)))).ReadAll()
+func newNaiveTable(t *testing.T, preset string, customize func(*workload.Spec)) *naiveTable {
+	spec, err := workload.NewSpec(preset, 2, 2500)
 	require.NoError(t, err)
-	records := make([]parsedRecord, len(lines))
-	for row, fields := range lines {
-		timestamp, _ := time.Parse(time.RFC3339Nano, fields[0])
-		value, _ := strconv.ParseInt(fields[2], 10, 64)
-		records[row] = parsedRecord{timestamp.UnixMicro(), value, fields[1], fields[3]}
+	customize(&spec)
+	dataset, err := workload.NewDataset(spec)
+	require.NoError(t, err)
+	table := &naiveTable{dataset: dataset}
+	for shard, rowCount := range dataset.ListRowCounts() {
+		lines, err := csv.NewReader(strings.NewReader(string(dataset.AppendCSV(nil, shard, 0, rowCount)))).ReadAll()
+		require.NoError(t, err)
+		table.shards = append(table.shards, lines)
 	}
-	return records
+	return table
 }
 
-// computeBySorting is the twin of ComputeAnswers: it reads CSV, and uses maps and sorts.
-func computeBySorting(dataset *workload.Dataset, shards [][]parsedRecord, task Task) Answer {
-	filter := task.Query.Filter
-	var customers []string
-	for _, customer := range filter.Customers {
-		customers = append(customers, string(dataset.AppendCustomer(nil, customer)))
+func parseTime(text string) int64 {
+	parsed, _ := time.Parse(time.RFC3339Nano, text)
+	return parsed.UnixMicro()
+}
+
+func compareNumbers(a, b string) int { // No generated number has a sign, except an integer key.
+	if numberA, err := strconv.ParseInt(a, 10, 64); err == nil {
+		if numberB, err := strconv.ParseInt(b, 10, 64); err == nil {
+			return cmp.Compare(numberA, numberB)
+		}
 	}
-	_, pattern, _ := strings.Cut(dataset.FormatSQL(task.Query), "LIKE '")
-	prefix, _, _ := strings.Cut(pattern, "%")
+	numberA, _ := strconv.ParseFloat(a, 64)
+	numberB, _ := strconv.ParseFloat(b, 64)
+	return cmp.Compare(numberA, numberB)
+}
+
+func (n *naiveTable) getOrder(column schema.ColumnID) func(a, b string) int {
+	if columnType := n.dataset.GetColumn(column).Type; columnType == value.Text || columnType == value.Timestamp {
+		return strings.Compare // Only the starts of buckets are compared, which have no fraction.
+	}
+	return compareNumbers
+}
+
+func compileCondition(sql string) func(text string) bool {
+	parts := strings.SplitN(strings.NewReplacer("'", "", "(", "", ")", "").Replace(sql), " ", 3)
+	switch operator, operand := parts[1], parts[2]; operator {
+	case "LIKE":
+		return regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(operand), "%", ".*") + "$").MatchString
+	case ">=":
+		return func(text string) bool { return compareNumbers(text, operand) >= 0 }
+	default:
+		return func(text string) bool { return slices.Contains(strings.Split(operand, ", "), text) }
+	}
+}
+
+func (n *naiveTable) computeAggregate(aggregate workload.Aggregate, records [][]string) string {
+	if aggregate.Function == workload.Count {
+		return strconv.Itoa(len(records))
+	} else if len(records) == 0 {
+		return Null
+	}
+	var values []string
 	counts, sum := map[string]int{}, new(big.Int)
-	var values []int64
-	for shard, records := range shards {
-		for _, record := range records[:task.RowCounts[shard]] {
-			if record.time >= filter.StartTime && (filter.EndTime == 0 || record.time < filter.EndTime) && record.value >= filter.MinValue &&
-				(customers == nil || slices.Contains(customers, record.customer)) && strings.HasPrefix(record.key, prefix) {
-				counts[record.key]++
-				values = append(values, record.value)
-				sum.Add(sum, big.NewInt(record.value))
-			}
+	for _, record := range records {
+		text := record[aggregate.Column-1]
+		values = append(values, text)
+		if counts[text]++; aggregate.Function == workload.Sum {
+			addend, _ := new(big.Int).SetString(text, 10)
+			sum.Add(sum, addend)
 		}
 	}
-	switch kind := task.Query.Kind; {
-	case kind == workload.Count:
-		return Answer{{strconv.Itoa(len(values))}}
-	case kind == workload.TopK:
-		answer := Answer{}
-		for _, key := range sortKeys(counts)[:min(task.Query.K, len(counts))] {
-			answer = append(answer, []string{key, strconv.Itoa(counts[key])})
-		}
-		return answer
-	case len(values) == 0:
-		return Answer{{Null}}
-	case kind == workload.Mode:
-		return Answer{{sortKeys(counts)[0]}}
-	case kind == workload.Sum:
-		return Answer{{sum.String()}}
+	slices.SortFunc(values, n.getOrder(aggregate.Column))
+	switch aggregate.Function {
+	case workload.Sum:
+		return sum.String()
+	case workload.Mode:
+		return slices.MaxFunc(values, func(a, b string) int { return counts[a] - counts[b] })
+	case workload.Max:
+		return values[len(values)-1]
 	}
-	slices.Sort(values)
+	return selectPercentile(values, aggregate.Permille)
+}
+
+func selectPercentile(sorted []string, permille int) string {
 	rank := 1
-	for rank*1000 < len(values)*task.Query.Permille {
+	for rank*1000 < len(sorted)*permille {
 		rank++
 	}
-	return Answer{{strconv.FormatInt(values[rank-1], 10)}}
+	return sorted[rank-1]
 }
 
-func sortKeys(counts map[string]int) []string {
-	numbers := map[string]int64{}
-	for key := range counts {
-		if !strings.HasPrefix(key, "/") {
-			numbers[key], _ = strconv.ParseInt(key, 10, 64)
+func (n *naiveTable) groupRecords(query workload.Query, rowCounts []int) map[[2]string][][]string {
+	records := slices.Concat(n.shards[0][:rowCounts[0]], n.shards[1][:rowCounts[1]])
+	for _, condition := range query.Filter.Conditions {
+		isMatch := compileCondition(condition.SQL)
+		records = slices.DeleteFunc(records, func(record []string) bool { return !isMatch(record[condition.Column-1]) })
+	}
+	groups := map[[2]string][][]string{}
+	if len(query.GroupBy) == 0 {
+		groups[[2]string{}] = nil
+	}
+	for _, record := range records {
+		timestamp, group := parseTime(record[0]), [2]string{}
+		for index, key := range query.GroupBy {
+			if group[index] = record[key.Column-1]; key.BucketWidth > 0 {
+				group[index] = workload.FormatTime((timestamp-key.BucketOffset)/key.BucketWidth*key.BucketWidth + key.BucketOffset)
+			}
+		}
+		if timestamp >= query.Filter.StartTime && (query.Filter.EndTime == 0 || timestamp < query.Filter.EndTime) {
+			groups[group] = append(groups[group], record)
 		}
 	}
-	return slices.SortedFunc(maps.Keys(counts), func(a, b string) int {
-		return cmp.Or(counts[b]-counts[a], cmp.Compare(numbers[a], numbers[b]), strings.Compare(a, b))
+	return groups
+}
+
+func (n *naiveTable) computeAnswer(query workload.Query, rowCounts []int) (answer Answer) {
+	keyCount := len(query.GroupBy)
+	for group, records := range n.groupRecords(query, rowCounts) {
+		row := slices.Clone(group[:keyCount])
+		for _, aggregate := range query.Aggregates {
+			row = append(row, n.computeAggregate(aggregate, records))
+		}
+		answer = append(answer, row)
+	}
+	slices.SortFunc(answer, func(a, b []string) (order int) {
+		for index, key := range query.GroupBy {
+			if query.Limit > 0 && index == keyCount-1 {
+				order = cmp.Or(order, compareNumbers(b[keyCount], a[keyCount]))
+			}
+			order = cmp.Or(order, n.getOrder(key.Column)(a[index], b[index]))
+		}
+		return order
+	})
+	if query.OuterPermille > 0 {
+		totals := slices.Repeat([]string{"0"}, int((query.Filter.EndTime-query.Filter.StartTime)/query.GroupBy[0].BucketWidth))
+		for index, row := range answer {
+			totals[index] = row[1]
+		}
+		return Answer{{selectPercentile(slices.SortedFunc(slices.Values(totals), compareNumbers), query.OuterPermille)}}
+	}
+	ranks := map[string]int{}
+	return slices.DeleteFunc(answer, func(row []string) bool {
+		partition := strings.Join(row[:max(0, keyCount-1)], "")
+		ranks[partition]++
+		return query.Limit > 0 && ranks[partition] > query.Limit
 	})
 }
 
-func TestAnswersMatchSorting(t *testing.T) {
-	for index, distribution := range workload.ValueDistributions {
-		spec, err := workload.NewSpec("analyst", 2, 6000)
-		require.NoError(t, err)
-		spec.KeyCount, spec.Values, spec.HotShardShare = []int{5000, 500_000}[index/2], distribution, 0.8
-		spec.Exponent = []float64{0.9, 0, 0.5, 1.2}[index]
-		spec.KeyType = []workload.KeyType{workload.URLKeys, workload.IntegerKeys}[index%2]
-		dataset, err := workload.NewDataset(spec)
-		require.NoError(t, err)
-		shards := [][]parsedRecord{parseShard(t, dataset, 0, 10_000), parseShard(t, dataset, 1, 3000)}
+// listAlteredAnswers returns answers that differ from that of task, but are plausible.
+func (n *naiveTable) listAlteredAnswers(task Task, random *rand.Rand) (altered []Answer) {
+	altered = append(altered, n.computeAnswer(task.Query, []int{task.RowCounts[0] * 9 / 10, task.RowCounts[1]}))
+	if count := len(task.Answer); count > 0 {
+		row, changedCell := random.IntN(count), slices.Clone(task.Answer)
+		changedCell[row] = slices.Clone(changedCell[row])
+		changedCell[row][random.IntN(len(changedCell[row]))] += "1"
+		altered = append(altered, changedCell, slices.Delete(slices.Clone(task.Answer), row, row+1), append(slices.Clone(task.Answer), task.Answer[row]))
+	}
+	query := task.Query
+	if query.Limit > 0 && len(task.Answer) > 0 { // One row too many, and the runner-up in place of the last row.
+		query.Limit++
+		longer := n.computeAnswer(query, task.RowCounts)
+		altered = append(altered, longer, slices.Delete(slices.Clone(longer), len(task.Answer)-1, len(task.Answer)))
+	} else if first := query.Aggregates[0]; first.Function == workload.Mode && len(query.GroupBy) == 0 {
+		runnersUp := workload.NewTopKQuery(first.Column, 2, workload.RecordCount)
+		runnersUp.Filter = query.Filter
+		for _, row := range n.computeAnswer(runnersUp, task.RowCounts) {
+			altered = append(altered, Answer{row[:1]})
+		}
+	}
+	return slices.DeleteFunc(altered, func(answer Answer) bool { return slices.EqualFunc(answer, task.Answer, slices.Equal) })
+}
 
-		random := rand.New(rand.NewPCG(uint64(index), 0))
-		tasks := make([]Task, 100)
-		for taskIndex := range tasks {
-			tasks[taskIndex] = Task{dataset.DrawAnalystQuery(random), []int{10_000 >> random.IntN(8), random.IntN(3000)}}
+// requireExactJudgments requires that the naive answer of each query is accepted, and that every altered one is not.
+func requireExactJudgments(t *testing.T, table *naiveTable, queries []workload.Query, count Counter) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var tasks, alteredTasks []Task
+	for _, query := range queries {
+		rowCounts := []int{len(table.shards[0]), random.IntN(len(table.shards[1]))}
+		task := Task{query, rowCounts, table.computeAnswer(query, rowCounts)}
+		tasks = append(tasks, task)
+		for _, answer := range table.listAlteredAnswers(task, random) {
+			alteredTasks = append(alteredTasks, Task{query, rowCounts, answer})
 		}
-		answers, err := ComputeAnswers(t.Context(), dataset, tasks)
-		require.NoError(t, err)
-		for taskIndex, task := range tasks {
-			require.Equal(t, computeBySorting(dataset, shards, task), answers[taskIndex], dataset.FormatSQL(task.Query))
-		}
+	}
+	require.Greater(t, len(alteredTasks), 2*len(tasks))
+	all := slices.Concat(tasks, alteredTasks)
+	differences, err := CheckAnswers(t.Context(), table.dataset, all, count)
+	require.NoError(t, err)
+	for index, task := range all {
+		require.Equal(t, index >= len(tasks), differences[index] != nil, "%s: %v", table.dataset.FormatSQL(task.Query), differences[index])
 	}
 }
 
-// BenchmarkAnalystMix answers 1,000 queries over 10^8 records.
-func BenchmarkAnalystMix(b *testing.B) {
-	spec, err := workload.NewSpec("analyst", 100, 1_000_000)
-	require.NoError(b, err)
+func drawQueries(count int, draw func(*rand.Rand) workload.Query) (queries []workload.Query) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range count {
+		queries = append(queries, draw(random))
+	}
+	return queries
+}
+
+func TestAnalystAnswersAreJudgedExactly(t *testing.T) {
+	for index, distribution := range workload.ValueDistributions {
+		t.Run(string(distribution), func(t *testing.T) {
+			t.Parallel()
+			table := newNaiveTable(t, "analyst", func(spec *workload.Spec) {
+				spec.KeyCount, spec.Values = []int{2000, 500_000}[index/2], distribution
+				spec.Exponent = []float64{0.9, 0, 0.5, 1.2}[index]
+				spec.KeyType = []workload.KeyType{workload.URLKeys, workload.IntegerKeys}[index%2]
+			})
+			requireExactJudgments(t, table, drawQueries(40, table.dataset.DrawAnalystQuery), NewLocalCounter(table.dataset, 0, 1))
+		})
+	}
+}
+
+func TestNamedQueriesAreJudgedExactly(t *testing.T) {
+	t.Parallel()
+	table := newNaiveTable(t, "wide", func(*workload.Spec) {})
+	require.Len(t, table.dataset.ListWideQueries(), 46)
+	var queries []workload.Query
+	for _, named := range slices.Concat(table.dataset.ListWideQueries(), table.dataset.ListGroupedQueries(), table.dataset.ListHistoryQueries()) {
+		queries = append(queries, named.Query)
+	}
+	requireExactJudgments(t, table, queries, NewLocalCounter(table.dataset, 0, 1))
+}
+
+func TestRemoteCheckersJudgeProductionAnswersExactly(t *testing.T) {
+	t.Parallel()
+	table := newNaiveTable(t, "cdn", func(*workload.Spec) {})
+	server := httptest.NewServer(NewHandler())
+	defer server.Close()
+	count := NewRemoteCounter(table.dataset.Spec, []string{server.URL, server.URL, server.URL})
+	requireExactJudgments(t, table, drawQueries(150, table.dataset.DrawProductionQuery), count)
+}
+
+// With this many records, buckets are split in further passes before their keys are listed.
+func TestRunnerUpIsFoundAfterSplits(t *testing.T) {
+	t.Parallel()
+	spec, err := workload.NewSpec("zipf", 1, 2_000_000)
+	require.NoError(t, err)
 	dataset, err := workload.NewDataset(spec)
-	require.NoError(b, err)
-	random := rand.New(rand.NewPCG(1, 1))
-	tasks := make([]Task, 1000)
-	for index := range tasks {
-		tasks[index] = Task{dataset.DrawAnalystQuery(random), dataset.ListRowCounts()}
+	require.NoError(t, err)
+	var records workload.Records
+	dataset.FillRecords(&records, 0, 0, spec.RecordsPerShard)
+	counts := map[int64]int{}
+	for _, key := range records[workload.KeyColumn] {
+		counts[key]++
 	}
-	for b.Loop() {
-		_, err := ComputeAnswers(b.Context(), dataset, tasks)
-		require.NoError(b, err)
+	var ranking Answer
+	for key, count := range counts {
+		if count > 50 {
+			ranking = append(ranking, []string{strconv.FormatInt(key, 10), strconv.Itoa(count)})
+		}
 	}
+	slices.SortFunc(ranking, func(a, b []string) int { return cmp.Or(compareNumbers(b[1], a[1]), compareNumbers(a[0], b[0])) })
+	const k = 1000
+	query, passCount := workload.NewTopKQuery(workload.KeyColumn, k, workload.RecordCount), 0
+	differences, err := CheckAnswers(t.Context(), dataset, []Task{
+		{query, dataset.ListRowCounts(), ranking[:k]},
+		{query, dataset.ListRowCounts(), slices.Concat(ranking[:k-1], ranking[k:k+1])},
+	}, func(ctx context.Context, requests []*Request) ([]*Tally, error) {
+		passCount++
+		return NewLocalCounter(dataset, 0, 1)(ctx, requests)
+	})
+	require.NoError(t, err)
+	require.NoError(t, differences[0])
+	require.ErrorContains(t, differences[1], ranking[k-1][0]+" with a total of "+ranking[k-1][1]+" ranks before")
+	require.Equal(t, 3, passCount)
 }

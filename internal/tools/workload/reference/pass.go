@@ -1,0 +1,86 @@
+package reference
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/tools/workload"
+)
+
+const (
+	chunkRows = 4096
+	// chunksPerThread chunks per thread are generated together, and then read by every request of the pass.
+	chunksPerThread = 8
+)
+
+// chunk is a row range of one shard.
+type chunk struct {
+	shard, startRow, endRow int
+	records                 workload.Records
+	minTime, maxTime        int64
+}
+
+// NewLocalCounter returns the Counter that regenerates, on all cores, the shards whose index is partIndex modulo partCount.
+func NewLocalCounter(dataset *workload.Dataset, partIndex, partCount int) Counter {
+	return func(ctx context.Context, requests []*Request) ([]*Tally, error) {
+		accumulators := make([]*accumulator, len(requests))
+		runParallel(len(requests), func(index int) { accumulators[index] = newAccumulator(requests[index]) })
+		block := make([]chunk, 0, chunksPerThread*runtime.GOMAXPROCS(0))
+		for shard := partIndex; shard < dataset.Spec.ShardCount; shard += partCount {
+			rowCount := 0
+			for _, request := range requests {
+				rowCount = max(rowCount, request.RowCounts[shard])
+			}
+			for startRow := 0; startRow < rowCount && ctx.Err() == nil; startRow += chunkRows {
+				block = block[:len(block)+1] // The chunk's records are reused.
+				next := &block[len(block)-1]
+				next.shard, next.startRow, next.endRow = shard, startRow, min(startRow+chunkRows, rowCount)
+				if len(block) == cap(block) {
+					countBlock(dataset, block, accumulators)
+					block = block[:0]
+				}
+			}
+		}
+		countBlock(dataset, block, accumulators)
+		tallies := make([]*Tally, len(requests))
+		for index, accumulator := range accumulators {
+			tallies[index] = accumulator.tally
+		}
+		return tallies, ctx.Err()
+	}
+}
+
+func countBlock(dataset *workload.Dataset, block []chunk, accumulators []*accumulator) {
+	runParallel(len(block), func(index int) {
+		chunk := &block[index]
+		dataset.FillRecords(&chunk.records, chunk.shard, chunk.startRow, chunk.endRow)
+		chunk.minTime, chunk.maxTime = slices.Min(chunk.records[workload.TimeColumn]), slices.Max(chunk.records[workload.TimeColumn])
+	})
+	runParallel(len(accumulators), func(index int) {
+		var buffer [chunkRows]int32
+		accumulator := accumulators[index]
+		for chunkIndex := range block {
+			chunk := &block[chunkIndex]
+			if rowCount := min(chunk.endRow, accumulator.request.RowCounts[chunk.shard]) - chunk.startRow; rowCount > 0 {
+				accumulator.addRows(&chunk.records, selectRows(&accumulator.request.Query.Filter, chunk, rowCount, &buffer))
+			}
+		}
+	})
+}
+
+// runParallel calls process for each index in [0, count), on all cores.
+func runParallel(count int, process func(index int)) {
+	var nextIndex atomic.Int64
+	var group sync.WaitGroup
+	for range min(count, runtime.GOMAXPROCS(0)) {
+		group.Go(func() {
+			for index := int(nextIndex.Add(1) - 1); index < count; index = int(nextIndex.Add(1) - 1) {
+				process(index)
+			}
+		})
+	}
+	group.Wait()
+}

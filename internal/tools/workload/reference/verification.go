@@ -1,0 +1,185 @@
+package reference
+
+import (
+	"cmp"
+	"fmt"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/tools/workload"
+)
+
+// verification is the check of one Task: it issues the next request, and judges each tally.
+type verification struct {
+	dataset   *workload.Dataset
+	taskIndex int
+	answer    Answer
+	request   Request
+	// searches[i] belongs to request.Searches[i].
+	searches []*rivalSearch
+}
+
+// newVerification fails if the answer is wrong by its form alone.
+func newVerification(dataset *workload.Dataset, task Task) (*verification, error) {
+	v := &verification{dataset: dataset, answer: task.Answer, request: Request{Query: task.Query, RowCounts: task.RowCounts, CountsGroups: true}}
+	query := &v.request.Query
+	if (len(query.GroupBy) == 0 || query.OuterPermille > 0) && len(task.Answer) != 1 {
+		return nil, fmt.Errorf("the result has %d rows, expected 1", len(task.Answer))
+	}
+	if query.OuterPermille > 0 {
+		for start := query.Filter.StartTime; start < query.Filter.EndTime; start += query.GroupBy[0].BucketWidth {
+			v.request.Groups, v.request.Claims = append(v.request.Groups, Group{start}), append(v.request.Claims, []int64{0})
+		}
+		return v, nil
+	}
+	isClaimed := map[Group]bool{}
+	for rowIndex, row := range task.Answer {
+		group, claims, err := v.parseRow(row)
+		if err != nil {
+			return nil, fmt.Errorf("row %d: %w", rowIndex, err)
+		}
+		v.request.Groups, v.request.Claims = append(v.request.Groups, group), append(v.request.Claims, claims)
+		if isClaimed[group] || rowIndex > 0 && v.compareRows(rowIndex-1, rowIndex) >= 0 {
+			return nil, fmt.Errorf("row %d, %q, is repeated or out of order", rowIndex, row)
+		}
+		isClaimed[group] = true
+	}
+	v.startSearches()
+	return v, nil
+}
+
+func (v *verification) parseRow(row []string) (group Group, claims []int64, _ error) {
+	query := &v.request.Query
+	if columnCount := len(query.GroupBy) + len(query.Aggregates); len(row) != columnCount {
+		return group, nil, fmt.Errorf("%q has %d columns, expected %d", row, len(row), columnCount)
+	}
+	claims = make([]int64, len(query.Aggregates))
+	for index, text := range row {
+		isValid := true
+		if aggregateIndex := index - len(query.GroupBy); aggregateIndex < 0 {
+			group[index], isValid = v.dataset.GetColumn(query.GroupBy[index].Column).ParseValue(text)
+		} else if aggregate := query.Aggregates[aggregateIndex]; aggregate.Function == workload.Count || aggregate.Function == workload.Sum {
+			claims[aggregateIndex], _ = strconv.ParseInt(text, 10, 64) // This serves only to order rows. checkRow compares the text.
+		} else if text != Null {
+			claims[aggregateIndex], isValid = v.dataset.GetColumn(aggregate.Column).ParseValue(text)
+		}
+		if !isValid {
+			return group, nil, fmt.Errorf("no record can have the value %q", text)
+		}
+	}
+	return group, claims, nil
+}
+
+// compareValues orders two codes of column by their values.
+func compareValues(column *workload.Column, a, b int64) int {
+	if column.Type == value.Text && a != b {
+		return strings.Compare(column.FormatValue(a), column.FormatValue(b))
+	}
+	return cmp.Compare(a, b)
+}
+
+// compareRows orders two claimed rows as the query does.
+func (v *verification) compareRows(a, b int) int {
+	query, groups, claims := &v.request.Query, v.request.Groups, v.request.Claims
+	for index, key := range query.GroupBy {
+		if query.Limit > 0 && index == len(query.GroupBy)-1 && claims[a][0] != claims[b][0] {
+			return cmp.Compare(claims[b][0], claims[a][0])
+		}
+		if order := compareValues(v.dataset.GetColumn(key.Column), groups[a][index], groups[b][index]); order != 0 {
+			return order
+		}
+	}
+	return 0
+}
+
+// applyTally checks the reply to v.request, and prepares the next request.
+func (v *verification) applyTally(tally *Tally) error {
+	if tally.UnclaimedCount > 0 {
+		return fmt.Errorf("the result lacks the groups of %d records", tally.UnclaimedCount)
+	}
+	if v.request.Query.OuterPermille > 0 {
+		v.request.CountsGroups = false
+		return v.checkOuterPercentile(tally.Groups)
+	}
+	if v.request.CountsGroups {
+		v.request.CountsGroups = false
+		for rowIndex := range tally.Groups {
+			if err := v.checkRow(rowIndex, &tally.Groups[rowIndex]); err != nil {
+				return fmt.Errorf("row %d, %q: %w", rowIndex, v.answer[rowIndex], err)
+			}
+		}
+		if err := v.setLeaders(tally); err != nil {
+			return err
+		}
+	}
+	for index, search := range v.searches {
+		if err := search.applyTally(&v.request.Searches[index], &tally.Searches[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *verification) isProven() bool {
+	return !v.request.CountsGroups && !slices.ContainsFunc(v.request.Searches, func(search Search) bool { return len(search.Buckets) > 0 })
+}
+
+// estimateCost returns about how many counters and keys the tally of v.request has.
+func (v *verification) estimateCost() int {
+	cost := len(v.request.Groups)
+	for _, search := range v.searches {
+		cost += search.cost
+	}
+	return cost
+}
+
+func getRank(valueCount uint64, permille int) uint64 {
+	return max(1, (valueCount*uint64(permille)+999)/1000)
+}
+
+func (v *verification) checkRow(rowIndex int, group *GroupTally) error {
+	query := &v.request.Query
+	if group.RecordCount == 0 && len(query.GroupBy) > 0 {
+		return fmt.Errorf("the group has %d records", group.RecordCount)
+	}
+	for index, aggregate := range query.Aggregates {
+		actual, cell := v.answer[rowIndex][len(query.GroupBy)+index], &group.Cells[index]
+		var expected string
+		switch rank := getRank(group.RecordCount, aggregate.Permille); {
+		case aggregate.Function == workload.Count:
+			expected = strconv.FormatUint(group.RecordCount, 10)
+		case group.RecordCount == 0:
+			expected = Null
+		case aggregate.Function == workload.Sum:
+			sum := new(big.Int).SetUint64(cell.SumHigh)
+			expected = sum.Lsh(sum, 64).Add(sum, new(big.Int).SetUint64(cell.SumLow)).String()
+		case aggregate.Function == workload.Max:
+			expected = v.dataset.GetColumn(aggregate.Column).FormatValue(cell.Max)
+		case actual == Null || cell.Equal == 0:
+			return fmt.Errorf("none of the %d records has the value %s", group.RecordCount, actual)
+		case aggregate.Function == workload.Percentile && (rank <= cell.Below || rank > cell.Below+cell.Equal):
+			return fmt.Errorf("%s has the ranks %d to %d, expected %d", actual, cell.Below+1, cell.Below+cell.Equal, rank)
+		default:
+			continue
+		}
+		if actual != expected {
+			return fmt.Errorf("the %s is %s, expected %s", aggregate.Function, actual, expected)
+		}
+	}
+	return nil
+}
+
+func (v *verification) checkOuterPercentile(groups []GroupTally) error {
+	sums := make([]uint64, len(groups))
+	for index, group := range groups {
+		sums[index] = group.Cells[0].SumLow
+	}
+	slices.Sort(sums)
+	if expected := strconv.FormatUint(sums[getRank(uint64(len(sums)), v.request.Query.OuterPermille)-1], 10); !slices.Equal(v.answer[0], []string{expected}) {
+		return fmt.Errorf("the result is %q, expected %s", v.answer[0], expected)
+	}
+	return nil
+}
