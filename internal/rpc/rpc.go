@@ -36,6 +36,9 @@ type Transport interface {
 	// and message; a network failure is errcode.Unreachable. After any error the
 	// handler may have run, or may still run. Call returns as soon as ctx ends,
 	// even if peer is paused, and then cancels the handler's context.
+	//
+	// The memory.Reservation of ctx, if any, grows by the size of the reply before that is
+	// allocated. If it cannot, the reply is dropped and the call fails with its error.
 	Call(ctx context.Context, peer Peer, lane Lane, method Method, request []byte) ([]byte, error)
 }
 

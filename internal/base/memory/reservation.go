@@ -34,6 +34,26 @@ func (b *Budget) NewReservation(class Class, purpose string) *Reservation {
 	return &Reservation{pool: &b.pools[class], purpose: purpose}
 }
 
+// NewSibling returns an empty Reservation of the same class, for memory that outlives r.
+func (r *Reservation) NewSibling(purpose string) *Reservation {
+	if r == nil {
+		return nil
+	}
+	return &Reservation{pool: r.pool, purpose: purpose}
+}
+
+// Split moves byteCount bytes, or all if r has fewer, to a new Reservation. It cannot fail, unlike releasing and reserving them.
+func (r *Reservation) Split(byteCount int64) *Reservation {
+	if r == nil {
+		return nil
+	}
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	part := &Reservation{pool: r.pool, purpose: r.purpose, byteCount: min(byteCount, r.byteCount), sequence: r.sequence}
+	r.byteCount -= part.byteCount
+	return part
+}
+
 // Grow adds byteCount bytes, and waits for them if other work holds them. It fails at once with errcode.TooLarge if the
 // reservation can never be that large, and with errcode.Overloaded if the wait is too long or would deadlock.
 // After an error the reservation is unchanged, and its owner must release it.

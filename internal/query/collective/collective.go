@@ -5,15 +5,16 @@ package collective
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/lru"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // Operator is a decoded operation. Its results must be pure functions of the
@@ -42,6 +43,11 @@ type Config struct {
 	DecodeOperation func(operation []byte) (Operator, error)
 	// Seed must differ between runs of the same node.
 	Seed uint64
+	// Memory and Cores are the node's. Nil is unlimited.
+	Memory *memory.Budget
+	Cores  *cpu.Scheduler
+	// IsLoaded, if set, tells the nodes that ping this one whether it has a reason to answer late.
+	IsLoaded func() bool
 }
 
 // Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.
@@ -49,6 +55,7 @@ type Node struct {
 	config   Config
 	sessions *sessionTable
 	queries  *queryCounter
+	detector *liveness.Detector
 
 	directories *lru.Cache[uint32, Directory]
 	// fetchingDirectory is held by the fetch whose result other callers wait for.
@@ -56,13 +63,25 @@ type Node struct {
 }
 
 // The methods 96 to 111 belong to this package.
-const methodServe rpc.Method = 96
+const (
+	methodServe rpc.Method = 96 + iota
+	methodFetchDirectory
+	methodFetchList
+	methodHedge
+	methodPing
+)
+
+// NewDetector returns a failure detector for the nodes of collectives.
+func NewDetector(transport rpc.Transport) *liveness.Detector {
+	return liveness.NewDetector(transport, methodPing)
+}
 
 // NewNode returns a node that serves calls once it is registered.
 func NewNode(config Config) *Node {
 	return &Node{
 		config:            config,
-		sessions:          new(sessionTable),
+		sessions:          &sessionTable{config: &config},
+		detector:          NewDetector(config.Transport),
 		queries:           newQueryCounter(config.Seed),
 		directories:       lru.New[uint32, Directory](maxCachedDirectories),
 		fetchingDirectory: semaphore.NewWeighted(1),
@@ -73,27 +92,20 @@ func NewNode(config Config) *Node {
 func (n *Node) Register(mux *rpc.Mux) {
 	mux.Handle(methodServe, n.serveEncoded)
 	fetchDirectory.Handle(mux, n.serveDirectory)
+	fetchList.Handle(mux, n.serveList)
+	requestHedge.Handle(mux, n.serveHedge)
+	n.detector.Register(mux, n.config.IsLoaded)
 }
+
+// GetDetector returns the node's failure detector.
+func (n *Node) GetDetector() *liveness.Detector { return n.detector }
 
 // Close releases what queries have cached on the node.
 func (n *Node) Close() { n.sessions.close() }
 
-// MissingError reports that no copy of some extents answered.
-type MissingError struct {
-	Extents []snapshot.ExtentID
-}
-
-func (e *MissingError) Error() string {
-	return fmt.Sprintf("no copy of extents %v answered", e.Extents)
-}
-
-func newMissingError(extents []snapshot.ExtentID) *MissingError {
-	slices.Sort(extents)
-	return &MissingError{Extents: slices.Compact(extents)}
-}
-
-// IsPermanent reports whether err is a property of the query, so that another node would fail alike.
+// IsPermanent reports whether err is a property of the query, so that another node would fail alike. Overload
+// counts too: more attempts would add to it, and must not make a healthy worker look unavailable.
 func IsPermanent(err error) bool {
 	code := errcode.Get(err)
-	return code == errcode.TooLarge || code == errcode.InvalidInput || code == errcode.Unsupported
+	return code == errcode.TooLarge || code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.Overloaded
 }

@@ -21,13 +21,13 @@ func (c *queryCounter) start() queryID {
 	defer c.mu.Unlock()
 	c.next++
 	c.running = append(c.running, c.next)
-	return queryID{rootNonce: c.nonce, number: c.next}
+	return queryID{RootNonce: c.nonce, Number: c.next}
 }
 
 func (c *queryCounter) finish(query queryID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.running = slices.DeleteFunc(c.running, func(number uint64) bool { return number == query.number })
+	c.running = slices.DeleteFunc(c.running, func(number uint64) bool { return number == query.Number })
 }
 
 // describeRunning must be called during a query.

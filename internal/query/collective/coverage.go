@@ -1,14 +1,14 @@
 package collective
 
 import (
-	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/zeebo/xxh3"
 )
 
 // coverage names what a partial result covers. Coverages of disjoint results add
 // up, so a result that is missing, repeated or from another request changes the sum.
 type coverage struct {
 	recordCount uint64
-	// digest sums a hash of each batch range with the operation.
+	// digest sums a hash of each batch range. In a result it is multiplied by a hash of the operation.
 	digest uint32
 }
 
@@ -17,17 +17,9 @@ func (c *coverage) add(other coverage) {
 	c.digest += other.digest
 }
 
-// getCoverage returns the coverage that the catalog expects of tasks.
-func getCoverage(tasks []task, operationDigest uint64) coverage {
-	var sum coverage
-	for _, task := range tasks {
-		for _, part := range task.parts {
-			sum.recordCount += part.RecordCount
-			extentDigest := keyhash.Mix(int64(operationDigest + uint64(part.Extent)))
-			for _, span := range part.Spans {
-				sum.digest += uint32(keyhash.Mix(int64(extentDigest + uint64(span.Start)<<32 + uint64(span.End))))
-			}
-		}
-	}
-	return sum
+// applyOperation returns the coverage that the result of operation on the ranges of c must have.
+// A product keeps coverages additive, and spares each round a pass over the ranges. An odd factor loses no bits.
+func (c coverage) applyOperation(operation []byte) coverage {
+	c.digest *= uint32(xxh3.Hash(operation)) | 1
+	return c
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -121,7 +120,7 @@ func (n *Node) FindDirectory(digest uint32) *Directory { return n.directories.Fi
 // PutDirectory caches directory.
 func (n *Node) PutDirectory(directory *Directory) { n.directories.Put(directory.Digest, directory) }
 
-var fetchDirectory = rpc.Procedure[uint32, Directory]{Method: methodServe + 1}
+var fetchDirectory = rpc.Procedure[uint32, Directory]{Method: methodFetchDirectory}
 
 func (n *Node) serveDirectory(_ context.Context, digest *uint32) (*Directory, error) {
 	if directory := n.FindDirectory(*digest); directory != nil {
@@ -135,13 +134,7 @@ func (n *Node) FetchDirectory(ctx context.Context, digest uint32, source rpc.Pee
 	if directory := n.FindDirectory(digest); directory != nil {
 		return directory, nil
 	}
-	// Concurrent callers share one fetch, but its source may be silent.
-	const maxSharedWait = 250 * time.Millisecond
-	waitContext, cancel := context.WithTimeout(ctx, maxSharedWait)
-	defer cancel()
-	if n.fetchingDirectory.Acquire(waitContext, 1) == nil {
-		defer n.fetchingDirectory.Release(1)
-	}
+	defer waitForSharedFetch(ctx, n.fetchingDirectory)()
 	if directory := n.FindDirectory(digest); directory != nil {
 		return directory, nil
 	}

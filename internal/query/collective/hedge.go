@@ -3,20 +3,24 @@ package collective
 import (
 	"math"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
-// hedgePolicy decides when the children that are still running get another attempt.
+// never is the delay of an event that has no reason to happen yet.
+const never = 1000 * time.Hour
+
+// hedgePolicy decides when the children that are still running are late.
 //
-// A child is late relative to its siblings, which ran under the same load, so the
-// delay needs no tuning and overload does not trigger hedges. Only the last eighth
-// is hedged early, which caps the extra work.
+// A child is late only relative to its siblings, which ran under the same load. No fixed delay makes it late, so
+// a round whose tasks are all slow starts no hedge. Until half have finished, only pings can show a dead child.
 type hedgePolicy struct {
 	childCount int
 	// slack is added to every delay, and factor multiplies the siblings' times.
 	slack  time.Duration
 	factor float64
-	// ceiling is the delay if too few siblings finish to compare with.
-	ceiling time.Duration
+	// pingInterval is also the time of the first ping. Most rounds end before it.
+	pingInterval time.Duration
 	// halfTime and mostTime are when half and seven eighths of the children had finished, or 0.
 	halfTime, mostTime time.Duration
 }
@@ -25,14 +29,15 @@ type hedgePolicy struct {
 // gets more time than a leaf, so that it can hedge its own leaves first. Each
 // concurrent query adds slack, because a child may be queued behind it.
 func newHedgePolicy(childCount int, childRole role, round *envelope) hedgePolicy {
-	policy := hedgePolicy{childCount: childCount, slack: 30 * time.Millisecond, factor: 2, ceiling: 1500 * time.Millisecond}
+	policy := hedgePolicy{childCount: childCount, slack: 30 * time.Millisecond, factor: 2, pingInterval: liveness.DefaultInterval}
 	switch {
 	case round.pieceCount > 0:
+		// An exchange has a row's worth of calls per node, and its messages take long to cross a link.
 		depth := map[role]time.Duration{roleLeaf: 1, roleRelay: 2, roleVerifier: 3, roleColumn: 4}[childRole]
-		policy.slack, policy.ceiling = depth*500*time.Millisecond, depth*5*time.Second
+		policy.slack, policy.pingInterval = depth*500*time.Millisecond, 8*liveness.DefaultInterval
 		return policy
 	case childRole == roleLeaf:
-		policy.slack, policy.factor, policy.ceiling = 20*time.Millisecond, 1.5, time.Second
+		policy.slack, policy.factor = 20*time.Millisecond, 1.5
 	}
 	policy.slack *= time.Duration(2*max(round.concurrency, 1) - 1)
 	return policy
@@ -44,19 +49,19 @@ func (h *hedgePolicy) recordFinish(finishedCount int, elapsed time.Duration) {
 	if h.halfTime == 0 && 2*finishedCount >= h.childCount {
 		h.halfTime = elapsed
 	}
-	if h.mostTime == 0 && finishedCount >= h.childCount-max(1, h.childCount/8) {
+	if h.mostTime == 0 && finishedCount >= max(1, h.childCount-max(1, h.childCount/8)) {
 		h.mostTime = elapsed
 	}
 }
 
 // getDelay returns the time, from the first attempts, of the hedge that follows hedgeCount others.
 func (h *hedgePolicy) getDelay(hedgeCount int) time.Duration {
-	delay := h.ceiling
-	if h.halfTime > 0 {
-		delay = 4 * (time.Duration(h.factor*float64(h.halfTime)) + h.slack)
+	if h.halfTime == 0 || hedgeCount >= maxDelegateAttempts {
+		return never
 	}
+	delay := 4 * (time.Duration(h.factor*float64(h.halfTime)) + h.slack)
 	if h.mostTime > 0 {
 		delay = min(delay, time.Duration(h.factor*float64(h.mostTime))+h.slack)
 	}
-	return delay * time.Duration(math.Pow(3, float64(min(hedgeCount, maxDelegateAttempts))))
+	return delay * time.Duration(math.Pow(3, float64(hedgeCount)))
 }

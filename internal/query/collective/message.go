@@ -26,8 +26,9 @@ const (
 
 // queryID names a query by its root's run and a counter.
 type queryID struct {
-	rootNonce uint32
-	number    uint64
+	_         struct{} `cbor:",toarray"`
+	RootNonce uint32
+	Number    uint64
 }
 
 // envelope is the part of a request that every node of a round passes on.
@@ -35,6 +36,8 @@ type envelope struct {
 	query queryID
 	// finishedBelow states that the root's queries with smaller numbers have ended.
 	finishedBelow uint64
+	// root is the worker that holds the query's hedgeBudget.
+	root snapshot.WorkerID
 	// directory is the digest of the root's Directory.
 	directory uint32
 	// timeout is the time that the recipient has left to reply; 0 is unlimited.
@@ -43,6 +46,8 @@ type envelope struct {
 	avoided []snapshot.WorkerID
 	// concurrency is the number of queries that the root is running.
 	concurrency int
+	// isHedged states that the request is a hedge, or lies below one.
+	isHedged bool
 	// isNarrow selects the tree with four levels.
 	isNarrow bool
 	// column and pieceCount locate the request in an exchange, if pieceCount > 0.
@@ -57,27 +62,31 @@ type request struct {
 	isLocal bool
 	// index is an aggregator's level, or a verifier's or relay's piece.
 	index int
-	tasks []task
+	list  taskList
+	// listSource has the tasks of a list that is a reference, and those of rows.
+	listSource snapshot.WorkerID
+	// rows divides the list of a verifier among its relays.
+	rows []gridRow
 	// sender has the Directory. Leaves need none.
 	sender rpc.Peer
 }
 
 type reply struct {
 	coverage coverage
-	// missing lists the extents for which no copy answered. The reply then has no partial.
-	missing []snapshot.ExtentID
+	// missing is the data of which no copy answered. The reply then has no partial.
+	missing missingData
 	stats   Stats
 	partial []byte
 }
 
 // encode omits what a leaf does not need.
 func (r *request) encode() []byte {
-	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.tasks))}
+	writer := &wire.Writer{Buffer: make([]byte, 0, 64+len(r.operation)+24*len(r.list.tasks))}
 	writer.PutUint(uint64(r.role))
 	writer.PutBool(r.isLocal)
-	writer.PutUint(uint64(r.query.rootNonce))
-	writer.PutUint(r.query.number)
-	writer.PutUint(r.query.number - r.finishedBelow)
+	writer.PutUint(uint64(r.query.RootNonce))
+	writer.PutUint(r.query.Number)
+	writer.PutUint(r.query.Number - r.finishedBelow)
 	writer.PutBytes(r.operation)
 	if r.role != roleLeaf {
 		writer.PutString(r.sender.Name)
@@ -90,16 +99,20 @@ func (r *request) encode() []byte {
 		writer.PutCount(r.column)
 		writer.PutCount(r.pieceCount)
 		writer.PutCount(r.index)
+		writer.PutUint(uint64(r.root))
+		writer.PutBool(r.isHedged)
+		writer.PutUint(uint64(r.listSource))
+		writeRows(writer, r.rows)
 	}
-	writeTasks(writer, r.tasks, r.role)
+	r.list.write(writer, r.role)
 	return writer.Buffer
 }
 
 func decodeRequest(encoded []byte) (*request, error) {
 	reader := wire.NewReader(encoded)
 	r := &request{role: role(reader.ReadUint()), isLocal: reader.ReadBool()}
-	r.query = queryID{rootNonce: uint32(reader.ReadUint()), number: reader.ReadUint()}
-	r.finishedBelow = r.query.number - reader.ReadUint()
+	r.query = queryID{RootNonce: uint32(reader.ReadUint()), Number: reader.ReadUint()}
+	r.finishedBelow = r.query.Number - reader.ReadUint()
 	r.operation = reader.ReadBytes()
 	if r.role != roleLeaf {
 		r.sender = rpc.Peer{Name: reader.ReadString(), Address: reader.ReadString()}
@@ -108,8 +121,10 @@ func decodeRequest(encoded []byte) (*request, error) {
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
 		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
 		r.column, r.pieceCount, r.index = int(reader.ReadUint()), int(reader.ReadUint()), int(reader.ReadUint())
+		r.root, r.isHedged = snapshot.WorkerID(reader.ReadUint()), reader.ReadBool()
+		r.listSource, r.rows = snapshot.WorkerID(reader.ReadUint()), readRows(reader)
 	}
-	r.tasks = readTasks(reader, r.role)
+	r.list = readTaskList(reader, r.role)
 	return r, reader.Finish()
 }
 
@@ -117,12 +132,14 @@ func (r *reply) encode() []byte {
 	writer := &wire.Writer{Buffer: make([]byte, 0, 48+len(r.partial))}
 	writer.PutUint(r.coverage.recordCount)
 	writer.PutUint(uint64(r.coverage.digest))
-	wire.PutList(writer, r.missing)
+	wire.PutList(writer, r.missing.extents)
+	wire.PutList(writer, r.missing.lists)
 	writer.PutUint(r.stats.Bytes)
 	writer.PutUint(r.stats.MaxNodeBytes)
 	writer.PutUint(r.stats.HedgeCount)
 	wire.PutList(writer, r.stats.Suspects)
 	wire.PutList(writer, r.stats.FailedWorkers)
+	wire.PutList(writer, r.stats.SilentWorkers)
 	writer.PutBool(r.stats.HasTimedOut)
 	writer.PutUint(uint64(r.stats.SlowestWorker))
 	writer.PutUint(uint64(r.stats.SlowestDuration / time.Microsecond))
@@ -134,13 +151,14 @@ func decodeReply(encoded []byte) (*reply, error) {
 	reader := wire.NewReader(encoded)
 	r := &reply{
 		coverage: coverage{recordCount: reader.ReadUint(), digest: uint32(reader.ReadUint())},
-		missing:  wire.ReadList[snapshot.ExtentID](reader),
+		missing:  missingData{wire.ReadList[snapshot.ExtentID](reader), wire.ReadList[listID](reader)},
 		stats: Stats{
 			Bytes:           reader.ReadUint(),
 			MaxNodeBytes:    reader.ReadUint(),
 			HedgeCount:      reader.ReadUint(),
 			Suspects:        wire.ReadList[snapshot.WorkerID](reader),
 			FailedWorkers:   wire.ReadList[snapshot.WorkerID](reader),
+			SilentWorkers:   wire.ReadList[snapshot.WorkerID](reader),
 			HasTimedOut:     reader.ReadBool(),
 			SlowestWorker:   snapshot.WorkerID(reader.ReadUint()),
 			SlowestDuration: time.Duration(reader.ReadUint()) * time.Microsecond,

@@ -7,9 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -20,6 +19,8 @@ type Root struct {
 	directory *Directory
 	session   *Session
 	deadline  time.Time
+	// resultMemory stands for what the query's algorithms keep of the largest round's results.
+	resultMemory *memory.Reservation
 
 	mu struct {
 		sync.Mutex
@@ -27,6 +28,9 @@ type Root struct {
 		avoided []snapshot.WorkerID
 		// isolated holds the extents that get tasks of their own.
 		isolated map[snapshot.ExtentID]bool
+		// assignedTasks is the latest assignment, of assignedParts. It is nil after avoided or isolated has changed.
+		assignedParts []Part
+		assignedTasks []task
 	}
 }
 
@@ -36,18 +40,21 @@ type Root struct {
 func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, deadline time.Time) *Root {
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
+	root.resultMemory = newQueryReservation(n.config.Memory)
 	root.mu.avoided, root.mu.isolated = computeUnion(nil, avoided), map[snapshot.ExtentID]bool{}
 	return root
 }
 
 // Close ends the query. Other nodes learn of it with this node's next query, or by a timeout.
 func (r *Root) Close() {
+	r.resultMemory.Release()
 	r.node.queries.finish(r.session.id)
 	r.node.sessions.release(r.session)
 }
 
 // Reduce applies operation to parts, and returns partial results that cover each
 // part exactly once. isNarrow selects the tree for large requests or results.
+// parts must not change during the query.
 func (r *Root) Reduce(ctx context.Context, parts []Part, operation []byte, isNarrow bool) ([][]byte, Stats, error) {
 	shared := envelope{operation: operation, isNarrow: isNarrow}
 	return r.runRound(ctx, parts, [][]byte{operation}, shared, func(p *parent, tasks []task) []child {
@@ -70,14 +77,17 @@ func (r *Root) runRound(
 	if len(parts) == 0 {
 		return nil, stats, nil
 	}
-	ctx = rpc.WithMeter(ctx, &r.session.meter)
+	replyMemory := newQueryReservation(r.node.config.Memory)
+	defer replyMemory.Release()
+	ctx = memory.WithReservation(rpc.WithMeter(ctx, &r.session.meter), replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
 		var tasks []task
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
-		p.deadline = r.deadline
+		p.deadline, p.envelope.root = r.deadline, p.self
+		r.session.hedges.recordRound(len(tasks))
 		gathered, err := p.gather(ctx, plan(p, tasks))
 		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)
@@ -85,20 +95,32 @@ func (r *Root) runRound(
 			continue
 		}
 		var expected coverage
+		whole := newTaskList(tasks).coverage
 		for _, operation := range operations {
-			expected.add(getCoverage(tasks, xxh3.Hash(operation)))
+			expected.add(whole.applyOperation(operation))
 		}
 		if err == nil && gathered.coverage != expected {
 			err = errcode.New(errcode.Internal, "round covered %+v, expected %+v", gathered.coverage, expected)
+		}
+		if growthBytes := mergeMemoryFactor*countBytes(gathered.partials) - r.resultMemory.GetBytes(); err == nil && growthBytes > 0 {
+			err = r.node.nameWorker(r.resultMemory.Grow(ctx, growthBytes))
 		}
 		return gathered.partials, stats, err
 	}
 }
 
-// assignParts gives each part to its first replica that is not avoided.
+// assignParts returns the tasks of parts, which the rounds of a query share while no worker fails, and the avoided workers.
 func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.mu.assignedTasks == nil || len(parts) != len(r.mu.assignedParts) || &parts[0] != &r.mu.assignedParts[0] {
+		r.mu.assignedParts, r.mu.assignedTasks = parts, r.computeTasksLocked(parts)
+	}
+	return r.mu.assignedTasks, r.mu.avoided
+}
+
+// computeTasksLocked gives each part to its first replica that is not avoided.
+func (r *Root) computeTasksLocked(parts []Part) []task {
 	chooseReplica := func(part *Part) snapshot.WorkerID {
 		return part.Replicas[max(0, slices.IndexFunc(part.Replicas, func(worker snapshot.WorkerID) bool {
 			_, isAvoided := slices.BinarySearch(r.mu.avoided, worker)
@@ -106,16 +128,16 @@ func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 		}))]
 	}
 	if len(r.mu.isolated) == 0 {
-		return assignTasks(parts, chooseReplica), r.mu.avoided
+		return assignTasks(parts, chooseReplica)
 	}
 	tasks := assignTasks(slices.DeleteFunc(slices.Clone(parts), func(part Part) bool { return r.mu.isolated[part.Extent] }), chooseReplica)
 	for _, part := range parts {
 		if r.mu.isolated[part.Extent] {
-			tasks = append(tasks, task{worker: chooseReplica(&part), parts: []Part{part}})
+			tasks = append(tasks, newTask(chooseReplica(&part), []Part{part}))
 		}
 	}
 	slices.SortStableFunc(tasks, compareWorkers)
-	return tasks, r.mu.avoided
+	return tasks
 }
 
 // recordFailures records a round's failures, and reports whether another try could succeed.
@@ -130,6 +152,9 @@ func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error) bool {
 		for _, extent := range missing.Extents {
 			r.mu.isolated[extent] = true
 		}
+	}
+	if len(suspects) > 0 || len(r.mu.isolated) > isolatedCount {
+		r.mu.assignedTasks = nil
 	}
 	return len(r.mu.isolated) > isolatedCount
 }

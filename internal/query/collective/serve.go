@@ -5,26 +5,34 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// frameOverheadBytes approximates the framing of a served call, which only its caller meters.
-const frameOverheadBytes = 20
+const (
+	// frameOverheadBytes approximates the framing of a served call, which only its caller meters.
+	frameOverheadBytes = 20
+	// mergeMemoryFactor is the memory that decoding, merging and encoding partial results takes, per byte of them.
+	mergeMemoryFactor = 3
+)
 
+// serveEncoded serves one request within a reservation of its own, which the transport charges with the children's replies.
 func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error) {
+	reservation := newQueryReservation(n.config.Memory)
+	defer reservation.Release()
+	if err := reservation.Grow(ctx, mergeMemoryFactor*int64(len(encoded))); err != nil {
+		return nil, n.nameWorker(err)
+	}
 	request, err := decodeRequest(encoded)
 	if err != nil {
 		return nil, fmt.Errorf("collective request: %w", err)
 	}
 	session := n.sessions.open(request.query, request.finishedBelow)
 	defer n.sessions.release(session)
-	reply, err := n.serve(ctx, session, request)
+	reply, err := n.serve(memory.WithReservation(ctx, reservation), session, request)
 	if err != nil {
 		return nil, err
 	}
@@ -35,13 +43,21 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	return reply.encode(), nil
 }
 
+// nameWorker says in an error about memory whose memory it is.
+func (n *Node) nameWorker(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("worker %s: %w", n.config.Self.Name, err)
+}
+
 func (n *Node) serve(ctx context.Context, session *Session, request *request) (*reply, error) {
 	operator, err := n.config.DecodeOperation(request.operation)
 	if err != nil {
 		return nil, err
 	}
 	if request.role == roleLeaf {
-		return serveLeaf(ctx, session, request, operator)
+		return n.serveLeaf(ctx, session, request, operator)
 	}
 	ctx = rpc.WithMeter(ctx, &session.meter)
 	directory, err := n.FetchDirectory(ctx, request.directory, request.sender)
@@ -49,28 +65,22 @@ func (n *Node) serve(ctx context.Context, session *Session, request *request) (*
 		return nil, err
 	}
 	p := n.newParent(session, directory, request.envelope)
+	if request.role != roleVerifier {
+		if request.list, err = p.resolveList(ctx, request.list, request.listSource); err != nil {
+			return nil, err
+		}
+	}
 	var result *reply
 	if request.role == roleAggregator {
-		result, err = p.gatherAndReduce(ctx, p.planTree(request.tasks, request.index), operator.Merge)
+		result, err = p.gatherAndReduce(ctx, p.planTree(request.list.tasks, request.index), operator.Merge)
 	} else if exchanger, ok := operator.(ExchangeOperator); ok {
 		result, err = p.serveExchange(ctx, request, exchanger)
 	} else {
 		return nil, fmt.Errorf("operator %T cannot take exchange role %d", operator, request.role)
 	}
 	if missing, ok := errors.AsType[*MissingError](err); ok {
-		return &reply{missing: missing.Extents, stats: result.stats}, nil
+		return &reply{missing: missingData{missing.Extents, missing.lists}, stats: result.stats}, nil
 	}
-	return result, err
-}
-
-// serveLeaf reports the records that it really found, for the parent to check against the catalog's count.
-func serveLeaf(ctx context.Context, session *Session, request *request, operator Operator) (*reply, error) {
-	if len(request.tasks) != 1 {
-		return nil, fmt.Errorf("leaf request has %d tasks, expected 1", len(request.tasks))
-	}
-	result := &reply{coverage: getCoverage(request.tasks, xxh3.Hash(request.operation))}
-	var err error
-	result.partial, result.coverage.recordCount, err = operator.RunTask(ctx, session, request.tasks[0].listRanges())
 	return result, err
 }
 
@@ -100,54 +110,25 @@ func (p *parent) gatherAndReduce(ctx context.Context, children []child, reduce f
 	gathered, err := p.gather(ctx, children)
 	result := &reply{coverage: gathered.coverage, stats: gathered.stats}
 	if err == nil {
-		result.partial, err = reduce(gathered.partials)
+		err = p.runMerge(ctx, gathered.partials, func() (err error) {
+			result.partial, err = reduce(gathered.partials)
+			return err
+		})
 	}
 	return result, err
 }
 
-func (p *parent) serveExchange(ctx context.Context, request *request, operator ExchangeOperator) (*reply, error) {
-	switch request.role {
-	case roleColumn:
-		result, err := p.gatherAndReduce(ctx, p.planVerifiers(request.tasks), operator.Finalize)
-		// Each verifier covered every task, for its own piece.
-		result.coverage = getCoverage(request.tasks, xxh3.Hash(request.operation))
-		return result, err
-	case roleVerifier:
-		return p.gatherAndReduce(ctx, p.planRelays(request.tasks, request.index), operator.Finalize)
-	default:
-		return p.serveRelay(ctx, request, operator)
+// runMerge calls merge once it has the memory for partials, and a core.
+func (p *parent) runMerge(ctx context.Context, partials [][]byte, merge func() error) error {
+	if err := memory.GetReservation(ctx).Grow(ctx, mergeMemoryFactor*countBytes(partials)); err != nil {
+		return p.node.nameWorker(err)
 	}
+	return p.session.job.Run(ctx, func(context.Context) error { return merge() })
 }
 
-// relayResult is a row's merged result, kept until every verifier has had its piece.
-type relayResult struct {
-	coverage    coverage
-	pieces      [][]byte
-	servedCount atomic.Int32
-}
-
-func (p *parent) serveRelay(ctx context.Context, request *request, operator ExchangeOperator) (*reply, error) {
-	result := new(reply)
-	if request.index >= request.pieceCount {
-		return result, fmt.Errorf("relay request for piece %d of %d", request.index, request.pieceCount)
+func countBytes(messages [][]byte) (byteCount int64) {
+	for _, message := range messages {
+		byteCount += int64(len(message))
 	}
-	key := fmt.Sprint("relay", request.pieceCount, getCoverage(request.tasks, 0), xxh3.Hash128(request.operation))
-	row, unpin, err := Load(ctx, p.session, key, func() (*relayResult, func(), error) {
-		gathered, err := p.gather(ctx, p.planLeaves(request.tasks))
-		result.stats = gathered.stats
-		if err != nil {
-			return nil, nil, err
-		}
-		pieces, err := operator.Split(gathered.partials, request.pieceCount)
-		return &relayResult{coverage: gathered.coverage, pieces: pieces}, nil, err
-	})
-	defer unpin()
-	if err != nil {
-		return result, err
-	}
-	if int(row.servedCount.Add(1)) == request.pieceCount {
-		p.session.removeEntry(key)
-	}
-	result.coverage, result.partial = row.coverage, row.pieces[request.index]
-	return result, nil
+	return byteCount
 }

@@ -6,11 +6,16 @@ import (
 	"time"
 )
 
-// sessionIdleTimeout frees a session if no later request says that its query has ended.
-const sessionIdleTimeout = 5 * time.Second
+// A session is freed after sessionIdleTimeout if no later request says that its query has ended. After a slow
+// request the other workers may need much longer, so it waits for twice that request's time, up to maxSessionIdleTimeout.
+const (
+	sessionIdleTimeout    = 5 * time.Second
+	maxSessionIdleTimeout = 3 * time.Minute
+)
 
 // sessionTable holds a node's sessions. There are few, since admission control bounds the running queries.
 type sessionTable struct {
+	config   *Config
 	mu       sync.Mutex
 	sessions []*Session
 	// timer runs while there are sessions.
@@ -23,12 +28,14 @@ type sessionTable struct {
 func (t *sessionTable) open(query queryID, finishedBelow uint64) *Session {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.endSessionsLocked(func(s *Session) bool { return s.id.rootNonce == query.rootNonce && s.id.number < finishedBelow })
+	t.endSessionsLocked(func(s *Session) bool { return s.id.RootNonce == query.RootNonce && s.id.Number < finishedBelow })
 	index := slices.IndexFunc(t.sessions, func(s *Session) bool { return s.id == query })
 	if index < 0 {
-		index, t.sessions = len(t.sessions), append(t.sessions, &Session{id: query})
+		index, t.sessions = len(t.sessions), append(t.sessions, newSession(query, t.config))
 	}
-	t.sessions[index].userCount++
+	if t.sessions[index].userCount++; t.sessions[index].userCount == 1 {
+		t.sessions[index].busySince = time.Now()
+	}
 	if t.timer == nil && !t.isClosed {
 		t.timer = time.AfterFunc(sessionIdleTimeout, t.endIdleSessions)
 	}
@@ -39,14 +46,17 @@ func (t *sessionTable) release(session *Session) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	session.userCount--
-	session.lastUse = time.Now()
+	now := time.Now()
+	if expiryTime := now.Add(max(sessionIdleTimeout, min(2*now.Sub(session.busySince), maxSessionIdleTimeout))); expiryTime.After(session.expiryTime) {
+		session.expiryTime = expiryTime
+	}
 	t.endSessionsLocked(func(*Session) bool { return t.isClosed })
 }
 
 func (t *sessionTable) endIdleSessions() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.endSessionsLocked(func(s *Session) bool { return time.Since(s.lastUse) >= sessionIdleTimeout })
+	t.endSessionsLocked(func(s *Session) bool { return !time.Now().Before(s.expiryTime) })
 	t.timer = nil
 	if len(t.sessions) > 0 && !t.isClosed {
 		t.timer = time.AfterFunc(sessionIdleTimeout, t.endIdleSessions)
@@ -59,13 +69,7 @@ func (t *sessionTable) endSessionsLocked(matches func(*Session) bool) {
 		if session.userCount > 0 || !matches(session) {
 			return false
 		}
-		session.mu.Lock()
-		defer session.mu.Unlock()
-		for _, entry := range session.mu.entries {
-			if entry.release != nil {
-				entry.release()
-			}
-		}
+		session.close()
 		return true
 	})
 }

@@ -19,6 +19,8 @@ type Stats struct {
 	Suspects []snapshot.WorkerID
 	// FailedWorkers lists the Suspects that failed.
 	FailedWorkers []snapshot.WorkerID
+	// SilentWorkers lists the workers that were awaited at a deadline, and did not answer pings.
+	SilentWorkers []snapshot.WorkerID
 	// HasTimedOut states that some child was still running at its deadline.
 	HasTimedOut bool
 	// SlowestWorker is the leaf whose answer took longest.
@@ -33,6 +35,7 @@ func (s *Stats) Add(other Stats) {
 	s.HedgeCount += other.HedgeCount
 	s.Suspects = computeUnion(s.Suspects, other.Suspects)
 	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)
+	s.SilentWorkers = computeUnion(s.SilentWorkers, other.SilentWorkers)
 	s.HasTimedOut = s.HasTimedOut || other.HasTimedOut
 	if other.SlowestDuration > s.SlowestDuration {
 		s.SlowestWorker, s.SlowestDuration = other.SlowestWorker, other.SlowestDuration

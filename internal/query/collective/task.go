@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -22,6 +23,28 @@ type Part struct {
 type task struct {
 	worker snapshot.WorkerID
 	parts  []Part
+	// coverage is what the catalog expects of parts. digest identifies the whole task, with its replicas.
+	coverage coverage
+	digest   uint64
+}
+
+func newTask(worker snapshot.WorkerID, parts []Part) task {
+	mix := func(digest, number uint64) uint64 { return keyhash.Mix(int64(digest + number)) }
+	t := task{worker: worker, parts: parts, digest: mix(1, uint64(worker))}
+	for _, part := range parts {
+		extentDigest := mix(1, uint64(part.Extent))
+		t.coverage.recordCount += part.RecordCount
+		t.digest = mix(t.digest, part.RecordCount)
+		for _, span := range part.Spans {
+			spanDigest := mix(extentDigest, uint64(span.Start)<<32+uint64(span.End))
+			t.coverage.digest += uint32(spanDigest)
+			t.digest = mix(t.digest, spanDigest)
+		}
+		for _, replica := range part.Replicas {
+			t.digest = mix(t.digest, uint64(replica))
+		}
+	}
+	return t
 }
 
 // assignTasks groups parts into one task for each worker that chooseReplica returns.
@@ -35,7 +58,7 @@ func assignTasks(parts []Part, chooseReplica func(*Part) snapshot.WorkerID) []ta
 	for index, item := range order {
 		sorted[index] = parts[item.Index]
 		if end := index + 1; end == len(order) || order[end].Key != item.Key {
-			tasks, start = append(tasks, task{worker: snapshot.WorkerID(item.Key), parts: sorted[start:end]}), end
+			tasks, start = append(tasks, newTask(snapshot.WorkerID(item.Key), sorted[start:end])), end
 		}
 	}
 	return tasks
@@ -69,6 +92,14 @@ func (t task) listRanges() []snapshot.BatchRange {
 		}
 	}
 	return ranges
+}
+
+func listWorkers(tasks []task) []snapshot.WorkerID {
+	workers := make([]snapshot.WorkerID, len(tasks))
+	for index := range tasks {
+		workers[index] = tasks[index].worker
+	}
+	return workers
 }
 
 func listExtents(tasks []task) []snapshot.ExtentID {

@@ -1,95 +1,165 @@
 package collective
 
 import (
-	"slices"
+	"context"
+	"sync"
+	"time"
+	"unsafe"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// Every round sends all of a query's parts through the root's link, so a part takes about 6 bytes:
-//
-//	varint((extent - previous extent) << partFlagBits | flags) | batch count, or spans | record count | replicas
-//
-// Replicas are differences from the task's worker. A leaf gets neither them nor
-// the record count, so it can only report the records that it really found.
-const (
-	// flagPrefix states that the part is the first batches of its extent.
-	flagPrefix = 1 << iota
-	// flagSameReplicas states that the part has the replicas of the task's previous part.
-	flagSameReplicas
-	partFlagBits = iota
-)
+// listID names the content of a taskList. It is the sum of the digests of its tasks.
+type listID uint64
 
-func writeTasks(writer *wire.Writer, tasks []task, recipient role) {
-	writer.PutCount(len(tasks))
-	for _, task := range tasks {
-		writer.PutUint(uint64(task.worker))
-		writer.PutCount(len(task.parts))
-		previous := new(Part)
-		for index := range task.parts {
-			task.parts[index].write(writer, previous, task.worker, recipient)
-			previous = &task.parts[index]
-		}
-	}
+// taskList is the tasks of one request. A month has 30,000 parts, and an exchange 30,000 requests, so a node receives
+// a list once per query and afterwards only a reference to it. A reference has enough to check a reply's coverage,
+// which is all that a verifier needs. Any other node that lacks the tasks fetches them.
+type taskList struct {
+	id        listID
+	coverage  coverage
+	taskCount int
+	// tasks is nil in a reference.
+	tasks []task
 }
 
-func readTasks(reader *wire.Reader, recipient role) []task {
-	tasks := make([]task, reader.ReadCount())
+func newTaskList(tasks []task) taskList {
+	list := taskList{taskCount: len(tasks), tasks: tasks}
 	for index := range tasks {
-		worker := snapshot.WorkerID(reader.ReadUint())
-		parts, previous := make([]Part, reader.ReadCount()), new(Part)
-		for index := range parts {
-			parts[index].read(reader, previous, worker, recipient)
-			previous = &parts[index]
-		}
-		tasks[index] = task{worker: worker, parts: parts}
+		list.id += listID(tasks[index].digest)
+		list.coverage.add(tasks[index].coverage)
 	}
-	return tasks
+	return list
 }
 
-func (p *Part) write(writer *wire.Writer, previous *Part, worker snapshot.WorkerID, recipient role) {
-	header := int64(p.Extent-previous.Extent) << partFlagBits
-	if len(p.Spans) == 1 && p.Spans[0].Start == 0 {
-		header |= flagPrefix
-	}
-	if slices.Equal(p.Replicas, previous.Replicas) {
-		header |= flagSameReplicas
-	}
-	writer.PutInt(header)
-	if header&flagPrefix != 0 {
-		writer.PutUint(uint64(p.Spans[0].End))
-	} else {
-		snapshot.PutSpans(writer, p.Spans)
-	}
-	if recipient == roleLeaf {
-		return
-	}
-	writer.PutUint(p.RecordCount)
-	if header&flagSameReplicas == 0 {
-		writer.PutCount(len(p.Replicas))
-		for _, replica := range p.Replicas {
-			writer.PutInt(int64(replica) - int64(worker))
-		}
-	}
+func (l taskList) getReference() taskList {
+	l.tasks = nil
+	return l
 }
 
-func (p *Part) read(reader *wire.Reader, previous *Part, worker snapshot.WorkerID, recipient role) {
-	header := reader.ReadInt()
-	p.Extent = previous.Extent + snapshot.ExtentID(header>>partFlagBits)
-	if header&flagPrefix != 0 {
-		p.Spans = []snapshot.Span{{End: snapshot.Sequence(reader.ReadUint())}}
-	} else {
-		p.Spans = snapshot.ReadSpans(reader)
+// listCache holds the task lists of one query on one node.
+type listCache struct {
+	mu    sync.Mutex
+	lists map[listID][]task
+	// sent records which worker has been sent which list. The worker may have lost it.
+	sent map[sentList]bool
+	// fetching is held by the fetch whose result other requests wait for.
+	fetching *semaphore.Weighted
+	memory   *memory.Reservation
+}
+
+type sentList struct {
+	id     listID
+	worker snapshot.WorkerID
+}
+
+func (c *listCache) find(id listID) []task {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lists[id]
+}
+
+// put keeps list until the session ends. It shares the parts of a list that the node holds anyway.
+func (c *listCache) put(list taskList) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lists == nil {
+		c.lists, c.sent = map[listID][]task{}, map[sentList]bool{}
 	}
-	if recipient == roleLeaf {
-		return
+	c.lists[list.id] = list.tasks
+}
+
+// putReceived is put for a list that was decoded from a message.
+func (c *listCache) putReceived(list taskList) error {
+	if c.find(list.id) != nil {
+		return nil
 	}
-	p.RecordCount, p.Replicas = reader.ReadUint(), previous.Replicas
-	if header&flagSameReplicas == 0 {
-		p.Replicas = make([]snapshot.WorkerID, reader.ReadCount())
-		for index := range p.Replicas {
-			p.Replicas[index] = snapshot.WorkerID(int64(worker) + reader.ReadInt())
-		}
+	const partBytes = int64(unsafe.Sizeof(Part{}) + unsafe.Sizeof(snapshot.Span{}))
+	partCount := 0
+	for index := range list.tasks {
+		partCount += len(list.tasks[index].parts)
 	}
+	err := c.memory.TryGrow(int64(partCount) * partBytes)
+	if err == nil {
+		c.put(list)
+	}
+	return err
+}
+
+// prepareToSend returns list the first time that it is sent to worker, and a reference afterwards.
+func (c *listCache) prepareToSend(list taskList, worker snapshot.WorkerID) taskList {
+	c.put(list)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.sent[sentList{list.id, worker}] {
+		return list.getReference()
+	}
+	c.sent[sentList{list.id, worker}] = true
+	return list
+}
+
+type listRequest struct {
+	_     struct{} `cbor:",toarray"`
+	Query queryID
+	List  listID
+}
+
+var fetchList = rpc.Procedure[listRequest, []byte]{Method: methodFetchList, Lane: rpc.Bulk}
+
+func (n *Node) serveList(_ context.Context, request *listRequest) (*[]byte, error) {
+	session := n.sessions.open(request.Query, 0)
+	defer n.sessions.release(session)
+	tasks := session.lists.find(request.List)
+	if tasks == nil {
+		return nil, errcode.New(errcode.Unreachable, "worker %s has no task list with ID %d", n.config.Self.Name, request.List)
+	}
+	var writer wire.Writer
+	writeTasks(&writer, tasks, roleAggregator)
+	return &writer.Buffer, nil
+}
+
+// resolveList returns list with its tasks, which it fetches from source if the node lacks them.
+func (p *parent) resolveList(ctx context.Context, list taskList, source snapshot.WorkerID) (taskList, error) {
+	cache := &p.session.lists
+	if list.tasks != nil {
+		return list, cache.putReceived(list)
+	}
+	if list.tasks = cache.find(list.id); list.tasks != nil {
+		return list, nil
+	}
+	defer waitForSharedFetch(ctx, cache.fetching)()
+	if list.tasks = cache.find(list.id); list.tasks != nil {
+		return list, nil
+	}
+	peer, err := p.directory.getPeer(source)
+	if err != nil {
+		return list, err
+	}
+	encoded, err := fetchList.Call(ctx, p.node.config.Transport, peer, &listRequest{Query: p.envelope.query, List: list.id})
+	if err != nil {
+		return list, err
+	}
+	reader := wire.NewReader(*encoded)
+	fetched := newTaskList(readTasks(reader, roleAggregator))
+	if reader.Finish() != nil || fetched.id != list.id {
+		return list, errcode.New(errcode.Internal, "worker %s sent task list %d, expected %d", peer.Name, fetched.id, list.id)
+	}
+	return fetched, cache.putReceived(fetched)
+}
+
+// waitForSharedFetch lets concurrent requests share one fetch. The wait is bounded, because that fetch's source may be silent.
+func waitForSharedFetch(ctx context.Context, fetching *semaphore.Weighted) (release func()) {
+	const maxSharedWait = 250 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, maxSharedWait)
+	defer cancel()
+	if fetching.Acquire(ctx, 1) != nil {
+		return func() {}
+	}
+	return func() { fetching.Release(1) }
 }

@@ -14,9 +14,9 @@ type call struct {
 
 // child is a share of a parent's work. Any one of its attempts does all of it.
 type child struct {
-	tasks        []task
+	list         taskList
 	attemptCount int
-	// listCalls returns the calls of an attempt. They cover tasks between them.
+	// listCalls returns the calls of an attempt. They cover list between them.
 	listCalls func(attempt int) []call
 }
 
@@ -47,8 +47,8 @@ func (p *parent) planTree(tasks []task, level int) []child {
 				children[index] = p.newLeaf(group[0])
 				continue
 			}
-			workers := p.rankWorkers(group, int(p.self)%width)
-			children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleAggregator, index: level + 1, tasks: group})
+			workers := p.rankWorkers(listWorkers(group), int(p.self)%width)
+			children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleAggregator, index: level + 1, list: newTaskList(group)})
 		}
 		return children
 	}
@@ -86,14 +86,14 @@ func (p *parent) newLeaf(whole task) child {
 	if p.prefersAlternative(whole) {
 		firstOffset = 1
 	}
-	return child{tasks: []task{whole}, attemptCount: whole.countReplicas(), listCalls: func(attempt int) []call {
+	return child{list: newTaskList([]task{whole}), attemptCount: whole.countReplicas(), listCalls: func(attempt int) []call {
 		tasks := []task{whole}
 		if offset := firstOffset + attempt; offset > 0 {
 			tasks = whole.reassign(offset)
 		}
 		calls := make([]call, len(tasks))
 		for index := range tasks {
-			calls[index] = call{tasks[index].worker, request{envelope: p.envelope, role: roleLeaf, tasks: tasks[index : index+1]}}
+			calls[index] = call{tasks[index].worker, request{envelope: p.envelope, role: roleLeaf, list: newTaskList(tasks[index : index+1])}}
 		}
 		return calls
 	}}
@@ -111,7 +111,7 @@ const maxDelegateAttempts = 3
 // newDelegate returns the child that offers a role to each of workers in turn.
 // A later attempt avoids the earlier workers as leaves too.
 func (p *parent) newDelegate(workers []snapshot.WorkerID, delegated request) child {
-	return child{tasks: delegated.tasks, attemptCount: len(workers), listCalls: func(attempt int) []call {
+	return child{list: delegated.list, attemptCount: len(workers), listCalls: func(attempt int) []call {
 		next := delegated
 		if attempt > 0 {
 			next.avoided = computeUnion(next.avoided, workers[:attempt])
@@ -120,20 +120,20 @@ func (p *parent) newDelegate(workers []snapshot.WorkerID, delegated request) chi
 	}}
 }
 
-// rankWorkers returns the workers of tasks that should act for them, best first:
+// rankWorkers returns those of candidates that should act for all, best first:
 // the node itself, else the one in column, then those after it that are not avoided.
-func (p *parent) rankWorkers(tasks []task, column int) []snapshot.WorkerID {
+func (p *parent) rankWorkers(candidates []snapshot.WorkerID, column int) []snapshot.WorkerID {
 	width := p.directory.GetWidth()
-	start := slices.IndexFunc(tasks, func(t task) bool { return t.worker == p.self && int(t.worker)%width == column })
+	start := slices.IndexFunc(candidates, func(worker snapshot.WorkerID) bool { return worker == p.self && int(worker)%width == column })
 	if start < 0 {
-		start = slices.IndexFunc(tasks, func(t task) bool { return int(t.worker)%width == column })
+		start = slices.IndexFunc(candidates, func(worker snapshot.WorkerID) bool { return int(worker)%width == column })
 	}
 	if start < 0 {
-		start = column % len(tasks)
+		start = column % len(candidates)
 	}
 	var workers []snapshot.WorkerID
-	for offset := 0; offset < len(tasks) && len(workers) < maxDelegateAttempts; offset++ {
-		worker := tasks[(start+offset)%len(tasks)].worker
+	for offset := 0; offset < len(candidates) && len(workers) < maxDelegateAttempts; offset++ {
+		worker := candidates[(start+offset)%len(candidates)]
 		if !slices.Contains(p.envelope.avoided, worker) && !slices.Contains(workers, worker) {
 			workers = append(workers, worker)
 		}
@@ -153,32 +153,43 @@ func (p *parent) rankWorkers(tasks []task, column int) []snapshot.WorkerID {
 
 // planColumns spreads the operations evenly over the grid's columns.
 func (p *parent) planColumns(tasks []task, operations [][]byte) []child {
-	rows := p.groupByRow(tasks)
+	list, firstRow := newTaskList(tasks), listWorkers(p.groupByRow(tasks)[0])
 	children := make([]child, len(operations))
 	for index, operation := range operations {
-		delegated := request{envelope: p.envelope, role: roleColumn, tasks: tasks}
+		delegated := request{envelope: p.envelope, role: roleColumn, list: list}
 		delegated.operation, delegated.column = operation, index*p.directory.GetWidth()/len(operations)
-		children[index] = p.newDelegate(p.rankWorkers(rows[0], delegated.column), delegated)
+		children[index] = p.newDelegate(p.rankWorkers(firstRow, delegated.column), delegated)
 	}
 	return children
 }
 
-func (p *parent) planVerifiers(tasks []task) []child {
-	rows := p.groupByRow(tasks)
+// gridRow is what a verifier knows of one row: the workers that can be its relay, and a reference to their tasks.
+type gridRow struct {
+	workers []snapshot.WorkerID
+	list    taskList
+}
+
+// planVerifiers sends the verifiers no tasks. The relays fetch those of their rows from this node.
+func (p *parent) planVerifiers(list taskList) []child {
+	var rows []gridRow
+	for _, tasks := range p.groupByRow(list.tasks) {
+		row := newTaskList(tasks)
+		p.session.lists.put(row)
+		rows = append(rows, gridRow{listWorkers(tasks), row.getReference()})
+	}
 	children := make([]child, p.envelope.pieceCount)
 	for piece := range children {
-		workers := p.rankWorkers(rows[piece%len(rows)], p.envelope.column)
-		children[piece] = p.newDelegate(workers, request{envelope: p.envelope, role: roleVerifier, index: piece, tasks: tasks})
+		delegated := request{envelope: p.envelope, role: roleVerifier, index: piece, list: list.getReference(), listSource: p.self, rows: rows}
+		children[piece] = p.newDelegate(p.rankWorkers(rows[piece%len(rows)].workers, p.envelope.column), delegated)
 	}
 	return children
 }
 
-func (p *parent) planRelays(tasks []task, piece int) []child {
-	rows := p.groupByRow(tasks)
-	children := make([]child, len(rows))
-	for index, row := range rows {
-		workers := p.rankWorkers(row, p.envelope.column)
-		children[index] = p.newDelegate(workers, request{envelope: p.envelope, role: roleRelay, index: piece, tasks: row})
+func (p *parent) planRelays(verifier *request) []child {
+	children := make([]child, len(verifier.rows))
+	for index, row := range verifier.rows {
+		delegated := request{envelope: p.envelope, role: roleRelay, index: verifier.index, list: row.list, listSource: verifier.listSource}
+		children[index] = p.newDelegate(p.rankWorkers(row.workers, p.envelope.column), delegated)
 	}
 	return children
 }

@@ -2,62 +2,213 @@ package dispatch
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/lru"
 )
 
 const (
-	// MaxRunningQueries bounds one coordinator's queries on the workers, and with it their memory.
-	MaxRunningQueries = 8
-	// MaxQueuedQueries is the number that may wait beyond those; more are errcode.Overloaded.
-	MaxQueuedQueries = 256
-	// Every query uses every worker, so a few saturate the cluster, and more only compete for its
-	// caches and memory (see journal/admission.md). At most maxRecentQueries are younger than
-	// recentQueryAge. Older ones do not count, so that long queries do not block short ones.
-	maxRecentQueries = 3
-	recentQueryAge   = 500 * time.Millisecond
+	// MaxQueriesPerUser and MaxQueries bound the running and waiting queries of a coordinator; more are errcode.Overloaded.
+	MaxQueriesPerUser = 264
+	MaxQueries        = 3 * MaxQueriesPerUser
+	// An interactive query counts as heavy after heavyAge, and so do the next ones of its shape until one of them is quick.
+	heavyAge       = 500 * time.Millisecond
+	maxHeavyShapes = 256
+	// maxRunningQueries bounds the interactive and heavy queries together, since those that turn out heavy cannot be sent back.
+	maxRunningQueries = 32
 )
 
-// admission decides when the queries of one coordinator start, in order of arrival.
+// slotCounts bounds the running queries of each class. Every query uses every worker, so a few saturate
+// the cluster, and more only compete for its caches and memory. See journal/admission.md.
+var slotCounts = [costClassCount]int{trivialCost: 16, interactiveCost: 3, heavyCost: 8}
+
+// getUserShare returns how many of slotCount slots one user may hold. A slot cannot be taken back, so a quarter
+// stays free for other users. The few interactive slots need no such reserve, since each is vacated within heavyAge.
+func getUserShare(slotCount int) int { return slotCount - slotCount/4 }
+
+// admission decides when the queries of one coordinator start. It guarantees:
+//
+//  1. A query waits only for queries of its own costClass, unless maxRunningQueries are running.
+//  2. A free slot goes to the user with the fewest running queries of the class, and among those
+//     to the one who has waited longest for a start. One user's queries start in order of arrival.
 type admission struct {
-	// queryCount includes the queries that wait.
-	queryCount      atomic.Int64
-	recent, running *semaphore.Weighted
+	mu          sync.Mutex
+	total       userLoad
+	users       map[string]*userLoad
+	waiting     []*admissionTicket
+	heavyShapes *lru.Cache[uint64, bool]
+	startCount  uint64
+}
+
+// userLoad counts the queries of one user, or of all.
+type userLoad struct {
+	// ticketCount includes the queries that wait.
+	ticketCount   int
+	runningCounts [costClassCount]int
+	// lastStart is admission.startCount at the latest start.
+	lastStart uint64
 }
 
 func newAdmission() *admission {
-	return &admission{recent: semaphore.NewWeighted(maxRecentQueries), running: semaphore.NewWeighted(MaxRunningQueries)}
+	return &admission{users: map[string]*userLoad{}, heavyShapes: lru.New[uint64, bool](maxHeavyShapes)}
 }
 
-// enqueue counts a query until dequeue is called, or refuses it.
-func (a *admission) enqueue() (dequeue func(), err error) {
-	dequeue = func() { a.queryCount.Add(-1) }
-	if a.queryCount.Add(1) > MaxRunningQueries+MaxQueuedQueries {
-		dequeue()
-		return nil, errcode.New(errcode.Overloaded, "%d queries are running or waiting", MaxRunningQueries+MaxQueuedQueries)
-	}
-	return dequeue, nil
+// admissionTicket is one query's claim to run, from enqueue until close.
+type admissionTicket struct {
+	admission *admission
+	userName  string
+	user      *userLoad
+	cost      queryCost
+	// waitTime sums the time spent in waitForStart.
+	waitTime time.Duration
+
+	// The admission's mutex guards these. class is the slot that the query holds while isRunning.
+	isRunning bool
+	class     costClass
+	startTime time.Time
+	started   chan struct{}
+	ageTimer  *time.Timer
 }
 
-// waitForStart returns when an enqueued query may run, which it does until release is called.
-func (a *admission) waitForStart(ctx context.Context) (release func(), err error) {
-	if err := a.recent.Acquire(ctx, 1); err != nil {
-		return nil, err
+// enqueue returns the ticket of a query, or refuses it.
+func (a *admission) enqueue(userName string, cost queryCost) (*admissionTicket, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	user := a.users[userName]
+	switch {
+	case a.total.ticketCount >= MaxQueries:
+		return nil, errcode.New(errcode.Overloaded, "%d queries are running or waiting on this coordinator", MaxQueries)
+	case user == nil:
+		user = new(userLoad)
+		a.users[userName] = user
+	case user.ticketCount >= MaxQueriesPerUser:
+		return nil, errcode.New(errcode.Overloaded, "%d queries of this user are running or waiting on this coordinator", MaxQueriesPerUser)
 	}
-	releaseRecent := sync.OnceFunc(func() { a.recent.Release(1) })
-	if err := a.running.Acquire(ctx, 1); err != nil {
-		releaseRecent()
-		return nil, err
+	a.total.ticketCount++
+	user.ticketCount++
+	return &admissionTicket{admission: a, userName: userName, user: user, cost: cost}, nil
+}
+
+func (a *admission) countQueries() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.total.ticketCount
+}
+
+func (a *admission) classifyLocked(cost queryCost) costClass {
+	if isHeavy := a.heavyShapes.Find(cost.shape); cost.class == interactiveCost && isHeavy != nil && *isHeavy {
+		return heavyCost
 	}
-	timer := time.AfterFunc(recentQueryAge, releaseRecent)
-	return func() {
-		timer.Stop()
-		releaseRecent()
-		a.running.Release(1)
-	}, nil
+	return cost.class
+}
+
+func (l *userLoad) countNontrivial() int {
+	return l.runningCounts[interactiveCost] + l.runningCounts[heavyCost]
+}
+
+func (a *admission) hasFreeSlotLocked(user *userLoad, class costClass) bool {
+	slotCount := slotCounts[class]
+	if class == heavyCost && user.runningCounts[class] == 0 {
+		slotCount *= 2 // Queries that turned out heavy may have taken the reserve of this user.
+	}
+	return a.total.runningCounts[class] < slotCount && user.runningCounts[class] < getUserShare(slotCounts[class]) &&
+		(class == trivialCost || a.total.countNontrivial() < maxRunningQueries && user.countNontrivial() < getUserShare(maxRunningQueries))
+}
+
+// findNextLocked returns the index of the waiting query that may start next, or -1.
+func (a *admission) findNextLocked() int {
+	bestIndex, bestCount := -1, 0
+	for index, candidate := range a.waiting {
+		class := a.classifyLocked(candidate.cost)
+		if !a.hasFreeSlotLocked(candidate.user, class) {
+			continue
+		}
+		runningCount := candidate.user.runningCounts[class]
+		if bestIndex < 0 || runningCount < bestCount || runningCount == bestCount && candidate.user.lastStart < a.waiting[bestIndex].user.lastStart {
+			bestIndex, bestCount = index, runningCount
+		}
+	}
+	return bestIndex
+}
+
+func (a *admission) startQueriesLocked() {
+	for index := a.findNextLocked(); index >= 0; index = a.findNextLocked() {
+		t := a.waiting[index]
+		a.waiting = slices.Delete(a.waiting, index, index+1)
+		a.startCount++
+		t.user.lastStart, t.isRunning, t.class, t.startTime = a.startCount, true, a.classifyLocked(t.cost), time.Now()
+		t.addRunningLocked(1)
+		t.ageTimer = time.AfterFunc(heavyAge, t.reclassifyAsHeavy)
+		close(t.started)
+	}
+}
+
+func (t *admissionTicket) addRunningLocked(count int) {
+	t.admission.total.runningCounts[t.class] += count
+	t.user.runningCounts[t.class] += count
+}
+
+func (t *admissionTicket) reclassifyAsHeavy() {
+	a := t.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t.isRunning && t.class == interactiveCost {
+		t.addRunningLocked(-1)
+		t.class = heavyCost
+		t.addRunningLocked(1)
+		a.heavyShapes.Put(t.cost.shape, new(true))
+		a.startQueriesLocked()
+	}
+}
+
+// waitForStart returns when the query may run, which it does until finish. Its error says what the query has waited for.
+func (t *admissionTicket) waitForStart(ctx context.Context) error {
+	a, arrivalTime := t.admission, time.Now()
+	a.mu.Lock()
+	t.started, a.waiting = make(chan struct{}), append(a.waiting, t)
+	a.startQueriesLocked()
+	a.mu.Unlock()
+	select {
+	case <-t.started:
+	case <-ctx.Done():
+	}
+	t.waitTime += time.Since(arrivalTime)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if t.isRunning {
+		return nil
+	}
+	a.waiting = slices.DeleteFunc(a.waiting, func(other *admissionTicket) bool { return other == t })
+	class := a.classifyLocked(t.cost)
+	return fmt.Errorf("it was still in the coordinator's queue for %s queries, of which %d were running, %d of them this user's: %w",
+		class, a.total.runningCounts[class], t.user.runningCounts[class], ctx.Err())
+}
+
+// finish frees the slot of a running query.
+func (t *admissionTicket) finish(hasAnswer bool) {
+	a := t.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	t.ageTimer.Stop()
+	t.addRunningLocked(-1)
+	t.isRunning = false
+	if hasAnswer && t.class == heavyCost && time.Since(t.startTime) < heavyAge {
+		a.heavyShapes.Put(t.cost.shape, new(false))
+	}
+	a.startQueriesLocked()
+}
+
+// close ends a query that is neither waiting nor running.
+func (t *admissionTicket) close() {
+	a := t.admission
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.total.ticketCount--
+	if t.user.ticketCount--; t.user.ticketCount == 0 {
+		delete(a.users, t.userName)
+	}
 }

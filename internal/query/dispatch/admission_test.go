@@ -1,42 +1,125 @@
 package dispatch
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
-func TestAdmissionStartTimes(t *testing.T) {
-	for name, test := range map[string]struct {
-		duration        time.Duration
-		expectedStartMS []int64
-	}{
-		"short queries run three at a time":      {100 * time.Millisecond, []int64{0, 0, 0, 100, 100, 100, 200, 200, 200}},
-		"long queries admit others, up to eight": {time.Minute, []int64{0, 0, 0, 500, 500, 500, 1000, 1000, 60_000}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			clocktest.RunInBubble(t, func(t *testing.T) {
-				queries, arrivalTime, startMS := newAdmission(), time.Now(), make([]int64, len(test.expectedStartMS))
-				var group sync.WaitGroup
-				for index := range startMS {
-					group.Go(func() {
-						if release, err := queries.waitForStart(t.Context()); assert.NoError(t, err) {
-							defer release()
-							startMS[index] = time.Since(arrivalTime).Milliseconds()
-							time.Sleep(test.duration)
-						}
-					})
-				}
-				group.Wait()
-				slices.Sort(startMS)
-				require.Equal(t, test.expectedStartMS, startMS)
-			})
+// admissionRun submits queries in a fixed order, and records when they start.
+type admissionRun struct {
+	t         *testing.T
+	admission *admission
+	startTime time.Time
+	queries   sync.WaitGroup
+}
+
+func runAdmission(t *testing.T, test func(*testing.T, *admissionRun)) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		run := &admissionRun{t: t, admission: newAdmission(), startTime: time.Now()}
+		defer run.queries.Wait()
+		test(t, run)
+	})
+}
+
+// submitQueries returns the start times in milliseconds, which are valid after queries.Wait.
+func (r *admissionRun) submitQueries(count int, user string, cost queryCost, duration time.Duration) []int64 {
+	startMS := make([]int64, count)
+	for index := range startMS {
+		ticket, err := r.admission.enqueue(user, cost)
+		require.NoError(r.t, err)
+		r.queries.Go(func() {
+			defer ticket.close()
+			if assert.NoError(r.t, ticket.waitForStart(r.t.Context())) {
+				startMS[index] = time.Since(r.startTime).Milliseconds()
+				time.Sleep(duration)
+				ticket.finish(true)
+			}
+		})
+		synctest.Wait()
+	}
+	return startMS
+}
+
+var (
+	trivialQuery, interactiveQuery = queryCost{trivialCost, 1}, queryCost{interactiveCost, 2}
+	heavyQuery, undeclaredQuery    = queryCost{heavyCost, 3}, queryCost{interactiveCost, 4}
+)
+
+func TestInteractiveQueriesRunThreeAtATime(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		startMS := r.submitQueries(7, "a", interactiveQuery, 100*time.Millisecond)
+		r.queries.Wait()
+		require.Equal(t, []int64{0, 0, 0, 100, 100, 100, 200}, startMS)
+		require.Empty(t, r.admission.users)
+	})
+}
+
+func TestCheapQueriesPassAnyNumberOfHeavyOnes(t *testing.T) {
+	for _, heavy := range []queryCost{heavyQuery, undeclaredQuery} {
+		runAdmission(t, func(t *testing.T, r *admissionRun) {
+			r.submitQueries(200, "a", heavy, time.Minute)
+			trivialMS := r.submitQueries(1, "a", trivialQuery, time.Millisecond)
+			time.Sleep(time.Second)
+			interactiveMS := r.submitQueries(1, "a", interactiveQuery, time.Millisecond)
+			r.queries.Wait()
+			require.Equal(t, []int64{0, 1000}, slices.Concat(trivialMS, interactiveMS))
 		})
 	}
+}
+
+func TestOneUserCannotTakeEverySlot(t *testing.T) {
+	for _, cost := range []queryCost{trivialQuery, heavyQuery, undeclaredQuery} {
+		runAdmission(t, func(t *testing.T, r *admissionRun) {
+			r.submitQueries(200, "a", cost, time.Minute)
+			time.Sleep(time.Second)
+			startMS := r.submitQueries(1, "b", cost, time.Minute)
+			r.queries.Wait()
+			require.Equal(t, []int64{1000}, startMS)
+		})
+	}
+}
+
+func TestUsersTakeTurnsInTheQueue(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		r.submitQueries(200, "a", interactiveQuery, 100*time.Millisecond)
+		second, third := r.submitQueries(2, "b", interactiveQuery, 100*time.Millisecond), r.submitQueries(2, "c", interactiveQuery, 100*time.Millisecond)
+		r.queries.Wait()
+		require.LessOrEqual(t, slices.Max(slices.Concat(second, third)), int64(200))
+	})
+}
+
+func TestShapeIsInteractiveAgainAfterAQuickRun(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		for duration, expected := range map[time.Duration]costClass{time.Second: heavyCost, time.Millisecond: interactiveCost} {
+			r.submitQueries(1, "a", undeclaredQuery, time.Second)
+			r.queries.Wait()
+			r.submitQueries(1, "a", undeclaredQuery, duration)
+			r.queries.Wait()
+			require.Equal(t, expected, r.admission.classifyLocked(undeclaredQuery))
+		}
+	})
+}
+
+func TestTimeoutInTheQueueSaysSo(t *testing.T) {
+	runAdmission(t, func(t *testing.T, r *admissionRun) {
+		r.submitQueries(10, "a", heavyQuery, time.Minute)
+		ticket, err := r.admission.enqueue("a", heavyQuery)
+		require.NoError(t, err)
+		defer ticket.close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err = ticket.waitForStart(ctx)
+		require.Equal(t, errcode.Timeout, errcode.Get(err))
+		require.ErrorContains(t, err, "queue for heavy queries, of which 6 were running")
+	})
 }

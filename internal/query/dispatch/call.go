@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -73,10 +74,14 @@ func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, up
 	}
 	c.beforeSend(len(request.View.Changes))
 	reply, err := driver.Run.Call(ctx, c.config.Transport, c.directory.Peers[c.worker], &request)
-	if err == nil {
-		c.recordOutcome(update.base, driverView{c.worker, update.extents, request.View.Result}, reply.CacheMisses)
+	if err != nil {
+		return nil, err
 	}
-	return reply, err
+	c.recordOutcome(update.base, driverView{c.worker, update.extents, request.View.Result}, reply.CacheMisses)
+	if err := memory.GetReservation(ctx).Grow(ctx, driver.EstimateResultBytes(reply.Rows)); err != nil {
+		return nil, err
+	}
+	return reply, nil
 }
 
 // recordOutcome records what the driver has after a request to turn base into next.

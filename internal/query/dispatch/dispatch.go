@@ -1,5 +1,9 @@
 // Package dispatch is a coordinator's side of a query: it admits the query, hands
-// it to a driver, replaces a driver that fails, and waits for missing data.
+// it to a driver, replaces a driver that fails, and waits for missing data. It guarantees:
+//
+//  1. Every try reads the batches of the request's manifest, whichever driver runs it.
+//  2. A result comes from one driver's complete run. Nothing of an abandoned run is used.
+//  3. errcode.ShardUnavailable needs evidence of an outage. A query that is only slow gets errcode.Timeout.
 package dispatch
 
 import (
@@ -7,16 +11,17 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/lru"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // Config configures a Dispatcher.
@@ -29,6 +34,7 @@ type Config struct {
 type Dispatcher struct {
 	config    Config
 	admission *admission
+	detector  *liveness.Detector
 	drivers   *driverTable
 	suspects  suspectList
 	// indexes holds the latest index of each table.
@@ -40,6 +46,7 @@ func New(config Config) *Dispatcher {
 	return &Dispatcher{
 		config:    config,
 		admission: newAdmission(),
+		detector:  collective.NewDetector(config.Transport),
 		drivers:   newDriverTable(),
 		indexes:   lru.New[schema.TableID, manifestIndex](maxKnownTables),
 	}
@@ -56,6 +63,25 @@ type Request struct {
 	NoCache bool
 	// Method is a driver.Method.
 	Method string
+	// User identifies the client, so that users share the coordinator evenly.
+	User string
+	// OnState, if set, is called when the query starts to run, and when it has to wait again.
+	OnState func(State)
+}
+
+// State is the progress of a query.
+type State string
+
+// The states. A query is Queued until its first try, and between tries.
+const (
+	Queued  State = "queued"
+	Running State = "running"
+)
+
+func (r *Request) reportState(state State) {
+	if r.OnState != nil {
+		r.OnState(state)
+	}
 }
 
 // Result is an exact answer.
@@ -69,13 +95,15 @@ type Stats struct {
 	NetworkBytes, CoordinatorBytes, MaxNodeBytes uint64
 	RawBytes, SnapshotRecords                    uint64
 	Cached                                       bool
+	// QueueTime is how long the query waited for admission.
+	QueueTime time.Duration
 	// Rounds details at most the first 80 of RoundCount rounds.
 	RoundCount int
 	Rounds     []driver.RoundStats
 }
 
 // Run returns the answer. While data is missing it tries again until the deadline
-// of ctx, and then fails with errcode.ShardUnavailable.
+// of ctx, and then fails with errcode.ShardUnavailable. The memory.Reservation of ctx grows by the result.
 func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) {
 	methods := []driver.Method{driver.MethodShuffle, driver.MethodTPUT, driver.MethodBisection}
 	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {
@@ -84,29 +112,20 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 	if len(request.Manifest.Extents) == 0 {
 		return answerEmptyTable(request.Query)
 	}
-	dequeue, err := d.admission.enqueue()
+	q := newQuery(d, request)
+	ticket, err := d.admission.enqueue(request.User, estimateCost(request.Query, q.index.boundRecordCount(request.Query.Window)))
 	if err != nil {
 		return nil, err
 	}
-	defer dequeue()
-	q := newQuery(d, request)
-	ctx = rpc.WithMeter(ctx, &q.meter)
-	const firstRetryDelay, maxRetryDelay = 10 * time.Millisecond, time.Second
-	for retryDelay := firstRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
-		reply, err := q.runAdmitted(ctx)
-		if reply != nil || err != nil {
-			return q.finish(ctx, reply, err)
-		}
-		if err := clock.Sleep(ctx, retryDelay); err != nil {
-			return q.finish(ctx, nil, err)
-		}
-		if request.RefreshManifest != nil {
-			// Without the catalog, the known replicas are still worth another try.
-			if manifest, err := request.RefreshManifest(ctx); err == nil {
-				q.setManifest(q.request.Manifest.CopyWithReplicas(manifest))
-			}
-		}
+	defer ticket.close()
+	reply, err := q.runTries(rpc.WithMeter(ctx, &q.meter), ticket)
+	q.stats.QueueTime = ticket.waitTime
+	if errcode.Get(err) == errcode.Timeout {
+		return nil, q.explainTimeout(err)
+	} else if err != nil {
+		return nil, err
 	}
+	return q.newResult(reply), nil
 }
 
 // answerEmptyTable needs no driver, so it also answers before any worker has joined.

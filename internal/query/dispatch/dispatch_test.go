@@ -335,7 +335,7 @@ func TestQueriesBeyondTheQueueAreRefused(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 		c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
-		const admittedCount = dispatch.MaxRunningQueries + dispatch.MaxQueuedQueries
+		const admittedCount = dispatch.MaxQueriesPerUser
 		codes := make(chan errcode.Code)
 		for range admittedCount + 5 {
 			go func() {

@@ -39,6 +39,23 @@ func newManifestIndex(extents []*snapshot.Extent, previous manifestIndex) (index
 	return index
 }
 
+// boundRecordCount returns the records of the extents that overlap window. It reads only the blocks at the window's edges.
+func (index manifestIndex) boundRecordCount(window *plan.Window) (recordCount uint64) {
+	for _, block := range index {
+		switch {
+		case window == nil || window.Min <= block.minTime && block.maxTime <= window.Max:
+			recordCount += block.recordCount
+		case window.Overlaps(block.minTime, block.maxTime):
+			for _, extent := range block.extents {
+				if window.Overlaps(extent.MinTime, extent.MaxTime) {
+					recordCount += extent.RecordCount
+				}
+			}
+		}
+	}
+	return recordCount
+}
+
 // selectNeededExtents returns the extents that overlap window or are among known. A
 // driver thus receives old days only once a query reads them, and then keeps them.
 func (index manifestIndex) selectNeededExtents(known extentCursor, window *plan.Window) []*snapshot.Extent {

@@ -64,9 +64,7 @@ func (s *Service) serveCopy(ctx context.Context, request *CopyRequest) (*CopyRep
 }
 
 func (s *Service) copyFromSource(ctx context.Context, request *CopyRequest) (CacheMisses, error) {
-	pingContext, cancel := context.WithTimeout(ctx, request.PingTimeout)
-	defer cancel()
-	if _, err := Ping.Call(pingContext, s.config.Transport, request.Source, &struct{}{}); err != nil {
+	if err := s.node.GetDetector().Ping(ctx, request.Source, request.PingTimeout); err != nil {
 		return CacheMisses{}, err
 	}
 	changes, err := FetchExtents.Call(ctx, s.config.Transport, request.Source, &request.Extents)

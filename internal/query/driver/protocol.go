@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -14,17 +15,9 @@ import (
 var (
 	// Run executes a query.
 	Run = rpc.Procedure[Request, Reply]{Method: 112}
-	// Ping tells a driver that is busy from one that is paused or cut off.
-	Ping = rpc.Procedure[struct{}, PingReply]{Method: 113}
 	// WaitForExchange returns when the driver starts an exchange, before its load can delay the reply.
 	WaitForExchange = rpc.Procedure[struct{}, struct{}]{Method: 116}
 )
-
-// PingReply is a driver's state.
-type PingReply struct {
-	// IsLoaded states that the driver has a reason to answer late: an exchange, or several queries.
-	IsLoaded bool `cbor:"1,keyasint,omitempty"`
-}
 
 // Method selects an algorithm; the empty Method leaves that to the planner.
 type Method string
@@ -74,6 +67,18 @@ type Reply struct {
 	Total      collective.Stats `cbor:"6,keyasint"`
 	// IsCached states that the result used bounds from an earlier query.
 	IsCached bool `cbor:"7,keyasint,omitempty"`
+}
+
+// EstimateResultBytes returns the memory that a node needs to hold rows and to encode them.
+func EstimateResultBytes(rows [][]value.Value) (byteCount int64) {
+	// A cell exists as a value, as a formatted text and in a buffer that grows by doubling.
+	const cellBytes, copyCount = 96, 4
+	for _, row := range rows {
+		for _, cell := range row {
+			byteCount += cellBytes + copyCount*int64(len(cell.Key))
+		}
+	}
+	return byteCount
 }
 
 // maxDetailedRounds keeps the statistics within a few KB of the coordinator's link.

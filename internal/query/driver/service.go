@@ -8,8 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/lru"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
@@ -27,6 +29,9 @@ type Config struct {
 	Parallelism int
 	// Seed must differ between runs of the same worker.
 	Seed uint64
+	// Memory and Cores are the worker's. Nil is unlimited.
+	Memory *memory.Budget
+	Cores  *cpu.Scheduler
 }
 
 const maxCachedSweeps = 8
@@ -47,17 +52,12 @@ const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
 // NewService returns a service that serves calls once it is registered.
 func NewService(config Config) *Service {
 	local := &operation.Executor{Store: config.Store, Hasher: config.Hasher, Parallelism: config.Parallelism}
-	return &Service{
-		config: config,
-		node: collective.NewNode(collective.Config{
-			Self:            config.Self,
-			Transport:       config.Transport,
-			DecodeOperation: local.Decode,
-			Seed:            config.Seed,
-		}),
-		sweeps:   lru.New[string, priorSweep](maxCachedSweeps),
-		exchange: newExchangeLock(),
-	}
+	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
+	s.node = collective.NewNode(collective.Config{
+		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,
+		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad },
+	})
+	return s
 }
 
 // Register adds the service's handlers to mux.
@@ -68,9 +68,6 @@ func (s *Service) Register(mux *rpc.Mux) {
 	FetchExtents.Handle(mux, s.serveExtents)
 	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
 		return &struct{}{}, s.exchange.waitUntilHeld(ctx)
-	})
-	Ping.Handle(mux, func(context.Context, *struct{}) (*PingReply, error) {
-		return &PingReply{IsLoaded: s.load.Load() > maxLightLoad}, nil
 	})
 }
 
@@ -101,6 +98,9 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{Missing: lost}, nil
 	}
 	e.whole = newDataset(listParts(e.extents))
+	reservation := s.config.Memory.NewReservation(memory.Query, "the query's result on worker "+s.config.Self.Name)
+	defer reservation.Release()
+	ctx = memory.WithReservation(ctx, reservation)
 	groupRows, err := e.computeGroupRows(ctx)
 	reply := &e.mu.reply
 	if missing, ok := errors.AsType[*collective.MissingError](err); ok {
@@ -109,6 +109,9 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	if err == nil {
 		reply.Rows, err = postprocess.Apply(request.Query, groupRows)
+	}
+	if err == nil {
+		err = reservation.Grow(ctx, EstimateResultBytes(reply.Rows))
 	}
 	return reply, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -48,6 +49,9 @@ func (e *Endpoint) Call(ctx context.Context, peer rpc.Peer, _ rpc.Lane, method r
 	outcomes, cancelHandler := call.start(request)
 	select {
 	case result := <-outcomes:
+		if err := memory.GetReservation(ctx).TryGrow(int64(len(result.reply))); err != nil {
+			return nil, err
+		}
 		return result.reply, result.err
 	case <-ctx.Done():
 		call.meter.Sent.Add(FrameBytes)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -30,7 +31,10 @@ type route struct {
 // pendingCall stays registered until its answer arrives, even if it is
 // canceled, so that a late reply is charged to its meter.
 type pendingCall struct {
-	meter *rpc.Meter
+	meter       *rpc.Meter
+	reservation *memory.Reservation
+	// isCanceled states that the caller may have released reservation. The connection's mutex guards it.
+	isCanceled bool
 	// done is closed after reply and err are set.
 	done  chan struct{}
 	reply []byte
@@ -53,7 +57,7 @@ type clientConnection struct {
 }
 
 func (c *clientConnection) call(ctx context.Context, method rpc.Method, request []byte) ([]byte, error) {
-	call := &pendingCall{meter: rpc.GetMeter(ctx), done: make(chan struct{})}
+	call := &pendingCall{meter: rpc.GetMeter(ctx), reservation: memory.GetReservation(ctx), done: make(chan struct{})}
 	id, err := c.register(call)
 	if err != nil {
 		return nil, err
@@ -64,6 +68,9 @@ func (c *clientConnection) call(ctx context.Context, method rpc.Method, request 
 		return call.reply, call.err
 	case <-ctx.Done():
 	}
+	c.mu.Lock()
+	call.isCanceled = true
+	c.mu.Unlock()
 	if c.outbox.withdraw(id) {
 		c.unregister(id)
 	} else if c.isPending(id) {
@@ -156,13 +163,40 @@ func (c *clientConnection) dialAndReceive(ctx context.Context) error {
 	}
 	c.outbox.start(s)
 	for {
-		answer, err := readFrame(s.reader, MaxMessageBytes)
-		if err != nil {
+		if err := c.receiveAnswer(s); err != nil {
 			return err
 		}
-		if err := c.deliver(&answer, s.countWireBytes(&answer)); err != nil {
-			return err
-		}
+	}
+}
+
+// receiveAnswer skips the payload of a reply that its call has no memory for. Waiting would block the other calls.
+func (c *clientConnection) receiveAnswer(s *stream) error {
+	answer, length, err := peekHeader(s.reader, MaxMessageBytes)
+	if err != nil {
+		return err
+	}
+	if refusal := c.reserveReply(&answer, length); refusal != nil {
+		answer = newAnswer(answer.id, answer.method, nil, refusal)
+		_, err = s.reader.Discard(headerBytes + length)
+	} else {
+		answer, err = readFrame(s.reader, MaxMessageBytes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.deliver(&answer, s.countWireBytes(length))
+}
+
+func (c *clientConnection) reserveReply(answer *frame, length int) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch call := c.pending[answer.id]; {
+	case call == nil || answer.kind != replyFrame:
+		return nil
+	case call.isCanceled:
+		return context.Canceled
+	default:
+		return call.reservation.TryGrow(int64(length))
 	}
 }
 

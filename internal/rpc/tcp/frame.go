@@ -56,24 +56,30 @@ func (f *frame) encode(buffer []byte) (head, tail []byte) {
 	return head, tail
 }
 
+// peekHeader returns the next frame without its payload, and the payload's length. No checksum has verified them.
+func peekHeader(reader *bufio.Reader, maxPayloadBytes uint32) (frame, int, error) {
+	header, err := reader.Peek(headerBytes)
+	if err != nil {
+		return frame{}, 0, err
+	}
+	length := binary.LittleEndian.Uint32(header[4:])
+	if length > maxPayloadBytes {
+		return frame{}, 0, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxPayloadBytes)
+	}
+	return frame{id: callID(binary.LittleEndian.Uint32(header[8:])), kind: frameKind(header[12]), method: rpc.Method(header[13])}, int(length), nil
+}
+
 // readFrame reads one frame, whose payload is a new slice of at most maxPayloadBytes.
 func readFrame(reader *bufio.Reader, maxPayloadBytes uint32) (frame, error) {
-	header, err := reader.Peek(headerBytes)
+	received, length, err := peekHeader(reader, maxPayloadBytes)
 	if err != nil {
 		return frame{}, err
 	}
-	expectedChecksum, length := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
-	if length > maxPayloadBytes {
-		return frame{}, fmt.Errorf("frame of %d bytes exceeds the limit of %d", length, maxPayloadBytes)
-	}
-	received := frame{
-		id:      callID(binary.LittleEndian.Uint32(header[8:])),
-		kind:    frameKind(header[12]),
-		method:  rpc.Method(header[13]),
-		payload: make([]byte, length),
-	}
+	received.payload = make([]byte, length)
+	header, _ := reader.Peek(headerBytes) // peekHeader has buffered them.
+	expectedChecksum := binary.LittleEndian.Uint32(header)
 	checksum := crc32c.Compute(header[4:])
-	_, _ = reader.Discard(headerBytes) // Peek has buffered them.
+	_, _ = reader.Discard(headerBytes)
 	if _, err := io.ReadFull(reader, received.payload); err != nil {
 		return frame{}, err
 	}

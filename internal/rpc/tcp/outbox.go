@@ -128,7 +128,7 @@ func (o *outbox) flush(current transfer) {
 }
 
 func (o *outbox) beginTransfer(f frame) transfer {
-	wireBytes := o.stream.countWireBytes(&f)
+	wireBytes := o.stream.countWireBytes(len(f.payload))
 	o.transport.getMethodCounters(f.method).Sent.Add(wireBytes)
 	if f.meter != nil {
 		f.meter.Sent.Add(wireBytes)

@@ -73,7 +73,7 @@ func (c *serverConnection) receiveCalls(s *stream) error {
 		if err != nil {
 			return err
 		}
-		c.transport.getMethodCounters(received.method).Received.Add(s.countWireBytes(&received))
+		c.transport.getMethodCounters(received.method).Received.Add(s.countWireBytes(len(received.payload)))
 		switch received.kind {
 		case requestFrame:
 			c.startCall(received.id, received.method, received.payload)

@@ -62,9 +62,9 @@ func (s *stream) tryWrite(data []byte) int {
 	return s.socket.TryWrite(data)
 }
 
-// countWireBytes returns the TCP payload bytes that f occupies.
-func (s *stream) countWireBytes(f *frame) uint64 {
-	byteCount := uint64(headerBytes + len(f.payload))
+// countWireBytes returns the TCP payload bytes of a frame with payloadBytes.
+func (s *stream) countWireBytes(payloadBytes int) uint64 {
+	byteCount := uint64(headerBytes + payloadBytes)
 	if s.secured != nil {
 		byteCount += (byteCount + tlsRecordBytes - 1) / tlsRecordBytes * tlsRecordOverheadBytes
 	}

@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 )
@@ -106,6 +107,9 @@ func (t *Transport) callSelf(ctx context.Context, method rpc.Method, request []b
 			return nil, errClosed
 		}
 		reply, err := answer.decodeAnswer()
+		if err := memory.GetReservation(ctx).TryGrow(int64(len(reply))); err != nil {
+			return nil, err
+		}
 		return bytes.Clone(reply), err
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -55,7 +55,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	log.Register(config.Mux)
 	queries := driver.NewService(driver.Config{
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(),
-		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,
+		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, Memory: config.Memory, Cores: cores,
 	})
 	queries.Register(config.Mux)
 	return &Worker{

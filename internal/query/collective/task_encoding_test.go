@@ -39,10 +39,12 @@ func TestTasksSurviveEncodingAndLeavesGetNoRecordCount(t *testing.T) {
 		require.Equal(t, tasks, transmit(roleAggregator), "seed %d", seed)
 
 		leafTasks := transmit(roleLeaf)
-		for _, task := range tasks {
+		for taskIndex, task := range tasks {
 			for index := range task.parts {
 				task.parts[index].RecordCount, task.parts[index].Replicas = 0, nil
 			}
+			tasks[taskIndex] = newTask(task.worker, task.parts)
+			require.Equal(t, task.coverage.digest, tasks[taskIndex].coverage.digest)
 		}
 		require.Equal(t, tasks, leafTasks, "seed %d", seed)
 	}

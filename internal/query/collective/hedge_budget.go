@@ -1,0 +1,75 @@
+package collective
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	// A query may hedge 1/hedgeDivisor of its tasks, and at any cost the first minHedgedWorkers workers that are late.
+	hedgeDivisor     = 10
+	minHedgedWorkers = 2
+)
+
+// hedgeBudget limits the hedges of one query over all its rounds. It lives on the root, which every parent asks:
+// shares that were handed down the tree would round up to one hedge for each of hundreds of parents.
+//
+// A worker is charged once, because it is late in all its roles at once, such as a relay for each of its verifiers.
+type hedgeBudget struct {
+	mu sync.Mutex
+	// taskCount is that of the query's largest round.
+	taskCount, spentCount int
+	charged               map[snapshot.WorkerID]bool
+}
+
+func (b *hedgeBudget) recordRound(taskCount int) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.taskCount = max(b.taskCount, taskCount)
+}
+
+// maybeCharge reports whether the query may repeat the taskCount tasks for which worker is late.
+func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.charged[worker] {
+		return true
+	}
+	if len(b.charged) >= minHedgedWorkers && b.spentCount+taskCount > b.taskCount/hedgeDivisor {
+		return false
+	}
+	if b.charged == nil {
+		b.charged = map[snapshot.WorkerID]bool{}
+	}
+	// One large subtree must leave some budget for leaves.
+	b.charged[worker], b.spentCount = true, b.spentCount+min(taskCount, b.taskCount/hedgeDivisor/(minHedgedWorkers+1)+1)
+	return true
+}
+
+type hedgeRequest struct {
+	_         struct{} `cbor:",toarray"`
+	Query     queryID
+	Worker    snapshot.WorkerID
+	TaskCount int
+}
+
+var requestHedge = rpc.Procedure[hedgeRequest, bool]{Method: methodHedge}
+
+func (n *Node) serveHedge(_ context.Context, request *hedgeRequest) (*bool, error) {
+	session := n.sessions.open(request.Query, 0)
+	defer n.sessions.release(session)
+	return new(session.hedges.maybeCharge(request.Worker, request.TaskCount)), nil
+}
+
+// isHedgeAllowed asks the query's root for a hedge of the taskCount tasks for which worker is late.
+func (p *parent) isHedgeAllowed(ctx context.Context, worker snapshot.WorkerID, taskCount int) bool {
+	root, err := p.directory.getPeer(p.envelope.root)
+	if err != nil {
+		return false
+	}
+	isAllowed, err := requestHedge.Call(ctx, p.node.config.Transport, root, &hedgeRequest{Query: p.envelope.query, Worker: worker, TaskCount: taskCount})
+	return err == nil && *isAllowed
+}

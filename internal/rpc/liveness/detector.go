@@ -1,0 +1,95 @@
+// Package liveness is the failure detector: it tells a peer that is busy from one that is dead, paused or cut off.
+//
+// A timeout on a call cannot do that, because a healthy scan or copy may take any time. So a caller that has waited
+// for a while pings the peer, which answers without queueing for a core. How late a ping may be follows from the
+// pings of other peers, so a loaded cluster or a slow link makes nobody look dead.
+//
+// A verdict only starts another attempt or selects an error message. No answer depends on it.
+package liveness
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	// The typical round trip is the upper quartile of the last sampleCount pings, of those younger than sampleLifetime.
+	sampleCount    = 32
+	sampleLifetime = 10 * time.Second
+)
+
+// Detector pings the peers of one node. It is safe for concurrent use.
+type Detector struct {
+	transport rpc.Transport
+	method    rpc.Method
+
+	mu        sync.Mutex
+	samples   [sampleCount]sample
+	nextIndex int
+}
+
+type sample struct {
+	answerTime time.Time
+	roundTrip  time.Duration
+}
+
+// NewDetector returns a Detector whose pings use method, which decides the purpose that their bytes count for.
+func NewDetector(transport rpc.Transport, method rpc.Method) *Detector {
+	return &Detector{transport: transport, method: method}
+}
+
+// Register answers the pings of other nodes. isLoaded, if not nil, says whether the node has a reason to answer late.
+func (d *Detector) Register(mux *rpc.Mux, isLoaded func() bool) {
+	mux.Handle(d.method, func(context.Context, []byte) ([]byte, error) {
+		if isLoaded != nil && isLoaded() {
+			return []byte{1}, nil
+		}
+		return nil, nil
+	})
+}
+
+// Ping returns nil if peer answers within timeout.
+func (d *Detector) Ping(ctx context.Context, peer rpc.Peer, timeout time.Duration) error {
+	return d.sendPing(ctx, peer, timeout).err
+}
+
+type pingResult struct {
+	roundTrip time.Duration
+	isLoaded  bool
+	err       error
+}
+
+func (d *Detector) sendPing(ctx context.Context, peer rpc.Peer, timeout time.Duration) pingResult {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	sendTime := time.Now()
+	reply, err := d.transport.Call(ctx, peer, rpc.Interactive, d.method, nil)
+	result := pingResult{roundTrip: time.Since(sendTime), isLoaded: len(reply) > 0, err: err}
+	if err == nil {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.samples[d.nextIndex], d.nextIndex = sample{time.Now(), result.roundTrip}, (d.nextIndex+1)%sampleCount
+	}
+	return result
+}
+
+// getTypicalRoundTrip returns 0 if no ping was answered recently.
+func (d *Detector) getTypicalRoundTrip() time.Duration {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	roundTrips, oldest := make([]time.Duration, 0, sampleCount), time.Now().Add(-sampleLifetime)
+	for _, sample := range d.samples {
+		if sample.answerTime.After(oldest) {
+			roundTrips = append(roundTrips, sample.roundTrip)
+		}
+	}
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	slices.Sort(roundTrips)
+	return roundTrips[len(roundTrips)*3/4]
+}

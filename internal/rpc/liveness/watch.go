@@ -1,0 +1,178 @@
+package liveness
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// State is what a Watch believes of its peer. A later State is worse.
+type State int
+
+// The states.
+const (
+	// Responsive peers answer their pings, however long their work takes.
+	Responsive State = iota
+	// Lagging peers answer, but much later than another one. Only a Watch with a Control finds that.
+	Lagging
+	// Silent peers are late with a ping, which justifies a hedge.
+	Silent
+	// Failed peers have been silent for so long that their work must be repeated elsewhere, whatever that costs.
+	Failed
+)
+
+func (s State) String() string { return [...]string{"responsive", "lagging", "silent", "failed"}[s] }
+
+const (
+	// A peer is Silent after minSilence, plus roundTripFactor typical round trips, plus twice the age of the watch
+	// up to maxAgeAllowance: work that has run for long loads the cluster, and is expensive to start again.
+	minSilence      = 150 * time.Millisecond
+	roundTripFactor = 4
+	maxAgeAllowance = 2 * time.Second
+	// A Silent peer has Failed after a further queryFailureTimeout. Writes cannot hedge, so they wait less.
+	queryFailureTimeout = 5 * time.Second
+	writeFailureTimeout = 750 * time.Millisecond
+	// pingTimeout ends a ping that may be stuck on a broken connection.
+	pingTimeout = 10 * time.Second
+
+	// DefaultInterval is the first interval between pings. It grows to a quarter of the watch's age, up to maxInterval.
+	DefaultInterval = 250 * time.Millisecond
+	maxInterval     = 2 * time.Second
+
+	// A peer is Lagging after laggingPingCount pings in a row that take at least
+	// minLaggingPing, and laggingFactor times as long as those of the control.
+	laggingPingCount = 3
+	minLaggingPing   = 8 * time.Millisecond
+	laggingFactor    = 3
+)
+
+// Watch follows one peer while a caller waits for it.
+type Watch struct {
+	// Control, if set before Run, is another peer. Its pings tell a slow peer from a busy link or cluster.
+	Control rpc.Peer
+
+	detector       *Detector
+	peer           rpc.Peer
+	startTime      time.Time
+	minInterval    time.Duration
+	failureTimeout time.Duration
+	// suspendedUntil is an age and allowance a duration, both in nanoseconds.
+	suspendedUntil, allowance atomic.Int64
+
+	// Only Run uses these.
+	state         State
+	report        func(State)
+	laggingCount  int
+	lastRoundTrip time.Duration
+}
+
+// NewWatch returns a Watch of peer for a call that started at startTime. The first ping is due interval after that.
+func (d *Detector) NewWatch(peer rpc.Peer, startTime time.Time, interval time.Duration) *Watch {
+	return &Watch{detector: d, peer: peer, startTime: startTime, minInterval: interval, failureTimeout: queryFailureTimeout}
+}
+
+// Suspend sends no ping for duration, during which it would queue behind a large request.
+func (w *Watch) Suspend(duration time.Duration) {
+	w.suspendedUntil.Store(int64(time.Since(w.startTime) + duration))
+}
+
+// SetAllowance lets each ping be later by allowance, including one that is in flight.
+func (w *Watch) SetAllowance(allowance time.Duration) { w.allowance.Store(int64(allowance)) }
+
+// Run pings the peer until ctx ends, and calls report at each change of its State, which starts as Responsive.
+func (w *Watch) Run(ctx context.Context, report func(State)) {
+	w.report = report
+	for delay := time.Until(w.startTime.Add(w.minInterval)); ; delay = max(w.minInterval, min(time.Since(w.startTime)/4, maxInterval)) {
+		for ; delay > 0; delay = time.Duration(w.suspendedUntil.Load()) - time.Since(w.startTime) {
+			if clock.Sleep(ctx, delay) != nil {
+				return
+			}
+		}
+		result := w.waitForAnswer(ctx)
+		if result.err != nil {
+			return
+		}
+		w.lastRoundTrip = result.roundTrip
+		w.setState(w.classifyAnswer(ctx, result))
+	}
+}
+
+func (w *Watch) setState(state State) {
+	if state != w.state {
+		w.state = state
+		w.report(state)
+	}
+}
+
+// waitForAnswer reports the peer's silence until it answers a ping. It fails only if ctx ends.
+// A late ping is not abandoned, because its answer is the proof that the peer is merely busy.
+func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
+	sendTime, answers := time.Now(), make(chan pingResult, 1)
+	go func() {
+		result := w.detector.sendPing(ctx, w.peer, pingTimeout)
+		for result.err != nil && clock.Sleep(ctx, DefaultInterval) == nil {
+			result = w.detector.sendPing(ctx, w.peer, pingTimeout)
+		}
+		answers <- result
+	}()
+	for delay := minSilence; w.state != Failed; {
+		select {
+		case result := <-answers:
+			return result
+		case <-time.After(delay):
+		}
+		// The timeout is computed anew, since other peers may have answered meanwhile.
+		switch overdue := time.Since(sendTime) - w.computeSilenceTimeout(sendTime); {
+		case overdue < 0:
+			delay = -overdue
+		case overdue < w.failureTimeout:
+			w.setState(Silent)
+			delay = w.failureTimeout - overdue
+		default:
+			w.setState(Failed)
+		}
+	}
+	return <-answers
+}
+
+func (w *Watch) computeSilenceTimeout(sendTime time.Time) time.Duration {
+	return minSilence + min(2*sendTime.Sub(w.startTime), maxAgeAllowance) + time.Duration(w.allowance.Load()) +
+		max(roundTripFactor*w.detector.getTypicalRoundTrip(), 2*w.lastRoundTrip)
+}
+
+func (w *Watch) classifyAnswer(ctx context.Context, result pingResult) State {
+	if w.Control == (rpc.Peer{}) || result.isLoaded || result.roundTrip < minLaggingPing ||
+		w.detector.Ping(ctx, w.Control, result.roundTrip/laggingFactor) != nil {
+		w.laggingCount = 0
+	} else if w.laggingCount++; w.laggingCount >= laggingPingCount {
+		return Lagging
+	}
+	return Responsive
+}
+
+// RunWhileAlive runs call, and cancels it with errcode.Unreachable if peer fails. A call that ends within DefaultInterval sends no ping.
+func (d *Detector) RunWhileAlive(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watch := d.NewWatch(peer, time.Now(), DefaultInterval)
+	watch.failureTimeout = writeFailureTimeout
+	watcher.Go(func() {
+		watch.Run(ctx, func(state State) {
+			if state == Failed {
+				cancel(errcode.New(errcode.Unreachable, "node %s does not answer pings", peer.Name))
+			}
+		})
+	})
+	err := call(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
