@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/auth"
@@ -29,6 +30,11 @@ var (
 	}
 	writerLimits = replication.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}
 )
+
+// The simulated data is tiny. With these thresholds its queries still use the grid exchange, and its drivers copy views from each other.
+var routeCosts = driver.RouteCosts{MaxTreeBytes: 192, MessageBytes: 1}
+
+const minTransferEntries = 4
 
 // These procedures take the place of HTTP, so that the messages of clients suffer faults too.
 var (
@@ -55,7 +61,7 @@ type queryReply struct {
 
 func (c *cluster) startCoordinator(_ context.Context, p *process) (any, func(), error) {
 	node, err := coordinator.Start(coordinator.Config{
-		Mux: p.mux,
+		Mux: p.mux, MinTransferEntries: minTransferEntries,
 		Catalog: service.Config{
 			RepairDelay: time.Second,
 			Consensus: consensus.Config{
@@ -105,7 +111,7 @@ func executeStatement(ctx context.Context, node *coordinator.Coordinator, reques
 func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), error) {
 	name := p.machine.name
 	node, err := worker.Start(ctx, worker.Config{
-		Mux: p.mux, Parallelism: 1,
+		Mux: p.mux, Parallelism: 1, RouteCosts: routeCosts,
 		Storage: replication.Config{
 			FS: p.disk.fs, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
 			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: storePolicy, Limits: writerLimits,

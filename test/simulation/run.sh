@@ -13,7 +13,6 @@ cd "$(dirname "$0")"
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 go_source=$(go env GOROOT)/src
-repository=$(cd ../.. && pwd)
 replacements=()
 
 # edit_file FILE SED_EXPRESSION... adds an edited copy of a source file to the overlay.
@@ -66,10 +65,6 @@ func sortChildren(children map[canceler]int) (sorted []canceler) {\
 	}\
 	return sorted\
 }'
-	# The simulated data is tiny. With the driver's thresholds divided by 8,192, its queries still use the grid exchange.
-	edit_file "$(grep -l 'maxTreeBytes =' "$repository"/internal/query/driver/*.go)" 's|Bytes = \([0-9]*\) << 10|Bytes = \1 / 8|; s|messageCostBytes = [0-9]*|messageCostBytes = 1|'
-	# Likewise, its drivers still copy views from each other.
-	edit_file "$repository/internal/query/dispatch/transfer.go" 's|minTransferEntries = [0-9]*|minTransferEntries = 4|'
 	for replacement in "${@:2}"; do
 		replacements+=("\"${replacement%%=*}\": \"${replacement#*=}\"")
 	done

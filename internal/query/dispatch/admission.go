@@ -12,9 +12,10 @@ import (
 )
 
 const (
-	// MaxQueriesPerUser and MaxQueries bound the running and waiting queries of a coordinator; more are errcode.Overloaded.
+	// MaxQueriesPerUser bounds one user's running and waiting queries on a coordinator; more are errcode.Overloaded.
 	MaxQueriesPerUser = 264
-	MaxQueries        = 3 * MaxQueriesPerUser
+	// MaxQueries bounds those of all users.
+	MaxQueries = 3 * MaxQueriesPerUser
 	// An interactive query counts as heavy after heavyAge, and so do the next ones of its shape until one of them is quick.
 	heavyAge       = 500 * time.Millisecond
 	maxHeavyShapes = 256

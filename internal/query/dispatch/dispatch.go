@@ -7,6 +7,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ import (
 type Config struct {
 	Transport rpc.Transport
 	GetRoster func() *snapshot.Roster
+	// MinTransferEntries is the number of entries that justifies a transfer. Fewer travel with the query. Zero is the default.
+	MinTransferEntries int
 }
 
 // Dispatcher runs queries. It is safe for concurrent use.
@@ -43,6 +46,7 @@ type Dispatcher struct {
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
+	config.MinTransferEntries = cmp.Or(config.MinTransferEntries, defaultMinTransferEntries)
 	return &Dispatcher{
 		config:    config,
 		admission: newAdmission(),

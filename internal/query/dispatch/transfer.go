@@ -15,8 +15,7 @@ import (
 // the query: from other drivers if they have them, and otherwise from the coordinator. Unlike
 // a query, it is confirmed at once, so concurrent queries need not send the same entries.
 const (
-	// minTransferEntries is the number of entries that justifies a round trip. Fewer travel with the query.
-	minTransferEntries = 512
+	defaultMinTransferEntries = 512
 	// timePerEntry is what an entry of 5 bytes takes on a coordinator's link of 10 Mbit/s. A slower copy is abandoned.
 	timePerEntry = 4 * time.Microsecond
 	// sourcePingTimeout is what a silent source costs. It applies per running query, because the source may be busy with those.
@@ -26,7 +25,7 @@ const (
 )
 
 func (c *driverCall) needsTransfer(update viewUpdate) bool {
-	return c.countMissingEntries(update) >= minTransferEntries
+	return c.countMissingEntries(update) >= c.config.MinTransferEntries
 }
 
 func (c *driverCall) countMissingEntries(update viewUpdate) int {
@@ -60,7 +59,7 @@ func (c *driverCall) transferMissing(ctx context.Context, update viewUpdate) err
 	update = c.planUpdate()
 	for range maxCopiesPerTransfer {
 		plan := c.chooseCopy(update)
-		if plan.entryCount < minTransferEntries {
+		if plan.entryCount < c.config.MinTransferEntries {
 			break
 		}
 		hasFailed, err := c.runCopy(ctx, update.base, plan)

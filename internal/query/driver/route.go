@@ -11,12 +11,15 @@ import (
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
-const (
-	// maxTreeBytes is the most that a path through the narrow tree may wait for in a round that could be an exchange.
-	maxTreeBytes = 1536 << 10
-	// messageCostBytes is what a link carries in the time that one more message adds to a round.
-	messageCostBytes = 64
-)
+// RouteCosts describes the links between workers, which decide the route of a round.
+type RouteCosts struct {
+	// MaxTreeBytes is the most that a path through the narrow tree may wait for in a round that could be an exchange.
+	MaxTreeBytes int
+	// MessageBytes is what a link carries in the time that one more message adds to a round.
+	MessageBytes int
+}
+
+var defaultRouteCosts = RouteCosts{MaxTreeBytes: 1536 << 10, MessageBytes: 64}
 
 // route is the way that a round's reports take: the tree if columnCount is 0, and otherwise an exchange.
 type route struct {
@@ -27,7 +30,7 @@ type route struct {
 
 // chooseRoute uses the tree unless that would overload one link. An exchange gets
 // only as many columns and verifiers as its volume needs, because each costs messages.
-func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
+func (c RouteCosts) chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
 	volume, rowCount := round.Volume, max(1, taskCount/gridWidth)
 	rowInputBytes := volume.TaskBytes / float64(rowCount)
 	rowOutputBytes := min(rowInputBytes, volume.MergedBytes)
@@ -36,7 +39,7 @@ func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
 	// Each level sends the whole selection to its children, one after another.
 	const narrowLevelCount = 4
 	selectionBytes := float64(len(round.Request.Selection)) * min(float64(taskCount), narrowLevelCount*math.Sqrt(float64(gridWidth)))
-	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes+selectionBytes <= maxTreeBytes {
+	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes+selectionBytes <= float64(c.MaxTreeBytes) {
 		return route{messageBytes: (rowOutputBytes + volume.TaskBytes/float64(taskCount)) / 2}
 	}
 	// The time for n columns or verifiers is bytes/n + n*cost, which is least at the square root.
@@ -44,9 +47,9 @@ func chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
 		return max(1, min(int(math.Ceil(math.Sqrt(byteCount/costBytes))), limit))
 	}
 	rootInputBytes := rowOutputBytes * float64(rowCount)
-	columnCount := countShares(max(rowInputBytes, rootInputBytes), float64(taskCount*messageCostBytes), gridWidth)
+	columnCount := countShares(max(rowInputBytes, rootInputBytes), float64(taskCount*c.MessageBytes), gridWidth)
 	// Each verifier also receives the column's selection, and repeats it to the relays.
-	verifierCostBytes := float64(columnCount*rowCount*messageCostBytes + 2*len(round.Request.Selection)/columnCount)
+	verifierCostBytes := float64(columnCount*rowCount*c.MessageBytes + 2*len(round.Request.Selection)/columnCount)
 	return route{columnCount: columnCount, verifierCount: countShares(rootInputBytes/float64(columnCount), verifierCostBytes, rowCount)}
 }
 
@@ -56,7 +59,7 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	if round.Bound > 0 {
 		stats.Bound = strconv.FormatUint(round.Bound, 10)
 	}
-	chosen := chooseRoute(&round, c.data.taskCount, c.directory.GetWidth())
+	chosen := c.service.config.RouteCosts.chooseRoute(&round, c.data.taskCount, c.directory.GetWidth())
 	if chosen.columnCount == 0 {
 		return c.reduce(ctx, c.data, stats, operation.EncodeTopK(&c.scope, &round.Request), chosen.messageBytes)
 	}

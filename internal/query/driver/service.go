@@ -3,6 +3,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type Config struct {
 	Parallelism int
 	// Seed must differ between runs of the same worker.
 	Seed uint64
+	// RouteCosts has a default if it is zero.
+	RouteCosts RouteCosts
 	// Memory and Cores are the worker's. Nil is unlimited.
 	Memory *memory.Budget
 	Cores  *cpu.Scheduler
@@ -51,6 +54,7 @@ const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
 
 // NewService returns a service that serves calls once it is registered.
 func NewService(config Config) *Service {
+	config.RouteCosts = cmp.Or(config.RouteCosts, defaultRouteCosts)
 	local := &operation.Executor{Store: config.Store, Hasher: config.Hasher, Parallelism: config.Parallelism}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
 	s.node = collective.NewNode(collective.Config{

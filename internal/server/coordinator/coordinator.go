@@ -22,6 +22,8 @@ type Config struct {
 	Mux *rpc.Mux
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget
+	// MinTransferEntries is that of dispatch.Config.
+	MinTransferEntries int
 	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
 	OnQuery func(result *Result, err error)
 }
@@ -43,11 +45,13 @@ func Start(config Config) (*Coordinator, error) {
 	}
 	catalogService.Register(config.Mux)
 	return &Coordinator{
-		catalog:    catalogService,
-		dispatcher: dispatch.New(dispatch.Config{Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster}),
-		memory:     config.Memory,
-		onQuery:    config.OnQuery,
-		logger:     cmp.Or(config.Catalog.Consensus.Logger, slog.New(slog.DiscardHandler)),
+		catalog: catalogService,
+		dispatcher: dispatch.New(dispatch.Config{
+			Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, MinTransferEntries: config.MinTransferEntries,
+		}),
+		memory:  config.Memory,
+		onQuery: config.OnQuery,
+		logger:  cmp.Or(config.Catalog.Consensus.Logger, slog.New(slog.DiscardHandler)),
 	}, nil
 }
 

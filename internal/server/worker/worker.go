@@ -26,6 +26,7 @@ type Config struct {
 	Hasher keyhash.Hasher
 	// Parallelism is the number of cores that scans and parsers use. Zero is GOMAXPROCS.
 	Parallelism int
+	RouteCosts  driver.RouteCosts
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget
 }
@@ -55,7 +56,8 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	log.Register(config.Mux)
 	queries := driver.NewService(driver.Config{
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(),
-		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, Memory: config.Memory, Cores: cores,
+		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,
+		RouteCosts: config.RouteCosts, Memory: config.Memory, Cores: cores,
 	})
 	queries.Register(config.Mux)
 	return &Worker{

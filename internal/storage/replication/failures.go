@@ -8,52 +8,24 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-const (
-	// A paused or partitioned peer is detected within pingInterval + pingTimeout.
-	pingInterval = 250 * time.Millisecond
-	pingTimeout  = 1500 * time.Millisecond
-	// failureLifetime is how long a writer avoids a failed worker. By then the
-	// catalog knows from the heartbeats whether it is down.
-	failureLifetime = 30 * time.Second
-)
+// failureLifetime is how long a writer avoids a failed worker. By then the
+// catalog knows from the heartbeats whether it is down.
+const failureLifetime = 30 * time.Second
+
+const methodPing rpc.Method = 65
 
 // runWhileAlive runs call, and cancels it if peer stops answering pings. A timeout on
 // the call itself cannot tell a paused peer from a large transfer on a slow link.
-// A call that ends within pingInterval sends no ping.
 func (n *Node) runWhileAlive(ctx context.Context, peer rpc.Peer, call func(context.Context) error) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var pinger sync.WaitGroup
-	defer pinger.Wait()
-	defer cancel(nil)
-	pinger.Go(func() {
-		for clock.Sleep(ctx, pingInterval) == nil {
-			if err := n.pingPeer(ctx, peer); err != nil {
-				cancel(errcode.New(errcode.Unreachable, "ping: %w", err))
-			}
-		}
-	})
-	err := call(ctx)
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-func (n *Node) pingPeer(ctx context.Context, peer rpc.Peer) error {
 	if peer.Name == n.config.Self.Name {
-		return nil
+		return call(ctx)
 	}
-	ctx, cancel := context.WithTimeout(ctx, pingTimeout)
-	defer cancel()
-	_, err := pingProcedure.Call(ctx, n.config.Transport, peer, nil)
-	return err
+	return n.detector.RunWhileAlive(ctx, peer, call)
 }
 
 // failureTracker shares one stream's discovery of a failed worker with the others.

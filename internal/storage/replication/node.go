@@ -20,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
@@ -63,6 +64,7 @@ type Node struct {
 	// replicatingBytes is the size of the appends that share the node's link now.
 	replicatingBytes atomic.Int64
 	failures         failureTracker
+	detector         *liveness.Detector
 	// diskSpace is the last measurement, and heartbeats asks for the next.
 	diskSpace  atomic.Pointer[catalog.DiskSpace]
 	heartbeats wakeup.Signal
@@ -80,6 +82,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	config.Limits = cmp.Or(config.Limits, DefaultLimits)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	n := &Node{config: config, queueMemory: semaphore.NewWeighted(config.Limits.QueueBytes), writers: map[shardKey]*shardWriter{}}
+	n.detector = liveness.NewDetector(config.Transport, methodPing)
 	var err error
 	n.store, err = store.Open(store.Config{
 		FS: config.FS, Directory: path.Join(config.Directory, "extents"), Policy: config.Policy,

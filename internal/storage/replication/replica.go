@@ -20,7 +20,6 @@ type commitNotice struct {
 // The procedures of a replica. The lane of an append depends on its size.
 var (
 	appendProcedure    = rpc.Procedure[store.Group, struct{}]{Method: 64}
-	pingProcedure      = rpc.Procedure[struct{}, struct{}]{Method: 65}
 	commitProcedure    = rpc.Procedure[commitNotice, struct{}]{Method: 66}
 	readChunkProcedure = rpc.Procedure[store.ChunkRequest, store.Chunk]{Method: 67, Lane: rpc.Bulk}
 )
@@ -30,7 +29,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 	appendProcedure.Handle(mux, func(ctx context.Context, group *store.Group) (*struct{}, error) {
 		return nil, n.store.Append(ctx, group)
 	})
-	pingProcedure.Handle(mux, func(context.Context, *struct{}) (*struct{}, error) { return nil, nil })
+	n.detector.Register(mux, nil)
 	commitProcedure.Handle(mux, func(_ context.Context, notice *commitNotice) (*struct{}, error) {
 		n.store.Commit(notice.Extent, notice.End)
 		return nil, nil
