@@ -1,0 +1,139 @@
+package textpack
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+)
+
+const (
+	sampleBytes = 24 << 10
+	// maxSampleTextBytes keeps a few long texts from being the whole sample.
+	maxSampleTextBytes = 512
+	// roundCount rounds let a literal double from 1 byte to 8, and then settle.
+	roundCount = 5
+	// byteGainFactor keeps rare single bytes in the table, because a missing one costs three.
+	byteGainFactor = 8
+)
+
+// minDigitCounts are the values of encoder.minDigitCount that training tries. Short runs suit
+// IPv6 addresses and UUIDs, but break up words such as "2026". Each is a power of 2.
+var minDigitCounts = [...]int{8, 4}
+
+// train returns an encoder for the suffixes of entries.
+func train(input []byte, entries []entry) *encoder {
+	sample := drawSample(input, entries)
+	trained := new(encoder)
+	var bestSymbols []symbol
+	var encoded []byte
+	bestSize, bestDigitCount, previousRunCount := 0, 0, -1
+	for _, minDigitCount := range minDigitCounts {
+		trained.minDigitCount = minDigitCount
+		runCount := trained.countRuns(input, sample)
+		if runCount == previousRunCount {
+			continue
+		}
+		if previousRunCount = runCount; runCount == 0 {
+			minDigitCount = 0
+		}
+		var symbols []symbol
+		for round := range roundCount {
+			trained.reset(symbols, minDigitCount)
+			symbols = trained.proposeSymbols(input, sample, round)
+		}
+		trained.reset(symbols, minDigitCount)
+		encoded = encoded[:0]
+		for _, current := range sample {
+			encoded = trained.appendEncoded(encoded, input, current.start, current.end)
+		}
+		if bestSize == 0 || len(encoded) < bestSize {
+			bestSymbols, bestSize, bestDigitCount = symbols, len(encoded), minDigitCount
+		}
+	}
+	trained.reset(bestSymbols, bestDigitCount)
+	return trained
+}
+
+// drawSample returns entries in a scattered order, so that each prefix of the result is a sample too.
+func drawSample(input []byte, entries []entry) (sample []entry) {
+	const goldenRatio = 0x9e3779b9
+	for size, step := 0, uint32(1); size < min(sampleBytes, len(input)); step++ {
+		drawn := entries[uint64(step*goldenRatio)*uint64(len(entries))>>32]
+		drawn.end = min(drawn.end, drawn.start+maxSampleTextBytes)
+		sample, size = append(sample, drawn), size+drawn.end-drawn.start+1
+	}
+	return sample
+}
+
+func (e *encoder) countRuns(input []byte, sample []entry) (runCount int) {
+	for _, current := range sample {
+		for start := current.start; start < current.end; {
+			runStart, runEnd := e.findDigits(input, start, current.end)
+			runCount, start = runCount+min(runEnd-runStart, 1), runEnd
+		}
+	}
+	return runCount
+}
+
+// proposeSymbols parses a part of sample that grows with round. It returns the symbols
+// that it used and the concatenations of adjacent ones, by descending number of bytes covered.
+func (e *encoder) proposeSymbols(input []byte, sample []entry, round int) []symbol {
+	counts := make(map[symbol]int, 4096)
+	isLastRound := round == roundCount-1
+	for _, current := range sample[:len(sample)*(round+1)/roundCount] {
+		for start := current.start; start < current.end; {
+			runStart, runEnd := e.findDigits(input, start, current.end)
+			last := e.countLiterals(counts, input, start, runStart, !isLastRound)
+			if last.digitCount = uint8(runEnd - runStart); isLastRound && last.digitCount > 0 && last.literalLength > 0 {
+				counts[last]++
+			}
+			start = runEnd
+		}
+	}
+	return rankSymbols(counts)
+}
+
+// countLiterals returns the last literal of input[start:end].
+func (e *encoder) countLiterals(counts map[symbol]int, input []byte, start, end int, countsPairs bool) (last symbol) {
+	for start < end {
+		word := binary.LittleEndian.Uint64(input[start:])
+		length := e.findMatch(word, end-start).length
+		current := symbol{literal: word & (1<<(8*length) - 1), literalLength: length}
+		counts[current]++
+		if countsPairs && 0 < last.literalLength && last.literalLength < maxLiteralLength {
+			counts[symbol{
+				literal: last.literal | current.literal<<(8*last.literalLength), literalLength: min(last.literalLength+length, maxLiteralLength),
+			}]++
+		}
+		last, start = current, start+int(length)
+	}
+	return last
+}
+
+func rankSymbols(counts map[symbol]int) []symbol {
+	// A long symbol that a sample has only a few times is probably rare.
+	const minCount = 3
+	type candidate struct {
+		symbol
+		gain int
+	}
+	var candidates []candidate
+	for proposed, count := range counts {
+		if proposed.literalLength == 1 && proposed.digitCount == 0 {
+			candidates = append(candidates, candidate{proposed, count * byteGainFactor})
+		} else if count >= minCount {
+			candidates = append(candidates, candidate{proposed, count * int(proposed.literalLength+min(proposed.digitCount, 1))})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int {
+		if a.gain != b.gain {
+			return b.gain - a.gain
+		}
+		return cmp.Or(cmp.Compare(a.literal, b.literal), cmp.Compare(a.literalLength, b.literalLength), cmp.Compare(a.digitCount, b.digitCount))
+	})
+	symbols := make([]symbol, len(candidates))
+	for index := range candidates {
+		symbols[index] = candidates[index].symbol
+	}
+	return symbols
+}

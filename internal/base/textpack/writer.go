@@ -1,0 +1,164 @@
+package textpack
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// A chunk ends at the first bucket after either limit. It is long enough to pay for training
+	// its table, and short enough to buffer. Sorted neighbours are similar, so local tables also compress better.
+	maxChunkTexts       = 1 << 16
+	maxChunkSuffixBytes = 4 << 20
+	// minCompressedBytes is the size of the suffixes below which training costs more than encoding all of them.
+	minCompressedBytes = 128 << 10
+	// maxMeanPageBytes keeps a read of one text cheap. Pages have at least half as many bytes, on average.
+	maxMeanPageBytes = 16 << 10
+)
+
+// MaxWriterBytes estimates the largest memory use of a Writer, for texts of up to 64 KiB.
+const MaxWriterBytes = 4 * maxChunkSuffixBytes
+
+// Chunk is consecutive texts that share a Table.
+type Chunk struct {
+	TextCount int
+	// Table is the argument of OpenTable.
+	Table []byte
+	// Every page but the last has 1<<PageShift texts.
+	PageShift int
+	Pages     [][]byte
+}
+
+// Writer divides texts into chunks.
+type Writer struct {
+	// Emit receives each chunk, whose bytes are valid only during the call.
+	Emit func(Chunk)
+
+	previous []byte
+	// entries locates the suffixes of the current chunk in suffixes.
+	entries  []entry
+	suffixes []byte
+	spare    []byte
+}
+
+// AddText adds a text that is greater than the previous one.
+func (w *Writer) AddText(text []byte) {
+	prefixLength := 0
+	if len(w.entries)%BucketSize != 0 {
+		prefixLength = CountCommonPrefix(w.previous, text)
+	} else if len(w.entries) >= maxChunkTexts || len(w.suffixes) >= maxChunkSuffixBytes {
+		w.Flush()
+	}
+	start := len(w.suffixes)
+	w.suffixes, w.previous = append(w.suffixes, text[prefixLength:]...), append(w.previous[:prefixLength], text[prefixLength:]...)
+	w.entries = append(w.entries, entry{prefixLength, start, len(w.suffixes)})
+}
+
+// CountCommonPrefix returns the number of leading bytes in which a and b are equal.
+func CountCommonPrefix(a, b []byte) int {
+	limit, length := min(len(a), len(b)), 0
+	for ; length+8 <= limit; length += 8 {
+		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}
+
+// Flush emits the last chunk. It must follow the last AddText.
+func (w *Writer) Flush() {
+	if len(w.entries) == 0 {
+		return
+	}
+	chunk := Chunk{TextCount: len(w.entries)}
+	var headerCodes *headerCodes
+	if len(w.suffixes) >= minCompressedBytes {
+		table := w.compressSuffixes()
+		headerCodes, chunk.Table = table.chooseHeaders(w.entries), table.getBytes()
+	}
+	bucketsPerPage := maxMeanPageBytes * len(w.entries) / BucketSize / (len(w.suffixes) + len(w.entries))
+	chunk.PageShift = bits.Len(uint(max(bucketsPerPage, 1)*BucketSize)) - 1
+	w.spare = slices.Grow(w.spare[:0], len(w.suffixes)+3*len(w.entries)+2*paddingBytes)
+	for entries := range slices.Chunk(w.entries, 1<<chunk.PageShift) {
+		start := len(w.spare)
+		w.spare = appendPage(w.spare, entries, w.suffixes, headerCodes)
+		chunk.Pages = append(chunk.Pages, w.spare[start:])
+	}
+	w.Emit(chunk)
+	w.entries, w.suffixes = w.entries[:0], w.suffixes[:0]
+}
+
+// compressSuffixes replaces the suffixes with their encodings.
+func (w *Writer) compressSuffixes() *Table {
+	w.suffixes = append(w.suffixes, make([]byte, encoderPaddingBytes)...)
+	trained, encoded := train(w.suffixes, w.entries), w.spare[:0]
+	for index := range w.entries {
+		current, start := &w.entries[index], len(encoded)
+		encoded = trained.appendEncoded(encoded, w.suffixes, current.start, current.end)
+		current.start, current.end = start, len(encoded)
+	}
+	w.suffixes, w.spare = encoded, w.suffixes
+	return &trained.table
+}
+
+// headerCodes holds the index in Table.headers of each pair of lengths, or escapeCode.
+type headerCodes [256][256]uint8
+
+func (e entry) hasShortLengths() bool { return e.prefixLength|(e.end-e.start) < 256 }
+
+func (t *Table) chooseHeaders(entries []entry) *headerCodes {
+	counts := new([256][256]uint32)
+	var used []header
+	for _, current := range entries {
+		if current.hasShortLengths() {
+			lengths := header{uint8(current.prefixLength), uint8(current.end - current.start)}
+			count := &counts[lengths.prefixLength][lengths.encodedLength]
+			if *count++; *count == 1 {
+				used = append(used, lengths)
+			}
+		}
+	}
+	slices.SortStableFunc(used, func(a, b header) int {
+		return cmp.Compare(counts[b.prefixLength][b.encodedLength], counts[a.prefixLength][a.encodedLength])
+	})
+	codes := new(headerCodes)
+	for index, lengths := range used {
+		codes[lengths.prefixLength][lengths.encodedLength] = uint8(min(index, escapeCode))
+	}
+	copy(t.headers[:escapeCode], used)
+	return codes
+}
+
+// appendPage appends the Page of entries. codes is nil if the chunk has no Table.
+func appendPage(output []byte, entries []entry, suffixes []byte, codes *headerCodes) []byte {
+	start := len(output)
+	offsets := make([]int, 0, len(entries)/BucketSize+1)
+	for index, current := range entries {
+		if index%BucketSize == 0 {
+			offsets = append(offsets, len(output)-start)
+		}
+		code := uint8(escapeCode)
+		if codes != nil {
+			if current.hasShortLengths() {
+				code = codes[current.prefixLength][current.end-current.start]
+			}
+			output = append(output, code)
+		}
+		if code == escapeCode {
+			output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(current.prefixLength)), uint64(current.end-current.start))
+		}
+		output = append(output, suffixes[current.start:current.end]...)
+	}
+	output = append(output, make([]byte, paddingBytes)...)
+	offsetSize := getOffsetSize(len(output) - start + 2*len(offsets))
+	directory := make([]byte, 0, offsetSize*len(offsets)+4)
+	for _, offset := range offsets {
+		directory = binary.LittleEndian.AppendUint32(directory, uint32(offsetSize*len(offsets)+offset))[:len(directory)+offsetSize]
+	}
+	return slices.Insert(output, start, directory...)
+}
