@@ -36,6 +36,7 @@ type Table struct {
 	ID      TableID  `cbor:"1,keyasint"`
 	Name    string   `cbor:"2,keyasint"`
 	Columns []Column `cbor:"3,keyasint"`
+	Layout  Layout   `cbor:"8,keyasint,omitzero"`
 }
 
 // FindColumn returns the column with the given name.
