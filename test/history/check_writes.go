@@ -27,6 +27,10 @@ func (c *checker) checkWrites() {
 			}
 			continue
 		}
+		if write.Status == http.StatusGone && write.Batch.canExpire() {
+			c.Counts["writes refused as expired"]++
+			continue
+		}
 		attempts[write.Batch] = append(attempts[write.Batch], write)
 		if write.Kind != FileWrite && !c.checkWriteOfRetractedBatch(write, retractions[write.Batch]) && !write.IsSuccess() {
 			c.Counts["writes that failed"]++

@@ -15,7 +15,7 @@ const (
 	Events Table = "events"
 	// Bulk has Zipfian objects and near-uniform amounts. Its stream 0 is loaded before the first fault.
 	Bulk Table = "bulk"
-	// Expiring has a retention, which the batches of ExpiredStream exceed.
+	// Expiring has a retention, whose cutoff passes the batches of ExpiredStream during the run.
 	Expiring Table = "expiring"
 	// Followed is loaded from a growing file. Each line is a batch of one record.
 	Followed Table = "followed"
@@ -35,6 +35,7 @@ const (
 	// TimeSpread is the length in seconds of the interval that one batch's times fall in.
 	TimeSpread = 600
 	// ExpiredStream is the stream of Expiring with times in the past. The others are in the future.
+	// All records of one of its batches have the time PastTime plus its index, so that they expire together.
 	ExpiredStream = 0
 
 	streamLength  = 1_000_000
@@ -108,6 +109,9 @@ func GenerateBatch(seed uint64, batch Batch) []Record {
 			Amount:   int64(batch.Number)*maxBatchSize + int64(index),
 			Object:   leaderCount + random.Int32N(eventKeyCount),
 			Customer: 1 + random.Int32N(CustomerCount),
+		}
+		if batch.canExpire() {
+			record.UnixTime = startTime
 		}
 		switch {
 		case batch.Table == Bulk:

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,6 +39,8 @@ type testCoordinator struct {
 	name     string
 	fs       *vfstest.Memory
 	state    *kvtest.Memory
+	// clockSkew is the error of its wall clock, as a time.Duration.
+	clockSkew atomic.Int64
 }
 
 // testWorker is a catalog.Storage whose extents are batch counts.
@@ -105,7 +108,8 @@ func (c *testCluster) close() {
 
 func (c *testCluster) startCoordinator(coordinator *testCoordinator) {
 	mux := new(rpc.Mux)
-	service, err := Open(Config{RepairDelay: c.repairDelay, Consensus: consensus.Config{
+	readWallClock := func() time.Time { return time.Now().Add(time.Duration(coordinator.clockSkew.Load())) }
+	service, err := Open(Config{ReadWallClock: readWallClock, RepairDelay: c.repairDelay, Consensus: consensus.Config{
 		Name: coordinator.name, Members: c.peers, Transport: c.network.Listen(coordinator.name, mux),
 		FS: coordinator.fs, Directory: "/data", State: coordinator.state, CheckpointEntries: 16, RetainedEntries: 16,
 	}})

@@ -59,7 +59,7 @@ type RecordTime struct {
 	IsConfirmed bool `cbor:"1,keyasint,omitempty"`
 }
 
-func (c *RecordTime) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *RecordTime) apply(tx *transaction) (any, error) {
 	tx.setTimeConfirmed(c.IsConfirmed)
 	return nil, nil
 }

@@ -17,8 +17,8 @@ const maxRandomIDStep = 1 << 40
 // of this state can have issued. It also starts the catalog time of a new or upgraded cluster.
 //
 // An epoch starts at the confirmed time in microseconds, plus header.IDOffset. A cluster issues less than one ID per
-// microsecond, so that is above every ID of a lost continuation. If the time is not confirmed, or is behind
-// the IDs, nothing tells how far a lost continuation went, and the epoch starts at a random distance instead.
+// microsecond, so that is above every ID of a lost continuation. If the time is not confirmed, or is behind the
+// catalog time or the IDs, nothing tells how far a lost continuation went, and the epoch starts at a random distance instead.
 type StartEpoch struct {
 	// MajorityTime is the time on which a majority of the clocks agrees, or 0.
 	MajorityTime int64 `cbor:"1,keyasint,omitempty"`
@@ -27,17 +27,18 @@ type StartEpoch struct {
 	Nonce            uint64 `cbor:"3,keyasint"`
 }
 
-func (c *StartEpoch) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *StartEpoch) apply(tx *transaction) (any, error) {
 	if tx.Time == 0 {
 		tx.setTime(cmp.Or(c.MajorityTime, c.EarliestWallTime))
 	}
 	if c.MajorityTime != 0 {
 		tx.setTimeConfirmed(true)
 	}
-	epochTime := cmp.Or(c.MajorityTime, tx.now)
+	epochTime := max(c.MajorityTime, tx.now)
 	nextID, firstID := max(int64(tx.Revision), int64(tx.NextExtent)), epochTime+tx.IDOffset
-	// The epoch that another coordinator has just started can be ahead by the difference between their times.
-	if c.MajorityTime == 0 || firstID+timesource.Tolerance.Microseconds() < nextID {
+	// Another coordinator, which may just have started an epoch, can be ahead by the tolerance.
+	tolerance := timesource.Tolerance.Microseconds()
+	if c.MajorityTime+tolerance < tx.now || firstID+tolerance < nextID {
 		firstID = max(firstID, nextID) + int64(c.Nonce%maxRandomIDStep)
 		tx.IDOffset = firstID - epochTime
 	}

@@ -114,6 +114,9 @@ func (r *Recorder) listClients() []client {
 	return clients
 }
 
+// expiryDelay is how long a batch of history.ExpiredStream lives.
+const expiryDelay = 4 * time.Second
+
 func (r *Recorder) createTables(ctx context.Context) error {
 	for _, table := range history.Tables {
 		sql := fmt.Sprintf("CREATE TABLE %s (%s)", table, history.ColumnDefinitions)
@@ -121,8 +124,10 @@ func (r *Recorder) createTables(ctx context.Context) error {
 			return fmt.Errorf("%s: %v", sql, outcome)
 		}
 	}
+	// The cutoff reaches PastTime plus N seconds at N seconds into the history, plus expiryDelay.
+	retentionSeconds := int(r.startTime.Add(expiryDelay).Unix() - history.PastTime)
 	path := fmt.Sprintf("/v1/tables/%s/retention", history.Expiring)
-	if outcome := r.callJSON(ctx, http.MethodPut, r.config.Coordinators[0], path, map[string]int{"retention_seconds": 86400}, nil); !outcome.IsSuccess() {
+	if outcome := r.callJSON(ctx, http.MethodPut, r.config.Coordinators[0], path, map[string]int{"retention_seconds": retentionSeconds}, nil); !outcome.IsSuccess() {
 		return fmt.Errorf("PUT %s: %v", path, outcome)
 	}
 	return nil

@@ -112,6 +112,8 @@ func (r *Recorder) retryWrite(ctx context.Context, random *rand.Rand, request wr
 			return write.Reply.BatchID
 		} else if write.Status == http.StatusConflict && request.isRepeat {
 			return "" // The batch is retracted, or the checker reports the status.
+		} else if write.Status == http.StatusGone {
+			return "" // The batch has expired, or the checker reports the status.
 		}
 		if !r.sleepThinkTime(ctx, random, 1) {
 			return ""
@@ -181,14 +183,17 @@ func (r *Recorder) newProber(workerURL string) client {
 	}
 }
 
-// runExpiringWriter alternates between batches that are past the retention and batches that never will be.
+// runExpiringWriter alternates between batches that expire within expiryDelay and batches that never will. Some purges follow.
 func (r *Recorder) runExpiringWriter(ctx context.Context, random *rand.Rand) {
 	for index := 0; r.sleepThinkTime(ctx, random, 4); index++ {
-		stream := history.ExpiredStream + index%2
-		request := newWriteRequest(history.Expiring, keyIdentity, stream, index/2)
-		// An extent expires whole, so each stream needs its own shard.
-		request.shard = fmt.Sprintf("stream-%d", stream)
-		r.retryWrite(ctx, random, request)
+		r.retryWrite(ctx, random, newWriteRequest(history.Expiring, keyIdentity, history.ExpiredStream+1, index))
+		expiring := newWriteRequest(history.Expiring, keyIdentity, history.ExpiredStream, int(r.GetTime().Seconds()))
+		// The statistics of a query count whole extents, so each batch needs its own shard.
+		expiring.shard = fmt.Sprintf("second-%d", expiring.index)
+		r.retryWrite(ctx, random, expiring)
+		if random.IntN(10) == 0 {
+			r.callJSON(ctx, http.MethodPost, ChooseElement(random, r.config.Coordinators...), fmt.Sprintf("/v1/tables/%s/purge", history.Expiring), nil, nil)
+		}
 	}
 }
 
