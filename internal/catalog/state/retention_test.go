@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	day = 24 * time.Hour
 	// nullTime is the time of a timedRecord that has none.
 	nullTime = math.MaxInt64
 )

@@ -157,3 +157,23 @@ func TestPagesOfOtherOriginsCannotReadOrWrite(t *testing.T) {
 	}
 	require.Equal(t, http.StatusOK, sendGet(t, coordinatorURL, headers{"Sec-Fetch-Site": "cross-site"}).StatusCode, "a link to the console")
 }
+
+func TestDestructiveCallsAreLoggedWithTheTokenName(t *testing.T) {
+	t.Parallel()
+	tokensFile := filepath.Join(t.TempDir(), "tokens")
+	token, err := runCommand(t, "token", "create", "--tokens-file", tokensFile, "--role", "admin", "--description", "billing team")
+	require.NoError(t, err)
+	arguments := []string{"--tokens-file", tokensFile}
+	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2, WorkerArguments: arguments, CoordinatorArguments: arguments})
+	api := clustertest.NewClient(t, client.Config{Token: token}, cluster.ListCoordinators()...)
+	runQuery(t, api, createTableSQL)
+	_, err = api.Retract(t.Context(), "requests", client.RetractRequest{Batch: writeSample(t, api, "w0").Batch})
+	require.NoError(t, err)
+	runQuery(t, api, "DROP TABLE requests")
+
+	log, err := os.ReadFile(cluster.GetLogPath("c0"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), `action=retract token="billing team" table=requests`)
+	require.Contains(t, string(log), `action="drop table" token="billing team" table=requests`)
+	require.NotContains(t, string(log), token)
+}

@@ -1,0 +1,38 @@
+# An exact cutoff, and a day to undo
+
+## Problem
+
+Retention removed whole extents, at once and for good. `retention 60s`, typed for `60d`, deleted a table in 12 s. An extent that was half
+expired stayed whole, so an answer covered no stated period, and one record dated 2099 kept its extent visible for ever.
+
+## Where a snapshot's cutoff lives
+
+Only the last option was built; the figures are arithmetic.
+
+| Option | Cost |
+|---|---|
+| Store each table's cutoff in each snapshot | Grows with tables x queries |
+| A command that advances the cutoff, with a history | 43,200 records a day per table at one per 2 s; coarser steps expire late |
+| **A function of the snapshot's time, in periods** | One period per change of the retention, loss or return of the clocks' majority, or outage |
+
+With the function, an expired extent needs no state of its own: the view leaves it out, and an undo is a new period with a lower cutoff.
+The old removal of extents became the purge, with its handling of pins and running queries unchanged.
+
+`retained_since` appears only once a record is before the cutoff, or a new table with 60 days of retention would refuse a query of 90 days.
+That must not change for an old snapshot, so each period keeps the oldest time that the table has held.
+
+## NULL times
+
+| Option | Why not |
+|---|---|
+| Filter with `ts >= cutoff` alone | Hides an acknowledged record at once |
+| Refuse them in a table with a retention | Stops loads that work today, and leaves open what happens to stored ones |
+| **They expire with their extent, as before** | A query without a window filters with `ts >= cutoff OR ts IS NULL` |
+
+An expired extent takes no further commit, since a batch of NULL times would be hidden in it from the start.
+
+## A record of the far future
+
+The cutoff removes its neighbors from answers. For the disk and for pruning, the writer sends a batch with such a record to an extent of its own
+kind, so the day's extent keeps its true bounds. The other records of that one batch stay on disk. Removing those needs a rewrite of committed batches, and
+(extent, sequence) names the same content for ever: snapshots, retraction and repair rest on that. Refusing the batch would stop a log for one bad line.
