@@ -1,17 +1,13 @@
 package console_test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
@@ -23,62 +19,9 @@ import (
 )
 
 const (
-	browserTimeout = 2 * time.Minute
-	pollInterval   = 20 * time.Millisecond
-	imageMarkup    = `<img src=x onerror='document.title=1' class=injected>`
-	scriptMarkup   = `</td><script class=injected>document.title=1</script>&amp;`
+	imageMarkup  = `<img src=x onerror='document.title=1' class=injected>`
+	scriptMarkup = `</td><script class=injected>document.title=1</script>&amp;`
 )
-
-// browser is one tab of a headless Chromium.
-type browser struct {
-	t   *testing.T
-	ctx context.Context
-}
-
-func startBrowser(t *testing.T) *browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil && os.Getenv("CI") == "" {
-		t.Skip("chromium is not on PATH")
-	}
-	require.NoError(t, err)
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU, chromedp.WindowSize(1280, 900),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
-	ctx, cancelTimeout := context.WithTimeout(context.Background(), browserTimeout)
-	t.Cleanup(cancelTimeout)
-	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
-	t.Cleanup(stopBrowser)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	t.Cleanup(closeTab)
-	return &browser{t: t, ctx: ctx}
-}
-
-func (b *browser) perform(steps ...chromedp.Action[chromedp.Void]) {
-	b.t.Helper()
-	require.NoError(b.t, chromedp.Do(b.ctx, steps...))
-}
-
-func (b *browser) waitUntilVisible(selector string) {
-	b.t.Helper()
-	b.perform(chromedp.WaitVisible(chromedp.CSS(selector)))
-}
-
-// listProperty returns a property of each element that matches selector.
-func (b *browser) listProperty(selector, property string) []string {
-	b.t.Helper()
-	texts, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]string](fmt.Sprintf("[...document.querySelectorAll(%q)].map(element => element.%s)",
-		selector, property)))
-	require.NoError(b.t, err)
-	return texts
-}
-
-func (b *browser) submitQuery(sql string) {
-	b.t.Helper()
-	b.perform(chromedp.SetValue(chromedp.CSS("#sql"), sql), chromedp.Click(chromedp.CSS("#run")))
-	// The click disables the button until the response has been rendered.
-	for len(b.listProperty("#run:disabled", "id")) > 0 {
-		time.Sleep(pollInterval)
-	}
-}
 
 func connect(t *testing.T, cluster *localcluster.Cluster, token string) *client.Client {
 	api, err := client.New(client.Config{Servers: localcluster.ListURLs(cluster.ListCoordinators()), Token: token})

@@ -1,11 +1,52 @@
-// Renders the cluster's status and tables.
+// Renders the cluster's status.
 
-import { createElement, formatCount, getElement, renderSummary, renderTable } from "./view.js";
+import { createElement, formatBytes, formatCount, getElement, renderSummary } from "./view.js";
 
 const WORKER_STATES = ["up", "full", "down", "draining", "drained"];
 // A map with more workers than this uses small cells.
 const MAX_LARGE_CELLS = 160;
-const MAX_NAMED_WORKERS = 20;
+const MAX_NAMED_NODES = 10;
+
+function formatNames(nodes) {
+  return nodes.map((node) => node.id).sort().slice(0, MAX_NAMED_NODES).join(", ") + (nodes.length > MAX_NAMED_NODES ? ", …" : "");
+}
+
+// listFaults describes each node that does not work as it should.
+function listFaults(status, listWorkers) {
+  const coordinators = status.coordinators.filter(({ state }) => state !== "leader" && state !== "follower");
+  const describe = (subject, nodes) => nodes.length > 0 && `${subject}: ${formatNames(nodes)}.`;
+  return [
+    describe("Coordinators out of service", coordinators),
+    describe("Workers down", listWorkers("down")),
+    describe("Workers with a full disk", listWorkers("full")),
+  ].filter(Boolean);
+}
+
+// describeRisk says what the faults mean for the data.
+function describeRisk(status) {
+  if (status.unavailable_extents > 0) {
+    const tables = [...new Set(status.unavailable_ranges.map((range) => range.table))].join(", ");
+    return `Data is unavailable: ${formatCount(status.unavailable_extents)} extents of ${tables} have no reachable copy, and queries on them fail.`;
+  }
+  if (status.under_replicated_extents > 0) {
+    return `Data is at risk: ${formatCount(status.under_replicated_extents)} extents have only one reachable copy. Answers are still exact.`;
+  }
+  return "No data is at risk: every record has two copies.";
+}
+
+function showWarning(text, isSevere) {
+  const warning = getElement("warning");
+  warning.hidden = text === "";
+  warning.classList.toggle("severe", isSevere);
+  if (warning.textContent !== text) { // A screen reader announces every assignment.
+    warning.textContent = text;
+  }
+}
+
+export function renderStatusFailure(error) {
+  getElement("cluster").classList.add("stale");
+  showWarning(error.isUnauthenticated ? error.message : `${error.message} Whether data is at risk is unknown; try another coordinator.`, !error.isUnauthenticated);
+}
 
 export function renderStatus(status) {
   const workers = status.workers ?? [];
@@ -23,24 +64,14 @@ export function renderStatus(status) {
   getElement("legend").replaceChildren(
     ...WORKER_STATES.map((state) => createElement("span", "", createElement("span", `worker ${state}`), ` ${listWorkers(state).length} ${state}`)),
   );
-  const downNames = listWorkers("down").map((worker) => worker.id);
-  const ellipsis = downNames.length > MAX_NAMED_WORKERS ? ", …" : "";
-  getElement("unhealthy-workers").textContent = downNames.length ? `Down: ${downNames.slice(0, MAX_NAMED_WORKERS).join(", ")}${ellipsis}` : "";
+  getElement("cluster").classList.remove("stale");
+  const faults = listFaults(status, listWorkers);
+  const isAtRisk = status.under_replicated_extents > 0;
+  showWarning(faults.length > 0 || isAtRisk ? [...faults, describeRisk(status)].join(" ") : "", isAtRisk);
 }
 
 function createWorkerCell(worker) {
   const cell = createElement("span", `worker ${worker.state}`);
-  cell.title = `${worker.id}: ${worker.state}, zone ${worker.zone}, ${worker.extents} extents`;
+  cell.title = `${worker.id}: ${worker.state}, zone ${worker.zone}, ${worker.extents} extents, ${formatBytes(worker.disk_free_bytes)} free`;
   return cell;
-}
-
-export function renderTables(tables) {
-  const createEntry = (table, index) => {
-    const columnList = createElement("table", "");
-    renderTable(columnList, [{ name: "Column" }, { name: "Type" }], table.columns.map(({ name, type }) => [name, type]));
-    const entry = createElement("details", "", createElement("summary", "", table.name), columnList);
-    entry.open = index === 0;
-    return entry;
-  };
-  getElement("tables").replaceChildren(...(tables.length ? tables.map(createEntry) : ["No tables yet."]));
 }

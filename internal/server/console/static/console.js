@@ -1,88 +1,47 @@
-// Connects the page to the HTTP API.
+// Starts the page, and keeps the cluster's panels current.
 
-import { renderStatus, renderTables } from "./cluster.js";
-import { hideResult, renderResult } from "./result.js";
-import { getElement, showError } from "./view.js";
+import { callAPI } from "./api.js";
+import { renderStatus, renderStatusFailure } from "./cluster.js";
+import { clearAuthenticationError, openLocation, startQueryForm } from "./query.js";
+import { startResultControls } from "./result.js";
+import { renderTables } from "./tables.js";
+import { getElement } from "./view.js";
 
-// The status of a large cluster is costly on a coordinator's link, so it is fetched rarely and without shards.
-const STATUS_INTERVAL_MS = 15000;
+const REFRESH_INTERVAL_MS = 2000;
+const REFRESH_TIMEOUT_MS = 4000;
 
-let runningQuery = null;
+let latestRefresh = 0;
 
-// callAPI returns the decoded response, and throws the message of an error response.
-async function callAPI(path, options = {}) {
-  const token = getElement("token").value.trim();
-  const response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${token}` } : {} });
-  const body = await response.json();
-  if (response.status === 401) {
-    getElement("token-field").hidden = false;
+async function refreshCluster() {
+  const refresh = ++latestRefresh;
+  const options = { signal: AbortSignal.timeout(REFRESH_TIMEOUT_MS) };
+  const [status, list] = await Promise.allSettled([callAPI("/v1/status?shards=false", options), callAPI("/v1/tables", options)]);
+  if (refresh !== latestRefresh) {
+    return; // The token has changed since.
   }
-  if (!response.ok) {
-    throw new Error(body.error.message);
+  if (status.value) {
+    renderStatus(status.value);
+  } else {
+    renderStatusFailure(status.reason);
   }
-  return body;
-}
-
-function setRunningQuery(controller) {
-  runningQuery = controller;
-  getElement("run").disabled = controller !== null;
-  getElement("cancel").disabled = controller === null;
-}
-
-async function runQuery() {
-  if (runningQuery) {
-    return;
-  }
-  setRunningQuery(new AbortController());
-  showError("query-error", null);
-  hideResult();
-  const body = JSON.stringify({
-    sql: getElement("sql").value,
-    time_zone: getElement("time-zone").value.trim(),
-    snapshot: getElement("snapshot").value.trim(),
-    no_cache: getElement("no-cache").checked,
-  });
-  try {
-    const response = await callAPI("/v1/query", { method: "POST", body, signal: runningQuery.signal });
-    renderResult(response);
-    if (!response.snapshot) {
-      refreshTables();
-    }
-  } catch (error) {
-    showError("query-error", error);
-  } finally {
-    setRunningQuery(null);
+  if (list.value) {
+    renderTables(list.value.tables);
   }
 }
 
-async function refreshPanel(path, render) {
-  try {
-    render(await callAPI(path));
-    showError("status-error", null);
-  } catch (error) {
-    showError("status-error", error);
+async function refreshPeriodically() {
+  if (!document.hidden) {
+    await refreshCluster();
   }
+  setTimeout(refreshPeriodically, REFRESH_INTERVAL_MS);
 }
 
-const refreshStatus = () => refreshPanel("/v1/status?shards=false", renderStatus);
-const refreshTables = () => refreshPanel("/v1/tables", (list) => renderTables(list.tables));
-
-function refreshCluster() {
-  refreshStatus();
-  refreshTables();
-}
-
-getElement("query-form").addEventListener("submit", (event) => {
-  event.preventDefault();
-  runQuery();
+getElement("token").addEventListener("change", () => {
+  refreshCluster();
+  clearAuthenticationError();
 });
-getElement("sql").addEventListener("keydown", (event) => {
-  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
-    event.preventDefault();
-    runQuery();
-  }
-});
-getElement("cancel").addEventListener("click", () => runningQuery?.abort(new Error("The query was canceled.")));
-getElement("token").addEventListener("change", refreshCluster);
-setInterval(() => document.hidden || refreshStatus(), STATUS_INTERVAL_MS);
-refreshCluster();
+window.addEventListener("hashchange", openLocation);
+startQueryForm();
+startResultControls();
+openLocation();
+refreshPeriodically();

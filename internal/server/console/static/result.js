@@ -1,58 +1,127 @@
-// Renders the response to a query.
+// Renders an answer, from a response or from a receipt.
 
-import { formatBytes, formatCount, formatMilliseconds, getElement, renderSummary, renderTable } from "./view.js";
+import { renderTimeChart } from "./chart.js";
+import { renderRounds } from "./rounds.js";
+import { isTableColumn } from "./tables.js";
+import { localizeRows, newTimeFormatter } from "./time.js";
+import { createLink, formatBytes, formatCount, formatMilliseconds, getElement, renderSummary, renderTable } from "./view.js";
 
-const MAX_DISPLAYED_ROWS = 1000;
-const NUMBER_TYPES = ["bigint", "numeric", "double precision"];
+const PAGE_ROWS = 1000;
+const NUMBER_TYPES = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
+
+// shown is the answer on the page: its columns, its rows as received and as displayed, and the first row of the current page.
+let shown = null;
 
 export function hideResult() {
   getElement("result").hidden = getElement("rounds").hidden = true;
 }
 
-export function renderResult(response) {
-  const columns = response.columns.map(({ name, type }) => ({ name, isNumber: NUMBER_TYPES.includes(type) }));
-  const rows = response.rows.slice(0, MAX_DISPLAYED_ROWS);
-  // Only the lengths of bars pass through floating point; the cells keep the exact text.
-  const chartIndex = columns.findLastIndex((column) => column.isNumber);
-  const barValues = chartIndex >= 0 && rows.length > 1 ? rows.map((row) => Number(row[chartIndex])) : undefined;
-  renderSummary("result-summary", summarizeResponse(response));
-  renderTable(getElement("result-table"), columns, rows, barValues);
-  getElement("result-note").textContent =
-    rows.length < response.rows.length ? `Showing the first ${formatCount(rows.length)} of ${formatCount(response.rows.length)} rows.` : "";
-  getElement("result").hidden = false;
-  renderRounds(response.stats.round_details ?? []);
-}
-
-function summarizeResponse({ command, snapshot, receipt, stats, time_bounds: bounds }) {
-  const elapsed = ["Time", formatMilliseconds(stats.elapsed_ms) + (stats.cached ? " (cached)" : "")];
-  if (!snapshot) {
-    return [["Command", command], elapsed];
-  }
-  const share = stats.raw_bytes ? ` (${Number(((100 * stats.network_bytes) / stats.raw_bytes).toPrecision(2))}% of raw)` : "";
+// describeSnapshot returns the summary entries that a response and a receipt share.
+function describeSnapshot(answer, { sql, time_zone: timeZone }) {
+  const formatTime = newTimeFormatter(timeZone);
+  const bounds = answer.time_bounds;
   return [
-    elapsed,
-    ["Bytes moved", formatBytes(stats.network_bytes) + share],
-    ["Records in snapshot", formatCount(stats.snapshot_records)],
-    ["Snapshot", snapshot],
-    ["Receipt", receipt],
-    ["Window", bounds && `[${bounds.start ?? "-∞"}, ${bounds.end ?? "∞"})`],
+    ["Snapshot", answer.snapshot],
+    ["Window", bounds && `[${bounds.start ? formatTime(bounds.start) : "-∞"}, ${bounds.end ? formatTime(bounds.end) : "∞"})`],
+    ["Older records expired", answer.retained_since && `before ${formatTime(answer.retained_since)}`],
+    ["Link", createLink("this query and snapshot", { sql, time_zone: timeZone, snapshot: answer.snapshot })],
   ];
 }
 
-function renderRounds(rounds) {
-  const textColumns = ["Method", "Bound", "Slowest node"];
-  const names = ["Round", "Method", "Bound", "Candidates", "Pruned", "Time", "Slowest node", "Hedges", "Bytes moved"];
-  const rows = rounds.map((round, index) => {
-    // A round reports the candidates that it started with, or 0 if it considered every key.
-    const remainingCount = rounds[index + 1]?.candidates ?? 0;
-    const prunedCount = remainingCount > 0 ? round.candidates - remainingCount : 0;
-    return [
-      String(index + 1), round.method, round.bound || "–",
-      round.candidates ? formatCount(round.candidates) : "all", prunedCount > 0 ? formatCount(prunedCount) : "–",
-      formatMilliseconds(round.elapsed_ms), round.slowest_node, formatCount(round.hedges), formatBytes(round.bytes),
-    ];
-  });
-  const columns = names.map((name) => ({ name, isNumber: !textColumns.includes(name) }));
-  renderTable(getElement("rounds-table"), columns, rows, rounds.map((round) => round.bytes));
-  getElement("rounds").hidden = rounds.length === 0;
+export function renderResponse(request, response) {
+  const { stats, receipt } = response;
+  const elapsed = ["Time", formatMilliseconds(stats.elapsed_ms) + (stats.cached ? " (cached)" : "")];
+  const share = stats.raw_bytes ? ` (${Number(((100 * stats.network_bytes) / stats.raw_bytes).toPrecision(2))}% of raw)` : "";
+  renderSummary("result-summary", !response.snapshot ? [["Command", response.command], elapsed] : [
+    ["Answer", `Exact, on a snapshot of ${formatCount(stats.snapshot_records)} records`],
+    elapsed,
+    ["Bytes moved", formatBytes(stats.network_bytes) + share],
+    ["Receipt", receipt && createLink(receipt, { receipt })],
+    ...describeSnapshot(response, request),
+  ]);
+  renderAnswer(response, request.time_zone);
+  renderRounds(stats.round_details ?? []);
+}
+
+export function renderReceipt(receipt) {
+  const isPartial = receipt.rows.length < receipt.row_count;
+  renderSummary("result-summary", [
+    ["Receipt", receipt.id],
+    ["Answered", newTimeFormatter(receipt.time_zone)(receipt.created_at)],
+    ["Incomplete", isPartial && `The receipt holds ${formatCount(receipt.rows.length)} of ${formatCount(receipt.row_count)} rows. Run the query for all.`],
+    ["Parameters", receipt.parameters && JSON.stringify(receipt.parameters)],
+    ["Digest", receipt.answer_digest],
+    ...describeSnapshot(receipt, receipt),
+  ]);
+  renderAnswer(receipt, receipt.time_zone);
+}
+
+function renderAnswer({ columns, rows }, timeZone) {
+  shown = {
+    columns: columns.map((column) => ({ ...column, isNumber: NUMBER_TYPES.includes(column.type) })),
+    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0,
+  };
+  // A number that keeps the name of a stored column, or is a mode, identifies something, as a status code does. Any other is a quantity.
+  const isQuantity = (column) => column.isNumber && column.name !== "mode" && !isTableColumn(column.name);
+  const choice = getElement("chart-column");
+  choice.replaceChildren(new Option("none", -1), ...shown.columns.flatMap((column, index) => (column.isNumber ? [new Option(column.name, index)] : [])));
+  choice.value = shown.columns.findLastIndex(isQuantity);
+  getElement("result-controls").hidden = columns.length === 0;
+  getElement("result").hidden = false;
+  renderPage();
+}
+
+// listTimePoints returns the points of a time chart of the column valueIndex, which are none unless the first column is a time.
+function listTimePoints(valueIndex) {
+  if (valueIndex < 0 || shown.columns[0].type !== "timestamptz") {
+    return [];
+  }
+  const hasRepeatedTimes = new Set(shown.rows.map((row) => row[0])).size < shown.rows.length;
+  const isSeriesKey = (_, index) => hasRepeatedTimes && index > 0 && index !== valueIndex;
+  return shown.displayedRows
+    .map((row, index) => ({ time: Date.parse(shown.rows[index][0]), label: row[0], series: row.filter(isSeriesKey).join(", "), text: row[valueIndex] }))
+    .filter((point) => !Number.isNaN(point.time) && point.text !== null);
+}
+
+function renderPage() {
+  const { columns, displayedRows, firstRow } = shown;
+  const rows = displayedRows.slice(firstRow, firstRow + PAGE_ROWS);
+  // Only the lengths of bars pass through floating point; the cells keep the exact text.
+  const valueIndex = Number(getElement("chart-column").value);
+  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex)) && valueIndex >= 0 && rows.length > 1;
+  renderTable(getElement("result-table"), columns, rows, hasRowBars ? rows.map((row) => Number(row[valueIndex])) : undefined);
+  getElement("result-table").parentElement.scrollTo(0, 0);
+  const range = rows.length < displayedRows.length ? `${formatCount(firstRow + 1)} to ${formatCount(firstRow + rows.length)} of ` : "";
+  getElement("result-note").textContent = `Rows: ${range}${formatCount(displayedRows.length)}`;
+  getElement("previous-page").hidden = firstRow === 0;
+  getElement("next-page").hidden = firstRow + PAGE_ROWS >= displayedRows.length;
+}
+
+// formatCSVField quotes a text, and keeps a spreadsheet from reading it as a formula. NULL is an empty field.
+function formatCSVField(text, isNumber) {
+  if (text === null || isNumber) {
+    return text ?? "";
+  }
+  return `"${text.replace(/^(?=[=+\-@\t\r])/, "'").replaceAll('"', '""')}"`;
+}
+
+function downloadCSV() {
+  const header = shown.columns.map((column) => formatCSVField(column.name, false));
+  const rows = shown.displayedRows.map((row) => row.map((text, index) => formatCSVField(text, shown.columns[index].isNumber)));
+  const link = document.createElement("a");
+  link.href = URL.createObjectURL(new Blob([header, ...rows].map((fields) => `${fields.join(",")}\r\n`), { type: "text/csv" }));
+  link.download = "result.csv";
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+export function startResultControls() {
+  const movePage = (pageCount) => {
+    shown.firstRow += pageCount * PAGE_ROWS;
+    renderPage();
+  };
+  getElement("previous-page").addEventListener("click", () => movePage(-1));
+  getElement("next-page").addEventListener("click", () => movePage(1));
+  getElement("chart-column").addEventListener("change", renderPage);
+  getElement("download").addEventListener("click", downloadCSV);
 }

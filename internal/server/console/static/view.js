@@ -9,13 +9,20 @@ export function createElement(tag, className, ...children) {
   return element;
 }
 
+// createLink returns a link to this page with parameters, which openLocation reads.
+export function createLink(text, parameters) {
+  const link = createElement("a", "", text);
+  link.href = `#${new URLSearchParams(parameters)}`;
+  return link;
+}
+
 // showError shows error in the element id, or hides the element if error is null.
 export function showError(id, error) {
   getElement(id).hidden = error === null;
   getElement(id).textContent = error?.message ?? "";
 }
 
-// renderSummary fills a description list with the [name, text] entries that have a text.
+// renderSummary fills a description list with the [name, text or element] entries that have one.
 export function renderSummary(id, entries) {
   const createEntry = ([name, text]) => createElement("div", "", createElement("dt", "", name), createElement("dd", "", text));
   getElement(id).replaceChildren(...entries.filter(([, text]) => text).map(createEntry));

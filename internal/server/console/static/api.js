@@ -1,0 +1,42 @@
+// Calls the coordinator's HTTP API.
+
+import { getElement } from "./view.js";
+
+// APIError is a failed call. isRefusal is set if the coordinator refused it, so that it had no effect.
+export class APIError extends Error {
+  constructor(message, status = 0) {
+    super(message);
+    this.isUnauthenticated = status === 401;
+    this.isRefusal = status >= 400 && status < 500;
+  }
+}
+
+function describeFailure(cause) {
+  switch (cause.name) {
+    case "AbortError":
+      return "The query was canceled.";
+    case "TimeoutError":
+      return `The coordinator at ${location.host} does not answer.`;
+    default:
+      return `The coordinator at ${location.host} cannot be reached.`;
+  }
+}
+
+// callAPI returns the decoded response, or throws an APIError.
+export async function callAPI(path, options) {
+  const token = getElement("token").value.trim();
+  let response, body;
+  try {
+    response = await fetch(path, { ...options, headers: token ? { Authorization: `Bearer ${encodeURI(token)}` } : {} });
+    body = await response.json();
+  } catch (cause) {
+    throw new APIError(describeFailure(cause));
+  }
+  if (response.status === 401) {
+    getElement("token-field").hidden = false;
+  }
+  if (!response.ok) {
+    throw new APIError(body.error.message, response.status);
+  }
+  return body;
+}

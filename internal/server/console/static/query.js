@@ -1,0 +1,147 @@
+// Runs the statement in the form, and restores the form from a link or after a reload.
+
+import { callAPI } from "./api.js";
+import { addToHistory, loadDraft, renderHistory, saveDraft } from "./history.js";
+import { hideResult, renderReceipt, renderResponse } from "./result.js";
+import { getElement, showError } from "./view.js";
+
+// A statement that is not recognized as a query is treated as a change.
+const QUERY_PATTERN = /^(?:\s|\(|--.*\n|\/\*(?:(?!\/\*|\*\/)[^])*\*\/)*(?:select|with|explain|show|describe|values|table)\b/i;
+const FIELD_IDS = { sql: "sql", time_zone: "time-zone", snapshot: "snapshot" };
+
+let runningQuery = null;
+let shownError = null;
+
+const readForm = () => Object.fromEntries(Object.entries(FIELD_IDS).map(([name, id]) => [name, getElement(id).value]));
+
+function fillForm(request) {
+  const defaults = { sql: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, snapshot: "" };
+  for (const [name, id] of Object.entries(FIELD_IDS)) {
+    getElement(id).value = request[name] ?? defaults[name];
+  }
+}
+
+function showQueryError(error) {
+  shownError = error;
+  showError("query-error", error);
+}
+
+// selectErrorPosition selects the word at which an error message locates the error.
+function selectErrorPosition(message) {
+  const [, line, column] = message.match(/at line (\d+), column (\d+)/) ?? [];
+  const editor = getElement("sql");
+  const lines = editor.value.split("\n").slice(0, line);
+  if (line && lines.length === Number(line)) {
+    const start = [...lines.slice(0, -1), [...lines.at(-1)].slice(0, column - 1).join("")].join("\n").length;
+    editor.focus();
+    editor.setSelectionRange(start, start + editor.value.slice(start).match(/^(?:\w+|.?)/)[0].length);
+  }
+}
+
+// runExclusively runs action while the form shows that a statement is running.
+async function runExclusively(action) {
+  const startTime = performance.now();
+  const showProgress = () => (getElement("progress").textContent = `Running for ${((performance.now() - startTime) / 1000).toFixed(1)} s`);
+  const setController = (controller) => {
+    runningQuery = controller;
+    getElement("run").disabled = controller !== null;
+    getElement("cancel").disabled = getElement("progress").hidden = controller === null;
+  };
+  const timer = setInterval(showProgress, 100);
+  showProgress();
+  setController(new AbortController());
+  showQueryError(null);
+  hideResult();
+  try {
+    await action(runningQuery.signal);
+  } catch (error) {
+    showQueryError(error);
+    selectErrorPosition(error.message);
+  } finally {
+    clearInterval(timer);
+    setController(null);
+  }
+}
+
+async function sendStatement(request, signal) {
+  const body = JSON.stringify({ ...request, no_cache: getElement("no-cache").checked });
+  try {
+    const response = await callAPI("/v1/query", { method: "POST", body, signal });
+    addToHistory(request, response.receipt);
+    renderResponse(request, response);
+  } catch (error) {
+    if (!error.isRefusal && !QUERY_PATTERN.test(request.sql)) {
+      const cause = signal.aborted ? "You stopped waiting." : error.message;
+      throw new Error(`Outcome unknown: the statement may have taken effect, or may still do so. Check the tables. ${cause}`);
+    }
+    throw error;
+  }
+}
+
+function runStatement(isConfirmed) {
+  const editor = getElement("sql");
+  editor.value = editor.value.trim() ? editor.value : editor.placeholder;
+  const request = readForm();
+  request.time_zone = request.time_zone.trim();
+  request.snapshot = request.snapshot.trim();
+  if (runningQuery) {
+    return;
+  }
+  if (!isConfirmed && !QUERY_PATTERN.test(request.sql) && /\bdrop\b/i.test(request.sql)) {
+    getElement("drop-statement").textContent = request.sql;
+    getElement("drop-dialog").showModal();
+    return;
+  }
+  saveDraft(request);
+  history.replaceState(null, "", location.pathname);
+  runExclusively((signal) => sendStatement(request, signal));
+}
+
+// openLocation shows the receipt or fills in the statement that the page's address names. A link never runs a statement.
+export function openLocation() {
+  const parameters = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  if (!parameters.receipt) {
+    fillForm(parameters.sql ? parameters : loadDraft());
+  } else if (!runningQuery) {
+    runExclusively(async (signal) => {
+      const receipt = await callAPI(`/v1/receipts/${encodeURIComponent(parameters.receipt)}`, { signal });
+      fillForm(receipt);
+      renderReceipt(receipt);
+    });
+  }
+}
+
+export function clearAuthenticationError() {
+  if (shownError?.isUnauthenticated) {
+    showQueryError(null);
+    if (location.hash) {
+      openLocation();
+    }
+  }
+}
+
+export function startQueryForm() {
+  const form = getElement("query-form");
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    runStatement(false);
+  });
+  form.addEventListener("input", () => {
+    saveDraft(readForm());
+    history.replaceState(null, "", location.pathname);
+  });
+  getElement("sql").addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
+      event.preventDefault();
+      form.requestSubmit();
+    }
+  });
+  getElement("cancel").addEventListener("click", () => runningQuery?.abort());
+  getElement("keep").addEventListener("click", () => getElement("drop-dialog").close());
+  getElement("drop").addEventListener("click", () => {
+    getElement("drop-dialog").close();
+    runStatement(true);
+  });
+  fillForm({});
+  renderHistory();
+}
