@@ -8,12 +8,15 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
 	// blockBytes is what a lookup reads and verifies per level, unless the block is cached.
 	blockBytes = 8 << 10
+	// firstLevelBytes is a few commits. The default would keep so many deleted pairs that a small store doubles.
+	firstLevelBytes = 4 << 20
 	// maxOpenTableCount leaves most of the process's file descriptors to its connections.
 	maxOpenTableCount = 500
 	// maxOverlappingTableCount is far above what commits can produce while compactions work. Pebble
@@ -33,6 +36,7 @@ func openPebble(fileSystem pebblevfs.FS, path string, cacheBytes int64) (*pebble
 	options := &pebble.Options{
 		FS:        &failStopFS{FS: &maskingFS{FS: fileSystem}, failure: failure},
 		CacheSize: cacheBytes, MaxOpenFiles: maxOpenTableCount, L0StopWritesThreshold: maxOverlappingTableCount,
+		LBaseMaxBytes: firstLevelBytes,
 		// This version has a checksum in the footer of each table. It is fixed so that a newer Pebble changes no format.
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		// The consensus log already is a write-ahead log, so each commit writes a table instead.
@@ -44,6 +48,8 @@ func openPebble(fileSystem pebblevfs.FS, path string, cacheBytes int64) (*pebble
 		},
 	}
 	options.Levels[0].BlockSize = blockBytes // The other levels inherit it.
+	// The last level holds nine tenths of the bytes. The others are rewritten often, and keep the faster default.
+	options.Levels[len(options.Levels)-1].Compression = func() *sstable.CompressionProfile { return sstable.ZstdCompression }
 	database, err := pebble.Open(path, options)
 	if err != nil {
 		recordReadError(err)
@@ -120,6 +126,8 @@ func (s *pebbleStore) Close() error { return s.database.Close() }
 type pebbleSnapshot struct {
 	snapshot *pebble.Snapshot
 	failure  *firstFailure
+	// idleIterator, if not nil, is left from an earlier Scan. It makes a series of short scans much faster.
+	idleIterator *pebble.Iterator
 }
 
 // abortOnError fails the store and the current read unless err is nil.
@@ -145,10 +153,10 @@ func (s *pebbleSnapshot) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 		if end != nil && bytes.Compare(start, end) >= 0 {
 			return
 		}
-		iterator, err := s.snapshot.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-		s.abortOnError(err)
-		defer iterator.Close()
-		for iterator.First(); iterator.Valid(); iterator.Next() {
+		iterator := s.takeIterator()
+		defer s.releaseIterator(iterator)
+		iterator.SetBounds(start, end)
+		for iterator.SeekGE(start); iterator.Valid(); iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			s.abortOnError(err)
 			// Pebble reuses its buffers at the next step, but a Reader's slices must stay valid.
@@ -161,5 +169,25 @@ func (s *pebbleSnapshot) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// Close fails only if the snapshot is closed already.
-func (s *pebbleSnapshot) Close() { _ = s.snapshot.Close() }
+func (s *pebbleSnapshot) takeIterator() *pebble.Iterator {
+	if iterator := s.idleIterator; iterator != nil {
+		s.idleIterator = nil
+		return iterator
+	}
+	iterator, err := s.snapshot.NewIter(nil)
+	s.abortOnError(err)
+	return iterator
+}
+
+// releaseIterator makes iterator, which may be nil, the idle one.
+func (s *pebbleSnapshot) releaseIterator(iterator *pebble.Iterator) {
+	if s.idleIterator != nil {
+		_ = s.idleIterator.Close() // It returns the error of the last read, which Scan has handled.
+	}
+	s.idleIterator = iterator
+}
+
+func (s *pebbleSnapshot) Close() {
+	s.releaseIterator(nil)
+	_ = s.snapshot.Close() // It fails only if the snapshot is closed already.
+}

@@ -163,6 +163,7 @@ func TestGrowthBecomesSteady(t *testing.T) {
 				}
 				f.enforceRetention()
 				f.writeCheckpoint()
+				f.reopen() // No compaction is in progress afterwards, whose output would count twice.
 				// Only the snapshots themselves are left out, which are never deleted.
 				storedBytes := countBytes(f.store, extentPrefix, openChunkPrefix, chunkPrefix, loadExtentPrefix, loadPrefix, identityPrefix)
 				historyBytes, commitsPerDay := countBytes(f.store, chunkPrefix, openChunkPrefix), roundsPerDay*len(f.groups)
@@ -182,7 +183,7 @@ func TestGrowthBecomesSteady(t *testing.T) {
 	}
 }
 
-// The catalog has 60 days of extents from 1,000 writers, and the last ones have an hour of commits.
+// The catalog has 60 days of extents from 1,000 writers, and the last ones have 1,000 commits each.
 func BenchmarkProductionCatalog(b *testing.B) {
 	f := newDiskFixture(b, productionWriterCount, newGrowthKeyIdentity)
 	for range 60 {
@@ -190,8 +191,8 @@ func BenchmarkProductionCatalog(b *testing.B) {
 		f.commitRound(time.Second)
 	}
 	var taken []catalog.Snapshot
-	for round := range 3600 {
-		if f.commitRound(time.Second); round%100 == 0 {
+	for round := range 1000 {
+		if f.commitRound(time.Second); round%30 == 0 {
 			taken = append(taken, f.takeSnapshot())
 		}
 	}

@@ -47,10 +47,12 @@ type identityCheck struct {
 	table   schema.TableID
 	group   *catalog.Group
 	now     int64
+	// recordTime is the time of the records in pending. Only a commit needs to set it.
+	recordTime int64
 }
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
-	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now}
+	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now, recordTime: now}
 }
 
 // CheckBatches returns the verdicts that a commit of batches would get at time now.
@@ -142,7 +144,7 @@ func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount 
 }
 
 func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.BatchID) {
-	record := identityRecord{time: c.now, digest: batch.Identity.Digest, batch: id, recordCount: batch.RecordCount}
+	record := identityRecord{time: c.recordTime, digest: batch.Identity.Digest, batch: id, recordCount: batch.RecordCount}
 	c.pending.Put(c.newIdentityKey(&batch.Identity), record.encode())
 }
 

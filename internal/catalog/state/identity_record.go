@@ -3,6 +3,7 @@ package state
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -18,11 +19,27 @@ type identityRecord struct {
 	recordCount uint64
 }
 
-const digestBytes = 8
+const (
+	digestBytes = 8
+	// identityTimeUnit is a minute, in microseconds. A time that is a multiple of it takes half the space.
+	identityTimeUnit = int64(time.Minute / time.Microsecond)
+)
+
+// getIdentityTime returns the time that the command stores in an identityRecord. Rounding it up only extends the lifetime.
+func (tx *transaction) getIdentityTime() int64 {
+	if tx.isVersion1 {
+		return tx.now
+	}
+	return (tx.now + identityTimeUnit - 1) / identityTimeUnit * identityTimeUnit
+}
 
 func (r *identityRecord) encode() []byte {
 	writer := wire.Writer{Buffer: make([]byte, 0, 32)}
-	writer.PutInt(r.time)
+	if r.time%identityTimeUnit == 0 { // The lowest bit selects the unit.
+		writer.PutInt(r.time / identityTimeUnit << 1)
+	} else {
+		writer.PutInt(r.time<<1 | 1)
+	}
 	writer.PutUint(uint64(r.batch.Extent))
 	writer.PutUint(uint64(r.batch.Sequence))
 	writer.PutUint(r.recordCount)
@@ -38,7 +55,11 @@ func decodeIdentityRecord(encoded []byte) *identityRecord {
 		return nil
 	}
 	reader := wire.NewReader(encoded)
-	record := &identityRecord{time: reader.ReadInt()}
+	encodedTime := reader.ReadInt()
+	record := &identityRecord{time: encodedTime >> 1}
+	if encodedTime&1 == 0 {
+		record.time *= identityTimeUnit
+	}
 	record.batch = catalog.BatchID{Extent: snapshot.ExtentID(reader.ReadUint()), Sequence: snapshot.Sequence(reader.ReadUint())}
 	if record.recordCount = reader.ReadUint(); reader.HasMore() {
 		record.digest = binary.LittleEndian.Uint64(reader.ReadFixed(digestBytes))
