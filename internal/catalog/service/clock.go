@@ -55,6 +55,9 @@ func (s *Service) ResetTime(ctx context.Context) (time.Time, error) {
 	return s.GetTime(), err
 }
 
+// GetClockSkew returns this coordinator's wall clock minus the catalog time.
+func (s *Service) GetClockSkew() time.Duration { return s.config.ReadWallClock().Sub(s.GetTime()) }
+
 func (s *Service) readOwnClocks(context.Context, *struct{}) (*timesource.Reading, error) {
 	return &timesource.Reading{WallTime: s.config.ReadWallClock().UnixMicro(), CatalogTime: s.getCatalogTime()}, nil
 }

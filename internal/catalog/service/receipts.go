@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 const (
@@ -28,12 +29,17 @@ const (
 	// maxReceiptLag is how long after its query a missing receipt may still be on its way.
 	maxReceiptLag       = 5 * time.Second
 	receiptWriteTimeout = time.Second
-	receiptIDFormat     = "%013x%08x"
+	// pinnedReceiptTimeout outlasts an election.
+	pinnedReceiptTimeout = 3 * time.Second
+	receiptIDFormat      = "%013x%08x"
 )
 
-// StoreReceipt returns the ID of a query's receipt at once, and replicates body in the background.
-// A receipt is lost if this coordinator crashes within a fraction of a second.
-func (s *Service) StoreReceipt(body []byte) (string, error) {
+// StoreReceipt returns the ID of the receipt of a query on the given snapshot.
+//
+// If the snapshot is pinned, as for an invoice, it returns once the receipt is committed. Otherwise that round
+// would add to the latency of every query. So it returns at once and replicates body in the
+// background, and the receipt is lost if this coordinator crashes within a fraction of a second.
+func (s *Service) StoreReceipt(snapshotID snapshot.ID, body []byte) (string, error) {
 	if len(body) > catalog.MaxReceiptBytes {
 		return "", errcode.New(errcode.TooLarge, "receipt has %d bytes; the limit is %d", len(body), catalog.MaxReceiptBytes)
 	}
@@ -41,8 +47,23 @@ func (s *Service) StoreReceipt(body []byte) (string, error) {
 		return "", errcode.New(errcode.Overloaded, "over %d bytes of receipts are waiting for replication", maxQueuedBytes)
 	}
 	id := state.ReceiptID{Time: uint64(s.GetTime().UnixMicro()), Nonce: rand.Uint32() | 1<<31}
-	s.receipts.add(state.Receipt{ID: id, Body: body})
+	receipt := state.Receipt{ID: id, Body: body}
+	isPinned, err := readLocal(s, func(kv.Reader) (bool, error) { return s.machine.IsPinned(snapshotID), nil })
+	if err == nil && !isPinned {
+		s.receipts.add(receipt)
+	} else if err := s.commitReceipt(receipt); err != nil {
+		return "", err
+	}
 	return fmt.Sprintf(receiptIDFormat, id.Time, id.Nonce), nil
+}
+
+func (s *Service) commitReceipt(receipt state.Receipt) error {
+	ctx, cancel := context.WithTimeout(context.Background(), pinnedReceiptTimeout)
+	defer cancel()
+	_, err := retryWhileUnavailable(ctx, func() (any, error) {
+		return nil, s.executeOnce(ctx, &state.StoreReceipts{Receipts: []state.Receipt{receipt}})
+	})
+	return err
 }
 
 // GetReceipt returns the body of a receipt that any coordinator stored, or errcode.NotFound.

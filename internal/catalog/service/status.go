@@ -28,7 +28,7 @@ type memberStatus struct {
 }
 
 func (s *Service) getMemberStatus(context.Context, *struct{}) (*memberStatus, error) {
-	status := &memberStatus{Role: string(s.node.GetStatus().Role), ClockSkew: new(s.config.ReadWallClock().Round(0).Sub(s.GetTime()))}
+	status := &memberStatus{Role: string(s.node.GetStatus().Role), ClockSkew: new(s.GetClockSkew())}
 	// On a member without usable state, OldestRead stays unknown.
 	_ = s.node.View(func(kv.Reader) { status.OldestRead = new(s.leases.getOldest(s.machine.GetRevision())) })
 	return status, nil

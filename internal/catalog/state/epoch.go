@@ -29,6 +29,7 @@ type StartEpoch struct {
 
 func (c *StartEpoch) apply(tx *transaction) (any, error) {
 	if tx.Time == 0 {
+		tx.FirstEpoch = tx.Revision
 		tx.setTime(cmp.Or(c.MajorityTime, c.EarliestWallTime))
 	}
 	if c.MajorityTime != 0 {

@@ -35,6 +35,8 @@ type header struct {
 	Time int64 `cbor:"20,keyasint,omitempty"`
 	// HasConfirmedTime is set while a majority of the clocks agrees. Nothing expires without it.
 	HasConfirmedTime bool `cbor:"21,keyasint,omitempty"`
+	// FirstEpoch is the revision at which the first epoch started. Release 0.1.0 took the snapshots before it.
+	FirstEpoch catalog.Revision `cbor:"23,keyasint,omitempty"`
 	// IDOffset is the distance from an epoch's time to its first ID.
 	IDOffset    int64  `cbor:"22,keyasint,omitempty"`
 	SweepCursor []byte `cbor:"7,keyasint,omitempty"`

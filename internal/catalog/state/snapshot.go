@@ -50,7 +50,9 @@ type View struct {
 	// Unix epoch. The extents of Manifest still hold such records, so the query must filter them out.
 	// A record whose time is NULL is not excluded: it expires with its extent.
 	RetainedSince *int64
-	loss          loss
+	// IsVersion1 means that release 0.1.0 took the snapshot.
+	IsVersion1 bool
+	loss       loss
 }
 
 // GetCompleteSince returns the time from which the view has every record, or math.MinInt64 if it lacks none.
@@ -111,6 +113,7 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 		view.loss, retainedAt = m.pins[index].getLoss(t.getID()), m.pins[index].CreatedAt
 	}
 	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt)}
+	view.IsVersion1 = m.Time == 0 || revision < m.FirstEpoch
 	if view.RetainedSince != nil {
 		view.Manifest.Extents = m.removeExpiredExtents(view.Manifest.Extents, *view.RetainedSince)
 	}

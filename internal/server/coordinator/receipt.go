@@ -49,7 +49,7 @@ func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
 	for _, column := range response.Columns {
 		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)
 	}
-	id, err := c.catalog.StoreReceipt(wire.Marshal(&receipt))
+	id, err := c.catalog.StoreReceipt(result.Snapshot, wire.Marshal(&receipt))
 	if err != nil {
 		c.logger.Warn("query has no receipt", "snapshot", result.Snapshot, "error", err)
 	}

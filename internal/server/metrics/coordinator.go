@@ -46,6 +46,7 @@ func (r *Registry) AddCatalog(catalog *service.Service) {
 		emit("catalog_is_leader", "1 if this coordinator is the leader.", toGauge(member.Role == consensus.Leader))
 		emit("catalog_applied_index", "Index of the last log entry that this coordinator applied.", float64(member.AppliedIndex))
 		emit("catalog_size_bytes", "Size of this coordinator's catalog state on disk.", float64(catalog.GetStateBytes()))
+		emit("clock_skew_seconds", "This coordinator's wall clock minus the catalog time.", catalog.GetClockSkew().Seconds())
 		if member.Role == consensus.Leader {
 			emitClusterStatus(catalog, emit, metrics)
 		}
@@ -64,6 +65,7 @@ func emitClusterStatus(catalog *service.Service, emit func(name, help string, va
 		downCount += toGauge(worker.IsDown)
 		fullCount += toGauge(worker.IsDiskFull)
 	}
+	emit("catalog_time_confirmed", "1 if a majority of the clocks agrees. Nothing expires otherwise.", toGauge(status.IsTimeConfirmed))
 	emit("workers", "Registered workers.", float64(len(status.Workers)))
 	emit("workers_down", "Workers that miss their heartbeats.", downCount)
 	emit("workers_disk_full", "Workers whose disk is full.", fullCount)
