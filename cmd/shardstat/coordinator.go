@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"github.com/shardstat/shardstat/internal/server/activity"
 	"github.com/shardstat/shardstat/internal/server/daemon"
 )
 
@@ -26,5 +27,7 @@ the catalog from the others, or waits for 'shardstat init'.`,
 		"`HOST:PORT` of the PostgreSQL protocol; empty for none")
 	command.Flags().DurationVar(&options.RepairDelay, "repair-delay", 0,
 		"how long a worker is down before all its copies are replaced (default 15s for each table's last day, 15m for the rest)")
+	command.Flags().DurationVar(&options.SlowQueryThreshold, "slow-query-threshold", activity.DefaultSlowQueryThreshold,
+		"log each statement that takes at least this long")
 	return command
 }

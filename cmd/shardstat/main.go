@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newLoadsCommand(),
 		newPurgeCommand(),
+		newQueriesCommand(),
 		newQueryCommand(),
 		newReceiptCommand(),
 		newRecoverCommand(),
@@ -58,8 +59,10 @@ func configureUsageErrors(parent *cobra.Command) {
 	for _, command := range parent.Commands() {
 		if command.HasSubCommands() {
 			command.Args = cobra.NoArgs
-			command.RunE = func(command *cobra.Command, _ []string) error {
-				return fmt.Errorf("expected a subcommand; see '%s --help'", command.CommandPath())
+			if command.RunE == nil {
+				command.RunE = func(command *cobra.Command, _ []string) error {
+					return fmt.Errorf("expected a subcommand; see '%s --help'", command.CommandPath())
+				}
 			}
 			configureUsageErrors(command)
 			continue

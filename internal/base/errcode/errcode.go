@@ -30,6 +30,7 @@ const (
 	DiskUnavailable    Code = "disk_unavailable"
 	Unreachable        Code = "unreachable"
 	Canceled           Code = "canceled"
+	Aborted            Code = "aborted" // Someone has canceled the request, so unlike after Canceled its client must not repeat it.
 	Timeout            Code = "timeout"
 )
 

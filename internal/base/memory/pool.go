@@ -58,6 +58,9 @@ func (p *pool) maybeGrantLocked(r *Reservation, byteCount int64, isQueued bool) 
 
 // requestLocked grows r if it can do so at once. Otherwise it returns errcode.TooLarge or errcode.Overloaded.
 func (p *pool) requestLocked(r *Reservation, byteCount int64) error {
+	if byteCount == 0 {
+		return nil
+	}
 	if r.sequence == 0 {
 		p.lastSequence++
 		r.sequence = p.lastSequence

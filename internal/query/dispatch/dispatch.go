@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/lru"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -69,7 +70,9 @@ type Request struct {
 	Method string
 	// User identifies the client, so that users share the coordinator evenly.
 	User string
-	// OnState, if set, is called when the query starts to run, and when it has to wait again.
+	// ResultMemory, if set, grows by the replies of drivers and by the result.
+	ResultMemory *memory.Reservation
+	// OnState, if set, is called whenever the query begins to wait or to run.
 	OnState func(State)
 }
 
@@ -107,7 +110,7 @@ type Stats struct {
 }
 
 // Run returns the answer. While data is missing it tries again until the deadline
-// of ctx, and then fails with errcode.ShardUnavailable. The memory.Reservation of ctx grows by the result.
+// of ctx, and then fails with errcode.ShardUnavailable.
 func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) {
 	methods := []driver.Method{driver.MethodShuffle, driver.MethodTPUT, driver.MethodBisection}
 	if request.Method != "" && !slices.Contains(methods, driver.Method(request.Method)) {
@@ -122,6 +125,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 		return nil, err
 	}
 	defer ticket.close()
+	request.reportState(Queued)
 	reply, err := q.runTries(rpc.WithMeter(ctx, &q.meter), ticket)
 	q.stats.QueueTime = ticket.waitTime
 	if errcode.Get(err) == errcode.Timeout {

@@ -3,16 +3,21 @@ package dispatch_test
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -48,8 +53,7 @@ func TestTimeoutNamesOnlyUnreachableShards(t *testing.T) {
 }
 
 func TestTimeoutNamesAnOutageAmongManySlowTasks(t *testing.T) {
-	// The outage of the larger cluster is beyond the pinged workers, so only the catalog can show it.
-	for workerCount, isDown := range map[int]bool{50: false, 100: true} {
+	for workerCount, isDown := range map[int]bool{50: false, 100: true, 300: false} {
 		clocktest.RunInBubble(t, func(t *testing.T) {
 			c := newTestCluster(t, 1, workerCount, keyhash.Hasher{})
 			for index := range workerCount {
@@ -63,6 +67,67 @@ func TestTimeoutNamesAnOutageAmongManySlowTasks(t *testing.T) {
 			_, err := c.run(modeQuery)
 			require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
 			require.ErrorContains(t, err, fmt.Sprintf("[shard%d]", workerCount-2))
+		})
+	}
+}
+
+func TestBusyWorkersGiveATimeoutAndNoOutage(t *testing.T) {
+	for _, pingDelay := range []time.Duration{0, 400 * time.Millisecond, 3 * time.Second} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, 100, keyhash.Hasher{})
+			for index := range c.roster.Workers {
+				c.addExtent(index, []*batch.Batch{c.generateUniformBatch(1, 5)}, 1)
+				c.startWorkerWithStore(index, blockingStore{})
+			}
+			c.network.SetFilter(func(message simnet.Message) (verdict simnet.Verdict) {
+				if message.IsReply {
+					verdict.Delay = pingDelay
+				}
+				return verdict
+			})
+			_, err := c.run(modeQuery)
+			require.Equal(t, errcode.Timeout, errcode.Get(err), "error: %v", err)
+		})
+	}
+}
+
+// slowStore stands for a scan of duration.
+type slowStore struct {
+	sharedStore
+	duration  time.Duration
+	scanCount *atomic.Int64
+}
+
+func (s slowStore) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
+	s.scanCount.Add(1)
+	if err := clock.Sleep(ctx, s.duration); err != nil {
+		return segment.Lease{}, err
+	}
+	return s.sharedStore.Acquire(ctx, ranges)
+}
+
+func TestDriverOfSlowTasksIsReplacedOnlyIfItStops(t *testing.T) {
+	const workerCount, scanTime, faultTime, maxDetectionTime = 30, 10 * time.Second, 3 * time.Second, 4 * time.Second
+	for name, injectFault := range map[string]func(*simnet.Network, string){"none": nil, "crash": (*simnet.Network).Crash, "pause": (*simnet.Network).Pause} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			c := newTestCluster(t, 1, workerCount, keyhash.Hasher{})
+			var scanCount, driverCount atomic.Int64
+			for index := range workerCount {
+				c.addExtent(index, []*batch.Batch{c.generateUniformBatch(1, 5)}, 1)
+				c.startWorkerWithStore(index, slowStore{c.store, scanTime, &scanCount})
+			}
+			c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+				if message.Method == driver.Run.Method && !message.IsReply && driverCount.Add(1) == 1 && injectFault != nil {
+					time.AfterFunc(faultTime, func() { injectFault(c.network, message.To) })
+				}
+				return simnet.Verdict{}
+			})
+			startTime := time.Now()
+			c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Count}}})
+			require.Less(t, time.Since(startTime), faultTime+maxDetectionTime+scanTime, name)
+			require.LessOrEqual(t, driverCount.Load(), int64(2), name)
+			require.LessOrEqual(t, scanCount.Load(), workerCount*driverCount.Load(), name)
+			require.Equal(t, injectFault == nil, driverCount.Load() == 1, name)
 		})
 	}
 }

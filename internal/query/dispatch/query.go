@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -67,7 +68,7 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 		}
 		startTime := time.Now()
 		q.request.reportState(Running)
-		reply, err := q.runTry(ctx)
+		reply, err := q.runTry(memory.WithReservation(ctx, q.request.ResultMemory))
 		ticket.finish(reply != nil && len(reply.Missing) == 0)
 		if reply != nil {
 			if q.recordCost(reply); len(reply.Missing) == 0 {

@@ -130,6 +130,22 @@ func (t *Tokens) GetName(token string) string {
 	return (*t.entries.Load())[sha256.Sum256([]byte(token))].name
 }
 
+// User is the holder of one token. Without a tokens file all clients are one User.
+type User struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is the token's digest, since several tokens may have the same Name.
+	ID   digest
+	Name string
+}
+
+// GetUser returns the holder of a valid token.
+func (t *Tokens) GetUser(token string) User {
+	if t == nil {
+		token = ""
+	}
+	return User{ID: sha256.Sum256([]byte(token)), Name: t.GetName(token)}
+}
+
 // CreateToken returns a new token, and appends its entry to the tokens file at path.
 func CreateToken(path string, role Role, description string) (token string, err error) {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

@@ -6,12 +6,13 @@ package coordinator
 import (
 	"cmp"
 	"log/slog"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/server/activity"
 )
 
 // Config configures a Coordinator.
@@ -20,8 +21,8 @@ type Config struct {
 	Catalog service.Config
 	// Mux receives the coordinator's handlers.
 	Mux *rpc.Mux
-	// Memory is the node's budget. Nil is unlimited.
-	Memory *memory.Budget
+	// SlowQueryThreshold is that of activity.Config.
+	SlowQueryThreshold time.Duration
 	// MinTransferEntries is that of dispatch.Config.
 	MinTransferEntries int
 	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
@@ -32,7 +33,7 @@ type Config struct {
 type Coordinator struct {
 	catalog    *service.Service
 	dispatcher *dispatch.Dispatcher
-	memory     *memory.Budget
+	activity   *activity.Registry
 	onQuery    func(*Result, error)
 	logger     *slog.Logger
 }
@@ -44,19 +45,26 @@ func Start(config Config) (*Coordinator, error) {
 		return nil, err
 	}
 	catalogService.Register(config.Mux)
+	members := config.Catalog.Consensus
+	logger := cmp.Or(members.Logger, slog.New(slog.DiscardHandler))
 	return &Coordinator{
+		activity: activity.NewRegistry(activity.Config{
+			Self: members.Name, Members: members.Members, Transport: members.Transport, SlowQueryThreshold: config.SlowQueryThreshold, Logger: logger,
+		}, config.Mux),
 		catalog: catalogService,
 		dispatcher: dispatch.New(dispatch.Config{
 			Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, MinTransferEntries: config.MinTransferEntries,
 		}),
-		memory:  config.Memory,
 		onQuery: config.OnQuery,
-		logger:  cmp.Or(config.Catalog.Consensus.Logger, slog.New(slog.DiscardHandler)),
+		logger:  logger,
 	}, nil
 }
 
 // GetCatalog returns the coordinator's member of the catalog.
 func (c *Coordinator) GetCatalog() *service.Service { return c.catalog }
+
+// GetActivity returns the statements in progress.
+func (c *Coordinator) GetActivity() *activity.Registry { return c.activity }
 
 // CheckReady returns an error that says what the coordinator waits for, or nil if it can serve requests.
 func (c *Coordinator) CheckReady() error {

@@ -6,12 +6,14 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/activity"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
 
@@ -36,6 +38,12 @@ type Request struct {
 	// Timeout is DefaultTimeout if zero.
 	Timeout time.Duration
 	Role    auth.Role
+	User    auth.User
+	// ResultMemory, if set, grows by the memory of the result. The caller releases it when it has sent the rows.
+	ResultMemory *memory.Reservation
+
+	// entry is set by Execute.
+	entry *activity.Entry
 }
 
 // Result is the outcome of a statement.
@@ -64,11 +72,13 @@ func (c *Coordinator) Execute(ctx context.Context, request *Request) (*Result, e
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(request.Timeout, DefaultTimeout))
 	defer cancel()
+	ctx, request.entry = c.activity.Start(ctx, request.User, request.SQL)
 	result, err := c.executeStatement(ctx, request)
 	if err == nil {
 		result.Elapsed = time.Since(start)
+		err = request.entry.Finish(result.Stats, nil)
 	} else {
-		result = nil
+		result, err = nil, request.entry.Finish(dispatch.Stats{}, err)
 	}
 	if query, isQuery := request.Statement.(*sql.Select); isQuery && query.GetTableName() != "" && c.onQuery != nil {
 		c.onQuery(result, err)

@@ -74,6 +74,7 @@ func (c *Coordinator) runQuery(ctx context.Context, request *Request, query *bou
 	}
 	answer, err := c.dispatcher.Run(ctx, dispatch.Request{
 		Query: query.Query, Manifest: query.view.Manifest, NoCache: request.NoCache, Method: request.Method,
+		User: string(request.User.ID[:]), OnState: request.entry.SetState, ResultMemory: request.ResultMemory,
 		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) {
 			view, err := c.catalog.AcquireView(ctx, query.view.Table.Schema.Name, query.view.Snapshot.ID)
 			if err != nil {

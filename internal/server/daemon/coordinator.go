@@ -28,6 +28,8 @@ type CoordinatorOptions struct {
 	PostgresAddress string
 	// RepairDelay is how long a worker is down before its copies are replaced. Zero is the catalog's default.
 	RepairDelay time.Duration
+	// SlowQueryThreshold is the duration from which a statement is logged. Zero is the default.
+	SlowQueryThreshold time.Duration
 }
 
 // RunCoordinator serves until ctx ends.
@@ -59,7 +61,7 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 			FS: vfs.OS, Directory: options.DataDirectory,
 			State: kv.Directory{Path: options.DataDirectory, CacheBytes: p.memory.GetTotalBytes() / catalogCacheDivisor},
 		}},
-		Mux: &p.mux, Memory: p.memory, OnQuery: p.metrics.NewQueryObserver(),
+		Mux: &p.mux, SlowQueryThreshold: options.SlowQueryThreshold, OnQuery: p.metrics.NewQueryObserver(),
 	})
 	if err != nil {
 		return err

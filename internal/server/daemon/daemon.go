@@ -65,7 +65,7 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		link:    link.New(options.Bandwidth),
 		logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.Name),
 	}
-	if p.memory, err = newBudget(options.Memory); err != nil {
+	if p.memory, err = p.newBudget(options.Memory); err != nil {
 		return nil, err
 	}
 	if p.identity, err = pki.Load(options.TLSDirectory); err != nil {
@@ -95,19 +95,25 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 	p.httpConfig = httpapi.Config{
 		Tokens: tokens, RequireLocalHost: tokens == nil && p.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		Metrics: p.metrics.NewHandler(), OnResponse: p.metrics.CountResponse, EnableProfiling: options.EnableProfiling, Logger: p.logger,
+		Memory: p.memory,
 	}
+	p.metrics.AddMemory(p.memory)
 	p.serveHTTP()
 	return p, nil
 }
 
-// newBudget returns the process's budget of size, which is the machine's if zero.
-func newBudget(size memory.Size) (budget *memory.Budget, err error) {
-	if size == 0 {
-		if size, err = memory.GetMachineSize(); err != nil {
-			return nil, err
-		}
+// newBudget returns the process's budget of size, or of the machine's size if that is less or size is zero.
+func (p *process) newBudget(size memory.Size) (*memory.Budget, error) {
+	switch machineSize, err := memory.GetMachineSize(); {
+	case size == 0 && err != nil:
+		return nil, err
+	case size == 0:
+		size = machineSize
+	case err == nil && size > machineSize:
+		p.logger.Warn("--memory exceeds the limit of the cgroup or the machine, which applies instead", "memory", size, "limit", machineSize)
+		size = machineSize
 	}
-	budget = memory.NewBudget(size)
+	budget := memory.NewBudget(size)
 	budget.LimitRuntime()
 	return budget, nil
 }

@@ -15,7 +15,7 @@ import (
 // servePostgres serves the PostgreSQL protocol with the TLS and the tokens of the HTTP port.
 func (p *process) servePostgres(listener net.Listener, node *coordinator.Coordinator) *pgwire.Server {
 	tokens := p.httpConfig.Tokens
-	config := pgwire.Config{NeedsPassword: tokens != nil, Logger: p.logger}
+	config := pgwire.Config{NeedsPassword: tokens != nil, Logger: p.logger, Memory: p.memory}
 	config.Authenticate = func(token string) (pgwire.Executor, error) {
 		_, err := tokens.Authenticate(token)
 		return &postgresExecutor{node: node, tokens: tokens, token: token}, err
@@ -48,6 +48,7 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 	result, err := e.node.Execute(service.WithTokenName(ctx, e.tokens.GetName(e.token)), &coordinator.Request{
 		Statement: request.Statement, SQL: request.SQL, Zone: request.Zone, Parameters: request.Parameters,
 		Snapshot: request.Snapshot, NoCache: request.NoCache, Timeout: request.Timeout, Role: role,
+		User: e.tokens.GetUser(e.token), ResultMemory: request.ResultMemory,
 	})
 	if err != nil {
 		return nil, err

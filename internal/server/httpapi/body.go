@@ -43,10 +43,28 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// reservingReader reserves memory for the bytes that arrive, not for those that a client only announces.
+type reservingReader struct {
+	request *request
+	body    io.Reader
+	refusal error
+}
+
+func (r *reservingReader) Read(buffer []byte) (int, error) {
+	// The decoder's buffer doubles, and the decoded values are a copy.
+	const copyCount = 4
+	byteCount, err := r.body.Read(buffer)
+	if r.refusal = r.request.bodyMemory.Grow(r.request.Context(), copyCount*int64(byteCount)); r.refusal != nil {
+		return 0, r.refusal
+	}
+	return byteCount, err
+}
+
 // decodeJSON reads the body into target, which an empty body leaves unchanged.
 // An unknown field is an error, so that a misspelled option never changes an answer.
 func (r *request) decodeJSON(target any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(r.writer, io.NopCloser(r.newBodyReader()), MaxJSONBytes))
+	body := &reservingReader{request: r, body: http.MaxBytesReader(r.writer, io.NopCloser(r.newBodyReader()), MaxJSONBytes)}
+	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(target)
 	if err == nil {
@@ -57,6 +75,9 @@ func (r *request) decodeJSON(target any) error {
 	}
 	if errors.Is(err, io.EOF) {
 		return nil
+	}
+	if body.refusal != nil {
+		return body.refusal
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return errcode.New(errcode.TooLarge, "the request body exceeds the limit of %d bytes", MaxJSONBytes)

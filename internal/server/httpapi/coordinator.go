@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -24,7 +25,9 @@ import (
 func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Handler {
 	r := newRouter(config, node.CheckReady)
 	r.addEndpoint("POST /v1/query", auth.Read, func(incoming *request) (any, error) {
-		queryRequest, err := parseQueryRequest(incoming)
+		sqlMemory := config.Memory.NewReservation(memory.SQL, "the SQL text")
+		defer sqlMemory.Release()
+		queryRequest, err := parseQueryRequest(incoming, sqlMemory)
 		if err != nil {
 			return nil, err
 		}
@@ -40,13 +43,14 @@ func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Ha
 	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) { return redirectBatch(incoming, node) })
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().GetTable)
 	addAdminRoutes(r, node.GetCatalog())
+	addActivityRoutes(r, node.GetActivity())
 	console.Register(r.mux)
 	r.addFallback(describeMissingRoute("coordinator"))
 	// The coordinator has the slowest link, and a large result or status compresses severalfold.
 	return gzhttp.GzipHandler(r)
 }
 
-func parseQueryRequest(incoming *request) (*coordinator.Request, error) {
+func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coordinator.Request, error) {
 	var body client.QueryRequest
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err
@@ -59,9 +63,12 @@ func parseQueryRequest(incoming *request) (*coordinator.Request, error) {
 	}
 	request := &coordinator.Request{
 		SQL: body.SQL, Snapshot: body.Snapshot, NoCache: body.NoCache, Method: body.Method,
-		Timeout: time.Duration(body.TimeoutMS) * time.Millisecond, Role: incoming.role,
+		Timeout: time.Duration(body.TimeoutMS) * time.Millisecond, Role: incoming.role, User: incoming.user, ResultMemory: incoming.resultMemory,
 	}
-	var err error
+	err := sqlMemory.Grow(incoming.Context(), sql.EstimateMemory(len(body.SQL)+len(body.Parameters)))
+	if err != nil {
+		return nil, err
+	}
 	if body.TimeZone != "" {
 		if request.Zone, err = calendar.LoadZone(body.TimeZone); err != nil {
 			return nil, err

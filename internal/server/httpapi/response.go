@@ -32,7 +32,7 @@ func getStatusCode(code errcode.Code) int {
 		return http.StatusForbidden
 	case errcode.NotFound:
 		return http.StatusNotFound
-	case errcode.Conflict, errcode.SequenceGap:
+	case errcode.Conflict, errcode.SequenceGap, errcode.Aborted:
 		return http.StatusConflict
 	case errcode.Expired:
 		return http.StatusGone

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	// OnResponse is called after each API request, with its route pattern and status code.
 	OnResponse func(pattern string, statusCode int)
 	Logger     *slog.Logger
+	// Memory is the node's budget. Nil is unlimited.
+	Memory *memory.Budget
 }
 
 // request is an authenticated API request.
@@ -40,6 +43,9 @@ type request struct {
 	*http.Request
 	writer http.ResponseWriter
 	role   auth.Role
+	user   auth.User
+	// bodyMemory covers a JSON body, and resultMemory the rows of a query, until the response is sent.
+	bodyMemory, resultMemory *memory.Reservation
 }
 
 // endpoint returns the response's JSON body, or a redirect.
@@ -99,13 +105,24 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 		case err != nil:
 		case r.slots.TryAcquire(1):
 			defer r.slots.Release(1)
-			incoming = incoming.WithContext(service.WithTokenName(incoming.Context(), r.config.Tokens.GetName(getToken(incoming))))
-			body, err = serve(&request{Request: incoming, writer: writer, role: role})
+			authorized := r.newRequest(writer, incoming, role)
+			defer authorized.bodyMemory.Release()
+			defer authorized.resultMemory.Release()
+			body, err = serve(authorized)
 		default:
 			err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
 		}
 		r.config.OnResponse(pattern, r.respond(writer, body, err))
 	})
+}
+
+func (r *router) newRequest(writer http.ResponseWriter, incoming *http.Request, role auth.Role) *request {
+	user := r.config.Tokens.GetUser(getToken(incoming))
+	return &request{
+		Request: incoming.WithContext(service.WithTokenName(incoming.Context(), user.Name)), writer: writer, role: role, user: user,
+		bodyMemory:   r.config.Memory.NewReservation(memory.Query, "the request body"),
+		resultMemory: r.config.Memory.NewReservation(memory.Query, "the query's result on the coordinator"),
+	}
 }
 
 func getToken(incoming *http.Request) string {

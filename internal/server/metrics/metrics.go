@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 	"github.com/shardstat/shardstat/internal/rpc/tcp"
 	"github.com/shardstat/shardstat/internal/server/worker"
@@ -64,6 +65,17 @@ func (r *Registry) NewHandler() http.Handler {
 // CountResponse records one response of the HTTP API.
 func (r *Registry) CountResponse(route string, statusCode int) {
 	r.responses.WithLabelValues(route, strconv.Itoa(statusCode)).Inc()
+}
+
+// AddMemory adds the metrics of the node's budget.
+func (r *Registry) AddMemory(budget *memory.Budget) {
+	r.addGauge("memory_budget_bytes", "The node's --memory.", func() int { return int(budget.GetTotalBytes()) })
+	for class := range memory.ClassCount {
+		options := prometheus.GaugeOpts{
+			Name: "memory_reserved_bytes", Help: "Memory that work in progress has reserved.", ConstLabels: prometheus.Labels{"class": class.String()},
+		}
+		r.factory.NewGaugeFunc(options, func() float64 { return float64(budget.GetReservedBytes(class)) })
+	}
 }
 
 // AddWorker adds the metrics of the worker's store.

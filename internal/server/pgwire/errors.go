@@ -70,7 +70,7 @@ func getSQLState(err error) string {
 		return "53000" // insufficient_resources
 	case errcode.ShardUnavailable, errcode.CatalogUnavailable, errcode.DiskUnavailable, errcode.Unreachable:
 		return "58000" // system_error
-	case errcode.Canceled, errcode.Timeout:
+	case errcode.Canceled, errcode.Aborted, errcode.Timeout:
 		return "57014" // query_canceled
 	}
 	return "XX000"

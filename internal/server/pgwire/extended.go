@@ -24,7 +24,7 @@ type preparedStatement struct {
 func (s *session) handleExtendedMessage(ctx context.Context, message pgproto3.FrontendMessage) error {
 	switch message := message.(type) {
 	case *pgproto3.Parse:
-		return s.handleParse(message)
+		return s.handleParse(ctx, message)
 	case *pgproto3.Bind:
 		return s.handleBind(ctx, message)
 	case *pgproto3.Describe:
@@ -61,7 +61,7 @@ func (s *session) findPortal(name string) (*portal, error) {
 	return nil, newStateError(undefinedPortal, "portal %q does not exist", name)
 }
 
-func (s *session) handleParse(message *pgproto3.Parse) error {
+func (s *session) handleParse(ctx context.Context, message *pgproto3.Parse) error {
 	if message.Name == "" {
 		delete(s.statements, "")
 	} else if s.statements[message.Name] != nil {
@@ -76,7 +76,7 @@ func (s *session) handleParse(message *pgproto3.Parse) error {
 		return newStateError(programLimitExceeded, "the session's prepared statements exceed %d bytes", MaxPreparedBytes)
 	}
 	statement := &preparedStatement{}
-	switch statements, err := sql.ParseAll(message.Query); {
+	switch statements, err := s.parseStatements(ctx, message.Query); {
 	case err != nil:
 		return err
 	case len(statements) > 1:

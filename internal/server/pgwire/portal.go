@@ -21,6 +21,8 @@ type portal struct {
 	// describedColumns, if set, are the columns that the client expects.
 	describedColumns []sql.Column
 	result           *Result
+	// resultBytes is the part of the session's memory that result holds.
+	resultBytes int64
 }
 
 // runPortal runs the portal's statement, once.
@@ -28,6 +30,7 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 	if portal.result != nil {
 		return nil
 	}
+	reservedBytes := s.memory.results.GetBytes()
 	result, err := s.runStatement(ctx, portal.parsed, portal.parameters)
 	if err != nil {
 		return err
@@ -40,6 +43,7 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
 			len(portal.formats), len(result.Columns))
 	}
+	portal.resultBytes = s.memory.results.GetBytes() - reservedBytes
 	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
 	return nil
 }

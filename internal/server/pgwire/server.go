@@ -17,6 +17,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -54,6 +55,8 @@ type Request struct {
 	NoCache  bool
 	// Timeout is 0 for the executor's default.
 	Timeout time.Duration
+	// ResultMemory must grow by the memory of the result.
+	ResultMemory *memory.Reservation
 }
 
 // Result is the outcome of a statement. That of EXPLAIN has one text column.
@@ -75,6 +78,8 @@ type Config struct {
 	// TLS, if set, is required of every session.
 	TLS    *tls.Config
 	Logger *slog.Logger
+	// Memory is the node's budget. Nil is unlimited.
+	Memory *memory.Budget
 }
 
 // Server accepts sessions on a listener.

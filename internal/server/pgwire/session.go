@@ -33,12 +33,14 @@ type session struct {
 
 	statements map[string]*preparedStatement
 	portals    map[string]*portal
+	memory     sessionMemory
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
 }
 
 func newSession(server *Server, connection net.Conn) *session {
 	s := &session{server: server, types: pgtype.NewMap(), statements: map[string]*preparedStatement{}, portals: map[string]*portal{}}
+	s.memory = newSessionMemory(server.config.Memory)
 	s.setConnection(connection)
 	return s
 }
@@ -66,6 +68,7 @@ func (s *session) run(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer s.memory.release()
 	s.reader.chunks = make(chan []byte, readAheadChunks)
 	s.server.goroutines.Go(func() { s.reader.readAhead(ctx, cancel) })
 	for {
@@ -95,6 +98,7 @@ func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMe
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.cancelStatement.Store(&cancel)
+	defer s.trimMemory(message)
 
 	var err error
 	switch message := message.(type) {
@@ -129,7 +133,7 @@ func (s *session) runSimpleQuery(ctx context.Context, text string) error {
 		}
 		return s.sendSimpleResult(ctx, &portal{parsed: sql.Parsed{Statement: &sql.Select{}}, result: result})
 	}
-	statements, err := sql.ParseAll(text)
+	statements, err := s.parseStatements(ctx, text)
 	if err == nil && len(statements) == 0 {
 		s.backend.Send(&pgproto3.EmptyQueryResponse{})
 	}

@@ -83,6 +83,7 @@ func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameter
 }
 
 func (s *session) executeRequest(ctx context.Context, request Request) (*Result, error) {
+	request.ResultMemory = s.memory.results
 	result, err := s.executor.Execute(ctx, request)
 	if err == nil && result.Notice != "" {
 		s.sendNotice("NOTICE", result.Notice)

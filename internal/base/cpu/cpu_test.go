@@ -1,0 +1,138 @@
+package cpu
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+)
+
+const morselTime = 500 * time.Microsecond
+
+// testNode computes by sleeping on the virtual clock, and counts the morsels that run at once.
+type testNode struct {
+	*Scheduler
+	t                    *testing.T
+	busyCount, peakCount atomic.Int64
+	jobs                 sync.WaitGroup
+}
+
+func runOnNode(t *testing.T, coreCount int, test func(*testing.T, *testNode)) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		node := &testNode{Scheduler: NewScheduler(coreCount), t: t}
+		test(t, node)
+		node.jobs.Wait()
+		require.Zero(t, node.heldCount)
+		require.Empty(t, node.waiting)
+	})
+}
+
+func (n *testNode) runMorsel(int) error {
+	busyCount := n.busyCount.Add(1)
+	for peak := n.peakCount.Load(); busyCount > peak && !n.peakCount.CompareAndSwap(peak, busyCount); {
+		peak = n.peakCount.Load()
+	}
+	time.Sleep(morselTime)
+	n.busyCount.Add(-1)
+	return nil
+}
+
+// runJob returns how long job took for workTime of morsels.
+func (n *testNode) runJob(job *Job, workTime time.Duration) time.Duration {
+	startTime := time.Now()
+	assert.NoError(n.t, job.Run(n.t.Context(), func(ctx context.Context) error {
+		return ForEach(ctx, int(workTime/morselTime), n.coreCount, n.runMorsel)
+	}))
+	return time.Since(startTime)
+}
+
+func TestCheapJobPassesHeavyOnes(t *testing.T) {
+	runOnNode(t, 4, func(t *testing.T, n *testNode) {
+		for range 8 {
+			n.jobs.Go(func() { n.runJob(n.NewJob(), time.Second) })
+		}
+		time.Sleep(500 * time.Millisecond)
+		require.LessOrEqual(t, n.runJob(n.NewJob(), 8*time.Millisecond), 2*time.Millisecond+4*morselTime)
+		n.jobs.Wait()
+		require.EqualValues(t, 4, n.peakCount.Load())
+	})
+}
+
+func TestBackgroundJobGetsIdleCoresAndASmallShareOfBusyOnes(t *testing.T) {
+	runOnNode(t, 2, func(t *testing.T, n *testNode) {
+		require.Equal(t, 50*time.Millisecond, n.runJob(n.NewBackgroundJob(), 100*time.Millisecond))
+		n.jobs.Go(func() { n.runJob(n.NewJob(), 2*time.Second) })
+		require.InDelta(t, 400*time.Millisecond, n.runJob(n.NewBackgroundJob(), 100*time.Millisecond), float64(120*time.Millisecond))
+	})
+}
+
+func TestHolderOfAMutexGetsACoreAlthoughAllAreBlocked(t *testing.T) {
+	runOnNode(t, 1, func(t *testing.T, n *testNode) {
+		unblocked := make(chan struct{})
+		n.jobs.Go(func() {
+			assert.NoError(t, n.NewJob().Run(t.Context(), func(context.Context) error { <-unblocked; return nil }))
+		})
+		time.Sleep(time.Millisecond)
+		require.LessOrEqual(t, n.runJob(n.NewJob(), morselTime), stallTimeout+morselTime)
+		close(unblocked)
+	})
+}
+
+func TestNestedLoopsRunEachIndexOnceWithinTheCores(t *testing.T) {
+	for seed := range uint64(50) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		runOnNode(t, 1+random.IntN(4), func(t *testing.T, n *testNode) {
+			for range 5 {
+				outerCount, innerCount, parallelism := random.IntN(6), random.IntN(6), random.IntN(6)
+				n.jobs.Go(func() {
+					runCounts := make([]int, outerCount*innerCount)
+					assert.NoError(t, n.NewJob().Run(t.Context(), func(ctx context.Context) error {
+						return ForEach(ctx, outerCount, parallelism, func(outer int) error {
+							Block(ctx, func() { time.Sleep(morselTime) })
+							return ForEach(ctx, innerCount, parallelism, func(inner int) error {
+								runCounts[outer*innerCount+inner]++
+								return n.runMorsel(inner)
+							})
+						})
+					}))
+					for _, runCount := range runCounts {
+						assert.Equal(t, 1, runCount)
+					}
+				})
+			}
+			n.jobs.Wait()
+			require.LessOrEqual(t, n.peakCount.Load(), int64(n.coreCount), "seed %d", seed)
+		})
+	}
+}
+
+func TestErrorsPanicsAndCancellationReleaseTheCores(t *testing.T) {
+	runOnNode(t, 3, func(t *testing.T, n *testNode) {
+		runLoop := func(ctx context.Context, onIndex5 func() error) error {
+			return n.NewJob().Run(ctx, func(ctx context.Context) error {
+				return ForEach(ctx, 1<<30, 3, func(index int) error {
+					if index == 5 {
+						return onIndex5()
+					}
+					return n.runMorsel(index)
+				})
+			})
+		}
+		require.ErrorIs(t, runLoop(t.Context(), func() error { return errors.ErrUnsupported }), errors.ErrUnsupported)
+		require.Panics(t, func() { _ = runLoop(t.Context(), func() error { panic("index 5") }) })
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		for range 20 {
+			n.jobs.Go(func() { assert.ErrorIs(t, runLoop(ctx, func() error { return nil }), context.DeadlineExceeded) })
+		}
+		n.jobs.Wait()
+	})
+}

@@ -1,0 +1,52 @@
+package pgwire
+
+import (
+	"context"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// sessionMemory is a session's part of the node's budget.
+type sessionMemory struct {
+	// statements covers the text in progress and the prepared statements, and results the rows that are not sent yet.
+	statements, results *memory.Reservation
+}
+
+func newSessionMemory(budget *memory.Budget) sessionMemory {
+	return sessionMemory{
+		statements: budget.NewReservation(memory.SQL, "the SQL of the session and its prepared statements"),
+		results:    budget.NewReservation(memory.Query, "the query's result on the coordinator"),
+	}
+}
+
+func (m sessionMemory) release() {
+	m.statements.Release()
+	m.results.Release()
+}
+
+// parseStatements parses text once there is memory for it. trimMemory returns what is not kept.
+func (s *session) parseStatements(ctx context.Context, text string) ([]sql.Parsed, error) {
+	if err := s.memory.statements.Grow(ctx, sql.EstimateMemory(len(text))); err != nil {
+		return nil, err
+	}
+	return sql.ParseAll(text)
+}
+
+// trimMemory reduces the reservations to what the session keeps after message.
+func (s *session) trimMemory(message pgproto3.FrontendMessage) {
+	var statementBytes, resultBytes int64
+	for _, open := range s.portals {
+		resultBytes += open.resultBytes
+	}
+	s.memory.results.Shrink(max(0, s.memory.results.GetBytes()-resultBytes))
+	switch message.(type) {
+	case *pgproto3.Query, *pgproto3.Parse, *pgproto3.Close:
+		for _, prepared := range s.statements {
+			statementBytes += sql.EstimateRetainedMemory(len(prepared.parsed.Text))
+		}
+		s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-statementBytes))
+	}
+}
