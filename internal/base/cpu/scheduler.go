@@ -81,6 +81,15 @@ func (s *Scheduler) newJob(isBackground bool) *Job {
 	return &Job{scheduler: s, sequence: s.lastSequence, isBackground: isBackground}
 }
 
+// Promote makes a background job an ordinary one, because a client has begun to wait for it.
+func (j *Job) Promote() {
+	if j != nil {
+		j.scheduler.mu.Lock()
+		defer j.scheduler.mu.Unlock()
+		j.isBackground = false
+	}
+}
+
 // chargeLocked brings the job's service up to now, and returns its level. A lower level runs first.
 func (j *Job) chargeLocked(now time.Time) int {
 	if j.heldCount > 0 {

@@ -23,7 +23,10 @@ const (
 	SQL
 	// Ingest covers request bodies and parsed batches.
 	Ingest
-	// Merge covers building, merging, converting and copying segments.
+	// Index covers turning new batches into segments, which queries wait for. Only
+	// workers do that, and only coordinators parse SQL, so the two can have the same bytes.
+	Index
+	// Merge covers merging, converting and copying segments.
 	Merge
 	// ClassCount is the number of classes.
 	ClassCount
@@ -32,7 +35,7 @@ const (
 var classes = [ClassCount]struct {
 	name    string
 	percent int64
-}{Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Merge: {"merges", 15}}
+}{Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Index: {"indexing", 10}, Merge: {"merges", 15}}
 
 func (c Class) String() string { return classes[c].name }
 

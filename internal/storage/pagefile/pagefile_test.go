@@ -54,8 +54,8 @@ func (c contents) encode(t testing.TB) []byte {
 	return data
 }
 
-func openSource(source io.ReaderAt, size int, cache *pagecache.Cache) (*Reader, error) {
-	return Open(Config{Source: source, Size: int64(size), Header: testHeader, Cache: cache}, nil)
+func openSource(source io.ReaderAt, size int, owner *pagecache.Owner) (*Reader, error) {
+	return Open(Config{Source: source, Size: int64(size), Header: testHeader, Owner: owner}, nil)
 }
 
 // compareReads reads every section in every way. It fails the test for wrong bytes, and returns the read errors.
@@ -96,17 +96,16 @@ func TestReadsReturnTheWrittenPages(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		expected, cache := generateContents(random, 300<<10), pagecache.New(1<<(10+seed%16))
-		data := expected.encode(t)
-		onDisk, err := openSource(bytes.NewReader(data), len(data), cache)
+		data, owner := expected.encode(t), cache.NewOwner()
+		onDisk, err := openSource(bytes.NewReader(data), len(data), owner)
 		require.NoError(t, err)
-		onHeap, err := OpenBytes(data, testHeader, cache)
+		onHeap, err := OpenBytes(data, testHeader, owner)
 		require.NoError(t, err)
 		for _, r := range []*Reader{onDisk, onDisk, onHeap} {
 			require.NoError(t, errors.Join(expected.compareReads(t, random, r), r.Verify(nil)))
 			require.Nil(t, r.FindSection(Tag(len(expected))))
 		}
-		onDisk.Close()
-		onHeap.Close()
+		owner.Close()
 		require.Zero(t, cache.GetStats().UsedBytes)
 	}
 }
@@ -119,7 +118,7 @@ func TestDamageIsDetectedAndNeverRead(t *testing.T) {
 		require.NoError(t, vfs.WriteFile(disk, "other build", expected.encode(t)))
 		file, err := disk.Open("file")
 		require.NoError(t, err)
-		r, err := openSource(file, int(file.GetSize()), pagecache.New(1<<20))
+		r, err := openSource(file, int(file.GetSize()), pagecache.New(1<<20).NewOwner())
 		require.NoError(t, err)
 		if !disk.DamageFile(random, "file", vfstest.AllDamage[seed%4]) {
 			continue
@@ -142,7 +141,7 @@ func TestOpenRefusesAnotherHeaderAndEveryTruncation(t *testing.T) {
 
 func TestOnlyColdReadsCountAsDiskBytes(t *testing.T) {
 	data := contents{{make([]byte, 800), make([]byte, 1600)}}.encode(t)
-	r, err := openSource(bytes.NewReader(data), len(data), pagecache.New(1<<20))
+	r, err := openSource(bytes.NewReader(data), len(data), pagecache.New(1<<20).NewOwner())
 	require.NoError(t, err)
 	measureRead := func(access *pagecache.Access) int64 {
 		_, err := r.FindSection(0).ReadPage(access, 1)
@@ -166,7 +165,7 @@ func TestFinishReturnsTheFirstWriteError(t *testing.T) {
 
 func BenchmarkCachedPage(b *testing.B) {
 	data := contents{{make([]byte, 16<<10), make([]byte, 16<<10)}}.encode(b)
-	r, err := openSource(bytes.NewReader(data), len(data), pagecache.New(1<<20))
+	r, err := openSource(bytes.NewReader(data), len(data), pagecache.New(1<<20).NewOwner())
 	require.NoError(b, err)
 	section, access := r.FindSection(0), pagecache.NewAccess()
 	for b.Loop() {

@@ -21,18 +21,17 @@ type Config struct {
 	Size   int64
 	// Header is the header that the file must have been written with.
 	Header []byte
-	// Cache limits the pages and decoded values that the Reader keeps. If it is nil, all are kept.
-	Cache *pagecache.Cache
+	// Owner puts the pages and decoded values into a cache. If it is nil, the Reader keeps them all.
+	Owner *pagecache.Owner
 	// OnError, if set, receives the error of every failed read, whatever the caller does with it. It must not block.
 	OnError func(error)
 }
 
-// Reader is an opened file. It is safe for concurrent use.
+// Reader is an opened file. It is safe for concurrent use, and needs no closing.
 type Reader struct {
 	config Config
 	// data is the whole file if it is on the heap. Its pages need no copy and no cache entry.
 	data    []byte
-	owner   *pagecache.Owner
 	trailer trailer
 	// sections is in ascending order of tags.
 	sections []Section
@@ -40,7 +39,7 @@ type Reader struct {
 
 // Open reads and verifies the trailer and the directory, and nothing else.
 func Open(config Config, access *pagecache.Access) (*Reader, error) {
-	r := &Reader{config: config, owner: config.Cache.NewOwner()}
+	r := &Reader{config: config}
 	if err := r.readDirectory(access); err != nil {
 		return nil, err
 	}
@@ -48,9 +47,9 @@ func Open(config Config, access *pagecache.Access) (*Reader, error) {
 }
 
 // OpenBytes opens a file on the heap, which must start at a multiple of 8 bytes and never change.
-// Only Verify checks its pages. Values that are decoded from them go to cache, which may be nil.
-func OpenBytes(data, header []byte, cache *pagecache.Cache) (*Reader, error) {
-	r, err := Open(Config{Name: "in-memory file", Source: bytes.NewReader(data), Size: int64(len(data)), Header: header, Cache: cache}, nil)
+// Only Verify checks its pages. Values that are decoded from them go to owner, which may be nil.
+func OpenBytes(data, header []byte, owner *pagecache.Owner) (*Reader, error) {
+	r, err := Open(Config{Name: "in-memory file", Source: bytes.NewReader(data), Size: int64(len(data)), Header: header, Owner: owner}, nil)
 	if err == nil {
 		r.data = data
 	}
@@ -76,11 +75,8 @@ func (r *Reader) readDirectory(access *pagecache.Access) (err error) {
 	return err
 }
 
-// Close removes the file's entries from the cache. It does not close Config.Source.
-func (r *Reader) Close() { r.owner.Close() }
-
 // GetOwner returns the owner for a pagecache.Slot whose value is derived from this file.
-func (r *Reader) GetOwner() *pagecache.Owner { return r.owner }
+func (r *Reader) GetOwner() *pagecache.Owner { return r.config.Owner }
 
 // GetID returns the random number that tells this file from other builds of the same data.
 func (r *Reader) GetID() uint64 { return r.trailer.fileID }

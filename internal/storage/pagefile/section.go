@@ -9,7 +9,7 @@ import (
 // Section is a list of pages. A nil Section has none.
 //
 // The bytes of a page are read-only, start at a multiple of 8, and stay valid for
-// as long as the caller refers to them, even after an eviction or Reader.Close.
+// as long as the caller refers to them, even after an eviction.
 type Section struct {
 	reader *Reader
 	directoryEntry
@@ -48,7 +48,7 @@ func (s *Section) loadPages(access *pagecache.Access) ([]page, error) {
 		return pages, nil
 	}
 	// Even a reader that bypasses the cache keeps the page index, or it would read it again for each page.
-	return s.pages.Load(s.reader.owner, nil, func() ([]page, int, error) {
+	return s.pages.Load(s.reader.config.Owner, nil, func() ([]page, int, error) {
 		blocks, err := s.readPageIndex(access)
 		pages := make([]page, len(blocks))
 		for index, block := range blocks {
@@ -80,7 +80,7 @@ func (s *Section) ReadPage(access *pagecache.Access, pageIndex int) ([]byte, err
 	if data, isCached := s.reader.findPage(access, p); isCached {
 		return data, nil
 	}
-	return p.data.Load(s.reader.owner, access, func() ([]byte, int, error) {
+	return p.data.Load(s.reader.config.Owner, access, func() ([]byte, int, error) {
 		data, err := s.reader.readBlock(access, p.blockReference)
 		return data, cap(data), err
 	})
@@ -112,7 +112,7 @@ func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]by
 	err = s.reader.readBlocks(access, missingBlocks, func(blockIndex int, data []byte) {
 		position, copied := missingPositions[blockIndex], cloneAligned(data)
 		contents[position] = copied
-		pages[pageIndexes[position]].data.Put(s.reader.owner, access, copied, cap(copied))
+		pages[pageIndexes[position]].data.Put(s.reader.config.Owner, access, copied, cap(copied))
 	})
 	if err != nil {
 		return nil, err
@@ -149,7 +149,7 @@ func ReadDecoded[T any](s *Section, access *pagecache.Access, pageIndex int, dec
 		return decoded, err
 	}
 	p := &pages[pageIndex]
-	value, err := p.decoded.Load(s.reader.owner, access, func() (_ any, costBytes int, err error) {
+	value, err := p.decoded.Load(s.reader.config.Owner, access, func() (_ any, costBytes int, err error) {
 		data, isCached := s.reader.findPage(access, p)
 		if !isCached {
 			if data, err = s.reader.readBlock(access, p.blockReference); err != nil {

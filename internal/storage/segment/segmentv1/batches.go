@@ -17,14 +17,14 @@ type window struct {
 	columns        []*decodedColumn
 }
 
-// ScanBatches yields every batch in order, or an error and nothing after it. The
+// ScanBatches yields the batches from firstIndex on, in order, or an error and nothing after it. The
 // order of the rows within a batch is not stored. Apart from the batch that it yields,
 // it holds about maxBytes of memory, or the values of one batch if those are larger.
-func (f *File) ScanBatches(maxBytes int) iter.Seq2[*batch.Batch, error] {
+func (f *File) ScanBatches(firstIndex, maxBytes int) iter.Seq2[*batch.Batch, error] {
 	// A row has a cell and a flag per column, two indexes and two items for sorting.
 	maxRows := maxBytes / 2 / (9*f.countColumns() + 40)
 	return func(yield func(*batch.Batch, error) bool) {
-		for start := 0; start < f.CountBatches(); {
+		for start := firstIndex; start < f.CountBatches(); {
 			end, maxTextBytes := start+1, math.MaxInt
 			for end < f.CountBatches() && int(f.batchStarts[end+1]-f.batchStarts[start]) <= maxRows {
 				end, maxTextBytes = end+1, maxBytes/2

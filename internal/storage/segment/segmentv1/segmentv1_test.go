@@ -56,7 +56,7 @@ func TestScanBatchesReturnsTheOriginalRowsAtAnyMemoryLimit(t *testing.T) {
 			file, err := openBytes(readFile(t, name))
 			require.NoError(t, err)
 			var batches []*batch.Batch
-			for decoded, err := range file.ScanBatches(maxBytes) {
+			for decoded, err := range file.ScanBatches(0, maxBytes) {
 				require.NoError(t, err)
 				batches = append(batches, decoded)
 			}
@@ -87,7 +87,7 @@ func TestDamageAfterOpenFailsTheScanOrLeavesItsResultIntact(t *testing.T) {
 		require.NoError(t, err)
 		data[offset] ^= 0x80
 		var batches []*batch.Batch
-		for decoded, scanErr := range file.ScanBatches(1 << 20) {
+		for decoded, scanErr := range file.ScanBatches(0, 1 << 20) {
 			batches, err = append(batches, decoded), scanErr
 		}
 		data[offset] ^= 0x80
