@@ -76,36 +76,6 @@ func (r osReader) GetSize() int64 { return r.size }
 
 func (r osReader) DropCache() { dropCache(r.File) }
 
-// Map keeps the file open, because every round of a query reads its stamp, and by name that costs several times as much.
-func (osFS) Map(name string) (Mapping, error) {
-	file, err := os.Open(name)
-	if err != nil {
-		return Mapping{}, err
-	}
-	descriptor := int(file.Fd())
-	var data []byte
-	info, err := file.Stat()
-	if err == nil && info.Size() > 0 { // mmap refuses a length of 0.
-		data, err = unix.Mmap(descriptor, 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	}
-	if err != nil {
-		_ = file.Close()
-		return Mapping{}, &os.PathError{Op: "mmap", Path: name, Err: err}
-	}
-	unmap := func() {
-		_ = unix.Munmap(data)
-		_ = file.Close()
-	}
-	getStamp := func() Stamp {
-		var status unix.Stat_t
-		if readFileStatus(descriptor, &status) != nil {
-			return Stamp{}
-		}
-		return Stamp{Size: status.Size, ModificationTime: status.Mtim.Nano()}
-	}
-	return Mapping{Data: data, Unmap: unmap, GetStamp: getStamp, HasWriter: func() bool { return hasWriter(descriptor) }}, nil
-}
-
 func (osFS) Rename(oldName, newName string) error { return os.Rename(oldName, newName) }
 
 func (osFS) Remove(name string) error { return os.Remove(name) }

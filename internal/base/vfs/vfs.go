@@ -21,9 +21,6 @@ type FS interface {
 	// Open opens name for reading at any offset. The Reader keeps reading the
 	// same file after name is removed or replaced.
 	Open(name string) (Reader, error)
-	// Map returns the contents of name without copying them. They are read-only,
-	// and stay valid until Mapping.Unmap, even if the file is removed.
-	Map(name string) (Mapping, error)
 	// Rename atomically moves oldName to newName, replacing any file there.
 	Rename(oldName, newName string) error
 	// Remove deletes a file.
@@ -56,21 +53,6 @@ type Reader interface {
 	DropCache()
 }
 
-// Mapping is a file in memory. If another program writes to the file, Data changes with it.
-type Mapping struct {
-	Data  []byte
-	Unmap func()
-	// GetStamp returns the mapped file's current Stamp, or the zero Stamp if that is unknown.
-	GetStamp func() Stamp
-	// HasWriter reports whether some process is known to have the file open for writing.
-	HasWriter func() bool
-}
-
-// Stamp changes whenever a file is written to.
-type Stamp struct {
-	Size, ModificationTime int64
-}
-
 // File is a file that is open for appending.
 type File interface {
 	io.WriteCloser
@@ -85,21 +67,9 @@ const TemporarySuffix = ".tmp"
 // WriteFile durably replaces name with the concatenation of parts. After an
 // error or a crash, name has either its old or its new contents.
 func WriteFile(fs FS, name string, parts ...[]byte) error {
-	return StreamFile(fs, name, func(output io.Writer) error {
-		for _, part := range parts {
-			if _, err := output.Write(part); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// StreamFile is WriteFile for contents that write produces piece by piece.
-func StreamFile(fs FS, name string, write func(output io.Writer) error) error {
 	temporaryName := name + TemporarySuffix
 	_ = fs.Remove(temporaryName) // If a leftover cannot be removed, Create fails.
-	err := writeNewFile(fs, temporaryName, write)
+	err := writeNewFile(fs, temporaryName, parts)
 	if err == nil {
 		err = fs.Rename(temporaryName, name)
 	}
@@ -110,13 +80,15 @@ func StreamFile(fs FS, name string, write func(output io.Writer) error) error {
 	return fs.SyncDirectory(path.Dir(name))
 }
 
-func writeNewFile(fs FS, name string, write func(output io.Writer) error) error {
+func writeNewFile(fs FS, name string, parts [][]byte) error {
 	file, err := fs.Create(name)
 	if err != nil {
 		return err
 	}
-	if err := write(file); err != nil {
-		return errors.Join(err, file.Close())
+	for _, part := range parts {
+		if _, err := file.Write(part); err != nil {
+			return errors.Join(err, file.Close())
+		}
 	}
 	return errors.Join(file.Sync(), file.Close())
 }

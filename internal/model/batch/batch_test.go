@@ -55,6 +55,9 @@ func TestDecodeInvertsEncode(t *testing.T) {
 		decoded, err := Decode(Encode(expected))
 		require.NoError(t, err)
 		require.Equal(t, expected, decoded)
+		size, err := Measure(Encode(expected))
+		require.NoError(t, err)
+		require.Equal(t, Size{RowCount: expected.RowCount, MemoryBytes: expected.GetMemoryBytes()}, size)
 	}
 }
 
@@ -69,7 +72,7 @@ func TestDecodeDetectsEveryBitFlipAndTruncation(t *testing.T) {
 		}
 	}
 	encoded[len(magic)] = 9
-	_, err := CountRows(encoded)
+	_, err := Measure(encoded)
 	require.ErrorContains(t, err, "version 9")
 }
 

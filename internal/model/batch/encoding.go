@@ -62,15 +62,6 @@ func putVector(writer *wire.Writer, vector *Vector) {
 	writer.PutBytes(s2.Encode(nil, vector.TextBytes))
 }
 
-// CountRows checks the version and the checksum of encoded, and returns its
-// row count without decoding the vectors.
-func CountRows(encoded []byte) (int, error) {
-	if err := verifyHeader(encoded); err != nil {
-		return 0, err
-	}
-	return readRowCount(wire.NewReader(encoded[headerBytes:])), nil
-}
-
 func readRowCount(reader *wire.Reader) int { return int(min(reader.ReadUint(), math.MaxInt32)) }
 
 func verifyHeader(encoded []byte) error {

@@ -50,16 +50,29 @@ func appendFrame(buffer []byte, frame []int64, base int64, width uint) []byte {
 func readIntegers(reader *wire.Reader, count int) []int64 {
 	integers := make([]int64, count)
 	for frame := range slices.Chunk(integers, frameRows) {
-		base, width := reader.ReadInt(), reader.ReadUint()
-		size := (len(frame)*int(min(width, 64)) + 63) / 64 * wordBytes
-		packed := reader.ReadFixed(size)
-		if width > 64 || len(packed) != size {
-			reader.Fail()
+		base, width, packed, isValid := readFrame(reader, len(frame))
+		if !isValid {
 			break
 		}
-		unpackFrame(frame, packed, base, uint(width))
+		unpackFrame(frame, packed, base, width)
 	}
 	return integers
+}
+
+func skipIntegers(reader *wire.Reader, count int) {
+	for isValid := true; isValid && count > 0; count -= frameRows {
+		_, _, _, isValid = readFrame(reader, min(count, frameRows))
+	}
+}
+
+func readFrame(reader *wire.Reader, count int) (base int64, width uint, packed []byte, isValid bool) {
+	base, width = reader.ReadInt(), uint(reader.ReadUint())
+	size := (count*int(min(width, 64)) + 63) / 64 * wordBytes
+	if packed = reader.ReadFixed(size); width > 64 || len(packed) != size {
+		reader.Fail()
+		return 0, 0, nil, false
+	}
+	return base, width, packed, true
 }
 
 func unpackFrame(frame []int64, packed []byte, base int64, width uint) {

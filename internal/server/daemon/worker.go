@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -117,17 +118,28 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 		FS: vfs.OS, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
-		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory, RunLongTask: runWithSpareThread,
+		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory, RunLongTask: newLongTaskRunner(),
 	}, err
 }
 
-// runWithSpareThread gives a single-threaded worker a second thread while task runs.
-// Go preempts a goroutine only every 10 ms, which each step of a write or a query
-// would otherwise wait for. Calls must not overlap. See journal/compaction.md.
-func runWithSpareThread(task func()) {
-	if runtime.GOMAXPROCS(0) == 1 {
-		runtime.GOMAXPROCS(2)
-		defer runtime.GOMAXPROCS(1)
+// newLongTaskRunner returns a function that gives a single-threaded worker a second thread while any
+// of its tasks runs. Go preempts a goroutine only every 10 ms, which each step of a write or a query
+// would otherwise wait for. See journal/compaction.md.
+func newLongTaskRunner() func(task func()) {
+	if runtime.GOMAXPROCS(0) > 1 {
+		return nil
 	}
-	task()
+	var mu sync.Mutex
+	taskCount := 0
+	addTasks := func(change int) {
+		mu.Lock()
+		defer mu.Unlock()
+		taskCount += change
+		runtime.GOMAXPROCS(1 + min(taskCount, 1))
+	}
+	return func(task func()) {
+		addTasks(1)
+		defer addTasks(-1)
+		task()
+	}
 }

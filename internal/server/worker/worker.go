@@ -49,6 +49,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	cores := cpu.NewScheduler(config.Parallelism)
 	timesource.ServeWallClock(config.Mux)
 	storage := config.Storage
+	storage.Resources = store.Resources{Memory: config.Memory, Cores: cores, CoreCount: config.Parallelism}
 	log, err := replication.Open(ctx, storage)
 	if err != nil {
 		return nil, err

@@ -38,6 +38,8 @@ type Config struct {
 	Catalog   *catalog.Client
 	// Policy is store.DefaultPolicy if zero.
 	Policy store.Policy
+	// Resources is the memory and the cores that the store may use.
+	Resources store.Resources
 	// Limits is DefaultLimits if zero.
 	Limits Limits
 	Seed   uint64
@@ -86,7 +88,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 	var err error
 	n.store, err = store.Open(store.Config{
 		FS: config.FS, Directory: path.Join(config.Directory, "extents"), Policy: config.Policy,
-		Seed: config.Seed, Logger: config.Logger,
+		Resources: config.Resources, Seed: config.Seed, Logger: config.Logger,
 		OnIdle: config.OnIdle, RunLongTask: config.RunLongTask, OnDamage: n.reportDamage,
 	})
 	if err != nil {

@@ -2,165 +2,181 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
-	"sort"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"github.com/shardstat/shardstat/internal/storage/wal"
 )
 
-// Acquire returns verified slices that hold exactly the batches of ranges, in
-// order. If a batch is missing or corrupt, the error is errcode.ShardUnavailable.
+// maxParallelOpens is the queue depth at which the metadata of cold segments is read.
+const maxParallelOpens = 16
+
+// Acquire returns slices that hold exactly the batches of ranges, in order, and waits for those
+// that are not indexed or converted yet. Their reads belong to pagecache.GetAccess(ctx).
+// If a batch is missing, or a later read of a slice fails, the error is errcode.ShardUnavailable.
 //
 // A range comes from the catalog, so it proves that its batches are committed.
 func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
-	var acquired []segment.Slice
 	var retained []*part
+	var spans []snapshot.Span
+	release := func() {
+		releaseParts(retained)
+		s.lastQueryTime.Store(time.Now().UnixNano())
+	}
+	s.lastQueryTime.Store(time.Now().UnixNano())
 	for _, batchRange := range ranges {
-		if batchRange.Start >= batchRange.End {
-			continue
-		}
-		r := s.findReplica(batchRange.Extent)
-		if r == nil {
-			releaseParts(retained)
-			return segment.Lease{}, newMissingCopyError(batchRange.Extent)
-		}
-		parts, err := r.retainSpan(ctx, batchRange.Span)
-		if err == nil {
-			retained = append(retained, parts...)
-			acquired, err = r.appendSlices(acquired, parts, batchRange.Span)
-		}
+		parts, err := s.retainRange(ctx, batchRange)
 		if err != nil {
-			releaseParts(retained)
+			release()
 			return segment.Lease{}, err
 		}
+		for _, p := range parts {
+			retained, spans = append(retained, p), append(spans, batchRange.Span)
+		}
 	}
-	return segment.Lease{
-		Slices: acquired, Validate: func() error { return validateParts(retained) }, Release: func() { releaseParts(retained) },
-	}, nil
+	acquired, err := openSlices(ctx, retained, spans)
+	if err != nil {
+		release()
+		return segment.Lease{}, err
+	}
+	return segment.Lease{Slices: acquired, Validate: func() error { return nil }, Release: release}, nil
 }
 
-// validateParts leaves it to the next Acquire to report the damage.
-func validateParts(parts []*part) error {
-	for _, p := range parts {
-		if err := p.checkUnchanged(); err != nil {
-			return errcode.New(errcode.ShardUnavailable, "segment of batches [%d, %d), during the query: %w", p.Start, p.End, err)
+func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange) ([]*part, error) {
+	if batchRange.Start >= batchRange.End {
+		return nil, nil
+	}
+	r := s.findReplica(batchRange.Extent)
+	if r == nil {
+		return nil, newMissingCopyError(batchRange.Extent)
+	}
+	return r.retainSpan(ctx, batchRange.Span)
+}
+
+// openSlices returns the slice of each part for the span at the same index.
+func openSlices(ctx context.Context, parts []*part, spans []snapshot.Span) (acquired []segment.Slice, err error) {
+	access, acquired := pagecache.GetAccess(ctx), make([]segment.Slice, len(parts))
+	var coldIndexes []int
+	for index, p := range parts {
+		if _, isCached := p.opened.Find(access); !isCached && p.isDurable() {
+			coldIndexes = append(coldIndexes, index)
+		} else if acquired[index], err = p.getSlice(access, spans[index]); err != nil {
+			return nil, err
+		}
+	}
+	if len(coldIndexes) == 0 {
+		return acquired, nil
+	}
+	cpu.Block(ctx, func() {
+		var group errgroup.Group
+		group.SetLimit(maxParallelOpens)
+		for _, index := range coldIndexes {
+			group.Go(func() (err error) {
+				acquired[index], err = parts[index].getSlice(access, spans[index])
+				return err
+			})
+		}
+		err = group.Wait()
+	})
+	return acquired, err
+}
+
+// retainSpan returns the parts that cover a non-empty committed span, once there are such parts.
+func (r *replica) retainSpan(ctx context.Context, span snapshot.Span) ([]*part, error) {
+	if parts, err := r.retainIndexedParts(span); parts != nil || err != nil {
+		return parts, err
+	}
+	var awaited []*task
+	for {
+		progress := r.store.progress.getChannel()
+		if parts, err := r.retainIndexedParts(span); parts != nil || err != nil {
+			return parts, err
+		}
+		err := findFailure(awaited)
+		if err == nil {
+			awaited, err = r.expediteSpan(span)
+		}
+		if err != nil {
+			return nil, errcode.New(errcode.ShardUnavailable, "index batches [%d, %d) of extent %d: %w", span.Start, span.End, r.extent, err)
+		}
+		cpu.Block(ctx, func() {
+			select {
+			case <-progress:
+			case <-ctx.Done():
+			}
+		})
+		if ctx.Err() != nil {
+			return nil, fmt.Errorf("%w while batches of extent %d were being indexed or converted", ctx.Err(), r.extent)
+		}
+	}
+}
+
+// findFailure returns the error of a finished task. One that found damage does not count, since the damage may lie outside the waiter's span.
+func findFailure(tasks []*task) error {
+	for _, t := range tasks {
+		select {
+		case <-t.done:
+			if t.err != nil && errcode.Get(t.err) != errcode.ShardUnavailable {
+				return t.err
+			}
+		default:
 		}
 	}
 	return nil
 }
 
-func (r *replica) appendSlices(acquired []segment.Slice, parts []*part, span snapshot.Span) ([]segment.Slice, error) {
-	for _, p := range parts {
-		verified, err := p.getSegment()
-		if err != nil {
-			return nil, r.markDamaged(err)
-		}
-		acquired = append(acquired, segment.Slice{
-			Segment:    verified,
-			StartBatch: int(max(span.Start, p.Start) - p.Start),
-			EndBatch:   int(min(span.End, p.End) - p.Start),
-		})
-	}
-	return acquired, nil
-}
-
-// retainSpan returns the parts that cover a non-empty committed span, and
-// first indexes the tail if the span reaches into it.
-func (r *replica) retainSpan(ctx context.Context, span snapshot.Span) ([]*part, error) {
-	for {
-		parts, err := r.retainIndexedParts(span)
-		if parts != nil || err != nil {
-			return parts, err
-		}
-		if err := r.indexTail(ctx, span.End); err != nil {
-			return nil, err
-		}
-		r.store.scheduleCompaction(r)
-	}
-}
-
-// retainIndexedParts returns nil if span reaches into the tail.
+// retainIndexedParts returns nil if some batches of span have no part yet.
 func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if end := r.getEndLocked(); end < span.End {
+	end, missingCount := r.end, r.countMissing(span)
+	var parts []*part
+	if span.End <= end {
+		r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
+	}
+	if len(listGaps(r.parts, span)) == 0 {
+		parts = findParts(r.parts, span)
+		retainParts(parts)
+	}
+	r.mu.Unlock()
+	switch {
+	case end < span.End:
 		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)
+	case missingCount > 0:
+		return nil, r.markDamaged(fmt.Errorf("%d of the batches [%d, %d) are in no valid file", missingCount, span.Start, span.End))
 	}
-	r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
-	if getPartsEnd(r.parts) < span.End {
-		return nil, nil
-	}
-	first := sort.Search(len(r.parts), func(index int) bool { return r.parts[index].End > span.Start })
-	last := sort.Search(len(r.parts), func(index int) bool { return r.parts[index].End >= span.End })
-	parts := r.parts[first : last+1]
-	retainParts(parts)
 	return parts, nil
 }
 
-// indexTail builds one in-memory part from the start of the tail, unless the
-// parts already reach end. The batches below end must be committed.
-func (r *replica) indexTail(ctx context.Context, end snapshot.Sequence) error {
-	return r.indexLock.runLocked(ctx, func() error {
-		r.mu.Lock()
-		start := getPartsEnd(r.parts)
-		records := r.tail[:min(len(r.tail), max(0, int(end)-int(start)))]
-		r.mu.Unlock()
-		if len(records) == 0 {
-			return nil
-		}
-		batches, err := r.readBatches(records)
-		if err != nil {
-			return err
-		}
-		span := snapshot.Span{Start: start, End: start + snapshot.Sequence(len(batches))}
-		built := newPart(span, segment.Build(batches, segment.Options{}), nil)
-
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.parts, r.tail = append(slices.Clip(r.parts), built), r.tail[len(batches):]
-		return nil
+// expediteSpan starts the tasks that span needs, whatever else is running, and gives them a query's priority. It returns them.
+func (r *replica) expediteSpan(span snapshot.Span) (awaited []*task, err error) {
+	s := r.store
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	// Background builds stop at the heap's limit, and these at twice that.
+	hasRoom, coreCount := s.heapBytes.Load() <= 2*s.getMaxHeapBytes(), s.config.Resources.CoreCount
+	for isStarted := hasRoom; isStarted && r.countTasksLocked(indexTask) < 2*coreCount; {
+		records, _ := r.findBuildLocked(snapshot.Span{Start: span.Start, End: r.committedEnd}, r.getBuildBytesLocked(time.Now()))
+		isStarted = len(records) > 0 && records[0].getSequence() < span.End && r.maybeStartLocked(r.newIndexTask(records))
+	}
+	for isStarted := !r.isExclusive; isStarted && r.countTasksLocked(conversionTask) < coreCount; {
+		isStarted = r.maybeStartLocked(r.planConversionLocked(span))
+	}
+	awaited = slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool {
+		return t.kind != indexTask && t.kind != conversionTask || !overlaps(t.span, span)
 	})
-}
-
-// readBatches decodes a non-empty prefix of records: as many as are in the first
-// one's file and fit one build.
-func (r *replica) readBatches(records []logRecord) ([]*batch.Batch, error) {
-	id := r.getLogID(records[0].logStart)
-	mapping, err := r.store.config.FS.Map(r.store.getPath(id))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, r.markDamaged(err)
-	} else if err != nil {
-		return nil, errcode.New(errcode.ShardUnavailable, "read extent %d: %w", r.extent, err)
+	for _, t := range awaited {
+		t.isAwaited = true
+		t.job.Promote()
 	}
-	defer mapping.Unmap()
-	var batches []*batch.Batch
-	rowCount, memoryBytes, policy := 0, 0, &r.store.config.Policy
-	for _, record := range records {
-		if record.logStart != id.Start || rowCount >= policy.BuildRows || memoryBytes >= policy.BuildBytes {
-			break
-		}
-		decoded, err := decodeRecord(mapping.Data, record.offset)
-		if err != nil {
-			return nil, r.markDamaged(fmt.Errorf("%s at offset %d: %w", id.formatName(), record.offset, err))
-		}
-		batches = append(batches, decoded)
-		rowCount, memoryBytes = rowCount+decoded.RowCount, memoryBytes+decoded.GetMemoryBytes()
+	if len(awaited) == 0 && !hasRoom && s.taskCounts[diskMergeTask].Load() == 0 {
+		return nil, fmt.Errorf("%d bytes of segments are in memory, and cannot be written to the disk", s.heapBytes.Load())
 	}
-	return batches, nil
-}
-
-func decodeRecord(data []byte, offset int) (*batch.Batch, error) {
-	encoded, _, err := wal.ReadRecord(data, offset)
-	if err != nil {
-		return nil, err
-	}
-	return batch.Decode(encoded)
+	return awaited, s.ctx.Err()
 }

@@ -223,10 +223,10 @@ func TestOpenRefusesALaterFormatVersion(t *testing.T) {
 		fs, name := f.fs.Clone(), directory+"/7-0-5.segment"
 		data, err := fs.ReadFile(name)
 		require.NoError(t, err)
-		data[8] = 2
+		data[8] = 3
 		binary.LittleEndian.PutUint32(data[12:], crc32.Checksum(slices.Concat(data[:12], data[16:64]), crc32.MakeTable(crc32.Castagnoli)))
 		require.NoError(t, vfs.WriteFile(fs, name, data))
 		_, err = store.Open(store.Config{FS: fs, Directory: directory})
-		require.ErrorContains(t, err, "unsupported format version 2")
+		require.ErrorContains(t, err, "unsupported format version 3")
 	})
 }

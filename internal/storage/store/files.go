@@ -8,27 +8,29 @@ import (
 	"path"
 
 	"github.com/shardstat/shardstat/internal/base/crc32c"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // All files of a store are in one directory:
 //
 //	<extent>-<start>-<start>.log    a write-ahead log: the header record, then one record per batch from start
-//	<extent>-<start>-<end>.segment  the header, then the segment of the batches in [start, end)
+//	<extent>-<start>-<end>.segment  a page file with the header and the segment of the batches in [start, end)
 //
 // The header repeats the name, so that a misplaced file is detected:
 //
 //	"SSEXTENT" | version (4 bytes) | CRC-32C of the rest (4) | extent (8) | start (4) | end (4) | zeros
 const (
-	logSuffix      = "log"
-	segmentSuffix  = "segment"
-	headerMagic    = "SSEXTENT"
-	formatVersion  = 1
+	logSuffix     = "log"
+	segmentSuffix = "segment"
+	headerMagic   = "SSEXTENT"
+	formatVersion = 2
+	// legacyVersion is the version of release 0.1.0, whose files are converted.
+	legacyVersion  = 1
 	versionOffset  = 8
 	checksumOffset = 12
 	fieldsOffset   = 16
-	// headerBytes keeps a mapped segment aligned to a cache line.
-	headerBytes = 64
+	headerBytes    = 64
 )
 
 var errUnsupportedVersion = errors.New("unsupported format version")
@@ -55,13 +57,13 @@ func parseFileName(name string) (id fileID, ok bool) {
 
 func (s *Store) getPath(id fileID) string { return path.Join(s.config.Directory, id.formatName()) }
 
-func encodeHeader(id fileID) []byte {
+func encodeHeader(id fileID, version uint32) []byte {
 	header := make([]byte, fieldsOffset, headerBytes)
 	header = binary.LittleEndian.AppendUint64(header, uint64(id.Extent))
 	header = binary.LittleEndian.AppendUint32(header, uint32(id.Start))
 	header = binary.LittleEndian.AppendUint32(header, uint32(id.End))[:headerBytes]
 	copy(header, headerMagic)
-	binary.LittleEndian.PutUint32(header[versionOffset:], formatVersion)
+	binary.LittleEndian.PutUint32(header[versionOffset:], version)
 	binary.LittleEndian.PutUint32(header[checksumOffset:], computeHeaderChecksum(header))
 	return header
 }
@@ -71,16 +73,33 @@ func computeHeaderChecksum(header []byte) uint32 {
 	return crc32c.Compute(header[:checksumOffset], header[fieldsOffset:headerBytes])
 }
 
-// checkHeader checks that data starts with the header of id.
-func checkHeader(data []byte, id fileID) error {
-	if len(data) < headerBytes || binary.LittleEndian.Uint32(data[checksumOffset:]) != computeHeaderChecksum(data) {
-		return fmt.Errorf("header of %s is truncated or fails its checksum", id.formatName())
+// checkHeader checks that header is that of id, and returns its version.
+func checkHeader(header []byte, id fileID) (version uint32, err error) {
+	if len(header) != headerBytes || binary.LittleEndian.Uint32(header[checksumOffset:]) != computeHeaderChecksum(header) {
+		return 0, fmt.Errorf("header of %s is truncated or fails its checksum", id.formatName())
 	}
-	if version := binary.LittleEndian.Uint32(data[versionOffset:]); version != formatVersion {
-		return fmt.Errorf("%s has %w %d, expected %d", id.formatName(), errUnsupportedVersion, version, formatVersion)
+	if version = binary.LittleEndian.Uint32(header[versionOffset:]); version != formatVersion && version != legacyVersion {
+		return 0, fmt.Errorf("%s has %w %d, expected at most %d", id.formatName(), errUnsupportedVersion, version, formatVersion)
 	}
-	if !bytes.Equal(data[:headerBytes], encodeHeader(id)) {
-		return fmt.Errorf("header of %s names another file", id.formatName())
+	if !bytes.Equal(header, encodeHeader(id, version)) {
+		return 0, fmt.Errorf("header of %s names another file", id.formatName())
 	}
-	return nil
+	return version, nil
+}
+
+// openSegmentFile opens the file of id, and returns the version in its header.
+func (s *Store) openSegmentFile(id fileID) (file vfs.Reader, version uint32, err error) {
+	if file, err = s.config.FS.Open(s.getPath(id)); err != nil {
+		return nil, 0, err
+	}
+	header := make([]byte, headerBytes)
+	if count, readErr := file.ReadAt(header, 0); count < headerBytes {
+		err = fmt.Errorf("header of %s: %w", id.formatName(), readErr)
+	} else {
+		version, err = checkHeader(header, id)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, file.Close())
+	}
+	return file, version, nil
 }

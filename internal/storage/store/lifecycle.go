@@ -11,7 +11,7 @@ import (
 func (s *Store) Commit(extent snapshot.ExtentID, end snapshot.Sequence) {
 	if r := s.findReplica(extent); r != nil {
 		r.mu.Lock()
-		r.committedEnd = max(r.committedEnd, min(end, r.getEndLocked()))
+		r.committedEnd = max(r.committedEnd, min(end, r.end))
 		r.mu.Unlock()
 		s.scheduleCompaction(r)
 	}
@@ -29,17 +29,19 @@ func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) err
 
 func (r *replica) seal(batchCount snapshot.Sequence) error {
 	r.mu.Lock()
-	end, wasSealed := r.getEndLocked(), r.sealed
-	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, end)), true, true
-	r.damaged = r.damaged || end < batchCount
+	missingCount, wasSealed := r.countMissing(snapshot.Span{End: batchCount}), r.sealed
+	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, r.end)), true, true
+	r.damaged = r.damaged || missingCount > 0
+	r.hasUnusedFiles = r.hasUnusedFiles || r.end > r.committedEnd
+	r.dropUncommittedLocked()
 	isDamaged := r.damaged
 	r.mu.Unlock()
-	if isDamaged {
-		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches",
-			r.extent, end, batchCount)
-	}
 	if !wasSealed {
 		r.store.scheduleCompaction(r)
+	}
+	if isDamaged {
+		return errcode.New(errcode.ShardUnavailable, "copy of extent %d is corrupt or short: it has %d of %d batches",
+			r.extent, int(batchCount)-missingCount, batchCount)
 	}
 	return nil
 }
@@ -51,11 +53,11 @@ func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
 	if r == nil {
 		return nil
 	}
-	return r.fileLock.runLocked(ctx, func() error {
+	return r.runExclusively(ctx, func() error {
 		if s.findReplica(extent) != r {
 			return nil
 		}
-		r.replaceContents(nil)
+		r.discardContents()
 		err := r.removeUnusedFiles()
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -2,12 +2,10 @@ package store
 
 import (
 	"context"
-	"errors"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 )
-
-var errLockBusy = errors.New("lock is busy")
 
 // lock is a mutex that may be held across I/O, and whose waiters can honor a context.
 type lock struct{ permit *semaphore.Weighted }
@@ -27,11 +25,27 @@ func (l lock) runLocked(ctx context.Context, run func() error) error {
 	return run()
 }
 
-// tryRunLocked returns errLockBusy instead of waiting.
-func (l lock) tryRunLocked(run func() error) error {
-	if !l.permit.TryAcquire(1) {
-		return errLockBusy
+// broadcast wakes any number of waiters. A waiter takes the channel before it checks its condition.
+type broadcast struct {
+	mu   sync.Mutex
+	next chan struct{}
+}
+
+// getChannel returns a channel that the next notifyAll closes.
+func (b *broadcast) getChannel() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next == nil {
+		b.next = make(chan struct{})
 	}
-	defer l.release()
-	return run()
+	return b.next
+}
+
+func (b *broadcast) notifyAll() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.next != nil {
+		close(b.next)
+		b.next = nil
+	}
 }

@@ -2,25 +2,14 @@ package store
 
 import (
 	"context"
-	"slices"
+	"fmt"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
-
-// firstRecordOffset is the offset of the first batch in a log file.
-const firstRecordOffset = wal.RecordOverhead + headerBytes
-
-// logRecord locates one batch. The bytes stay in the file, so that a backlog costs no heap.
-type logRecord struct {
-	logStart               snapshot.Sequence
-	offset, size, rowCount int
-	appendTime             time.Time
-}
 
 // Group is consecutive batches of one extent, each as batch.Encode returns it.
 type Group struct {
@@ -34,13 +23,13 @@ type Group struct {
 // previous one is committed, so Append implies Commit(group.Extent, group.Start).
 // After errcode.DiskUnavailable the copy refuses all appends.
 func (s *Store) Append(ctx context.Context, group *Group) error {
-	records := make([]logRecord, len(group.Batches))
+	sizes, encodedBytes := make([]batch.Size, len(group.Batches)), 0
 	for index, encoded := range group.Batches {
-		rowCount, err := batch.CountRows(encoded)
-		if err != nil {
+		var err error
+		if sizes[index], err = batch.Measure(encoded); err != nil {
 			return err
 		}
-		records[index] = logRecord{size: wal.RecordOverhead + len(encoded), rowCount: rowCount}
+		encodedBytes += len(encoded)
 	}
 	r := s.findReplica(group.Extent)
 	if group.Start == 0 {
@@ -49,38 +38,21 @@ func (s *Store) Append(ctx context.Context, group *Group) error {
 	if r == nil {
 		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, of which this worker has no copy", group.Start, group.Extent)
 	}
-	if err := r.throttleAppend(ctx); err != nil {
+	err := r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, sizes) })
+	s.scheduleCompaction(r)
+	if err != nil {
 		return err
 	}
-	defer s.scheduleCompaction(r)
-	return r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, records) })
-}
-
-// throttleAppend slows a writer that outruns compaction.
-func (r *replica) throttleAppend(ctx context.Context) error {
-	const throttleDelay, backlogBuildCount = 250 * time.Millisecond, 8
-	r.mu.Lock()
-	rowCount := countRows(r.tail)
-	r.mu.Unlock()
-	if rowCount < backlogBuildCount*r.store.config.Policy.BuildRows {
-		return nil
-	}
-	return clock.Sleep(ctx, throttleDelay)
-}
-
-func countRows(records []logRecord) int {
-	rowCount := 0
-	for index := range records {
-		rowCount += records[index].rowCount
-	}
-	return rowCount
+	s.counters.logBytes.Add(int64(encodedBytes))
+	r.throttleAppend(ctx, encodedBytes)
+	return nil
 }
 
 // appendGroup requires logLock.
-func (r *replica) appendGroup(group *Group, records []logRecord) error {
-	groupEnd := group.Start + snapshot.Sequence(len(records))
+func (r *replica) appendGroup(group *Group, sizes []batch.Size) error {
+	groupEnd := group.Start + snapshot.Sequence(len(sizes))
 	r.mu.Lock()
-	end, readOnly := r.getEndLocked(), r.readOnly
+	end, readOnly := r.end, r.readOnly
 	r.mu.Unlock()
 	switch {
 	case readOnly:
@@ -90,7 +62,8 @@ func (r *replica) appendGroup(group *Group, records []logRecord) error {
 	case group.Start != end:
 		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, whose copy ends at batch %d", group.Start, r.extent, end)
 	}
-	if err := r.writeLog(group); err != nil {
+	written, err := r.writeLog(group)
+	if err != nil {
 		r.closeLog()
 		r.mu.Lock()
 		r.readOnly = true
@@ -100,31 +73,31 @@ func (r *replica) appendGroup(group *Group, records []logRecord) error {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	log := &r.logs[len(r.logs)-1]
-	log.End, r.lastAppend, r.committedEnd = groupEnd, time.Now(), max(r.committedEnd, group.Start)
-	for _, record := range records {
-		record.logStart, record.offset, record.appendTime = log.Start, r.logBytes, r.lastAppend
-		r.logBytes += record.size
-		r.tail = append(r.tail, record)
+	r.end, r.lastAppend, r.committedEnd = groupEnd, time.Now(), max(r.committedEnd, group.Start)
+	for index, record := range written {
+		r.records = append(r.records, logRecord{Record: record, logStart: r.activeLog, size: sizes[index], appendTime: r.lastAppend})
+		r.appendRate.add(r.lastAppend, sizes[index].MemoryBytes)
 	}
+	r.dropUncommittedLocked() // The extent may have been sealed during the write.
+	r.updateBacklogLocked()
 	return nil
 }
 
 // writeLog requires logLock.
-func (r *replica) writeLog(group *Group) error {
-	if r.logWriter != nil {
-		return r.logWriter.Append(group.Batches)
+func (r *replica) writeLog(group *Group) (_ []wal.Record, err error) {
+	if r.logWriter != nil && r.logWriter.GetSize() >= int64(r.store.config.Policy.LogBytes) {
+		r.closeLog()
 	}
-	r.mu.Lock()
-	r.logs = append(r.logs, snapshot.Span{Start: group.Start, End: group.Start})
-	r.mu.Unlock()
-	id := r.getLogID(group.Start)
-	var err error
-	if r.logWriter, err = wal.Create(r.store.config.FS, r.store.getPath(id)); err != nil {
-		return err
+	if r.logWriter == nil {
+		r.mu.Lock()
+		r.activeLog, r.hasActiveLog = group.Start, true
+		r.mu.Unlock()
+		id := r.getLogID(group.Start)
+		if r.logWriter, err = wal.Create(r.store.config.FS, r.store.getPath(id), encodeHeader(id, formatVersion)); err != nil {
+			return nil, err
+		}
 	}
-	r.logBytes = firstRecordOffset
-	return r.logWriter.Append(slices.Concat([][]byte{encodeHeader(id)}, group.Batches))
+	return r.logWriter.Append(uint32(group.Start), group.Batches)
 }
 
 // closeLog makes the next append start a new file. It requires logLock.
@@ -133,29 +106,36 @@ func (r *replica) closeLog() {
 		_ = r.logWriter.Close() // Everything that was acknowledged has been synced.
 		r.logWriter = nil
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hasActiveLog, r.hasUnusedFiles = false, r.hasUnusedFiles || r.hasActiveLog
 }
 
-// trimLogs removes the files that durable parts have made redundant. An active extent
-// keeps its current log up to LogBytes, because creating a file delays an append.
-// The caller holds fileLock.
-func (r *replica) trimLogs(ctx context.Context, isActive bool) error {
-	err := r.logLock.runLocked(ctx, func() error {
-		if !isActive || r.logBytes >= r.store.config.Policy.LogBytes {
-			r.closeLog()
-		}
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		durableEnd := getPartsEnd(getDurableParts(r.parts))
-		if r.sealed && durableEnd == r.committedEnd {
-			r.logs, r.tail = nil, nil // The rest will never be committed.
-		}
-		for len(r.logs) > 0 && r.logs[0].End <= durableEnd && (len(r.logs) > 1 || r.logWriter == nil) {
-			r.logs = r.logs[1:]
-		}
-		return nil
-	})
-	if err != nil {
-		return err
+// readRecords calls consume with each verified payload, and stops at the first error. It returns the number that were consumed.
+func (r *replica) readRecords(records []logRecord, consume func(encoded []byte) error) (readCount int, err error) {
+	for err == nil && readCount < len(records) {
+		var logCount int
+		logCount, err = r.readFromFirstLog(records[readCount:], consume)
+		readCount += logCount
 	}
-	return r.removeUnusedFiles()
+	return readCount, err
+}
+
+func (r *replica) readFromFirstLog(records []logRecord, consume func(encoded []byte) error) (readCount int, err error) {
+	id := r.getLogID(records[0].logStart)
+	file, err := r.store.config.FS.Open(r.store.getPath(id))
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	for ; readCount < len(records) && records[readCount].logStart == id.Start; readCount++ {
+		encoded, err := wal.ReadPayload(file, records[readCount].Record)
+		if err == nil {
+			err = consume(encoded)
+		}
+		if err != nil {
+			return readCount, fmt.Errorf("%s at offset %d: %w", id.formatName(), records[readCount].Offset, err)
+		}
+	}
+	return readCount, nil
 }

@@ -1,85 +1,120 @@
 package store
 
 import (
-	"fmt"
-	"sync"
+	"bytes"
+	"errors"
+	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
+// An opened segment is charged to the cache by the number of its sections, whose descriptors are most of it.
+const openedSectionBytes = 160
+
 // part is a segment with its position in an extent. It is immutable, and
-// reference-counted so that a merge or a delete never unmaps it under a query.
+// reference-counted so that a merge or a delete never closes its file under a query.
 type part struct {
 	snapshot.Span
-	data []byte
-	// mapping is nil for a part that is only in memory.
-	mapping *vfs.Mapping
-	// stamp is the file's when it was mapped.
-	stamp          vfs.Stamp
+	replica *replica
+	size    partSize
+	// file has the same bytes whether it is on the disk or a heapFile.
+	file  vfs.Reader
+	owner *pagecache.Owner
+	// opened is cached like a page, because a worker has thousands of parts that no query is reading.
+	opened         pagecache.Slot[*segment.Segment]
 	referenceCount atomic.Int32
-	// open checks only the metadata, and verify checks all of data. Each runs once.
-	open   func() (*segment.Segment, error)
-	verify func() error
-	// corrupted is set if data fails a later verification, or its file is written to.
-	corrupted atomic.Bool
+	// isDamaged is set once a read has failed. Reads of other pages may still succeed.
+	isDamaged atomic.Bool
 }
 
-// newPart returns a part with one reference.
-func newPart(span snapshot.Span, data []byte, mapping *vfs.Mapping) *part {
-	p := &part{
-		Span: span, data: data, mapping: mapping,
-		open:   sync.OnceValues(func() (*segment.Segment, error) { return segment.Open(data) }),
-		verify: sync.OnceValue(func() error { return segment.Verify(data) }),
+// heapFile is a segment file that has not been written yet.
+type heapFile struct {
+	*bytes.Reader
+	data []byte
+}
+
+func (f heapFile) GetSize() int64 { return f.Size() }
+func (heapFile) DropCache()       {}
+func (heapFile) Close() error     { return nil }
+
+// newPart reads and verifies the metadata of file, and returns a part with one reference. It takes over file, after an error too.
+func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
+	p := &part{Span: span, replica: r, file: file, owner: r.store.cache.NewOwner()}
+	// The segment is not kept, so that a start leaves the cache empty.
+	opened, _, err := p.openSegment(pagecache.NewBypassAccess())
+	if err != nil {
+		p.owner.Close()
+		return nil, errors.Join(err, file.Close())
+	}
+	p.size = partSize{
+		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(),
+		mergeBytes: interimEstimateMergeMemory([]segment.Slice{p.newSlice(opened, span)}, r.getSegmentOptions()),
+	}
+	if p.isOnHeap() {
+		// The log records of its batches stay in memory for as long as the part is not durable.
+		p.size.byteCount += int64(countBatches(span)) * int64(unsafe.Sizeof(logRecord{}))
+		r.store.addHeapBytes(p.size.byteCount)
 	}
 	p.referenceCount.Store(1)
-	return p
+	return p, nil
 }
 
-func (p *part) isDurable() bool { return p.mapping != nil }
+func (p *part) isOnHeap() bool {
+	_, isOnHeap := p.file.(heapFile)
+	return isOnHeap
+}
 
-// getSegment returns the verified segment. The caller holds a reference.
-func (p *part) getSegment() (*segment.Segment, error) {
-	err := p.checkUnchanged()
-	if err == nil {
-		err = p.verify()
+func (p *part) isDurable() bool { return !p.isOnHeap() }
+
+func (p *part) getID() fileID { return p.replica.getSegmentID(p.Span) }
+
+func newPageFileConfig(id fileID, file vfs.Reader) pagefile.Config {
+	return pagefile.Config{Name: id.formatName(), Source: file, Size: file.GetSize(), Header: encodeHeader(id, formatVersion)}
+}
+
+func (p *part) openSegment(access *pagecache.Access) (_ *segment.Segment, costBytes int, err error) {
+	config := newPageFileConfig(p.getID(), p.file)
+	config.Owner, config.OnError = p.owner, p.reportDamage
+	var reader *pagefile.Reader
+	if onHeap, ok := p.file.(heapFile); ok {
+		reader, err = pagefile.OpenBytes(onHeap.data, config.Header, p.owner)
+	} else {
+		reader, err = pagefile.Open(config, access)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("segment of batches [%d, %d): %w", p.Start, p.End, err)
+		return nil, 0, err
 	}
-	return p.open()
+	opened, err := interimOpen(reader, access)
+	return opened, openedSectionBytes * len(reader.ListTags()), err
 }
 
-// checkUnchanged fails, from then on, once another program has written to the file. A new
-// verification would prove nothing: a write changes the stamp first, and the bytes at any time after.
-func (p *part) checkUnchanged() error {
-	if p.isDurable() && p.mapping.GetStamp() != p.stamp {
-		p.corrupted.Store(true)
-		return fmt.Errorf("%w: the file's size or modification time has changed", segment.ErrCorrupt)
+// getSlice returns the batches that the part has of span, to be read on behalf of access. The caller holds a reference.
+func (p *part) getSlice(access *pagecache.Access, span snapshot.Span) (segment.Slice, error) {
+	opened, err := p.opened.Load(p.owner, access, func() (*segment.Segment, int, error) { return p.openSegment(access) })
+	if err != nil {
+		return segment.Slice{}, err
 	}
-	if p.corrupted.Load() {
-		return segment.ErrCorrupt
-	}
-	return nil
+	return p.newSlice(interimWithAccess(opened, access), span), nil
 }
 
-// reverify is getSegment with a fresh check of data.
-func (p *part) reverify() (*segment.Segment, error) {
-	if _, err := p.getSegment(); err == nil && segment.Verify(p.data) != nil {
-		p.corrupted.Store(true)
-	}
-	return p.getSegment()
+func (p *part) newSlice(opened *segment.Segment, span snapshot.Span) segment.Slice {
+	return segment.Slice{Segment: opened, StartBatch: int(max(span.Start, p.Start) - p.Start), EndBatch: int(min(span.End, p.End) - p.Start)}
 }
 
-// rejectPartsWithWriters must see every mapped part before it is verified to serve. A write that
-// began before a file was mapped does not change its stamp again, but may yet change its bytes.
-func rejectPartsWithWriters(parts []*part) {
-	for _, p := range parts {
-		if p.mapping.HasWriter() {
-			p.corrupted.Store(true)
-		}
+// reportDamage spares the copy if a merge or a repair has replaced the part since its reader acquired it.
+func (p *part) reportDamage(cause error) {
+	p.isDamaged.Store(true)
+	p.replica.mu.Lock()
+	isCurrent := slices.Contains(p.replica.parts, p)
+	p.replica.mu.Unlock()
+	if isCurrent {
+		_ = p.replica.markDamaged(cause) // The reader has its own error.
 	}
 }
 
@@ -96,50 +131,12 @@ func releaseParts(parts []*part) {
 }
 
 func (p *part) release() {
-	if p.referenceCount.Add(-1) == 0 && p.isDurable() {
-		p.mapping.Unmap()
+	if p.referenceCount.Add(-1) > 0 {
+		return
 	}
-}
-
-// mapPart maps a segment file and checks its header.
-func (s *Store) mapPart(id fileID) (*part, error) {
-	mapping, err := s.config.FS.Map(s.getPath(id))
-	if err != nil {
-		return nil, err
+	p.owner.Close()
+	_ = p.file.Close() // It was only read.
+	if p.isOnHeap() {
+		p.replica.store.addHeapBytes(-p.size.byteCount)
 	}
-	if err := checkHeader(mapping.Data, id); err != nil {
-		mapping.Unmap()
-		return nil, err
-	}
-	mapped := newPart(id.Span, mapping.Data[headerBytes:], &mapping)
-	mapped.stamp = mapping.GetStamp()
-	return mapped, nil
-}
-
-// writePart durably stores a segment, and returns it mapped and verified.
-func (s *Store) writePart(id fileID, data []byte) (*part, error) {
-	if err := vfs.WriteFile(s.config.FS, s.getPath(id), encodeHeader(id), data); err != nil {
-		return nil, s.recordDiskFailure(err)
-	}
-	mapped, err := s.mapPart(id)
-	if err != nil {
-		return nil, err
-	}
-	rejectPartsWithWriters([]*part{mapped})
-	if _, err := mapped.getSegment(); err != nil {
-		mapped.release()
-		return nil, err
-	}
-	return mapped, nil
-}
-
-// verifyFile checks the file that now has the name of id.
-func (s *Store) verifyFile(id fileID) error {
-	mapped, err := s.mapPart(id)
-	if err != nil {
-		return err
-	}
-	defer mapped.release()
-	_, err = mapped.getSegment()
-	return err
 }

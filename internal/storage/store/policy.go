@@ -6,37 +6,51 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// Policy holds the thresholds of compaction.
+// Policy holds the thresholds of compaction. A small memory budget lowers those that are sizes.
 type Policy struct {
 	// BuildRows and BuildBytes bound the decoded batches that become one segment.
-	// A tail of BuildRows is indexed at once.
 	BuildRows, BuildBytes int
-	// IdleDelay is the longest that a committed batch stays in the tail, and the
+	// IdleDelay is the longest that a committed batch stays unindexed, and the
 	// time without appends after which an extent is idle.
 	IdleDelay time.Duration
-	// PersistBytes is the size at which an active extent's in-memory segments are written.
+	// PersistBytes is the size from which the result of a merge is written to the disk.
 	PersistBytes int
 	// LogBytes is the size at which an active extent starts a new log file, so that the old one can be removed.
 	LogBytes int
-	// MergeRows and MergeBytes bound the inputs of a merge.
+	// MergeRows and MergeBytes bound the inputs of a merge, and thus the size of a segment.
 	MergeRows, MergeBytes int
-	// ScrubInterval is the mean time between two verifications of a file.
+	// ScrubInterval is the time between two verifications of a file.
 	ScrubInterval time.Duration
+
+	// maxMergeMemory bounds the memory of a merge to the disk, and maxHeapMergeMemory that of a merge to the heap.
+	maxMergeMemory, maxHeapMergeMemory int64
 }
 
 // DefaultPolicy is the production Policy. See journal/compaction.md.
 var DefaultPolicy = Policy{
 	BuildRows:     1 << 20,
-	BuildBytes:    96 << 20,
+	BuildBytes:    32 << 20,
 	IdleDelay:     5 * time.Second,
-	PersistBytes:  4 << 20,
+	PersistBytes:  32 << 20,
 	LogBytes:      32 << 20,
-	MergeRows:     segment.MaxRows,
+	MergeRows:     min(1<<22, segment.MaxRows),
 	MergeBytes:    768 << 20,
 	ScrubInterval: 24 * time.Hour,
+}
+
+// applyBudget lets every core have a build at once, and leaves the heap room for several extents.
+func (p Policy) applyBudget(resources Resources) Policy {
+	const minExtentCount = 8
+	indexBytes := resources.Memory.GetMaxReservationBytes(memory.Index)
+	p.BuildBytes = min(p.BuildBytes, int(indexBytes)/resources.CoreCount/buildMemoryFactor)
+	p.PersistBytes = min(p.PersistBytes, int(resources.Memory.GetTotalBytes())/heapDivisor/minExtentCount)
+	p.maxMergeMemory, p.maxHeapMergeMemory = resources.Memory.GetMaxReservationBytes(memory.Merge), indexBytes/4
+	return p
 }
 
 // applyJitter lowers the thresholds by up to half, as a function of seed. Workers
@@ -47,14 +61,22 @@ func (p Policy) applyJitter(seed uint64) Policy {
 	return p
 }
 
+// fitsBuild reports whether a batch of size added may join batchCount batches of the given size.
+func (p Policy) fitsBuild(size, added batch.Size, batchCount, maxBytes int) bool {
+	total := size.Add(added)
+	return max(total.RowCount, batchCount+1) <= p.BuildRows && total.MemoryBytes <= maxBytes
+}
+
 // mergeRatio decides how eagerly segments merge: a segment merges with its
 // successors if its rows are at most mergeRatio times theirs.
 type mergeRatio float64
 
 const (
-	// unreadRatio makes size tiers with a fan-out of 16, for a copy that no query is reading.
+	// bulkRatio has a fan-out of 64, so that the builds of a backfill reach their final segment in one merge.
+	bulkRatio mergeRatio = 1.0 / 63
+	// unreadRatio makes size tiers with a fan-out of 16.
 	unreadRatio mergeRatio = 1.0 / 15
-	// readRatio makes size tiers with a fan-out of 4.
+	// readRatio makes size tiers with a fan-out of 4, for live traffic that queries are reading.
 	readRatio mergeRatio = 1.0 / 3
 	// idleRatio leaves few segments, but still rewrites a large one only to grow
 	// it by a quarter, so a writer that pauses often cannot cause quadratic work.
@@ -63,13 +85,34 @@ const (
 	sealedRatio mergeRatio = math.MaxInt32
 )
 
-// isActive reports whether the ratio is for an extent that is receiving appends.
-func (r mergeRatio) isActive() bool { return r < idleRatio }
+// mergeGoal is what the state of a copy asks of its merges.
+type mergeGoal struct {
+	ratio mergeRatio
+	// mustPersist means that the heap is short of room.
+	mustPersist bool
+}
 
-// partSize is what the policy knows of a part.
+// partSize is what the policy knows of a part, or of several.
 type partSize struct {
-	rowCount, byteCount int
-	durable             bool
+	rowCount, batchCount int
+	// mergeBytes is the memory that the part needs as the input of a merge.
+	byteCount, mergeBytes int64
+	// isDurable means that the part, or any of the parts, is on the disk.
+	isDurable bool
+}
+
+func (s partSize) add(other partSize) partSize {
+	return partSize{
+		rowCount: s.rowCount + other.rowCount, batchCount: s.batchCount + other.batchCount,
+		byteCount: s.byteCount + other.byteCount, mergeBytes: s.mergeBytes + other.mergeBytes, isDurable: s.isDurable || other.isDurable,
+	}
+}
+
+func sumSizes(parts []partSize) (total partSize) {
+	for _, part := range parts {
+		total = total.add(part)
+	}
+	return total
 }
 
 // mergePlan replaces parts[start:end] with one part, which is written to disk if
@@ -79,45 +122,46 @@ type mergePlan struct {
 	persist    bool
 }
 
-// planMerge returns the next merge of parts. Durable parts precede the others,
-// before and after the merge.
-func (p Policy) planMerge(parts []partSize, ratio mergeRatio) mergePlan {
-	durableCount := slices.IndexFunc(parts, func(part partSize) bool { return !part.durable })
-	if durableCount < 0 {
-		durableCount = len(parts)
-	}
-	mustPersist := !ratio.isActive() || sumSizes(parts[durableCount:]).byteCount >= p.PersistBytes
+// planMerge returns the next merge of adjacent parts.
+func (p Policy) planMerge(parts []partSize, goal mergeGoal) mergePlan {
+	const sameTierDivisor = 8
+	mustPersist := goal.mustPersist || goal.ratio >= idleRatio
 	for start, first := range parts {
-		end, runRatio := p.findRunEnd(parts, start), ratio
-		if end < len(parts) { // No later part will ever join this run.
-			runRatio = max(ratio, idleRatio)
+		end, total := p.findRunEnd(parts, start)
+		ratio, isFull := goal.ratio, end < len(parts)
+		if isFull && ratio < idleRatio {
+			// No later part will ever join this run, so the first part's last chance is to double.
+			ratio = 1
 		}
-		successorRows := sumSizes(parts[start+1 : end]).rowCount
-		isWorthMerging := end-start > 1 && float64(first.rowCount) <= float64(runRatio)*float64(max(1, successorRows))
-		if persist := start == durableCount && mustPersist; persist || isWorthMerging {
-			return mergePlan{start: start, end: end, persist: persist || first.durable}
+		successorRows := max(1, total.rowCount-first.rowCount)
+		isWorthMerging := end-start > 1 && float64(first.rowCount) <= float64(ratio)*float64(successorRows)
+		if !first.isDurable && (mustPersist || isFull) {
+			// A file that the heap parts happen to precede is not rewritten for them.
+			if index := slices.IndexFunc(parts[start:end], func(part partSize) bool { return part.isDurable }); index > 0 && !isWorthMerging {
+				end = start + index
+			}
+			return mergePlan{start: start, end: end, persist: true}
+		}
+		if isWorthMerging {
+			// Predecessors of the same tier join in, or they would cause another merge of the result.
+			for start > 0 && parts[start-1].rowCount <= total.rowCount/sameTierDivisor && p.fitsMerge(total.add(parts[start-1])) {
+				start, total = start-1, total.add(parts[start-1])
+			}
+			isLarge := total.byteCount >= int64(p.PersistBytes) || total.mergeBytes > p.maxHeapMergeMemory
+			return mergePlan{start: start, end: end, persist: total.isDurable || isLarge}
 		}
 	}
 	return mergePlan{}
 }
 
-// findRunEnd returns the end of the longest non-empty run from start that fits one merge.
-func (p Policy) findRunEnd(parts []partSize, start int) int {
-	rowCount, byteCount := 0, 0
-	for end := start; end < len(parts); end++ {
-		rowCount, byteCount = rowCount+parts[end].rowCount, byteCount+parts[end].byteCount
-		if end > start && (rowCount > p.MergeRows || byteCount > p.MergeBytes) {
-			return end
-		}
+// findRunEnd returns the end and the size of the longest non-empty run from start that fits one merge.
+func (p Policy) findRunEnd(parts []partSize, start int) (end int, total partSize) {
+	for end, total = start+1, parts[start]; end < len(parts) && p.fitsMerge(total.add(parts[end])); end++ {
+		total = total.add(parts[end])
 	}
-	return len(parts)
+	return end, total
 }
 
-func sumSizes(parts []partSize) partSize {
-	var total partSize
-	for _, part := range parts {
-		total.rowCount += part.rowCount
-		total.byteCount += part.byteCount
-	}
-	return total
+func (p Policy) fitsMerge(size partSize) bool {
+	return max(size.rowCount, size.batchCount) <= p.MergeRows && size.byteCount <= int64(p.MergeBytes) && size.mergeBytes <= p.maxMergeMemory
 }

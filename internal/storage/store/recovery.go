@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
-	"maps"
 	"path"
 	"slices"
 	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -16,7 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
 
-// recoverReplicas rebuilds each replica as the longest prefix that its files cover.
+// recoverReplicas rebuilds each replica from its files. It fails only for a file of an unknown version.
 func (s *Store) recoverReplicas() error {
 	names, err := s.config.FS.List(s.config.Directory)
 	if err != nil {
@@ -26,157 +26,113 @@ func (s *Store) recoverReplicas() error {
 	for _, name := range names {
 		if id, ok := parseFileName(name); ok {
 			filesByExtent[id.Extent] = append(filesByExtent[id.Extent], id)
+			s.findOrAddReplica(id.Extent)
 		} else if strings.HasSuffix(name, vfs.TemporarySuffix) {
 			_ = s.config.FS.Remove(path.Join(s.config.Directory, name)) // A leftover only wastes space.
 		}
 	}
-	// A merged file that an earlier process renamed must be durable before its
-	// inputs are removed. A disk that cannot sync can still serve reads.
-	isSynced := len(names) > 0 && s.config.FS.SyncDirectory(s.config.Directory) == nil
-	for _, extent := range slices.Sorted(maps.Keys(filesByExtent)) {
-		r, files := s.findOrAddReplica(extent), filesByExtent[extent]
-		if err := r.recoverFiles(files); err != nil {
-			return err
-		}
-		rejectPartsWithWriters(r.parts)
-		if isSynced && !r.damaged && len(files) > len(r.parts)+len(r.logs) {
-			_ = r.removeUnusedFiles() // A leftover only wastes space.
-		}
-		s.scheduleCompaction(r)
+	var group errgroup.Group
+	group.SetLimit(min(maxParallelOpens, 2*s.config.Resources.CoreCount-1))
+	for _, r := range s.listReplicas() {
+		group.Go(func() error { return r.recoverFiles(filesByExtent[r.extent]) })
 	}
+	return group.Wait()
+}
+
+// recoverFiles leaves it to Seal to notice a short log, because only the catalog knows whether its last batches were committed.
+func (r *replica) recoverFiles(files []fileID) error {
+	recovered, err := r.readContents(files)
+	r.mu.Lock()
+	r.contents, r.readOnly, r.isRecovered = recovered, true, true
+	r.hasUnusedFiles = len(files) > len(r.parts)
+	r.updateBacklogLocked()
+	missingCount := r.countMissing(snapshot.Span{End: r.committedEnd})
+	r.mu.Unlock()
+	switch {
+	case errors.Is(err, errUnsupportedVersion):
+		return err
+	case missingCount > 0:
+		_ = r.markDamaged(errors.Join(fmt.Errorf("%d batches are in no valid file", missingCount), err))
+	case err != nil:
+		r.store.config.Logger.Warn("ignoring invalid files", "extent", r.extent, "error", err)
+	}
+	r.store.scheduleCompaction(r)
 	return nil
 }
 
-// recoverFiles fails only for a file of an unknown version. Any other invalid file
-// shortens the copy, and the catalog knows whether the rest was committed.
-func (r *replica) recoverFiles(files []fileID) error {
-	slices.SortFunc(files, func(a, b fileID) int { return cmp.Compare(a.Start, b.Start) })
+// readContents returns all that files provide, together with the errors of those that it left out. The caller releases the parts.
+func (r *replica) readContents(files []fileID) (found contents, err error) {
+	files = slices.SortedFunc(slices.Values(files), func(a, b fileID) int { return cmp.Compare(a.Start, b.Start) })
 	var candidates []*part
-	var errs []error
 	for _, id := range files {
 		if id.isLog() {
+			records, logErr := r.store.scanLog(id)
+			found.records, err = append(found.records, records...), errors.Join(err, logErr)
 			continue
 		}
-		if mapped, err := r.store.mapPart(id); err == nil {
-			candidates = append(candidates, mapped)
-		} else {
-			errs = append(errs, err)
+		found.committedEnd = max(found.committedEnd, id.End) // A segment file is written only for committed batches.
+		switch p, legacy, openErr := r.openFile(id); {
+		case openErr != nil:
+			err = errors.Join(err, openErr)
+		case legacy != nil:
+			found.legacyFiles = append(found.legacyFiles, legacy)
+		default:
+			candidates = append(candidates, p)
 		}
 	}
-	r.parts = findLongestChain(candidates)
-	r.committedEnd, r.readOnly = getPartsEnd(r.parts), true
-	retainParts(r.parts)
-	releaseParts(candidates)
-	for _, id := range files {
-		errs = append(errs, r.recoverLog(id))
+	slices.SortStableFunc(found.records, func(a, b logRecord) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	found.records = slices.CompactFunc(found.records, func(a, b logRecord) bool { return a.Sequence == b.Sequence })
+	if found.end = found.committedEnd; len(found.records) > 0 {
+		found.end = max(found.end, found.records[len(found.records)-1].getSequence()+1)
 	}
-	if err := errors.Join(errs...); errors.Is(err, errUnsupportedVersion) {
-		return err
-	} else if _, isReadError := errors.AsType[*fs.PathError](err); isReadError {
-		// The file may be intact, and the last copy. Nothing is removed from a damaged copy.
-		r.hasUnreadFiles = true
-		_ = r.markDamaged(err)
-	} else if err != nil {
-		r.store.config.Logger.Warn("ignoring invalid files", "error", err)
+	defer releaseParts(candidates)
+	intact, verifyErr := found.verifyReplacements(candidates)
+	chosen := found.chooseParts(intact)
+	retainParts(chosen)
+	for _, p := range chosen {
+		found.putPart(p)
 	}
-	end := r.getEndLocked()
-	if index := slices.IndexFunc(files, func(id fileID) bool { return id.End > end }); index >= 0 {
-		_ = r.markDamaged(fmt.Errorf("valid files end at batch %d, before %s", end, files[index].formatName()))
-	}
-	return nil
+	return found, errors.Join(err, verifyErr)
 }
 
-// maybeRereadFiles repeats a recovery that could not read every file, and takes
-// the result if it is longer. The caller holds fileLock.
-func (r *replica) maybeRereadFiles() {
-	config := &r.store.config
-	// The files may include those of a repair that failed before its directory sync.
-	if !r.hasUnreadFiles || config.FS.SyncDirectory(config.Directory) != nil {
-		return
+// openFile reads the metadata of a segment file, and returns it as a part or as a legacy file.
+func (r *replica) openFile(id fileID) (*part, *legacyFile, error) {
+	file, version, err := r.store.openSegmentFile(id)
+	if err != nil {
+		return nil, nil, err
 	}
-	reread, err := r.rereadFiles()
-	r.hasUnreadFiles = err != nil || reread.hasUnreadFiles
-	r.mu.Lock()
-	isLonger := reread.getEndLocked() > r.getEndLocked()
-	r.mu.Unlock()
-	if !isLonger {
-		releaseParts(reread.parts)
-		return
+	if version == legacyVersion {
+		return nil, &legacyFile{Span: id.Span, byteCount: file.GetSize()}, file.Close()
 	}
-	rejectPartsWithWriters(reread.parts)
-	r.replaceContents(reread.parts)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.tail, r.logs = reread.tail, reread.logs
+	p, err := r.newPart(id.Span, file)
+	return p, nil, err
 }
 
-// rereadFiles returns an unregistered replica of the extent's present files, after an error too. The caller releases its parts.
-func (r *replica) rereadFiles() (*replica, error) {
-	names, err := r.store.config.FS.List(r.store.config.Directory)
-	var files []fileID
-	for _, name := range names {
-		if id, ok := parseFileName(name); ok && id.Extent == r.extent {
-			files = append(files, id)
-		}
-	}
-	reread := newReplica(r.store, r.extent)
-	reread.damaged = true // The damage has been reported already.
-	return reread, errors.Join(err, reread.recoverFiles(files))
-}
-
-// findLongestChain returns the adjacent candidates that reach furthest from sequence 0.
-// candidates are sorted by Start. Always taking the longest next file would not do:
-// an interrupted repair leaves files whose boundaries are those of another worker.
-func findLongestChain(candidates []*part) []*part {
-	chainsByEnd := map[snapshot.Sequence][]*part{0: nil}
-	maxEnd := snapshot.Sequence(0)
-	for _, candidate := range candidates {
-		if chain, isReachable := chainsByEnd[candidate.Start]; isReachable && chainsByEnd[candidate.End] == nil {
-			chainsByEnd[candidate.End] = append(slices.Clip(chain), candidate)
-			maxEnd = max(maxEnd, candidate.End)
-		}
-	}
-	return chainsByEnd[maxEnd]
-}
-
-func (r *replica) recoverLog(id fileID) error {
-	end := r.getEndLocked()
-	if !id.isLog() || id.Start > end {
-		return nil
-	}
-	records, err := r.store.scanLog(id)
-	if logEnd := id.Start + snapshot.Sequence(len(records)); logEnd > end {
-		r.tail = append(r.tail, records[end-id.Start:]...)
-		r.logs = append(r.logs, snapshot.Span{Start: id.Start, End: logEnd})
-	}
-	return err
-}
-
-// scanLog returns the valid prefix of a log file.
-func (s *Store) scanLog(id fileID) ([]logRecord, error) {
-	mapping, err := s.config.FS.Map(s.getPath(id))
+// scanLog returns the intact records of a log, also those after a damaged one.
+func (s *Store) scanLog(id fileID) (records []logRecord, err error) {
+	file, err := s.config.FS.Open(s.getPath(id))
 	if err != nil {
 		return nil, err
 	}
-	defer mapping.Unmap()
-	header, offset, err := wal.ReadRecord(mapping.Data, 0)
+	defer file.Close()
+	var version uint32
+	header, err := wal.ReadHeader(file)
+	if err == nil {
+		version, err = checkHeader(header, id)
+	}
+	// Records of this version prove by themselves which file they belong to, so they outlive a damaged header.
+	scan := wal.Scan(file, encodeHeader(id, formatVersion))
+	if version == legacyVersion {
+		scan = wal.ScanVersion1(file, header, uint32(id.Start))
+	}
+	for record, encoded := range scan {
+		size, measureErr := batch.Measure(encoded)
+		if err = cmp.Or(err, measureErr); measureErr == nil {
+			records = append(records, logRecord{Record: record, logStart: id.Start, size: size})
+		}
+	}
 	if err != nil {
-		return nil, fmt.Errorf("header of %s: %w", id.formatName(), err)
+		return records, fmt.Errorf("%s: %w", id.formatName(), err)
 	}
-	if err := checkHeader(header, id); err != nil {
-		return nil, err
-	}
-	var records []logRecord
-	for {
-		encoded, nextOffset, err := wal.ReadRecord(mapping.Data, offset)
-		if err != nil {
-			return records, nil
-		}
-		rowCount, err := batch.CountRows(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("%s at offset %d: %w", id.formatName(), offset, err)
-		}
-		records = append(records, logRecord{logStart: id.Start, offset: offset, size: nextOffset - offset, rowCount: rowCount})
-		offset = nextOffset
-	}
+	return records, nil
 }

@@ -1,9 +1,9 @@
 package store
 
 import (
-	"errors"
+	"context"
+	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -12,65 +12,45 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
 
-// replica is the copy of one extent:
-//
-//	0 <= durable end <= indexed end <= committed end <= end
-//	| durable parts | in-memory parts |          tail          |
-//
-// The logs hold every batch from the durable end on.
+// replica is the copy of one extent.
 type replica struct {
 	store  *Store
 	extent snapshot.ExtentID
 	// changeCount counts the calls of scheduleCompaction. The store's mutex guards it.
 	changeCount uint64
-	// retryTime delays compaction after a failure. Only the compactor uses it.
-	retryTime time.Time
 
-	// Lock order: fileLock, indexLock, logLock, mu. The three are separate so that
+	// Lock order: exclusiveLock, nameLock, logLock, mu. They are separate so that
 	// neither an append nor a query ever waits for a merge.
-	fileLock  lock // Held to replace parts and to remove files.
-	indexLock lock // Held to turn the tail into parts.
-	logLock   lock // Held to use logWriter and logBytes.
-	logWriter *wal.Writer
-	logBytes  int
-	// hasUnreadFiles means that recovery skipped a file after an I/O error. fileLock guards it.
-	hasUnreadFiles bool
+	exclusiveLock lock // Held by runExclusively.
+	nameLock      lock // Held to remove files, and from the naming of a segment file until its part is in contents.
+	logLock       lock // Held to use logWriter.
+	logWriter     *wal.Writer
 
 	mu sync.Mutex
-	// parts are adjacent, from sequence 0. The slice is replaced, never modified,
-	// and owns one reference to each.
-	parts []*part
-	tail  []logRecord
-	// logs has the span of each log file, ascending. logWriter appends to the last.
-	logs []snapshot.Span
-	// committedEnd is a lower bound on the catalog's batch count.
-	committedEnd snapshot.Sequence
+	contents
+	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
+	activeLog    snapshot.Sequence
+	hasActiveLog bool
+	// tasks are running. Their spans are disjoint.
+	tasks []*task
+	// backlogBytes is the last result of measureBacklog.
+	backlogBytes int64
+	appendRate   rateMeter
+	// retryTime delays background tasks after one has failed.
+	retryTime            time.Time
+	lastAppend, lastRead time.Time
 	// readOnly is set when no further append can succeed.
 	readOnly, sealed, damaged bool
-	lastAppend, lastRead      time.Time
+	// isRecovered means that the copy was found at the start, and isExclusive that runExclusively is running.
+	isRecovered, isExclusive bool
+	// isDiscarded ends all background work, which could otherwise remove the files of a later copy of the extent.
+	isDiscarded bool
+	// hasUnusedFiles means that removeUnusedFiles may have something to do.
+	hasUnusedFiles bool
 }
 
 func newReplica(store *Store, extent snapshot.ExtentID) *replica {
-	return &replica{store: store, extent: extent, fileLock: newLock(), indexLock: newLock(), logLock: newLock()}
-}
-
-func getPartsEnd(parts []*part) snapshot.Sequence {
-	if len(parts) == 0 {
-		return 0
-	}
-	return parts[len(parts)-1].End
-}
-
-func (r *replica) getEndLocked() snapshot.Sequence {
-	return getPartsEnd(r.parts) + snapshot.Sequence(len(r.tail))
-}
-
-// getDurableParts returns the longest prefix of parts that is on disk.
-func getDurableParts(parts []*part) []*part {
-	if index := slices.IndexFunc(parts, func(p *part) bool { return !p.isDurable() }); index >= 0 {
-		return parts[:index]
-	}
-	return parts
+	return &replica{store: store, extent: extent, exclusiveLock: newLock(), nameLock: newLock(), logLock: newLock()}
 }
 
 // retainAllParts returns the current parts, which the caller must release.
@@ -90,12 +70,18 @@ func (r *replica) getLogID(start snapshot.Sequence) fileID {
 }
 
 // markDamaged records that cause makes the copy incomplete, and returns the error for a reader.
+// What is intact goes on answering. Nothing is removed from a damaged copy, since it may be the last.
 func (r *replica) markDamaged(cause error) error {
 	r.mu.Lock()
 	wasDamaged := r.damaged
 	r.damaged, r.readOnly = true, true
 	r.mu.Unlock()
+	return r.announceDamage(cause, wasDamaged)
+}
+
+func (r *replica) announceDamage(cause error, wasDamaged bool) error {
 	if !wasDamaged {
+		r.store.counters.damageCount.Add(1)
 		r.store.config.Logger.Error("copy of extent is damaged", "extent", r.extent, "error", cause)
 		if onDamage := r.store.config.OnDamage; onDamage != nil {
 			onDamage(r.extent)
@@ -104,42 +90,81 @@ func (r *replica) markDamaged(cause error) error {
 	return errcode.New(errcode.ShardUnavailable, "copy of extent %d is damaged: %w", r.extent, cause)
 }
 
-// replaceContents makes parts the whole of a sealed copy. The caller holds fileLock.
-func (r *replica) replaceContents(parts []*part) {
-	r.indexLock.acquire()
-	defer r.indexLock.release()
+// runExclusively calls run while no task writes or removes a file of the copy. It
+// cancels those that do. Queries go on, and still get their batches indexed onto the heap.
+func (r *replica) runExclusively(ctx context.Context, run func() error) error {
+	return r.exclusiveLock.runLocked(ctx, func() error {
+		r.mu.Lock()
+		r.isExclusive = true
+		r.mu.Unlock()
+		defer func() {
+			r.mu.Lock()
+			r.isExclusive = false
+			r.mu.Unlock()
+			r.store.progress.notifyAll()
+			r.store.scheduleCompaction(r)
+		}()
+		if err := r.stopTasks(ctx, func(t *task) bool { return t.kind.changesFiles() }); err != nil {
+			return err
+		}
+		return run()
+	})
+}
+
+// stopTasks cancels the tasks that isSelected accepts, and waits for them.
+func (r *replica) stopTasks(ctx context.Context, isSelected func(*task) bool) error {
+	r.mu.Lock()
+	selected := slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool { return !isSelected(t) })
+	r.mu.Unlock()
+	for _, t := range selected {
+		t.cancel()
+	}
+	for _, t := range selected {
+		select {
+		case <-t.done:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// replaceContents makes replacement the whole of a sealed, undamaged copy. It must run exclusively.
+func (r *replica) replaceContents(replacement contents) {
 	r.logLock.acquire()
-	defer r.logLock.release()
 	r.closeLog()
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	releaseParts(r.parts)
-	r.parts, r.tail, r.logs, r.committedEnd = parts, nil, nil, getPartsEnd(parts)
-	r.readOnly, r.sealed, r.damaged = true, true, false
-}
-
-// removeUnusedFiles removes the extent's files that are neither a part nor a log.
-// The caller holds fileLock.
-func (r *replica) removeUnusedFiles() error {
-	// Listing comes first, because an append registers a log before it creates the file.
-	names, err := r.store.config.FS.List(r.store.config.Directory)
-	prefix := formatExtentPrefix(r.extent)
-	for _, name := range names {
-		if !strings.HasPrefix(name, prefix) {
-			continue
-		}
-		if id, ok := parseFileName(name); ok && !r.usesFile(id) {
-			err = errors.Join(err, r.store.config.FS.Remove(r.store.getPath(id)))
-		}
+	replaced := r.parts
+	r.contents = replacement
+	r.readOnly, r.sealed, r.damaged, r.hasUnusedFiles, r.retryTime = true, true, false, true, time.Time{}
+	r.updateBacklogLocked()
+	// A task that is canceled under the mutex no longer changes the contents.
+	for _, t := range r.tasks {
+		t.cancel()
 	}
-	return err
+	r.mu.Unlock()
+	r.logLock.release()
+	_ = r.stopTasks(context.Background(), func(t *task) bool { return t.ctx.Err() != nil }) // The context never ends.
+	releaseParts(replaced)
 }
 
-func (r *replica) usesFile(id fileID) bool {
+// discardContents ends the life of the replica, and leaves its files. It must run exclusively.
+func (r *replica) discardContents() {
+	r.replaceContents(contents{})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if id.isLog() {
-		return slices.ContainsFunc(r.logs, func(log snapshot.Span) bool { return log.Start == id.Start })
+	r.isDiscarded = true
+}
+
+// dropUncommittedLocked forgets the batches that a sealed extent will never have.
+func (r *replica) dropUncommittedLocked() {
+	if !r.sealed || r.damaged {
+		return
 	}
-	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.Span == id.Span && p.isDurable() })
+	uncommitted := snapshot.Span{Start: r.committedEnd, End: math.MaxUint32}
+	first, _ := findPartIndexes(r.parts, uncommitted)
+	releaseParts(r.parts[first:]) // A part is wholly committed or not at all, and only in the first case durable.
+	r.parts, r.end = r.parts[:first:first], r.committedEnd
+	r.deleteRecords(uncommitted)
+	r.updateBacklogLocked()
 }

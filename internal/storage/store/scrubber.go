@@ -1,66 +1,105 @@
 package store
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"math/rand/v2"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
 )
 
-// runScrubber verifies the recovered replicas, newest first, so that queries rarely
-// have to. It then rereads every file periodically, so that corruption is found without a query.
-func (s *Store) runScrubber(ctx context.Context, recovered []*replica, random *rand.Rand) {
-	for _, r := range slices.Backward(recovered) {
-		if ctx.Err() == nil {
-			r.verifyParts()
-		}
-		s.unverifiedCount.Add(-1)
+const (
+	// scrubSlotCount divides the scrub interval. Each file belongs to one slot.
+	scrubSlotCount = 256
+	// scrubBytesPerSecond is ten times what a production worker's disk needs for one pass a day.
+	scrubBytesPerSecond = 64 << 20
+)
+
+// runScrubber finds corruption that no query reads. A file's name decides at which time of the scrub
+// interval it is verified. That spreads the reads evenly, and a restart continues the pass without any stored position.
+func (s *Store) runScrubber(ctx context.Context) {
+	slotDuration := max(1, s.config.Policy.ScrubInterval/scrubSlotCount)
+	getSlot := func() int64 { return time.Now().UnixNano() / int64(slotDuration) }
+	pace := func(readBytes int) error {
+		s.counters.scrubbedBytes.Add(int64(readBytes))
+		return clock.Sleep(ctx, time.Duration(readBytes)*time.Second/scrubBytesPerSecond)
 	}
-	interval := s.config.Policy.ScrubInterval
-	for clock.Sleep(ctx, interval/2+time.Duration(random.Int64N(int64(interval)))) == nil {
+	for nextSlot := getSlot(); clock.Sleep(ctx, slotDuration) == nil; {
+		// After a slow pass, or a jump of the clock, several slots are due.
+		endSlot := getSlot()
+		isDue := func(id fileID) bool {
+			return int64((xxh3.HashString(id.formatName())-uint64(nextSlot))%scrubSlotCount) < endSlot-nextSlot
+		}
 		for _, r := range s.listReplicas() {
-			_ = r.fileLock.runLocked(ctx, r.scrubFiles) // Damage is recorded in the replica.
+			_ = r.scrubFiles(ctx, isDue, pace) // Damage is recorded in the replica.
 		}
+		nextSlot = endSlot
 	}
 }
 
-func (r *replica) verifyParts() {
-	parts := r.retainAllParts()
-	defer releaseParts(parts)
-	for _, p := range parts {
-		if _, err := p.getSegment(); err != nil {
-			_ = r.markDamaged(err)
+// scrubFiles verifies the files of the copy that isSelected accepts, past all caches. It opens
+// them by name, which also detects their removal. pace is that of pagefile.Reader.Verify.
+func (r *replica) scrubFiles(ctx context.Context, isSelected func(fileID) bool, pace func(readBytes int) error) (damage error) {
+	for _, id := range r.listUsedFiles() {
+		if !isSelected(id) {
+			continue
+		}
+		// A file that compaction has replaced meanwhile is not damaged. Its successor can have the same name, so it is tried twice.
+		err := r.scrubFile(ctx, id, pace)
+		if err != nil {
+			err = r.nameLock.runLocked(ctx, func() error { return r.scrubFile(ctx, id, nil) })
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil && slices.Contains(r.listUsedFiles(), id) {
+			damage = errors.Join(damage, r.markDamaged(err))
 		}
 	}
+	return damage
 }
 
-// scrubFiles opens the files by name, which also detects their removal. The caller holds fileLock.
-func (r *replica) scrubFiles() error {
+func (r *replica) listUsedFiles() (files []fileID) {
 	r.mu.Lock()
-	parts, logs := getDurableParts(r.parts), slices.Clone(r.logs)
-	r.mu.Unlock()
-	var damage error
-	for _, p := range parts {
-		err := r.store.verifyFile(r.getSegmentID(p.Span))
-		if err == nil {
-			_, err = p.getSegment()
-		} else {
-			_, _ = p.reverify() // Queries can use the existing mapping if it is intact.
-		}
-		damage = cmp.Or(damage, err)
-	}
-	for _, log := range logs {
-		records, _ := r.store.scanLog(r.getLogID(log.Start)) // An unreadable log has no records.
-		if len(records) < int(log.End-log.Start) {
-			damage = fmt.Errorf("log of batches [%d, %d) has %d valid records", log.Start, log.End, len(records))
+	defer r.mu.Unlock()
+	for _, p := range r.parts {
+		if p.isDurable() {
+			files = append(files, p.getID())
 		}
 	}
-	if damage != nil {
-		return r.markDamaged(damage)
+	for _, legacy := range r.legacyFiles {
+		files = append(files, r.getSegmentID(legacy.Span))
 	}
-	return nil
+	for index, record := range r.records {
+		if index == 0 || record.logStart != r.records[index-1].logStart {
+			files = append(files, r.getLogID(record.logStart))
+		}
+	}
+	return files
+}
+
+func (r *replica) scrubFile(ctx context.Context, id fileID, pace func(readBytes int) error) error {
+	if id.isLog() {
+		r.mu.Lock()
+		records := slices.DeleteFunc(slices.Clone(r.records), func(record logRecord) bool { return record.logStart != id.Start })
+		r.mu.Unlock()
+		_, err := r.readRecords(records, func([]byte) error { return ctx.Err() })
+		return err
+	}
+	file, version, err := r.store.openSegmentFile(id)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// The first call makes the reads reach the disk. The second returns their memory to the files that queries use.
+	file.DropCache()
+	defer file.DropCache()
+	if version == legacyVersion {
+		return r.store.useLegacyFile(ctx, id, func(*segmentv1.File) error { return nil })
+	}
+	return verifyPages(file, id, pace)
 }

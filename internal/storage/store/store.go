@@ -1,57 +1,49 @@
-// Package store holds a worker's copies of extents. A copy is durable segments,
-// then in-memory segments, then a tail of batches that are only in the
-// write-ahead log. A background goroutine moves batches towards the first form.
+// Package store holds a worker's copies of extents. A batch arrives in a write-ahead
+// log, is indexed into a segment on the heap, and is merged into a segment file,
+// after which its log is removed. Queries read only segments.
 //
 // Every copy of an extent is a prefix of the same log, so any valid file is
 // correct wherever it came from, and the store needs no manifest: the file names
 // say what it holds.
+//
+// Every byte is verified when it comes from the disk. A failed read gives the reader
+// errcode.ShardUnavailable, so that the other copy answers, and calls Config.OnDamage.
 package store
 
 import (
 	"cmp"
 	"context"
 	"io"
-	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
-
-// Config configures a Store.
-type Config struct {
-	FS        vfs.FS
-	Directory string
-	// Policy is DefaultPolicy if zero.
-	Policy Policy
-	// Seed spreads the compactions and scrubs of different workers over time.
-	Seed   uint64
-	Logger *slog.Logger
-	// OnIdle, if set, is called whenever compaction has finished all its work.
-	OnIdle func()
-	// RunLongTask, if set, runs each background build or merge that takes milliseconds.
-	RunLongTask func(task func())
-	// OnDamage, if set, is called once when a copy is found to be damaged. It must not block.
-	OnDamage func(snapshot.ExtentID)
-}
 
 // Store is the copies of extents in one directory.
 type Store struct {
 	config        Config
 	directoryLock io.Closer
-	cancel        context.CancelFunc
-	goroutines    sync.WaitGroup
+	cache         *sharedCache
+	// ctx ends with Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 	// wakeups tells the compactor that a replica has changed.
 	wakeups wakeup.Signal
-	// unverifiedCount counts the recovered replicas that await their first verification.
-	unverifiedCount atomic.Int64
+	// progress announces the end of each task to waiting queries and writers.
+	progress   broadcast
+	taskCounts [taskKindCount]atomic.Int64
+	// backlogBytes is the sum of the replicas' backlogBytes, and heapBytes that of the parts on the heap.
+	backlogBytes, heapBytes atomic.Int64
+	// lastQueryTime is in Unix nanoseconds.
+	lastQueryTime atomic.Int64
+	counters      counters
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
@@ -61,11 +53,10 @@ type Store struct {
 	lastDiskFailure time.Time
 }
 
-// Open recovers the copies in config.Directory, and starts to verify them in the
-// background. Recovered copies refuse appends, because a restart seals their extents.
+// Open recovers the copies in config.Directory from their logs and the metadata of
+// their segments. Recovered copies refuse appends, because a restart seals their extents.
 func Open(config Config) (*Store, error) {
-	config.Policy = cmp.Or(config.Policy, DefaultPolicy).applyJitter(config.Seed)
-	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config = config.applyDefaults()
 	if err := config.FS.MakeDirectory(config.Directory); err != nil {
 		return nil, err
 	}
@@ -73,19 +64,17 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		config: config, directoryLock: directoryLock, cancel: cancel, wakeups: wakeup.NewSignal(),
+		config: config, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {
 		s.Close()
 		return nil, err
 	}
-	recovered := s.listReplicas()
-	s.unverifiedCount.Store(int64(len(recovered)))
-	s.goroutines.Go(func() { s.runCompactor(ctx) })
-	s.goroutines.Go(func() { s.runScrubber(ctx, recovered, rand.New(rand.NewPCG(config.Seed, 1))) })
+	s.goroutines.Go(func() { s.runCompactor(s.ctx) })
+	s.goroutines.Go(func() { s.runScrubber(s.ctx) })
 	return s, nil
 }
 
@@ -98,9 +87,10 @@ func (s *Store) Close() {
 	s.replicas = nil
 	s.mu.Unlock()
 	for _, r := range replicas {
-		r.fileLock.acquire()
-		r.replaceContents(nil)
-		r.fileLock.release()
+		_ = r.runExclusively(context.Background(), func() error { // Neither the context nor the function fails.
+			r.discardContents()
+			return nil
+		})
 	}
 	_ = s.directoryLock.Close()
 }
@@ -138,34 +128,11 @@ func (s *Store) ListExtents() []snapshot.ExtentID {
 	return slices.Sorted(maps.Keys(s.replicas))
 }
 
-// Stats summarizes a Store.
-type Stats struct {
-	ExtentCount, SegmentCount int
-	// SegmentBytes is the size of the segments, in memory or on disk.
-	SegmentBytes int
-	// PendingCompactionCount is 0 once no copy awaits compaction or its first verification.
-	PendingCompactionCount int
-}
-
-// GetStats returns the current totals.
-func (s *Store) GetStats() Stats {
-	var stats Stats
-	for _, r := range s.listReplicas() {
-		r.mu.Lock()
-		stats.ExtentCount++
-		stats.SegmentCount += len(r.parts)
-		for _, p := range r.parts {
-			stats.SegmentBytes += len(p.data)
-		}
-		r.mu.Unlock()
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	stats.PendingCompactionCount = len(s.pending) + int(s.unverifiedCount.Load())
-	return stats
-}
+// GetLastQueryTime returns when a query last acquired or released segments.
+func (s *Store) GetLastQueryTime() time.Time { return time.Unix(0, s.lastQueryTime.Load()) }
 
 // GetLastDiskFailure returns the time of the last failed write, or the zero time.
+// A segment that did not fit does not count, since a smaller append still may.
 func (s *Store) GetLastDiskFailure() time.Time {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -176,6 +143,10 @@ func (s *Store) recordDiskFailure(cause error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastDiskFailure = time.Now()
+	return newDiskError(cause)
+}
+
+func newDiskError(cause error) error {
 	return errcode.New(errcode.DiskUnavailable, "disk write failed: %w", cause)
 }
 

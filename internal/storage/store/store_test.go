@@ -177,7 +177,7 @@ func TestIdleExtentKeepsNoLog(t *testing.T) {
 	})
 }
 
-func TestMappedSegmentsOutliveDeleteUntilReleased(t *testing.T) {
+func TestSegmentsOutliveDeleteUntilReleased(t *testing.T) {
 	source := openFixture(t, vfstest.NewMemory())
 	require.NoError(t, source.appendGroup(0, 10))
 	onDisk, err := store.Open(store.Config{FS: vfs.OS, Directory: t.TempDir()})

@@ -1,13 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // ChunkRequest asks for part of the segment that holds the first batch of a committed range.
@@ -43,13 +44,18 @@ func (r *replica) readChunk(ctx context.Context, request *ChunkRequest) (*Chunk,
 	}
 	defer releaseParts(parts)
 	source := parts[0]
+	size := int(source.file.GetSize())
+	data := make([]byte, min(request.MaxBytes, max(0, size-request.Offset)))
 	if request.Offset == 0 {
-		if _, err := source.reverify(); err != nil {
-			return nil, r.markDamaged(err)
-		}
+		err = verifyPages(source.file, source.getID(), nil)
 	}
-	data := source.data[min(request.Offset, len(source.data)):]
-	return &Chunk{Span: source.Span, TotalBytes: len(source.data), Data: slices.Clone(data[:min(request.MaxBytes, len(data))])}, nil
+	if err == nil && len(data) > 0 {
+		_, err = source.file.ReadAt(data, int64(request.Offset))
+	}
+	if err != nil {
+		return nil, r.markDamaged(err)
+	}
+	return &Chunk{Span: source.Span, TotalBytes: size, Data: data}, nil
 }
 
 // Source is the ReadChunk of another store.
@@ -66,21 +72,17 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 	if r == nil {
 		return errcode.New(errcode.Unreachable, "store is closed")
 	}
-	defer s.scheduleCompaction(r)
-	return r.fileLock.runLocked(ctx, func() error {
+	return r.runExclusively(ctx, func() error {
 		if s.findReplica(extent) != r {
 			return errcode.New(errcode.Conflict, "copy of extent %d was deleted", extent)
 		}
-		r.maybeRereadFiles()
-		if !r.confirmIntact(batchCount) {
+		if !r.maybeReloadFiles(ctx, batchCount) {
 			parts, err := r.fetchParts(ctx, batchCount, sources)
 			if err != nil {
 				releaseParts(parts)
-				if parts = r.maybeRewriteFiles(ctx, batchCount); parts == nil {
-					return err
-				}
+				return err
 			}
-			r.replaceContents(parts)
+			r.replaceContents(newContents(parts))
 		}
 		// The removal must be durable, or a restart could prefer the damaged files to the new ones.
 		if err := r.removeUnusedFiles(); err != nil {
@@ -90,35 +92,27 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 	})
 }
 
-// confirmIntact seals the copy, verifies it, and clears the damage flag if it is
-// complete. The caller holds fileLock.
-func (r *replica) confirmIntact(batchCount snapshot.Sequence) bool {
-	_ = r.seal(batchCount) // The scrub decides.
-	scrubErr := r.scrubFiles()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.damaged = scrubErr != nil || r.getEndLocked() < batchCount
-	return !r.damaged
+// maybeReloadFiles seals the copy and reads its files again. If they are complete and intact, they
+// become its contents: a read may have failed only once, or an earlier repair has replaced them. It must run exclusively.
+func (r *replica) maybeReloadFiles(ctx context.Context, batchCount snapshot.Sequence) (isIntact bool) {
+	_ = r.seal(batchCount) // The verification decides.
+	files, err := r.listFiles()
+	// The files may include those of a repair that failed before its directory sync.
+	if err != nil || r.store.config.FS.SyncDirectory(r.store.config.Directory) != nil {
+		return false
+	}
+	reloaded, _ := r.readContents(files) // An invalid file shows as missing batches, if it matters.
+	unverified := newReplica(r.store, r.extent)
+	unverified.contents, unverified.damaged = reloaded, true // The damage has been reported already.
+	if reloaded.countMissing(snapshot.Span{End: batchCount}) > 0 || unverified.scrubFiles(ctx, func(fileID) bool { return true }, nil) != nil {
+		releaseParts(reloaded.parts)
+		return false
+	}
+	r.replaceContents(reloaded)
+	return r.seal(batchCount) == nil
 }
 
-// maybeRewriteFiles returns new parts from the copy's own files, or nil unless those are complete.
-// They can be although the mapped ones are not: an earlier repair has replaced them, or they were
-// only touched. Another program may still be writing to them, so it copies them. The caller holds fileLock.
-func (r *replica) maybeRewriteFiles(ctx context.Context, batchCount snapshot.Sequence) []*part {
-	reread, err := r.rereadFiles()
-	defer func() { releaseParts(reread.parts) }()
-	if err != nil || reread.getEndLocked() < batchCount || reread.scrubFiles() != nil {
-		return nil
-	}
-	parts, err := r.fetchParts(ctx, batchCount, []Source{reread.readChunk})
-	if err != nil {
-		releaseParts(parts)
-		return nil
-	}
-	return parts
-}
-
-// fetchParts returns the parts written so far, even with an error. The caller holds fileLock.
+// fetchParts returns the parts written so far, even with an error. It must run exclusively.
 func (r *replica) fetchParts(ctx context.Context, batchCount snapshot.Sequence, sources []Source) (parts []*part, err error) {
 	for end := getPartsEnd(parts); end < batchCount; end = getPartsEnd(parts) {
 		span, data, err := fetchFromAny(ctx, sources, snapshot.BatchRange{
@@ -136,7 +130,14 @@ func (r *replica) fetchParts(ctx context.Context, batchCount snapshot.Sequence, 
 		if span.Start != getPartsEnd(parts) || span.End <= end {
 			return parts, fmt.Errorf("fetched batches [%d, %d) of extent %d, expected a start at %d", span.Start, span.End, r.extent, end)
 		}
-		written, err := r.store.writePart(r.getSegmentID(span), data)
+		staged, err := r.store.stageFile(ctx, r.getSegmentID(span), func(output io.Writer) error {
+			_, err := output.Write(data)
+			return err
+		})
+		if err != nil {
+			return parts, err
+		}
+		written, err := r.publishFile(staged, span)
 		if err != nil {
 			return parts, err
 		}
@@ -170,5 +171,5 @@ func fetchSegment(ctx context.Context, source Source, batchRange snapshot.BatchR
 			data = append(data, chunk.Data...)
 		}
 	}
-	return span, data, segment.Verify(data)
+	return span, data, verifyPages(heapFile{Reader: bytes.NewReader(data)}, fileID{Extent: batchRange.Extent, Span: span}, nil)
 }

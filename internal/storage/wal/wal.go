@@ -1,89 +1,96 @@
-// Package wal appends checksummed records to a file and reads them back.
+// Package wal appends numbered, checksummed records to a file and reads them back.
 //
-// A file is a sequence of records:
+// A file is the caller's header, framed like a record of version 1, and then records:
 //
-//	payload length (4 bytes) | CRC-32C of the length and the payload (4) | payload
+//	payload length (4 bytes) | sequence (4) | CRC-32C of the payload (4) | frame checksum (4) | payload
 //
-// The checksum covers the length, so that a run of zeros is not a valid record.
-// A file is written by one process and never reopened for writing, so a torn
-// tail needs no truncation: readers stop at the first invalid record.
+// The frame checksum also covers the file's header and the record's offset, so a
+// record from another file or offset is invalid, and the records after a damaged
+// one can be found again. A file is written by one process and never reopened for
+// writing, so a torn tail needs no truncation.
 package wal
 
 import (
 	"encoding/binary"
-	"errors"
 	"path"
 
 	"github.com/shardstat/shardstat/internal/base/crc32c"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
-const lengthBytes = 4
+const frameBytes = 16
 
-// RecordOverhead is the number of bytes that precede each payload.
-const RecordOverhead = lengthBytes + crc32c.Size
+// Record locates and authenticates one payload.
+type Record struct {
+	Sequence uint32
+	// Offset and Size are those of the payload.
+	Offset         int64
+	Size, checksum uint32
+}
+
+func (r Record) getEnd() int64 { return r.Offset + int64(r.Size) }
+
+func (r Record) appendFrame(buffer []byte, headerChecksum uint32) []byte {
+	start := len(buffer)
+	for _, field := range []uint32{r.Size, r.Sequence, r.checksum} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, field)
+	}
+	// The offset is checksummed but not stored.
+	checksum := crc32c.Extend(headerChecksum, binary.LittleEndian.AppendUint64(buffer, uint64(r.Offset))[start:])
+	return binary.LittleEndian.AppendUint32(buffer, checksum)
+}
 
 // Writer appends to one file. After an error, only Close may be called.
 type Writer struct {
-	fs   vfs.FS
-	file vfs.File
-	// unsyncedDirectory is the file's directory, until its name is durable there.
-	unsyncedDirectory string
+	fs             vfs.FS
+	file           vfs.File
+	headerChecksum uint32
+	// size includes unwrittenHeader.
+	size            int64
+	unwrittenHeader []byte
+	// directory holds the file, whose name is not durable until the header is written.
+	directory string
 }
 
 // Create makes the file name, which becomes durable with the first Append.
-func Create(fs vfs.FS, name string) (*Writer, error) {
+func Create(fs vfs.FS, name string, header []byte) (*Writer, error) {
 	file, err := fs.Create(name)
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{fs: fs, file: file, unsyncedDirectory: path.Dir(name)}, nil
+	framed := frameVersion1(header)
+	return &Writer{
+		fs: fs, file: file, headerChecksum: crc32c.Compute(header),
+		size: int64(len(framed)), unwrittenHeader: framed, directory: path.Dir(name),
+	}, nil
 }
 
-// Append writes one record per payload, and returns once all are durable.
-// After an error, any prefix of them may be in the file.
-func (w *Writer) Append(payloads [][]byte) error {
-	size := 0
-	for _, payload := range payloads {
-		size += RecordOverhead + len(payload)
+// Append writes one record per payload, numbered from firstSequence, and returns
+// once all are durable. After an error, any of them may be in the file.
+func (w *Writer) Append(firstSequence uint32, payloads [][]byte) ([]Record, error) {
+	records, bufferBytes := make([]Record, len(payloads)), len(w.unwrittenHeader)
+	for index, payload := range payloads {
+		records[index] = Record{
+			Sequence: firstSequence + uint32(index), Offset: w.size + frameBytes, Size: uint32(len(payload)), checksum: crc32c.Compute(payload),
+		}
+		w.size, bufferBytes = records[index].getEnd(), bufferBytes+frameBytes+len(payload)
 	}
-	buffer := make([]byte, 0, size)
-	for _, payload := range payloads {
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(len(payload)))
-		buffer = binary.LittleEndian.AppendUint32(buffer, crc32c.Compute(buffer[len(buffer)-lengthBytes:], payload))
-		buffer = append(buffer, payload...)
+	buffer := append(make([]byte, 0, bufferBytes), w.unwrittenHeader...)
+	for index, payload := range payloads {
+		buffer = append(records[index].appendFrame(buffer, w.headerChecksum), payload...)
 	}
 	if _, err := w.file.Write(buffer); err != nil {
-		return err
+		return nil, err
 	}
-	if err := w.file.Sync(); err != nil || w.unsyncedDirectory == "" {
-		return err
+	if err := w.file.Sync(); err != nil || w.unwrittenHeader == nil {
+		return records, err
 	}
-	directory := w.unsyncedDirectory
-	w.unsyncedDirectory = ""
-	return w.fs.SyncDirectory(directory)
+	w.unwrittenHeader = nil
+	return records, w.fs.SyncDirectory(w.directory)
 }
+
+// GetSize returns the size of the file.
+func (w *Writer) GetSize() int64 { return w.size }
 
 // Close closes the file.
 func (w *Writer) Close() error { return w.file.Close() }
-
-// ErrInvalidRecord reports a record that is truncated or fails its checksum.
-var ErrInvalidRecord = errors.New("log record is truncated or fails its checksum")
-
-// ReadRecord returns the payload of the record at offset in data, without
-// copying it, and the offset of the next record.
-func ReadRecord(data []byte, offset int) (payload []byte, nextOffset int, err error) {
-	if len(data)-offset < RecordOverhead {
-		return nil, 0, ErrInvalidRecord
-	}
-	header, start := data[offset:], offset+RecordOverhead
-	length := int(binary.LittleEndian.Uint32(header))
-	if length > len(data)-start {
-		return nil, 0, ErrInvalidRecord
-	}
-	payload = data[start : start+length]
-	if binary.LittleEndian.Uint32(header[lengthBytes:]) != crc32c.Compute(header[:lengthBytes], payload) {
-		return nil, 0, ErrInvalidRecord
-	}
-	return payload, start + length, nil
-}

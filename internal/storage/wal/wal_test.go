@@ -2,7 +2,9 @@ package wal
 
 import (
 	"bytes"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,46 +13,79 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 )
 
-func readValidRecords(t *testing.T, fs vfs.FS) [][]byte {
-	t.Helper()
-	data, err := fs.ReadFile("d/log")
+const firstSequence, recordCount = 100, 60
+
+// generatePayload gives all files the same sizes, so that a misplaced page lines up with the records that it replaces.
+func generatePayload(name string, sequence uint32) []byte {
+	return bytes.Repeat([]byte{name[0], byte(sequence)}, int(sequence%7*100))
+}
+
+func writeLog(t *testing.T, disk vfs.FS, name string) (records []Record) {
+	writer, err := Create(disk, name, []byte(name))
 	require.NoError(t, err)
-	payloads := [][]byte{}
-	for offset := 0; ; {
-		var payload []byte
-		if payload, offset, err = ReadRecord(data, offset); err != nil {
-			return payloads
+	for sequence := uint32(firstSequence); sequence < firstSequence+recordCount; sequence += 2 {
+		appended, err := writer.Append(sequence, [][]byte{generatePayload(name, sequence), generatePayload(name, sequence+1)})
+		require.NoError(t, err)
+		records = append(records, appended...)
+	}
+	return records
+}
+
+func openLog(t *testing.T, disk vfs.FS, name string) vfs.Reader {
+	file, err := disk.Open(name)
+	require.NoError(t, err)
+	return file
+}
+
+func collectRecords(t *testing.T, name string, scan iter.Seq2[Record, []byte]) (records []Record) {
+	for record, payload := range scan {
+		require.Equal(t, generatePayload(name, record.Sequence), payload)
+		records = append(records, record)
+	}
+	return records
+}
+
+func TestAppendedRecordsSurviveAPowerLoss(t *testing.T) {
+	disk := vfstest.NewMemory()
+	expected := writeLog(t, disk, "a")
+	file := openLog(t, disk.Crash(nil), "a")
+	header, err := ReadHeader(file)
+	require.NoError(t, err)
+	require.Equal(t, expected, collectRecords(t, "a", Scan(file, header)))
+	require.Empty(t, collectRecords(t, "a", Scan(file, []byte("b"))))
+}
+
+func TestDamageLosesOnlyTheRecordsNearIt(t *testing.T) {
+	for seed := range uint64(400) {
+		random, disk := rand.New(rand.NewPCG(seed, 0)), vfstest.NewMemory()
+		written := writeLog(t, disk, "a")
+		writeLog(t, disk, "b")
+		offset := random.IntN(disk.GetFileSize("a"))
+		disk.DamageFileAt(random, "a", vfstest.AllDamage[seed%4], offset)
+		file, pageStart := openLog(t, disk, "a"), int64(offset/vfstest.PageBytes*vfstest.PageBytes)
+		found := collectRecords(t, "a", Scan(file, []byte("a")))
+		for _, record := range written {
+			if payload, err := ReadPayload(file, record); err == nil {
+				require.Equal(t, generatePayload("a", record.Sequence), payload)
+			}
+			isNear := record.getEnd() > pageStart && record.Offset-frameBytes < pageStart+vfstest.PageBytes
+			require.True(t, isNear || slices.Contains(found, record), "seed %d: record %+v", seed, record)
 		}
-		payloads = append(payloads, payload)
 	}
 }
 
-func TestReaderSeesAPrefixThatIncludesEverySyncedRecord(t *testing.T) {
-	for seed := range uint64(500) {
-		random := rand.New(rand.NewPCG(seed, 0))
-		var payloads [][]byte
-		for index := range 6 {
-			payloads = append(payloads, bytes.Repeat([]byte{byte(index)}, random.IntN(40)))
-		}
-		memory := vfstest.NewMemory()
-		writer, err := Create(memory, "d/log")
-		require.NoError(t, err)
-		require.NoError(t, writer.Append(payloads[:2]))
-		memory.SetFaultHook(func(operation vfstest.Operation, _ string) error {
-			if operation == vfstest.OperationSync {
-				return vfstest.ErrCrashed
-			}
-			return nil
-		})
-		require.Error(t, writer.Append(payloads[2:]))
-
-		survivor := memory.Crash(random)
-		recovered := readValidRecords(t, survivor)
-		require.GreaterOrEqual(t, len(recovered), 2)
-		require.Equal(t, payloads[:len(recovered)], recovered)
-
-		survivor.Corrupt(random)
-		recovered = readValidRecords(t, survivor)
-		require.Equal(t, payloads[:len(recovered)], recovered)
+func TestVersion1EndsAtItsFirstInvalidRecord(t *testing.T) {
+	frames := [][]byte{frameVersion1([]byte("a"))}
+	for index := range uint32(5) {
+		frames = append(frames, frameVersion1(generatePayload("a", firstSequence+index)))
 	}
+	frames[4][version1FrameBytes]++
+	disk := vfstest.NewMemory()
+	require.NoError(t, vfs.WriteFile(disk, "a", frames...))
+	file := openLog(t, disk, "a")
+	records := collectRecords(t, "a", ScanVersion1(file, []byte("a"), firstSequence))
+	require.Len(t, records, 3)
+	payload, err := ReadPayload(file, records[2])
+	require.NoError(t, err)
+	require.Equal(t, generatePayload("a", firstSequence+2), payload)
 }

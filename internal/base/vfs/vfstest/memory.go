@@ -28,7 +28,7 @@ type Memory struct {
 }
 
 // inode is the contents of one file. data is only appended to or replaced, so
-// mappings and clones can share it. syncedBytes <= len(data).
+// clones can share it. syncedBytes <= len(data).
 type inode struct {
 	data        []byte
 	syncedBytes int
@@ -131,13 +131,6 @@ func (m *Memory) Open(name string) (vfs.Reader, error) {
 		m.openReaderCount++
 	})
 	return reader, err
-}
-
-// Map implements vfs.FS.
-func (m *Memory) Map(name string) (vfs.Mapping, error) {
-	mapping := vfs.Mapping{Unmap: func() {}, GetStamp: func() vfs.Stamp { return vfs.Stamp{} }, HasWriter: func() bool { return false }}
-	err := m.runOnFile(OperationRead, name, func(_ string, node *inode) { mapping.Data = slices.Clip(node.data) })
-	return mapping, err
 }
 
 // Rename implements vfs.FS.

@@ -87,7 +87,7 @@ func TestDamageAfterOpenFailsTheScanOrLeavesItsResultIntact(t *testing.T) {
 		require.NoError(t, err)
 		data[offset] ^= 0x80
 		var batches []*batch.Batch
-		for decoded, scanErr := range file.ScanBatches(0, 1 << 20) {
+		for decoded, scanErr := range file.ScanBatches(0, 1<<20) {
 			batches, err = append(batches, decoded), scanErr
 		}
 		data[offset] ^= 0x80

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+	"math"
+	"time"
+)
+
+// A query includes every committed batch, so it waits for whatever is not indexed yet.
+// A replica keeps that short by delaying its reply to an append, which delays the commit.
+const (
+	// readBacklogBytes is the backlog per core while queries read the copy. A core indexes it in some tens of milliseconds.
+	readBacklogBytes = 4 << 20
+	// A copy with less than 1/lightWriterDivisor of the allowed backlog is not delayed for the backlog of others.
+	lightWriterDivisor = 16
+	// The delay stays below the lag after which a writer takes the replica's disk to be hung.
+	maxThrottleDelay, maxThrottleDelayPerByte = time.Second, time.Microsecond
+)
+
+func (r *replica) updateBacklogLocked() {
+	byteCount := r.measureBacklog()
+	r.store.backlogBytes.Add(byteCount - r.backlogBytes)
+	r.backlogBytes = byteCount
+}
+
+// isThrottledLocked reports whether the copy's writer must wait for indexing.
+func (r *replica) isThrottledLocked(now time.Time) bool {
+	config := &r.store.config
+	// Without readers, every core has a full build, and the next one is being collected.
+	maxBytes := int64(config.Resources.CoreCount+1) * int64(config.Policy.BuildBytes)
+	if r.isReadLocked(now) {
+		maxBytes = min(maxBytes, int64(config.Resources.CoreCount)*readBacklogBytes)
+	}
+	return !r.readOnly && r.store.backlogBytes.Load() > maxBytes && r.backlogBytes > maxBytes/lightWriterDivisor
+}
+
+// throttleAppend waits until the backlog is short. The group is durable already, so the wait cannot fail.
+func (r *replica) throttleAppend(ctx context.Context, encodedBytes int) {
+	var timeout <-chan time.Time
+	for startTime := time.Now(); ; {
+		progress := r.store.progress.getChannel()
+		r.mu.Lock()
+		isThrottled := r.isThrottledLocked(time.Now())
+		r.mu.Unlock()
+		if !isThrottled {
+			return
+		}
+		if timeout == nil {
+			timeout = time.After(maxThrottleDelay + time.Duration(encodedBytes)*maxThrottleDelayPerByte)
+			defer func() { r.store.counters.throttledNanoseconds.Add(int64(time.Since(startTime))) }()
+		}
+		select {
+		case <-progress:
+		case <-timeout:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// rateMeter is an exponentially decaying average of bytes per second.
+type rateMeter struct {
+	rate     float64
+	lastTime time.Time
+}
+
+const rateWindow = 2 * time.Second
+
+func (m *rateMeter) add(now time.Time, byteCount int) {
+	m.rate, m.lastTime = m.getRate(now)+float64(byteCount)/rateWindow.Seconds(), now
+}
+
+func (m *rateMeter) getRate(now time.Time) float64 {
+	return m.rate * math.Exp(-now.Sub(m.lastTime).Seconds()/rateWindow.Seconds())
+}

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+)
+
+// planCleanupLocked returns a task that removes the files that the copy no longer needs, or nil.
+// An active extent keeps its current log, because creating a file delays an append.
+func (r *replica) planCleanupLocked(isActive bool) *task {
+	closesLog := !isActive && r.hasActiveLog && len(r.records) == 0
+	// Until the catalog has confirmed the length of a recovered copy, a file that could not be read may be part of it.
+	mayRemove := !r.damaged && (r.sealed || !r.isRecovered) && r.countTasksLocked(cleanupTask) == 0
+	if !mayRemove || !closesLog && !r.hasUnusedFiles {
+		return nil
+	}
+	r.hasUnusedFiles = false
+	return &task{kind: cleanupTask, run: func(t *task) error {
+		err := r.removeFilesInBackground(t.ctx, closesLog)
+		if err != nil {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.hasUnusedFiles = true
+		}
+		return err
+	}}
+}
+
+func (r *replica) removeFilesInBackground(ctx context.Context, closesLog bool) error {
+	if closesLog {
+		r.logLock.acquire()
+		r.closeLog()
+		r.logLock.release()
+	}
+	return r.nameLock.runLocked(ctx, func() error {
+		// A file that an earlier process renamed must be durable before those that it replaces are removed.
+		if config := &r.store.config; r.isRecovered {
+			if err := config.FS.SyncDirectory(config.Directory); err != nil {
+				return err
+			}
+		}
+		return r.removeUnusedFiles()
+	})
+}
+
+// removeUnusedFiles removes the extent's files that its contents do not refer to.
+// The caller holds nameLock, or runs exclusively.
+func (r *replica) removeUnusedFiles() error {
+	// Listing comes first, because an append registers a log before it creates the file.
+	files, err := r.listFiles()
+	for _, id := range files {
+		if !r.usesFile(id) {
+			err = errors.Join(err, r.store.config.FS.Remove(r.store.getPath(id)))
+		}
+	}
+	return err
+}
+
+// listFiles returns the logs and segment files of the extent that are in the directory now.
+func (r *replica) listFiles() (files []fileID, err error) {
+	names, err := r.store.config.FS.List(r.store.config.Directory)
+	prefix := formatExtentPrefix(r.extent)
+	for _, name := range names {
+		if !strings.HasPrefix(name, prefix) {
+			continue
+		}
+		if id, ok := parseFileName(name); ok {
+			files = append(files, id)
+		}
+	}
+	return files, err
+}
+
+func (r *replica) usesFile(id fileID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case r.damaged:
+		return true
+	case id.isLog():
+		return r.hasActiveLog && r.activeLog == id.Start ||
+			slices.ContainsFunc(r.records, func(record logRecord) bool { return record.logStart == id.Start })
+	}
+	return slices.ContainsFunc(r.parts, func(p *part) bool { return p.Span == id.Span && p.isDurable() }) ||
+		slices.ContainsFunc(r.legacyFiles, func(legacy *legacyFile) bool { return legacy.Span == id.Span })
+}

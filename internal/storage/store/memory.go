@@ -1,0 +1,93 @@
+package store
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+)
+
+// heapDivisor is the ratio of the memory budget to the segments on the heap at which indexing waits for merges.
+const heapDivisor = 8
+
+// sharedCache is the page cache, which gets what the budget has not reserved, and
+// lends some of that to the store: for segments on the heap, and for oversized batches.
+type sharedCache struct {
+	*pagecache.Cache
+
+	mu                         sync.Mutex
+	unreservedBytes, lentBytes int64
+}
+
+func newSharedCache(budget *memory.Budget) *sharedCache {
+	c := &sharedCache{Cache: pagecache.New(0)}
+	budget.SetCacheResizer(func(capacityBytes int64) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.unreservedBytes = capacityBytes
+		c.SetCapacity(c.unreservedBytes - c.lentBytes)
+	})
+	return c
+}
+
+// lend shrinks the cache by byteCount, or grows it again if that is negative.
+func (c *sharedCache) lend(byteCount int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lentBytes += byteCount
+	c.SetCapacity(c.unreservedBytes - c.lentBytes)
+}
+
+func (s *Store) addHeapBytes(byteCount int64) {
+	s.heapBytes.Add(byteCount)
+	s.cache.lend(byteCount)
+}
+
+func (s *Store) getMaxHeapBytes() int64 {
+	return s.config.Resources.Memory.GetTotalBytes() / heapDivisor
+}
+
+// workspace is the memory of one task. An acknowledged batch must be indexed however
+// large it is, so a workspace that exceeds its class takes the rest from the page cache.
+type workspace struct {
+	cache                    *sharedCache
+	reservation              *memory.Reservation
+	byteCount, borrowedBytes int64
+}
+
+// reserveWorkspace waits for byteCount bytes of class, or for all of the class if that is less.
+func (s *Store) reserveWorkspace(ctx context.Context, class memory.Class, byteCount int64) (*workspace, error) {
+	budget := s.config.Resources.Memory
+	w := &workspace{
+		cache: s.cache, reservation: budget.NewReservation(class, "compaction"),
+		byteCount: min(byteCount, budget.GetMaxReservationBytes(class)),
+	}
+	err := w.reservation.Grow(ctx, w.byteCount)
+	for errcode.Get(err) == errcode.Overloaded {
+		err = w.reservation.Grow(ctx, w.byteCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	w.growTo(byteCount)
+	return w, nil
+}
+
+// growTo never waits, because two tasks that hold memory could wait for each other.
+func (w *workspace) growTo(byteCount int64) {
+	missingBytes := byteCount - w.byteCount
+	if missingBytes <= 0 {
+		return
+	}
+	if w.byteCount = byteCount; w.reservation.TryGrow(missingBytes) != nil {
+		w.borrowedBytes += missingBytes
+		w.cache.lend(missingBytes)
+	}
+}
+
+func (w *workspace) release() {
+	w.reservation.Release()
+	w.cache.lend(-w.borrowedBytes)
+}

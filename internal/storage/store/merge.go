@@ -1,0 +1,142 @@
+package store
+
+import (
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// bulkBytesPerSecond separates a backfill from live traffic, which is some hundred kilobytes of decoded batches per second.
+const bulkBytesPerSecond = 4 << 20
+
+// getMergeRatioLocked returns how eagerly the copy's parts merge now.
+func (r *replica) getMergeRatioLocked(now time.Time) mergeRatio {
+	isComplete := len(listGaps(r.parts, snapshot.Span{End: r.committedEnd})) == 0
+	isBulk, isRead := r.appendRate.getRate(now) > bulkBytesPerSecond, r.isReadLocked(now)
+	switch {
+	case !isComplete && r.readOnly: // A conversion, or the indexing of a recovered log, delivers parts like a backfill.
+		return bulkRatio
+	case isComplete && r.sealed:
+		return sealedRatio
+	case isComplete && !r.isActiveLocked(now):
+		return idleRatio
+	case isBulk && !isRead:
+		return bulkRatio
+	case isBulk || !isRead:
+		return unreadRatio
+	}
+	return readRatio
+}
+
+// listMergeableRunsLocked returns the runs of adjacent parts that no task has claimed. Files are
+// written only for committed batches, and those of a damaged copy stay as they are for its repair.
+func (r *replica) listMergeableRunsLocked() (runs [][]*part) {
+	for _, p := range r.parts {
+		isClaimed := slices.ContainsFunc(r.tasks, func(t *task) bool { return overlaps(t.span, p.Span) })
+		if isClaimed || p.End > r.committedEnd || r.damaged && p.isDurable() {
+			continue
+		}
+		if len(runs) == 0 || getPartsEnd(runs[len(runs)-1]) != p.Start {
+			runs = append(runs, nil)
+		}
+		runs[len(runs)-1] = append(runs[len(runs)-1], p)
+	}
+	return runs
+}
+
+// planMergeLocked returns the next merge, or nil. isBlocked means that there is one, which lacks a slot or disk space.
+func (r *replica) planMergeLocked(now time.Time, getFreeBytes func() int64) (_ *task, isBlocked bool) {
+	s := r.store
+	goal := mergeGoal{ratio: r.getMergeRatioLocked(now), mustPersist: s.heapBytes.Load() > s.getMaxHeapBytes()/2 && r.holdsMuchHeapLocked()}
+	for _, run := range r.listMergeableRunsLocked() {
+		sizes := make([]partSize, len(run))
+		for index, p := range run {
+			sizes[index] = p.size
+		}
+		policy := s.config.Policy
+		plan := policy.planMerge(sizes, goal)
+		if plan.persist && sumSizes(sizes[plan.start:plan.end]).byteCount > getFreeBytes() {
+			policy.MergeBytes, isBlocked = int(getFreeBytes()), true
+			if plan = policy.planMerge(sizes, goal); sumSizes(sizes[plan.start:plan.end]).byteCount > getFreeBytes() {
+				continue
+			}
+		}
+		if plan == (mergePlan{}) {
+			continue
+		}
+		kind := heapMergeTask
+		if plan.persist {
+			kind = diskMergeTask
+		}
+		if s.hasIdleSlot(kind) && !r.isExclusive {
+			return r.newMergeTaskLocked(kind, run[plan.start:plan.end]), isBlocked
+		}
+		isBlocked = true
+	}
+	return nil, isBlocked
+}
+
+// holdsMuchHeapLocked spares the copies whose parts are too small to be worth a file, unless the heap is full.
+func (r *replica) holdsMuchHeapLocked() bool {
+	var heapBytes int64
+	for _, p := range r.parts {
+		if p.isOnHeap() {
+			heapBytes += p.size.byteCount
+		}
+	}
+	maxBytes := r.store.getMaxHeapBytes()
+	return heapBytes > maxBytes/8 || r.store.heapBytes.Load() > maxBytes && r.store.taskCounts[diskMergeTask].Load() == 0
+}
+
+func (r *replica) newMergeTaskLocked(kind taskKind, inputs []*part) *task {
+	retainParts(inputs)
+	span := snapshot.Span{Start: inputs[0].Start, End: getPartsEnd(inputs)}
+	return &task{kind: kind, span: span, run: func(t *task) error {
+		defer releaseParts(inputs)
+		if len(inputs) > 1 {
+			return r.mergeParts(t, span, inputs)
+		}
+		return r.persistFile(t.ctx, t, span, func(output io.Writer) error {
+			_, err := output.Write(inputs[0].file.(heapFile).data)
+			return err
+		})
+	}}
+}
+
+// mergeParts reads its inputs past the cache. Each page is verified, so the output never gives a valid checksum to corrupt bytes.
+func (r *replica) mergeParts(t *task, span snapshot.Span, inputs []*part) error {
+	access, sources := pagecache.NewBypassAccess(), make([]segment.Slice, len(inputs))
+	for index, input := range inputs {
+		var err error
+		if sources[index], err = input.getSlice(access, span); err != nil {
+			return err
+		}
+	}
+	class, options := memory.Merge, r.getSegmentOptions()
+	if t.kind == heapMergeTask {
+		class = memory.Index
+	}
+	space, err := r.store.reserveWorkspace(t.ctx, class, interimEstimateMergeMemory(sources, options))
+	if err != nil {
+		return err
+	}
+	defer space.release()
+	return r.compute(t, space.byteCount, func(ctx context.Context) error {
+		encode := func(writer *pagefile.Writer) error { return interimMerge(ctx, writer, sources, options) }
+		if t.kind == diskMergeTask {
+			return r.encodeToDisk(ctx, t, span, encode)
+		}
+		merged, err := r.encodeOnHeap(span, encode)
+		if err != nil {
+			return err
+		}
+		return r.installPart(t, merged)
+	})
+}

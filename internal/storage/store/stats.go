@@ -1,0 +1,61 @@
+package store
+
+import (
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+)
+
+// counters holds the totals of Stats.
+type counters struct {
+	logBytes, segmentBytes, scrubbedBytes, damageCount, throttledNanoseconds atomic.Int64
+}
+
+// Stats summarizes a Store.
+type Stats struct {
+	ExtentCount, SegmentCount int
+	// SegmentBytes is the size of the segments, in memory or on disk.
+	SegmentBytes int
+	// PendingCompactionCount is 0 once no copy awaits indexing, a merge or a conversion.
+	PendingCompactionCount int
+	// UnconvertedBytes is the size of the segment files of release 0.1.0 that remain.
+	UnconvertedBytes int64
+	// BacklogBytes is the decoded size of the batches that are not indexed yet.
+	BacklogBytes int64
+	// HeapBytes is the size of the segments that are not on the disk yet.
+	HeapBytes int64
+	Cache     pagecache.Stats
+
+	// The remaining fields are totals since Open.
+	WrittenLogBytes, WrittenSegmentBytes, ScrubbedBytes int64
+	// DamageCount counts the copies that were found to be damaged.
+	DamageCount int64
+	// ThrottledSeconds is the time for which appends have waited for indexing.
+	ThrottledSeconds float64
+}
+
+// GetStats returns the current totals.
+func (s *Store) GetStats() Stats {
+	stats := Stats{
+		BacklogBytes: s.backlogBytes.Load(), HeapBytes: s.heapBytes.Load(), Cache: s.cache.GetStats(),
+		WrittenLogBytes: s.counters.logBytes.Load(), WrittenSegmentBytes: s.counters.segmentBytes.Load(),
+		ScrubbedBytes: s.counters.scrubbedBytes.Load(), DamageCount: s.counters.damageCount.Load(),
+		ThrottledSeconds: float64(s.counters.throttledNanoseconds.Load()) / 1e9,
+	}
+	for _, r := range s.listReplicas() {
+		r.mu.Lock()
+		stats.ExtentCount++
+		stats.SegmentCount += len(r.parts)
+		for _, p := range r.parts {
+			stats.SegmentBytes += int(p.file.GetSize())
+		}
+		for _, legacy := range r.legacyFiles {
+			stats.UnconvertedBytes += legacy.byteCount
+		}
+		r.mu.Unlock()
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	stats.PendingCompactionCount = len(s.pending)
+	return stats
+}

@@ -1,0 +1,151 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// encoder writes the sections of a segment.
+type encoder func(*pagefile.Writer) error
+
+func (r *replica) getSegmentOptions() segment.Options {
+	return interimOptions(r.store.config.Resources.CoreCount)
+}
+
+// encodeOnHeap returns a part that is not durable.
+func (r *replica) encodeOnHeap(span snapshot.Span, encode encoder) (*part, error) {
+	data, err := pagefile.Encode(encodeHeader(r.getSegmentID(span), formatVersion), encode)
+	if err != nil {
+		return nil, err
+	}
+	return r.newPart(span, heapFile{Reader: bytes.NewReader(data), data: data})
+}
+
+// encodeToDisk streams a segment to its file, and puts it into the copy on behalf of t.
+func (r *replica) encodeToDisk(ctx context.Context, t *task, span snapshot.Span, encode encoder) error {
+	return r.persistFile(ctx, t, span, func(output io.Writer) error {
+		writer := pagefile.NewWriter(output, encodeHeader(r.getSegmentID(span), formatVersion))
+		if err := encode(writer); err != nil {
+			return err
+		}
+		return writer.Finish()
+	})
+}
+
+// persistFile makes the segment file that write produces durable, and puts it into the copy on behalf of t.
+func (r *replica) persistFile(ctx context.Context, t *task, span snapshot.Span, write func(io.Writer) error) (err error) {
+	staged, err := r.store.stageFile(ctx, r.getSegmentID(span), write)
+	if err != nil {
+		return err
+	}
+	cpu.Block(ctx, func() {
+		r.nameLock.acquire()
+		defer r.nameLock.release()
+		var written *part
+		if written, err = r.publishFile(staged, span); err == nil {
+			err = r.installPart(t, written)
+		}
+	})
+	return err
+}
+
+// stageFile writes the segment file of id under a temporary name, which it returns. It verifies
+// the result, because the file will replace others. Only waiting for the disk lends ctx's core.
+func (s *Store) stageFile(ctx context.Context, id fileID, write func(io.Writer) error) (name string, err error) {
+	name = s.getPath(id) + vfs.TemporarySuffix
+	_ = s.config.FS.Remove(name) // If a leftover cannot be removed, Create fails.
+	file, err := s.config.FS.Create(name)
+	if err != nil {
+		return "", s.classifyWriteError(err)
+	}
+	output := &trackingWriter{file: file, store: s}
+	if err = write(output); err == nil {
+		cpu.Block(ctx, func() { output.err = file.Sync() })
+	}
+	if diskErr := errors.Join(output.err, file.Close()); diskErr != nil {
+		err = s.classifyWriteError(diskErr)
+	} else if err == nil {
+		err = s.verifyFile(name, id, func(int) error { return cpu.Yield(ctx) })
+	}
+	if err != nil {
+		_ = s.config.FS.Remove(name) // Frees the space on a full disk.
+	}
+	return name, err
+}
+
+// publishFile durably gives a verified file the name of span, and returns it as a part.
+// The caller holds nameLock, or runs exclusively.
+func (r *replica) publishFile(stagedName string, span snapshot.Span) (*part, error) {
+	fs, name := r.store.config.FS, r.store.getPath(r.getSegmentID(span))
+	if err := fs.Rename(stagedName, name); err != nil {
+		_ = fs.Remove(stagedName) // It would only waste space until the next start.
+		return nil, r.store.classifyWriteError(err)
+	}
+	if err := fs.SyncDirectory(r.store.config.Directory); err != nil {
+		return nil, r.store.classifyWriteError(err)
+	}
+	file, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return r.newPart(span, file)
+}
+
+// verifyFile checks every byte of the file name, which should be the segment file of id. pace is that of pagefile.Reader.Verify.
+func (s *Store) verifyFile(name string, id fileID, pace func(readBytes int) error) error {
+	file, err := s.config.FS.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return verifyPages(file, id, pace)
+}
+
+func verifyPages(file vfs.Reader, id fileID, pace func(readBytes int) error) error {
+	reader, err := pagefile.Open(newPageFileConfig(id, file), nil)
+	if err != nil {
+		return err
+	}
+	return reader.Verify(pace)
+}
+
+// trackingWriter tells the errors of the disk that is written from those of the encoder's inputs.
+type trackingWriter struct {
+	file  vfs.File
+	store *Store
+	err   error
+}
+
+func (w *trackingWriter) Write(data []byte) (writtenBytes int, err error) {
+	if w.err == nil {
+		writtenBytes, w.err = w.file.Write(data)
+		w.store.counters.segmentBytes.Add(int64(writtenBytes))
+	}
+	return writtenBytes, w.err
+}
+
+func (s *Store) classifyWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return newDiskError(err)
+	}
+	return s.recordDiskFailure(err)
+}
+
+// getFreeBytes returns the space that a new segment may take: half of what is free,
+// so that it does not make an append fail. An unknown size restricts nothing.
+func (s *Store) getFreeBytes() int64 {
+	space, err := s.config.FS.GetSpace(s.config.Directory)
+	if err != nil {
+		return 1 << 62
+	}
+	return space.FreeBytes / 2
+}
