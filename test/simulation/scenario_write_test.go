@@ -137,7 +137,11 @@ func TestScenarioCorruptCopyIsRepairedWithoutQuery(t *testing.T) {
 	runScenario(t, 3, func(c *cluster) {
 		time.Sleep(2 * storePolicy.IdleDelay)
 		for _, m := range c.workers {
-			m.update(func() { m.disk.fs.Corrupt(c.random) })
+			var disk *vfstest.Memory
+			m.update(func() { disk = m.disk.fs })
+			// Until their removal is durable, the audit would find the damaged batches in the logs.
+			_ = disk.SyncDirectory(dataDirectory + "/extents")
+			disk.Corrupt(c.random)
 			c.waitUntil(checkReplication, "the scrubber finds the damage", c.auditCopies)
 		}
 	})

@@ -14,7 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 	"github.com/shardstat/shardstat/internal/rpc/tcp"
-	"github.com/shardstat/shardstat/internal/server/worker"
 )
 
 // Registry holds the metrics of one node.
@@ -76,16 +75,4 @@ func (r *Registry) AddMemory(budget *memory.Budget) {
 		}
 		r.factory.NewGaugeFunc(options, func() float64 { return float64(budget.GetReservedBytes(class)) })
 	}
-}
-
-// AddWorker adds the metrics of the worker's store.
-func (r *Registry) AddWorker(node *worker.Worker) {
-	r.addGauge("store_extents", "Copies of extents on this worker.", func() int { return node.GetStoreStats().ExtentCount })
-	r.addGauge("store_segments", "Segments on this worker.", func() int { return node.GetStoreStats().SegmentCount })
-	r.addGauge("store_segment_bytes", "Size of the segments, in memory or on disk.", func() int {
-		return node.GetStoreStats().SegmentBytes
-	})
-	r.addGauge("store_pending_compactions", "Copies that compaction has not finished with.", func() int {
-		return node.GetStoreStats().PendingCompactionCount
-	})
 }

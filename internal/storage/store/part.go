@@ -109,6 +109,9 @@ func (p *part) newSlice(opened *segment.Segment, span snapshot.Span) segment.Sli
 
 // reportDamage spares the copy if a merge or a repair has replaced the part since its reader acquired it.
 func (p *part) reportDamage(cause error) {
+	if !isDamage(cause) {
+		return
+	}
 	p.isDamaged.Store(true)
 	p.replica.mu.Lock()
 	isCurrent := slices.Contains(p.replica.parts, p)

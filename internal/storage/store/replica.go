@@ -2,9 +2,11 @@ package store
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -53,20 +55,17 @@ func newReplica(store *Store, extent snapshot.ExtentID) *replica {
 	return &replica{store: store, extent: extent, exclusiveLock: newLock(), nameLock: newLock(), logLock: newLock()}
 }
 
-// retainAllParts returns the current parts, which the caller must release.
-func (r *replica) retainAllParts() []*part {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	retainParts(r.parts)
-	return r.parts
-}
-
 func (r *replica) getSegmentID(span snapshot.Span) fileID {
 	return fileID{Extent: r.extent, Span: span}
 }
 
 func (r *replica) getLogID(start snapshot.Sequence) fileID {
 	return r.getSegmentID(snapshot.Span{Start: start, End: start})
+}
+
+// isDamage reports whether the error of a read says something about the file, not about the process's limits.
+func isDamage(err error) bool {
+	return err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.ENOMEM)
 }
 
 // markDamaged records that cause makes the copy incomplete, and returns the error for a reader.

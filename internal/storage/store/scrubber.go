@@ -56,9 +56,13 @@ func (r *replica) scrubFiles(ctx context.Context, isSelected func(fileID) bool, 
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if err != nil && slices.Contains(r.listUsedFiles(), id) {
-			damage = errors.Join(damage, r.markDamaged(err))
+		if err == nil || !slices.Contains(r.listUsedFiles(), id) {
+			continue
 		}
+		if isDamage(err) {
+			err = r.markDamaged(err)
+		}
+		damage = errors.Join(damage, err)
 	}
 	return damage
 }

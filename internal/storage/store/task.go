@@ -138,6 +138,9 @@ func (r *replica) installPart(t *task, built *part) error {
 
 // dropSource removes batches that t could not read from the copy, with drop, and reports the damage.
 func (r *replica) dropSource(t *task, cause error, drop func()) error {
+	if !isDamage(cause) {
+		return cause
+	}
 	r.mu.Lock()
 	if err := t.ctx.Err(); err != nil {
 		r.mu.Unlock()

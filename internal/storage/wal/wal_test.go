@@ -37,9 +37,9 @@ func openLog(t *testing.T, disk vfs.FS, name string) vfs.Reader {
 	return file
 }
 
-func collectRecords(t *testing.T, name string, scan iter.Seq2[Record, []byte]) (records []Record) {
+func collectRecords(t *testing.T, scan iter.Seq2[Record, []byte]) (records []Record) {
 	for record, payload := range scan {
-		require.Equal(t, generatePayload(name, record.Sequence), payload)
+		require.Equal(t, generatePayload("a", record.Sequence), payload)
 		records = append(records, record)
 	}
 	return records
@@ -51,8 +51,8 @@ func TestAppendedRecordsSurviveAPowerLoss(t *testing.T) {
 	file := openLog(t, disk.Crash(nil), "a")
 	header, err := ReadHeader(file)
 	require.NoError(t, err)
-	require.Equal(t, expected, collectRecords(t, "a", Scan(file, header)))
-	require.Empty(t, collectRecords(t, "a", Scan(file, []byte("b"))))
+	require.Equal(t, expected, collectRecords(t, Scan(file, header)))
+	require.Empty(t, collectRecords(t, Scan(file, []byte("b"))))
 }
 
 func TestDamageLosesOnlyTheRecordsNearIt(t *testing.T) {
@@ -63,7 +63,7 @@ func TestDamageLosesOnlyTheRecordsNearIt(t *testing.T) {
 		offset := random.IntN(disk.GetFileSize("a"))
 		disk.DamageFileAt(random, "a", vfstest.AllDamage[seed%4], offset)
 		file, pageStart := openLog(t, disk, "a"), int64(offset/vfstest.PageBytes*vfstest.PageBytes)
-		found := collectRecords(t, "a", Scan(file, []byte("a")))
+		found := collectRecords(t, Scan(file, []byte("a")))
 		for _, record := range written {
 			if payload, err := ReadPayload(file, record); err == nil {
 				require.Equal(t, generatePayload("a", record.Sequence), payload)
@@ -83,7 +83,7 @@ func TestVersion1EndsAtItsFirstInvalidRecord(t *testing.T) {
 	disk := vfstest.NewMemory()
 	require.NoError(t, vfs.WriteFile(disk, "a", frames...))
 	file := openLog(t, disk, "a")
-	records := collectRecords(t, "a", ScanVersion1(file, []byte("a"), firstSequence))
+	records := collectRecords(t, ScanVersion1(file, []byte("a"), firstSequence))
 	require.Len(t, records, 3)
 	payload, err := ReadPayload(file, records[2])
 	require.NoError(t, err)
