@@ -28,7 +28,7 @@ func needsEpoch(command state.Command) bool {
 // A cluster that was restored from a copy of all its directories cannot be told from one that has restarted. In both,
 // every process is new. So each process moves the IDs beyond those of any lost history before it proposes a command.
 func (s *Service) maybeStartEpoch(ctx context.Context) error {
-	if s.hasStartedEpoch.Load() {
+	if s.isInEpoch() {
 		return nil
 	}
 	// The barrier brings the committed time and the roster up to date. Concurrent callers may each start an epoch.
@@ -36,7 +36,7 @@ func (s *Service) maybeStartEpoch(ctx context.Context) error {
 		return err
 	}
 	command, err := s.planEpoch(ctx)
-	if err != nil || s.hasStartedEpoch.Load() {
+	if err != nil || s.isInEpoch() {
 		return err
 	}
 	if err := s.executeOnce(ctx, command); err != nil {
@@ -45,6 +45,9 @@ func (s *Service) maybeStartEpoch(ctx context.Context) error {
 	s.hasStartedEpoch.Store(true)
 	return nil
 }
+
+// isInEpoch is false again if the cluster has been initialized anew, or recovered from before its first epoch.
+func (s *Service) isInEpoch() bool { return s.hasStartedEpoch.Load() && s.machine.GetTime() != 0 }
 
 func (s *Service) planEpoch(ctx context.Context) (*state.StartEpoch, error) {
 	for {

@@ -125,7 +125,7 @@ type version1ExpireExtents struct {
 	Extents []snapshot.ExtentID `cbor:"1,keyasint"`
 }
 
-func (c *version1ExpireExtents) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *version1ExpireExtents) apply(tx *transaction) (any, error) {
 	for _, id := range c.Extents {
 		if e := tx.extents[id]; e != nil && e.Totals.BatchCount > 0 {
 			if retention := tx.tables[e.Table].Definition.Retention; retention > 0 && hasElapsed(retention, e.getNewestTime(), tx.now) {
