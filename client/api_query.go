@@ -33,18 +33,22 @@ type QueryResponse struct {
 	// Receipt is the ID of the stored Receipt.
 	Receipt    string      `json:"receipt,omitempty"`
 	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`
-	Stats      QueryStats  `json:"stats"`
+	// RetainedSince is set if retention has removed records of the table. The answer covers no record before it.
+	RetainedSince *time.Time `json:"retained_since,omitempty"`
+	Stats         QueryStats `json:"stats"`
 }
 
 // Column is a column of a table or of a result.
 type Column struct {
 	Name string `json:"name"`
-	// Type is PostgreSQL's name for the type: bigint, text, timestamptz, double precision or numeric.
+	// Type is PostgreSQL's name for the type, such as bigint, timestamptz or numeric.
 	Type string `json:"type"`
 	// ID is the stable ID of a table's column, and 0 in a result.
 	ID uint16 `json:"id,omitempty"`
 	// MaxLength is the n of a table's varchar(n) column.
 	MaxLength int `json:"max_length,omitempty"`
+	// GeneratedAs is the expression of a table's generated column, which writers must not supply.
+	GeneratedAs string `json:"generated_as,omitempty"`
 }
 
 // TimeBounds is the window Start <= t < End that the WHERE clause puts on the
@@ -89,6 +93,8 @@ type Receipt struct {
 	TimeBounds *TimeBounds `json:"time_bounds,omitempty"`
 	Snapshot   string      `json:"snapshot"`
 	Columns    []Column    `json:"columns"`
+	// RetainedSince is that of the QueryResponse.
+	RetainedSince *time.Time `json:"retained_since,omitempty"`
 	// Parameters holds the values of $1, $2 and so on, if SQL has any.
 	Parameters json.RawMessage `json:"parameters,omitempty"`
 	// Rows holds the first rows of the answer; a large answer is not stored whole.

@@ -61,6 +61,7 @@ func writeReceipt(output io.Writer, receipt *client.Receipt) error {
 		{"time zone", receipt.TimeZone},
 		{"from", formatBound(bounds.Start)},
 		{"before", formatBound(bounds.End)},
+		{"retained since", formatBound(receipt.RetainedSince)},
 		{"snapshot", receipt.Snapshot},
 		{"network bytes", receipt.NetworkBytes},
 		{"rows", fmt.Sprintf("%d (%d stored)", receipt.RowCount, len(receipt.Rows))},
@@ -83,12 +84,29 @@ func verifyReceipt(command *cobra.Command, cluster *client.Client, arguments []s
 	if err != nil {
 		return fmt.Errorf("run the query of receipt %s again: %w", receipt.ID, err)
 	}
-	if err := compareAnswers(receipt, result.Rows); err != nil {
+	if err := compareAnswers(receipt, selectColumns(result, receipt.Columns)); err != nil {
 		return fmt.Errorf("receipt %s does not match snapshot %s: %w", receipt.ID, receipt.Snapshot, err)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "receipt %s matches snapshot %s: %d rows, answer digest %s\n",
 		receipt.ID, receipt.Snapshot, len(result.Rows), receipt.AnswerDigest)
 	return err
+}
+
+// selectColumns returns the rows of result without the columns that SELECT * has gained since the receipt, through ADD COLUMN.
+func selectColumns(result *client.QueryResponse, columns []client.Column) [][]*string {
+	if len(result.Columns) <= len(columns) {
+		return result.Rows
+	}
+	rows := make([][]*string, len(result.Rows))
+	for index, column := range result.Columns {
+		if len(columns) > 0 && column.Name == columns[0].Name {
+			columns = columns[1:]
+			for rowIndex, row := range result.Rows {
+				rows[rowIndex] = append(rows[rowIndex], row[index])
+			}
+		}
+	}
+	return rows
 }
 
 // compareAnswers names the first difference that the receipt has the detail to show.

@@ -12,8 +12,8 @@ import (
 
 // CreateTable creates a table and assigns the IDs of its columns. With ifNotExists,
 // it returns an existing table instead of errcode.Conflict.
-func (s *Service) CreateTable(ctx context.Context, name string, columns []schema.Column, ifNotExists bool) (*catalog.Table, error) {
-	return propose[*catalog.Table](ctx, s, &state.CreateTable{Name: name, Columns: columns, IfNotExists: ifNotExists})
+func (s *Service) CreateTable(ctx context.Context, name string, columns []schema.Column, layout schema.Layout, ifNotExists bool) (*catalog.Table, error) {
+	return propose[*catalog.Table](ctx, s, &state.CreateTable{Name: name, Columns: columns, Layout: layout, IfNotExists: ifNotExists})
 }
 
 // AddColumn appends a column to a table and assigns its ID.

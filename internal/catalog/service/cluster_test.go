@@ -86,7 +86,7 @@ func runCluster(t *testing.T, seed uint64, workerCount int, test func(*testClust
 			c.startCoordinator(coordinator)
 		}
 		require.NoError(t, consensus.Initialize(t.Context(), c.network.Listen("admin", new(rpc.Mux)), c.peers))
-		table, err := c.coordinators[0].CreateTable(t.Context(), testTable, []schema.Column{{Name: "ts", Type: value.Timestamp}}, false)
+		table, err := c.coordinators[0].CreateTable(t.Context(), testTable, []schema.Column{{Name: "ts", Type: value.Timestamp}}, schema.Layout{}, false)
 		require.NoError(t, err)
 		c.table = table.Schema.ID
 		for range workerCount {

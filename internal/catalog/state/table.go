@@ -118,7 +118,7 @@ func appendColumns(base *schema.Table, columns []schema.Column) (*schema.Table, 
 		return nil, errcode.New(errcode.InvalidInput, "table %q would have %d columns; expected 1 to %d",
 			base.Name, columnCount, catalog.MaxColumnCount)
 	}
-	extended := &schema.Table{ID: base.ID, Name: base.Name, Columns: slices.Clone(base.Columns)}
+	extended := &schema.Table{ID: base.ID, Name: base.Name, Columns: slices.Clone(base.Columns), Layout: base.Layout}
 	for _, column := range columns {
 		if err := catalog.CheckName("column", column.Name); err != nil {
 			return nil, err
@@ -144,6 +144,8 @@ type CreateTable struct {
 	Name        string          `cbor:"1,keyasint"`
 	Columns     []schema.Column `cbor:"2,keyasint"`
 	IfNotExists bool            `cbor:"3,keyasint,omitempty"`
+	// Layout names columns by their 1-based positions, which become their IDs.
+	Layout schema.Layout `cbor:"4,keyasint,omitzero"`
 }
 
 func (c *CreateTable) apply(tx *transaction) (any, error) {
@@ -156,7 +158,7 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 	if err := tx.checkNewTable(c.Name); err != nil {
 		return nil, err
 	}
-	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name}, c.Columns)
+	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name, Layout: c.Layout}, c.Columns)
 	if err != nil {
 		return nil, err
 	}

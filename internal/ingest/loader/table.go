@@ -53,6 +53,9 @@ func formatCreateTable(name string, columns []schema.Column) string {
 func convertTable(table *client.Table) (*schema.Table, error) {
 	converted := &schema.Table{ID: schema.TableID(table.ID), Name: table.Name}
 	for _, column := range table.Columns {
+		if column.GeneratedAs != "" { // The worker computes it.
+			continue
+		}
 		columnType, isKnown := value.FindType(column.Type)
 		if !isKnown {
 			return nil, fmt.Errorf("column %q of table %q has the unknown type %q", column.Name, table.Name, column.Type)

@@ -21,6 +21,10 @@ type Column struct {
 	Type value.Type `cbor:"3,keyasint"`
 	// MaxLength is the n of varchar(n), in characters, or 0 if the length is unlimited.
 	MaxLength int `cbor:"4,keyasint,omitempty"`
+	// GeneratedAs is the SQL expression of a stored generated column, or empty for a column that writers supply.
+	GeneratedAs string `cbor:"5,keyasint,omitempty"`
+	// HasOlderRecords marks a generated column that ALTER TABLE added, so that some records do not store it.
+	HasOlderRecords bool `cbor:"6,keyasint,omitempty"`
 }
 
 // FormatType returns the column's type as it is declared, such as "character varying(64)".
@@ -47,6 +51,17 @@ func (t *Table) FindColumn(name string) (Column, bool) {
 // FindTimeColumn returns the table's time column: its first timestamptz column.
 func (t *Table) FindTimeColumn() (Column, bool) {
 	return t.findFirst(func(column Column) bool { return column.Type == value.Timestamp })
+}
+
+// OmitGeneratedColumns returns the table as writers see it. That is t itself if it has no generated column.
+func (t *Table) OmitGeneratedColumns() *Table {
+	isGenerated := func(column Column) bool { return column.GeneratedAs != "" }
+	if !slices.ContainsFunc(t.Columns, isGenerated) {
+		return t
+	}
+	written := *t
+	written.Columns = slices.DeleteFunc(slices.Clone(t.Columns), isGenerated)
+	return &written
 }
 
 func (t *Table) findFirst(matches func(Column) bool) (Column, bool) {

@@ -1,6 +1,8 @@
 package aggregate
 
 import (
+	"github.com/cockroachdb/apd/v3"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -12,6 +14,7 @@ type State struct {
 	isValid bool   // Of the other functions: whether there was a non-NULL value.
 	sum     value.Int128
 	doubles *doubleSum
+	numeric *apd.Decimal
 	extreme value.Key
 }
 
@@ -40,6 +43,8 @@ func (s *State) Add(aggregate plan.Aggregate, key value.Key) {
 		s.AddExtreme(aggregate.Function, key)
 	case aggregate.Column.Type == value.Double:
 		s.AddDouble(value.DecodeDouble(key.Int()))
+	case aggregate.Column.Type == value.Text:
+		s.AddNumeric(key, 1)
 	case aggregate.Column.Type == value.WideInteger:
 		s.AddSum(key.Int128())
 	default:
@@ -56,6 +61,8 @@ func (s *State) Merge(function plan.Function, other *State) {
 		s.AddExtreme(function, other.extreme)
 	case other.doubles != nil:
 		s.getDoubles().merge(other.doubles)
+	case other.numeric != nil:
+		s.addDecimal(other.numeric)
 	default:
 		s.AddSum(other.sum)
 	}
@@ -73,6 +80,8 @@ func (s *State) GetResult(function plan.Function) (value.Value, error) {
 	case s.doubles != nil:
 		sum, err := s.doubles.round()
 		return value.NewInt(value.EncodeDouble(sum)), err
+	case s.numeric != nil:
+		return value.New(value.NewNumericKey(s.numeric)), nil
 	}
 	return value.New(s.sum.Key()), nil
 }
@@ -94,6 +103,8 @@ func (s *State) encode(writer *wire.Writer, aggregate *plan.Aggregate) {
 	case !s.isValid:
 	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Double:
 		s.doubles.encode(writer)
+	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Text:
+		writer.PutString(s.numeric.String())
 	case aggregate.Function == plan.Sum:
 		putInt128(writer, s.sum)
 	case aggregate.Column.Type == value.Text:
@@ -110,6 +121,8 @@ func (s *State) mergeEncoded(reader *wire.Reader, aggregate *plan.Aggregate) {
 	case !reader.ReadBool():
 	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Double:
 		s.getDoubles().mergeEncoded(reader)
+	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Text:
+		s.mergeEncodedNumeric(reader)
 	case aggregate.Function == plan.Sum:
 		s.AddSum(readInt128(reader))
 	case aggregate.Column.Type == value.Text:

@@ -109,6 +109,17 @@ type Stats struct {
 	Rounds     []driver.RoundStats
 }
 
+// Add adds the cost of another plan of the same statement. MaxNodeBytes becomes an upper bound.
+func (s *Stats) Add(other *Stats) {
+	s.NetworkBytes += other.NetworkBytes
+	s.CoordinatorBytes += other.CoordinatorBytes
+	s.MaxNodeBytes += other.MaxNodeBytes
+	s.QueueTime += other.QueueTime
+	s.RoundCount += other.RoundCount
+	s.RawBytes, s.SnapshotRecords = max(s.RawBytes, other.RawBytes), max(s.SnapshotRecords, other.SnapshotRecords)
+	s.Cached, s.Rounds = s.Cached || other.Cached, append(s.Rounds, other.Rounds...)
+}
+
 // Run returns the answer. While data is missing it tries again until the deadline
 // of ctx, and then fails with errcode.ShardUnavailable.
 func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) {
@@ -117,7 +128,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 		return nil, errcode.New(errcode.InvalidInput, "method %q is not one of %q", request.Method, methods)
 	}
 	if len(request.Manifest.Extents) == 0 {
-		return answerEmptyTable(request.Query)
+		return answerEmptyTable(ctx, request.Query)
 	}
 	q := newQuery(d, request)
 	ticket, err := d.admission.enqueue(request.User, estimateCost(request.Query, q.index.boundRecordCount(request.Query.Window)))
@@ -137,18 +148,18 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 }
 
 // answerEmptyTable needs no driver, so it also answers before any worker has joined.
-func answerEmptyTable(query *plan.Query) (*Result, error) {
+func answerEmptyTable(ctx context.Context, query *plan.Query) (*Result, error) {
 	var groupRows [][]value.Value
-	if len(query.GroupBy) == 0 {
+	if len(query.GroupBy) == 0 && query.Records == nil {
 		row := make([]value.Value, len(query.Aggregates))
 		for index, aggregate := range query.Aggregates {
-			if aggregate.Function == plan.Count {
+			if aggregate.Function == plan.Count || aggregate.Function == plan.CountDistinct {
 				row[index] = value.NewInt(0)
 			}
 		}
 		groupRows = append(groupRows, row)
 	}
-	rows, err := postprocess.Apply(query, groupRows)
+	rows, err := postprocess.Apply(ctx, query, groupRows)
 	if err != nil {
 		return nil, err
 	}

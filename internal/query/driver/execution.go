@@ -103,7 +103,13 @@ func (e *execution) computeGroupRows(ctx context.Context) ([][]value.Value, erro
 	var rows [][]value.Value
 	var err error
 	switch {
-	case query.TopK != nil:
+	case query.Derived != nil:
+		return nil, errcode.New(errcode.Unsupported, "an expression of a table's columns is not supported in a key, an argument or a condition")
+	case query.Records != nil:
+		return nil, errcode.New(errcode.Unsupported, "a SELECT of individual records is not supported: use an aggregate function or GROUP BY")
+	case slices.ContainsFunc(query.Aggregates, func(aggregate plan.Aggregate) bool { return aggregate.Function == plan.CountDistinct }):
+		return nil, errcode.New(errcode.Unsupported, "count(DISTINCT ...) is not supported")
+	case query.TopK != nil && query.TopK.K > 0 && !query.TopK.KeepsTies && len(query.GroupBy) == 1 && query.GroupBy[0].Bucket == nil:
 		rows, err = e.computeTopRows(ctx)
 	case len(query.GroupBy) > 0 || slices.ContainsFunc(query.Aggregates, isMergeable):
 		rows, err = e.computeMergeable(ctx, query.Filter)

@@ -19,9 +19,7 @@ func (e *execution) findPercentiles(ctx context.Context, filter *plan.Predicate,
 	for index, aggregate := range e.request.Query.Aggregates {
 		if aggregate.Function == plan.Percentile && aggregate.Column == column {
 			cellIndexes = append(cellIndexes, index)
-			query.Percentiles = append(query.Percentiles, rank.Percentile{
-				Numerator: aggregate.Fraction.Numerator, Denominator: aggregate.Fraction.Denominator, Descending: aggregate.Descending,
-			})
+			query.Percentiles = append(query.Percentiles, aggregate)
 		}
 	}
 	answers, err := rank.Search(ctx, &rankCluster{e, operation.Scope{Filter: filter, Column: column}}, query)

@@ -112,7 +112,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return reply, nil
 	}
 	if err == nil {
-		reply.Rows, err = postprocess.Apply(request.Query, groupRows)
+		reply.Rows, err = postprocess.Apply(ctx, request.Query, groupRows)
 	}
 	if err == nil {
 		err = reservation.Grow(ctx, EstimateResultBytes(reply.Rows))

@@ -9,27 +9,28 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-// MaxResultRows is the largest result, and the largest number of groups that a
-// query other than top-k may produce.
+// MaxResultRows is the largest result.
 const MaxResultRows = 100_000
 
-// Query is one aggregate query over one table.
+// Query is one query over one table.
 //
-// The cluster computes group rows: the values of GroupBy followed by those of
-// Aggregates, and exactly one row if GroupBy is empty. The remaining fields
-// turn group rows into the result.
+// The cluster computes source rows, which Steps turn into the result. With Records,
+// they are single records. Otherwise they are group rows: the values of GroupBy
+// followed by those of Aggregates, and exactly one row if GroupBy is empty.
 type Query struct {
 	Table schema.TableID `cbor:"1,keyasint"`
-	// Filter is the whole WHERE clause; nil matches every record.
+	// Filter is the whole WHERE clause and the expiry cutoff; nil matches every record.
 	Filter *Predicate `cbor:"2,keyasint,omitempty"`
 	// Window is implied by Filter, and serves only to skip extents.
 	Window     *Window     `cbor:"3,keyasint,omitempty"`
 	GroupBy    []GroupKey  `cbor:"4,keyasint,omitempty"`
 	Aggregates []Aggregate `cbor:"5,keyasint,omitempty"`
-	// TopK, if set, states that the result depends only on the first K groups.
-	TopK *TopK `cbor:"6,keyasint,omitempty"`
-	// Finish orders, limits and projects the group rows.
-	Finish Finish `cbor:"7,keyasint,omitzero"`
+	// TopK, if set, states which groups the result depends on.
+	TopK  *TopK  `cbor:"6,keyasint,omitempty"`
+	Steps []Step `cbor:"7,keyasint,omitempty"`
+	// Derived defines the computed columns that the other fields refer to.
+	Derived []DerivedColumn `cbor:"8,keyasint,omitempty"`
+	Records *Records        `cbor:"9,keyasint,omitempty"`
 }
 
 // UnmarshalCBOR refuses a plan with an unknown field, whatever message holds it. A node
@@ -50,65 +51,12 @@ func (w *Window) Overlaps(minTime, maxTime int64) bool {
 	return w == nil || minTime <= w.Max && maxTime >= w.Min
 }
 
-// Column references a table column. The zero Column references none.
+// Column references a stored column or a DerivedColumn. The zero Column references none.
 type Column struct {
-	_    struct{} `cbor:",toarray"`
-	ID   schema.ColumnID
+	_  struct{} `cbor:",toarray"`
+	ID schema.ColumnID
+	// Type is a storage type.
 	Type value.Type
-}
-
-// Function is an aggregate function.
-type Function uint8
-
-// The aggregate functions. Count without a column is count(*).
-const (
-	Count Function = iota + 1
-	Sum
-	Min
-	Max
-	Mode
-	Percentile
-)
-
-// IsMergeable reports whether partial results of f combine in a single round.
-func (f Function) IsMergeable() bool { return f <= Max }
-
-// Aggregate is one aggregate call.
-type Aggregate struct {
-	Function Function `cbor:"1,keyasint"`
-	Column   Column   `cbor:"2,keyasint,omitzero"`
-	// Fraction is the p of a Percentile.
-	Fraction Fraction `cbor:"3,keyasint,omitzero"`
-	// Descending makes a Percentile count from the largest value, and a Mode
-	// break ties toward the largest key.
-	Descending bool `cbor:"4,keyasint,omitempty"`
-}
-
-// GetResultType returns the SQL type of the aggregate's value.
-func (a Aggregate) GetResultType() value.Type {
-	switch {
-	case a.Function == Count:
-		return value.Bigint
-	case a.Function == Sum && a.Column.Type == value.Bigint:
-		return value.WideInteger
-	}
-	return a.Column.Type
-}
-
-// Fraction is the exact ratio Numerator/Denominator, in [0, 1].
-type Fraction struct {
-	_                      struct{} `cbor:",toarray"`
-	Numerator, Denominator uint64
-}
-
-// TopK asks for the first K groups of a query whose GroupBy is one plain column,
-// ordered by one aggregate descending and then by key ascending, NULL key last.
-type TopK struct {
-	K int `cbor:"1,keyasint"`
-	// Aggregate is the index in Query.Aggregates of count(*) or of a sum of bigint.
-	Aggregate int `cbor:"2,keyasint"`
-	// NullSumsFirst ranks groups whose sum is NULL first instead of last.
-	NullSumsFirst bool `cbor:"3,keyasint,omitempty"`
 }
 
 // GroupKey is one GROUP BY expression.
@@ -116,4 +64,41 @@ type GroupKey struct {
 	Column Column `cbor:"1,keyasint"`
 	// Bucket, if set, replaces each timestamp of Column by the start of its bucket.
 	Bucket *calendar.Bucket `cbor:"2,keyasint,omitempty"`
+}
+
+// TopK states that the result depends only on the leading groups of a ranking by one
+// aggregate, descending. It is a permission: the cluster may omit the other groups or not,
+// because the Steps rank and filter again. Each group that it returns must be exact.
+type TopK struct {
+	// K is the number of leading groups in each partition, or 0 if only MinTotal restricts them.
+	K int `cbor:"1,keyasint"`
+	// Aggregate is the index in Query.Aggregates of count(*) or of a sum of bigint.
+	Aggregate int `cbor:"2,keyasint"`
+	// NullSumsFirst ranks groups whose sum is NULL first instead of last.
+	NullSumsFirst bool `cbor:"3,keyasint,omitempty"`
+	// PartitionKeys are the ascending indexes in Query.GroupBy of the keys for each of
+	// whose values there is a separate ranking. At least one key is not among them.
+	PartitionKeys []int `cbor:"4,keyasint,omitempty"`
+	// KeepsTies asks for every group whose total equals that of the K-th. Otherwise ties
+	// go to the smallest keys, compared in the order of Query.GroupBy with NULL last.
+	KeepsTies bool `cbor:"5,keyasint,omitempty"`
+	// MinTotal, if set, excludes the groups whose total is smaller or NULL.
+	MinTotal *value.Int128 `cbor:"6,keyasint,omitempty"`
+}
+
+// Records asks for the matching records themselves, identical ones included.
+type Records struct {
+	// Columns are the cells of each source row.
+	Columns []Column `cbor:"1,keyasint"`
+	// Limit, if positive, states that the result depends only on the first Limit records:
+	// by Order, and then by Columns, ascending with NULL last. The cluster may return more.
+	Limit int           `cbor:"2,keyasint,omitempty"`
+	Order []ColumnOrder `cbor:"3,keyasint,omitempty"`
+}
+
+// ColumnOrder is one sort key of Records. Its Column need not be among Records.Columns.
+type ColumnOrder struct {
+	_                      struct{} `cbor:",toarray"`
+	Column                 Column
+	Descending, NullsFirst bool
 }

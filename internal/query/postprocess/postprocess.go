@@ -1,117 +1,113 @@
-// Package postprocess turns a query's group rows into its result: HAVING, ORDER BY,
-// LIMIT, the select list, and any outer query. It runs on one node, on at most
-// plan.MaxResultRows rows.
+// Package postprocess applies the Steps of a plan to rows in memory: HAVING, window
+// functions, ORDER BY, LIMIT, the select list, and any outer query. It also joins results.
 package postprocess
 
 import (
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// MaxCells bounds rows times columns at every step.
-const MaxCells = 40 * plan.MaxResultRows
+const (
+	// MaxCells bounds the rows times the columns of a result.
+	MaxCells = 40 * plan.MaxResultRows
+	// maxComputedBytes bounds the text that the expressions of one list add to what the rows already hold.
+	maxComputedBytes = 256 << 20
+	// cancellationInterval is the number of rows between two checks of the context.
+	cancellationInterval = 256
+)
 
 type row = []value.Value
 
-// Apply returns the result rows of query. groupRows may be in any order, and are not modified.
-func Apply(query *plan.Query, groupRows [][]value.Value) ([][]value.Value, error) {
-	return applyFinish(&query.Finish, sortByGroupKeys(groupRows))
+// Apply returns the result rows of query. sourceRows may be in any order, and are not modified.
+func Apply(ctx context.Context, query *plan.Query, sourceRows [][]value.Value) ([][]value.Value, error) {
+	return ApplySteps(ctx, query.Steps, SortSourceRows(sourceRows))
 }
 
-// sortByGroupKeys returns a sorted copy of groupRows, which start with distinct keys.
-func sortByGroupKeys(groupRows []row) []row {
-	sorted := slices.Clone(groupRows)
+// SortSourceRows returns a copy of rows in the order that the first step of a plan expects.
+func SortSourceRows(rows [][]value.Value) [][]value.Value {
+	sorted := slices.Clone(rows)
 	slices.SortFunc(sorted, func(a, b row) int { return slices.CompareFunc(a, b, value.Compare) })
 	return sorted
 }
 
-// applyFinish keeps the order of rows wherever finish.Order leaves a tie.
-func applyFinish(finish *plan.Finish, rows []row) ([]row, error) {
-	if err := checkSize(len(rows), len(finish.Projection)); err != nil {
-		return nil, err
-	}
-	if finish.Projection != nil {
-		rows = projectRows(finish.Projection, rows)
-	}
-	rows = sortRows(finish.Order, filterRows(finish.Having, rows))
-	rows = rows[min(finish.Offset, len(rows)):]
-	if finish.Limit != nil {
-		rows = rows[:min(*finish.Limit, len(rows))]
-	}
-	for index, cells := range rows {
-		rows[index] = cells[:len(cells)-finish.HiddenCount]
-	}
-	if finish.Outer != nil {
-		return applyOuter(finish.Outer, rows)
+// ApplySteps applies steps to rows, which it does not modify. Only a Project or a Series,
+// with which every plan ends, is limited to plan.MaxResultRows rows and MaxCells cells.
+func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ [][]value.Value, err error) {
+	for _, step := range steps {
+		switch {
+		case step.Filter != nil:
+			rows, err = filterRows(ctx, step.Filter, rows)
+		case step.Project != nil:
+			if err = CheckSize(len(rows), len(step.Project)); err == nil {
+				rows, err = projectRows(ctx, step.Project, rows)
+			}
+		case step.Group != nil:
+			rows, err = groupRows(ctx, step.Group, rows)
+		case step.Window != nil:
+			rows, err = appendWindow(ctx, step.Window, rows)
+		case step.Sort != nil:
+			rows, err = sortRows(ctx, step.Sort, rows)
+		case step.Limit != nil:
+			rows = rows[min(step.Limit.Offset, len(rows)):]
+			rows = rows[:min(step.Limit.Count, len(rows))]
+		case step.Series != nil:
+			rows, err = joinSeries(step.Series, rows)
+		}
+		if err != nil {
+			return nil, err
+		}
 	}
 	return rows, nil
 }
 
-func checkSize(rowCount, columnCount int) error {
+// CheckSize returns an error if a result of this size exceeds the limits.
+func CheckSize(rowCount, columnCount int) error {
 	if rowCount > plan.MaxResultRows || rowCount*columnCount > MaxCells {
-		return errcode.New(errcode.TooLarge, "the query produces %d rows of %d columns; the limits are %d rows and %d cells",
+		return errcode.New(errcode.TooLarge, "the query produces at least %d rows of %d columns; the limits are %d rows and %d cells",
 			rowCount, columnCount, plan.MaxResultRows, MaxCells)
 	}
 	return nil
 }
 
-func projectRows(projection []plan.Operand, rows []row) []row {
-	projected := make([]row, len(rows))
-	cells := make(row, len(rows)*len(projection))
-	for rowIndex, source := range rows {
-		target := cells[:len(projection):len(projection)]
-		for index, operand := range projection {
-			target[index] = operand.Default
-			if operand.Position > 0 && source[operand.Position-1].Valid {
-				target[index] = source[operand.Position-1]
+// projectRows returns, for each of rows, the values of nodes.
+func projectRows(ctx context.Context, nodes []*expression.Node, rows []row) ([]row, error) {
+	const fixedKeyBytes = 32 // A shorter key costs about as much as its cell, which the caller has accounted for.
+	projected, cells, computedBytes := make([]row, len(rows)), make(row, len(rows)*len(nodes)), 0
+	for index := range projected {
+		projected[index] = cells[index*len(nodes):][:len(nodes):len(nodes)]
+	}
+	for column, node := range nodes {
+		program, err := expression.Compile(node)
+		for index := 0; index < len(rows) && err == nil; index++ {
+			if projected[index][column], err = program.EvaluateRow(rows[index]); node.TrimRelabeling().Input == 0 {
+				computedBytes += max(0, len(projected[index][column].Key)-fixedKeyBytes)
+			}
+			if computedBytes > maxComputedBytes {
+				err = errcode.New(errcode.TooLarge, "the query computes more than %d bytes of text", maxComputedBytes)
+			} else if index%cancellationInterval == 0 && err == nil {
+				err = ctx.Err()
 			}
 		}
-		projected[rowIndex], cells = target, cells[len(projection):]
-	}
-	return projected
-}
-
-func filterRows(filter *plan.Predicate, rows []row) []row {
-	if filter == nil {
-		return rows
-	}
-	return slices.DeleteFunc(rows, func(cells row) bool { return !matchRow(filter, cells) })
-}
-
-// sortRows is a stable sort. It sorts indexes, which is O(n log n) where slices.SortStableFunc is not.
-func sortRows(order []plan.SortKey, rows []row) []row {
-	if len(order) == 0 {
-		return rows
-	}
-	indexes := make([]int, len(rows))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(a, b int) int {
-		for _, key := range order {
-			if comparison := compareCells(key, rows[a][key.Position-1], rows[b][key.Position-1]); comparison != 0 {
-				return comparison
-			}
+		if err != nil {
+			return nil, err
 		}
-		return a - b
-	})
-	sorted := make([]row, len(rows))
-	for position, index := range indexes {
-		sorted[position] = rows[index]
 	}
-	return sorted
+	return projected, nil
 }
 
-func compareCells(key plan.SortKey, a, b value.Value) int {
-	isReversed := key.Descending
-	if a.Valid != b.Valid {
-		isReversed = key.NullsFirst
+func isTrue(cell value.Value) bool { return cell.Valid && cell.Key.Int() != 0 }
+
+func filterRows(ctx context.Context, condition *expression.Node, rows []row) (kept []row, _ error) {
+	truths, err := projectRows(ctx, []*expression.Node{condition}, rows)
+	for index, truth := range truths {
+		if isTrue(truth[0]) {
+			kept = append(kept, rows[index])
+		}
 	}
-	if isReversed {
-		return value.Compare(b, a)
-	}
-	return value.Compare(a, b)
+	return kept, err
 }

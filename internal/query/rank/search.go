@@ -3,10 +3,10 @@ package rank
 import (
 	"context"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // Cluster runs the rounds of a search.
@@ -23,27 +23,9 @@ type Round struct {
 	CandidateCount uint64
 }
 
-// Percentile selects the value at rank max(1, ceil(n * Numerator / Denominator)) of n.
-type Percentile struct {
-	Numerator, Denominator uint64
-	// Descending counts ranks from the largest value.
-	Descending bool
-}
-
-// GetRank returns the 1-based ascending rank among count values, count >= 1.
-func (p Percentile) GetRank(count uint64) uint64 {
-	high, low := bits.Mul64(count, p.Numerator)
-	quotient, remainder := bits.Div64(high, low, p.Denominator)
-	rank := max(1, quotient+min(remainder, 1))
-	if p.Descending {
-		return count + 1 - rank
-	}
-	return rank
-}
-
 // Query describes a search. Only Percentiles and IsText affect the answer.
 type Query struct {
-	Percentiles []Percentile
+	Percentiles []plan.Aggregate
 	IsText      bool
 	// TaskCount is the number of tasks, at least 1.
 	TaskCount int

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // sortedSource is a Source over sorted keys. If isMisleading, its samples are as bad as possible.
@@ -93,11 +94,11 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 
 func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func findExpected(sorted []value.Key, percentile Percentile) value.Value {
+func findExpected(sorted []value.Key, percentile plan.Aggregate) value.Value {
 	if len(sorted) == 0 {
 		return value.Value{}
 	}
-	product := new(big.Rat).SetFrac(new(big.Int).SetUint64(percentile.Numerator), new(big.Int).SetUint64(percentile.Denominator))
+	product := new(big.Rat).SetFrac(new(big.Int).SetUint64(percentile.Fraction.Numerator), new(big.Int).SetUint64(percentile.Fraction.Denominator))
 	product.Mul(product, big.NewRat(int64(len(sorted)), 1))
 	index := sort.Search(len(sorted), func(i int) bool { return big.NewRat(int64(i+1), 1).Cmp(product) >= 0 })
 	if percentile.Descending {
@@ -142,7 +143,9 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		}
 		for range 1 + random.IntN(3) {
 			denominator := drawElement[uint64](random, 1, 2, 100, math.MaxUint64-1)
-			query.Percentiles = append(query.Percentiles, Percentile{random.Uint64N(denominator + 1), denominator, random.IntN(3) == 0})
+			query.Percentiles = append(query.Percentiles, plan.Aggregate{
+				Fraction: plan.Fraction{Numerator: random.Uint64N(denominator + 1), Denominator: denominator}, Descending: random.IntN(3) == 0,
+			})
 		}
 		cluster, sorted := generateCluster(random, query, drawElement(random, 0, 1, 2, 100, 3000), !query.IsText && random.IntN(3) == 0)
 		answers, err := Search(t.Context(), cluster, query)
@@ -158,7 +161,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 
 func TestMedianTakesFewRounds(t *testing.T) {
 	for seed := range uint64(12) {
-		query := Query{Percentiles: []Percentile{{1, 2, false}}, TaskCount: 64, Seed: seed}
+		query := Query{Percentiles: []plan.Aggregate{{Fraction: plan.Fraction{Numerator: 1, Denominator: 2}}}, TaskCount: 64, Seed: seed}
 		cluster, sorted := generateCluster(rand.New(rand.NewPCG(seed, 2)), query, 100_000, false)
 		answers, err := Search(t.Context(), cluster, query)
 		require.NoError(t, err)

@@ -26,7 +26,7 @@ import (
 func bindAggregateQuery(t testing.TB, text string) *plan.Query {
 	statement, err := sql.Parse(text)
 	require.NoError(t, err, text)
-	bound, err := sql.Bind(statement.(*sql.Select), sql.Environment{Table: &schema.Table{Name: "t", Columns: segmenttest.Columns}})
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: &schema.Table{Name: "t", Columns: segmenttest.Columns}})
 	require.NoError(t, err, text)
 	return bound.Query
 }
@@ -70,7 +70,7 @@ func TestAggregateMatchesRowByRowEvaluation(t *testing.T) {
 			require.NoError(t, err)
 			groupRows, err := table.ListRows()
 			require.NoError(t, err)
-			actual, err := postprocess.Apply(query, groupRows)
+			actual, err := postprocess.Apply(t.Context(), query, groupRows)
 			require.NoError(t, err)
 			expected, err := plantest.Evaluate(query, records)
 			require.NoError(t, err)

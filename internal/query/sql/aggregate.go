@@ -5,122 +5,227 @@ import (
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// getAggregateFunction returns the function with the given name, or 0.
-func getAggregateFunction(name string) plan.Function {
-	switch name {
-	case "count":
-		return plan.Count
-	case "sum":
-		return plan.Sum
-	case "min":
-		return plan.Min
-	case "max":
-		return plan.Max
-	case "mode":
-		return plan.Mode
-	case "median", "percentile_disc":
-		return plan.Percentile
-	}
-	return 0
+func isAggregateFunction(name string) bool {
+	return containsWord(" count sum avg min max bool_and bool_or every mode median percentile_disc percentile_cont array_agg string_agg ", name)
 }
 
-func (b *selectBinder) bindAggregate(e *expression) (aggregate plan.Aggregate, err error) {
-	aggregate.Function = getAggregateFunction(e.name)
-	var argument *expression
-	switch hasOrder := e.withinGroup != nil; {
-	case !hasOrder && len(e.operands) == 1 && e.name != "percentile_disc":
-		argument = e.operands[0]
-	case hasOrder && (e.name == "mode" && len(e.operands) == 0 || e.name == "percentile_disc" && len(e.operands) == 1):
-		argument, aggregate.Descending = e.withinGroup.expression, e.withinGroup.descending
-	default:
-		return aggregate, newInvalidError("%s has the wrong arguments: expected %s", e, getAggregateUsage(e.name))
-	}
-	switch e.name {
-	case "count":
-		if argument.kind == star || argument.kind == numberLiteral {
-			return aggregate, nil
-		}
-	case "median":
-		aggregate.Fraction = plan.Fraction{Numerator: 1, Denominator: 2}
-	case "percentile_disc":
-		if aggregate.Fraction, err = b.evaluateFraction(e.operands[0]); err != nil {
-			return aggregate, err
-		}
-	}
-	if aggregate.Column, err = b.bindInput(argument); err != nil {
-		return aggregate, err
-	}
-	if aggregate.Function == plan.Sum && (aggregate.Column.Type == value.Text || aggregate.Column.Type == value.Timestamp) {
-		return aggregate, newInvalidError("%s: function sum(%s) does not exist", e, aggregate.Column.Type)
-	}
-	return aggregate, nil
+// aggregateBinder expresses one SQL aggregate function in terms of the functions of a plan.
+type aggregateBinder struct {
+	// scope binds the arguments.
+	*scope
+	node   *syntaxNode
+	filter *expression.Node
+	// addCall returns the slot of a call's result.
+	addCall func(plan.Call) int
 }
 
-func getAggregateUsage(name string) string {
-	switch name {
-	case "mode":
-		return "mode(column) or mode() WITHIN GROUP (ORDER BY column)"
-	case "percentile_disc":
-		return "percentile_disc(fraction) WITHIN GROUP (ORDER BY column)"
+func (s *scope) bindGroupAggregate(node *syntaxNode) *expression.Node {
+	if s.grouping == nil {
+		return s.Fail(newInvalidError("an aggregate function is not allowed in %s", s.clause))
 	}
-	return name + "(column)"
+	arguments := &scope{binder: s.binder, source: s.source, clause: "another aggregate function"}
+	return arguments.bindAggregate(node, func(call plan.Call) int {
+		if len(s.grouping.calls) == maxCallCount {
+			s.Fail(newTooLargeError("the query has more than %d aggregate function calls", maxCallCount))
+			return firstAggregateSlot
+		}
+		return firstAggregateSlot + s.grouping.addCall(call)
+	})
 }
 
-// evaluateFraction reads a double as the shortest decimal that identifies it, so
-// the parameter 0.55 means 55/100, as the literal does.
-func (b *selectBinder) evaluateFraction(e *expression) (plan.Fraction, error) {
-	argument, err := b.evaluate(e)
-	if err != nil {
-		return plan.Fraction{}, err
+func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *expression.Node {
+	a, modifiers := aggregateBinder{scope: s, node: node, addCall: addCall}, node.modifiers
+	if modifiers.filter != nil {
+		a.filter = s.Coerce(s.bindExpression(modifiers.filter), value.Boolean, "the argument of FILTER")
 	}
-	if argument.exact == nil {
-		if argument, err = b.requireArgument(argument, e, Double, "0"); err != nil {
-			return plan.Fraction{}, err
+	argumentCount := len(node.operands)
+	switch isPercentile := node.isCall("percentile_disc", "percentile_cont"); {
+	case modifiers.isDistinct && !node.isCall("count", "min", "max", "array_agg", "string_agg"):
+		return s.Fail(newUnsupportedError("DISTINCT in %s is not supported", node.name))
+	case modifiers.withinGroup != nil && node.name == "mode" && argumentCount == 0:
+		return a.bindMode(s.bindValue(modifiers.withinGroup.node), modifiers.withinGroup.descending)
+	case modifiers.withinGroup != nil && isPercentile && argumentCount == 1:
+		return a.bindPercentiles(s.bindValue(modifiers.withinGroup.node))
+	case modifiers.withinGroup != nil || isPercentile:
+	case node.name == "string_agg" && argumentCount == 2:
+		return a.bindStringAggregate()
+	case node.name == "count" && argumentCount == 1 && node.operands[0].kind == star:
+		return a.bindCount(expression.NewBoolean(true))
+	case node.name != "string_agg" && argumentCount == 1:
+		return a.bindUnary(s.bindValue(node.operands[0]))
+	}
+	usage := map[string]string{
+		"mode":            "mode(expression) or mode() WITHIN GROUP (ORDER BY expression)",
+		"percentile_disc": "percentile_disc(fraction) WITHIN GROUP (ORDER BY expression)",
+		"percentile_cont": "percentile_cont(fraction) WITHIN GROUP (ORDER BY expression)",
+		"string_agg":      "string_agg(expression, delimiter)",
+	}[node.name]
+	if usage == "" {
+		usage = node.name + "(expression)"
+	}
+	return s.Fail(newInvalidError("%s has the wrong arguments: expected %s", node, usage))
+}
+
+func newAggregateCall(aggregate plan.Aggregate, argument *expression.Node) plan.Call {
+	if argument != nil {
+		aggregate.Column.Type = argument.Type.GetStorageType()
+	}
+	return plan.Call{Aggregate: aggregate, Argument: argument}
+}
+
+// newResult returns the result of an aggregate of argument, which is nil for count(*).
+func (a aggregateBinder) newResult(aggregate plan.Aggregate, argument *expression.Node, resultType value.Type) *expression.Node {
+	call := newAggregateCall(aggregate, argument)
+	if call.Filter = a.filter; aggregate.Function == plan.Collect {
+		call.Order, call.IsDistinct = bindOrder(a.node.modifiers.order, a.bindValue), a.node.modifiers.isDistinct
+	}
+	return expression.NewInput(resultType, a.addCall(call))
+}
+
+func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
+	switch name := a.node.name; {
+	case name == "count":
+		return a.bindCount(argument)
+	case name == "mode":
+		return a.bindMode(argument, false)
+	case name == "median":
+		return a.bindSelection(plan.Aggregate{Function: plan.Percentile, Fraction: plan.Fraction{Numerator: 1, Denominator: 2}}, argument)
+	case name == "array_agg" && !argument.Type.IsArray():
+		return a.newResult(plan.Aggregate{Function: plan.Collect}, argument, argument.Type.GetArrayType())
+	case name == "sum" && expression.IsNumberType(argument.Type):
+		sumType := map[value.Type]value.Type{value.Smallint: value.Bigint, value.Integer: value.Bigint, value.Real: value.Real, value.Double: value.Double}[argument.Type]
+		if sumType == expression.Unknown {
+			sumType = value.Numeric
 		}
-		argument.exact, _ = new(big.Rat).SetString(strconv.FormatFloat(argument.double, 'e', -1, 64))
+		return a.Cast(a.bindSum(argument), sumType)
+	case name == "avg" && expression.IsNumberType(argument.Type):
+		sum := a.bindSum(argument)
+		if sum.Type == value.WideInteger {
+			sum = a.Cast(sum, value.Numeric)
+		}
+		return a.Call("/", sum, a.Cast(a.bindCount(argument), sum.Type)) // Without values the sum is NULL, so nothing is divided by zero.
+	case name == "min" && argument.Type != value.Boolean, (name == "bool_and" || name == "every") && argument.Type == value.Boolean:
+		return a.bindExtreme(plan.Min, argument)
+	case name == "max" && argument.Type != value.Boolean, name == "bool_or" && argument.Type == value.Boolean:
+		return a.bindExtreme(plan.Max, argument)
 	}
-	switch fraction := argument.exact; {
+	return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, argument.Type))
+}
+
+func (a aggregateBinder) bindCount(argument *expression.Node) *expression.Node {
+	if a.node.modifiers.isDistinct {
+		return a.newResult(plan.Aggregate{Function: plan.CountDistinct}, a.normalizeKey(argument), value.Bigint)
+	}
+	if argument, _ = splitMonotonic(argument); argument.IsConstant() && argument.Constant.Valid {
+		argument = nil
+	}
+	return a.newResult(plan.Aggregate{Function: plan.Count}, argument, value.Bigint)
+}
+
+// bindSum returns the exact sum as a WideInteger, a Double or a Numeric.
+func (a aggregateBinder) bindSum(argument *expression.Node) *expression.Node {
+	for argument.IsCall(expression.Cast) && (argument.Type == value.Numeric || argument.Type == value.Bigint) &&
+		(argument.Operands[0].Type.IsInteger() || argument.Operands[0].Type == value.WideInteger) {
+		argument = argument.Operands[0]
+	}
+	sumType := value.WideInteger
+	if argument.Type == value.Numeric {
+		sumType = value.Numeric
+	} else if argument.Type.GetStorageType() == value.Double {
+		sumType = value.Double
+	}
+	return a.newResult(plan.Aggregate{Function: plan.Sum}, argument, sumType)
+}
+
+// bindExtreme has the result types of PostgreSQL, which lacks min and max of varchar and cidr.
+func (a aggregateBinder) bindExtreme(function plan.Function, argument *expression.Node) *expression.Node {
+	if target, found := map[value.Type]value.Type{value.Varchar: value.Text, value.Cidr: value.Inet}[argument.Type]; found {
+		argument = a.Cast(argument, target)
+	}
+	return a.bindSelection(plan.Aggregate{Function: function}, argument)
+}
+
+// bindSelection binds an aggregate that returns the value at some rank. A non-decreasing
+// function keeps every rank, so it is applied to the result, and the scan reads a stored column.
+func (a aggregateBinder) bindSelection(aggregate plan.Aggregate, argument *expression.Node) *expression.Node {
+	inner, apply := splitMonotonic(argument)
+	return apply(a.newResult(aggregate, inner, inner.Type))
+}
+
+func (a aggregateBinder) bindMode(argument *expression.Node, descending bool) *expression.Node {
+	return a.newResult(plan.Aggregate{Function: plan.Mode, Descending: descending}, a.normalizeKey(argument), argument.Type)
+}
+
+func (a aggregateBinder) bindStringAggregate() *expression.Node {
+	texts := a.Coerce(a.bindExpression(a.node.operands[0]), value.Text, "the argument of string_agg")
+	delimiter := a.Coerce(a.bindExpression(a.node.operands[1]), value.Text, "the delimiter of string_agg")
+	a.evaluateConstant(delimiter, "a delimiter of string_agg")
+	isPresent := a.Call(expression.Not, a.Call(expression.IsNull, texts))
+	if a.filter != nil {
+		isPresent = a.Call(expression.And, a.filter, isPresent)
+	}
+	a.filter = isPresent
+	collected := a.newResult(plan.Aggregate{Function: plan.Collect}, texts, value.Text.GetArrayType())
+	return a.Call("array_to_string", collected, a.Call(expression.Coalesce, delimiter, expression.NewText("")))
+}
+
+// bindPercentiles binds percentile_disc or percentile_cont, for one fraction or an array of them.
+func (a aggregateBinder) bindPercentiles(argument *expression.Node) *expression.Node {
+	const role = "the fraction of a percentile"
+	if a.node.name == "percentile_cont" {
+		argument = a.Coerce(argument, value.Double, "the argument of percentile_cont")
+	}
+	fractions := a.bindExpression(a.node.operands[0])
+	fractionType, isArray := value.Double, fractions.Type.IsArray() || fractions.Type == expression.Unknown && fractions.Constant.Key >= "{"
+	if fractions.Type.GetElementType() == value.Numeric {
+		fractionType = value.Numeric // A literal stays exact.
+	}
+	if !isArray {
+		fraction := a.evaluateConstant(a.Coerce(fractions, fractionType, role), role)
+		return a.bindPercentile(argument, fractionType, fraction)
+	}
+	array := a.evaluateConstant(a.Coerce(fractions, fractionType.GetArrayType(), role), role)
+	results := mapSlice(array.Key.ListElements(), func(fraction value.Value) *expression.Node { return a.bindPercentile(argument, fractionType, fraction) })
+	// Without any value, the result is NULL instead of an array of NULLs. A count would cost a round.
+	percentiles := expression.NewConstant(argument.Type.GetArrayType(), value.Value{Valid: array.Valid})
+	if results != nil {
+		percentiles = a.Call(expression.Array, results...)
+	}
+	anyValue := a.Call(expression.Coalesce, append(results, expression.NewNull(argument.Type))...)
+	if anyValue.IsConstant() {
+		anyValue = a.bindSelection(plan.Aggregate{Function: plan.Min}, argument)
+	}
+	return a.Call(expression.Case, a.Call(expression.IsNull, anyValue), expression.NewNull(percentiles.Type), percentiles)
+}
+
+// bindPercentile reads a double as the shortest decimal that identifies it, so the parameter 0.55 means 55/100, as the literal does.
+func (a aggregateBinder) bindPercentile(argument *expression.Node, fractionType value.Type, constant value.Value) *expression.Node {
+	if !constant.Valid {
+		a.bindCount(expression.NewBoolean(true)) // The query is grouped all the same.
+		return expression.NewNull(argument.Type)
+	}
+	text := fractionType.Format(constant.Key)
+	fraction, _ := new(big.Rat).SetString(text)
+	switch {
 	case fraction == nil || fraction.Sign() < 0 || fraction.Cmp(big.NewRat(1, 1)) > 0:
-		return plan.Fraction{}, newInvalidError("percentile value %s is not between 0 and 1", e)
+		return a.Fail(newInvalidError("percentile value %s is not between 0 and 1", abbreviate(text)))
 	case !fraction.Denom().IsUint64():
-		return plan.Fraction{}, newUnsupportedError("percentile value %s is not supported: it has more than 19 decimal places", e)
-	default:
-		return plan.Fraction{Numerator: fraction.Num().Uint64(), Denominator: fraction.Denom().Uint64()}, nil
+		nearest, _ := fraction.Float64()
+		fraction.SetString(strconv.FormatFloat(nearest, 'f', 19, 64))
 	}
-}
-
-// findTopK returns the TopK that the result of query depends on, or nil.
-func findTopK(query *plan.Query) *plan.TopK {
-	finish := &query.Finish
-	if len(query.GroupBy) != 1 || query.GroupBy[0].Bucket != nil || len(finish.Order) == 0 || !finish.Order[0].Descending ||
-		finish.Limit == nil || finish.Offset+*finish.Limit > plan.MaxResultRows {
-		return nil
+	percentile := plan.Aggregate{
+		Function: plan.Percentile, Descending: a.node.modifiers.withinGroup.descending,
+		Fraction: plan.Fraction{Numerator: fraction.Num().Uint64(), Denominator: fraction.Denom().Uint64()},
 	}
-	groupKey, ranking := plan.Operand{Position: 1}, finish.Projection[finish.Order[0].Position-1]
-	if ranking.Position <= groupKey.Position {
-		return nil
+	if a.node.name == "percentile_disc" {
+		return a.bindSelection(percentile, argument)
 	}
-	topK := &plan.TopK{K: max(1, finish.Offset+*finish.Limit), Aggregate: ranking.Position - groupKey.Position - 1}
-	switch aggregate := query.Aggregates[topK.Aggregate]; {
-	case aggregate == plan.Aggregate{Function: plan.Count}:
-	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Bigint && !ranking.Default.Valid:
-		topK.NullSumsFirst = finish.Order[0].NullsFirst
-	default:
-		return nil
-	}
-	if len(finish.Order) > 1 {
-		tieBreak := finish.Order[1]
-		if finish.Projection[tieBreak.Position-1] != groupKey || tieBreak.Descending || tieBreak.NullsFirst {
-			return nil
-		}
-	}
-	// HAVING may only cut off the end of the ranking.
-	if having := finish.Having; having != nil && (having.Operator != plan.InIntervals || topK.NullSumsFirst ||
-		finish.Projection[having.Column.ID-1] != ranking || having.Intervals[0].End != "") {
-		return nil
-	}
-	return topK
+	lower, upper := percentile, percentile
+	lower.RankRule, upper.RankRule = plan.LowerContinuousRank, plan.UpperContinuousRank
+	return a.Call(expression.Interpolate, expression.NewInteger(value.Double, value.EncodeDouble(percentile.Fraction.ToDouble())),
+		a.bindCount(argument), a.bindSelection(lower, argument), a.bindSelection(upper, argument))
 }

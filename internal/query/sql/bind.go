@@ -1,15 +1,15 @@
 package sql
 
 import (
+	"context"
 	"slices"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
 // Environment is everything outside a query's text that its meaning depends on.
@@ -20,16 +20,25 @@ type Environment struct {
 	Now        time.Time
 	Zone       calendar.Zone
 	Parameters []Parameter
+	Retention  Retention
+	// WidensLiterals makes arithmetic on integer literals a bigint where it would overflow, as in
+	// release 0.1.0. It is set for that release's snapshots, so that their receipts still verify.
+	WidensLiterals bool
+
+	// RunSubquery returns the result of a part of the statement that the plan of the rest depends on.
+	// If it is nil, nothing runs, and the plan is fit only for DescribePlan.
+	RunSubquery func(context.Context, *plan.Query) ([][]value.Value, error)
+	// System is nil if there are no system relations.
+	System System
 }
 
-// Parameter is the value of one $n, in PostgreSQL's text format for its Type.
-type Parameter struct {
-	Type   Type   `cbor:"1,keyasint,omitempty" json:"type,omitempty"`
-	Text   string `cbor:"2,keyasint,omitempty" json:"text,omitempty"`
-	IsNull bool   `cbor:"3,keyasint,omitempty" json:"is_null,omitempty"`
-	// An array has Elements of Type instead of Text.
-	IsArray  bool        `cbor:"4,keyasint,omitempty" json:"is_array,omitempty"`
-	Elements []Parameter `cbor:"5,keyasint,omitempty" json:"elements,omitempty"`
+// System provides the relations and functions of pg_catalog and information_schema.
+type System interface {
+	// FindRelation returns a relation's rows, or no columns if it does not exist.
+	FindRelation(ctx context.Context, schemaName, name string) ([]Column, [][]value.Value, error)
+	// BindFunction returns a call of the function, or a cast to the type, with the given name, or nil if
+	// there is none. The result may be any expression, such as a constant or an expression.NewCallback.
+	BindFunction(builder *expression.Builder, name string, arguments []*expression.Node) *expression.Node
 }
 
 // Column describes a column of a result.
@@ -38,90 +47,151 @@ type Column struct {
 	Type value.Type
 }
 
-// Bound is a query whose names, times and parameters are resolved.
+// Bound is a query whose names, times, parameters and subqueries are resolved.
 type Bound struct {
-	// Query is nil if the statement reads no table. Rows is then its result.
+	// Query is nil if nothing is left for the cluster to do. Rows is then the result.
 	Query   *plan.Query
 	Rows    [][]value.Value
 	Columns []Column
+	// Subqueries are the plans that Bind needed the results of.
+	Subqueries []*plan.Query
 }
 
-// binder holds what all clauses of a statement share.
+// GetWindow returns the smallest window that contains those of all plans, or nil if one of them has none.
+func (b *Bound) GetWindow() (window *plan.Window) {
+	for _, query := range append(slices.Clip(b.Subqueries), b.Query) {
+		switch {
+		case query == nil:
+		case query.Window == nil:
+			return nil
+		case window == nil:
+			window = query.Window
+		default:
+			window = &plan.Window{Min: min(window.Min, query.Window.Min), Max: max(window.Max, query.Window.Max)}
+		}
+	}
+	return window
+}
+
+// binder holds what all clauses of a statement share. Like its Builder, it keeps the
+// first error in Err, and its methods return harmless values from then on.
 type binder struct {
 	Environment
-	// isDescribing makes parameters placeholders, whose inferred types are written to Parameters.
-	isDescribing bool
-	query        plan.Query
+	*expression.Builder
+	ctx context.Context
+	// inferredTypes, if not nil, makes parameters placeholders of these types.
+	inferredTypes []value.Type
+	// isDryRun makes every subquery a placeholder and every result empty.
+	isDryRun bool
+	// resolveOuter resolves a column of an enclosing query, or returns nil.
+	resolveOuter func(*syntaxNode) *expression.Node
+	// readsTable is set once a query that this binder has bound reads the table.
+	readsTable bool
+	*statementState
 }
 
-// Bind compiles query in environment.
-func Bind(query *Select, environment Environment) (*Bound, error) {
-	return (&binder{Environment: environment}).bind(query)
+// statementState is shared by the binders of all correlated subqueries.
+type statementState struct {
+	// workCount counts the expression nodes that were bound, which WITH queries can multiply.
+	workCount  int
+	subqueries []subqueryResult
 }
 
-// Describe returns the result columns of query before its parameters have values.
-// It returns declared, the parameters' types, with Unknown types inferred where possible.
-func Describe(query *Select, table *schema.Table, declared []Parameter) ([]Column, []Parameter, error) {
-	b := binder{isDescribing: true, Environment: Environment{Table: table, Now: time.Unix(0, 0), Parameters: slices.Clone(declared)}}
-	bound, err := b.bind(query)
-	if err != nil {
-		return nil, nil, err
+func newBinder(ctx context.Context, environment Environment) *binder {
+	return &binder{
+		Environment: environment, Builder: &expression.Builder{Zone: environment.Zone, Now: environment.Now.UnixMicro()},
+		ctx: ctx, statementState: &statementState{},
 	}
-	return bound.Columns, b.Parameters, nil
 }
 
-func (b *binder) bind(query *Select) (*Bound, error) {
-	level, err := b.bindSelect(query)
-	if err != nil {
-		return nil, err
+// Bind compiles query in environment, and runs the subqueries that its plan depends on.
+func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, error) {
+	b := newBinder(ctx, environment)
+	b.isDryRun = query.table != nil && environment.RunSubquery == nil
+	result := b.bindResult(query)
+	bound := &Bound{Columns: result.listColumns()}
+	if result.table != nil {
+		bound.Query, _ = b.planQuery(result)
+	} else {
+		bound.Rows, _ = b.materialize(result)
 	}
-	if query.from != nil {
-		return &Bound{Query: &b.query, Columns: level.columns}, nil
+	for _, executed := range b.subqueries {
+		bound.Subqueries = append(bound.Subqueries, executed.query)
 	}
-	// A query without FROM is an outer query over one empty row.
-	rows, err := postprocess.Apply(&b.query, [][]value.Value{{}})
-	return &Bound{Rows: rows, Columns: level.columns}, err
+	if b.Err != nil {
+		return nil, b.Err
+	}
+	return bound, nil
 }
 
-// bindSelect binds the innermost query first, and chains each outer one to the Finish of its subquery.
-func (b *binder) bindSelect(query *Select) (*selectBinder, error) {
-	if query.from != nil && query.from.subquery == nil {
-		return b.bindTableSelect(query)
+// Describe returns the result columns of query before its parameters have values. It returns
+// environment.Parameters, which need only their types, with Unknown types inferred where possible.
+func Describe(ctx context.Context, query *Select, environment Environment) ([]Column, []Parameter, error) {
+	b := newBinder(ctx, environment)
+	b.isDryRun, b.inferredTypes = true, make([]value.Type, len(environment.Parameters))
+	parameters := slices.Clone(environment.Parameters)
+	for index := range parameters {
+		b.inferredTypes[index] = parameters[index].getValueType()
 	}
-	outer := &plan.Outer{}
-	source, innerFinish := &relation{}, &b.query.Finish
-	if query.from != nil {
-		inner, err := b.bindSelect(query.from.subquery)
-		if err != nil {
-			return nil, err
+	result := b.bindResult(query)
+	if b.Err != nil {
+		return nil, nil, b.Err
+	}
+	for index, inferred := range b.inferredTypes {
+		parameters[index].Type, parameters[index].IsArray = newParameterType(inferred.GetElementType()), inferred.IsArray()
+	}
+	return result.listColumns(), parameters, nil
+}
+
+// bindResult binds the outermost query. A plain sum stays a WideInteger, which is smaller on the coordinator's link.
+func (b *binder) bindResult(query *Select) *relation {
+	result := b.bindQuery(query)
+	b.resolveUnknownColumns(result)
+	for index, column := range result.columns {
+		if node := column.node; node.Type == value.Numeric && node.IsCall(expression.Cast) && node.Operands[0].Type == value.WideInteger {
+			result.columns[index].node = node.Operands[0]
 		}
-		if source, outer.Series, err = b.bindDerivedRelation(query.from, inner.columns); err != nil {
-			return nil, err
-		}
-		innerFinish = inner.finish
 	}
-	level := &selectBinder{binder: b, source: source, finish: &outer.Finish}
-	if err := level.bindClauses(query); err != nil {
-		return nil, err
-	}
-	outer.Projection, outer.Filter, outer.GroupBy, outer.Aggregates = source.projection, level.filter, level.groupBy, level.aggregates
-	innerFinish.Outer = outer
-	return level, nil
+	return result
 }
 
-func (b *binder) bindTableSelect(query *Select) (*selectBinder, error) {
-	if b.Table == nil {
-		return nil, errcode.New(errcode.NotFound, "table %q does not exist", query.from.table)
+// Limits on the expressions of a statement, after its subqueries and aliases are substituted.
+const (
+	maxExpressionDepth = 4 * MaxNesting
+	maxWorkCount       = 20_000_000
+)
+
+// checkComplexity charges the size of node to the statement.
+func (b *binder) checkComplexity(node *expression.Node, depth int) {
+	if b.workCount++; b.workCount > maxWorkCount || depth > maxExpressionDepth {
+		b.Fail(newTooLargeError("the statement is too complex: its expressions expand to more than %d nodes or %d levels", maxWorkCount, maxExpressionDepth))
 	}
-	if !query.isGrouped() {
-		return nil, newUnsupportedError("a SELECT of individual records is not supported: use an aggregate function or GROUP BY")
+	for index := 0; index < len(node.Operands) && b.Err == nil; index++ {
+		b.checkComplexity(node.Operands[index], depth+1)
 	}
-	level := &selectBinder{binder: b, source: newTableRelation(b.Table, query.from.alias), finish: &b.query.Finish}
-	if err := level.bindClauses(query); err != nil {
-		return nil, err
+}
+
+// evaluateConstant returns the value of an expression that must not read a row. role names it in an error.
+// It returns NULL if the value is not known: after an error, or for a placeholder.
+func (b *binder) evaluateConstant(node *expression.Node, role string) value.Value {
+	if len(node.ListInputs()) > 0 {
+		b.Fail(newUnsupportedError("%s that depends on a column is not supported", role))
 	}
-	b.query.Table, b.query.Filter, b.query.Window = b.Table.ID, level.filter, findWindow(level.filter, b.Table)
-	b.query.GroupBy, b.query.Aggregates = level.groupBy, level.aggregates
-	b.query.TopK = findTopK(&b.query)
-	return level, nil
+	if b.Err != nil || node.HasPlaceholder() {
+		return value.Value{}
+	}
+	constant, err := expression.EvaluateConstant(node)
+	b.Fail(err)
+	return constant
+}
+
+func mapSlice[From, To any](elements []From, convert func(From) To) []To {
+	if elements == nil {
+		return nil
+	}
+	results := make([]To, len(elements))
+	for index, element := range elements {
+		results[index] = convert(element)
+	}
+	return results
 }

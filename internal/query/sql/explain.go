@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -11,36 +12,98 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// DescribePlan returns the lines of EXPLAIN for a query on table; query may be nil.
-func DescribePlan(query *plan.Query, table *schema.Table) []string {
-	if query == nil {
-		return []string{"Constants"}
+// DescribePlans returns the lines of EXPLAIN for a statement that reads table, which may be nil.
+func (b *Bound) DescribePlans(table *schema.Table) (lines []string) {
+	for index, query := range b.Subqueries {
+		lines = append(lines, fmt.Sprintf("Subquery %d", index+1))
+		for _, line := range (planDescriber{table, query}).describeQuery() {
+			lines = append(lines, "  "+line)
+		}
 	}
-	describer := planDescriber{table}
-	lines := []string{"Scan: " + table.Name}
+	if b.Query == nil {
+		return append(lines, "Result computed on the coordinator")
+	}
+	return append(lines, planDescriber{table, b.Query}.describeQuery()...)
+}
+
+type planDescriber struct {
+	table *schema.Table
+	query *plan.Query
+}
+
+func (d planDescriber) describeQuery() []string {
+	query, lines := d.query, []string{"Scan: " + d.table.Name}
 	if window := query.Window; window != nil {
 		lines = append(lines, fmt.Sprintf("Window: %s to %s", describeBound(window.Min), describeBound(window.Max)))
 	}
 	if query.Filter != nil {
-		lines = append(lines, "Filter: "+describer.describePredicate(*query.Filter))
+		lines = append(lines, "Filter: "+d.describePredicate(*query.Filter))
 	}
 	if len(query.GroupBy) > 0 {
-		lines = append(lines, "Group by: "+joinDescriptions(query.GroupBy, describer.describeGroupKey, ", "))
+		lines = append(lines, "Group by: "+joinDescriptions(query.GroupBy, d.describeGroupKey, ", "))
 	}
 	if len(query.Aggregates) > 0 {
-		lines = append(lines, "Aggregates: "+joinDescriptions(query.Aggregates, describer.describeAggregate, ", "))
+		lines = append(lines, "Aggregates: "+joinDescriptions(query.Aggregates, d.describeAggregate, ", "))
 	}
-	if topK := query.TopK; topK != nil {
-		lines = append(lines, fmt.Sprintf("Top-k: %d by %s", topK.K, describer.describeAggregate(query.Aggregates[topK.Aggregate])))
+	if query.TopK != nil {
+		lines = append(lines, "Top-k: "+d.describeTopK(query.TopK))
 	}
-	for outer := query.Finish.Outer; outer != nil; outer = outer.Finish.Outer {
-		line := "Outer query on the driver"
-		if outer.Series != nil {
-			line += fmt.Sprintf(", over a series of %d timestamps from %s", outer.Series.Count, describeBound(outer.Series.Start))
-		}
-		lines = append(lines, line)
+	if query.Records != nil {
+		lines = append(lines, "Records: "+d.describeRecords(query.Records))
+	}
+	if steps := query.Steps[:len(query.Steps)-1]; len(steps) > 0 {
+		lines = append(lines, "Then: "+joinDescriptions(steps, describeStep, ", "))
 	}
 	return lines
+}
+
+func (d planDescriber) describeTopK(topK *plan.TopK) string {
+	description := "all"
+	if topK.K > 0 {
+		description = strconv.Itoa(topK.K)
+	}
+	description += " by " + d.describeAggregate(d.query.Aggregates[topK.Aggregate])
+	if topK.MinTotal != nil {
+		description += " from " + topK.MinTotal.String()
+	}
+	if topK.PartitionKeys != nil {
+		description += " for each " + joinDescriptions(topK.PartitionKeys, func(index int) string { return d.describeGroupKey(d.query.GroupBy[index]) }, ", ")
+	}
+	if topK.KeepsTies {
+		description += " with ties"
+	}
+	return description
+}
+
+func (d planDescriber) describeRecords(records *plan.Records) string {
+	description := joinDescriptions(records.Columns, d.describeColumn, ", ")
+	if records.Order != nil {
+		description += " ORDER BY " + joinDescriptions(records.Order, func(key plan.ColumnOrder) string {
+			return d.describeColumn(key.Column) + map[bool]string{true: " DESC"}[key.Descending]
+		}, ", ")
+	}
+	if records.Limit > 0 {
+		description += " LIMIT " + strconv.Itoa(records.Limit)
+	}
+	return description
+}
+
+func describeStep(step plan.Step) string {
+	switch {
+	case step.Filter != nil:
+		return "filter"
+	case step.Group != nil:
+		return "group"
+	case step.Window != nil:
+		return "window " + cmp.Or(step.Window.Function, step.Window.Call.Aggregate.Function.String())
+	case step.Sort != nil:
+		return "sort"
+	case step.Limit != nil:
+		return "limit"
+	case step.Series != nil:
+		return fmt.Sprintf("join a series of %d timestamps from %s", step.Series.Count, describeBound(step.Series.Start))
+	}
+	return "project"
 }
 
 func describeBound(instant int64) string {
@@ -66,12 +129,19 @@ func joinDescriptions[T any](elements []T, describe func(T) string, separator st
 	return strings.Join(descriptions, separator)
 }
 
-type planDescriber struct{ table *schema.Table }
-
 func (d planDescriber) describeColumn(column plan.Column) string {
 	for _, candidate := range d.table.Columns {
 		if candidate.ID == column.ID {
 			return candidate.Name
+		}
+	}
+	for _, derived := range d.query.Derived {
+		if derived.Column == column {
+			description := derived.Expression.Describe(func(position int) string { return d.describeColumn(derived.Inputs[position-1]) })
+			if derived.Filter != nil {
+				description += " where " + d.describePredicate(*derived.Filter)
+			}
+			return description
 		}
 	}
 	return "*"
@@ -101,15 +171,8 @@ func (d planDescriber) describeAggregate(aggregate plan.Aggregate) string {
 	if aggregate.Function == plan.Percentile {
 		argument += fmt.Sprintf(", %d/%d", aggregate.Fraction.Numerator, aggregate.Fraction.Denominator)
 	}
-	names := [...]string{
-		plan.Count:      "count",
-		plan.Sum:        "sum",
-		plan.Min:        "min",
-		plan.Max:        "max",
-		plan.Mode:       "mode",
-		plan.Percentile: "percentile",
-	}
-	return names[aggregate.Function] + "(" + argument + ")"
+	argument += [...]string{plan.LowerContinuousRank: " rounded down", plan.UpperContinuousRank: " rounded up"}[aggregate.RankRule]
+	return aggregate.Function.String() + "(" + argument + ")"
 }
 
 func (d planDescriber) describePredicate(predicate plan.Predicate) string {

@@ -3,12 +3,11 @@ package sql
 import (
 	"cmp"
 	"math"
-	"math/big"
 	"slices"
-	"sort"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -66,70 +65,82 @@ func (s split) selectKeys(operator string) keySet {
 	return s.selectKeys(negateOperator(operator)).complement()
 }
 
-// maxExactDouble is the largest magnitude below which every integer is a double.
-const maxExactDouble = 1<<53 - 1
+// splitter splits the keys of a column by comparing a function of each with the constant that has the given key.
+type splitter func(constant value.Key) split
 
-// splitColumn splits the keys of a column at c, which has their common type.
-func splitColumn(columnType value.Type, c constant) (split, error) {
-	switch columnType {
-	case value.Text:
-		point := plan.NewPointInterval(value.Text, value.Key(c.text))
-		return split{newSetFrom(point.Start), newSetFrom(point.End)}, nil
+// findSplitter returns the input of subject and its splitter, or nil if subject is neither an input nor an invertible.
+func findSplitter(subject *expression.Node) (*expression.Node, splitter) {
+	if input := subject.TrimRelabeling(); input.Input > 0 {
+		return input, func(constant value.Key) split {
+			point := plan.NewPointInterval(input.Type.GetStorageType(), constant)
+			if point.End == "" {
+				return split{atLeast: newSetFrom(constant)}
+			}
+			return split{newSetFrom(constant), newSetFrom(point.End)}
+		}
+	}
+	function, found := findInvertible(subject)
+	if !found {
+		return nil, nil
+	}
+	program, _ := expression.Compile(subject) // The Builder made it from this node's own functions and zones.
+	row := make([]expression.Datum, function.input.Input)
+	return function.input, func(constant value.Key) split {
+		constant = subject.Type.TrimDisplaySuffix(constant)
+		compare := func(number int64) int {
+			row[len(row)-1] = expression.Datum{Number: number, Valid: true}
+			result, _ := program.Evaluate(row) // An invertible never fails.
+			return cmp.Compare(subject.Type.TrimDisplaySuffix(result.ToValue(subject.Type).Key), constant)
+		}
+		return split{
+			function.findPreimage(func(number int64) bool { return compare(number) >= 0 }),
+			function.findPreimage(func(number int64) bool { return compare(number) > 0 }),
+		}
+	}
+}
+
+// findPreimage returns the inputs for which the function reaches some bound, as hasReached reports.
+func (f invertible) findPreimage(hasReached func(int64) bool) keySet {
+	low, high := int64(math.MinInt64), int64(math.MaxInt64)
+	switch f.input.Type {
 	case value.Timestamp:
-		return splitIntegers(columnType, new(big.Rat).SetInt64(c.time)), nil
-	case value.Double:
-		return splitIntegers(columnType, new(big.Rat).SetInt64(value.EncodeDouble(c.double))), nil
+		low, high = expression.MinTime, expression.MaxTime
+	case value.Integer:
+		low, high = math.MinInt32, math.MaxInt32
+	case value.Smallint:
+		low, high = math.MinInt16, math.MaxInt16
+	case value.Boolean:
+		low, high = 0, 1
 	}
-	if c.dataType != Double {
-		return splitIntegers(columnType, c.exact), nil
-	}
-	if math.IsNaN(c.double) || math.Abs(c.double) > maxExactDouble {
-		return split{}, newUnsupportedError("comparing %s with the double %v is not supported: it would round the column",
-			columnType, c.double)
-	}
-	return splitIntegers(columnType, new(big.Rat).SetFloat64(c.double)), nil
-}
-
-func splitIntegers(columnType value.Type, bound *big.Rat) split {
-	floor := new(big.Int).Div(bound.Num(), bound.Denom())
-	above := newIntegerSetFrom(columnType, new(big.Int).Add(floor, big.NewInt(1)))
-	if !bound.IsInt() {
-		return split{above, above}
-	}
-	return split{newIntegerSetFrom(columnType, floor), above}
-}
-
-// newIntegerSetFrom returns the keys from start upward; start may be outside the column's range.
-func newIntegerSetFrom(columnType value.Type, start *big.Int) keySet {
-	size := 8
-	if columnType == value.WideInteger {
-		size = 16
-	}
-	// A key is its number plus half of the range, as big-endian bytes.
-	biased := new(big.Int).Lsh(big.NewInt(1), uint(8*size-1))
-	switch biased.Add(biased, start); {
-	case biased.Sign() <= 0:
+	switch {
+	case hasReached(low):
 		return newSetFrom("")
-	case biased.BitLen() > 8*size:
+	case !hasReached(high):
 		return nil
 	}
-	return newSetFrom(value.Key(biased.FillBytes(make([]byte, size))))
-}
-
-// findPreimage returns the instants t with apply(t) >= bound. apply is monotonic
-// on each side of a transition of zone, and steps back by less than a day at one.
-func findPreimage(apply func(int64) int64, zone calendar.Zone, bound int64) keySet {
-	findFirst := func(start, end int64) int64 {
-		return start + int64(sort.Search(int(end-start), func(distance int) bool { return apply(start+int64(distance)) >= bound }))
+	first := findFirst(low, high, hasReached)
+	if f.zone == (calendar.Zone{}) {
+		return newSetFrom(value.NewIntKey(first))
 	}
-	first := findFirst(minTime, maxTime)
-	transition, found := zone.FindTransition(first-calendar.Day, first+calendar.Day)
+	transition, found := f.zone.FindTransition(first-calendar.Day, first+calendar.Day)
 	if !found {
 		return newSetFrom(value.NewIntKey(first))
 	}
-	instants := newSetFrom(value.NewIntKey(findFirst(transition, first+2*calendar.Day)))
-	if start := findFirst(first-2*calendar.Day, transition); start < transition {
+	instants := newSetFrom(value.NewIntKey(findFirst(transition, first+2*calendar.Day, hasReached)))
+	if start := findFirst(first-2*calendar.Day, transition, hasReached); start < transition {
 		instants = append(instants, plan.Interval{Start: value.NewIntKey(start), End: value.NewIntKey(transition)})
 	}
 	return computeUnion(instants)
+}
+
+// findFirst is sort.Search on [start, end), which may be wider than an int.
+func findFirst(start, end int64, hasReached func(int64) bool) int64 {
+	for start < end {
+		if middle := start + int64(uint64(end-start)/2); hasReached(middle) {
+			end = middle
+		} else {
+			start = middle + 1
+		}
+	}
+	return start
 }

@@ -1,10 +1,6 @@
 package sql
 
-import (
-	"strings"
-
-	"github.com/shardstat/shardstat/internal/base/errcode"
-)
+import "strings"
 
 type tokenKind uint8
 
@@ -61,6 +57,8 @@ func (l *lexer) readValue() (tokenKind, string, error) {
 	case first == '$' && isDigit(second):
 		l.offset++
 		return parameterToken, l.readWhile(isDigit), nil
+	case first == '$':
+		return l.readDollarQuoted()
 	case first == ':' && second == ':':
 		l.offset += 2
 		return symbolToken, "::", nil
@@ -149,6 +147,20 @@ func (l *lexer) readQuoted(kind tokenKind, hasEscapes bool) (tokenKind, string, 
 	return 0, "", l.newError(start, "unterminated quotation")
 }
 
+// readDollarQuoted reads $tag$text$tag$, where the tag may be empty.
+func (l *lexer) readDollarQuoted() (tokenKind, string, error) {
+	start := l.offset
+	l.offset++
+	delimiter := "$" + l.readWhile(func(b byte) bool { return isLetter(b) || isDigit(b) }) + "$"
+	body, hasDelimiter := strings.CutPrefix(l.source[start:], delimiter)
+	text, _, isTerminated := strings.Cut(body, delimiter)
+	if !hasDelimiter || !isTerminated {
+		return 0, "", l.newError(start, "unterminated dollar quotation")
+	}
+	l.offset = start + len(text) + 2*len(delimiter)
+	return stringToken, text, nil
+}
+
 func (l *lexer) readNumber() (tokenKind, string, error) {
 	start := l.offset
 	l.readWhile(isDigit)
@@ -191,9 +203,7 @@ func (l *lexer) readOperator() string {
 }
 
 func (l *lexer) newError(offset int, problem string) error {
-	line := 1 + strings.Count(l.source[:offset], "\n")
-	column := len([]rune(l.source[strings.LastIndexByte(l.source[:offset], '\n')+1:offset])) + 1
-	return errcode.New(errcode.SyntaxError, "syntax error at line %d, column %d: %s", line, column, problem)
+	return location{l.source, offset, offset}.newSyntaxError(problem)
 }
 
 func isDigit(b byte) bool { return '0' <= b && b <= '9' }

@@ -1,169 +1,260 @@
 package sql
 
-import "strings"
+import (
+	"strings"
 
-// maxValueListLength is the most elements of an IN list or an array.
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// maxValueListLength is the most elements of an IN list, an array, VALUES or CASE.
 const maxValueListLength = 100_000
 
 // The functions below follow PostgreSQL's operator precedence, loosest first.
 
-func (p *parser) parseExpression() *expression {
-	p.depth++
-	defer func() { p.depth-- }()
-	p.checkNesting(p.depth)
-	return p.parseJunction(disjunction, "or", func() *expression { return p.parseJunction(conjunction, "and", p.parseNegation) })
+func (p *parser) parseExpression() *syntaxNode {
+	defer p.enterLevel()()
+	return p.parseJunction(expression.Or, func() *syntaxNode { return p.parseJunction(expression.And, p.parseNegation) })
 }
 
-func (p *parser) parseJunction(kind expressionKind, keyword string, parseOperand func() *expression) *expression {
+func (p *parser) parseJunction(keyword string, parseOperand func() *syntaxNode) *syntaxNode {
 	start := p.token.start
-	first := parseOperand()
-	if !p.isAt(keyword) {
-		return first
-	}
-	operands := []*expression{first}
+	operands := []*syntaxNode{parseOperand()}
 	for p.accept(keyword) {
 		operands = append(operands, parseOperand())
 	}
-	return p.newNode(start, kind, "", operands...)
+	if len(operands) == 1 {
+		return operands[0]
+	}
+	return p.newNode(start, call, keyword, operands...)
 }
 
-func (p *parser) parseNegation() *expression {
-	start, negationCount := p.token.start, 0
-	for p.accept("not") {
-		negationCount++
+func (p *parser) parseNegation() *syntaxNode {
+	start := p.token.start
+	if !p.accept("not") {
+		return p.parseTest()
 	}
-	node := p.parseNullTest()
-	for range min(negationCount, MaxNesting+1) {
-		node = p.newNode(start, negation, "", node)
+	defer p.enterLevel()()
+	return p.negateIf(true, start, p.parseNegation())
+}
+
+func (p *parser) negateIf(isNegated bool, start int, node *syntaxNode) *syntaxNode {
+	if isNegated {
+		return p.newNode(start, call, expression.Not, node)
 	}
 	return node
 }
 
-func (p *parser) parseNullTest() *expression {
+// parseTest parses the forms of IS.
+func (p *parser) parseTest() *syntaxNode {
 	start := p.token.start
 	node := p.parseComparison()
-	switch {
-	case p.accept("is", "null"), p.accept("isnull"):
-		return p.newNode(start, nullTest, "", node)
-	case p.accept("is", "not", "null"), p.accept("notnull"):
-		return p.newNode(start, negation, "", p.newNode(start, nullTest, "", node))
-	case p.accept("is"):
-		p.accept("not")
-		p.failUnsupported("IS [NOT] " + strings.ToUpper(p.token.text))
+	for p.isAt("is", "isnull", "notnull") {
+		keyword := p.advance().text
+		switch isNegated := keyword == "notnull" || keyword == "is" && p.accept("not"); {
+		case keyword != "is" || p.accept("null") || p.accept("unknown"):
+			node = p.negateIf(isNegated, start, p.newNode(start, call, expression.IsNull, node))
+		case p.isAt("true", "false"):
+			node = p.negateIf(!isNegated, start, p.newNode(start, call, "is distinct from", node, p.parsePrimary()))
+		case p.accept("distinct", "from"):
+			node = p.negateIf(isNegated, start, p.newNode(start, call, "is distinct from", node, p.parseComparison()))
+		default:
+			p.failExpected("NULL, TRUE, FALSE or DISTINCT FROM")
+		}
 	}
 	return node
 }
 
-func (p *parser) parseComparison() *expression {
+func (p *parser) parseComparison() *syntaxNode {
 	start := p.token.start
 	left := p.parseMembership()
 	if !p.isAt("=", "<>", "<", "<=", ">", ">=") {
 		return left
 	}
-	operator := p.advance().text
-	if !p.isAt("any", "some", "all") {
-		return p.newNode(start, comparison, operator, left, p.parseMembership())
-	}
-	isAll := p.advance().text == "all"
-	p.expect("(")
-	elements := p.parseExpression()
-	p.expect(")")
-	if isAll {
-		return p.newNode(start, negation, "", p.newNode(start, anyElement, negateOperator(operator), left, elements))
-	}
-	return p.newNode(start, anyElement, operator, left, elements)
+	return p.parseRightOperand(start, p.advance().text, left, p.parseMembership)
 }
 
-// parseMembership parses [NOT] BETWEEN, [NOT] IN and [NOT] LIKE.
-func (p *parser) parseMembership() *expression {
+// parseRightOperand parses what follows an operator: an operand, ANY (...) or ALL (...).
+func (p *parser) parseRightOperand(start int, operator string, left *syntaxNode, parseOperand func() *syntaxNode) *syntaxNode {
+	if !p.isAt("any", "some", "all") {
+		return p.newOperator(start, operator, left, parseOperand())
+	}
+	isAll := p.advance().text == "all"
+	var elements *syntaxNode
+	if p.isAtSubquery() {
+		elements = p.parseSubquery(p.token.start, "array")
+	} else {
+		p.expect("(")
+		elements = p.parseExpression()
+		p.expect(")")
+	}
+	if isAll {
+		operator = negateOperator(operator)
+	}
+	return p.negateIf(isAll, start, p.newNode(start, quantified, operator, left, elements))
+}
+
+// newOperator returns a binary operator. One that starts with "!" is the negation of the rest.
+func (p *parser) newOperator(start int, operator string, left, right *syntaxNode) *syntaxNode {
+	operator, isNegated := strings.CutPrefix(operator, "!")
+	return p.negateIf(isNegated, start, p.newNode(start, call, operator, left, right))
+}
+
+// negateOperator returns the operator that is false exactly when operator is true.
+func negateOperator(operator string) string {
+	if negated, found := map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}[operator]; found {
+		return negated
+	}
+	return strings.TrimPrefix("!"+operator, "!!")
+}
+
+// parseMembership parses [NOT] BETWEEN, [NOT] IN, [NOT] LIKE and [NOT] ILIKE.
+func (p *parser) parseMembership() *syntaxNode {
 	start := p.token.start
-	node := p.parseSum()
+	node := p.parseOtherOperators()
 	isNegated := p.accept("not")
 	switch {
 	case p.accept("between"):
-		if p.isAt("symmetric") {
-			p.failUnsupported("BETWEEN SYMMETRIC")
-		}
-		lower := p.parseSum()
-		p.expect("and")
-		upper := p.parseSum()
-		node = p.newNode(start, conjunction, "",
-			p.newNode(start, comparison, ">=", node, lower), p.newNode(start, comparison, "<=", node, upper))
+		node = p.parseBetween(start, node)
 	case p.accept("in"):
-		p.expect("(")
-		elements := parseList(p, maxValueListLength, p.parseExpression)
-		p.expect(")")
-		node = p.newNode(start, anyElement, "=", node, p.newNode(start, array, "", elements...))
-	case p.accept("like"):
-		operands := []*expression{node, p.parseSum()}
-		if p.accept("escape") {
-			operands = append(operands, p.parseSum())
+		if p.isAtSubquery() {
+			node = p.newNode(start, quantified, "=", node, p.parseSubquery(p.token.start, "array"))
+		} else {
+			node = p.newNode(start, valueList, "", append([]*syntaxNode{node}, p.parseExpressionList(maxValueListLength)...)...)
 		}
-		node = p.newNode(start, patternMatch, "", operands...)
+	case p.isAt("like", "ilike"):
+		operator := map[string]string{"like": expression.Like, "ilike": "~~*"}[p.advance().text]
+		if isNegated {
+			operator = negateOperator(operator)
+		}
+		return p.parseRightOperand(start, operator, node, p.parseLikePattern)
 	case isNegated:
 		p.failExpected("BETWEEN, IN or LIKE")
 	}
-	if isNegated {
-		return p.newNode(start, negation, "", node)
+	return p.negateIf(isNegated, start, node)
+}
+
+func (p *parser) parseBetween(start int, operand *syntaxNode) *syntaxNode {
+	isSymmetric := !p.accept("asymmetric") && p.accept("symmetric")
+	lower := p.parseOtherOperators()
+	p.expect("and")
+	upper := p.parseOtherOperators()
+	newRangeTest := func(lower, upper *syntaxNode) *syntaxNode {
+		return p.newNode(start, call, expression.And, p.newNode(start, call, ">=", operand, lower), p.newNode(start, call, "<=", operand, upper))
 	}
-	return node
+	if isSymmetric {
+		return p.newNode(start, call, expression.Or, newRangeTest(lower, upper), newRangeTest(upper, lower))
+	}
+	return newRangeTest(lower, upper)
 }
 
-func (p *parser) parseSum() *expression {
-	return p.parseArithmetic(func() *expression { return p.parseArithmetic(p.parseAtTimeZone, "*", "/") }, "+", "-")
+func (p *parser) parseLikePattern() *syntaxNode {
+	start := p.token.start
+	pattern := p.parseOtherOperators()
+	if p.accept("escape") {
+		return p.newNode(start, call, "like_escape", pattern, p.parseOtherOperators())
+	}
+	return pattern
 }
 
-func (p *parser) parseArithmetic(parseOperand func() *expression, operators ...string) *expression {
+func (p *parser) isAtOtherOperator() bool {
+	return p.token.kind == symbolToken && strings.Contains(operatorCharacters, p.token.text[:1]) &&
+		!p.isAt("+", "-", "*", "/", "%", "^", "=", "<>", "<", "<=", ">", ">=")
+}
+
+// parseOtherOperators parses the operators that have no precedence of their own, such as || and ~.
+func (p *parser) parseOtherOperators() *syntaxNode {
+	start := p.token.start
+	node := p.parseSum()
+	for {
+		var operator string
+		switch {
+		case p.isAtOtherOperator():
+			operator = p.advance().text
+		case p.accept("operator", "("):
+			p.accept("pg_catalog", ".")
+			if p.token.kind != symbolToken {
+				p.failExpected("an operator")
+			}
+			operator = p.advance().text
+			p.expect(")")
+		default:
+			return node
+		}
+		node = p.parseRightOperand(start, operator, node, p.parseSum)
+	}
+}
+
+func (p *parser) parseSum() *syntaxNode {
+	parsePower := func() *syntaxNode { return p.parseLeftAssociative(p.parseAtTimeZone, "^") }
+	return p.parseLeftAssociative(func() *syntaxNode { return p.parseLeftAssociative(parsePower, "*", "/", "%") }, "+", "-")
+}
+
+func (p *parser) parseLeftAssociative(parseOperand func() *syntaxNode, operators ...string) *syntaxNode {
 	start := p.token.start
 	node := parseOperand()
 	for p.isAt(operators...) {
 		operator := p.advance().text
-		node = p.newNode(start, arithmetic, operator, node, parseOperand())
+		node = p.newNode(start, call, operator, node, parseOperand())
 	}
 	return node
 }
 
-func (p *parser) parseAtTimeZone() *expression {
+func (p *parser) parseAtTimeZone() *syntaxNode {
 	start := p.token.start
-	node := p.parseSigned()
+	node := p.parsePrefixed()
 	for {
 		if p.accept("at", "time", "zone") {
-			node = p.newNode(start, call, "timezone", p.parseSigned(), node)
+			node = p.newFunctionCall(start, "timezone", p.parsePrefixed(), node)
 		} else if !p.acceptCollation() {
 			return node
 		}
 	}
 }
 
-func (p *parser) parseSigned() *expression {
-	start, isNegative := p.token.start, false
-	for p.isAt("+", "-") {
-		isNegative = isNegative != (p.advance().text == "-")
+// parsePrefixed makes the minus sign of a number part of it, so that -2147483648 is an integer.
+func (p *parser) parsePrefixed() *syntaxNode {
+	start := p.token.start
+	if !p.isAt("+", "-") && !p.isAtOtherOperator() {
+		return p.parseSuffixed()
 	}
-	node := p.parsePrimary()
-	for p.accept("::") {
-		node = p.newCast(start, node, p.parseTypeName())
+	defer p.enterLevel()()
+	if p.isAtOtherOperator() {
+		return p.newNode(start, call, p.advance().text, p.parseSum())
 	}
-	if isNegative {
-		return p.newNode(start, arithmetic, "*", p.newNode(start, numberLiteral, "-1"), node)
+	operator, operand := p.advance().text, p.parsePrefixed()
+	if operator == "-" && operand.kind == numberLiteral {
+		return p.newNode(start, numberLiteral, strings.TrimPrefix("-"+operand.name, "--"))
 	}
-	return node
+	return p.newNode(start, call, operator, operand)
+}
+
+// parseSuffixed parses casts and subscripts.
+func (p *parser) parseSuffixed() *syntaxNode {
+	start := p.token.start
+	for node := p.parsePrimary(); ; {
+		switch label := node.label; {
+		case p.accept("::"):
+			node = p.newCast(start, node, p.parseTypeName())
+		case p.accept("["):
+			position := p.parseExpression()
+			if p.isAt(":") {
+				p.failUnsupported("an array slice")
+			}
+			p.expect("]")
+			node = p.newNode(start, call, "subscript", node, position)
+			node.label = label
+		default:
+			return node
+		}
+	}
 }
 
 // newNode returns a node whose source runs from start to the last consumed token.
-func (p *parser) newNode(start int, kind expressionKind, name string, operands ...*expression) *expression {
-	node := &expression{kind: kind, name: name, operands: operands, source: p.getSourceSince(start)}
-	node.hasColumn, node.hasAggregate = kind == columnReference || kind == star, node.isAggregate()
+func (p *parser) newNode(start int, kind syntaxKind, name string, operands ...*syntaxNode) *syntaxNode {
+	node := &syntaxNode{kind: kind, name: name, operands: operands, location: p.getLocationSince(start)}
 	for _, operand := range operands {
 		node.height = max(node.height, operand.height+1)
-		node.hasColumn = node.hasColumn || operand.hasColumn
-		node.hasAggregate = node.hasAggregate || operand.hasAggregate
 	}
 	p.checkNesting(node.height)
 	return node
-}
-
-// negateOperator returns the comparison that is false exactly when operator is true.
-func negateOperator(operator string) string {
-	return map[string]string{"=": "<>", "<>": "=", "<": ">=", ">=": "<", ">": "<=", "<=": ">"}[operator]
 }

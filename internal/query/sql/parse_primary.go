@@ -3,9 +3,11 @@ package sql
 import (
 	"strconv"
 	"strings"
+
+	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
-func (p *parser) parsePrimary() *expression {
+func (p *parser) parsePrimary() *syntaxNode {
 	switch start := p.token.start; {
 	case p.token.kind == stringToken:
 		return p.newNode(start, stringLiteral, p.advance().text)
@@ -14,35 +16,113 @@ func (p *parser) parsePrimary() *expression {
 	case p.token.kind == parameterToken:
 		return p.parseParameter()
 	case p.isAt("true", "false"):
-		return p.newNode(start, boolLiteral, p.advance().text)
+		return p.newNode(start, booleanLiteral, p.advance().text)
 	case p.accept("null"):
 		return p.newNode(start, nullLiteral, "")
-	case p.isAt("current_date", "current_timestamp", "localtimestamp"):
-		return p.newNode(start, call, p.advance().text)
-	case p.accept("("):
-		node := p.parseExpression()
-		p.expect(")")
-		return node
+	case p.isAt("current_date", "current_timestamp", "localtimestamp", "current_schema", "current_catalog", "current_user", "session_user"):
+		name := p.advance().text
+		p.accept("(", ")")
+		return p.newFunctionCall(start, name)
+	case p.isAtSubquery():
+		return p.parseSubquery(start, "")
+	case p.isAt("("):
+		return p.parseParenthesized()
 	case p.accept("cast", "("):
 		operand := p.parseExpression()
 		p.expect("as")
-		node := p.newCast(start, operand, p.parseTypeName())
+		castType := p.parseTypeName()
 		p.expect(")")
-		return node
-	case p.accept("array", "["):
-		elements := parseList(p, maxValueListLength, p.parseExpression)
-		p.expect("]")
-		return p.newNode(start, array, "", elements...)
-	case p.isAt("select", "exists"):
-		p.failUnsupported("a subquery outside FROM")
-	case p.isAtIdentifier():
+		return p.newCast(start, operand, castType)
+	case p.accept("case"):
+		return p.parseCase(start)
+	case p.accept("array"):
+		return p.parseArray(start)
+	case p.isAtSequence("exists", "("):
+		return p.parseSubquery(start, p.advance().text)
+	case p.isAtIdentifier() || p.isAtSequence("left", "(") || p.isAtSequence("right", "("):
 		return p.parseNamed()
 	}
 	p.failExpected("an expression")
-	return &expression{kind: nullLiteral}
+	return &syntaxNode{kind: nullLiteral}
 }
 
-func (p *parser) parseParameter() *expression {
+func (p *parser) parseParenthesized() *syntaxNode {
+	p.expect("(")
+	node := p.parseExpression()
+	if p.isAt(",") {
+		p.failUnsupported("a row constructor")
+	}
+	if p.expect(")"); p.isAt(".") {
+		p.failUnsupported("a field of a composite value")
+	}
+	return node
+}
+
+// parseExpressionList parses expressions in parentheses.
+func (p *parser) parseExpressionList(maxLength int) []*syntaxNode {
+	p.expect("(")
+	nodes := parseList(p, maxLength, p.parseExpression)
+	p.expect(")")
+	return nodes
+}
+
+func (p *parser) isAtSubquery() bool {
+	return p.isAtSequence("(", "select") || p.isAtSequence("(", "with") || p.isAtSequence("(", "values")
+}
+
+// parseSubquery parses a query in parentheses. form is the name of the node.
+func (p *parser) parseSubquery(start int, form string) *syntaxNode {
+	p.expect("(")
+	query := p.parseQuery()
+	p.expect(")")
+	node := p.newNode(start, subquery, form)
+	if node.query, node.label = query, form; form == "" && p.err == nil {
+		node.label = query.items[0].getColumnName()
+	}
+	return node
+}
+
+func (p *parser) parseArray(start int) *syntaxNode {
+	if p.isAt("(") {
+		return p.parseSubquery(start, "array")
+	}
+	p.expect("[")
+	var elements []*syntaxNode
+	if p.isAt("[") {
+		p.failUnsupported("an array with several dimensions")
+	} else if !p.isAt("]") {
+		elements = parseList(p, maxValueListLength, p.parseExpression)
+	}
+	p.expect("]")
+	return p.newFunctionCall(start, expression.Array, elements...)
+}
+
+func (p *parser) parseCase(start int) *syntaxNode {
+	var subject *syntaxNode
+	if !p.isAt("when") {
+		subject = p.parseExpression()
+	}
+	var operands []*syntaxNode
+	for len(operands) == 0 || p.isAt("when") {
+		p.expect("when")
+		condition := p.parseExpression()
+		if subject != nil {
+			condition = p.newNode(condition.location.start, call, "=", subject, condition)
+		}
+		p.expect("then")
+		operands = append(operands, condition, p.parseExpression())
+	}
+	otherwise := p.newNode(start, nullLiteral, "")
+	if p.accept("else") {
+		otherwise = p.parseExpression()
+	}
+	p.expect("end")
+	node := p.newNode(start, call, expression.Case, append(operands, otherwise)...)
+	node.label = otherwise.label
+	return node
+}
+
+func (p *parser) parseParameter() *syntaxNode {
 	start := p.token.start
 	node := p.newNode(start, parameter, p.advance().text)
 	number, err := strconv.Atoi(node.name)
@@ -54,80 +134,94 @@ func (p *parser) parseParameter() *expression {
 }
 
 // parseNamed parses what starts with an identifier: a typed literal, a call or a column.
-func (p *parser) parseNamed() *expression {
+func (p *parser) parseNamed() *syntaxNode {
 	saved, start := *p, p.token.start
-	if typeName := p.parseTypeName(); p.token.kind == stringToken {
-		return p.parseTypedLiteral(start, typeName)
+	if literalType := p.parseTypeName(); p.token.kind == stringToken {
+		return p.parseTypedLiteral(start, literalType)
 	}
 	*p = saved
-	qualifier, name := "", p.advance().text
-	if p.accept(".") {
-		if p.isAt("*") {
-			p.failUnsupported(name + ".*")
+	kind, qualifier, name := columnReference, "", p.advance().text
+	for kind != star && p.accept(".") { // Only the table of schema.table.column matters, because a query reads one.
+		if qualifier = name; p.accept("*") {
+			kind = star
+		} else {
+			name = p.parseLabel("a column name")
 		}
-		qualifier, name = name, p.parseIdentifier("a column name")
 	}
-	if p.isAt("(") && (qualifier == "" || qualifier == "pg_catalog") {
+	if kind != star && p.isAt("(") {
 		return p.parseCall(start, name)
 	}
-	node := p.newNode(start, columnReference, name)
-	node.qualifier = qualifier
+	node := p.newNode(start, kind, name)
+	node.qualifier, node.label = qualifier, name
 	return node
 }
 
-func (p *parser) parseTypedLiteral(start int, typeName string) *expression {
+func (p *parser) parseTypedLiteral(start int, literalType typeName) *syntaxNode {
 	text := p.advance().text
-	if typeName == "interval" && p.isAt("year", "month", "day", "hour", "minute", "second") {
+	if literalType.name == "interval" && p.isAt("year", "month", "day", "hour", "minute", "second") {
 		unit := p.advance().text
-		if _, err := strconv.Atoi(text); err != nil {
+		if _, err := strconv.Atoi(text); err != nil || p.isAt("to") {
 			p.failUnsupported("INTERVAL '...' " + strings.ToUpper(unit) + " with a value that is not an integer")
 		}
 		text += " " + unit
 	}
-	return p.newCast(start, p.newNode(start, stringLiteral, text), typeName)
+	return p.newCast(start, p.newNode(start, stringLiteral, text), literalType)
 }
 
-func (p *parser) newCast(start int, operand *expression, typeName string) *expression {
-	node := p.newNode(start, cast, typeName, operand)
-	if node.castType = FindType(typeName); node.castType == Unknown {
-		p.failUnsupported("type " + abbreviate(typeName))
-	} else if p.isAt("(", "[") {
-		p.failUnsupported("a modifier or an array of type " + typeName)
-	}
+func (p *parser) newCast(start int, operand *syntaxNode, castType typeName) *syntaxNode {
+	node := p.newNode(start, cast, "", operand)
+	node.castType, node.label = castType, operand.label
 	return node
 }
 
-func (p *parser) parseCall(start int, name string) *expression {
-	p.expect("(")
-	var arguments []*expression
-	switch {
-	case name == "extract":
-		p.failUnsupported("EXTRACT")
-	case p.isAt("distinct"):
-		p.failUnsupported("DISTINCT in " + name + "()")
-	case p.accept("*"):
-		arguments = []*expression{p.newNode(start, star, "")}
-	case !p.isAt(")"):
-		arguments = parseList(p, MaxListLength, p.parseExpression)
+// typeSpellings maps the type names of standard SQL to those in PostgreSQL's catalog. Longer spellings come first.
+var typeSpellings = []struct {
+	words []string
+	name  string
+}{
+	{[]string{"double", "precision"}, "float8"}, {[]string{"character", "varying"}, "varchar"}, {[]string{"float"}, "float8"},
+	{[]string{"real"}, "float4"}, {[]string{"bigint"}, "int8"}, {[]string{"integer"}, "int4"}, {[]string{"int"}, "int4"},
+	{[]string{"smallint"}, "int2"}, {[]string{"boolean"}, "bool"}, {[]string{"decimal"}, "numeric"},
+}
+
+func (p *parser) parseTypeName() (parsed typeName) {
+	p.accept("pg_catalog", ".")
+	for _, spelling := range typeSpellings {
+		if parsed.name == "" && p.accept(spelling.words...) {
+			parsed.name = spelling.name
+		}
 	}
-	p.expect(")")
-	var withinGroup *orderItem
-	if p.accept("within", "group") {
-		p.expect("(", "order", "by")
-		withinGroup = new(p.parseOrderItem())
+	if parsed.name == "" {
+		parsed.name = p.parseIdentifier("a type name")
+	}
+	if p.accept("(") {
+		parsed.modifiers = parseList(p, 2, p.parseInteger)
 		p.expect(")")
 	}
-	if p.isAt("filter", "over") {
-		p.failUnsupported(strings.ToUpper(p.token.text))
+	if parsed.name == "timestamp" && !p.accept("without", "time", "zone") && p.accept("with", "time", "zone") {
+		parsed.name = "timestamptz"
 	}
-	node := p.newNode(start, call, name, arguments...)
-	node.withinGroup = withinGroup
-	switch least, most, found := getArity(name); {
-	case node.isAggregate():
-	case !found || withinGroup != nil:
-		p.failUnsupported("function " + abbreviate(name))
-	case len(arguments) < least || len(arguments) > most:
-		p.failUnsupported("function " + name + " with " + strconv.Itoa(len(arguments)) + " arguments")
+	parsed.isArray = p.accept("[", "]")
+	return parsed
+}
+
+func (p *parser) parseInteger() int64 {
+	number, err := strconv.ParseInt(p.token.text, 10, 32)
+	if p.token.kind != numberToken || err != nil {
+		p.failExpected("an integer")
 	}
-	return node
+	p.advance()
+	return number
+}
+
+// acceptCollation consumes a COLLATE clause, which must name byte order.
+func (p *parser) acceptCollation() bool {
+	if !p.accept("collate") {
+		return false
+	}
+	p.accept("pg_catalog", ".")
+	if name := p.parseLabel("a collation"); name != "C" && name != "POSIX" && name != "default" {
+		p.fail(newUnsupportedError(`collation %q is not supported: text has the collation "C"`, name))
+	}
+	return true
 }

@@ -1,67 +1,191 @@
 package sql
 
-func (p *parser) parseSelect() *Select {
-	p.depth++
-	defer func() { p.depth-- }()
-	p.checkNesting(p.depth)
+import "slices"
 
+// commonTable is a WITH query that is in scope.
+type commonTable struct {
+	name          string
+	columnAliases []string
+	query         *Select
+}
+
+// parseOutermostQuery parses the query of a statement.
+func (p *parser) parseOutermostQuery() *Select {
+	p.table = nil
+	query := p.parseQuery()
+	query.table = p.table
+	return query
+}
+
+func (p *parser) parseQuery() *Select {
+	defer p.enterLevel()()
+	outerTables := p.commonTables
+	defer func() { p.commonTables = outerTables }()
+	if p.accept("with") {
+		if p.isAt("recursive") {
+			p.failUnsupported("WITH RECURSIVE")
+		}
+		parseList(p, MaxListLength, p.parseCommonTable)
+	}
+	start := p.token.start
+	query := p.parseUnionBranch()
+	if p.isAt("union") {
+		union := &fromItem{kind: unionItem, branches: []unionBranch{{query: query}}}
+		for p.accept("union") {
+			isDistinct := p.accept("distinct") || !p.accept("all")
+			union.branches = append(union.branches, unionBranch{p.parseUnionBranch(), isDistinct})
+		}
+		query = p.newSelectAll(start, union)
+	}
+	query.orderBy = p.parseOrderBy()
+	query.offset = p.parseOffset()
+	if query.limit = p.parseLimit(); query.offset == nil {
+		query.offset = p.parseOffset()
+	}
+	return query
+}
+
+// parseCommonTable parses a WITH query and brings it into scope.
+func (p *parser) parseCommonTable() commonTable {
+	table := commonTable{name: p.parseIdentifier("the name of a WITH query"), columnAliases: p.parseColumnNames()}
+	p.expect("as")
+	_ = p.accept("materialized") || p.accept("not", "materialized")
+	p.expect("(")
+	table.query = p.parseQuery()
+	p.expect(")")
+	p.commonTables = append(slices.Clip(p.commonTables), table)
+	return table
+}
+
+func (p *parser) parseUnionBranch() *Select {
+	switch start := p.token.start; {
+	case p.accept("("):
+		query := p.parseQuery()
+		p.expect(")")
+		return p.newSelectAll(start, &fromItem{kind: subqueryItem, query: query})
+	case p.accept("values"):
+		rows := parseList(p, maxValueListLength, func() []*syntaxNode { return p.parseExpressionList(MaxListLength) })
+		return p.newSelectAll(start, &fromItem{kind: valuesItem, rows: rows})
+	case p.accept("table"):
+		return p.newSelectAll(start, p.parseFromPrimary())
+	}
+	return p.parseSelect()
+}
+
+func (p *parser) newSelectAll(start int, from *fromItem) *Select {
+	from.location = p.getLocationSince(start)
+	return &Select{items: []selectItem{{node: p.newNode(start, star, "")}}, from: from}
+}
+
+// parseSelect parses a SELECT up to its ORDER BY.
+func (p *parser) parseSelect() *Select {
 	p.expect("select")
-	query := &Select{isDistinct: !p.accept("all") && p.accept("distinct")}
-	if query.isDistinct && p.isAt("on") {
-		p.failUnsupported("DISTINCT ON")
+	query := &Select{windows: map[string]*windowClause{}}
+	if p.accept("distinct", "on") {
+		query.distinctOn = p.parseExpressionList(MaxListLength)
+	} else {
+		query.isDistinct = !p.accept("all") && p.accept("distinct")
+	}
+	if p.isAt("from") {
+		p.failUnsupported("an empty select list")
 	}
 	query.items = parseList(p, MaxListLength, p.parseSelectItem)
 	if p.accept("from") {
-		query.from = p.parseFrom()
+		query.from = p.parseFromList()
 	}
 	if p.accept("where") {
 		query.where = p.parseExpression()
 	}
 	if p.accept("group") {
 		p.expect("by")
-		query.groupBy = parseList(p, MaxListLength, p.parseExpression)
+		query.groupBy = slices.Concat(parseList(p, MaxListLength, p.parseGroupItem)...)
 	}
 	if p.accept("having") {
 		query.having = p.parseExpression()
 	}
-	if p.accept("order") {
-		p.expect("by")
-		query.orderBy = parseList(p, MaxListLength, p.parseOrderItem)
-	}
-	query.offset = p.parseOffset()
-	query.limit = p.parseLimit()
-	if query.offset == nil {
-		query.offset = p.parseOffset()
+	for hasMore := p.accept("window"); hasMore; hasMore = p.accept(",") {
+		name := p.parseIdentifier("a window name")
+		p.expect("as")
+		query.windows[name] = p.parseWindow()
 	}
 	return query
 }
 
 func (p *parser) parseSelectItem() selectItem {
 	if start := p.token.start; p.accept("*") {
-		return selectItem{expression: p.newNode(start, star, "")}
+		return selectItem{node: p.newNode(start, star, "")}
 	}
-	return selectItem{expression: p.parseExpression(), alias: p.parseAlias()}
+	return selectItem{node: p.parseExpression(), alias: p.parseAlias()}
+}
+
+// parseGroupItem parses a key, or several in parentheses.
+func (p *parser) parseGroupItem() []*syntaxNode {
+	if p.isAtSequence("rollup", "(") || p.isAtSequence("cube", "(") || p.isAtSequence("grouping", "sets") || p.isAtSequence("(", ")") {
+		p.failUnsupported("GROUP BY with ROLLUP, CUBE or GROUPING SETS")
+	}
+	if p.isAt("(") && !p.isAtSubquery() && p.isAtList() {
+		return p.parseExpressionList(MaxListLength)
+	}
+	return []*syntaxNode{p.parseExpression()}
+}
+
+// isAtList reports whether the parentheses that open at the token directly contain a comma.
+func (p *parser) isAtList() bool {
+	lookahead := *p
+	lookahead.advance()
+	for depth := 1; depth > 0 && lookahead.token.kind != endToken; lookahead.advance() {
+		switch {
+		case lookahead.isAt("(", "["):
+			depth++
+		case lookahead.isAt(")", "]"):
+			depth--
+		case lookahead.isAt(",") && depth == 1:
+			return true
+		}
+	}
+	return false
 }
 
 // parseAlias parses an optional alias. After AS, a reserved word is one too.
 func (p *parser) parseAlias() string {
-	switch hasKeyword := p.accept("as"); {
-	case hasKeyword && p.token.kind == wordToken:
+	switch {
+	case p.accept("as"):
+		return p.parseLabel("an alias")
+	case p.isAtIdentifier():
 		return p.advance().text
-	case hasKeyword || p.isAtIdentifier():
-		return p.parseIdentifier("an alias")
 	}
 	return ""
 }
 
+// parseColumnNames parses an optional list of names in parentheses.
+func (p *parser) parseColumnNames() []string {
+	if !p.accept("(") {
+		return nil
+	}
+	names := parseList(p, MaxListLength, func() string { return p.parseIdentifier("a column name") })
+	p.expect(")")
+	return names
+}
+
+func (p *parser) parseOrderBy() []orderItem {
+	if !p.accept("order") {
+		return nil
+	}
+	p.expect("by")
+	return parseList(p, MaxListLength, p.parseOrderItem)
+}
+
 func (p *parser) parseOrderItem() orderItem {
-	item := orderItem{expression: p.parseExpression()}
+	item := orderItem{node: p.parseExpression()}
+	if p.isAt("using") {
+		p.failUnsupported("ORDER BY ... USING")
+	}
 	item.descending = !p.accept("asc") && p.accept("desc")
 	item.nullsFirst = p.accept("nulls", "first") || !p.accept("nulls", "last") && item.descending
 	return item
 }
 
-func (p *parser) parseOffset() *expression {
+func (p *parser) parseOffset() *syntaxNode {
 	if !p.accept("offset") {
 		return nil
 	}
@@ -72,7 +196,7 @@ func (p *parser) parseOffset() *expression {
 	return offset
 }
 
-func (p *parser) parseLimit() *expression {
+func (p *parser) parseLimit() *syntaxNode {
 	switch start := p.token.start; {
 	case p.accept("limit", "all"):
 	case p.accept("limit"):
@@ -92,60 +216,4 @@ func (p *parser) parseLimit() *expression {
 		return limit
 	}
 	return nil
-}
-
-func (p *parser) parseFrom() *fromClause {
-	from := &fromClause{}
-	switch {
-	case p.isAt("generate_series"):
-		p.parseSeriesJoin(from)
-	case p.isAt("("):
-		p.parseSubquery(from)
-	default:
-		from.table = p.parseTableName()
-		if p.isAt("(") {
-			p.failUnsupported("function " + from.table + " in FROM")
-		}
-		if from.alias = p.parseAlias(); from.alias == "" {
-			from.alias = from.table
-		}
-	}
-	if p.isAt(",", "join", "inner", "left", "right", "full", "cross", "natural") {
-		p.failUnsupported("a JOIN other than generate_series(...) LEFT JOIN (subquery)")
-	}
-	return from
-}
-
-func (p *parser) parseSubquery(from *fromClause) {
-	p.expect("(")
-	from.subquery = p.parseSelect()
-	p.expect(")")
-	from.alias = p.parseAlias()
-	if from.subquery.from == nil {
-		p.failUnsupported("a subquery without FROM")
-	}
-}
-
-func (p *parser) parseSeriesJoin(from *fromClause) {
-	series := &seriesJoin{call: p.parsePrimary()}
-	if series.alias = p.parseAlias(); series.alias == "" {
-		series.alias = "generate_series"
-	}
-	series.column = series.alias
-	if p.accept("(") {
-		series.column = p.parseIdentifier("a column name")
-		p.expect(")")
-	}
-	if !p.accept("left", "join") && !p.accept("left", "outer", "join") || !p.isAt("(") {
-		p.failUnsupported("generate_series without LEFT JOIN (subquery)")
-	}
-	p.parseSubquery(from)
-	if p.accept("using", "(") {
-		series.usingColumn = p.parseIdentifier("a column name")
-		p.expect(")")
-	} else {
-		p.expect("on")
-		series.condition = p.parseExpression()
-	}
-	from.series = series
 }

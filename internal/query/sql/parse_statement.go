@@ -10,18 +10,26 @@ import (
 
 func (p *parser) parseStatement() Statement {
 	switch {
-	case p.isAt("select"):
-		return p.parseSelect()
+	case p.isAt("select", "with", "values", "table", "("):
+		return p.parseOutermostQuery()
 	case p.accept("explain"):
 		isAnalyze := p.accept("analyze") || p.accept("analyse") || p.accept("(", "analyze", ")")
-		return &Explain{Analyze: isAnalyze, Select: p.parseSelect()}
+		if p.isAt("verbose", "(") && !p.isAtSubquery() {
+			p.failUnsupported("an option of EXPLAIN other than ANALYZE")
+		}
+		return &Explain{Analyze: isAnalyze, Select: p.parseOutermostQuery()}
 	case p.accept("create"):
+		p.expectTable("CREATE")
 		return p.parseCreateTable()
 	case p.accept("drop"):
-		p.expect("table")
-		ifExists := p.accept("if", "exists")
-		return &DropTable{IfExists: ifExists, Name: p.parseTableName()}
+		p.expectTable("DROP")
+		statement := &DropTable{IfExists: p.accept("if", "exists"), Name: p.parseTableName()}
+		if _ = p.accept("cascade") || p.accept("restrict"); p.isAt(",") {
+			p.failUnsupported("DROP TABLE of several tables")
+		}
+		return statement
 	case p.accept("alter"):
+		p.expectTable("ALTER")
 		return p.parseAddColumn()
 	case p.accept("show", "tables"):
 		return &ShowTables{}
@@ -31,8 +39,15 @@ func (p *parser) parseStatement() Statement {
 	return p.parseSessionStatement()
 }
 
-func (p *parser) parseCreateTable() *CreateTable {
+// expectTable consumes TABLE, the only kind of object that command applies to.
+func (p *parser) expectTable(command string) {
+	if p.token.kind == wordToken && !p.isAt("table") {
+		p.failUnsupported(command + " " + strings.ToUpper(abbreviate(p.token.text)))
+	}
 	p.expect("table")
+}
+
+func (p *parser) parseCreateTable() *CreateTable {
 	statement := &CreateTable{IfNotExists: p.accept("if", "not", "exists")}
 	statement.Name = p.parseTableName()
 	if p.isAt("as") {
@@ -47,72 +62,82 @@ func (p *parser) parseCreateTable() *CreateTable {
 			p.fail(newInvalidError("column %q is specified more than once", column.Name))
 		}
 	}
+	table := &schema.Table{Name: statement.Name, Columns: statement.Columns}
+	for _, column := range statement.Columns {
+		if err := CheckGeneration(table, column); err != nil {
+			p.fail(err)
+		}
+	}
+	if p.accept("with", "(") {
+		for hasMore := true; hasMore; hasMore = p.accept(",") {
+			p.parseTableOption(table, &statement.Layout)
+		}
+		p.expect(")")
+	}
 	return statement
 }
 
+func (p *parser) parseTableOption(table *schema.Table, layout *schema.Layout) {
+	name := p.parseIdentifier("a table option")
+	p.expect("=")
+	text, found := p.parseSettingValue(), false
+	switch column, isColumn := table.FindColumn(text); name {
+	case "row_order":
+		layout.Order, found = map[string]schema.RowOrder{
+			"auto": schema.AutomaticOrder, "key": schema.KeyOrder, "hybrid": schema.HybridOrder, "time": schema.TimeOrder,
+		}[strings.ToLower(text)]
+	case "key_column":
+		layout.KeyColumn, found = column.ID, isColumn && column.ID != layout.ClusterColumn
+	case "cluster_column":
+		layout.ClusterColumn, found = column.ID, isColumn && column.ID != layout.KeyColumn
+	}
+	if !found {
+		p.fail(newInvalidError("table option %s = %q is not valid: expected row_order = auto, key, hybrid or time, "+
+			"or key_column and cluster_column with two of the table's columns", abbreviate(name), abbreviate(text)))
+	}
+}
+
 func (p *parser) parseAddColumn() *AddColumn {
-	p.expect("table")
 	statement := &AddColumn{Table: p.parseTableName()}
-	if p.isAt("drop", "alter", "set") {
-		p.failUnsupported("ALTER TABLE ... " + strings.ToUpper(p.token.text))
+	if p.token.kind == wordToken && !p.isAt("add") {
+		p.failUnsupported("ALTER TABLE ... " + strings.ToUpper(abbreviate(p.token.text)))
 	}
 	p.expect("add")
 	p.accept("column")
 	statement.IfNotExists = p.accept("if", "not", "exists")
 	statement.Column = p.parseColumnDefinition()
+	statement.Column.HasOlderRecords = statement.Column.GeneratedAs != ""
+	if p.isAt(",") {
+		p.failUnsupported("ALTER TABLE with several actions")
+	}
 	return statement
 }
 
 func (p *parser) parseColumnDefinition() schema.Column {
 	column := schema.Column{Name: p.parseIdentifier("a column name")}
-	typeName := p.parseTypeName()
-	if column.Type, _ = value.FindType(typeName); !column.Type.IsColumnType() {
+	start := p.token.start
+	columnType := p.parseTypeName()
+	column.Type, _ = value.FindType(columnType.name)
+	if column.Type == value.Varchar && len(columnType.modifiers) == 1 && columnType.modifiers[0] > 0 {
+		column.MaxLength, columnType.modifiers = int(columnType.modifiers[0]), nil
+	}
+	if !column.Type.IsColumnType() || columnType.isArray || columnType.modifiers != nil {
 		p.fail(newUnsupportedError("type %s of column %q is not supported: use bigint, integer, smallint, double precision, real, "+
-			"text, varchar, timestamptz, boolean or inet", typeName, column.Name))
+			"text, varchar, timestamptz, boolean or inet", abbreviate(p.getLocationSince(start).getText()), column.Name))
 	}
-	if column.Type == value.Varchar && p.accept("(") {
-		column.MaxLength = int(parseDigits(p.advance().text))
-		p.expect(")")
+	p.acceptCollation()
+	if p.accept("generated", "always", "as", "(") {
+		start := p.token.start
+		p.parseExpression()
+		column.GeneratedAs = p.getLocationSince(start).getText()
+		p.expect(")", "stored")
 	}
-	if p.isAt("not") {
+	if p.isAt("generated") {
+		p.failUnsupported("an identity column")
+	} else if p.isAt("not") {
 		p.failUnsupported("NOT NULL")
 	}
 	p.accept("null")
 	p.acceptCollation()
 	return column
-}
-
-// parseTypeName parses a type and returns its name in PostgreSQL's catalog.
-func (p *parser) parseTypeName() string {
-	p.accept("pg_catalog", ".")
-	switch {
-	case p.accept("timestamp", "with", "time", "zone"):
-		return "timestamptz"
-	case p.accept("timestamp", "without", "time", "zone"):
-		return "timestamp"
-	case p.accept("double", "precision"), p.accept("float"):
-		return "float8"
-	case p.accept("character", "varying"):
-		return "varchar"
-	case p.accept("int"), p.accept("integer"):
-		return "int4"
-	case p.accept("bigint"):
-		return "int8"
-	case p.accept("boolean"):
-		return "bool"
-	case p.accept("decimal"):
-		return "numeric"
-	}
-	return p.parseIdentifier("a type name")
-}
-
-// acceptCollation consumes a COLLATE clause, which must name byte order.
-func (p *parser) acceptCollation() bool {
-	if !p.accept("collate") {
-		return false
-	}
-	if name := p.parseIdentifier("a collation"); name != "C" && name != "POSIX" {
-		p.fail(newUnsupportedError(`collation %q is not supported: text has the collation "C"`, name))
-	}
-	return true
 }

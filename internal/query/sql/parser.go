@@ -43,7 +43,7 @@ func ParseAll(text string) ([]Parsed, error) {
 		start := p.token.start
 		p.parameterCount = 0
 		statement := p.parseStatement()
-		statements = append(statements, Parsed{statement, p.getSourceSince(start), p.parameterCount})
+		statements = append(statements, Parsed{statement, p.getLocationSince(start).getText(), p.parameterCount})
 		if p.token.kind != endToken && !p.isAt(";") {
 			p.failExpected("the end of the statement")
 		}
@@ -62,7 +62,10 @@ type parser struct {
 	previousEnd    int
 	depth          int
 	parameterCount int
-	err            error
+	commonTables   []commonTable
+	// table is the first reference to a table in the current statement.
+	table *fromItem
+	err   error
 }
 
 // Both lists are padded with spaces. No reserved word is an identifier unless quoted.
@@ -70,11 +73,10 @@ const (
 	reservedWords = " all and any array as asc between case cast collate create cross current_date current_timestamp" +
 		" default desc distinct else end except false fetch for from full group having ilike in inner intersect into is" +
 		" isnull join lateral left like limit natural not notnull null offset on only or order outer primary right select" +
-		" similar some table then true union unique using when where window with "
-	unsupportedWords = " analyze call case check close constraint copy cross declare default delete except exists filter" +
-		" for foreign full grant ilike index inner insert intersect into join lateral left listen merge natural over" +
-		" partition prepare primary references release rename revoke right savepoint similar symmetric temp temporary" +
-		" truncate union unique unlogged update vacuum values view window with "
+		" similar some table tablesample then true union unique using when where window with "
+	unsupportedWords = " analyze call check checkpoint close cluster comment constraint copy declare default delete do except execute" +
+		" fetch for foreign grant import inherits insert intersect into lateral listen load lock merge move natural notify overlaps" +
+		" ordinality partition prepare primary references refresh reindex revoke similar tablesample truncate unique update vacuum with "
 )
 
 func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
@@ -91,8 +93,8 @@ func (p *parser) advance() token {
 	return consumed
 }
 
-func (p *parser) getSourceSince(start int) string {
-	return p.lexer.source[start:max(start, p.previousEnd)]
+func (p *parser) getLocationSince(start int) location {
+	return location{p.lexer.source, start, max(start, p.previousEnd)}
 }
 
 // isAt reports whether the token is one of the given keywords or symbols.
@@ -116,6 +118,15 @@ func (p *parser) accept(sequence ...string) bool {
 	return true
 }
 
+// isAtSequence is accept without consuming anything.
+func (p *parser) isAtSequence(sequence ...string) bool {
+	if !p.isAt(sequence[0]) {
+		return false
+	}
+	lookahead := *p
+	return lookahead.accept(sequence...)
+}
+
 func (p *parser) expect(sequence ...string) {
 	for _, text := range sequence {
 		if !p.accept(text) {
@@ -132,9 +143,9 @@ func (p *parser) fail(err error) {
 
 // alternativesByFeature names what to use instead of the unsupported features that have a substitute.
 var alternativesByFeature = map[string]string{
-	"INSERT":                   "load records with shardstat ingest or the batch endpoint",
-	"function avg":             "select sum and count",
-	"function percentile_cont": "percentile_disc returns a stored value instead of interpolating",
+	"INSERT":  "load records with shardstat ingest or the batch endpoint",
+	"COPY":    "use shardstat ingest or shardstat export",
+	"SIMILAR": "use LIKE or a regular expression",
 }
 
 func (p *parser) failUnsupported(feature string) {
@@ -142,7 +153,9 @@ func (p *parser) failUnsupported(feature string) {
 	if alternative, found := alternativesByFeature[feature]; found {
 		message += "; " + alternative
 	}
-	p.fail(newUnsupportedError("%s", message))
+	if p.err == nil {
+		p.fail(p.getLocationSince(p.token.start).wrapError(newUnsupportedError("%s", message)))
+	}
 }
 
 // failExpected reports the token as unsupported if PostgreSQL knows it, and as a syntax error otherwise.
@@ -151,14 +164,19 @@ func (p *parser) failExpected(expected string) {
 	case p.err != nil:
 	case p.token.kind == wordToken && containsWord(unsupportedWords, text):
 		p.failUnsupported(strings.ToUpper(text))
-	case p.token.kind == symbolToken && strings.ContainsAny(text, "~!@#%^&|"):
-		p.failUnsupported("operator " + text)
 	case p.token.kind == endToken:
 		p.fail(p.lexer.newError(p.token.start, "expected "+expected+", found the end of the input"))
 	default:
 		found := abbreviate(p.lexer.source[p.token.start:p.token.end])
 		p.fail(p.lexer.newError(p.token.start, fmt.Sprintf("expected %s, found %q", expected, found)))
 	}
+}
+
+// enterLevel counts one level of recursion, until the function that it returns is called.
+func (p *parser) enterLevel() (leave func()) {
+	p.depth++
+	p.checkNesting(p.depth)
+	return func() { p.depth-- }
 }
 
 // checkNesting fails if depth exceeds MaxNesting.
@@ -179,16 +197,12 @@ func (p *parser) parseIdentifier(role string) string {
 	return p.advance().text
 }
 
-// parseTableName parses a table name. Every table is in the schema "public".
-func (p *parser) parseTableName() string {
-	name := p.parseIdentifier("a table name")
-	if !p.accept(".") {
-		return name
+// parseLabel is parseIdentifier for a position in which a reserved word is a name too.
+func (p *parser) parseLabel(role string) string {
+	if p.token.kind == wordToken {
+		return p.advance().text
 	}
-	if name != "public" {
-		p.fail(newUnsupportedError("schema %q is not supported: use SHOW TABLES or SHOW COLUMNS FROM table", abbreviate(name)))
-	}
-	return p.parseIdentifier("a table name")
+	return p.parseIdentifier(role)
 }
 
 // parseList parses between 1 and maxLength comma-separated elements.

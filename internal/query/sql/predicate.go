@@ -1,219 +1,213 @@
 package sql
 
 import (
-	"github.com/shardstat/shardstat/internal/model/calendar"
+	"net/netip"
+	"reflect"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// conditionBinder compiles a WHERE or HAVING clause to negation normal form. Each
-// method returns the predicate that matches where its expression is true or, if
-// isNegated, false. Where the expression is NULL, neither of the two matches.
-type conditionBinder struct {
-	*binder
-	resolveColumn func(*expression) (plan.Column, error)
-	// isScan is whether the rows are a table's records instead of computed rows.
-	isScan bool
-}
+// This file compiles conditions to negation normal form. Each function returns the predicate that
+// matches where its condition is true or, if isNegated, false. Where it is NULL, neither of the two matches.
 
-// bindClause returns nil if the clause is absent or always true.
-func (b conditionBinder) bindClause(e *expression) (*plan.Predicate, error) {
-	if e == nil {
-		return nil, nil
-	}
-	predicate, err := b.bindCondition(e, false)
-	if err != nil || isTruth(predicate) && predicate.Operator == plan.And {
-		return nil, err
-	}
-	return &predicate, nil
-}
-
-func (b conditionBinder) bindCondition(e *expression, isNegated bool) (plan.Predicate, error) {
-	switch e.kind {
-	case negation:
-		return b.bindCondition(e.operands[0], !isNegated)
-	case conjunction, disjunction:
-		return combineEach((e.kind == conjunction) != isNegated, e.operands, func(operand *expression) (plan.Predicate, error) {
-			return b.bindCondition(operand, isNegated)
-		})
-	case comparison, anyElement:
-		return b.bindComparison(e, isNegated)
-	case nullTest:
-		return b.bindNullTest(e.operands[0], isNegated)
-	case patternMatch:
-		return b.bindLike(e, isNegated)
-	}
-	if !e.isConstant() {
-		return plan.Predicate{}, newInvalidError("%s is not a condition", e)
-	}
-	truth, err := b.evaluate(e)
-	if err == nil {
-		truth, err = b.convertImplicitly(truth, Boolean)
-	}
-	return newTruth(!truth.isNull && (truth.text == "t") != isNegated), err
-}
-
-func combineEach[T any](isAnd bool, elements []T, bindElement func(T) (plan.Predicate, error)) (_ plan.Predicate, err error) {
-	operands := make([]plan.Predicate, len(elements))
-	for index, element := range elements {
-		if operands[index], err = bindElement(element); err != nil {
-			return plan.Predicate{}, err
+// planFilter sets the Filter and the Window of the query from the conjuncts of its WHERE clause.
+func (p *planner) planFilter(conditions []*expression.Node) {
+	var stored, computed []plan.Predicate
+	for _, condition := range conditions {
+		if predicate, found := p.translateStored(condition); found && !p.readsComputedColumn(condition) {
+			stored = append(stored, predicate)
+		} else {
+			computed = append(computed, p.translateCondition(condition, false))
 		}
 	}
-	return combine(newTruth(isAnd).Operator, operands), nil
-}
-
-// term is the left side of a test: a constant, a column, or a function of a timestamp column.
-type term struct {
-	constant *constant
-	column   plan.Column
-	dataType Type
-	apply    func(int64) int64 // Nil for a plain column.
-	zone     calendar.Zone     // As in timeFunction.
-}
-
-func (b conditionBinder) bindTerm(e *expression) (term, error) {
-	if e.isConstant() {
-		result, err := b.evaluate(e)
-		return term{constant: &result, dataType: result.dataType}, err
-	}
-	column, err := b.resolveColumn(e)
-	if err == nil {
-		return term{column: column, dataType: getConstantType(column.Type)}, nil
-	}
-	operand := getTimeOperand(e)
-	if operand == nil || operand.isConstant() {
-		return term{}, err
-	}
-	inner, err := b.bindTerm(operand)
-	if err != nil {
-		return term{}, err
-	}
-	function, err := b.bindTimeFunction(e, inner.dataType)
-	if err != nil {
-		return term{}, err
-	}
-	return composeTerm(inner, function, e.String())
-}
-
-// composeTerm applies function to inner, if findPreimage can invert the result.
-func composeTerm(inner term, function timeFunction, description string) (term, error) {
-	isZoned := function.zone != calendar.Zone{}
-	if function.operandType != inner.dataType || isZoned && inner.apply != nil {
-		return term{}, newUnsupportedError("%s is not supported on a column: move the conversion to the constant side", description)
-	}
-	outer := term{column: inner.column, dataType: function.resultType, apply: function.apply, zone: function.zone}
-	if inner.apply != nil {
-		outer.apply, outer.zone = func(time int64) int64 { return function.apply(inner.apply(time)) }, inner.zone
-	}
-	return outer, nil
-}
-
-func (b conditionBinder) bindNullTest(e *expression, isNegated bool) (plan.Predicate, error) {
-	switch operand, err := b.bindTerm(e); {
-	case err != nil:
-		return plan.Predicate{}, err
-	case operand.constant != nil:
-		return newTruth(operand.constant.isNull != isNegated), nil
-	case isNegated:
-		return newMembership(operand.column, newSetFrom("")), nil
-	default:
-		return plan.Predicate{Operator: plan.IsNull, Column: operand.column}, nil
+	// The computed conditions come last and in order, because an earlier one may guard a later one against an error.
+	filter := combine(plan.And, append(stored, computed...))
+	if !isTruth(filter) || filter.Operator == plan.Or {
+		p.query.Filter, p.query.Window = &filter, findWindow(&filter, p.Table)
 	}
 }
 
-func (b conditionBinder) bindComparison(e *expression, isNegated bool) (plan.Predicate, error) {
-	operator, left, right := e.name, e.operands[0], e.operands[1]
-	if isNegated {
-		operator = negateOperator(operator)
+// translateCondition tests stored columns where it can, and a derived column elsewhere.
+func (p *planner) translateCondition(condition *expression.Node, isNegated bool) plan.Predicate {
+	if predicate, found := p.translateLogic(p.useGeneratedColumns(condition), isNegated); found && (!condition.CanFail() || isLeaf(predicate)) {
+		return predicate
 	}
-	if e.kind == comparison && left.isConstant() && !right.isConstant() {
-		left, right = right, left
-		operator = map[string]string{"=": "=", "<>": "<>", "<": ">", ">": "<", "<=": ">=", ">=": "<="}[operator]
+	switch isDivisible := !condition.CanFail() && len(condition.ListInputs()) > 1; {
+	case condition.IsCall(expression.Not):
+		return p.translateCondition(condition.Operands[0], !isNegated)
+	case condition.IsCall(expression.And, expression.Or) && isDivisible:
+		return combine(getJunction(condition, isNegated), mapSlice(condition.Operands, func(operand *expression.Node) plan.Predicate {
+			return p.translateCondition(operand, isNegated)
+		}))
 	}
-	if !right.isConstant() {
-		return plan.Predicate{}, newUnsupportedError("%s is not supported: a column can be compared only with constants", e)
-	}
-	operand, err := b.bindTerm(left)
-	if err != nil {
-		return plan.Predicate{}, err
-	}
-	constants := make([]constant, 1)
-	if e.kind == anyElement {
-		constants, err = b.evaluateArray(right)
-	} else {
-		constants[0], err = b.evaluate(right)
-	}
-	if err != nil {
-		return plan.Predicate{}, err
-	}
-	return combineEach(isNegated, constants, func(c constant) (plan.Predicate, error) { return b.compareTerm(operand, operator, c, e) })
+	return newBooleanTest(p.planColumn(condition, nil), !isNegated)
 }
 
-// evaluateArray returns the elements of an array. A NULL array behaves like one NULL element.
-func (b conditionBinder) evaluateArray(e *expression) (elements []constant, err error) {
-	if e.kind == array {
-		return mapSlice(e.operands, b.evaluate)
-	}
-	if e.kind != parameter {
-		return nil, newUnsupportedError("%s is not supported as an array: use ARRAY[...] or a parameter", e)
-	}
-	switch parameter, err := b.findParameter(e); {
-	case err != nil:
-		return nil, err
-	case b.isDescribing:
-		parameter.IsArray = true
-		return []constant{{dataType: parameter.Type, isNull: true, inferredType: &parameter.Type}}, nil
-	case parameter.IsNull:
-		return []constant{newNull(parameter.Type)}, nil
-	case !parameter.IsArray:
-		return nil, newInvalidError("parameter %s must be an array", e)
-	default:
-		return mapSlice(parameter.Elements, func(element Parameter) (constant, error) { return b.evaluateParameter(&element) })
-	}
+func isLeaf(predicate plan.Predicate) bool { return predicate.Children == nil }
+
+func isSamePredicate(a, b *plan.Predicate) bool { return reflect.DeepEqual(a, b) }
+
+func getJunction(condition *expression.Node, isNegated bool) plan.Operator {
+	return newTruth(condition.IsCall(expression.And) != isNegated).Operator
 }
 
-func (b conditionBinder) compareTerm(operand term, operator string, c constant, source *expression) (plan.Predicate, error) {
-	if operand.constant != nil {
-		left, right, err := b.convertToCommonType(*operand.constant, c)
-		return newTruth(err == nil && !left.isNull && !right.isNull && isOrderAccepted(operator, compareConstants(left, right))), err
-	}
-	_, c, err := b.convertToCommonType(newNull(operand.dataType), c)
-	if err != nil {
-		return plan.Predicate{}, newInvalidError("%s: %w", source, err)
-	}
-	if c.isNull {
-		return newTruth(false), nil
-	}
-	if operand.apply == nil {
-		keys, err := splitColumn(operand.column.Type, c)
-		return newMembership(operand.column, keys.selectKeys(operator)), err
-	}
-	if operand, err = composeTerm(operand, newConversion(operand.dataType, c.dataType, b.Zone), source.String()); err != nil {
-		return plan.Predicate{}, err
-	}
-	keys := split{findPreimage(operand.apply, operand.zone, c.time), findPreimage(operand.apply, operand.zone, c.time+1)}
-	return newMembership(operand.column, keys.selectKeys(operator)), nil
+func newBooleanTest(column plan.Column, truth bool) plan.Predicate {
+	return newMembership(column, keySet{plan.NewPointInterval(value.Bigint, value.NewIntKey(value.EncodeBoolean(truth)))})
 }
 
-// isOrderAccepted reports whether operator holds for two values that compare as order.
-func isOrderAccepted(operator string, order int) bool {
+// translateStored returns condition as a predicate on the table's columns, if there is one.
+func (p *planner) translateStored(condition *expression.Node) (plan.Predicate, bool) {
+	return p.translateLogic(p.useGeneratedColumns(condition), false)
+}
+
+func (p *planner) translateLogic(condition *expression.Node, isNegated bool) (plan.Predicate, bool) {
+	switch {
+	case condition.IsCall(expression.Not):
+		return p.translateLogic(condition.Operands[0], !isNegated)
+	case condition.IsCall(expression.And, expression.Or):
+		children := make([]plan.Predicate, len(condition.Operands))
+		for index, operand := range condition.Operands {
+			var found bool
+			if children[index], found = p.translateLogic(operand, isNegated); !found {
+				return plan.Predicate{}, false
+			}
+		}
+		return combine(getJunction(condition, isNegated), children), true
+	case condition.IsConstant():
+		return newTruth(condition.Equal(expression.NewBoolean(!isNegated))), true
+	case condition.Input > 0:
+		return newBooleanTest(p.planStoredColumn(condition.Input), !isNegated), true
+	case condition.IsCall(expression.IsNull):
+		input, _ := splitMonotonic(condition.Operands[0])
+		if input.Input == 0 {
+			return plan.Predicate{}, false
+		}
+		return p.newNullTest(input, !isNegated), true
+	case len(condition.Operands) != 2:
+		return plan.Predicate{}, false
+	}
+	operator, subject, constant := condition.Function, condition.Operands[0], condition.Operands[1]
+	if mirrored, found := mirroredOperators[operator]; found && subject.IsConstant() {
+		operator, subject, constant = mirrored, constant, subject
+	}
+	if !constant.IsConstant() {
+		return plan.Predicate{}, false
+	}
+	return p.translateTest(operator, subject, constant, isNegated)
+}
+
+// mirroredOperators maps an operator to the one that gives the same result with the operands swapped.
+var mirroredOperators = map[string]string{
+	"=": "=", "<>": "<>", "<": ">", ">": "<", "<=": ">=", ">=": "<=", "<<": ">>", ">>": "<<", "<<=": ">>=", ">>=": "<<=",
+	"is distinct from": "is distinct from",
+}
+
+func (p *planner) newNullTest(input *expression.Node, isNull bool) plan.Predicate {
+	if isNull {
+		return plan.Predicate{Operator: plan.IsNull, Column: p.planStoredColumn(input.Input)}
+	}
+	return newMembership(p.planStoredColumn(input.Input), newSetFrom(""))
+}
+
+// translateTest translates "subject operator constant", if subject is a column or an invertible function of one.
+func (p *planner) translateTest(operator string, subject, constant *expression.Node, isNegated bool) (plan.Predicate, bool) {
+	input, splitKeys := findSplitter(subject)
+	switch {
+	case input == nil:
+		return plan.Predicate{}, false
+	case operator == "is distinct from" && !constant.Constant.Valid:
+		return p.newNullTest(input, isNegated), true
+	case !constant.Constant.Valid:
+		return newTruth(false), true
+	}
+	column, key := p.planStoredColumn(input.Input), constant.Constant.Key
+	var keys keySet
 	switch operator {
-	case "=":
-		return order == 0
-	case "<":
-		return order < 0
-	case ">":
-		return order > 0
+	case "=", "<>", "<", "<=", ">", ">=":
+		keys = splitKeys(key).selectKeys(operator)
+	case "is distinct from":
+		if keys = splitKeys(key).selectKeys("<>"); !isNegated {
+			return combine(plan.Or, []plan.Predicate{newMembership(column, keys), p.newNullTest(input, true)}), true
+		}
+	case expression.In:
+		return translateMembership(column, splitKeys, key.ListElements(), isNegated), true
+	case expression.Like:
+		return translateLike(column, string(key), isNegated)
+	case "starts_with", "^@":
+		keys = newPrefixSet(string(key))
+	case "<<", "<<=":
+		keys = newSubnetSet(key.Inet(), operator == "<<")
+	default:
+		return plan.Predicate{}, false
 	}
-	return !isOrderAccepted(negateOperator(operator), order)
+	if isNegated {
+		keys = keys.complement()
+	}
+	return newMembership(column, keys), true
 }
 
-func mapSlice[From, To any](elements []From, convert func(From) (To, error)) (_ []To, err error) {
-	results := make([]To, len(elements))
-	for index, element := range elements {
-		if results[index], err = convert(element); err != nil {
-			return nil, err
+func translateMembership(column plan.Column, splitKeys splitter, elements []value.Value, isNegated bool) plan.Predicate {
+	switch {
+	case len(elements) == 0: // Even NULL is not in an empty list.
+		return newTruth(isNegated)
+	case isNegated && slices.Contains(elements, value.Value{}):
+		return newTruth(false)
+	}
+	var intervals []plan.Interval
+	for _, element := range elements {
+		if element.Valid {
+			intervals = append(intervals, splitKeys(element.Key).selectKeys("=")...)
 		}
 	}
-	return results, nil
+	if isNegated {
+		return newMembership(column, computeUnion(intervals).complement())
+	}
+	return newMembership(column, computeUnion(intervals))
+}
+
+// translateLike uses an interval for a pattern that is a literal or a literal prefix.
+func translateLike(column plan.Column, text string, isNegated bool) (plan.Predicate, bool) {
+	pattern, err := expression.CompileLikePattern(text)
+	if err != nil {
+		return plan.Predicate{}, false
+	}
+	prefix, isExact, isComplete := pattern.GetPrefix()
+	keys := newPrefixSet(prefix)
+	switch {
+	case isExact:
+		keys = keySet{plan.NewPointInterval(value.Text, value.Key(prefix))}
+	case isComplete:
+	case isNegated:
+		return plan.Predicate{Operator: plan.NotLike, Column: column, Pattern: text}, true
+	default:
+		return plan.Predicate{Operator: plan.Like, Column: column, Pattern: text}, true
+	}
+	if isNegated {
+		keys = keys.complement()
+	}
+	return newMembership(column, keys), true
+}
+
+// newPrefixSet returns the texts that start with prefix. Their end is the next text of at most the prefix's length.
+func newPrefixSet(prefix string) keySet {
+	end := []byte(prefix)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return keySet{{Start: value.Key(prefix), End: value.Key(end)}}
+}
+
+// newSubnetSet returns the inets within network. They are adjacent, because inets sort by network and then by mask length.
+func newSubnetSet(network netip.Prefix, isProper bool) keySet {
+	first, last := netip.PrefixFrom(network.Masked().Addr(), network.Bits()+int(value.EncodeBoolean(isProper))), expression.FindLastAddress(network)
+	if !first.IsValid() {
+		return nil
+	}
+	return keySet{{Start: value.NewInetKey(first), End: value.NewInetKey(netip.PrefixFrom(last, last.BitLen())) + "\x00"}}
 }

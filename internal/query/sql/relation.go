@@ -1,148 +1,158 @@
 package sql
 
 import (
-	"cmp"
-	"errors"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// ErrUndefinedColumn is in the chain of the error for a name that is no column.
-var ErrUndefinedColumn = errors.New("does not exist")
-
-// relation is the rows that a FROM clause provides.
+// relation is a list of rows that is yet to be computed: a source, and the steps to apply to it.
+//
+// A select list adds no step. It only replaces columns, which are expressions on the rows
+// of the last step. An outer query thereby merges with its subquery, and the planner sees
+// the same steps however the statement is nested.
 type relation struct {
-	isTable bool
+	// The source is the records of table, in which a column's ID is its position, or else rows.
+	table *schema.Table
+	rows  [][]value.Value
+	// origins describes each cell of rows.
+	origins []timeOrigin
+	steps   []plan.Step
+	// width is the number of cells in a row of the last step.
+	width   int
 	columns []namedColumn
-	// projection, for computed rows, starts with columns and grows by each coalesce of one.
-	projection []plan.Operand
 }
 
 type namedColumn struct {
 	qualifier, name string
-	column          plan.Column
-	// needsQualifier marks the right-hand column of USING.
+	node            *expression.Node
+	// needsQualifier marks the two columns that USING has merged into a third.
 	needsQualifier bool
 }
 
-func newTableRelation(table *schema.Table, alias string) *relation {
-	source := &relation{isTable: true}
+func newTableRelation(table *schema.Table) *relation {
+	source := &relation{table: table}
 	for _, column := range table.Columns {
-		source.columns = append(source.columns, namedColumn{
-			qualifier: alias, name: column.Name, column: plan.Column{ID: column.ID, Type: column.Type},
-		})
+		source.width = max(source.width, int(column.ID))
+		source.columns = append(source.columns, namedColumn{name: column.Name, node: expression.NewInput(column.Type, int(column.ID))})
 	}
 	return source
 }
 
-func (r *relation) addComputedColumn(qualifier string, column Column) {
-	position := addOperand(&r.projection, plan.Operand{Position: len(r.columns) + 1})
-	r.columns = append(r.columns, namedColumn{qualifier: qualifier, name: column.Name, column: newRowColumn(position, column.Type)})
-}
-
-func newRowColumn(position int, columnType value.Type) plan.Column {
-	return plan.Column{ID: schema.ColumnID(position), Type: columnType}
-}
-
-// addOperand returns the 1-based position of operand in projection, appending it if necessary.
-func addOperand(projection *[]plan.Operand, operand plan.Operand) int {
-	if !slices.Contains(*projection, operand) {
-		*projection = append(*projection, operand)
+func newRowRelation(columns []Column, rows [][]value.Value) *relation {
+	source := &relation{rows: rows, width: len(columns), origins: make([]timeOrigin, len(columns))}
+	for index, column := range columns {
+		source.columns = append(source.columns, namedColumn{name: column.Name, node: expression.NewInput(column.Type, index+1)})
 	}
-	return slices.Index(*projection, operand) + 1
+	return source
 }
 
-func (r *relation) findColumn(e *expression) (plan.Column, error) {
-	var found plan.Column
-	for _, candidate := range r.columns {
-		if candidate.name != e.name || e.qualifier != "" && e.qualifier != candidate.qualifier ||
-			e.qualifier == "" && candidate.needsQualifier {
+func (r *relation) listColumns() []Column {
+	return mapSlice(r.columns, func(column namedColumn) Column { return Column{Name: column.name, Type: column.node.Type} })
+}
+
+func (r *relation) listNodes() []*expression.Node {
+	return mapSlice(r.columns, func(column namedColumn) *expression.Node { return column.node })
+}
+
+// isRecords reports whether the rows are a table's records, of which no step has limited the number.
+func (r *relation) isRecords() bool {
+	return r.table != nil && !slices.ContainsFunc(r.steps, func(step plan.Step) bool { return step.Group != nil || step.Limit != nil })
+}
+
+// addProjection computes the columns, so that each becomes a plain cell.
+func (r *relation) addProjection() {
+	r.steps, r.width = append(r.steps, plan.Step{Project: r.listNodes()}), len(r.columns)
+	for index := range r.columns {
+		r.columns[index].node = expression.NewInput(r.columns[index].node.Type, index+1)
+	}
+}
+
+// listConjuncts returns the operands of nested ANDs, in order.
+func listConjuncts(condition *expression.Node) []*expression.Node {
+	if !condition.IsCall(expression.And) {
+		return []*expression.Node{condition}
+	}
+	return slices.Concat(mapSlice(condition.Operands, listConjuncts)...)
+}
+
+// addFilter adds one step for each conjunct of condition, as early as that gives the same rows.
+// A condition on the keys of a subquery or in HAVING thereby reaches the scan and its indexes.
+func (r *relation) addFilter(condition *expression.Node) {
+	for _, conjunct := range listConjuncts(condition) {
+		if conjunct.Equal(expression.NewBoolean(true)) {
 			continue
 		}
-		if found.ID != 0 {
-			return found, newInvalidError("column reference %q is ambiguous", e.name)
+		// A conjunct that can fail stays behind the earlier ones, which may guard it.
+		position, isMovable := len(r.steps), !conjunct.CanFail()
+		for index := position - 1; index >= 0 && isMovable; index-- {
+			if step := r.steps[index]; step.Filter == nil {
+				moved := moveFilterBefore(step, conjunct)
+				if isMovable = moved != nil; isMovable {
+					position, conjunct, isMovable = index, moved, !moved.CanFail()
+				}
+			}
 		}
-		if found = candidate.column; found.Type != found.Type.GetStorageType() {
-			return found, newUnsupportedError("column %q of type %s is not supported in a query", e.name, found.Type)
-		}
+		r.steps = slices.Insert(r.steps, position, plan.Step{Filter: conjunct})
 	}
-	if found.ID == 0 {
-		return found, newInvalidError("column %q %w", e.String(), ErrUndefinedColumn)
-	}
-	return found, nil
 }
 
-// bindDerivedRelation returns the relation of a FROM clause whose subquery has the given columns.
-func (b *binder) bindDerivedRelation(from *fromClause, columns []Column) (*relation, *plan.Series, error) {
-	source := &relation{}
-	if from.series != nil {
-		source.addComputedColumn(from.series.alias, Column{Name: from.series.column, Type: value.Timestamp})
-	}
-	for _, column := range columns {
-		source.addComputedColumn(from.alias, column)
-	}
-	if from.series == nil {
-		return source, nil, nil
-	}
-	series, err := b.bindSeries(from.series.call)
-	if err != nil {
-		return nil, nil, err
-	}
-	series.ColumnCount = len(columns)
-	series.JoinPosition, err = source.bindJoinCondition(from)
-	return source, series, err
-}
-
-// bindJoinCondition returns the position, in the subquery, of the column that equals the series.
-func (r *relation) bindJoinCondition(from *fromClause) (int, error) {
-	var sides []*expression
-	if name := from.series.usingColumn; name != "" {
-		sides = []*expression{{name: name, qualifier: from.series.alias, source: name}, {name: name, qualifier: from.alias, source: name}}
-	} else if condition := from.series.condition; condition.kind == comparison && condition.name == "=" {
-		sides = slices.DeleteFunc(slices.Clone(condition.operands), func(side *expression) bool { return side.kind != columnReference })
-	}
-	columns, err := mapSlice(sides, r.findColumn)
-	if err != nil {
-		return 0, err
-	}
-	if len(columns) != 2 || (columns[0].ID == 1) == (columns[1].ID == 1) || columns[0].Type != columns[1].Type {
-		return 0, newUnsupportedError("this JOIN condition is not supported: expected the series to equal a timestamptz column of the subquery")
-	}
-	position := int(max(columns[0].ID, columns[1].ID)) - 1
-	r.columns[position].needsQualifier = from.series.usingColumn != ""
-	return position, nil
-}
-
-func (b *binder) bindSeries(e *expression) (*plan.Series, error) {
-	if !e.isCall("generate_series") {
-		return nil, newUnsupportedError("%s is not supported in FROM", e)
-	}
-	start, stop, err := b.evaluatePair(e.operands[0], e.operands[1])
-	if err != nil {
-		return nil, err
-	}
-	if common := max(start.dataType, stop.dataType); common == LocalTimestamp || common.isNumber() {
-		return nil, newUnsupportedError("generate_series of type %s is not supported: cast its bounds to timestamptz", common)
-	}
-	start, startErr := b.requireArgument(start, e.operands[0], Timestamp, "epoch")
-	stop, stopErr := b.requireArgument(stop, e.operands[1], Timestamp, "epoch")
-	step, stepErr := b.evaluateArgument(e.operands[2], Interval, "1 day")
-	if err := cmp.Or(startErr, stopErr, stepErr); err != nil {
-		return nil, err
-	}
-	if min(step.interval.Months, step.interval.Days, step.interval.Microseconds) < 0 || step.interval == (calendar.Interval{}) {
-		return nil, newUnsupportedError("the step %s of generate_series is not supported: expected a positive interval", e.operands[2])
-	}
-	series := &plan.Series{Start: start.time, Step: step.interval, Zone: b.Zone.GetReference()}
-	for instant := start.time; instant <= stop.time && !b.isDescribing; instant = b.Zone.Add(instant, step.interval) {
-		if series.Count++; series.Count > plan.MaxResultRows {
-			return nil, errcode.New(errcode.TooLarge, "%s produces more than %d rows", e, plan.MaxResultRows)
+// moveFilterBefore returns the condition on the input of step that equals condition on its output, or nil.
+func moveFilterBefore(step plan.Step, condition *expression.Node) *expression.Node {
+	switch {
+	case step.Sort != nil:
+		return condition
+	case step.Window != nil:
+		// The condition must keep or drop whole partitions.
+		remainder := condition.Rewrite(func(node *expression.Node) *expression.Node {
+			if slices.ContainsFunc(step.Window.Partition, node.Equal) && hasOneKeyPerValue(node) {
+				return expression.NewNull(node.Type)
+			}
+			return nil
+		})
+		if len(remainder.ListInputs()) == 0 {
+			return condition
+		}
+	case step.Group != nil && len(step.Group.Keys) > 0:
+		keys := step.Group.Keys
+		if !condition.Contains(func(node *expression.Node) bool { return node.Input > len(keys) }) {
+			return condition.ReplaceInputs(func(input *expression.Node) *expression.Node { return keys[input.Input-1] })
 		}
 	}
-	return series, nil
+	return nil
+}
+
+// resolveUnknownColumns makes the literals among a relation's columns text.
+func (b *binder) resolveUnknownColumns(r *relation) {
+	for index := range r.columns {
+		r.columns[index].node = b.resolveUnknown(r.columns[index].node)
+	}
+}
+
+func (b *binder) resolveUnknown(node *expression.Node) *expression.Node {
+	if node.Type == expression.Unknown {
+		return b.Cast(node, value.Text)
+	}
+	return node
+}
+
+// findColumn returns the column that reference names, or nil.
+func (b *binder) findColumn(r *relation, reference *syntaxNode) (found *expression.Node) {
+	for _, candidate := range r.columns {
+		if candidate.name != reference.name || !candidate.isVisibleAs(reference.qualifier) {
+			continue
+		}
+		if found != nil {
+			return b.Fail(newInvalidError("column reference %q is ambiguous", reference.name))
+		}
+		found = candidate.node
+	}
+	return found
+}
+
+func (c namedColumn) isVisibleAs(qualifier string) bool {
+	return qualifier == "" && !c.needsQualifier || qualifier != "" && qualifier == c.qualifier
 }

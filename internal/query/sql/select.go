@@ -1,238 +1,186 @@
 package sql
 
 import (
-	"math"
 	"slices"
 	"strconv"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// maxComputedColumns bounds the distinct expressions of one SELECT, those of HAVING and ORDER BY included.
-const maxComputedColumns = 1024
-
-// selectBinder binds the clauses of one SELECT, not those of its subquery.
-type selectBinder struct {
-	*binder
-	source    *relation
-	isGrouped bool
-
-	filter     *plan.Predicate
-	groupBy    []plan.GroupKey
-	aggregates []plan.Aggregate
-	// columns describes the first len(columns) operands of finish.Projection.
-	columns []Column
-	finish  *plan.Finish
+// selection is the expressions of one SELECT that are evaluated after WHERE. They are bound on the rows of
+// the source, with a slot for each aggregate and window function, and rewritten as those steps are added.
+type selection struct {
+	scope
+	outputs    []namedColumn
+	having     *expression.Node
+	order      []plan.SortKey
+	distinctOn []*expression.Node
 }
 
-func (s *Select) hasAggregate() bool {
-	return s.having != nil && s.having.hasAggregate ||
-		slices.ContainsFunc(s.items, func(item selectItem) bool { return item.expression.hasAggregate }) ||
-		slices.ContainsFunc(s.orderBy, func(item orderItem) bool { return item.expression.hasAggregate })
+// bindQuery returns the relation of query. The type of a literal among its columns is still Unknown.
+func (b *binder) bindQuery(query *Select) *relation {
+	source := b.bindFrom(query.from)
+	b.readsTable = b.readsTable || source.table != nil
+	if query.where != nil {
+		source.addFilter((&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
+	}
+	s := &selection{scope: scope{binder: b, source: source, grouping: &grouping{}, windowing: &windowing{definitions: query.windows}}}
+	s.bindOutputs(query.items)
+	keys := mapSlice(query.groupBy, s.bindGroupItem)
+	if s.having = expression.NewBoolean(true); query.having != nil {
+		s.having = (&scope{binder: b, source: source, clause: "HAVING", grouping: s.grouping}).bindCondition(query.having)
+	}
+	s.order = bindOrder(query.orderBy, s.bindSortItem)
+	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
+	if b.Err == nil && (keys != nil || query.having != nil || s.grouping.calls != nil) {
+		s.rewrite(b.addGrouping(source, keys, s.grouping.calls, "must appear in the GROUP BY clause or be used in an aggregate function"))
+		source.addFilter(s.having)
+	}
+	if b.Err != nil {
+		return newSingleRow()
+	}
+	s.rewrite(b.addWindows(source, s.windowing.steps))
+	s.addDistinctAndOrder(query.isDistinct)
+	b.addLimit(source, query)
+	return source
 }
 
-func (s *Select) isGrouped() bool { return s.isDistinct || len(s.groupBy) > 0 || s.hasAggregate() }
+// rewrite replaces every expression that is yet to be evaluated.
+func (s *selection) rewrite(replace plan.Mapper) {
+	for index := range s.outputs {
+		s.outputs[index].node = replace(s.outputs[index].node)
+	}
+	for index, step := range s.windowing.steps {
+		s.windowing.steps[index] = step.MapExpressions(replace)
+	}
+	s.having, s.order, s.distinctOn = replace(s.having), replace.MapOrder(s.order), replace.MapList(s.distinctOn)
+}
 
-func (b *selectBinder) bindClauses(query *Select) (err error) {
-	b.isGrouped = query.isGrouped()
-	if query.having != nil && !b.isGrouped {
-		return newUnsupportedError("HAVING without GROUP BY or an aggregate function is not supported")
-	}
-	if b.filter, err = (conditionBinder{b.binder, b.bindInput, b.source.isTable}).bindClause(query.where); err != nil {
-		return err
-	}
-	items := b.expandStars(query.items)
-	if len(items) == 0 || len(items) > MaxListLength {
-		return newInvalidError("the select list has %d columns: expected 1 to %d", len(items), MaxListLength)
-	}
-	if err := b.bindGroupBy(query, items); err != nil {
-		return err
-	}
+func (s *selection) bindOutputs(items []selectItem) {
 	for _, item := range items {
-		operand, columnType, err := b.bindOutput(item.expression)
-		if err != nil {
-			return err
-		}
-		b.finish.Projection = append(b.finish.Projection, operand)
-		b.columns = append(b.columns, Column{Name: item.getName(), Type: columnType})
-	}
-	if b.finish.Having, err = (conditionBinder{b.binder, b.bindHiddenOutput, false}).bindClause(query.having); err != nil {
-		return err
-	}
-	if b.finish.Order, err = mapSlice(query.orderBy, b.bindSortKey); err != nil {
-		return err
-	}
-	b.finish.HiddenCount = len(b.finish.Projection) - len(b.columns)
-	return b.bindLimit(query)
-}
-
-func (b *selectBinder) expandStars(items []selectItem) []selectItem {
-	var expanded []selectItem
-	for _, item := range items {
-		if item.expression.kind != star {
-			expanded = append(expanded, item)
+		if item.node.kind != star {
+			s.outputs = append(s.outputs, namedColumn{name: item.getColumnName(), node: s.bindExpression(item.node)})
 			continue
 		}
-		for _, column := range b.source.columns {
-			if !column.needsQualifier {
-				reference := &expression{name: column.name, qualifier: column.qualifier, source: column.name, hasColumn: true}
-				expanded = append(expanded, selectItem{expression: reference})
+		countBefore := len(s.outputs)
+		for _, column := range s.source.columns {
+			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.node.qualifier) {
+				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node})
+			}
+		}
+		if len(s.outputs) == countBefore {
+			s.Fail(item.node.location.wrapError(newInvalidError("%s matches no column", item.node)))
+		}
+		if len(s.outputs) > maxOutputCount {
+			s.Fail(newTooLargeError("the select list has more than %d columns", maxOutputCount))
+			return
+		}
+	}
+}
+
+// maxOutputCount is PostgreSQL's limit on a select list. It admits SELECT * on the widest table.
+const maxOutputCount = 1664
+
+// findOutput returns the select item that node names by its position or its name, or nil.
+func (s *selection) findOutput(node *syntaxNode, clause string) (found *expression.Node) {
+	position, _ := strconv.Atoi(node.name)
+	switch {
+	case s.Err != nil:
+	case node.kind == stringLiteral || node.kind == nullLiteral || node.kind == numberLiteral && (position < 1 || position > len(s.outputs)):
+		s.Fail(node.location.wrapError(newInvalidError("%s %s is not a position in the select list of %d columns", clause, node, len(s.outputs))))
+	case node.kind == numberLiteral:
+		found = s.outputs[position-1].node
+	case node.isBareName():
+		for _, output := range s.outputs {
+			if output.name == node.name && found != nil && !found.Equal(output.node) {
+				s.Fail(node.location.wrapError(newInvalidError("%s %q is ambiguous", clause, node.name)))
+			} else if output.name == node.name {
+				found = output.node
 			}
 		}
 	}
-	return expanded
+	return found
 }
 
-// getName returns the name that PostgreSQL gives the item's column.
-func (i selectItem) getName() string {
-	inner := i.expression
-	for inner.kind == cast {
-		inner = inner.operands[0]
-	}
-	switch {
-	case i.alias != "":
-		return i.alias
-	case inner.kind == columnReference || inner.kind == call:
-		return inner.name
-	case i.expression.kind == cast:
-		return i.expression.name
-	}
-	return "?column?"
-}
-
-func (b *selectBinder) bindGroupBy(query *Select, items []selectItem) error {
-	expressions, err := mapSlice(query.groupBy, func(e *expression) (*expression, error) { return b.resolveGroupItem(e, items) })
-	if err != nil {
-		return err
-	}
-	if query.isDistinct {
-		if len(expressions) > 0 || query.having != nil || query.hasAggregate() {
-			return newUnsupportedError("DISTINCT together with GROUP BY, HAVING or an aggregate function is not supported")
-		}
-		for _, item := range items {
-			expressions = append(expressions, item.expression)
+// bindGroupItem prefers an input column to an output of the same name.
+func (s *selection) bindGroupItem(node *syntaxNode) *expression.Node {
+	if !node.isBareName() || s.findColumn(s.source, node) == nil {
+		if output := s.findOutput(node, "GROUP BY"); output != nil {
+			if output.Contains(isSlot) {
+				s.Fail(node.location.wrapError(newInvalidError("an aggregate or window function is not allowed in GROUP BY")))
+			}
+			return s.resolveUnknown(output)
 		}
 	}
-	for _, e := range expressions {
-		key, err := b.bindGroupKey(e)
-		if err != nil {
-			return err
+	return (&scope{binder: s.binder, source: s.source, clause: "GROUP BY"}).bindValue(node)
+}
+
+// bindSortItem prefers an output to an input column of the same name.
+func (s *selection) bindSortItem(node *syntaxNode) *expression.Node {
+	if output := s.findOutput(node, "ORDER BY"); output != nil {
+		return s.resolveUnknown(output)
+	}
+	return s.bindValue(node)
+}
+
+func bindOrder(items []orderItem, bindItem func(*syntaxNode) *expression.Node) []plan.SortKey {
+	return mapSlice(items, func(item orderItem) plan.SortKey {
+		return plan.SortKey{Expression: bindItem(item.node), Descending: item.descending, NullsFirst: item.nullsFirst}
+	})
+}
+
+// addDistinctAndOrder also makes the outputs the columns of the source.
+func (s *selection) addDistinctAndOrder(isDistinct bool) {
+	source := s.source
+	if s.distinctOn != nil {
+		// The first row of each partition is kept, so that the planner can recognize a top-1 for each group.
+		leadingCount := min(len(s.distinctOn), len(s.order))
+		if slices.ContainsFunc(s.order[:leadingCount], func(key plan.SortKey) bool { return !slices.ContainsFunc(s.distinctOn, key.Expression.Equal) }) {
+			s.Fail(newInvalidError("the expressions of DISTINCT ON must match the first expressions of ORDER BY"))
 		}
-		if b.findGroupKey(key) < 0 {
-			b.groupBy = append(b.groupBy, key)
-		}
+		rowNumber := source.addWindow(plan.Step{Window: &plan.WindowCall{Function: "row_number", Partition: s.distinctOn, Order: s.order}}, value.Bigint)
+		source.addFilter(s.Call("=", rowNumber, expression.NewInteger(value.Bigint, 1)))
 	}
-	return nil
+	if isDistinct {
+		keys := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return s.resolveUnknown(output.node) })
+		replace := s.addGrouping(source, keys, nil, "must appear in the select list of SELECT DISTINCT to be used in ORDER BY")
+		s.having, s.windowing.steps = expression.NewBoolean(true), nil
+		s.rewrite(replace)
+	}
+	if source.columns = s.outputs; s.order != nil {
+		source.steps = append(source.steps, plan.Step{Sort: s.order})
+	}
 }
 
-// resolveGroupItem replaces an ordinal or an output name by its select item. An input column takes precedence.
-func (b *selectBinder) resolveGroupItem(e *expression, items []selectItem) (*expression, error) {
-	if e.kind == numberLiteral {
-		position, err := parseOrdinal(e, "GROUP BY", len(items))
-		if err != nil {
-			return nil, err
-		}
-		return items[position-1].expression, nil
+// addDistinct removes the duplicates among the rows of r.
+func (b *binder) addDistinct(r *relation) {
+	replace := b.addGrouping(r, r.listNodes(), nil, "")
+	for index := range r.columns {
+		r.columns[index].node = replace(r.columns[index].node)
 	}
-	if !e.isBareName() || slices.ContainsFunc(b.source.columns, func(column namedColumn) bool { return column.name == e.name }) {
-		return e, nil
-	}
-	resolved := e
-	for _, item := range items {
-		if item.getName() != e.name {
-			continue
-		}
-		if resolved != e && resolved.source != item.expression.source {
-			return nil, newInvalidError("GROUP BY %q is ambiguous", e.name)
-		}
-		resolved = item.expression
-	}
-	return resolved, nil
 }
 
-func parseOrdinal(e *expression, clause string, columnCount int) (int, error) {
-	position, err := strconv.Atoi(e.name)
-	if err != nil || position < 1 || position > columnCount {
-		return 0, newInvalidError("%s position %s is not in the select list of %d columns", clause, e, columnCount)
+func (b *binder) addLimit(r *relation, query *Select) {
+	limit := plan.Limit{Offset: b.evaluateRowCount(query.offset, "OFFSET", 0), Count: b.evaluateRowCount(query.limit, "LIMIT", plan.Unlimited)}
+	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && b.isDryRun {
+		r.steps = append(r.steps, plan.Step{Limit: &limit})
 	}
-	return position, nil
 }
 
-func (b *selectBinder) bindSortKey(item orderItem) (plan.SortKey, error) {
-	position, err := b.resolveSortPosition(item.expression)
-	return plan.SortKey{Position: position, Descending: item.descending, NullsFirst: item.nullsFirst}, err
-}
-
-// resolveSortPosition returns a position in the projection. An output name takes precedence over an input column.
-func (b *selectBinder) resolveSortPosition(e *expression) (int, error) {
-	switch e.kind {
-	case numberLiteral:
-		return parseOrdinal(e, "ORDER BY", len(b.columns))
-	case stringLiteral, nullLiteral:
-		return 0, newInvalidError("ORDER BY %s is a constant that is not an integer", e)
+// evaluateRowCount returns fallback for a count that is absent, NULL or not known.
+func (b *binder) evaluateRowCount(node *syntaxNode, clause string, fallback int) int {
+	if node == nil {
+		return fallback
 	}
-	position := 0
-	for index, column := range b.columns {
-		if !e.isBareName() || column.Name != e.name {
-			continue
-		}
-		if position > 0 && b.finish.Projection[position-1] != b.finish.Projection[index] {
-			return 0, newInvalidError("ORDER BY %q is ambiguous", e.name)
-		}
-		position = index + 1
+	switch count := b.evaluateConstant(b.Cast(b.bindConstant(node, clause), value.Bigint), clause); {
+	case !count.Valid:
+		return fallback
+	case count.Key.Int() < 0:
+		b.Fail(newInvalidError("%s %s must not be negative", clause, node))
+		return fallback
+	default:
+		return int(min(count.Key.Int(), plan.Unlimited))
 	}
-	if position > 0 {
-		return position, nil
-	}
-	column, err := b.bindHiddenOutput(e)
-	return int(column.ID), err
-}
-
-// bindHiddenOutput returns the position of e in the projection, which it extends if necessary.
-func (b *selectBinder) bindHiddenOutput(e *expression) (plan.Column, error) {
-	operand, columnType, err := b.bindOutput(e)
-	if err != nil {
-		return plan.Column{}, err
-	}
-	return addComputedColumn(&b.finish.Projection, operand, columnType)
-}
-
-func addComputedColumn(projection *[]plan.Operand, operand plan.Operand, columnType value.Type) (plan.Column, error) {
-	position := addOperand(projection, operand)
-	if position > maxComputedColumns {
-		return plan.Column{}, errcode.New(errcode.TooLarge, "the query computes more than %d distinct expressions", maxComputedColumns)
-	}
-	return newRowColumn(position, columnType), nil
-}
-
-func (b *selectBinder) bindLimit(query *Select) (err error) {
-	offset, err := b.evaluateRowCount(query.offset, "OFFSET")
-	if err != nil {
-		return err
-	}
-	if offset != nil {
-		b.finish.Offset = *offset
-	}
-	b.finish.Limit, err = b.evaluateRowCount(query.limit, "LIMIT")
-	return err
-}
-
-// evaluateRowCount returns nil for an absent or NULL count. It caps the count, so that counts can be added.
-func (b *selectBinder) evaluateRowCount(e *expression, clause string) (*int, error) {
-	if e == nil {
-		return nil, nil
-	}
-	count, err := b.evaluate(e)
-	if err == nil {
-		count, err = b.convert(count, Integer)
-	}
-	switch {
-	case err != nil || count.isNull:
-		return nil, err
-	case count.exact.Sign() < 0:
-		return nil, newInvalidError("%s %s must not be negative", clause, e)
-	}
-	return new(int(min(count.exact.Num().Int64(), math.MaxInt32))), nil
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -24,12 +25,23 @@ import (
 
 var shouldRewrite = flag.Bool("rewrite", false, "rewrite the expected output in testdata")
 
-var environment = Environment{
-	Now: time.Date(2021, 9, 5, 12, 0, 0, 0, time.UTC),
-	Table: &schema.Table{ID: 1, Name: "t", Columns: []schema.Column{
-		{ID: 1, Name: "ts", Type: value.Timestamp}, {ID: 2, Name: "url", Type: value.Text},
-		{ID: 3, Name: "size", Type: value.Bigint}, {ID: 4, Name: "latency", Type: value.Double},
-	}},
+var testTable = &schema.Table{ID: 1, Name: "t", Columns: []schema.Column{
+	{ID: 1, Name: "ts", Type: value.Timestamp}, {ID: 2, Name: "url", Type: value.Text},
+	{ID: 3, Name: "size", Type: value.Bigint}, {ID: 4, Name: "latency", Type: value.Double},
+}}
+
+// newEnvironment returns an environment whose plans run on listRecords, after a round trip through their encoding.
+func newEnvironment() Environment {
+	return Environment{
+		Now: time.Date(2021, 9, 5, 12, 0, 0, 0, time.UTC), Table: testTable,
+		RunSubquery: func(_ context.Context, query *plan.Query) ([][]value.Value, error) {
+			var decoded plan.Query
+			if err := wire.Unmarshal(wire.Marshal(query), &decoded); err != nil {
+				return nil, err
+			}
+			return plantest.Evaluate(&decoded, listRecords())
+		},
+	}
 }
 
 // listRecords returns 100 records, one a minute from 2021-09-05 03:00Z, with the sizes 1 to 100.
@@ -45,47 +57,41 @@ func listRecords() (records [][]value.Value) {
 	return records
 }
 
-func bindText(text string) (*Bound, error) {
+func bindText(text string, environment Environment) (*Bound, error) {
 	statement, err := Parse(text)
 	if err != nil {
 		return nil, err
 	}
-	return Bind(statement.(*Select), environment)
+	return Bind(context.Background(), statement.(*Select), environment)
 }
 
 // runText returns the rows of a SELECT, the plan of an EXPLAIN, or the fields of another statement.
-func runText(text string) ([]string, error) {
+func runText(text string, environment Environment) ([]string, error) {
 	statement, err := Parse(text)
 	switch statement := statement.(type) {
 	case nil:
 		return nil, err
 	case *Explain:
-		bound, err := Bind(statement.Select, environment)
+		environment.RunSubquery = nil
+		bound, err := Bind(context.Background(), statement.Select, environment)
 		if err != nil {
 			return nil, err
 		}
-		return DescribePlan(bound.Query, environment.Table), nil
+		return bound.DescribePlans(environment.Table), nil
 	case *Select:
-		return runSelect(statement)
+		return runSelect(statement, environment)
 	}
 	fields, err := json.Marshal(statement)
 	return []string{fmt.Sprintf("%T %s", statement, fields)}, err
 }
 
-func runSelect(query *Select) ([]string, error) {
-	bound, err := Bind(query, environment)
+func runSelect(query *Select, environment Environment) ([]string, error) {
+	bound, err := Bind(context.Background(), query, environment)
 	if err != nil {
 		return nil, err
 	}
 	if bound.Query != nil {
-		var decoded plan.Query
-		if err := wire.Unmarshal(wire.Marshal(bound.Query), &decoded); err != nil {
-			return nil, err
-		}
-		if slices.ContainsFunc(DescribePlan(&decoded, environment.Table), func(line string) bool { return strings.Contains(line, " LIKE ") }) {
-			return nil, newUnsupportedError("plantest does not evaluate LIKE")
-		}
-		bound.Rows, err = plantest.Evaluate(&decoded, listRecords())
+		bound.Rows, err = environment.RunSubquery(context.Background(), bound.Query)
 	}
 	lines := []string{fmt.Sprint(bound.Columns)}
 	for _, row := range bound.Rows {
@@ -123,7 +129,7 @@ func TestScripts(t *testing.T) {
 	for path, script := range listScripts(t) {
 		var transcript []string
 		for _, text := range listStatements(script) {
-			lines, err := runText(text)
+			lines, err := runText(text, newEnvironment())
 			if err != nil {
 				lines = []string{fmt.Sprintf("%s: %v", errcode.Get(err), err)}
 			}
@@ -144,11 +150,11 @@ func FuzzStatement(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		_, err := runText(text)
+		_, err := runText(text, newEnvironment())
 		require.NotEqual(t, errcode.Internal, errcode.Get(err), err)
 		if statements, _ := ParseAll(text); len(statements) == 1 {
 			if query, isSelect := statements[0].Statement.(*Select); isSelect {
-				_, _, err = Describe(query, environment.Table, make([]Parameter, statements[0].ParameterCount))
+				_, _, err = Describe(t.Context(), query, Environment{Table: testTable, Parameters: make([]Parameter, statements[0].ParameterCount)})
 				require.NotEqual(t, errcode.Internal, errcode.Get(err), err)
 			}
 		}
@@ -168,7 +174,7 @@ func TestLimits(t *testing.T) {
 		"SELECT 1 FROM generate_series(now(), now() + '1 year', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
 		"SELECT s" + strings.Repeat(", s", 99) + " FROM generate_series(now(), now() + '1 day', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
 	} {
-		_, err := runText(text)
+		_, err := runText(text, newEnvironment())
 		require.Equal(t, errcode.TooLarge, errcode.Get(err), "%.40s: %v", text, err)
 	}
 }
@@ -180,7 +186,7 @@ func TestLongConditionsBecomeOneLeaf(t *testing.T) {
 		numbers = append(numbers, fmt.Sprint(2*number))
 	}
 	for _, condition := range []string{"size IN (" + strings.Join(numbers, ",") + ")", "NOT (size <> " + strings.Join(numbers, " AND size <> ") + ")"} {
-		bound, err := bindText("SELECT count(*) FROM t WHERE " + condition)
+		bound, err := bindText("SELECT count(*) FROM t WHERE "+condition, newEnvironment())
 		require.NoError(t, err)
 		require.Equal(t, count, len(bound.Query.Filter.Intervals))
 	}
@@ -191,20 +197,19 @@ func TestDescribeInfersParameterTypes(t *testing.T) {
 		"WHERE url = ANY($4) AND size > $5 AND ts > now() - $6 * interval '1 day' GROUP BY 1 LIMIT $7")
 	require.NoError(t, err)
 	declared := make([]Parameter, 7)
-	declared[4].Type = Numeric
-	columns, parameters, err := Describe(statement.(*Select), environment.Table, declared)
+	declared[4].Type = FindType("numeric")
+	columns, parameters, err := Describe(t.Context(), statement.(*Select), Environment{Table: testTable, Parameters: declared})
 	require.NoError(t, err)
 	require.Equal(t, []Column{{"bucket", value.Timestamp}, {"percentile_disc", value.Double}}, columns)
-	require.Equal(t, []Parameter{
-		{Type: Interval}, {Type: Timestamp}, {Type: Double}, {Type: Text, IsArray: true}, {Type: Numeric}, {Type: Double}, {Type: Integer},
-	}, parameters)
+	require.Equal(t, []string{"interval", "timestamptz", "float8", "_text", "numeric", "float8", "int8"},
+		mapSlice(parameters, func(parameter Parameter) string { return parameter.getValueType().GetCatalogName() }))
 }
 
 func BenchmarkParseAndBind(b *testing.B) {
 	const text = "SELECT url, count(*) FROM t WHERE ts >= now() - interval '1 day' AND size IN (200, 304) GROUP BY url ORDER BY count(*) DESC, url LIMIT 10"
 	var bound *Bound
 	for b.Loop() {
-		bound, _ = bindText(text)
+		bound, _ = bindText(text, newEnvironment())
 	}
 	b.ReportMetric(float64(len(wire.Marshal(bound.Query))), "plan-bytes")
 }

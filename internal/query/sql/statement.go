@@ -1,6 +1,12 @@
-// Package sql compiles a subset of PostgreSQL's dialect. Parse turns text into a
-// Statement, and Bind resolves the names, times and parameters of a SELECT into a
-// plan.Query. Whatever lies outside the subset is an error that names it.
+// Package sql compiles a subset of PostgreSQL's dialect. Whatever lies outside the subset is an error that names it.
+//
+// Parse turns text into a Statement. Bind then takes a SELECT through three stages:
+//
+//  1. The binder resolves names, types, times, parameters and subqueries. Its result is a
+//     relation: a list of steps, such as filters and groupings, on the table's records.
+//  2. The planner moves the leading steps into the scan, as predicates on stored columns where
+//     it can and as derived columns elsewhere, and recognizes which groups the result depends on.
+//  3. The retention check refuses a plan that names a period of which a part has expired.
 package sql
 
 import (
@@ -22,28 +28,6 @@ const (
 // Statement is a pointer to one of the statement types below. It is immutable.
 type Statement interface{ isStatement() }
 
-// Select is a query.
-type Select struct {
-	isDistinct    bool
-	items         []selectItem
-	from          *fromClause
-	where, having *expression
-	groupBy       []*expression
-	orderBy       []orderItem
-	limit, offset *expression
-}
-
-// GetTableName returns the table that the query reads, or "" if it selects only constants.
-func (s *Select) GetTableName() string {
-	switch {
-	case s.from == nil:
-		return ""
-	case s.from.subquery != nil:
-		return s.from.subquery.GetTableName()
-	}
-	return s.from.table
-}
-
 // Explain is EXPLAIN [ANALYZE].
 type Explain struct {
 	Analyze bool
@@ -55,6 +39,7 @@ type CreateTable struct {
 	Name        string
 	IfNotExists bool
 	Columns     []schema.Column
+	Layout      schema.Layout
 }
 
 // DropTable is DROP TABLE.

@@ -2,107 +2,183 @@ package sql
 
 import (
 	"slices"
-
-	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
+// Select is a query. The parser has replaced each reference to a WITH query by that
+// query, and has wrapped UNION and VALUES in a SELECT * that holds their ORDER BY and LIMIT.
+type Select struct {
+	isDistinct    bool
+	distinctOn    []*syntaxNode
+	items         []selectItem
+	from          *fromItem
+	where, having *syntaxNode
+	groupBy       []*syntaxNode
+	windows       map[string]*windowClause
+	orderBy       []orderItem
+	limit, offset *syntaxNode
+
+	// table, in a statement's outermost query, is the first reference to the one table that it reads.
+	table *fromItem
+}
+
+// GetTableName returns the table that the query reads, or "" if it reads none.
+func (s *Select) GetTableName() string {
+	if s.table == nil {
+		return ""
+	}
+	return s.table.name
+}
+
+// LocateTableError adds the position of the table's name to err.
+func (s *Select) LocateTableError(err error) error { return s.table.location.wrapError(err) }
+
 type selectItem struct {
-	expression *expression
-	alias      string
+	node  *syntaxNode
+	alias string
 }
 
 type orderItem struct {
-	expression             *expression
+	node                   *syntaxNode
 	descending, nullsFirst bool
 }
 
-// fromClause is a table, a subquery, or a series left-joined with a subquery.
-type fromClause struct {
-	table    string
-	subquery *Select
-	alias    string
-	series   *seriesJoin
-}
+type fromKind uint8
 
-// seriesJoin is "call AS alias(column) LEFT JOIN ... ON condition", or "USING (column)".
-type seriesJoin struct {
-	call          *expression
-	alias, column string
-	condition     *expression
-	usingColumn   string
-}
-
-type expressionKind uint8
-
-// The comments give the meaning of expression.name and expression.operands.
+// The comments name the fields of fromItem that a kind uses.
 const (
-	columnReference expressionKind = iota // The column.
+	tableItem    fromKind = iota // name
+	systemItem                   // schema, name
+	subqueryItem                 // query
+	functionItem                 // call
+	valuesItem                   // rows
+	unionItem                    // branches
+	joinItem                     // join
+)
+
+// fromItem is a source of rows.
+type fromItem struct {
+	kind         fromKind
+	location     location
+	schema, name string
+	query        *Select
+	call         *syntaxNode
+	rows         [][]*syntaxNode
+	branches     []unionBranch
+	join         *joinClause
+	// alias and columnAliases rename the item and its first columns.
+	alias         string
+	columnAliases []string
+}
+
+// unionBranch is one query of a UNION. isDistinct removes the duplicates among its rows and all earlier ones.
+type unionBranch struct {
+	query      *Select
+	isDistinct bool
+}
+
+type joinClause struct {
+	left, right           *fromItem
+	keepsLeft, keepsRight bool
+	// A cross join has neither a condition nor usingColumns.
+	condition    *syntaxNode
+	usingColumns []string
+}
+
+// windowClause is a window's definition. baseName names another window whose clauses it inherits.
+type windowClause struct {
+	baseName  string
+	partition []*syntaxNode
+	order     []orderItem
+	frame     *frameClause
+}
+
+type frameClause struct {
+	// unit is "rows", "range" or "groups".
+	unit       string
+	start, end frameBound
+}
+
+// frameBound is CURRENT ROW if direction is 0. Otherwise it is distance, or UNBOUNDED
+// if that is nil, before (-1) or after (1) the current row.
+type frameBound struct {
+	direction int
+	distance  *syntaxNode
+}
+
+type syntaxKind uint8
+
+// The comments give the meaning of syntaxNode.name and syntaxNode.operands.
+const (
+	columnReference syntaxKind = iota // The column.
 	star
 	stringLiteral // The text.
 	numberLiteral // The digits.
-	boolLiteral   // "true" or "false".
+	booleanLiteral
 	nullLiteral
-	parameter    // The digits after "$".
-	array        // The elements.
-	call         // The function and its arguments.
-	cast         // The operand; the type is expression.castType.
-	arithmetic   // The operator and two operands.
-	comparison   // The operator and two operands.
-	anyElement   // The comparison operator, the operand and an array.
-	conjunction  // Any number of operands.
-	disjunction  // Any number of operands.
-	negation     // The operand.
-	nullTest     // The operand.
-	patternMatch // The operand, the pattern and optionally the escape character.
+	parameter  // The digits after "$".
+	call       // The function or operator, and its arguments.
+	cast       // The operand.
+	valueList  // The left side of IN, and then its list.
+	quantified // The operator, its left side, and an array of which ANY element must satisfy it.
+	subquery   // "", "array" or "exists".
 )
 
-// expression is a node of the syntax tree. IN, BETWEEN, AT TIME ZONE and the
-// negated tests have been rewritten in terms of other nodes.
-type expression struct {
-	kind      expressionKind
-	name      string
-	qualifier string // The table of a columnReference.
-	castType  Type
-	operands  []*expression
-	// withinGroup is the ORDER BY of an ordered-set aggregate call.
-	withinGroup *orderItem
+// syntaxNode is an expression as written. BETWEEN, AT TIME ZONE, the negated tests and
+// the functions with special syntax have been rewritten in terms of other nodes.
+type syntaxNode struct {
+	kind     syntaxKind
+	name     string
+	operands []*syntaxNode
+	// qualifier is the table of a columnReference or a star.
+	qualifier string
+	castType  typeName
+	query     *Select
+	modifiers callModifiers
 
-	// source is the SQL text of the node, for error messages.
-	source string
+	// label is the name that PostgreSQL gives a result column that is this expression, if it has one.
+	label    string
+	location location
 	// height is 0 for a leaf. It bounds the recursion of every function of the tree.
 	height int
-	// hasColumn and hasAggregate hold for the node or any of its descendants.
-	hasColumn, hasAggregate bool
 }
 
-func (e *expression) isConstant() bool { return !e.hasColumn && !e.hasAggregate }
-
-func (e *expression) isBareName() bool { return e.kind == columnReference && e.qualifier == "" }
-
-func (e *expression) isCall(names ...string) bool {
-	return e.kind == call && slices.Contains(names, e.name)
+// callModifiers are the clauses of an aggregate or window function call.
+type callModifiers struct {
+	isDistinct bool
+	// order is the ORDER BY among the arguments, and withinGroup that of an ordered-set aggregate.
+	order       []orderItem
+	withinGroup *orderItem
+	filter      *syntaxNode
+	window      *windowClause
 }
 
-func (e *expression) isAggregate() bool { return e.kind == call && getAggregateFunction(e.name) != 0 }
+// typeName is a type as written, with name normalized to that in PostgreSQL's catalog.
+type typeName struct {
+	name      string
+	modifiers []int64
+	isArray   bool
+}
+
+func (n *syntaxNode) isBareName() bool { return n.kind == columnReference && n.qualifier == "" }
+
+func (n *syntaxNode) isCall(names ...string) bool {
+	return n.kind == call && slices.Contains(names, n.name)
+}
 
 // String returns the source text, shortened for an error message.
-func (e *expression) String() string { return abbreviate(e.source) }
+func (n *syntaxNode) String() string { return abbreviate(n.location.getText()) }
 
-func abbreviate(text string) string {
-	const maxRunes = 80
-	runeCount := 0
-	for offset := range text {
-		if runeCount++; runeCount > maxRunes {
-			return text[:offset] + "..."
-		}
+// getColumnName returns the name that PostgreSQL gives the item's column.
+func (i selectItem) getColumnName() string {
+	switch {
+	case i.alias != "":
+		return i.alias
+	case i.node.label != "":
+		return i.node.label
+	case i.node.kind == cast:
+		return i.node.castType.name
+	case i.node.isCall("case"):
+		return "case"
 	}
-	return text
-}
-
-func newUnsupportedError(format string, arguments ...any) error {
-	return errcode.New(errcode.Unsupported, format, arguments...)
-}
-
-func newInvalidError(format string, arguments ...any) error {
-	return errcode.New(errcode.InvalidInput, format, arguments...)
+	return "?column?"
 }

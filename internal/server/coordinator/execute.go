@@ -30,6 +30,8 @@ type Request struct {
 	SQL        string
 	Zone       calendar.Zone
 	Parameters []sql.Parameter
+	// System, if set, provides the relations and functions of pg_catalog and information_schema.
+	System sql.System
 	// Snapshot is the decimal ID of an earlier snapshot or a pin's name, or empty for a new one.
 	Snapshot string
 	NoCache  bool
@@ -56,9 +58,11 @@ type Result struct {
 	Snapshot snapshot.ID
 	Receipt  string
 	// Window is nil unless the query bounds the time column.
-	Window  *plan.Window
-	Stats   dispatch.Stats
-	Elapsed time.Duration
+	Window *plan.Window
+	// RetainedSince is the time before which the table's records have expired, or nil if none has.
+	RetainedSince *int64
+	Stats         dispatch.Stats
+	Elapsed       time.Duration
 }
 
 // Execute runs a statement. Canceling ctx stops its work on every node.
@@ -108,11 +112,10 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*
 	}
 	switch statement := request.Statement.(type) {
 	case *sql.CreateTable:
-		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.IfNotExists)
+		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.Layout, statement.IfNotExists)
 		return &Result{Command: "CREATE TABLE"}, err
 	case *sql.AddColumn:
-		_, err := c.catalog.AddColumn(ctx, statement.Table, statement.Column, statement.IfNotExists)
-		return &Result{Command: "ALTER TABLE"}, err
+		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, statement)
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
 	case *sql.ShowTables:
@@ -122,4 +125,18 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*
 	}
 	return nil, errcode.New(errcode.Unsupported,
 		"SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")
+}
+
+func (c *Coordinator) addColumn(ctx context.Context, statement *sql.AddColumn) error {
+	if statement.Column.GeneratedAs != "" {
+		table, err := c.catalog.GetTable(ctx, statement.Table)
+		if err != nil {
+			return err
+		}
+		if err := sql.CheckGeneration(table.Schema, statement.Column); err != nil {
+			return err
+		}
+	}
+	_, err := c.catalog.AddColumn(ctx, statement.Table, statement.Column, statement.IfNotExists)
+	return err
 }

@@ -1,148 +1,135 @@
 package coordinator
 
 import (
-	"cmp"
 	"context"
-	"fmt"
-	"strconv"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
-// boundQuery is a SELECT that is bound to a snapshot.
-type boundQuery struct {
-	*sql.Bound
+// selectExecution is one SELECT on one snapshot, which all of its subqueries read.
+type selectExecution struct {
+	coordinator *Coordinator
+	request     *Request
 	environment sql.Environment
 	// view keeps the snapshot's data from expiring. It is nil if the query reads no table.
 	view *service.View
+	// stats adds up the cost of the plans that have run.
+	stats dispatch.Stats
 }
 
-// bindQuery takes or finds the snapshot of request. After success the caller must call release.
-func (c *Coordinator) bindQuery(ctx context.Context, request *Request, statement *sql.Select) (*boundQuery, error) {
+// startSelect takes or finds the snapshot of request. After success the caller must call release.
+func (c *Coordinator) startSelect(ctx context.Context, request *Request, statement *sql.Select) (*selectExecution, error) {
 	snapshotID, err := c.catalog.ResolveSnapshot(ctx, request.Snapshot)
 	if err != nil {
 		return nil, err
 	}
-	query := &boundQuery{environment: sql.Environment{Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters}}
+	e := &selectExecution{coordinator: c, request: request}
+	e.environment = sql.Environment{
+		Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: request.System,
+	}
 	if tableName := statement.GetTableName(); tableName != "" {
-		if query.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); err != nil {
+		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {
+			return nil, statement.LocateTableError(err)
+		} else if err != nil {
 			return nil, err
 		}
-		query.environment.Table, query.environment.Now = query.view.Table.Schema, time.UnixMicro(query.view.Snapshot.Time)
+		e.environment.Table, e.environment.Now = e.view.Table.Schema, time.UnixMicro(e.view.Snapshot.Time)
+		e.environment.Retention, e.environment.WidensLiterals = getRetention(e.view), e.view.IsVersion1
 	} else if snapshotID != 0 {
 		stored, err := c.catalog.GetSnapshot(ctx, snapshotID)
 		if err != nil {
 			return nil, err
 		}
-		query.environment.Now = time.UnixMicro(stored.Time)
+		e.environment.Now = time.UnixMicro(stored.Time)
 	}
-	query.Bound, err = sql.Bind(statement, query.environment)
-	if err == nil && query.Query != nil {
-		err = query.view.CheckWindow(query.Query.Window)
+	return e, nil
+}
+
+// getRetention omits a cutoff that hides no record, because a query without a filter can be answered from summaries.
+func getRetention(view *service.View) (retention sql.Retention) {
+	if since := view.GetCompleteSince(); since != math.MinInt64 {
+		retention.CompleteSince = &since
 	}
-	if err != nil {
-		query.release()
+	if cutoff := view.RetainedSince; cutoff != nil && slices.ContainsFunc(view.Manifest.Extents, func(extent *snapshot.Extent) bool { return extent.MinTime < *cutoff }) {
+		retention.Cutoff = cutoff
+	}
+	return retention
+}
+
+func (e *selectExecution) release() {
+	if e.view != nil {
+		e.view.Release()
+	}
+}
+
+// runPlan runs the statement's own plan or that of a subquery.
+func (e *selectExecution) runPlan(ctx context.Context, query *plan.Query) ([][]value.Value, error) {
+	if err := e.view.CheckWindow(query.Window); err != nil {
 		return nil, err
 	}
-	return query, nil
-}
-
-func (q *boundQuery) release() {
-	if q.view != nil {
-		q.view.Release()
-	}
-}
-
-// newResult returns what is known before the query runs.
-func (q *boundQuery) newResult() *Result {
-	result := &Result{Command: "SELECT", Columns: q.Columns, Rows: q.Rows}
-	if q.Query != nil {
-		result.Snapshot, result.Window = q.view.Snapshot.ID, q.Query.Window
-	}
-	return result
-}
-
-func (c *Coordinator) runQuery(ctx context.Context, request *Request, query *boundQuery) (*Result, error) {
-	result := query.newResult()
-	if query.Query == nil {
-		return result, nil
-	}
-	answer, err := c.dispatcher.Run(ctx, dispatch.Request{
-		Query: query.Query, Manifest: query.view.Manifest, NoCache: request.NoCache, Method: request.Method,
-		User: string(request.User.ID[:]), OnState: request.entry.SetState, ResultMemory: request.ResultMemory,
-		RefreshManifest: func(ctx context.Context) (*snapshot.Manifest, error) {
-			view, err := c.catalog.AcquireView(ctx, query.view.Table.Schema.Name, query.view.Snapshot.ID)
-			if err != nil {
-				return nil, err
-			}
-			defer view.Release()
-			if view.Table.Schema.ID != query.Query.Table {
-				return nil, errcode.New(errcode.NotFound, "table %q was dropped", view.Table.Schema.Name)
-			}
-			return view.Manifest, nil
-		},
+	answer, err := e.coordinator.dispatcher.Run(ctx, dispatch.Request{
+		Query: query, Manifest: e.view.Manifest, NoCache: e.request.NoCache, Method: e.request.Method, RefreshManifest: e.refreshManifest,
+		User: string(e.request.User.ID[:]), OnState: e.request.entry.SetState, ResultMemory: e.request.ResultMemory,
 	})
 	if err != nil {
 		return nil, err
 	}
-	result.Rows, result.Stats = answer.Rows, answer.Stats
-	return result, nil
+	e.stats.Add(&answer.Stats)
+	return answer.Rows, nil
+}
+
+func (e *selectExecution) refreshManifest(ctx context.Context) (*snapshot.Manifest, error) {
+	table := e.view.Table.Schema
+	view, err := e.coordinator.catalog.AcquireView(ctx, table.Name, e.view.Snapshot.ID)
+	if err != nil {
+		return nil, err
+	}
+	defer view.Release()
+	if view.Table.Schema.ID != table.ID {
+		return nil, errcode.New(errcode.NotFound, "table %q was dropped", table.Name)
+	}
+	return view.Manifest, nil
+}
+
+// run binds and runs statement.
+func (e *selectExecution) run(ctx context.Context, statement *sql.Select) (*sql.Bound, error) {
+	bound, err := sql.Bind(ctx, statement, e.environment)
+	if err == nil && bound.Query != nil {
+		bound.Rows, err = e.runPlan(ctx, bound.Query)
+	}
+	return bound, err
+}
+
+func (e *selectExecution) newResult(bound *sql.Bound) *Result {
+	result := &Result{Command: "SELECT", Columns: bound.Columns, Rows: bound.Rows, Window: bound.GetWindow(), Stats: e.stats}
+	if e.view != nil {
+		result.Snapshot, result.RetainedSince = e.view.Snapshot.ID, e.view.RetainedSince
+	}
+	return result
 }
 
 func (c *Coordinator) executeSelect(ctx context.Context, request *Request, statement *sql.Select) (*Result, error) {
-	query, err := c.bindQuery(ctx, request, statement)
+	execution, err := c.startSelect(ctx, request, statement)
 	if err != nil {
 		return nil, err
 	}
-	defer query.release()
-	result, err := c.runQuery(ctx, request, query)
-	if err == nil && result.Snapshot != 0 {
+	defer execution.release()
+	bound, err := execution.run(ctx, statement)
+	if err != nil {
+		return nil, err
+	}
+	result := execution.newResult(bound)
+	if result.Snapshot != 0 {
 		result.Receipt = c.storeReceipt(request, result)
 	}
-	return result, err
-}
-
-func (c *Coordinator) executeExplain(ctx context.Context, request *Request, statement *sql.Explain) (*Result, error) {
-	start := time.Now()
-	query, err := c.bindQuery(ctx, request, statement.Select)
-	if err != nil {
-		return nil, err
-	}
-	defer query.release()
-	result, lines := query.newResult(), sql.DescribePlan(query.Query, query.environment.Table)
-	if statement.Analyze {
-		if result, err = c.runQuery(ctx, request, query); err != nil {
-			return nil, err
-		}
-		lines = append(lines, describeExecution(result, time.Since(start))...)
-	}
-	result.Command, result.Columns, result.Rows = "EXPLAIN", explainColumns, nil
-	for _, line := range lines {
-		result.Rows = append(result.Rows, newTextRow(line))
-	}
 	return result, nil
-}
-
-// describeExecution returns the lines that EXPLAIN ANALYZE adds to the plan.
-func describeExecution(result *Result, elapsed time.Duration) []string {
-	stats := &result.Stats
-	lines := []string{fmt.Sprintf("Snapshot %d: records=%d raw_bytes=%d", result.Snapshot, stats.SnapshotRecords, stats.RawBytes)}
-	for index, round := range stats.Rounds {
-		candidates := "all"
-		if round.Candidates > 0 {
-			candidates = strconv.FormatUint(round.Candidates, 10)
-		}
-		lines = append(lines, fmt.Sprintf("Round %d: method=%s bound=%s candidates=%s bytes=%d time=%.3f ms slowest_node=%s hedges=%d",
-			index+1, round.Method, cmp.Or(round.Bound, "none"), candidates, round.Bytes,
-			toMilliseconds(round.Elapsed), cmp.Or(round.SlowestNode, "none"), round.Hedges))
-	}
-	return append(lines,
-		fmt.Sprintf("Network: bytes=%d coordinator_bytes=%d max_node_bytes=%d",
-			stats.NetworkBytes, stats.CoordinatorBytes, stats.MaxNodeBytes),
-		fmt.Sprintf("Execution: rows=%d time=%.3f ms cached=%t", len(result.Rows), toMilliseconds(elapsed), stats.Cached))
 }

@@ -21,19 +21,20 @@ const (
 
 // storedReceipt is a client.Receipt in the catalog. Times are Unix microseconds.
 type storedReceipt struct {
-	Version      int             `cbor:"1,keyasint"`
-	CreatedAt    int64           `cbor:"2,keyasint"`
-	SQL          string          `cbor:"3,keyasint"`
-	Parameters   []sql.Parameter `cbor:"4,keyasint,omitempty"`
-	TimeZone     string          `cbor:"5,keyasint"`
-	Window       *plan.Window    `cbor:"6,keyasint,omitempty"`
-	Snapshot     string          `cbor:"7,keyasint"`
-	ColumnNames  []string        `cbor:"8,keyasint"`
-	ColumnTypes  []string        `cbor:"9,keyasint"`
-	Rows         [][]*string     `cbor:"10,keyasint"`
-	RowCount     int             `cbor:"11,keyasint"`
-	AnswerDigest string          `cbor:"12,keyasint"`
-	NetworkBytes uint64          `cbor:"13,keyasint"`
+	Version       int             `cbor:"1,keyasint"`
+	CreatedAt     int64           `cbor:"2,keyasint"`
+	SQL           string          `cbor:"3,keyasint"`
+	Parameters    []sql.Parameter `cbor:"4,keyasint,omitempty"`
+	TimeZone      string          `cbor:"5,keyasint"`
+	Window        *plan.Window    `cbor:"6,keyasint,omitempty"`
+	Snapshot      string          `cbor:"7,keyasint"`
+	ColumnNames   []string        `cbor:"8,keyasint"`
+	ColumnTypes   []string        `cbor:"9,keyasint"`
+	Rows          [][]*string     `cbor:"10,keyasint"`
+	RowCount      int             `cbor:"11,keyasint"`
+	AnswerDigest  string          `cbor:"12,keyasint"`
+	NetworkBytes  uint64          `cbor:"13,keyasint"`
+	RetainedSince *int64          `cbor:"14,keyasint,omitempty"`
 }
 
 // storeReceipt returns the receipt's ID, or "" if the catalog refuses it: the answer is right without one.
@@ -42,7 +43,7 @@ func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
 	receipt := storedReceipt{
 		Version: receiptVersion, CreatedAt: c.catalog.GetTime().UnixMicro(),
 		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
-		Window: result.Window, Snapshot: response.Snapshot,
+		Window: result.Window, RetainedSince: result.RetainedSince, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
 		NetworkBytes: result.Stats.NetworkBytes,
 	}
@@ -90,6 +91,7 @@ func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receip
 		ID: id, CreatedAt: time.UnixMicro(stored.CreatedAt).UTC(),
 		SQL: stored.SQL, TimeZone: stored.TimeZone, TimeBounds: formatWindow(stored.Window), Snapshot: stored.Snapshot,
 		Rows: stored.Rows, RowCount: stored.RowCount, AnswerDigest: stored.AnswerDigest, NetworkBytes: stored.NetworkBytes,
+		RetainedSince: maybeFormatTime(stored.RetainedSince),
 	}
 	for index, name := range stored.ColumnNames {
 		receipt.Columns = append(receipt.Columns, client.Column{Name: name, Type: stored.ColumnTypes[index]})

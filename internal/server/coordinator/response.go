@@ -14,7 +14,8 @@ import (
 func (r *Result) FormatResponse() *client.QueryResponse {
 	response := &client.QueryResponse{
 		Columns: make([]client.Column, len(r.Columns)), Rows: make([][]*string, len(r.Rows)),
-		Command: r.Command, Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), Stats: formatStats(&r.Stats, r.Elapsed),
+		Command: r.Command, Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), RetainedSince: maybeFormatTime(r.RetainedSince),
+		Stats: formatStats(&r.Stats, r.Elapsed),
 	}
 	if r.Snapshot != 0 {
 		response.Snapshot = strconv.FormatUint(uint64(r.Snapshot), 10)
@@ -31,6 +32,13 @@ func (r *Result) FormatResponse() *client.QueryResponse {
 		}
 	}
 	return response
+}
+
+func maybeFormatTime(instant *int64) *time.Time {
+	if instant == nil {
+		return nil
+	}
+	return new(time.UnixMicro(*instant).UTC())
 }
 
 // formatWindow leaves a bound open if it excludes no timestamp that can be stored.

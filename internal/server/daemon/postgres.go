@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -57,6 +58,9 @@ func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) 
 	if result.Receipt != "" {
 		response.Notice = fmt.Sprintf("snapshot=%d network_bytes=%d raw_bytes=%d receipt=%s",
 			result.Snapshot, result.Stats.NetworkBytes, result.Stats.RawBytes, result.Receipt)
+		if since := result.RetainedSince; since != nil {
+			response.Notice += " retained_since=" + time.UnixMicro(*since).UTC().Format(time.RFC3339Nano)
+		}
 	}
 	return response, nil
 }

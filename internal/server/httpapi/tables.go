@@ -59,7 +59,7 @@ func convertTable(table *catalog.Table) client.Table {
 	converted.RetainedSince = convertOptionalTime(table.RetainedSince)
 	for _, column := range table.Schema.Columns {
 		converted.Columns = append(converted.Columns, client.Column{
-			Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID), MaxLength: column.MaxLength,
+			Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID), MaxLength: column.MaxLength, GeneratedAs: column.GeneratedAs,
 		})
 	}
 	return converted

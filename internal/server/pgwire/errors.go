@@ -79,5 +79,8 @@ func getSQLState(err error) string {
 func newErrorResponse(severity string, err error) *pgproto3.ErrorResponse {
 	// A zero byte would end the field.
 	message := strings.ToValidUTF8(strings.ReplaceAll(err.Error(), "\x00", `\0`), "?")
-	return &pgproto3.ErrorResponse{Severity: severity, SeverityUnlocalized: severity, Code: getSQLState(err), Message: message}
+	return &pgproto3.ErrorResponse{
+		Severity: severity, SeverityUnlocalized: severity, Code: getSQLState(err), Message: message,
+		Position: int32(sql.GetErrorPosition(err)),
+	}
 }

@@ -150,7 +150,7 @@ func (s *session) describeSelect(ctx context.Context, query *sql.Select, paramet
 			table = tables[index]
 		}
 	}
-	columns, inferred, err := sql.Describe(query, table, declared)
+	columns, inferred, err := sql.Describe(ctx, query, sql.Environment{Table: table, Parameters: declared})
 	for index, parameter := range inferred {
 		if declared[index].Type == sql.Unknown {
 			parameterOIDs[index] = getParameterOID(s.types, parameter)

@@ -64,7 +64,7 @@ func (e *memoryExecutor) Execute(ctx context.Context, request Request) (*Result,
 			return nil, ctx.Err()
 		}
 	}
-	bound, err := sql.Bind(query, sql.Environment{Table: testTable, Now: testTime, Zone: request.Zone, Parameters: request.Parameters})
+	bound, err := sql.Bind(context.Background(), query, sql.Environment{Table: testTable, Now: testTime, Zone: request.Zone, Parameters: request.Parameters})
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +165,7 @@ func TestErrorsHaveStatesAndKeepTheSession(t *testing.T) {
 	for text, state := range map[string]string{
 		"SELEC":                        "42601",
 		"SELECT 1; SELECT 2":           "42601",
-		"SELECT avg(size) FROM t":      "0A000",
+		"SELECT stddev(size) FROM t":   "0A000",
 		"SELECT min(uri) FROM t":       "42703",
 		"SELECT count(*) FROM missing": "42P01",
 		"SET TIME ZONE 'Mars/Olympus'": "22023",

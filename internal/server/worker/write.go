@@ -104,6 +104,7 @@ func (w *write) run(ctx context.Context) (*BatchResult, error) {
 
 // parse replaces the reservation of any earlier parse with that of its result.
 func (w *write) parse(ctx context.Context, table *schema.Table) (parsed logformat.Result, err error) {
+	table = table.OmitGeneratedColumns()
 	w.memory.Shrink(w.memory.GetBytes() - int64(cap(w.body)))
 	err = w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) (err error) {
 		options := w.Options
@@ -138,13 +139,18 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 	if err != nil {
 		return nil, err
 	}
+	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
+	records, err := w.addGeneratedColumns(ctx, table, parsed.Batch)
+	if err != nil {
+		return nil, err
+	}
 	if len(parsed.Rejects) > 0 {
 		if err := w.storeRejects(ctx, table, parsed.Rejects); err != nil {
 			return nil, fmt.Errorf("quarantine %d records: %w", len(parsed.Rejects), err)
 		}
 	}
-	request := replication.AppendRequest{Table: table, Shard: w.shard, Batch: parsed.Batch, Identity: identity}
-	if w.Format == "" {
+	request := replication.AppendRequest{Table: table, Shard: w.shard, Batch: records, Identity: identity}
+	if w.Format == "" && records == parsed.Batch {
 		request.Encoded = w.body
 	}
 	appended, err := w.worker.log.Append(ctx, request)

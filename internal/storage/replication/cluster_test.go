@@ -55,7 +55,7 @@ func runCluster(t *testing.T, seed uint64, workerCount int, limits Limits, run f
 			c.disks = append(c.disks, vfstest.NewMemory())
 			c.startWorker(index)
 		}
-		table, err := c.coordinators[0].CreateTable(t.Context(), "requests", storetest.Columns, false)
+		table, err := c.coordinators[0].CreateTable(t.Context(), "requests", storetest.Columns, schema.Layout{}, false)
 		require.NoError(t, err)
 		c.table = table.Schema
 		run(t, c)

@@ -76,7 +76,7 @@ func isWithin(directory string, roots []string) bool {
 func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 	const (
 		model      = "base model rpc "
-		algorithms = "query/aggregate query/plan query/postprocess query/rank query/topk "
+		algorithms = "query/aggregate query/expression query/plan query/postprocess query/rank query/topk "
 	)
 	// A rule covers the named directories and everything below them.
 	rules := []struct {
@@ -87,7 +87,7 @@ func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 		{"rpc knows no data", listInternal("rpc"), listInternal("base rpc")},
 		{"the data model knows no subsystem", listInternal("model"), listInternal(model)},
 		{"storage runs no query", listInternal("storage"), listInternal(model + "storage catalog")},
-		{"the catalog knows no storage, and only the plan of a query", listInternal("catalog"), listInternal(model + "catalog query/plan")},
+		{"the catalog knows no storage, and only the plan of a query", listInternal("catalog"), listInternal(model + "catalog query/expression query/plan")},
 		{"queries know no catalog and no server", listInternal("query"), listInternal(model + "query storage")},
 		{"ingest reaches the cluster through the public client", listInternal("ingest"), append(listInternal(model+"ingest"), "client")},
 		{"servers know no tool", listInternal("server"), append(listInternal(model+"catalog ingest query server storage"), "client")},
@@ -140,7 +140,7 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 		"io/fs", "net", "net/http", "os", "os/exec", "syscall")
 	packages := loadModule(t)
 	for _, directory := range listInternal("catalog/placement catalog/state model/batch storage/segment " +
-		"query/aggregate query/plan query/postprocess query/rank query/scan query/sql query/topk") {
+		"query/aggregate query/expression query/plan query/postprocess query/rank query/scan query/sql query/topk") {
 		for _, imported := range packages.listImports(t, directory) {
 			assert.NotContains(t, forbidden, imported, "%s performs no I/O", directory)
 		}

@@ -1,4 +1,4 @@
-package sql
+package expression
 
 import (
 	"math"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // The groups are year, month, day, hour, minute, second, fraction and zone.
@@ -15,37 +16,47 @@ var timePattern = newLazyPattern(`^(\d{4})[-/](\d\d?)[-/](\d\d?)(?:(?:[Tt]| +)(\
 // The groups are sign, hours, minutes and seconds; or sign and, last, HHMM.
 var offsetPattern = newLazyPattern(`^([+-])(?:(\d\d?)(?::(\d\d)(?::(\d\d))?)?|(\d{4}))$`)
 
+// relativeDays maps the words that name a day to their distance from today.
+var relativeDays = map[string]int64{"yesterday": -1, "today": 0, "tomorrow": 1}
+
+// isRelativeTime reports whether text is a time whose value depends on the clock.
+func isRelativeTime(target value.Type, text string) bool {
+	word := ToLower(strings.TrimSpace(text))
+	_, isDay := relativeDays[word]
+	return IsTimeType(target) && (isDay || word == "now")
+}
+
 // parseTime reads a Date, a LocalTimestamp or a Timestamp. Only year-first dates
 // are accepted, because the meaning of the others depends on a server setting.
-func (b *binder) parseTime(dataType Type, text string) (constant, error) {
-	now := b.Now.UnixMicro()
-	switch word := strings.ToLower(text); word {
-	case "now":
-		return newTime(dataType, convertTime(now, Timestamp, dataType, b.Zone))
-	case "epoch":
-		return newTime(dataType, 0)
-	case "yesterday", "today", "tomorrow":
-		days := map[string]int64{"yesterday": -1, "tomorrow": 1}[word]
-		return newTime(dataType, convertTime(convertTime(now, Timestamp, Date, b.Zone)+days*calendar.Day, Date, dataType, b.Zone))
+func (p textParser) parseTime(target value.Type, text string) (Datum, error) {
+	switch word := ToLower(text); {
+	case word == "epoch":
+		return newTime(0)
+	case p.now == nil:
+	case word == "now":
+		return newTime(convertTime(*p.now, value.Timestamp, target, p.zone))
+	case isRelativeTime(target, word):
+		today := convertTime(*p.now, value.Timestamp, value.Date, p.zone)
+		return newTime(convertTime(today+relativeDays[word]*calendar.Day, value.Date, target, p.zone))
 	}
 	match := timePattern().FindStringSubmatch(text)
 	if match == nil || match[4] == "" && strings.HasPrefix(match[8], "-") {
-		return constant{}, newInvalidError("%w: expected YYYY-MM-DD [HH:MM[:SS[.ffffff]]] [zone]", newInputError(dataType, text))
+		return Datum{}, newInvalidError("%w: expected YYYY-MM-DD [HH:MM[:SS[.ffffff]]] [zone]", target.NewSyntaxError(text))
 	}
 	date, timeOfDay, isValid := composeTime(match[1:7], match[7])
 	if !isValid {
-		return constant{}, newInvalidError("date/time field value out of range: %q", abbreviate(text))
+		return Datum{}, newInvalidError("date/time field value out of range: %.80q", text)
 	}
-	instant, err := b.resolveZoneSuffix(date+timeOfDay, strings.TrimSpace(match[8]))
+	instant, err := p.resolveZoneSuffix(date+timeOfDay, strings.TrimSpace(match[8]))
 	switch {
 	case err != nil:
-		return constant{}, newInvalidError("%w: %w", newInputError(dataType, text), err)
-	case dataType == Date:
-		return newTime(Date, date)
-	case dataType == LocalTimestamp: // PostgreSQL ignores the zone.
-		return newTime(LocalTimestamp, date+timeOfDay)
+		return Datum{}, newInvalidError("%w: %w", target.NewSyntaxError(text), err)
+	case target == value.Date:
+		return newTime(date)
+	case target == value.LocalTimestamp: // PostgreSQL ignores the zone.
+		return newTime(date + timeOfDay)
 	}
-	return newTime(Timestamp, instant)
+	return newTime(instant)
 }
 
 // composeTime converts the digits of year, month, day, hour, minute and second.
@@ -58,12 +69,6 @@ func composeTime(fields []string, fraction string) (date, timeOfDay int64, isVal
 	return date, timeOfDay, isValid
 }
 
-// parseDigits converts digits that a pattern has matched; none are 0.
-func parseDigits(digits string) int64 {
-	number, _ := strconv.ParseInt(digits, 10, 64)
-	return number
-}
-
 // parseMicroseconds converts a fraction of a second such as ".25".
 func parseMicroseconds(fraction string) int64 {
 	seconds, _ := strconv.ParseFloat("0"+fraction, 64)
@@ -71,9 +76,9 @@ func parseMicroseconds(fraction string) int64 {
 }
 
 // resolveZoneSuffix returns the instant of a local time that is followed by an offset, a zone name or nothing.
-func (b *binder) resolveZoneSuffix(local int64, suffix string) (int64, error) {
+func (p textParser) resolveZoneSuffix(local int64, suffix string) (int64, error) {
 	if suffix == "" {
-		return b.Zone.ToInstant(local), nil
+		return p.zone.ToInstant(local), nil
 	}
 	match := offsetPattern().FindStringSubmatch(suffix)
 	if match == nil {
@@ -104,5 +109,5 @@ func loadNamedZone(name string) (calendar.Zone, error) {
 		return calendar.Zone{}, newUnsupportedError(
 			"time zone abbreviation %q is not supported: use an IANA name such as Europe/Paris", name)
 	}
-	return calendar.LoadZone(abbreviate(name))
+	return calendar.LoadZone(name[:findOffset(name, 80)])
 }

@@ -1,4 +1,4 @@
-package sql
+package expression
 
 import (
 	"math"
@@ -6,10 +6,13 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // maxIntervalDays bounds each field of an interval, so that time arithmetic cannot overflow.
 const maxIntervalDays = 20_000 * 366
+
+var errIntervalRange = newInvalidError("interval out of range: each field is limited to 20000 years")
 
 var (
 	// The groups are the sign, then hours, minutes, seconds and fraction, or digits, fraction and unit.
@@ -26,12 +29,12 @@ func parseInterval(text string) (calendar.Interval, error) {
 	for isFirst := true; isFirst || rest != ""; isFirst = false {
 		match := intervalFieldPattern().FindStringSubmatch(rest)
 		if match == nil {
-			return total, newInputError(Interval, text)
+			return total, value.Interval.NewSyntaxError(text)
 		}
 		rest = rest[len(match[0]):]
 		field, isValid := parseIntervalField(match[2:], isFirst && rest == "")
 		if !isValid {
-			return total, newInputError(Interval, text)
+			return total, value.Interval.NewSyntaxError(text)
 		}
 		sign := int64(1)
 		if (match[1] == "-") != isPast {
@@ -115,7 +118,7 @@ func addScaledInterval(base, term calendar.Interval, factor int64) (calendar.Int
 	var err error
 	addField := func(baseField, termField, limit int64) int64 {
 		if math.Abs(float64(baseField)+float64(termField)*float64(factor)) > float64(limit) {
-			err = newInvalidError("interval is out of range: each field is limited to 20000 years")
+			err = errIntervalRange
 		}
 		return baseField + termField*factor
 	}

@@ -1,0 +1,153 @@
+package expression
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// implementation computes a call from its arguments, which it must not retain.
+type implementation func(arguments []Datum) (Datum, error)
+
+// callSite is what an implementation may depend on besides its arguments.
+type callSite struct {
+	*Node
+	zone calendar.Zone
+}
+
+type traits uint8
+
+const (
+	// neverFails states that no arguments cause an error, so the planner may move the call across conditions.
+	neverFails traits = 1 << iota
+	// acceptsNull passes NULL arguments to the implementation, instead of making the result NULL.
+	acceptsNull
+	// usesZone states that the result depends on the session's time zone.
+	usesZone
+)
+
+// definition is one overload of a function.
+type definition struct {
+	parameters []value.Type
+	result     value.Type
+	traits     traits
+	// instantiate returns the implementation for one Program, which may therefore hold a cache.
+	instantiate func(callSite) implementation
+}
+
+// signature is the types of the parameters, followed by the type of the result.
+type signature []value.Type
+
+// library maps the name of each function and operator to its overloads.
+type library map[string][]definition
+
+// getLibrary builds the library at first use, so that an idle worker does not pay for it.
+var getLibrary = sync.OnceValue(func() library {
+	functions := library{}
+	functions.addArithmetic()
+	functions.addDoubleFunctions()
+	functions.addNumericArithmetic()
+	functions.addNumericFunctions()
+	functions.addTextFunctions()
+	functions.addTextSlicing()
+	functions.addPatternMatching()
+	functions.addTimeArithmetic()
+	functions.addTimeFunctions()
+	functions.addTimeFields()
+	functions.addInetFunctions()
+	return functions
+})
+
+// addFactory defines an overload under each of the space-separated names.
+func (l library) addFactory(names string, types signature, traits traits, instantiate func(callSite) implementation) {
+	for name := range strings.FieldsSeq(names) {
+		l[name] = append(l[name], definition{types[:len(types)-1], types[len(types)-1], traits, instantiate})
+	}
+}
+
+// addFunction is addFactory for an implementation that has no state and may fail.
+func (l library) addFunction(names string, types signature, implement implementation) {
+	l.addFactory(names, types, 0, func(callSite) implementation { return implement })
+}
+
+// addTotalFunction is addFunction for an implementation that never fails.
+func (l library) addTotalFunction(names string, types signature, implement func(arguments []Datum) Datum) {
+	l.addFactory(names, types, neverFails, func(callSite) implementation {
+		return func(arguments []Datum) (Datum, error) { return implement(arguments), nil }
+	})
+}
+
+// HasFunction reports whether Builder.Call knows a function.
+func HasFunction(name string) bool {
+	return getLibrary()[name] != nil || findGenericBinder(name) != nil
+}
+
+// findDefinition returns the overload that a call names by the types of its operands.
+func findDefinition(call *Node) (definition, bool) {
+	if generic, found := findGenericDefinition(call); found {
+		return generic, true
+	}
+	for _, candidate := range getLibrary()[call.Function] {
+		if slices.EqualFunc(candidate.parameters, call.Operands, func(parameter value.Type, operand *Node) bool { return parameter == operand.Type }) {
+			return candidate, true
+		}
+	}
+	return definition{}, false
+}
+
+// canCallFail reports whether node itself, apart from its operands, can cause an error.
+func canCallFail(node *Node) bool {
+	if node.IsCall("", And, Or, Case, Coalesce, placeholder) {
+		return false
+	}
+	if node.IsCall(Like, "~~*", "~", "~*", "date_trunc", "date_bin", "timezone", "extract") {
+		return !hasValidConstantArguments(node)
+	}
+	if node.IsCall("/", "%") && node.Type.IsInteger() && node.Operands[1].IsConstant() {
+		return node.Operands[1].Constant.Valid && node.Operands[1].Constant.Key.Int() <= 0
+	}
+	definition, _ := findDefinition(node)
+	return definition.traits&neverFails == 0
+}
+
+// hasValidConstantArguments tests a function that fails only for an invalid pattern, unit, stride or zone.
+// It requires that those are constants, and tries them on a sample of the remaining operand.
+func hasValidConstantArguments(call *Node) bool {
+	subjectIndex := 0
+	if call.IsCall("date_trunc", "date_bin", "timezone", "extract") {
+		subjectIndex = 1
+	}
+	operands := slices.Clone(call.Operands)
+	switch subjectType := operands[subjectIndex].Type; {
+	case subjectType == value.Text:
+		operands[subjectIndex] = NewText("")
+	case IsNumber(subjectType):
+		operands[subjectIndex] = NewInteger(subjectType, 0)
+	}
+	if slices.ContainsFunc(operands, func(operand *Node) bool { return !operand.IsConstant() }) {
+		return false
+	}
+	_, err := EvaluateConstant(call.WithOperands(operands...))
+	return err == nil
+}
+
+// memoize returns parse with a cache of its last result. Patterns, units and zones
+// are usually constants, so they are parsed once per Program.
+func memoize[Result any](parse func(string) (Result, error)) func(string) (Result, error) {
+	var last struct {
+		text    string
+		result  Result
+		err     error
+		isValid bool
+	}
+	return func(text string) (Result, error) {
+		if !last.isValid || text != last.text {
+			last.result, last.err = parse(text)
+			last.text, last.isValid = text, true
+		}
+		return last.result, last.err
+	}
+}

@@ -1,0 +1,170 @@
+package expression
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// genericBinder types a call of a function that accepts operands of many types.
+// It returns nil to leave the call to the overloads in the library.
+type genericBinder func(b *Builder, name string, operands []*Node) *Node
+
+func findGenericBinder(name string) genericBinder {
+	switch name {
+	case "=", "<>", "<", "<=", ">", ">=", "is distinct from":
+		return bindComparison
+	case And, Or, Not:
+		return bindLogicalOperator
+	case IsNull:
+		return bindNullTest
+	case Case:
+		return bindCase
+	case Coalesce, "greatest", "least", Array:
+		return bindUnifiedCall
+	case "nullif":
+		return bindNullIf
+	case "||", "concat", "concat_ws":
+		return bindConcatenation
+	case In, "subscript", "cardinality", "array_length", "array_upper", "array_lower", "array_to_string":
+		return bindArrayFunction
+	}
+	return nil
+}
+
+func bindComparison(b *Builder, name string, operands []*Node) *Node {
+	common, found := findComparisonType(operands[0], operands[1])
+	if !found {
+		return b.Fail(newInvalidError("%s does not exist", describeSignature(name, operands)))
+	}
+	return b.newCall(name, value.Boolean, b.Cast(operands[0], common), b.Cast(operands[1], common))
+}
+
+// findComparisonType differs from FindCommonType in that a real and another number are compared as doubles.
+func findComparisonType(left, right *Node) (value.Type, bool) {
+	common, found := FindCommonType(left, right)
+	if common == value.Real && left.Type != right.Type && min(left.Type, right.Type) != Unknown {
+		return value.Double, found
+	}
+	if common == value.Cidr {
+		return value.Inet, found
+	}
+	return common, found
+}
+
+// bindLogicalOperator drops the constants that do not affect AND or OR, and stops at one that decides it.
+func bindLogicalOperator(b *Builder, name string, operands []*Node) *Node {
+	var conditions []*Node
+	for _, operand := range operands {
+		switch condition := b.Coerce(operand, value.Boolean, "the argument of "+strings.ToUpper(name)); {
+		case name == Not || !condition.IsConstant() || !condition.Constant.Valid:
+			conditions = append(conditions, condition)
+		case condition.Equal(NewBoolean(name == Or)):
+			return condition
+		}
+	}
+	if name != Not && len(conditions) == 1 {
+		return conditions[0]
+	}
+	return b.newCall(name, value.Boolean, conditions...)
+}
+
+func bindNullTest(b *Builder, name string, operands []*Node) *Node {
+	return b.newCall(name, value.Boolean, b.Unify(name, operands[0])...)
+}
+
+func bindCase(b *Builder, name string, operands []*Node) *Node {
+	// PostgreSQL considers the type of ELSE first.
+	results := []*Node{operands[len(operands)-1]}
+	for index := 1; index < len(operands); index += 2 {
+		results = append(results, operands[index])
+	}
+	results = b.Unify("CASE", results...)
+	var typed []*Node
+	for index, result := range results[1:] {
+		typed = append(typed, b.Coerce(operands[2*index], value.Boolean, "the argument of WHEN"), result)
+	}
+	return b.newCall(name, results[0].Type, append(typed, results[0])...)
+}
+
+func bindUnifiedCall(b *Builder, name string, operands []*Node) *Node {
+	if len(operands) == 0 {
+		return nil
+	}
+	operands = b.Unify(strings.ToUpper(name), operands...)
+	switch {
+	case name != Array:
+		return b.newCall(name, operands[0].Type, operands...)
+	case operands[0].Type.IsArray():
+		return b.Fail(newUnsupportedError("an array with several dimensions is not supported"))
+	}
+	return b.newCall(name, operands[0].Type.GetArrayType(), operands...)
+}
+
+// bindNullIf gives the result the type of the first argument of the comparison operator.
+// PostgreSQL has operators that compare integers, floats or times of different types directly.
+func bindNullIf(b *Builder, name string, operands []*Node) *Node {
+	if len(operands) != 2 {
+		return nil
+	}
+	first := operands[0]
+	common, _ := findComparisonType(first, operands[1])
+	isEqual := b.Call("=", operands...)
+	if common == value.Varchar {
+		common = value.Text
+	}
+	if first.Type == Unknown || !common.IsInteger() && common.GetStorageType() != value.Timestamp && first.Type != value.Real {
+		first = b.Cast(first, common)
+	}
+	if isEqual.IsCall("=") && isEqual.Operands[0].Equal(first) {
+		return b.newCall(name, first.Type, isEqual.Operands...) // This evaluates first only once.
+	}
+	return b.Call(Case, isEqual, NewNull(first.Type), first)
+}
+
+func bindConcatenation(b *Builder, name string, operands []*Node) *Node {
+	isText := func(operand *Node) bool { return isImplicitCast(operand.Type, value.Text) }
+	isArray := func(operand *Node) bool { return operand.Type.IsArray() }
+	if len(operands) == 0 || name == "||" && (len(operands) != 2 || !slices.ContainsFunc(operands, isText) || slices.ContainsFunc(operands, isArray)) {
+		return nil
+	}
+	texts := make([]*Node, len(operands))
+	for index, operand := range operands {
+		if name == "||" || isText(operand) {
+			texts[index] = b.Cast(operand, value.Text)
+		} else {
+			texts[index] = b.newCall("output", value.Text, operand)
+		}
+	}
+	return b.newCall(name, value.Text, texts...)
+}
+
+func bindArrayFunction(b *Builder, name string, operands []*Node) *Node {
+	if name == In {
+		array := operands[1]
+		if array.Type == Unknown {
+			array = b.Cast(array, b.Unify("ANY", operands[0])[0].Type.GetArrayType())
+		}
+		common, found := findComparisonType(operands[0], NewNull(array.Type.GetElementType()))
+		if !found || !array.Type.IsArray() || common.IsArray() {
+			return b.Fail(newInvalidError("a value of type %s cannot be compared with the elements of type %s", operands[0].Type, array.Type))
+		}
+		return b.newCall(name, value.Boolean, b.Cast(operands[0], common), b.Cast(array, common.GetArrayType()))
+	}
+	if len(operands) == 0 || !operands[0].Type.IsArray() {
+		return nil
+	}
+	switch array := operands[0]; {
+	case name == "cardinality" && len(operands) == 1:
+		return b.newCall(name, value.Integer, array)
+	case name == "cardinality" || len(operands) != 2:
+		return nil
+	case name == "array_to_string":
+		return b.newCall(name, value.Text, array, b.Coerce(operands[1], value.Text, "the delimiter"))
+	case name == "subscript":
+		return b.newCall(name, array.Type.GetElementType(), array, b.Cast(operands[1], value.Integer))
+	default:
+		return b.newCall(name, value.Integer, array, b.Coerce(operands[1], value.Integer, "the dimension"))
+	}
+}

@@ -1,0 +1,155 @@
+package expression
+
+import (
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// evaluator computes the value of one Node on a row.
+type evaluator func(row []Datum) (Datum, error)
+
+// Program is a compiled expression. It has scratch space, so each goroutine needs its own.
+type Program struct {
+	root     *Node
+	evaluate evaluator
+	inputs   []*Node
+	row      []Datum
+}
+
+// Compile prepares node for evaluation. It fails if this release lacks one of its functions.
+func Compile(node *Node) (*Program, error) {
+	evaluate, err := compileNode(node)
+	program := &Program{root: node, evaluate: evaluate, inputs: node.ListInputs()}
+	rowLength := 0
+	for _, input := range program.inputs {
+		rowLength = max(rowLength, input.Input)
+	}
+	program.row = make([]Datum, rowLength)
+	return program, err
+}
+
+// Evaluate returns the value of the expression, where Input n is row[n-1]. The
+// result's Text may share memory with a Text of row, and so may the Program's caches:
+// the bytes of a Text must never change.
+func (p *Program) Evaluate(row []Datum) (Datum, error) { return p.evaluate(row) }
+
+// EvaluateRow is Evaluate for a row of cells.
+func (p *Program) EvaluateRow(row []value.Value) (value.Value, error) {
+	if p.root.Input > 0 {
+		return row[p.root.Input-1], nil
+	}
+	for _, input := range p.inputs {
+		p.row[input.Input-1] = NewDatum(input.Type, row[input.Input-1])
+	}
+	result, err := p.evaluate(p.row)
+	return result.ToValue(p.root.Type), err
+}
+
+// EvaluateConstant returns the value of an expression without inputs.
+func EvaluateConstant(node *Node) (value.Value, error) {
+	if node.IsConstant() {
+		return node.Constant, nil
+	}
+	program, err := Compile(node)
+	if err != nil {
+		return value.Value{}, err
+	}
+	return program.EvaluateRow(nil)
+}
+
+func compileNode(node *Node) (evaluator, error) {
+	if node = node.TrimRelabeling(); node.IsConstant() {
+		constant := NewDatum(node.Type, node.Constant)
+		return func([]Datum) (Datum, error) { return constant, nil }, nil
+	}
+	if index := node.Input - 1; index >= 0 {
+		return func(row []Datum) (Datum, error) { return row[index], nil }, nil
+	}
+	operands := make([]evaluator, len(node.Operands))
+	for index, operand := range node.Operands {
+		var err error
+		if operands[index], err = compileNode(operand); err != nil {
+			return nil, err
+		}
+	}
+	switch node.Function {
+	case And, Or:
+		return compileJunction(node.Function == Or, operands), nil
+	case Case:
+		return compileCase(operands), nil
+	case Coalesce:
+		return compileCoalesce(operands), nil
+	}
+	definition, found := findDefinition(node)
+	if !found {
+		return nil, newUnsupportedError("this node cannot evaluate %s: upgrade all nodes to one release", describeSignature(node.Function, node.Operands))
+	}
+	zone, err := node.Zone.LoadZone()
+	if err != nil {
+		return nil, fmt.Errorf("compile %s: %w", node.Function, err)
+	}
+	return compileCall(definition.instantiate(callSite{node, zone}), definition.traits&acceptsNull != 0, operands), nil
+}
+
+// compileCall evaluates every operand, as PostgreSQL does even after one that is NULL.
+func compileCall(implement implementation, acceptsNull bool, operands []evaluator) evaluator {
+	arguments := make([]Datum, len(operands))
+	return func(row []Datum) (_ Datum, err error) {
+		hasNull := false
+		for index, evaluate := range operands {
+			if arguments[index], err = evaluate(row); err != nil {
+				return Datum{}, err
+			}
+			hasNull = hasNull || !arguments[index].Valid
+		}
+		if hasNull && !acceptsNull {
+			return Datum{}, nil
+		}
+		result, err := implement(arguments)
+		if err == nil && len(result.Text) > MaxTextBytes {
+			err = checkTextSize(int64(len(result.Text)))
+		}
+		return result, err
+	}
+}
+
+// compileJunction stops at the first operand that equals decisive: true for OR, false for AND.
+func compileJunction(decisive bool, operands []evaluator) evaluator {
+	return func(row []Datum) (Datum, error) {
+		result := newBoolean(!decisive)
+		for _, evaluate := range operands {
+			switch operand, err := evaluate(row); {
+			case err != nil || operand.Valid && operand.isTrue() == decisive:
+				return operand, err
+			case !operand.Valid:
+				result = Datum{}
+			}
+		}
+		return result, nil
+	}
+}
+
+func compileCase(operands []evaluator) evaluator {
+	return func(row []Datum) (Datum, error) {
+		for index := 0; index < len(operands)-1; index += 2 {
+			if condition, err := operands[index](row); err != nil {
+				return Datum{}, err
+			} else if condition.isTrue() {
+				return operands[index+1](row)
+			}
+		}
+		return operands[len(operands)-1](row)
+	}
+}
+
+func compileCoalesce(operands []evaluator) evaluator {
+	return func(row []Datum) (Datum, error) {
+		for _, evaluate := range operands {
+			if operand, err := evaluate(row); err != nil || operand.Valid {
+				return operand, err
+			}
+		}
+		return Datum{}, nil
+	}
+}

@@ -1,0 +1,141 @@
+package expression
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// regexpFunction computes a result from a compiled pattern and the arguments of the call.
+type regexpFunction func(pattern *regexp.Regexp, arguments []Datum, isGlobal bool) (Datum, error)
+
+func (l library) addPatternMatching() {
+	text := value.Text
+	l.addFactory(Like+" ~~*", signature{text, text, value.Boolean}, 0, newLikeMatcher)
+	l.addFunction("like_escape", signature{text, text, text}, replaceLikeEscape)
+
+	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+		return newBoolean(pattern.MatchString(arguments[0].Text)), nil
+	})
+	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+		return newNumber(int64(len(listMatches(pattern, arguments[0].Text)))), nil
+	})
+	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+		return getGroup(arguments[0].Text, pattern.FindStringIndex(arguments[0].Text), 0), nil
+	})
+	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+		return getGroup(arguments[0].Text, pattern.FindStringSubmatchIndex(arguments[0].Text), min(pattern.NumSubexp(), 1)), nil
+	})
+	l.addRegexpFunction("regexp_match", signature{text, text, text.GetArrayType()}, listGroups)
+	l.addRegexpFunction("regexp_replace", signature{text, text, text, text}, replaceMatches)
+}
+
+// addRegexpFunction defines a function whose second argument is a pattern. Some get a second overload with flags.
+func (l library) addRegexpFunction(names string, types signature, apply regexpFunction) {
+	parameterCount := len(types) - 1
+	instantiate := func(site callSite) implementation {
+		compileExact := memoize(func(pattern string) (*regexp.Regexp, error) { return compileRegexp(pattern, false) })
+		compileFolded := memoize(func(pattern string) (*regexp.Regexp, error) { return compileRegexp(pattern, true) })
+		return func(arguments []Datum) (Datum, error) {
+			flags, compile := "", compileExact
+			if len(arguments) > parameterCount {
+				flags = arguments[parameterCount].Text
+			}
+			if strings.Trim(flags, "icg") != "" || strings.Contains(flags, "g") && site.Function != "regexp_replace" {
+				return Datum{}, newUnsupportedError("the flags %.80q of %s are not supported", flags, site.Function)
+			}
+			if site.Function == "~*" || strings.LastIndexByte(flags, 'i') > strings.LastIndexByte(flags, 'c') {
+				compile = compileFolded
+			}
+			pattern, err := compile(arguments[1].Text)
+			if err != nil {
+				return Datum{}, err
+			}
+			return apply(pattern, arguments, strings.Contains(flags, "g"))
+		}
+	}
+	l.addFactory(names, types, 0, instantiate)
+	for _, name := range []string{"regexp_like", "regexp_match", "regexp_replace"} {
+		if strings.HasSuffix(names, name) {
+			l.addFactory(name, append(signature{value.Text}, types...), 0, instantiate)
+		}
+	}
+}
+
+// getGroup returns the text of a group of a match, or NULL if it did not take part.
+func getGroup(text string, match []int, group int) Datum {
+	if 2*group >= len(match) || match[2*group] < 0 {
+		return Datum{}
+	}
+	return newText(text[match[2*group]:match[2*group+1]])
+}
+
+func listGroups(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+	match := pattern.FindStringSubmatchIndex(arguments[0].Text)
+	if match == nil {
+		return Datum{}, nil
+	}
+	var groups []value.Value
+	for group := min(pattern.NumSubexp(), 1); group <= pattern.NumSubexp(); group++ {
+		groups = append(groups, getGroup(arguments[0].Text, match, group).ToValue(value.Text))
+	}
+	return newText(value.NewArrayKey(groups)), nil
+}
+
+// listMatches returns all matches. Unlike package regexp, PostgreSQL also counts an
+// empty match that directly follows another match, as for 'a*' at the end of 'aa'.
+func listMatches(pattern *regexp.Regexp, text string) [][]int {
+	found := pattern.FindAllStringSubmatchIndex(text, -1)
+	// Between two ordinary characters, the anchors ^ and $ do not match.
+	emptyMatch := pattern.FindStringSubmatchIndex("")
+	if emptyMatch == nil {
+		return found
+	}
+	innerMatchCount, matches := len(pattern.FindAllStringIndex("\x00\x00", -1)), [][]int(nil)
+	for index, match := range found {
+		matches = append(matches, match)
+		end := match[1]
+		isFollowed := index+1 < len(found) && found[index+1][0] == end
+		if end > match[0] && !isFollowed && (innerMatchCount == 3 || end == len(text) && matchesEmptySuffix(pattern)) {
+			matches = append(matches, []int{end, end})
+		}
+	}
+	return matches
+}
+
+// matchesEmptySuffix reports whether pattern matches the empty text at the end of a text that is not empty.
+func matchesEmptySuffix(pattern *regexp.Regexp) bool {
+	matches := pattern.FindAllStringIndex("\x00", -1)
+	return len(matches) > 0 && matches[len(matches)-1][0] == 1
+}
+
+// replaceMatches is regexp_replace. In the replacement, \1 to \9 are groups and \& is the whole match.
+func replaceMatches(pattern *regexp.Regexp, arguments []Datum, isGlobal bool) (Datum, error) {
+	text, template := arguments[0].Text, arguments[2].Text
+	var matches [][]int
+	if isGlobal {
+		matches = listMatches(pattern, text)
+	} else if matches = pattern.FindAllStringSubmatchIndex(text, 1); matches == nil {
+		return arguments[0], nil
+	}
+	var replaced []byte
+	end := 0
+	for _, match := range matches {
+		replaced, end = append(replaced, text[end:match[0]]...), match[1]
+		for rest := template; rest != ""; rest = rest[1:] {
+			if err := checkTextSize(int64(len(replaced))); err != nil {
+				return Datum{}, err
+			}
+			switch group := strings.IndexByte(`&123456789\`, rest[min(1, len(rest)-1)]); {
+			case rest[0] != '\\' || len(rest) == 1 || group < 0:
+				replaced = append(replaced, rest[0])
+			case rest[1] == '\\':
+				replaced, rest = append(replaced, '\\'), rest[1:]
+			default:
+				replaced, rest = append(replaced, getGroup(text, match, group).Text...), rest[1:]
+			}
+		}
+	}
+	return newText(string(replaced) + text[end:]), nil
+}

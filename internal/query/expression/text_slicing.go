@@ -1,0 +1,109 @@
+package expression
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+func (l library) addTextSlicing() {
+	text, integer := value.Text, value.Integer
+	l.addTotalFunction("substr substring", signature{text, integer, text}, func(arguments []Datum) Datum {
+		return newText(arguments[0].Text[findOffset(arguments[0].Text, arguments[1].Number-1):])
+	})
+	l.addFunction("substr substring", signature{text, integer, integer, text}, func(arguments []Datum) (Datum, error) {
+		whole, start, length := arguments[0].Text, arguments[1].Number-1, arguments[2].Number
+		if length < 0 {
+			return Datum{}, newInvalidError("negative substring length %d is not allowed", length)
+		}
+		return newText(whole[findOffset(whole, start):findOffset(whole, start+length)]), nil
+	})
+	l.addTotalFunction("left", signature{text, integer, text}, func(arguments []Datum) Datum {
+		whole, count := arguments[0].Text, arguments[1].Number
+		if count < 0 {
+			count += int64(utf8.RuneCountInString(whole))
+		}
+		return newText(whole[:findOffset(whole, count)])
+	})
+	l.addTotalFunction("right", signature{text, integer, text}, func(arguments []Datum) Datum {
+		whole, skippedCount := arguments[0].Text, -arguments[1].Number
+		if skippedCount <= 0 {
+			skippedCount += int64(utf8.RuneCountInString(whole))
+		}
+		return newText(whole[findOffset(whole, skippedCount):])
+	})
+	l.addFunction("split_part", signature{text, text, integer, text}, findField)
+	for _, types := range []signature{{text, integer, text}, {text, integer, text, text}} {
+		l.addFactory("lpad rpad", types, 0, newPadder)
+	}
+	l.addTotalFunction("string_to_array", signature{text, text, text.GetArrayType()}, func(arguments []Datum) Datum {
+		switch {
+		case arguments[0].Text == "":
+			return newTextArray(nil)
+		case arguments[1].Text == "":
+			return newTextArray([]string{arguments[0].Text})
+		}
+		return newTextArray(strings.Split(arguments[0].Text, arguments[1].Text))
+	})
+}
+
+func newTextArray(texts []string) Datum {
+	elements := make([]value.Value, len(texts))
+	for index, text := range texts {
+		elements[index] = value.NewText(text)
+	}
+	return newText(value.NewArrayKey(elements))
+}
+
+// findOffset returns the number of bytes in the first characterCount characters of text.
+func findOffset(text string, characterCount int64) int {
+	for offset := range text {
+		if characterCount--; characterCount < 0 {
+			return offset
+		}
+	}
+	return len(text)
+}
+
+// findField is split_part. A negative position counts from the end.
+func findField(arguments []Datum) (Datum, error) {
+	rest, delimiter, position := arguments[0].Text, arguments[1].Text, arguments[2].Number
+	switch {
+	case position == 0:
+		return Datum{}, newInvalidError("the field position of split_part must not be zero")
+	case delimiter == "" && (position == 1 || position == -1):
+		return arguments[0], nil
+	case delimiter == "":
+		return newText(""), nil
+	case position < 0:
+		position += int64(strings.Count(rest, delimiter)) + 2
+	}
+	field := ""
+	for hasMore := true; position > 0; position-- {
+		if !hasMore {
+			return newText(""), nil
+		}
+		field, rest, hasMore = strings.Cut(rest, delimiter)
+	}
+	return newText(field), nil
+}
+
+func newPadder(site callSite) implementation {
+	return func(arguments []Datum) (Datum, error) {
+		whole, length, fill := arguments[0].Text, arguments[1].Number, " "
+		if len(arguments) == 3 {
+			fill = arguments[2].Text
+		}
+		missingCount := length - int64(utf8.RuneCountInString(whole))
+		if missingCount <= 0 || fill == "" {
+			return newText(whole[:findOffset(whole, length)]), nil
+		}
+		repeated, err := repeatText(fill, missingCount/int64(utf8.RuneCountInString(fill))+1)
+		padding := repeated.Text[:findOffset(repeated.Text, missingCount)]
+		if site.Function == "lpad" {
+			return newText(padding + whole), err
+		}
+		return newText(whole + padding), err
+	}
+}

@@ -1,0 +1,68 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// Split divides the Steps of a grouped query, so that no node needs all group rows.
+//
+// Take any partitioning of the group rows that keeps those together which are equal in the
+// keys at KeyIndexes. Applying Partial to each partition, and then Final to all of their
+// results in any order, gives the same rows as applying the Steps to all group rows.
+type Split struct {
+	// KeyIndexes are ascending indexes in Query.GroupBy. There is at least one, unless GroupBy is empty.
+	KeyIndexes     []int
+	Partial, Final []Step
+}
+
+// SplitSteps returns the Split with the longest Partial.
+func (q *Query) SplitSteps() Split {
+	// origins has, for each leading cell of the current rows, the index of the group key that it holds, or -1.
+	var origins []int
+	for index := range q.GroupBy {
+		origins = append(origins, index)
+	}
+	split := Split{KeyIndexes: origins, Final: q.Steps}
+	for ; len(split.Final) > 0 && len(q.GroupBy) > 0; split.Final = split.Final[1:] {
+		step, kept := split.Final[0], split.KeyIndexes
+		switch {
+		case step.Filter != nil:
+		case step.Window != nil:
+			kept = findOrigins(origins, step.Window.Partition)
+		case step.Group != nil:
+			origins = findOrigins(origins, step.Group.Keys)
+			kept = origins
+		default:
+			split.Partial = append(split.Partial, findPartialLimit(split.Final)...)
+			return split
+		}
+		kept = slices.DeleteFunc(slices.Clone(split.KeyIndexes), func(index int) bool { return !slices.Contains(kept, index) })
+		if len(kept) == 0 {
+			break
+		}
+		split.KeyIndexes, split.Partial = kept, append(split.Partial, step)
+	}
+	return split
+}
+
+func findOrigins(origins []int, keys []*expression.Node) []int {
+	found := slices.Repeat([]int{-1}, len(keys))
+	for index, key := range keys {
+		if position := key.TrimRelabeling().Input; position > 0 && position <= len(origins) {
+			found[index] = origins[position-1]
+		}
+	}
+	return found
+}
+
+// findPartialLimit returns the steps that keep those rows of a partition which a leading Limit of steps can select.
+func findPartialLimit(steps []Step) []Step {
+	sortCount := slices.IndexFunc(steps, func(step Step) bool { return step.Sort == nil })
+	if sortCount < 0 || steps[sortCount].Limit == nil {
+		return nil
+	}
+	limit := steps[sortCount].Limit
+	return append(slices.Clone(steps[:sortCount]), Step{Limit: &Limit{Count: min(limit.Offset+limit.Count, Unlimited)}})
+}

@@ -1,0 +1,152 @@
+package plan
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// Step transforms a list of rows. Exactly one field is set, and its expressions read the
+// rows of the previous step. The first step receives the source rows sorted by their cells,
+// ascending with NULL last. Every step is stable, so a result's order is always determined.
+type Step struct {
+	// Filter keeps the rows for which it is true.
+	Filter *expression.Node `cbor:"1,keyasint,omitempty"`
+	// Project replaces the cells of each row.
+	Project []*expression.Node `cbor:"2,keyasint,omitempty"`
+	Group   *Grouping          `cbor:"3,keyasint,omitempty"`
+	// Window appends one cell to each row.
+	Window *WindowCall `cbor:"4,keyasint,omitempty"`
+	Sort   []SortKey   `cbor:"5,keyasint,omitempty"`
+	Limit  *Limit      `cbor:"6,keyasint,omitempty"`
+	Series *Series     `cbor:"7,keyasint,omitempty"`
+}
+
+// Grouping returns a row of Keys and Calls for each group, sorted by Keys. Without Keys, there is exactly one.
+type Grouping struct {
+	Keys  []*expression.Node `cbor:"1,keyasint,omitempty"`
+	Calls []Call             `cbor:"2,keyasint,omitempty"`
+}
+
+// Call is an aggregate of an expression.
+type Call struct {
+	// Aggregate.Column has no ID, only the storage type of Argument.
+	Aggregate Aggregate `cbor:"1,keyasint"`
+	// Argument is nil for count(*), and Filter is nil to include every row.
+	Argument *expression.Node `cbor:"2,keyasint,omitempty"`
+	Filter   *expression.Node `cbor:"3,keyasint,omitempty"`
+	// Order and IsDistinct apply to Collect.
+	Order      []SortKey `cbor:"4,keyasint,omitempty"`
+	IsDistinct bool      `cbor:"5,keyasint,omitempty"`
+}
+
+// SortKey is one ORDER BY expression.
+type SortKey struct {
+	_                      struct{} `cbor:",toarray"`
+	Expression             *expression.Node
+	Descending, NullsFirst bool
+}
+
+// Limit skips Offset rows and keeps the next Count. Neither is above Unlimited.
+type Limit struct {
+	_             struct{} `cbor:",toarray"`
+	Offset, Count int
+}
+
+// Unlimited is a number of rows that no list of rows reaches.
+const Unlimited = math.MaxInt64 / 4
+
+// WindowCall is one window function.
+type WindowCall struct {
+	// Function is a name such as "row_number" or "lag". If it is empty, Call is aggregated over Frame.
+	Function  string             `cbor:"1,keyasint,omitempty"`
+	Arguments []*expression.Node `cbor:"2,keyasint,omitempty"`
+	Call      Call               `cbor:"3,keyasint,omitzero"`
+	Partition []*expression.Node `cbor:"4,keyasint,omitempty"`
+	Order     []SortKey          `cbor:"5,keyasint,omitempty"`
+	Frame     Frame              `cbor:"6,keyasint"`
+}
+
+// Frame is the rows of a partition from Start to End, inclusive. Both are distances from the current
+// row, between -Unlimited and Unlimited. With CountsPeers, they count groups of rows that tie in Order.
+type Frame struct {
+	_           struct{} `cbor:",toarray"`
+	Start, End  int
+	CountsPeers bool
+}
+
+// Series fills the gaps of a time series: it left-joins the timestamps Start, Start+Step, ...
+// (Count of them) with the rows. A joined row is the timestamp followed by the row's ColumnCount cells.
+type Series struct {
+	_     struct{} `cbor:",toarray"`
+	Start int64
+	Step  calendar.Interval
+	// Zone is the zone in which days and months of Step are added.
+	Zone  calendar.ZoneReference
+	Count int
+	// JoinPosition is the 1-based position of the cell that must equal the timestamp.
+	JoinPosition int
+	ColumnCount  int
+}
+
+// Mapper returns the replacement of an expression, which is never nil.
+type Mapper func(*expression.Node) *expression.Node
+
+// MapExpressions returns a copy of s with each of its expressions replaced.
+func (s Step) MapExpressions(replace Mapper) Step {
+	s.Filter, s.Project, s.Sort = replace.maybeMap(s.Filter), replace.MapList(s.Project), replace.MapOrder(s.Sort)
+	if s.Group != nil {
+		s.Group = &Grouping{Keys: replace.MapList(s.Group.Keys), Calls: slices.Clone(s.Group.Calls)}
+		for index, call := range s.Group.Calls {
+			s.Group.Calls[index] = replace.mapCall(call)
+		}
+	}
+	if s.Window != nil {
+		window := *s.Window
+		window.Arguments, window.Call = replace.MapList(window.Arguments), replace.mapCall(window.Call)
+		window.Partition, window.Order = replace.MapList(window.Partition), replace.MapOrder(window.Order)
+		s.Window = &window
+	}
+	return s
+}
+
+// ListExpressions returns the expressions of s.
+func (s Step) ListExpressions() (nodes []*expression.Node) {
+	s.MapExpressions(func(node *expression.Node) *expression.Node {
+		nodes = append(nodes, node)
+		return node
+	})
+	return nodes
+}
+
+func (m Mapper) maybeMap(node *expression.Node) *expression.Node {
+	if node == nil {
+		return nil
+	}
+	return m(node)
+}
+
+// MapList returns the replacements of nodes.
+func (m Mapper) MapList(nodes []*expression.Node) []*expression.Node {
+	mapped := slices.Clone(nodes)
+	for index, node := range nodes {
+		mapped[index] = m(node)
+	}
+	return mapped
+}
+
+// MapOrder returns order with its expressions replaced.
+func (m Mapper) MapOrder(order []SortKey) []SortKey {
+	mapped := slices.Clone(order)
+	for index, key := range order {
+		mapped[index].Expression = m(key.Expression)
+	}
+	return mapped
+}
+
+func (m Mapper) mapCall(call Call) Call {
+	call.Argument, call.Filter, call.Order = m.maybeMap(call.Argument), m.maybeMap(call.Filter), m.MapOrder(call.Order)
+	return call
+}

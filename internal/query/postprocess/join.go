@@ -1,0 +1,105 @@
+package postprocess
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+func joinSeries(series *plan.Series, rows []row) ([]row, error) {
+	zone, err := series.Zone.LoadZone()
+	if err != nil {
+		return nil, err
+	}
+	matches := map[value.Value][]row{}
+	for _, cells := range rows {
+		key := cells[series.JoinPosition-1]
+		matches[key] = append(matches[key], cells)
+	}
+	nullRows := []row{make(row, series.ColumnCount)}
+	var joined []row
+	instant := series.Start
+	for range series.Count {
+		timestamp := value.NewInt(instant)
+		instant = zone.Add(instant, series.Step)
+		partners, found := matches[timestamp]
+		if !found {
+			partners = nullRows
+		}
+		if err := CheckSize(len(joined)+len(partners), series.ColumnCount+1); err != nil {
+			return nil, err
+		}
+		for _, partner := range partners {
+			joined = append(joined, slices.Concat(row{timestamp}, partner))
+		}
+	}
+	return joined, nil
+}
+
+// Join joins two results in memory. A joined row is a left row followed by a right row.
+type Join struct {
+	LeftWidth, RightWidth int
+	// LeftKeys and RightKeys read the rows of their side. They are equal and not NULL in every pair that matches.
+	LeftKeys, RightKeys []*expression.Node
+	// Condition reads a joined row.
+	Condition *expression.Node
+	// KeepsLeft and KeepsRight join the rows of that side which match no row with NULLs.
+	KeepsLeft, KeepsRight bool
+}
+
+// Apply returns the joined rows in the order of leftRows, followed by the unmatched rightRows.
+func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (joined [][]value.Value, _ error) {
+	candidates, err := j.findCandidates(ctx, leftRows, rightRows)
+	if err != nil {
+		return nil, err
+	}
+	program, err := expression.Compile(j.Condition)
+	isRightMatched, pair := make([]bool, len(rightRows)), make(row, j.LeftWidth+j.RightWidth)
+	for leftIndex := 0; leftIndex < len(leftRows) && err == nil; leftIndex++ {
+		copy(pair, leftRows[leftIndex])
+		countBefore := len(joined)
+		for _, rightIndex := range candidates[leftIndex] {
+			copy(pair[j.LeftWidth:], rightRows[rightIndex])
+			if truth, err := program.EvaluateRow(pair); err != nil {
+				return nil, err
+			} else if isTrue(truth) {
+				joined, isRightMatched[rightIndex] = append(joined, slices.Clone(pair)), true
+			}
+		}
+		if clear(pair[j.LeftWidth:]); j.KeepsLeft && len(joined) == countBefore {
+			joined = append(joined, slices.Clone(pair))
+		}
+		if err = CheckSize(len(joined), len(pair)); err == nil {
+			err = ctx.Err()
+		}
+	}
+	for index, right := range rightRows {
+		if j.KeepsRight && !isRightMatched[index] {
+			joined = append(joined, slices.Concat(make(row, j.LeftWidth), right))
+		}
+	}
+	return joined, err
+}
+
+// findCandidates returns, for each left row, the indexes of the right rows with equal keys.
+func (j *Join) findCandidates(ctx context.Context, leftRows, rightRows []row) ([][]int, error) {
+	rightKeys, err := computeKeys(ctx, j.RightKeys, rightRows)
+	if err != nil {
+		return nil, err
+	}
+	indexesByKey := map[value.Key][]int{}
+	for index, keys := range rightKeys {
+		if key := value.NewArrayKey(keys); !slices.Contains(keys, value.Value{}) {
+			indexesByKey[key] = append(indexesByKey[key], index)
+		}
+	}
+	leftKeys, err := computeKeys(ctx, j.LeftKeys, leftRows)
+	candidates := make([][]int, len(leftKeys))
+	for index, keys := range leftKeys {
+		candidates[index] = indexesByKey[value.NewArrayKey(keys)]
+	}
+	return candidates, err
+}

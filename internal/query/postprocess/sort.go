@@ -1,0 +1,87 @@
+package postprocess
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// computeKeys is projectRows for values that are only compared. It trims them, so that 1.0 equals 1.00.
+func computeKeys(ctx context.Context, nodes []*expression.Node, rows []row) ([]row, error) {
+	keys, err := projectRows(ctx, nodes, rows)
+	for _, cells := range keys {
+		for index, cell := range cells {
+			if cell.Valid {
+				cells[index].Key = nodes[index].Type.TrimDisplaySuffix(cell.Key)
+			}
+		}
+	}
+	return keys, err
+}
+
+// sortIndexes returns the indexes of rows in a stable order, and the sort keys of each row.
+// It breaks ties by index, which is O(n log n) where slices.SortStableFunc is not.
+func sortIndexes(ctx context.Context, order []plan.SortKey, rows []row) (indexes []int, keys []row, err error) {
+	if keys, err = computeKeys(ctx, plan.Step{Sort: order}.ListExpressions(), rows); err != nil {
+		return nil, nil, err
+	}
+	indexes = make([]int, len(rows))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int {
+		for position := range order {
+			if comparison := compareCells(&order[position], keys[a][position], keys[b][position]); comparison != 0 {
+				return comparison
+			}
+		}
+		return cmp.Compare(a, b)
+	})
+	return indexes, keys, nil
+}
+
+func sortRows(ctx context.Context, order []plan.SortKey, rows []row) ([]row, error) {
+	indexes, _, err := sortIndexes(ctx, order, rows)
+	return selectElements(rows, indexes), err
+}
+
+func selectElements[Element any](elements []Element, indexes []int) []Element {
+	selected := make([]Element, len(indexes))
+	for position, index := range indexes {
+		selected[position] = elements[index]
+	}
+	return selected
+}
+
+func compareCells(key *plan.SortKey, a, b value.Value) int {
+	isReversed := key.Descending
+	if a.Valid != b.Valid {
+		isReversed = key.NullsFirst
+	}
+	if isReversed {
+		return value.Compare(b, a)
+	}
+	return value.Compare(a, b)
+}
+
+func sortAscending(nodes []*expression.Node) []plan.SortKey {
+	order := make([]plan.SortKey, len(nodes))
+	for index, node := range nodes {
+		order[index].Expression = node
+	}
+	return order
+}
+
+// splitRuns cuts indexes wherever the first keyCount keys of two adjacent rows differ.
+func splitRuns(indexes []int, keys []row, keyCount int) (runs [][]int) {
+	for start, end := 0, 1; start < len(indexes); end++ {
+		if end == len(indexes) || !slices.Equal(keys[indexes[start]][:keyCount], keys[indexes[end]][:keyCount]) {
+			runs, start = append(runs, indexes[start:end]), end
+		}
+	}
+	return runs
+}

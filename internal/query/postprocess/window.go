@@ -1,0 +1,151 @@
+package postprocess
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// partition is the rows of one partition of a window, in the window's order.
+type partition struct {
+	call *plan.WindowCall
+	// arguments holds the values of call.Arguments for each row.
+	arguments []row
+	// peerStarts has the index of the first row of each group of peers, and then the number of rows.
+	// peerGroups has the group of each row.
+	peerStarts, peerGroups []int
+}
+
+// appendWindow returns rows in the same order, each with the value of call appended.
+func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row, error) {
+	order := append(sortAscending(call.Partition), call.Order...)
+	indexes, keys, err := sortIndexes(ctx, order, rows)
+	if err != nil {
+		return nil, err
+	}
+	arguments, err := projectRows(ctx, call.Arguments, rows)
+	var aggregated []value.Value
+	if err == nil && call.Function == "" {
+		aggregated, err = computeArguments(ctx, call.Call, rows)
+	}
+	if err != nil {
+		return nil, err
+	}
+	extended := make([]row, len(rows))
+	for _, members := range splitRuns(indexes, keys, len(call.Partition)) {
+		current := newPartition(call, selectElements(arguments, members), splitRuns(members, keys, len(order)))
+		compute := current.computeValue
+		if call.Function == "" {
+			compute = newFrameAggregator(current, selectElements(aggregated, members)).computeValue
+		}
+		for position, index := range members {
+			result, err := compute(position)
+			if err != nil {
+				return nil, err
+			}
+			extended[index] = slices.Concat(rows[index], row{result})
+		}
+	}
+	return extended, nil
+}
+
+func newPartition(call *plan.WindowCall, arguments []row, peers [][]int) *partition {
+	p := &partition{call: call, arguments: arguments, peerStarts: []int{0}}
+	for group, members := range peers {
+		p.peerGroups = append(p.peerGroups, slices.Repeat([]int{group}, len(members))...)
+		p.peerStarts = append(p.peerStarts, len(p.peerGroups))
+	}
+	return p
+}
+
+// findFrame returns the frame [start, end) of a row. Neither bound decreases from one row to the next.
+func (p *partition) findFrame(index int) (start, end int) {
+	frame := p.call.Frame
+	if frame.CountsPeers {
+		findStart := func(distance int) int {
+			return p.peerStarts[min(max(p.peerGroups[index]+distance, 0), len(p.peerStarts)-1)]
+		}
+		start, end = findStart(frame.Start), findStart(frame.End+1)
+	} else {
+		start, end = min(max(index+frame.Start, 0), len(p.arguments)), min(max(index+frame.End+1, 0), len(p.arguments))
+	}
+	return start, max(start, end)
+}
+
+func (p *partition) computeValue(index int) (value.Value, error) {
+	group, rowCount := p.peerGroups[index], len(p.arguments)
+	switch p.call.Function {
+	case "row_number":
+		return value.NewInt(int64(index + 1)), nil
+	case "rank":
+		return value.NewInt(int64(p.peerStarts[group] + 1)), nil
+	case "dense_rank":
+		return value.NewInt(int64(group + 1)), nil
+	case "percent_rank":
+		return value.NewInt(value.EncodeDouble(float64(p.peerStarts[group]) / float64(max(rowCount-1, 1)))), nil
+	case "cume_dist":
+		return value.NewInt(value.EncodeDouble(float64(p.peerStarts[group+1]) / float64(rowCount))), nil
+	case "ntile":
+		return findTile(index, rowCount, p.arguments[0][0])
+	case "lag", "lead":
+		return p.findNeighbor(index), nil
+	case "first_value", "last_value", "nth_value":
+		return p.findInFrame(index)
+	}
+	return value.Value{}, errcode.New(errcode.Unsupported, "window function %q is not supported", p.call.Function)
+}
+
+// findTile divides rowCount rows into tiles whose sizes differ by at most one, the larger ones first.
+func findTile(index, rowCount int, tileCount value.Value) (value.Value, error) {
+	if !tileCount.Valid {
+		return value.Value{}, nil
+	}
+	count := int(tileCount.Key.Int())
+	if count <= 0 {
+		return value.Value{}, errcode.New(errcode.InvalidInput, "the argument %d of ntile must be greater than zero", count)
+	}
+	smallSize, largeCount := rowCount/count, rowCount%count
+	if index < largeCount*(smallSize+1) {
+		return value.NewInt(int64(index/(smallSize+1) + 1)), nil
+	}
+	return value.NewInt(int64((index-largeCount)/smallSize + 1)), nil
+}
+
+// findNeighbor is lag or lead, whose arguments are the value, the distance and the default.
+func (p *partition) findNeighbor(index int) value.Value {
+	arguments := p.arguments[index]
+	if !arguments[1].Valid {
+		return value.Value{}
+	}
+	distance := int(arguments[1].Key.Int())
+	if p.call.Function == "lag" {
+		distance = -distance
+	}
+	if index += distance; index < 0 || index >= len(p.arguments) {
+		return arguments[2]
+	}
+	return p.arguments[index][0]
+}
+
+func (p *partition) findInFrame(index int) (value.Value, error) {
+	start, end := p.findFrame(index)
+	selected := start
+	switch arguments := p.arguments[index]; {
+	case p.call.Function == "last_value":
+		selected = end - 1
+	case p.call.Function == "first_value":
+	case !arguments[1].Valid:
+		return value.Value{}, nil
+	case arguments[1].Key.Int() <= 0:
+		return value.Value{}, errcode.New(errcode.InvalidInput, "the argument %d of nth_value must be greater than zero", arguments[1].Key.Int())
+	default:
+		selected += int(arguments[1].Key.Int()) - 1
+	}
+	if selected < start || selected >= end {
+		return value.Value{}, nil
+	}
+	return p.arguments[selected][0], nil
+}

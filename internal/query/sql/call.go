@@ -1,0 +1,70 @@
+package sql
+
+import (
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// ServerVersion is the PostgreSQL release whose dialect and protocol this package follows.
+const ServerVersion = "15.0"
+
+func (s *scope) bindCall(node *syntaxNode) *expression.Node {
+	switch modifiers := node.modifiers; {
+	case modifiers.window != nil:
+		return s.bindWindowCall(node)
+	case isAggregateFunction(node.name):
+		return s.bindGroupAggregate(node)
+	case modifiers.isDistinct || modifiers.order != nil || modifiers.withinGroup != nil || modifiers.filter != nil:
+		return s.Fail(newUnsupportedError("aggregate function %s is not supported", abbreviate(node.name)))
+	case windowFunctions[node.name] != windowFunction{}:
+		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.name))
+	case node.isCall(expression.Array) && len(node.operands) == 0:
+		return expression.NewConstant(expression.Unknown, value.NewText("{}"))
+	}
+	arguments := mapSlice(node.operands, s.bindExpression)
+	if s.WidensLiterals && node.isCall("+", "-", "*", "/") && len(arguments) == 2 && arguments[0].Type == value.Integer && arguments[1].Type == value.Integer {
+		if narrow := s.Call(node.name, arguments...); narrow.IsConstant() || len(narrow.ListInputs()) > 0 {
+			return narrow
+		}
+		arguments[0] = s.Cast(arguments[0], value.Bigint)
+	}
+	if bound := s.bindSystemFunction(node.name, arguments); bound != nil {
+		return bound
+	}
+	if bound := s.bindSessionFunction(node.name); bound != nil && len(arguments) == 0 {
+		s.UsesSession = true
+		return bound
+	}
+	// The name of a type is a cast, as in date(ts).
+	if target := findValueType(node.name); target != expression.Unknown && len(arguments) == 1 {
+		return s.Cast(arguments[0], target)
+	}
+	return s.Call(node.name, arguments...)
+}
+
+func (b *binder) bindSystemFunction(name string, arguments []*expression.Node) *expression.Node {
+	if b.System == nil || b.Err != nil {
+		return nil
+	}
+	return b.System.BindFunction(b.Builder, name, arguments)
+}
+
+// bindSessionFunction returns the value of a function without arguments that is constant in a statement, or nil.
+func (b *binder) bindSessionFunction(name string) *expression.Node {
+	now := expression.NewInteger(value.Timestamp, b.Builder.Now)
+	switch name {
+	case "now", "current_timestamp", "transaction_timestamp", "statement_timestamp":
+		return now
+	case "current_date":
+		return b.Cast(now, value.Date)
+	case "localtimestamp":
+		return b.Cast(now, value.LocalTimestamp)
+	case "version":
+		return expression.NewText("PostgreSQL " + ServerVersion + " (shardstat)")
+	case "current_database", "current_catalog", "current_user", "session_user":
+		return expression.NewText("shardstat")
+	case "current_schema":
+		return expression.NewText("public")
+	}
+	return nil
+}

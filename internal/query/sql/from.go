@@ -1,0 +1,197 @@
+package sql
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+// newSingleRow returns the source of a query without FROM.
+func newSingleRow() *relation { return newRowRelation(nil, [][]value.Value{{}}) }
+
+func (b *binder) bindFrom(item *fromItem) *relation {
+	if item == nil || b.Err != nil {
+		return newSingleRow()
+	}
+	source := b.bindUnaliased(item)
+	b.resolveUnknownColumns(source)
+	if len(item.columnAliases) > len(source.columns) {
+		b.Fail(newInvalidError("%q has %d columns, but %d names are specified", item.alias, len(source.columns), len(item.columnAliases)))
+	}
+	for index := range source.columns {
+		if item.alias != "" {
+			source.columns[index].qualifier = item.alias
+		}
+		if index < len(item.columnAliases) {
+			source.columns[index].name = item.columnAliases[index]
+		}
+	}
+	b.Err = item.location.wrapError(b.Err)
+	return source
+}
+
+func (b *binder) bindUnaliased(item *fromItem) *relation {
+	switch item.kind {
+	case tableItem:
+		if b.Table != nil {
+			return newTableRelation(b.Table)
+		}
+		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist", item.name))
+	case systemItem:
+		if b.System != nil {
+			if columns, rows, err := b.System.FindRelation(b.ctx, item.schema, item.name); err != nil || columns != nil {
+				b.Fail(err)
+				return newRowRelation(columns, rows)
+			}
+		}
+		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.name, item.schema))
+	case subqueryItem:
+		return b.bindQuery(item.query)
+	case functionItem:
+		return b.bindFunctionItem(item)
+	case valuesItem:
+		return b.bindValues(item.rows)
+	case unionItem:
+		return b.bindUnion(item.branches)
+	case joinItem:
+		return b.bindJoin(item.join)
+	}
+	return newSingleRow()
+}
+
+// bindConstant binds an expression that sees no columns. role names it in an error.
+func (b *binder) bindConstant(node *syntaxNode, role string) *expression.Node {
+	return (&scope{binder: b, source: newSingleRow(), clause: role}).bindExpression(node)
+}
+
+func (b *binder) bindFunctionItem(item *fromItem) *relation {
+	const role = "a function in FROM"
+	if !item.call.isCall("generate_series", "unnest") {
+		source := newSingleRow()
+		source.columns = []namedColumn{{name: item.alias, node: b.bindConstant(item.call, role)}}
+		return source
+	}
+	arguments := mapSlice(item.call.operands, func(node *syntaxNode) *expression.Node { return b.bindConstant(node, role) })
+	switch {
+	case item.call.name == "unnest" && len(arguments) == 1 && arguments[0].Type.IsArray():
+		array := b.evaluateConstant(arguments[0], role)
+		rows := mapSlice(array.Key.ListElements(), func(element value.Value) []value.Value { return []value.Value{element} })
+		return newRowRelation([]Column{{item.alias, arguments[0].Type.GetElementType()}}, rows)
+	case item.call.name == "unnest" || len(arguments) < 2 || len(arguments) > 3:
+	case len(arguments) == 3 && !expression.IsNumberType(arguments[0].Type) && !expression.IsNumberType(arguments[1].Type):
+		return b.bindTimeSeries(item.alias, arguments)
+	default:
+		if arguments = b.Unify("generate_series", append(arguments, expression.NewInteger(value.Integer, 1))...); arguments[0].Type.IsInteger() {
+			return b.bindIntegerSeries(item.alias, arguments[:3])
+		}
+	}
+	b.Fail(newUnsupportedError("%s is not supported with these arguments", item.call))
+	return newSingleRow()
+}
+
+// evaluateSeriesArguments returns the keys of the start, the stop and the step, or nil if the series is empty.
+func (b *binder) evaluateSeriesArguments(arguments ...*expression.Node) (keys []value.Key) {
+	for _, argument := range arguments {
+		constant := b.evaluateConstant(argument, "generate_series")
+		if !constant.Valid {
+			return nil
+		}
+		keys = append(keys, constant.Key)
+	}
+	return keys
+}
+
+func (b *binder) bindIntegerSeries(name string, arguments []*expression.Node) *relation {
+	source := newRowRelation([]Column{{name, arguments[0].Type}}, nil)
+	keys := b.evaluateSeriesArguments(arguments...)
+	if keys == nil {
+		return source
+	}
+	start, stop, step := keys[0].Int(), keys[1].Int(), keys[2].Int()
+	if step == 0 {
+		b.Fail(newInvalidError("the step of generate_series must not be zero"))
+	}
+	// A number leaves the range between start and stop when it overflows, too, or else falls behind its predecessor.
+	for number := start; b.Err == nil && (number == stop || (number < stop) == (step > 0)); number += step {
+		source.rows = append(source.rows, []value.Value{value.NewInt(number)})
+		if b.Fail(postprocess.CheckSize(len(source.rows), 1)); (number+step > number) != (step > 0) {
+			break
+		}
+	}
+	return source
+}
+
+// bindTimeSeries returns a relation whose only step joins the series with no rows.
+func (b *binder) bindTimeSeries(name string, arguments []*expression.Node) *relation {
+	timeType, zone := value.Timestamp, b.Builder.Zone
+	if common, _ := expression.FindCommonType(arguments[:2]...); common == value.LocalTimestamp {
+		timeType, zone = common, calendar.Zone{}
+	}
+	source := newRowRelation([]Column{{name, timeType}}, nil)
+	keys := b.evaluateSeriesArguments(b.Coerce(arguments[0], timeType, "the start of generate_series"),
+		b.Coerce(arguments[1], timeType, "the stop of generate_series"), b.Coerce(arguments[2], value.Interval, "the step of generate_series"))
+	if keys == nil {
+		return source
+	}
+	series := &plan.Series{Start: keys[0].Int(), Step: expression.DecodeInterval(keys[2]), Zone: zone.GetReference()}
+	if step := series.Step; min(step.Months, step.Days, step.Microseconds) < 0 || step == (calendar.Interval{}) {
+		b.Fail(newUnsupportedError("the step %s of generate_series is not supported: expected a positive interval", value.Interval.Format(keys[2])))
+	}
+	for instant := series.Start; instant <= keys[1].Int() && b.Err == nil; instant = zone.Add(instant, series.Step) {
+		series.Count++
+		b.Fail(postprocess.CheckSize(series.Count, 1))
+	}
+	source.steps = []plan.Step{{Series: series}}
+	return source
+}
+
+func (b *binder) bindValues(rows [][]*syntaxNode) *relation {
+	columns, cells := make([]Column, len(rows[0])), make([][]value.Value, len(rows))
+	for columnIndex := range columns {
+		nodes := mapSlice(rows, func(row []*syntaxNode) *expression.Node {
+			if len(row) != len(columns) {
+				return b.Fail(newInvalidError("the lists of VALUES must all have the same length"))
+			}
+			return b.bindConstant(row[columnIndex], "VALUES")
+		})
+		for index, node := range b.Unify("VALUES", nodes...) {
+			cell := b.evaluateConstant(node, "VALUES")
+			cells[index], columns[columnIndex] = append(cells[index], cell), Column{"column" + strconv.Itoa(columnIndex+1), node.Type}
+		}
+	}
+	return newRowRelation(columns, cells)
+}
+
+func (b *binder) bindUnion(branches []unionBranch) *relation {
+	union := b.bindQuery(branches[0].query)
+	for _, branch := range branches[1:] {
+		next := b.bindQuery(branch.query)
+		if len(next.columns) != len(union.columns) {
+			b.Fail(newInvalidError("each query of a UNION must have the same number of columns"))
+		}
+		if b.Err != nil {
+			break
+		}
+		for index := range union.columns {
+			unified := b.Unify("UNION", union.columns[index].node, next.columns[index].node)
+			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
+		}
+		rows, origins := b.materialize(union)
+		nextRows, nextOrigins := b.materialize(next)
+		union = newRowRelation(union.listColumns(), append(slices.Clip(rows), nextRows...))
+		b.Fail(postprocess.CheckSize(len(union.rows), union.width))
+		for index := range union.origins {
+			union.origins[index] = max(origins[index], nextOrigins[index])
+		}
+		if branch.isDistinct {
+			b.addDistinct(union)
+		}
+	}
+	return union
+}

@@ -1,0 +1,71 @@
+package sql
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// BindGeneration returns the expression of a generated column of table. Its inputs are column IDs.
+// The catalog stores the SQL text, which is the format least likely to change between releases.
+func BindGeneration(table *schema.Table, column schema.Column) (*expression.Node, error) {
+	p := parser{lexer: lexer{source: column.GeneratedAs}}
+	p.advance()
+	node := p.parseExpression()
+	b := newBinder(context.Background(), Environment{})
+	b.Fail(p.err)
+	bound := (&scope{binder: b, source: newTableRelation(table), clause: "a generation expression"}).bindExpression(node)
+	if !isAssignable(bound, column.Type) {
+		b.Fail(newInvalidError("the column has type %s, but its expression has type %s", column.Type, bound.Type))
+	}
+	bound = b.Cast(bound, column.Type)
+	for _, other := range table.Columns {
+		if other.GeneratedAs != "" && bound.Contains(func(part *expression.Node) bool { return part.Input == int(other.ID) }) {
+			b.Fail(newInvalidError("its expression cannot use the generated column %q", other.Name))
+		}
+	}
+	if b.UsesSession || bound.IsLocal() {
+		b.Fail(newInvalidError("its expression is not immutable: it depends on the clock, the session's time zone or a subquery"))
+	}
+	if b.Err != nil {
+		return nil, fmt.Errorf("generated column %q: %w", column.Name, b.Err)
+	}
+	return bound, nil
+}
+
+// isAssignable reports whether PostgreSQL stores node in a column of columnType without a cast.
+func isAssignable(node *expression.Node, columnType value.Type) bool {
+	common, found := expression.FindCommonType(node, expression.NewNull(columnType))
+	return found && common == columnType || columnType == value.Text || columnType == value.Varchar ||
+		expression.IsNumberType(node.Type) && expression.IsNumberType(columnType)
+}
+
+// CheckGeneration returns an error if column is generated, but cannot be computed from the other columns of table.
+func CheckGeneration(table *schema.Table, column schema.Column) error {
+	if column.GeneratedAs == "" {
+		return nil
+	}
+	if column.MaxLength > 0 {
+		return newUnsupportedError("generated column %q of type %s is not supported: use text", column.Name, column.FormatType())
+	}
+	// Extents and retention rely on the time range of the records as they are written.
+	if timeColumn, found := table.FindTimeColumn(); column.Type == value.Timestamp && (!found || timeColumn.Name == column.Name) {
+		return newUnsupportedError("generated column %q is not supported as the table's time column, which is its first timestamptz column", column.Name)
+	}
+	_, err := BindGeneration(table, column)
+	return err
+}
+
+// bindGenerations returns the expression of each generated column, unless earlierError is set.
+func bindGenerations(table *schema.Table, earlierError error) (generations map[schema.ColumnID]*expression.Node, err error) {
+	generations, err = map[schema.ColumnID]*expression.Node{}, earlierError
+	for _, column := range table.Columns {
+		if column.GeneratedAs != "" && err == nil {
+			generations[column.ID], err = BindGeneration(table, column)
+		}
+	}
+	return generations, err
+}

@@ -1,0 +1,141 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// Until its step is added, the result of the n-th aggregate or window function
+// of a SELECT is an input at one of these positions plus n, which no row has.
+const (
+	firstAggregateSlot = 1 << 20
+	firstWindowSlot    = 2 << 20
+)
+
+// maxCallCount bounds the aggregate calls, and the window function calls, of one SELECT.
+const maxCallCount = 1024
+
+func isSlot(node *expression.Node) bool { return node.Input >= firstAggregateSlot }
+
+// grouping collects the distinct aggregate calls of one SELECT.
+type grouping struct{ calls []plan.Call }
+
+// addCall returns the index of call, which it appends if necessary.
+func (g *grouping) addCall(call plan.Call) int {
+	index := slices.IndexFunc(g.calls, func(other plan.Call) bool {
+		return call.Aggregate == other.Aggregate && call.Argument.Equal(other.Argument) && call.Filter.Equal(other.Filter) &&
+			call.Aggregate.Function != plan.Collect
+	})
+	if index < 0 {
+		index, g.calls = len(g.calls), append(g.calls, call)
+	}
+	return index
+}
+
+// addGrouping groups the rows of r. It returns the function that rewrites an expression on the old rows,
+// with slots for calls, into one on the group rows. problem describes a column that prevents that.
+func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.Call, problem string) plan.Mapper {
+	step, collected := &plan.Grouping{}, grouping{slices.Clone(calls)}
+	// A constant key does not divide the rows, but without any row it leaves no group.
+	keyCount := len(keys)
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key *expression.Node) bool { return len(key.ListInputs()) == 0 })
+	outputs := mapSlice(keys, func(key *expression.Node) *expression.Node { return b.addGroupKey(step, &collected, key) })
+	condition := expression.NewBoolean(true)
+	if keyCount > 0 && len(keys) == 0 {
+		rowCount := expression.NewInput(value.Bigint, firstAggregateSlot+collected.addCall(plan.Call{Aggregate: plan.Aggregate{Function: plan.Count}}))
+		condition = b.Call(">", rowCount, expression.NewInteger(value.Bigint, 0))
+	}
+	if step.Calls = collected.calls; !slices.ContainsFunc(step.Calls, isCollect) {
+		r.steps = slices.Clone(r.steps)
+		for len(r.steps) > 0 && r.steps[len(r.steps)-1].Sort != nil { // The order of a subquery does not affect the groups.
+			r.steps = r.steps[:len(r.steps)-1]
+		}
+	}
+	r.steps, r.width = append(r.steps, plan.Step{Group: step}), len(step.Keys)+len(step.Calls)
+	resolveSlot := func(input *expression.Node) *expression.Node {
+		if isSlot(input) && input.Input < firstWindowSlot {
+			return expression.NewInput(input.Type, len(step.Keys)+input.Input-firstAggregateSlot+1)
+		}
+		return input
+	}
+	r.addFilter(condition.ReplaceInputs(resolveSlot))
+	oldColumns := r.columns
+	return func(node *expression.Node) *expression.Node {
+		return node.Rewrite(func(part *expression.Node) *expression.Node {
+			if index := slices.IndexFunc(keys, part.Equal); index >= 0 {
+				return outputs[index]
+			}
+			if part.Input > 0 && !isSlot(part) {
+				b.Fail(newInvalidError("column %q %s", findColumnName(oldColumns, part), problem))
+			}
+			return nil
+		}).ReplaceInputs(resolveSlot)
+	}
+}
+
+func isCollect(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }
+
+func findColumnName(columns []namedColumn, input *expression.Node) string {
+	if index := slices.IndexFunc(columns, func(column namedColumn) bool { return column.node.Contains(input.Equal) }); index >= 0 {
+		return columns[index].name
+	}
+	return "?column?"
+}
+
+// addGroupKey adds the cheapest key that forms the same groups as key, and returns the value of key in a group row.
+func (b *binder) addGroupKey(step *plan.Grouping, calls *grouping, key *expression.Node) *expression.Node {
+	addKey := func(physical *expression.Node) *expression.Node {
+		if !slices.ContainsFunc(step.Keys, physical.Equal) {
+			step.Keys = append(step.Keys, physical)
+		}
+		return expression.NewInput(physical.Type, slices.IndexFunc(step.Keys, physical.Equal)+1)
+	}
+	if bucket, replaced := b.findBucketKey(key); bucket != nil {
+		start := addKey(bucket)
+		return key.Rewrite(func(node *expression.Node) *expression.Node {
+			if node == replaced {
+				return start
+			}
+			return nil
+		})
+	}
+	normalized := b.normalizeKey(key)
+	if output := addKey(normalized); normalized == key {
+		return output
+	}
+	// The group is printed as one of its members, scale included.
+	return expression.NewInput(key.Type, firstAggregateSlot+calls.addCall(newAggregateCall(plan.Aggregate{Function: plan.Min}, key)))
+}
+
+// normalizeKey returns an expression whose keys are equal wherever the values of node are, as for 1.0 and 1.00.
+func (b *binder) normalizeKey(node *expression.Node) *expression.Node {
+	if node.Type != value.Numeric || hasOneKeyPerValue(node) {
+		return node
+	}
+	return b.Call("trim_scale", node)
+}
+
+// hasOneKeyPerValue reports whether node is no numeric, or one whose scale follows from its value.
+func hasOneKeyPerValue(node *expression.Node) bool {
+	return node.Type != value.Numeric || hasFixedScale(node) || node.IsCall("trim_scale") ||
+		node.IsCall(expression.Cast) && expression.IsNumberType(node.Operands[0].Type) ||
+		node.IsCall("/") && hasFixedScale(node.Operands[0]) && node.Operands[1].IsConstant()
+}
+
+// hasFixedScale reports whether a numeric has the same scale in every row.
+func hasFixedScale(node *expression.Node) bool {
+	switch {
+	case node.IsCall(expression.Cast):
+		return node.Operands[0].Type.IsInteger() || node.Operands[0].Type == value.WideInteger
+	case node.IsCall("round", "trunc", "floor", "ceil", "ceiling", "sign", expression.FitNumeric):
+		return !slices.ContainsFunc(node.Operands[1:], func(operand *expression.Node) bool { return !operand.IsConstant() })
+	case node.IsCall("extract"):
+		return node.Operands[0].IsConstant()
+	case node.IsCall("+", "-", "*", "%", "abs"):
+		return !slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool { return !hasFixedScale(operand) })
+	}
+	return node.IsConstant()
+}

@@ -1,0 +1,113 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+// bindJoin joins two results, never records. It runs on the coordinator, except for a series that fills the gaps of a subquery.
+func (b *binder) bindJoin(clause *joinClause) *relation {
+	left, right := b.bindFrom(clause.left), b.bindFrom(clause.right)
+	if left.isRecords() || right.isRecords() {
+		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT"))
+	}
+	joined := newRowRelation(slices.Concat(left.listColumns(), right.listColumns()), nil)
+	for index, column := range slices.Concat(left.columns, right.columns) {
+		joined.columns[index].qualifier, joined.columns[index].needsQualifier = column.qualifier, column.needsQualifier
+	}
+	condition := b.bindJoinCondition(clause, joined, len(left.columns))
+	if b.Err != nil {
+		return joined
+	}
+	join := postprocess.Join{
+		LeftWidth: len(left.columns), RightWidth: len(right.columns), Condition: condition, KeepsLeft: clause.keepsLeft, KeepsRight: clause.keepsRight,
+	}
+	findJoinKeys(&join)
+	if series := findSeries(&join, left, right); series != nil {
+		b.addSeries(right, *series, join.RightKeys[0].Input)
+		right.columns = joined.columns
+		return right
+	}
+	leftRows, leftOrigins := b.materialize(left)
+	rightRows, rightOrigins := b.materialize(right)
+	joined.origins = slices.Concat(leftOrigins, rightOrigins)
+	b.traceSteps([]plan.Step{{Filter: condition}}, joined.origins)
+	if b.Err == nil && !b.isDryRun {
+		joined.rows, b.Err = join.Apply(b.ctx, leftRows, rightRows)
+	}
+	return joined
+}
+
+// bindJoinCondition binds ON or USING. For USING, it puts the merged columns first in joined.
+func (b *binder) bindJoinCondition(clause *joinClause, joined *relation, leftWidth int) *expression.Node {
+	if clause.condition != nil {
+		return (&scope{binder: b, source: joined, clause: "JOIN"}).bindCondition(clause.condition)
+	}
+	var merged []namedColumn
+	var equalities []*expression.Node
+	for _, name := range clause.usingColumns {
+		var sides []*expression.Node
+		for _, columns := range [][]namedColumn{joined.columns[:leftWidth], joined.columns[leftWidth:]} {
+			node := b.findColumn(&relation{columns: columns}, &syntaxNode{name: name})
+			if node == nil {
+				return b.Fail(newInvalidError("column %q of USING %w on both sides", name, ErrUndefinedColumn))
+			}
+			for index := range columns {
+				columns[index].needsQualifier = columns[index].needsQualifier || columns[index].name == name
+			}
+			sides = append(sides, node)
+		}
+		equalities = append(equalities, b.Call("=", sides...))
+		if sides = b.Unify("USING", sides...); clause.keepsRight {
+			sides[0] = b.Call(expression.Coalesce, sides...)
+		}
+		merged = append(merged, namedColumn{name: name, node: sides[0]})
+	}
+	joined.columns = append(merged, joined.columns...)
+	return b.Call(expression.And, equalities...)
+}
+
+// findJoinKeys sets the keys of join from the equalities in its condition.
+func findJoinKeys(join *postprocess.Join) {
+	readsLeft := func(node *expression.Node) bool { return node.Input > 0 && node.Input <= join.LeftWidth }
+	readsRight := func(node *expression.Node) bool { return node.Input > join.LeftWidth }
+	for _, conjunct := range listConjuncts(join.Condition) {
+		if !conjunct.IsCall("=") || conjunct.CanFail() {
+			continue
+		}
+		left, right := conjunct.Operands[0], conjunct.Operands[1]
+		if left.Contains(readsRight) {
+			left, right = right, left
+		}
+		if !left.Contains(readsRight) && !right.Contains(readsLeft) {
+			join.LeftKeys = append(join.LeftKeys, left)
+			join.RightKeys = append(join.RightKeys, right.ReplaceInputs(func(input *expression.Node) *expression.Node {
+				return expression.NewInput(input.Type, input.Input-join.LeftWidth)
+			}))
+		}
+	}
+}
+
+// findSeries returns the series if join is "generate_series(...) LEFT JOIN (subquery) ON series = column".
+func findSeries(join *postprocess.Join, left, right *relation) *plan.Series {
+	isPlainSeries := left.table == nil && left.rows == nil && len(left.steps) == 1 && len(left.columns) == 1 && left.columns[0].node.Input == 1
+	isPlainEquality := join.Condition.IsCall("=") && len(join.LeftKeys) == 1 && join.LeftKeys[0].Input > 0 && join.RightKeys[0].Input > 0
+	if !isPlainSeries || !isPlainEquality || right.table == nil || !join.KeepsLeft || join.KeepsRight {
+		return nil
+	}
+	return left.steps[0].Series
+}
+
+// addSeries joins series with the column of r at a 1-based position.
+func (b *binder) addSeries(r *relation, series plan.Series, position int) {
+	// No earlier row can match, and saying so may spare the scan older and expired records.
+	joinColumn := r.columns[position-1].node
+	r.addFilter(b.Call(">=", joinColumn, expression.NewConstant(joinColumn.Type, value.NewInt(series.Start))))
+	r.addProjection()
+	series.JoinPosition, series.ColumnCount = position, r.width
+	r.steps, r.width = append(r.steps, plan.Step{Series: &series}), r.width+1
+}

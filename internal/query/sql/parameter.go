@@ -1,0 +1,97 @@
+package sql
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// Parameter is the value of one $n, in PostgreSQL's text format for its Type.
+type Parameter struct {
+	Type   Type   `cbor:"1,keyasint,omitempty" json:"type,omitempty"`
+	Text   string `cbor:"2,keyasint,omitempty" json:"text,omitempty"`
+	IsNull bool   `cbor:"3,keyasint,omitempty" json:"is_null,omitempty"`
+	// An array has Elements of Type instead of Text.
+	IsArray  bool        `cbor:"4,keyasint,omitempty" json:"is_array,omitempty"`
+	Elements []Parameter `cbor:"5,keyasint,omitempty" json:"elements,omitempty"`
+}
+
+// Type is the type of a parameter: an index in parameterTypes. Receipts store it, so that list only grows.
+type Type uint8
+
+// Unknown is the type of an undeclared parameter, which is resolved from its context.
+const (
+	Unknown Type = 0
+	Text    Type = 2
+)
+
+var parameterTypes = []value.Type{
+	expression.Unknown, value.Boolean, value.Text, value.Interval, value.Bigint, value.Numeric, value.Double, value.Date,
+	value.LocalTimestamp, value.Timestamp, value.Integer, value.Smallint, value.Real, value.Varchar, value.Inet, value.Cidr,
+}
+
+// String returns the type's name in PostgreSQL's catalog.
+func (t Type) String() string { return t.getValueType().GetCatalogName() }
+
+func (t Type) getValueType() value.Type {
+	if int(t) >= len(parameterTypes) {
+		return expression.Unknown
+	}
+	return parameterTypes[t]
+}
+
+// FindType returns the type with the given name in PostgreSQL's catalog, or Unknown.
+func FindType(name string) Type { return newParameterType(findValueType(name)) }
+
+func newParameterType(valueType value.Type) Type {
+	return Type(max(0, slices.Index(parameterTypes, valueType)))
+}
+
+// findValueType is value.FindType with the types of PostgreSQL's own catalog, which have the same values as another type.
+func findValueType(name string) value.Type {
+	switch name {
+	case "name":
+		return value.Text
+	case "oid":
+		return value.Bigint
+	}
+	found, _ := value.FindType(name)
+	return found
+}
+
+func (p *Parameter) getValueType() value.Type {
+	if p.IsArray && p.Type != Unknown {
+		return p.Type.getValueType().GetArrayType()
+	}
+	return p.Type.getValueType()
+}
+
+func (b *binder) bindParameter(node *syntaxNode) *expression.Node {
+	number, _ := strconv.Atoi(node.name) // The parser has checked it.
+	switch {
+	case number > len(b.Parameters):
+		return b.Fail(newInvalidError("there is no parameter %s: %d were supplied", node, len(b.Parameters)))
+	case b.inferredTypes != nil:
+		return expression.NewPlaceholder("$"+node.name, &b.inferredTypes[number-1])
+	}
+	return b.bindParameterValue(&b.Parameters[number-1])
+}
+
+func (b *binder) bindParameterValue(parameter *Parameter) *expression.Node {
+	parameterType := parameter.getValueType()
+	switch {
+	case parameter.IsNull:
+		return expression.NewNull(parameterType)
+	case !parameter.IsArray:
+		return b.Cast(expression.NewConstant(expression.Unknown, value.NewText(parameter.Text)), parameterType)
+	case len(parameter.Elements) == 0:
+		return b.Cast(expression.NewConstant(expression.Unknown, value.NewText("{}")), parameterType)
+	}
+	elements := make([]*expression.Node, len(parameter.Elements))
+	for index := range elements {
+		elements[index] = b.bindParameterValue(&parameter.Elements[index])
+	}
+	return b.Call(expression.Array, elements...)
+}

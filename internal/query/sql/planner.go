@@ -1,0 +1,218 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// planner divides the steps of a table's relation into the part that scans compute and the rest.
+type planner struct {
+	*binder
+	query *plan.Query
+	// generations has the expression of each generated column.
+	generations map[schema.ColumnID]*expression.Node
+}
+
+func countLeadingFilters(steps []plan.Step) int {
+	if index := slices.IndexFunc(steps, func(step plan.Step) bool { return step.Filter == nil }); index >= 0 {
+		return index
+	}
+	return len(steps)
+}
+
+// planQuery returns the plan that computes the columns of r, and describes each of them.
+func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
+	p := &planner{binder: b, query: &plan.Query{Table: r.table.ID}}
+	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
+	for _, step := range steps {
+		for _, node := range step.ListExpressions() {
+			b.checkPlannable(node)
+		}
+	}
+	if b.Err != nil {
+		return p.query, make([]timeOrigin, len(r.columns))
+	}
+	filterCount := countLeadingFilters(steps)
+	conditions := mapSlice(steps[:filterCount], func(step plan.Step) *expression.Node { return step.Filter })
+	p.planFilter(conditions)
+	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
+		p.planGroups(steps[0].Group)
+		p.query.Steps = steps[1:]
+		p.query.TopK = findTopK(p.query)
+	} else {
+		p.planRecords(steps)
+	}
+	return p.query, p.applyRetention(conditions, steps)
+}
+
+// checkPlannable reports what would fail on every worker: a call of the coordinator's
+// state, or a constant that the Builder could not fold, outside a branch that may be skipped.
+func (b *binder) checkPlannable(node *expression.Node) {
+	if node.IsLocal() {
+		b.Fail(newUnsupportedError("a system function is not supported in a query that reads a table"))
+	}
+	node.Rewrite(func(part *expression.Node) *expression.Node {
+		if part.IsCall(expression.Case, expression.Coalesce) {
+			return part
+		}
+		if part.Function != "" && !slices.ContainsFunc(part.Operands, func(operand *expression.Node) bool { return !operand.IsConstant() }) {
+			b.evaluateConstant(part, "")
+		}
+		return nil
+	})
+}
+
+func (p *planner) planGroups(grouping *plan.Grouping) {
+	for _, key := range grouping.Keys {
+		if bucket, found := findInputBucket(key); found && p.useGeneratedColumns(key).Input == 0 {
+			p.query.GroupBy = append(p.query.GroupBy, plan.GroupKey{Column: p.planColumn(key.Operands[1], nil), Bucket: &bucket})
+		} else {
+			p.query.GroupBy = append(p.query.GroupBy, plan.GroupKey{Column: p.planColumn(key, nil)})
+		}
+	}
+	for _, call := range grouping.Calls {
+		if call.Argument == nil && call.Filter != nil {
+			call.Argument = expression.NewBoolean(true)
+		}
+		if call.Argument != nil {
+			call.Aggregate.Column = p.planColumn(call.Argument, call.Filter)
+		}
+		p.query.Aggregates = append(p.query.Aggregates, call.Aggregate)
+	}
+}
+
+// planRecords reads the columns that steps use, and renumbers the inputs of steps to match.
+func (p *planner) planRecords(steps []plan.Step) {
+	// Later steps no longer see the table's columns.
+	lastIndex := slices.IndexFunc(steps, func(step plan.Step) bool { return step.Project != nil || step.Group != nil })
+	width, positions := newTableRelation(p.Table).width, []int(nil)
+	for _, step := range steps[:lastIndex+1] {
+		for _, input := range slices.Concat(mapSlice(step.ListExpressions(), (*expression.Node).ListInputs)...) {
+			if input.Input <= width {
+				positions = append(positions, input.Input)
+			}
+		}
+	}
+	if positions = slices.Compact(slices.Sorted(slices.Values(positions))); positions == nil {
+		positions = []int{int(p.Table.Columns[0].ID)}
+	}
+	p.query.Records = &plan.Records{Columns: mapSlice(positions, p.planStoredColumn)}
+	p.planRecordOrder(steps)
+	p.query.Steps = slices.Clone(steps)
+	for index, step := range steps[:lastIndex+1] {
+		p.query.Steps[index] = step.MapExpressions(func(node *expression.Node) *expression.Node {
+			return node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+				if input.Input > width { // It is the result of a window function.
+					return expression.NewInput(input.Type, input.Input-width+len(positions))
+				}
+				return expression.NewInput(input.Type, slices.Index(positions, input.Input)+1)
+			})
+		})
+	}
+}
+
+// planRecordOrder copies a leading ORDER BY and LIMIT into the scan.
+func (p *planner) planRecordOrder(steps []plan.Step) {
+	records := p.query.Records
+	for _, key := range steps[0].Sort {
+		if len(key.Expression.ListInputs()) > 0 {
+			column := p.planColumn(p.normalizeKey(key.Expression), nil)
+			records.Order = append(records.Order, plan.ColumnOrder{Column: column, Descending: key.Descending, NullsFirst: key.NullsFirst})
+		}
+	}
+	if steps[0].Sort != nil {
+		steps = steps[1:]
+	}
+	if limit := steps[0].Limit; limit != nil && limit.Count < plan.Unlimited {
+		records.Limit = max(1, limit.Offset+limit.Count)
+	}
+}
+
+// planColumn returns the stored or derived column that holds node, or NULL where filter is not true. filter may be nil.
+func (p *planner) planColumn(node, filter *expression.Node) plan.Column {
+	derived := plan.DerivedColumn{Column: plan.Column{ID: plan.FirstDerivedID, Type: node.Type.GetStorageType()}}
+	if filter != nil {
+		if predicate, found := p.translateStored(filter); found && !p.readsComputedColumn(filter) {
+			derived.Filter = &predicate
+		} else {
+			node = p.Call(expression.Case, filter, node, expression.NewNull(node.Type))
+		}
+	}
+	if node = p.useGeneratedColumns(node).TrimRelabeling(); node.Input > 0 && derived.Filter == nil {
+		return p.planStoredColumn(node.Input)
+	}
+	return p.addDerivedColumn(derived, node)
+}
+
+// planStoredColumn returns the table's column at a position.
+func (p *planner) planStoredColumn(position int) plan.Column {
+	column := p.getColumn(position)
+	stored := plan.Column{ID: column.ID, Type: column.Type.GetStorageType()}
+	if column.HasOlderRecords {
+		p.addDerivedColumn(plan.DerivedColumn{Column: stored}, p.generations[column.ID])
+	}
+	return stored
+}
+
+func (p *planner) getColumn(position int) schema.Column {
+	return p.Table.Columns[slices.IndexFunc(p.Table.Columns, func(column schema.Column) bool { return int(column.ID) == position })]
+}
+
+// readsComputedColumn reports whether node uses a generated column that some records do not store.
+func (p *planner) readsComputedColumn(node *expression.Node) bool {
+	return p.useGeneratedColumns(node).Contains(func(part *expression.Node) bool { return part.Input > 0 && p.getColumn(part.Input).HasOlderRecords })
+}
+
+// useGeneratedColumns replaces each part of node that a generated column stores by that column.
+func (p *planner) useGeneratedColumns(node *expression.Node) *expression.Node {
+	if len(p.generations) == 0 {
+		return node
+	}
+	return node.Rewrite(func(part *expression.Node) *expression.Node {
+		for _, column := range p.Table.Columns {
+			if len(part.Operands) > 0 && part.Equal(p.generations[column.ID]) {
+				return expression.NewInput(column.Type, int(column.ID))
+			}
+		}
+		return nil
+	})
+}
+
+// addDerivedColumn completes derived with node, an expression on the table's records, and adds it unless the plan has an equal one.
+func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.Node) plan.Column {
+	node = node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+		if column := p.getColumn(input.Input); column.HasOlderRecords {
+			return p.generations[column.ID]
+		}
+		return input
+	})
+	inputs := node.ListInputs()
+	derived.Inputs = mapSlice(inputs, func(input *expression.Node) plan.Column { return p.planStoredColumn(input.Input) })
+	derived.Expression = node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+		return expression.NewInput(input.Type, slices.IndexFunc(inputs, input.Equal)+1)
+	})
+	if slices.ContainsFunc(inputs, isInstantInput) && dependsOnWholeSeconds(node) {
+		derived.TimeStride = calendar.Second
+	}
+	for _, other := range p.query.Derived {
+		if min(other.Column.ID, plan.FirstDerivedID) == derived.Column.ID && slices.Equal(other.Inputs, derived.Inputs) &&
+			other.Expression.Equal(derived.Expression) && isSamePredicate(other.Filter, derived.Filter) {
+			return other.Column
+		}
+	}
+	if len(p.query.Derived) == maxCallCount {
+		p.Fail(newTooLargeError("the query computes more than %d distinct expressions of the table's columns", maxCallCount))
+		return plan.Column{Type: value.Bigint}
+	}
+	if derived.Column.ID == plan.FirstDerivedID {
+		derived.Column.ID += schema.ColumnID(len(p.query.Derived))
+	}
+	p.query.Derived = append(p.query.Derived, derived)
+	return derived.Column
+}

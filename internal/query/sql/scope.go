@@ -1,0 +1,160 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// scope binds the expressions of one clause on the rows of source.
+type scope struct {
+	*binder
+	source *relation
+	// clause names the clause in errors.
+	clause string
+	// grouping and windowing collect the aggregate and window function calls. They are nil where those are not allowed.
+	grouping  *grouping
+	windowing *windowing
+}
+
+func (s *scope) bindCondition(node *syntaxNode) *expression.Node {
+	return s.Coerce(s.bindExpression(node), value.Boolean, "the argument of "+s.clause)
+}
+
+// bindValue is bindExpression for a context that accepts any type.
+func (s *scope) bindValue(node *syntaxNode) *expression.Node {
+	return s.resolveUnknown(s.bindExpression(node))
+}
+
+func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
+	if s.Err != nil {
+		return expression.NewNull(expression.Unknown)
+	}
+	bound := s.bindByKind(node)
+	if s.checkComplexity(bound, 0); s.Err != nil {
+		s.Err = node.location.wrapError(s.Err)
+		return expression.NewNull(expression.Unknown)
+	}
+	return bound
+}
+
+func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
+	switch node.kind {
+	case columnReference:
+		if column := s.findVisibleColumn(node); column != nil {
+			return column
+		}
+		return s.Fail(newInvalidError("column %q %w", node.String(), ErrUndefinedColumn))
+	case stringLiteral:
+		return expression.NewConstant(expression.Unknown, value.NewText(node.name))
+	case numberLiteral:
+		return s.bindNumber(node.name)
+	case booleanLiteral:
+		return expression.NewBoolean(node.name == "true")
+	case nullLiteral:
+		return expression.NewNull(expression.Unknown)
+	case parameter:
+		return s.bindParameter(node)
+	case call:
+		return s.bindCall(node)
+	case cast:
+		return s.bindCast(node)
+	case valueList:
+		return s.bindValueList(mapSlice(node.operands, s.bindExpression))
+	case quantified:
+		return s.bindQuantified(node.name, s.bindExpression(node.operands[0]), s.bindExpression(node.operands[1]))
+	case subquery:
+		return s.bindSubquery(node)
+	}
+	return s.Fail(newUnsupportedError("%s is not supported inside an expression", node))
+}
+
+// findVisibleColumn returns a column of the source or of an enclosing query, or nil.
+func (s *scope) findVisibleColumn(reference *syntaxNode) *expression.Node {
+	if column := s.findColumn(s.source, reference); column != nil || s.resolveOuter == nil {
+		return column
+	}
+	return s.resolveOuter(reference)
+}
+
+// bindNumber gives a literal the smallest of the types integer, bigint and numeric that holds it.
+func (b *binder) bindNumber(digits string) *expression.Node {
+	number, err := value.Bigint.ParseNumber(digits)
+	switch {
+	case err != nil:
+		return b.Cast(expression.NewConstant(expression.Unknown, value.NewText(digits)), value.Numeric)
+	case value.Integer.CanHold(number):
+		return expression.NewInteger(value.Integer, number)
+	}
+	return expression.NewInteger(value.Bigint, number)
+}
+
+func (s *scope) bindCast(node *syntaxNode) *expression.Node {
+	target, modifiers := findValueType(node.castType.name), node.castType.modifiers
+	if node.castType.isArray && target != expression.Unknown {
+		target = target.GetArrayType()
+	}
+	operand := s.bindExpression(node.operands[0])
+	newModifier := func(index int) *expression.Node {
+		return expression.NewInteger(value.Integer, append(modifiers, 0)[index])
+	}
+	switch {
+	case target == expression.Unknown && !node.castType.isArray:
+		if bound := s.bindSystemFunction(node.castType.name, []*expression.Node{operand}); bound != nil {
+			return bound
+		}
+	case target == expression.Unknown:
+	case modifiers == nil:
+		return s.Cast(operand, target)
+	case target == value.Numeric:
+		return s.Call(expression.FitNumeric, s.Cast(operand, target), newModifier(0), newModifier(1))
+	case target == value.Varchar:
+		return s.Cast(s.Call("left", s.Cast(operand, value.Text), newModifier(0)), target)
+	}
+	return s.Fail(newUnsupportedError("the type of %s is not supported", node))
+}
+
+// bindValueList binds "operands[0] IN (operands[1:])". As in PostgreSQL, several constants get one common type.
+func (b *binder) bindValueList(operands []*expression.Node) *expression.Node {
+	subject, elements := operands[0], operands[1:]
+	common, found := expression.FindCommonType(operands...)
+	readsRow := func(element *expression.Node) bool { return len(element.ListInputs()) > 0 }
+	if found && len(elements) > 1 && !common.IsArray() && !slices.ContainsFunc(elements, readsRow) {
+		converted := mapSlice(elements, func(element *expression.Node) *expression.Node { return b.Cast(element, common) })
+		return b.Call(expression.In, subject, b.Call(expression.Array, converted...))
+	}
+	return b.Call(expression.Or, mapSlice(elements, func(element *expression.Node) *expression.Node { return b.Call("=", subject, element) })...)
+}
+
+// bindQuantified binds "subject operator ANY (array)".
+func (b *binder) bindQuantified(operator string, subject, array *expression.Node) *expression.Node {
+	if operator == "=" {
+		return b.Call(expression.In, subject, array)
+	}
+	if array.Type == expression.Unknown {
+		array = b.Cast(array, b.resolveUnknown(subject).Type.GetArrayType())
+	}
+	if !array.Type.IsArray() {
+		return b.Fail(newInvalidError("ANY and ALL need an array, not a value of type %s", array.Type))
+	}
+	elements := array.Operands
+	if !array.IsCall(expression.Array) {
+		constant := b.evaluateConstant(array, "an array after "+operator)
+		cells := constant.Key.ListElements()
+		if !constant.Valid {
+			cells = []value.Value{{}} // A NULL array behaves like one NULL element.
+		}
+		elements = mapSlice(cells, func(cell value.Value) *expression.Node {
+			return expression.NewConstant(array.Type.GetElementType(), cell)
+		})
+	}
+	operator, isNegated := strings.CutPrefix(operator, "!")
+	return b.Call(expression.Or, mapSlice(elements, func(element *expression.Node) *expression.Node {
+		if isNegated {
+			return b.Call(expression.Not, b.Call(operator, subject, element))
+		}
+		return b.Call(operator, subject, element)
+	})...)
+}

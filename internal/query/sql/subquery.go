@@ -1,0 +1,136 @@
+package sql
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+// MaxSubqueries is the most distinct subqueries of one statement that read the table.
+const MaxSubqueries = 32
+
+// subqueryResult is a plan that has run. A WITH query that is used twice runs once.
+type subqueryResult struct {
+	query   *plan.Query
+	encoded []byte
+	rows    [][]value.Value
+}
+
+// materialize computes the columns of r, and describes each. In a dry run there are no rows.
+func (b *binder) materialize(r *relation) (rows [][]value.Value, origins []timeOrigin) {
+	if b.Err != nil || b.inferredTypes != nil {
+		return nil, make([]timeOrigin, len(r.columns))
+	}
+	if r.table != nil {
+		query, origins := b.planQuery(r)
+		return b.runSubquery(query), origins
+	}
+	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
+	if origins = b.traceSteps(steps, r.origins); b.Err == nil && !b.isDryRun {
+		rows, b.Err = postprocess.ApplySteps(b.ctx, steps, r.rows)
+	}
+	return rows, origins
+}
+
+func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
+	// The dry run that looks for a correlation is followed by a real one.
+	if b.Err != nil || b.isDryRun && b.RunSubquery != nil {
+		return nil
+	}
+	result := subqueryResult{query: query, encoded: wire.Marshal(query)}
+	if index := slices.IndexFunc(b.subqueries, func(other subqueryResult) bool { return bytes.Equal(other.encoded, result.encoded) }); index >= 0 {
+		return b.subqueries[index].rows
+	}
+	if len(b.subqueries) == MaxSubqueries {
+		b.Fail(newTooLargeError("the statement has more than %d subqueries that read the table", MaxSubqueries))
+		return nil
+	}
+	if !b.isDryRun {
+		result.rows, b.Err = b.RunSubquery(b.ctx, query)
+	}
+	b.subqueries = append(b.subqueries, result)
+	return result.rows
+}
+
+// bindSubquery binds a subquery in an expression. Unless it is correlated, it runs now and becomes a
+// constant, so that a condition such as "latency > (SELECT ...)" uses the same indexes as a literal.
+func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
+	s.UsesSession = true // Its value is that of one snapshot.
+	var references []*syntaxNode
+	var arguments []*expression.Node
+	probe := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
+		outer := s.findVisibleColumn(reference)
+		if outer == nil {
+			return nil
+		}
+		references, arguments = append(references, reference), append(arguments, outer)
+		return expression.NewPlaceholder(reference.String(), new(outer.Type))
+	})
+	probe.isDryRun = true
+	result := probe.evaluateSubquery(node)
+	switch {
+	case s.Err != nil || s.isDryRun && len(references) == 0:
+		return result
+	case len(references) == 0:
+		return s.newInnerBinder(nil).evaluateSubquery(node)
+	case s.source.table != nil || probe.readsTable:
+		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", references[0]))
+	}
+	return expression.NewCallback(node.String(), result.Type, func(cells []value.Value) (value.Value, error) {
+		inner := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
+			if index := slices.Index(references, reference); index >= 0 {
+				return expression.NewConstant(arguments[index].Type, cells[index])
+			}
+			return nil
+		})
+		inner.Builder = &expression.Builder{Zone: s.Builder.Zone, Now: s.Builder.Now}
+		return inner.evaluateSubquery(node).Constant, inner.Err
+	}, arguments...)
+}
+
+func (b *binder) newInnerBinder(resolveOuter func(*syntaxNode) *expression.Node) *binder {
+	inner := *b
+	inner.resolveOuter, inner.readsTable = resolveOuter, false
+	return &inner
+}
+
+// evaluateSubquery returns the value of a subquery: a constant or, in a dry run, a placeholder.
+func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
+	result := b.bindQuery(node.query)
+	b.resolveUnknownColumns(result)
+	switch {
+	case b.Err != nil:
+		return expression.NewNull(expression.Unknown)
+	case node.name == "exists":
+		result.columns = []namedColumn{{node: expression.NewBoolean(true)}}
+	case len(result.columns) != 1:
+		return b.Fail(newInvalidError("the subquery must return one column, not %d", len(result.columns)))
+	}
+	resultType := result.columns[0].node.Type
+	if node.name == "array" {
+		resultType = resultType.GetArrayType()
+	} else {
+		result.steps = append(result.steps, plan.Step{Limit: &plan.Limit{Count: 2}}) // A second row is needed only to report it.
+	}
+	rows, origins := b.materialize(result)
+	cells := slices.Concat(rows...)
+	switch {
+	case node.name == "array" && origins[0] != unrelatedToTime:
+		return b.failExpired()
+	case b.isDryRun:
+		return expression.NewPlaceholder(node.location.getText(), &resultType)
+	case node.name == "array":
+		return expression.NewConstant(resultType, value.New(value.NewArrayKey(cells)))
+	case node.name == "exists":
+		return expression.NewBoolean(len(cells) > 0)
+	case len(cells) > 1:
+		return b.Fail(newInvalidError("more than one row returned by a subquery used as an expression"))
+	}
+	return expression.NewConstant(resultType, cmp.Or(cells...))
+}

@@ -1,0 +1,168 @@
+package sql
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// windowing collects the window function calls of one SELECT.
+type windowing struct {
+	definitions map[string]*windowClause
+	steps       []plan.Step
+}
+
+type windowFunction struct {
+	minArgumentCount, maxArgumentCount int
+	// resultType is Unknown for the type of the first argument.
+	resultType value.Type
+}
+
+var windowFunctions = map[string]windowFunction{
+	"row_number": {0, 0, value.Bigint}, "rank": {0, 0, value.Bigint}, "dense_rank": {0, 0, value.Bigint},
+	"percent_rank": {0, 0, value.Double}, "cume_dist": {0, 0, value.Double}, "ntile": {1, 1, value.Integer},
+	"lag": {1, 3, 0}, "lead": {1, 3, 0}, "first_value": {1, 1, 0}, "last_value": {1, 1, 0}, "nth_value": {2, 2, 0},
+}
+
+func (s *scope) bindWindowCall(node *syntaxNode) *expression.Node {
+	if s.windowing == nil {
+		return s.Fail(newInvalidError("a window function is not allowed in %s", s.clause))
+	}
+	inner := &scope{binder: s.binder, source: s.source, clause: "another window function", grouping: s.grouping}
+	window := inner.bindWindow(s.windowing.resolveClause(s.binder, node.modifiers.window, 0))
+	addWindow := func(call plan.WindowCall) int {
+		if len(s.windowing.steps) == maxCallCount {
+			s.Fail(newTooLargeError("the query has more than %d window function calls", maxCallCount))
+		}
+		s.windowing.steps = append(s.windowing.steps, plan.Step{Window: &call})
+		return firstWindowSlot + len(s.windowing.steps) - 1
+	}
+	if node.isCall("count", "sum", "avg", "min", "max", "bool_and", "bool_or", "every") && !node.modifiers.isDistinct {
+		return inner.bindAggregate(node, func(call plan.Call) int {
+			window.Call = call
+			return addWindow(window)
+		})
+	}
+	function, found := windowFunctions[node.name]
+	if !found || node.modifiers.filter != nil || len(node.operands) < function.minArgumentCount || len(node.operands) > function.maxArgumentCount {
+		return s.Fail(newUnsupportedError("%s with %d arguments is not supported as a window function", abbreviate(node.name), len(node.operands)))
+	}
+	window.Function, window.Arguments = node.name, s.convertWindowArguments(node.name, mapSlice(node.operands, inner.bindExpression))
+	if function.resultType == expression.Unknown {
+		function.resultType = window.Arguments[0].Type
+	}
+	return expression.NewInput(function.resultType, addWindow(window))
+}
+
+// convertWindowArguments converts the arguments of a window function, and adds the optional ones.
+func (b *binder) convertWindowArguments(name string, arguments []*expression.Node) []*expression.Node {
+	countIndex := 1
+	switch name {
+	case "ntile":
+		countIndex = 0
+	case "lag", "lead":
+		defaults := []*expression.Node{nil, expression.NewInteger(value.Integer, 1), expression.NewNull(expression.Unknown)}
+		arguments = append(arguments, defaults[len(arguments):]...)
+		unified := b.Unify(name, arguments[0], arguments[2])
+		arguments[0], arguments[2] = unified[0], unified[1]
+	}
+	if countIndex < len(arguments) {
+		arguments[countIndex] = b.Coerce(arguments[countIndex], value.Integer, "the count of "+name)
+	}
+	return mapSlice(arguments, b.resolveUnknown)
+}
+
+// resolveClause returns clause with the clauses that it inherits.
+func (w *windowing) resolveClause(b *binder, clause *windowClause, depth int) windowClause {
+	if clause.baseName == "" {
+		return *clause
+	}
+	if w.definitions[clause.baseName] == nil || depth > len(w.definitions) || depth > MaxNesting {
+		b.Fail(newInvalidError("window %q does not exist", clause.baseName))
+		return windowClause{}
+	}
+	resolved := w.resolveClause(b, w.definitions[clause.baseName], depth+1)
+	if clause.partition != nil || clause.order != nil && resolved.order != nil {
+		b.Fail(newInvalidError("cannot override PARTITION BY or ORDER BY of window %q", clause.baseName))
+	}
+	resolved.order, resolved.frame = slices.Concat(resolved.order, clause.order), cmp.Or(clause.frame, resolved.frame)
+	return resolved
+}
+
+func (s *scope) bindWindow(clause windowClause) plan.WindowCall {
+	window := plan.WindowCall{Partition: mapSlice(clause.partition, s.bindValue), Order: bindOrder(clause.order, s.bindValue)}
+	frame := cmp.Or(clause.frame, &frameClause{unit: "range", start: frameBound{direction: -1}})
+	bindBound := func(bound frameBound) int {
+		if bound.distance != nil && frame.unit == "range" {
+			s.Fail(newUnsupportedError("RANGE with an offset is not supported: use ROWS or GROUPS"))
+		}
+		return bound.direction * s.evaluateRowCount(bound.distance, "the frame offset", plan.Unlimited)
+	}
+	window.Frame = plan.Frame{Start: bindBound(frame.start), End: bindBound(frame.end), CountsPeers: frame.unit != "rows"}
+	if frame.start.direction > frame.end.direction || frame.start == (frameBound{direction: 1}) || frame.end == (frameBound{direction: -1}) {
+		s.Fail(newInvalidError("a window frame cannot end before it starts"))
+	}
+	return window
+}
+
+// addWindow adds a step that appends a cell, and returns that cell.
+func (r *relation) addWindow(step plan.Step, resultType value.Type) *expression.Node {
+	r.steps, r.width = append(r.steps, step), r.width+1
+	return expression.NewInput(resultType, r.width)
+}
+
+// addWindows adds the window steps to r, and returns the function that replaces their slots in an expression.
+func (b *binder) addWindows(r *relation, steps []plan.Step) plan.Mapper {
+	groups := *r
+	results := mapSlice(steps, func(step plan.Step) *expression.Node {
+		if total := b.computeGrandTotal(groups, step.Window); total != nil {
+			return total
+		}
+		return r.addWindow(step, expression.Unknown)
+	})
+	return func(node *expression.Node) *expression.Node {
+		return node.ReplaceInputs(func(input *expression.Node) *expression.Node {
+			switch {
+			case input.Input < firstWindowSlot:
+				return input
+			case results[input.Input-firstWindowSlot].Input == 0:
+				return results[input.Input-firstWindowSlot]
+			}
+			return expression.NewInput(input.Type, results[input.Input-firstWindowSlot].Input)
+		})
+	}
+}
+
+// computeGrandTotal evaluates sum(count(...)) OVER () and sum(sum(bigint)) OVER () on the groups of a table
+// as a subquery without GROUP BY. "The top 10 and their shares of the total" then remains a top-k query.
+// It returns nil for any other call.
+func (b *binder) computeGrandTotal(groups relation, window *plan.WindowCall) *expression.Node {
+	filterCount := countLeadingFilters(groups.steps)
+	isWholeFrame := window.Frame == plan.Frame{Start: -plan.Unlimited, CountsPeers: true} && window.Partition == nil && window.Order == nil
+	if groups.table == nil || filterCount != len(groups.steps)-1 || groups.steps[filterCount].Group == nil || !isWholeFrame ||
+		window.Function != "" || window.Call.Aggregate.Function != plan.Sum || window.Call.Filter != nil {
+		return nil
+	}
+	step := groups.steps[filterCount].Group
+	if window.Call.Argument.Input <= len(step.Keys) {
+		return nil
+	}
+	call := step.Calls[window.Call.Argument.Input-len(step.Keys)-1]
+	if call.Aggregate.Function != plan.Count && (call.Aggregate.Function != plan.Sum || call.Aggregate.Column.Type != value.Bigint) {
+		return nil
+	}
+	groups.steps = append(groups.steps[:filterCount:filterCount], plan.Step{Group: &plan.Grouping{Calls: []plan.Call{call}}})
+	groups.columns = []namedColumn{{node: expression.NewInput(call.Aggregate.GetResultType(), 1)}}
+	rows, _ := b.materialize(&groups)
+	if len(rows) == 0 {
+		return expression.NewPlaceholder("total", new(value.WideInteger))
+	}
+	total := rows[0][0]
+	if call.Aggregate.Function == plan.Count {
+		total.Key = value.NewInt128(total.Key.Int()).Key()
+	}
+	return expression.NewConstant(value.WideInteger, total)
+}

@@ -1,0 +1,103 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// addGeneratedColumns returns records with a vector for each generated column of table, or records itself if there is none.
+func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, records *batch.Batch) (*batch.Batch, error) {
+	if table.OmitGeneratedColumns() == table {
+		return records, nil
+	}
+	extended := &batch.Batch{RowCount: records.RowCount, Vectors: slices.Clip(records.Vectors)}
+	err := w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) error {
+		for _, column := range table.Columns {
+			if column.GeneratedAs == "" {
+				continue
+			}
+			vector, err := w.computeVector(ctx, table, column, records)
+			if err != nil {
+				return err
+			}
+			extended.Vectors = append(extended.Vectors, vector)
+		}
+		return extended.Validate(table)
+	})
+	return extended, err
+}
+
+func (w *write) computeVector(ctx context.Context, table *schema.Table, column schema.Column, records *batch.Batch) (batch.Vector, error) {
+	vector := batch.Vector{Column: column.ID, Type: column.Type.GetStorageType()}
+	node, err := sql.BindGeneration(table, column)
+	if err != nil {
+		return vector, err
+	}
+	program, err := expression.Compile(node)
+	if err != nil {
+		return vector, err
+	}
+	var inputs []vectorReader
+	for _, input := range node.ListInputs() {
+		if source := records.FindVector(schema.ColumnID(input.Input)); source != nil {
+			inputs = append(inputs, vectorReader{vector: source, nullRows: source.NullRows})
+		}
+	}
+	const chunkBytes, cellBytes = 256 << 10, 8
+	row, unreservedBytes := make([]expression.Datum, len(table.Columns)), 0
+	for index := range records.RowCount {
+		for position := range inputs {
+			row[inputs[position].vector.Column-1] = inputs[position].readNext(index)
+		}
+		result, err := program.Evaluate(row)
+		if err != nil {
+			return vector, fmt.Errorf("record %d, generated column %q: %w", index+1, column.Name, err)
+		}
+		appendDatum(&vector, result)
+		// A growing slice has up to twice the capacity that it needs.
+		if unreservedBytes += 2 * (cellBytes + len(result.Text)); unreservedBytes >= chunkBytes {
+			if err := w.memory.TryGrow(int64(unreservedBytes)); err != nil {
+				return vector, err
+			}
+			if unreservedBytes, err = 0, cpu.Yield(ctx); err != nil {
+				return vector, err
+			}
+		}
+	}
+	return vector, nil
+}
+
+func appendDatum(vector *batch.Vector, datum expression.Datum) {
+	switch {
+	case !datum.Valid:
+		vector.AppendNull()
+	case expression.IsNumber(vector.Type):
+		vector.AppendNumber(datum.Number)
+	default:
+		vector.AppendText([]byte(datum.Text))
+	}
+}
+
+// vectorReader reads the rows of a vector in order. nullRows holds those that are still ahead.
+type vectorReader struct {
+	vector   *batch.Vector
+	nullRows []uint32
+}
+
+func (r *vectorReader) readNext(row int) expression.Datum {
+	switch {
+	case len(r.nullRows) > 0 && int(r.nullRows[0]) == row:
+		r.nullRows = r.nullRows[1:]
+		return expression.Datum{}
+	case expression.IsNumber(r.vector.Type):
+		return expression.Datum{Number: r.vector.Numbers[row], Valid: true}
+	}
+	return expression.Datum{Text: string(r.vector.GetText(row)), Valid: true}
+}
