@@ -64,6 +64,8 @@ type QueryStats struct {
 	NetworkBytes     uint64 `json:"network_bytes"`
 	CoordinatorBytes uint64 `json:"coordinator_bytes"`
 	MaxNodeBytes     uint64 `json:"max_node_bytes"`
+	// DiskBytes is what all workers read from their disks for the query. Cached pages do not count.
+	DiskBytes uint64 `json:"disk_bytes"`
 	// RawBytes is the uncompressed size of the table in the snapshot.
 	RawBytes        uint64         `json:"raw_bytes"`
 	SnapshotRecords uint64         `json:"snapshot_records"`

@@ -136,6 +136,7 @@ func (r *reply) encode() []byte {
 	wire.PutList(writer, r.missing.lists)
 	writer.PutUint(r.stats.Bytes)
 	writer.PutUint(r.stats.MaxNodeBytes)
+	writer.PutUint(r.stats.DiskBytes)
 	writer.PutUint(r.stats.HedgeCount)
 	wire.PutList(writer, r.stats.Suspects)
 	wire.PutList(writer, r.stats.FailedWorkers)
@@ -155,6 +156,7 @@ func decodeReply(encoded []byte) (*reply, error) {
 		stats: Stats{
 			Bytes:           reader.ReadUint(),
 			MaxNodeBytes:    reader.ReadUint(),
+			DiskBytes:       reader.ReadUint(),
 			HedgeCount:      reader.ReadUint(),
 			Suspects:        wire.ReadList[snapshot.WorkerID](reader),
 			FailedWorkers:   wire.ReadList[snapshot.WorkerID](reader),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
 // The result of a task is worth keeping for a hedge of its parent if it took long and is small.
@@ -40,7 +41,7 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request
 // runTask reports the records that it really found, for the parent to check against the catalog's count.
 func (n *Node) runTask(ctx context.Context, session *Session, request *request, operator Operator) (reply, error) {
 	result := reply{coverage: request.list.coverage.applyOperation(request.operation)}
-	err := session.job.Run(ctx, func(ctx context.Context) (err error) {
+	err := session.job.Run(pagecache.WithAccess(ctx, session.access), func(ctx context.Context) (err error) {
 		result.partial, result.coverage.recordCount, err = operator.RunTask(ctx, session, request.list.tasks[0].listRanges())
 		return err
 	})

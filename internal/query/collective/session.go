@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
 // Session is one node's state for one query: its byte counts, its share of the cores,
@@ -18,6 +19,8 @@ import (
 type Session struct {
 	id  queryID
 	job *cpu.Job
+	// access stands for the query in the page cache, and counts its reads from the disk.
+	access *pagecache.Access
 	// meter counts the calls that the node made, and servedBytes those that it served.
 	meter       rpc.Meter
 	servedBytes atomic.Uint64
@@ -38,7 +41,7 @@ type Session struct {
 }
 
 func newSession(id queryID, config *Config) *Session {
-	session := &Session{id: id, job: config.Cores.NewJob()}
+	session := &Session{id: id, job: config.Cores.NewJob(), access: pagecache.NewAccess()}
 	session.lists.fetching, session.lists.memory = semaphore.NewWeighted(1), newQueryReservation(config.Memory)
 	return session
 }
@@ -70,5 +73,6 @@ func (s *Session) reportBytes(stats *Stats) {
 	calledBytes := s.meter.Sent.Load() + s.meter.Received.Load()
 	stats.Bytes += calledBytes - s.reportedBytes
 	s.reportedBytes = calledBytes
+	stats.DiskBytes += uint64(s.access.TakeDiskBytes())
 	stats.MaxNodeBytes = max(stats.MaxNodeBytes, calledBytes+s.servedBytes.Load())
 }

@@ -14,7 +14,9 @@ type Stats struct {
 	Bytes uint64
 	// MaxNodeBytes is the most that one node has sent plus received for the whole query.
 	MaxNodeBytes uint64
-	HedgeCount   uint64
+	// DiskBytes is what the nodes have read from their disks.
+	DiskBytes  uint64
+	HedgeCount uint64
 	// Suspects lists the workers that failed, or that a hedge overtook.
 	Suspects []snapshot.WorkerID
 	// FailedWorkers lists the Suspects that failed.
@@ -32,6 +34,7 @@ type Stats struct {
 func (s *Stats) Add(other Stats) {
 	s.Bytes += other.Bytes
 	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
+	s.DiskBytes += other.DiskBytes
 	s.HedgeCount += other.HedgeCount
 	s.Suspects = computeUnion(s.Suspects, other.Suspects)
 	s.FailedWorkers = computeUnion(s.FailedWorkers, other.FailedWorkers)

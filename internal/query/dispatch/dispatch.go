@@ -101,7 +101,9 @@ type Result struct {
 type Stats struct {
 	NetworkBytes, CoordinatorBytes, MaxNodeBytes uint64
 	RawBytes, SnapshotRecords                    uint64
-	Cached                                       bool
+	// DiskBytes is what all workers have read from their disks.
+	DiskBytes uint64
+	Cached    bool
 	// QueueTime is how long the query waited for admission.
 	QueueTime time.Duration
 	// Rounds details at most the first 80 of RoundCount rounds.

@@ -106,6 +106,7 @@ func (q *query) recordCost(reply *driver.Reply) {
 	q.suspects.add(reply.Total.Suspects, firstAvoidance)
 	q.stats.NetworkBytes += reply.Total.Bytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
+	q.stats.DiskBytes += reply.Total.DiskBytes
 	q.stats.RoundCount += reply.RoundCount
 	q.stats.Rounds, q.stats.Cached = reply.Rounds, reply.IsCached
 }

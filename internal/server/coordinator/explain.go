@@ -54,5 +54,6 @@ func describeExecution(result *Result, elapsed time.Duration) []string {
 	return append(lines,
 		fmt.Sprintf("Network: bytes=%d coordinator_bytes=%d max_node_bytes=%d",
 			stats.NetworkBytes, stats.CoordinatorBytes, stats.MaxNodeBytes),
+		fmt.Sprintf("Disk: bytes=%d", stats.DiskBytes),
 		fmt.Sprintf("Execution: rows=%d time=%.3f ms cached=%t", len(result.Rows), toMilliseconds(elapsed), stats.Cached))
 }

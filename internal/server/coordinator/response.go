@@ -59,7 +59,7 @@ func formatWindow(window *plan.Window) *client.TimeBounds {
 func formatStats(stats *dispatch.Stats, elapsed time.Duration) client.QueryStats {
 	formatted := client.QueryStats{
 		NetworkBytes: stats.NetworkBytes, CoordinatorBytes: stats.CoordinatorBytes, MaxNodeBytes: stats.MaxNodeBytes,
-		RawBytes: stats.RawBytes, SnapshotRecords: stats.SnapshotRecords,
+		DiskBytes: stats.DiskBytes, RawBytes: stats.RawBytes, SnapshotRecords: stats.SnapshotRecords,
 		Rounds: stats.RoundCount, ElapsedMS: toMilliseconds(elapsed), Cached: stats.Cached,
 	}
 	for _, round := range stats.Rounds {
