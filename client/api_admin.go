@@ -58,6 +58,8 @@ type Status struct {
 	TimeConfirmed bool                `json:"time_confirmed"`
 	Coordinators  []CoordinatorStatus `json:"coordinators"`
 	Workers       []WorkerStatus      `json:"workers"`
+	Sources []SourceStatus `json:"sources"`
+	IncompleteLoads []IncompleteLoad `json:"incomplete_loads"`
 	Shards        []ShardStatus       `json:"shards"`
 	Extents       int                 `json:"extents"`
 	// UnderReplicatedExtents counts the extents with fewer than two copies on live workers.

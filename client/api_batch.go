@@ -26,9 +26,12 @@ const (
 type BatchRequest struct {
 	Table string
 	// Shard defaults to the receiving worker's own shard.
-	Shard       string
+	Shard string
+	// IsSpread lets a coordinator choose the worker again, instead of using the shard's last one.
+	// That costs a round trip, and spreads the batches of a large load without a Shard over the workers.
+	IsSpread    bool
 	ContentType string
-	// ContentEncoding is "gzip" if Body is compressed.
+	// ContentEncoding is "gzip" or "zstd" if Body is compressed.
 	ContentEncoding string
 	Body            []byte
 
@@ -50,34 +53,4 @@ type BatchResponse struct {
 	Duplicate bool   `json:"duplicate"`
 	// Rejected is the number of quarantined records.
 	Rejected int `json:"rejected,omitempty"`
-}
-
-// Load is the progress of one file into one table.
-type Load struct {
-	ID string `json:"id"`
-	// Name is the file's source and path, for display.
-	Name string `json:"name"`
-	// Offset is the length of the stored prefix of the uncompressed file.
-	Offset uint64 `json:"offset"`
-	// Digest identifies that prefix. It is opaque to the server.
-	Digest  string `json:"digest"`
-	Records uint64 `json:"records"`
-}
-
-// LoadList is the body of GET /v1/tables/{table}/loads[?prefix=ID_PREFIX].
-type LoadList struct {
-	Loads []Load `json:"loads"`
-}
-
-// LoadRange makes a batch a compare-and-set of a Load. The batch is committed
-// only if the load is at StartOffset and its digest begins with StartDigest (a
-// missing load is at 0). It is a duplicate if the load is already at EndOffset
-// with EndDigest, and a conflict otherwise.
-type LoadRange struct {
-	ID          string `json:"id"`
-	Name        string `json:"name"`
-	StartOffset uint64 `json:"start_offset"`
-	StartDigest string `json:"start_digest"`
-	EndOffset   uint64 `json:"end_offset"`
-	EndDigest   string `json:"end_digest"`
 }

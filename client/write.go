@@ -19,6 +19,9 @@ func (c *Client) WriteBatch(ctx context.Context, batch BatchRequest) (*BatchResp
 	if err != nil {
 		return nil, err
 	}
+	if batch.IsSpread {
+		c.workerByShard.Delete(batch.Shard)
+	}
 	var response BatchResponse
 	request.result = &response
 	isRetryable := func(err error) bool {

@@ -24,7 +24,7 @@ type ingestFlags struct {
 	shard, source, format, logFormat                     string
 	onError, timeZone, dateOrder, decimalMark, emptyRows string
 	constants, mappings, ignoredFields                   []string
-	follow                                               bool
+	follow, replace, asNew                               bool
 	parallelFiles                                        int
 }
 
@@ -35,8 +35,9 @@ func newIngestCommand() *cobra.Command {
 		Long: `Load log files, each record exactly once. "-" is standard input; gzip and zstd are decompressed.
 
 A file is recognized by its content. Loading it again, after it grew, or after it
-was rotated and compressed adds only the new records. A bad record stores nothing
-from its file, unless --on-error is quarantine.`,
+was rotated and compressed adds only the new records. An edited copy of a loaded file
+needs --replace or --as-new. A bad record stores nothing from its file, unless
+--on-error is quarantine.`,
 		Example: `  shardstat ingest --table requests /var/log/nginx/access.log*
   shardstat ingest --table requests --set pop=fra1 --follow /var/log/nginx/access.log
   shardstat ingest --table requests --map object_id=request.uri --map response_bytes=size --ignore '*' caddy.json`,
@@ -59,6 +60,10 @@ from its file, unless --on-error is quarantine.`,
 	set.StringVar(&flags.decimalMark, "decimal-mark", "point", "point or comma, in double precision values")
 	set.StringVar(&flags.emptyRows, "empty-rows", "", "skip CSV rows without a value, or store them as null")
 	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, until interrupted")
+	set.BoolVar(&flags.replace, "replace", false, "swap the file atomically for the loaded one that it begins like")
+	set.BoolVar(&flags.asNew, "as-new", false, "load the file beside the loaded one that it begins like")
+	command.MarkFlagsMutuallyExclusive("replace", "as-new")
+	command.MarkFlagsMutuallyExclusive("replace", "follow")
 	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
 	command.RunE = flags.runIngest
 	return command
@@ -68,6 +73,11 @@ func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
 	config = loader.Config{Table: *f.table, Shard: f.shard, Source: f.source}
 	if f.parallelFiles < 1 {
 		return config, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelFiles)
+	}
+	if f.replace {
+		config.OnDifference = loader.Replace
+	} else if f.asNew {
+		config.OnDifference = loader.LoadAsNew
 	}
 	if f.source == "" {
 		if config.Source, err = os.Hostname(); err != nil {
@@ -157,6 +167,9 @@ func describeSummary(summary loader.Summary) string {
 	}
 	if summary.RejectedCount > 0 {
 		text += fmt.Sprintf(", %d quarantined", summary.RejectedCount)
+	}
+	if summary.ReplacedID != "" {
+		text += ", replacing load " + summary.ReplacedID
 	}
 	return text + " (load " + summary.LoadID + ")"
 }

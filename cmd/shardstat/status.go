@@ -16,11 +16,11 @@ import (
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Show nodes, shards, under-replicated extents and repair progress",
+		Short: "Show nodes, shards, stale sources, incomplete loads, under-replicated extents and repair progress",
 		Args:  cobra.NoArgs,
 	}
 	flags := addClientFlags(command, interactiveRetryTimeout)
-	format := addFormatFlag(command, "json")
+	format, staleAge := addFormatFlag(command, "json"), addStaleAgeFlag(command)
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) error {
 		status, err := cluster.GetStatus(command.Context())
 		if err != nil {
@@ -29,13 +29,13 @@ func newStatusCommand() *cobra.Command {
 		if *format == "json" {
 			return writeJSON(command.OutOrStdout(), status)
 		}
-		return writeStatus(command.OutOrStdout(), status, status.Time)
+		return writeStatus(command.OutOrStdout(), status, *staleAge, status.Time)
 	})
 	return command
 }
 
 // writeStatus ends with the summary, which stays visible below the rows of 1,000 workers.
-func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
+func writeStatus(output io.Writer, status *client.Status, staleAge time.Duration, now time.Time) error {
 	coordinators := newTextTable("coordinator", "state", "address", "clock skew")
 	for _, coordinator := range status.Coordinators {
 		coordinators.addRow(coordinator.ID, coordinator.State, coordinator.Address, formatClockSkew(coordinator.ClockSkewSeconds))
@@ -57,6 +57,10 @@ func writeStatus(output io.Writer, status *client.Status, now time.Time) error {
 			return err
 		}
 		fmt.Fprintln(output)
+	}
+	check := billingCheck{sources: status.Sources, incompleteLoads: status.IncompleteLoads, staleAge: staleAge, now: now}
+	if err := check.write(output); err != nil {
+		return err
 	}
 	fmt.Fprintln(output, describeCatalogTime(status))
 	_, err := fmt.Fprintf(output, "workers: %d up, %d down, %d draining, %d drained, %d full\n"+

@@ -79,9 +79,9 @@ func (c *Client) CreateTable(ctx context.Context, name string, columns []schema.
 	return CreateTableProcedure.Call(ctx, c.leader, request)
 }
 
-// ListLoads returns the loads of table whose IDs begin with idPrefix, sorted by ID. It is linearizable.
-func (c *Client) ListLoads(ctx context.Context, table, idPrefix string) ([]Load, error) {
-	loads, err := ListLoadsProcedure.Call(ctx, c.leader, &ListLoadsRequest{Table: table, IDPrefix: idPrefix})
+// ListLoads returns the loads of table that filter selects, sorted by ID. It is linearizable.
+func (c *Client) ListLoads(ctx context.Context, table string, filter LoadFilter) ([]Load, error) {
+	loads, err := ListLoadsProcedure.Call(ctx, c.leader, &ListLoadsRequest{Table: table, Filter: filter})
 	if err != nil {
 		return nil, err
 	}

@@ -19,9 +19,11 @@ const (
 	ByKey
 	ByContent
 	ByProducer
-	ByLoad
+	// byVersion1Load is a ByLoad without attributes, as the log of release 0.1.0 has it.
+	byVersion1Load
 	// ByShardContent is ByContent within one shard.
 	ByShardContent
+	ByLoad
 )
 
 // Hash stands for a key or a producer ID of any length.
@@ -64,52 +66,9 @@ func NewProducerIdentity(producer string, sequence uint64, digest [16]byte) Iden
 	return identity
 }
 
-// NewLoadIdentity returns the identity of one range of a file.
-func NewLoadIdentity(load LoadRange) (Identity, error) {
-	switch {
-	case load.ID == "" || len(load.ID) > MaxLoadIDBytes:
-		return Identity{}, errcode.New(errcode.InvalidInput, "load ID has %d bytes; expected 1 to %d", len(load.ID), MaxLoadIDBytes)
-	case len(load.Name) > MaxLoadNameBytes:
-		return Identity{}, errcode.New(errcode.InvalidInput, "load name has %d bytes; the limit is %d", len(load.Name), MaxLoadNameBytes)
-	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:
-		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes",
-			load.ID, MaxLoadDigestBytes)
-	case load.EndOffset <= load.StartOffset:
-		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d",
-			load.EndOffset, load.ID, load.StartOffset)
-	}
-	if load.StartOffset > 0 {
-		load.Name = ""
-	}
-	return Identity{Kind: ByLoad, Load: &load}, nil
-}
-
 func hashName(name string) Hash {
 	digest := sha256.Sum256([]byte(name))
 	return Hash(digest[:len(Hash{})])
-}
-
-// LoadRange is a compare-and-set of a Load. The batch is new if the load is at StartOffset
-// and its digest begins with StartDigest (a missing load is at 0), a duplicate if the load
-// is at EndOffset with EndDigest, and a conflict otherwise.
-type LoadRange struct {
-	ID string
-	// Name is stored by the range that starts at offset 0.
-	Name        string
-	StartOffset uint64
-	StartDigest string
-	EndOffset   uint64
-	EndDigest   string
-}
-
-// Load is the progress of one file into one table.
-type Load struct {
-	ID   string `cbor:"1,keyasint"`
-	Name string `cbor:"2,keyasint"`
-	// Offset is the length of the stored prefix of the uncompressed file, and Digest identifies that prefix.
-	Offset      uint64 `cbor:"3,keyasint"`
-	Digest      string `cbor:"4,keyasint"`
-	RecordCount uint64 `cbor:"5,keyasint"`
 }
 
 // Outcome classifies a batch by its Identity.
@@ -176,12 +135,7 @@ func (i *Identity) encode(writer *wire.Writer) {
 			writer.PutUint(i.Sequence)
 		}
 	case ByLoad:
-		writer.PutString(i.Load.ID)
-		writer.PutString(i.Load.Name)
-		writer.PutUint(i.Load.StartOffset)
-		writer.PutString(i.Load.StartDigest)
-		writer.PutUint(i.Load.EndOffset)
-		writer.PutString(i.Load.EndDigest)
+		i.Load.encode(writer)
 	}
 }
 
@@ -201,15 +155,8 @@ func (i *Identity) decode(reader *wire.Reader) {
 		if i.Kind == ByProducer {
 			i.Sequence = reader.ReadUint()
 		}
-	case ByLoad:
-		i.Load = &LoadRange{
-			ID:          reader.ReadString(),
-			Name:        reader.ReadString(),
-			StartOffset: reader.ReadUint(),
-			StartDigest: reader.ReadString(),
-			EndOffset:   reader.ReadUint(),
-			EndDigest:   reader.ReadString(),
-		}
+	case byVersion1Load, ByLoad:
+		i.Kind, i.Load = ByLoad, decodeLoadRange(reader, i.Kind == ByLoad)
 	default:
 		reader.Fail()
 	}

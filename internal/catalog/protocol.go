@@ -193,8 +193,8 @@ type TableList struct {
 	SchemaRevision Revision `cbor:"2,keyasint"`
 }
 
-// ListLoadsRequest asks for the loads of a table whose IDs begin with IDPrefix.
+// ListLoadsRequest asks for some loads of a table.
 type ListLoadsRequest struct {
-	Table    string `cbor:"1,keyasint"`
-	IDPrefix string `cbor:"2,keyasint"`
+	Table  string
+	Filter LoadFilter
 }

@@ -14,9 +14,11 @@ type Status struct {
 	Coordinators    []CoordinatorStatus
 	// Workers is in the order of the roster, without removed workers.
 	Workers []WorkerStatus
-	// Shards is sorted by table, then shard.
-	Shards      []ShardStatus
-	ExtentCount int
+	// Sources, IncompleteLoads and Shards are sorted by table, then name.
+	Sources         []SourceStatus
+	IncompleteLoads []IncompleteLoad
+	Shards          []ShardStatus
+	ExtentCount     int
 	// UnderReplicatedCount counts the extents with fewer than two complete copies on
 	// workers that are up, and UnavailableCount those of them with none.
 	UnderReplicatedCount, UnavailableCount int

@@ -48,9 +48,9 @@ func (s *Service) listTables(ctx context.Context, request *catalog.ListTablesReq
 	})
 }
 
-// ListLoads returns the loads of table whose IDs begin with idPrefix, sorted by ID.
-func (s *Service) ListLoads(ctx context.Context, table, idPrefix string) ([]catalog.Load, error) {
-	return readLatest(ctx, s, func(store kv.Reader) ([]catalog.Load, error) { return s.machine.ListLoads(store, table, idPrefix) })
+// ListLoads returns the loads of table that filter selects, sorted by ID.
+func (s *Service) ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error) {
+	return readLatest(ctx, s, func(store kv.Reader) ([]catalog.Load, error) { return s.machine.ListLoads(store, table, filter) })
 }
 
 // RetractBatch removes a batch from later snapshots.

@@ -129,6 +129,6 @@ func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableR
 }
 
 func (s *Service) listLoads(ctx context.Context, request *catalog.ListLoadsRequest) (*[]catalog.Load, error) {
-	loads, err := s.ListLoads(ctx, request.Table, request.IDPrefix)
+	loads, err := s.ListLoads(ctx, request.Table, request.Filter)
 	return &loads, err
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -20,25 +19,6 @@ type producerRecord struct {
 	First, Last uint64
 }
 
-type loadRecord struct {
-	Load            catalog.Load    `cbor:"1,keyasint"`
-	LastBatch       catalog.BatchID `cbor:"2,keyasint"`
-	LastRecordCount uint64          `cbor:"3,keyasint"`
-}
-
-func newLoadKey(table schema.TableID, id string) []byte {
-	return append(newKey(loadPrefix, uint64(table)), id...)
-}
-
-// newLoadExtentPrefix returns the start of the keys that list the extents with batches of one load.
-func newLoadExtentPrefix(table schema.TableID, id string) []byte {
-	return append(newKey(loadExtentPrefix, uint64(table), uint64(len(id))), id...)
-}
-
-func newLoadExtentKey(table schema.TableID, id string, extent snapshot.ExtentID) []byte {
-	return appendNumbers(newLoadExtentPrefix(table, id), uint64(extent))
-}
-
 // identityCheck classifies the batches of one group. Each batch sees the New ones before it.
 type identityCheck struct {
 	// pending holds the records of the New batches, on top of the store.
@@ -49,6 +29,8 @@ type identityCheck struct {
 	now     int64
 	// recordTime is the time of the records in pending. Only a commit needs to set it.
 	recordTime int64
+	// replacements lists the New batches of loads that replace another.
+	replacements []replacementBatch
 }
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
@@ -83,7 +65,11 @@ func (c *identityCheck) classifyGroup() (verdicts []catalog.Verdict, areAllNew b
 
 func (c *identityCheck) storeIdentities(store kv.Writer) {
 	for key, record := range c.pending.ListChanges() {
-		store.Put(key, record)
+		if record == nil {
+			store.Delete(key)
+		} else {
+			store.Put(key, record)
+		}
 	}
 }
 
@@ -194,45 +180,4 @@ func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catal
 	c.pending.Put(key, wire.Marshal(producer))
 	c.storeIdentity(batch, id)
 	return catalog.Verdict{Outcome: catalog.New}
-}
-
-func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
-	next := batch.Identity.Load
-	key := newLoadKey(c.table, next.ID)
-	record := getRecord[loadRecord](&c.pending, key)
-	isStored := record != nil
-	if !isStored {
-		record = &loadRecord{Load: catalog.Load{ID: next.ID, Name: next.Name}}
-	}
-	load := &record.Load
-	switch {
-	case load.Offset == next.StartOffset && (!isStored || strings.HasPrefix(load.Digest, next.StartDigest)):
-	case isStored && c.isInGroup(record.LastBatch):
-		return catalog.Verdict{Outcome: catalog.Deferred}
-	case load.Offset == next.EndOffset && load.Digest == next.EndDigest:
-		return c.classifyDuplicate(record.LastBatch, record.LastRecordCount)
-	default:
-		reason := fmt.Sprintf("batch at offset %d does not continue load %q, which is at offset %d", next.StartOffset, next.ID, load.Offset)
-		return catalog.Verdict{Outcome: catalog.Conflict, Reason: reason}
-	}
-	load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+batch.RecordCount
-	if record.LastBatch.Extent != id.Extent {
-		c.pending.Put(newLoadExtentKey(c.table, next.ID, id.Extent), nil)
-	}
-	record.LastBatch, record.LastRecordCount = id, batch.RecordCount
-	c.pending.Put(key, wire.Marshal(record))
-	return catalog.Verdict{Outcome: catalog.New}
-}
-
-// ListLoads returns the loads of a table whose IDs begin with idPrefix, sorted by ID.
-func (m *Machine) ListLoads(store kv.Reader, tableName, idPrefix string) ([]catalog.Load, error) {
-	t, err := m.findTable(tableName)
-	if err != nil {
-		return nil, err
-	}
-	var loads []catalog.Load
-	for _, encoded := range kv.ScanPrefix(store, newLoadKey(t.getID(), idPrefix)) {
-		loads = append(loads, decodeRecord[loadRecord](encoded).Load)
-	}
-	return loads, nil
 }

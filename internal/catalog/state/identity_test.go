@@ -165,7 +165,7 @@ func TestListLoadsByPrefix(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	f.writeIdentities(newLoadIdentity(t, "ab", 0, 10), newLoadIdentity(t, "ab", 10, 25), newLoadIdentity(t, "abc", 0, 5), newLoadIdentity(t, "b", 0, 5))
 	require.Equal(t, catalog.Retraction{BatchCount: 1, RecordCount: 10}, run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "abc"}))
-	loads, err := f.machine.ListLoads(f.store, testTable, "a")
+	loads, err := f.machine.ListLoads(f.store, testTable, catalog.LoadFilter{IDPrefix: "a"})
 	require.NoError(t, err)
 	require.Equal(t, []catalog.Load{{ID: "ab", Name: "/logs/ab", Offset: 25, Digest: "00000025 and more", RecordCount: 20}}, loads)
 }

@@ -38,6 +38,8 @@ const (
 	chunkPrefix      keyPrefix = 'h' // extent, revision of the last commit -> historyChunk
 	identityPrefix   keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
 	loadPrefix       keyPrefix = 'l' // table, load ID -> loadRecord
+	loadTagPrefix    keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
+	sourcePrefix     keyPrefix = 'o' // table, source -> catalog.Freshness
 	producerPrefix   keyPrefix = 'p' // table, hash -> producerRecord
 	requestPrefix    keyPrefix = 'q' // request ID -> requestRecord
 	receiptPrefix    keyPrefix = 'r' // time, random number -> body

@@ -82,6 +82,7 @@ func (e *extent) buildVersion(committed totals, revision catalog.Revision) *snap
 			version.RawBytes -= min(retracted.Size.RawBytes, version.RawBytes) // Prorated sizes can exceed the remainder.
 		}
 	}
+	e.excludeHiddenBatches(version, revision)
 	return version
 }
 

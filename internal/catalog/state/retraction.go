@@ -53,6 +53,7 @@ func (tx *transaction) retractBatches(e *extent, batches iter.Seq[sizedBatch], r
 	if len(added) > 0 {
 		e.Retractions = append(e.Retractions, added...)
 		slices.SortFunc(e.Retractions, func(a, b retraction) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
+		e.revealBatches(tx.Revision, func(hidden hiddenBatch) bool { return e.findRetraction(hidden.Sequence) != nil })
 		tx.finishChange(e)
 	}
 }
@@ -101,7 +102,7 @@ func (c *RetractLoad) apply(tx *transaction) (any, error) {
 }
 
 func (tx *transaction) retractLoad(table schema.TableID, load string) (result catalog.Retraction) {
-	tx.store.Delete(newLoadKey(table, load))
+	deleteLoad(tx.store, table, load)
 	for key := range kv.ScanPrefix(tx.store, newLoadExtentPrefix(table, load)) {
 		if e := tx.extents[snapshot.ExtentID(getLastNumber(key))]; e != nil {
 			tx.retractBatches(e, tx.listLoadBatches(e, load), &result)

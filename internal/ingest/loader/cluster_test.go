@@ -34,9 +34,9 @@ type fakeCluster struct {
 }
 
 type fakeTable struct {
-	columns []schema.Column
-	loads   map[string]client.Load
-	batches []*batch.Batch
+	columns       []schema.Column
+	loads         map[string]client.Load
+	batchesByLoad map[string][]*batch.Batch
 }
 
 func newFakeCluster() *fakeCluster { return &fakeCluster{tables: map[string]*fakeTable{}} }
@@ -45,7 +45,7 @@ func (c *fakeCluster) createTable(name string, columns []schema.Column) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.tables[name] == nil {
-		c.tables[name] = &fakeTable{columns: columns, loads: map[string]client.Load{}}
+		c.tables[name] = &fakeTable{columns: columns, loads: map[string]client.Load{}, batchesByLoad: map[string][]*batch.Batch{}}
 	}
 }
 
@@ -72,16 +72,38 @@ func (c *fakeCluster) GetTable(_ context.Context, name string) (*client.Table, e
 	return table, nil
 }
 
-func (c *fakeCluster) ListLoads(_ context.Context, table, idPrefix string) ([]client.Load, error) {
+func (c *fakeCluster) selectLoads(table string, isSelected func(client.Load) bool) ([]client.Load, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.tables[table] == nil {
+		return nil, &client.Error{Code: "not_found", Message: "no table " + table}
+	}
 	var loads []client.Load
 	for _, id := range slices.Sorted(maps.Keys(c.tables[table].loads)) {
-		if strings.HasPrefix(id, idPrefix) {
-			loads = append(loads, c.tables[table].loads[id])
+		if load := c.tables[table].loads[id]; isSelected(load) {
+			loads = append(loads, load)
 		}
 	}
 	return loads, nil
+}
+
+func (c *fakeCluster) ListLoads(_ context.Context, table, idPrefix string) ([]client.Load, error) {
+	return c.selectLoads(table, func(load client.Load) bool { return strings.HasPrefix(load.ID, idPrefix) })
+}
+
+func (c *fakeCluster) FindLoads(_ context.Context, table string, tags []string) ([]client.Load, error) {
+	return c.selectLoads(table, func(load client.Load) bool {
+		return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(load.Tags, tag) })
+	})
+}
+
+// listOpenStates returns the states of the loads that are not complete.
+func (c *fakeCluster) listOpenStates() (states []string) {
+	loads, _ := c.selectLoads("requests", func(load client.Load) bool { return load.State != client.LoadComplete })
+	for _, load := range loads {
+		states = append(states, load.State)
+	}
+	return states
 }
 
 func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest) (*client.BatchResponse, error) {
@@ -97,20 +119,24 @@ func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest)
 	}
 	table, update := c.tables[request.Table], request.Load
 	switch stored := table.loads[update.ID]; {
-	case len(update.EndDigest) > 2048 || update.EndOffset <= update.StartOffset:
+	case len(update.EndDigest) > 2048 || update.EndOffset < update.StartOffset:
 		return nil, fmt.Errorf("invalid load range %+v", update)
-	case stored.Offset == update.EndOffset && stored.Digest == update.EndDigest:
+	case update.EndOffset > update.StartOffset && stored.Offset == update.EndOffset && stored.Digest == update.EndDigest:
 		return &client.BatchResponse{Duplicate: true}, nil
 	case stored.Offset != update.StartOffset || !strings.HasPrefix(stored.Digest, update.StartDigest):
 		return nil, &client.Error{Code: "conflict", Message: "the load has advanced"}
 	default:
-		table.loads[update.ID] = client.Load{
-			ID:      update.ID,
-			Offset:  update.EndOffset,
-			Digest:  update.EndDigest,
-			Records: stored.Records + uint64(rows.RowCount),
+		stored.ID, stored.Name, stored.Offset, stored.Digest = update.ID, update.Name, update.EndOffset, update.EndDigest
+		stored.Records += uint64(rows.RowCount)
+		if update.Attributes != nil {
+			stored.LoadAttributes = *update.Attributes
 		}
-		table.batches = append(table.batches, rows)
+		if stored.State == client.LoadComplete {
+			delete(table.loads, stored.Replaces)
+			delete(table.batchesByLoad, stored.Replaces)
+			stored.Replaces = ""
+		}
+		table.loads[update.ID], table.batchesByLoad[update.ID] = stored, append(table.batchesByLoad[update.ID], rows)
 	}
 	if c.writesUntilKill == 0 {
 		return nil, errKilled
@@ -124,9 +150,11 @@ func (c *fakeCluster) listNumbers(table string) []int {
 	defer c.mu.Unlock()
 	var numbers []int
 	if c.tables[table] != nil {
-		for _, rows := range c.tables[table].batches {
-			for row := range rows.RowCount {
-				numbers = append(numbers, int(rows.FindVector(3).Numbers[row]))
+		for id, batches := range c.tables[table].batchesByLoad {
+			for _, rows := range batches {
+				for row := 0; row < rows.RowCount && c.tables[table].loads[id].Replaces == ""; row++ {
+					numbers = append(numbers, int(rows.FindVector(3).Numbers[row]))
+				}
 			}
 		}
 	}

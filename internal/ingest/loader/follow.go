@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -33,13 +34,20 @@ type follower struct {
 	files []*followedFile
 	// history holds the fingerprints of rotated files that precede the follower's work.
 	history map[string]bool
+	// tag marks the loads of path whose end no follower has seen, and openLoads holds them by ID.
+	tag       string
+	openLoads map[string]*openLoad
+	// displacedPaths are rotated files with unfamiliar names, which were found by their content.
+	displacedPaths []string
+	// hasReportedTruncation is set after the first notice about copytruncate.
+	hasReportedTruncation bool
 }
 
 type followedFile struct {
 	fileLoad
 	info os.FileInfo
-	// isLive is set while follower.path names the file, and isListed while any rotated name or the path does.
-	isLive, isListed bool
+	// isListed is set while the followed path or any rotated name names the file.
+	isListed bool
 	// wasLive is set if isLive has ever been. Such a file is never history.
 	wasLive bool
 	// description is nil for a file that was live, and for one without a readable record yet.
@@ -61,7 +69,11 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		l.notify("%s: waiting for the file to be created", path)
 	}
-	follower := &follower{Loader: l, path: path}
+	absolutePath, err := filepath.Abs(path)
+	if err != nil {
+		return err
+	}
+	follower := &follower{Loader: l, path: path, tag: followTagPrefix + l.hashWithSource([]byte(absolutePath))}
 	defer func() {
 		for _, file := range follower.files {
 			file.file.close()
@@ -83,7 +95,8 @@ func (l *Loader) followPipe(ctx context.Context, path string) error {
 		return err
 	}
 	defer file.close()
-	load := &fileLoad{Loader: l, file: file}
+	load := l.newFileLoad(file)
+	load.isFollowed = true
 	for {
 		view, _, err := file.getView()
 		view.isFinal = view.isFinal || (err == nil && file.copyDone == nil)
@@ -113,18 +126,25 @@ func (f *follower) poll(ctx context.Context) error {
 		return err
 	}
 	if f.history == nil {
+		if err := f.resumeOpenLoads(ctx); err != nil {
+			return err
+		}
 		f.findHistory()
 	}
 	slices.SortStableFunc(f.files, compareAge)
 	for _, file := range f.files {
 		err := f.pollFile(ctx, file)
 		if errors.Is(err, errRewritten) {
+			f.reportTruncation(file)
 			// The new content may be truncated again before the next poll.
 			err = f.pollFile(ctx, file)
 		}
 		if err != nil && !errors.Is(err, errRewritten) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
+	}
+	if err := f.reviewOpenLoads(ctx); err != nil {
+		return err
 	}
 	f.files = slices.DeleteFunc(f.files, func(file *followedFile) bool {
 		isDone := !file.isListed && file.loadedView.isFinal && time.Since(file.changedAt) >= reopenedIdleTime
@@ -136,6 +156,15 @@ func (f *follower) poll(ctx context.Context) error {
 	return nil
 }
 
+// reportTruncation names the one loss that no reader of the file can prevent or measure.
+func (f *follower) reportTruncation(file *followedFile) {
+	if file.isLive && !f.hasReportedTruncation {
+		f.hasReportedTruncation = true
+		f.notify("%s: the file was truncated; with copytruncate, lines written between the copy and the truncation are in no file "+
+			"and may be lost, so prefer rotation by rename", file.file.name)
+	}
+}
+
 // scanDirectory opens the files that are new, and updates the names of the others.
 func (f *follower) scanDirectory(ctx context.Context) error {
 	paths, err := listRotatedFiles(f.path)
@@ -145,7 +174,7 @@ func (f *follower) scanDirectory(ctx context.Context) error {
 	for _, file := range f.files {
 		file.isLive, file.isListed = false, false
 	}
-	for _, path := range append(paths, f.path) {
+	for _, path := range slices.Concat(paths, f.displacedPaths, []string{f.path}) {
 		file, err := f.findFile(ctx, path)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -180,7 +209,8 @@ func (f *follower) findFile(ctx context.Context, path string) (*followedFile, er
 		opened.close()
 		return nil, err
 	}
-	file := &followedFile{fileLoad: fileLoad{Loader: f.Loader, file: opened}, info: info, changedAt: time.Now()}
+	file := &followedFile{fileLoad: f.newFileLoad(opened), info: info, changedAt: time.Now()}
+	file.isFollowed, file.followTag = true, f.tag
 	f.files = append(f.files, file)
 	return file, nil
 }

@@ -94,7 +94,7 @@ func (f *follower) findHistory() {
 	}
 	f.history = map[string]bool{}
 	for _, file := range files {
-		f.history[file.fingerprint] = isHistory(file, files)
+		f.history[file.fingerprint] = isHistory(file, files) && !f.hasOpenLoad(file.fingerprint)
 	}
 	// The catalog cannot tell a first start from a restart that follows no commit.
 	for _, file := range f.files {
@@ -122,7 +122,9 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 }
 
 func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
-	head, err := f.readHead(ctx, file.file, view{size: file.info.Size()})
+	// An old file counts as finished, or one that consists of an unterminated line would never be known as history.
+	isFinal := time.Since(file.info.ModTime()) >= abandonedIdleTime
+	head, err := f.readHead(ctx, file.file, view{size: file.info.Size(), isFinal: isFinal})
 	if err != nil {
 		return rotatedFile{}, err
 	}

@@ -1,11 +1,7 @@
 package loader
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,23 +12,12 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
-// headBytes holds a header and the first record.
-const headBytes = 2 * logformat.MaxRecordBytes
-
-// errNoRecords means that a file has no record to store now. It may have some later.
-var errNoRecords = errors.New("no records")
-
-// head is the beginning of a text file.
-type head struct {
-	parser *logformat.Parser
-	// data ends with the first record.
-	data []byte
-	// fingerprint is the ID prefix of the loads whose files have this source and this first record.
-	fingerprint string
-}
+// matcher finds the longest of loads that the file extends.
+type matcher func(loads []client.Load) (match, error)
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
 func (f *fileLoad) identify(ctx context.Context, view view) error {
+	f.stored, f.fingerprint = client.Load{}, ""
 	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
 		return f.identifyParquet(ctx, view)
 	}
@@ -40,111 +25,154 @@ func (f *fileLoad) identify(ctx context.Context, view view) error {
 	if err != nil {
 		return err
 	}
-	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, head.fingerprint)
-	if err != nil {
-		return err
-	}
-	content, err := f.file.openText(view, 0)
-	if err != nil {
-		return err
-	}
-	defer content.Close()
-	match, err := matchLoads(content, loads, head.parser.CountLines)
-	if err != nil {
-		return err
-	}
-	if match.load.ID == "" {
-		match.load.ID = allocateLoadID(head.fingerprint, loads)
-		if len(loads) > 0 {
-			f.notify("%s: begins like load %s and then differs; loading it as a separate file", f.file.name, loads[0].ID)
+	view.start, f.fingerprint, f.anchors = head.start, head.fingerprint, head.anchors
+	match, err := f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
+		content, err := f.file.openText(view, 0)
+		if err != nil {
+			return match{}, err
 		}
+		defer content.Close()
+		return matchLoads(content, loads, head.parser.CountLines)
+	})
+	if err != nil {
+		return err
 	}
-	f.setLoad(match.load)
 	if match.stored == nil {
 		return errNoRecords
 	}
 	f.source = &textSource{
-		file: f.file, parser: head.parser, chunkBytes: f.config.ChunkBytes, loadID: match.load.ID,
-		prefix: match.stored, head: head.data,
+		file: f.file, parser: head.parser, chunkBytes: f.chunkBytes, loadID: match.load.ID,
+		prefix: match.stored, head: head.data, start: head.start,
 	}
 	return nil
 }
 
-func (f *fileLoad) setLoad(load client.Load) {
-	f.stored, f.summary.LoadID = load, load.ID
-	f.summary.PriorCount = load.Records - min(load.Records, f.summary.StoredCount)
+// chooseLoad decides whether the file continues a load, starts one or replaces one, and sets f.stored and f.replacedID.
+func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, error) {
+	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, f.fingerprint)
+	if err != nil {
+		return match{}, err
+	}
+	found, err := matchFile(slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return !f.canContinue(load) }))
+	// A file that is shorter than a load is an older copy, unless the user says that it is a correction.
+	isOverruled := (errors.Is(err, errUnverifiable) && f.config.OnDifference != Refuse) ||
+		(err == nil && found.stored == nil && f.config.OnDifference == Replace)
+	if isOverruled {
+		found, err = match{stored: newPrefix()}, nil
+	}
+	if err != nil {
+		return match{}, err
+	}
+	if f.replacedID = found.load.Replaces; found.load.Offset == 0 {
+		if found.load.ID == "" {
+			found.load.ID = allocateLoadID(f.fingerprint, loads)
+		}
+		if f.replacedID, err = f.resolveDifference(ctx, found.load.ID, loads); err != nil {
+			return match{}, err
+		}
+	} else if found.load.Options != "" && found.load.Options != f.options.encode() {
+		f.notify("%s: load %s was stored with other options; these apply to new records only, unless --replace is given", f.file.name, found.load.ID)
+	}
+	f.stored, f.summary.LoadID = found.load, found.load.ID
+	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
+	return found, nil
 }
 
-// readHead returns errNoRecords if view has no complete record.
-func (l *Loader) readHead(ctx context.Context, file *input, view view) (head, error) {
-	content, err := file.openText(view, 0)
-	if err != nil {
-		return head{}, err
-	}
-	defer content.Close()
-	data := make([]byte, headBytes)
-	length, isAtEnd, err := readAvailable(content, data)
-	if err != nil {
-		return head{}, err
-	}
-	data, isFinal := data[:length], isAtEnd && view.isFinal
-	if isAtEnd && !isFinal {
-		data = data[:bytes.LastIndexAny(data, "\r\n")+1]
-	}
-	isEmpty := len(bytes.Trim(data, " \t\r\n\ufeff")) == 0
-	format := cmp.Or(l.config.Format, logformat.InferFormat(file.name, data, &l.config.Options))
+// canContinue reports whether the file may continue load if the content agrees.
+func (f *fileLoad) canContinue(load client.Load) bool {
+	stored := decodeOptionsDigest(load.Options)
 	switch {
-	case isEmpty && l.config.Format == "":
-		return head{}, errNoRecords
-	case format == logformat.Parquet:
-		return head{}, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
+	case load.Offset == 0:
+		return true
+	case f.config.OnDifference == Replace:
+		// A load of release 0.1.0 has unknown options, so it is replaced to be sure.
+		return stored == f.options && load.ID != f.uncontinuableID
+	case load.Replaces != "":
+		return false
 	}
-	table, err := l.getTable(ctx, l.config.Table, getNewTableColumns(format))
-	if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
-		return head{}, logformat.NewUnrecognizedError(data, l.config.Table)
-	}
-	if err != nil || isEmpty {
-		return head{}, cmp.Or(err, errNoRecords)
-	}
-	parser, err := logformat.NewParser(format, table, l.config.Options, data)
-	if err == nil && view.isFinal {
-		err = parser.CheckMappedFields(data)
-	}
-	if err != nil && l.config.Format == "" && !format.IsAccessLog() {
-		return head{}, fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)
-	} else if err != nil {
-		return head{}, err
-	}
-	header, records := data[:parser.GetHeaderLength()], data[parser.GetHeaderLength():]
-	end := parser.FindRecordEnd(records, isFinal)
-	switch {
-	case end > 0:
-		data = slices.Clone(data[:len(header)+end])
-		return head{parser: parser, data: data, fingerprint: l.computeFingerprint(bytes.TrimRight(data, "\r\n"))}, nil
-	case !isAtEnd:
-		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(header), logformat.ErrLongRecord)
-	case isFinal:
-		return head{}, cmp.Or(parser.CheckTrailer(records, 1+parser.CountLines(header)), errNoRecords)
-	}
-	return head{}, errNoRecords
+	// A followed file is one stream of records, whose options may change on the way.
+	return stored.constants == f.options.constants || load.Options == "" || f.isFollowed || hasFollowTag(load.Tags)
 }
 
-func (l *Loader) computeFingerprint(firstRecord []byte) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s", l.config.Source, l.config.Shard, firstRecord))
-	return hex.EncodeToString(sum[:10]) + "-"
+// resolveDifference handles a file that continues no load. It returns the ID of the load that the file replaces, if any.
+func (f *fileLoad) resolveDifference(ctx context.Context, newID string, loads []client.Load) (replacedID string, err error) {
+	if !f.isFollowed && len(f.anchors.probes) > 0 {
+		anchored, err := f.config.Cluster.FindLoads(ctx, f.config.Table, f.anchors.probes)
+		if err != nil {
+			return "", err
+		}
+		loads = append(loads, slices.DeleteFunc(anchored, func(load client.Load) bool { return strings.HasPrefix(load.ID, f.fingerprint) })...)
+	}
+	var similar []client.Load
+	for _, load := range loads {
+		if load.Offset > 0 && load.Replaces == "" {
+			similar = append(similar, load)
+		} else if load.Offset == 0 && load.ID != newID {
+			f.failedAttempts = append(f.failedAttempts, load)
+		}
+	}
+	switch {
+	case len(similar) == 0 || f.config.OnDifference == LoadAsNew:
+		return "", nil
+	case f.isFollowed:
+		f.notify("%s: begins like load %s and then differs; loading it as a separate file", f.file.name, similar[0].ID)
+		return "", nil
+	case f.config.OnDifference == Replace:
+		return f.chooseReplacedLoad(similar)
+	}
+	return "", f.newDifferenceError(similar[0])
+}
+
+func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {
+	var ids []string
+	named := slices.DeleteFunc(slices.Clone(similar), func(load client.Load) bool {
+		ids = append(ids, load.ID)
+		return len(similar) > 1 && load.Name != f.getLoadName()
+	})
+	if len(named) != 1 {
+		return "", fmt.Errorf("the file begins like the loads %s, so --replace is ambiguous; "+
+			"retract the one to replace, and load the file with --as-new", strings.Join(ids, ", "))
+	}
+	return named[0].ID, nil
+}
+
+func (f *fileLoad) newDifferenceError(load client.Load) error {
+	if load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants {
+		return fmt.Errorf("the file begins like load %s (%s), which has other --set values. If it comes from another machine or site, "+
+			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", load.ID, load.Name)
+	}
+	return fmt.Errorf("the file begins like load %s (%s) but differs from it. Pass --replace if it is a corrected copy, "+
+		"or --as-new to count both", load.ID, load.Name)
+}
+
+// optionsDigest identifies the options with which a load's records were parsed.
+type optionsDigest struct{ constants, conversion string }
+
+func (l *Loader) computeOptionsDigest() optionsDigest {
+	return optionsDigest{
+		constants:  l.hashWithSource(fmt.Appendf(nil, "%q", l.config.Options.ConstantByColumn)),
+		conversion: l.hashWithSource([]byte(l.config.Options.DescribeConversion())),
+	}
+}
+
+func (d optionsDigest) encode() string { return d.constants + "." + d.conversion }
+
+func decodeOptionsDigest(encoded string) optionsDigest {
+	constants, conversion, _ := strings.Cut(encoded, ".")
+	return optionsDigest{constants: constants, conversion: conversion}
 }
 
 // allocateLoadID returns the first unused ID with the given fingerprint.
 func allocateLoadID(fingerprint string, loads []client.Load) string {
 	for variant := 0; ; variant++ {
 		id := fingerprint + strconv.Itoa(variant)
-		if !slices.ContainsFunc(loads, func(load client.Load) bool { return load.ID == id }) {
+		if !slices.ContainsFunc(loads, func(load client.Load) bool { return load.ID == id || load.Replaces == id }) {
 			return id
 		}
 	}
 }
 
-// findLoad returns the catalog's entry, which is at offset 0 if there is none.
+// findLoad returns the catalog's entry, which is at offset 0 and has no digest if there is none.
 func (l *Loader) findLoad(ctx context.Context, table, id string) (client.Load, error) {
 	loads, err := l.config.Cluster.ListLoads(ctx, table, id)
 	if index := slices.IndexFunc(loads, func(load client.Load) bool { return load.ID == id }); index >= 0 {
@@ -153,9 +181,12 @@ func (l *Loader) findLoad(ctx context.Context, table, id string) (client.Load, e
 	return client.Load{ID: id}, err
 }
 
-// getLoadName returns the text that identifies the file to people. It is ASCII, to fit in a header.
-func (f *fileLoad) getLoadName() string {
+// getLoadName returns the text that identifies the file to people.
+func (f *fileLoad) getLoadName() string { return formatLabel(f.config.Source + ":" + f.file.name) }
+
+// formatLabel returns the end of text in ASCII, to fit in a header.
+func formatLabel(text string) string {
 	const maxLength = 200
-	name := strings.Trim(strconv.QuoteToASCII(f.config.Source+":"+f.file.name), `"`)
-	return name[max(0, len(name)-maxLength):]
+	label := strings.Trim(strconv.QuoteToASCII(text), `"`)
+	return label[max(0, len(label)-maxLength):]
 }

@@ -1,8 +1,6 @@
 package loader
 
 import (
-	"bufio"
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,12 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
-	"golang.org/x/text/encoding/unicode"
-
 	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 // StandardInput is the path that names standard input.
@@ -37,6 +30,8 @@ type input struct {
 // view is the part of an input that is read in one pass.
 type view struct {
 	size int64
+	// start is the offset of the content of a plain file, after any leading NUL bytes.
+	start int64
 	// isFinal is set if the input does not continue after size, so that an unterminated last record counts.
 	isFinal bool
 	// guarded is set for a pass that stores records, all of whose reads must see the same content.
@@ -135,116 +130,4 @@ func (in *input) waitForView(ctx context.Context) (view, error) {
 	later, _, err := in.getView()
 	current.isFinal = later.size == current.size
 	return current, err
-}
-
-// encoding is what lies between a file's bytes and its text.
-type encoding int
-
-const (
-	plainEncoding encoding = iota
-	gzipEncoding
-	zstdEncoding
-	utf16Encoding
-	parquetEncoding
-)
-
-const magicLength = 4
-
-func detectEncoding(magic []byte) encoding {
-	switch compression := logformat.DetectCompression(magic); {
-	case compression == "gzip":
-		return gzipEncoding
-	case compression == "zstd":
-		return zstdEncoding
-	case bytes.HasPrefix(magic, []byte("\xff\xfe")), bytes.HasPrefix(magic, []byte("\xfe\xff")):
-		return utf16Encoding
-	case string(magic) == "PAR1":
-		return parquetEncoding
-	}
-	return plainEncoding
-}
-
-// getEncoding reads no byte beyond view, so that its result does not change while the file grows.
-func (in *input) getEncoding(view view) encoding {
-	var magic [magicLength]byte
-	length, _ := in.file.ReadAt(magic[:min(magicLength, view.size)], 0) // A read error recurs when the content is read.
-	return detectEncoding(magic[:length])
-}
-
-func (in *input) isPlainText(view view) bool { return in.getEncoding(view) == plainEncoding }
-
-// openText returns the uncompressed UTF-8 content of view from offset on.
-func (in *input) openText(view view, offset uint64) (io.ReadCloser, error) {
-	encoding := in.getEncoding(view)
-	if encoding == plainEncoding {
-		return plainReader{io.NewSectionReader(in.file, int64(offset), max(0, view.size-int64(offset)))}, nil
-	}
-	var file io.ReaderAt = in.file
-	if view.guarded != nil {
-		file = view.guarded
-	}
-	reader, err := newDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, view.size), 256<<10), encoding)
-	if err != nil {
-		return nil, wrapDecodeError(err)
-	}
-	reader = &decodingReader{reader}
-	if _, err := io.CopyN(io.Discard, reader, int64(offset)); err != nil {
-		return nil, errors.Join(err, reader.Close())
-	}
-	return reader, nil
-}
-
-// plainReader reads a file that is not encoded, and so may change while it is read.
-type plainReader struct{ *io.SectionReader }
-
-func (plainReader) Close() error { return nil }
-
-func newDecoder(reader io.Reader, encoding encoding) (io.ReadCloser, error) {
-	switch encoding {
-	case gzipEncoding:
-		return gzip.NewReader(reader)
-	case zstdEncoding:
-		decoder, err := zstd.NewReader(reader)
-		if err != nil {
-			return nil, err
-		}
-		return decoder.IOReadCloser(), nil
-	case utf16Encoding:
-		reader = unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM).NewDecoder().Reader(reader)
-	}
-	return io.NopCloser(reader), nil
-}
-
-// decodeError means that a compressed file is corrupt, or not completely written.
-// It does not unwrap: io.ErrUnexpectedEOF would pass for the end of the content.
-type decodeError struct{ cause error }
-
-func (e *decodeError) Error() string {
-	return "the compressed data is truncated or corrupt: " + e.cause.Error()
-}
-
-func wrapDecodeError(cause error) error {
-	if errors.Is(cause, errRewritten) {
-		return cause
-	}
-	return &decodeError{cause}
-}
-
-type decodingReader struct{ io.ReadCloser }
-
-func (r *decodingReader) Read(buffer []byte) (int, error) {
-	length, err := r.ReadCloser.Read(buffer)
-	if err != nil && !errors.Is(err, io.EOF) {
-		err = wrapDecodeError(err)
-	}
-	return length, err
-}
-
-// readAvailable fills buffer from reader, and reports whether the content ended first.
-func readAvailable(reader io.Reader, buffer []byte) (length int, isAtEnd bool, err error) {
-	length, err = io.ReadFull(reader, buffer)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return length, true, nil
-	}
-	return length, false, err
 }

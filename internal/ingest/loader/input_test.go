@@ -18,7 +18,7 @@ func TestViewIgnoresMagicBytesBeyondItsSize(t *testing.T) {
 	defer file.close()
 
 	cluster := newFakeCluster()
-	load := &fileLoad{Loader: cluster.newLoader(Config{}), file: file}
+	load := cluster.newLoader(Config{}).newFileLoad(file)
 	for _, size := range []int64{0, 1} {
 		require.NoError(t, load.catchUp(t.Context(), view{size: size}), "size %d", size)
 		require.Zero(t, load.summary, "size %d", size)

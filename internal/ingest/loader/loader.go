@@ -9,12 +9,10 @@ package loader
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -26,8 +24,21 @@ type Cluster interface {
 	Query(ctx context.Context, query client.QueryRequest) (*client.QueryResponse, error)
 	GetTable(ctx context.Context, table string) (*client.Table, error)
 	ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error)
+	FindLoads(ctx context.Context, table string, tags []string) ([]client.Load, error)
 	WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error)
 }
+
+// DifferencePolicy decides about a file that begins like a loaded one, and has other content or other constants.
+type DifferencePolicy int
+
+// The policies. A followed file is always loaded as new, because rotation gives no one to ask.
+const (
+	Refuse DifferencePolicy = iota
+	// Replace swaps the file for the loaded one in a single commit.
+	Replace
+	// LoadAsNew loads the file beside the other.
+	LoadAsNew
+)
 
 // Config configures a Loader.
 type Config struct {
@@ -38,8 +49,9 @@ type Config struct {
 	// Source and Shard scope the identity of files: equal files of two sources are both loaded.
 	Source string
 	// Format is inferred for each file if it is empty.
-	Format  logformat.Format
-	Options logformat.Options
+	Format       logformat.Format
+	Options      logformat.Options
+	OnDifference DifferencePolicy
 	// ChunkBytes is the size of the input of one batch, unless a record is larger.
 	ChunkBytes int
 	// Notify receives messages for the user, from any goroutine.
@@ -48,7 +60,8 @@ type Config struct {
 
 // Loader is safe for concurrent use.
 type Loader struct {
-	config Config
+	config  Config
+	options optionsDigest
 	// The totals of all files, for progress reports.
 	parsedCount, storedCount, rejectedCount atomic.Uint64
 }
@@ -58,7 +71,9 @@ func New(config Config) *Loader {
 	if config.ChunkBytes == 0 {
 		config.ChunkBytes = defaultChunkBytes
 	}
-	return &Loader{config: config}
+	created := &Loader{config: config}
+	created.options = created.computeOptionsDigest()
+	return created
 }
 
 // Counts are numbers of records.
@@ -73,6 +88,8 @@ func (l *Loader) GetCounts() Counts {
 type Summary struct {
 	// LoadID is empty if the file has no record.
 	LoadID string
+	// ReplacedID is the load that the file has replaced, if any.
+	ReplacedID string
 	// PriorCount is the number of records that had been stored before.
 	PriorCount, StoredCount, RejectedCount uint64
 }
@@ -90,7 +107,8 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
 	}
-	load := &fileLoad{Loader: l, file: file, isStaged: !l.config.Options.Quarantine}
+	load := l.newFileLoad(file)
+	load.isStaged = !l.config.Options.Quarantine
 	if err := load.catchUp(ctx, view); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
 	}
@@ -105,58 +123,3 @@ func (l *Loader) notify(format string, arguments ...any) {
 		l.config.Notify(fmt.Sprintf(format, arguments...))
 	}
 }
-
-// chunkSource cuts a file into chunks, from the end of its stored prefix.
-type chunkSource interface {
-	// readChunks calls yield with each chunk in view that it has not yielded yet.
-	readChunks(view view, yield func(*chunk) error) error
-}
-
-// fileLoad moves one file into the table. It is not safe for concurrent use.
-type fileLoad struct {
-	*Loader
-	file *input
-	// isStaged defers the first upload until every record has been parsed.
-	isStaged bool
-	// source is nil until the file has been identified, and again after an error.
-	source chunkSource
-	// stored is the catalog's entry as of the last reply, while source is set.
-	stored  client.Load
-	summary Summary
-}
-
-// catchUp stores the records in view that are not stored yet.
-func (f *fileLoad) catchUp(ctx context.Context, view view) error {
-	view.guarded = newGuardedFile(f.file, view.size)
-	if !f.file.isPlainText(view) {
-		// The guard covers this pass only, and the file may have been rewritten since the last.
-		f.source = nil
-	}
-	var conflict error
-	for {
-		if f.source == nil {
-			previous := f.stored
-			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			if conflict != nil && f.stored.ID == previous.ID && f.stored.Digest == previous.Digest {
-				f.source = nil
-				return conflict
-			}
-		}
-		err := f.transfer(ctx, view)
-		if err == nil {
-			return nil
-		}
-		f.source = nil
-		if !isConflict(err) {
-			return err
-		}
-		// Another loader, or a request of a killed one, has advanced the load.
-		conflict = err
-	}
-}
-
-func isConflict(err error) bool { return client.GetErrorCode(err) == string(errcode.Conflict) }

@@ -87,7 +87,7 @@ func TestHeadersAndArraysSurviveGrowth(t *testing.T) {
 
 func TestFilesThatStartAlikeAreLoadedSeparately(t *testing.T) {
 	cluster := newFakeCluster()
-	files := cluster.newLoader(Config{ChunkBytes: 20_000})
+	files := cluster.newLoader(Config{ChunkBytes: 20_000, OnDifference: LoadAsNew})
 	shared := formatLog(0, 1000)
 	contents := []string{shared + formatLog(1000, 1500), shared + formatLog(2000, 2700), shared + formatLog(3000, 3100), formatLog(0, 1) + formatLog(4000, 4001)}
 	for _, content := range contents {

@@ -86,5 +86,6 @@ func matchLongerLoads(best match, candidates []*candidate, length uint64) (match
 	}
 	load := candidates[0].load
 	return match{}, fmt.Errorf("%w: its %d bytes begin like load %s of %d bytes (%q), but end between two checkpoints. "+
-		"An older copy is already stored; load a different file with another --source", errUnverifiable, length, load.ID, load.Offset, load.Name)
+		"An older copy is already stored; pass --replace for a corrected copy, or --as-new or another --source for a different file",
+		errUnverifiable, length, load.ID, load.Offset, load.Name)
 }

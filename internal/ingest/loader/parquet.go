@@ -1,9 +1,13 @@
 package loader
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
+	"slices"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
@@ -16,12 +20,24 @@ type parquetSource struct {
 	nextRow    int64
 }
 
+const parquetMagic = "PAR1"
+
 func (f *fileLoad) identifyParquet(ctx context.Context, view view) error {
-	table, err := f.getTable(ctx, f.config.Table, nil)
+	if view.size <= 2*magicLength || !f.file.hasBytesAt([]byte(parquetMagic), view.size-magicLength) {
+		return &decodeError{errors.New("the Parquet footer is missing")}
+	}
+	table, options, err := f.getDestination(ctx, nil)
 	if err != nil {
 		return err
 	}
-	reader, err := logformat.OpenParquet(f.file.file, view.size, table, f.config.Options)
+	openReader := func() (*logformat.ParquetReader, error) {
+		return logformat.OpenParquet(f.file.file, view.size, table, options)
+	}
+	reader, err := openReader()
+	if err != nil {
+		return err
+	}
+	firstRows, err := reader.ReadChunk(0, 1)
 	if err != nil {
 		return err
 	}
@@ -30,13 +46,21 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view view) error {
 		return err
 	}
 	digest := content.encodeDigest()
-	load, err := f.findLoad(ctx, f.config.Table, allocateLoadID(f.computeFingerprint([]byte(digest)), nil))
+	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, firstRows.ListFirstRecords(anchorRecordCount))
+	// Every load with this fingerprint has the same content.
+	_, err = f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
+		if len(loads) == 0 {
+			return match{stored: content}, nil
+		}
+		return match{load: slices.MaxFunc(loads, func(a, b client.Load) int { return cmp.Compare(a.Offset, b.Offset) }), stored: content}, nil
+	})
 	if err != nil {
 		return err
 	}
-	f.setLoad(load)
-	f.source = &parquetSource{reader: reader, digest: digest, chunkBytes: f.config.ChunkBytes, nextRow: int64(load.Offset)}
-	return nil
+	if reader, err = openReader(); err == nil {
+		f.source = &parquetSource{reader: reader, digest: digest, chunkBytes: f.chunkBytes, nextRow: int64(f.stored.Offset)}
+	}
+	return err
 }
 
 func (s *parquetSource) readChunks(_ view, yield func(*chunk) error) error {

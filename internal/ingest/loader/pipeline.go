@@ -2,9 +2,11 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"os"
 	"runtime"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
 )
@@ -40,18 +42,38 @@ func (c *chunk) encode() {
 	c.parse = nil // Releases the input.
 }
 
-// transfer stores the rest of view.
+// transfer stores the rest of view. It holds one chunk back, because the commit of the last one says that the load is complete.
 func (f *fileLoad) transfer(ctx context.Context, view view) error {
-	upload := func(next *chunk) error { return f.storeChunk(ctx, next) }
+	var held *chunk
+	upload := func(next *chunk) (err error) {
+		if held != nil {
+			if err = f.storeChunk(ctx, held, client.LoadIncomplete); err != nil {
+				next = nil
+			}
+		}
+		held = next
+		return err
+	}
+	err := f.produceChunks(ctx, view, upload)
+	switch {
+	case held == nil:
+		return err
+	case err != nil:
+		return errors.Join(err, f.storeChunk(ctx, held, client.LoadIncomplete))
+	}
+	return f.storeChunk(ctx, held, client.LoadComplete)
+}
+
+func (f *fileLoad) produceChunks(ctx context.Context, view view, consume func(*chunk) error) error {
 	if !f.isStaged {
-		return f.encodeChunks(ctx, view, upload)
+		return f.encodeChunks(ctx, view, consume)
 	}
 	var staged stage
 	defer staged.close()
 	if err := f.encodeChunks(ctx, view, staged.addChunk); err != nil {
 		return err
 	}
-	return staged.replayChunks(upload)
+	return staged.replayChunks(consume)
 }
 
 // encodeChunks reads on one goroutine, parses on several, and calls consume with the chunks in order.
@@ -125,7 +147,7 @@ func (s *stage) replayChunks(consume func(*chunk) error) error {
 		if err := consume(next); err != nil {
 			return err
 		}
-		next.body = nil
+		s.chunks[index] = nil // Releases the body once consume has.
 	}
 	return nil
 }

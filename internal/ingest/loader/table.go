@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/client"
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -23,10 +22,30 @@ func getNewTableColumns(format logformat.Format) []schema.Column {
 	return nil
 }
 
-// getTable returns the definition of a table. It creates a missing one if newColumns is not nil.
-func (l *Loader) getTable(ctx context.Context, name string, newColumns []schema.Column) (*schema.Table, error) {
+// getDestination returns the table that receives the records, and the options to parse them with.
+func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column) (*schema.Table, logformat.Options, error) {
+	options := l.config.Options
+	table, err := l.fetchTable(ctx, l.config.Table, newColumns)
+	if err != nil {
+		return nil, options, err
+	}
+	converted, err := convertTable(table)
+	return converted, options, err
+}
+
+// getRejectsTable creates the table of rejects if it is missing.
+func (l *Loader) getRejectsTable(ctx context.Context) (*schema.Table, error) {
+	table, err := l.fetchTable(ctx, logformat.GetRejectsTableName(l.config.Table), logformat.RejectsColumns)
+	if err != nil {
+		return nil, err
+	}
+	return convertTable(table)
+}
+
+// fetchTable returns the definition of a table. It creates a missing one if newColumns is not nil.
+func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schema.Column) (*client.Table, error) {
 	table, err := l.config.Cluster.GetTable(ctx, name)
-	if client.GetErrorCode(err) == string(errcode.NotFound) {
+	if isNotFound(err) {
 		if newColumns == nil {
 			return nil, fmt.Errorf("%w; define table %q with CREATE TABLE", errNoTable, name)
 		}
@@ -35,10 +54,7 @@ func (l *Loader) getTable(ctx context.Context, name string, newColumns []schema.
 		}
 		table, err = l.config.Cluster.GetTable(ctx, name)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return convertTable(table)
+	return table, err
 }
 
 func formatCreateTable(name string, columns []schema.Column) string {

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -8,12 +9,16 @@ import (
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
+var errContinuedLine = errors.New("was unterminated when it was stored, and has been continued since")
+
 // textSource cuts a text file into chunks of whole records.
 type textSource struct {
 	file       *input
 	parser     *logformat.Parser
 	chunkBytes int
 	loadID     string
+	// start is the offset in a plain file at which prefix begins.
+	start int64
 	// prefix covers the chunks that are stored or have been yielded.
 	prefix *prefix
 	// head and tail are the first and last bytes of prefix. A file that was
@@ -23,7 +28,7 @@ type textSource struct {
 }
 
 func (s *textSource) readChunks(view view, yield func(*chunk) error) error {
-	if s.prefix.length == 0 {
+	if view.start = s.start; s.prefix.length == 0 {
 		s.skip(s.head[:s.parser.GetHeaderLength()])
 	}
 	content, err := s.file.openText(view, s.prefix.length)
@@ -74,7 +79,7 @@ func (s *textSource) readMore(content io.Reader, pending []byte, count int, view
 	buffer = buffer[:len(pending)+length]
 	if err == nil && isPlain {
 		// The check follows the read, so it also catches a truncation during the read.
-		if !s.isUnchanged() || (isAtEnd && int64(s.prefix.length)+int64(len(buffer)) != view.size) {
+		if !s.isUnchanged() || (isAtEnd && s.start+int64(s.prefix.length)+int64(len(buffer)) != view.size) {
 			err = errRewritten
 		}
 	}
@@ -82,7 +87,7 @@ func (s *textSource) readMore(content io.Reader, pending []byte, count int, view
 }
 
 func (s *textSource) isUnchanged() bool {
-	return s.file.hasBytesAt(s.tail, int64(s.prefix.length)-int64(len(s.tail))) && s.file.hasBytesAt(s.head, 0)
+	return s.file.hasBytesAt(s.tail, s.start+int64(s.prefix.length)-int64(len(s.tail))) && s.file.hasBytesAt(s.head, s.start)
 }
 
 // skipTerminator handles a file that was loaded with an unterminated last line and has grown since.
@@ -92,8 +97,8 @@ func (s *textSource) skipTerminator(pending []byte) ([]byte, error) {
 	}
 	length, ok := s.parser.MeasureTerminator(s.prefix.lastByte, pending)
 	if !ok {
-		return nil, fmt.Errorf("line %d was unterminated when it was stored, and has been continued since; "+
-			"retract load %s and load the file again, with --follow if it is still being written", s.prefix.lineCount+1, s.loadID)
+		return nil, fmt.Errorf("line %d %w; correct load %s with --replace, and use --follow for a file that is still being written",
+			s.prefix.lineCount+1, errContinuedLine, s.loadID)
 	}
 	s.skip(pending[:length])
 	return pending[length:], nil

@@ -3,6 +3,7 @@ package loader
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -12,17 +13,16 @@ import (
 )
 
 // storeChunk stores the rejects first: once the load has advanced, nothing reads the chunk again.
-func (f *fileLoad) storeChunk(ctx context.Context, next *chunk) error {
+func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) error {
 	if len(next.rejects) > 0 {
 		if err := f.storeRejects(ctx, next); err != nil {
 			return fmt.Errorf("store rejects: %w", err)
 		}
 	}
-	response, err := f.advanceLoad(ctx, f.config.Table, f.stored, next, next.body)
+	response, err := f.commitChunk(ctx, next, f.getAttributes(state, true))
 	if err != nil {
 		return err
 	}
-	f.stored.Offset, f.stored.Digest = next.endOffset, next.endDigest
 	if response.Duplicate {
 		f.summary.PriorCount += uint64(next.rowCount)
 		return nil
@@ -38,7 +38,7 @@ func (f *fileLoad) storeChunk(ctx context.Context, next *chunk) error {
 // is ahead of the file's if a loader was killed between the two commits, so the
 // rejects below its offset are left out.
 func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
-	table, err := f.getTable(ctx, logformat.GetRejectsTableName(f.config.Table), logformat.RejectsColumns)
+	table, err := f.getRejectsTable(ctx)
 	if err != nil {
 		return err
 	}
@@ -55,7 +55,7 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 			return err
 		}
 		previousOffset := stored.Offset
-		_, writeErr := f.advanceLoad(ctx, table.Name, stored, next, batch.Encode(rows))
+		_, writeErr := f.config.Cluster.WriteBatch(ctx, f.newRequest(table.Name, stored, next, batch.Encode(rows)))
 		if !isConflict(writeErr) {
 			return writeErr
 		}
@@ -66,16 +66,60 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 	return err
 }
 
-// advanceLoad stores body and moves the load from stored to the end of next, atomically.
-func (f *fileLoad) advanceLoad(
-	ctx context.Context, table string, stored client.Load, next *chunk, body []byte,
-) (*client.BatchResponse, error) {
-	return f.config.Cluster.WriteBatch(ctx, client.BatchRequest{
-		Table: table, Shard: f.config.Shard, ContentType: client.ContentTypeBatch, Body: body,
+// replaceRejects retracts the rejects of the replaced load, whose ID a later file may get.
+func (f *fileLoad) replaceRejects(ctx context.Context) error {
+	table := logformat.GetRejectsTableName(f.config.Table)
+	replaced, err := f.findLoad(ctx, table, f.replacedID)
+	if isNotFound(err) || (err == nil && replaced.Digest == "") {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// The load that holds the new rejects is already visible, so an empty one takes the place of the old.
+	return SetAttributes(ctx, f.config.Cluster, table, client.Load{ID: f.stored.ID + "-replacement", Name: f.getLoadName()},
+		client.LoadAttributes{Replaces: f.replacedID})
+}
+
+// commitChunk moves the load to the end of next and gives it attributes, atomically.
+func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes client.LoadAttributes) (*client.BatchResponse, error) {
+	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
+	if isSwap {
+		if err := f.replaceRejects(ctx); err != nil {
+			return nil, fmt.Errorf("retract the rejects of load %s: %w", f.replacedID, err)
+		}
+	}
+	request := f.newRequest(f.config.Table, f.stored, next, next.body)
+	if !reflect.DeepEqual(attributes, f.stored.LoadAttributes) {
+		request.Load.Attributes = &attributes
+	}
+	// While more chunks are waiting, each goes to another worker, so that no single one builds all segments.
+	request.IsSpread = attributes.State == client.LoadIncomplete && f.config.Shard == ""
+	response, err := f.config.Cluster.WriteBatch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if isSwap {
+		f.summary.ReplacedID, f.replacedID, attributes.Replaces = f.replacedID, "", ""
+	}
+	f.stored.Offset, f.stored.Digest, f.stored.LoadAttributes = next.endOffset, next.endDigest, attributes
+	return response, f.dismissFailedAttempts(ctx)
+}
+
+func (f *fileLoad) newRequest(table string, stored client.Load, next *chunk, body []byte) client.BatchRequest {
+	stored.Name = f.getLoadName()
+	request := newLoadRequest(table, stored, next, body)
+	request.Shard = f.config.Shard
+	return request
+}
+
+// newLoadRequest returns the request that stores body and moves the load from stored to the end of next.
+func newLoadRequest(table string, stored client.Load, next *chunk, body []byte) client.BatchRequest {
+	return client.BatchRequest{
+		Table: table, ContentType: client.ContentTypeBatch, Body: body,
 		Load: &client.LoadRange{
-			ID: stored.ID, Name: f.getLoadName(),
+			ID: stored.ID, Name: stored.Name,
 			StartOffset: stored.Offset, StartDigest: stored.Digest[:min(len(stored.Digest), digestHeaderLength)],
 			EndOffset: next.endOffset, EndDigest: next.endDigest,
 		},
-	})
+	}
 }

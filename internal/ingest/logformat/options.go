@@ -1,6 +1,7 @@
 package logformat
 
 import (
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -119,4 +120,14 @@ func (o *Options) reserveMemory(byteCount int) error {
 		return nil
 	}
 	return o.ReserveMemory(int64(byteCount))
+}
+
+// DescribeConversion returns a text that is equal for options that give a file's fields the same columns and values.
+func (o *Options) DescribeConversion() string {
+	logFormat := ""
+	if o.layout != nil {
+		logFormat = o.layout.source
+	}
+	return fmt.Sprintf("%q %q %q %q %t %q %q", o.FieldByColumn, slices.Sorted(slices.Values(o.IgnoredFields)),
+		o.TimeZone.String(), o.DateOrder, o.HasDecimalComma, o.EmptyRows, logFormat)
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
@@ -112,18 +114,40 @@ func (r *ParquetReader) readRows(endRow int64, maxBytes int) (*ParquetChunk, err
 	return chunk, nil
 }
 
-// Parse converts the chunk. It may run concurrently with the reader and with other chunks.
-func (c *ParquetChunk) Parse() (Result, error) {
-	rowCount := int(c.EndRow - c.StartRow)
-	builder, cells := c.reader.newBuilder(rowCount), make([]cell, len(c.vectors))
-	for row := range rowCount {
-		for index := range c.vectors {
-			if vector := &c.vectors[index]; len(vector.NullRows) > 0 && int(vector.NullRows[0]) == row {
-				cells[index], vector.NullRows = cell{}, vector.NullRows[1:]
-			} else {
-				cells[index] = cell{kind: decodedCell, text: vector.GetText(row)}
+// ListFirstRecords returns up to count rows as text.
+func (c *ParquetChunk) ListFirstRecords(count int) (records [][]byte) {
+	for row, cells := range c.listRows() {
+		if row == count {
+			break
+		}
+		records = append(records, c.reader.formatRow(cells))
+	}
+	return records
+}
+
+// listRows yields the cells of each row, which are valid until the next.
+func (c *ParquetChunk) listRows() iter.Seq2[int, []cell] {
+	return func(yield func(int, []cell) bool) {
+		vectors, cells := slices.Clone(c.vectors), make([]cell, len(c.vectors))
+		for row := range int(c.EndRow - c.StartRow) {
+			for index := range vectors {
+				if vector := &vectors[index]; len(vector.NullRows) > 0 && int(vector.NullRows[0]) == row {
+					cells[index], vector.NullRows = cell{}, vector.NullRows[1:]
+				} else {
+					cells[index] = cell{kind: decodedCell, text: vector.GetText(row)}
+				}
+			}
+			if !yield(row, cells) {
+				return
 			}
 		}
+	}
+}
+
+// Parse converts the chunk. It may run concurrently with the reader and with other chunks.
+func (c *ParquetChunk) Parse() (Result, error) {
+	builder := c.reader.newBuilder(int(c.EndRow - c.StartRow))
+	for row, cells := range c.listRows() {
 		if err := builder.appendRow(cells); err != nil {
 			reject := Reject{Line: int(c.StartRow) + row + 1, Offset: row}
 			if err := builder.rejectRecord(err, "row", reject, c.reader.formatRow(cells)); err != nil {

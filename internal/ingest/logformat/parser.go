@@ -126,6 +126,18 @@ func (p *Parser) FindRecordEnd(data []byte, isFinal bool) int {
 	return end
 }
 
+// ListFirstRecords returns up to count records of data, which begins between two records, without their terminators.
+func (p *Parser) ListFirstRecords(data []byte, isFinal bool, count int) (records [][]byte) {
+	for len(records) < count {
+		start, end := p.syntax.findRecord(data, isFinal)
+		if end == 0 {
+			break
+		}
+		records, data = append(records, trimTerminator(data[start:end])), data[end:]
+	}
+	return records
+}
+
 // AppendRecordEnds appends to ends the offset in data after each complete
 // record, up to as many records as one batch can hold.
 func (p *Parser) AppendRecordEnds(ends []int, data []byte, isFinal bool) []int {

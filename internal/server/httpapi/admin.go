@@ -35,16 +35,17 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 	if err != nil {
 		return nil, err
 	}
-	shards := status.Shards
+	shards, sources := status.Shards, status.Sources
 	if incoming.URL.Query().Get("shards") == "false" {
-		shards = nil
+		shards, sources = nil, nil
 	}
 	return client.Status{
 		Time: status.Time.UTC(), TimeConfirmed: status.IsTimeConfirmed,
 		Coordinators: convertAll(status.Coordinators, convertCoordinator),
 		Workers:      convertAll(status.Workers, convertWorker),
 		Shards:       convertAll(shards, convertShard),
-		Extents:      status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount,
+		Sources:      convertAll(sources, convertSource), IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
+		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount,
 		UnavailableExtents: status.UnavailableCount, RunningRepairs: status.RepairCount,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil

@@ -15,7 +15,7 @@ const catalogTimeout = 10 * time.Second
 // tableReader is the part of the catalog that every node serves. Its reads are linearizable.
 type tableReader interface {
 	ListTables(ctx context.Context) ([]*catalog.Table, error)
-	ListLoads(ctx context.Context, table, idPrefix string) ([]catalog.Load, error)
+	ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error)
 }
 
 // addCatalogEndpoint adds an endpoint that runs within catalogTimeout.
@@ -40,7 +40,8 @@ func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.C
 		return convertTable(table), nil
 	})
 	r.addCatalogEndpoint("GET /v1/tables/{table}/loads", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
-		loads, err := reader.ListLoads(ctx, incoming.PathValue("table"), incoming.URL.Query().Get("prefix"))
+		parameters := incoming.URL.Query()
+		loads, err := reader.ListLoads(ctx, incoming.PathValue("table"), catalog.LoadFilter{IDPrefix: parameters.Get("prefix"), Tags: parameters["tag"]})
 		return client.LoadList{Loads: convertAll(loads, convertLoad)}, err
 	})
 }
@@ -63,8 +64,4 @@ func convertTable(table *catalog.Table) client.Table {
 		})
 	}
 	return converted
-}
-
-func convertLoad(load catalog.Load) client.Load {
-	return client.Load{ID: load.ID, Name: load.Name, Offset: load.Offset, Digest: load.Digest, Records: load.RecordCount}
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/server/worker"
@@ -63,6 +61,11 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 	batchRequest := &worker.BatchRequest{Table: incoming.PathValue("table"), Shard: parameters.Get("shard")}
 	if batchRequest.Identity, err = parseIdentity(incoming.Header, parameters.Get("dedup")); err != nil {
 		return nil, err
+	}
+	if load := batchRequest.Identity.Load; load != nil && load.Attributes != nil && load.Attributes.Replaces != "" {
+		if err := incoming.role.Require(auth.Admin); err != nil {
+			return nil, fmt.Errorf("replacing a load retracts it: %w", err)
+		}
 	}
 	if batchRequest.Options, err = logformat.ParseOptions(parameters); err != nil {
 		return nil, err
@@ -130,11 +133,7 @@ func parseIdentity(header http.Header, dedup string) (identity worker.Identity, 
 		}
 	}
 	if encoded := header.Get(client.HeaderLoad); encoded != "" {
-		var load client.LoadRange
-		if err := json.Unmarshal([]byte(encoded), &load); err != nil {
-			return identity, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
-		}
-		identity.Load = new(catalog.LoadRange(load))
+		identity.Load, err = parseLoadRange(encoded)
 	}
-	return identity, nil
+	return identity, err
 }

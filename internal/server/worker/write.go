@@ -135,6 +135,11 @@ func decodeBatch(encoded []byte, table *schema.Table, reserve func(byteCount int
 
 // store writes the rejects first, so that an acknowledged batch never lacks them.
 func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat.Result) (*BatchResult, error) {
+	if load := w.Identity.Load; load != nil {
+		timeColumn, _ := table.FindTimeColumn() // No vector has the zero ID.
+		_, maxTime := parsed.Batch.GetTimeRange(timeColumn.ID)
+		load.NewestTime = max(0, maxTime)
+	}
 	identity, err := w.Identity.bind(parsed, w.Shard)
 	if err != nil {
 		return nil, err

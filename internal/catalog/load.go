@@ -1,0 +1,149 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// maxLoadAttributeBytes limits the encoded LoadAttributes.
+const maxLoadAttributeBytes = 1024
+
+// The values of LoadAttributes.State.
+const (
+	// LoadComplete means that the load has every record that its loader has seen.
+	LoadComplete = ""
+	// LoadIncomplete means that the loader is still at work, has failed, or was killed.
+	LoadIncomplete = "incomplete"
+	// LoadGap means that a follower lost the file before it had seen its end.
+	LoadGap = "gap"
+)
+
+// Load is the progress of one file into one table.
+type Load struct {
+	ID   string `cbor:"1,keyasint"`
+	Name string `cbor:"2,keyasint"`
+	// Offset is the length of the stored prefix of the uncompressed file, and Digest identifies that prefix.
+	Offset      uint64         `cbor:"3,keyasint"`
+	Digest      string         `cbor:"4,keyasint"`
+	RecordCount uint64         `cbor:"5,keyasint"`
+	Attributes  LoadAttributes `cbor:"6,keyasint,omitzero"`
+	Freshness   Freshness      `cbor:"7,keyasint,omitzero"`
+}
+
+// LoadAttributes are what a loader says about its load. Loads of release 0.1.0 have none.
+type LoadAttributes struct {
+	// Source is the machine or service that the file comes from.
+	Source string `cbor:"1,keyasint,omitempty"`
+	State  string `cbor:"2,keyasint,omitempty"`
+	// Options identifies the loader's options. It is opaque to the catalog.
+	Options string `cbor:"3,keyasint,omitempty"`
+	// Tags are the keys by which a loader can find the load without its ID.
+	Tags []string `cbor:"4,keyasint,omitempty"`
+	// Replaces is the ID of another load. While it is set, no snapshot contains this load's batches.
+	// The commit that completes this load clears it, reveals the batches and retracts the other load.
+	Replaces string `cbor:"5,keyasint,omitempty"`
+}
+
+// CountBytes returns the approximate size of the encoded attributes, which may be nil.
+func (a *LoadAttributes) CountBytes() int { return len(wire.Marshal(a)) }
+
+func (a *LoadAttributes) isValid(loadID string) bool {
+	return slices.Contains([]string{LoadComplete, LoadIncomplete, LoadGap}, a.State) && a.Replaces != loadID && a.CountBytes() <= maxLoadAttributeBytes
+}
+
+// Freshness tells how current a load or a source is. Both times are in Unix microseconds, or 0 if unknown.
+type Freshness struct {
+	// NewestTime is the maximum of the time column. It is at most CommitTime, so that
+	// one record from the future cannot make a stalled source look current.
+	NewestTime int64 `cbor:"1,keyasint,omitempty"`
+	CommitTime int64 `cbor:"2,keyasint,omitempty"`
+}
+
+// LoadRange is a compare-and-set of a Load. The batch is new if the load is at StartOffset
+// and its digest begins with StartDigest (a missing load is at 0), a duplicate if the load
+// is at EndOffset with EndDigest, and a conflict otherwise. An empty range has no records,
+// and only changes the attributes.
+type LoadRange struct {
+	ID string
+	// Name is stored by the range that creates the load.
+	Name        string
+	StartOffset uint64
+	StartDigest string
+	EndOffset   uint64
+	EndDigest   string
+	// NewestTime is the maximum of the batch's time column, in Unix microseconds, or 0.
+	NewestTime int64
+	// Attributes is nil if they do not change, which keeps a follower's frequent commits small.
+	Attributes *LoadAttributes
+}
+
+// LoadFilter selects the loads whose IDs begin with IDPrefix and, unless Tags is empty, that have one of Tags.
+type LoadFilter struct {
+	IDPrefix string
+	Tags     []string
+}
+
+// SourceStatus describes the loads of one source into one table.
+type SourceStatus struct {
+	Table, Source string
+	Freshness     Freshness
+}
+
+// IncompleteLoad is a load whose state is not LoadComplete.
+type IncompleteLoad struct {
+	Table string
+	Load  Load
+}
+
+// NewLoadIdentity returns the identity of one range of a file.
+func NewLoadIdentity(load LoadRange) (Identity, error) {
+	switch {
+	case load.ID == "" || len(load.ID) > MaxLoadIDBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "load ID has %d bytes; expected 1 to %d", len(load.ID), MaxLoadIDBytes)
+	case len(load.Name) > MaxLoadNameBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "load name has %d bytes; the limit is %d", len(load.Name), MaxLoadNameBytes)
+	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes",
+			load.ID, MaxLoadDigestBytes)
+	case load.EndOffset < load.StartOffset:
+		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is below start offset %d",
+			load.EndOffset, load.ID, load.StartOffset)
+	case load.Attributes != nil && !load.Attributes.isValid(load.ID):
+		return Identity{}, errcode.New(errcode.InvalidInput,
+			"the attributes of load %q have an unknown state, replace the load itself, or exceed %d bytes", load.ID, maxLoadAttributeBytes)
+	}
+	if load.StartOffset > 0 {
+		load.Name = ""
+	}
+	return Identity{Kind: ByLoad, Load: &load}, nil
+}
+
+func (r *LoadRange) encode(writer *wire.Writer) {
+	writer.PutString(r.ID)
+	writer.PutString(r.Name)
+	writer.PutUint(r.StartOffset)
+	writer.PutString(r.StartDigest)
+	writer.PutUint(r.EndOffset)
+	writer.PutString(r.EndDigest)
+	writer.PutInt(r.NewestTime)
+	writer.PutBytes(wire.Marshal(r.Attributes))
+}
+
+func decodeLoadRange(reader *wire.Reader, hasAttributes bool) *LoadRange {
+	decoded := &LoadRange{
+		ID:          reader.ReadString(),
+		Name:        reader.ReadString(),
+		StartOffset: reader.ReadUint(),
+		StartDigest: reader.ReadString(),
+		EndOffset:   reader.ReadUint(),
+		EndDigest:   reader.ReadString(),
+	}
+	if hasAttributes {
+		if decoded.NewestTime = reader.ReadInt(); wire.Unmarshal(reader.ReadBytes(), &decoded.Attributes) != nil {
+			reader.Fail()
+		}
+	}
+	return decoded
+}

@@ -1,0 +1,194 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// incompleteTag indexes the loads that are not complete, so that the status does not read every load.
+const incompleteTag = "incomplete"
+
+type loadRecord struct {
+	Load            catalog.Load    `cbor:"1,keyasint"`
+	LastBatch       catalog.BatchID `cbor:"2,keyasint"`
+	LastRecordCount uint64          `cbor:"3,keyasint"`
+}
+
+func newLoadKey(table schema.TableID, id string) []byte {
+	return append(newKey(loadPrefix, uint64(table)), id...)
+}
+
+// newLoadExtentPrefix returns the start of the keys that list the extents with batches of one load.
+func newLoadExtentPrefix(table schema.TableID, id string) []byte {
+	return append(newKey(loadExtentPrefix, uint64(table), uint64(len(id))), id...)
+}
+
+func newLoadExtentKey(table schema.TableID, id string, extent snapshot.ExtentID) []byte {
+	return appendNumbers(newLoadExtentPrefix(table, id), uint64(extent))
+}
+
+// newLoadTagPrefix returns the start of the keys that list the loads with one tag.
+func newLoadTagPrefix(table schema.TableID, tag string) []byte {
+	return append(newKey(loadTagPrefix, uint64(table), uint64(len(tag))), tag...)
+}
+
+func listIndexedTags(attributes *catalog.LoadAttributes) []string {
+	if attributes.State == catalog.LoadComplete {
+		return attributes.Tags
+	}
+	return append(slices.Clip(attributes.Tags), incompleteTag)
+}
+
+func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
+	next := batch.Identity.Load
+	record := getRecord[loadRecord](&c.pending, newLoadKey(c.table, next.ID))
+	isStored := record != nil
+	if !isStored {
+		record = &loadRecord{Load: catalog.Load{ID: next.ID, Name: next.Name}}
+	}
+	newConflict := func(format string, arguments ...any) catalog.Verdict {
+		return catalog.Verdict{Outcome: catalog.Conflict, Reason: fmt.Sprintf(format, arguments...)}
+	}
+	switch load := &record.Load; {
+	case load.Offset == next.StartOffset && (!isStored || strings.HasPrefix(load.Digest, next.StartDigest)):
+	case isStored && c.isInGroup(record.LastBatch):
+		return catalog.Verdict{Outcome: catalog.Deferred}
+	case load.Offset == next.EndOffset && load.Digest == next.EndDigest:
+		return c.classifyDuplicate(record.LastBatch, record.LastRecordCount)
+	default:
+		return newConflict("batch at offset %d does not continue load %q, which is at offset %d", next.StartOffset, next.ID, load.Offset)
+	}
+	attributes := record.Load.Attributes
+	if next.Attributes != nil {
+		attributes = *next.Attributes
+	}
+	switch replaced := attributes.Replaces; {
+	case next.StartOffset == next.EndOffset && batch.RecordCount > 0:
+		return newConflict("batch has %d records, but does not advance load %q", batch.RecordCount, next.ID)
+	case replaced != record.Load.Attributes.Replaces && record.Load.RecordCount > 0:
+		return newConflict("load %q has records, so the load that it replaces cannot change", next.ID)
+	case replaced != "" && len(c.replacements) > 0:
+		// The earlier batch may retract the same load, which this check could not see yet.
+		return catalog.Verdict{Outcome: catalog.Deferred}
+	case replaced != "" && c.pending.Get(newLoadKey(c.table, replaced)) == nil:
+		return newConflict("load %q replaces load %q, which has been retracted or replaced meanwhile; retract the former", next.ID, replaced)
+	}
+	c.advanceLoad(record, attributes, batch, id)
+	return catalog.Verdict{Outcome: catalog.New}
+}
+
+func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadAttributes, batch *catalog.BatchSummary, id catalog.BatchID) {
+	load, next := &record.Load, batch.Identity.Load
+	if attributes.Replaces != "" {
+		isLast := attributes.State == catalog.LoadComplete
+		c.replacements = append(c.replacements, replacementBatch{
+			sequence: id.Sequence, size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes},
+			load: load.ID, replacedLoad: attributes.Replaces, isLast: isLast,
+		})
+		if isLast {
+			attributes.Replaces = ""
+		}
+	}
+	if next.Attributes != nil {
+		setLoadTags(&c.pending, c.table, load.ID, &load.Attributes, &attributes)
+	}
+	load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+batch.RecordCount
+	load.Attributes = attributes
+	if next.EndOffset > next.StartOffset {
+		load.Freshness = catalog.Freshness{NewestTime: max(load.Freshness.NewestTime, min(next.NewestTime, c.now)), CommitTime: c.now}
+		c.refreshSource(load)
+	}
+	if record.LastBatch.Extent != id.Extent {
+		c.pending.Put(newLoadExtentKey(c.table, next.ID, id.Extent), nil)
+	}
+	record.LastBatch, record.LastRecordCount = id, batch.RecordCount
+	c.pending.Put(newLoadKey(c.table, load.ID), wire.Marshal(record))
+}
+
+func setLoadTags(store kv.Writer, table schema.TableID, id string, before, after *catalog.LoadAttributes) {
+	for _, tag := range listIndexedTags(before) {
+		store.Delete(append(newLoadTagPrefix(table, tag), id...))
+	}
+	for _, tag := range listIndexedTags(after) {
+		store.Put(append(newLoadTagPrefix(table, tag), id...), []byte{})
+	}
+}
+
+// deleteLoad deletes a load's record and its tags.
+func deleteLoad(store kv.Writer, table schema.TableID, id string) {
+	if record := getRecord[loadRecord](store, newLoadKey(table, id)); record != nil {
+		setLoadTags(store, table, id, &record.Load.Attributes, &catalog.LoadAttributes{})
+		store.Delete(newLoadKey(table, id))
+	}
+}
+
+func (c *identityCheck) refreshSource(load *catalog.Load) {
+	if load.Attributes.Source == "" || load.Attributes.Replaces != "" {
+		return
+	}
+	key, freshness := append(newKey(sourcePrefix, uint64(c.table)), load.Attributes.Source...), load.Freshness
+	if previous := getRecord[catalog.Freshness](&c.pending, key); previous != nil {
+		freshness.NewestTime = max(freshness.NewestTime, previous.NewestTime)
+	}
+	c.pending.Put(key, wire.Marshal(&freshness))
+}
+
+// ListLoads returns the loads of a table that filter selects, sorted by ID.
+func (m *Machine) ListLoads(store kv.Reader, tableName string, filter catalog.LoadFilter) ([]catalog.Load, error) {
+	t, err := m.findTable(tableName)
+	if err != nil {
+		return nil, err
+	}
+	return listLoads(store, t.getID(), filter), nil
+}
+
+func listLoads(store kv.Reader, table schema.TableID, filter catalog.LoadFilter) (loads []catalog.Load) {
+	if len(filter.Tags) == 0 {
+		for _, encoded := range kv.ScanPrefix(store, newLoadKey(table, filter.IDPrefix)) {
+			loads = append(loads, decodeRecord[loadRecord](encoded).Load)
+		}
+		return loads
+	}
+	ids := map[string]bool{}
+	for _, tag := range filter.Tags {
+		prefix := newLoadTagPrefix(table, tag)
+		for key := range kv.ScanPrefix(store, slices.Concat(prefix, []byte(filter.IDPrefix))) {
+			ids[string(key[len(prefix):])] = true
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(ids)) {
+		loads = append(loads, getRecord[loadRecord](store, newLoadKey(table, id)).Load)
+	}
+	return loads
+}
+
+// ListIncompleteLoads returns the loads of all tables that are not complete.
+func (m *Machine) ListIncompleteLoads(store kv.Reader) (loads []catalog.IncompleteLoad) {
+	for _, t := range m.listTables() {
+		for _, load := range listLoads(store, t.getID(), catalog.LoadFilter{Tags: []string{incompleteTag}}) {
+			loads = append(loads, catalog.IncompleteLoad{Table: t.getName(), Load: load})
+		}
+	}
+	return loads
+}
+
+// ListSources returns the sources of all tables.
+func (m *Machine) ListSources(store kv.Reader) (sources []catalog.SourceStatus) {
+	for _, t := range m.listTables() {
+		prefix := newKey(sourcePrefix, uint64(t.getID()))
+		for key, encoded := range kv.ScanPrefix(store, prefix) {
+			sources = append(sources, catalog.SourceStatus{
+				Table: t.getName(), Source: string(key[len(prefix):]), Freshness: *decodeRecord[catalog.Freshness](encoded),
+			})
+		}
+	}
+	return sources
+}

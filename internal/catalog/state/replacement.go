@@ -1,0 +1,76 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// A file that replaces another takes many commits, but no snapshot may contain both files or
+// neither. Its batches are therefore hidden when they are committed. The last commit reveals
+// them and retracts the other load at one revision.
+
+// replacementBatch is a batch of a load that replaces another.
+type replacementBatch struct {
+	sequence           snapshot.Sequence
+	size               batchSize
+	load, replacedLoad string
+	isLast             bool
+}
+
+// hiddenBatch is excluded from the snapshots before RevealedAt, which is 0 until the batch is revealed or retracted.
+type hiddenBatch struct {
+	_          struct{} `cbor:",toarray"`
+	Sequence   snapshot.Sequence
+	Size       batchSize
+	Load       string
+	RevealedAt catalog.Revision
+}
+
+// applyReplacements follows the commit of batches to e, at the same revision.
+func (tx *transaction) applyReplacements(e *extent, batches []replacementBatch) {
+	for _, batch := range batches {
+		if batch.isLast {
+			tx.retractLoad(e.Table, batch.replacedLoad)
+			tx.revealLoad(e.Table, batch.load)
+		} else {
+			e.HiddenBatches = append(e.HiddenBatches, hiddenBatch{Sequence: batch.sequence, Size: batch.size, Load: batch.load})
+			tx.finishChange(e)
+		}
+	}
+}
+
+func (tx *transaction) revealLoad(table schema.TableID, load string) {
+	for key := range kv.ScanPrefix(tx.store, newLoadExtentPrefix(table, load)) {
+		e := tx.extents[snapshot.ExtentID(getLastNumber(key))]
+		if e != nil && e.revealBatches(tx.Revision, func(hidden hiddenBatch) bool { return hidden.Load == load }) {
+			tx.finishChange(e)
+		}
+	}
+}
+
+// revealBatches ends the hiding of the batches that isSelected accepts, and reports whether there were any.
+func (e *extent) revealBatches(revision catalog.Revision, isSelected func(hiddenBatch) bool) (isChanged bool) {
+	for index, hidden := range e.HiddenBatches {
+		if hidden.RevealedAt == 0 && isSelected(hidden) {
+			e.HiddenBatches[index].RevealedAt, isChanged = revision, true
+		}
+	}
+	return isChanged
+}
+
+// excludeHiddenBatches removes from version, which is e as of revision, the batches that were hidden then.
+func (e *extent) excludeHiddenBatches(version *snapshot.Extent, revision catalog.Revision) {
+	for _, hidden := range e.HiddenBatches {
+		if hidden.Sequence < version.BatchCount && (hidden.RevealedAt == 0 || revision < hidden.RevealedAt) {
+			version.Retracted = append(version.Retracted, snapshot.Span{Start: hidden.Sequence, End: hidden.Sequence + 1})
+			version.RecordCount -= hidden.Size.RecordCount
+			version.RawBytes -= min(hidden.Size.RawBytes, version.RawBytes)
+		}
+	}
+	slices.SortFunc(version.Retracted, func(a, b snapshot.Span) int { return cmp.Compare(a.Start, b.Start) })
+}

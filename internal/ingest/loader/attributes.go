@@ -1,0 +1,73 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/batch"
+)
+
+// followTagPrefix begins the tag of a load whose end a follower has not seen yet. The rest identifies the followed path.
+const followTagPrefix = "follow-"
+
+func isFollowTag(tag string) bool { return strings.HasPrefix(tag, followTagPrefix) }
+
+func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollowTag) }
+
+// getAttributes returns the attributes for the next commit. Only a follower removes a follow tag, so one is kept.
+func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
+	tags := slices.Clone(f.anchors.tags)
+	if addsFollowTag && f.followTag != "" {
+		tags = append(tags, f.followTag)
+	} else if index := slices.IndexFunc(f.stored.Tags, isFollowTag); index >= 0 {
+		tags = append(tags, f.stored.Tags[index])
+	}
+	return client.LoadAttributes{
+		Source: formatLabel(f.config.Source), State: state, Options: f.options.encode(), Tags: tags, Replaces: f.replacedID,
+	}
+}
+
+// completeLoad follows a pass that reached the end of the file. The last chunk
+// has usually made its commit unnecessary, but there may have been no new chunk.
+func (f *fileLoad) completeLoad(ctx context.Context) error {
+	lacksTag := f.isLive && !slices.Contains(f.stored.Tags, f.followTag)
+	if f.stored.Digest != "" && (f.stored.State != client.LoadComplete || lacksTag) {
+		return f.setAttributes(ctx, f.getAttributes(client.LoadComplete, f.isLive))
+	}
+	return nil
+}
+
+// dismissFailedAttempts follows a commit of this load, which now stands for the file in the check before billing.
+func (f *fileLoad) dismissFailedAttempts(ctx context.Context) error {
+	for _, attempt := range f.failedAttempts {
+		if err := SetAttributes(ctx, f.config.Cluster, f.config.Table, attempt, client.LoadAttributes{}); err != nil && !isConflict(err) {
+			return err
+		}
+	}
+	f.failedAttempts = nil
+	return nil
+}
+
+func (f *fileLoad) setAttributes(ctx context.Context, attributes client.LoadAttributes) error {
+	if f.stored.Offset > 0 {
+		attributes.Options = f.stored.Options // No record is parsed with this run's options.
+	}
+	_, err := f.commitChunk(ctx, newEmptyChunk(f.stored), attributes)
+	return err
+}
+
+// SetAttributes changes the attributes of load without storing a record. It is a conflict if the load has advanced.
+func SetAttributes(ctx context.Context, cluster Cluster, table string, load client.Load, attributes client.LoadAttributes) error {
+	empty := newEmptyChunk(load)
+	request := newLoadRequest(table, load, empty, empty.body)
+	request.Load.Attributes = &attributes
+	_, err := cluster.WriteBatch(ctx, request)
+	return err
+}
+
+func newEmptyChunk(load client.Load) *chunk {
+	return &chunk{endOffset: load.Offset, endDigest: cmp.Or(load.Digest, newPrefix().encodeDigest()), body: batch.Encode(&batch.Batch{})}
+}

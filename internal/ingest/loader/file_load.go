@@ -1,0 +1,115 @@
+package loader
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+// minChunkBytes is the size below which a chunk is not halved for a worker with little memory.
+const minChunkBytes = 256 << 10
+
+// chunkSource cuts a file into chunks, from the end of its stored prefix.
+type chunkSource interface {
+	// readChunks calls yield with each chunk in view that it has not yielded yet.
+	readChunks(view view, yield func(*chunk) error) error
+}
+
+// fileLoad moves one file into the table. It is not safe for concurrent use.
+type fileLoad struct {
+	*Loader
+	file       *input
+	chunkBytes int
+	// isStaged defers the first upload until every record has been parsed.
+	isStaged bool
+	// isFollowed is set for --follow. followTag is then added to the load, unless the input is a pipe.
+	isFollowed bool
+	followTag  string
+	// isLive is set while the followed path names the file.
+	isLive bool
+	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
+	uncontinuableID string
+	summary         Summary
+
+	// source is nil until the file has been identified, and again after an error. identify also sets the fields below.
+	source      chunkSource
+	fingerprint string
+	anchors     anchors
+	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
+	stored     client.Load
+	replacedID string
+	// failedAttempts are the loads of earlier versions of the file that stored nothing.
+	failedAttempts []client.Load
+}
+
+func (l *Loader) newFileLoad(file *input) fileLoad {
+	return fileLoad{Loader: l, file: file, chunkBytes: l.config.ChunkBytes}
+}
+
+// catchUp stores the records in view that are not stored yet.
+func (f *fileLoad) catchUp(ctx context.Context, view view) error {
+	view.guarded = newGuardedFile(f.file, view.size)
+	if !f.file.isPlainText(view) {
+		// The guard covers this pass only, and the file may have been rewritten since the last.
+		f.source = nil
+	}
+	var conflict error
+	for {
+		if f.source == nil {
+			previous := f.stored
+			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if conflict != nil && f.stored.ID == previous.ID && f.stored.Digest == previous.Digest {
+				f.source = nil
+				return conflict
+			}
+		}
+		err := f.transfer(ctx, view)
+		if err == nil {
+			if err = f.completeLoad(ctx); err == nil {
+				return nil
+			}
+		}
+		if f.source, conflict = nil, nil; isConflict(err) {
+			conflict = err // Another loader, or a request of a killed one, has advanced the load.
+		} else if !f.prepareRetry(err) {
+			return errors.Join(err, f.recordFailure(ctx, err))
+		}
+	}
+}
+
+// prepareRetry reports whether err has a remedy, and applies it.
+func (f *fileLoad) prepareRetry(err error) bool {
+	switch {
+	case errors.Is(err, errContinuedLine) && f.config.OnDifference == Replace && f.uncontinuableID != f.stored.ID:
+		f.uncontinuableID = f.stored.ID
+	case client.GetErrorCode(err) == string(errcode.TooLarge) && f.chunkBytes > minChunkBytes:
+		f.chunkBytes /= 2
+	default:
+		return false
+	}
+	return true
+}
+
+// recordFailure marks the load as incomplete if the file's content caused err, so
+// that the check before billing finds the file even though none of it may be stored.
+func (f *fileLoad) recordFailure(ctx context.Context, err error) error {
+	_, isUndecodable := errors.AsType[*decodeError](err)
+	code := errcode.Get(err)
+	// A followed archive is undecodable for as long as it is being written.
+	isBadContent := code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Expired ||
+		errors.Is(err, errContinuedLine) || (isUndecodable && !f.isFollowed)
+	if !isBadContent || f.stored.State == client.LoadIncomplete {
+		return nil
+	}
+	return f.setAttributes(ctx, f.getAttributes(client.LoadIncomplete, f.isLive))
+}
+
+func isConflict(err error) bool { return client.GetErrorCode(err) == string(errcode.Conflict) }
+
+func isNotFound(err error) bool { return client.GetErrorCode(err) == string(errcode.NotFound) }

@@ -1,0 +1,121 @@
+package loader
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+)
+
+// headBytes holds a header and the first record.
+const headBytes = 2 * logformat.MaxRecordBytes
+
+// errNoRecords means that a file has no record to store now. It may have some later.
+var errNoRecords = errors.New("no records")
+
+// head is the beginning of a text file.
+type head struct {
+	parser *logformat.Parser
+	// data ends with the first record.
+	data []byte
+	// fingerprint is the ID prefix of the loads whose files have this source and this first record.
+	fingerprint string
+	// start is view.start, and anchors identify the file if its first record is edited.
+	start   int64
+	anchors anchors
+}
+
+// readHead returns errNoRecords if view has no complete record.
+func (l *Loader) readHead(ctx context.Context, file *input, view view) (head, error) {
+	var err error
+	if view.start, err = file.findContentStart(view); err != nil {
+		return head{}, err
+	}
+	content, err := file.openText(view, 0)
+	if err != nil {
+		return head{}, err
+	}
+	defer content.Close()
+	data := make([]byte, headBytes)
+	length, isAtEnd, err := readAvailable(content, data)
+	if err != nil {
+		return head{}, err
+	}
+	data, isFinal := data[:length], isAtEnd && view.isFinal
+	if isAtEnd && !isFinal {
+		data = data[:bytes.LastIndexAny(data, "\r\n")+1]
+	}
+	parser, err := l.newParser(ctx, file.name, data, view.isFinal)
+	if err != nil {
+		return head{}, err
+	}
+	header, records := data[:parser.GetHeaderLength()], data[parser.GetHeaderLength():]
+	end := parser.FindRecordEnd(records, isFinal)
+	switch {
+	case end > 0:
+		data = slices.Clone(data[:len(header)+end])
+		return head{
+			parser: parser, data: data, fingerprint: l.computeFingerprint(bytes.TrimRight(data, "\r\n")), start: view.start,
+			anchors: l.computeAnchors(file.name, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
+		}, nil
+	case !isAtEnd:
+		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(header), logformat.ErrLongRecord)
+	case isFinal:
+		return head{}, cmp.Or(parser.CheckTrailer(records, 1+parser.CountLines(header)), errNoRecords)
+	}
+	return head{}, errNoRecords
+}
+
+// newParser returns the parser of the file that begins with data. It creates the table of an access log if that is missing.
+func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, isFinal bool) (*logformat.Parser, error) {
+	isEmpty := len(bytes.Trim(data, " \t\r\n\ufeff")) == 0
+	format := cmp.Or(l.config.Format, logformat.InferFormat(fileName, data, &l.config.Options))
+	switch {
+	case isEmpty && l.config.Format == "":
+		return nil, errNoRecords
+	case format == logformat.Parquet:
+		return nil, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
+	case isPartialMagic(data):
+		return nil, &decodeError{io.ErrUnexpectedEOF}
+	}
+	table, options, err := l.getDestination(ctx, getNewTableColumns(format))
+	if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
+		return nil, logformat.NewUnrecognizedError(data, l.config.Table)
+	}
+	if err != nil || isEmpty {
+		return nil, cmp.Or(err, errNoRecords)
+	}
+	parser, err := logformat.NewParser(format, table, options, data)
+	if err == nil && isFinal {
+		err = parser.CheckMappedFields(data)
+	}
+	if err != nil && l.config.Format == "" && !format.IsAccessLog() {
+		err = fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)
+	}
+	return parser, err
+}
+
+// isPartialMagic reports whether data is a compressed or Parquet file that ends within its magic number.
+func isPartialMagic(data []byte) bool {
+	return len(data) > 0 && slices.ContainsFunc([]string{"\x1f\x8b", "\x28\xb5\x2f\xfd", parquetMagic}, func(magic string) bool {
+		return strings.HasPrefix(magic, string(data))
+	})
+}
+
+// computeFingerprint returns the ID prefix of the loads of this source whose files begin with firstRecord.
+func (l *Loader) computeFingerprint(firstRecord []byte) string {
+	return l.hashWithSource(firstRecord) + "-"
+}
+
+func (l *Loader) hashWithSource(data []byte) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s", l.config.Source, l.config.Shard, data))
+	return hex.EncodeToString(sum[:10])
+}

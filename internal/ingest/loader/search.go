@@ -1,0 +1,99 @@
+package loader
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// The limits of the search for a rotated file. A file beyond them is reported as a gap.
+const (
+	// maxSearchDepth is the number of directories below the followed file's, as in archive/2024-03/.
+	maxSearchDepth = 2
+	// maxSearchEntries are listed, and the maxSearchFiles most recently modified are read.
+	maxSearchEntries = 100_000
+	maxSearchFiles   = 1000
+)
+
+var digitsPattern = regexp.MustCompile(`\d+`)
+
+// addDisplacedFiles searches near the followed path for a file that begins like the load. With
+// addsSiblings it also adds the files whose names differ from that file's only in their numbers,
+// because the log may have been rotated more than once while no follower ran.
+func (f *follower) addDisplacedFiles(ctx context.Context, loadID string, addsSiblings bool) error {
+	if f.beginsLikeLoad(ctx, f.path, loadID) {
+		return nil
+	}
+	directory := filepath.Dir(f.path)
+	names := listNearbyFiles(directory)
+	index := slices.IndexFunc(names[:min(len(names), maxSearchFiles)], func(name string) bool {
+		return f.beginsLikeLoad(ctx, filepath.Join(directory, name), loadID)
+	})
+	if index < 0 {
+		return ctx.Err()
+	}
+	siblingPattern := newSiblingPattern(names[index], filepath.Base(f.path))
+	for _, name := range names {
+		path, isSibling := filepath.Join(directory, name), addsSiblings && siblingPattern != nil && siblingPattern.MatchString(name)
+		if (name == names[index] || isSibling) && !slices.Contains(f.displacedPaths, path) {
+			f.displacedPaths = append(f.displacedPaths, path)
+		}
+	}
+	return nil
+}
+
+// beginsLikeLoad is false after any error, since most files in a log directory are not this log.
+func (f *follower) beginsLikeLoad(ctx context.Context, path, loadID string) bool {
+	file, err := openInput(ctx, path)
+	if err != nil {
+		return false
+	}
+	defer file.close()
+	view, _, err := file.getView()
+	if err != nil {
+		return false
+	}
+	view.isFinal = true
+	head, err := f.readHead(ctx, file, view)
+	return err == nil && strings.HasPrefix(loadID, head.fingerprint)
+}
+
+// listNearbyFiles returns the relative paths of the regular files in and below directory, most recently modified first.
+func listNearbyFiles(directory string) []string {
+	var names []string
+	timeByName := map[string]int64{}
+	// The callback returns no error, and skips what it cannot read.
+	_ = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, walkErr error) error {
+		switch {
+		case len(names) == maxSearchEntries:
+			return fs.SkipAll
+		case walkErr != nil || (entry.IsDir() && strings.Count(name, "/") >= maxSearchDepth):
+			return fs.SkipDir
+		}
+		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+			names, timeByName[name] = append(names, name), info.ModTime().UnixNano()
+		}
+		return nil
+	})
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(timeByName[b], timeByName[a]) })
+	return names
+}
+
+// newSiblingPattern matches the names that the same rotation scheme gives other files. The numbers in the
+// followed file's own name are fixed, so web1.log never claims the files of web2.log. It is nil if
+// rotatedName does not contain that name, because the scheme may then be shared with other logs.
+func newSiblingPattern(rotatedName, followedName string) *regexp.Regexp {
+	stem := strings.TrimSuffix(followedName, filepath.Ext(followedName))
+	before, after, found := strings.Cut(strings.TrimSuffix(strings.TrimSuffix(rotatedName, ".gz"), ".zst"), stem)
+	if !found || strings.IndexAny(after, "0123456789") == 0 {
+		return nil
+	}
+	generalize := func(text string) string { return digitsPattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), `\d+`) }
+	pattern, _ := regexp.Compile(`^` + generalize(before) + regexp.QuoteMeta(stem) + generalize(after) + `(\.gz|\.zst)?$`)
+	return pattern // It is nil if the name is not UTF-8.
+}

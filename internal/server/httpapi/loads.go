@@ -1,0 +1,46 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+)
+
+func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
+	var load client.LoadRange
+	if err := json.Unmarshal([]byte(encoded), &load); err != nil {
+		return nil, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
+	}
+	return &catalog.LoadRange{
+		ID: load.ID, Name: load.Name, Attributes: (*catalog.LoadAttributes)(load.Attributes),
+		StartOffset: load.StartOffset, StartDigest: load.StartDigest, EndOffset: load.EndOffset, EndDigest: load.EndDigest,
+	}, nil
+}
+
+func convertLoad(load catalog.Load) client.Load {
+	return client.Load{
+		ID: load.ID, Name: load.Name, Offset: load.Offset, Digest: load.Digest, Records: load.RecordCount,
+		LoadAttributes: client.LoadAttributes(load.Attributes), Freshness: convertFreshness(load.Freshness),
+	}
+}
+
+func convertIncompleteLoad(incomplete catalog.IncompleteLoad) client.IncompleteLoad {
+	return client.IncompleteLoad{Table: incomplete.Table, Load: convertLoad(incomplete.Load)}
+}
+
+func convertSource(source catalog.SourceStatus) client.SourceStatus {
+	return client.SourceStatus{Table: source.Table, Source: source.Source, Freshness: convertFreshness(source.Freshness)}
+}
+
+func convertFreshness(freshness catalog.Freshness) client.Freshness {
+	convertTime := func(microseconds int64) *time.Time {
+		if microseconds == 0 {
+			return nil
+		}
+		return new(time.UnixMicro(microseconds).UTC())
+	}
+	return client.Freshness{NewestRecordTime: convertTime(freshness.NewestTime), LastCommitTime: convertTime(freshness.CommitTime)}
+}
