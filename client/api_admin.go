@@ -54,14 +54,14 @@ type PinList struct {
 // Status is the body of GET /v1/status.
 type Status struct {
 	// Time is the catalog time. Nothing expires unless TimeConfirmed says that a majority of the clocks agrees.
-	Time          time.Time           `json:"time"`
-	TimeConfirmed bool                `json:"time_confirmed"`
-	Coordinators  []CoordinatorStatus `json:"coordinators"`
-	Workers       []WorkerStatus      `json:"workers"`
-	Sources []SourceStatus `json:"sources"`
-	IncompleteLoads []IncompleteLoad `json:"incomplete_loads"`
-	Shards        []ShardStatus       `json:"shards"`
-	Extents       int                 `json:"extents"`
+	Time            time.Time           `json:"time"`
+	TimeConfirmed   bool                `json:"time_confirmed"`
+	Coordinators    []CoordinatorStatus `json:"coordinators"`
+	Workers         []WorkerStatus      `json:"workers"`
+	Sources         []SourceStatus      `json:"sources"`
+	IncompleteLoads []IncompleteLoad    `json:"incomplete_loads"`
+	Shards          []ShardStatus       `json:"shards"`
+	Extents         int                 `json:"extents"`
 	// UnderReplicatedExtents counts the extents with fewer than two copies on live workers.
 	UnderReplicatedExtents int `json:"under_replicated_extents"`
 	// UnavailableExtents counts those of them with no copy on a live worker.

@@ -70,6 +70,10 @@ type LoadRange struct {
 	EndDigest   string `json:"end_digest"`
 	// Attributes is nil if they do not change.
 	Attributes *LoadAttributes `json:"attributes,omitempty"`
+	// Pipeline, unless 0, is a random number shared by consecutive ranges without Attributes that are sent concurrently.
+	// Such a range may be acknowledged before it is visible. Only the acknowledgement of a later range without
+	// Pipeline proves that all of them are part of the load.
+	Pipeline uint64 `json:"pipeline,omitempty"`
 }
 
 // SourceStatus describes the loads of one source into one table.

@@ -77,6 +77,9 @@ type LoadRange struct {
 	NewestTime int64
 	// Attributes is nil if they do not change, which keeps a follower's frequent commits small.
 	Attributes *LoadAttributes
+	// Pipeline, unless 0, is shared by consecutive ranges that one loader sends concurrently. A range
+	// that overtakes its predecessor is then no conflict: it is committed, but hidden until the load reaches it.
+	Pipeline uint64
 }
 
 // LoadFilter selects the loads whose IDs begin with IDPrefix and, unless Tags is empty, that have one of Tags.
@@ -107,8 +110,8 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:
 		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes",
 			load.ID, MaxLoadDigestBytes)
-	case load.EndOffset < load.StartOffset:
-		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is below start offset %d",
+	case load.EndOffset < load.StartOffset || (load.EndOffset == load.StartOffset && load.Attributes == nil):
+		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d",
 			load.EndOffset, load.ID, load.StartOffset)
 	case load.Attributes != nil && !load.Attributes.isValid(load.ID):
 		return Identity{}, errcode.New(errcode.InvalidInput,
@@ -127,6 +130,7 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutString(r.StartDigest)
 	writer.PutUint(r.EndOffset)
 	writer.PutString(r.EndDigest)
+	writer.PutUint(r.Pipeline)
 	writer.PutInt(r.NewestTime)
 	writer.PutBytes(wire.Marshal(r.Attributes))
 }
@@ -141,6 +145,7 @@ func decodeLoadRange(reader *wire.Reader, hasAttributes bool) *LoadRange {
 		EndDigest:   reader.ReadString(),
 	}
 	if hasAttributes {
+		decoded.Pipeline = reader.ReadUint()
 		if decoded.NewestTime = reader.ReadInt(); wire.Unmarshal(reader.ReadBytes(), &decoded.Attributes) != nil {
 			reader.Fail()
 		}

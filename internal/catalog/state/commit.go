@@ -41,6 +41,7 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 	}
 	check.storeIdentities(tx.store)
 	tx.appendGroup(e, group)
+	tx.applyVisibilityChanges(check.visibilityChanges)
 	tx.applyReplacements(e, check.replacements)
 	return tx.acknowledgeCommit(e)
 }

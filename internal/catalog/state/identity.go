@@ -31,6 +31,8 @@ type identityCheck struct {
 	recordTime int64
 	// replacements lists the New batches of loads that replace another.
 	replacements []replacementBatch
+	// visibilityChanges lists, in order, what the New batches do to early ranges.
+	visibilityChanges []visibilityChange
 }
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {

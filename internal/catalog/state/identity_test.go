@@ -167,5 +167,8 @@ func TestListLoadsByPrefix(t *testing.T) {
 	require.Equal(t, catalog.Retraction{BatchCount: 1, RecordCount: 10}, run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "abc"}))
 	loads, err := f.machine.ListLoads(f.store, testTable, catalog.LoadFilter{IDPrefix: "a"})
 	require.NoError(t, err)
-	require.Equal(t, []catalog.Load{{ID: "ab", Name: "/logs/ab", Offset: 25, Digest: "00000025 and more", RecordCount: 20}}, loads)
+	require.Equal(t, []catalog.Load{{
+		ID: "ab", Name: "/logs/ab", Offset: 25, Digest: "00000025 and more", RecordCount: 20,
+		Freshness: catalog.Freshness{CommitTime: f.now.UnixMicro()},
+	}}, loads)
 }

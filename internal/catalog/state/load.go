@@ -20,6 +20,8 @@ type loadRecord struct {
 	Load            catalog.Load    `cbor:"1,keyasint"`
 	LastBatch       catalog.BatchID `cbor:"2,keyasint"`
 	LastRecordCount uint64          `cbor:"3,keyasint"`
+	// EarlyRanges are committed, but begin beyond Load.Offset.
+	EarlyRanges []earlyRange `cbor:"4,keyasint,omitempty"`
 }
 
 func newLoadKey(table schema.TableID, id string) []byte {
@@ -59,6 +61,8 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 	}
 	switch load := &record.Load; {
 	case load.Offset == next.StartOffset && (!isStored || strings.HasPrefix(load.Digest, next.StartDigest)):
+	case isStored && record.acceptsEarlyRange(next):
+		return c.addEarlyRange(record, batch, id)
 	case isStored && c.isInGroup(record.LastBatch):
 		return catalog.Verdict{Outcome: catalog.Deferred}
 	case load.Offset == next.EndOffset && load.Digest == next.EndDigest:
@@ -90,8 +94,8 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 	if attributes.Replaces != "" {
 		isLast := attributes.State == catalog.LoadComplete
 		c.replacements = append(c.replacements, replacementBatch{
-			sequence: id.Sequence, size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes},
-			load: load.ID, replacedLoad: attributes.Replaces, isLast: isLast,
+			sizedBatch:   sizedBatch{sequence: id.Sequence, size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}, load: load.ID},
+			replacedLoad: attributes.Replaces, isLast: isLast,
 		})
 		if isLast {
 			attributes.Replaces = ""
@@ -110,6 +114,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 		c.pending.Put(newLoadExtentKey(c.table, next.ID, id.Extent), nil)
 	}
 	record.LastBatch, record.LastRecordCount = id, batch.RecordCount
+	c.appendEarlyRanges(record, next.Pipeline)
 	c.pending.Put(newLoadKey(c.table, load.ID), wire.Marshal(record))
 }
 

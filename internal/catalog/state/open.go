@@ -57,6 +57,9 @@ func (c *OpenExtent) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if writer.IsRemoved {
+		return nil, errcode.New(errcode.ShardUnavailable, "worker %q was removed from the cluster; send the batch to another", writer.Peer.Name)
+	}
 	if _, err := tx.findTableByID(c.Table); err != nil {
 		return nil, err
 	}

@@ -16,19 +16,18 @@ import (
 
 // replacementBatch is a batch of a load that replaces another.
 type replacementBatch struct {
-	sequence           snapshot.Sequence
-	size               batchSize
-	load, replacedLoad string
-	isLast             bool
+	sizedBatch
+	replacedLoad string
+	isLast       bool
 }
 
 // hiddenBatch is excluded from the snapshots before RevealedAt, which is 0 until the batch is revealed or retracted.
 type hiddenBatch struct {
-	_          struct{} `cbor:",toarray"`
-	Sequence   snapshot.Sequence
-	Size       batchSize
-	Load       string
-	RevealedAt catalog.Revision
+	_                       struct{} `cbor:",toarray"`
+	Sequence                snapshot.Sequence
+	Size                    batchSize
+	Load                    string
+	CommittedAt, RevealedAt catalog.Revision
 }
 
 // applyReplacements follows the commit of batches to e, at the same revision.
@@ -38,28 +37,37 @@ func (tx *transaction) applyReplacements(e *extent, batches []replacementBatch) 
 			tx.retractLoad(e.Table, batch.replacedLoad)
 			tx.revealLoad(e.Table, batch.load)
 		} else {
-			e.HiddenBatches = append(e.HiddenBatches, hiddenBatch{Sequence: batch.sequence, Size: batch.size, Load: batch.load})
-			tx.finishChange(e)
+			tx.hideBatch(e, batch.sizedBatch)
 		}
 	}
+}
+
+// hideBatch must run at the revision that commits the batch.
+func (tx *transaction) hideBatch(e *extent, batch sizedBatch) {
+	e.HiddenBatches = append(e.HiddenBatches, hiddenBatch{Sequence: batch.sequence, Size: batch.size, Load: batch.load, CommittedAt: tx.Revision})
+	tx.finishChange(e)
 }
 
 func (tx *transaction) revealLoad(table schema.TableID, load string) {
 	for key := range kv.ScanPrefix(tx.store, newLoadExtentPrefix(table, load)) {
 		e := tx.extents[snapshot.ExtentID(getLastNumber(key))]
-		if e != nil && e.revealBatches(tx.Revision, func(hidden hiddenBatch) bool { return hidden.Load == load }) {
+		if e != nil && tx.revealBatches(e, func(hidden hiddenBatch) bool { return hidden.Load == load }) {
 			tx.finishChange(e)
 		}
 	}
 }
 
 // revealBatches ends the hiding of the batches that isSelected accepts, and reports whether there were any.
-func (e *extent) revealBatches(revision catalog.Revision, isSelected func(hiddenBatch) bool) (isChanged bool) {
+func (tx *transaction) revealBatches(e *extent, isSelected func(hiddenBatch) bool) (isChanged bool) {
 	for index, hidden := range e.HiddenBatches {
 		if hidden.RevealedAt == 0 && isSelected(hidden) {
-			e.HiddenBatches[index].RevealedAt, isChanged = revision, true
+			e.HiddenBatches[index].RevealedAt, isChanged = tx.Revision, true
 		}
 	}
+	// A batch that was hidden in no snapshot needs no record.
+	e.HiddenBatches = slices.DeleteFunc(e.HiddenBatches, func(hidden hiddenBatch) bool {
+		return hidden.RevealedAt != 0 && tx.LastSnapshot < hidden.CommittedAt
+	})
 	return isChanged
 }
 

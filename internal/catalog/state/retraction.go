@@ -53,7 +53,7 @@ func (tx *transaction) retractBatches(e *extent, batches iter.Seq[sizedBatch], r
 	if len(added) > 0 {
 		e.Retractions = append(e.Retractions, added...)
 		slices.SortFunc(e.Retractions, func(a, b retraction) int { return cmp.Compare(a.Span.Start, b.Span.Start) })
-		e.revealBatches(tx.Revision, func(hidden hiddenBatch) bool { return e.findRetraction(hidden.Sequence) != nil })
+		tx.revealBatches(e, func(hidden hiddenBatch) bool { return e.findRetraction(hidden.Sequence) != nil })
 		tx.finishChange(e)
 	}
 }

@@ -195,6 +195,7 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	for _, id := range extentIDs {
 		tx.removeCopies(tx.extents[id], removed)
 	}
+	tx.sealExtentsOf(w)
 	w.IsRemoved, w.IsDown, w.IsDraining, tx.isRosterStale = true, true, false, true
 	tx.saveWorker(w)
 	return nil, nil

@@ -37,6 +37,8 @@ type fakeTable struct {
 	columns       []schema.Column
 	loads         map[string]client.Load
 	batchesByLoad map[string][]*batch.Batch
+	// earlyRequests are acknowledged, and wait for their load to reach them.
+	earlyRequests []client.BatchRequest
 }
 
 func newFakeCluster() *fakeCluster { return &fakeCluster{tables: map[string]*fakeTable{}} }
@@ -113,6 +115,14 @@ func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest)
 	if c.writesUntilKill == 0 && !c.commitsBeforeKill {
 		return nil, errKilled
 	}
+	response, err := c.commitBatch(request)
+	if c.writesUntilKill == 0 {
+		return nil, errKilled
+	}
+	return response, err
+}
+
+func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchResponse, error) {
 	rows, err := batch.Decode(request.Body)
 	if err != nil {
 		return nil, err
@@ -123,6 +133,9 @@ func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest)
 		return nil, fmt.Errorf("invalid load range %+v", update)
 	case update.EndOffset > update.StartOffset && stored.Offset == update.EndOffset && stored.Digest == update.EndDigest:
 		return &client.BatchResponse{Duplicate: true}, nil
+	case stored.Offset < update.StartOffset && update.Pipeline != 0:
+		table.earlyRequests = append(table.earlyRequests, request)
+		return &client.BatchResponse{}, nil
 	case stored.Offset != update.StartOffset || !strings.HasPrefix(stored.Digest, update.StartDigest):
 		return nil, &client.Error{Code: "conflict", Message: "the load has advanced"}
 	default:
@@ -138,8 +151,10 @@ func (c *fakeCluster) WriteBatch(_ context.Context, request client.BatchRequest)
 		}
 		table.loads[update.ID], table.batchesByLoad[update.ID] = stored, append(table.batchesByLoad[update.ID], rows)
 	}
-	if c.writesUntilKill == 0 {
-		return nil, errKilled
+	for _, early := range table.earlyRequests {
+		if early.Load.Pipeline == update.Pipeline && early.Load.StartOffset == update.EndOffset {
+			return c.commitBatch(early)
+		}
 	}
 	return &client.BatchResponse{}, nil
 }

@@ -90,6 +90,8 @@ func (f *fileLoad) prepareRetry(err error) bool {
 		f.uncontinuableID = f.stored.ID
 	case client.GetErrorCode(err) == string(errcode.TooLarge) && f.chunkBytes > minChunkBytes:
 		f.chunkBytes /= 2
+	case client.GetErrorCode(err) == string(errcode.Expired):
+		return f.widenCutoffMargin()
 	default:
 		return false
 	}

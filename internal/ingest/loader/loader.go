@@ -62,6 +62,8 @@ type Config struct {
 type Loader struct {
 	config  Config
 	options optionsDigest
+	// cutoffMargin is a time.Duration.
+	cutoffMargin atomic.Int64
 	// The totals of all files, for progress reports.
 	parsedCount, storedCount, rejectedCount atomic.Uint64
 }
@@ -73,6 +75,7 @@ func New(config Config) *Loader {
 	}
 	created := &Loader{config: config}
 	created.options = created.computeOptionsDigest()
+	created.widenCutoffMargin()
 	return created
 }
 

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -13,7 +14,7 @@ import (
 
 const (
 	// maxParallelChunks bounds the memory of one file. More would wait for the reader, which is serial.
-	maxParallelChunks = 8
+	maxParallelChunks = 12
 	// maxStagedMemoryBytes is the size of the encoded batches beyond which staging uses a temporary file.
 	maxStagedMemoryBytes = 32 << 20
 )
@@ -45,20 +46,20 @@ func (c *chunk) encode() {
 // transfer stores the rest of view. It holds one chunk back, because the commit of the last one says that the load is complete.
 func (f *fileLoad) transfer(ctx context.Context, view view) error {
 	var held *chunk
-	upload := func(next *chunk) (err error) {
+	uploads := newUploadPipeline(f)
+	err := f.produceChunks(ctx, view, func(next *chunk) (err error) {
 		if held != nil {
-			if err = f.storeChunk(ctx, held, client.LoadIncomplete); err != nil {
+			if err = uploads.startUpload(ctx, held); err != nil {
 				next = nil
 			}
 		}
 		held = next
 		return err
+	})
+	if uploadErr := uploads.waitForUploads(0); uploadErr != nil || held == nil {
+		return cmp.Or(err, uploadErr)
 	}
-	err := f.produceChunks(ctx, view, upload)
-	switch {
-	case held == nil:
-		return err
-	case err != nil:
+	if err != nil {
 		return errors.Join(err, f.storeChunk(ctx, held, client.LoadIncomplete))
 	}
 	return f.storeChunk(ctx, held, client.LoadComplete)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
@@ -28,6 +29,10 @@ func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column)
 	table, err := l.fetchTable(ctx, l.config.Table, newColumns)
 	if err != nil {
 		return nil, options, err
+	}
+	if table.RetainedSince != nil {
+		tracker := &cutoffTracker{loader: l, retainedSince: table.RetainedSince, fetchedAt: time.Now()}
+		options.GetTimeCutoff = func() int64 { return tracker.getCutoff(ctx) }
 	}
 	converted, err := convertTable(table)
 	return converted, options, err

@@ -14,30 +14,41 @@ import (
 
 // storeChunk stores the rejects first: once the load has advanced, nothing reads the chunk again.
 func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) error {
-	if len(next.rejects) > 0 {
-		if err := f.storeRejects(ctx, next); err != nil {
-			return fmt.Errorf("store rejects: %w", err)
-		}
-	}
-	response, err := f.commitChunk(ctx, next, f.getAttributes(state, true))
-	if err != nil {
+	if err := f.storeRejects(ctx, next); err != nil {
 		return err
 	}
+	response, err := f.commitChunk(ctx, next, f.getAttributes(state, true))
+	if err == nil {
+		f.countChunk(next, response)
+	}
+	return err
+}
+
+func (f *fileLoad) countChunk(next *chunk, response *client.BatchResponse) {
 	if response.Duplicate {
 		f.summary.PriorCount += uint64(next.rowCount)
-		return nil
+		return
 	}
 	f.summary.StoredCount += uint64(next.rowCount)
 	f.summary.RejectedCount += uint64(len(next.rejects))
 	f.storedCount.Add(uint64(next.rowCount))
 	f.rejectedCount.Add(uint64(len(next.rejects)))
+}
+
+func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
+	if len(next.rejects) == 0 {
+		return nil
+	}
+	if err := f.appendRejects(ctx, next); err != nil {
+		return fmt.Errorf("store rejects: %w", err)
+	}
 	return nil
 }
 
-// storeRejects advances a load of the same ID in the table of rejects. That load
+// appendRejects advances a load of the same ID in the table of rejects. That load
 // is ahead of the file's if a loader was killed between the two commits, so the
 // rejects below its offset are left out.
-func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
+func (f *fileLoad) appendRejects(ctx context.Context, next *chunk) error {
 	table, err := f.getRejectsTable(ctx)
 	if err != nil {
 		return err
@@ -92,8 +103,6 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 	if !reflect.DeepEqual(attributes, f.stored.LoadAttributes) {
 		request.Load.Attributes = &attributes
 	}
-	// While more chunks are waiting, each goes to another worker, so that no single one builds all segments.
-	request.IsSpread = attributes.State == client.LoadIncomplete && f.config.Shard == ""
 	response, err := f.config.Cluster.WriteBatch(ctx, request)
 	if err != nil {
 		return nil, err

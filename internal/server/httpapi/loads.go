@@ -15,7 +15,7 @@ func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 		return nil, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
 	}
 	return &catalog.LoadRange{
-		ID: load.ID, Name: load.Name, Attributes: (*catalog.LoadAttributes)(load.Attributes),
+		ID: load.ID, Name: load.Name, Pipeline: load.Pipeline, Attributes: (*catalog.LoadAttributes)(load.Attributes),
 		StartOffset: load.StartOffset, StartDigest: load.StartDigest, EndOffset: load.EndOffset, EndDigest: load.EndDigest,
 	}, nil
 }

@@ -3,8 +3,6 @@ package worker
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -22,6 +19,9 @@ import (
 
 // WriteTimeout limits a batch from the end of its body to its acknowledgement.
 const WriteTimeout = 30 * time.Second
+
+// cutoffMargin is how far the retention cutoff is expected to move between the parse of a batch and its commit.
+const cutoffMargin = 2 * time.Second
 
 // BatchRequest is one batch as a client sends it.
 type BatchRequest struct {
@@ -149,40 +149,18 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 	if err != nil {
 		return nil, err
 	}
-	if len(parsed.Rejects) > 0 {
-		if err := w.storeRejects(ctx, table, parsed.Rejects); err != nil {
-			return nil, fmt.Errorf("quarantine %d records: %w", len(parsed.Rejects), err)
-		}
+	if err := w.storeRejects(ctx, table, parsed.Rejects); err != nil {
+		return nil, err
 	}
 	request := replication.AppendRequest{Table: table, Shard: w.shard, Batch: records, Identity: identity}
 	if w.Format == "" && records == parsed.Batch {
 		request.Encoded = w.body
 	}
 	appended, err := w.worker.log.Append(ctx, request)
-	if err != nil {
+	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {
+		return w.storeUnexpired(ctx, table, identity)
+	} else if err != nil {
 		return nil, err
 	}
 	return &BatchResult{AppendResult: appended, RejectedCount: len(parsed.Rejects)}, nil
-}
-
-func (w *write) storeRejects(ctx context.Context, table *schema.Table, rejects []logformat.Reject) error {
-	rejectsTable, err := w.worker.catalog.CreateTable(ctx, logformat.GetRejectsTableName(table.Name), logformat.RejectsColumns, true)
-	if err != nil {
-		return err
-	}
-	records, err := logformat.NewRejectsBatch(rejectsTable.Schema, "http:"+w.shard, time.Now(), rejects)
-	if err != nil {
-		return err
-	}
-	// The records hold the time of rejection, so a retry is recognized by the request instead.
-	digest := sha256.New()
-	digest.Write(wire.Marshal([]any{table.ID, w.Identity}))
-	digest.Write(w.body)
-	var identityShard string
-	if w.Identity.ByContent {
-		identityShard = w.Shard
-	}
-	identity := catalog.NewContentIdentity([16]byte(digest.Sum(nil)), identityShard)
-	_, err = w.worker.log.Append(ctx, replication.AppendRequest{Table: rejectsTable.Schema, Shard: w.shard, Batch: records, Identity: identity})
-	return err
 }

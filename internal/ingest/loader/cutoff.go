@@ -1,0 +1,51 @@
+package loader
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// cutoffRefreshInterval bounds how long a follower misses a change of the table's retention.
+	cutoffRefreshInterval = time.Minute
+	// The cutoff moves on between the parse and the commit, so quarantine anticipates it by a margin, which doubles after each refusal.
+	minCutoffMargin = time.Second
+	maxCutoffMargin = 5 * time.Minute
+)
+
+// cutoffTracker estimates the time before which a table refuses records. It is safe for concurrent use.
+type cutoffTracker struct {
+	loader *Loader
+	mu     sync.Mutex
+	// retainedSince is the table's cutoff at fetchedAt, or nil if it had none.
+	retainedSince *time.Time
+	fetchedAt     time.Time
+}
+
+// getCutoff returns Unix microseconds. The catalog has the last word, so a failed refresh only delays a refusal.
+func (t *cutoffTracker) getCutoff(ctx context.Context) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.fetchedAt) >= cutoffRefreshInterval {
+		t.retainedSince, t.fetchedAt = nil, time.Now()
+		if table, err := t.loader.config.Cluster.GetTable(ctx, t.loader.config.Table); err == nil {
+			t.retainedSince = table.RetainedSince
+		}
+	}
+	if t.retainedSince == nil {
+		return math.MinInt64
+	}
+	return t.retainedSince.Add(time.Since(t.fetchedAt) + time.Duration(t.loader.cutoffMargin.Load())).UnixMicro()
+}
+
+// widenCutoffMargin reports whether parsing a refused chunk again may quarantine its expired records.
+func (l *Loader) widenCutoffMargin() bool {
+	margin := max(minCutoffMargin, 2*time.Duration(l.cutoffMargin.Load()))
+	if !l.config.Options.Quarantine || margin > maxCutoffMargin {
+		return false
+	}
+	l.cutoffMargin.Store(int64(margin))
+	return true
+}
