@@ -18,6 +18,8 @@ const (
 	checkAnswer          check = "answer"          // an answer equals the naive one on its snapshot
 	checkReplay          check = "replay"          // a snapshot never changes
 	checkIdentifiers     check = "identifiers"     // batch and snapshot IDs are never reused
+	checkTime            check = "time"            // now() is never ahead of the true time, and never decreases
+	checkExpiry          check = "expiry"          // a snapshot has exactly the records from its cutoff on, and none expires early
 	checkErrorCode       check = "error-code"      // a fault causes only retryable errors
 	checkRefusal         check = "refusal"         // a request that cannot be served correctly fails
 	checkDurability      check = "durability"      // after healing, every snapshot can be read
@@ -55,6 +57,7 @@ func (c *cluster) healAndVerify() {
 		}
 	}
 	c.checkHistory(inventories)
+	c.verifyExpiry()
 }
 
 func (c *cluster) checkHistory(inventories map[snapshot.ID][][]string) {

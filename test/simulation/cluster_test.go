@@ -37,6 +37,7 @@ type cluster struct {
 	network               *simnet.Network
 	coordinators, workers []*machine
 	history               history
+	expiry                expiryHistory
 	// client is the transport of all clients.
 	client rpc.Transport
 	// filter, if set, decides the fate of messages.
@@ -96,6 +97,7 @@ func (c *cluster) initialize() {
 	require.NoError(c.t, err)
 	c.start(c.workers...)
 	c.waitUntilStarted(c.workers...)
+	c.createExpiringTable()
 }
 
 func (c *cluster) filterMessage(message simnet.Message) simnet.Verdict {
@@ -164,6 +166,7 @@ func (c *cluster) heal() {
 	c.network.SetFaults(healthyNetwork)
 	for _, m := range c.listMachines() {
 		m.setDiskFaults(diskFaults{})
+		m.setClockSkew(0)
 		c.network.Resume(m.name)
 		m.start()
 	}

@@ -32,7 +32,7 @@ type fault func(i *injector, ctx context.Context, random *rand.Rand)
 var faults = []fault{
 	(*injector).crashMachine, (*injector).crashDuringDiskOperation, (*injector).cutAllPower, (*injector).pauseMachine,
 	(*injector).partitionNetwork, (*injector).degradeNetwork, (*injector).degradeDisk, (*injector).drainWorker,
-	(*injector).loseDisk, (*injector).loseDisk, (*injector).interruptCommit,
+	(*injector).loseDisk, (*injector).loseDisk, (*injector).interruptCommit, (*injector).stepClocks,
 }
 
 // drawVictim favors the leader, whose failure has the most consequences.
@@ -120,6 +120,20 @@ func (i *injector) degradeDisk(ctx context.Context, random *rand.Rand) {
 	}))
 	waitForFaultEnd(ctx, random)
 	victim.setDiskFaults(diskFaults{})
+}
+
+// stepClocks makes the clocks of any number of coordinators wrong, each by another amount, and may restart one.
+func (i *injector) stepClocks(ctx context.Context, random *rand.Rand) {
+	for _, index := range random.Perm(len(i.coordinators))[:1+random.IntN(len(i.coordinators))] {
+		// Two wrong clocks must not agree, because together they could be a majority.
+		skew := time.Duration(1+index+len(i.coordinators)*random.IntN(200)) * time.Hour
+		i.coordinators[index].setClockSkew(drawElement(random, []time.Duration{skew, -skew}))
+		defer i.coordinators[index].setClockSkew(0)
+	}
+	if random.IntN(2) == 0 {
+		i.crashMachine(ctx, random)
+	}
+	sleep(ctx, drawDuration(random, 15*time.Second))
 }
 
 // drainWorker moves a worker's copies away, which makes repair delete copies. At most

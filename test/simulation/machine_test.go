@@ -49,6 +49,8 @@ type machine struct {
 	node any
 	// diskFaults outlasts a restart.
 	diskFaults diskFaults
+	// clockSkew is the error of a coordinator's wall clock. It outlasts a restart too.
+	clockSkew time.Duration
 }
 
 type diskFaults struct {
@@ -183,6 +185,16 @@ func (m *machine) update(change func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	change()
+}
+
+func (m *machine) setClockSkew(skew time.Duration) {
+	m.cluster.trace.record("clock skew of %s: %v", m.name, skew)
+	m.update(func() { m.clockSkew = skew })
+}
+
+func (m *machine) readWallClock() (now time.Time) {
+	m.update(func() { now = time.Now().Add(m.clockSkew) })
+	return now
 }
 
 func (m *machine) setDiskFaults(faults diskFaults) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -45,8 +46,9 @@ var (
 
 type writeRequest struct {
 	Identity worker.Identity
-	Shard    string
-	CSV      []byte
+	// Table is tableName if empty.
+	Table, Shard string
+	CSV          []byte
 }
 
 type queryRequest struct {
@@ -55,15 +57,16 @@ type queryRequest struct {
 }
 
 type queryReply struct {
-	Snapshot snapshot.ID
-	Rows     [][]string
+	Snapshot      snapshot.ID
+	Rows          [][]string
+	RetainedSince *int64
 }
 
 func (c *cluster) startCoordinator(_ context.Context, p *process) (any, func(), error) {
 	node, err := coordinator.Start(coordinator.Config{
 		Mux: p.mux, MinTransferEntries: minTransferEntries,
 		Catalog: service.Config{
-			RepairDelay: time.Second,
+			RepairDelay: time.Second, ReadWallClock: p.machine.readWallClock,
 			Consensus: consensus.Config{
 				Name: p.machine.name, Members: c.listCoordinatorPeers(), Transport: p.transport, Logger: c.trace.newLogger(p.machine.name),
 				FS: p.disk.fs, Directory: dataDirectory, State: p.disk.state, CheckpointEntries: 16, RetainedEntries: 16,
@@ -95,7 +98,7 @@ func executeStatement(ctx context.Context, node *coordinator.Coordinator, reques
 	if err != nil {
 		return nil, err
 	}
-	reply := &queryReply{Snapshot: result.Snapshot}
+	reply := &queryReply{Snapshot: result.Snapshot, RetainedSince: result.RetainedSince}
 	for _, row := range result.Rows {
 		cells := make([]string, len(row))
 		for index, cell := range row {
@@ -124,7 +127,7 @@ func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), err
 	}
 	writeProcedure.Handle(p.mux, func(ctx context.Context, request *writeRequest) (*worker.BatchResult, error) {
 		return node.WriteBatch(ctx, &worker.BatchRequest{
-			Table: tableName, Shard: request.Shard, Identity: request.Identity,
+			Table: cmp.Or(request.Table, tableName), Shard: request.Shard, Identity: request.Identity,
 			Format: logformat.CSV, Body: bytes.NewReader(request.CSV), BodyBytes: int64(len(request.CSV)),
 		})
 	})

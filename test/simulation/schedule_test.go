@@ -63,6 +63,7 @@ func runSchedule(t *testing.T, seed uint64, sum *totals) uint64 {
 		startActor(c.runReader)
 		startActor(c.runReader)
 		startActor(c.runRepeater)
+		startActor(c.runExpiryClient)
 
 		// A schedule uses only a few kinds of fault, so that they repeat and combine.
 		i := &injector{cluster: c, backups: map[*machine][]disk{}, lostDisks: map[*machine]bool{}}
