@@ -137,6 +137,14 @@ func (r *Reservation) GetBytes() int64 {
 	return r.byteCount
 }
 
+// GetMaxBytes returns the size above which the reservation fails with errcode.TooLarge.
+func (r *Reservation) GetMaxBytes() int64 {
+	if r == nil {
+		return unlimitedBytes
+	}
+	return r.pool.getLargeLimit()
+}
+
 // GetShareBytes returns how many more bytes work should plan with, if it can choose the size of its tables or slices.
 // The result is advice, and reserves nothing.
 func (r *Reservation) GetShareBytes() int64 {

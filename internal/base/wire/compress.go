@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"sync"
 
@@ -11,7 +12,9 @@ import (
 // minCompressedBytes is the size below which a cold compressor costs more time than it saves on a link.
 const minCompressedBytes = 4 << 10
 
-// A compressed payload ends with a byte that names its form.
+// A compressed payload ends with a byte that names its form. In a deflated one, the original size precedes that in sizeBytes.
+const sizeBytes = 4
+
 const (
 	formPlain = iota
 	formDeflated
@@ -31,7 +34,15 @@ func Compress(payload []byte) []byte {
 	deflater.Reset(output)
 	must(deflater.Write(payload)) // A bytes.Buffer does not fail.
 	must(0, deflater.Close())
-	return append(output.Bytes(), formDeflated)
+	return append(binary.LittleEndian.AppendUint32(output.Bytes(), uint32(len(payload))), formDeflated)
+}
+
+// GetDecompressedSize returns the size of the result of Decompress, which for repetitive text is a thousand times its input.
+func GetDecompressedSize(compressed []byte) int {
+	if len(compressed) > sizeBytes && compressed[len(compressed)-1] == formDeflated {
+		return int(binary.LittleEndian.Uint32(compressed[len(compressed)-1-sizeBytes:]))
+	}
+	return max(0, len(compressed)-1)
 }
 
 var inflaterPool = sync.Pool{New: func() any { return flate.NewReader(nil) }}
@@ -45,11 +56,17 @@ func Decompress(compressed []byte) ([]byte, error) {
 	if form == formPlain {
 		return body, nil
 	}
+	// Deflate expands at most maxRatio times, so a damaged size cannot exhaust the memory.
+	const maxRatio = 1032
+	size := GetDecompressedSize(compressed)
+	if form != formDeflated || len(body) < sizeBytes || size > maxRatio*len(body) {
+		return nil, ErrMalformed
+	}
 	inflater := inflaterPool.Get().(io.Reader)
 	defer inflaterPool.Put(inflater)
-	must(0, inflater.(flate.Resetter).Reset(bytes.NewReader(body), nil))
-	output := bytes.NewBuffer(make([]byte, 0, 3*len(body)+bytes.MinRead))
-	if _, err := output.ReadFrom(inflater); err != nil || form != formDeflated {
+	must(0, inflater.(flate.Resetter).Reset(bytes.NewReader(body[:len(body)-sizeBytes]), nil))
+	output := bytes.NewBuffer(make([]byte, 0, size+bytes.MinRead))
+	if _, err := output.ReadFrom(io.LimitReader(inflater, int64(size)+1)); err != nil || output.Len() != size {
 		return nil, ErrMalformed
 	}
 	return output.Bytes(), nil

@@ -39,8 +39,8 @@ type ExchangeOperator interface {
 type Config struct {
 	Self      rpc.Peer
 	Transport rpc.Transport
-	// DecodeOperation returns the Operator for an encoded operation.
-	DecodeOperation func(operation []byte) (Operator, error)
+	// DecodeOperation returns the Operator for an encoded operation. It serves the one request of ctx.
+	DecodeOperation func(ctx context.Context, operation []byte) (Operator, error)
 	// Seed must differ between runs of the same node.
 	Seed uint64
 	// Memory and Cores are the node's. Nil is unlimited.

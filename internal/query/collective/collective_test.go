@@ -91,7 +91,9 @@ func newTestCluster(t *testing.T, seed uint64, workerCount int) *testCluster {
 		peers = append(peers, rpc.Peer{Name: fmt.Sprint("w", index)})
 		worker.node = NewNode(Config{
 			Self: peers[index], Transport: c.network.Listen(peers[index].Name, mux), Seed: uint64(index),
-			DecodeOperation: func(operation []byte) (Operator, error) { return listOperator{worker, operation}, nil },
+			DecodeOperation: func(_ context.Context, operation []byte) (Operator, error) {
+				return listOperator{worker, operation}, nil
+			},
 		})
 		worker.node.Register(mux)
 		t.Cleanup(worker.node.Close)

@@ -64,7 +64,7 @@ func runWithSlowCluster(t *testing.T, workerCount, dayCount int, workTime time.D
 			mux, operator := new(rpc.Mux), &slowOperator{workTime: workTime, scanCount: &c.scanCount}
 			node := NewNode(Config{
 				Self: peer, Transport: c.network.Listen(peer.Name, mux), Seed: uint64(index),
-				DecodeOperation: func([]byte) (Operator, error) { return operator, nil },
+				DecodeOperation: func(context.Context, []byte) (Operator, error) { return operator, nil },
 			})
 			node.Register(mux)
 			node.PutDirectory(directory)

@@ -52,7 +52,7 @@ func (n *Node) nameWorker(err error) error {
 }
 
 func (n *Node) serve(ctx context.Context, session *Session, request *request) (*reply, error) {
-	operator, err := n.config.DecodeOperation(request.operation)
+	operator, err := n.config.DecodeOperation(ctx, request.operation)
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,8 @@ type Request struct {
 	Method      Method    `cbor:"8,keyasint,omitempty"`
 	NoCache     bool      `cbor:"9,keyasint,omitempty"`
 	Owner       ViewOwner `cbor:"10,keyasint"`
+	// MaxResultBytes limits EstimateResultBytes, since the coordinator may have less memory than the driver.
+	MaxResultBytes int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/lru"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
@@ -115,7 +117,16 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		reply.Rows, err = postprocess.Apply(ctx, request.Query, groupRows)
 	}
 	if err == nil {
-		err = reservation.Grow(ctx, EstimateResultBytes(reply.Rows))
+		err = reserveResult(ctx, reply.Rows, request.MaxResultBytes)
 	}
 	return reply, err
+}
+
+func reserveResult(ctx context.Context, rows [][]value.Value, maxBytes int64) error {
+	byteCount := EstimateResultBytes(rows)
+	if maxBytes > 0 && byteCount > maxBytes {
+		return errcode.New(errcode.TooLarge, "the result of %d rows needs %s of memory, but the coordinator's --memory allows %s for one query",
+			len(rows), memory.Size(byteCount).Describe(), memory.Size(maxBytes).Describe())
+	}
+	return memory.GetReservation(ctx).Grow(ctx, byteCount)
 }

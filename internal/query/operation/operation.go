@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -73,8 +74,8 @@ type Executor struct {
 	Parallelism int
 }
 
-// Decode returns the operator for an encoded operation.
-func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
+// Decode returns the operator for an encoded operation. It allocates from the memory.Reservation of ctx.
+func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Operator, error) {
 	reader := wire.NewReader(encoded)
 	kind, isText, scope, request := reader.ReadUint(), reader.ReadBool(), reader.ReadBytes(), reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
@@ -87,6 +88,7 @@ func (e *Executor) Decode(encoded []byte) (collective.Operator, error) {
 		return operator, wire.UnmarshalStrictly(scope, &operator.scope)
 	case kindTopK:
 		operator := &topKOperator{scanner: scans, Operator: topk.Operator{Format: topk.KeyFormat{Hasher: e.Hasher, IsText: isText}}}
+		operator.Memory = memory.NewAllowance(ctx)
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)
 	case kindRank:
 		operator := &rankOperator{scanner: scans, Operator: rank.Operator{IsText: isText}}

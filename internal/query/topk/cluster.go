@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -71,7 +72,19 @@ func (s *search) requestKeys(ctx context.Context, method string, request Request
 		return header{}, nil, err
 	}
 	request.Order = s.Order
-	return s.newOperator(request).mergeKeys(reports)
+	operator, bestBytes := s.newOperator(request), 0
+	for _, group := range s.best {
+		bestBytes += len(group.Key.Key)
+	}
+	// The verified keys of earlier rounds stay in memory beside those of this one.
+	bestMemory := memory.NewAllowance(ctx)
+	defer bestMemory.Release()
+	if err := bestMemory.Cover(int64(bestBytes)); err != nil {
+		return header{}, nil, err
+	}
+	operator.Memory = memory.NewAllowance(ctx)
+	defer operator.Memory.Release()
+	return operator.mergeKeys(reports)
 }
 
 // countExactly adds the best groups among the keys that request selects to the

@@ -20,7 +20,16 @@ type keyEntry struct {
 
 func (e keyEntry) toGroup() Group { return Group{Key: value.New(e.key), Total: e.total} }
 
-const intKeySize = 8
+const (
+	intKeySize = 8
+	// keyCopyCount is how often a listed key is in memory at once: in its source list, in an entry, and in a buffer that grows.
+	keyCopyCount = 3
+)
+
+// coverKeys reserves the memory for lists of listBytes in all.
+func (o *Operator) coverKeys(listBytes int) error {
+	return o.Memory.Cover(keyCopyCount * int64(listBytes))
+}
 
 func (o *Operator) hasKeyExcess() bool { return o.Kind == Keys && !o.IsDivisible() }
 
@@ -52,7 +61,7 @@ func (o *Operator) encodeKeyReport(head header, list []byte) []byte {
 }
 
 // reportKeys lists the selected keys; with a limit, only those above the residual.
-func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header) []byte {
+func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header) (_ []byte, err error) {
 	minWeight := uint64(0)
 	if o.hasKeyExcess() {
 		minWeight = head.residual + 1
@@ -62,22 +71,30 @@ func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header
 	source.ScanEntries(ranges, minWeight, func(entries []Entry) {
 		head.taskEntryCount += uint64(len(entries))
 		for _, entry := range entries {
+			if err != nil {
+				return
+			}
 			key = source.AppendKey(key[:0], entry)
+			err = o.coverKeys(len(writer.Buffer) + len(key))
 			o.writeKey(&writer, value.Key(key), source.GetTotal(entry), entry.Weight-head.residual)
 		}
 	})
-	return o.encodeKeyReport(head, writer.Buffer)
+	if err != nil {
+		return nil, err
+	}
+	return o.encodeKeyReport(head, writer.Buffer), nil
 }
 
 // reportFirstKeys lists the task's first MergeLimit keys. A key among the first
 // MergeLimit of all tasks is in the list of every task that has it, so its merged total is exact.
-func (o *Operator) reportFirstKeys(source Source, ranges []keyhash.Range, head header) []byte {
+func (o *Operator) reportFirstKeys(source Source, ranges []keyhash.Range, head header) (_ []byte, err error) {
 	var first []keyEntry
+	var firstBytes int
 	var last value.Value // valid once MergeLimit keys precede any later key
 	var buffer []byte
 	source.ScanEntries(ranges, 0, func(entries []Entry) {
 		for _, entry := range entries {
-			if o.OnlyNullSums && (entry.Weight > 0 || source.GetTotal(entry).Valid) {
+			if err != nil || o.OnlyNullSums && (entry.Weight > 0 || source.GetTotal(entry).Valid) {
 				continue
 			}
 			buffer = source.AppendKey(buffer[:0], entry)
@@ -85,13 +102,24 @@ func (o *Operator) reportFirstKeys(source Source, ranges []keyhash.Range, head h
 				continue
 			}
 			first = append(first, keyEntry{key: value.Key(buffer), total: source.GetTotal(entry)})
-			if len(first) >= 2*o.MergeLimit {
+			if firstBytes += len(buffer); len(first) >= 2*o.MergeLimit {
 				first = o.keepFirstKeys(first)
-				last = value.New(first[len(first)-1].key)
+				last, firstBytes = value.New(first[len(first)-1].key), countKeyBytes(first)
 			}
+			err = o.coverKeys(firstBytes)
 		}
 	})
-	return o.encodeKeyReport(head, o.encodeKeys(o.keepFirstKeys(first)))
+	if err != nil {
+		return nil, err
+	}
+	return o.encodeKeyReport(head, o.encodeKeys(o.keepFirstKeys(first))), nil
+}
+
+func countKeyBytes(entries []keyEntry) (byteCount int) {
+	for index := range entries {
+		byteCount += len(entries[index].key)
+	}
+	return byteCount
 }
 
 // isKeyAfter is compareKeys(a, b) > 0, without converting a.
@@ -128,16 +156,25 @@ func (o *Operator) mergeKeys(reports [][]byte) (header, []keyEntry, error) {
 	return head, entries, err
 }
 
+// openKeyList returns a list without its compression, once there is memory for it beside entries of entryBytes.
+func (o *Operator) openKeyList(list []byte, entryBytes int) ([]byte, error) {
+	if !o.Format.IsText {
+		return list, o.coverKeys(entryBytes + len(list))
+	}
+	if err := o.coverKeys(entryBytes + wire.GetDecompressedSize(list)); err != nil {
+		return nil, err
+	}
+	return wire.Decompress(list)
+}
+
 // sumKeys adds the entries of equal keys, and returns them in order of first appearance.
 func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 	var entries []keyEntry
-	indexes := map[value.Key]int{}
+	indexes, entryBytes := map[value.Key]int{}, 0
 	for _, list := range lists {
-		if o.Format.IsText {
-			var err error
-			if list, err = wire.Decompress(list); err != nil {
-				return nil, err
-			}
+		list, err := o.openKeyList(list, entryBytes)
+		if err != nil {
+			return nil, err
 		}
 		reader := wire.NewReader(list)
 		for reader.HasMore() {
@@ -151,6 +188,7 @@ func (o *Operator) sumKeys(lists [][]byte) ([]keyEntry, error) {
 				index = len(entries)
 				entries = append(entries, keyEntry{key: value.Key(key)})
 				indexes[entries[index].key] = index
+				entryBytes += len(key) + decodedKeyBytes/keyCopyCount
 			}
 			entry := &entries[index]
 			entry.total = entry.total.Add(readTotal(reader))

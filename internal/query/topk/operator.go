@@ -2,6 +2,7 @@ package topk
 
 import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -22,6 +23,8 @@ func (f KeyFormat) hashKey(key value.Key) keyhash.Hash {
 type Operator struct {
 	Request
 	Format KeyFormat
+	// Memory, if set, covers the lists of keys. Their number is planned, but a key may have 64 KiB.
+	Memory *memory.Allowance
 }
 
 // Report answers the request for one task.
@@ -39,9 +42,9 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 	case Buckets:
 		return o.reportBuckets(source, ranges, head), nil
 	case Keys:
-		return o.reportKeys(source, ranges, head), nil
+		return o.reportKeys(source, ranges, head)
 	default:
-		return o.reportFirstKeys(source, ranges, head), nil
+		return o.reportFirstKeys(source, ranges, head)
 	}
 }
 
