@@ -48,24 +48,27 @@ type Array struct {
 func CountBlocks(valueCount int) int { return (valueCount + BlockSize - 1) / BlockSize }
 
 // Pack returns the Array of values. The last block is padded with its minimum.
-func Pack(values []uint32) Array {
-	if len(values) == 0 {
-		return Array{}
-	}
-	blocks := make([]Block, 0, CountBlocks(len(values)))
+func Pack(values []uint32) (packed Array) {
+	packed.Repack(values)
+	return packed
+}
+
+// Repack replaces the array with Pack(values), and reuses its memory.
+func (a *Array) Repack(values []uint32) {
+	a.Blocks = slices.Grow(a.Blocks[:0], CountBlocks(len(values)))
 	size := 0
 	for chunk := range slices.Chunk(values, BlockSize) {
 		block := Block{Offset: uint32(size)}
 		block.Min, block.Max = findBounds(chunk)
-		blocks = append(blocks, block)
+		a.Blocks = append(a.Blocks, block)
 		size += block.getWidth() * bytesPerBit
 	}
-	data := make([]byte, size+paddingBytes)
-	for index, block := range blocks {
+	a.Data = slices.Grow(a.Data[:0], size+paddingBytes)[:size+paddingBytes]
+	clear(a.Data)
+	for index, block := range a.Blocks {
 		chunk := values[index*BlockSize : min((index+1)*BlockSize, len(values))]
-		packBlock(data[block.Offset:], chunk, block.Min, uint(block.getWidth()))
+		packBlock(a.Data[block.Offset:], chunk, block.Min, uint(block.getWidth()))
 	}
-	return Array{Blocks: blocks, Data: data}
 }
 
 // NewZeros returns an Array of valueCount zeros.

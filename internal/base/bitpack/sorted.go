@@ -7,8 +7,13 @@ import (
 	"unsafe"
 )
 
-// sortedBlockSize values of width w occupy exactly w words.
-const sortedBlockSize = 64
+// SortedBlockSize values of width w occupy exactly w words.
+const SortedBlockSize = 64
+
+// CountSortedBlocks returns the number of blocks of a SortedArray of valueCount values.
+func CountSortedBlocks(valueCount int) int {
+	return (valueCount + SortedBlockSize - 1) / SortedBlockSize
+}
 
 // SortedBlock describes 64 values, stored as differences from the first.
 type SortedBlock struct {
@@ -26,16 +31,16 @@ type SortedArray struct {
 
 // PackSorted returns the SortedArray of the ascending numbers.
 func PackSorted(numbers []int64) SortedArray {
-	blocks := make([]SortedBlock, 0, len(numbers)/sortedBlockSize+1)
+	blocks := make([]SortedBlock, 0, len(numbers)/SortedBlockSize+1)
 	wordCount := uint32(0)
-	for chunk := range slices.Chunk(numbers, sortedBlockSize) {
+	for chunk := range slices.Chunk(numbers, SortedBlockSize) {
 		width := uint32(bits.Len64(uint64(chunk[len(chunk)-1] - chunk[0])))
 		blocks = append(blocks, SortedBlock{First: chunk[0], Offset: wordCount, Width: width})
 		wordCount += (width*uint32(len(chunk)) + 63) / 64
 	}
 	words := make([]uint64, wordCount+2)
 	for index, number := range numbers {
-		block := &blocks[index/sortedBlockSize]
+		block := &blocks[index/SortedBlockSize]
 		word, shift := block.locate(index)
 		difference := uint64(number - block.First)
 		words[word] |= difference << shift
@@ -45,13 +50,13 @@ func PackSorted(numbers []int64) SortedArray {
 }
 
 func (b *SortedBlock) locate(index int) (word, shift uint32) {
-	bitOffset := uint32(index) % sortedBlockSize * b.Width
+	bitOffset := uint32(index) % SortedBlockSize * b.Width
 	return b.Offset + bitOffset/64, bitOffset % 64
 }
 
 // Get returns the value at index.
 func (a *SortedArray) Get(index int) int64 {
-	return a.getInBlock(&a.Blocks[uint(index)/sortedBlockSize], index)
+	return a.getInBlock(&a.Blocks[uint(index)/SortedBlockSize], index)
 }
 
 func (a *SortedArray) getInBlock(block *SortedBlock, index int) int64 {
@@ -60,11 +65,11 @@ func (a *SortedArray) getInBlock(block *SortedBlock, index int) int64 {
 	return block.First + int64(difference&(1<<block.Width-1))
 }
 
-// Decode sets numbers to the values from index start on, which is a multiple of BlockSize.
+// Decode sets numbers to the values from index start on, which is a multiple of SortedBlockSize.
 func (a *SortedArray) Decode(start int, numbers []int64) {
 	data := getBytes(a.Words)
-	for blockIndex := start / sortedBlockSize; len(numbers) > 0; blockIndex++ {
-		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), sortedBlockSize)]
+	for blockIndex := start / SortedBlockSize; len(numbers) > 0; blockIndex++ {
+		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), SortedBlockSize)]
 		numbers = numbers[len(chunk):]
 		if maybeDecodeSorted(data[8*block.Offset:], block, chunk) {
 			continue
@@ -91,12 +96,12 @@ func (a *SortedArray) Gather(indexes []uint32, valueCount uint32, numbers []int6
 			numbers[position] = 0
 			continue
 		}
-		block := &blocks[index/sortedBlockSize]
+		block := &blocks[index/SortedBlockSize]
 		if block.Width > maxUnalignedWidth {
 			numbers[position] = a.Get(int(index))
 			continue
 		}
-		bitOffset := uint(block.Offset)*64 + uint(index%sortedBlockSize*block.Width)
+		bitOffset := uint(block.Offset)*64 + uint(index%SortedBlockSize*block.Width)
 		word := binary.LittleEndian.Uint64(data[bitOffset/8 : bitOffset/8+8])
 		numbers[position] = block.First + int64(word>>(bitOffset%8)&(1<<(block.Width&63)-1))
 	}

@@ -162,3 +162,6 @@ func appendPage(output []byte, entries []entry, suffixes []byte, codes *headerCo
 	}
 	return slices.Insert(output, start, directory...)
 }
+
+// GetLastText returns the argument of the last AddText. It is valid until the next one.
+func (w *Writer) GetLastText() []byte { return w.previous }

@@ -1,133 +1,121 @@
 package segment
 
 import (
-	"fmt"
+	"context"
 	"iter"
-	"maps"
+	"math"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// Options choose the row order of a new segment. They never change an answer.
-type Options struct {
-
-	// DisableClustering keeps rows in pure time order. That makes a sum over a time
-	// window 5 to 10 times cheaper, and a query on one customer 2 to 7 times more
-	// expensive, so it is off. Turn it on if queries filter on time alone.
-	// See journal/row-order.md.
-	DisableClustering bool
+// Build writes the segment of batches, in order, to output, which the caller then finishes.
+func Build(ctx context.Context, output *pagefile.Writer, batches []*batch.Batch, options Options) error {
+	return writeSegment(ctx, output, batchSource(batches), options)
 }
 
-// Build returns the segment of batches, in order. They hold at most MaxRows rows.
-func Build(batches []*batch.Batch, options Options) []byte {
-	var rowCounts []int
+// batchSource is the source of Build.
+type batchSource []*batch.Batch
+
+func (s batchSource) listColumns() map[schema.ColumnID]value.Type {
 	types := map[schema.ColumnID]value.Type{}
-	for _, source := range batches {
-		rowCounts = append(rowCounts, source.RowCount)
-		for _, vector := range source.Vectors {
-			types[vector.Column] = vector.Type
+	for _, source := range s {
+		for index := range source.Vectors {
+			types[source.Vectors[index].Column] = source.Vectors[index].Type
 		}
 	}
-	b := newBuilder(rowCounts, types)
-	for index, rowCount := range rowCounts {
-		for range rowCount {
-			b.batchIndexes = append(b.batchIndexes, uint32(index))
+	return types
+}
+
+func (s batchSource) listBatchSizes() []int {
+	sizes := make([]int, len(s))
+	for index, source := range s {
+		sizes[index] = source.RowCount
+	}
+	return sizes
+}
+
+func (s batchSource) countRows() (rowCount int) {
+	for _, source := range s {
+		rowCount += source.RowCount
+	}
+	return rowCount
+}
+
+func (s batchSource) readBatchIndexes() []uint32 {
+	indexes := make([]uint32, 0, s.countRows())
+	for index, source := range s {
+		for range source.RowCount {
+			indexes = append(indexes, uint32(index))
 		}
 	}
-	for _, column := range b.columns {
-		b.readVectors(column, batches)
-	}
-	return b.encode(options)
+	return indexes
 }
 
-// builder holds the rows of a new segment, in their source order.
-type builder struct {
-	batchStarts  []uint32
-	batchIndexes []uint32
-	// columns is in ascending order of ID.
-	columns   []*decodedColumn
-	workspace workspace
+func (s batchSource) drawSample(column *draftColumn, size int) sample {
+	// Mistaking this number for NULL changes only a guess.
+	const nullCell = math.MinInt64
+	drawn := sample{cells: slices.Repeat([]int64{nullCell}, size), nullCell: nullCell, getNumber: func(cell int64) int64 { return cell }}
+	rowCount, index, textCount := s.countRows(), 0, 0
+	for run := range s.scanValueRuns(column.id) {
+		for ; index < size && locateSampleRow(index, size, rowCount) < run.firstRow+run.end-run.start; index++ {
+			switch row := run.start + locateSampleRow(index, size, rowCount) - run.firstRow; {
+			case row < run.start:
+			case column.valueType == value.Text:
+				text := run.vector.GetText(row)
+				drawn.cells[index], drawn.meanLength, textCount = int64(xxh3.Hash(text)), drawn.meanLength+len(text), textCount+1
+			default:
+				drawn.cells[index] = run.vector.Numbers[row]
+			}
+		}
+	}
+	drawn.meanLength /= max(textCount, 1)
+	return drawn
 }
 
-// decodedColumn is a column in the form that all sources are converted to.
-type decodedColumn struct {
-	id        schema.ColumnID
-	valueType value.Type
-	// One of numbers and texts holds the distinct values, in ascending order.
-	numbers []int64
-	texts   textWriter
-	// ordinals holds the index of each row's value, or countValues() for NULL.
-	ordinals []uint32
-	// counts holds the number of rows with each ordinal, followed by that of NULL.
-	counts []uint32
-}
-
-func (d *decodedColumn) countValues() int { return len(d.numbers) + len(d.texts.digests) }
-
-// newBuilder returns a builder for batches of rowCounts rows, whose columns are still empty.
-func newBuilder(rowCounts []int, types map[schema.ColumnID]value.Type) *builder {
-	b, total := &builder{batchStarts: make([]uint32, 1, len(rowCounts)+1)}, 0
-	for _, rowCount := range rowCounts {
-		total += rowCount
-		b.batchStarts = append(b.batchStarts, uint32(total))
-	}
-	if max(total, len(rowCounts)) > MaxRows {
-		panic(fmt.Sprintf("segment: %d rows in %d batches exceed MaxRows", total, len(rowCounts)))
-	}
-	// Unpacking writes whole blocks.
-	capacity := total + bitpack.BlockSize
-	b.batchIndexes, b.workspace = make([]uint32, 0, capacity), make(workspace, 2*total)
-	for _, id := range slices.Sorted(maps.Keys(types)) {
-		b.columns = append(b.columns, &decodedColumn{id: id, valueType: types[id], ordinals: make([]uint32, 0, capacity)})
-	}
-	return b
-}
-
-func (b *builder) countRows() int { return int(b.batchStarts[len(b.batchStarts)-1]) }
-
-// readVectors fills column from its vectors in batches.
-func (b *builder) readVectors(column *decodedColumn, batches []*batch.Batch) {
-	column.ordinals = column.ordinals[:b.countRows()]
+func (s batchSource) readColumn(ctx context.Context, column *draftColumn) {
+	column.codes = make([]uint32, s.countRows())
 	if column.valueType == value.Text {
-		b.readTexts(column, batches)
+		s.readTexts(ctx, column)
 	} else {
-		b.readNumbers(column, batches)
+		s.readNumbers(column)
 	}
 	nextRow := 0
 	fillNulls := func(endRow int) {
 		for row := nextRow; row < endRow; row++ {
-			column.ordinals[row] = uint32(column.countValues())
+			column.codes[row] = column.distinctCount
 		}
 	}
-	for run := range scanValueRuns(batches, column.id) {
+	for run := range s.scanValueRuns(column.id) {
 		fillNulls(run.firstRow)
 		nextRow = run.firstRow + run.end - run.start
 	}
-	fillNulls(b.countRows())
+	fillNulls(len(column.codes))
 }
 
-func (b *builder) readNumbers(column *decodedColumn, batches []*batch.Batch) {
-	items := b.workspace.getItems()
-	for run := range scanValueRuns(batches, column.id) {
+func (s batchSource) readNumbers(column *draftColumn) {
+	items := make([]radix.Item, 0, len(column.codes))
+	for run := range s.scanValueRuns(column.id) {
 		for offset, number := range run.vector.Numbers[run.start:run.end] {
 			items = appendNumber(items, number, run.firstRow+offset)
 		}
 	}
-	column.numbers = b.workspace.sortNumbers(items, column.ordinals)
+	column.setNumbers(sortNumbers(items, column.codes))
 }
 
-func (b *builder) readTexts(column *decodedColumn, batches []*batch.Batch) {
-	clear(b.workspace)
-	set := textSet{slots: b.workspace}
-	for run := range scanValueRuns(batches, column.id) {
-		set.addRows(run.vector, run.start, column.ordinals[run.firstRow:][:run.end-run.start])
+func (s batchSource) readTexts(ctx context.Context, column *draftColumn) {
+	var set textSet
+	for run := range s.scanValueRuns(column.id) {
+		set.addRows(run.vector, run.start, column.codes[run.firstRow:][:run.end-run.start])
 	}
-	if len(set.texts) > 0 {
-		translate(column.ordinals, b.workspace.sortTexts(set.texts, &column.texts))
+	if codes := set.writeSorted(ctx, column); len(codes) > 0 {
+		translate(column.codes, codes)
 	}
 }
 
@@ -140,10 +128,10 @@ type valueRun struct {
 }
 
 // scanValueRuns yields the non-NULL rows of a column, in order.
-func scanValueRuns(batches []*batch.Batch, id schema.ColumnID) iter.Seq[valueRun] {
+func (s batchSource) scanValueRuns(id schema.ColumnID) iter.Seq[valueRun] {
 	return func(yield func(valueRun) bool) {
 		nextRow := 0
-		for _, source := range batches {
+		for _, source := range s {
 			firstRow := nextRow
 			nextRow += source.RowCount
 			vector := source.FindVector(id)
@@ -159,26 +147,4 @@ func scanValueRuns(batches []*batch.Batch, id schema.ColumnID) iter.Seq[valueRun
 			}
 		}
 	}
-}
-
-func (b *builder) encode(options Options) []byte {
-	for _, column := range b.columns {
-		column.counts = make([]uint32, column.countValues()+1)
-		for _, ordinal := range column.ordinals {
-			column.counts[ordinal]++
-		}
-	}
-	segment := &Segment{batchStarts: b.batchStarts, columns: make([]*Column, len(b.columns))}
-	codes := make([][]uint32, len(b.columns))
-	for index, column := range b.columns {
-		segment.columns[index], codes[index] = encodeDictionary(b.workspace, column)
-	}
-	b.workspace = nil
-	order, rows := b.orderRows(options, codes)
-	segment.BatchIndexes = bitpack.Pack(gather(rows, b.batchIndexes, order))
-	for index, column := range b.columns {
-		segment.columns[index].encodeRows(gather(rows, column.ordinals, order), column, codes[index])
-		b.columns[index] = nil
-	}
-	return segment.marshal()
 }

@@ -1,77 +1,68 @@
 package segment
 
 import (
-	"slices"
+	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
-const (
-	// ordinalBits is the part of a text digest that is not its keyhash.Hash. It equals bitpack.LowBits.
-	ordinalBits = 64 - keyhash.Bits
-	ordinalMask = 1<<ordinalBits - 1
-)
-
-// Column is a dictionary-encoded column. Each of its distinct non-NULL values has
-// two numbers in [0, DistinctCount): a code, which rows store, and an ordinal,
-// which is its index in ascending value order.
-//
-// In a sorted column, code and ordinal are equal. In a hashed column, codes are
-// grouped into tiers by frequency and follow hash order within a tier.
+// Column is a dictionary-encoded column. The code of a value is its index among the
+// column's distinct non-NULL values in ascending order, so codes compare as their values do.
 type Column struct {
-	// DistinctCount is the number of distinct non-NULL values.
+	// DistinctCount is the number of distinct non-NULL values. Each of them is in at least one row.
 	DistinctCount int
 	// NullCount is the number of NULL rows.
 	NullCount int
 	// Codes holds each row's code, or GetNullCode().
-	Codes bitpack.Array
-	// Counts holds the number of rows with each code.
-	Counts bitpack.Array
-	// Tiers partition the codes, most frequent values first. A sorted column has at most one.
-	Tiers []Tier
-	// Digests is empty in a sorted column. In a hashed column it holds, by code,
-	// keyhash.Mix of a number, or the hash of a text above its ordinal.
-	Digests []uint64
+	Codes Array
 	// Sum is the sum of a bigint column.
 	Sum value.Int128
 
-	id        schema.ColumnID
-	valueType value.Type
-	// sharedHashes lists, in ascending order, the hashes of more than one value of a hashed column.
-	sharedHashes []keyhash.Hash
-	// blockSums holds the high and the low word of each row block's sum, in a bigint column.
-	blockSums []uint64
-	// duplicatesBelow holds, for each ordinal and for DistinctCount, the number of
-	// rows with a smaller ordinal, minus the ordinal. It takes no bits if all values differ.
-	duplicatesBelow bitpack.Array
+	segment *Segment
+	header  *columnHeader
+	// duplicatesBelow holds, for each code and for DistinctCount, the number of rows
+	// with a smaller code, minus the code. It is absent if all values differ.
+	duplicatesBelow Array
+	// The high words are absent if every sum fits in the low word.
+	blockSumLows, blockSumHighs Vector[int64]
 
-	// A column has exactly one of these three, each indexed by ordinal.
-	numbers        bitpack.SortedArray // sorted numbers
-	codesByOrdinal bitpack.Array       // hashed numbers
-	texts          textArray           // text, which is always hashed
+	numbers        section
+	scale          numberScale
+	decodedNumbers *pagecache.Slot[[]int64]
+	texts          textDictionary
 }
 
-// Tier is the codes with Start <= code < End.
-type Tier struct {
-	Start, End uint32
-	// MaxCount is the largest row count of any of the codes.
-	MaxCount uint32
+func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slot[[]int64]) *Column {
+	c := &Column{
+		DistinctCount: int(stored.distinctCount), NullCount: int(stored.nullCount), Sum: value.Int128{High: stored.sumHigh, Low: stored.sumLow},
+		segment: s, header: stored, decodedNumbers: decodedNumbers,
+	}
+	c.Codes = s.openArray(newTag(stored.id, codesSection), s.CountRows())
+	c.duplicatesBelow = s.openArray(newTag(stored.id, duplicatesSection), c.DistinctCount+1)
+	if c.IsText() {
+		c.texts = textDictionary{c.openSection(textChunksSection), c.openSection(textTablesSection), c.openSection(textPagesSection)}
+		return c
+	}
+	c.numbers, c.scale = c.openSection(numbersSection), stored.getScale()
+	c.blockSumLows.section, c.blockSumHighs.section = c.openSection(blockSumLowsSection), c.openSection(blockSumHighsSection)
+	return c
 }
 
-// IsHashed reports whether codes follow hash order within tiers, not value order.
-func (c *Column) IsHashed() bool { return len(c.Digests) > 0 }
+func (c *Column) openSection(kind sectionKind) section {
+	return c.segment.openSection(newTag(c.header.id, kind))
+}
+
+// GetID returns the column's ID.
+func (c *Column) GetID() schema.ColumnID { return c.header.id }
+
+// GetType returns the column's storage type, or 0 if the segment does not store the column.
+func (c *Column) GetType() value.Type { return c.header.valueType }
 
 // IsText reports whether the column stores text.
-func (c *Column) IsText() bool { return c.valueType == value.Text }
-
-// MayShareHash reports whether more than one value may have the full-width hash.
-func (c *Column) MayShareHash(hash keyhash.Hash) bool {
-	_, found := slices.BinarySearch(c.sharedHashes, hash)
-	return found || !c.IsHashed()
-}
+func (c *Column) IsText() bool { return c.header.valueType == value.Text }
 
 // GetNullCode returns the code of NULL, which is above all other codes.
 func (c *Column) GetNullCode() uint32 { return uint32(c.DistinctCount) }
@@ -81,58 +72,98 @@ func (c *Column) GetNullRange() bitpack.Range {
 	return bitpack.Range{Min: c.GetNullCode(), Max: c.GetNullCode()}
 }
 
-// GetNumber returns the physical int64 of a non-NULL code.
-func (c *Column) GetNumber(code uint32) int64 {
-	if c.IsHashed() {
-		return keyhash.Unmix(c.Digests[code])
-	}
-	return c.numbers.Get(int(code))
-}
-
-// ReadNumbers sets numbers[i] to the physical int64 of codes[i], or to 0 for NULL.
-func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
-	if !c.IsHashed() {
-		c.numbers.Gather(codes, c.GetNullCode(), numbers)
-		return
-	}
-	for index, code := range codes {
-		numbers[index] = 0
-		if int(code) < len(c.Digests) {
-			numbers[index] = keyhash.Unmix(c.Digests[code])
-		}
-	}
-}
-
-// DecodeNumbers sets numbers to the physical int64 of the non-NULL codes from
-// firstCode on, which is a multiple of bitpack.BlockSize.
-func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
-	if !c.IsHashed() {
-		c.numbers.Decode(firstCode, numbers)
-		return
-	}
-	for index, digest := range c.Digests[firstCode:][:len(numbers)] {
-		numbers[index] = keyhash.Unmix(digest)
-	}
-}
-
-// AppendKey appends the value.Key of a non-NULL code to buffer.
+// AppendKey appends the value.Key of a non-NULL code to buffer, whose spare capacity it may overwrite.
 func (c *Column) AppendKey(buffer []byte, code uint32) []byte {
 	if c.IsText() {
-		return c.texts.appendText(buffer, int(c.GetTextOrdinal(code)))
+		return c.appendText(buffer, int(code))
 	}
 	return value.AppendIntKey(buffer, c.GetNumber(code))
 }
 
-// GetTextOrdinal returns the ordinal of a non-NULL code of a text column.
-func (c *Column) GetTextOrdinal(code uint32) uint32 { return uint32(c.Digests[code] & ordinalMask) }
+// GetKey returns the value of a non-NULL code.
+func (c *Column) GetKey(code uint32) value.Key {
+	var buffer [256]byte
+	return value.Key(c.AppendKey(buffer[:0], code))
+}
 
-// PrefetchText starts to load the text of a non-NULL code, for a later AppendKey.
-func (c *Column) PrefetchText(code uint32) { c.texts.prefetchText(int(c.GetTextOrdinal(code))) }
+// FindCode returns the number of distinct values below key, which is the code of key if it is found.
+func (c *Column) FindCode(key value.Key) (code int, found bool) {
+	switch {
+	case c.DistinctCount == 0:
+		return 0, false
+	case c.IsText():
+		return c.findText(string(key))
+	}
+	return c.findNumber(key.Int())
+}
+
+// CountRowsBelow returns the number of rows with a smaller code. code is in [0, DistinctCount].
+func (c *Column) CountRowsBelow(code int) int {
+	switch code {
+	case 0:
+		return 0
+	case c.DistinctCount:
+		return c.Codes.valueCount - c.NullCount
+	}
+	return code + int(c.duplicatesBelow.Get(code))
+}
+
+// CountRows returns the number of rows with a non-NULL code.
+func (c *Column) CountRows(code uint32) int {
+	return 1 + int(c.duplicatesBelow.Get(int(code)+1)-c.duplicatesBelow.Get(int(code)))
+}
+
+// GetMaxCount returns the largest result of CountRows, and reads no page.
+func (c *Column) GetMaxCount() int { return int(c.header.maxCount) }
+
+// BoundCounts returns an upper bound on CountRows of the codes of one block of codes.
+func (c *Column) BoundCounts(block int) int {
+	return 1 + int(c.getDuplicatesAfter(block)-c.duplicatesBelow.GetBlock(block).Min)
+}
+
+// getDuplicatesAfter returns the element of duplicatesBelow that follows the last non-NULL code of a block.
+func (c *Column) getDuplicatesAfter(block int) uint32 {
+	if (block+1)*bitpack.BlockSize > c.DistinctCount {
+		return c.duplicatesBelow.GetBlock(block).Max
+	}
+	return c.duplicatesBelow.GetBlock(block + 1).Min
+}
+
+// ReadCounts returns, in buffer, CountRows of each non-NULL code from block*bitpack.BlockSize on.
+func (c *Column) ReadCounts(block int, buffer *[bitpack.BlockSize]uint32) []uint32 {
+	c.duplicatesBelow.Unpack(block, buffer[:])
+	counts, next := buffer[:min(c.DistinctCount-block*bitpack.BlockSize, bitpack.BlockSize)], c.getDuplicatesAfter(block)
+	for index := len(counts) - 1; index >= 0; index-- {
+		counts[index], next = 1+next-counts[index], counts[index]
+	}
+	return counts
+}
+
+// FindCodeAtRank returns the code of the value at a 0-based rank among the non-NULL rows.
+func (c *Column) FindCodeAtRank(rank int) int {
+	// The array ascends, so the minimum of a page or a block is its first value.
+	array := &c.duplicatesBelow
+	if array.pages.isAbsent() {
+		return rank
+	}
+	pageIndex := sort.Search(array.CountPages()-1, func(index int) bool {
+		return (index+1)*PageValues+int(array.GetPageBounds(index+1).Min) > rank
+	})
+	page, first := array.ReadPage(pageIndex), pageIndex*PageValues
+	block := sort.Search(len(page.Blocks), func(block int) bool { return first+block*bitpack.BlockSize+int(page.Blocks[block].Min) > rank }) - 1
+	start := block * bitpack.BlockSize
+	return first + start + sort.Search(min(bitpack.BlockSize, c.DistinctCount-first-start), func(offset int) bool {
+		return first+start+offset+int(page.Get(start+offset)) > rank
+	}) - 1
+}
 
 // GetBlockSum returns the sum of one block of rows of a bigint column.
-func (c *Column) GetBlockSum(blockIndex int) value.Int128 {
-	if c.DistinctCount == 0 {
+func (c *Column) GetBlockSum(block int) value.Int128 {
+	switch {
+	case c.DistinctCount == 0:
 		return value.Int128{}
+	case c.blockSumHighs.isAbsent():
+		return value.NewInt128(c.blockSumLows.Get(block))
 	}
-	return value.Int128{High: int64(c.blockSums[2*blockIndex]), Low: c.blockSums[2*blockIndex+1]}
+	return value.Int128{High: c.blockSumHighs.Get(block), Low: uint64(c.blockSumLows.Get(block))}
 }

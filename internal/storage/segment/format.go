@@ -1,200 +1,120 @@
 package segment
 
 import (
-	"encoding/binary"
-	"errors"
 	"fmt"
+	"slices"
 	"unsafe"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/crc32c"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// A segment is a header, a directory and the sections that the directory lists.
-// Integers are little-endian, and every part is padded to a multiple of 8 bytes.
-//
-//	+-------+---------+----------+---------------+-------------------+----------+
-//	| magic | version | checksum | section count | (size, checksum)* | section* |
-//	|   4   |    4    |    4     |       4       |      8 + 8        |          |
-//	+-------+---------+----------+---------------+-------------------+----------+
-//
-// The header's checksum covers the section count and the directory. Section 0
-// holds the batch starts, section 1 the column headers, and listSections gives
-// the order of the rest. A section is an array in its memory layout.
+// Version is the format version that this package reads and writes.
+const Version = 2
+
+// sectionKind tells the sections of one column apart. A reader ignores the kinds
+// that it does not know, so a new optional index needs no new Version.
+type sectionKind uint16
+
+// The numbers are part of the format.
 const (
-	magic = "SSEG"
-	// Version is the format version that this package reads and writes.
-	Version = 1
+	// These belong to column 0, that is, to the whole segment.
+	metadataSection      sectionKind = 1
+	batchIndexesSection  sectionKind = 2
+	runBitmapSection     sectionKind = 6
+	runsBelowSection     sectionKind = 7
+	runStartsSection     sectionKind = 8
+	clusterStartsSection sectionKind = 9
 
-	headerSize = 16
+	codesSection          sectionKind = 16
+	duplicatesSection     sectionKind = 17
+	numbersSection        sectionKind = 18
+	textChunksSection     sectionKind = 19
+	textTablesSection     sectionKind = 20
+	textPagesSection      sectionKind = 21
+	frequentValuesSection sectionKind = 22
+	hashIndexSection      sectionKind = 23
+	blockSumLowsSection   sectionKind = 24
+	blockSumHighsSection  sectionKind = 25
 )
 
-// ErrCorrupt reports a segment whose bytes differ from what was written.
-var ErrCorrupt = errors.New("corrupt segment")
+// A tag is
+//
+//	| column: 16 bits | kind: 16 bits | variant: 31 bits | page bounds: 1 bit |
+//
+// The variant tells sections of one kind apart, for example by a second column.
+const pageBoundsFlag pagefile.Tag = 1
 
-type directoryEntry struct {
-	size, checksum uint64
+func newTag(column schema.ColumnID, kind sectionKind) pagefile.Tag {
+	return newVariantTag(column, kind, 0)
+}
+
+func newVariantTag(column schema.ColumnID, kind sectionKind, variant uint32) pagefile.Tag {
+	return pagefile.Tag(column)<<48 | pagefile.Tag(kind)<<32 | pagefile.Tag(variant)<<1
+}
+
+// The metadata section is a header, a columnHeader per column and the batch starts. Like
+// all pages, it is stored in its memory layout, so the format needs a little-endian processor.
+type header struct {
+	version, columnCount uint32
+	// Rows below runRowCount are in key order. They are the rows of the keys with at least minRunKeyCount rows.
+	runRowCount, runCount, minRunKeyCount uint32
+	timeColumn, keyColumn, clusterColumn  schema.ColumnID
+	_                                     [6]byte
 }
 
 type columnHeader struct {
-	id                       schema.ColumnID
-	valueType                value.Type
-	_                        [5]byte
+	id        schema.ColumnID
+	valueType value.Type
+	// decimalPlaces and step describe how numbers are stored. See numberScale.
+	decimalPlaces int8
+	// hashGroupBits is the number of low bits of a code that the hash index leaves out.
+	hashGroupBits uint8
+	_             [3]byte
+
 	distinctCount, nullCount uint32
-	sumHigh                  int64
-	sumLow                   uint64
+	// maxCount is the largest number of rows with one value, and maxInfrequentCount that outside the frequent values.
+	maxCount, maxInfrequentCount uint32
+	minNumber, maxNumber, step   int64
+	// textBytes is the total length of the distinct texts.
+	textBytes int64
+	sumHigh   int64
+	sumLow    uint64
 }
 
-// section is a slice field of a Segment, viewed as bytes. Element types contain no pointers.
-type section interface {
-	getBytes() []byte
-	setBytes(data []byte)
+func (m *metadata) encode() []byte {
+	m.header.version, m.header.columnCount = Version, uint32(len(m.columnHeaders))
+	return slices.Concat(viewBytes([]header{m.header}), viewBytes(m.columnHeaders), viewBytes(m.batchStarts))
 }
 
-type sliceField[T any] struct{ field *[]T }
+func (m *metadata) decode(data []byte) error {
+	const headerSize, columnHeaderSize = int(unsafe.Sizeof(header{})), int(unsafe.Sizeof(columnHeader{}))
+	if len(data) < headerSize {
+		return fmt.Errorf("%w: the metadata has %d bytes", pagefile.ErrCorrupt, len(data))
+	}
+	if m.header = viewAs[header](data)[0]; m.header.version != Version {
+		return fmt.Errorf("segment format version %d is not supported, expected version %d", m.header.version, Version)
+	}
+	end := headerSize + columnHeaderSize*int(m.header.columnCount)
+	if len(data) < end+4 {
+		return fmt.Errorf("%w: the metadata of %d columns has %d bytes", pagefile.ErrCorrupt, m.header.columnCount, len(data))
+	}
+	m.columnHeaders, m.batchStarts = viewAs[columnHeader](data[headerSize:end]), viewAs[uint32](data[end:])
+	return nil
+}
 
-func newSection[T any](field *[]T) section { return sliceField[T]{field} }
-
-func (s sliceField[T]) getBytes() []byte {
+// viewBytes returns the memory of elements, which contain no pointers.
+func viewBytes[T any](elements []T) []byte {
 	var element T
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(*s.field))), len(*s.field)*int(unsafe.Sizeof(element)))
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(elements))), len(elements)*int(unsafe.Sizeof(element)))
 }
 
-func (s sliceField[T]) setBytes(data []byte) {
+// viewAs is the inverse of viewBytes. data must be aligned for T.
+func viewAs[T any](data []byte) []T {
 	var element T
 	if count := len(data) / int(unsafe.Sizeof(element)); count > 0 {
-		*s.field = unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(data))), count)
+		return unsafe.Slice((*T)(unsafe.Pointer(unsafe.SliceData(data))), count)
 	}
-}
-
-// leadingSectionCount sections precede those of listSections. Open verifies their checksums.
-const leadingSectionCount = 2
-
-func (s *Segment) listSections() []section {
-	sections := appendArraySections(make([]section, 0, 2+16*len(s.columns)), &s.BatchIndexes)
-	for _, column := range s.columns {
-		sections = appendArraySections(sections, &column.Codes, &column.Counts, &column.duplicatesBelow, &column.codesByOrdinal)
-		sections = append(sections,
-			newSection(&column.Tiers), newSection(&column.Digests), newSection(&column.sharedHashes), newSection(&column.blockSums),
-			newSection(&column.numbers.Blocks), newSection(&column.numbers.Words),
-			newSection(&column.texts.bucketOffsets), newSection(&column.texts.data))
-	}
-	return sections
-}
-
-func appendArraySections(sections []section, arrays ...*bitpack.Array) []section {
-	for _, array := range arrays {
-		sections = append(sections, newSection(&array.Blocks), newSection(&array.Data))
-	}
-	return sections
-}
-
-func addPadding(size int) int { return (size + 7) &^ 7 }
-
-func (s *Segment) marshal() []byte {
-	headers := make([]columnHeader, len(s.columns))
-	for index, column := range s.columns {
-		headers[index] = columnHeader{
-			id: column.id, valueType: column.valueType,
-			distinctCount: uint32(column.DistinctCount), nullCount: uint32(column.NullCount),
-			sumHigh: column.Sum.High, sumLow: column.Sum.Low,
-		}
-	}
-	sections := append([]section{newSection(&s.batchStarts), newSection(&headers)}, s.listSections()...)
-	directoryEnd := headerSize + len(sections)*int(unsafe.Sizeof(directoryEntry{}))
-	size := directoryEnd
-	for _, section := range sections {
-		size += addPadding(len(section.getBytes()))
-	}
-	data := make([]byte, size)
-	var directory []directoryEntry
-	newSection(&directory).setBytes(data[headerSize:directoryEnd])
-	offset := directoryEnd
-	for index, section := range sections {
-		sectionSize := copy(data[offset:], section.getBytes())
-		end := offset + addPadding(sectionSize)
-		directory[index] = directoryEntry{size: uint64(sectionSize), checksum: uint64(crc32c.Compute(data[offset:end]))}
-		offset = end
-	}
-	copy(data, magic)
-	binary.LittleEndian.PutUint32(data[4:], Version)
-	binary.LittleEndian.PutUint32(data[12:], uint32(len(sections)))
-	binary.LittleEndian.PutUint32(data[8:], crc32c.Compute(data[12:directoryEnd]))
-	return data
-}
-
-// Open returns the segment stored in data, which must start at a multiple of 8
-// bytes and stay unchanged while the segment is in use. Open reads and checks only
-// the metadata: call Verify before reading the columns of data that came from a disk.
-func Open(data []byte) (*Segment, error) {
-	contents, err := splitSections(data, false)
-	if err != nil {
-		return nil, err
-	}
-	segment := &Segment{}
-	var headers []columnHeader
-	newSection(&segment.batchStarts).setBytes(contents[0])
-	newSection(&headers).setBytes(contents[1])
-	for _, header := range headers {
-		segment.columns = append(segment.columns, &Column{
-			id: header.id, valueType: header.valueType,
-			DistinctCount: int(header.distinctCount), NullCount: int(header.nullCount),
-			Sum: value.Int128{High: header.sumHigh, Low: header.sumLow},
-		})
-	}
-	sections := segment.listSections()
-	if leadingSectionCount+len(sections) != len(contents) || len(segment.batchStarts) == 0 {
-		return nil, fmt.Errorf("%w: %d sections do not match %d columns", ErrCorrupt, len(contents), len(headers))
-	}
-	for index, section := range sections {
-		section.setBytes(contents[leadingSectionCount+index])
-	}
-	return segment, nil
-}
-
-// Verify checks the version and every checksum of data. The checksums cover all of its bytes.
-func Verify(data []byte) error {
-	_, err := splitSections(data, true)
-	return err
-}
-
-func splitSections(data []byte, verifyAll bool) ([][]byte, error) {
-	directory, remaining, err := readDirectory(data)
-	if err != nil {
-		return nil, err
-	}
-	contents := make([][]byte, len(directory))
-	for index, entry := range directory {
-		if entry.size > uint64(len(remaining))&^7 {
-			return nil, fmt.Errorf("%w: section %d has size %d, but %d bytes remain", ErrCorrupt, index, entry.size, len(remaining))
-		}
-		padded := remaining[:addPadding(int(entry.size))]
-		if (verifyAll || index < leadingSectionCount) && uint64(crc32c.Compute(padded)) != entry.checksum {
-			return nil, fmt.Errorf("%w: checksum mismatch in section %d", ErrCorrupt, index)
-		}
-		contents[index], remaining = padded[:entry.size], remaining[len(padded):]
-	}
-	if len(remaining) > 0 {
-		return nil, fmt.Errorf("%w: %d bytes follow the last section", ErrCorrupt, len(remaining))
-	}
-	return contents, nil
-}
-
-func readDirectory(data []byte) (directory []directoryEntry, remaining []byte, err error) {
-	if len(data) < headerSize || string(data[:len(magic)]) != magic {
-		return nil, nil, fmt.Errorf("%w: header is missing", ErrCorrupt)
-	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != Version {
-		return nil, nil, fmt.Errorf("segment format version %d is not supported, expected version %d", version, Version)
-	}
-	sectionCount := uint64(binary.LittleEndian.Uint32(data[12:]))
-	end := headerSize + sectionCount*uint64(unsafe.Sizeof(directoryEntry{}))
-	if sectionCount < leadingSectionCount || end > uint64(len(data)) ||
-		crc32c.Compute(data[12:end]) != binary.LittleEndian.Uint32(data[8:]) {
-		return nil, nil, fmt.Errorf("%w: checksum mismatch in the directory", ErrCorrupt)
-	}
-	newSection(&directory).setBytes(data[headerSize:end])
-	return directory, data[end:], nil
+	return nil
 }

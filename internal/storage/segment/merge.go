@@ -1,119 +1,146 @@
 package segment
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// Merge returns one segment with the batches of all segments, in order. They hold
-// at most MaxRows rows.
-func Merge(segments []*Segment, options Options) []byte {
-	var rowCounts []int
+// Merge writes one segment with the batches of all inputs, in order, to output, which the
+// caller then finishes. It reads pages in sequence, so the inputs' access may bypass the cache.
+func Merge(ctx context.Context, output *pagefile.Writer, inputs []Slice, options Options) (err error) {
+	defer RecoverReadError(&err)
+	rows := make(sliceSource, len(inputs))
+	for index, input := range inputs {
+		rows[index] = newMergeInput(input)
+	}
+	return writeSegment(ctx, output, rows, options)
+}
+
+// sliceSource is the source of Merge. Its order is that of the slices, each in its stored order.
+type sliceSource []mergeInput
+
+type mergeInput struct {
+	Slice
+	// masks selects the rows of each block that are in the slice. It is nil if all are.
+	masks []bitpack.Mask
+}
+
+func newMergeInput(slice Slice) mergeInput {
+	input := mergeInput{Slice: slice}
+	if slice.IsComplete() {
+		return input
+	}
+	input.masks = make([]bitpack.Mask, bitpack.CountBlocks(slice.Segment.CountRows()))
+	for block := range input.masks {
+		input.masks[block] = bitpack.NewMask(slice.Segment.CountRows() - block*bitpack.BlockSize)
+	}
+	for pageIndex := range slice.Segment.CountPages() {
+		slice.MatchRows(pageIndex, input.masks[pageIndex*PageBlocks:min((pageIndex+1)*PageBlocks, len(input.masks))])
+	}
+	return input
+}
+
+// appendRows appends what appendPage appends for each page of rows, without the rows that are not in the slice.
+func (m mergeInput) appendRows(buffer []uint32, appendPage func(buffer []uint32, pageIndex int) []uint32) []uint32 {
+	var page []uint32
+	for pageIndex := range m.Segment.CountPages() {
+		if m.masks == nil {
+			buffer = appendPage(buffer, pageIndex)
+			continue
+		}
+		page = appendPage(page[:0], pageIndex)
+		for offset, cell := range page {
+			if mask := &m.masks[pageIndex*PageBlocks+offset/bitpack.BlockSize]; bitpack.Set(mask[:]).GetBit(uint32(offset%bitpack.BlockSize)) != 0 {
+				buffer = append(buffer, cell)
+			}
+		}
+	}
+	return buffer
+}
+
+func (s sliceSource) listColumns() map[schema.ColumnID]value.Type {
 	types := map[schema.ColumnID]value.Type{}
-	for _, source := range segments {
-		for index := range source.CountBatches() {
-			rowCounts = append(rowCounts, int(source.batchStarts[index+1]-source.batchStarts[index]))
-		}
-		for _, column := range source.columns {
-			types[column.id] = column.valueType
+	for _, input := range s {
+		for _, stored := range input.Segment.columnHeaders {
+			types[stored.id] = stored.valueType
 		}
 	}
-	b, firstBatch := newBuilder(rowCounts, types), 0
-	for _, source := range segments {
-		start := len(b.batchIndexes)
-		b.batchIndexes = source.BatchIndexes.AppendAll(b.batchIndexes, source.CountRows())
-		for row := start; row < len(b.batchIndexes); row++ {
-			b.batchIndexes[row] += uint32(firstBatch)
-		}
-		firstBatch += source.CountBatches()
-	}
-	for _, column := range b.columns {
-		b.mergeColumns(column, segments)
-	}
-	return b.encode(options)
+	return types
 }
 
-// mergeColumns fills merged from its columns in segments. It sorts only their
-// dictionaries, and translates their rows.
-func (b *builder) mergeColumns(merged *decodedColumn, segments []*Segment) {
-	columns := make([]*Column, len(segments))
-	for index, source := range segments {
-		columns[index] = source.GetColumn(merged.id)
-	}
-	var ordinalsByCode [][]uint32
-	if merged.valueType == value.Text {
-		ordinalsByCode = mergeTexts(&merged.texts, columns)
-	} else {
-		merged.numbers, ordinalsByCode = b.mergeNumbers(columns)
-	}
-	for index, column := range columns {
-		ordinalsByCode[index][column.GetNullCode()] = uint32(merged.countValues())
-		start := len(merged.ordinals)
-		merged.ordinals = column.Codes.AppendAll(merged.ordinals, segments[index].CountRows())
-		translate(merged.ordinals[start:], ordinalsByCode[index])
-	}
-}
-
-// mergeNumbers returns the union of the dictionaries, and for each column the new
-// ordinal of each code, with an unset element for NULL.
-func (b *builder) mergeNumbers(columns []*Column) (numbers []int64, ordinalsByCode [][]uint32) {
-	items, size := b.workspace.getItems(), 0
-	for _, column := range columns {
-		for code := range column.GetNullCode() {
-			items = appendNumber(items, column.GetNumber(code), size+int(code))
-		}
-		size += column.DistinctCount + 1
-	}
-	ordinals := make([]uint32, size)
-	numbers = b.workspace.sortNumbers(items, ordinals)
-	for _, column := range columns {
-		ordinalsByCode, ordinals = append(ordinalsByCode, ordinals[:column.DistinctCount+1]), ordinals[column.DistinctCount+1:]
-	}
-	return numbers, ordinalsByCode
-}
-
-// textCursor reads one dictionary during a merge.
-type textCursor struct {
-	text, remaining []byte
-	// newOrdinals holds the merged ordinal of each text that was read before text.
-	newOrdinals []uint32
-}
-
-// mergeTexts is mergeNumbers for text. It writes the union to dictionary.
-func mergeTexts(dictionary *textWriter, columns []*Column) (ordinalsByCode [][]uint32) {
-	cursors := make([]textCursor, len(columns))
-	// queue holds the unfinished cursors, by descending text.
-	var queue []*textCursor
-	advance := func(cursor *textCursor) {
-		if len(cursor.remaining) > 0 {
-			cursor.text, cursor.remaining = decodeText(cursor.text, 0, cursor.remaining)
-			index, _ := slices.BinarySearchFunc(queue, cursor, func(a, b *textCursor) int { return bytes.Compare(b.text, a.text) })
-			queue = slices.Insert(queue, index, cursor)
+func (s sliceSource) listBatchSizes() (sizes []int) {
+	for _, input := range s {
+		for index := input.StartBatch; index < input.EndBatch; index++ {
+			sizes = append(sizes, int(input.Segment.batchStarts[index+1]-input.Segment.batchStarts[index]))
 		}
 	}
-	textCount, size := 0, 0
-	for index, column := range columns {
-		cursors[index] = textCursor{remaining: column.texts.data, newOrdinals: make([]uint32, 0, column.DistinctCount+1)}
-		advance(&cursors[index])
-		textCount, size = textCount+column.DistinctCount, size+len(column.texts.data)
+	return sizes
+}
+
+// newRowBuffer returns an empty slice with capacity for all rows. Unpacking writes whole blocks.
+func (s sliceSource) newRowBuffer() []uint32 {
+	capacity := bitpack.BlockSize
+	for _, input := range s {
+		capacity += int(input.CountRecords())
 	}
-	dictionary.grow(textCount, size)
-	for len(queue) > 0 {
-		cursor := queue[len(queue)-1]
-		queue = queue[:len(queue)-1]
-		if len(dictionary.digests) == 0 || !bytes.Equal(dictionary.previous, cursor.text) {
-			dictionary.addText(cursor.text)
+	return make([]uint32, 0, capacity)
+}
+
+func (s sliceSource) readBatchIndexes() []uint32 {
+	indexes, firstBatch := s.newRowBuffer(), 0
+	for _, input := range s {
+		start := len(indexes)
+		indexes = input.appendRows(indexes, input.Segment.AppendBatchIndexes)
+		for row := start; row < len(indexes); row++ {
+			indexes[row] += uint32(firstBatch - input.StartBatch)
 		}
-		cursor.newOrdinals = append(cursor.newOrdinals, uint32(len(dictionary.digests)-1))
-		advance(cursor)
+		firstBatch += input.EndBatch - input.StartBatch
 	}
-	for index, column := range columns {
-		ordinals := column.listOrdinals()
-		translate(ordinals, append(cursors[index].newOrdinals, 0))
-		ordinalsByCode = append(ordinalsByCode, ordinals)
+	return indexes
+}
+
+// drawSample samples the largest input, because the codes of different inputs cannot be compared.
+func (s sliceSource) drawSample(column *draftColumn, size int) sample {
+	largest := slices.MaxFunc(s, func(a, b mergeInput) int { return cmp.Compare(a.CountRecords(), b.CountRecords()) }).Segment
+	stored, size := largest.GetColumn(column.id), min(size, largest.CountRows())
+	drawn := sample{
+		cells: make([]int64, size), nullCell: int64(stored.GetNullCode()),
+		getNumber:  func(cell int64) int64 { return stored.GetNumber(uint32(cell)) },
+		meanLength: int(stored.header.textBytes) / max(stored.DistinctCount, 1),
 	}
-	return ordinalsByCode
+	var page bitpack.Array
+	pageIndex := -1
+	for index := range drawn.cells {
+		row := locateSampleRow(index, size, largest.CountRows())
+		if row/PageValues != pageIndex {
+			page, pageIndex = stored.Codes.ReadPage(row/PageValues), row/PageValues
+		}
+		drawn.cells[index] = int64(page.Get(row % PageValues))
+	}
+	return drawn
+}
+
+// readColumn merges only the inputs' dictionaries, and translates their rows.
+func (s sliceSource) readColumn(ctx context.Context, column *draftColumn) {
+	column.codes = s.newRowBuffer() // It never grows, so the elements of rows stay within it.
+	cursors, rows := make([]*dictionaryCursor, len(s)), make([][]uint32, len(s))
+	for index, input := range s {
+		stored, start := input.Segment.GetColumn(column.id), len(column.codes)
+		column.codes = input.appendRows(column.codes, stored.Codes.AppendPage)
+		cursors[index], rows[index] = newDictionaryCursor(stored), column.codes[start:]
+		if input.masks != nil {
+			cursors[index].keepOnly(rows[index])
+		}
+	}
+	mergeDictionaries(ctx, column, cursors)
+	for index, cursor := range cursors {
+		cursor.newCodes[cursor.column.GetNullCode()] = column.distinctCount
+		translate(rows[index], cursor.newCodes)
+	}
 }

@@ -1,100 +1,155 @@
 package segment
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 const (
-	// partitionRows is the number of rows, consecutive in time, that are clustered
-	// together. A time window scans two partitions, and a filter on the cluster
-	// column reads one run of rows in each.
+	// defaultOrder stands for schema.AutomaticOrder. See journal/row-order.md.
+	defaultOrder = schema.KeyOrder
+	// minHybridKeyCount is Runs.MinKeyCount in hybrid order.
+	minHybridKeyCount = 4
+	// partitionRows is the number of rows outside runs, consecutive in time, that are clustered together.
+	// A time window scans two partitions, and a filter on the cluster column reads one range of rows in each.
 	partitionRows = 32768
-	// maxClusterEntropy, in bits, excludes columns whose typical value has under 16 rows in a partition.
-	maxClusterEntropy = 11
-	// minRowsPerClusterValue excludes skewed columns with a long tail, such as object IDs.
-	minRowsPerClusterValue = 8
 )
 
-// orderRows returns the source row of each stored row. Rows are sorted by time,
-// cut into partitions, and sorted within each by the code of the cluster column.
-// Block minima and maxima then prune on both columns, even with late records.
-// codes holds the result of encodeDictionary for each column. buffer is free memory of the same length.
-func (b *builder) orderRows(options Options, codes [][]uint32) (order, buffer []uint32) {
-	// IDs ascend in the order of the table's columns, so this is its time column unless that is absent.
-	timeIndex := slices.IndexFunc(b.columns, func(column *decodedColumn) bool { return column.valueType == value.Timestamp })
-	order, buffer = make([]uint32, b.countRows()), make([]uint32, b.countRows())
-	for row := range order {
-		order[row] = uint32(row)
+// orderRows sets sourceRows to the order that Runs describes, and writes the index of the runs.
+// It sorts by the least significant column first, and every sort is stable.
+func (b *builder) orderRows(ctx context.Context) error {
+	timeColumn, key, cluster := b.findColumn(b.header.timeColumn), b.findColumn(b.header.keyColumn), b.findColumn(b.header.clusterColumn)
+	if cmp.Or(timeColumn, key, cluster) == nil {
+		return nil
 	}
-	if len(order) <= bitpack.BlockSize {
-		return order, buffer
+	rows, buffer, codes := make([]uint32, b.rowCount), make([]uint32, b.rowCount), []uint32(nil)
+	for row := range rows {
+		rows[row] = uint32(row)
 	}
-	if timeIndex >= 0 {
-		time := b.columns[timeIndex]
-		sortByCounting(buffer, order, time.ordinals, slices.Clone(time.counts))
-		order, buffer = buffer, order
+	if timeColumn != nil {
+		codes = timeColumn.packedCodes.AppendAll(codes, b.rowCount)
+		sortByCounting(buffer, rows, codes, countCodes(codes, int(timeColumn.distinctCount)+1))
+		rows, buffer = buffer, rows
 	}
-	clusterIndex := b.chooseClusterColumn(timeIndex)
-	if options.DisableClustering || clusterIndex < 0 {
-		return order, buffer
+	if err := cpu.Yield(ctx); err != nil {
+		return err
 	}
-	cluster := b.columns[clusterIndex]
-	keys, counts := make([]uint32, min(len(order), partitionRows)), make([]uint32, len(cluster.counts))
-	for start := 0; start < len(order); start += partitionRows {
-		partition := order[start:min(start+partitionRows, len(order))]
-		keys = gather(keys[:len(partition)], cluster.ordinals, partition)
-		if codes[clusterIndex] != nil {
-			translate(keys, codes[clusterIndex])
-		}
-		clear(counts)
-		for _, key := range keys {
-			counts[key]++
-		}
-		sortByCounting(buffer[start:], partition, keys, counts)
+	runRowCount, keyCounts := 0, []uint32(nil)
+	if order := cmp.Or(b.options.Layout.Order, defaultOrder); key != nil && order != schema.TimeOrder {
+		codes = key.packedCodes.AppendAll(codes[:0], b.rowCount)
+		keyCounts = countCodes(codes, int(key.distinctCount)+1)
+		runRowCount = b.sortByKey(buffer, rows, codes, keyCounts, order)
+		rows, buffer = buffer, rows
 	}
-	return buffer, order
+	if err := cpu.Yield(ctx); err != nil {
+		return err
+	}
+	clusterCodeCount := 1
+	if codes = slices.Grow(codes[:0], b.rowCount)[:b.rowCount]; cluster == nil {
+		clear(codes)
+	} else {
+		codes, clusterCodeCount = cluster.packedCodes.AppendAll(codes[:0], b.rowCount), int(cluster.distinctCount)+1
+		sortByCluster(buffer, rows, codes, clusterCodeCount, runRowCount)
+		rows, buffer = buffer, rows
+	}
+	if b.sourceRows = rows; runRowCount > 0 {
+		clusters := gather(buffer[:runRowCount], codes, rows[:runRowCount])
+		keys := gather(make([]uint32, runRowCount), key.packedCodes.AppendAll(codes[:0], b.rowCount), rows[:runRowCount])
+		b.writeRuns(keys, clusters, keyCounts[:key.distinctCount], clusterCodeCount)
+	}
+	return cpu.Yield(ctx)
 }
 
-// sortByCounting writes rows to target in the stable order of their keys. counts
-// holds the number of occurrences of each key, and is overwritten.
-func sortByCounting(target, rows, keys, counts []uint32) {
+// sortByKey writes to target the rows of the keys that get runs, by key, and then the others. It returns the number of the former.
+// keyCounts ends with the count of NULL.
+func (b *builder) sortByKey(target, rows, keys, keyCounts []uint32, order schema.RowOrder) (runRowCount int) {
+	const outsideRuns = math.MaxUint32
+	if b.header.minRunKeyCount = 1; order == schema.HybridOrder {
+		b.header.minRunKeyCount = minHybridKeyCount
+	}
+	offsets := make([]uint32, len(keyCounts))
+	for key, count := range keyCounts {
+		if offsets[key] = outsideRuns; count >= b.header.minRunKeyCount && key < len(keyCounts)-1 {
+			offsets[key], runRowCount = uint32(runRowCount), runRowCount+int(count)
+		}
+	}
+	nextOther := uint32(runRowCount)
+	for _, row := range rows {
+		offset := &offsets[keys[row]]
+		if *offset == outsideRuns {
+			offset = &nextOther
+		}
+		target[*offset] = row
+		*offset++
+	}
+	return runRowCount
+}
+
+// sortByCluster writes rows to target. It sorts the first runRowCount as a whole, and the others within partitions.
+func sortByCluster(target, rows, clusters []uint32, codeCount, runRowCount int) {
+	counts := make([]uint32, codeCount)
+	for _, row := range rows[:runRowCount] {
+		counts[clusters[row]]++
+	}
+	sortByCounting(target, rows[:runRowCount], clusters, counts)
+	size := min(len(rows)-runRowCount, partitionRows)
+	items, buffer := make([]radix.Item, size), make([]radix.Item, size)
+	for start := runRowCount; start < len(rows); start += partitionRows {
+		partition := rows[start:min(start+partitionRows, len(rows))]
+		for index, row := range partition {
+			items[index] = radix.Item{Key: uint64(clusters[row]), Index: row}
+		}
+		radix.Sort(items[:len(partition)], buffer[:len(partition)])
+		for index := range partition {
+			target[start+index] = items[index].Index
+		}
+	}
+}
+
+// sortByCounting writes rows to target in the stable order of codes[row]. counts
+// holds the number of rows with each code, and is overwritten.
+func sortByCounting(target, rows, codes, counts []uint32) {
+	convertToOffsets(counts)
+	for _, row := range rows {
+		offset := &counts[codes[row]]
+		target[*offset] = row
+		*offset++
+	}
+}
+
+func countCodes(codes []uint32, codeCount int) []uint32 {
+	counts := make([]uint32, codeCount)
+	for _, code := range codes {
+		counts[code]++
+	}
+	return counts
+}
+
+// convertToOffsets replaces each count with the sum of the earlier ones.
+func convertToOffsets(counts []uint32) {
 	total := uint32(0)
-	for key, count := range counts {
-		counts[key], total = total, total+count
-	}
-	for index, key := range keys {
-		target[counts[key]] = rows[index]
-		counts[key]++
+	for index, count := range counts {
+		counts[index], total = total, total+count
 	}
 }
 
-// chooseClusterColumn returns the index of the low-cardinality column with the
-// highest entropy, on which an equality filter is the most selective, or -1.
-func (b *builder) chooseClusterColumn(timeIndex int) int {
-	bestIndex, bestEntropy := -1, 0.0
-	for index, column := range b.columns {
-		if index == timeIndex || column.countValues() > min(b.countRows()/minRowsPerClusterValue, 4*partitionRows) {
-			continue
-		}
-		entropy := computeEntropy(column.counts, b.countRows())
-		if entropy > bestEntropy && entropy <= maxClusterEntropy {
-			bestIndex, bestEntropy = index, entropy
-		}
+// translate replaces each of indexes with its element of table.
+func translate(indexes, table []uint32) {
+	for position, index := range indexes {
+		indexes[position] = table[index]
 	}
-	return bestIndex
 }
 
-func computeEntropy(counts []uint32, total int) float64 {
-	entropy := 0.0
-	for _, count := range counts {
-		if count > 0 {
-			share := float64(count) / float64(total)
-			entropy -= share * math.Log2(share)
-		}
+// gather sets target[i] to source[order[i]], and returns target.
+func gather(target, source, order []uint32) []uint32 {
+	for index, row := range order {
+		target[index] = source[row]
 	}
-	return entropy
+	return target
 }

@@ -1,32 +1,65 @@
 // Package segment implements the immutable columnar format in which a worker
-// keeps committed batches. A segment is one byte slice, on the heap or mapped
-// from a file, and is read in place. docs/segment-format.md describes the layout.
+// keeps committed batches. docs/segment-format.md describes the layout.
 //
-// A segment keeps which batch each row belongs to, but not the order of rows.
+// A segment is a pagefile. Only its metadata stays in memory: every other read fetches
+// one verified page from the page cache, and computes on it in place. So any method
+// that reads a page can fail, and does so by a panic that RecoverReadError turns into an error.
+//
+// A segment keeps which batch each row belongs to, but not the order of rows within a batch.
 package segment
 
 import (
-	"sync"
+	"cmp"
+	"fmt"
+	"slices"
+	"sync/atomic"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 // MaxRows is the largest number of rows, and of batches, in one segment.
-const MaxRows = 1 << ordinalBits
+const MaxRows = 1 << codeBits
 
-// Segment is an opened segment. It is safe for concurrent use.
+// Segment is one reader's view of a segment file. It is safe for concurrent use.
 type Segment struct {
-	// BatchIndexes holds the index of each row's batch.
-	BatchIndexes bitpack.Array
+	*metadata
+	access *pagecache.Access
+	// columns holds the columns that this view has opened, in the order of metadata.columnHeaders.
+	columns []atomic.Pointer[Column]
+}
 
+// metadata is what all views of a file share.
+type metadata struct {
+	file   *pagefile.Reader
+	header header
+	// columnHeaders is in ascending order of ID.
+	columnHeaders []columnHeader
 	// batchStarts[i] is the number of rows in the batches before batch i.
 	// len(batchStarts) == CountBatches() + 1.
 	batchStarts []uint32
-	columns     []*Column
+	// decodedNumbers caches Column.LoadNumbers, in the order of columnHeaders.
+	decodedNumbers []pagecache.Slot[[]int64]
+}
 
-	nullColumnOnce sync.Once
-	nullColumn     *Column
+// Open reads the metadata of the segment in file. The result reads pages on behalf of access, which may be nil.
+func Open(file *pagefile.Reader, access *pagecache.Access) (*Segment, error) {
+	data, err := file.FindSection(newTag(0, metadataSection)).ReadAll(access)
+	if err != nil {
+		return nil, err
+	}
+	opened := &metadata{file: file}
+	if err := opened.decode(data); err != nil {
+		return nil, fmt.Errorf("open segment: %w", err)
+	}
+	opened.decodedNumbers = make([]pagecache.Slot[[]int64], len(opened.columnHeaders))
+	return (&Segment{metadata: opened}).WithAccess(access), nil
+}
+
+// WithAccess returns a view whose page reads belong to access.
+func (s *Segment) WithAccess(access *pagecache.Access) *Segment {
+	return &Segment{metadata: s.metadata, access: access, columns: make([]atomic.Pointer[Column], len(s.columnHeaders))}
 }
 
 // CountBatches returns the number of batches, including empty ones.
@@ -35,18 +68,28 @@ func (s *Segment) CountBatches() int { return len(s.batchStarts) - 1 }
 // CountRows returns the number of rows.
 func (s *Segment) CountRows() int { return int(s.batchStarts[s.CountBatches()]) }
 
-// GetColumn returns the column with the given ID. A column that the segment does
-// not store is NULL in every row.
+// GetColumn returns the column with the given ID, and reads no page. A column that
+// the segment does not store is NULL in every row.
 func (s *Segment) GetColumn(id schema.ColumnID) *Column {
-	for _, column := range s.columns {
-		if column.id == id {
-			return column
-		}
-	}
-	s.nullColumnOnce.Do(func() {
-		s.nullColumn = &Column{Codes: bitpack.NewZeros(s.CountRows()), NullCount: s.CountRows()}
+	index, found := slices.BinarySearchFunc(s.columnHeaders, id, func(stored columnHeader, id schema.ColumnID) int {
+		return cmp.Compare(stored.id, id)
 	})
-	return s.nullColumn
+	if !found {
+		return s.openColumn(&columnHeader{id: id, nullCount: uint32(s.CountRows())}, nil)
+	}
+	if s.columns[index].Load() == nil {
+		s.columns[index].CompareAndSwap(nil, s.openColumn(&s.columnHeaders[index], &s.decodedNumbers[index]))
+	}
+	return s.columns[index].Load()
+}
+
+// ListColumns returns the stored columns, in ascending order of ID.
+func (s *Segment) ListColumns() []*Column {
+	columns := make([]*Column, len(s.columnHeaders))
+	for index := range columns {
+		columns[index] = s.GetColumn(s.columnHeaders[index].id)
+	}
+	return columns
 }
 
 // Slice is the batches of Segment with StartBatch <= index < EndBatch.
@@ -55,13 +98,21 @@ type Slice struct {
 	StartBatch, EndBatch int
 }
 
+// SliceAll returns the slice of all batches.
+func (s *Segment) SliceAll() Slice { return Slice{Segment: s, EndBatch: s.CountBatches()} }
+
+// CountRecords returns the number of rows in the slice.
+func (s Slice) CountRecords() uint64 {
+	return uint64(s.Segment.batchStarts[s.EndBatch] - s.Segment.batchStarts[s.StartBatch])
+}
+
+// IsComplete reports whether the slice has all rows of its segment.
+func (s Slice) IsComplete() bool { return int(s.CountRecords()) == s.Segment.CountRows() }
+
 // Lease keeps Slices readable until Release is called, once.
 type Lease struct {
-	Slices []Slice
-	// Validate fails if the bytes of Slices may have changed since the lease began.
-	// A result that was computed from them counts only if a later Validate succeeds.
-	Validate func() error
-	Release  func()
+	Slices  []Slice
+	Release func()
 }
 
 // CountRecords returns the number of rows in the lease.
@@ -70,9 +121,4 @@ func (l Lease) CountRecords() (recordCount uint64) {
 		recordCount += slice.CountRecords()
 	}
 	return recordCount
-}
-
-// CountRecords returns the number of rows in the slice.
-func (s Slice) CountRecords() uint64 {
-	return uint64(s.Segment.batchStarts[s.EndBatch] - s.Segment.batchStarts[s.StartBatch])
 }

@@ -2,35 +2,39 @@ package segment
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
-	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/batch"
 )
 
+// valuesPerYield values of a dictionary take about a millisecond to write.
+const valuesPerYield = 8192
+
 // textSet numbers distinct texts in order of arrival.
 type textSet struct {
-	// slots is an open-addressing table of (hash, 1 + index in texts), at most half full.
-	slots []radix.Item
-	texts [][]byte
+	// slots is an open-addressing table of 1<<slotBits elements, at most half full. An element is 0,
+	// or the inverse of the Digest of a hash and an index in texts.
+	slots    []Digest
+	slotBits int
+	texts    [][]byte
+	hashes   []keyhash.Hash
 }
 
 // addRows adds the texts of vector in [start, start+len(indexes)), and sets indexes to their numbers.
 func (s *textSet) addRows(vector *batch.Vector, start int, indexes []uint32) {
 	// Hashing in a loop of its own lets the table's cache misses overlap.
-	var hashes [64]uint64
+	var hashes [64]keyhash.Hash
 	for len(indexes) > 0 {
 		count := min(len(indexes), len(hashes))
 		for offset := range count {
-			hashes[offset] = xxh3.Hash(vector.GetText(start + offset))
+			hashes[offset] = keyhash.Hasher{}.HashText(vector.GetText(start + offset))
 		}
-		if len(s.texts)+count > cap(s.texts) {
-			s.texts = slices.Grow(s.texts, len(s.texts)+count) // append alone would copy five times as much.
-		}
+		s.reserve(count)
 		for offset, hash := range hashes[:count] {
 			indexes[offset] = s.addText(vector.GetText(start+offset), hash)
 		}
@@ -38,49 +42,78 @@ func (s *textSet) addRows(vector *batch.Vector, start int, indexes []uint32) {
 	}
 }
 
-func (s *textSet) addText(text []byte, hash uint64) uint32 {
-	for probe, _ := bits.Mul64(hash, uint64(len(s.slots))); ; probe = (probe + 1) % uint64(len(s.slots)) {
-		slot := &s.slots[probe]
-		if slot.Index == 0 {
-			s.texts = append(s.texts, text)
-			slot.Key, slot.Index = hash, uint32(len(s.texts))
-			return slot.Index - 1
-		}
-		if slot.Key == hash && bytes.Equal(s.texts[slot.Index-1], text) {
-			return slot.Index - 1
+func (s *textSet) reserve(count int) {
+	if 2*(len(s.texts)+count) <= len(s.slots) {
+		return
+	}
+	for 2*(len(s.texts)+count) > 1<<s.slotBits {
+		s.slotBits++
+	}
+	previous := s.slots
+	s.slots = make([]Digest, 1<<s.slotBits)
+	s.texts, s.hashes = slices.Grow(s.texts, len(s.slots)/2-len(s.texts)), slices.Grow(s.hashes, len(s.slots)/2-len(s.hashes))
+	// The top bits of a hash choose its slot, so this writes the new table from front to back.
+	for _, slot := range previous {
+		if slot != 0 {
+			probe := s.findFirstSlot((^slot).GetHash())
+			for s.slots[probe] != 0 {
+				probe = (probe + 1) & (len(s.slots) - 1)
+			}
+			s.slots[probe] = slot
 		}
 	}
 }
 
-// sortTexts appends the distinct texts to dictionary in ascending order, and returns the ordinal of each.
-func (w workspace) sortTexts(texts [][]byte, dictionary *textWriter) []uint32 {
-	items, size := w.getItems()[:len(texts)], 0
-	for index, text := range texts {
+func (s *textSet) findFirstSlot(hash keyhash.Hash) int {
+	return int(hash >> (keyhash.Bits - s.slotBits))
+}
+
+func (s *textSet) addText(text []byte, hash keyhash.Hash) uint32 {
+	for probe := s.findFirstSlot(hash); ; probe = (probe + 1) & (len(s.slots) - 1) {
+		slot := &s.slots[probe]
+		if *slot == 0 {
+			*slot, s.texts, s.hashes = ^NewDigest(hash, uint32(len(s.texts))), append(s.texts, text), append(s.hashes, hash)
+			return uint32(len(s.texts) - 1)
+		}
+		if stored := ^*slot; stored.GetHash() == hash && bytes.Equal(s.texts[stored.GetCode()], text) {
+			return stored.GetCode()
+		}
+	}
+}
+
+// writeSorted adds the texts to column in ascending order, and returns the code of each. It empties the set.
+func (s *textSet) writeSorted(ctx context.Context, column *draftColumn) []uint32 {
+	texts, hashes := s.texts, s.hashes
+	*s = textSet{}
+	items := make([]radix.Item, len(texts))
+	for index := range items {
 		items[index].Index = uint32(index)
-		size += len(text)
 	}
-	w.sortBySuffix(items, texts, 0)
-	dictionary.grow(len(texts), size/2)
-	ordinals := make([]uint32, len(texts))
-	for ordinal, item := range items {
-		ordinals[item.Index] = uint32(ordinal)
-		dictionary.addText(texts[item.Index])
+	sortBySuffix(items, make([]radix.Item, len(items)), texts, 0)
+	codes := make([]uint32, len(texts))
+	column.beginTexts(len(texts))
+	for code, item := range items {
+		if code%valuesPerYield == 0 && cpu.Yield(ctx) != nil {
+			return nil
+		}
+		codes[item.Index] = uint32(code)
+		column.addText(texts[item.Index], hashes[item.Index])
 	}
-	return ordinals
+	return codes
 }
 
 // sortBySuffix sorts items by their texts, which are distinct and equal in the first depth bytes.
-func (w workspace) sortBySuffix(items []radix.Item, texts [][]byte, depth int) {
+func sortBySuffix(items, buffer []radix.Item, texts [][]byte, depth int) {
 	for index := range items {
 		items[index].Key = readSortKey(texts[items[index].Index][depth:])
 	}
-	w.sortItems(items)
+	radix.Sort(items, buffer[:len(items)])
 	for start, end := 0, 0; start < len(items); start = end {
 		for end = start + 1; end < len(items) && items[end].Key == items[start].Key; {
 			end++
 		}
 		if end-start > 1 {
-			w.sortBySuffix(items[start:end], texts, depth+sortKeyBytes)
+			sortBySuffix(items[start:end], buffer, texts, depth+sortKeyBytes)
 		}
 	}
 }

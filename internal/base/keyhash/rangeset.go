@@ -1,0 +1,47 @@
+package keyhash
+
+import (
+	"math/bits"
+	"sort"
+)
+
+// RangeSet tests whether hashes lie in some ranges. It rejects most others without a search.
+type RangeSet struct {
+	ranges []Range
+	// prefixes has bit (hash-first)>>shift set for every hash in ranges.
+	prefixes []uint64
+	first    Hash
+	shift    uint8
+}
+
+// NewRangeSet returns the set of the ascending, disjoint ranges. It refers to them.
+func NewRangeSet(ranges []Range) RangeSet {
+	if len(ranges) == 0 {
+		return RangeSet{}
+	}
+	// About 64 bits per range let few other hashes pass, and the limit keeps them in the second-level cache.
+	const maxPrefixBits = 22
+	prefixBits := min(bits.Len(uint(len(ranges)))+6, maxPrefixBits)
+	s := RangeSet{ranges: ranges, prefixes: make([]uint64, 1<<prefixBits/64), first: ranges[0].Start}
+	s.shift = uint8(max(bits.Len64(uint64(ranges[len(ranges)-1].End-s.first))-prefixBits, 0))
+	for _, hashes := range ranges {
+		for prefix := s.getPrefix(hashes.Start); hashes.Start < hashes.End && prefix <= s.getPrefix(hashes.End-1); prefix++ {
+			s.prefixes[prefix/64] |= 1 << (prefix % 64)
+		}
+	}
+	return s
+}
+
+func (s *RangeSet) getPrefix(hash Hash) uint64 { return uint64(hash-s.first) >> (s.shift & 63) }
+
+// Contains reports whether hash lies in one of the ranges.
+func (s *RangeSet) Contains(hash Hash) bool {
+	prefix := s.getPrefix(hash)
+	return prefix/64 < uint64(len(s.prefixes)) && s.prefixes[prefix/64]>>(prefix%64)&1 != 0 && IsInRanges(s.ranges, hash)
+}
+
+// IsInRanges reports whether hash lies in one of the ascending, disjoint ranges.
+func IsInRanges(ranges []Range, hash Hash) bool {
+	index := sort.Search(len(ranges), func(index int) bool { return ranges[index].End > hash })
+	return index < len(ranges) && ranges[index].Start <= hash
+}

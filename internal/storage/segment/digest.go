@@ -1,0 +1,97 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+)
+
+// codeBits is the part of a Digest that is not its hash.
+const codeBits = 64 - keyhash.Bits
+
+// Digest is the full-width hash of a value above its code, so digests sort by hash.
+type Digest uint64
+
+// NewDigest returns the digest of a non-NULL code.
+func NewDigest(hash keyhash.Hash, code uint32) Digest { return Digest(hash)<<codeBits | Digest(code) }
+
+// GetHash returns the result of the zero keyhash.Hasher for the value.
+func (d Digest) GetHash() keyhash.Hash { return keyhash.Hash(d >> codeBits) }
+
+// GetCode returns the value's code.
+func (d Digest) GetCode() uint32 { return uint32(d) % (1 << codeBits) }
+
+// DigestReader hashes the values of one column. Like a TextReader, it is fastest
+// for ascending codes, and must not outlive a round.
+type DigestReader struct{ texts TextReader }
+
+// NewDigestReader returns a reader of the column.
+func (c *Column) NewDigestReader() DigestReader { return DigestReader{c.NewTextReader()} }
+
+// ReadDigest returns the digest of a non-NULL code.
+func (r *DigestReader) ReadDigest(code uint32) Digest {
+	if column := r.texts.column; !column.IsText() {
+		return NewDigest(keyhash.Hasher{}.HashInt(column.GetNumber(code)), code)
+	}
+	return NewDigest(keyhash.Hasher{}.HashText(r.texts.ReadText(code)), code)
+}
+
+// AppendDigests appends the digests of the non-NULL codes in [startCode, endCode), in that order.
+func (r *DigestReader) AppendDigests(digests []Digest, startCode, endCode int) []Digest {
+	digests = slices.Grow(digests, endCode-startCode)
+	if column := r.texts.column; !column.IsText() {
+		return column.appendNumberDigests(digests, startCode, endCode)
+	}
+	for code := startCode; code < endCode; code++ {
+		digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(r.texts.ReadText(uint32(code))), uint32(code)))
+	}
+	return digests
+}
+
+func (c *Column) appendNumberDigests(digests []Digest, startCode, endCode int) []Digest {
+	var buffer [bitpack.BlockSize]int64
+	for first := startCode &^ (bitpack.SortedBlockSize - 1); first < endCode; first += len(buffer) {
+		// Whole blocks are decoded with vector instructions.
+		size := bitpack.CountSortedBlocks(endCode-first) * bitpack.SortedBlockSize
+		c.DecodeNumbers(first, buffer[:min(size, len(buffer), c.DistinctCount-first)])
+		for code := max(first, startCode); code < min(first+len(buffer), endCode); code++ {
+			digests = append(digests, NewDigest(keyhash.Hasher{}.HashInt(buffer[uint(code-first)%bitpack.BlockSize]), uint32(code)))
+		}
+	}
+	return digests
+}
+
+// AppendDigestsInRanges appends the digest of each value whose hash lies in ranges, once, in no particular
+// order. ranges is ascending and disjoint. The cost is that of a lookup per range if the ranges are narrow and
+// the column has a hash index, and otherwise that of hashing the whole dictionary.
+func (c *Column) AppendDigestsInRanges(digests []Digest, ranges []keyhash.Range) []Digest {
+	frequent := c.ReadFrequentValues()
+	var remaining []keyhash.Range
+	for rangeIndex, hashes := range ranges {
+		// A hash that a frequent value has belongs to no other values, so the search for it ends here.
+		if frequent.MaxOtherCount > 0 && hashes.End-hashes.Start > 1 {
+			remaining = append(slices.Grow(remaining, len(ranges)-rangeIndex), hashes)
+			continue
+		}
+		start, end := frequent.FindRange(hashes)
+		if digests = append(digests, frequent.Digests[start:end]...); start == end && frequent.MaxOtherCount > 0 {
+			remaining = append(remaining, hashes)
+		}
+	}
+	if len(remaining) == 0 {
+		return digests
+	}
+	filter, reader := keyhash.NewRangeSet(remaining), c.NewDigestReader()
+	var buffer [bitpack.BlockSize]Digest
+	for startCode, endCode := range c.scanCandidateCodes(remaining) {
+		for ; startCode < endCode; startCode += len(buffer) {
+			for _, digest := range reader.AppendDigests(buffer[:0], startCode, min(startCode+len(buffer), endCode)) {
+				if filter.Contains(digest.GetHash()) {
+					digests = append(digests, digest)
+				}
+			}
+		}
+	}
+	return digests
+}

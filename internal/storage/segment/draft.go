@@ -1,0 +1,92 @@
+package segment
+
+import (
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+)
+
+// draftColumn is a column of a segment that is being built. Each field is freed as soon as it is written.
+type draftColumn struct {
+	*columnHeader
+	output *pagefile.Writer
+	profile
+
+	// numbers holds the value of each code. Texts go straight to the file, and only their hashes stay.
+	numbers []int64
+	texts   *textWriter
+	hashes  []keyhash.Hash
+	// codes holds the code of each row in source order, or distinctCount for NULL. packCodes moves them to packedCodes.
+	codes       []uint32
+	packedCodes bitpack.Array
+	// counts holds the number of rows with each code, followed by that of NULL.
+	counts []uint32
+}
+
+// beginTexts prepares for at most maxCount calls of addText.
+func (d *draftColumn) beginTexts(maxCount int) {
+	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader), make([]keyhash.Hash, 0, maxCount)
+}
+
+// addText gives the next code to text.
+func (d *draftColumn) addText(text []byte, hash keyhash.Hash) {
+	d.texts.AddText(text)
+	d.hashes, d.distinctCount, d.textBytes = append(d.hashes, hash), d.distinctCount+1, d.textBytes+int64(len(text))
+}
+
+func (d *draftColumn) setNumbers(numbers []int64) {
+	d.numbers, d.distinctCount = numbers, uint32(len(numbers))
+}
+
+func (d *draftColumn) getHash(code int) keyhash.Hash {
+	if d.valueType == value.Text {
+		return d.hashes[code]
+	}
+	return keyhash.Hasher{}.HashInt(d.numbers[code])
+}
+
+// finishDictionary writes the values, and sets counts.
+func (d *draftColumn) finishDictionary() {
+	if d.valueType == value.Text {
+		d.texts.finish()
+		d.texts = nil
+	} else {
+		writeNumbers(d.output, d.columnHeader, d.numbers)
+	}
+	d.counts = countCodes(d.codes, int(d.distinctCount)+1)
+	d.nullCount = d.counts[d.distinctCount]
+}
+
+// writeCounts writes Column.duplicatesBelow, and frees counts.
+func (d *draftColumn) writeCounts() {
+	total := uint32(0)
+	for code, count := range d.counts {
+		d.counts[code], total = total, total+count-1
+	}
+	writeArray(d.output, newTag(d.id, duplicatesSection), d.counts)
+	d.counts = nil
+}
+
+func (d *draftColumn) packCodes() {
+	d.packedCodes.Repack(d.codes)
+	d.codes = nil
+}
+
+func (d *draftColumn) isPacked() bool { return d.packedCodes.Data != nil }
+
+// unpackCodes returns the codes in source order, in whichever form they are kept.
+func (d *draftColumn) unpackCodes(rowCount int) []uint32 {
+	if d.isPacked() {
+		return d.packedCodes.AppendAll(nil, rowCount)
+	}
+	return d.codes
+}
+
+// estimateCost orders the columns by the time that they still take.
+func (d *draftColumn) estimateCost() int {
+	if d.isPacked() {
+		return 0
+	}
+	return d.sampleDistinctCount * (d.meanLength + 8)
+}

@@ -1,0 +1,119 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/radix"
+)
+
+const (
+	// maxFrequentValues keeps a counter for each of the frequent values within the first-level cache.
+	maxFrequentValues = 8192
+	// maxCompleteDictionary is the number of distinct values up to which all of them are listed as frequent.
+	maxCompleteDictionary = 1024
+)
+
+// FrequentValues is the values of a column that have the most rows. A value
+// with the hash of a listed one is listed too. It refers to a page.
+type FrequentValues struct {
+	// Digests is ascending. Counts[i] is the number of rows with the value of Digests[i].
+	Digests []Digest
+	Counts  []uint32
+	// MaxOtherCount is the largest number of rows of an unlisted value. It is 0 if all values are listed.
+	MaxOtherCount int
+}
+
+// ReadFrequentValues reads one page.
+func (c *Column) ReadFrequentValues() FrequentValues {
+	frequent := FrequentValues{MaxOtherCount: int(c.header.maxInfrequentCount)}
+	if stored := c.openSection(frequentValuesSection); !stored.isAbsent() {
+		data := stored.readPage(0)
+		end := len(data) / (8 + 4) * 8
+		frequent.Digests, frequent.Counts = viewAs[Digest](data[:end]), viewAs[uint32](data[end:])
+	}
+	return frequent
+}
+
+// FindRange returns the bounds of the Digests whose hashes lie in hashes.
+func (f FrequentValues) FindRange(hashes keyhash.Range) (start, end int) {
+	start = f.countBelow(hashes.Start)
+	if start == len(f.Digests) || f.Digests[start].GetHash() >= hashes.End {
+		return start, start
+	}
+	return start, f.countBelow(hashes.End)
+}
+
+// countBelow starts at the index that uniform hashes predict, and doubles its steps from there.
+func (f FrequentValues) countBelow(hash keyhash.Hash) int {
+	if hash >= keyhash.All.End {
+		return len(f.Digests)
+	}
+	target, low := NewDigest(hash, 0), int(uint64(hash)*uint64(len(f.Digests))>>keyhash.Bits)
+	high := low
+	for step := 4; high < len(f.Digests) && f.Digests[high] < target; step *= 2 {
+		low, high = high+1, min(high+step, len(f.Digests))
+	}
+	for step := 4; low > 0 && f.Digests[low-1] >= target; step *= 2 {
+		low, high = max(low-step, 0), low-1
+	}
+	offset, _ := slices.BinarySearch(f.Digests[low:high], target)
+	return low + offset
+}
+
+// chooseMinFrequentCount returns the smallest count above 1 that at most limit of counts reach.
+func chooseMinFrequentCount(counts []uint32, rowCount, limit int) uint32 {
+	// At most limit values can have more than rowCount/limit rows.
+	histogram, size := make([]uint32, rowCount/limit+2), 0
+	for _, count := range counts {
+		histogram[min(int(count), len(histogram)-1)]++
+	}
+	minCount := len(histogram)
+	for ; minCount > 2 && size+int(histogram[minCount-1]) <= limit; minCount-- {
+		size += int(histogram[minCount-1])
+	}
+	return uint32(minCount)
+}
+
+// writeFrequentValues also sets the header's counts. A column that is rarely a key lists fewer values.
+func (b *builder) writeFrequentValues(column *draftColumn) {
+	counts, minCount := column.counts[:column.distinctCount], uint32(1)
+	if limit := b.rowCount / 1024; len(counts) > maxCompleteDictionary {
+		if column.isIdentifier {
+			limit = b.rowCount / 64
+		}
+		minCount = chooseMinFrequentCount(counts, b.rowCount, min(max(limit, maxCompleteDictionary/4), maxFrequentValues))
+	}
+	var items []radix.Item
+	for code, count := range counts {
+		if column.maxCount = max(column.maxCount, count); count >= minCount {
+			items = append(items, radix.Item{Key: uint64(column.getHash(code)), Index: uint32(code)})
+		}
+	}
+	radix.Sort(items, make([]radix.Item, len(items)))
+	digests, hashes := make([]Digest, len(items)), make([]keyhash.Range, 0, len(items))
+	for index, item := range items {
+		digests[index] = NewDigest(keyhash.Hash(item.Key), item.Index)
+		if index == 0 || item.Key != items[index-1].Key {
+			hashes = append(hashes, keyhash.Range{Start: keyhash.Hash(item.Key), End: keyhash.Hash(item.Key) + 1})
+		}
+	}
+	listed := keyhash.NewRangeSet(hashes)
+	for code, count := range counts {
+		if count >= minCount {
+			continue
+		} else if hash := column.getHash(code); listed.Contains(hash) {
+			index, _ := slices.BinarySearch(digests, NewDigest(hash, uint32(code)))
+			digests = slices.Insert(digests, index, NewDigest(hash, uint32(code)))
+		} else {
+			column.maxInfrequentCount = max(column.maxInfrequentCount, count)
+		}
+	}
+	listedCounts := make([]uint32, len(digests))
+	for index, digest := range digests {
+		listedCounts[index] = counts[digest.GetCode()]
+	}
+	if len(digests) > 0 {
+		b.output.WriteSection(newTag(column.id, frequentValuesSection), slices.Concat(viewBytes(digests), viewBytes(listedCounts)))
+	}
+}

@@ -1,0 +1,188 @@
+package segment
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+)
+
+// A hash index finds the codes that may have a hash, in about 3 bytes per value. It stores
+// neither hashes nor whole codes, because hashing a few neighbouring values again is cheap.
+//
+// The hash space is divided into as many slots as the column has values. An entry is the next
+// fingerprintBits of a value's hash above its group, which is its code without the low
+// hashGroupBits. As in Elias-Fano coding, a bitmap has a 1 for each entry and a 0 after each slot.
+// A page has slotsPerPage slots:
+//
+//	+-------------------------------------------------+--------+---------+---------+
+//	| entries before each sampleSlots slots, and all  | bitmap | entries | padding |
+//	| uint32 x sampleCount                            | uint64 | packed  |    8    |
+//	+-------------------------------------------------+--------+---------+---------+
+const (
+	// slotsPerPage lets the builder hold a position within a page and a group in 32 bits.
+	slotsPerPage    = 1024
+	pagePositions   = slotsPerPage << fingerprintBits
+	sampleSlots     = 128
+	sampleCount     = slotsPerPage/sampleSlots + 2 // The last one only aligns the bitmap.
+	fingerprintBits = 2
+
+	// The key column is searched most often, so its groups are as small as a bucket of texts.
+	keyHashGroupBits   = 4
+	otherHashGroupBits = 6
+)
+
+type hashIndexShape struct {
+	slotCount uint64
+	// groupWidth is the number of bits of a group.
+	groupWidth uint
+}
+
+func (h *columnHeader) getHashIndexShape() hashIndexShape {
+	return hashIndexShape{uint64(h.distinctCount), uint(bits.Len32((h.distinctCount - 1) >> h.hashGroupBits))}
+}
+
+// locateHash returns the slot of hash above its fingerprint. It does not decrease as hash grows.
+func (s hashIndexShape) locateHash(hash keyhash.Hash) uint64 {
+	position, _ := bits.Mul64(uint64(hash)<<codeBits, s.slotCount<<fingerprintBits)
+	return position
+}
+
+// scanCandidateCodes yields ascending, disjoint bounds of codes, which include all with a hash in ranges.
+func (c *Column) scanCandidateCodes(ranges []keyhash.Range) iter.Seq2[int, int] {
+	return func(yield func(startCode, endCode int) bool) {
+		groups, isIndexed := c.findGroups(ranges)
+		if !isIndexed {
+			yield(0, c.DistinctCount)
+			return
+		}
+		for _, group := range groups {
+			if start := int(group) << c.header.hashGroupBits; !yield(start, min(start+1<<c.header.hashGroupBits, c.DistinctCount)) {
+				return
+			}
+		}
+	}
+}
+
+// findGroups returns the ascending groups of the entries in ranges, or false if hashing all values is as cheap.
+func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed bool) {
+	index, shape := c.openSection(hashIndexSection), c.header.getHashIndexShape()
+	if index.isAbsent() {
+		return nil, false
+	}
+	// A lookup and a read at random cost about as much as hashing this many values in sequence.
+	const lookupCost = 16
+	cost := uint64(0)
+	for _, hashes := range ranges {
+		positionCount := shape.locateHash(min(hashes.End, keyhash.All.End)-1) - shape.locateHash(hashes.Start) + 1
+		if cost += lookupCost + positionCount<<c.header.hashGroupBits>>fingerprintBits; cost > shape.slotCount {
+			return nil, false
+		}
+	}
+	for _, hashes := range ranges {
+		first, last := shape.locateHash(hashes.Start), shape.locateHash(min(hashes.End, keyhash.All.End)-1)
+		for ; first <= last; first = first | (pagePositions - 1) + 1 {
+			page := index.readPage(int(first / pagePositions))
+			groups = shape.appendGroups(groups, page, first%pagePositions, min(last, first|(pagePositions-1))%pagePositions)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups), true
+}
+
+// appendGroups appends the groups of the entries of page whose positions lie in [first, last].
+func (s hashIndexShape) appendGroups(groups []uint32, page []byte, first, last uint64) []uint32 {
+	samples := viewAs[uint32](page[:4*sampleCount])
+	bitmap := viewAs[uint64](page[4*sampleCount:])[:(slotsPerPage+samples[slotsPerPage/sampleSlots]+63)/64]
+	entries, width := page[4*sampleCount+8*len(bitmap):], uint64(s.groupWidth+fingerprintBits)
+	slot := first >> fingerprintBits
+	bit := skipZeros(bitmap, uint64(samples[slot/sampleSlots])+slot/sampleSlots*sampleSlots, int(slot%sampleSlots))
+	for ; slot <= last>>fingerprintBits; bit++ {
+		if bitmap[bit/64]>>(bit%64)&1 == 0 {
+			slot++
+			continue
+		}
+		offset := (bit - slot) * width
+		entry := binary.LittleEndian.Uint64(entries[offset/8:]) >> (offset % 8) & (1<<width - 1)
+		if position := slot<<fingerprintBits | entry>>s.groupWidth; first <= position && position <= last {
+			groups = append(groups, uint32(entry&(1<<s.groupWidth-1)))
+		}
+	}
+	return groups
+}
+
+// skipZeros returns the index that follows the zeroCount-th 0 of bitmap from bit on.
+func skipZeros(bitmap []uint64, bit uint64, zeroCount int) uint64 {
+	if zeroCount == 0 {
+		return bit
+	}
+	word := bit / 64
+	zeros := ^bitmap[word] >> (bit % 64) << (bit % 64)
+	for ; bits.OnesCount64(zeros) < zeroCount; zeros = ^bitmap[word] {
+		zeroCount, word = zeroCount-bits.OnesCount64(zeros), word+1
+	}
+	for range zeroCount - 1 {
+		zeros &= zeros - 1
+	}
+	return word*64 + uint64(bits.TrailingZeros64(zeros)) + 1
+}
+
+// writeHashIndex indexes a column that may be a key. One whose values are nearly all distinct, such
+// as a request ID, has no heavy hitters to look up: a search for its top keys has to hash all of them anyway.
+func (b *builder) writeHashIndex(column *draftColumn) {
+	isKey, valueCount := column.id == b.header.keyColumn, b.rowCount-int(column.nullCount)
+	if column.maxInfrequentCount == 0 || !isKey && (!column.isIdentifier || int(column.distinctCount) > valueCount-valueCount/256) {
+		return
+	}
+	if column.hashGroupBits = otherHashGroupBits; isKey {
+		column.hashGroupBits = keyHashGroupBits
+	}
+	// One counting sort brings the values of each page together. An item is a position within the page above a group.
+	shape, distinctCount := column.getHashIndexShape(), int(column.distinctCount)
+	items, ends := make([]uint32, distinctCount), make([]uint32, (distinctCount+slotsPerPage-1)/slotsPerPage)
+	for code := range distinctCount {
+		ends[shape.locateHash(column.getHash(code))/pagePositions]++
+	}
+	convertToOffsets(ends)
+	for code := range distinctCount {
+		position := shape.locateHash(column.getHash(code))
+		items[ends[position/pagePositions]] = uint32(position%pagePositions)<<shape.groupWidth | uint32(code)>>column.hashGroupBits
+		ends[position/pagePositions]++
+	}
+	pages, start := b.output.AddSection(newTag(column.id, hashIndexSection)), uint32(0)
+	var page []uint64
+	for _, end := range ends {
+		page = shape.encodePage(page, items[start:end])
+		pages.AddPage(viewBytes(page))
+		start = end
+	}
+	pages.Flush()
+}
+
+// encodePage returns the page of items, in the memory of buffer.
+func (s hashIndexShape) encodePage(buffer []uint64, items []uint32) []uint64 {
+	width, bitmapWords := s.groupWidth+fingerprintBits, (slotsPerPage+len(items)+63)/64
+	size := sampleCount/2 + bitmapWords + (len(items)*int(width)+63)/64 + 1
+	page := slices.Grow(buffer[:0], size)[:size]
+	clear(page)
+	samples, bitmap, entries := viewAs[uint32](viewBytes(page)), page[sampleCount/2:], page[sampleCount/2+bitmapWords:]
+	var offsets [slotsPerPage + 1]uint32
+	for _, item := range items {
+		offsets[item>>width]++
+	}
+	convertToOffsets(offsets[:])
+	for slot := 0; slot <= slotsPerPage; slot += sampleSlots {
+		samples[slot/sampleSlots] = offsets[slot]
+	}
+	for _, item := range items {
+		slot, entry := item>>width, uint64(item)&(1<<width-1)
+		bit, offset := offsets[slot]+slot, uint(offsets[slot])*width
+		offsets[slot]++
+		bitmap[bit/64] |= 1 << (bit % 64)
+		entries[offset/64] |= entry << (offset % 64)
+		entries[offset/64+1] |= entry >> 1 >> (63 - offset%64)
+	}
+	return page
+}

@@ -1,0 +1,45 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// dictionaryIndexWriters run in order for each column, on several columns at once. They may read the column's
+// codes (in source order), counts, numbers and getHash, and, unless it is one itself, the packedCodes and numbers of builder.measures.
+var dictionaryIndexWriters = []func(*builder, *draftColumn){
+	(*builder).writeFrequentValues,
+	(*builder).writeHashIndex,
+}
+
+// rowIndexWriters run in order for each column, on several columns at once, with its codes
+// in stored order. They may read its header, and its numbers if it is a bigint column.
+var rowIndexWriters = []func(b *builder, column *draftColumn, codes []uint32){
+	(*builder).writeBlockSums,
+}
+
+// writeBlockSums also sets the header's sum.
+func (b *builder) writeBlockSums(column *draftColumn, codes []uint32) {
+	if column.valueType != value.Bigint || column.distinctCount == 0 {
+		return
+	}
+	lows, highs := make([]int64, 0, bitpack.CountBlocks(len(codes))), make([]int64, 0, bitpack.CountBlocks(len(codes)))
+	var total value.Int128
+	needsHighs, numbers := false, column.numbers
+	for block := range slices.Chunk(codes, bitpack.BlockSize) {
+		var sum value.Int128
+		for _, code := range block {
+			if int(code) < len(numbers) {
+				sum = sum.Add(value.NewInt128(numbers[code]))
+			}
+		}
+		lows, highs, total = append(lows, int64(sum.Low)), append(highs, sum.High), total.Add(sum)
+		needsHighs = needsHighs || sum.High != int64(sum.Low)>>63
+	}
+	column.sumHigh, column.sumLow = total.High, total.Low
+	if writeVector(b.output, newTag(column.id, blockSumLowsSection), lows); needsHighs {
+		writeVector(b.output, newTag(column.id, blockSumHighsSection), highs)
+	}
+}

@@ -1,0 +1,177 @@
+package segment
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+)
+
+const (
+	// numberPageSize is the number of values in every page of a dictionary but the last. A page is a bitpack.SortedArray.
+	numberPageSize = 4096
+	// MaxLoadedNumbers is the largest DistinctCount for which LoadNumbers may be called.
+	MaxLoadedNumbers = 1 << 21
+	maxDecimalPlaces = 9
+)
+
+// numberScale maps the numbers of a dictionary to smaller ones, in the same order. Timestamps
+// often have whole milliseconds, and doubles were usually written with a few decimal places.
+type numberScale struct {
+	// A number is base + step*stored, unless divisor is set: then it is the double stored/divisor.
+	base, step int64
+	divisor    float64
+}
+
+// getScale returns the scale of a column. A step of 0 means decimalPlaces.
+func (h *columnHeader) getScale() numberScale {
+	if h.step == 0 {
+		return numberScale{divisor: math.Pow10(int(h.decimalPlaces))}
+	}
+	return numberScale{base: h.minNumber, step: h.step}
+}
+
+func (s numberScale) decode(stored int64) int64 {
+	if s.step == 0 {
+		return value.EncodeDouble(float64(stored) / s.divisor)
+	}
+	return s.base + s.step*stored
+}
+
+func (s numberScale) encode(number int64) int64 {
+	if s.step == 0 {
+		return int64(math.Round(value.DecodeDouble(number) * s.divisor))
+	}
+	return int64(uint64(number-s.base) / uint64(s.step))
+}
+
+// chooseScale sets the fields of getScale for the ascending numbers.
+func (h *columnHeader) chooseScale(numbers []int64) {
+	h.minNumber, h.maxNumber = numbers[0], numbers[len(numbers)-1]
+	for ; h.valueType == value.Double && h.decimalPlaces <= maxDecimalPlaces; h.decimalPlaces++ {
+		// The limit excludes NaN and infinities, whose conversion to an integer is undefined.
+		scale := h.getScale()
+		if !slices.ContainsFunc(numbers, func(number int64) bool {
+			return !(math.Abs(value.DecodeDouble(number))*scale.divisor < 1<<53) || scale.decode(scale.encode(number)) != number
+		}) {
+			return
+		}
+	}
+	step := uint64(0)
+	for index := 1; index < len(numbers) && step != 1; index++ {
+		for difference := uint64(numbers[index] - numbers[index-1]); difference != step && difference != 0; {
+			if step == 0 {
+				step = difference
+			} else if difference %= step; difference != 0 {
+				step, difference = difference, step
+			}
+		}
+	}
+	h.decimalPlaces, h.step = 0, int64(max(step, 1))
+}
+
+// writeNumbers writes the dictionary of the ascending, distinct numbers.
+func writeNumbers(output *pagefile.Writer, stored *columnHeader, numbers []int64) {
+	if len(numbers) == 0 {
+		return
+	}
+	stored.chooseScale(numbers)
+	pages, scale := output.AddSection(newTag(stored.id, numbersSection)), stored.getScale()
+	scaled := make([]int64, min(len(numbers), numberPageSize))
+	var page []byte
+	for chunk := range slices.Chunk(numbers, numberPageSize) {
+		for index, number := range chunk {
+			scaled[index] = scale.encode(number)
+		}
+		packed := bitpack.PackSorted(scaled[:len(chunk)])
+		page = append(append(page[:0], viewBytes(packed.Blocks)...), viewBytes(packed.Words)...)
+		pages.AddPage(page)
+	}
+	pages.Flush()
+}
+
+func (c *Column) readNumberPage(pageIndex int) bitpack.SortedArray {
+	data := c.numbers.readPage(pageIndex)
+	blockCount := bitpack.CountSortedBlocks(min(c.DistinctCount-pageIndex*numberPageSize, numberPageSize))
+	end := blockCount * int(unsafe.Sizeof(bitpack.SortedBlock{}))
+	return bitpack.SortedArray{Blocks: viewAs[bitpack.SortedBlock](data[:end]), Words: viewAs[uint64](data[end:])}
+}
+
+// GetNumberBounds returns the smallest and the largest physical int64 of a column that has a number. It reads no page.
+func (c *Column) GetNumberBounds() (minNumber, maxNumber int64) {
+	return c.header.minNumber, c.header.maxNumber
+}
+
+// GetNumber returns the physical int64 of a non-NULL code.
+func (c *Column) GetNumber(code uint32) int64 {
+	page := c.readNumberPage(int(code / numberPageSize))
+	return c.scale.decode(page.Get(int(code % numberPageSize)))
+}
+
+func (c *Column) findNumber(number int64) (code int, found bool) {
+	switch {
+	case number <= c.header.minNumber:
+		return 0, number == c.header.minNumber
+	case number > c.header.maxNumber:
+		return c.DistinctCount, false
+	}
+	pageIndex := sort.Search((c.DistinctCount-1)/numberPageSize, func(index int) bool {
+		return c.GetNumber(uint32(index+1)*numberPageSize) > number
+	})
+	page, first := c.readNumberPage(pageIndex), pageIndex*numberPageSize
+	size := min(c.DistinctCount-first, numberPageSize)
+	offset := sort.Search(size, func(offset int) bool { return c.scale.decode(page.Get(offset)) >= number })
+	return first + offset, offset < size && c.scale.decode(page.Get(offset)) == number
+}
+
+// DecodeNumbers sets numbers to the physical int64 of the non-NULL codes from
+// firstCode on, which is a multiple of bitpack.SortedBlockSize.
+func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
+	for scale := c.scale; len(numbers) > 0; {
+		page, offset := c.readNumberPage(firstCode/numberPageSize), firstCode%numberPageSize
+		chunk := numbers[:min(len(numbers), numberPageSize-offset)]
+		page.Decode(offset, chunk)
+		for index, stored := range chunk {
+			chunk[index] = scale.decode(stored)
+		}
+		firstCode, numbers = firstCode+len(chunk), numbers[len(chunk):]
+	}
+}
+
+// LoadNumbers returns the physical int64 of each code, with 0 for NULL. The page cache keeps the result
+// like a page, so the caller must not change it, nor keep it beyond its current round. See MaxLoadedNumbers.
+func (c *Column) LoadNumbers() []int64 {
+	if c.DistinctCount == 0 {
+		return []int64{0}
+	}
+	numbers, err := c.decodedNumbers.Load(c.segment.file.GetOwner(), c.segment.access, func() (_ []int64, _ int, err error) {
+		defer RecoverReadError(&err)
+		numbers := make([]int64, c.DistinctCount+1)
+		c.DecodeNumbers(0, numbers[:c.DistinctCount])
+		return numbers, 8 * cap(numbers), nil
+	})
+	RaiseReadError(err)
+	return numbers
+}
+
+// ReadNumbers sets numbers[i] to the physical int64 of codes[i], or to 0 for NULL. It is for few
+// codes: reading a share of a dictionary at random costs more than LoadNumbers.
+func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
+	if c.DistinctCount > 0 {
+		if dictionary, isLoaded := c.decodedNumbers.Find(c.segment.access); isLoaded {
+			for index, code := range codes {
+				numbers[index] = dictionary[code]
+			}
+			return
+		}
+	}
+	for index, code := range codes {
+		if numbers[index] = 0; code != c.GetNullCode() {
+			numbers[index] = c.GetNumber(code)
+		}
+	}
+}

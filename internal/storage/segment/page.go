@@ -1,0 +1,83 @@
+package segment
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+)
+
+// readFailure is the panic value of a failed read. Kernels read pages in their
+// innermost loops, where returning an error from each call would bury the algorithm.
+type readFailure struct{ err error }
+
+// RecoverReadError must be deferred, directly, by a function that has called a method
+// of this package on its own goroutine. It sets *err if a read has failed. Other panics continue.
+func RecoverReadError(err *error) {
+	if cause := recover(); cause != nil {
+		failure, isReadFailure := cause.(readFailure)
+		if !isReadFailure {
+			panic(cause)
+		}
+		*err = failure.err
+	}
+}
+
+// RaiseReadError continues a failure that RecoverReadError has stopped on another goroutine. It ignores nil.
+func RaiseReadError(err error) {
+	if err != nil {
+		panic(readFailure{err})
+	}
+}
+
+// section reads the pages of one section for one view. An absent section has none.
+type section struct {
+	pages  *pagefile.Section
+	access *pagecache.Access
+}
+
+func (s *Segment) openSection(tag pagefile.Tag) section {
+	return section{s.file.FindSection(tag), s.access}
+}
+
+func (s section) isAbsent() bool { return s.pages == nil }
+
+// readPage returns read-only bytes. They stay valid after an eviction, but then escape
+// the cache's accounting, so a caller must not keep them beyond its current round.
+func (s section) readPage(pageIndex int) []byte {
+	data, err := s.pages.ReadPage(s.access, pageIndex)
+	if err != nil {
+		RaiseReadError(err)
+	}
+	return data
+}
+
+// prefetchPages loads the ascending pageIndexes into the cache, in parallel.
+func (s section) prefetchPages(pageIndexes []int) {
+	if !s.isAbsent() && len(pageIndexes) > 1 {
+		_, err := s.pages.ReadPages(s.access, pageIndexes)
+		RaiseReadError(err)
+	}
+}
+
+// VectorPageSize is the number of elements in every page of a Vector but the last.
+const VectorPageSize = 2048
+
+// Vector is a paged sequence of uncompressed elements, which contain no pointers.
+type Vector[T any] struct{ section }
+
+// ReadPage returns the elements from pageIndex*VectorPageSize on.
+func (v Vector[T]) ReadPage(pageIndex int) []T { return viewAs[T](v.readPage(pageIndex)) }
+
+// Get returns the element at index.
+func (v Vector[T]) Get(index int) T {
+	return v.ReadPage(int(uint(index) / VectorPageSize))[uint(index)%VectorPageSize]
+}
+
+func writeVector[T any](output *pagefile.Writer, tag pagefile.Tag, elements []T) {
+	pages := output.AddSection(tag)
+	for page := range slices.Chunk(elements, VectorPageSize) {
+		pages.AddPage(viewBytes(page))
+	}
+	pages.Flush()
+}

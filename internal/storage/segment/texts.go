@@ -1,0 +1,154 @@
+package segment
+
+import (
+	"iter"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/base/textpack"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+)
+
+// textDictionary is the ascending distinct texts of a column, as textpack chunks.
+type textDictionary struct {
+	// chunks has one page, of textChunk. tables has a page per chunk, or is absent if no chunk is compressed.
+	chunks, tables, pages section
+}
+
+type textChunk struct {
+	firstCode, firstPage, pageShift uint32
+}
+
+// textPage is the texts with firstCode <= code < endCode.
+type textPage struct {
+	textpack.Page
+	firstCode, endCode int
+}
+
+func (c *Column) readTextPage(code int) (page textPage) {
+	chunks := viewAs[textChunk](c.texts.chunks.readPage(0))
+	index, endCode := 0, c.DistinctCount
+	for size := len(chunks); size > 1; size -= size / 2 {
+		if int(chunks[index+size/2].firstCode) <= code {
+			index += size / 2
+		}
+	}
+	if index+1 < len(chunks) {
+		endCode = int(chunks[index+1].firstCode)
+	}
+	if !c.texts.tables.isAbsent() {
+		page.Table = textpack.OpenTable(c.texts.tables.readPage(index))
+	}
+	chunk := chunks[index]
+	pageIndex := (code - int(chunk.firstCode)) >> chunk.pageShift
+	page.Data, page.firstCode = c.texts.pages.readPage(int(chunk.firstPage)+pageIndex), int(chunk.firstCode)+pageIndex<<chunk.pageShift
+	page.endCode = min(page.firstCode+1<<chunk.pageShift, endCode)
+	return page
+}
+
+func (c *Column) appendText(buffer []byte, code int) []byte {
+	page := c.readTextPage(code)
+	buffer, _ = page.AppendText(buffer, code-page.firstCode)
+	return buffer
+}
+
+// findText is FindCode for a column that has a text.
+func (c *Column) findText(target string) (code int, found bool) {
+	var buffer [256]byte
+	reader := TextReader{column: c, text: buffer[:0]}
+	bucket := sort.Search((c.DistinctCount-1)/textpack.BucketSize, func(bucket int) bool {
+		return string(reader.ReadText(uint32(bucket+1)*textpack.BucketSize)) > target
+	})
+	end := min((bucket+1)*textpack.BucketSize, c.DistinctCount)
+	for code = bucket * textpack.BucketSize; code < end; code++ {
+		if text := reader.ReadText(uint32(code)); string(text) >= target {
+			return code, string(text) == target
+		}
+	}
+	return end, false
+}
+
+// TextReader reads the texts of one column. It is fastest for ascending codes, because a
+// text is stored as a change to its predecessor. It holds a page, so it must not outlive a round.
+type TextReader struct {
+	column *Column
+	page   textPage
+	// text is that of nextCode-1, and nextOffset locates its successor in page.
+	text                 []byte
+	nextCode, nextOffset int
+}
+
+// NewTextReader returns a reader of a text column.
+func (c *Column) NewTextReader() TextReader { return TextReader{column: c} }
+
+// maxTextSteps is the number of texts that take as long to decode in sequence as one at random.
+const maxTextSteps = 3
+
+// ReadText returns the text of a non-NULL code. It is valid until the next call.
+func (r *TextReader) ReadText(code uint32) []byte {
+	target := int(code)
+	if target < r.page.firstCode || target >= r.page.endCode {
+		r.page = r.column.readTextPage(target)
+	} else if uint(target+1-r.nextCode) <= maxTextSteps {
+		for ; r.nextCode <= target; r.nextCode++ {
+			r.text, _, r.nextOffset = r.page.ReadNext(r.text, r.nextOffset)
+		}
+		return r.text
+	}
+	r.text, r.nextOffset = r.page.AppendText(r.text[:0], target-r.page.firstCode)
+	r.nextCode = target + 1
+	return r.text
+}
+
+// ScanTexts yields each code in [startCode, endCode) with its text, which is valid only during the iteration step.
+func (c *Column) ScanTexts(startCode, endCode int) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		reader := c.NewTextReader()
+		for code := startCode; code < endCode; code++ {
+			if !yield(code, reader.ReadText(uint32(code))) {
+				return
+			}
+		}
+	}
+}
+
+// textWriter streams a textDictionary to a file.
+type textWriter struct {
+	textpack.Writer
+	output *pagefile.Writer
+	stored *columnHeader
+	chunks []textChunk
+	// tables is nil until a chunk is compressed.
+	tables, pages        *pagefile.SectionWriter
+	textCount, pageCount int
+}
+
+func newTextWriter(output *pagefile.Writer, stored *columnHeader) *textWriter {
+	w := &textWriter{output: output, stored: stored, pages: output.AddSection(newTag(stored.id, textPagesSection))}
+	w.Emit = w.writeChunk
+	return w
+}
+
+func (w *textWriter) writeChunk(chunk textpack.Chunk) {
+	if w.tables == nil && len(chunk.Table) > 0 {
+		w.tables = w.output.AddSection(newTag(w.stored.id, textTablesSection))
+		for range w.chunks {
+			w.tables.AddPage(nil)
+		}
+	}
+	if w.tables != nil {
+		w.tables.AddPage(chunk.Table)
+	}
+	for _, page := range chunk.Pages {
+		w.pages.AddPage(page)
+	}
+	w.chunks = append(w.chunks, textChunk{uint32(w.textCount), uint32(w.pageCount), uint32(chunk.PageShift)})
+	w.textCount, w.pageCount = w.textCount+chunk.TextCount, w.pageCount+len(chunk.Pages)
+}
+
+func (w *textWriter) finish() {
+	w.Flush()
+	if w.pages.Flush(); w.tables != nil {
+		w.tables.Flush()
+	}
+	w.output.WriteSection(newTag(w.stored.id, textChunksSection), viewBytes(w.chunks))
+}
