@@ -115,24 +115,6 @@ func TestMatchAtLeastEqualsComparison(t *testing.T) {
 	}
 }
 
-func TestMatchLowBitsEqualsComparison(t *testing.T) {
-	random := rand.New(rand.NewPCG(6, 0))
-	for length := range BlockSize {
-		words := make([]uint64, length+1)
-		for index := range words {
-			words[index] = random.Uint64()
-		}
-		getLowBits := func(index int) uint32 { return uint32(words[index] % (1 << LowBits)) }
-		a, b := getLowBits(0), getLowBits(length)
-		for _, bounds := range []Range{{min(a, b), max(a, b)}, {0, 1<<LowBits - 1}} {
-			var actual Mask
-			MatchLowBits(words, bounds, actual[:])
-			isInBounds := func(index int) bool { return bounds.Min <= getLowBits(index) && getLowBits(index) <= bounds.Max }
-			require.Equal(t, selectMatching(NewMask(len(words)), isInBounds), actual)
-		}
-	}
-}
-
 func TestAppendValuesEqualsScanValues(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 0))
 	for trial := range 200 {

@@ -10,12 +10,3 @@ func MatchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 		matchAtLeast(counters[:64*len(matches)], minimum, matches)
 	}
 }
-
-// LowBits is the number of bits of each word that MatchLowBits reads.
-const LowBits = 24
-
-// MatchLowBits sets matches to the indexes of the words whose low bits lie in
-// bounds. bounds.Max is below 1<<LowBits, and matches has a bit for each word.
-func MatchLowBits(words []uint64, bounds Range, matches Set) {
-	matchLowBits(words, bounds, matches[:(len(words)+63)/64])
-}

@@ -78,18 +78,6 @@ func matchUint8Portable(counters []uint8, minimum uint8, matches Set) {
 	}
 }
 
-func matchLowBitsPortable(words []uint64, bounds Range, matches Set) {
-	first, count := uint64(bounds.Min), uint64(bounds.Max-bounds.Min)+1
-	for index := 0; index*64 < len(words); index++ {
-		chunk := words[index*64 : min(index*64+64, len(words))]
-		var members uint64
-		for _, word := range chunk {
-			members = members>>1 | ((word-first)&(1<<LowBits-1)-count)&(1<<63)
-		}
-		matches[index] = members >> (64 - len(chunk))
-	}
-}
-
 // listValuesPortable writes the values of set to values, which has paddingBytes beyond them.
 func listValuesPortable(set Set, values []uint16) {
 	count := 0

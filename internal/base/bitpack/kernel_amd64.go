@@ -90,14 +90,6 @@ func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 	}
 }
 
-func matchLowBits(words []uint64, bounds Range, matches Set) {
-	if count := len(words) / 64; hasAVX512 && count > 0 {
-		matchLowBitsAVX512(&words[0], uint64(bounds.Min), uint64(bounds.Max-bounds.Min), &matches[0], count)
-		words, matches = words[64*count:], matches[count:]
-	}
-	matchLowBitsPortable(words, bounds, matches)
-}
-
 func listValues(set Set, values []uint16) {
 	switch {
 	case len(set) == 0:
@@ -145,9 +137,6 @@ func matchUint64AVX2(counters *uint64, minimum uint64, matches *uint64, wordCoun
 
 //go:noescape
 func matchUint64AVX512(counters *uint64, minimum uint64, matches *uint64, wordCount int)
-
-//go:noescape
-func matchLowBitsAVX512(words *uint64, first, span uint64, matches *uint64, wordCount int)
 
 //go:noescape
 func matchAVX2(data *byte, width int, base, low, high uint32, mask *Mask)

@@ -9,7 +9,7 @@ func TestFallbackKernelsEqualNaiveEvaluation(t *testing.T) {
 	testKernels := func(t *testing.T) {
 		TestKernelsEqualNaiveEvaluation(t)
 		TestMatchAtLeastEqualsComparison(t)
-		TestMatchLowBitsEqualsComparison(t)
+
 		TestAppendValuesEqualsScanValues(t)
 		TestRiceCoderEqualsNaiveCoding(t)
 		TestRiceCoderRefusesMalformedInput(t)

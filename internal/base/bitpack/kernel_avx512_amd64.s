@@ -251,35 +251,6 @@ step:
 	JNE      step
 	RET
 
-// func matchLowBitsAVX512(words *uint64, first, span uint64, matches *uint64, wordCount int)
-TEXT ·matchLowBitsAVX512(SB), NOSPLIT, $0-40
-	MOVQ words+0(FP), SI
-	MOVQ matches+24(FP), DI
-	MOVQ wordCount+32(FP), CX
-	VPBROADCASTQ first+8(FP), LOW
-	VPBROADCASTQ span+16(FP), HIGH
-	VPSLLQ $40, HIGH, HIGH // The shifts drop all but the low 24 bits.
-	SHLQ $2, CX
-
-step:
-	PREFETCHT0 PREFETCH_DISTANCE(SI)
-	PREFETCHT0 (PREFETCH_DISTANCE+64)(SI)
-	VMOVDQU64  (SI), Z22
-	VMOVDQU64  64(SI), Z23
-	VPSUBQ     LOW, Z22, Z22
-	VPSUBQ     LOW, Z23, Z23
-	VPSLLQ     $40, Z22, Z22
-	VPSLLQ     $40, Z23, Z23
-	VPCMPUQ    LESS_OR_EQUAL, HIGH, Z22, K1
-	VPCMPUQ    LESS_OR_EQUAL, HIGH, Z23, K2
-	KUNPCKBW   K1, K2, K1
-	KMOVW      K1, (DI)
-	ADDQ       $128, SI
-	ADDQ       $2, DI
-	DECQ       CX
-	JNE        step
-	RET
-
 // func decodeSortedAVX512(data *byte, width int, first int64, output *[sortedBlockSize]int64)
 TEXT ·decodeSortedAVX512(SB), NOSPLIT, $0-32
 	MOVQ data+0(FP), SI

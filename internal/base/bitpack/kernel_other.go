@@ -25,10 +25,6 @@ func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 	matchAtLeastPortable(counters, minimum, matches)
 }
 
-func matchLowBits(words []uint64, bounds Range, matches Set) {
-	matchLowBitsPortable(words, bounds, matches)
-}
-
 func maybeDecodeSorted([]byte, SortedBlock, []int64) bool { return false }
 
 func listValues(set Set, values []uint16) { listValuesPortable(set, values) }

@@ -28,9 +28,9 @@ func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, 
 	defer lease.Release()
 	table, err := scan.Aggregate(ctx, o.executor.newScanInput(&o.scope, lease), o.scope.GroupBy, o.scope.Aggregates)
 	if err != nil {
-		return nil, 0, cmp.Or(lease.Validate(), err)
+		return nil, 0, err
 	}
-	return table.Encode(), lease.CountRecords(), lease.Validate()
+	return table.Encode(), lease.CountRecords(), nil
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
@@ -57,7 +57,10 @@ type topKOperator struct {
 	scanner
 }
 
-func (o *topKOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+func (o *topKOperator) RunTask(
+	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
+) (_ []byte, _ uint64, err error) {
+	defer segment.RecoverReadError(&err)
 	totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
 		return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
 	})
@@ -66,7 +69,7 @@ func (o *topKOperator) RunTask(ctx context.Context, session *collective.Session,
 		return nil, 0, err
 	}
 	report, err := o.Report(totals.source.WithContext(ctx))
-	return report, totals.lease.CountRecords(), cmp.Or(ctx.Err(), totals.lease.Validate(), err)
+	return report, totals.lease.CountRecords(), cmp.Or(ctx.Err(), err)
 }
 
 type rankOperator struct {
@@ -74,7 +77,10 @@ type rankOperator struct {
 	scanner
 }
 
-func (o *rankOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+func (o *rankOperator) RunTask(
+	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
+) (_ []byte, _ uint64, err error) {
+	defer segment.RecoverReadError(&err)
 	values, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
 		return scan.NewValues(ctx, input, scope.Column)
 	})
@@ -83,7 +89,7 @@ func (o *rankOperator) RunTask(ctx context.Context, session *collective.Session,
 		return nil, 0, err
 	}
 	report := o.Report(values.source.WithContext(ctx), keyhash.Mix(int64(ranges[0].Extent)))
-	return report, values.lease.CountRecords(), cmp.Or(ctx.Err(), values.lease.Validate())
+	return report, values.lease.CountRecords(), ctx.Err()
 }
 
 // scanner identifies the scan that the rounds of one search share.

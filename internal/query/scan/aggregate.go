@@ -14,8 +14,9 @@ import (
 
 // Aggregate computes count, sum, min and max per group over the matching records.
 // The result does not refer to the input's slices.
-func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggregates []plan.Aggregate) (*aggregate.Table, error) {
-	selections, err := selectRows(ctx, input, plan.Column{})
+func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggregates []plan.Aggregate) (_ *aggregate.Table, err error) {
+	defer segment.RecoverReadError(&err)
+	selections, err := selectRows(ctx, input)
 	if err != nil {
 		return nil, err
 	}
@@ -147,18 +148,14 @@ func (a *aggregation) addToTable(table *aggregate.Table) error {
 	defer putBuffer(groups)
 	table.Reserve(len(groups))
 	var key aggregate.GroupKey
-	for position, group := range groups {
-		const prefetchCount = 32
-		if position%prefetchCount == 0 {
-			a.grouping.prefetchKeys(groups[position:min(position+prefetchCount, len(groups))])
-		}
-		key = a.grouping.appendKey(key[:0], len(a.grouping.keys), group.Index)
+	for _, group := range groups {
+		key = a.grouping.appendKey(key[:0], len(a.grouping.keys), group)
 		states, err := table.FindStates(key)
 		if err != nil {
 			return err
 		}
 		for index, output := range a.outputs {
-			output.addToState(int(group.Index), &states[index])
+			output.addToState(int(group), &states[index])
 		}
 	}
 	return nil

@@ -129,10 +129,7 @@ func (a *sumAccumulator) addToState(group int, state *aggregate.State) {
 	}
 }
 
-func (a *sumAccumulator) release() {
-	putBuffer(a.sums)
-	a.numberReader.release()
-}
+func (a *sumAccumulator) release() { putBuffer(a.sums) }
 
 // doubleAccumulator sums a double precision column.
 type doubleAccumulator struct {
@@ -165,11 +162,13 @@ func (a *doubleAccumulator) addToState(group int, state *aggregate.State) {
 	state.Merge(plan.Sum, &a.states[group])
 }
 
+func (*doubleAccumulator) release() {}
+
 // extremeAccumulator finds the minimum or the maximum.
 type extremeAccumulator struct {
 	column   *segment.Column
 	function plan.Function
-	// inversion turns a sort key into a score, of which the highest is the best, and back.
+	// inversion turns a code into a score, of which the highest is the best, and back.
 	inversion int64
 	extremes  []extreme
 }
@@ -194,19 +193,19 @@ func newExtremeAccumulator(column *segment.Column, function plan.Function, group
 }
 
 func (a *extremeAccumulator) computeScore(code uint32) int64 {
-	return a.column.GetSortKey(code) ^ a.inversion
+	return int64(code) ^ a.inversion
 }
 
 func (a *extremeAccumulator) maybeAddSegment(int) bool {
 	if count := a.column.DistinctCount; count > 0 {
-		a.extremes[0].addScore(max(a.computeScore(a.column.FindCode(0)), a.computeScore(a.column.FindCode(count-1))))
+		a.extremes[0].addScore(max(a.computeScore(0), a.computeScore(uint32(count-1))))
 	}
 	return true
 }
 
 func (a *extremeAccumulator) addToGroup(rows *blockRows, group uint32) {
 	best, nullCode := &a.extremes[group], a.column.GetNullCode()
-	if bounds := a.column.Codes.Blocks[rows.block]; !a.column.IsHashed() && bounds.Max != nullCode {
+	if bounds := a.column.Codes.GetBlock(rows.block); bounds.Max != nullCode {
 		reachable := max(a.computeScore(bounds.Min), a.computeScore(bounds.Max))
 		if rows.mask.IsFull() {
 			best.addScore(reachable)
@@ -232,7 +231,7 @@ func (a *extremeAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 
 func (a *extremeAccumulator) addToState(group int, state *aggregate.State) {
 	if best := a.extremes[group]; best.isSet {
-		state.AddExtreme(a.function, a.column.GetKeyBySortKey(best.score^a.inversion))
+		state.AddExtreme(a.function, a.column.GetKey(uint32(best.score^a.inversion)))
 	}
 }
 

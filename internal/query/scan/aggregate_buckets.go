@@ -24,13 +24,13 @@ type bucketIndex struct {
 func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.Bucketer) *bucketIndex {
 	index, lastCode := &bucketIndex{firstCode: column.GetNullCode()}, uint32(0)
 	for block := range rows.scanBlocks() {
-		bounds := column.Codes.Blocks[block]
+		bounds := column.Codes.GetBlock(block)
 		index.firstCode, lastCode = min(index.firstCode, bounds.Min), max(lastCode, bounds.Max)
 	}
 	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
 		span := bucketer.FindSpan(column.GetNumber(code))
-		lastOrdinal, found := column.FindOrdinal(value.NewIntKey(span.Last))
-		if code = uint32(lastOrdinal); found {
+		lastSpanCode, found := column.FindCode(value.NewIntKey(span.Last))
+		if code = uint32(lastSpanCode); found {
 			code++
 		}
 		if last := len(index.starts) - 1; last >= 0 && index.starts[last] == span.Start {

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -65,7 +64,7 @@ func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uin
 	groups, isUniform = buffer[:1], true
 	for index := range g.keys {
 		key := &g.keys[index]
-		bounds := key.column.Codes.Blocks[rows.block]
+		bounds := key.column.Codes.GetBlock(rows.block)
 		if digit := key.findDigit(bounds.Min); isUniform && digit == key.findDigit(bounds.Max) {
 			key.appendDigits(groups, []uint32{digit})
 		} else {
@@ -126,7 +125,7 @@ func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
 	nullDigit, rowsBelow := k.radix-1, 0
 	for digit := range nullDigit {
 		if k.buckets == nil {
-			counts[digit] = k.column.Counts.Get(int(digit))
+			counts[digit] = uint32(k.column.CountRows(digit))
 		} else {
 			counts[digit] = uint32(k.column.CountRowsBelow(int(k.buckets.endCodes[digit])) - rowsBelow)
 		}
@@ -143,50 +142,14 @@ func (k *groupingKey) splitGroup(group uint32) (earlier, digit uint32) {
 	return group / k.radix, group % k.radix
 }
 
-// findTextKey returns the last key if it is a text, and otherwise nil.
-func (g *grouping) findTextKey() *groupingKey {
-	if last := len(g.keys) - 1; last >= 0 && g.keys[last].column.IsText() {
-		return &g.keys[last]
-	}
-	return nil
-}
-
-// listGroups returns a pooled buffer with each group that has rows as an Index. If the last key is a
-// text, they are in its order, in which the dictionary is stored and the result compresses best.
-func (g *grouping) listGroups(rowCounts []uint32) []radix.Item {
-	var groups []radix.Item
+// listGroups returns a pooled buffer with each group that has rows.
+func (g *grouping) listGroups(rowCounts []uint32) (groups []uint32) {
 	for group, rowCount := range rowCounts {
 		if rowCount > 0 {
-			groups = append(growBuffer(groups, 1), radix.Item{Index: uint32(group)})
+			groups = append(growBuffer(groups, 1), uint32(group))
 		}
 	}
-	key := g.findTextKey()
-	if key == nil {
-		return groups
-	}
-	buffer := getBuffer[radix.Item](len(groups))
-	defer putBuffer(buffer)
-	for index := range groups {
-		earlier, code := key.splitGroup(groups[index].Index)
-		ordinal := code // NULL sorts last.
-		if code != key.column.GetNullCode() {
-			ordinal = key.column.GetTextOrdinal(code)
-		}
-		groups[index].Key = uint64(earlier)<<32 | uint64(ordinal)
-	}
-	radix.Sort(groups, buffer[:len(groups)])
 	return groups
-}
-
-// prefetchKeys overlaps the cache misses of later calls of appendKey.
-func (g *grouping) prefetchKeys(groups []radix.Item) {
-	if key := g.findTextKey(); key != nil {
-		for _, group := range groups {
-			if _, code := key.splitGroup(group.Index); code != key.column.GetNullCode() {
-				key.column.PrefetchText(code)
-			}
-		}
-	}
 }
 
 // appendKey appends the cells of the first keyCount keys, which together have the number group.

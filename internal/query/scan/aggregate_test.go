@@ -92,9 +92,7 @@ func buildDaySlices(t testing.TB, rowCount int) []segment.Slice {
 		records.Vectors[4].AppendNumber([]int64{200, 200, 200, 200, 304, 404}[random.IntN(6)])
 		records.Vectors[5].AppendNumber(value.EncodeDouble(float64(random.IntN(5000)) / 1000))
 	}
-	opened, err := segment.Open(segment.Build([]*batch.Batch{records}, segment.Options{}))
-	require.NoError(t, err)
-	return []segment.Slice{{Segment: opened, EndBatch: 1}}
+	return []segment.Slice{segmenttest.Build(t, []*batch.Batch{records}, segment.Options{}).SliceAll()}
 }
 
 func TestAggregateLimitsGroups(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -29,7 +30,7 @@ var (
 	liveSegmentCount  = flag.Int("live-segments", 0, "further segments of 48 records per task, as live ingest leaves them")
 	candidateCount    = flag.Int("candidates", 300, "hashes that a top-k search verifies")
 	threadCount       = flag.Int("threads", 1, "Input.Parallelism")
-	disableClustering = flag.Bool("disable-clustering", false, "segment.Options.DisableClustering")
+	rowOrder          = flag.Int("row-order", 0, "schema.RowOrder")
 )
 
 // benchmarkData is the tasks of one workload.
@@ -59,10 +60,7 @@ func loadBenchmarkData(b *testing.B, preset string) *benchmarkData {
 	runParallel(*taskCount*(len(bounds)-1), 4, func(index int) {
 		task, position := index%*taskCount, index / *taskCount
 		batches := []*batch.Batch{dataset.GenerateBatch(task, bounds[position], bounds[position+1])}
-		built, err := segment.Open(segment.Build(batches, segment.Options{DisableClustering: *disableClustering}))
-		if err != nil {
-			b.Error(err)
-		}
+		built := segmenttest.Build(b, batches, segment.Options{Layout: schema.Layout{Order: schema.RowOrder(*rowOrder)}})
 		data.tasks[task][position] = segment.Slice{Segment: built, EndBatch: 1}
 	})
 	return data

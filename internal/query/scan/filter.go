@@ -32,11 +32,7 @@ func (c condition) getCostClass() int {
 // filterSlice returns the rows of slice that satisfy predicate, which may be nil.
 func filterSlice(ctx context.Context, slice segment.Slice, predicate *plan.Predicate) *selection {
 	recordCount := int(slice.CountRecords())
-	batches := &rangeMatcher{
-		array:  &slice.Segment.BatchIndexes,
-		ranges: []bitpack.Range{{Min: uint32(slice.StartBatch), Max: uint32(slice.EndBatch - 1)}},
-	}
-	conditions := []condition{{matcher: batches, minRows: recordCount, maxRows: recordCount}}
+	conditions := []condition{{matcher: batchMatcher{slice}, minRows: recordCount, maxRows: recordCount}}
 	if predicate != nil {
 		conditions = append(conditions, compilePredicate(ctx, slice.Segment, predicate))
 	}
@@ -139,52 +135,76 @@ func (d disjunction) refine(ctx context.Context, rows *selection) *selection {
 
 // rangeMatcher matches the rows whose value in array lies in any of a few ascending, disjoint ranges.
 type rangeMatcher struct {
-	array  *bitpack.Array
+	array  *segment.Array
 	ranges []bitpack.Range
 }
 
 func (m *rangeMatcher) refine(ctx context.Context, rows *selection) *selection {
 	result := &selection{segment: rows.segment}
 	hull := bitpack.Range{Min: m.ranges[0].Min, Max: m.ranges[len(m.ranges)-1].Max}
-	for index := 0; index < len(rows.spans) && (index%blocksPerCancellationCheck > 0 || ctx.Err() == nil); index++ {
-		current := &rows.spans[index]
-		blocks := m.array.Blocks[:current.endBlock]
-		for block := int(current.startBlock); block < len(blocks); {
-			// Runs of blocks that their bounds decide are skipped without decoding.
-			for block < len(blocks) && !blocks[block].Overlaps(hull) {
-				block++
+	for pageIndex, spans := range rows.scanPages(ctx) {
+		first, bounds := pageIndex*segment.PageBlocks, m.array.GetPageBounds(pageIndex)
+		// The bounds of a page often decide all of its rows, and it is then not read.
+		whole := bitpack.Block{Min: bounds.Min, Max: bounds.Max}
+		if !whole.Overlaps(hull) {
+			continue
+		}
+		var page bitpack.Array
+		if !whole.IsWithin(m.ranges[0]) {
+			page = m.array.ReadPage(pageIndex)
+		}
+		for index := range spans {
+			start, end := spans[index].clipToPage(pageIndex)
+			if page.Blocks == nil {
+				result.addBlocks(start, end, &spans[index].mask)
+				continue
 			}
-			start := block
-			for block < len(blocks) && blocks[block].IsWithin(m.ranges[0]) {
-				block++
-			}
-			if block > start {
-				result.addBlocks(start, block, &current.mask)
-			} else if block < len(blocks) {
-				m.addMatches(result, block, &current.mask)
-				block++
+			for block := start; block < end; block++ {
+				if page.Blocks[block-first].Overlaps(hull) {
+					matches := m.matchBlock(&page, block-first, &spans[index].mask)
+					result.addBlocks(block, block+1, &matches)
+				}
 			}
 		}
 	}
 	return result
 }
 
-func (m *rangeMatcher) addMatches(result *selection, block int, mask *bitpack.Mask) {
-	var union bitpack.Mask
+func (m *rangeMatcher) matchBlock(page *bitpack.Array, block int, mask *bitpack.Mask) (union bitpack.Mask) {
 	for _, bounds := range m.ranges {
-		if m.array.Blocks[block].Overlaps(bounds) {
-			matches := *mask
-			m.array.Match(block, bounds, &matches)
-			union.Add(&matches)
+		matches := *mask
+		page.Match(block, bounds, &matches)
+		union.Add(&matches)
+	}
+	return union
+}
+
+// batchMatcher matches the rows of a slice.
+type batchMatcher struct{ segment.Slice }
+
+func (m batchMatcher) refine(ctx context.Context, rows *selection) *selection {
+	result := &selection{segment: rows.segment}
+	for pageIndex, spans := range rows.scanPages(ctx) {
+		var buffer [segment.PageBlocks]bitpack.Mask
+		first := pageIndex * segment.PageBlocks
+		masks := buffer[:min(bitpack.CountBlocks(rows.segment.CountRows())-first, len(buffer))]
+		for index := range spans {
+			for block, end := spans[index].clipToPage(pageIndex); block < end; block++ {
+				masks[block-first] = spans[index].mask
+			}
+		}
+		m.MatchRows(pageIndex, masks)
+		for offset := range masks {
+			result.addBlocks(first+offset, first+offset+1, &masks[offset])
 		}
 	}
-	result.addBlocks(block, block+1, &union)
+	return result
 }
 
 // setMatcher matches the rows whose code is in a set. The set is built only if rows remain to be tested.
 type setMatcher struct {
-	column   *segment.Column
-	ordinals []bitpack.Range
+	column *segment.Column
+	ranges []bitpack.Range
 }
 
 func (m *setMatcher) refine(ctx context.Context, rows *selection) *selection {
@@ -194,7 +214,9 @@ func (m *setMatcher) refine(ctx context.Context, rows *selection) *selection {
 	}
 	codes := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(m.column.DistinctCount + 1)))
 	defer putBuffer(codes)
-	m.column.MarkCodes(m.ordinals, codes)
+	for _, bounds := range m.ranges {
+		codes.AddRange(bounds)
+	}
 	for block, matches := range rows.scanMatches(ctx, m.column, codes) {
 		result.addBlocks(block, block+1, matches)
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
 
@@ -34,6 +33,6 @@ func TestSelectRowsStopsWhenCanceled(t *testing.T) {
 	segmentSlices, _ := segmenttest.BuildSlices(t, random, segmenttest.GenerateBatches(random, 100))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := selectRows(ctx, Input{Slices: segmentSlices}, plan.Column{})
+	_, err := selectRows(ctx, Input{Slices: segmentSlices})
 	require.ErrorIs(t, err, context.Canceled)
 }

@@ -1,9 +1,7 @@
 package scan
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -19,44 +17,30 @@ func compileLeaf(ctx context.Context, column *segment.Column, predicate *plan.Pr
 		nulls := []bitpack.Range{column.GetNullRange()}
 		return condition{matcher: &rangeMatcher{array: &column.Codes, ranges: nulls}, minRows: column.NullCount, maxRows: column.NullCount}
 	}
-	ordinals := listMatchingOrdinals(ctx, column, predicate)
-	rowCount, ordinalCount := countOrdinalRows(column, ordinals), 0
-	for _, bounds := range ordinals {
-		ordinalCount += int(bounds.Max-bounds.Min) + 1
-	}
-	result := condition{minRows: rowCount, maxRows: rowCount}
-	switch {
-	case ordinalCount == column.DistinctCount, !column.IsHashed() && len(ordinals) <= maxMatchRanges:
-		result.matcher = &rangeMatcher{array: &column.Codes, ranges: ordinals}
-	case ordinalCount <= maxMatchRanges:
-		result.matcher = &rangeMatcher{array: &column.Codes, ranges: listCodes(column, ordinals)}
-	default:
-		result.matcher = &setMatcher{column: column, ordinals: ordinals}
-	}
-	return result
-}
-
-func countOrdinalRows(column *segment.Column, ordinals []bitpack.Range) (rowCount int) {
-	for _, bounds := range ordinals {
+	ranges, rowCount := listMatchingCodes(ctx, column, predicate), 0
+	for _, bounds := range ranges {
 		rowCount += column.CountRowsBelow(int(bounds.Max)+1) - column.CountRowsBelow(int(bounds.Min))
 	}
-	return rowCount
+	if len(ranges) > maxMatchRanges {
+		return condition{matcher: &setMatcher{column: column, ranges: ranges}, minRows: rowCount, maxRows: rowCount}
+	}
+	return condition{matcher: &rangeMatcher{array: &column.Codes, ranges: ranges}, minRows: rowCount, maxRows: rowCount}
 }
 
-// listMatchingOrdinals returns ascending, disjoint, non-adjacent ranges of ordinals.
-func listMatchingOrdinals(ctx context.Context, column *segment.Column, predicate *plan.Predicate) []bitpack.Range {
-	var ordinals []bitpack.Range
+// listMatchingCodes returns ascending, disjoint, non-adjacent ranges of codes.
+func listMatchingCodes(ctx context.Context, column *segment.Column, predicate *plan.Predicate) []bitpack.Range {
+	var ranges []bitpack.Range
 	if predicate.Operator != plan.InIntervals {
 		pattern := compileLikePattern(predicate.Pattern)
-		for ordinal, text := range column.ScanTexts() {
-			if ordinal%bitpack.BlockSize == 0 && ctx.Err() != nil {
+		for code, text := range column.ScanTexts(0, column.DistinctCount) {
+			if code%bitpack.BlockSize == 0 && ctx.Err() != nil {
 				break
 			}
 			if pattern.matchText(text) == (predicate.Operator == plan.Like) {
-				ordinals = appendRange(ordinals, ordinal, ordinal+1)
+				ranges = appendRange(ranges, code, code+1)
 			}
 		}
-		return ordinals
+		return ranges
 	}
 	for _, interval := range predicate.Intervals {
 		if ctx.Err() != nil {
@@ -64,14 +48,14 @@ func listMatchingOrdinals(ctx context.Context, column *segment.Column, predicate
 		}
 		start, end := 0, column.DistinctCount
 		if interval.Start != "" {
-			start, _ = column.FindOrdinal(interval.Start)
+			start, _ = column.FindCode(interval.Start)
 		}
 		if interval.End != "" {
-			end, _ = column.FindOrdinal(interval.End)
+			end, _ = column.FindCode(interval.End)
 		}
-		ordinals = appendRange(ordinals, start, end)
+		ranges = appendRange(ranges, start, end)
 	}
-	return ordinals
+	return ranges
 }
 
 // appendRange adds the values in [start, end), which follow those of ranges.
@@ -84,17 +68,4 @@ func appendRange(ranges []bitpack.Range, start, end int) []bitpack.Range {
 		ranges = append(ranges, bitpack.Range{Min: uint32(start), Max: uint32(end - 1)})
 	}
 	return ranges
-}
-
-// listCodes returns one range for the code of each ordinal, in ascending order.
-func listCodes(column *segment.Column, ordinals []bitpack.Range) []bitpack.Range {
-	var codes []bitpack.Range
-	for _, bounds := range ordinals {
-		for ordinal := bounds.Min; ordinal <= bounds.Max; ordinal++ {
-			code := column.FindCode(int(ordinal))
-			codes = append(codes, bitpack.Range{Min: code, Max: code})
-		}
-	}
-	slices.SortFunc(codes, func(a, b bitpack.Range) int { return cmp.Compare(a.Min, b.Min) })
-	return codes
 }

@@ -5,7 +5,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// numberReader decodes the numbers of a column; NULL reads as 0.
+// numberReader decodes the numbers of a column; NULL reads as 0. It must not outlive a round.
 type numberReader struct {
 	column *segment.Column
 	// numbersByCode is the decoded dictionary, once usesUntilDecoding more numbers have been read.
@@ -14,12 +14,8 @@ type numberReader struct {
 	numbers           [bitpack.BlockSize]int64
 }
 
-const (
-	// maxDecodedCodes limits a decoded dictionary to 2 MiB.
-	maxDecodedCodes = 1 << 18
-	// decodingSpeedup is how many numbers are decoded in sequence in the time of one at a random code.
-	decodingSpeedup = 4
-)
+// decodingSpeedup is how many numbers are decoded in sequence in the time of one at a random code.
+const decodingSpeedup = 16
 
 // newNumberReader returns a reader for at least useCount numbers.
 func newNumberReader(column *segment.Column, useCount int) numberReader {
@@ -32,10 +28,8 @@ func newNumberReader(column *segment.Column, useCount int) numberReader {
 
 // readNumbers returns the numbers of one block's codes, which are valid until the next call.
 func (r *numberReader) readNumbers(codes []uint32) []int64 {
-	if count := r.column.DistinctCount; r.numbersByCode == nil && r.usesUntilDecoding <= 0 && count < maxDecodedCodes {
-		r.numbersByCode = getBuffer[int64](count + 1)[:count+1]
-		r.column.DecodeNumbers(0, r.numbersByCode[:count])
-		r.numbersByCode[count] = 0
+	if r.numbersByCode == nil && r.usesUntilDecoding <= 0 && r.column.DistinctCount <= segment.MaxLoadedNumbers {
+		r.numbersByCode = r.column.LoadNumbers()
 	}
 	numbers, dictionary := r.numbers[:len(codes)], r.numbersByCode
 	if dictionary == nil {
@@ -48,5 +42,3 @@ func (r *numberReader) readNumbers(codes []uint32) []int64 {
 	}
 	return numbers
 }
-
-func (r *numberReader) release() { putBuffer(r.numbersByCode) }

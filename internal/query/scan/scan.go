@@ -1,4 +1,7 @@
 // Package scan evaluates a query's filter and operators over the segments of one task.
+//
+// A function that returns an error returns a failed page read as one. The methods of Totals and Values
+// return none, so their caller must defer segment.RecoverReadError. A failed call leaves no partial state.
 package scan
 
 import (
@@ -26,14 +29,11 @@ type Input struct {
 }
 
 // selectRows returns the matching rows of each slice that has any. The caller releases them.
-// If countedKey is not the zero Column, a condition on it may be left to their keyFilter.
-func selectRows(ctx context.Context, input Input, countedKey plan.Column) ([]*selection, error) {
+func selectRows(ctx context.Context, input Input) ([]*selection, error) {
 	selections := make([]*selection, len(input.Slices))
 	runParallel(len(selections), input.Parallelism, func(index int) {
 		if ctx.Err() == nil {
-			deferred, filter := splitKeyFilter(ctx, input.Slices[index].Segment, input.Filter, countedKey)
-			selections[index] = filterSlice(ctx, input.Slices[index], filter)
-			selections[index].keyFilter = deferred
+			selections[index] = filterSlice(ctx, input.Slices[index], input.Filter)
 			selections[index].shrinkBuffer()
 		}
 	})
@@ -44,7 +44,7 @@ func selectRows(ctx context.Context, input Input, countedKey plan.Column) ([]*se
 }
 
 // runParallel calls run with each index in [0, count), on up to parallelism goroutines.
-// A write to a mapped segment can make run panic. That panic reaches the caller, once all goroutines have ended.
+// A failed read or another panic in run reaches the caller, once all goroutines have ended.
 func runParallel(count, parallelism int, run func(index int)) {
 	if min(count, parallelism) <= 1 {
 		for index := range count {
@@ -54,12 +54,18 @@ func runParallel(count, parallelism int, run func(index int)) {
 	}
 	var next atomic.Int64
 	var failure atomic.Pointer[string]
+	var readError atomic.Pointer[error]
 	drain := func() {
+		var err error
 		defer func() {
 			if cause := recover(); cause != nil {
 				failure.Store(new(fmt.Sprintf("%v\n%s", cause, debug.Stack())))
+			} else if err != nil {
+				readError.Store(&err)
+				next.Store(int64(count))
 			}
 		}()
+		defer segment.RecoverReadError(&err)
 		for index := next.Add(1) - 1; index < int64(count); index = next.Add(1) - 1 {
 			run(int(index))
 		}
@@ -72,5 +78,8 @@ func runParallel(count, parallelism int, run func(index int)) {
 	group.Wait()
 	if description := failure.Load(); description != nil {
 		panic(*description)
+	}
+	if err := readError.Load(); err != nil {
+		segment.RaiseReadError(*err)
 	}
 }

@@ -14,8 +14,6 @@ type selection struct {
 	rowCount int
 	// spans are ascending and disjoint, and none has an empty mask.
 	spans []span
-	// keyFilter, if set, is a condition that the rows have yet to pass. Only Totals sets it.
-	keyFilter *keyFilter
 }
 
 // span selects rows of the blocks with startBlock <= index < endBlock. Its mask is full, or it has one block.
@@ -62,6 +60,31 @@ func (s *selection) scanBlocks() iter.Seq2[int, *bitpack.Mask] {
 			}
 		}
 	}
+}
+
+// scanPages yields the index of each page with selected rows, and the spans that overlap it. It stops soon after ctx ends.
+func (s *selection) scanPages(ctx context.Context) iter.Seq2[int, []span] {
+	return func(yield func(int, []span) bool) {
+		for spans, pageIndex := s.spans, 0; len(spans) > 0 && ctx.Err() == nil; pageIndex++ {
+			pageIndex = max(pageIndex, int(spans[0].startBlock)/segment.PageBlocks)
+			endBlock, count := int32(pageIndex+1)*segment.PageBlocks, 1
+			for count < len(spans) && spans[count].startBlock < endBlock {
+				count++
+			}
+			if !yield(pageIndex, spans[:count]) {
+				return
+			}
+			if spans[count-1].endBlock > endBlock {
+				count--
+			}
+			spans = spans[count:]
+		}
+	}
+}
+
+// clipToPage returns the bounds of the span's blocks within one page.
+func (s *span) clipToPage(pageIndex int) (startBlock, endBlock int) {
+	return max(int(s.startBlock), pageIndex*segment.PageBlocks), min(int(s.endBlock), (pageIndex+1)*segment.PageBlocks)
 }
 
 // blocksPerCancellationCheck blocks take at most about a millisecond.

@@ -55,7 +55,7 @@ func appendCount(output []keyTotal, code uint32, count uint64) []keyTotal {
 
 // indexTable is the counts of a complete selection, which the segment stores.
 type indexTable struct {
-	counts *bitpack.Array
+	column *segment.Column
 }
 
 // minBlockScan is the number of codes from which decoding a whole block is faster than single values.
@@ -64,25 +64,22 @@ const minBlockScan = 8
 func (t indexTable) appendTotals(output []keyTotal, codes codeRange, minWeight uint64) []keyTotal {
 	if codes.countCodes() < minBlockScan {
 		for code := codes.start; code < codes.end; code++ {
-			if count := uint64(t.counts.Get(int(code))); count >= minWeight {
+			if count := uint64(t.column.CountRows(code)); count >= minWeight {
 				output = appendCount(output, code, count)
 			}
 		}
 		return output
 	}
-	bounds := bitpack.Range{Min: uint32(min(minWeight, bitpack.MaxValue)), Max: bitpack.MaxValue}
-	var counts codeBuffer
-	for first := int(codes.start) &^ (bitpack.BlockSize - 1); first < int(codes.end); first += bitpack.BlockSize {
-		block := first / bitpack.BlockSize
-		if !t.counts.Blocks[block].Overlaps(bounds) {
+	var buffer [bitpack.BlockSize]uint32
+	for first := codes.start &^ (bitpack.BlockSize - 1); first < codes.end; first += bitpack.BlockSize {
+		if uint64(t.column.BoundCounts(int(first/bitpack.BlockSize))) < minWeight {
 			continue
 		}
-		mask, skipped := bitpack.NewMask(int(codes.end)-first), bitpack.NewMask(int(codes.start)-first)
-		mask.Remove(&skipped)
-		t.counts.Match(block, bounds, &mask)
-		t.counts.Unpack(block, counts[:])
-		for offset := range bitpack.Set(mask[:]).ScanValues() {
-			output = appendCount(output, uint32(first+offset), uint64(counts[offset]))
+		counts := t.column.ReadCounts(int(first/bitpack.BlockSize), &buffer)
+		for code := max(first, codes.start); code < min(first+bitpack.BlockSize, codes.end); code++ {
+			if count := uint64(counts[code-first]); count >= minWeight {
+				output = appendCount(output, code, count)
+			}
 		}
 	}
 	return output
@@ -164,7 +161,7 @@ func countRows[T bitpack.Counter](ctx context.Context, rows *selection, column *
 		return newCountTable[T](ctx, rows, column, codes)
 	}
 	defer inverse.release()
-	return &differenceTable[T]{all: indexTable{counts: &column.Counts}, unselected: newCountTable[T](ctx, inverse, column, codes)}
+	return &differenceTable[T]{all: indexTable{column}, unselected: newCountTable[T](ctx, inverse, column, codes)}
 }
 
 // appendCodes adds codes, which follow those of ranges, to that pooled buffer.

@@ -37,7 +37,7 @@ func newLookupTable(ctx context.Context, rows *selection, column *segment.Column
 			filter.Add(code)
 			cell := t.findCell(code)
 			if cell.key = code + 1; inverse != nil {
-				cell.count = column.Counts.Get(int(code))
+				cell.count = uint32(column.CountRows(code))
 			}
 		}
 	}
@@ -51,9 +51,10 @@ func newLookupTable(ctx context.Context, rows *selection, column *segment.Column
 	return t
 }
 
-// findCell returns the cell of code, or an empty one. The codes of a hashed column are random, so they are their own hashes.
+// findCell returns the cell of code, or an empty one.
 func (t *lookupTable) findCell(code uint32) *lookupCell {
-	for index := code; ; index++ {
+	const goldenRatio = 0x9e3779b9
+	for index := code * goldenRatio >> 16; ; index++ {
 		if cell := &t.cells[int(index)&(len(t.cells)-1)]; cell.key == code+1 || cell.key == 0 {
 			return cell
 		}

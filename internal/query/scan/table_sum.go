@@ -26,7 +26,6 @@ type weightedBlock struct {
 // scanWeights calls visit for each block that has keys in codes.
 func (r weightedRows) scanWeights(ctx context.Context, codes codeRange, visit func(weightedBlock)) {
 	reader := newNumberReader(r.weight, r.rowCount*codes.countCodes()/(r.key.DistinctCount+1))
-	defer reader.release()
 	var keyBuffer, weightBuffer codeBuffer
 	for block, mask := range r.scanBlocksUntilDone(ctx) {
 		matches := *mask
@@ -49,7 +48,8 @@ const (
 
 // hasNarrowSums reports whether the sum of any rows of a bigint column is in [0, maxNarrowSum].
 func hasNarrowSums(weight *segment.Column) bool {
-	return weight.DistinctCount == 0 || weight.GetKeyAt(0).Int() >= 0 && weight.Sum.Clamp() <= maxNarrowSum
+	minWeight, _ := weight.GetNumberBounds()
+	return minWeight >= 0 && weight.Sum.Clamp() <= maxNarrowSum
 }
 
 // narrowSumTable is the sums of a column that hasNarrowSums, from one scan.

@@ -9,14 +9,12 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/saturating"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // scanChunkCodes is the number of codes that a scan of a whole tier reads at a time.
 const scanChunkCodes = 1024
 
-// tierTotals is the totals of one tier of the key's dictionary. Rows are counted
-// only when a call needs a tier, so a search for heavy hitters skips the long tail.
+// tierTotals is the totals of the key's codes. Rows are counted only when a call needs them.
 type tierTotals struct {
 	rows  weightedRows
 	codes codeRange
@@ -69,9 +67,9 @@ func (l *lazyValue[T]) release() {
 }
 
 // planTable chooses the kind of table, and reserves what stays in memory.
-func (t *tierTotals) planTable(rows weightedRows, source segment.Tier, maxRowWeight uint64, budget *memoryBudget) {
-	maxCount := min(int(source.MaxCount), rows.rowCount)
-	t.rows, t.codes, t.maxScratchBytes = rows, codeRange{source.Start, source.End}, budget.limitBytes/8
+func (t *tierTotals) planTable(rows weightedRows, maxRowWeight uint64, budget *memoryBudget) {
+	maxCount := min(rows.key.GetMaxCount(), rows.rowCount)
+	t.rows, t.codes, t.maxScratchBytes = rows, codeRange{0, rows.key.GetNullCode()}, budget.limitBytes/8
 	t.maxWeight.Store(saturating.Multiply(uint64(maxCount), maxRowWeight))
 	switch {
 	case rows.weight != nil && hasNarrowSums(rows.weight):
@@ -104,7 +102,7 @@ func (t *tierTotals) planTable(rows weightedRows, source segment.Tier, maxRowWei
 func (t *tierTotals) buildTable(ctx context.Context, codes codeRange) table {
 	switch t.cellBytes {
 	case 0:
-		return indexTable{counts: &t.rows.key.Counts}
+		return indexTable{t.rows.key}
 	case 1:
 		return countRows[uint8](ctx, t.rows.selection, t.rows.key, codes)
 	case 4:
@@ -120,13 +118,6 @@ func (t *tierTotals) buildTable(ctx context.Context, codes codeRange) table {
 func (t *tierTotals) scanTables(ctx context.Context, ranges []codeRange, minWeight uint64, visit func(table, codeRange)) {
 	if len(ranges) == 0 {
 		return
-	}
-	if filter, visitAll := t.rows.keyFilter, visit; filter != nil {
-		filtered := &keyFilteredTable{filter: filter}
-		visit = func(totals table, codes codeRange) {
-			filtered.table = totals
-			visitAll(filtered, codes)
-		}
 	}
 	if lookup := t.maybeLoadLookup(ctx, ranges); lookup != nil {
 		visitPieces(lookup, ranges, t.codes, visit)
@@ -159,7 +150,7 @@ const minLookupRatio = 64
 
 // maybeLoadLookup returns a lookupTable for ranges if that is the cheapest way to count them, or nil.
 func (t *tierTotals) maybeLoadLookup(ctx context.Context, ranges []codeRange) *lookupTable {
-	if t.cellBytes == 0 || t.rows.weight != nil || !t.rows.key.IsHashed() || !bitpack.HasVectorizedFilter() || t.table.isLoaded() {
+	if t.cellBytes == 0 || t.rows.weight != nil || !bitpack.HasVectorizedFilter() || t.table.isLoaded() {
 		return nil
 	}
 	codeCount := 0

@@ -14,8 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// Totals is the topk.Source of one key column. It never merges whole dictionaries:
-// each call reads only the hash ranges, and the frequency tiers, that can contribute.
+// Totals is the topk.Source of one key column.
 type Totals struct {
 	*totalsState
 	// ctx stops the scans of the topk.Source methods, which take none.
@@ -58,12 +57,9 @@ func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Tota
 	return newTotals(ctx, input, key, weight, defaultCacheBytes)
 }
 
-func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheBytes int) (*Totals, error) {
-	var countedKey plan.Column
-	if weight.ID == 0 {
-		countedKey = key
-	}
-	selections, err := selectRows(ctx, input, countedKey)
+func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheBytes int) (_ *Totals, err error) {
+	defer segment.RecoverReadError(&err)
+	selections, err := selectRows(ctx, input)
 	if err != nil {
 		return nil, err
 	}
@@ -90,11 +86,6 @@ func (t *Totals) WithContext(ctx context.Context) *Totals { return &Totals{t.tot
 func (t *Totals) addPart(part *totalsPart) {
 	t.parts = append(t.parts, part)
 	summary := &t.summary
-	if filter := part.keyFilter; filter != nil { // It excludes the NULL key.
-		summary.RecordCount += uint64(min(part.rowCount, filter.rowCount))
-		summary.Weight += part.totalWeight*uint64(filter.rowCount)/uint64(part.segment.CountRows()) + 1
-		return
-	}
 	nullCount, nullTotal := part.summarizeNullKey(t.ctx)
 	if part.weight == nil {
 		part.totalWeight -= uint64(nullCount)
@@ -165,7 +156,7 @@ func (t *Totals) scanLeadersOrParts(ranges []keyhash.Range, minWeight uint64, mo
 	entries := getBuffer[topk.Entry](len(leaders.entries))
 	defer putBuffer(entries)
 	for _, entry := range leaders.entries {
-		if entry.Weight >= minWeight && containsHash(ranges, entry.Hash) {
+		if entry.Weight >= minWeight && keyhash.IsInRanges(ranges, entry.Hash) {
 			entries = append(entries, entry)
 		}
 	}

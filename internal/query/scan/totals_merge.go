@@ -35,9 +35,7 @@ const (
 type merger struct {
 	source *Totals
 	mode   mergeMode
-	// streams supply the tiers that are left out of totals. Only combineHashes has more than one.
-	streams []tierStream
-	totals  []keyTotal
+	totals []keyTotal
 	// order lists the indexes of totals by ascending digest.
 	order, spareOrder []radix.Item
 	spareTotals       []keyTotal
@@ -58,29 +56,25 @@ func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, mode mergeM
 		keyCount, fixedCost = keyCount+partKeys, fixedCost+partCost
 	}
 	m := merger{source: t, mode: mode}
-	defer m.release()
-	if minWeight <= 1 && len(ranges) == 1 {
-		m.streams = t.openStreams([...]int{compareDigests: 1, compareTexts: 0, combineHashes: math.MaxInt}[mode])
-	}
-	for group := range splitRanges(widenRanges(ranges, t.hasher), keyCount, min(minGroupSize+4*fixedCost, maxGroupSize)) {
+	ranges = widenRanges(ranges, t.hasher)
+	isSweep := isWide(ranges)
+	for group := range splitRanges(ranges, keyCount, min(minGroupSize+4*fixedCost, maxGroupSize)) {
 		m.totals = m.totals[:0]
-		for index := range m.streams {
-			m.streams[index].seekRange(group)
-		}
-		m.collectTotals(func(partIndex int) partScan { return partScan{ranges: group, minWeight: thresholds[partIndex]} })
+		m.collectTotals(func(partIndex int) partScan {
+			return partScan{ranges: group, minWeight: thresholds[partIndex], isSweep: isSweep}
+		})
 		if len(t.parts) > 1 && unreportedWeight > 0 {
 			m.completeCandidates(thresholds, minWeight-unreportedWeight)
 		}
 		if t.ctx.Err() != nil {
-			return
+			break
 		}
-		if m.mergeTotals(minWeight); len(m.streams) > 1 {
-			m.entries = mergeStreams(m.entries, m.streams[1:], t.hasher)
-		}
-		if len(m.entries) > 0 {
+		if m.mergeTotals(minWeight); len(m.entries) > 0 {
 			visit(m.entries)
 		}
 	}
+	// This is not deferred: after a failed read, m may refer to a buffer that growBuffer has already recycled.
+	m.release()
 }
 
 // divideWeight returns the weight from which each part must report a key, and the
@@ -119,12 +113,12 @@ func (m *merger) collectTotals(getScan func(partIndex int) partScan) {
 	parts := m.source.parts
 	if m.source.parallelism <= 1 {
 		for index, part := range parts {
-			m.totals = part.appendTotals(m.source.ctx, m.totals, getScan(index), m.streams)
+			m.totals = part.appendTotals(m.source.ctx, m.totals, getScan(index))
 		}
 	} else {
 		byPart := make([][]keyTotal, len(parts))
 		runParallel(len(parts), m.source.parallelism, func(index int) {
-			byPart[index] = parts[index].appendTotals(m.source.ctx, nil, getScan(index), m.streams)
+			byPart[index] = parts[index].appendTotals(m.source.ctx, nil, getScan(index))
 		})
 		for _, totals := range byPart {
 			m.totals = append(growBuffer(m.totals, len(totals)), totals...)
@@ -134,43 +128,14 @@ func (m *merger) collectTotals(getScan func(partIndex int) partScan) {
 	m.sortTotals()
 }
 
-// sortTotals sets order. One tier often has most of the totals, already in order,
-// so only the others are sorted, and then merged with it.
+// sortTotals sets order.
 func (m *merger) sortTotals() {
-	totals := m.totals
-	runStart, runEnd := findLongestRun(totals)
-	m.order, m.spareOrder = growBuffer(m.order, len(totals))[:len(totals)], growBuffer(m.spareOrder, len(totals))
-	others := m.spareOrder[:len(totals)-(runEnd-runStart)]
-	for position := range others {
-		index := position
-		if position >= runStart {
-			index += runEnd - runStart
-		}
-		others[position].Key, others[position].Index = totals[index].digest, uint32(index)
+	count := len(m.totals)
+	m.order, m.spareOrder = growBuffer(m.order[:0], count)[:count], growBuffer(m.spareOrder, count)
+	for index := range m.totals {
+		m.order[index].Key, m.order[index].Index = m.totals[index].digest, uint32(index)
 	}
-	radix.Sort(others, m.order[:len(others)])
-	order := m.order
-	for index := runStart; index < runEnd; index++ {
-		digest := totals[index].digest
-		for len(others) > 0 && others[0].Key < digest {
-			order[0], order, others = others[0], order[1:], others[1:]
-		}
-		order[0].Key, order[0].Index, order = digest, uint32(index), order[1:]
-	}
-	copy(order, others)
-}
-
-// findLongestRun returns the bounds of the longest subslice with ascending digests.
-func findLongestRun(totals []keyTotal) (runStart, runEnd int) {
-	for start, end := 0, 0; start < len(totals); start = end {
-		for end = start + 1; end < len(totals) && totals[end-1].digest <= totals[end].digest; {
-			end++
-		}
-		if end-start > runEnd-runStart {
-			runStart, runEnd = start, end
-		}
-	}
-	return runStart, runEnd
+	radix.Sort(m.order, m.spareOrder[:count])
 }
 
 // completeCandidates replaces totals with those of all parts for the candidates: the
@@ -179,8 +144,6 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 	parts, reported := m.source.parts, m.totals
 	m.totals, m.spareTotals = growBuffer(m.spareTotals[:0], len(reported)), reported
 	lookups := make([][]keyhash.Range, len(parts))
-	digests := getBuffer[uint64](len(reported))
-	defer putBuffer(digests)
 	// knownEnds[i] is 1 + the last hash whose total in part i needs no lookup.
 	knownEnds := make([]keyhash.Hash, len(parts))
 	for start, end := 0, 0; start < len(m.order); start = end {
@@ -195,8 +158,7 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 		for _, item := range m.order[start:end] {
 			// A part's other keys with this hash may be below its threshold.
 			total := &reported[item.Index]
-			digests = append(digests, total.digest)
-			if index := total.getPartIndex(); thresholds[index] == 0 || !parts[index].key.MayShareHash(hash) {
+			if index := total.getPartIndex(); thresholds[index] == 0 {
 				m.totals, knownEnds[index] = append(m.totals, *total), hash+1
 			}
 		}
@@ -206,7 +168,7 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 			}
 		}
 	}
-	m.collectTotals(func(partIndex int) partScan { return partScan{ranges: lookups[partIndex], digests: digests} })
+	m.collectTotals(func(partIndex int) partScan { return partScan{ranges: lookups[partIndex]} })
 	for _, ranges := range lookups {
 		putBuffer(ranges)
 	}
@@ -214,27 +176,13 @@ func (m *merger) completeCandidates(thresholds []uint64, minExcess uint64) {
 
 // mergeTotals sets entries to the keys whose totals over all parts reach minWeight.
 func (m *merger) mergeTotals(minWeight uint64) {
-	if m.mode == compareTexts {
-		for index := range m.totals {
-			m.source.getKeyColumn(m.totals[index].partIndex).PrefetchText(m.totals[index].code)
-		}
-	}
-	order, totals, count, stream := m.order, m.totals, 0, new(tierStream)
-	if len(m.streams) > 0 {
-		stream = &m.streams[0]
-	}
-	entries, hasher := growBuffer(m.entries[:0], len(order)+len(stream.digests)), m.source.hasher
+	order, totals, count := m.order, m.totals, 0
+	entries, hasher := growBuffer(m.entries[:0], len(order)), m.source.hasher
 	entries = entries[:cap(entries)]
 	for next := 0; next < len(order); next++ {
 		total := &totals[order[next].Index]
 		if next+1 < len(order) && order[next+1].Key == total.digest {
 			next += m.addDuplicates(order[next:])
-		}
-		if len(stream.digests) > 0 {
-			if total.digest > 0 {
-				count += stream.copyThrough(entries[count:], total.digest-1, hasher)
-			}
-			total.sum.Low += stream.takeCount(total.digest)
 		}
 		entry := &entries[count]
 		entry.Hash, entry.Weight, entry.Reference = hasher.Truncate(total.digest), total.sum.Clamp(), newReference(total.partIndex, total.code)
@@ -245,9 +193,6 @@ func (m *merger) mergeTotals(minWeight uint64) {
 			m.source.storeInexactTotal(entry.Reference, total.getTotal())
 		}
 		count++
-	}
-	if len(stream.digests) > 0 {
-		count += stream.copyThrough(entries[count:], math.MaxUint64, hasher)
 	}
 	m.entries = entries[:count]
 }
@@ -284,7 +229,4 @@ func (m *merger) release() {
 	putBuffer(m.spareOrder)
 	putBuffer(m.spareTotals)
 	putBuffer(m.entries)
-	for _, stream := range m.streams {
-		putBuffer(stream.buffer)
-	}
 }

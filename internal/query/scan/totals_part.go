@@ -2,10 +2,8 @@ package scan
 
 import (
 	"context"
-	"math"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -18,13 +16,15 @@ type totalsPart struct {
 	weightedRows
 	index uint32
 	tiers []tierTotals
+	// digests holds those of all keys in ascending order, once a sweep has needed them.
+	digests lazyValue[digestList]
 	// totalWeight estimates the sum of all weights, and maxTotalWeight bounds it.
 	totalWeight, maxTotalWeight uint64
 }
 
 func newTotalsPart(index int, rows weightedRows, budget *memoryBudget) *totalsPart {
 	part := &totalsPart{
-		weightedRows: rows, index: uint32(index), tiers: make([]tierTotals, len(rows.key.Tiers)),
+		weightedRows: rows, index: uint32(index), tiers: make([]tierTotals, min(rows.key.DistinctCount, 1)),
 		totalWeight: uint64(rows.rowCount), maxTotalWeight: uint64(rows.rowCount),
 	}
 	maxRowWeight := uint64(1)
@@ -32,19 +32,16 @@ func newTotalsPart(index int, rows weightedRows, budget *memoryBudget) *totalsPa
 		part.maxTotalWeight, maxRowWeight = boundWeights(rows.weight, rows.segment.CountRows())
 		part.totalWeight = saturating.Multiply(part.totalWeight, min(part.maxTotalWeight/uint64(rows.segment.CountRows())+1, maxRowWeight))
 	}
-	for index, source := range rows.key.Tiers {
-		part.tiers[index].planTable(rows, source, maxRowWeight, budget)
+	for index := range part.tiers {
+		part.tiers[index].planTable(rows, maxRowWeight, budget)
 	}
 	return part
 }
 
 // boundWeights returns upper bounds on the sum and on the maximum of the positive parts of a column.
 func boundWeights(weight *segment.Column, rowCount int) (sum, largest uint64) {
-	if weight.DistinctCount == 0 {
-		return 0, 0
-	}
-	largest = uint64(max(weight.GetKeyAt(weight.DistinctCount-1).Int(), 0))
-	if weight.GetKeyAt(0).Int() < 0 {
+	minNumber, maxNumber := weight.GetNumberBounds()
+	if largest = uint64(max(maxNumber, 0)); minNumber < 0 {
 		return saturating.Multiply(largest, uint64(rowCount)), largest
 	}
 	return weight.Sum.Clamp(), largest
@@ -54,101 +51,105 @@ func boundWeights(weight *segment.Column, rowCount int) (sum, largest uint64) {
 type partScan struct {
 	ranges    []keyhash.Range
 	minWeight uint64
-	// digests, if set, lists the only keys that a sorted column must report.
-	digests []uint64
+	// isSweep reports whether this is one of many scans that together cover much of the hash space.
+	isSweep bool
 }
 
-// appendTotals appends the keys that scan selects to output, a pooled buffer. It leaves out the tiers of streams.
-func (p *totalsPart) appendTotals(ctx context.Context, output []keyTotal, scan partScan, streams []tierStream) []keyTotal {
-	for index := range p.tiers {
-		tier := &p.tiers[index]
-		isStreamed := slices.ContainsFunc(streams, func(stream tierStream) bool { return stream.tier == tier })
-		switch {
-		case tier.maxWeight.Load() < scan.minWeight || len(scan.ranges) == 0 || isStreamed:
-		case p.key.IsHashed():
-			output = p.appendCodeTotals(ctx, output, tier, p.findCodeRanges(tier, scan.ranges), scan.minWeight)
-		case scan.minWeight <= 1:
-			output = p.appendCodeTotals(ctx, output, tier, p.findSortedCodes(ctx, scan), scan.minWeight)
-		default:
-			output = p.appendSortedTotals(ctx, output, tier, scan)
-		}
+// isWide reports whether ranges cover so many hashes that hashing all keys is cheaper than looking theirs up.
+func isWide(ranges []keyhash.Range) bool {
+	const minWideShare = 256
+	width := keyhash.Hash(0)
+	for _, hashes := range ranges {
+		width += hashes.End - hashes.Start
 	}
-	return output
+	return width >= keyhash.All.End/minWideShare
 }
 
-// appendCodeTotals recycles ranges.
-func (p *totalsPart) appendCodeTotals(
-	ctx context.Context, output []keyTotal, tier *tierTotals, ranges []codeRange, minWeight uint64,
+// appendTotals appends the keys that scan selects to output, a pooled buffer.
+func (p *totalsPart) appendTotals(ctx context.Context, output []keyTotal, scan partScan) []keyTotal {
+	if len(p.tiers) == 0 || p.tiers[0].maxWeight.Load() < scan.minWeight || len(scan.ranges) == 0 {
+		return output
+	}
+	tier := &p.tiers[0]
+	if frequent := p.key.ReadFrequentValues(); tier.cellBytes == 0 && uint64(frequent.MaxOtherCount) < max(scan.minWeight, 1) {
+		for _, hashes := range scan.ranges {
+			for index, end := frequent.FindRange(hashes); index < end; index++ {
+				if count := uint64(frequent.Counts[index]); count >= scan.minWeight {
+					output = appendCount(growBuffer(output, 1), frequent.Digests[index].GetCode(), count)
+					p.setDigest(&output[len(output)-1], frequent.Digests[index])
+				}
+			}
+		}
+		return output
+	}
+	if scan.minWeight > 1 && scan.isSweep {
+		return p.appendHeavyTotals(ctx, output, tier, scan)
+	}
+	return p.appendDigestTotals(ctx, output, tier, p.findDigests(ctx, scan), scan.minWeight)
+}
+
+// setDigest completes a total that has only its code and sum.
+func (p *totalsPart) setDigest(total *keyTotal, digest segment.Digest) {
+	if total.partIndex |= p.index; p.key.IsText() {
+		total.digest = uint64(segment.NewDigest(digest.GetHash(), 0))
+	} else {
+		total.digest = keyhash.Mix(p.key.GetNumber(total.code))
+	}
+}
+
+type digestList []segment.Digest
+
+func (digestList) release() {}
+
+// findDigests returns the digests of the keys in scan.ranges.
+func (p *totalsPart) findDigests(ctx context.Context, scan partScan) (digests []segment.Digest) {
+	if !scan.isSweep && !p.digests.isLoaded() {
+		return p.key.AppendDigestsInRanges(nil, scan.ranges)
+	}
+	all, _ := p.digests.load(ctx, func() digestList {
+		reader := p.key.NewDigestReader()
+		all := reader.AppendDigests(nil, 0, p.key.DistinctCount)
+		slices.Sort(all)
+		return all
+	})
+	for _, hashes := range scan.ranges {
+		start, end := segment.FrequentValues{Digests: all}.FindRange(hashes)
+		digests = append(digests, all[start:end]...)
+	}
+	return digests
+}
+
+// appendDigestTotals appends the totals of digests, which it reorders.
+func (p *totalsPart) appendDigestTotals(
+	ctx context.Context, output []keyTotal, tier *tierTotals, digests []segment.Digest, minWeight uint64,
 ) []keyTotal {
+	slices.SortFunc(digests, func(a, b segment.Digest) int { return int(a.GetCode()) - int(b.GetCode()) })
+	var ranges []codeRange
+	for _, digest := range digests {
+		ranges = appendCodes(ranges, codeRange{digest.GetCode(), digest.GetCode() + 1})
+	}
 	defer putBuffer(ranges)
 	start := len(output)
 	tier.scanTables(ctx, ranges, minWeight, func(totals table, codes codeRange) {
 		output = totals.appendTotals(growBuffer(output, codes.countCodes()), codes, minWeight)
 	})
-	digests, digestMask := p.key.Digests, p.getDigestMask()
 	for index := start; index < len(output); index++ {
-		total := &output[index]
-		if total.partIndex |= p.index; len(digests) > 0 {
-			total.digest = digests[total.code] & digestMask
-		} else {
-			total.digest = keyhash.Mix(p.key.GetNumber(total.code))
+		for digests[0].GetCode() != output[index].code {
+			digests = digests[1:]
 		}
+		p.setDigest(&output[index], digests[0])
 	}
 	return output
 }
 
-func (p *totalsPart) findCodeRanges(tier *tierTotals, ranges []keyhash.Range) []codeRange {
-	return findCodeRanges(p.key.Digests[tier.codes.start:tier.codes.end], tier.codes.start, ranges)
-}
-
-// getDigestMask returns the bits of a stored digest that do not depend on the segment.
-func (p *totalsPart) getDigestMask() uint64 {
-	if p.key.IsText() {
-		return (1<<keyhash.Bits - 1) << (64 - keyhash.Bits)
-	}
-	return math.MaxUint64
-}
-
-// findSortedCodes returns, in a pooled buffer, the codes that scan selects in a sorted
-// column. That has no hash order, so without scan.digests its whole dictionary is hashed.
-func (p *totalsPart) findSortedCodes(ctx context.Context, scan partScan) (ranges []codeRange) {
-	// One binary search takes about as long as hashing this many values.
-	const searchCost = 64
-	if len(scan.digests) > 0 && len(scan.digests)*searchCost < p.key.DistinctCount {
-		var codes []uint32
-		for _, digest := range scan.digests {
-			if ordinal, found := p.key.FindOrdinal(value.NewIntKey(keyhash.Unmix(digest))); found {
-				codes = append(codes, uint32(ordinal))
-			}
-		}
-		slices.Sort(codes)
-		for _, code := range slices.Compact(codes) {
-			ranges = appendCodes(ranges, codeRange{code, code + 1})
-		}
-		return ranges
-	}
-	filter := newHashFilter(scan.ranges)
-	defer putBuffer(filter.prefixes)
-	var buffer [4 * bitpack.BlockSize]int64
-	for first := 0; first < p.key.DistinctCount && ctx.Err() == nil; first += len(buffer) {
-		numbers := buffer[:min(len(buffer), p.key.DistinctCount-first)]
-		p.key.DecodeNumbers(first, numbers)
-		for offset, number := range numbers {
-			if hash := getHash(keyhash.Mix(number)); filter.mayContainHash(hash) && containsHash(scan.ranges, hash) {
-				ranges = appendCodes(ranges, codeRange{uint32(first + offset), uint32(first + offset + 1)})
-			}
-		}
-	}
-	return ranges
-}
-
-// appendSortedTotals hashes only the keys of a sorted column that reach scan.minWeight.
-func (p *totalsPart) appendSortedTotals(ctx context.Context, output []keyTotal, tier *tierTotals, scan partScan) []keyTotal {
+// appendHeavyTotals hashes only the keys that reach scan.minWeight.
+func (p *totalsPart) appendHeavyTotals(ctx context.Context, output []keyTotal, tier *tierTotals, scan partScan) []keyTotal {
+	reader := p.key.NewDigestReader()
 	tier.scanTables(ctx, []codeRange{tier.codes}, scan.minWeight, func(totals table, codes codeRange) {
 		output = growBuffer(output, codes.countCodes())
 		for _, total := range totals.appendTotals(output, codes, scan.minWeight)[len(output):] {
-			if total.digest = keyhash.Mix(p.key.GetNumber(total.code)); containsHash(scan.ranges, getHash(total.digest)) {
-				total.partIndex |= p.index
+			if digest := reader.ReadDigest(total.code); keyhash.IsInRanges(scan.ranges, digest.GetHash()) {
+				p.setDigest(&total, digest)
 				output = append(output, total)
 			}
 		}
@@ -159,6 +160,16 @@ func (p *totalsPart) appendSortedTotals(ctx context.Context, output []keyTotal, 
 // findMinWeight returns a weight of at least 1 that at most limit of the part's keys reach.
 func (p *totalsPart) findMinWeight(ctx context.Context, limit int) uint64 {
 	cutoff := newWeightCutoff(limit)
+	if p.weight == nil && p.isComplete() {
+		frequent := p.key.ReadFrequentValues()
+		for _, count := range frequent.Counts {
+			cutoff.addWeight(uint64(count))
+		}
+		if cutoff.minWeight > uint64(frequent.MaxOtherCount) {
+			return cutoff.minWeight
+		}
+		cutoff = newWeightCutoff(limit)
+	}
 	buffer := getBuffer[keyTotal](scanChunkCodes)
 	defer putBuffer(buffer)
 	for index := range p.tiers {
@@ -191,9 +202,7 @@ func (p *totalsPart) estimateScan(ctx context.Context, minWeight uint64) (keyCou
 			continue
 		}
 		keyCount += tier.estimateKeys(ctx, minWeight)
-		if !p.key.IsHashed() {
-			fixedCost += tier.codes.countCodes()
-		}
+		fixedCost += tier.codes.countCodes()
 		if !tier.isCached {
 			fixedCost += p.rowCount
 		}

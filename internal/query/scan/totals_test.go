@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
@@ -135,9 +136,6 @@ func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
 	for _, total := range reference.totals {
 		require.True(t, total.Valid || summary.MayHaveNullSums)
 	}
-	if key.Type == value.Text && c.input.Filter != nil { // A keyFilter gives an upper bound.
-		summary.RecordCount = min(summary.RecordCount, reference.summary.RecordCount)
-	}
 	summary.Weight, summary.MayHaveNullSums = 0, false
 	require.Equal(t, reference.summary, summary)
 
@@ -253,8 +251,8 @@ func TestCanceledCallsStopAndLeaveNoPartialState(t *testing.T) {
 		source.Vectors[0].AppendNumber(row % 3000 * (row % 7))
 		source.Vectors[1].AppendNumber(row % 1009)
 	}
-	built, err := segment.Open(segment.Build([]*batch.Batch{source}, segment.Options{DisableClustering: true}))
-	require.NoError(t, err)
+	// The cluster column is absent, so every block has selected rows.
+	built := segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: schema.Layout{Order: schema.TimeOrder, ClusterColumn: 3}})
 	filter := &plan.Predicate{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{End: value.NewIntKey(500)}}}
 	input := Input{Slices: []segment.Slice{{Segment: built, EndBatch: 1}}, Filter: filter}
 	readTotals := func(totals *Totals) (entries []topk.Entry) {

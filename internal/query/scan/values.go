@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // Values is the rank.Source of one column. Segments are sampled independently
@@ -26,8 +27,9 @@ var _ rank.Source = (*Values)(nil)
 
 // NewValues returns the non-NULL values of column in the matching records of input.
 // If ctx ends, calls return early, and the caller must discard their results.
-func NewValues(ctx context.Context, input Input, column plan.Column) (*Values, error) {
-	selections, err := selectRows(ctx, input, plan.Column{})
+func NewValues(ctx context.Context, input Input, column plan.Column) (_ *Values, err error) {
+	defer segment.RecoverReadError(&err)
+	selections, err := selectRows(ctx, input)
 	if err != nil {
 		return nil, err
 	}

@@ -25,15 +25,15 @@ type valuePart struct {
 	histograms []*histogram
 }
 
-// rankIndex converts between ordinals and ranks among the selected values.
+// rankIndex converts between codes and ranks among the selected values.
 type rankIndex interface {
-	CountRowsBelow(ordinal int) int
-	FindOrdinalAtRank(rank int) int
+	CountRowsBelow(code int) int
+	FindCodeAtRank(rank int) int
 }
 
-// ordinalRange is the ordinals with start <= ordinal < end. A key's range has one
-// ordinal if the column contains the key, and otherwise none.
-type ordinalRange struct {
+// codeInterval is the codes with start <= code < end. A key's range has one
+// code if the column contains the key, and otherwise none.
+type codeInterval struct {
 	start, end int
 }
 
@@ -43,9 +43,9 @@ func newValuePart(rows *selection, column plan.Column, budget *memoryBudget) *va
 	return part
 }
 
-// useIndex calls use with an index that is valid from ordinals.start to ordinals.end, inclusive.
+// useIndex calls use with an index that is valid from codes.start to codes.end, inclusive.
 // It does not call use if ctx ends first.
-func (p *valuePart) useIndex(ctx context.Context, ordinals ordinalRange, use func(rankIndex)) {
+func (p *valuePart) useIndex(ctx context.Context, codes codeInterval, use func(rankIndex)) {
 	if p.rows.isComplete() {
 		use(p.column)
 		return
@@ -53,12 +53,12 @@ func (p *valuePart) useIndex(ctx context.Context, ordinals ordinalRange, use fun
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, cached := range p.histograms {
-		if cached.ordinals.start <= ordinals.start && ordinals.end <= cached.ordinals.end {
+		if cached.codes.start <= codes.start && codes.end <= cached.codes.end {
 			use(cached)
 			return
 		}
 	}
-	built := newHistogram(ctx, p.rows, p.column, ordinals)
+	built := newHistogram(ctx, p.rows, p.column, codes)
 	if ctx.Err() != nil {
 		putBuffer(built.rowsBelow)
 		return
@@ -71,25 +71,25 @@ func (p *valuePart) useIndex(ctx context.Context, ordinals ordinalRange, use fun
 	}
 }
 
-func (p *valuePart) findKey(key value.Key) ordinalRange {
-	ordinal, found := p.column.FindOrdinal(key)
+func (p *valuePart) findKey(key value.Key) codeInterval {
+	code, found := p.column.FindCode(key)
 	if found {
-		return ordinalRange{ordinal, ordinal + 1}
+		return codeInterval{code, code + 1}
 	}
-	return ordinalRange{ordinal, ordinal}
+	return codeInterval{code, code}
 }
 
-func getPosition(index rankIndex, key ordinalRange) rank.Position {
+func getPosition(index rankIndex, key codeInterval) rank.Position {
 	below := index.CountRowsBelow(key.start)
 	return rank.Position{Below: uint64(below), Equal: uint64(index.CountRowsBelow(key.end) - below)}
 }
 
 func (p *valuePart) countAround(ctx context.Context, pivots []value.Key) []rank.Position {
-	keys, positions := make([]ordinalRange, len(pivots)), make([]rank.Position, len(pivots))
+	keys, positions := make([]codeInterval, len(pivots)), make([]rank.Position, len(pivots))
 	for index, pivot := range pivots {
 		keys[index] = p.findKey(pivot)
 	}
-	p.useIndex(ctx, ordinalRange{keys[0].start, keys[len(keys)-1].end}, func(index rankIndex) {
+	p.useIndex(ctx, codeInterval{keys[0].start, keys[len(keys)-1].end}, func(index rankIndex) {
 		for pivot, key := range keys {
 			positions[pivot] = getPosition(index, key)
 		}
@@ -100,20 +100,20 @@ func (p *valuePart) countAround(ctx context.Context, pivots []value.Key) []rank.
 func (p *valuePart) sampleBetween(
 	ctx context.Context, bracket rank.Bracket, stride uint64, random *rand.Rand,
 ) (low, high rank.Position, samples []rank.Sample) {
-	lowKey, highKey := ordinalRange{}, ordinalRange{p.column.DistinctCount, p.column.DistinctCount}
+	lowKey, highKey := codeInterval{}, codeInterval{p.column.DistinctCount, p.column.DistinctCount}
 	if bracket.Low.Valid {
 		lowKey = p.findKey(bracket.Low.Key)
 	}
 	if bracket.High.Valid {
 		highKey = p.findKey(bracket.High.Key)
 	}
-	p.useIndex(ctx, ordinalRange{min(lowKey.start, highKey.start), max(lowKey.end, highKey.end)}, func(index rankIndex) {
+	p.useIndex(ctx, codeInterval{min(lowKey.start, highKey.start), max(lowKey.end, highKey.end)}, func(index rankIndex) {
 		low, high = getPosition(index, lowKey), getPosition(index, highKey)
 		for next := low.Below + low.Equal + random.Uint64N(stride); next < high.Below; {
-			ordinal := index.FindOrdinalAtRank(int(next))
+			code := index.FindCodeAtRank(int(next))
 			// One sample stands for all the strides that fall on equal values.
-			weight := ((uint64(index.CountRowsBelow(ordinal+1))-next-1)/stride + 1) * stride
-			samples = append(samples, rank.Sample{Key: p.column.GetKeyAt(ordinal), Weight: weight})
+			weight := ((uint64(index.CountRowsBelow(code+1))-next-1)/stride + 1) * stride
+			samples = append(samples, rank.Sample{Key: p.column.GetKey(uint32(code)), Weight: weight})
 			next += weight
 		}
 	})
@@ -126,17 +126,17 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 		return samples
 	}
 	rowStride := max(int(stride)/rank.Oversampling, 1)
-	sortKeys := p.sampleRows(rowStride, random)
+	codes := p.sampleRows(rowStride, random)
 	step := int(stride) / rowStride
 	var samples []rank.Sample
-	for index := random.IntN(step); index < len(sortKeys); index += step {
-		samples = append(samples, rank.Sample{Key: p.column.GetKeyBySortKey(sortKeys[index]), Weight: uint64(step * rowStride)})
+	for index := random.IntN(step); index < len(codes); index += step {
+		samples = append(samples, rank.Sample{Key: p.column.GetKey(codes[index]), Weight: uint64(step * rowStride)})
 	}
 	return samples
 }
 
-// sampleRows returns the ascending sort keys of one random row among each stride selected rows, without NULLs.
-func (p *valuePart) sampleRows(stride int, random *rand.Rand) []int64 {
+// sampleRows returns the ascending codes of one random row among each stride selected rows, without NULLs.
+func (p *valuePart) sampleRows(stride int, random *rand.Rand) []uint32 {
 	// The rows are listed first and read afterwards, so that their cache misses overlap.
 	samples := make([]uint32, 0, p.rows.rowCount/stride+1)
 	next, skipped := random.IntN(stride), 0
@@ -155,14 +155,9 @@ func (p *valuePart) sampleRows(stride int, random *rand.Rand) []int64 {
 	for index, row := range samples {
 		samples[index] = p.column.Codes.Get(int(row))
 	}
-	sortKeys := make([]int64, 0, len(samples))
-	for _, code := range samples {
-		if code != p.column.GetNullCode() {
-			sortKeys = append(sortKeys, p.column.GetSortKey(code))
-		}
-	}
-	slices.Sort(sortKeys)
-	return sortKeys
+	samples = slices.DeleteFunc(samples, func(code uint32) bool { return code == p.column.GetNullCode() })
+	slices.Sort(samples)
+	return samples
 }
 
 func (p *valuePart) release() {

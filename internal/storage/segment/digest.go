@@ -69,6 +69,9 @@ func (c *Column) AppendDigestsInRanges(digests []Digest, ranges []keyhash.Range)
 	frequent := c.ReadFrequentValues()
 	var remaining []keyhash.Range
 	for rangeIndex, hashes := range ranges {
+		if hashes.End = min(hashes.End, keyhash.All.End); hashes.Start >= hashes.End {
+			continue
+		}
 		// A hash that a frequent value has belongs to no other values, so the search for it ends here.
 		if frequent.MaxOtherCount > 0 && hashes.End-hashes.Start > 1 {
 			remaining = append(slices.Grow(remaining, len(ranges)-rangeIndex), hashes)

@@ -76,13 +76,13 @@ func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed 
 	const lookupCost = 16
 	cost := uint64(0)
 	for _, hashes := range ranges {
-		positionCount := shape.locateHash(min(hashes.End, keyhash.All.End)-1) - shape.locateHash(hashes.Start) + 1
+		positionCount := shape.locateHash(hashes.End-1) - shape.locateHash(hashes.Start) + 1
 		if cost += lookupCost + positionCount<<c.header.hashGroupBits>>fingerprintBits; cost > shape.slotCount {
 			return nil, false
 		}
 	}
 	for _, hashes := range ranges {
-		first, last := shape.locateHash(hashes.Start), shape.locateHash(min(hashes.End, keyhash.All.End)-1)
+		first, last := shape.locateHash(hashes.Start), shape.locateHash(hashes.End-1)
 		for ; first <= last; first = first | (pagePositions - 1) + 1 {
 			page := index.readPage(int(first / pagePositions))
 			groups = shape.appendGroups(groups, page, first%pagePositions, min(last, first|(pagePositions-1))%pagePositions)

@@ -1,6 +1,8 @@
 package segment_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -10,55 +12,66 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
-	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-func TestSegmentKeepsRowsAndIndexesThem(t *testing.T) {
-	for seed, rowCount := range []int{0, 1, 2, 30, 255, 256, 257, 512, 1000, 3000, 9000, 9000, 9000, 9000, 20_000, 70_000} {
+// segmentCase is a random segment and its source.
+type segmentCase struct {
+	random  *rand.Rand
+	batches []*batch.Batch
+	built   *segment.Segment
+	// rows and batchIndexes were read from built, in stored order.
+	rows         []segmenttest.Row
+	batchIndexes []uint32
+}
+
+func runSegmentCases(t *testing.T, check func(*testing.T, segmentCase)) {
+	rowCounts := []int{0, 1, 2, 30, 255, 256, 257, 512, 1024, 3000, 3000, 3000, 9000, 9000, 9000, 9000, segment.PageValues, 20_000, 40_000, 70_000}
+	for seed, rowCount := range rowCounts {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			batches := segmenttest.GenerateBatches(random, rowCount)
-			built := segmenttest.BuildSegment(t, random, batches)
-			require.Equal(t, len(batches), built.CountBatches())
-			require.Equal(t, rowCount, built.CountRows())
-
-			rows := readRows(built)
-			rowsByBatch := make([][]segmenttest.Row, len(batches))
-			for index, row := range rows {
-				batchIndex := built.BatchIndexes.Get(index)
-				rowsByBatch[batchIndex] = append(rowsByBatch[batchIndex], row)
-			}
-			for index, source := range batches {
-				expected := segmenttest.ListRows([]*batch.Batch{source})
-				require.True(t, slices.EqualFunc(sortRows(expected), sortRows(rowsByBatch[index]), slices.Equal), "batch %d", index)
-				require.EqualValues(t, source.RowCount, segment.Slice{Segment: built, StartBatch: index, EndBatch: index + 1}.CountRecords())
-			}
-			for _, column := range segmenttest.Columns {
-				checkIndexes(t, built.GetColumn(column.ID), column, rows)
-			}
+			c := segmentCase{random: rand.New(rand.NewPCG(uint64(seed), 0))}
+			c.batches = segmenttest.GenerateBatches(c.random, rowCount)
+			c.built = segmenttest.BuildSegment(t, c.random, c.batches)
+			c.rows, c.batchIndexes = segmenttest.ReadRows(c.built, segmenttest.Columns)
+			check(t, c)
 		})
 	}
 }
 
-func readRows(source *segment.Segment) []segmenttest.Row {
-	rows := make([]segmenttest.Row, source.CountRows())
-	for index := range rows {
-		rows[index] = make(segmenttest.Row, len(segmenttest.Columns))
-		for columnIndex, definition := range segmenttest.Columns {
-			column := source.GetColumn(definition.ID)
-			if code := column.Codes.Get(index); code != column.GetNullCode() {
-				rows[index][columnIndex] = value.New(value.Key(column.AppendKey(nil, code)))
+func TestSegmentKeepsRowsAndIndexesThem(t *testing.T) {
+	runSegmentCases(t, func(t *testing.T, c segmentCase) {
+		checkBatches(t, c)
+		checkSlices(t, c)
+		checkRuns(t, c.built)
+		for _, definition := range segmenttest.Columns {
+			column := c.built.GetColumn(definition.ID)
+			keys := make([]value.Value, len(c.rows))
+			for index, row := range c.rows {
+				keys[index] = row[definition.ID-1]
 			}
+			checkColumn(t, c.random, column, keys)
 		}
+	})
+}
+
+func checkBatches(t *testing.T, c segmentCase) {
+	require.Equal(t, len(c.batches), c.built.CountBatches())
+	require.Equal(t, len(c.rows), c.built.CountRows())
+	rowsByBatch := make([][]segmenttest.Row, len(c.batches))
+	for index, row := range c.rows {
+		rowsByBatch[c.batchIndexes[index]] = append(rowsByBatch[c.batchIndexes[index]], row)
 	}
-	return rows
+	for index, source := range c.batches {
+		expected := segmenttest.ListRows([]*batch.Batch{source})
+		require.True(t, slices.EqualFunc(sortRows(expected), sortRows(rowsByBatch[index]), slices.Equal), "batch %d", index)
+		require.EqualValues(t, source.RowCount, segment.Slice{Segment: c.built, StartBatch: index, EndBatch: index + 1}.CountRecords())
+	}
 }
 
 func sortRows(rows []segmenttest.Row) []segmenttest.Row {
@@ -66,140 +79,151 @@ func sortRows(rows []segmenttest.Row) []segmenttest.Row {
 	return rows
 }
 
-func checkIndexes(t *testing.T, column *segment.Column, definition schema.Column, rows []segmenttest.Row) {
-	var keys []value.Key
-	var sum value.Int128
-	blockSums := make([]value.Int128, bitpack.CountBlocks(len(rows)))
-	for index, row := range rows {
-		if cell := row[definition.ID-1]; cell.Valid {
-			keys = append(keys, cell.Key)
-			if definition.Type == value.Bigint {
-				number := value.NewInt128(cell.Key.Int())
-				sum, blockSums[index/bitpack.BlockSize] = sum.Add(number), blockSums[index/bitpack.BlockSize].Add(number)
+func checkSlices(t *testing.T, c segmentCase) {
+	for range 8 {
+		slice := segment.Slice{Segment: c.built, EndBatch: c.random.IntN(len(c.batches) + 1)}
+		slice.StartBatch = c.random.IntN(slice.EndBatch+1) * c.random.IntN(2)
+		masks := make([]bitpack.Mask, bitpack.CountBlocks(len(c.rows)))
+		expected := slices.Clone(masks)
+		for row, index := range c.batchIndexes {
+			if block := row / bitpack.BlockSize; c.random.IntN(4) > 0 {
+				bitpack.Set(masks[block][:]).Add(uint32(row % bitpack.BlockSize))
+				if slice.StartBatch <= int(index) && int(index) < slice.EndBatch {
+					bitpack.Set(expected[block][:]).Add(uint32(row % bitpack.BlockSize))
+				}
 			}
 		}
-	}
-	require.Equal(t, len(rows)-len(keys), column.NullCount)
-	require.Equal(t, sum, column.Sum)
-	for index, expected := range blockSums {
-		if definition.Type == value.Bigint {
-			require.Equal(t, expected, column.GetBlockSum(index))
+		for pageIndex := range c.built.CountPages() {
+			slice.MatchRows(pageIndex, masks[pageIndex*segment.PageBlocks:min((pageIndex+1)*segment.PageBlocks, len(masks))])
 		}
+		require.True(t, slices.Equal(expected, masks), "batches [%d, %d)", slice.StartBatch, slice.EndBatch)
 	}
-
-	slices.Sort(keys)
-	distinct := slices.Compact(slices.Clone(keys))
-	require.Equal(t, len(distinct), column.DistinctCount)
-	require.Equal(t, len(keys), column.CountRowsBelow(len(distinct)))
-	for ordinal := 0; ordinal < len(distinct); ordinal += 1 + len(distinct)/300 {
-		key := distinct[ordinal]
-		rank, _ := slices.BinarySearch(keys, key)
-		require.Equal(t, key, column.GetKeyAt(ordinal))
-		require.Equal(t, rank, column.CountRowsBelow(ordinal))
-		require.Equal(t, ordinal, column.FindOrdinalAtRank(rank))
-		foundOrdinal, found := column.FindOrdinal(key)
-		require.True(t, found)
-		require.Equal(t, ordinal, foundOrdinal)
-
-		code := column.FindCode(ordinal)
-		require.Equal(t, key, value.Key(column.AppendKey(nil, code)))
-		require.EqualValues(t, column.CountRowsBelow(ordinal+1)-rank, column.Counts.Get(int(code)))
-		require.Equal(t, key, column.GetKeyBySortKey(column.GetSortKey(code)))
-		require.True(t, ordinal == 0 || column.GetSortKey(column.FindCode(ordinal-1)) < column.GetSortKey(code))
-	}
-	checkTiers(t, column)
 }
 
-func checkTiers(t *testing.T, column *segment.Column) {
-	counts := column.Counts.AppendAll(nil, column.DistinctCount)
-	next := uint32(0)
-	for _, tier := range column.Tiers {
-		require.Equal(t, next, tier.Start)
-		require.Equal(t, slices.Max(counts[tier.Start:tier.End]), tier.MaxCount)
-		if column.IsHashed() {
-			require.True(t, slices.IsSorted(column.Digests[tier.Start:tier.End]))
-		}
-		if column.IsText() {
-			hasher := keyhash.Hasher{}
-			require.Equal(t, hasher.HashText(column.AppendKey(nil, tier.Start)), hasher.Truncate(column.Digests[tier.Start]))
-		}
-		next = tier.End
+func checkRuns(t *testing.T, built *segment.Segment) {
+	runs := built.OpenRuns()
+	if runs == nil {
+		return
 	}
-	require.Equal(t, column.GetNullCode(), next)
+	keys, clusters, times := runs.Key.Codes.AppendAll(nil), runs.Cluster.Codes.AppendAll(nil), built.GetColumn(built.GetTimeColumn()).Codes.AppendAll(nil)
+	expectedRuns, expectedClusters, runCount := map[uint32][]segment.RowRange{}, map[uint32]segment.RowRange{}, 0
+	for row, key := range keys {
+		isInRun := key != runs.Key.GetNullCode() && runs.Key.CountRows(key) >= runs.MinKeyCount
+		if isInRun != (row < runs.RowCount) {
+			t.Fatalf("row %d has key code %d, but Runs.RowCount is %d", row, key, runs.RowCount)
+		}
+		if !isInRun {
+			continue
+		}
+		previous := max(row-1, 0)
+		isStart := row == 0 || key != keys[previous] || clusters[row] != clusters[previous]
+		if slices.Compare([]uint32{clusters[previous], keys[previous], times[previous]}, []uint32{clusters[row], key, times[row]}) > 0 ||
+			isStart != (runs.Starts.Get(row/64)>>(row%64)&1 == 1) {
+			t.Fatalf("row %d is out of order, or its bit in Runs.Starts is not %t", row, isStart)
+		}
+		if isStart {
+			expectedRuns[key], runCount = append(expectedRuns[key], segment.RowRange{Start: uint32(row)}), runCount+1
+		}
+		expectedRuns[key][len(expectedRuns[key])-1].End = uint32(row + 1)
+		known := expectedClusters[clusters[row]]
+		expectedClusters[clusters[row]] = segment.RowRange{Start: uint32(row) - (known.End - known.Start), End: uint32(row + 1)}
+	}
+	require.Equal(t, runCount, runs.CountRuns())
+	for code := range runs.Key.GetNullCode() {
+		require.True(t, slices.Equal(expectedRuns[code], runs.AppendRuns(nil, code)), "key code %d", code)
+	}
+	for code := range runs.Cluster.GetNullCode() + 1 {
+		actual := runs.FindClusterRows(code)
+		require.True(t, actual == expectedClusters[code] || actual.Start == actual.End && expectedClusters[code].End == 0, "cluster code %d", code)
+	}
 }
 
 func TestAbsentColumnIsNull(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	column := segmenttest.BuildSegment(t, random, segmenttest.GenerateBatches(random, 300)).GetColumn(99)
-	require.Equal(t, 300, column.NullCount)
-	require.Equal(t, slices.Repeat([]uint32{column.GetNullCode()}, 300), column.Codes.AppendAll(nil, 300))
+	checkColumn(t, random, column, make([]value.Value, 300))
 }
 
-func TestVerifyDetectsEveryDamagedByteAndLength(t *testing.T) {
-	data := segment.Build(segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 40), segment.Options{})
-	for offset := range data {
-		data[offset] ^= 1 << (offset % 8)
-		require.Error(t, segment.Verify(data), "offset %d", offset)
-		require.NotPanics(t, func() { _, _ = segment.Open(data) })
-		data[offset] ^= 1 << (offset % 8)
-		require.ErrorIs(t, segment.Verify(data[:offset]), segment.ErrCorrupt)
+func TestNumbersOfEveryScaleAreKept(t *testing.T) {
+	encodeDoubles := func(doubles ...float64) (numbers []int64) {
+		for _, double := range doubles {
+			numbers = append(numbers, value.EncodeDouble(double))
+		}
+		return numbers
 	}
-	require.ErrorIs(t, segment.Verify(append(data, 0)), segment.ErrCorrupt)
-}
-
-func TestOpenRefusesUnknownVersion(t *testing.T) {
-	data := segment.Build(nil, segment.Options{})
-	data[4] = 9
-	_, err := segment.Open(data)
-	require.ErrorContains(t, err, "version 9 is not supported")
-}
-
-func TestLayoutOfADayOfLogs(t *testing.T) {
-	for preset, maxRowBytes := range map[string]int{"zipf": 16, "analyst": 35} {
-		t.Run(preset, func(t *testing.T) {
-			t.Parallel()
-			data := segment.Build(generateShard(t, preset, shardRows), segment.Options{})
-			require.LessOrEqual(t, len(data), maxRowBytes*shardRows)
-			built, err := segment.Open(data)
-			require.NoError(t, err)
-			require.True(t, built.GetColumn(workload.KeyColumn).IsHashed())
-			require.False(t, built.GetColumn(workload.ValueColumn).IsHashed())
-
-			// Block bounds exclude most blocks from a filter on one customer, and from one on a short window.
-			for id, codeCount := range map[schema.ColumnID]uint32{workload.CustomerColumn: 1, workload.TimeColumn: shardRows / 100} {
-				column := built.GetColumn(id)
-				first, overlapCount := column.FindCode(workload.TypicalCustomer), 0
-				for _, block := range column.Codes.Blocks {
-					if block.Overlaps(bitpack.Range{Min: first, Max: first + codeCount - 1}) {
-						overlapCount++
-					}
-				}
-				require.Less(t, overlapCount, len(column.Codes.Blocks)/20, "column %d", id)
+	for name, vector := range map[string]batch.Vector{
+		"constant":        {Type: value.Bigint, Numbers: []int64{-5, -5}},
+		"extremes":        {Type: value.Bigint, Numbers: []int64{math.MinInt64, math.MaxInt64}},
+		"large step":      {Type: value.Bigint, Numbers: []int64{math.MinInt64, -1 << 62, 1 << 62}},
+		"shrinking step":  {Type: value.Timestamp, Numbers: []int64{-6000, 0, 9000, 9600, 9610}},
+		"decimals":        {Type: value.Double, Numbers: encodeDoubles(-12.345, 0, 0.001, 0.1, 0.3, 7, 1e9)},
+		"no decimals":     {Type: value.Double, Numbers: encodeDoubles(0.1, 1.0/3)},
+		"large integers":  {Type: value.Double, Numbers: encodeDoubles(0.5, 1<<53, 1<<63, -1<<63)},
+		"special doubles": {Type: value.Double, Numbers: encodeDoubles(1, math.Inf(-1), math.Inf(1), math.NaN(), math.SmallestNonzeroFloat64)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			vector.Column = 1
+			built := segmenttest.Build(t, []*batch.Batch{{RowCount: len(vector.Numbers), Vectors: []batch.Vector{vector}}}, segment.Options{})
+			var keys []value.Value
+			for _, number := range vector.Numbers {
+				keys = append(keys, value.NewInt(number))
 			}
+			checkColumn(t, rand.New(rand.NewPCG(1, 0)), built.GetColumn(1), keys)
 		})
 	}
 }
 
-func TestOnlyIdentifiersAreHashed(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 0))
-	for _, test := range []struct {
-		name       string
-		isHashed   bool
-		drawNumber func() int64
-	}{
-		{"scrambled identifier", true, func() int64 { return keyhash.Unmix(random.Uint64N(50)) }},
-		{"serial identifier", true, func() int64 { return 1e9 + random.Int64N(1e6) }},
-		{"popularity rank", true, func() int64 { return int64(math.Pow(1e7, random.Float64())) }},
-		{"status", false, func() int64 { return 200 + random.Int64N(300) }},
-		{"size", false, func() int64 { return int64(math.Exp(10 + 1.8*random.NormFloat64())) }},
-		{"size that fills its range", false, func() int64 { return min(int64(math.Exp(4+1.8*random.NormFloat64())), 20_000) }},
-	} {
-		source := &batch.Batch{RowCount: 100_000, Vectors: []batch.Vector{{Column: 1, Type: value.Bigint}}}
-		for range source.RowCount {
-			source.Vectors[0].AppendNumber(test.drawNumber())
+func encodeSegment(t testing.TB, batches []*batch.Batch, options segment.Options) []byte {
+	return segmenttest.Encode(t, func(output *pagefile.Writer) error { return segment.Build(t.Context(), output, batches, options) })
+}
+
+// Every damaged byte either fails a merge, which reads all rows, or lies in an index that the merge does not need.
+func TestDamageFailsAReadOrLeavesItsResultIntact(t *testing.T) {
+	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 1100)
+	data, failureCount := encodeSegment(t, batches, segment.Options{}), 0
+	for offset := 0; offset < len(data); offset += len(data) / 100 {
+		data[offset] ^= 1
+		merged, err := pagefile.Encode(nil, func(output *pagefile.Writer) error {
+			file, err := pagefile.Open(pagefile.Config{Source: bytes.NewReader(data), Size: int64(len(data))}, nil)
+			if err != nil {
+				return err
+			}
+			opened, err := segment.Open(file, nil)
+			if err != nil {
+				return err
+			}
+			return segment.Merge(t.Context(), output, []segment.Slice{opened.SliceAll()}, segment.Options{Parallelism: offset % 3})
+		})
+		if data[offset] ^= 1; err != nil {
+			require.ErrorIs(t, err, pagefile.ErrCorrupt, "offset %d", offset)
+			failureCount++
+			continue
 		}
-		built, err := segment.Open(segment.Build([]*batch.Batch{source}, segment.Options{}))
-		require.NoError(t, err)
-		require.Equal(t, test.isHashed, built.GetColumn(1).IsHashed(), test.name)
+		c := segmentCase{batches: batches, built: segmenttest.Open(t, merged)}
+		c.rows, c.batchIndexes = segmenttest.ReadRows(c.built, segmenttest.Columns)
+		checkBatches(t, c)
+	}
+	require.Positive(t, failureCount)
+}
+
+func TestCanceledBuildFails(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 2000)
+	_, err := pagefile.Encode(nil, func(output *pagefile.Writer) error { return segment.Build(ctx, output, batches, segment.Options{}) })
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestDeclaredLayoutIsFollowed(t *testing.T) {
+	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(3, 0)), 5000)
+	for order, expectedMinKeyCount := range map[schema.RowOrder]int{schema.KeyOrder: 1, schema.HybridOrder: 4, schema.TimeOrder: 0} {
+		built := segmenttest.Build(t, batches, segment.Options{Layout: schema.Layout{Order: order, KeyColumn: 4, ClusterColumn: 6}})
+		require.Equal(t, []schema.ColumnID{1, 4, 6}, []schema.ColumnID{built.GetTimeColumn(), built.GetKeyColumn(), built.GetClusterColumn()})
+		if runs := built.OpenRuns(); expectedMinKeyCount == 0 {
+			require.Nil(t, runs)
+		} else {
+			require.Equal(t, expectedMinKeyCount, runs.MinKeyCount)
+		}
+		checkRuns(t, built)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -136,20 +137,72 @@ func ListRows(batches []*batch.Batch) []Row {
 	return rows
 }
 
-// BuildSegment returns the segment of batches, from a random tree of builds and merges with random options.
-func BuildSegment(t testing.TB, random *rand.Rand, batches []*batch.Batch) *segment.Segment {
-	options := segment.Options{DisableClustering: random.IntN(4) == 0}
-	var data []byte
-	if random.IntN(3) > 0 {
-		data = segment.Build(batches, options)
-	} else {
-		split := random.IntN(len(batches) + 1)
-		data = segment.Merge([]*segment.Segment{BuildSegment(t, random, batches[:split]), BuildSegment(t, random, batches[split:])}, options)
-	}
-	require.NoError(t, segment.Verify(data))
-	opened, err := segment.Open(data)
+// Encode returns the file that write fills.
+func Encode(t testing.TB, write func(*pagefile.Writer) error) []byte {
+	data, err := pagefile.Encode(nil, write)
+	require.NoError(t, err)
+	return data
+}
+
+// Open returns the segment in data, which it reads in place.
+func Open(t testing.TB, data []byte) *segment.Segment {
+	file, err := pagefile.OpenBytes(data, nil, nil)
+	require.NoError(t, err)
+	opened, err := segment.Open(file, nil)
 	require.NoError(t, err)
 	return opened
+}
+
+// Build returns the in-memory segment of batches.
+func Build(t testing.TB, batches []*batch.Batch, options segment.Options) *segment.Segment {
+	return Open(t, Encode(t, func(output *pagefile.Writer) error { return segment.Build(t.Context(), output, batches, options) }))
+}
+
+// Merge returns the in-memory segment of inputs.
+func Merge(t testing.TB, inputs []segment.Slice, options segment.Options) *segment.Segment {
+	return Open(t, Encode(t, func(output *pagefile.Writer) error { return segment.Merge(t.Context(), output, inputs, options) }))
+}
+
+// DrawOptions returns any row order. Its key and cluster columns are automatic, typical, or any of Columns.
+func DrawOptions(random *rand.Rand) segment.Options {
+	options := segment.Options{Layout: schema.Layout{Order: schema.RowOrder(random.IntN(4))}, Parallelism: random.IntN(3)}
+	switch layout := &options.Layout; random.IntN(3) {
+	case 0:
+		layout.KeyColumn, layout.ClusterColumn = schema.ColumnID(2+random.IntN(2)), 5
+	case 1:
+		layout.KeyColumn, layout.ClusterColumn = schema.ColumnID(random.IntN(len(Columns)+2)), schema.ColumnID(random.IntN(len(Columns)+2))
+	}
+	return options
+}
+
+// BuildSegment returns the segment of batches, from a random tree of builds and merges with random options.
+func BuildSegment(t testing.TB, random *rand.Rand, batches []*batch.Batch) *segment.Segment {
+	if random.IntN(3) > 0 {
+		return Build(t, batches, DrawOptions(random))
+	}
+	// The first input has batches that the merge must leave out.
+	split := random.IntN(len(batches) + 1)
+	first := BuildSegment(t, random, batches[:split+random.IntN(2)*random.IntN(len(batches)-split+1)])
+	return Merge(t, []segment.Slice{{Segment: first, EndBatch: split}, BuildSegment(t, random, batches[split:]).SliceAll()}, DrawOptions(random))
+}
+
+// ReadRows returns the rows of source in stored order, with a value for each of columns, and the batch index of each row.
+func ReadRows(source *segment.Segment, columns []schema.Column) (rows []Row, batchIndexes []uint32) {
+	for pageIndex := range source.CountPages() {
+		batchIndexes = source.AppendBatchIndexes(batchIndexes, pageIndex)
+	}
+	for range batchIndexes {
+		rows = append(rows, make(Row, len(columns)))
+	}
+	for columnIndex, definition := range columns {
+		column := source.GetColumn(definition.ID)
+		for row, code := range column.Codes.AppendAll(nil) {
+			if code != column.GetNullCode() {
+				rows[row][columnIndex] = value.New(column.GetKey(code))
+			}
+		}
+	}
+	return rows, batchIndexes
 }
 
 // BuildSlices divides batches among segments, and returns slices that cover most

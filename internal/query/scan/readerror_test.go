@@ -1,0 +1,116 @@
+package scan
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+var errInjected = errors.New("injected read error")
+
+// failingReader fails its remainingReads-th read, and no other.
+type failingReader struct {
+	io.ReaderAt
+	remainingReads atomic.Int64
+}
+
+func (r *failingReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if r.remainingReads.Add(-1) == 0 {
+		return 0, errInjected
+	}
+	return r.ReaderAt.ReadAt(buffer, offset)
+}
+
+// retryOnReadError repeats a call that has failed, as the next round of a query would on the same operator.
+func retryOnReadError[T any](t *testing.T, failureCount *int, call func() (T, error)) T {
+	attempt := func() (_ T, err error) {
+		defer segment.RecoverReadError(&err)
+		return call()
+	}
+	result, err := attempt()
+	if err != nil {
+		require.ErrorIs(t, err, errInjected)
+		*failureCount++
+		result, err = attempt()
+		require.NoError(t, err)
+	}
+	return result
+}
+
+func runAllOperators(t *testing.T, input Input) (results []any, failureCount int) {
+	url, size := plan.Column{ID: 3, Type: value.Text}, plan.Column{ID: 4, Type: value.Bigint}
+	totals := retryOnReadError(t, &failureCount, func() (*Totals, error) { return NewTotals(t.Context(), input, url, size) })
+	defer totals.Close()
+	values := retryOnReadError(t, &failureCount, func() (*Values, error) { return NewValues(t.Context(), input, size) })
+	defer values.Close()
+	for _, call := range []func() (any, error){
+		func() (any, error) {
+			totalsByKey := map[string]topk.Total{}
+			totals.FindMinWeight(20)
+			totals.ScanEntries(allHashes, 5000, func(entries []topk.Entry) {
+				for _, entry := range entries {
+					totalsByKey[string(totals.AppendKey(nil, entry))] = totals.GetTotal(entry)
+				}
+			})
+			return totalsByKey, nil
+		},
+		func() (any, error) {
+			return values.CountAround([]value.Key{value.NewIntKey(100), value.NewIntKey(900)}), nil
+		},
+		func() (any, error) {
+			table, err := Aggregate(t.Context(), input, nil, []plan.Aggregate{{Function: plan.Sum, Column: size}, {Function: plan.Max, Column: url}})
+			if err != nil {
+				return nil, err
+			}
+			return table.Encode(), nil
+		},
+	} {
+		results = append(results, retryOnReadError(t, &failureCount, call))
+	}
+	return results, failureCount
+}
+
+func TestEveryFailedReadIsReportedAndLeavesNoPartialState(t *testing.T) {
+	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(2, 0)), 3000)
+	data := segmenttest.Encode(t, func(output *pagefile.Writer) error {
+		return segment.Build(t.Context(), output, batches, segment.Options{})
+	})
+	var expected []any
+	for failingRead := int64(0); ; failingRead++ {
+		source := &failingReader{ReaderAt: bytes.NewReader(data)}
+		input := Input{
+			Filter: &plan.Predicate{Operator: plan.Like, Column: plan.Column{ID: 5, Type: value.Text}, Pattern: "%1%"}, Parallelism: int(failingRead % 3),
+		}
+		for startBatch := range 2 {
+			file, err := pagefile.Open(pagefile.Config{Source: source, Size: int64(len(data))}, nil)
+			require.NoError(t, err)
+			opened, err := segment.Open(file, nil)
+			require.NoError(t, err)
+			input.Slices = append(input.Slices, segment.Slice{Segment: opened, StartBatch: 2 * startBatch, EndBatch: len(batches)})
+		}
+		source.remainingReads.Store(failingRead)
+		results, failureCount := runAllOperators(t, input)
+		if failingRead == 0 {
+			expected = results
+			continue
+		}
+		require.Equal(t, expected, results, "read %d", failingRead)
+		if source.remainingReads.Load() > 0 {
+			require.Greater(t, failingRead, int64(10))
+			return
+		}
+		require.Equal(t, 1, failureCount, "read %d", failingRead)
+	}
+}
