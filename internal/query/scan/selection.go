@@ -124,12 +124,6 @@ func (b *codeBuffer) readCodes(column *segment.Column, block int, mask *bitpack.
 	return b[:count]
 }
 
-// readNonNullCodes is readCodes without the NULLs, for a column that has a value.
-func (b *codeBuffer) readNonNullCodes(column *segment.Column, block int, mask *bitpack.Mask) []uint32 {
-	count, _ := column.Codes.Extract(block, bitpack.Range{Max: column.GetNullCode() - 1}, mask, b[:])
-	return b[:count]
-}
-
 // countNulls returns the number of selected rows in which column is NULL.
 func (s *selection) countNulls(column *segment.Column) int {
 	if column.NullCount == 0 || s.isComplete() {
