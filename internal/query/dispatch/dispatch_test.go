@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -26,6 +27,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
@@ -34,20 +36,24 @@ import (
 type sharedStore map[snapshot.ExtentID]*segment.Segment
 
 func (s sharedStore) Acquire(_ context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
-	lease := segment.Lease{Validate: func() error { return nil }, Release: func() {}}
+	lease := segment.Lease{Release: func() {}}
 	for _, batches := range ranges {
 		lease.Slices = append(lease.Slices, segment.Slice{Segment: s[batches.Extent], StartBatch: int(batches.Start), EndBatch: int(batches.End)})
 	}
 	return lease, nil
 }
 
-// overwrittenStore returns leases that are not valid.
-type overwrittenStore struct{ sharedStore }
-
-func (s overwrittenStore) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
-	lease, err := s.sharedStore.Acquire(ctx, ranges)
-	lease.Validate = func() error { return errcode.New(errcode.ShardUnavailable, "segment was overwritten") }
-	return lease, err
+// openDamagedSegment returns a segment of batches whose file is zeroed after it has been opened.
+func openDamagedSegment(t *testing.T, batches []*batch.Batch) *segment.Segment {
+	data := segmenttest.Encode(t, func(output *pagefile.Writer) error {
+		return segment.Build(t.Context(), output, batches, segment.Options{})
+	})
+	file, err := pagefile.Open(pagefile.Config{Source: bytes.NewReader(data), Size: int64(len(data))}, nil)
+	require.NoError(t, err)
+	opened, err := segment.Open(file, nil)
+	require.NoError(t, err)
+	clear(data)
+	return opened
 }
 
 type testCluster struct {
@@ -277,14 +283,13 @@ func TestEmptyTableNeedsNoWorker(t *testing.T) {
 	})
 }
 
-func TestResultsOfAnOverwrittenCopyAreDiscarded(t *testing.T) {
+func TestFailedPageReadMovesTheTaskToTheOtherCopy(t *testing.T) {
 	for _, function := range []plan.Function{plan.Sum, plan.Mode, plan.Percentile} {
 		clocktest.RunInBubble(t, func(t *testing.T) {
 			c := newTestCluster(t, 1, 2, keyhash.Hasher{})
 			c.addExtent(0, []*batch.Batch{c.generateUniformBatch(10, 1<<30)}, 1)
-			otherRecords := segmenttest.BuildSegment(t, c.random, []*batch.Batch{c.generateUniformBatch(10, 1<<30)})
 			c.network.Crash("w0")
-			c.startWorkerWithStore(0, overwrittenStore{sharedStore{1: otherRecords}})
+			c.startWorkerWithStore(0, sharedStore{1: openDamagedSegment(t, c.batches[1])})
 			c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{
 				{Function: function, Column: modeQuery.Aggregates[0].Column, Fraction: plan.Fraction{Numerator: 50, Denominator: 100}},
 			}})

@@ -45,7 +45,11 @@ func TestTimeoutNamesOnlyUnreachableShards(t *testing.T) {
 		// One copy of shard7 is silent, and the worker with the other answers pings but fails its task.
 		c.network.Pause("w7")
 		c.network.Crash("w8")
-		c.startWorkerWithStore(8, overwrittenStore{c.store})
+		damaged := sharedStore{}
+		for extent, batches := range c.batches {
+			damaged[extent] = openDamagedSegment(t, batches)
+		}
+		c.startWorkerWithStore(8, damaged)
 		_, err = c.run(modeQuery)
 		require.Equal(t, errcode.ShardUnavailable, errcode.Get(err), "error: %v", err)
 		require.ErrorContains(t, err, "[shard7]")

@@ -46,7 +46,7 @@ func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segm
 		release()
 		return segment.Lease{}, err
 	}
-	return segment.Lease{Slices: acquired, Validate: func() error { return nil }, Release: release}, nil
+	return segment.Lease{Slices: acquired, Release: release}, nil
 }
 
 func (s *Store) retainRange(ctx context.Context, batchRange snapshot.BatchRange) ([]*part, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
 )
 
@@ -64,7 +65,7 @@ func (r *replica) convertFile(t *task, legacy *legacyFile, span snapshot.Span) e
 		var size batch.Size
 		flush := func() error {
 			piece := snapshot.Span{Start: span.Start, End: span.Start + snapshot.Sequence(len(batches))}
-			space.growTo(windowBytes + int64(size.MemoryBytes) + interimEstimateBuildMemory(batches, r.getSegmentOptions()))
+			space.growTo(windowBytes + int64(size.MemoryBytes) + segment.EstimateBuildMemory(batches, r.getSegmentOptions()))
 			err := r.storeConverted(ctx, t, piece, batches)
 			span.Start, batches, size = piece.End, nil, batch.Size{}
 			return err

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // buildMemoryFactor is the typical ratio of all memory of a build to its decoded batches.
@@ -104,7 +105,7 @@ func (r *replica) indexRecords(t *task, span snapshot.Span, records []logRecord)
 			failed := span.Start + snapshot.Sequence(readCount)
 			return r.dropSource(t, err, func() { r.deleteRecords(snapshot.Span{Start: failed, End: failed + 1}) })
 		}
-		space.growTo(decodedBytes + interimEstimateBuildMemory(batches, r.getSegmentOptions()))
+		space.growTo(decodedBytes + segment.EstimateBuildMemory(batches, r.getSegmentOptions()))
 		built, err := r.encodeOnHeap(span, r.newBuildEncoder(ctx, batches))
 		if err != nil {
 			return err
@@ -114,5 +115,5 @@ func (r *replica) indexRecords(t *task, span snapshot.Span, records []logRecord)
 }
 
 func (r *replica) newBuildEncoder(ctx context.Context, batches []*batch.Batch) encoder {
-	return func(writer *pagefile.Writer) error { return interimBuild(ctx, writer, batches, r.getSegmentOptions()) }
+	return func(writer *pagefile.Writer) error { return segment.Build(ctx, writer, batches, r.getSegmentOptions()) }
 }

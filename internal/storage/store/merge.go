@@ -123,13 +123,17 @@ func (r *replica) mergeParts(t *task, span snapshot.Span, inputs []*part) error 
 	if t.kind == heapMergeTask {
 		class = memory.Index
 	}
-	space, err := r.store.reserveWorkspace(t.ctx, class, interimEstimateMergeMemory(sources, options))
+	// Merges are planned for one core, because a smaller segment would slow every later query.
+	for options.Parallelism > 1 && segment.EstimateMergeMemory(sources, options) > r.store.config.Resources.Memory.GetMaxReservationBytes(class) {
+		options.Parallelism--
+	}
+	space, err := r.store.reserveWorkspace(t.ctx, class, segment.EstimateMergeMemory(sources, options))
 	if err != nil {
 		return err
 	}
 	defer space.release()
 	return r.compute(t, space.byteCount, func(ctx context.Context) error {
-		encode := func(writer *pagefile.Writer) error { return interimMerge(ctx, writer, sources, options) }
+		encode := func(writer *pagefile.Writer) error { return segment.Merge(ctx, writer, sources, options) }
 		if t.kind == diskMergeTask {
 			return r.encodeToDisk(ctx, t, span, encode)
 		}

@@ -54,7 +54,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 	}
 	p.size = partSize{
 		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(),
-		mergeBytes: interimEstimateMergeMemory([]segment.Slice{p.newSlice(opened, span)}, r.getSegmentOptions()),
+		mergeBytes: segment.EstimateMergeMemory([]segment.Slice{p.newSlice(opened, span)}, segment.Options{}),
 	}
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.
@@ -90,7 +90,7 @@ func (p *part) openSegment(access *pagecache.Access) (_ *segment.Segment, costBy
 	if err != nil {
 		return nil, 0, err
 	}
-	opened, err := interimOpen(reader, access)
+	opened, err := segment.Open(reader, access)
 	return opened, openedSectionBytes * len(reader.ListTags()), err
 }
 
@@ -100,7 +100,7 @@ func (p *part) getSlice(access *pagecache.Access, span snapshot.Span) (segment.S
 	if err != nil {
 		return segment.Slice{}, err
 	}
-	return p.newSlice(interimWithAccess(opened, access), span), nil
+	return p.newSlice(opened.WithAccess(access), span), nil
 }
 
 func (p *part) newSlice(opened *segment.Segment, span snapshot.Span) segment.Slice {

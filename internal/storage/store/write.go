@@ -18,7 +18,7 @@ import (
 type encoder func(*pagefile.Writer) error
 
 func (r *replica) getSegmentOptions() segment.Options {
-	return interimOptions(r.store.config.Resources.CoreCount)
+	return segment.Options{Parallelism: r.store.config.Resources.CoreCount}
 }
 
 // encodeOnHeap returns a part that is not durable.

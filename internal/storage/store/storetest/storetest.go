@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
@@ -44,24 +45,24 @@ func ListLabels(labels ...int) []int {
 }
 
 // ReadLabels returns the label column of ranges, in batch order.
-func ReadLabels(source *store.Store, ranges ...snapshot.BatchRange) ([]int, error) {
+func ReadLabels(source *store.Store, ranges ...snapshot.BatchRange) (_ []int, err error) {
+	defer segment.RecoverReadError(&err)
 	lease, err := source.Acquire(context.Background(), ranges)
 	if err != nil {
 		return nil, err
 	}
 	defer lease.Release()
-	return DecodeLabels(lease.Slices), lease.Validate()
+	return DecodeLabels(lease.Slices), nil
 }
 
 // DecodeLabels returns the label column of acquired, in batch order.
 func DecodeLabels(acquired []segment.Slice) []int {
 	labels := []int{}
 	for _, slice := range acquired {
-		column := slice.Segment.GetColumn(Columns[1].ID)
+		rows, batchIndexes := segmenttest.ReadRows(slice.Segment, Columns[1:2])
 		labelsByBatch := make([][]int, slice.Segment.CountBatches())
-		for row := range slice.Segment.CountRows() {
-			index := slice.Segment.BatchIndexes.Get(row)
-			labelsByBatch[index] = append(labelsByBatch[index], int(column.GetNumber(column.Codes.Get(row))))
+		for row, index := range batchIndexes {
+			labelsByBatch[index] = append(labelsByBatch[index], int(rows[row][0].Key.Int()))
 		}
 		labels = append(labels, slices.Concat(labelsByBatch[slice.StartBatch:slice.EndBatch]...)...)
 	}
