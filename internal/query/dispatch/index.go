@@ -61,6 +61,10 @@ func (index manifestIndex) boundRecordCount(window *plan.Window) (recordCount ui
 func (index manifestIndex) selectNeededExtents(known extentCursor, window *plan.Window) []*snapshot.Extent {
 	needed := make([]*snapshot.Extent, 0, len(known))
 	for _, block := range index {
+		if length := len(block.extents); len(known) >= length && slices.Equal(known[:length], block.extents) {
+			needed, known = append(needed, block.extents...), known[length:]
+			continue
+		}
 		hasKnown := len(known) > 0 && known[0].ID <= block.extents[len(block.extents)-1].ID
 		if !hasKnown && !window.Overlaps(block.minTime, block.maxTime) {
 			continue

@@ -3,6 +3,7 @@ package driver
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/zeebo/xxh3"
 
@@ -112,9 +113,8 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 	for id := snapshot.ExtentID(0); changes.hasMore(); {
 		change := uint64(changes.readField(fieldHeader))
 		id += snapshot.ExtentID(change / changeKindCount)
-		for len(remaining) > 0 && remaining[0].id < id {
-			next.extents, remaining = append(next.extents, remaining[0]), remaining[1:]
-		}
+		unchangedCount := sort.Search(len(remaining), func(index int) bool { return remaining[index].id >= id })
+		next.extents, remaining = append(next.extents, remaining[:unchangedCount]...), remaining[unchangedCount:]
 		var extent extentView
 		if len(remaining) > 0 && remaining[0].id == id {
 			extent, remaining = *remaining[0], remaining[1:]
@@ -135,5 +135,6 @@ func (v *view) apply(delta ViewDelta) (*view, error) {
 	if changes.isTruncated || next.digest != delta.Result {
 		return nil, fmt.Errorf("view delta gives digest %d, expected %d: %w", next.digest, delta.Result, wire.ErrMalformed)
 	}
+	next.summarizeBlocks(v)
 	return next, nil
 }

@@ -13,16 +13,39 @@ type view struct {
 	// digest sums the digests of extents, so the empty view has digest 0.
 	digest  uint64
 	extents []*extentView
+	// blocks bounds the times of each extentsPerBlock extents, so that a query on one day need not read those of sixty.
+	blocks []tickRange
+}
+
+const extentsPerBlock = 256
+
+// summarizeBlocks sets v.blocks. It reads only the extents of the blocks that differ from those of base.
+func (v *view) summarizeBlocks(base *view) {
+	for chunk := range slices.Chunk(v.extents, extentsPerBlock) {
+		index, block := len(v.blocks), chunk[0].tickRange
+		if index < len(base.blocks) && slices.Equal(chunk, base.getBlockExtents(index)) {
+			block = base.blocks[index]
+		} else {
+			for _, extent := range chunk {
+				block = tickRange{min(block.minTick, extent.minTick), max(block.maxTick, extent.maxTick)}
+			}
+		}
+		v.blocks = append(v.blocks, block)
+	}
+}
+
+func (v *view) getBlockExtents(index int) []*extentView {
+	return v.extents[index*extentsPerBlock : min((index+1)*extentsPerBlock, len(v.extents))]
 }
 
 // extentView is an extent with its time range in coarse ticks, which change by little.
 type extentView struct {
-	id               snapshot.ExtentID
-	replicas         []snapshot.WorkerID
-	retracted        []snapshot.Span
-	batchCount       snapshot.Sequence
-	recordCount      uint64
-	minTick, maxTick int64
+	id          snapshot.ExtentID
+	replicas    []snapshot.WorkerID
+	retracted   []snapshot.Span
+	batchCount  snapshot.Sequence
+	recordCount uint64
+	tickRange
 }
 
 // tickShift makes a tick about one second.
@@ -32,16 +55,28 @@ func newExtentView(extent *snapshot.Extent) *extentView {
 	return &extentView{
 		id: extent.ID, replicas: extent.Replicas, retracted: extent.Retracted,
 		batchCount: extent.BatchCount, recordCount: extent.RecordCount,
-		minTick: extent.MinTime >> tickShift, maxTick: extent.MaxTime >> tickShift,
+		tickRange: tickRange{extent.MinTime >> tickShift, extent.MaxTime >> tickShift},
 	}
+}
+
+// tickRange bounds the times of some records.
+type tickRange struct{ minTick, maxTick int64 }
+
+func (r tickRange) overlaps(window *plan.Window) bool {
+	return window.Overlaps(r.minTick<<tickShift, r.maxTick<<tickShift|(1<<tickShift-1))
 }
 
 // selectExtents returns the extents that may have records in window; all with records if it is nil.
 func (v *view) selectExtents(window *plan.Window) []*extentView {
 	var selected []*extentView
-	for _, extent := range v.extents {
-		if extent.recordCount > 0 && window.Overlaps(extent.minTick<<tickShift, extent.maxTick<<tickShift|(1<<tickShift-1)) {
-			selected = append(selected, extent)
+	for index, block := range v.blocks {
+		if !block.overlaps(window) {
+			continue
+		}
+		for _, extent := range v.getBlockExtents(index) {
+			if extent.recordCount > 0 && extent.overlaps(window) {
+				selected = append(selected, extent)
+			}
 		}
 	}
 	return selected

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
-	"sync"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -13,16 +12,12 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/httpapi"
+	"github.com/shardstat/shardstat/internal/server/sharedcore"
 	"github.com/shardstat/shardstat/internal/server/worker"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
-const (
-	joinProbeTimeout = 2 * time.Second
-	// maxShortScanBytes is the largest store whose scans take only a few scheduler quanta.
-	maxShortScanBytes = 256 << 20
-	storeSizeInterval = 10 * time.Second
-)
+const joinProbeTimeout = 2 * time.Second
 
 // WorkerOptions configures a worker process.
 type WorkerOptions struct {
@@ -33,6 +28,8 @@ type WorkerOptions struct {
 	AdvertisedHost string
 	// Version is the release that the worker reports.
 	Version string
+	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
+	SharesCore bool
 }
 
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
@@ -50,20 +47,29 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	if err != nil {
 		return err
 	}
+	coreCount := runtime.GOMAXPROCS(0)
+	if options.SharesCore {
+		coreCount, storage.RunLongTask = 1, sharedcore.NewLongTaskRunner()
+		runtime.GOMAXPROCS(1)
+	} else {
+		// Queries and merges get coreCount threads. One more keeps reading the network while they compute:
+		// the runtime would otherwise notice a request, such as a ping or a cheap query, only every 10 ms.
+		runtime.GOMAXPROCS(coreCount + 1)
+	}
 	fatal := make(chan error, 1)
 	storage.OnFatal = func(err error) { fatal <- err }
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
 	go p.logJoinFailures(startContext, storage.Catalog)
-	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory})
+	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory, Parallelism: coreCount})
 	endStart()
 	if err != nil && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	if runtime.GOMAXPROCS(0) == 1 {
-		go p.selectSystemCalls(ctx, node)
+	if options.SharesCore {
+		go sharedcore.SelectSystemCalls(ctx, p.link, func() int { return node.GetStoreStats().SegmentBytes })
 	}
 	p.metrics.AddWorker(node)
 	p.setHandler(httpapi.NewWorkerHandler(p.httpConfig, node))
@@ -79,15 +85,6 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	p.close()
 	node.Close()
 	return err
-}
-
-// selectSystemCalls gives a single-threaded worker, which shares its core with others,
-// raw system calls while it has too little data for a long scan.
-func (p *process) selectSystemCalls(ctx context.Context, node *worker.Worker) {
-	for ctx.Err() == nil {
-		p.link.SetRawSystemCalls(node.GetStoreStats().SegmentBytes <= maxShortScanBytes)
-		_ = clock.Sleep(ctx, storeSizeInterval) // The loop checks ctx.
-	}
 }
 
 // logJoinFailures says why the catalog does not answer, such as a wrong cluster name or certificate, until ctx ends.
@@ -118,28 +115,6 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 		FS: vfs.OS, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
-		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory, RunLongTask: newLongTaskRunner(),
+		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory,
 	}, err
-}
-
-// newLongTaskRunner returns a function that gives a single-threaded worker a second thread while any
-// of its tasks runs. Go preempts a goroutine only every 10 ms, which each step of a write or a query
-// would otherwise wait for. See journal/compaction.md.
-func newLongTaskRunner() func(task func()) {
-	if runtime.GOMAXPROCS(0) > 1 {
-		return nil
-	}
-	var mu sync.Mutex
-	taskCount := 0
-	addTasks := func(change int) {
-		mu.Lock()
-		defer mu.Unlock()
-		taskCount += change
-		runtime.GOMAXPROCS(1 + min(taskCount, 1))
-	}
-	return func(task func()) {
-		addTasks(1)
-		defer addTasks(-1)
-		task()
-	}
 }

@@ -114,6 +114,9 @@ func (c *Config) describeCluster(layout *layout) Description {
 			node.Argv = append(node.Argv, "--threads", strconv.Itoa(threadCount))
 			node.threadCount = threadCount
 		}
+		if threadCount == 1 {
+			node.Argv = append(node.Argv, "--shared-core")
+		}
 		node.Argv = append(node.Argv, c.WorkerArguments...)
 		description.Workers = append(description.Workers, node)
 	}
