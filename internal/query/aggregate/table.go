@@ -89,6 +89,9 @@ func (t *Table) FindStates(key GroupKey) ([]State, error) {
 	return t.getStates(group), nil
 }
 
+// GetMemoryBytes returns the size of the keys and states.
+func (t *Table) GetMemoryBytes() int { return t.memoryBytes }
+
 // NewTooManyGroupsError returns the error of a query with more than plan.MaxResultRows groups.
 func NewTooManyGroupsError() error {
 	return errcode.New(errcode.TooLarge, "GROUP BY produces more than %d groups: narrow the filter, "+

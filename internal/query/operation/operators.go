@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -125,15 +126,18 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		if err != nil {
 			return cached, nil, err
 		}
+		input := s.executor.newScanInput(&scope, lease)
+		input.CacheMemory = memory.GetReservation(ctx).NewSibling("the query's tables between rounds")
 		defer func() {
 			if release == nil { // start has failed or panicked.
+				input.CacheMemory.Release()
 				lease.Release()
 			}
 		}()
-		source, err := start(s.executor.newScanInput(&scope, lease), &scope)
+		source, err := start(input, &scope)
 		if err != nil {
 			return cached, nil, err
 		}
-		return cachedScan[S]{source, lease}, func() { source.Close(); lease.Release() }, nil
+		return cachedScan[S]{source, lease}, func() { source.Close(); input.CacheMemory.Release(); lease.Release() }, nil
 	})
 }

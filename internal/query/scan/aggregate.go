@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -24,7 +25,8 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 	defer cancel(nil)
 	table := aggregate.NewTable(groupBy, aggregates)
 	var tableMutex sync.Mutex
-	runParallel(len(selections), input.Parallelism, func(index int) {
+	tableMemory := memory.NewAllowance(ctx)
+	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
 		rows := selections[index]
 		defer rows.release()
 		partial, err := aggregateSelection(ctx, rows, groupBy, aggregates)
@@ -32,7 +34,9 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 			defer partial.release()
 			tableMutex.Lock()
 			defer tableMutex.Unlock()
-			err = partial.addToTable(table)
+			if err = partial.addToTable(table); err == nil {
+				err = tableMemory.Cover(int64(table.GetMemoryBytes()))
+			}
 		}
 		if err != nil {
 			cancel(err)

@@ -57,7 +57,7 @@ func loadBenchmarkData(b *testing.B, preset string) *benchmarkData {
 	for task := range data.tasks {
 		data.tasks[task] = make([]segment.Slice, len(bounds)-1)
 	}
-	runParallel(*taskCount*(len(bounds)-1), 4, func(index int) {
+	runParallel(b.Context(), *taskCount*(len(bounds)-1), 4, func(index int) {
 		task, position := index%*taskCount, index / *taskCount
 		batches := []*batch.Batch{dataset.GenerateBatch(task, bounds[position], bounds[position+1])}
 		built := segmenttest.Build(b, batches, segment.Options{Layout: schema.Layout{Order: schema.RowOrder(*rowOrder)}})

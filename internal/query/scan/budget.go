@@ -2,6 +2,8 @@ package scan
 
 import (
 	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
 )
 
 // defaultCacheBytes limits what an operator keeps between rounds. Past it, each round scans again.
@@ -13,14 +15,20 @@ const defaultCacheBytes = 16 << 20
 type memoryBudget struct {
 	limitBytes int
 	usedBytes  atomic.Int64
+	// reservation is the node's account of the same tables, which may have less room than limitBytes.
+	reservation *memory.Reservation
 }
 
-func (b *memoryBudget) add(size int) { b.usedBytes.Add(int64(size)) }
+// add counts something small that the operator keeps even if the node has no room for caches.
+func (b *memoryBudget) add(size int) {
+	b.usedBytes.Add(int64(size))
+	b.reservation.MaybeGrow(int64(size))
+}
 
 // maybeReserve adds size bytes and returns true, if they fit.
 func (b *memoryBudget) maybeReserve(size int) bool {
-	if b.usedBytes.Add(int64(size)) > int64(b.limitBytes) {
-		b.add(-size)
+	if b.usedBytes.Add(int64(size)) > int64(b.limitBytes) || !b.reservation.MaybeGrow(int64(size)) {
+		b.usedBytes.Add(-int64(size))
 		return false
 	}
 	return true

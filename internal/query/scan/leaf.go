@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -33,7 +34,7 @@ func listMatchingCodes(ctx context.Context, column *segment.Column, predicate *p
 	if predicate.Operator != plan.InIntervals {
 		pattern := compileLikePattern(predicate.Pattern)
 		for code, text := range column.ScanTexts(0, column.DistinctCount) {
-			if code%bitpack.BlockSize == 0 && ctx.Err() != nil {
+			if code%bitpack.BlockSize == 0 && cpu.Yield(ctx) != nil {
 				break
 			}
 			if pattern.matchText(text) == (predicate.Operator == plan.Like) {

@@ -6,13 +6,11 @@ package scan
 
 import (
 	"context"
-	"fmt"
-	"runtime/debug"
 	"slices"
-	"sync"
-	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -26,12 +24,14 @@ type Input struct {
 	Hasher keyhash.Hasher
 	// Parallelism is the number of goroutines that may scan at once; 0 means 1.
 	Parallelism int
+	// CacheMemory, if set, grows by what the operator keeps between calls. The caller releases it after closing the operator.
+	CacheMemory *memory.Reservation
 }
 
 // selectRows returns the matching rows of each slice that has any. The caller releases them.
 func selectRows(ctx context.Context, input Input) ([]*selection, error) {
 	selections := make([]*selection, len(input.Slices))
-	runParallel(len(selections), input.Parallelism, func(index int) {
+	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
 		if ctx.Err() == nil {
 			selections[index] = filterSlice(ctx, input.Slices[index], input.Filter)
 			selections[index].shrinkBuffer()
@@ -43,43 +43,12 @@ func selectRows(ctx context.Context, input Input) ([]*selection, error) {
 	return slices.DeleteFunc(selections, func(rows *selection) bool { return rows.rowCount == 0 }), nil
 }
 
-// runParallel calls run with each index in [0, count), on up to parallelism goroutines.
+// runParallel calls run with each index in [0, count), even after ctx has ended, on the cores that the query gets.
 // A failed read or another panic in run reaches the caller, once all goroutines have ended.
-func runParallel(count, parallelism int, run func(index int)) {
-	if min(count, parallelism) <= 1 {
-		for index := range count {
-			run(index)
-		}
-		return
-	}
-	var next atomic.Int64
-	var failure atomic.Pointer[string]
-	var readError atomic.Pointer[error]
-	drain := func() {
-		var err error
-		defer func() {
-			if cause := recover(); cause != nil {
-				failure.Store(new(fmt.Sprintf("%v\n%s", cause, debug.Stack())))
-			} else if err != nil {
-				readError.Store(&err)
-				next.Store(int64(count))
-			}
-		}()
+func runParallel(ctx context.Context, count, parallelism int, run func(index int)) {
+	segment.RaiseReadError(cpu.ForEach(context.WithoutCancel(ctx), count, parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		for index := next.Add(1) - 1; index < int64(count); index = next.Add(1) - 1 {
-			run(int(index))
-		}
-	}
-	var group sync.WaitGroup
-	for range min(count, parallelism) - 1 {
-		group.Go(drain)
-	}
-	drain()
-	group.Wait()
-	if description := failure.Load(); description != nil {
-		panic(*description)
-	}
-	if err := readError.Load(); err != nil {
-		segment.RaiseReadError(*err)
-	}
+		run(index)
+		return nil
+	}))
 }

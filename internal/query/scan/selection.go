@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -65,7 +66,7 @@ func (s *selection) scanBlocks() iter.Seq2[int, *bitpack.Mask] {
 // scanPages yields the index of each page with selected rows, and the spans that overlap it. It stops soon after ctx ends.
 func (s *selection) scanPages(ctx context.Context) iter.Seq2[int, []span] {
 	return func(yield func(int, []span) bool) {
-		for spans, pageIndex := s.spans, 0; len(spans) > 0 && ctx.Err() == nil; pageIndex++ {
+		for spans, pageIndex := s.spans, 0; len(spans) > 0 && cpu.Yield(ctx) == nil; pageIndex++ {
 			pageIndex = max(pageIndex, int(spans[0].startBlock)/segment.PageBlocks)
 			endBlock, count := int32(pageIndex+1)*segment.PageBlocks, 1
 			for count < len(spans) && spans[count].startBlock < endBlock {
@@ -95,7 +96,7 @@ func (s *selection) scanBlocksUntilDone(ctx context.Context) iter.Seq2[int, *bit
 	return func(yield func(int, *bitpack.Mask) bool) {
 		blockCount := uint(0)
 		for block, mask := range s.scanBlocks() {
-			if blockCount++; blockCount%blocksPerCancellationCheck == 0 && ctx.Err() != nil || !yield(block, mask) {
+			if blockCount++; blockCount%blocksPerCancellationCheck == 0 && cpu.Yield(ctx) != nil || !yield(block, mask) {
 				return
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
@@ -133,7 +134,7 @@ func (t *tierTotals) scanTables(ctx context.Context, ranges []codeRange, minWeig
 		ranges = t.pruneRanges(ctx, ranges, minWeight)
 		defer putBuffer(ranges)
 	}
-	for next := t.codes.start; len(ranges) > 0 && ctx.Err() == nil; {
+	for next := t.codes.start; len(ranges) > 0 && cpu.Yield(ctx) == nil; {
 		scratch, covered := t.buildScratchTable(ctx, ranges, max(next, ranges[0].start))
 		if ctx.Err() == nil {
 			visitPieces(scratch, ranges, covered, visit)

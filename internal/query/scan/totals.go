@@ -64,7 +64,7 @@ func newTotals(ctx context.Context, input Input, key, weight plan.Column, cacheB
 		return nil, err
 	}
 	totals := &Totals{&totalsState{hasher: input.Hasher, isText: key.Type == value.Text, parallelism: input.Parallelism}, ctx}
-	totals.budget.limitBytes = cacheBytes
+	totals.budget.limitBytes, totals.budget.reservation = cacheBytes, input.CacheMemory
 	for index, rows := range selections {
 		var weights *segment.Column
 		if weight.ID != 0 {
@@ -102,7 +102,7 @@ func (t *Totals) GetSummary() topk.Summary { return t.summary }
 // FindMinWeight implements topk.Source. Texts that ScanBounds combines count as one key.
 func (t *Totals) FindMinWeight(limit int) uint64 {
 	cutoffs := make([]uint64, len(t.parts))
-	runParallel(len(t.parts), t.parallelism, func(index int) { cutoffs[index] = t.parts[index].findMinWeight(t.ctx, limit) })
+	runParallel(t.ctx, len(t.parts), t.parallelism, func(index int) { cutoffs[index] = t.parts[index].findMinWeight(t.ctx, limit) })
 	// A key that reaches minWeight reaches the cutoff of at least one part.
 	minWeight := uint64(1)
 	for _, cutoff := range cutoffs {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
@@ -66,7 +67,7 @@ func (t *Totals) scanParts(ranges []keyhash.Range, minWeight uint64, mode mergeM
 		if len(t.parts) > 1 && unreportedWeight > 0 {
 			m.completeCandidates(thresholds, minWeight-unreportedWeight)
 		}
-		if t.ctx.Err() != nil {
+		if cpu.Yield(t.ctx) != nil {
 			break
 		}
 		if m.mergeTotals(minWeight); len(m.entries) > 0 {
@@ -117,7 +118,7 @@ func (m *merger) collectTotals(getScan func(partIndex int) partScan) {
 		}
 	} else {
 		byPart := make([][]keyTotal, len(parts))
-		runParallel(len(parts), m.source.parallelism, func(index int) {
+		runParallel(m.source.ctx, len(parts), m.source.parallelism, func(index int) {
 			byPart[index] = parts[index].appendTotals(m.source.ctx, nil, getScan(index))
 		})
 		for _, totals := range byPart {

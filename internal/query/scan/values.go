@@ -34,8 +34,8 @@ func NewValues(ctx context.Context, input Input, column plan.Column) (_ *Values,
 		return nil, err
 	}
 	values := &Values{parts: make([]*valuePart, len(selections)), parallelism: input.Parallelism, ctx: ctx}
-	values.budget = &memoryBudget{limitBytes: defaultCacheBytes}
-	runParallel(len(selections), input.Parallelism, func(index int) {
+	values.budget = &memoryBudget{limitBytes: defaultCacheBytes, reservation: input.CacheMemory}
+	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
 		values.parts[index] = newValuePart(selections[index], column, values.budget)
 	})
 	for _, part := range values.parts {
@@ -68,7 +68,7 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) []rank.Sample {
 	size := uint64(max(sampleSize, 1))
 	stride := max((v.valueCount+size-1)/size, 1)
 	samples := make([][]rank.Sample, len(v.parts))
-	runParallel(len(v.parts), v.parallelism, func(index int) {
+	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) {
 		samples[index] = v.parts[index].sampleAll(v.ctx, stride, newRandom(seed, index))
 	})
 	return mergeSamples(samples)
@@ -80,7 +80,7 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 		return nil
 	}
 	byPart := make([][]rank.Position, len(v.parts))
-	runParallel(len(v.parts), v.parallelism, func(index int) { byPart[index] = v.parts[index].countAround(v.ctx, pivots) })
+	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) { byPart[index] = v.parts[index].countAround(v.ctx, pivots) })
 	positions := make([]rank.Position, len(pivots))
 	for _, partPositions := range byPart {
 		for index, position := range partPositions {
@@ -93,7 +93,7 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 // SampleBetween implements rank.Source.
 func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, high rank.Position, samples []rank.Sample) {
 	bounds, byPart := make([][2]rank.Position, len(v.parts)), make([][]rank.Sample, len(v.parts))
-	runParallel(len(v.parts), v.parallelism, func(index int) {
+	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) {
 		bounds[index][0], bounds[index][1], byPart[index] = v.parts[index].sampleBetween(v.ctx, bracket, max(stride, 1), newRandom(seed, index))
 	})
 	for _, positions := range bounds {

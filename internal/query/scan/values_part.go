@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
@@ -113,7 +114,7 @@ func (p *valuePart) sampleBetween(
 			code := index.FindCodeAtRank(int(next))
 			// One sample stands for all the strides that fall on equal values.
 			weight := ((uint64(index.CountRowsBelow(code+1))-next-1)/stride + 1) * stride
-			samples = append(samples, rank.Sample{Key: p.column.GetKey(uint32(code)), Weight: weight})
+			samples = append(samples, rank.Sample{Key: p.readSampleKey(ctx, uint32(code)), Weight: weight})
 			next += weight
 		}
 	})
@@ -130,9 +131,19 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 	step := int(stride) / rowStride
 	var samples []rank.Sample
 	for index := random.IntN(step); index < len(codes); index += step {
-		samples = append(samples, rank.Sample{Key: p.column.GetKey(codes[index]), Weight: uint64(step * rowStride)})
+		samples = append(samples, rank.Sample{Key: p.readSampleKey(ctx, codes[index]), Weight: uint64(step * rowStride)})
 	}
 	return samples
+}
+
+// readSampleKey reserves the memory for a long key and its copies in the report. The number of samples bounds that of short keys.
+func (p *valuePart) readSampleKey(ctx context.Context, code uint32) value.Key {
+	const minReservedBytes, copyCount = 256, 3
+	key := p.column.GetKey(code)
+	if len(key) >= minReservedBytes {
+		segment.RaiseReadError(memory.GetReservation(ctx).Grow(ctx, copyCount*int64(len(key))))
+	}
+	return key
 }
 
 // sampleRows returns the ascending codes of one random row among each stride selected rows, without NULLs.
