@@ -33,6 +33,7 @@ var faults = []fault{
 	(*injector).crashMachine, (*injector).crashDuringDiskOperation, (*injector).cutAllPower, (*injector).pauseMachine,
 	(*injector).partitionNetwork, (*injector).degradeNetwork, (*injector).degradeDisk, (*injector).drainWorker,
 	(*injector).loseDisk, (*injector).loseDisk, (*injector).interruptCommit, (*injector).stepClocks,
+	(*injector).damageRunningDisk,
 }
 
 // drawVictim favors the leader, whose failure has the most consequences.
@@ -198,8 +199,13 @@ func (i *injector) loseDisk(ctx context.Context, random *rand.Rand) {
 	}
 	waitForFaultEnd(ctx, random)
 	victim.start()
+	i.releaseDiskLoss(ctx, victim, func() bool { return true })
+}
+
+// releaseDiskLoss allows the next loss once isDamageGone holds and the cluster has repaired that of victim.
+func (i *injector) releaseDiskLoss(ctx context.Context, victim *machine, isDamageGone func() bool) {
 	for sleep(ctx, time.Second) {
-		if i.isRepaired(victim) {
+		if isDamageGone() && i.isRepaired(victim) {
 			i.trace.record("the disk loss of %s is repaired", victim.name)
 			i.mu.Lock()
 			delete(i.lostDisks, victim)

@@ -51,6 +51,8 @@ type machine struct {
 	diskFaults diskFaults
 	// clockSkew is the error of a coordinator's wall clock. It outlasts a restart too.
 	clockSkew time.Duration
+	// readFault, if not nil, awaits its read.
+	readFault *readFault
 }
 
 type diskFaults struct {

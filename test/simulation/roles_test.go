@@ -116,8 +116,8 @@ func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), err
 	node, err := worker.Start(ctx, worker.Config{
 		Mux: p.mux, Parallelism: 1, RouteCosts: routeCosts,
 		Storage: replication.Config{
-			FS: p.disk.fs, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
-			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: storePolicy, Limits: writerLimits,
+			FS: faultyReadFS{p.disk.fs, p.machine}, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
+			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: *cmp.Or(c.storePolicy.Load(), &storePolicy), Limits: writerLimits,
 			Seed: p.seed, Logger: c.trace.newLogger(name),
 			OnFatal: func(err error) { c.reportViolation(checkAvailability, "worker %s stopped: %v", name, err) },
 		},
