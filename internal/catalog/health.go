@@ -9,6 +9,8 @@ type Health struct {
 	Disk               DiskSpace `cbor:"3,keyasint,omitzero"`
 	// Version is the release of the worker's executable.
 	Version string `cbor:"4,keyasint,omitempty"`
+	// LacksRepairSpace means that a copy did not fit the disk lately, although appends may.
+	LacksRepairSpace bool `cbor:"9,keyasint,omitempty"`
 }
 
 // DiskSpace describes the file system of a worker's data directory. The zero DiskSpace is unknown.
@@ -31,5 +33,6 @@ func (d DiskSpace) IsBelowReserve() bool { return d.FreeBytes < d.getReserveByte
 // stopping them. It is false for a disk that fails for another reason while it has room.
 func (h Health) NeedsSpace() bool {
 	const lowSpaceDivisor = 10
-	return h.Disk.FreeBytes < 2*h.Disk.getReserveBytes() || h.IsDiskFull && h.Disk.FreeBytes < h.Disk.TotalBytes/lowSpaceDivisor
+	isRefusingData := h.IsDiskFull || h.LacksRepairSpace
+	return h.Disk.FreeBytes < 2*h.Disk.getReserveBytes() || isRefusingData && h.Disk.FreeBytes < h.Disk.TotalBytes/lowSpaceDivisor
 }

@@ -212,6 +212,12 @@ func TestAbsentWorkerLosesOnlyRecentAndIncompleteCopies(t *testing.T) {
 	require.Equal(t, replacement, topology.PlanRepair([]Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1}}, false, states))
 }
 
+func TestCopyThatDoesNotFitGoesToAWorkerWithSpace(t *testing.T) {
+	topology, states := newTestTopology(4, 1), []CopyVerificationState{Verified, VerifiedWithoutSpace, VerifiedWithoutSpace, Verified}
+	require.Equal(t, Repair{}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1}}, false, states))
+	require.Equal(t, Repair{Add: []snapshot.WorkerID{3}}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1, IsIncomplete: true}}, false, states))
+}
+
 func TestLostDiskIsSharedByManyTargetsButFewPairs(t *testing.T) {
 	const workerCount, dayCount = 100, 60
 	topology, states := newTestTopology(workerCount, 1), slices.Repeat([]CopyVerificationState{Verified}, workerCount)

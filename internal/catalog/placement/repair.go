@@ -16,12 +16,16 @@ const (
 	Unverified CopyVerificationState = iota
 	// Verified workers are up and have compared their disks with the catalog.
 	Verified
+	// VerifiedWithoutSpace workers are Verified, but have no room for the copies that they must fetch.
+	VerifiedWithoutSpace
 	// Absent workers have been down for longer than the restart of a process takes, but
 	// may be rebooting. Only their copies of recent extents are replaced.
 	Absent
 	// Lost workers have been down for so long that all their copies are replaced.
 	Lost
 )
+
+func (s CopyVerificationState) isVerified() bool { return s == Verified || s == VerifiedWithoutSpace }
 
 // Repair is the next change to the copies of one sealed extent. At most one field is set.
 type Repair struct {
@@ -38,7 +42,7 @@ func (t *Topology) PlanRepair(copies []Copy, isRecent bool, states []CopyVerific
 	anchor := copies[0].Worker
 	for _, held := range copies {
 		worker := &t.nodes[held.Worker]
-		canComplete := !held.IsIncomplete || !worker.IsDiskFull
+		canComplete := !held.IsIncomplete || !worker.IsDiskFull && states[held.Worker] != VerifiedWithoutSpace
 		// Waiting for a reboot saves nothing if the copy there has yet to be fetched.
 		isReplaced := states[held.Worker] == Lost || states[held.Worker] == Absent && (isRecent || held.IsIncomplete)
 		if !isReplaced && !worker.IsDraining && canComplete {
@@ -53,7 +57,7 @@ func (t *Topology) PlanRepair(copies []Copy, isRecent bool, states []CopyVerific
 	}
 	switch {
 	case expectedCount < ReplicaCount && sourceCount > 0:
-		return Repair{Add: t.chooseRepairTarget(copies, anchor)}
+		return Repair{Add: t.chooseRepairTarget(copies, anchor, states)}
 	case len(copies) > ReplicaCount:
 		return Repair{Remove: t.listSurplus(copies, states)}
 	}
@@ -65,7 +69,7 @@ func (t *Topology) PlanRepair(copies []Copy, isRecent bool, states []CopyVerific
 const fetchesPerTarget = 8
 
 // chooseRepairTarget prefers a partner of anchor, unless it has its share of fetches or holds far more than the mean.
-func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID) []snapshot.WorkerID {
+func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID, states []CopyVerificationState) []snapshot.WorkerID {
 	const slackCopyCount = 4
 	copyLimit := 3*t.copyCount/(2*max(t.availableCount, 1)) + slackCopyCount
 	target, isFound := t.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *node) (cost, bool) {
@@ -77,7 +81,7 @@ func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID) [
 			toInt(!isPartner || candidate.copyCount >= copyLimit),
 			candidate.incompleteCount,
 			candidate.copyCount,
-		}, !hasCopy
+		}, !hasCopy && states[id] != VerifiedWithoutSpace
 	})
 	if !isFound {
 		return nil
@@ -89,7 +93,7 @@ func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID) [
 func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (surplus []snapshot.WorkerID) {
 	var verified []snapshot.WorkerID
 	for _, held := range copies {
-		if worker := &t.nodes[held.Worker]; states[held.Worker] == Verified && !held.IsIncomplete && !worker.IsDraining {
+		if worker := &t.nodes[held.Worker]; states[held.Worker].isVerified() && !held.IsIncomplete && !worker.IsDraining {
 			verified = append(verified, held.Worker)
 		}
 	}
@@ -99,7 +103,7 @@ func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (s
 	first := verified[0]
 	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.nodes[id].Zone != t.nodes[first].Zone }))]
 	for _, held := range copies {
-		if held.Worker != first && held.Worker != second && (held.IsIncomplete || states[held.Worker] == Verified) {
+		if held.Worker != first && held.Worker != second && (held.IsIncomplete || states[held.Worker].isVerified()) {
 			surplus = append(surplus, held.Worker)
 		}
 	}

@@ -163,6 +163,9 @@ func (l *liveness) listCopyVerification(term uint64, recorded []state.WorkerHeal
 			states[id] = placement.Absent
 		case !worker.IsDown && o.isVerified && !o.isLate(interval):
 			states[id] = placement.Verified
+			if o.health.LacksRepairSpace {
+				states[id] = placement.VerifiedWithoutSpace
+			}
 		}
 	}
 	return states

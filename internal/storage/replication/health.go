@@ -6,18 +6,26 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 )
 
-// diskFailureLifetime is how long a failed write keeps new copies away from the worker.
-const diskFailureLifetime = 15 * time.Second
+const (
+	// diskFailureLifetime is how long a failed write keeps new copies away from the worker.
+	diskFailureLifetime = 15 * time.Second
+	// inventoryInterval bounds the time for which a deleted file counts as a copy.
+	inventoryInterval = 10 * time.Second
+)
 
-// monitorDisk measures the free space after each heartbeat, for the next one. The
-// heartbeat cannot do it itself: a hung disk would make a worker that still answers look down.
+// monitorDisk measures the free space after each heartbeat, for the next one, and sometimes looks for deleted
+// files. The heartbeat cannot do that itself: a hung disk would make a worker that still answers look down.
 func (n *Node) monitorDisk() {
-	for {
+	for inventoryTime := time.Now(); ; {
 		select {
 		case <-n.heartbeats:
-			n.measureDiskSpace()
 		case <-n.ctx.Done():
 			return
+		}
+		n.measureDiskSpace()
+		if time.Since(inventoryTime) >= inventoryInterval {
+			n.store.CheckInventory(n.ctx)
+			inventoryTime = time.Now()
 		}
 	}
 }
@@ -38,6 +46,6 @@ func (s replicaStorage) GetHealth() catalog.Health {
 	defer n.heartbeats.Notify()
 	return catalog.Health{
 		IsDiskFull: n.isDiskFull(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
-		PendingCompactions: n.store.GetStats().PendingCompactionCount,
+		LacksRepairSpace: n.repairs.lacksSpace(), PendingCompactions: n.store.GetStats().PendingCompactionCount,
 	}
 }

@@ -67,6 +67,7 @@ type Node struct {
 	replicatingBytes atomic.Int64
 	failures         failureTracker
 	detector         *liveness.Detector
+	repairs          repairTraffic
 	// diskSpace is the last measurement, and heartbeats asks for the next.
 	diskSpace  atomic.Pointer[catalog.DiskSpace]
 	heartbeats wakeup.Signal

@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -141,15 +142,21 @@ func (s *Store) useLegacyFile(ctx context.Context, id fileID, use func(*segmentv
 		return err
 	}
 	defer source.Close()
-	bodyBytes := source.GetSize() - headerBytes
-	file, err := segmentv1.Open(yieldingReader{ctx, io.NewSectionReader(source, headerBytes, bodyBytes)}, bodyBytes)
+	file, err := openLegacyFile(ctx, source, id)
 	if err != nil {
 		return err
 	}
-	if file.CountBatches() != countBatches(id.Span) {
-		return fmt.Errorf("file has %d batches, expected %d", file.CountBatches(), countBatches(id.Span))
-	}
 	return use(file)
+}
+
+// openLegacyFile verifies the whole of source, whose header is that of id.
+func openLegacyFile(ctx context.Context, source vfs.Reader, id fileID) (*segmentv1.File, error) {
+	bodyBytes := source.GetSize() - headerBytes
+	file, err := segmentv1.Open(yieldingReader{ctx, io.NewSectionReader(source, headerBytes, bodyBytes)}, bodyBytes)
+	if err == nil && file.CountBatches() != countBatches(id.Span) {
+		return nil, fmt.Errorf("file has %d batches, expected %d", file.CountBatches(), countBatches(id.Span))
+	}
+	return file, err
 }
 
 // yieldingReader lets queries have the core between two reads of a decoder that knows no context.

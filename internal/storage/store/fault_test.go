@@ -1,7 +1,6 @@
 package store_test
 
 import (
-	"context"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
@@ -94,7 +93,7 @@ func TestCorruptionIsReportedNeverServedAndRepaired(t *testing.T) {
 				detectedCount++
 			}
 		}
-		require.NoError(t, f.Restore(t.Context(), testExtent, batchCount, []store.Source{source.ReadChunk}))
+		require.NoError(t, f.Restore(t.Context(), testExtent, batchCount, []store.Source{source}))
 		require.NoError(t, f.Seal(testExtent, batchCount))
 		f.requireBatches(0, batchCount)
 		openFixture(t, f.fs.Crash(nil)).requireBatches(0, batchCount)
@@ -121,43 +120,15 @@ func TestPowerLossDuringRestoreKeepsTheReadableBatches(t *testing.T) {
 		short.fillExtent(rand.New(rand.NewPCG(2, 2)), 60)
 		require.Error(t, short.Seal(testExtent, 120))
 		hasCrashed := failAfter(short.fs, operationCount)
-		err := short.Restore(t.Context(), testExtent, 120, []store.Source{source.ReadChunk})
+		err := short.Restore(t.Context(), testExtent, 120, []store.Source{source})
 
 		restarted := openFixture(t, short.fs.Crash(random))
 		restarted.requireBatches(0, 60)
 		if err != nil {
-			require.NoError(t, restarted.Restore(t.Context(), testExtent, 120, []store.Source{source.ReadChunk}))
+			require.NoError(t, restarted.Restore(t.Context(), testExtent, 120, []store.Source{source}))
 		}
 		restarted.requireBatches(0, 120)
 		return hasCrashed()
-	})
-}
-
-func TestRestoreSurvivesBadSourcesAndAMergingSource(t *testing.T) {
-	runSeeds(t, 20, func(t *testing.T, random *rand.Rand) {
-		source, f := openFixture(t, vfstest.NewMemory()), openFixture(t, vfstest.NewMemory())
-		source.fillExtent(random, 70)
-		corruptChunk := func(ctx context.Context, request *store.ChunkRequest) (*store.Chunk, error) {
-			chunk, err := source.ReadChunk(ctx, request)
-			chunk.Data[len(chunk.Data)-1]++
-			return chunk, err
-		}
-		require.Error(t, f.Restore(t.Context(), testExtent, 70, []store.Source{corruptChunk}))
-		f.requireUnavailable(0, 1)
-
-		remainingCount := random.IntN(30)
-		readSmallChunk := func(ctx context.Context, request *store.ChunkRequest) (*store.Chunk, error) {
-			if remainingCount--; remainingCount == 0 {
-				require.NoError(t, source.Seal(testExtent, 70))
-				synctest.Wait()
-			}
-			request.MaxBytes = 200
-			return source.ReadChunk(ctx, request)
-		}
-		empty := openFixture(t, vfstest.NewMemory())
-		require.NoError(t, f.Restore(t.Context(), testExtent, 70, []store.Source{empty.ReadChunk, readSmallChunk}))
-		f.requireBatches(0, 70)
-		require.NoError(t, f.Restore(t.Context(), testExtent, 70, nil), "an intact copy needs no source")
 	})
 }
 

@@ -92,14 +92,17 @@ func (s *Store) openSegmentFile(id fileID) (file vfs.Reader, version uint32, err
 	if file, err = s.config.FS.Open(s.getPath(id)); err != nil {
 		return nil, 0, err
 	}
-	header := make([]byte, headerBytes)
-	if count, readErr := file.ReadAt(header, 0); count < headerBytes {
-		err = fmt.Errorf("header of %s: %w", id.formatName(), readErr)
-	} else {
-		version, err = checkHeader(header, id)
-	}
-	if err != nil {
+	if version, err = readSegmentVersion(file, id); err != nil {
 		return nil, 0, errors.Join(err, file.Close())
 	}
 	return file, version, nil
+}
+
+// readSegmentVersion checks that file has the header of id.
+func readSegmentVersion(file vfs.Reader, id fileID) (uint32, error) {
+	header := make([]byte, headerBytes)
+	if count, err := file.ReadAt(header, 0); count < headerBytes {
+		return 0, fmt.Errorf("header of %s: %w", id.formatName(), err)
+	}
+	return checkHeader(header, id)
 }

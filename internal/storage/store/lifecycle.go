@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -58,7 +59,7 @@ func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
 			return nil
 		}
 		r.discardContents()
-		err := r.removeUnusedFiles()
+		err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles())
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.replicas, extent)

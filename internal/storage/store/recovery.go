@@ -27,6 +27,8 @@ func (s *Store) recoverReplicas() error {
 		if id, ok := parseFileName(name); ok {
 			filesByExtent[id.Extent] = append(filesByExtent[id.Extent], id)
 			s.findOrAddReplica(id.Extent)
+		} else if extent, isStaged := parseStagedName(name); isStaged {
+			s.findOrAddReplica(extent) // The catalog then has the repair continued, or the copy deleted.
 		} else if strings.HasSuffix(name, vfs.TemporarySuffix) {
 			_ = s.config.FS.Remove(path.Join(s.config.Directory, name)) // A leftover only wastes space.
 		}
@@ -115,6 +117,10 @@ func (s *Store) scanLog(id fileID) (records []logRecord, err error) {
 		return nil, err
 	}
 	defer file.Close()
+	return scanLogFile(file, id)
+}
+
+func scanLogFile(file vfs.Reader, id fileID) (records []logRecord, err error) {
 	var version uint32
 	header, err := wal.ReadHeader(file)
 	if err == nil {

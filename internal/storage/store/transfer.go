@@ -1,72 +1,21 @@
 package store
 
 import (
-	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"io"
+	"path"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
 
-// ChunkRequest asks for part of the segment that holds the first batch of a committed range.
-type ChunkRequest struct {
-	Range    snapshot.BatchRange `cbor:"1,keyasint"`
-	Offset   int                 `cbor:"2,keyasint"`
-	MaxBytes int                 `cbor:"3,keyasint"`
-}
-
-// Chunk is part of a segment. A merge can change Span and TotalBytes between two requests.
-type Chunk struct {
-	Span       snapshot.Span `cbor:"1,keyasint"`
-	TotalBytes int           `cbor:"2,keyasint"`
-	Data       []byte        `cbor:"3,keyasint"`
-}
-
-// ReadChunk serves another store's Restore.
-func (s *Store) ReadChunk(ctx context.Context, request *ChunkRequest) (*Chunk, error) {
-	if request.Range.Start >= request.Range.End || request.Offset < 0 || request.MaxBytes <= 0 {
-		return nil, errcode.New(errcode.InvalidInput, "chunk request %+v is empty", *request)
-	}
-	r := s.findReplica(request.Range.Extent)
-	if r == nil {
-		return nil, newMissingCopyError(request.Range.Extent)
-	}
-	return r.readChunk(ctx, request)
-}
-
-func (r *replica) readChunk(ctx context.Context, request *ChunkRequest) (*Chunk, error) {
-	parts, err := r.retainSpan(ctx, request.Range.Span)
-	if err != nil {
-		return nil, err
-	}
-	defer releaseParts(parts)
-	source := parts[0]
-	size := int(source.file.GetSize())
-	data := make([]byte, min(request.MaxBytes, max(0, size-request.Offset)))
-	if request.Offset == 0 {
-		err = verifyPages(source.file, source.getID(), nil)
-	}
-	if err == nil && len(data) > 0 {
-		_, err = source.file.ReadAt(data, int64(request.Offset))
-	}
-	if err != nil {
-		return nil, r.markDamaged(err)
-	}
-	return &Chunk{Span: source.Span, TotalBytes: size, Data: data}, nil
-}
-
-// Source is the ReadChunk of another store.
-type Source func(context.Context, *ChunkRequest) (*Chunk, error)
-
-// chunkBytes takes 21 ms at 100 Mbit/s, so repair does not hold up a shared connection.
-const chunkBytes = 256 << 10
-
-// Restore durably completes the store's copy of a sealed extent, taking each
-// segment from the first of sources that has it. It needs no source if the copy's files
-// are intact. An existing copy stays readable and on disk until the new one is complete.
+// Restore durably completes the store's copy of a sealed extent. It keeps the local files that are intact, and
+// takes the other batches from whichever files of sources hold them, so it succeeds if every batch is in some intact
+// segment or log record. After an error or a crash, the copy holds at least what it did, and the next call continues the downloads.
 func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
 	r := s.findOrAddReplica(extent)
 	if r == nil {
@@ -76,100 +25,166 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		if s.findReplica(extent) != r {
 			return errcode.New(errcode.Conflict, "copy of extent %d was deleted", extent)
 		}
-		if !r.maybeReloadFiles(ctx, batchCount) {
-			parts, err := r.fetchParts(ctx, batchCount, sources)
-			if err != nil {
-				releaseParts(parts)
-				return err
-			}
-			r.replaceContents(newContents(parts))
+		_ = r.seal(batchCount) // It stops appends. Whether the copy is complete is decided below.
+		if err := s.config.FS.MakeDirectory(s.config.Directory); err != nil {
+			return s.classifyWriteError(err)
 		}
-		// The removal must be durable, or a restart could prefer the damaged files to the new ones.
-		if err := r.removeUnusedFiles(); err != nil {
+		work := &restoration{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
+		defer work.removeStagedLogs()
+		selections, err := work.gatherFiles(ctx)
+		if err != nil {
 			return err
 		}
-		return s.config.FS.SyncDirectory(s.config.Directory)
+		return r.assembleCopy(ctx, selections, batchCount)
 	})
 }
 
-// maybeReloadFiles seals the copy and reads its files again. If they are complete and intact, they
-// become its contents: a read may have failed only once, or an earlier repair has replaced them. It must run exclusively.
-func (r *replica) maybeReloadFiles(ctx context.Context, batchCount snapshot.Sequence) (isIntact bool) {
-	_ = r.seal(batchCount) // The verification decides.
-	files, err := r.listFiles()
-	// The files may include those of a repair that failed before its directory sync.
-	if err != nil || r.store.config.FS.SyncDirectory(r.store.config.Directory) != nil {
-		return false
-	}
-	reloaded, _ := r.readContents(files) // An invalid file shows as missing batches, if it matters.
-	unverified := newReplica(r.store, r.extent)
-	unverified.contents, unverified.damaged = reloaded, true // The damage has been reported already.
-	if reloaded.countMissing(snapshot.Span{End: batchCount}) > 0 || unverified.scrubFiles(ctx, func(fileID) bool { return true }, nil) != nil {
-		releaseParts(reloaded.parts)
-		return false
-	}
-	r.replaceContents(reloaded)
-	return r.seal(batchCount) == nil
+// restoration is the search of one Restore for intact files.
+type restoration struct {
+	*replica
+	batchCount snapshot.Sequence
+	// sources[0] is the store itself.
+	sources    []Source
+	candidates map[candidateKey]*candidate
+	// lastErr explains why the last source or file was given up.
+	lastErr error
 }
 
-// fetchParts returns the parts written so far, even with an error. It must run exclusively.
-func (r *replica) fetchParts(ctx context.Context, batchCount snapshot.Sequence, sources []Source) (parts []*part, err error) {
-	for end := getPartsEnd(parts); end < batchCount; end = getPartsEnd(parts) {
-		span, data, err := fetchFromAny(ctx, sources, snapshot.BatchRange{
-			Extent: r.extent,
-			Span:   snapshot.Span{Start: end, End: batchCount},
-		})
-		if err != nil {
-			return parts, err
-		}
-		// If the source has merged meanwhile, the segment replaces the last few parts.
-		if index := slices.IndexFunc(parts, func(p *part) bool { return p.Start == span.Start }); index >= 0 {
-			releaseParts(parts[index:])
-			parts = parts[:index]
-		}
-		if span.Start != getPartsEnd(parts) || span.End <= end {
-			return parts, fmt.Errorf("fetched batches [%d, %d) of extent %d, expected a start at %d", span.Start, span.End, r.extent, end)
-		}
-		staged, err := r.store.stageFile(ctx, r.getSegmentID(span), func(output io.Writer) error {
-			_, err := output.Write(data)
-			return err
-		})
-		if err != nil {
-			return parts, err
-		}
-		written, err := r.publishFile(staged, span)
-		if err != nil {
-			return parts, err
-		}
-		parts = append(parts, written)
-	}
-	return parts, nil
+type candidateKey struct {
+	FileSummary
+	sourceIndex int
 }
 
-func fetchFromAny(ctx context.Context, sources []Source, batchRange snapshot.BatchRange) (span snapshot.Span, data []byte, err error) {
-	err = errcode.New(errcode.ShardUnavailable, "extent %d has no other copy", batchRange.Extent)
-	for _, source := range sources {
-		if span, data, err = fetchSegment(ctx, source, batchRange); err == nil {
+func (k candidateKey) isLocal() bool { return k.sourceIndex == 0 }
+
+// candidate is a file that may supply batches.
+type candidate struct {
+	candidateKey
+	// path is where the file is on this worker, or will be.
+	path string
+	// spans holds the batches that the file is believed to have, or is known to have intact once isChecked is set.
+	spans     []snapshot.Span
+	isChecked bool
+	// err is set if the check did not confirm all of spans.
+	err error
+	// isLegacy is valid for a checked segment, and records for a checked log.
+	isLegacy bool
+	records  []logRecord
+}
+
+// selectedSpan is batches to take from one file.
+type selectedSpan struct {
+	snapshot.Span
+	file *candidate
+}
+
+// gatherFiles returns adjacent spans of all batches, in files that are on this worker and verified.
+// It checks the files of the cheapest cover, and plans again whenever one of them turns out to hold less.
+func (w *restoration) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
+	for {
+		selections, err := w.planWithFewestSources(ctx)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
+		var unchecked []*candidate
+		for _, selected := range selections {
+			if !selected.file.isChecked && !slices.Contains(unchecked, selected.file) {
+				unchecked = append(unchecked, selected.file)
+			}
+		}
+		if err := w.checkFiles(ctx, unchecked); err != nil {
+			return nil, err
+		}
+		failedIndex := slices.IndexFunc(unchecked, func(file *candidate) bool { return file.err != nil })
+		if failedIndex < 0 {
+			return selections, nil
+		}
+		w.lastErr = unchecked[failedIndex].err
+	}
+}
+
+// planWithFewestSources asks a source only if the better ones do not suffice, since the last are workers that are down.
+func (w *restoration) planWithFewestSources(ctx context.Context) (selections []selectedSpan, err error) {
+	var listed []*candidate
+	for sourceIndex := range w.sources {
+		listed = append(listed, w.listCandidates(ctx, sourceIndex)...)
+		if selections, err = w.planCover(listed); err == nil {
 			break
 		}
 	}
-	return span, data, err
+	return selections, err
 }
 
-// fetchSegment returns the verified segment that holds the first batch of batchRange.
-func fetchSegment(ctx context.Context, source Source, batchRange snapshot.BatchRange) (span snapshot.Span, data []byte, err error) {
-	for len(data) == 0 || len(data) < cap(data) {
-		chunk, err := source(ctx, &ChunkRequest{Range: batchRange, Offset: len(data), MaxBytes: chunkBytes})
-		switch {
-		case err != nil:
-			return span, nil, err
-		case len(data) == 0:
-			span, data = chunk.Span, append(make([]byte, 0, chunk.TotalBytes), chunk.Data...)
-		case chunk.Span != span || chunk.TotalBytes != cap(data):
-			data = nil // The source has merged the segment.
-		default:
-			data = append(data, chunk.Data...)
+// listCandidates asks a source anew, because it may have merged its files. That also tells it which of them have failed here.
+func (w *restoration) listCandidates(ctx context.Context, sourceIndex int) []*candidate {
+	listed, request := w.listChecked(sourceIndex), &FileListRequest{Extent: w.extent}
+	for _, file := range listed {
+		if file.err != nil {
+			request.Suspects, file.err = append(request.Suspects, file.Range), nil
 		}
 	}
-	return span, data, verifyPages(heapFile{Reader: bytes.NewReader(data)}, fileID{Extent: batchRange.Extent, Span: span}, nil)
+	files, err := w.sources[sourceIndex].ListFiles(ctx, request)
+	w.lastErr = cmp.Or(err, w.lastErr)
+	for index, file := range files {
+		key := candidateKey{file, sourceIndex}
+		if known := w.candidates[key]; file.Range.Extent == w.extent && (known == nil || !known.isChecked) {
+			w.candidates[key] = w.newCandidate(key, files[index+1:])
+			listed = append(listed, w.candidates[key])
+		}
+	}
+	return listed
+}
+
+// listChecked returns the checked files of one source, in a deterministic order.
+func (w *restoration) listChecked(sourceIndex int) (checked []*candidate) {
+	for _, file := range w.candidates {
+		if file.isChecked && file.sourceIndex == sourceIndex {
+			checked = append(checked, file)
+		}
+	}
+	slices.SortFunc(checked, func(a, b *candidate) int { return cmp.Compare(a.path, b.path) })
+	return checked
+}
+
+// newCandidate expects a log to reach the next one among laterFiles, or else the end of the extent.
+func (w *restoration) newCandidate(key candidateKey, laterFiles []FileSummary) *candidate {
+	id := key.getID()
+	file, span := &candidate{candidateKey: key, path: w.store.getPath(id)}, id.Span
+	if !key.isLocal() {
+		file.path = path.Join(w.store.config.Directory, formatStagedName(key.FileSummary, key.sourceIndex))
+	}
+	if id.isLog() {
+		span.End = w.batchCount
+		if index := slices.IndexFunc(laterFiles, func(later FileSummary) bool { return later.getID().isLog() }); index >= 0 {
+			span.End = min(span.End, laterFiles[index].Range.Start)
+		}
+	}
+	if span.Start < span.End {
+		file.spans = []snapshot.Span{span}
+	}
+	return file
+}
+
+func (w *restoration) planCover(files []*candidate) (selections []selectedSpan, err error) {
+	var pieces []transfer.Piece
+	var owners []*candidate
+	for _, file := range files {
+		piece := transfer.Piece{ByteCount: file.Size / int64(max(1, len(file.spans))), IsSegment: !file.getID().isLog()}
+		if !file.isLocal() && !file.isChecked {
+			piece.FetchCost = file.Size - w.store.measureFile(file.path)
+		}
+		for _, piece.Span = range file.spans {
+			pieces, owners = append(pieces, piece), append(owners, file)
+		}
+	}
+	steps, isComplete := transfer.FindCheapestCover(pieces, w.batchCount)
+	var end snapshot.Sequence
+	for _, step := range steps {
+		selections, end = append(selections, selectedSpan{step.Span, owners[step.PieceIndex]}), step.End
+	}
+	if !isComplete {
+		return nil, errcode.New(errcode.ShardUnavailable, "%w",
+			errors.Join(fmt.Errorf("no reachable copy of extent %d has batch %d intact", w.extent, end), w.lastErr))
+	}
+	return selections, nil
 }

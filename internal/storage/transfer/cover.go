@@ -6,9 +6,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// rebuildFactor is the cost of building one byte of a segment, relative to downloading one.
-const rebuildFactor = 4
-
 // Piece is consecutive batches that one file, here or on another worker, is believed to hold intact.
 type Piece struct {
 	snapshot.Span
@@ -24,13 +21,12 @@ type Step struct {
 	PieceIndex int
 }
 
-// NeedsRebuild reports whether using only span of the piece requires a new segment.
-func (p Piece) NeedsRebuild(span snapshot.Span) bool { return !p.IsSegment || span != p.Span }
-
+// estimateCost counts a byte that is rebuilt like one that is downloaded. Rebuilding takes longer, but uses idle
+// cores instead of the link, and a higher price makes one damaged segment fetch all that follow it if the boundaries differ.
 func (p Piece) estimateCost(span snapshot.Span) float64 {
 	cost := float64(p.FetchCost)
-	if p.NeedsRebuild(span) {
-		cost += rebuildFactor * float64(p.ByteCount) * float64(span.End-span.Start) / float64(p.End-p.Start)
+	if !p.IsSegment || span != p.Span {
+		cost += float64(p.ByteCount) * float64(span.End-span.Start) / float64(p.End-p.Start)
 	}
 	return cost
 }

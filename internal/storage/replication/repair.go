@@ -1,0 +1,142 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/transfer"
+)
+
+const (
+	// repairCallTimeout allows for a source that must first verify a file of the largest size.
+	repairCallTimeout = time.Minute
+	// targetLifetime is how long after its last read a target still counts. It exceeds the pauses of one that yields.
+	targetLifetime = 2 * time.Second
+)
+
+// The procedures of the source of a repair.
+var (
+	listFilesProcedure = rpc.Procedure[store.FileListRequest, []store.FileSummary]{Method: 68, Lane: rpc.Bulk}
+	readChunkProcedure = rpc.Procedure[chunkRequest, chunkReply]{Method: 69, Lane: rpc.Bulk}
+)
+
+type chunkRequest struct {
+	Chunk store.ChunkRequest `cbor:"1,keyasint"`
+	// Target is the name of the caller.
+	Target string `cbor:"2,keyasint"`
+}
+
+type chunkReply struct {
+	Data []byte `cbor:"1,keyasint"`
+	// CompetitorCount is 0 unless the source runs queries. Then it is the number of targets that read from it.
+	CompetitorCount int `cbor:"2,keyasint,omitempty"`
+}
+
+// repairTraffic is the state that the repairs of one worker share. The zero repairTraffic is ready for use.
+type repairTraffic struct {
+	// throttles has a *transfer.Throttle for each source, by name.
+	throttles sync.Map
+	// noSpaceTime is when a repair last did not fit the disk, or nil.
+	noSpaceTime atomic.Pointer[time.Time]
+
+	mu sync.Mutex
+	// readTimes has the time at which each target last read from this worker.
+	readTimes map[string]time.Time
+}
+
+// recordRead returns the number of targets that have read recently, this one included.
+func (t *repairTraffic) recordRead(target string) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.readTimes == nil {
+		t.readTimes = map[string]time.Time{}
+	}
+	maps.DeleteFunc(t.readTimes, func(_ string, readTime time.Time) bool { return time.Since(readTime) > targetLifetime })
+	t.readTimes[target] = time.Now()
+	return len(t.readTimes)
+}
+
+// lacksSpace outlasts the longest delay between two attempts of a repair.
+func (t *repairTraffic) lacksSpace() bool {
+	noSpaceTime := t.noSpaceTime.Load()
+	return noSpaceTime != nil && time.Since(*noSpaceTime) < time.Minute
+}
+
+func (n *Node) registerRepairSource(mux *rpc.Mux) {
+	listFilesProcedure.Handle(mux, func(ctx context.Context, request *store.FileListRequest) (*[]store.FileSummary, error) {
+		files, err := n.store.ListFiles(ctx, request)
+		return &files, err
+	})
+	readChunkProcedure.Handle(mux, func(ctx context.Context, request *chunkRequest) (*chunkReply, error) {
+		data, err := n.store.ReadChunk(ctx, &request.Chunk)
+		reply, targetCount := &chunkReply{Data: data}, n.repairs.recordRead(request.Target)
+		if n.store.IsServingQueries() {
+			reply.CompetitorCount = targetCount
+		}
+		return reply, err
+	})
+}
+
+func (s replicaStorage) FetchExtent(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, peers []rpc.Peer) error {
+	n, sources := s.node, make([]store.Source, len(peers))
+	for index, peer := range peers {
+		throttle, _ := n.repairs.throttles.LoadOrStore(peer.Name, new(transfer.Throttle))
+		sources[index] = &remoteSource{node: n, peer: peer, throttle: throttle.(*transfer.Throttle)}
+	}
+	err := n.store.Restore(ctx, extent, batchCount, sources)
+	if errors.Is(err, store.ErrNoSpace) {
+		n.repairs.noSpaceTime.Store(new(time.Now()))
+	}
+	if err != nil && ctx.Err() == nil {
+		n.config.Logger.Warn("repair failed", "extent", extent, "error", err)
+	}
+	return err
+}
+
+// remoteSource is the store.Source of another worker.
+type remoteSource struct {
+	node     *Node
+	peer     rpc.Peer
+	throttle *transfer.Throttle
+}
+
+func callSource[Request, Reply any](
+	ctx context.Context, source *remoteSource, procedure rpc.Procedure[Request, Reply], request *Request,
+) (reply *Reply, err error) {
+	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
+	defer cancel()
+	err = source.node.runWhileAlive(ctx, source.peer, func(ctx context.Context) (err error) {
+		reply, err = procedure.Call(ctx, source.node.config.Transport, source.peer, request)
+		return err
+	})
+	return reply, err
+}
+
+func (s *remoteSource) ListFiles(ctx context.Context, request *store.FileListRequest) ([]store.FileSummary, error) {
+	files, err := callSource(ctx, s, listFilesProcedure, request)
+	if err != nil {
+		return nil, err
+	}
+	return *files, nil
+}
+
+func (s *remoteSource) ReadChunk(ctx context.Context, request *store.ChunkRequest) (data []byte, err error) {
+	err = s.throttle.Run(ctx, func() (competitorCount int, err error) {
+		reply, err := callSource(ctx, s, readChunkProcedure, &chunkRequest{Chunk: *request, Target: s.node.config.Self.Name})
+		if err != nil {
+			return 0, err
+		}
+		if data, competitorCount = reply.Data, reply.CompetitorCount; s.node.store.IsServingQueries() {
+			competitorCount = max(competitorCount, 1)
+		}
+		return competitorCount, nil
+	})
+	return data, err
+}

@@ -1,0 +1,189 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/wal"
+)
+
+// assembly collects the verified segment files that are to become a copy.
+type assembly struct {
+	*replica
+	files []assembledFile
+	// builtPaths holds the temporary names of the segments that were built here.
+	builtPaths []string
+}
+
+// assembledFile is a segment file of either version, under its present path.
+type assembledFile struct {
+	snapshot.Span
+	path string
+}
+
+// assembleCopy makes selections the whole of the copy. It must run exclusively.
+//
+// No file is replaced until all new ones are durable and verified, and none is removed until the new ones
+// have their names. Whichever files a crash leaves, each batch is in its old file or in an intact new one.
+func (r *replica) assembleCopy(ctx context.Context, selections []selectedSpan, batchCount snapshot.Sequence) error {
+	work, fs := &assembly{replica: r}, r.store.config.FS
+	for _, selected := range selections {
+		if err := work.addSpan(ctx, selected); err != nil {
+			for _, name := range work.builtPaths {
+				_ = fs.Remove(name) // The next start removes a leftover.
+			}
+			return err
+		}
+	}
+	assembled, err := work.publishFiles(batchCount)
+	if err != nil {
+		releaseParts(assembled.parts)
+		return err
+	}
+	r.replaceContents(assembled)
+	// The removal must be durable, or a restart could prefer the damaged files to the new ones.
+	return errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), fs.SyncDirectory(r.store.config.Directory))
+}
+
+func (a *assembly) addSpan(ctx context.Context, selected selectedSpan) error {
+	file := selected.file
+	switch id := file.getID(); {
+	case id.isLog():
+		return a.useFile(file, func(log vfs.Reader) error { return a.buildFromLog(ctx, log, file.records, selected.Span) })
+	// A legacy file may overlap others: its conversion skips the batches that have a part.
+	case file.isLegacy || id.Span == selected.Span:
+		a.files = append(a.files, assembledFile{id.Span, file.path})
+		return nil
+	default:
+		return a.useFile(file, func(source vfs.Reader) error { return a.cutSegment(ctx, source, id, selected.Span) })
+	}
+}
+
+func (a *assembly) useFile(file *candidate, use func(vfs.Reader) error) error {
+	opened, err := a.store.config.FS.Open(file.path)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	return use(opened)
+}
+
+// cutSegment builds the segment of span from source, which is the file of id and has more batches.
+func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id fileID, span snapshot.Span) error {
+	config, access := newPageFileConfig(id, source), pagecache.NewBypassAccess()
+	config.Owner = a.store.cache.NewOwner()
+	defer config.Owner.Close()
+	reader, err := pagefile.Open(config, access)
+	if err != nil {
+		return err
+	}
+	opened, err := segment.Open(reader, access)
+	if err != nil {
+		return err
+	}
+	inputs := []segment.Slice{{Segment: opened.WithAccess(access), StartBatch: int(span.Start - id.Start), EndBatch: int(span.End - id.Start)}}
+	options := a.getSegmentOptions()
+	space, err := a.store.reserveWorkspace(ctx, memory.Merge, segment.EstimateMergeMemory(inputs, options))
+	if err != nil {
+		return err
+	}
+	defer space.release()
+	return a.buildFile(ctx, span, func(ctx context.Context, writer *pagefile.Writer) error {
+		return segment.Merge(ctx, writer, inputs, options)
+	})
+}
+
+// buildFromLog builds segments of span, which records cover, each from as many batches as fit one build.
+func (a *assembly) buildFromLog(ctx context.Context, log vfs.Reader, records []logRecord, span snapshot.Span) error {
+	policy, logged := a.store.config.Policy, contents{records: records}
+	for records = logged.findRecords(span); len(records) > 0; {
+		size, count := records[0].size, 1
+		for ; count < len(records) && policy.fitsBuild(size, records[count].size, count, policy.BuildBytes); count++ {
+			size = size.Add(records[count].size)
+		}
+		if err := a.buildFromRecords(ctx, log, records[:count], size); err != nil {
+			return err
+		}
+		records = records[count:]
+	}
+	return nil
+}
+
+func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, records []logRecord, size batch.Size) error {
+	space, err := a.store.reserveWorkspace(ctx, memory.Merge, buildMemoryFactor*int64(size.MemoryBytes))
+	if err != nil {
+		return err
+	}
+	defer space.release()
+	batches := make([]*batch.Batch, len(records))
+	for index, record := range records {
+		encoded, err := wal.ReadPayload(log, record.Record)
+		if err == nil {
+			batches[index], err = batch.Decode(encoded)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	space.growTo(int64(size.MemoryBytes) + segment.EstimateBuildMemory(batches, a.getSegmentOptions()))
+	span := snapshot.Span{Start: records[0].getSequence(), End: records[len(records)-1].getSequence() + 1}
+	return a.buildFile(ctx, span, func(ctx context.Context, writer *pagefile.Writer) error {
+		return a.newBuildEncoder(ctx, batches)(writer)
+	})
+}
+
+// buildFile stages the segment that encode writes, on the cores that queries leave idle.
+func (a *assembly) buildFile(ctx context.Context, span snapshot.Span, encode func(context.Context, *pagefile.Writer) error) error {
+	id := a.getSegmentID(span)
+	return a.store.config.Resources.Cores.NewBackgroundJob().Run(ctx, func(ctx context.Context) error {
+		name, err := a.store.stageFile(ctx, id, func(output io.Writer) error {
+			writer := pagefile.NewWriter(output, encodeHeader(id, formatVersion))
+			if err := encode(ctx, writer); err != nil {
+				return err
+			}
+			return writer.Finish()
+		})
+		if err == nil {
+			a.files, a.builtPaths = append(a.files, assembledFile{span, name}), append(a.builtPaths, name)
+		}
+		return err
+	})
+}
+
+// publishFiles durably gives the files their names, and opens them. The caller releases the parts, after an error too.
+func (a *assembly) publishFiles(batchCount snapshot.Sequence) (assembled contents, err error) {
+	store, assembled := a.store, contents{end: batchCount, committedEnd: batchCount}
+	slices.SortStableFunc(a.files, func(x, y assembledFile) int { return cmp.Or(cmp.Compare(x.Start, y.Start), cmp.Compare(x.End, y.End)) })
+	a.files = slices.CompactFunc(a.files, func(x, y assembledFile) bool { return x.Span == y.Span })
+	for _, file := range a.files {
+		if name := store.getPath(a.getSegmentID(file.Span)); name != file.path {
+			if err := store.config.FS.Rename(file.path, name); err != nil {
+				return assembled, store.classifyWriteError(err)
+			}
+		}
+	}
+	if err := store.config.FS.SyncDirectory(store.config.Directory); err != nil {
+		return assembled, store.classifyWriteError(err)
+	}
+	for _, file := range a.files {
+		switch p, legacy, err := a.openFile(a.getSegmentID(file.Span)); {
+		case err != nil:
+			return assembled, err
+		case legacy != nil:
+			assembled.legacyFiles = append(assembled.legacyFiles, legacy)
+		default:
+			assembled.parts = append(assembled.parts, p)
+		}
+	}
+	return assembled, nil
+}

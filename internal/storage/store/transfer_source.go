@@ -1,0 +1,171 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/transfer"
+)
+
+// The source of a repair only lists its files and reads their bytes. It needs no memory, no free
+// space and no conversion, and it takes no lock that its own repair holds, so two damaged copies can serve each other.
+
+// FileSummary describes a log or a segment file, of either version.
+type FileSummary struct {
+	_ struct{} `cbor:",toarray"`
+	// Range is that of the file's name. It is empty for a log.
+	Range snapshot.BatchRange
+	Size  int64
+	// Fingerprint tells the file from other builds of the same batches, so that a download never continues with another.
+	Fingerprint uint64
+}
+
+func (f FileSummary) getID() fileID { return fileID(f.Range) }
+
+// FileListRequest asks for the files of an extent.
+type FileListRequest struct {
+	Extent snapshot.ExtentID `cbor:"1,keyasint"`
+	// Suspects are files that the caller has failed to read or to verify.
+	Suspects []snapshot.BatchRange `cbor:"2,keyasint,omitempty"`
+}
+
+// ChunkRequest asks for Size bytes from Offset of a file.
+type ChunkRequest struct {
+	File   snapshot.BatchRange `cbor:"1,keyasint"`
+	Offset int64               `cbor:"2,keyasint"`
+	Size   int                 `cbor:"3,keyasint"`
+}
+
+// Source is a copy from which Restore can take files. A Store is one.
+type Source interface {
+	ListFiles(context.Context, *FileListRequest) ([]FileSummary, error)
+	ReadChunk(context.Context, *ChunkRequest) ([]byte, error)
+}
+
+// ListFiles returns the files of the store's copy, by ascending start. It first verifies those that are suspected, here or
+// by the caller, and leaves out the damaged segments. A damaged log is listed, because its other records are still valid.
+func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files []FileSummary, err error) {
+	r := s.findReplica(request.Extent)
+	if r == nil {
+		return nil, newMissingCopyError(request.Extent)
+	}
+	ids, err := r.listFiles()
+	if err != nil {
+		return nil, errcode.New(errcode.ShardUnavailable, "list the files of extent %d: %w", r.extent, err)
+	}
+	slices.SortFunc(ids, func(a, b fileID) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
+	for _, id := range ids {
+		summary, err := s.summarizeFile(id)
+		if err != nil || slices.Contains(request.Suspects, snapshot.BatchRange(id)) || r.isSuspect(id) {
+			err = cmp.Or(r.recheckFile(ctx, id), err)
+		}
+		if err == nil || id.isLog() && summary.Size > 0 {
+			files = append(files, summary)
+		}
+	}
+	return files, ctx.Err()
+}
+
+// summarizeFile returns the size after a failed read too. The fingerprint covers the trailer, which has the ID of the build.
+func (s *Store) summarizeFile(id fileID) (FileSummary, error) {
+	const fingerprintedBytes = 256
+	file, err := s.config.FS.Open(s.getPath(id))
+	if err != nil {
+		return FileSummary{}, err
+	}
+	defer file.Close()
+	end := make([]byte, min(file.GetSize(), fingerprintedBytes))
+	if len(end) > 0 {
+		_, err = file.ReadAt(end, file.GetSize()-int64(len(end)))
+	}
+	return FileSummary{Range: snapshot.BatchRange(id), Size: file.GetSize(), Fingerprint: xxh3.HashSeed(end, uint64(file.GetSize()))}, err
+}
+
+// isSuspect reports whether a read of the segment file has failed, or a damaged copy does not use it.
+func (r *replica) isSuspect(id fileID) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.findDurablePartLocked(id); p != nil {
+		return p.isDamaged.Load()
+	}
+	return r.damaged && !id.isLog() && !slices.ContainsFunc(r.legacyFiles, func(legacy *legacyFile) bool { return legacy.Span == id.Span })
+}
+
+func (r *replica) findDurablePartLocked(id fileID) *part {
+	if found := findParts(r.parts, id.Span); len(found) == 1 && found[0].Span == id.Span && found[0].isDurable() {
+		return found[0]
+	}
+	return nil
+}
+
+// recheckFile verifies a file from the disk. If the copy uses it and it is damaged, the copy gets a repair of its own.
+func (r *replica) recheckFile(ctx context.Context, id fileID) error {
+	pace := r.store.newRepairPace(ctx)
+	if !slices.Contains(r.listUsedFiles(), id) {
+		return r.scrubFile(ctx, id, pace)
+	}
+	err := r.scrubFiles(ctx, func(other fileID) bool { return other == id }, pace)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.findDurablePartLocked(id); p != nil && err != nil && ctx.Err() == nil {
+		p.isDamaged.Store(true)
+	}
+	return err
+}
+
+// IsServingQueries reports whether a query has used the store so recently that more are likely.
+func (s *Store) IsServingQueries() bool { return time.Since(s.GetLastQueryTime()) < time.Second }
+
+// newRepairPace returns the pace of a verification, which leaves most of the disk to queries if there are any.
+func (s *Store) newRepairPace(ctx context.Context) func(readBytes int) error {
+	const yieldingBytesPerSecond = 256 << 20
+	return func(readBytes int) error {
+		if !s.IsServingQueries() {
+			return ctx.Err()
+		}
+		return clock.Sleep(ctx, time.Duration(readBytes)*time.Second/yieldingBytesPerSecond)
+	}
+}
+
+// ReadChunk returns bytes of a file unverified; the caller verifies the whole.
+func (s *Store) ReadChunk(_ context.Context, request *ChunkRequest) ([]byte, error) {
+	if request.Offset < 0 || request.Size <= 0 || request.Size > transfer.ChunkBytes {
+		return nil, errcode.New(errcode.InvalidInput, "chunk request has offset %d and size %d; expected a size of 1 to %d",
+			request.Offset, request.Size, transfer.ChunkBytes)
+	}
+	id, data := fileID(request.File), make([]byte, request.Size)
+	file, err := s.config.FS.Open(s.getPath(id))
+	if err == nil {
+		defer file.Close()
+		_, err = file.ReadAt(data, request.Offset)
+		if _, isDiskError := errors.AsType[*fs.PathError](err); isDiskError && id.isLog() {
+			readIntactSectors(file, data, request.Offset)
+			return data, nil
+		}
+	}
+	if err != nil {
+		return nil, errcode.New(errcode.ShardUnavailable, "read %s at offset %d: %w", id.formatName(), request.Offset, err)
+	}
+	return data, nil
+}
+
+// readIntactSectors fills data, with zeros for the sectors that cannot be read, so that one of those costs a log only its own records.
+func readIntactSectors(file vfs.Reader, data []byte, offset int64) {
+	const sectorBytes = 512
+	for sector := range slices.Chunk(data, sectorBytes) {
+		if _, err := file.ReadAt(sector, offset); err != nil {
+			clear(sector)
+		}
+		offset += sectorBytes
+	}
+}

@@ -1,0 +1,167 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/transfer"
+)
+
+// maxParallelFiles lets one file use the link while another is synced or verified.
+const maxParallelFiles = 3
+
+// ErrNoSpace reports a repair whose downloads do not fit the disk.
+var ErrNoSpace = errors.New("too little free space")
+
+// stagedSuffix marks a download. Unlike a temporary file, it outlives a restart, and the next repair continues it.
+const stagedSuffix = ".partial"
+
+// formatStagedName keeps the downloads from different sources apart, because equal logs can be damaged in different records.
+func formatStagedName(file FileSummary, sourceIndex int) string {
+	if !file.getID().isLog() {
+		sourceIndex = 0
+	}
+	return fmt.Sprintf("%s.%016x-%d%s", file.getID().formatName(), file.Fingerprint, sourceIndex, stagedSuffix)
+}
+
+// parseStagedName returns the extent to which a download belongs.
+func parseStagedName(name string) (extent snapshot.ExtentID, isStaged bool) {
+	_, err := fmt.Sscanf(name, "%d-", &extent)
+	return extent, err == nil && strings.HasSuffix(name, stagedSuffix)
+}
+
+func (r *replica) removeStagedFiles() error {
+	config := &r.store.config
+	names, err := config.FS.List(config.Directory)
+	for _, name := range names {
+		if extent, isStaged := parseStagedName(name); isStaged && extent == r.extent {
+			err = errors.Join(err, config.FS.Remove(path.Join(config.Directory, name)))
+		}
+	}
+	return err
+}
+
+// measureFile returns the size of the file name, or 0 if there is none.
+func (s *Store) measureFile(name string) int64 {
+	file, err := s.config.FS.Open(name)
+	if err != nil {
+		return 0
+	}
+	defer file.Close()
+	return file.GetSize()
+}
+
+// checkFiles downloads and verifies files. It fails only if this worker cannot go on; a file's own failure is in its err.
+func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error {
+	if err := w.checkFreeSpace(files); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelFiles)
+	for _, file := range files {
+		group.Go(func() error {
+			err := w.maybeDownload(ctx, file)
+			if writeErr, isWriteError := errors.AsType[*transfer.WriteError](err); isWriteError {
+				return w.store.classifyWriteError(writeErr)
+			}
+			if file.isChecked = true; err == nil {
+				err = w.verifyCandidate(ctx, file)
+			} else {
+				file.spans = nil
+			}
+			file.err = err
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
+}
+
+// checkFreeSpace keeps a repair from filling the disk, which would stop appends and still not complete the copy.
+func (w *restoration) checkFreeSpace(files []*candidate) error {
+	const marginDivisor, maxMarginBytes = 25, 2 << 30
+	var neededBytes int64
+	for _, file := range files {
+		if !file.isLocal() {
+			neededBytes += file.Size - w.store.measureFile(file.path)
+		}
+	}
+	space, err := w.store.config.FS.GetSpace(w.store.config.Directory)
+	if err != nil || neededBytes == 0 || neededBytes <= space.FreeBytes-min(space.TotalBytes/marginDivisor, maxMarginBytes) {
+		return nil
+	}
+	return errcode.New(errcode.DiskUnavailable, "%w: extent %d needs %d bytes and a margin, and %d are free",
+		ErrNoSpace, w.extent, neededBytes, space.FreeBytes)
+}
+
+func (w *restoration) maybeDownload(ctx context.Context, file *candidate) error {
+	if file.isLocal() {
+		return nil
+	}
+	w.store.cache.lend(transfer.BufferBytes)
+	defer w.store.cache.lend(-transfer.BufferBytes)
+	return transfer.Download(ctx, w.store.config.FS, file.path, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
+		return w.sources[file.sourceIndex].ReadChunk(ctx, &ChunkRequest{File: file.Range, Offset: offset, Size: size})
+	})
+}
+
+// verifyCandidate reads every byte of file, and reduces its spans to the intact batches. It fails unless those include the expected ones.
+func (w *restoration) verifyCandidate(ctx context.Context, file *candidate) error {
+	expected := file.spans[0]
+	file.spans = nil
+	opened, err := w.store.config.FS.Open(file.path)
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	if file.isLocal() {
+		opened.DropCache() // The operating system may still have the bytes that the disk has lost.
+	}
+	if file.getID().isLog() {
+		return file.findIntactRecords(opened, expected)
+	}
+	version, err := readSegmentVersion(opened, file.getID())
+	if file.isLegacy = version == legacyVersion; file.isLegacy {
+		_, err = openLegacyFile(ctx, opened, file.getID())
+	} else if err == nil {
+		err = verifyPages(opened, file.getID(), w.store.newRepairPace(ctx))
+	}
+	if err == nil {
+		file.spans = []snapshot.Span{expected}
+	} else if !file.isLocal() && ctx.Err() == nil {
+		_ = w.store.config.FS.Remove(file.path) // If it stays, the next attempt fails on it and tries again.
+	}
+	return err
+}
+
+func (c *candidate) findIntactRecords(log vfs.Reader, expected snapshot.Span) error {
+	c.records, _ = scanLogFile(log, c.getID()) // Each record that it returns is valid, whatever else is not.
+	for _, record := range c.records {
+		if last := len(c.spans) - 1; last >= 0 && c.spans[last].End == record.getSequence() {
+			c.spans[last].End++
+		} else {
+			c.spans = append(c.spans, snapshot.Span{Start: record.getSequence(), End: record.getSequence() + 1})
+		}
+	}
+	if !slices.ContainsFunc(c.spans, func(span snapshot.Span) bool { return span.Start <= expected.Start && expected.End <= span.End }) {
+		return fmt.Errorf("%s lacks some of the batches [%d, %d)", c.getID().formatName(), expected.Start, expected.End)
+	}
+	return nil
+}
+
+// removeStagedLogs makes the next attempt fetch logs again: this one may have missed records that the source can read by then.
+func (w *restoration) removeStagedLogs() {
+	for _, file := range w.candidates {
+		if !file.isLocal() && file.getID().isLog() && file.isChecked {
+			_ = w.store.config.FS.Remove(file.path) // A leftover goes when the copy is complete or deleted.
+		}
+	}
+}
