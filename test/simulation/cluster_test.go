@@ -18,7 +18,6 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
-	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // healthyNetwork has delays, so that messages are reordered, and no other fault.
@@ -43,8 +42,6 @@ type cluster struct {
 	client rpc.Transport
 	// filter, if set, decides the fate of messages.
 	filter atomic.Pointer[simnet.Filter]
-	// storePolicy, if set, replaces the usual one for the workers that start later.
-	storePolicy atomic.Pointer[store.Policy]
 	// random belongs to the test's own goroutine.
 	random    *rand.Rand
 	processes sync.WaitGroup

@@ -111,8 +111,11 @@ func (m *machine) isApplied(fault *readFault) (isApplied bool) {
 	return isApplied
 }
 
-// checkReplaced returns an error while the file that fault has damaged would survive a power loss.
+// checkReplaced returns an error until the file that fault has damaged is removed, or durably replaced.
 func (m *machine) checkReplaced(fault *readFault) error {
+	if m.copyDisk().fs.GetFileSize(fault.name) == 0 {
+		return nil
+	}
 	current, err := readRange(m.copyDurableFiles(), fault.name, fault.offset, fault.size)
 	if errors.Is(err, syscall.EIO) || err == nil && bytes.Equal(current, fault.result) {
 		return fmt.Errorf("%s on %s still has its %s at offset %d", fault.name, m.name, fault.kind, fault.offset)

@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 // disk is everything that a machine stores. Only coordinators use state.
@@ -30,6 +32,8 @@ type process struct {
 	mux       *rpc.Mux
 	transport rpc.Transport
 	seed      uint64
+	policy    store.Policy
+	memory    *memory.Budget
 }
 
 // role starts a node in a process. It may block until ctx ends.
@@ -53,6 +57,9 @@ type machine struct {
 	clockSkew time.Duration
 	// readFault, if not nil, awaits its read.
 	readFault *readFault
+	// policy, unless it is zero, and memory configure the next worker process.
+	policy store.Policy
+	memory *memory.Budget
 }
 
 type diskFaults struct {
@@ -79,7 +86,7 @@ func (m *machine) start() {
 		return
 	}
 	m.cluster.trace.record("start %s", m.name)
-	p := &process{machine: m, disk: m.disk, mux: new(rpc.Mux), seed: m.random.Uint64()}
+	p := &process{machine: m, disk: m.disk, mux: new(rpc.Mux), seed: m.random.Uint64(), policy: m.policy, memory: m.memory}
 	p.transport = m.cluster.network.Listen(m.name, p.mux)
 	var ctx context.Context
 	ctx, m.kill = context.WithCancel(context.Background())

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/storage/store"
@@ -32,7 +33,7 @@ func TestEveryDamagedReadIsMaskedAndRepaired(t *testing.T) {
 		seed := *firstSeed + uint64(firstIndex/faultsPerCluster)
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runCluster(t, seed, 1, 3, func(c *cluster) {
-				c.restartWorkers(damagePolicy)
+				c.restartWorkersForDamage()
 				for index := firstIndex; index < min(firstIndex+faultsPerCluster, *damageCount); index++ {
 					kindCount := len(vfstest.AllDamage)
 					kind, suffix := vfstest.AllDamage[index%kindCount], []string{segmentSuffix, segmentSuffix, logSuffix}[index/kindCount%3]
@@ -49,11 +50,24 @@ func TestEveryDamagedReadIsMaskedAndRepaired(t *testing.T) {
 	t.Logf("totals: %v", counts)
 }
 
-func (c *cluster) restartWorkers(policy store.Policy) {
+func (c *cluster) restartWorkersForDamage() {
 	c.crash(c.workers...)
-	c.storePolicy.Store(&policy)
+	for _, m := range c.workers {
+		m.update(func() { m.policy, m.memory = damagePolicy, memory.NewBudget(256<<20) })
+	}
 	c.start(c.workers...)
 	c.waitUntilStarted(c.workers...)
+}
+
+// evictPageCache reserves all of a worker's memory for a moment, so that its next query reads from the disk.
+func evictPageCache(budget *memory.Budget) {
+	for class := range memory.ClassCount {
+		for isReserved := true; isReserved; {
+			reservation := budget.NewReservation(class, "eviction")
+			defer reservation.Release()
+			isReserved = reservation.TryGrow(budget.GetTotalBytes()/100) == nil
+		}
+	}
 }
 
 // damageQuery runs queries until one of them has met a fault on some worker.
@@ -70,6 +84,7 @@ func (c *cluster) damageQuery(kind vfstest.Damage, suffix string) (*machine, *re
 		if suffix == logSuffix || attempt%8 == 7 {
 			c.writeLargeBatches(1+c.random.IntN(3), victim)
 		}
+		evictPageCache(victim.memory)
 		victim.setReadFault(fault)
 		_, err := c.sendQuery(c.ctx, drawElement(c.random, queries), 0, queryRequest{NoCache: true}, c.coordinators[0])
 		victim.setReadFault(nil)
