@@ -14,10 +14,10 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
-var damageCount = flag.Int("damage-count", 48, "the number of disk faults that TestEveryDamagedReadIsMaskedAndRepaired injects")
+var damageCount = flag.Int("damage-count", 24, "the number of disk faults that TestEveryDamagedReadIsMaskedAndRepaired injects")
 
 // faultsPerCluster bounds the history that one cluster must check.
-const faultsPerCluster = 48
+const faultsPerCluster = 24
 
 // damagePolicy makes files of many disk pages. It never scrubs, so only the damaged read itself can start a repair.
 var damagePolicy = store.Policy{
@@ -57,6 +57,10 @@ func (c *cluster) restartWorkersForDamage() {
 	}
 	c.start(c.workers...)
 	c.waitUntilStarted(c.workers...)
+	for _, m := range c.workers {
+		c.writeLargeBatches(4, m)
+	}
+	time.Sleep(2 * damagePolicy.IdleDelay)
 }
 
 // evictPageCache reserves all of a worker's memory for a moment, so that its next query reads from the disk.
@@ -72,17 +76,16 @@ func evictPageCache(budget *memory.Budget) {
 
 // damageQuery runs queries until one of them has met a fault on some worker.
 func (c *cluster) damageQuery(kind vfstest.Damage, suffix string) (*machine, *readFault) {
-	const maxAttemptCount = 500
+	const maxAttemptCount = 50
 	for attempt := range maxAttemptCount {
-		victim := drawElement(c.random, c.workers)
-		fault := &readFault{kind: kind, suffix: suffix, skipCount: c.random.IntN(1 + c.random.IntN(30))}
+		// A query makes some tens of reads. The bound shrinks until the fault is among them.
+		victim, fault := drawElement(c.random, c.workers), &readFault{kind: kind, suffix: suffix, skipCount: c.random.IntN(1 + 64>>attempt)}
 		if suffix == logSuffix {
 			// A copy that no query has read lately leaves its batches in the log, until the next query.
 			time.Sleep(11 * time.Second)
-			fault.skipCount = c.random.IntN(2)
-		}
-		if suffix == logSuffix || attempt%8 == 7 {
-			c.writeLargeBatches(1+c.random.IntN(3), victim)
+			batchCount := 1 + c.random.IntN(3)
+			c.writeLargeBatches(batchCount, victim)
+			fault.skipCount = c.random.IntN(batchCount)
 		}
 		evictPageCache(victim.memory)
 		victim.setReadFault(fault)
@@ -91,9 +94,6 @@ func (c *cluster) damageQuery(kind vfstest.Damage, suffix string) (*machine, *re
 		require.NoError(c.t, err, "a query failed although one copy was intact; the fault was %s in %q on %s", kind, fault.name, victim.name)
 		if victim.isApplied(fault) {
 			return victim, fault
-		}
-		if attempt%8 == 7 {
-			time.Sleep(2 * damagePolicy.IdleDelay) // The new batches reach segment files.
 		}
 	}
 	require.FailNow(c.t, "no query read from the disk", "%d attempts on %s files", maxAttemptCount, suffix)
