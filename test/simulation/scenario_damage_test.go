@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -66,10 +67,12 @@ func (c *cluster) restartWorkersForDamage() {
 // evictPageCache reserves all of a worker's memory for a moment, so that its next query reads from the disk.
 func evictPageCache(budget *memory.Budget) {
 	for class := range memory.ClassCount {
-		for isReserved := true; isReserved; {
+		// No single reservation may have the last part of a class, so small ones fill that.
+		maxBytes := budget.GetMaxReservationBytes(class)
+		for _, byteCount := range append([]int64{maxBytes}, slices.Repeat([]int64{maxBytes / 100}, 14)...) {
 			reservation := budget.NewReservation(class, "eviction")
 			defer reservation.Release()
-			isReserved = reservation.TryGrow(budget.GetTotalBytes()/100) == nil
+			_ = reservation.TryGrow(byteCount) // What the worker has reserved itself shrinks the cache just as well.
 		}
 	}
 }

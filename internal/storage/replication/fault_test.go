@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
 
 var seedCount = flag.Uint64("seeds", 6, "number of random fault schedules")
@@ -156,6 +157,51 @@ func TestRepairRestoresTwoCopiesWithoutAQuery(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestFilesDeletedUnderARunningWorkerAreFetchedAgain(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 30)
+		time.Sleep(5 * time.Second)
+		names, err := c.disks[0].List("data/extents")
+		require.NoError(t, err)
+		for _, name := range names {
+			require.NoError(t, c.disks[0].Remove("data/extents/"+name))
+		}
+		require.NoError(t, c.disks[0].SyncDirectory("data/extents"))
+		c.waitUntilRepaired()
+		names, err = c.disks[0].List("data/extents")
+		require.NoError(t, err)
+		require.NotEmpty(t, names)
+		c.requireTwoCopies(30)
+	})
+}
+
+func TestWritesResumeWhenADropFreesFullDisks(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		for _, disk := range c.disks {
+			disk.SetCapacity(24 << 10)
+		}
+		keptTable := c.table
+		dropped, err := c.coordinators[0].CreateTable(t.Context(), "dropped", storetest.Columns, false)
+		require.NoError(t, err)
+		c.table = dropped.Schema
+		for label, refusalCount := 0, 0; refusalCount < 30; label++ {
+			if _, err := c.appendLabel(label%3, label); err != nil {
+				refusalCount++
+				time.Sleep(3 * time.Second)
+			}
+		}
+		status, err := c.coordinators[0].GetStatus(t.Context())
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(status.Workers, func(worker catalog.WorkerStatus) bool { return worker.IsDiskFull }))
+
+		require.NoError(t, c.coordinators[0].DropTable(t.Context(), "dropped"))
+		time.Sleep(30 * time.Second)
+		c.table = keptTable
+		c.appendLabels(0, 0, 10)
+		c.requireTwoCopies(10)
+	})
 }
 
 func TestSurplusCopyIsDeletedWhenAWorkerReturns(t *testing.T) {
