@@ -196,7 +196,7 @@ func TestWritesResumeWhenADropFreesFullDisks(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, slices.ContainsFunc(status.Workers, func(worker catalog.WorkerStatus) bool { return worker.IsDiskFull }))
 
-		require.NoError(t, c.coordinators[0].DropTable(t.Context(), "dropped"))
+		require.NoError(t, c.coordinators[0].DropTable(t.Context(), "dropped", false))
 		time.Sleep(30 * time.Second)
 		c.table = keptTable
 		c.appendLabels(0, 0, 10)

@@ -67,6 +67,8 @@ type candidate struct {
 	isChecked bool
 	// err is set if the check did not confirm all of spans.
 	err error
+	// isResumed means that an earlier attempt began the download.
+	isResumed bool
 	// isLegacy is valid for a checked segment, and records for a checked log.
 	isLegacy bool
 	records  []logRecord

@@ -106,6 +106,7 @@ func (w *restoration) maybeDownload(ctx context.Context, file *candidate) error 
 	if file.isLocal() {
 		return nil
 	}
+	file.isResumed = w.store.measureFile(file.path) > 0
 	w.store.cache.lend(transfer.BufferBytes)
 	defer w.store.cache.lend(-transfer.BufferBytes)
 	return transfer.Download(ctx, w.store.config.FS, file.path, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
@@ -122,8 +123,9 @@ func (w *restoration) verifyCandidate(ctx context.Context, file *candidate) erro
 		return err
 	}
 	defer opened.Close()
-	if file.isLocal() {
-		opened.DropCache() // The operating system may still have the bytes that the disk has lost.
+	// The operating system may still have bytes that the disk has lost, or that a failed fsync of an earlier attempt never wrote.
+	if file.isLocal() || file.isResumed {
+		opened.DropCache()
 	}
 	if file.getID().isLog() {
 		return file.findIntactRecords(opened, expected)

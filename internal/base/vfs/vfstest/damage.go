@@ -110,7 +110,14 @@ func (r *memoryReader) ReadAt(buffer []byte, offset int64) (readBytes int, err e
 
 func (r *memoryReader) GetSize() int64 { return r.size }
 
-func (r *memoryReader) DropCache() {}
+// DropCache reveals what a failed Sync has lost, as on Linux, where such pages count as clean.
+func (r *memoryReader) DropCache() {
+	r.memory.mu.Lock()
+	defer r.memory.mu.Unlock()
+	if node := r.node; node.syncFailed && !r.memory.crashed {
+		node.data = append(slices.Clone(node.data[:node.syncedBytes]), make([]byte, len(node.data)-node.syncedBytes)...)
+	}
+}
 
 func (r *memoryReader) Close() error {
 	r.memory.mu.Lock()
