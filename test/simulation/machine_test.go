@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"math/rand/v2"
+	"path"
 	"sync"
 	"syscall"
 	"time"
@@ -160,9 +161,14 @@ func (m *machine) rollBackDisk(backup disk) {
 
 func (m *machine) corruptDisk() {
 	m.replaceDisk("corrupt", func(current disk) disk {
-		if m.isCoordinator() && m.random.IntN(2) == 0 {
+		names, _ := current.fs.List(path.Join(dataDirectory, "extents")) // A disk without a fault hook does not fail.
+		switch {
+		case m.isCoordinator() && m.random.IntN(2) == 0:
 			current.state.Corrupt()
-		} else {
+		case len(names) > 0 && m.random.IntN(2) == 0:
+			name, kind := path.Join(dataDirectory, "extents", drawElement(m.random, names)), drawElement(m.random, vfstest.AllDamage)
+			m.cluster.trace.record("%s of %s: %t", kind, name, current.fs.DamageFile(m.random, name, kind))
+		default:
 			m.cluster.trace.record("damage %s", current.fs.Corrupt(m.random))
 		}
 		return current
