@@ -24,7 +24,7 @@ const (
 // The procedures of the source of a repair.
 var (
 	listFilesProcedure = rpc.Procedure[store.FileListRequest, []store.FileSummary]{Method: 68, Lane: rpc.Bulk}
-	readChunkProcedure = rpc.Procedure[chunkRequest, chunkReply]{Method: 69, Lane: rpc.Bulk}
+	readChunkProcedure = rpc.Procedure[chunkRequest, chunkReply]{Method: 67, Lane: rpc.Bulk}
 )
 
 type chunkRequest struct {
