@@ -53,7 +53,7 @@ func (q *fetchQueue) assign(assignment Assignment) {
 func (q *fetchQueue) remove(extent snapshot.ExtentID) {
 	if f := q.fetches[extent]; f != nil && f.result != nil {
 		f.cancel()
-		_ = <-f.result // The attempt is obsolete, whatever its result.
+		<-f.result //nolint:errcheck // The attempt is obsolete, whatever its result.
 	}
 	delete(q.fetches, extent)
 }

@@ -183,7 +183,7 @@ func TestWritesResumeWhenADropFreesFullDisks(t *testing.T) {
 			disk.SetCapacity(24 << 10)
 		}
 		keptTable := c.table
-		dropped, err := c.coordinators[0].CreateTable(t.Context(), "dropped", storetest.Columns, false)
+		dropped, err := c.coordinators[0].CreateTable(t.Context(), "dropped", storetest.Columns, keptTable.Layout, false)
 		require.NoError(t, err)
 		c.table = dropped.Schema
 		for label, refusalCount := 0, 0; refusalCount < 30; label++ {

@@ -25,12 +25,6 @@ type contents struct {
 	end, committedEnd snapshot.Sequence
 }
 
-// newContents returns a copy that consists of parts, which are committed.
-func newContents(parts []*part) contents {
-	end := getPartsEnd(parts)
-	return contents{parts: parts, end: end, committedEnd: end}
-}
-
 func getPartsEnd(parts []*part) snapshot.Sequence {
 	if len(parts) == 0 {
 		return 0

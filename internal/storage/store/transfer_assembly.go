@@ -167,15 +167,13 @@ func (a *assembly) publishFiles(batchCount snapshot.Sequence) (assembled content
 	a.files = slices.CompactFunc(a.files, func(x, y assembledFile) bool { return x.Span == y.Span })
 	for _, file := range a.files {
 		if name := store.getPath(a.getSegmentID(file.Span)); name != file.path {
-			if err := store.config.FS.Rename(file.path, name); err != nil {
-				return assembled, store.classifyWriteError(err)
-			}
+			err = store.config.FS.Rename(file.path, name)
 		}
-	}
-	if err := store.config.FS.SyncDirectory(store.config.Directory); err != nil {
-		return assembled, store.classifyWriteError(err)
-	}
-	for _, file := range a.files {
+		// Each name is durable before the next. A start uses no two files that overlap, so one from the
+		// middle of the new files would hide the start of an old file, until the repair is finished.
+		if err = cmp.Or(err, store.config.FS.SyncDirectory(store.config.Directory)); err != nil {
+			return assembled, store.classifyWriteError(err)
+		}
 		switch p, legacy, err := a.openFile(a.getSegmentID(file.Span)); {
 		case err != nil:
 			return assembled, err

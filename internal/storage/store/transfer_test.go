@@ -265,7 +265,7 @@ func TestRestoreCombinesCopiesThatAwaitTheirConversion(t *testing.T) {
 			lease, err := f.Acquire(t.Context(), []snapshot.BatchRange{newRange(0, batchCount)})
 			require.NoError(t, err)
 			defer lease.Release()
-			return uint64(lease.CountRecords())
+			return lease.CountRecords()
 		}
 		require.Equal(t, countRecords(intact), countRecords(f))
 	})

@@ -92,7 +92,7 @@ func simulateLink(t *testing.T, chunkTime, roundTrip time.Duration, targetCount 
 			if isQueryRunning {
 				competitorCount = targetCount
 			}
-			return competitorCount, nil
+			return competitorCount, t.Context().Err()
 		}
 		for index := range targetCount * maxWindow {
 			readers.Go(func() {
