@@ -144,8 +144,8 @@ func TestRegistrationConflicts(t *testing.T) {
 		registration.ClusterID = 0
 		_, err = client.Register(c.t.Context(), registration, original)
 		require.NoError(c.t, err)
-		require.Equal(c.t, errcode.Conflict, errcode.Get(original.session.Run(c.t.Context())))
 		_ = original.stop() // It may have seen the conflict too.
+		require.Equal(c.t, errcode.Conflict, errcode.Get(original.session.Run(c.t.Context())))
 		c.workers = nil
 	})
 }
