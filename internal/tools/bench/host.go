@@ -94,17 +94,28 @@ func (s *session) measureFootprint() error {
 	return err
 }
 
+// listCachedBytes returns the size of each worker's page cache, in the order of workers, or zero for one that does not answer.
+func (s *session) listCachedBytes(ctx context.Context, workers []localcluster.Node) []int64 {
+	sizes := make([]int64, len(workers))
+	runConcurrently(len(workers), scrapeConcurrency, func(index int) {
+		exposition, _ := s.cluster.workers[index].client.GetMetrics(ctx)
+		cachedBytes, _ := sumSamples(string(exposition), pageCacheBytesMetric)
+		sizes[index] = int64(cachedBytes)
+	})
+	return sizes
+}
+
 // startMemorySampler returns a function that stops it, and returns the largest growth of a local
-// worker's private memory. The Go runtime returns memory to the system over many seconds, so
-// sparse samples still see the peak.
+// worker's private memory, less that of its page cache. The Go runtime returns memory to the
+// system over many seconds, so sparse samples still see the peak.
 func (s *session) startMemorySampler(ctx context.Context) (stop func() int64) {
 	if s.cluster.local == nil {
 		return func() int64 { return 0 }
 	}
 	workers := s.cluster.local.ListWorkers()
-	initialBytes := listPrivateBytes(workers)
-	var maxGrowth int64
-	sampleWorker := func(index int) { maxGrowth = max(maxGrowth, readPrivateBytes(workers[index])-initialBytes[index]) }
+	initialCachedBytes, initialBytes := s.listCachedBytes(ctx, workers), listPrivateBytes(workers)
+	peakBytes := slices.Clone(initialBytes)
+	sampleWorker := func(index int) { peakBytes[index] = max(peakBytes[index], readPrivateBytes(workers[index])) }
 	running, cancel := context.WithCancel(ctx)
 	var sampler sync.WaitGroup
 	sampler.Go(func() {
@@ -113,11 +124,14 @@ func (s *session) startMemorySampler(ctx context.Context) (stop func() int64) {
 			_ = clock.Sleep(running, memorySampleInterval)
 		}
 	})
-	return sync.OnceValue(func() int64 {
+	return sync.OnceValue(func() (maxGrowth int64) {
 		cancel()
 		sampler.Wait()
 		for index := range workers {
 			sampleWorker(index)
+		}
+		for index, cachedBytes := range s.listCachedBytes(ctx, workers) {
+			maxGrowth = max(maxGrowth, peakBytes[index]-initialBytes[index]-max(0, cachedBytes-initialCachedBytes[index]))
 		}
 		return maxGrowth
 	})

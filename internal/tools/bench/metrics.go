@@ -14,6 +14,7 @@ import (
 
 const (
 	pendingCompactionsMetric = "shardstat_store_pending_compactions"
+	pageCacheBytesMetric     = "shardstat_page_cache_bytes"
 	sentBytesMetric          = "shardstat_link_sent_bytes_total"
 	receivedBytesMetric      = "shardstat_link_received_bytes_total"
 
