@@ -14,8 +14,8 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// An opened segment is charged to the cache by the number of its sections, whose descriptors are most of it.
-const openedSectionBytes = 160
+// An opened segment is charged to the cache for the descriptors of its sections and the first rows of its batches.
+const openedSectionBytes, openedBatchBytes = 160, 4
 
 // part is a segment with its position in an extent. It is immutable, and
 // reference-counted so that a merge or a delete never closes its file under a query.
@@ -47,7 +47,7 @@ func (heapFile) Close() error     { return nil }
 func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 	p := &part{Span: span, replica: r, file: file, owner: r.store.cache.NewOwner()}
 	// The segment is not kept, so that a start leaves the cache empty.
-	opened, _, err := p.openSegment(pagecache.NewBypassAccess())
+	opened, _, err := p.openSegment(nil, nil)
 	if err != nil {
 		p.owner.Close()
 		return nil, errors.Join(err, file.Close())
@@ -78,12 +78,12 @@ func newPageFileConfig(id fileID, file vfs.Reader) pagefile.Config {
 	return pagefile.Config{Name: id.formatName(), Source: file, Size: file.GetSize(), Header: encodeHeader(id, formatVersion)}
 }
 
-func (p *part) openSegment(access *pagecache.Access) (_ *segment.Segment, costBytes int, err error) {
+func (p *part) openSegment(owner *pagecache.Owner, access *pagecache.Access) (_ *segment.Segment, costBytes int, err error) {
 	config := newPageFileConfig(p.getID(), p.file)
-	config.Owner, config.OnError = p.owner, p.reportDamage
+	config.Owner, config.OnError = owner, p.reportDamage
 	var reader *pagefile.Reader
 	if onHeap, ok := p.file.(heapFile); ok {
-		reader, err = pagefile.OpenBytes(onHeap.data, config.Header, p.owner)
+		reader, err = pagefile.OpenBytes(onHeap.data, config.Header, owner)
 	} else {
 		reader, err = pagefile.Open(config, access)
 	}
@@ -91,12 +91,12 @@ func (p *part) openSegment(access *pagecache.Access) (_ *segment.Segment, costBy
 		return nil, 0, err
 	}
 	opened, err := segment.Open(reader, access)
-	return opened, openedSectionBytes * len(reader.ListTags()), err
+	return opened, openedSectionBytes*len(reader.ListTags()) + openedBatchBytes*countBatches(p.Span), err
 }
 
 // getSlice returns the batches that the part has of span, to be read on behalf of access. The caller holds a reference.
 func (p *part) getSlice(access *pagecache.Access, span snapshot.Span) (segment.Slice, error) {
-	opened, err := p.opened.Load(p.owner, access, func() (*segment.Segment, int, error) { return p.openSegment(access) })
+	opened, err := p.opened.Load(p.owner, access, func() (*segment.Segment, int, error) { return p.openSegment(p.owner, access) })
 	if err != nil {
 		return segment.Slice{}, err
 	}
