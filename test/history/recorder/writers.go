@@ -126,7 +126,7 @@ func (r *Recorder) retryWrite(ctx context.Context, random *rand.Rand, request wr
 func (r *Recorder) newWriter(identity identityKind) client {
 	stream, refusedStream := r.allocateStream(), r.allocateStream()
 	return func(ctx context.Context, random *rand.Rand) {
-		var batchIDs []string
+		var batchIDs, shards []string
 		for index := 0; r.sleepThinkTime(ctx, random, 1); index++ {
 			request := newWriteRequest(history.Events, identity, stream, index)
 			request.shard = ChooseElement(random, "", "", "", "shared")
@@ -134,9 +134,12 @@ func (r *Recorder) newWriter(identity identityKind) client {
 			if batchID == "" {
 				return
 			}
-			batchIDs = append(batchIDs, batchID)
+			batchIDs, shards = append(batchIDs, batchID), append(shards, request.shard)
 
 			earlier := newWriteRequest(history.Events, identity, stream, random.IntN(index+1))
+			if identity == contentIdentity {
+				earlier.shard = shards[earlier.index] // An explicit shard is part of a content identity.
+			}
 			refused := earlier
 			refused.batch.Number = history.NewBatchNumber(refusedStream, index)
 			switch choice := random.IntN(50); {
