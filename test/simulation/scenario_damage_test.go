@@ -69,10 +69,10 @@ func evictPageCache(budget *memory.Budget) {
 	for class := range memory.ClassCount {
 		// No single reservation may have the last part of a class, so small ones fill that.
 		maxBytes := budget.GetMaxReservationBytes(class)
-		for _, byteCount := range append([]int64{maxBytes}, slices.Repeat([]int64{maxBytes / 100}, 14)...) {
+		for _, byteCount := range append([]int64{maxBytes - budget.GetReservedBytes(class)}, slices.Repeat([]int64{maxBytes / 100}, 14)...) {
 			reservation := budget.NewReservation(class, "eviction")
 			defer reservation.Release()
-			_ = reservation.TryGrow(byteCount) // What the worker has reserved itself shrinks the cache just as well.
+			_ = reservation.TryGrow(byteCount) // A refusal means that the class is full.
 		}
 	}
 }
@@ -81,8 +81,8 @@ func evictPageCache(budget *memory.Budget) {
 func (c *cluster) damageQuery(kind vfstest.Damage, suffix string) (*machine, *readFault) {
 	const maxAttemptCount = 50
 	for attempt := range maxAttemptCount {
-		// A query makes some tens of reads. The bound shrinks until the fault is among them.
-		victim, fault := drawElement(c.random, c.workers), &readFault{kind: kind, suffix: suffix, skipCount: c.random.IntN(1 + 64>>attempt)}
+		// A query makes a few reads. The bound shrinks until the fault is among them.
+		victim, fault := drawElement(c.random, c.workers), &readFault{kind: kind, suffix: suffix, skipCount: c.random.IntN(1 + 16>>attempt)}
 		if suffix == logSuffix {
 			// A copy that no query has read lately leaves its batches in the log, until the next query.
 			time.Sleep(11 * time.Second)
