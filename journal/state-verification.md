@@ -1,5 +1,7 @@
 # Verifying state.db after the start
 
+This is the store of release 0.1.0. [catalog-store.md](catalog-store.md) describes what replaced it.
+
 ## Problem
 
 A coordinator verified every pair before it served, so its restart time grew with batches: an extrapolated 8 minutes after
