@@ -136,16 +136,20 @@ func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.Ba
 	c.pending.Put(c.newIdentityKey(&batch.Identity), record.encode())
 }
 
-// classifyByShardContent also finds equal content that reached the same shard without a shard in its
-// identity, which is how release 0.1.0 remembered every digest.
+// classifyByShardContent remembers the first batch with some content without its shard, as release 0.1.0 did, so
+// a request that names no shard is a duplicate of it. Only the same content in further shards needs keys with a shard.
 func (c *identityCheck) classifyByShardContent(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
-	unscoped := catalog.BatchSummary{Identity: catalog.NewContentIdentity(batch.Identity.Hash, "")}
-	if original := c.findOriginal(&unscoped.Identity); original != nil {
-		if e := c.extents[original.batch.Extent]; c.isInGroup(original.batch) || e != nil && e.Shard == batch.Identity.Shard {
-			return c.classifyRepeat(&unscoped, "the content digest")
-		}
+	unscoped := *batch
+	unscoped.Identity = catalog.NewContentIdentity(batch.Identity.Hash, "")
+	var isFirstInOtherShard bool
+	if first := c.findOriginal(&unscoped.Identity); first != nil && !c.isInGroup(first.batch) {
+		e := c.extents[first.batch.Extent] // If it has expired, so have the equal records of any other shard.
+		isFirstInOtherShard = e != nil && e.Shard != batch.Identity.Shard
 	}
-	return c.classifyByKey(batch, id)
+	if isFirstInOtherShard || c.findOriginal(&batch.Identity) != nil {
+		return c.classifyByKey(batch, id)
+	}
+	return c.classifyByKey(&unscoped, id)
 }
 
 func (c *identityCheck) classifyByKey(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
