@@ -126,7 +126,7 @@ func (r *Recorder) retryWrite(ctx context.Context, random *rand.Rand, request wr
 func (r *Recorder) newWriter(identity identityKind) client {
 	stream, refusedStream := r.allocateStream(), r.allocateStream()
 	return func(ctx context.Context, random *rand.Rand) {
-		var batchIDs, shards []string
+		var batchIDs []string
 		for index := 0; r.sleepThinkTime(ctx, random, 1); index++ {
 			request := newWriteRequest(history.Events, identity, stream, index)
 			request.shard = ChooseElement(random, "", "", "", "shared")
@@ -134,12 +134,9 @@ func (r *Recorder) newWriter(identity identityKind) client {
 			if batchID == "" {
 				return
 			}
-			batchIDs, shards = append(batchIDs, batchID), append(shards, request.shard)
+			batchIDs = append(batchIDs, batchID)
 
 			earlier := newWriteRequest(history.Events, identity, stream, random.IntN(index+1))
-			if identity == contentIdentity {
-				earlier.shard = shards[earlier.index] // An explicit shard is part of a content identity.
-			}
 			refused := earlier
 			refused.batch.Number = history.NewBatchNumber(refusedStream, index)
 			switch choice := random.IntN(50); {
