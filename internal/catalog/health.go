@@ -19,8 +19,8 @@ type DiskSpace struct {
 	FreeBytes, TotalBytes int64
 }
 
-// getReserveBytes returns the space that new extents must leave free, so that the
-// open ones can still be sealed and their logs turned into segments.
+// getReserveBytes returns the space that appends must leave free, so that
+// logs can still be turned into segments, which are several times smaller.
 func (d DiskSpace) getReserveBytes() int64 {
 	const reserveDivisor, maxReserveBytes = 50, 1 << 30
 	return min(d.TotalBytes/reserveDivisor, maxReserveBytes)

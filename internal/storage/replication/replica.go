@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/store"
@@ -24,6 +25,9 @@ var (
 // Register adds the replica's procedures to mux.
 func (n *Node) Register(mux *rpc.Mux) {
 	appendProcedure.Handle(mux, func(ctx context.Context, group *store.Group) (*struct{}, error) {
+		if space := n.diskSpace.Load(); space.IsBelowReserve() {
+			return nil, errcode.New(errcode.DiskUnavailable, "disk is full: %d of %d bytes are free", space.FreeBytes, space.TotalBytes)
+		}
 		return nil, n.store.Append(ctx, group)
 	})
 	n.detector.Register(mux, nil)

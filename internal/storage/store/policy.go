@@ -53,6 +53,14 @@ func (p Policy) applyBudget(resources Resources) Policy {
 	return p
 }
 
+// applyDiskSize keeps logs small on a small disk. A log is freed only once all its batches are in segment
+// files, so with large logs a nearly full disk would spend its last bytes on segments and get nothing back.
+func (p Policy) applyDiskSize(totalBytes int64) Policy {
+	const minLogCount = 256
+	p.LogBytes = int(min(int64(p.LogBytes), totalBytes/minLogCount))
+	return p
+}
+
 // applyJitter lowers the thresholds by up to half, as a function of seed. Workers
 // with equal traffic would otherwise all build, merge and write in the same second.
 func (p Policy) applyJitter(seed uint64) Policy {

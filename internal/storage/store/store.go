@@ -60,6 +60,9 @@ func Open(config Config) (*Store, error) {
 	if err := config.FS.MakeDirectory(config.Directory); err != nil {
 		return nil, err
 	}
+	if space, err := config.FS.GetSpace(config.Directory); err == nil && space.TotalBytes > 0 {
+		config.Policy = config.Policy.applyDiskSize(space.TotalBytes)
+	}
 	directoryLock, err := config.FS.Lock(config.Directory)
 	if err != nil {
 		return nil, err
