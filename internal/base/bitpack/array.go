@@ -59,7 +59,7 @@ func (a *Array) Repack(values []uint32) {
 	size := 0
 	for chunk := range slices.Chunk(values, BlockSize) {
 		block := Block{Offset: uint32(size)}
-		block.Min, block.Max = findBounds(chunk)
+		block.Min, block.Max = FindBounds(chunk)
 		a.Blocks = append(a.Blocks, block)
 		size += block.getWidth() * bytesPerBit
 	}
@@ -76,7 +76,8 @@ func NewZeros(valueCount int) Array {
 	return Array{Blocks: make([]Block, CountBlocks(valueCount)), Data: make([]byte, paddingBytes)}
 }
 
-func findBounds(values []uint32) (low, high uint32) {
+// FindBounds returns the minimum and the maximum of at least one value.
+func FindBounds(values []uint32) (low, high uint32) {
 	low, high = values[0], values[0]
 	for _, value := range values {
 		low, high = min(low, value), max(high, value)

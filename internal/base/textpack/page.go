@@ -41,15 +41,15 @@ func (p Page) AppendText(buffer []byte, index int) (_ []byte, nextOffset int) {
 	count := 0
 	nextOffset = p.findBucket(index / BucketSize)
 	for range index%BucketSize + 1 {
-		current := p.Table.parseEntry(p.Data, nextOffset)
+		current := p.Table.parseEntry(p.Data, int32(nextOffset))
 		for count > 0 && contributors[count-1].prefixLength >= current.prefixLength {
 			count--
 		}
-		contributors[count], count, nextOffset = current, count+1, current.end
+		contributors[count], count, nextOffset = current, count+1, int(current.end)
 	}
 	start := len(buffer)
 	for _, current := range contributors[:count] {
-		buffer = p.Table.appendSuffix(buffer[:start+current.prefixLength], p.Data, current.start, current.end)
+		buffer = p.Table.appendSuffix(buffer[:start+int(current.prefixLength)], p.Data, current)
 	}
 	return buffer, nextOffset
 }
@@ -57,6 +57,6 @@ func (p Page) AppendText(buffer []byte, index int) (_ []byte, nextOffset int) {
 // ReadNext replaces text with its successor, which is at offset. It also returns
 // the length of the prefix that has stayed the same, and the offset of the next text.
 func (p Page) ReadNext(text []byte, offset int) (_ []byte, prefixLength, nextOffset int) {
-	current := p.Table.parseEntry(p.Data, offset)
-	return p.Table.appendSuffix(text[:current.prefixLength], p.Data, current.start, current.end), current.prefixLength, current.end
+	current := p.Table.parseEntry(p.Data, int32(offset))
+	return p.Table.appendSuffix(text[:current.prefixLength], p.Data, current), int(current.prefixLength), int(current.end)
 }

@@ -37,6 +37,10 @@ type Table struct {
 
 type header struct {
 	prefixLength, encodedLength uint8
+	// firstCode, unless it is 0, is the first code of every suffix with these lengths, and is not stored with them.
+	// That saves a byte of each ID, whose digits are a single symbol.
+	firstCode uint8
+	_         uint8
 }
 
 // OpenTable returns the Table of Chunk.Table, which must start at a multiple
@@ -52,48 +56,49 @@ func (t *Table) getBytes() []byte { return (*[unsafe.Sizeof(Table{})]byte)(unsaf
 
 // entry is one encoded text, whose suffix is page[start:end].
 type entry struct {
-	prefixLength, start, end int
+	prefixLength, start, end int32
+	firstCode                uint8
 }
 
-func (t *Table) parseEntry(page []byte, offset int) entry {
+func (t *Table) parseEntry(page []byte, offset int32) entry {
 	if t != nil {
 		code := page[offset]
 		if offset++; code != escapeCode {
 			lengths := t.headers[code]
-			return entry{int(lengths.prefixLength), offset, offset + int(lengths.encodedLength)}
+			return entry{int32(lengths.prefixLength), offset, offset + int32(lengths.encodedLength), lengths.firstCode}
 		}
 	}
 	return parseVarintEntry(page, offset)
 }
 
-func parseVarintEntry(page []byte, offset int) entry {
+func parseVarintEntry(page []byte, offset int32) entry {
 	if first, second := page[offset], page[offset+1]; (first|second)&0x80 == 0 {
-		return entry{int(first), offset + 2, offset + 2 + int(second)}
+		return entry{prefixLength: int32(first), start: offset + 2, end: offset + 2 + int32(second)}
 	}
 	prefixLength, prefixSize := binary.Uvarint(page[offset:])
-	encodedLength, lengthSize := binary.Uvarint(page[offset+prefixSize:])
-	start := offset + prefixSize + lengthSize
-	return entry{int(prefixLength), start, start + int(encodedLength)}
+	encodedLength, lengthSize := binary.Uvarint(page[int(offset)+prefixSize:])
+	start := offset + int32(prefixSize+lengthSize)
+	return entry{prefixLength: int32(prefixLength), start: start, end: start + int32(encodedLength)}
 }
 
-// appendSuffix appends the suffix that page[start:end] encodes. It may overwrite the spare capacity of text.
-func (t *Table) appendSuffix(text, page []byte, start, end int) []byte {
-	if t == nil {
+// appendSuffix appends the suffix of an entry of page. It may overwrite the spare capacity of text.
+func (t *Table) appendSuffix(text, page []byte, encoded entry) []byte {
+	start, end, code := int(encoded.start), int(encoded.end), encoded.firstCode
+	if t == nil || start == end && code == 0 {
 		return append(text, page[start:end]...)
 	}
+	if code == 0 {
+		code, start = page[start], start+1
+	}
 	const maxSymbolBytes = maxLiteralLength + maxDigitCount
-	for length := len(text); ; {
-		if start >= end {
-			return text[:length]
-		}
+	for length := len(text); ; code, start = page[start], start+1 {
 		if cap(text)-length < maxSymbolBytes {
 			text = slices.Grow(text[:length], maxSymbolBytes)
 		}
-		code, output := page[start], (*[maxSymbolBytes]byte)(text[length:length+maxSymbolBytes])
+		output := (*[maxSymbolBytes]byte)(text[length : length+maxSymbolBytes])
 		binary.LittleEndian.PutUint64(output[:], t.literals[code])
 		literalLength, digitCount := int(t.literalLengths[code]), int(t.digitCounts[code])
-		start, length = start+1, length+literalLength
-		switch {
+		switch length += literalLength; {
 		case digitCount == 0:
 		case code != escapeCode:
 			// The low nibbles hold the first half of the digits, so no bits have to be spread.
@@ -105,6 +110,9 @@ func (t *Table) appendSuffix(text, page []byte, start, end int) []byte {
 			verbatim := page[start+1:][:page[start]]
 			text = append(text[:length], verbatim...)
 			start, length = start+1+len(verbatim), len(text)
+		}
+		if start >= end {
+			return text[:length]
 		}
 	}
 }

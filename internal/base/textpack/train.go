@@ -54,18 +54,23 @@ func train(input []byte, entries []entry) *encoder {
 	return trained
 }
 
-// drawSample returns entries in a scattered order, so that each prefix of the result is a sample too.
-func drawSample(input []byte, entries []entry) (sample []entry) {
+// span is input[start:end].
+type span struct {
+	start, end int
+}
+
+// drawSample returns suffixes in a scattered order, so that each prefix of the result is a sample too.
+func drawSample(input []byte, entries []entry) (sample []span) {
 	const goldenRatio = 0x9e3779b9
 	for size, step := 0, uint32(1); size < min(sampleBytes, len(input)); step++ {
-		drawn := entries[uint64(step*goldenRatio)*uint64(len(entries))>>32]
-		drawn.end = min(drawn.end, drawn.start+maxSampleTextBytes)
+		source := entries[uint64(step*goldenRatio)*uint64(len(entries))>>32]
+		drawn := span{int(source.start), int(min(source.end, source.start+maxSampleTextBytes))}
 		sample, size = append(sample, drawn), size+drawn.end-drawn.start+1
 	}
 	return sample
 }
 
-func (e *encoder) countRuns(input []byte, sample []entry) (runCount int) {
+func (e *encoder) countRuns(input []byte, sample []span) (runCount int) {
 	for _, current := range sample {
 		for start := current.start; start < current.end; {
 			runStart, runEnd := e.findDigits(input, start, current.end)
@@ -77,7 +82,7 @@ func (e *encoder) countRuns(input []byte, sample []entry) (runCount int) {
 
 // proposeSymbols parses a part of sample that grows with round. It returns the symbols
 // that it used and the concatenations of adjacent ones, by descending number of bytes covered.
-func (e *encoder) proposeSymbols(input []byte, sample []entry, round int) []symbol {
+func (e *encoder) proposeSymbols(input []byte, sample []span, round int) []symbol {
 	counts := make(map[symbol]int, 4096)
 	isLastRound := round == roundCount-1
 	for _, current := range sample[:len(sample)*(round+1)/roundCount] {

@@ -53,7 +53,7 @@ func (w *Writer) AddText(text []byte) {
 	}
 	start := len(w.suffixes)
 	w.suffixes, w.previous = append(w.suffixes, text[prefixLength:]...), append(w.previous[:prefixLength], text[prefixLength:]...)
-	w.entries = append(w.entries, entry{prefixLength, start, len(w.suffixes)})
+	w.entries = append(w.entries, entry{prefixLength: int32(prefixLength), start: int32(start), end: int32(len(w.suffixes))})
 }
 
 // CountCommonPrefix returns the number of leading bytes in which a and b are equal.
@@ -76,17 +76,17 @@ func (w *Writer) Flush() {
 		return
 	}
 	chunk := Chunk{TextCount: len(w.entries)}
-	var headerCodes *headerCodes
+	var headers *headerIndex
 	if len(w.suffixes) >= minCompressedBytes {
 		table := w.compressSuffixes()
-		headerCodes, chunk.Table = table.chooseHeaders(w.entries), table.getBytes()
+		headers, chunk.Table = table.chooseHeaders(w.entries), table.getBytes()
 	}
 	bucketsPerPage := maxMeanPageBytes * len(w.entries) / BucketSize / (len(w.suffixes) + len(w.entries))
 	chunk.PageShift = bits.Len(uint(max(bucketsPerPage, 1)*BucketSize)) - 1
 	w.spare = slices.Grow(w.spare[:0], len(w.suffixes)+3*len(w.entries)+2*paddingBytes)
 	for entries := range slices.Chunk(w.entries, 1<<chunk.PageShift) {
 		start := len(w.spare)
-		w.spare = appendPage(w.spare, entries, w.suffixes, headerCodes)
+		w.spare = appendPage(w.spare, entries, w.suffixes, headers)
 		chunk.Pages = append(chunk.Pages, w.spare[start:])
 	}
 	w.Emit(chunk)
@@ -99,43 +99,59 @@ func (w *Writer) compressSuffixes() *Table {
 	trained, encoded := train(w.suffixes, w.entries), w.spare[:0]
 	for index := range w.entries {
 		current, start := &w.entries[index], len(encoded)
-		encoded = trained.appendEncoded(encoded, w.suffixes, current.start, current.end)
-		current.start, current.end = start, len(encoded)
+		encoded = trained.appendEncoded(encoded, w.suffixes, int(current.start), int(current.end))
+		if current.start, current.end = int32(start), int32(len(encoded)); start < len(encoded) {
+			current.firstCode = encoded[start]
+		}
 	}
 	w.suffixes, w.spare = encoded, w.suffixes
 	return &trained.table
 }
 
-// headerCodes holds the index in Table.headers of each pair of lengths, or escapeCode.
-type headerCodes [256][256]uint8
+// headerIndex describes the entries with each pair of a prefix length and an encoded length.
+type headerIndex [maxHeaderLength][maxHeaderLength]headerUse
 
-func (e entry) hasShortLengths() bool { return e.prefixLength|(e.end-e.start) < 256 }
+const maxHeaderLength = 128
 
-func (t *Table) chooseHeaders(entries []entry) *headerCodes {
-	counts := new([256][256]uint32)
-	var used []header
+type headerUse struct {
+	count uint32
+	// code is the index in Table.headers, or escapeCode.
+	code, firstCode uint8
+}
+
+// findUse returns nil if the entry is too long for a header.
+func (h *headerIndex) findUse(current entry) *headerUse {
+	if current.prefixLength|(current.end-current.start) >= maxHeaderLength {
+		return nil
+	}
+	return &h[current.prefixLength][current.end-current.start]
+}
+
+func (t *Table) chooseHeaders(entries []entry) *headerIndex {
+	index := new(headerIndex)
+	var distinct []entry
 	for _, current := range entries {
-		if current.hasShortLengths() {
-			lengths := header{uint8(current.prefixLength), uint8(current.end - current.start)}
-			count := &counts[lengths.prefixLength][lengths.encodedLength]
-			if *count++; *count == 1 {
-				used = append(used, lengths)
+		if use := index.findUse(current); use != nil {
+			if use.count++; use.count == 1 {
+				distinct, use.firstCode = append(distinct, current), current.firstCode
+			} else if use.firstCode != current.firstCode {
+				use.firstCode = 0
 			}
 		}
 	}
-	slices.SortStableFunc(used, func(a, b header) int {
-		return cmp.Compare(counts[b.prefixLength][b.encodedLength], counts[a.prefixLength][a.encodedLength])
-	})
-	codes := new(headerCodes)
-	for index, lengths := range used {
-		codes[lengths.prefixLength][lengths.encodedLength] = uint8(min(index, escapeCode))
+	slices.SortStableFunc(distinct, func(a, b entry) int { return cmp.Compare(index.findUse(b).count, index.findUse(a).count) })
+	for code, current := range distinct {
+		use := index.findUse(current)
+		if use.code = uint8(min(code, escapeCode)); code < escapeCode {
+			storedLength := uint8(current.end-current.start) - min(use.firstCode, 1)
+			t.headers[code] = header{prefixLength: uint8(current.prefixLength), encodedLength: storedLength, firstCode: use.firstCode}
+		}
 	}
-	copy(t.headers[:escapeCode], used)
-	return codes
+	return index
 }
 
-// appendPage appends the Page of entries. codes is nil if the chunk has no Table.
-func appendPage(output []byte, entries []entry, suffixes []byte, codes *headerCodes) []byte {
+// appendPage appends the Page of entries. headers is nil if the chunk has no Table.
+func appendPage(output []byte, entries []entry, suffixes []byte, headers *headerIndex) []byte {
 	start := len(output)
 	offsets := make([]int, 0, len(entries)/BucketSize+1)
 	for index, current := range entries {
@@ -143,9 +159,9 @@ func appendPage(output []byte, entries []entry, suffixes []byte, codes *headerCo
 			offsets = append(offsets, len(output)-start)
 		}
 		code := uint8(escapeCode)
-		if codes != nil {
-			if current.hasShortLengths() {
-				code = codes[current.prefixLength][current.end-current.start]
+		if headers != nil {
+			if use := headers.findUse(current); use != nil && use.code != escapeCode {
+				code, current.start = use.code, current.start+int32(min(use.firstCode, 1))
 			}
 			output = append(output, code)
 		}

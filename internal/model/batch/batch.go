@@ -12,6 +12,9 @@ import (
 type Batch struct {
 	RowCount int
 	Vectors  []Vector
+	// Layout is that of the batch's table. It travels with the batch, so that every
+	// copy builds its segments alike, also after a restart and without the catalog.
+	Layout schema.Layout
 }
 
 // New returns an empty batch with one vector per column of table, in the table's order.
@@ -20,7 +23,7 @@ func New(table *schema.Table) *Batch {
 	for index, column := range table.Columns {
 		vectors[index] = Vector{Column: column.ID, Type: column.Type.GetStorageType()}
 	}
-	return &Batch{Vectors: vectors}
+	return &Batch{Vectors: vectors, Layout: table.Layout}
 }
 
 // FindVector returns the vector of column, or nil if the batch has none.

@@ -16,12 +16,14 @@ import (
 
 // The encoded form, in which counts are varints and integer lists are frames (see putIntegers):
 //
-//	batch:  "SSB" | version (1 byte) | CRC-32C of the rest (4) | row count | vector count | vector...
+//	batch:  "SSB" | version (1 byte) | CRC-32C of the rest (4) | row count | vector count | vector... | layout
+//	layout: row order | key column | cluster column, in version 2, which only a batch with a Layout has
 //	vector: column ID | type | NULL count | NULL rows | numbers or text
 //	text:   length of each row | size of the S2 block | S2 block of the concatenated rows
 const (
 	magic          = "SSB"
 	formatVersion  = 1
+	layoutVersion  = 2
 	checksumOffset = len(magic) + 1
 	headerBytes    = checksumOffset + crc32c.Size
 )
@@ -34,9 +36,16 @@ func Encode(b *Batch) []byte {
 	for index := range b.Vectors {
 		putVector(&writer, &b.Vectors[index])
 	}
+	version := byte(formatVersion)
+	if b.Layout != (schema.Layout{}) {
+		version = layoutVersion
+		writer.PutUint(uint64(b.Layout.Order))
+		writer.PutUint(uint64(b.Layout.KeyColumn))
+		writer.PutUint(uint64(b.Layout.ClusterColumn))
+	}
 	encoded := writer.Buffer
 	copy(encoded, magic)
-	encoded[len(magic)] = formatVersion
+	encoded[len(magic)] = version
 	binary.LittleEndian.PutUint32(encoded[checksumOffset:], crc32c.Compute(encoded[headerBytes:]))
 	return encoded
 }
@@ -68,9 +77,9 @@ func verifyHeader(encoded []byte) error {
 	switch {
 	case len(encoded) < headerBytes || !bytes.HasPrefix(encoded, []byte(magic)):
 		return errcode.New(errcode.InvalidInput, "encoded batch does not start with %q and a checksum", magic)
-	case encoded[len(magic)] != formatVersion:
-		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d",
-			encoded[len(magic)], formatVersion)
+	case encoded[len(magic)] != formatVersion && encoded[len(magic)] != layoutVersion:
+		return errcode.New(errcode.InvalidInput, "batch format version %d is not supported, expected %d or %d",
+			encoded[len(magic)], formatVersion, layoutVersion)
 	case binary.LittleEndian.Uint32(encoded[checksumOffset:]) != crc32c.Compute(encoded[headerBytes:]):
 		return errcode.New(errcode.InvalidInput, "encoded batch of %d bytes fails its checksum", len(encoded))
 	}
@@ -100,6 +109,9 @@ func DecodeWithBudget(encoded []byte, reserve func(byteCount int64) error) (*Bat
 		if err := decoder.readVector(&decoded.Vectors[index]); err != nil {
 			return nil, err
 		}
+	}
+	if layout := &decoded.Layout; encoded[len(magic)] == layoutVersion {
+		layout.Order, layout.KeyColumn, layout.ClusterColumn = schema.RowOrder(reader.ReadUint()), schema.ColumnID(reader.ReadUint()), schema.ColumnID(reader.ReadUint())
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, errcode.New(errcode.InvalidInput, "encoded batch: %w", err)

@@ -86,8 +86,10 @@ func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult,
 
 func newPendingBatch(ctx context.Context, request *AppendRequest) *pendingBatch {
 	pending := &pendingBatch{ctx: ctx, encoded: request.Encoded, done: make(chan struct{})}
-	if pending.encoded == nil {
-		pending.encoded = batch.Encode(request.Batch)
+	// The catalog decides the layout, whatever a client has encoded.
+	if records := *request.Batch; pending.encoded == nil || records.Layout != request.Table.Layout {
+		records.Layout = request.Table.Layout
+		pending.encoded = batch.Encode(&records)
 	}
 	pending.summary = catalog.BatchSummary{
 		Identity:    request.Identity,

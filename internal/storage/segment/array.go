@@ -28,7 +28,7 @@ type Array struct {
 var zeroPage = bitpack.NewZeros(PageValues)
 
 func (s *Segment) openArray(tag pagefile.Tag, valueCount int) Array {
-	opened := Array{pages: s.openSection(tag), valueCount: valueCount}
+	opened := Array{pages: s.openCompressible(tag), valueCount: valueCount}
 	if valueCount > PageValues {
 		opened.bounds = s.openSection(tag | pageBoundsFlag)
 	}
@@ -43,6 +43,9 @@ func (a *Array) ReadPage(pageIndex int) bitpack.Array {
 	blockCount := min(bitpack.CountBlocks(a.valueCount)-pageIndex*PageBlocks, PageBlocks)
 	if a.pages.isAbsent() {
 		return bitpack.Array{Blocks: zeroPage.Blocks[:blockCount], Data: zeroPage.Data}
+	}
+	if a.pages.isCompressed {
+		return *readCompressedPage(a.pages, pageIndex, min(a.valueCount-pageIndex*PageValues, PageValues), decodeArrayPage)
 	}
 	data := a.pages.readPage(pageIndex)
 	return bitpack.Array{
@@ -128,18 +131,27 @@ func writeArray(output *pagefile.Writer, tag pagefile.Tag, values []uint32) {
 	if !slices.ContainsFunc(values, func(value uint32) bool { return value != 0 }) {
 		return
 	}
-	pages := output.AddSection(tag)
-	var pageBounds []bitpack.Range
 	var packed bitpack.Array
 	var page []byte
-	for chunk := range slices.Chunk(values, PageValues) {
+	writePages(output, tag, 0, values, func(chunk []uint32) ([]byte, bitpack.Range) {
 		packed.Repack(chunk)
 		bounds := bitpack.Range{Min: bitpack.MaxValue}
 		for _, block := range packed.Blocks {
 			bounds.Min, bounds.Max = min(bounds.Min, block.Min), max(bounds.Max, block.Max)
 		}
-		page, pageBounds = append(append(page[:0], viewBytes(packed.Blocks)...), packed.Data...), append(pageBounds, bounds)
+		page = append(append(page[:0], viewBytes(packed.Blocks)...), packed.Data...)
+		return page, bounds
+	})
+}
+
+// writePages writes the two sections of an Array. flags apply to that of the pages.
+func writePages(output *pagefile.Writer, tag, flags pagefile.Tag, values []uint32, encodePage func([]uint32) ([]byte, bitpack.Range)) {
+	pages := output.AddSection(tag | flags)
+	var pageBounds []bitpack.Range
+	for chunk := range slices.Chunk(values, PageValues) {
+		page, bounds := encodePage(chunk)
 		pages.AddPage(page)
+		pageBounds = append(pageBounds, bounds)
 	}
 	if pages.Flush(); len(pageBounds) > 1 {
 		output.WriteSection(tag|pageBoundsFlag, viewBytes(pageBounds))

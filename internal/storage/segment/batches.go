@@ -1,21 +1,55 @@
 package segment
 
 import (
+	"math/bits"
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/huffpack"
 )
 
-func (s *Segment) openBatchIndexes() Array {
-	return s.openArray(newTag(0, batchIndexesSection), s.CountRows())
-}
+// Key order scatters every batch over the whole segment, so a row's batch would take up to 12 bits.
+// But a batch is a short span of time. A large segment therefore stores the usual batch of each slot
+// of time codes, and for each row the compressed difference from that, which is 0 unless the record was late.
+const batchSlotBits = 12
 
-// AppendBatchIndexes appends the index of the batch of each row of one page of rows.
-func (s *Segment) AppendBatchIndexes(buffer []uint32, pageIndex int) []uint32 {
-	indexes := s.openBatchIndexes()
-	return indexes.AppendPage(buffer, pageIndex)
+func getBatchSlotShift(timeColumn *columnHeader) int {
+	return max(bits.Len32(timeColumn.distinctCount)-batchSlotBits, 0)
 }
 
 // CountPages returns the number of pages of each Array that has a value per row.
 func (s *Segment) CountPages() int { return (s.CountRows() + PageValues - 1) / PageValues }
+
+// readBatchIndexes returns the index of the batch of each row of one page.
+func (s *Segment) readBatchIndexes(pageIndex int) bitpack.Array {
+	differences := s.openSection(newTag(0, batchDifferencesSection))
+	if differences.isAbsent() {
+		indexes := s.openArray(newTag(0, batchIndexesSection), s.CountRows())
+		return indexes.ReadPage(pageIndex)
+	}
+	return *readCompressedPage(differences, pageIndex, s.countPageRows(pageIndex), func(data []byte, indexes []uint32) (*bitpack.Array, int, error) {
+		if err := huffpack.Decode(data, indexes); err != nil {
+			return nil, 0, err
+		}
+		timeColumn, batchCount := s.GetColumn(s.header.timeColumn), uint32(s.CountBatches())
+		slots, shift := s.openArray(newTag(0, usualBatchesSection), 1<<batchSlotBits), getBatchSlotShift(timeColumn.header)
+		usualBatches := slots.AppendAll(nil)
+		for row, code := range timeColumn.Codes.AppendPage(nil, pageIndex) {
+			indexes[row] += usualBatches[code>>shift] - batchCount
+		}
+		return packPage(indexes)
+	})
+}
+
+func (s *Segment) countPageRows(pageIndex int) int {
+	return min(s.CountRows()-pageIndex*PageValues, PageValues)
+}
+
+// AppendBatchIndexes appends the index of the batch of each row of one page of rows.
+func (s *Segment) AppendBatchIndexes(buffer []uint32, pageIndex int) []uint32 {
+	page := s.readBatchIndexes(pageIndex)
+	return page.AppendAll(buffer, s.countPageRows(pageIndex))
+}
 
 // MatchRows clears the bits of the rows that are not in the slice. masks has one element for each block of one page of rows.
 func (s Slice) MatchRows(pageIndex int, masks []bitpack.Mask) {
@@ -23,8 +57,7 @@ func (s Slice) MatchRows(pageIndex int, masks []bitpack.Mask) {
 		clear(masks)
 		return
 	}
-	indexes := s.Segment.openBatchIndexes()
-	page, bounds := indexes.ReadPage(pageIndex), bitpack.Range{Min: uint32(s.StartBatch), Max: uint32(s.EndBatch - 1)}
+	page, bounds := s.Segment.readBatchIndexes(pageIndex), bitpack.Range{Min: uint32(s.StartBatch), Max: uint32(s.EndBatch - 1)}
 	for block := range masks {
 		if !masks[block].IsEmpty() {
 			page.Match(block, bounds, &masks[block])
@@ -32,7 +65,34 @@ func (s Slice) MatchRows(pageIndex int, masks []bitpack.Mask) {
 	}
 }
 
-// writeBatchIndexes writes the batch of each row, given in stored order.
-func (b *builder) writeBatchIndexes(indexes []uint32) {
-	writeArray(b.output, newTag(0, batchIndexesSection), indexes)
+func (b *builder) writeBatchIndexes() {
+	indexes, timeColumn, batchCount := b.source.readBatchIndexes(), b.findColumn(b.header.timeColumn), uint32(len(b.batchStarts)-1)
+	if b.rowCount < minCompressedRows || timeColumn == nil || batchCount == 1 {
+		writeArray(b.output, newTag(0, batchIndexesSection), b.reorderRows(indexes))
+		return
+	}
+	codes, shift := timeColumn.unpackCodes(b.rowCount), getBatchSlotShift(timeColumn.columnHeader)
+	// Boyer and Moore's vote finds the batch that most rows of a slot have, if there is one.
+	usualBatches, votes := make([]uint32, 1<<batchSlotBits), make([]int32, 1<<batchSlotBits)
+	for row, code := range codes {
+		switch slot := code >> shift; {
+		case usualBatches[slot] == indexes[row]:
+			votes[slot]++
+		case votes[slot] > 0:
+			votes[slot]--
+		default:
+			usualBatches[slot] = indexes[row]
+		}
+	}
+	for row, code := range codes {
+		indexes[row] += batchCount - usualBatches[code>>shift]
+	}
+	writeArray(b.output, newTag(0, usualBatchesSection), usualBatches)
+	pages, encoder := b.output.AddSection(newTag(0, batchDifferencesSection)), new(huffpack.Encoder)
+	var page []byte
+	for differences := range slices.Chunk(gather(codes, indexes, b.sourceRows), PageValues) {
+		page = encoder.Append(page[:0], differences, huffpack.Identity)
+		pages.AddPage(page)
+	}
+	pages.Flush()
 }

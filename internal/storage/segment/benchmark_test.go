@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -120,7 +121,7 @@ func describeSections(t testing.TB, data []byte, rowCount int) (description stri
 			description, previousColumn = description+fmt.Sprintf("\ncolumn %d:", column), column
 		}
 		if size := float64(file.FindSection(tag).CountBytes()) / float64(rowCount); size >= 0.005 {
-			description += fmt.Sprintf(" kind %d %.2f,", uint16(tag>>32), size)
+			description += fmt.Sprintf(" kind %d%s %.2f,", uint16(tag>>32), strings.Repeat("c", int(tag&2)/2), size)
 		}
 	}
 	return description

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
@@ -31,6 +32,13 @@ func (s batchSource) listColumns() map[schema.ColumnID]value.Type {
 		}
 	}
 	return types
+}
+
+func (s batchSource) getLayout() (layout schema.Layout) {
+	for _, source := range s {
+		layout = cmp.Or(source.Layout, layout)
+	}
+	return layout
 }
 
 func (s batchSource) listBatchSizes() []int {

@@ -15,6 +15,7 @@ import (
 
 // Options control how a segment is built. They never change an answer.
 type Options struct {
+	// Layout, unless it is zero, overrides the one that the newest batch or segment declares.
 	Layout schema.Layout
 	// Parallelism is the number of columns that are encoded at once; 0 means 1.
 	Parallelism int
@@ -24,6 +25,8 @@ type Options struct {
 type source interface {
 	// listColumns returns the type of every column that any row has a vector for.
 	listColumns() map[schema.ColumnID]value.Type
+	// getLayout returns the layout that was declared last.
+	getLayout() schema.Layout
 	// listBatchSizes returns the number of rows of each batch.
 	listBatchSizes() []int
 	// readBatchIndexes returns the index of each row's batch.
@@ -47,13 +50,15 @@ type builder struct {
 	columns []*draftColumn
 	// measures are the columns that are likely to be summed.
 	measures []*draftColumn
+	// order is never schema.AutomaticOrder, if there is a key column.
+	order schema.RowOrder
 	// sourceRows holds the source row of each stored row. It is nil if they are equal.
 	sourceRows []uint32
 }
 
 func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, options Options) error {
 	b := &builder{output: output, source: rows, options: options}
-	b.batchStarts = []uint32{0}
+	b.header.declared, b.batchStarts = cmp.Or(options.Layout, rows.getLayout()), []uint32{0}
 	for _, size := range rows.listBatchSizes() {
 		b.rowCount += size
 		b.batchStarts = append(b.batchStarts, uint32(b.rowCount))
@@ -100,7 +105,7 @@ func (b *builder) writeColumns(ctx context.Context) (err error) {
 	slices.SortStableFunc(columns, func(a, b *draftColumn) int { return cmp.Compare(b.estimateCost(), a.estimateCost()) })
 	return b.runTasks(ctx, len(columns)+1, func(index int) {
 		if index == len(columns) {
-			b.writeBatchIndexes(b.reorderRows(b.source.readBatchIndexes()))
+			b.writeBatchIndexes()
 		} else if column := columns[index]; column.isPacked() || b.writeDictionary(ctx, column) {
 			b.writeRows(column)
 		}
@@ -129,13 +134,13 @@ func (b *builder) writeDictionary(ctx context.Context, column *draftColumn) bool
 	if b.source.readColumn(ctx, column); cpu.Yield(ctx) != nil {
 		return false
 	}
-	column.finishDictionary()
+	b.finishDictionary(column)
 	for _, write := range dictionaryIndexWriters {
 		if write(b, column); cpu.Yield(ctx) != nil {
 			return false
 		}
 	}
-	column.writeCounts()
+	b.writeCounts(column)
 	column.hashes = nil
 	if column.valueType != value.Bigint {
 		column.numbers = nil
@@ -147,11 +152,12 @@ func (b *builder) writeDictionary(ctx context.Context, column *draftColumn) bool
 func (b *builder) writeRows(column *draftColumn) {
 	codes := b.reorderRows(column.unpackCodes(b.rowCount))
 	column.codes = nil
-	writeArray(b.output, newTag(column.id, codesSection), codes)
+	b.writeCompressibleArray(newTag(column.id, codesSection), codes)
 	for _, write := range rowIndexWriters {
 		write(b, column, codes)
 	}
-	if !slices.Contains(b.measures, column) {
+	// Other tasks may still read the measures and the time column.
+	if !slices.Contains(b.measures, column) && column.id != b.header.timeColumn {
 		column.numbers, column.packedCodes = nil, bitpack.Array{}
 	}
 }

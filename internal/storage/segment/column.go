@@ -46,7 +46,7 @@ func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slo
 		c.texts = textDictionary{c.openSection(textChunksSection), c.openSection(textTablesSection), c.openSection(textPagesSection)}
 		return c
 	}
-	c.numbers, c.scale = c.openSection(numbersSection), stored.getScale()
+	c.numbers, c.scale = s.openCompressible(newTag(stored.id, numbersSection)), stored.getScale()
 	c.blockSumLows.section, c.blockSumHighs.section = c.openSection(blockSumLowsSection), c.openSection(blockSumHighsSection)
 	return c
 }

@@ -46,26 +46,26 @@ func (d *draftColumn) getHash(code int) keyhash.Hash {
 	return keyhash.Hasher{}.HashInt(d.numbers[code])
 }
 
-// finishDictionary writes the values, and sets counts.
-func (d *draftColumn) finishDictionary() {
-	if d.valueType == value.Text {
-		d.texts.finish()
-		d.texts = nil
+// finishDictionary writes the values of column, and sets its counts.
+func (b *builder) finishDictionary(column *draftColumn) {
+	if column.valueType == value.Text {
+		column.texts.finish()
+		column.texts = nil
 	} else {
-		writeNumbers(d.output, d.columnHeader, d.numbers)
+		b.writeNumbers(column)
 	}
-	d.counts = countCodes(d.codes, int(d.distinctCount)+1)
-	d.nullCount = d.counts[d.distinctCount]
+	column.counts = countCodes(column.codes, int(column.distinctCount)+1)
+	column.nullCount = column.counts[column.distinctCount]
 }
 
-// writeCounts writes Column.duplicatesBelow, and frees counts.
-func (d *draftColumn) writeCounts() {
-	total := uint32(0)
-	for code, count := range d.counts {
-		d.counts[code], total = total, total+count-1
+// writeCounts writes Column.duplicatesBelow, and frees the counts.
+func (b *builder) writeCounts(column *draftColumn) {
+	counts, total := column.counts, uint32(0)
+	for code, count := range counts {
+		counts[code], total = total, total+count-1
 	}
-	writeArray(d.output, newTag(d.id, duplicatesSection), d.counts)
-	d.counts = nil
+	b.writeCompressibleArray(newTag(column.id, duplicatesSection), counts)
+	column.counts = nil
 }
 
 func (d *draftColumn) packCodes() {

@@ -20,12 +20,14 @@ type sectionKind uint16
 // The numbers are part of the format.
 const (
 	// These belong to column 0, that is, to the whole segment.
-	metadataSection      sectionKind = 1
-	batchIndexesSection  sectionKind = 2
-	runBitmapSection     sectionKind = 6
-	runsBelowSection     sectionKind = 7
-	runStartsSection     sectionKind = 8
-	clusterStartsSection sectionKind = 9
+	metadataSection         sectionKind = 1
+	batchIndexesSection     sectionKind = 2
+	batchDifferencesSection sectionKind = 3
+	usualBatchesSection     sectionKind = 4
+	runBitmapSection        sectionKind = 6
+	runsBelowSection        sectionKind = 7
+	runStartsSection        sectionKind = 8
+	clusterStartsSection    sectionKind = 9
 
 	codesSection          sectionKind = 16
 	duplicatesSection     sectionKind = 17
@@ -41,17 +43,20 @@ const (
 
 // A tag is
 //
-//	| column: 16 bits | kind: 16 bits | variant: 31 bits | page bounds: 1 bit |
+//	| column: 16 bits | kind: 16 bits | variant: 30 bits | compressed: 1 bit | page bounds: 1 bit |
 //
 // The variant tells sections of one kind apart, for example by a second column.
-const pageBoundsFlag pagefile.Tag = 1
+const (
+	pageBoundsFlag pagefile.Tag = 1
+	compressedFlag pagefile.Tag = 2
+)
 
 func newTag(column schema.ColumnID, kind sectionKind) pagefile.Tag {
 	return newVariantTag(column, kind, 0)
 }
 
 func newVariantTag(column schema.ColumnID, kind sectionKind, variant uint32) pagefile.Tag {
-	return pagefile.Tag(column)<<48 | pagefile.Tag(kind)<<32 | pagefile.Tag(variant)<<1
+	return pagefile.Tag(column)<<48 | pagefile.Tag(kind)<<32 | pagefile.Tag(variant)<<2
 }
 
 // The metadata section is a header, a columnHeader per column and the batch starts. Like
@@ -61,7 +66,8 @@ type header struct {
 	// Rows below runRowCount are in key order. They are the rows of the keys with at least minRunKeyCount rows.
 	runRowCount, runCount, minRunKeyCount uint32
 	timeColumn, keyColumn, clusterColumn  schema.ColumnID
-	_                                     [6]byte
+	// declared is the table's layout, which a later merge inherits.
+	declared schema.Layout
 }
 
 type columnHeader struct {

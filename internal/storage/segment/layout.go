@@ -16,6 +16,9 @@ const (
 	// maxClusterEntropy, in bits, excludes columns whose typical value has too few rows to fill a block.
 	maxClusterEntropy = 11
 	maxMeasures       = 2
+	// defaultOrder applies if the key determines the cluster at least as well as minDependence. See journal/row-order.md.
+	defaultOrder  = schema.KeyOrder
+	minDependence = 0.5
 )
 
 // sample is the values of some rows of one column.
@@ -60,7 +63,7 @@ func computeProfile(valueType value.Type, drawn sample) profile {
 	return result
 }
 
-// chooseLayout sets the profiles, the measures and the header's columns. It follows options.Layout as far as that is declared.
+// chooseLayout sets the profiles, the measures and the header's columns. It follows what the table declares.
 func (b *builder) chooseLayout() {
 	if b.rowCount < minOrderedRows {
 		return
@@ -73,7 +76,7 @@ func (b *builder) chooseLayout() {
 	timeColumn := b.chooseColumn(0, nil, func(column *draftColumn) float64 {
 		return convertToFloat(column.valueType == value.Timestamp)
 	})
-	declared := b.options.Layout
+	declared := b.header.declared
 	key := b.chooseColumn(declared.KeyColumn, []*draftColumn{timeColumn, b.findColumn(declared.ClusterColumn)}, func(column *draftColumn) float64 {
 		return column.scoreAsKey(size)
 	})
@@ -88,6 +91,11 @@ func (b *builder) chooseLayout() {
 		return column.scoreAsCluster(computeDependence(keySample, b.source.drawSample(column, size)))
 	})
 	b.header.timeColumn, b.header.keyColumn, b.header.clusterColumn = timeColumn.getID(), key.getID(), cluster.getID()
+	// A key that occurs with many clusters has as many runs, and then gains nothing from them.
+	if b.order = defaultOrder; cluster != nil && computeDependence(keySample, b.source.drawSample(cluster, size)) < minDependence {
+		b.order = schema.TimeOrder
+	}
+	b.order = cmp.Or(declared.Order, b.order)
 	for range maxMeasures {
 		if measure := b.chooseColumn(0, append([]*draftColumn{key, cluster}, b.measures...), (*draftColumn).scoreAsMeasure); measure != nil {
 			b.measures = append(b.measures, measure)

@@ -74,6 +74,13 @@ func (s sliceSource) listColumns() map[schema.ColumnID]value.Type {
 	return types
 }
 
+func (s sliceSource) getLayout() (layout schema.Layout) {
+	for _, input := range s {
+		layout = cmp.Or(input.Segment.header.declared, layout)
+	}
+	return layout
+}
+
 func (s sliceSource) listBatchSizes() (sizes []int) {
 	for _, input := range s {
 		for index := input.StartBatch; index < input.EndBatch; index++ {

@@ -7,8 +7,8 @@ import (
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/huffpack"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 const (
@@ -74,30 +74,84 @@ func (h *columnHeader) chooseScale(numbers []int64) {
 	h.decimalPlaces, h.step = 0, int64(max(step, 1))
 }
 
-// writeNumbers writes the dictionary of the ascending, distinct numbers.
-func writeNumbers(output *pagefile.Writer, stored *columnHeader, numbers []int64) {
+// writeNumbers writes the dictionary of a number column.
+func (b *builder) writeNumbers(column *draftColumn) {
+	numbers := column.numbers
 	if len(numbers) == 0 {
 		return
 	}
-	stored.chooseScale(numbers)
-	pages, scale := output.AddSection(newTag(stored.id, numbersSection)), stored.getScale()
-	scaled := make([]int64, min(len(numbers), numberPageSize))
+	column.chooseScale(numbers)
+	tag, scale, encodePage := newTag(column.id, numbersSection), column.getScale(), appendPackedNumbers
+	if b.rowCount >= minCompressedRows && len(numbers) >= numberPageSize && hasSmallGaps(numbers, scale) {
+		tag, encodePage = tag|compressedFlag, new(gapEncoder).appendPage
+	}
+	pages, scaled := b.output.AddSection(tag), make([]int64, min(len(numbers), numberPageSize))
 	var page []byte
 	for chunk := range slices.Chunk(numbers, numberPageSize) {
 		for index, number := range chunk {
 			scaled[index] = scale.encode(number)
 		}
-		packed := bitpack.PackSorted(scaled[:len(chunk)])
-		page = append(append(page[:0], viewBytes(packed.Blocks)...), viewBytes(packed.Words)...)
+		page = encodePage(page[:0], scaled[:len(chunk)])
 		pages.AddPage(page)
 	}
 	pages.Flush()
 }
 
+func appendPackedNumbers(page []byte, numbers []int64) []byte {
+	packed := bitpack.PackSorted(numbers)
+	return append(append(page, viewBytes(packed.Blocks)...), viewBytes(packed.Words)...)
+}
+
+// hasSmallGaps reports whether nearly all differences between the scaled numbers are at most bitpack.MaxValue.
+func hasSmallGaps(numbers []int64, scale numberScale) bool {
+	low, high := scale.encode(numbers[len(numbers)/100]), scale.encode(numbers[len(numbers)*99/100])
+	const margin = 16
+	return uint64(high-low)/uint64(len(numbers)) < bitpack.MaxValue/margin
+}
+
+// gapEncoder writes compressed pages of a dictionary. A page is a count, as many large gaps, and
+// a huffpack page of the gap before each number, which is 0 for a large one. The first number is a gap after 0.
+type gapEncoder struct {
+	encoder huffpack.Encoder
+	gaps    [numberPageSize]uint32
+}
+
+func (e *gapEncoder) appendPage(page []byte, numbers []int64) []byte {
+	prefix, previous := []int64{0}, int64(0)
+	for index, number := range numbers {
+		if e.gaps[index] = uint32(number - previous); uint64(number-previous)-1 >= bitpack.MaxValue {
+			e.gaps[index], prefix = 0, append(prefix, number-previous)
+		}
+		previous = number
+	}
+	prefix[0] = int64(len(prefix) - 1)
+	return e.encoder.Append(append(page, viewBytes(prefix)...), e.gaps[:len(numbers)], huffpack.Identity)
+}
+
+func decodeGapPage(data []byte, gaps []uint32) (*bitpack.SortedArray, int, error) {
+	prefix := viewAs[int64](data)
+	largeGaps := prefix[1:][:prefix[0]]
+	if err := huffpack.Decode(data[8*(1+len(largeGaps)):], gaps); err != nil {
+		return nil, 0, err
+	}
+	var buffer [numberPageSize]int64
+	numbers, number := buffer[:len(gaps)], int64(0)
+	for index, gap := range gaps {
+		if number += int64(gap); gap == 0 {
+			number, largeGaps = number+largeGaps[0], largeGaps[1:]
+		}
+		numbers[index] = number
+	}
+	packed := bitpack.PackSorted(numbers)
+	return &packed, len(viewBytes(packed.Blocks)) + len(viewBytes(packed.Words)), nil
+}
+
 func (c *Column) readNumberPage(pageIndex int) bitpack.SortedArray {
-	data := c.numbers.readPage(pageIndex)
-	blockCount := bitpack.CountSortedBlocks(min(c.DistinctCount-pageIndex*numberPageSize, numberPageSize))
-	end := blockCount * int(unsafe.Sizeof(bitpack.SortedBlock{}))
+	size := min(c.DistinctCount-pageIndex*numberPageSize, numberPageSize)
+	if c.numbers.isCompressed {
+		return *readCompressedPage(c.numbers, pageIndex, size, decodeGapPage)
+	}
+	data, end := c.numbers.readPage(pageIndex), bitpack.CountSortedBlocks(size)*int(unsafe.Sizeof(bitpack.SortedBlock{}))
 	return bitpack.SortedArray{Blocks: viewAs[bitpack.SortedBlock](data[:end]), Words: viewAs[uint64](data[end:])}
 }
 

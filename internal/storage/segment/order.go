@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// defaultOrder stands for schema.AutomaticOrder. See journal/row-order.md.
-	defaultOrder = schema.KeyOrder
 	// minHybridKeyCount is Runs.MinKeyCount in hybrid order.
 	minHybridKeyCount = 4
 	// partitionRows is the number of rows outside runs, consecutive in time, that are clustered together.
@@ -41,10 +39,10 @@ func (b *builder) orderRows(ctx context.Context) error {
 		return err
 	}
 	runRowCount, keyCounts := 0, []uint32(nil)
-	if order := cmp.Or(b.options.Layout.Order, defaultOrder); key != nil && order != schema.TimeOrder {
+	if key != nil && b.order != schema.TimeOrder {
 		codes = key.packedCodes.AppendAll(codes[:0], b.rowCount)
 		keyCounts = countCodes(codes, int(key.distinctCount)+1)
-		runRowCount = b.sortByKey(buffer, rows, codes, keyCounts, order)
+		runRowCount = b.sortByKey(buffer, rows, codes, keyCounts)
 		rows, buffer = buffer, rows
 	}
 	if err := cpu.Yield(ctx); err != nil {
@@ -68,9 +66,9 @@ func (b *builder) orderRows(ctx context.Context) error {
 
 // sortByKey writes to target the rows of the keys that get runs, by key, and then the others. It returns the number of the former.
 // keyCounts ends with the count of NULL.
-func (b *builder) sortByKey(target, rows, keys, keyCounts []uint32, order schema.RowOrder) (runRowCount int) {
+func (b *builder) sortByKey(target, rows, keys, keyCounts []uint32) (runRowCount int) {
 	const outsideRuns = math.MaxUint32
-	if b.header.minRunKeyCount = 1; order == schema.HybridOrder {
+	if b.header.minRunKeyCount = 1; b.order == schema.HybridOrder {
 		b.header.minRunKeyCount = minHybridKeyCount
 	}
 	offsets := make([]uint32, len(keyCounts))

@@ -34,10 +34,12 @@ func RaiseReadError(err error) {
 type section struct {
 	pages  *pagefile.Section
 	access *pagecache.Access
+	// isCompressed means that the pages are read by readCompressedPage.
+	isCompressed bool
 }
 
 func (s *Segment) openSection(tag pagefile.Tag) section {
-	return section{s.file.FindSection(tag), s.access}
+	return section{pages: s.file.FindSection(tag), access: s.access}
 }
 
 func (s section) isAbsent() bool { return s.pages == nil }
@@ -54,7 +56,8 @@ func (s section) readPage(pageIndex int) []byte {
 
 // prefetchPages loads the ascending pageIndexes into the cache, in parallel.
 func (s section) prefetchPages(pageIndexes []int) {
-	if !s.isAbsent() && len(pageIndexes) > 1 {
+	// The cache keeps only the decoded form of a compressed page, which is small enough to be read on demand.
+	if !s.isAbsent() && !s.isCompressed && len(pageIndexes) > 1 {
 		_, err := s.pages.ReadPages(s.access, pageIndexes)
 		RaiseReadError(err)
 	}

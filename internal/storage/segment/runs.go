@@ -122,7 +122,7 @@ func (b *builder) writeRuns(keys, clusters, keyCounts []uint32, clusterCodeCount
 	starts.Add(uint32(len(keys)))
 	b.header.runRowCount, b.header.runCount = uint32(len(keys)), uint32(runCount)
 	writeVector(b.output, newTag(0, runBitmapSection), starts)
-	writeArray(b.output, newTag(0, runsBelowSection), runsBelow)
+	b.writeCompressibleArray(newTag(0, runsBelowSection), runsBelow)
 	writeArray(b.output, newTag(0, runStartsSection), firstRows)
 	writeArray(b.output, newTag(0, clusterStartsSection), clusterStarts)
 }

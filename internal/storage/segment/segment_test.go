@@ -18,6 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // segmentCase is a random segment and its source.
@@ -31,7 +32,7 @@ type segmentCase struct {
 }
 
 func runSegmentCases(t *testing.T, check func(*testing.T, segmentCase)) {
-	rowCounts := []int{0, 1, 2, 30, 255, 256, 257, 512, 1024, 3000, 3000, 3000, 9000, 9000, 9000, 9000, segment.PageValues, 20_000, 40_000, 70_000}
+	rowCounts := []int{0, 1, 2, 30, 255, 256, 257, 512, 1024, 3000, 3000, 3000, 9000, 9000, 9000, 9000, segment.PageValues, 20_000, 40_000, 70_000, 270_000}
 	for seed, rowCount := range rowCounts {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -44,20 +45,20 @@ func runSegmentCases(t *testing.T, check func(*testing.T, segmentCase)) {
 	}
 }
 
-func TestSegmentKeepsRowsAndIndexesThem(t *testing.T) {
-	runSegmentCases(t, func(t *testing.T, c segmentCase) {
-		checkBatches(t, c)
-		checkSlices(t, c)
-		checkRuns(t, c.built)
-		for _, definition := range segmenttest.Columns {
-			column := c.built.GetColumn(definition.ID)
-			keys := make([]value.Value, len(c.rows))
-			for index, row := range c.rows {
-				keys[index] = row[definition.ID-1]
-			}
-			checkColumn(t, c.random, column, keys)
+func TestSegmentKeepsRowsAndIndexesThem(t *testing.T) { runSegmentCases(t, checkSegment) }
+
+func checkSegment(t *testing.T, c segmentCase) {
+	checkBatches(t, c)
+	checkSlices(t, c)
+	checkRuns(t, c.built)
+	for _, definition := range segmenttest.Columns {
+		column := c.built.GetColumn(definition.ID)
+		keys := make([]value.Value, len(c.rows))
+		for index, row := range c.rows {
+			keys[index] = row[definition.ID-1]
 		}
-	})
+		checkColumn(t, c.random, column, keys)
+	}
 }
 
 func checkBatches(t *testing.T, c segmentCase) {
@@ -214,10 +215,17 @@ func TestCanceledBuildFails(t *testing.T) {
 	require.ErrorIs(t, err, context.Canceled)
 }
 
-func TestDeclaredLayoutIsFollowed(t *testing.T) {
+func TestLayoutOfTheBatchesIsFollowedAndInherited(t *testing.T) {
 	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(3, 0)), 5000)
 	for order, expectedMinKeyCount := range map[schema.RowOrder]int{schema.KeyOrder: 1, schema.HybridOrder: 4, schema.TimeOrder: 0} {
-		built := segmenttest.Build(t, batches, segment.Options{Layout: schema.Layout{Order: order, KeyColumn: 4, ClusterColumn: 6}})
+		var inputs []segment.Slice
+		for _, source := range batches {
+			source.Layout = schema.Layout{Order: order, KeyColumn: 4, ClusterColumn: 6}
+			decoded, err := batch.Decode(batch.Encode(source))
+			require.NoError(t, err)
+			inputs = append(inputs, segmenttest.Build(t, []*batch.Batch{decoded}, segment.Options{}).SliceAll())
+		}
+		built := segmenttest.Merge(t, inputs, segment.Options{})
 		require.Equal(t, []schema.ColumnID{1, 4, 6}, []schema.ColumnID{built.GetTimeColumn(), built.GetKeyColumn(), built.GetClusterColumn()})
 		if runs := built.OpenRuns(); expectedMinKeyCount == 0 {
 			require.Nil(t, runs)
@@ -226,4 +234,30 @@ func TestDeclaredLayoutIsFollowed(t *testing.T) {
 		}
 		checkRuns(t, built)
 	}
+}
+
+func TestLayoutOfRequestLogsNeedsNoDeclaration(t *testing.T) {
+	// In the narrow datasets, an object is requested by any customer.
+	for preset, hasRuns := range map[string]bool{"wide": true, "cdn": true, "analyst": false, "zipf": false} {
+		batches := generateShard(t, preset, productionDayRows, 80_000)
+		for _, built := range []*segment.Segment{
+			segmenttest.Build(t, batches, segment.Options{}), segmenttest.Merge(t, buildInputs(t, batches, 4), segment.Options{}),
+		} {
+			expected := []schema.ColumnID{workload.TimeColumn, workload.KeyColumn, workload.CustomerColumn}
+			require.Equal(t, expected, []schema.ColumnID{built.GetTimeColumn(), built.GetKeyColumn(), built.GetClusterColumn()}, preset)
+			require.Equal(t, hasRuns, built.OpenRuns() != nil, preset)
+		}
+	}
+}
+
+// Only a large segment compresses its arrays, and only a realistic one has all kinds that are compressible.
+func TestLargeRequestLogIsCompactAndKeepsItsRows(t *testing.T) {
+	t.Parallel()
+	const rowCount, maxRowBytes = 300_000, 24
+	c := segmentCase{random: rand.New(rand.NewPCG(1, 0)), batches: generateShard(t, "cdn", productionDayRows, rowCount)}
+	data := encodeSegment(t, c.batches, segment.Options{Parallelism: 2})
+	require.Less(t, len(data), maxRowBytes*rowCount)
+	c.built = segmenttest.Open(t, data)
+	c.rows, c.batchIndexes = segmenttest.ReadRows(c.built, segmenttest.Columns)
+	checkSegment(t, c)
 }
