@@ -70,7 +70,7 @@ needs --replace or --as-new. A bad record stores nothing from its file, unless
 }
 
 func (f *ingestFlags) getLoaderConfig() (config loader.Config, err error) {
-	config = loader.Config{Table: *f.table, Shard: f.shard, Source: f.source}
+	config = loader.Config{Table: *f.table, Shard: f.shard, Source: f.source, IsSourceDefault: f.source == ""}
 	if f.parallelFiles < 1 {
 		return config, fmt.Errorf("--parallel is %d, expected at least 1", f.parallelFiles)
 	}

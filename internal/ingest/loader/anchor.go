@@ -2,6 +2,7 @@ package loader
 
 import (
 	"bytes"
+	"fmt"
 	"path/filepath"
 	"slices"
 )
@@ -22,6 +23,8 @@ type anchors struct {
 	tags []string
 	// probes are the tags that the original would have if this file is an edited copy.
 	probes []string
+	// contentTag is stored with the load too. It is the only tag that does not depend on the source.
+	contentTag string
 }
 
 func (l *Loader) computeAnchors(fileName string, records [][]byte) anchors {
@@ -37,5 +40,6 @@ func (l *Loader) computeAnchors(fileName string, records [][]byte) anchors {
 	}
 	tags := slices.Concat(hashWindow(0, 1), hashWindow(1, anchorWindowRecords))
 	// The window moves back if the first record was deleted, and forward if one was inserted.
-	return anchors{tags: tags, probes: slices.Concat(tags, hashWindow(0, anchorWindowRecords), hashWindow(2, anchorWindowRecords))}
+	probes := slices.Concat(tags, hashWindow(0, anchorWindowRecords), hashWindow(2, anchorWindowRecords))
+	return anchors{tags: tags, probes: probes, contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, records[:min(1, len(records))]))}
 }

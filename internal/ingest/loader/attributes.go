@@ -19,7 +19,7 @@ func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollo
 
 // getAttributes returns the attributes for the next commit. Only a follower removes a follow tag, so one is kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
-	tags := slices.Clone(f.anchors.tags)
+	tags := append(slices.Clone(f.anchors.tags), f.anchors.contentTag)
 	if addsFollowTag && f.followTag != "" {
 		tags = append(tags, f.followTag)
 	} else if index := slices.IndexFunc(f.stored.Tags, isFollowTag); index >= 0 {

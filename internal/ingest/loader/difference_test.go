@@ -118,3 +118,17 @@ func TestFailedLoadIsIncompleteUntilItSucceeds(t *testing.T) {
 		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
 	}
 }
+
+func TestFileIsNotLoadedAgainUnderANewHostName(t *testing.T) {
+	cluster := newClusterWithTable()
+	before, after := cluster.newLoader(Config{Source: "a", IsSourceDefault: true}), cluster.newLoader(Config{Source: "b", IsSourceDefault: true})
+	parquetFile := formatParquet(t, listRange(50, 60))
+	requireLoad(t, before, formatLog(0, 10), 10)
+	requireLoad(t, before, parquetFile, 10)
+	requireLoadError(t, after, formatLog(0, 12), `loaded from source "a"`)
+	requireLoadError(t, after, parquetFile, `loaded from source "a"`)
+	require.ErrorContains(t, after.Follow(t.Context(), writeFinishedFile(t, formatLog(0, 12))), `loaded from source "a"`)
+
+	requireLoad(t, after, formatLog(0, 1)+formatLog(20, 40), 21)
+	requireLoad(t, cluster.newLoader(Config{Source: "c"}), formatLog(0, 12), 12)
+}

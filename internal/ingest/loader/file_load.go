@@ -27,6 +27,8 @@ type fileLoad struct {
 	// isFollowed is set for --follow. followTag is then added to the load, unless the input is a pipe.
 	isFollowed bool
 	followTag  string
+	// isFirstStart is set for the files that a follower without a predecessor finds at its start.
+	isFirstStart bool
 	// isLive is set while the followed path names the file.
 	isLive bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.

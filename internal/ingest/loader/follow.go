@@ -139,7 +139,7 @@ func (f *follower) poll(ctx context.Context) error {
 			// The new content may be truncated again before the next poll.
 			err = f.pollFile(ctx, file)
 		}
-		if err != nil && !errors.Is(err, errRewritten) {
+		if file.isFirstStart = false; err != nil && !errors.Is(err, errRewritten) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
 	}

@@ -116,6 +116,10 @@ func (l *Loader) computeFingerprint(firstRecord []byte) string {
 }
 
 func (l *Loader) hashWithSource(data []byte) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s", l.config.Source, l.config.Shard, data))
+	return computeHash(fmt.Appendf(nil, "%q %q %s", l.config.Source, l.config.Shard, data))
+}
+
+func computeHash(data []byte) string {
+	sum := sha256.Sum256(data)
 	return hex.EncodeToString(sum[:10])
 }

@@ -40,10 +40,7 @@ func (f *fileLoad) identify(ctx context.Context, view view) error {
 	if match.stored == nil {
 		return errNoRecords
 	}
-	f.source = &textSource{
-		file: f.file, parser: head.parser, chunkBytes: f.chunkBytes, loadID: match.load.ID,
-		prefix: match.stored, head: head.data, start: head.start,
-	}
+	f.source = f.newTextSource(head, match.stored)
 	return nil
 }
 
@@ -68,6 +65,9 @@ func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, er
 			found.load.ID = allocateLoadID(f.fingerprint, loads)
 		}
 		if f.replacedID, err = f.resolveDifference(ctx, found.load.ID, loads); err != nil {
+			return match{}, err
+		}
+		if err := f.checkOtherSources(ctx, matchFile); err != nil {
 			return match{}, err
 		}
 	} else if found.load.Options != "" && found.load.Options != f.options.encode() {
@@ -121,6 +121,27 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID string, loads []
 		return f.chooseReplacedLoad(similar)
 	}
 	return "", f.newDifferenceError(similar[0])
+}
+
+// checkOtherSources refuses a new file whose content was loaded under another source, if this source is only the
+// host name. The file may be a second machine's, but the host name also changes when a container is restarted.
+func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) error {
+	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" || (f.isFollowed && !f.isFirstStart) {
+		return nil
+	}
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.anchors.contentTag})
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset == 0 || load.Source == formatLabel(f.config.Source) })
+	if err != nil || len(loads) == 0 {
+		return err
+	}
+	found, err := matchFile(loads)
+	if err == nil && found.load.ID != "" {
+		return fmt.Errorf("the file's content was loaded from source %q (load %s). If it is the same file, pass that --source; "+
+			"if it is this machine's own, pass --source %q", found.load.Source, found.load.ID, f.config.Source)
+	} else if errors.Is(err, errUnverifiable) {
+		return nil
+	}
+	return err
 }
 
 func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {

@@ -48,6 +48,8 @@ type Config struct {
 	Shard string
 	// Source and Shard scope the identity of files: equal files of two sources are both loaded.
 	Source string
+	// IsSourceDefault is set if the user has not chosen Source. A file that another source has loaded is then refused.
+	IsSourceDefault bool
 	// Format is inferred for each file if it is empty.
 	Format       logformat.Format
 	Options      logformat.Options

@@ -33,6 +33,9 @@ func (f *follower) resumeOpenLoads(ctx context.Context) error {
 		return err
 	}
 	f.openLoads = map[string]*openLoad{}
+	for _, file := range f.files {
+		file.isFirstStart = len(loads) == 0
+	}
 	for _, load := range loads {
 		f.openLoads[load.ID] = &openLoad{}
 		isListed := slices.ContainsFunc(f.files, func(file *followedFile) bool {

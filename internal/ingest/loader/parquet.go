@@ -47,8 +47,8 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view view) error {
 	}
 	digest := content.encodeDigest()
 	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, firstRows.ListFirstRecords(anchorRecordCount))
-	// Every load with this fingerprint has the same content.
 	_, err = f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
+		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset > 0 && load.Digest != digest })
 		if len(loads) == 0 {
 			return match{stored: content}, nil
 		}

@@ -23,8 +23,9 @@ const (
 type chunk struct {
 	// startOffset is the origin of Reject.Offset. It exceeds the previous endOffset after a header.
 	startOffset, endOffset uint64
-	endDigest              string
-	parse                  func() (logformat.Result, error)
+	// endDigest is valid once parse has run.
+	endDigest string
+	parse     func() (logformat.Result, error)
 
 	// isEncoded is closed once the fields below are set.
 	isEncoded chan struct{}

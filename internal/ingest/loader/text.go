@@ -17,26 +17,42 @@ type textSource struct {
 	parser     *logformat.Parser
 	chunkBytes int
 	loadID     string
-	// start is the offset in a plain file at which prefix begins.
+	// start is the offset in a plain file at which the content begins.
 	start int64
-	// prefix covers the chunks that are stored or have been yielded.
-	prefix *prefix
-	// head and tail are the first and last bytes of prefix. A file that was
+	// length, lineCount and lastByte describe the content that is stored, skipped or has been yielded.
+	length    uint64
+	lineCount int
+	lastByte  byte
+	// prefix is extended by the goroutine of each chunk in turn, which keeps hashing off the reader's
+	// goroutine. isHashed is closed once it covers the last chunk. skipped holds the bytes after that chunk.
+	prefix   *prefix
+	isHashed chan struct{}
+	skipped  []byte
+	// head and tail are the first and last bytes of that content. A file that was
 	// truncated and has grown again is recognized by a change in either.
 	head, tail []byte
-	recordEnds []int
+}
+
+// newTextSource returns the source of the chunks that follow stored, in the file that begins with head.
+func (f *fileLoad) newTextSource(head head, stored *prefix) *textSource {
+	source := &textSource{
+		file: f.file, parser: head.parser, chunkBytes: f.chunkBytes, loadID: f.stored.ID, head: head.data, start: head.start,
+		length: stored.length, lineCount: stored.lineCount, lastByte: stored.lastByte, prefix: stored, isHashed: make(chan struct{}),
+	}
+	close(source.isHashed)
+	return source
 }
 
 func (s *textSource) readChunks(view view, yield func(*chunk) error) error {
-	if view.start = s.start; s.prefix.length == 0 {
+	if view.start = s.start; s.length == 0 {
 		s.skip(s.head[:s.parser.GetHeaderLength()])
 	}
-	content, err := s.file.openText(view, s.prefix.length)
+	content, err := s.file.openText(view, s.length)
 	if err != nil {
 		return err
 	}
 	defer content.Close()
-	// pending holds the bytes that have been read and are not in prefix.
+	// pending holds the bytes that have been read and are not consumed.
 	var pending []byte
 	for readBytes, isAtEnd := s.chunkBytes, false; ; {
 		if missing := readBytes - len(pending); missing > 0 && !isAtEnd {
@@ -47,18 +63,18 @@ func (s *textSource) readChunks(view view, yield func(*chunk) error) error {
 		if pending, err = s.skipTerminator(pending); err != nil {
 			return err
 		}
-		s.recordEnds = s.parser.AppendRecordEnds(s.recordEnds[:0], pending, isAtEnd && view.isFinal)
+		recordEnds := s.parser.AppendRecordEnds(nil, pending, isAtEnd && view.isFinal)
 		switch {
-		case len(s.recordEnds) > 0:
-			length := s.recordEnds[len(s.recordEnds)-1]
-			if err := yield(s.cutChunk(pending[:length], view)); err != nil {
+		case len(recordEnds) > 0:
+			length := recordEnds[len(recordEnds)-1]
+			if err := yield(s.cutChunk(pending[:length], recordEnds, view)); err != nil {
 				return err
 			}
 			pending, readBytes = pending[length:], s.chunkBytes
 		case isAtEnd && view.isFinal:
-			return s.parser.CheckTrailer(pending, s.prefix.lineCount+1)
+			return s.parser.CheckTrailer(pending, s.lineCount+1)
 		case len(pending) > headBytes:
-			return fmt.Errorf("line %d: %w", s.prefix.lineCount+1, logformat.ErrLongRecord)
+			return fmt.Errorf("line %d: %w", s.lineCount+1, logformat.ErrLongRecord)
 		case isAtEnd:
 			return nil
 		default:
@@ -79,7 +95,7 @@ func (s *textSource) readMore(content io.Reader, pending []byte, count int, view
 	buffer = buffer[:len(pending)+length]
 	if err == nil && isPlain {
 		// The check follows the read, so it also catches a truncation during the read.
-		if !s.isUnchanged() || (isAtEnd && s.start+int64(s.prefix.length)+int64(len(buffer)) != view.size) {
+		if !s.isUnchanged() || (isAtEnd && s.start+int64(s.length)+int64(len(buffer)) != view.size) {
 			err = errRewritten
 		}
 	}
@@ -87,47 +103,57 @@ func (s *textSource) readMore(content io.Reader, pending []byte, count int, view
 }
 
 func (s *textSource) isUnchanged() bool {
-	return s.file.hasBytesAt(s.tail, s.start+int64(s.prefix.length)-int64(len(s.tail))) && s.file.hasBytesAt(s.head, s.start)
+	return s.file.hasBytesAt(s.tail, s.start+int64(s.length)-int64(len(s.tail))) && s.file.hasBytesAt(s.head, s.start)
 }
 
 // skipTerminator handles a file that was loaded with an unterminated last line and has grown since.
 func (s *textSource) skipTerminator(pending []byte) ([]byte, error) {
-	if s.prefix.length == uint64(s.parser.GetHeaderLength()) {
+	if s.length == uint64(s.parser.GetHeaderLength()) {
 		return pending, nil
 	}
-	length, ok := s.parser.MeasureTerminator(s.prefix.lastByte, pending)
+	length, ok := s.parser.MeasureTerminator(s.lastByte, pending)
 	if !ok {
 		return nil, fmt.Errorf("line %d %w; correct load %s with --replace, and use --follow for a file that is still being written",
-			s.prefix.lineCount+1, errContinuedLine, s.loadID)
+			s.lineCount+1, errContinuedLine, s.loadID)
 	}
 	s.skip(pending[:length])
 	return pending[length:], nil
 }
 
-// skip adds bytes without a record to prefix. They are stored with the next chunk.
+// skip consumes bytes without a record. They are stored with the next chunk.
 func (s *textSource) skip(data []byte) {
-	s.prefix.extend(data)
+	s.skipped = append(s.skipped, data...)
 	s.noteConsumed(data)
 }
 
 func (s *textSource) noteConsumed(data []byte) {
-	s.prefix.lineCount += s.parser.CountLines(data)
+	if len(data) == 0 {
+		return
+	}
+	s.length, s.lineCount, s.lastByte = s.length+uint64(len(data)), s.lineCount+s.parser.CountLines(data), data[len(data)-1]
 	s.tail = slices.Concat(s.tail, data[max(0, len(data)-guardBytes):])
 	s.tail = s.tail[max(0, len(s.tail)-guardBytes):]
 }
 
-// cutChunk consumes data, whose records end at s.recordEnds.
-func (s *textSource) cutChunk(data []byte, view view) *chunk {
-	startOffset, firstLine := s.prefix.length, s.prefix.lineCount+1
+// cutChunk consumes data, whose records end at recordEnds.
+func (s *textSource) cutChunk(data []byte, recordEnds []int, view view) *chunk {
+	startOffset, firstLine := s.length, s.lineCount+1
 	checkpointCount := maxCheckpointCount
 	if !view.isFinal {
 		// A followed file commits often, and each digest crosses the coordinators' links.
 		checkpointCount = liveCheckpointCount
 	}
-	s.prefix.extendWithRecords(data, s.recordEnds, checkpointCount)
 	s.noteConsumed(data)
-	return &chunk{
-		startOffset: startOffset, endOffset: s.prefix.length, endDigest: s.prefix.encodeDigest(),
-		parse: func() (logformat.Result, error) { return s.parser.ParseChunk(data, firstLine) },
+	skipped, isPreviousHashed, isHashed := s.skipped, s.isHashed, make(chan struct{})
+	s.skipped, s.isHashed = nil, isHashed
+	next := &chunk{startOffset: startOffset, endOffset: s.length}
+	next.parse = func() (logformat.Result, error) {
+		<-isPreviousHashed
+		s.prefix.extend(skipped)
+		s.prefix.extendWithRecords(data, recordEnds, checkpointCount)
+		next.endDigest = s.prefix.encodeDigest()
+		close(isHashed)
+		return s.parser.ParseChunk(data, firstLine)
 	}
+	return next
 }

@@ -83,6 +83,7 @@ func TestCloudFront(t *testing.T) {
 		{name: "no time", input: "#Fields: date cs-uri-stem sc-bytes\n", expectedError: "date and time"},
 		{name: "no size", options: "ignore=*", input: "#Fields: date time cs-uri-stem\n", expectedError: "expected sc-bytes"},
 		{name: "no object", input: "#Fields: date time sc-bytes\n", expectedError: "expected cs-uri-stem"},
+		{name: "trailing space", input: header + strings.Replace(record, "\n", " \n", 1), expectedRows: row},
 		{name: "IIS", input: "#Software: IIS\r\n" + header + strings.ReplaceAll(record, "\t", " "), expectedRows: row},
 		{
 			name: "Akamai", options: "map=object_id=cs-uri", input: "#Fields: date time cs-uri sc-bytes\n2024-01-31\t23:59:59\t/h/a\t1\n",

@@ -127,7 +127,7 @@ func (s *w3cSyntax) newSplitter() splitter {
 			separator[0] = ' '
 		}
 		cells = cells[:0]
-		for field := range bytes.SplitSeq(record, separator) {
+		for field := range bytes.SplitSeq(bytes.TrimRight(record, " "), separator) {
 			cells = append(cells, newLogCell(field))
 		}
 		if len(cells) != len(s.fields) {
