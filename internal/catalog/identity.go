@@ -91,8 +91,7 @@ const (
 // Verdict is the catalog's decision on one batch.
 type Verdict struct {
 	Outcome Outcome `cbor:"1,keyasint,omitempty"`
-	// Original and RecordCount describe the first copy of a Duplicate. Original is zero for a
-	// producer's batch older than KeyLifetime, and RecordCount is then that of the retry.
+	// Original and RecordCount describe the first copy of a Duplicate.
 	Original    BatchID `cbor:"2,keyasint,omitzero"`
 	RecordCount uint64  `cbor:"3,keyasint,omitempty"`
 	// Reason explains a Conflict or a Gap.

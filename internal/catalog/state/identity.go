@@ -181,7 +181,10 @@ func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catal
 		if verdict := c.classifyRepeat(batch, fmt.Sprintf("producer sequence %d", sequence)); verdict.Outcome != catalog.New {
 			return verdict
 		}
-		return catalog.Verdict{Outcome: catalog.Duplicate, RecordCount: batch.RecordCount}
+		// Calling it a duplicate would silently discard the batches of a producer that has restarted its numbering.
+		return catalog.Verdict{Outcome: catalog.Conflict, Reason: fmt.Sprintf(
+			"producer sequence %d was committed too long ago to compare its records; the next is %d, or use another Producer-Id",
+			sequence, producer.Last+1)}
 	}
 	c.pending.Put(key, wire.Marshal(producer))
 	c.storeIdentity(batch, id)

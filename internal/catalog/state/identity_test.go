@@ -160,7 +160,7 @@ func TestKeysExpireButProducersDoNot(t *testing.T) {
 	f.now = f.now.Add(catalog.KeyLifetime)
 	run[any](f, &Sweep{})
 	require.Zero(t, countKeys(f.store, identityPrefix))
-	require.Equal(t, []catalog.Outcome{catalog.New, catalog.Duplicate}, f.writeIdentities(key, producer))
+	require.Equal(t, []catalog.Outcome{catalog.New, catalog.Conflict}, f.writeIdentities(key, producer))
 }
 
 func TestListLoadsByPrefix(t *testing.T) {
