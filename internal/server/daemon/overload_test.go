@@ -63,6 +63,22 @@ func TestOverloadIsRefusedUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestRefusalReachesAClientThatFirstSendsItsWholeBody(t *testing.T) {
+	t.Parallel()
+	cluster, _ := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	worker := cluster.ListWorkers()[0]
+	connection, err := net.Dial("tcp", strings.TrimPrefix(worker.HTTP, "http://"))
+	require.NoError(t, err)
+	defer connection.Close()
+	request, err := http.NewRequest(http.MethodPost, worker.HTTP+batchesPath+"?dedup=yes", strings.NewReader(strings.Repeat("x", 16<<20)))
+	require.NoError(t, err)
+	require.NoError(t, request.Write(connection))
+	received, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	require.NoError(t, err)
+	require.NoError(t, received.Body.Close())
+	require.Equal(t, http.StatusBadRequest, received.StatusCode)
+}
+
 func TestDisconnectCancelsQuery(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2})

@@ -60,6 +60,18 @@ func (r *reservingReader) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
+// discardBody reads the rest of a refused request for a short time. Many clients read no response before
+// they have sent the whole body, and would see a reset connection instead of the status and its cause.
+func (r *request) discardBody() {
+	const timeout = 2 * time.Second
+	if r.Header.Get("Expect") != "" {
+		return // This client watches for an early response, and a read could ask it for the body.
+	}
+	// Either call fails only if the client is gone or slow, and the connection is then closed as it would have been.
+	_ = http.NewResponseController(r.writer).SetReadDeadline(time.Now().Add(timeout))
+	_, _ = io.Copy(io.Discard, r.Body)
+}
+
 // decodeJSON reads the body into target, which an empty body leaves unchanged.
 // An unknown field is an error, so that a misspelled option never changes an answer.
 func (r *request) decodeJSON(target any) error {

@@ -34,23 +34,29 @@ func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 	r := newRouter(config, func() error { return nil })
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().FetchTable)
 	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) {
-		batchRequest, err := parseBatchRequest(incoming)
+		response, err := writeBatch(incoming, node)
 		if err != nil {
+			incoming.discardBody()
 			return nil, addParameterNames(err)
 		}
-		result, err := node.WriteBatch(incoming.Context(), batchRequest)
-		if err != nil {
-			return nil, addParameterNames(err)
-		}
-		return client.BatchResponse{
-			Batch:     result.Batch.String(),
-			Records:   int(result.RecordCount),
-			Duplicate: result.Duplicate,
-			Rejected:  result.RejectedCount,
-		}, nil
+		return response, nil
 	})
 	r.addFallback(describeMissingRoute("worker"))
 	return r
+}
+
+func writeBatch(incoming *request, node *worker.Worker) (*client.BatchResponse, error) {
+	batchRequest, err := parseBatchRequest(incoming)
+	if err != nil {
+		return nil, err
+	}
+	result, err := node.WriteBatch(incoming.Context(), batchRequest)
+	if err != nil {
+		return nil, err
+	}
+	return &client.BatchResponse{
+		Batch: result.Batch.String(), Records: int(result.RecordCount), Duplicate: result.Duplicate, Rejected: result.RejectedCount,
+	}, nil
 }
 
 func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
