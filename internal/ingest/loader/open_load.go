@@ -20,6 +20,8 @@ const maxSearchCount = 2
 type openLoad struct {
 	isFinished  bool
 	searchCount int
+	// unclaimedPath is a later file that is named like the load's, but may belong to another log.
+	unclaimedPath string
 }
 
 func (f *follower) hasOpenLoad(fingerprint string) bool {
@@ -120,6 +122,10 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 			attributes.State = client.LoadGap
 			f.notify("%s: gap: the previous file was not found (load %s, read up to byte %d), so any later lines in it, and any files rotated "+
 				"after it, are not loaded; ingest them without --follow", f.path, id, load.Offset)
+		} else if path := f.openLoads[id].unclaimedPath; path != "" {
+			attributes.State = client.LoadGap
+			f.notify("%s: gap: %s and similar files may have been rotated from it after load %s, and are not loaded; "+
+				"if so, ingest them without --follow; then run loads --accept", f.path, path, id)
 		}
 		if err := SetAttributes(ctx, f.config.Cluster, f.config.Table, load, attributes); isConflict(err) {
 			return nil

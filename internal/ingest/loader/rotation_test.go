@@ -114,3 +114,19 @@ func TestOldRotatedFileWithoutTerminatorIsHistory(t *testing.T) {
 		require.Equal(t, listRange(1, 5), cluster.listNumbers("requests"))
 	})
 }
+
+func TestFollowerReportsLaterFilesThatMayBelongToAnotherLog(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		cluster, directory := newFakeCluster(), t.TempDir()
+		path := filepath.Join(directory, "access.log")
+		appendFile(t, path, formatLog(0, 10))
+		followBriefly(t, cluster, path)
+		appendFile(t, path, formatLog(10, 20))
+		moveFile(t, path, filepath.Join(directory, "20240301.txt"))
+		appendFile(t, filepath.Join(directory, "20240302.txt"), formatLog(90, 99))
+		appendFile(t, path, formatLog(20, 30))
+		require.Contains(t, followBriefly(t, cluster, path), "20240302.txt")
+		require.Equal(t, listRange(0, 30), cluster.listNumbers("requests"))
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+	})
+}

@@ -37,14 +37,24 @@ func (f *follower) addDisplacedFiles(ctx context.Context, loadID string, addsSib
 	if index < 0 {
 		return ctx.Err()
 	}
-	siblingPattern := newSiblingPattern(names[index], filepath.Base(f.path))
-	for _, name := range names {
-		path, isSibling := filepath.Join(directory, name), addsSiblings && siblingPattern != nil && siblingPattern.MatchString(name)
-		if (name == names[index] || isSibling) && !slices.Contains(f.displacedPaths, path) {
-			f.displacedPaths = append(f.displacedPaths, path)
+	f.addDisplacedPath(filepath.Join(directory, names[index]))
+	siblingPattern, isOwnScheme := newSiblingPattern(names[index], filepath.Base(f.path))
+	for otherIndex, name := range names {
+		switch path := filepath.Join(directory, name); {
+		case !addsSiblings || otherIndex == index || siblingPattern == nil || !siblingPattern.MatchString(name) || path == filepath.Clean(f.path):
+		case isOwnScheme:
+			f.addDisplacedPath(path)
+		case otherIndex < index || name > names[index]:
+			f.openLoads[loadID].unclaimedPath = path
 		}
 	}
 	return nil
+}
+
+func (f *follower) addDisplacedPath(path string) {
+	if !slices.Contains(f.displacedPaths, path) {
+		f.displacedPaths = append(f.displacedPaths, path)
+	}
 }
 
 // beginsLikeLoad is false after any error, since most files in a log directory are not this log.
@@ -84,16 +94,17 @@ func listNearbyFiles(directory string) []string {
 	return names
 }
 
-// newSiblingPattern matches the names that the same rotation scheme gives other files. The numbers in the
-// followed file's own name are fixed, so web1.log never claims the files of web2.log. It is nil if
-// rotatedName does not contain that name, because the scheme may then be shared with other logs.
-func newSiblingPattern(rotatedName, followedName string) *regexp.Regexp {
-	stem := strings.TrimSuffix(followedName, filepath.Ext(followedName))
-	before, after, found := strings.Cut(strings.TrimSuffix(strings.TrimSuffix(rotatedName, ".gz"), ".zst"), stem)
-	if !found || strings.IndexAny(after, "0123456789") == 0 {
-		return nil
-	}
+// newSiblingPattern matches the names that the same rotation scheme gives other files, and is nil if rotatedName
+// is not UTF-8. The numbers in the followed file's own name are fixed, so web1.log never claims the files of
+// web2.log. isOwnScheme is false if rotatedName does not contain that name, so that other logs may share the scheme.
+func newSiblingPattern(rotatedName, followedName string) (pattern *regexp.Regexp, isOwnScheme bool) {
 	generalize := func(text string) string { return digitsPattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), `\d+`) }
-	pattern, _ := regexp.Compile(`^` + generalize(before) + regexp.QuoteMeta(stem) + generalize(after) + `(\.gz|\.zst)?$`)
-	return pattern // It is nil if the name is not UTF-8.
+	rotatedName = strings.TrimSuffix(strings.TrimSuffix(rotatedName, ".gz"), ".zst")
+	expression, stem := generalize(rotatedName), strings.TrimSuffix(followedName, filepath.Ext(followedName))
+	before, after, found := strings.Cut(rotatedName, stem)
+	if isOwnScheme = found && strings.IndexAny(after, "0123456789") != 0; isOwnScheme {
+		expression = generalize(before) + regexp.QuoteMeta(stem) + generalize(after)
+	}
+	pattern, _ = regexp.Compile(`^` + expression + `(\.gz|\.zst)?$`)
+	return pattern, isOwnScheme
 }
