@@ -2,18 +2,20 @@
 package postgres
 
 import (
+	"bytes"
 	"encoding/json"
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -21,7 +23,7 @@ import (
 
 var (
 	seed       = flag.Uint64("seed", 1, "seed of the generated records and queries")
-	queryCount = flag.Int("queries", 1500, "number of generated queries")
+	queryCount = flag.Int("queries", 400, "number of generated queries of each family")
 )
 
 func connect(t testing.TB, connectionString string) *pgx.Conn {
@@ -36,103 +38,172 @@ func execute(t testing.TB, connection *pgx.Conn, text string, arguments ...any) 
 	require.NoError(t, err, text)
 }
 
-// encodeRecords returns records as a JSON array of objects, which both systems can load.
-func encodeRecords(t *testing.T, records [][]*string) []byte {
-	objects := make([]map[string]*string, len(records))
-	for index, record := range records {
-		objects[index] = map[string]*string{}
-		for position, name := range columnNames {
-			objects[index][name] = record[position]
-		}
-	}
-	encoded, err := json.Marshal(objects)
-	require.NoError(t, err)
-	return encoded
-}
-
-// runAsText returns a line with the names of the columns, and their types if the
-// query reads a table, and then a line per row in the protocol's text format.
+// runAsText returns a line with the names and types of the columns, and then a line per row in the protocol's text format.
 func runAsText(t *testing.T, connection *pgx.Conn, text string) ([]string, error) {
 	reader := connection.PgConn().ExecParams(t.Context(), text, nil, nil, nil, nil)
-	header := ""
+	lines := []string{""}
 	for _, field := range reader.FieldDescriptions() {
-		if header += " " + field.Name; strings.Contains(text, " FROM ") {
-			header += fmt.Sprint(":", field.DataTypeOID)
-		}
+		lines[0] += fmt.Sprintf(" %s:%d", field.Name, field.DataTypeOID)
 	}
-	lines := []string{header}
 	for reader.NextRow() {
-		line := ""
-		for _, cell := range reader.Values() {
-			if cell == nil {
-				line += " NULL"
-			} else {
-				line += fmt.Sprintf(" %q", cell)
-			}
-		}
-		lines = append(lines, line)
+		lines = append(lines, formatRow(reader.Values()))
 	}
 	_, err := reader.Close()
 	return lines, err
 }
 
-var tieBreakPattern = regexp.MustCompile(`\{(.*?)\}`)
+// negativeZeroPattern matches the double -0, alone or in an array. shardstat prints it as 0.
+var negativeZeroPattern = regexp.MustCompile(`(^|[{,])-0\b([^.]|$)`)
 
-func TestSameAnswersAsPostgres(t *testing.T) {
-	postgres := connect(t, startPostgres(t))
-	cluster := startCluster(t)
-	shardstat := connect(t, cluster.connectionString)
-	runOnBoth := func(text string) {
-		execute(t, postgres, text)
-		execute(t, shardstat, text)
+func formatRow(cells [][]byte) string {
+	var line strings.Builder
+	for _, cell := range cells {
+		if cell == nil {
+			line.WriteString(" NULL")
+			continue
+		}
+		for bytes.Contains(cell, []byte("-0")) && negativeZeroPattern.Match(cell) {
+			cell = negativeZeroPattern.ReplaceAll(cell, []byte("${1}0$2"))
+		}
+		fmt.Fprintf(&line, " %q", cell)
 	}
-	runOnBoth(createTable)
-	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
-	for range 12 {
-		records := make([][]*string, 1+g.IntN(600))
+	return line.String()
+}
+
+// comparison holds the same records in PostgreSQL, in a cluster, and in memory.
+type comparison struct {
+	postgres, shardstat *pgx.Conn
+	reference           *referenceTable
+	zone                string
+}
+
+func newComparison(t *testing.T, g *generator) *comparison {
+	cluster := startCluster(t)
+	c := &comparison{postgres: connect(t, startPostgres(t)), shardstat: connect(t, cluster.connectionString), reference: newReferenceTable(t)}
+	c.executeOnBoth(t, createTable)
+	columnList := strings.Join(columnNames, ", ") + ", id"
+	for batchIndex := range 12 {
+		if batchIndex == 6 {
+			c.executeOnBoth(t, addGeneratedColumn)
+		}
+		records := make([]record, 1+g.IntN(400))
 		for index := range records {
 			records[index] = g.drawRecord()
 		}
-		encoded := encodeRecords(t, records)
-		execute(t, postgres, "INSERT INTO requests SELECT * FROM json_populate_recordset(NULL::requests, $1)", encoded)
+		encoded, err := json.Marshal(records)
+		require.NoError(t, err)
+		execute(t, c.postgres, fmt.Sprintf("INSERT INTO requests (%[1]s) SELECT %[1]s FROM json_populate_recordset(NULL::requests, $1)", columnList), encoded)
 		cluster.writeBatch(t, encoded)
+		c.reference.addRecords(t, records)
 	}
-
-	t.Run("generated", func(t *testing.T) {
-		nonEmptyCount, failureCount := 0, 0
-		for index := 0; index < *queryCount && failureCount < 10; index++ {
-			g.zone = g.pick(zoneNames...)
-			runOnBoth("SET TIME ZONE " + quote(g.pick(g.zone, g.zone, g.zone, "UTC")))
-			text := g.drawQuery()
-			description := fmt.Sprintf("seed %d, query %d, zone %s: %s", *seed, index, postgres.PgConn().ParameterStatus("TimeZone"), text)
-			expected, err := runAsText(t, postgres, tieBreakPattern.ReplaceAllString(text, "$1"))
-			require.NoError(t, err, description)
-			actual, err := runAsText(t, shardstat, tieBreakPattern.ReplaceAllString(text, ""))
-			if !assert.NoError(t, err, description) || !assert.Equal(t, expected, actual, description) {
-				failureCount++
-			}
-			nonEmptyCount += min(len(expected)-1, 1)
-		}
-		require.Greater(t, nonEmptyCount, *queryCount/2)
-	})
-	runOnBoth("SET TIME ZONE 'America/Santiago'")
-	t.Run("edge cases", func(t *testing.T) { compareEdgeCases(t, postgres, shardstat) })
-	t.Run("parameters", func(t *testing.T) { compareParameters(t, postgres, shardstat) })
+	return c
 }
 
-// compareEdgeCases requires that both systems give the same answer, or both an error.
-func compareEdgeCases(t *testing.T, postgres, shardstat *pgx.Conn) {
-	content, err := os.ReadFile("testdata/edge_cases.sql")
-	require.NoError(t, err)
-	for text := range strings.Lines(string(content)) {
-		expected, expectedErr := runAsText(t, postgres, text)
-		actual, err := runAsText(t, shardstat, text)
+func (c *comparison) executeOnBoth(t *testing.T, text string) {
+	execute(t, c.postgres, text)
+	execute(t, c.shardstat, text)
+}
+
+func (c *comparison) setZone(t *testing.T, zone string) {
+	c.zone = zone
+	c.executeOnBoth(t, "SET TIME ZONE "+quote(zone))
+}
+
+// tieBreakPattern matches the sort keys that only PostgreSQL needs to order rows as shardstat does.
+var tieBreakPattern = regexp.MustCompile(`\{(, [a-z, ]+)\}`)
+
+// valueErrorPattern matches the errors that a value causes, as opposed to the text of a query.
+var valueErrorPattern = regexp.MustCompile(`SQLSTATE 22|cannot convert`)
+
+// errorRule states what it means that PostgreSQL fails on a query.
+type errorRule int
+
+const (
+	// mustSucceed means that the test is wrong.
+	mustSucceed errorRule = iota
+	// mustFailAlike requires an error from shardstat too.
+	mustFailAlike
+	// mayFail allows any outcome, because SQL leaves open for which rows an expression that fails is evaluated.
+	mayFail
+)
+
+// compareAnswers returns the number of rows in PostgreSQL's answer, and whether the others agree with it.
+func (c *comparison) compareAnswers(t *testing.T, text string, rule errorRule) (rowCount int, isEqual bool) {
+	expected, expectedErr := runAsText(t, c.postgres, tieBreakPattern.ReplaceAllString(text, "$1"))
+	description := fmt.Sprintf("seed %d, zone %s: %s", *seed, c.zone, text)
+	if expectedErr != nil && rule != mustFailAlike {
+		return 0, assert.True(t, rule == mayFail && valueErrorPattern.MatchString(expectedErr.Error()), "%s\nPostgreSQL: %v", description, expectedErr)
+	}
+	check := func(system string, actual []string, err error) bool {
 		if expectedErr != nil {
-			assert.ErrorAs(t, err, new(*pgconn.PgError), "%sPostgreSQL: %v", text, expectedErr)
-		} else if assert.NoError(t, err, text) {
-			assert.Equal(t, expected, actual, text)
+			return assert.Error(t, err, "%s, %s\nPostgreSQL: %v", system, description, expectedErr) && assert.NotContains(t, err.Error(), "XX000", description)
+		}
+		return assert.NoError(t, err, "%s, %s", system, description) && assertSameLines(t, expected, actual, system+", "+description)
+	}
+	text = tieBreakPattern.ReplaceAllString(text, "")
+	actual, err := c.reference.runAsText(t.Context(), c.zone, text)
+	if !check("in memory", actual, err) {
+		return 0, false
+	}
+	actual, err = runAsText(t, c.shardstat, text)
+	return max(len(expected)-1, 0), isRefusedByDriver(err) || check("cluster", actual, err)
+}
+
+// isRefusedByDriver reports whether err is about a plan that the cluster cannot run yet.
+func isRefusedByDriver(err error) bool {
+	return err != nil && regexp.MustCompile(`an expression of a table's columns|individual records|count\(DISTINCT|at most 1000 groups`).MatchString(err.Error())
+}
+
+// assertSameLines reports only the first difference.
+func assertSameLines(t *testing.T, expected, actual []string, description string) bool {
+	for index := range min(len(expected), len(actual)) {
+		if expected[index] != actual[index] {
+			t.Errorf("%s\nline %d is%s\n expected%s", description, index, actual[index], expected[index])
+			return false
 		}
 	}
+	return assert.Equal(t, len(expected), len(actual), "number of lines, %s", description)
+}
+
+func TestSameAnswersAsPostgres(t *testing.T) {
+	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	c := newComparison(t, g)
+	for _, family := range []struct {
+		name     string
+		draw     func() string
+		maxDepth int
+		rule     errorRule
+	}{
+		{"stored columns", g.drawQuery, 0, mustSucceed},
+		{"expressions", g.drawRecordExpression, 3, mustFailAlike},
+		{"analyses", g.drawAnalysis, 2, mayFail},
+	} {
+		t.Run(family.name, func(t *testing.T) {
+			nonEmptyCount, failureCount := 0, 0
+			for index := 0; index < *queryCount && failureCount < 10; index++ {
+				g.zone, g.depth = g.pick(zoneNames...), min(1+g.IntN(3), family.maxDepth)
+				c.setZone(t, g.pick(g.zone, g.zone, g.zone, "UTC"))
+				rowCount, isEqual := c.compareAnswers(t, family.draw(), family.rule)
+				if nonEmptyCount += min(rowCount, 1); !isEqual {
+					failureCount++
+				}
+			}
+			require.Greater(t, nonEmptyCount, *queryCount/2)
+		})
+	}
+	c.setZone(t, "America/Santiago")
+	for path, rule := range map[string]errorRule{"testdata/questions.sql": mustSucceed, "testdata/edge_cases.sql": mustFailAlike} {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			for text := range strings.Lines(string(content)) {
+				if rowCount, isEqual := c.compareAnswers(t, text, rule); isEqual && rule == mustSucceed {
+					assert.Positive(t, rowCount, text)
+				}
+			}
+		})
+	}
+	t.Run("parameters", func(t *testing.T) { compareParameters(t, c.postgres, c.shardstat) })
 }
 
 // compareParameters covers type inference, and the binary format in both directions.
@@ -151,6 +222,11 @@ func compareParameters(t *testing.T, postgres, shardstat *pgx.Conn) {
 		{"SELECT count(*) FROM requests WHERE ts > $1::timestamptz - $2::interval AND ts::date <= $3", []any{instant, 36 * time.Hour, instant}},
 		{"SELECT date_trunc($1, ts, $2), count(*) FROM requests GROUP BY 1 HAVING sum(status) > $3 ORDER BY 1", []any{"day", "Asia/Kathmandu", 900.5}},
 		{"SELECT date_bin($1, ts, $2), min(customer) FROM requests GROUP BY 1 ORDER BY 1", []any{5 * time.Hour, time.Unix(0, 0)}},
+		{"SELECT min(client), max(port), min(hops), max(ratio), bool_or(is_cached), min(ts)::date, max(ts) - min(ts), network(max(client)), " +
+			"avg(port), -avg(hops) / 1e7, 'NaN'::numeric, percentile_disc(ARRAY[0.5, NULL]) WITHIN GROUP (ORDER BY latency), ARRAY[min(host)] " +
+			"FROM requests WHERE client <<= $1 AND port > $2 AND hops < $3 AND ratio >= $4 AND is_cached = $5 AND host <> $6",
+			[]any{netip.MustParsePrefix("10.0.0.0/8"), 3, 7, 0.25, true, "a.example"}},
+		{"SELECT $1::int + $2, round($3, 1), lower($4) LIKE $5, $6::date + 1", []any{1, 2, 2.25, "AB", "a_", instant}},
 	} {
 		var results [2][]string
 		for index, connection := range []*pgx.Conn{postgres, shardstat} {

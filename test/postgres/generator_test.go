@@ -10,10 +10,20 @@ import (
 	"time"
 )
 
-const createTable = "CREATE TABLE requests (ts timestamptz, object_id text, response_bytes bigint, customer text, status bigint, latency double precision)"
+const (
+	createTable = "CREATE TABLE requests (ts timestamptz, object_id text, response_bytes bigint, customer text, status bigint, " +
+		"latency double precision, client inet, port integer, hops smallint, ratio real, is_cached boolean, host varchar(20), id bigint, " +
+		"path text GENERATED ALWAYS AS (split_part(object_id, '?', 1)) STORED)"
+	// addGeneratedColumn runs when half of the records are stored.
+	addGeneratedColumn = `ALTER TABLE requests ADD COLUMN extension text GENERATED ALWAYS AS (substring(object_id FROM '\.([a-z]+)')) STORED`
+)
+
+// record maps a column's name to its text, or to nil for NULL.
+type record map[string]*string
 
 var (
-	columnNames = []string{"ts", "object_id", "response_bytes", "customer", "status", "latency"}
+	// columnNames lists the columns that writers supply, except for the unique id.
+	columnNames = []string{"ts", "object_id", "response_bytes", "customer", "status", "latency", "client", "port", "hops", "ratio", "is_cached", "host"}
 	// transitions holds, for each zone, instants at which its offset changes. Santiago
 	// skips a midnight, Havana repeats one, Lord Howe moves by half an hour, and Apia skips a day.
 	transitions = map[string][]string{
@@ -32,6 +42,9 @@ var (
 type generator struct {
 	*rand.Rand
 	zone string
+	// depth is the number of levels that an expression may still nest.
+	depth       int
+	recordCount int
 }
 
 func (g *generator) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
@@ -69,11 +82,24 @@ func (g *generator) drawCell(column string) string {
 	case "ts":
 		return g.drawInstant().Format(time.RFC3339Nano)
 	case "object_id":
-		return g.pick("/", "/a", "/A", "/é", "/a_b", "/a%b", `/a\b`, "/it's", "/日本") + g.pick("", "", "/x", ".png", strconv.Itoa(g.IntN(30)))
+		return g.pick("/", "/a", "/A", "/é", "/a_b", "/a%b", `/a\b`, "/it's", "/日本") + g.pick("", "", "/x", ".png", ".js?v=2", strconv.Itoa(g.IntN(30)))
 	case "customer":
 		return g.pick("acme", "acme", "Acme", "globex", "initech", "", " ")
 	case "status":
 		return g.pick("200", "200", "200", "304", "404", "-1", "0")
+	case "client":
+		return g.choose(format("10.1.%s.%s", g.oneOf("2", "3", "200"), g.oneOf("0", "3", "9", "10", "255")), format("192.168.%s.1", g.oneOf("0", "1", "2")),
+			g.oneOf("2001:db8::1", "2001:db8:1::/48", "::ffff:10.1.2.3", "::1", "10.1.2.3/16", "10.0.0.0/8", "9.255.255.255"))
+	case "port":
+		return strconv.Itoa(g.IntN(1 << g.IntN(12)))
+	case "hops":
+		return strconv.Itoa(g.IntN(9))
+	case "ratio":
+		return fmt.Sprint(float64(g.IntN(20)-2) / 8)
+	case "is_cached":
+		return g.pick("true", "t", "false")
+	case "host":
+		return g.pick("a.example", "b.example", "B.example", "é.example")
 	case "latency":
 		if g.IntN(300) == 0 {
 			return g.pick("NaN", "Infinity", "-Infinity")
@@ -86,17 +112,19 @@ func (g *generator) drawCell(column string) string {
 	return strconv.Itoa(g.IntN(1<<g.IntN(16)) - 3)
 }
 
-// drawRecord returns nil for a NULL cell.
-func (g *generator) drawRecord() []*string {
+func (g *generator) drawRecord() record {
 	g.zone = g.pick(zoneNames...)
-	record := make([]*string, len(columnNames))
-	for index, column := range columnNames {
-		if g.IntN(12) > 0 {
-			record[index] = new(g.drawCell(column))
+	g.recordCount++
+	texts := record{"id": new(strconv.Itoa(g.recordCount))}
+	for _, column := range columnNames {
+		if texts[column] = nil; g.IntN(12) > 0 {
+			texts[column] = new(g.drawCell(column))
 		}
 	}
-	return record
+	return texts
 }
+
+func (g *generator) drawIdentifier() string { return strconv.Itoa(g.IntN(g.recordCount)) }
 
 func quote(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
 
@@ -147,7 +175,7 @@ func (g *generator) drawBucket() string {
 }
 
 func (g *generator) drawConstant(column string) string {
-	switch isNumber := column == "response_bytes" || column == "status" || column == "latency"; {
+	switch isNumber := slices.Contains([]string{"response_bytes", "status", "latency", "port", "hops", "ratio"}, column); {
 	case g.IntN(30) == 0:
 		return "NULL"
 	case column == "ts":
@@ -198,7 +226,8 @@ func (g *generator) drawAggregate(column, numberColumn func() string) string {
 }
 
 func (g *generator) drawTableAggregate() string {
-	return g.drawAggregate(g.oneOf(columnNames...), g.oneOf("response_bytes", "status", "latency"))
+	return g.drawAggregate(g.oneOf("ts", "object_id", "response_bytes", "customer", "status", "latency", "client", "port", "ratio", "host"),
+		g.oneOf("response_bytes", "status", "latency", "port", "hops", "ratio"))
 }
 
 func (g *generator) drawDirection() string {

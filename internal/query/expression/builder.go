@@ -50,13 +50,18 @@ func (b *Builder) Call(name string, operands ...*Node) *Node {
 }
 
 // newCall returns a call whose operands have their final types. A constant call that fails
-// is left unfolded, so that it is an error only if a row reaches it, as in a branch of CASE.
+// is left unfolded, because an enclosing CASE, AND or OR may yet drop it.
 func (b *Builder) newCall(name string, resultType value.Type, operands ...*Node) *Node {
 	call := &Node{Type: resultType, Function: name, Operands: operands}
 	if b.Err != nil {
 		return NewNull(resultType)
 	}
-	if definition, _ := findDefinition(call); definition.traits&usesZone != 0 {
+	definition, found := findDefinition(call)
+	isNull := func(operand *Node) bool { return operand.IsConstant() && !operand.Constant.Valid }
+	if found && definition.traits&acceptsNull == 0 && slices.ContainsFunc(operands, isNull) {
+		return NewNull(resultType)
+	}
+	if definition.traits&usesZone != 0 {
 		call.Zone, b.UsesSession = b.Zone.GetReference(), true
 	}
 	if slices.ContainsFunc(operands, func(operand *Node) bool { return !operand.IsConstant() }) {

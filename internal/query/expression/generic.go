@@ -81,11 +81,22 @@ func bindCase(b *Builder, name string, operands []*Node) *Node {
 		results = append(results, operands[index])
 	}
 	results = b.Unify("CASE", results...)
-	var typed []*Node
+	// A branch that no row can reach is dropped, so that it is no error if a constant in it fails.
+	var branches []*Node
+	otherwise, isDecided := results[0], false
 	for index, result := range results[1:] {
-		typed = append(typed, b.Coerce(operands[2*index], value.Boolean, "the argument of WHEN"), result)
+		switch condition := b.Coerce(operands[2*index], value.Boolean, "the argument of WHEN"); {
+		case isDecided:
+		case !condition.IsConstant():
+			branches = append(branches, condition, result)
+		case condition.Equal(NewBoolean(true)):
+			otherwise, isDecided = result, true
+		}
 	}
-	return b.newCall(name, results[0].Type, append(typed, results[0])...)
+	if branches == nil {
+		return otherwise
+	}
+	return b.newCall(name, otherwise.Type, append(branches, otherwise)...)
 }
 
 func bindUnifiedCall(b *Builder, name string, operands []*Node) *Node {
@@ -93,7 +104,9 @@ func bindUnifiedCall(b *Builder, name string, operands []*Node) *Node {
 		return nil
 	}
 	operands = b.Unify(strings.ToUpper(name), operands...)
-	switch {
+	switch lastIndex := slices.IndexFunc(operands, func(operand *Node) bool { return operand.IsConstant() && operand.Constant.Valid }); {
+	case name == Coalesce && lastIndex >= 0: // No row reaches a later operand.
+		return b.newCall(name, operands[0].Type, operands[:lastIndex+1]...)
 	case name != Array:
 		return b.newCall(name, operands[0].Type, operands...)
 	case operands[0].Type.IsArray():

@@ -51,20 +51,16 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	return p.query, p.applyRetention(conditions, steps)
 }
 
-// checkPlannable reports what would fail on every worker: a call of the coordinator's
-// state, or a constant that the Builder could not fold, outside a branch that may be skipped.
+// checkPlannable reports what would fail on every worker: a call of the coordinator's state, or a constant that could not be folded.
 func (b *binder) checkPlannable(node *expression.Node) {
 	if node.IsLocal() {
 		b.Fail(newUnsupportedError("a system function is not supported in a query that reads a table"))
 	}
-	node.Rewrite(func(part *expression.Node) *expression.Node {
-		if part.IsCall(expression.Case, expression.Coalesce) {
-			return part
-		}
+	node.Contains(func(part *expression.Node) bool {
 		if part.Function != "" && !slices.ContainsFunc(part.Operands, func(operand *expression.Node) bool { return !operand.IsConstant() }) {
-			b.evaluateConstant(part, "")
+			b.evaluateConstant(part, "a constant")
 		}
-		return nil
+		return b.Err != nil
 	})
 }
 

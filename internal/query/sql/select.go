@@ -164,6 +164,9 @@ func (b *binder) addDistinct(r *relation) {
 
 func (b *binder) addLimit(r *relation, query *Select) {
 	limit := plan.Limit{Offset: b.evaluateRowCount(query.offset, "OFFSET", 0), Count: b.evaluateRowCount(query.limit, "LIMIT", plan.Unlimited)}
+	if limit.Count == 0 { // Clients send this to learn the columns, and it need not read any record.
+		r.steps = slices.Insert(r.steps, 0, plan.Step{Filter: expression.NewBoolean(false)})
+	}
 	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && b.isDryRun {
 		r.steps = append(r.steps, plan.Step{Limit: &limit})
 	}

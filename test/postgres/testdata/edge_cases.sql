@@ -80,3 +80,53 @@ SELECT customer, date_trunc('day', ts, 'America/New_York') AS day, count(*), sum
 SELECT object_id, sum(response_bytes) AS bytes FROM requests GROUP BY object_id ORDER BY bytes DESC NULLS LAST, 1 LIMIT 100
 SELECT percentile_disc(0.95) WITHIN GROUP (ORDER BY coalesce(bytes, 0)) FROM generate_series(timestamptz '2021-04-01', timestamptz '2021-05-01' - interval '5 minutes', interval '5 minutes') AS intervals(start) LEFT JOIN ( SELECT date_bin('5 minutes', ts, '2021-04-01') AS start, sum(response_bytes) AS bytes FROM requests WHERE customer = 'acme' AND ts >= '2021-04-01' AND ts < '2021-05-01' GROUP BY 1 ) AS traffic USING (start)
 SELECT percentile_disc(0.9990234375) WITHIN GROUP (ORDER BY coalesce(bytes, 0)) FROM generate_series(timestamptz '2021-04-01', timestamptz '2021-05-01' - interval '5 minutes', interval '5 minutes') AS intervals(start) LEFT JOIN ( SELECT date_bin('5 minutes', ts, '2021-04-01') AS start, sum(response_bytes) AS bytes FROM requests WHERE customer = 'acme' AND ts >= '2021-04-01' AND ts < '2021-05-01' GROUP BY 1 ) AS traffic USING (start)
+SELECT 2147483647 + 1
+SELECT -2147483648, 32767::smallint, 2147483648, 5 % -2, -5 / 2, 2 ^ 3 ^ 2, -2 ^ 2, 1 + 2 * 3 || 'a', true, NOT true IS NULL, ~ 5, @ -3
+SELECT (-2147483648)::int / -1
+SELECT 32768::smallint
+SELECT 1 / 3.0, 10 / 4.0, 1e20 / 3, 1 / 3e20, 0 / 7.5, 9999 / 10000.0, 10000 / 9999.0, 2.0 ^ 10, 2 ^ 0.5::numeric, 0.0 ^ 0, 10.0 ^ -3, div(7.5, 2), 7.5 % -2
+SELECT 'NaN'::numeric + 1, 'Infinity'::numeric * -2, 1 / 'inf'::numeric, round('NaN'::numeric, 2), 'NaN'::numeric > 'Infinity', 1.0 = 1.00, round(-0.4), round(1250, -2), 1e-3::numeric(5, 4)
+SELECT log(1000), log(1e15::float8), ln(1::float8), log(2, 1024), log(1000.0), sqrt(2.0), exp(1.0), exp(1::float8), pi(), 10 ^ 15, 10 ^ -5, (-2) ^ 3
+SELECT (-8) ^ 0.5::float8
+SELECT ln(0)
+SELECT 1e6::real, 123456.7::real, 0.0001::real, 0.00001::real, 1.17549435e-38::real, 0.1::real::float8, 0.1::real::numeric, 16777217::real, 'nan'::real
+SELECT 1e39::real
+SELECT '1e-50'::real
+SELECT 'YES'::bool, ' of '::boolean, 5::boolean, true::text, concat(true), true || 'a', 'a' || 1.50 || NULL
+SELECT inet '10.1/16', inet '::ffff:1.2.3.4', inet '::1.2.3.4', inet '2001:DB8:0:0:1:0:0:1/64', inet '1:0:2:3:4:5:6:7', inet '010.1.1.1', cidr '10.0.0.0/8', inet '1.2.3.4'::text
+SELECT inet '1.2.3'
+SELECT inet '1.2.3.4/33'
+SELECT cidr '10.0.0.1/8'
+SELECT ARRAY[1, 2.5, NULL], ARRAY['a b', '', 'NULL', 'x"y\z'], '{1, "2" ,NULL}'::int[], ARRAY[]::text[], ARRAY[timestamptz '2021-01-01'], (ARRAY[4, 5])[2], cardinality(ARRAY[1]), array_to_string(ARRAY[1, NULL, 3], '-')
+SELECT 1 = ANY ('{1,2}'), 3 = ANY (ARRAY[1, NULL]), NULL = ANY ('{}'::text[]), 2 > ALL (ARRAY[0, 1]), 'a' NOT LIKE ALL (ARRAY['b%', 'c%']), 1 <> ALL (SELECT 2)
+SELECT interval '1 year 14 mons -3 days 04:05:06.7', interval '-1 mon 1 day -00:00:01', interval '0', interval '100 hours', interval '1 mon' / 7, interval '1 day' = interval '24 hours'
+SELECT nullif(1, 1.0), nullif(2, 1.5), nullif(2::smallint, 1), greatest(1, 2.5, NULL), CASE WHEN false THEN 1 / 0 ELSE 2 END, coalesce(1, 1 / 0), make_date(2021, 2, 28), $a$it's$a$
+SELECT regexp_replace('aab', 'a*', '-', 'g'), regexp_replace('ab', '$', '-', 'g'), regexp_replace('ab', 'b?$', '-', 'g'), regexp_match('xab', '(a|ab)(c)?'), 'É' ~* 'é', E'a\nb' ~ 'a.b', 'a]' ~ '[]]', substring('abc' FROM 'x')
+SELECT * FROM (VALUES (1, 'a'), (2.5, NULL)) v(n) ORDER BY 1 DESC
+SELECT n, m FROM generate_series(1, 3) n, generate_series(10, 1, -4) AS s(m), unnest(ARRAY['a']) u WHERE n < m ORDER BY 1, 2
+SELECT * FROM generate_series(timestamp '2021-09-04', '2021-09-06', '1 day'), lower('A')
+SELECT n, (SELECT max(m) FROM generate_series(1, 5) m WHERE m < n), EXISTS (SELECT 1 WHERE n = 2), ARRAY(SELECT generate_series FROM generate_series(1, n)) FROM generate_series(1, 3) n ORDER BY n
+SELECT NULL UNION SELECT 1 UNION ALL (SELECT 1 LIMIT 1) ORDER BY 1
+WITH a(x) AS (SELECT 1), b AS (SELECT x + 1 AS y FROM a) SELECT a.*, b.* FROM a CROSS JOIN b
+WITH requests AS (SELECT count(*) FROM requests) SELECT * FROM requests
+SELECT 'all' AS label, count(*) FROM requests WHERE false GROUP BY 1
+SELECT label, count(*) FROM (SELECT 'all' AS label FROM requests) q GROUP BY label
+SELECT count(*) FROM requests HAVING false
+SELECT 1 FROM requests HAVING true
+SELECT sum(1), count(1), count(NULL), min('a'), avg(2), count(*) FILTER (WHERE false) FROM requests
+SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY port), percentile_cont(0.5) WITHIN GROUP (ORDER BY port), avg(port), array_agg(port) FROM requests WHERE id < 0
+SELECT percentile_disc('{}'::float8[]) WITHIN GROUP (ORDER BY port), percentile_disc(NULL::float8) WITHIN GROUP (ORDER BY port) FROM requests
+SELECT host, status, count(*) FROM requests GROUP BY (host, status) ORDER BY 1, 2
+SELECT sum(port / hops) FROM requests WHERE hops <> 0
+SELECT count(*) FROM requests WHERE hops <> 0 AND port / hops > 5
+SELECT count(*) FROM requests WHERE hops = 0 OR port / hops > 5
+SELECT sum(port / hops) FILTER (WHERE hops > 0) FROM requests
+SELECT sum(port / hops) FROM requests
+SELECT count(*) FROM requests WHERE id < 0 AND port > 1 / 0
+SELECT count(*) FROM requests WHERE ratio = 0.1 OR ratio IN (0.125, 0.1) OR ratio = '0.25' OR hops = 100000 OR port < 5000000000
+SELECT count(*) FROM (SELECT * FROM requests ORDER BY id DESC LIMIT 50) latest WHERE is_cached
+SELECT id, row_number() OVER (PARTITION BY customer ORDER BY id) FROM requests WHERE id < 40 ORDER BY id
+SELECT DISTINCT ON (customer) customer, id FROM requests ORDER BY customer, id DESC
+SELECT DISTINCT ON (customer) customer, id FROM requests ORDER BY id
+SELECT EXISTS (SELECT * FROM requests WHERE status = 404), EXISTS (SELECT 1 FROM requests WHERE status = 1), (SELECT id FROM requests WHERE id < 0)
+SELECT date_trunc('day', ts)::date, date_trunc('month', ts AT TIME ZONE 'Asia/Tokyo'), count(*) FROM requests GROUP BY 1, 2 HAVING date_trunc('day', ts)::date > '2021-04-03' ORDER BY 1, 2

@@ -1,0 +1,32 @@
+SELECT mode() WITHIN GROUP (ORDER BY object_id) FROM requests WHERE ts >= '2021-09-04' AND ts < '2021-09-06'
+SELECT path, count(*) AS hits FROM requests GROUP BY path ORDER BY hits DESC {, path} LIMIT 15
+SELECT split_part(object_id, '/', 2) AS directory, count(*) FROM requests GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15
+SELECT split_part(object_id, '?', 1) AS stored_path, count(*) FROM requests GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15
+SELECT host, object_id, count(*) FROM requests GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 15
+SELECT port, mode() WITHIN GROUP (ORDER BY object_id) FROM requests GROUP BY 1 ORDER BY 1
+SELECT * FROM (SELECT port, path, count(*) AS hits, row_number() OVER (PARTITION BY port ORDER BY count(*) DESC, path) AS position FROM requests GROUP BY 1, 2) ranked WHERE position <= 2 ORDER BY port, position
+SELECT object_id, sum(response_bytes) AS bytes FROM requests GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 15
+SELECT client, count(*) FROM requests WHERE ts >= '2021-03-14 01:00' AND ts < '2021-03-14 06:00' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT network(set_masklen(host(client)::inet, 16)) AS block, count(*) FROM requests WHERE status = 404 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT path, count(*) FROM requests WHERE customer = 'globex' AND status = 304 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT customer, count(*) FROM requests WHERE customer ILIKE '%ACM%' GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT hops, count(*) AS hits, count(DISTINCT client) AS clients FROM requests GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT date_trunc('hour', ts) AS hour, status / 100 AS class, count(*) FROM requests WHERE ts >= '2021-09-04' AND ts < '2021-09-06' GROUP BY 1, 2 ORDER BY 1, 2
+SELECT client, count(*) FROM requests WHERE ts >= '2021-01-01' GROUP BY 1 HAVING count(*) > 12 ORDER BY 2 DESC, 1
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY port) FROM requests
+SELECT percentile_disc(ARRAY[0.25, 0.75, 0.99]) WITHIN GROUP (ORDER BY latency) FROM requests WHERE ts >= '2021-01-01'
+SELECT host, percentile_disc(0.95) WITHIN GROUP (ORDER BY latency) AS slow FROM requests GROUP BY 1 ORDER BY 2 DESC, 1
+SELECT port, percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes) FROM requests GROUP BY 1 ORDER BY 1
+SELECT customer, is_cached, count(*), percentile_disc(0.5) WITHIN GROUP (ORDER BY ratio) FROM requests GROUP BY 1, 2 ORDER BY 1, 2
+SELECT extension, avg(response_bytes), percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes) FROM requests GROUP BY 1 ORDER BY 1
+SELECT hops, percentile_disc(0.5) WITHIN GROUP (ORDER BY response_bytes * 8 / latency) AS throughput FROM requests WHERE response_bytes BETWEEN 100 AND 1000000 AND latency > 0 GROUP BY 1 ORDER BY 1
+WITH rates AS (SELECT date_bin('15 minutes', ts, '1970-01-01') AS start, sum(response_bytes) * 8 / 900 / 1e3 AS kilobits FROM requests WHERE customer = 'acme' AND ts >= '2021-01-01' GROUP BY 1) SELECT percentile_disc(0.95) WITHIN GROUP (ORDER BY kilobits) FROM rates
+SELECT customer, percentile_disc(0.95) WITHIN GROUP (ORDER BY bytes) FROM (SELECT customer, date_bin('15 minutes', ts, '1970-01-01') AS start, sum(response_bytes) AS bytes FROM requests WHERE ts >= '2021-01-01' GROUP BY 1, 2) rates GROUP BY 1 ORDER BY 1
+SELECT CASE WHEN latency < 0.5 THEN 'fast' WHEN latency < 5 THEN 'normal' ELSE 'slow' END AS speed, count(*) FROM requests GROUP BY 1 ORDER BY 1
+SELECT path, count(*) FROM requests WHERE latency > (SELECT percentile_disc(0.75) WITHIN GROUP (ORDER BY latency) FROM requests) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5
+SELECT * FROM requests WHERE customer = 'acme' AND ts >= '2021-09-04 20:00' AND ts < '2021-09-05 04:00' ORDER BY ts, id
+SELECT floor(extract(epoch from "ts")/3600)*3600 AS "time", "host" AS metric, avg("latency") AS "latency" FROM "public"."requests" WHERE "ts" BETWEEN '2021-09-04T00:00:00Z' AND '2021-09-06T00:00:00.123Z' GROUP BY 1, 2 ORDER BY 1, 2
+SELECT customer, round(100.0 * count(*) FILTER (WHERE is_cached) / count(*), 1) AS hit_percent, pg_size_pretty(sum(port)) FROM requests GROUP BY 1 ORDER BY 1
+SELECT ts::date AS day, sum(port) AS total, sum(port) - lag(sum(port)) OVER days AS change, sum(sum(port)) OVER days FROM requests GROUP BY 1 WINDOW days AS (ORDER BY ts::date) ORDER BY 1
+SELECT percentile_disc(ARRAY[0.5, 0.99]) WITHIN GROUP (ORDER BY hits), count(*) FROM (SELECT count(*) AS hits FROM requests GROUP BY client) clients
+SELECT public.requests.customer, string_agg(DISTINCT host, ', ' ORDER BY host) FROM public.requests WHERE requests.client << '10.0.0.0/8' GROUP BY requests.customer ORDER BY 1
