@@ -33,7 +33,7 @@ func (b *Builder) Call(name string, operands ...*Node) *Node {
 	if b.Err != nil {
 		return NewNull(Unknown)
 	}
-	if bind := findGenericBinder(name); bind != nil {
+	if bind := findGenericBinder(name, len(operands)); bind != nil {
 		if call := bind(b, name, operands); call != nil {
 			return call
 		}
@@ -189,7 +189,7 @@ func chooseOverload(name string, operands []*Node) (best definition, found bool)
 	return best, bestScore >= 0
 }
 
-func isOperator(name string) bool { return !unicode.IsLetter(rune(name[0])) }
+func isOperator(name string) bool { return !strings.ContainsFunc(name, unicode.IsLetter) }
 
 func describeSignature(name string, operands []*Node) string {
 	typeNames := make([]string, len(operands))

@@ -80,11 +80,6 @@ func (l library) addTotalFunction(names string, types signature, implement func(
 	})
 }
 
-// HasFunction reports whether Builder.Call knows a function.
-func HasFunction(name string) bool {
-	return getLibrary()[name] != nil || findGenericBinder(name) != nil
-}
-
 // findDefinition returns the overload that a call names by the types of its operands.
 func findDefinition(call *Node) (definition, bool) {
 	if generic, found := findGenericDefinition(call); found {

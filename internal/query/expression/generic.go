@@ -11,26 +11,35 @@ import (
 // It returns nil to leave the call to the overloads in the library.
 type genericBinder func(b *Builder, name string, operands []*Node) *Node
 
-func findGenericBinder(name string) genericBinder {
+// findGenericBinder returns nil unless name is generic with that many operands.
+func findGenericBinder(name string, operandCount int) genericBinder {
+	bind, isValid := genericBinder(nil), operandCount == 2
 	switch name {
 	case "=", "<>", "<", "<=", ">", ">=", "is distinct from":
-		return bindComparison
+		bind = bindComparison
 	case And, Or, Not:
-		return bindLogicalOperator
+		bind, isValid = bindLogicalOperator, name != Not || operandCount == 1
 	case IsNull:
-		return bindNullTest
+		bind, isValid = bindNullTest, operandCount == 1
 	case Case:
-		return bindCase
+		bind, isValid = bindCase, operandCount%2 == 1
 	case Coalesce, "greatest", "least", Array:
-		return bindUnifiedCall
+		bind, isValid = bindUnifiedCall, operandCount > 0
 	case "nullif":
-		return bindNullIf
+		bind = bindNullIf
 	case "||", "concat", "concat_ws":
-		return bindConcatenation
-	case In, "subscript", "cardinality", "array_length", "array_upper", "array_lower", "array_to_string":
-		return bindArrayFunction
+		bind, isValid = bindConcatenation, isValid || name != "||" && operandCount > 0
+	case In:
+		bind = bindMembership
+	case "subscript", "array_length", "array_upper", "array_lower", "array_to_string":
+		bind = bindArrayFunction
+	case "cardinality":
+		bind, isValid = bindArrayFunction, operandCount == 1
 	}
-	return nil
+	if !isValid {
+		return nil
+	}
+	return bind
 }
 
 func bindComparison(b *Builder, name string, operands []*Node) *Node {
@@ -100,9 +109,6 @@ func bindCase(b *Builder, name string, operands []*Node) *Node {
 }
 
 func bindUnifiedCall(b *Builder, name string, operands []*Node) *Node {
-	if len(operands) == 0 {
-		return nil
-	}
 	operands = b.Unify(strings.ToUpper(name), operands...)
 	switch lastIndex := slices.IndexFunc(operands, func(operand *Node) bool { return operand.IsConstant() && operand.Constant.Valid }); {
 	case name == Coalesce && lastIndex >= 0: // No row reaches a later operand.
@@ -118,9 +124,6 @@ func bindUnifiedCall(b *Builder, name string, operands []*Node) *Node {
 // bindNullIf gives the result the type of the first argument of the comparison operator.
 // PostgreSQL has operators that compare integers, floats or times of different types directly.
 func bindNullIf(b *Builder, name string, operands []*Node) *Node {
-	if len(operands) != 2 {
-		return nil
-	}
 	first := operands[0]
 	common, _ := findComparisonType(first, operands[1])
 	isEqual := b.Call("=", operands...)
@@ -139,7 +142,7 @@ func bindNullIf(b *Builder, name string, operands []*Node) *Node {
 func bindConcatenation(b *Builder, name string, operands []*Node) *Node {
 	isText := func(operand *Node) bool { return isImplicitCast(operand.Type, value.Text) }
 	isArray := func(operand *Node) bool { return operand.Type.IsArray() }
-	if len(operands) == 0 || name == "||" && (len(operands) != 2 || !slices.ContainsFunc(operands, isText) || slices.ContainsFunc(operands, isArray)) {
+	if name == "||" && (!slices.ContainsFunc(operands, isText) || slices.ContainsFunc(operands, isArray)) {
 		return nil
 	}
 	texts := make([]*Node, len(operands))
@@ -153,26 +156,27 @@ func bindConcatenation(b *Builder, name string, operands []*Node) *Node {
 	return b.newCall(name, value.Text, texts...)
 }
 
+func bindMembership(b *Builder, name string, operands []*Node) *Node {
+	subject, array := operands[0], operands[1]
+	if array.Type == Unknown {
+		array = b.Cast(array, b.Unify("ANY", subject)[0].Type.GetArrayType())
+	}
+	switch common, found := findComparisonType(subject, NewNull(array.Type.GetElementType())); {
+	case !found || !array.Type.IsArray() || common.IsArray():
+		return b.Fail(newInvalidError("a value of type %s cannot be compared with the elements of type %s", subject.Type, array.Type))
+	case array.IsConstant() && array.Constant == value.NewText(""): // Not even NULL is in an empty array.
+		return NewBoolean(false)
+	default:
+		return b.newCall(name, value.Boolean, b.Cast(subject, common), b.Cast(array, common.GetArrayType()))
+	}
+}
+
 func bindArrayFunction(b *Builder, name string, operands []*Node) *Node {
-	if name == In {
-		array := operands[1]
-		if array.Type == Unknown {
-			array = b.Cast(array, b.Unify("ANY", operands[0])[0].Type.GetArrayType())
-		}
-		common, found := findComparisonType(operands[0], NewNull(array.Type.GetElementType()))
-		if !found || !array.Type.IsArray() || common.IsArray() {
-			return b.Fail(newInvalidError("a value of type %s cannot be compared with the elements of type %s", operands[0].Type, array.Type))
-		}
-		return b.newCall(name, value.Boolean, b.Cast(operands[0], common), b.Cast(array, common.GetArrayType()))
-	}
-	if len(operands) == 0 || !operands[0].Type.IsArray() {
-		return nil
-	}
 	switch array := operands[0]; {
-	case name == "cardinality" && len(operands) == 1:
-		return b.newCall(name, value.Integer, array)
-	case name == "cardinality" || len(operands) != 2:
+	case !array.Type.IsArray():
 		return nil
+	case name == "cardinality":
+		return b.newCall(name, value.Integer, array)
 	case name == "array_to_string":
 		return b.newCall(name, value.Text, array, b.Coerce(operands[1], value.Text, "the delimiter"))
 	case name == "subscript":

@@ -158,7 +158,9 @@ func (b *binder) bindResult(query *Select) *relation {
 // Limits on the expressions of a statement, after its subqueries and aliases are substituted.
 const (
 	maxExpressionDepth = 4 * MaxNesting
-	maxWorkCount       = 20_000_000
+	maxWorkCount       = 5_000_000
+	// queryWorkCount is the cost of binding one SELECT apart from its expressions, in nodes.
+	queryWorkCount = 100
 )
 
 // checkComplexity charges the size of node to the statement.

@@ -170,7 +170,7 @@ func (p *parser) parseTypedLiteral(start int, literalType typeName) *syntaxNode 
 
 func (p *parser) newCast(start int, operand *syntaxNode, castType typeName) *syntaxNode {
 	node := p.newNode(start, cast, "", operand)
-	node.castType, node.label = castType, operand.label
+	node.castType, node.label = &castType, operand.label
 	return node
 }
 

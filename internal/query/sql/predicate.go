@@ -120,7 +120,7 @@ func (p *planner) translateTest(operator string, subject, constant *expression.N
 		return plan.Predicate{}, false
 	case operator == "is distinct from" && !constant.Constant.Valid:
 		return p.newNullTest(input, isNegated), true
-	case !constant.Constant.Valid:
+	case !constant.Constant.Valid: // It is the array of IN. The Builder has folded any other test of NULL.
 		return newTruth(false), true
 	}
 	column, key := p.planStoredColumn(input.Input), constant.Constant.Key
@@ -150,10 +150,7 @@ func (p *planner) translateTest(operator string, subject, constant *expression.N
 }
 
 func translateMembership(column plan.Column, splitKeys splitter, elements []value.Value, isNegated bool) plan.Predicate {
-	switch {
-	case len(elements) == 0: // Even NULL is not in an empty list.
-		return newTruth(isNegated)
-	case isNegated && slices.Contains(elements, value.Value{}):
+	if isNegated && slices.Contains(elements, value.Value{}) {
 		return newTruth(false)
 	}
 	var intervals []plan.Interval

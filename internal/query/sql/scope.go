@@ -29,7 +29,7 @@ func (s *scope) bindValue(node *syntaxNode) *expression.Node {
 }
 
 func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
-	if s.Err != nil {
+	if s.Fail(s.ctx.Err()); s.Err != nil {
 		return expression.NewNull(expression.Unknown)
 	}
 	bound := s.bindByKind(node)

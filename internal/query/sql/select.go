@@ -21,6 +21,7 @@ type selection struct {
 
 // bindQuery returns the relation of query. The type of a literal among its columns is still Unknown.
 func (b *binder) bindQuery(query *Select) *relation {
+	b.workCount += queryWorkCount
 	source := b.bindFrom(query.from)
 	b.readsTable = b.readsTable || source.table != nil
 	if query.where != nil {

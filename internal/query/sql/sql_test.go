@@ -21,6 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
 var shouldRewrite = flag.Bool("rewrite", false, "rewrite the expected output in testdata")
@@ -149,6 +150,14 @@ func FuzzStatement(f *testing.F) {
 			f.Add(text)
 		}
 	}
+	for _, name := range []string{"edge_cases.sql", "questions.sql"} {
+		content, err := os.ReadFile("../../../test/postgres/testdata/" + name)
+		require.NoError(f, err)
+		renamer := strings.NewReplacer("requests", "t", "object_id", "url", "customer", "url", "response_bytes", "size", "port", "size", "hops", "size")
+		for text := range strings.Lines(renamer.Replace(string(content))) {
+			f.Add(text)
+		}
+	}
 	f.Fuzz(func(t *testing.T, text string) {
 		_, err := runText(text, newEnvironment())
 		require.NotEqual(t, errcode.Internal, errcode.Get(err), err)
@@ -171,6 +180,14 @@ func TestLimits(t *testing.T) {
 		"SELECT 1" + strings.Repeat(", 1", MaxListLength),
 		"SELECT 1 WHERE " + strings.Repeat("NOT ", count) + "true",
 		strings.Repeat("SELECT 1 FROM (", count),
+		"SELECT " + strings.Repeat("- ", count) + "size FROM t",
+		"SELECT 1 FROM (VALUES (1)) v" + strings.Repeat(" CROSS JOIN (VALUES (1)) v", 1000),
+		// The size of these expressions doubles at each level.
+		strings.Repeat("SELECT size + size AS size FROM (", 30) + "SELECT size FROM t" + strings.Repeat(") q", 30),
+		"SELECT " + strings.Repeat("(", 30) + "true" + strings.Repeat(" BETWEEN SYMMETRIC (size > 1) AND true)", 30) + " FROM t",
+		"WITH q AS (SELECT 1)" + strings.Repeat(", q AS (SELECT 1 FROM q a, q b)", 50) + " SELECT * FROM q",
+		"SELECT 1 FROM generate_series(1, 1000) a, generate_series(1, 1000) b",
+		"SELECT repeat('ab', n) FROM generate_series(2000000, 2000100) n",
 		"SELECT 1 FROM generate_series(now(), now() + '1 year', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
 		"SELECT s" + strings.Repeat(", s", 99) + " FROM generate_series(now(), now() + '1 day', '1 s') s LEFT JOIN (SELECT ts FROM t GROUP BY 1) q ON s = ts",
 	} {
@@ -192,6 +209,54 @@ func TestLongConditionsBecomeOneLeaf(t *testing.T) {
 	}
 }
 
+func TestLiteralsOfRelease010DoNotOverflow(t *testing.T) {
+	const text = "SELECT count(*) FROM t WHERE size < 5 * 1024 * 1024 * 1024 AND ts > current_date - 2 * 7"
+	environment := newEnvironment()
+	_, err := runText(text, environment)
+	require.ErrorContains(t, err, "integer out of range")
+	environment.WidensLiterals = true
+	lines, err := runText(text, environment)
+	require.NoError(t, err)
+	require.Equal(t, "100", lines[1])
+}
+
+// TestSplitStepsGiveTheSameResult applies the partial steps of each plan to partitions of its group rows.
+func TestSplitStepsGiveTheSameResult(t *testing.T) {
+	const pairs = "(SELECT url, size % 7 AS remainder, count(*) AS n FROM t GROUP BY 1, 2) q"
+	for text, expected := range map[string]string{
+		"SELECT * FROM " + pairs: "[0 1] 0",
+		"SELECT * FROM " + pairs + " WHERE n > 2 ORDER BY n LIMIT 3 OFFSET 2":                                  "[0 1] 3",
+		"SELECT remainder, median(n) FROM " + pairs + " GROUP BY 1 HAVING sum(n) > 14":                         "[1] 2",
+		"SELECT median(n) FROM " + pairs + " WHERE n > 2":                                                      "[0 1] 1",
+		"SELECT n, count(*) FROM " + pairs + " GROUP BY 1":                                                     "[0 1] 0",
+		"SELECT DISTINCT ON (url) * FROM " + pairs + " ORDER BY url, n LIMIT 3":                                "[0] 4",
+		"SELECT rank() OVER (PARTITION BY url ORDER BY n), sum(n) OVER (PARTITION BY remainder) FROM " + pairs: "[0] 1",
+	} {
+		bound, err := bindText(text, newEnvironment())
+		require.NoError(t, err)
+		split := bound.Query.SplitSteps()
+		require.Equal(t, expected, fmt.Sprint(split.KeyIndexes, len(split.Partial)), text)
+		groupRows, err := plantest.ComputeSourceRows(bound.Query, listRecords())
+		require.NoError(t, err)
+		partitions := map[string][][]value.Value{}
+		for _, row := range groupRows {
+			key := fmt.Sprint(mapSlice(split.KeyIndexes, func(index int) value.Value { return row[index] }))
+			partitions[key] = append(partitions[key], row)
+		}
+		var partials [][]value.Value
+		for _, rows := range partitions {
+			partial, err := postprocess.ApplySteps(t.Context(), split.Partial, rows)
+			require.NoError(t, err)
+			partials = append(partials, partial...)
+		}
+		actual, err := postprocess.ApplySteps(t.Context(), split.Final, postprocess.SortSourceRows(partials))
+		require.NoError(t, err)
+		whole, err := postprocess.Apply(t.Context(), bound.Query, groupRows)
+		require.NoError(t, err)
+		require.Equal(t, whole, actual, text)
+	}
+}
+
 func TestDescribeInfersParameterTypes(t *testing.T) {
 	statement, err := Parse("SELECT date_bin($1, ts, $2) AS bucket, percentile_disc($3) WITHIN GROUP (ORDER BY latency) FROM t " +
 		"WHERE url = ANY($4) AND size > $5 AND ts > now() - $6 * interval '1 day' GROUP BY 1 LIMIT $7")
@@ -203,13 +268,4 @@ func TestDescribeInfersParameterTypes(t *testing.T) {
 	require.Equal(t, []Column{{"bucket", value.Timestamp}, {"percentile_disc", value.Double}}, columns)
 	require.Equal(t, []string{"interval", "timestamptz", "float8", "_text", "numeric", "float8", "int8"},
 		mapSlice(parameters, func(parameter Parameter) string { return parameter.getValueType().GetCatalogName() }))
-}
-
-func BenchmarkParseAndBind(b *testing.B) {
-	const text = "SELECT url, count(*) FROM t WHERE ts >= now() - interval '1 day' AND size IN (200, 304) GROUP BY url ORDER BY count(*) DESC, url LIMIT 10"
-	var bound *Bound
-	for b.Loop() {
-		bound, _ = bindText(text, newEnvironment())
-	}
-	b.ReportMetric(float64(len(wire.Marshal(bound.Query))), "plan-bytes")
 }

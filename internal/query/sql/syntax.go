@@ -131,7 +131,7 @@ type syntaxNode struct {
 	operands []*syntaxNode
 	// qualifier is the table of a columnReference or a star.
 	qualifier string
-	castType  typeName
+	castType  *typeName
 	query     *Select
 	modifiers callModifiers
 
