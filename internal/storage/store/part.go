@@ -54,7 +54,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 	}
 	p.size = partSize{
 		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(),
-		mergeBytes: segment.EstimateMergeMemory([]segment.Slice{p.newSlice(opened, span)}, segment.Options{}),
+		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.

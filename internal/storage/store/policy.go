@@ -75,13 +75,22 @@ func (p Policy) fitsBuild(size, added batch.Size, batchCount, maxBytes int) bool
 	return max(total.RowCount, batchCount+1) <= p.BuildRows && total.MemoryBytes <= maxBytes
 }
 
+// estimateMergeShare returns the memory that input adds to a merge on one core. A merge also has a fixed cost,
+// which this divides among as many such inputs as a full segment has. Counting it for each would make merges
+// of small parts stop early, and their results would be merged again.
+func (p Policy) estimateMergeShare(input segment.Slice) int64 {
+	const maxInputCount = 64
+	inputCount := min(max(1, p.MergeRows/2/max(1, int(input.CountRecords()))), maxInputCount)
+	return segment.EstimateMergeMemory(slices.Repeat([]segment.Slice{input}, inputCount), segment.Options{}) / int64(inputCount)
+}
+
 // mergeRatio decides how eagerly segments merge: a segment merges with its
 // successors if its rows are at most mergeRatio times theirs.
 type mergeRatio float64
 
 const (
-	// bulkRatio has a fan-out of 64, so that the builds of a backfill reach their final segment in one merge.
-	bulkRatio mergeRatio = 1.0 / 63
+	// bulkRatio has a fan-out of 256, so that the builds of a backfill reach their final segment in one merge.
+	bulkRatio mergeRatio = 1.0 / 255
 	// unreadRatio makes size tiers with a fan-out of 16.
 	unreadRatio mergeRatio = 1.0 / 15
 	// readRatio makes size tiers with a fan-out of 4, for live traffic that queries are reading.
@@ -132,7 +141,7 @@ type mergePlan struct {
 
 // planMerge returns the next merge of adjacent parts.
 func (p Policy) planMerge(parts []partSize, goal mergeGoal) mergePlan {
-	const sameTierDivisor = 8
+	const sameTierDivisor, spillDivisor = 8, 16
 	mustPersist := goal.mustPersist || goal.ratio >= idleRatio
 	for start, first := range parts {
 		end, total := p.findRunEnd(parts, start)
@@ -144,6 +153,10 @@ func (p Policy) planMerge(parts []partSize, goal mergeGoal) mergePlan {
 		successorRows := max(1, total.rowCount-first.rowCount)
 		isWorthMerging := end-start > 1 && float64(first.rowCount) <= float64(ratio)*float64(successorRows)
 		if !first.isDurable && (mustPersist || isFull) {
+			if goal.ratio == bulkRatio && !isFull && first.byteCount >= int64(p.PersistBytes/spillDivisor) {
+				// Writing the part as it is costs no more bytes than an early merge would, and no processor time.
+				return mergePlan{start: start, end: start + 1, persist: true}
+			}
 			// A file that the heap parts happen to precede is not rewritten for them.
 			if index := slices.IndexFunc(parts[start:end], func(part partSize) bool { return part.isDurable }); index > 0 && !isWorthMerging {
 				end = start + index
