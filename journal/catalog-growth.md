@@ -45,6 +45,9 @@ Keys: 2 writers, 14 days, 1.21 million remembered keys and 4% more that await th
 These numbers mislead: at this size one compaction rewrites half of the store, and its output counts twice while it runs. The live tables of the chosen variant
 have 55 to 56 MB, of which 5 MB are history and snapshots: 42 bytes per remembered key. zstd raises the time to apply 1,000 keyed commits from 36 to 53 ms, which equals 0.1.0 (53 ms).
 
+A larger run (8 writers, 9 days, 4.84 million remembered keys) ended its two steady days with directories of 230 and 265 MB, measured after a restart: 45 and 52 bytes
+per key, on either side of the goal. The small run gave 51 to 61 in the same way. No run had the 6 x 10^8 keys of production.
+
 Scoping every digest to its explicit shard was wrong: the history checker repeated a batch without its shard, and it was counted twice. The first batch with
 some content is now remembered without its shard, as in 0.1.0, and only a request that names another shard is new.
 
