@@ -44,7 +44,7 @@ func TestClients(t *testing.T) {
 			runAsReader("SET TIME ZONE 'America/Santiago'", "SELECT mode(object_id), min(ts) FROM requests WHERE ts >= '2021-09-05'"))
 		require.Contains(t, runAsReader(`\dt`), "public|requests|table|")
 		require.Contains(t, runAsReader(`\dt other*`), "Did not find")
-		require.Contains(t, runAsReader(`\d requests`), "ts|timestamptz|||\nobject_id|text|||\n")
+		require.Contains(t, runAsReader(`\d requests`), "ts|timestamp with time zone|||\nobject_id|text|||\n")
 		require.Contains(t, runAsReader("SHOW COLUMNS FROM requests"), "latency|double precision\n")
 		require.Contains(t, runAsReader("EXPLAIN ANALYZE SELECT median(response_bytes) FROM requests"), "Round 1:")
 		require.Contains(t, runAsReader(`\set VERBOSITY verbose`, "DROP TABLE requests"), "ERROR:  42501:")

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"fmt"
 	"io/fs"
+	"regexp"
 	"strings"
 	"sync"
 	"time"
@@ -24,11 +25,14 @@ const databaseRelease = "2025c"
 // loadedZones maps a lowercase zone name to its Zone.
 var loadedZones sync.Map
 
-// LoadZone returns the zone with the given IANA name, in any letter case. The empty name is UTC.
+// LoadZone returns the zone with the given IANA name, in any letter case, or with a fixed offset such as GMT-02:00. The empty name is UTC.
 func LoadZone(name string) (Zone, error) {
 	key := strings.ToLower(name)
 	if key == "" || key == "utc" {
 		return Zone{}, nil
+	}
+	if zone, isFixed := parseFixedZone(name); isFixed {
+		return zone, nil
 	}
 	zone, found := loadedZones.Load(key)
 	if !found {
@@ -39,6 +43,19 @@ func LoadZone(name string) (Zone, error) {
 		zone, _ = loadedZones.LoadOrStore(key, loaded)
 	}
 	return zone.(Zone), nil
+}
+
+// fixedZonePattern has no hour of 0 without minutes, because the database has GMT+0 and GMT-0.
+var fixedZonePattern = regexp.MustCompile(`^(?i:GMT|UTC)([+-])(?:(0?[1-9]|1[0-5])|(0?[0-9]|1[0-5]):([0-5][0-9]))$`)
+
+// parseFixedZone follows POSIX, as PostgreSQL does: a positive offset lies west of Greenwich.
+func parseFixedZone(name string) (Zone, bool) {
+	parts := fixedZonePattern.FindStringSubmatch(name)
+	if parts == nil {
+		return Zone{}, false
+	}
+	offset, _ := time.ParseDuration(parts[1] + parts[2] + parts[3] + "h0" + parts[4] + "m")
+	return Zone{location: time.FixedZone(strings.ToUpper(name), -int(offset.Seconds()))}, true
 }
 
 func readZone(name string) (Zone, error) {

@@ -5,8 +5,11 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
-// ServerVersion is the PostgreSQL release whose dialect and protocol this package follows.
-const ServerVersion = "15.0"
+// ServerVersion is the PostgreSQL release whose dialect and protocol this package follows, and ServerVersionNumber is the same as one number.
+const (
+	ServerVersion       = "15.0"
+	ServerVersionNumber = "150000"
+)
 
 func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 	switch modifiers := node.modifiers; {

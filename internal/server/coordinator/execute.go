@@ -30,8 +30,8 @@ type Request struct {
 	SQL        string
 	Zone       calendar.Zone
 	Parameters []sql.Parameter
-	// System, if set, provides the relations and functions of pg_catalog and information_schema.
-	System sql.System
+	// Settings holds the settings of a session by name, for pg_settings and current_setting.
+	Settings map[string]string
 	// Snapshot is the decimal ID of an earlier snapshot or a pin's name, or empty for a new one.
 	Snapshot string
 	NoCache  bool

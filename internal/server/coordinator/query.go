@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
 // selectExecution is one SELECT on one snapshot, which all of its subqueries read.
@@ -34,7 +35,8 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 	}
 	e := &selectExecution{coordinator: c, request: request}
 	e.environment = sql.Environment{
-		Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: request.System,
+		Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters, RunSubquery: e.runPlan,
+		System: pgcatalog.New(ctx, c.ListTables, request.Settings),
 	}
 	if tableName := statement.GetTableName(); tableName != "" {
 		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {

@@ -6,38 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
-
-// getBuiltInTypes returns a map that is used only to look types up, which is safe for concurrent use.
-var getBuiltInTypes = sync.OnceValue(pgtype.NewMap)
-
-func getTypeOID(cellType value.Type) uint32 {
-	known, _ := getBuiltInTypes().TypeForName(cellType.GetCatalogName())
-	return known.OID
-}
-
-// getTypeSize returns the length of the type's binary format, or -1 if it varies.
-func getTypeSize(cellType value.Type) int16 {
-	switch cellType {
-	case value.Boolean:
-		return 1
-	case value.Smallint:
-		return 2
-	case value.Integer, value.Real, value.Date:
-		return 4
-	case value.Bigint, value.Double, value.Timestamp, value.LocalTimestamp:
-		return 8
-	case value.Interval:
-		return 16
-	}
-	return -1
-}
 
 // appendBinaryCell appends key in the format of the type's send function in PostgreSQL.
 func appendBinaryCell(buffer []byte, key value.Key, cellType value.Type) []byte {
@@ -68,7 +41,7 @@ func appendBinaryCell(buffer []byte, key value.Key, cellType value.Type) []byte 
 	if cellType.IsArray() {
 		return appendBinaryArray(buffer, key.ListElements(), cellType.GetElementType())
 	}
-	return appendIntegers(buffer, int(getTypeSize(cellType)), key.Int())
+	return appendIntegers(buffer, int(pgcatalog.GetTypeSize(cellType)), key.Int())
 }
 
 // appendIntegers appends the last byteCount big-endian bytes of each number.
@@ -85,7 +58,7 @@ func appendIntegers(buffer []byte, byteCount int, numbers ...int64) []byte {
 // elements' type, the length and lower bound of the dimension, and each element after its length.
 func appendBinaryArray(buffer []byte, elements []value.Value, elementType value.Type) []byte {
 	hasNull := slices.Contains(elements, value.Value{})
-	buffer = appendIntegers(buffer, 4, int64(min(len(elements), 1)), value.EncodeBoolean(hasNull), int64(getTypeOID(elementType)))
+	buffer = appendIntegers(buffer, 4, int64(min(len(elements), 1)), value.EncodeBoolean(hasNull), int64(pgcatalog.GetTypeOID(elementType)))
 	if len(elements) > 0 {
 		buffer = appendIntegers(buffer, 4, int64(len(elements)), 1)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
 // preparedStatement is the outcome of a Parse message. parsed.Statement is nil for empty text.
@@ -150,7 +151,7 @@ func (s *session) describeSelect(ctx context.Context, query *sql.Select, paramet
 			table = tables[index]
 		}
 	}
-	columns, inferred, err := sql.Describe(ctx, query, sql.Environment{Table: table, Parameters: declared})
+	columns, inferred, err := sql.Describe(ctx, query, sql.Environment{Table: table, Parameters: declared, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings)})
 	for index, parameter := range inferred {
 		if declared[index].Type == sql.Unknown {
 			parameterOIDs[index] = getParameterOID(s.types, parameter)

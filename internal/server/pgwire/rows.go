@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
 // hasFormatCount reports whether formats is valid for count values: none, one for all, or one each.
@@ -28,7 +29,7 @@ func newRowDescription(columns []sql.Column, formats []int16) pgproto3.BackendMe
 	fields := make([]pgproto3.FieldDescription, len(columns))
 	for index, column := range columns {
 		fields[index] = pgproto3.FieldDescription{
-			Name: []byte(column.Name), DataTypeOID: getTypeOID(column.Type), DataTypeSize: getTypeSize(column.Type),
+			Name: []byte(column.Name), DataTypeOID: pgcatalog.GetTypeOID(column.Type), DataTypeSize: pgcatalog.GetTypeSize(column.Type),
 			TypeModifier: -1, Format: getFormat(formats, index),
 		}
 	}

@@ -53,6 +53,8 @@ type Request struct {
 	// Snapshot is the ID of the snapshot to read, or empty for a fresh one.
 	Snapshot string
 	NoCache  bool
+	// Settings holds every setting of the session by name.
+	Settings map[string]string
 	// Timeout is 0 for the executor's default.
 	Timeout time.Duration
 	// ResultMemory must grow by the memory of the result.

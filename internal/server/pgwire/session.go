@@ -10,8 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
-
-	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
 // session is one connection. Other goroutines use only key and cancelStatement.
@@ -126,13 +124,6 @@ func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMe
 }
 
 func (s *session) runSimpleQuery(ctx context.Context, text string) error {
-	if answer := findCatalogQuery(text); answer != nil {
-		result, err := answerCatalogQuery(ctx, s.executor, answer, text)
-		if err != nil {
-			return err
-		}
-		return s.sendSimpleResult(ctx, &portal{parsed: sql.Parsed{Statement: &sql.Select{}}, result: result})
-	}
 	statements, err := s.parseStatements(ctx, text)
 	if err == nil && len(statements) == 0 {
 		s.backend.Send(&pgproto3.EmptyQueryResponse{})

@@ -50,6 +50,8 @@ var settingDefinitions = [...]setting{
 	{"IntervalStyle", "postgres", true, nil},
 	{"server_encoding", "UTF8", true, nil},
 	{"server_version", sql.ServerVersion, true, nil},
+	{"server_version_num", sql.ServerVersionNumber, false, nil},
+	{"max_identifier_length", "63", false, nil},
 	{"standard_conforming_strings", "on", true, nil},
 	{"transaction_isolation", "read committed", false, nil},
 }
@@ -176,6 +178,6 @@ func (s settings) newRequest(parsed sql.Parsed, parameters []sql.Parameter) Requ
 	timeout, _ := parseTimeout(s[timeoutSetting]) // Validated by withValue.
 	return Request{
 		Statement: parsed.Statement, SQL: parsed.Text, Parameters: parameters,
-		Zone: s.getZone(), Snapshot: s[snapshotSetting], NoCache: s[noCacheSetting] == "on", Timeout: timeout,
+		Zone: s.getZone(), Snapshot: s[snapshotSetting], NoCache: s[noCacheSetting] == "on", Timeout: timeout, Settings: s,
 	}
 }

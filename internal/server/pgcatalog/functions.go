@@ -1,0 +1,141 @@
+package pgcatalog
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// constantFunctions have the same result for all arguments, because every object is visible and has no such property.
+var constantFunctions = map[string]*expression.Node{
+	"pg_table_is_visible": expression.NewBoolean(true), "pg_type_is_visible": expression.NewBoolean(true),
+	"pg_collation_is_visible": expression.NewBoolean(true), "pg_relation_is_publishable": expression.NewBoolean(false),
+	"pg_is_in_recovery": expression.NewBoolean(false), "pg_advisory_unlock_all": expression.NewText(""),
+	"has_schema_privilege": expression.NewBoolean(true), "pg_get_userbyid": expression.NewText(databaseAndUser),
+	"pg_encoding_to_char": expression.NewText("UTF8"), "pg_table_size": expression.NewNull(value.Bigint),
+	"obj_description": nullText, "col_description": nullText, "shobj_description": nullText, "pg_get_constraintdef": nullText,
+	"pg_get_indexdef": nullText, "pg_get_viewdef": nullText, "pg_get_statisticsobjdef_columns": nullText, "pg_get_serial_sequence": nullText,
+}
+
+var (
+	nullText           = expression.NewNull(value.Text)
+	unquotedIdentifier = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
+	// systemRelationOIDs are those that clients compare the class of a description or a dependency with.
+	systemRelationOIDs = map[string]int64{"pg_type": 1247, "pg_class": 1259, "pg_constraint": 2606, "pg_namespace": 2615}
+)
+
+// BindFunction implements sql.System.
+func (c *Catalog) BindFunction(builder *expression.Builder, name string, arguments []*expression.Node) *expression.Node {
+	if constant := constantFunctions[name]; constant != nil || len(arguments) == 0 {
+		return constant
+	}
+	// newCall returns a function of the first argument, which is NULL if that is.
+	newCall := func(argumentType, resultType value.Type, compute func(key value.Key, others []value.Value) (value.Value, error)) *expression.Node {
+		operands := append([]*expression.Node{builder.Cast(arguments[0], argumentType)}, arguments[1:]...)
+		return expression.NewCallback(name, resultType, func(cells []value.Value) (value.Value, error) {
+			if !cells[0].Valid {
+				return value.Value{}, nil
+			}
+			return compute(cells[0].Key, cells[1:])
+		}, operands...)
+	}
+	switch isOID := arguments[0].Type.IsInteger(); {
+	case name == "pg_get_expr": // An expression is stored as its text.
+		return builder.Cast(arguments[0], value.Text)
+	case name == "regproc" || name == "regnamespace" && isOID:
+		return builder.Cast(arguments[0], value.Text)
+	case name == "current_schemas":
+		return expression.NewConstant(value.Text.GetArrayType(), value.New(value.NewArrayKey([]value.Value{value.NewText("pg_catalog"), value.NewText("public")})))
+	case name == "format_type" || name == "regtype" && isOID:
+		return newCall(value.Bigint, value.Text, formatTypeCell)
+	case name == "regtype" || name == "to_regtype":
+		return newCall(value.Text, value.Bigint, findTypeOID)
+	case name == "regclass" && isOID:
+		return newCall(value.Bigint, value.Text, c.findTableName)
+	case name == "regclass" || name == "to_regclass":
+		return newCall(value.Text, value.Bigint, func(key value.Key, _ []value.Value) (value.Value, error) {
+			return c.findTableOID(string(key), name == "regclass")
+		})
+	case name == "current_setting":
+		return newCall(value.Text, value.Text, c.getSetting)
+	case name == "quote_ident":
+		return newCall(value.Text, value.Text, func(key value.Key, _ []value.Value) (value.Value, error) {
+			return value.NewText(quoteIdentifier(string(key))), nil
+		})
+	}
+	return nil
+}
+
+func quoteIdentifier(name string) string {
+	if unquotedIdentifier.MatchString(name) {
+		return name
+	}
+	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+}
+
+func formatTypeCell(oid value.Key, others []value.Value) (value.Value, error) {
+	modifier := int64(-1)
+	if len(others) > 0 && len(others[0].Key) == len(oid) {
+		modifier = others[0].Key.Int()
+	}
+	return value.NewText(formatType(oid.Int(), modifier)), nil
+}
+
+func findTypeOID(name value.Key, _ []value.Value) (value.Value, error) {
+	if found, exists := value.FindType(string(name)); exists {
+		return value.NewInt(int64(GetTypeOID(found))), nil
+	}
+	return value.Value{}, nil
+}
+
+func (c *Catalog) findTable(isMatch func(*schema.Table) bool) (*schema.Table, error) {
+	tables, err := c.listTables()
+	if index := slices.IndexFunc(tables, isMatch); index >= 0 {
+		return tables[index], err
+	}
+	return nil, err
+}
+
+func (c *Catalog) findTableName(oid value.Key, _ []value.Value) (value.Value, error) {
+	table, err := c.findTable(func(table *schema.Table) bool { return int64(getTableOID(table)) == oid.Int() })
+	if table == nil {
+		return value.NewText(strconv.FormatInt(oid.Int(), 10)), err
+	}
+	return value.NewText(quoteIdentifier(table.Name)), nil
+}
+
+// findTableOID resolves a name as it is written in SQL. An unknown one is NULL, or an error if isRequired.
+func (c *Catalog) findTableOID(name string, isRequired bool) (value.Value, error) {
+	if oid, isSystem := systemRelationOIDs[strings.TrimPrefix(name, "pg_catalog.")]; isSystem {
+		return value.NewInt(oid), nil
+	}
+	unqualified := strings.TrimPrefix(strings.TrimPrefix(name, "public."), `"public".`)
+	table, err := c.findTable(func(table *schema.Table) bool {
+		return unqualified == `"`+strings.ReplaceAll(table.Name, `"`, `""`)+`"` || strings.ToLower(unqualified) == table.Name
+	})
+	if table != nil {
+		return value.NewInt(int64(getTableOID(table))), nil
+	} else if err == nil && isRequired {
+		err = errcode.New(errcode.NotFound, "table %q does not exist", name)
+	}
+	return value.Value{}, err
+}
+
+// getSetting is current_setting. With a second argument of true, an unknown setting is NULL.
+func (c *Catalog) getSetting(name value.Key, others []value.Value) (value.Value, error) {
+	for known, setting := range c.settings {
+		if strings.EqualFold(known, string(name)) {
+			return value.NewText(setting), nil
+		}
+	}
+	if len(others) > 0 && others[0] == value.NewInt(1) {
+		return value.Value{}, nil
+	}
+	return value.Value{}, errcode.New(errcode.InvalidInput, "unrecognized configuration parameter %q", name)
+}
