@@ -101,7 +101,7 @@ func TestResultsFollowTheZoneAndShowEmptyHours(t *testing.T) {
 	require.Equal(t, []string{longURL, "2500"}, s.listCells())
 	require.Equal(t, []string{"true"}, s.listProperty("html", "scrollWidth <= element.clientWidth ? 'true' : 'false'"))
 
-	s.submitQuery("SELECT count(*)\nFROM logs WHERE status = 1 statsu")
+	s.submitQuery("SELECT count(*)\nFROM logs WHERE statsu = 1")
 	require.Equal(t, []string{"statsu"}, s.listProperty("#sql", "value.slice(element.selectionStart, element.selectionEnd)"))
 }
 

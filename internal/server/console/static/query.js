@@ -28,7 +28,7 @@ function showQueryError(error) {
 
 // selectErrorPosition selects the word at which an error message locates the error.
 function selectErrorPosition(message) {
-  const [, line, column] = message.match(/at line (\d+), column (\d+)/) ?? [];
+  const [, line, column] = message.match(/line (\d+), column (\d+)/) ?? [];
   const editor = getElement("sql");
   const lines = editor.value.split("\n").slice(0, line);
   if (line && lines.length === Number(line)) {
