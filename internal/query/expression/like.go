@@ -1,8 +1,10 @@
 package expression
 
 import (
+	"encoding/binary"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 )
 
 // LikePattern is a LIKE pattern, split at its percent signs.
@@ -128,11 +130,28 @@ func replaceLikeEscape(arguments []Datum) (Datum, error) {
 func newLikeMatcher(site callSite) implementation {
 	foldCase := func(text string) string { return text }
 	if site.Function != Like {
-		foldCase = ToLower
+		foldCase = newScratchLowerer()
 	}
 	compile := memoize(func(pattern string) (LikePattern, error) { return CompileLikePattern(foldCase(pattern)) })
 	return func(arguments []Datum) (Datum, error) {
 		pattern, err := compile(arguments[1].Text)
 		return newBoolean(err == nil && pattern.MatchText(foldCase(arguments[0].Text))), err
+	}
+}
+
+// newScratchLowerer returns a ToLower that does not allocate. Its result is valid until its next call.
+func newScratchLowerer() func(string) string {
+	var scratch []byte
+	return func(text string) string {
+		const wordBytes, ones = 8, 0x0101010101010101
+		scratch = append(append(scratch[:0], text...), make([]byte, wordBytes)...)
+		for offset := 0; offset < len(text); offset += wordBytes {
+			// Adding to the low 7 bits of each byte sets its high bit if it is at least 'A', or above 'Z'.
+			word := binary.LittleEndian.Uint64(scratch[offset:])
+			low := word & (0x7f * ones)
+			isUppercase := (low + (0x80-'A')*ones) &^ (low + (0x7f-'Z')*ones) &^ word & (0x80 * ones)
+			binary.LittleEndian.PutUint64(scratch[offset:], word|isUppercase>>2)
+		}
+		return unsafe.String(unsafe.SliceData(scratch), len(text))
 	}
 }

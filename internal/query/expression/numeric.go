@@ -53,14 +53,19 @@ func getMagnitude(number *apd.Decimal) int {
 	return int(number.NumDigits()) + int(number.Exponent) - 1
 }
 
-func computePowerOfTen(exponent int) *apd.BigInt {
-	power := apd.NewBigInt(1)
-	for ; exponent > 0; exponent -= 18 {
-		factor := int64(1)
-		for range min(exponent, 18) {
-			factor *= 10
-		}
-		power.Mul(power, apd.NewBigInt(factor))
+// scaleUp sets product to number * 10^exponent, or to number if exponent is negative.
+func scaleUp(product, number *apd.BigInt, exponent int) {
+	const maxUint64Exponent = 19
+	var factor apd.BigInt
+	for product.Set(number); exponent > 0; exponent -= maxUint64Exponent {
+		product.Mul(product, factor.SetUint64(computePowerOfTen(min(exponent, maxUint64Exponent))))
+	}
+}
+
+func computePowerOfTen(exponent int) uint64 {
+	power := uint64(1)
+	for range exponent {
+		power *= 10
 	}
 	return power
 }
@@ -70,8 +75,8 @@ func divideToScale(dividend, divisor *apd.Decimal, scale int, rounding apd.Round
 	quotient := &apd.Decimal{Exponent: int32(-scale), Negative: dividend.Negative != divisor.Negative}
 	shift := scale + int(dividend.Exponent-divisor.Exponent)
 	var numerator, denominator, remainder apd.BigInt
-	numerator.Mul(&dividend.Coeff, computePowerOfTen(shift))
-	denominator.Mul(&divisor.Coeff, computePowerOfTen(-shift))
+	scaleUp(&numerator, &dividend.Coeff, shift)
+	scaleUp(&denominator, &divisor.Coeff, -shift)
 	quotient.Coeff.QuoRem(&numerator, &denominator, &remainder)
 	if remainder.Sign() != 0 && rounding.ShouldAddOne(&quotient.Coeff, quotient.Negative, remainder.Lsh(&remainder, 1).Cmp(&denominator)) {
 		quotient.Coeff.Add(&quotient.Coeff, apd.NewBigInt(1))
@@ -89,6 +94,9 @@ func roundNumeric(number *apd.Decimal, scale int, rounding apd.Rounder) *apd.Dec
 // getLeadingGroup returns the position and the value of the first digit in base 10,000, which PostgreSQL stores.
 func getLeadingGroup(number *apd.Decimal) (weight int, digit int64) {
 	weight = getMagnitude(number) >> 2
+	if shift := 4*weight - int(number.Exponent); number.Coeff.IsUint64() && shift >= 0 && !number.IsZero() {
+		return weight, int64(number.Coeff.Uint64() / computePowerOfTen(shift))
+	}
 	return weight, roundNumeric(number, -4*weight, apd.RoundDown).Coeff.Int64()
 }
 

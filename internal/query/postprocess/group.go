@@ -2,6 +2,7 @@ package postprocess
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -10,18 +11,19 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// groupRows sorts instead of hashing, because its input is often sorted by the same keys, and its output must be.
 func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row, error) {
-	indexes, keys, err := sortIndexes(ctx, sortAscending(grouping.Keys), rows)
+	keys, err := computeKeys(ctx, grouping.Keys, rows)
 	if err != nil {
 		return nil, err
 	}
-	groups, firstRows := [][]int{indexes}, []row{nil}
+	groups, firstRows := listGroups(keys), []row{nil}
 	if len(grouping.Keys) > 0 {
-		groups, firstRows = splitRuns(indexes, keys, len(grouping.Keys)), nil
-		for _, members := range groups {
-			firstRows = append(firstRows, rows[members[0]])
+		firstRows = make([]row, len(groups))
+		for index, members := range groups {
+			firstRows[index] = rows[members[0]]
 		}
+	} else if len(groups) == 0 {
+		groups = [][]int{nil}
 	}
 	nulls := slices.Repeat([]*expression.Node{expression.NewNull(value.Text)}, len(grouping.Calls))
 	results, err := projectRows(ctx, slices.Concat(grouping.Keys, nulls), firstRows)
@@ -45,6 +47,35 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 	return results, nil
 }
 
+// listGroups returns the ascending indexes of the rows of each group, in the order of the groups' keys.
+func listGroups(keys []row) [][]int {
+	groupsByKey, rowGroups := map[string]int{}, make([]int, len(keys))
+	var sizes []int
+	var encoded aggregate.GroupKey
+	for index, cells := range keys {
+		encoded = encoded[:0]
+		for _, cell := range cells {
+			encoded = encoded.AppendValue(cell)
+		}
+		group, found := groupsByKey[string(encoded)]
+		if !found {
+			group, sizes = len(sizes), append(sizes, 0)
+			groupsByKey[string(encoded)] = group
+		}
+		rowGroups[index] = group
+		sizes[group]++
+	}
+	groups, unassigned := make([][]int, len(sizes)), make([]int, len(keys))
+	for group, size := range sizes {
+		groups[group], unassigned = unassigned[:0:size], unassigned[size:]
+	}
+	for index, group := range rowGroups {
+		groups[group] = append(groups[group], index)
+	}
+	slices.SortFunc(groups, func(a, b []int) int { return compareRows(keys[a[0]], keys[b[0]]) })
+	return groups
+}
+
 // computeArguments returns the argument of call for each row, which is NULL where its Filter is not true.
 func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.Value, error) {
 	argument := call.Argument
@@ -55,8 +86,7 @@ func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.
 		operands := []*expression.Node{call.Filter, argument, expression.NewNull(argument.Type)}
 		argument = &expression.Node{Type: argument.Type, Function: expression.Case, Operands: operands}
 	}
-	projected, err := projectRows(ctx, []*expression.Node{argument}, rows)
-	return slices.Concat(projected...), err
+	return computeCells(ctx, []*expression.Node{argument}, rows)
 }
 
 // computeAggregate reorders arguments.
@@ -69,18 +99,48 @@ func computeAggregate(call plan.Aggregate, arguments []value.Value) (value.Value
 		}
 		return state.GetResult(call.Function)
 	}
+	if call.Function == plan.Percentile && len(arguments) > 0 {
+		return selectRank(arguments, int(call.GetRank(uint64(len(arguments))))-1), nil
+	}
 	slices.SortFunc(arguments, value.Compare)
 	switch {
 	case call.Function == plan.CountDistinct:
 		return value.NewInt(int64(len(slices.Compact(arguments)))), nil
 	case len(arguments) == 0:
 		return value.Value{}, nil
-	case call.Function == plan.Percentile:
-		return arguments[call.GetRank(uint64(len(arguments)))-1], nil
 	case call.Descending:
 		slices.Reverse(arguments)
 	}
 	return findLongestRun(arguments), nil
+}
+
+// selectRank returns the cell that sorting would put at index, in expected linear time. It reorders cells.
+func selectRank(cells []value.Value, index int) value.Value {
+	for {
+		pivot := cells[rand.IntN(len(cells))]
+		// cells[:low] are below the pivot, and cells[high:] above it.
+		low, high := 0, len(cells)
+		for next := 0; next < high; {
+			switch value.Compare(cells[next], pivot) {
+			case -1:
+				cells[low], cells[next] = cells[next], cells[low]
+				low, next = low+1, next+1
+			case 1:
+				high--
+				cells[high], cells[next] = cells[next], cells[high]
+			default:
+				next++
+			}
+		}
+		switch {
+		case index < low:
+			cells = cells[:low]
+		case index >= high:
+			cells, index = cells[high:], index-high
+		default:
+			return pivot
+		}
+	}
 }
 
 // findLongestRun returns the value of the first longest run of equal values.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -25,13 +26,30 @@ type row = []value.Value
 
 // Apply returns the result rows of query. sourceRows may be in any order, and are not modified.
 func Apply(ctx context.Context, query *plan.Query, sourceRows [][]value.Value) ([][]value.Value, error) {
-	return ApplySteps(ctx, query.Steps, SortSourceRows(sourceRows))
+	return ApplyToSourceRows(ctx, query.Steps, sourceRows)
 }
+
+// ApplyToSourceRows is ApplySteps on SortSourceRows(rows), but sorts only the rows whose order can matter:
+// those that pass the leading filters, and none if a grouping follows them.
+func ApplyToSourceRows(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ [][]value.Value, err error) {
+	for ; len(steps) > 0 && steps[0].Filter != nil; steps = steps[1:] {
+		if rows, err = filterRows(ctx, steps[0].Filter, rows); err != nil {
+			return nil, err
+		}
+	}
+	isCollect := func(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }
+	if len(steps) == 0 || steps[0].Group == nil || slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
+		rows = SortSourceRows(rows)
+	}
+	return ApplySteps(ctx, steps, rows)
+}
+
+func compareRows(a, b row) int { return slices.CompareFunc(a, b, value.Compare) }
 
 // SortSourceRows returns a copy of rows in the order that the first step of a plan expects.
 func SortSourceRows(rows [][]value.Value) [][]value.Value {
 	sorted := slices.Clone(rows)
-	slices.SortFunc(sorted, func(a, b row) int { return slices.CompareFunc(a, b, value.Compare) })
+	slices.SortFunc(sorted, compareRows)
 	return sorted
 }
 
@@ -76,36 +94,48 @@ func CheckSize(rowCount, columnCount int) error {
 
 // projectRows returns, for each of rows, the values of nodes.
 func projectRows(ctx context.Context, nodes []*expression.Node, rows []row) ([]row, error) {
-	const fixedKeyBytes = 32 // A shorter key costs about as much as its cell, which the caller has accounted for.
-	projected, cells, computedBytes := make([]row, len(rows)), make(row, len(rows)*len(nodes)), 0
+	cells, err := computeCells(ctx, nodes, rows)
+	if err != nil {
+		return nil, err
+	}
+	projected := make([]row, len(rows))
 	for index := range projected {
 		projected[index] = cells[index*len(nodes):][:len(nodes):len(nodes)]
 	}
+	return projected, nil
+}
+
+// computeCells returns the rows of projectRows, concatenated.
+func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]value.Value, error) {
+	const fixedKeyBytes = 32 // A shorter key costs about as much as its cell, which the caller has accounted for.
+	cells, computedBytes := make([]value.Value, len(rows)*len(nodes)), 0
 	for column, node := range nodes {
+		node = node.TrimRelabeling()
 		program, err := expression.Compile(node)
 		for index := 0; index < len(rows) && err == nil; index++ {
-			if projected[index][column], err = program.EvaluateRow(rows[index]); node.TrimRelabeling().Input == 0 {
-				computedBytes += max(0, len(projected[index][column].Key)-fixedKeyBytes)
+			cell := &cells[index*len(nodes)+column]
+			if *cell, err = program.EvaluateRow(rows[index]); node.Input == 0 {
+				computedBytes += max(0, len(cell.Key)-fixedKeyBytes)
 			}
 			if computedBytes > maxComputedBytes {
 				err = errcode.New(errcode.TooLarge, "the query computes more than %d bytes of text", maxComputedBytes)
 			} else if index%cancellationInterval == 0 && err == nil {
-				err = ctx.Err()
+				err = cpu.Yield(ctx)
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return projected, nil
+	return cells, nil
 }
 
 func isTrue(cell value.Value) bool { return cell.Valid && cell.Key.Int() != 0 }
 
 func filterRows(ctx context.Context, condition *expression.Node, rows []row) (kept []row, _ error) {
-	truths, err := projectRows(ctx, []*expression.Node{condition}, rows)
+	truths, err := computeCells(ctx, []*expression.Node{condition}, rows)
 	for index, truth := range truths {
-		if isTrue(truth[0]) {
+		if isTrue(truth) {
 			kept = append(kept, rows[index])
 		}
 	}
