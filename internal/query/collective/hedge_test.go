@@ -114,8 +114,8 @@ func TestEquallySlowTasksAreScannedOnce(t *testing.T) {
 }
 
 func TestOneFaultyWorkerAmongSlowTasksIsReplaced(t *testing.T) {
-	// In a grid of width 20, w140 is an aggregator and a relay, w20 also a verifier, and w147 only a leaf.
-	const workerCount, workTime, faultTime, maxDetectionTime = 400, time.Minute, 10 * time.Second, 6 * time.Second
+	// In a grid of width 15, w135 is an aggregator and a relay, w15 also a verifier, and w142 only a leaf.
+	const workerCount, workTime, faultTime, maxDetectionTime = 225, time.Minute, 10 * time.Second, 6 * time.Second
 	faults := map[string]struct {
 		inject func(c *slowCluster, worker int)
 		// The other replica runs two tasks at once, or one after the other.
@@ -131,12 +131,12 @@ func TestOneFaultyWorkerAmongSlowTasksIsReplaced(t *testing.T) {
 	}
 	for _, topology := range topologies {
 		for name, fault := range faults {
-			for _, worker := range []int{20, 140, 147} {
+			for _, worker := range []int{15, 135, 142} {
 				t.Run(fmt.Sprint(topology, "/", name, "/w", worker), func(t *testing.T) {
 					runWithSlowCluster(t, workerCount, 1, workTime, func(t *testing.T, c *slowCluster) {
 						fault.inject(c, worker)
 						stats, elapsed := c.runRound(topology)
-						require.LessOrEqual(t, c.scanCount.Load(), int64(1.1*workerCount))
+						require.LessOrEqual(t, c.scanCount.Load(), int64(workerCount*11/10))
 						require.LessOrEqual(t, elapsed, fault.maxElapsed)
 						require.Equal(t, []snapshot.WorkerID{snapshot.WorkerID(worker)}, stats.Suspects)
 					})

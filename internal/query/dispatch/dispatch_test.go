@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -91,7 +92,7 @@ func (c *testCluster) startWorker(index int) { c.startWorkerWithStore(index, c.s
 
 func (c *testCluster) startWorkerWithStore(index int, store operation.Store) *rpc.Mux {
 	peer, mux := c.roster.Workers[index].Peer, new(rpc.Mux)
-	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64()})
+	service := driver.NewService(driver.Config{Self: peer, Transport: c.network.Listen(peer.Name, mux), Store: store, Hasher: c.hasher, Seed: c.random.Uint64(), Cores: cpu.NewScheduler(1)})
 	service.Register(mux)
 	c.t.Cleanup(service.Close)
 	return mux

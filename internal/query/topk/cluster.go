@@ -76,10 +76,10 @@ func (s *search) requestKeys(ctx context.Context, method string, request Request
 	for _, group := range s.best {
 		bestBytes += len(group.Key.Key)
 	}
-	// The verified keys of earlier rounds stay in memory beside those of this one.
+	// The verified keys will be copied into the result. Counting those copies now refuses one that cannot fit after few slices.
 	bestMemory := memory.NewAllowance(ctx)
 	defer bestMemory.Release()
-	if err := bestMemory.Cover(int64(bestBytes)); err != nil {
+	if err := bestMemory.Cover(keyCopyCount * int64(bestBytes)); err != nil {
 		return header{}, nil, err
 	}
 	operator.Memory = memory.NewAllowance(ctx)

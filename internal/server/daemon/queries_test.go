@@ -1,0 +1,49 @@
+package daemon_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+func TestQueryIsListedAndCanceledThroughAnotherCoordinator(t *testing.T) {
+	t.Parallel()
+	const sql = "SELECT count(*) FROM requests"
+	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 3, CoordinatorArguments: []string{"--slow-query-threshold", "1ms"}})
+	writeSample(t, api, "w0")
+	for _, worker := range cluster.ListWorkers() {
+		cluster.PauseNode(worker.ID)
+		defer cluster.ResumeNode(worker.ID)
+	}
+	coordinators, outcome := cluster.ListCoordinators(), make(chan error, 1)
+	first := clustertest.NewClient(t, client.Config{}, coordinators[0])
+	go func() {
+		_, err := first.Query(t.Context(), client.QueryRequest{SQL: sql, TimeoutMS: 600_000})
+		outcome <- err
+	}()
+	var listing string
+	require.Eventually(t, func() bool {
+		listing, _ = runCommand(t, "queries", "--server", coordinators[1].HTTP)
+		return strings.Contains(listing, sql)
+	}, convergenceTimeout, pollInterval)
+	list, err := api.ListQueries(t.Context())
+	require.NoError(t, err)
+	id := list.Queries[0].ID
+	require.Contains(t, listing, id)
+
+	_, err = runCommand(t, "queries", "cancel", id, "--server", coordinators[2].HTTP)
+	require.NoError(t, err)
+	require.Equal(t, "aborted", client.GetErrorCode(<-outcome))
+	_, err = runCommand(t, "queries", "cancel", id, "--server", coordinators[2].HTTP)
+	require.ErrorContains(t, err, "no query in progress")
+	log, err := os.ReadFile(filepath.Join(filepath.Dir(coordinators[0].DataDir), "logs", coordinators[0].ID+".log"))
+	require.NoError(t, err)
+	require.Contains(t, string(log), `msg="slow query" node=c0 id=`+id)
+}
