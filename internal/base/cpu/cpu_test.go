@@ -32,6 +32,7 @@ func runOnNode(t *testing.T, coreCount int, test func(*testing.T, *testNode)) {
 		node.jobs.Wait()
 		require.Zero(t, node.heldCount)
 		require.Empty(t, node.waiting)
+		require.Empty(t, node.holders)
 	})
 }
 
@@ -81,8 +82,31 @@ func TestHolderOfAMutexGetsACoreAlthoughAllAreBlocked(t *testing.T) {
 			assert.NoError(t, n.NewJob().Run(t.Context(), func(context.Context) error { <-unblocked; return nil }))
 		})
 		time.Sleep(time.Millisecond)
-		require.LessOrEqual(t, n.runJob(n.NewJob(), morselTime), stallTimeout+morselTime)
+		require.LessOrEqual(t, n.runJob(n.NewJob(), time.Second), time.Second+2*stallTimeout)
 		close(unblocked)
+	})
+}
+
+func TestJobsThatRarelyYieldNeitherDelayACheapOneNorAllRunAtOnce(t *testing.T) {
+	runOnNode(t, 2, func(t *testing.T, n *testNode) {
+		for range 8 {
+			job := n.NewJob()
+			for range 4 {
+				n.jobs.Go(func() {
+					assert.NoError(t, job.Run(t.Context(), func(ctx context.Context) error {
+						return ForEach(ctx, 10, 1, func(int) error { time.Sleep(500 * time.Millisecond); return nil })
+					}))
+				})
+			}
+		}
+		for range 10 {
+			time.Sleep(1100 * time.Millisecond)
+			// The job waits for the timer at its start, and again after it has waited for its second goroutine.
+			assert.LessOrEqual(t, n.runJob(n.NewJob(), 4*time.Millisecond), 4*time.Millisecond+4*timeSlice)
+			n.mu.Lock()
+			assert.LessOrEqual(t, n.heldCount, 6)
+			n.mu.Unlock()
+		}
 	})
 }
 

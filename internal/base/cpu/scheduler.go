@@ -21,9 +21,6 @@ const (
 	timeSlice = 2 * time.Millisecond
 	// backgroundInterval is how often a background job gets a timeSlice while queries want every core.
 	backgroundInterval = 4 * timeSlice
-	// stallTimeout is how long the holders of all cores may go without yielding before one more job runs. They may be
-	// blocked on a disk, or on a mutex that a waiting job holds, so this also rules out deadlocks.
-	stallTimeout = 5 * timeSlice
 	// backgroundLevel is below the level of any query.
 	backgroundLevel = 64
 )
@@ -36,14 +33,13 @@ type Scheduler struct {
 
 	// mu also guards the fields of the jobs.
 	mu sync.Mutex
-	// heldCount exceeds coreCount after a stall, until the holders yield.
+	// heldCount exceeds coreCount after an overrun, until the holders yield.
 	heldCount int
-	// waiting holds the jobs that have a goroutine waiting for a core.
-	waiting      []*Job
-	lastSequence uint64
-	lastYield    time.Time
-	// stallTimer is nil unless it is pending.
-	stallTimer *time.Timer
+	// holders and waiting list the jobs that hold a core, and those that wait for one.
+	holders, waiting []*Job
+	lastSequence     uint64
+	// overrunTimer is nil unless it is pending.
+	overrunTimer *time.Timer
 }
 
 // NewScheduler returns a Scheduler of coreCount cores.
@@ -61,6 +57,8 @@ type Job struct {
 	service   time.Duration
 	chargedAt time.Time
 	turnStart time.Time
+	// lastYield is when the job last took a core or offered one, and waitStart when it began to wait for the next.
+	lastYield, waitStart time.Time
 	// grants has one channel per waiting goroutine, which is closed to give it a core.
 	grants []chan struct{}
 }
@@ -118,9 +116,13 @@ func (j *Job) precedesLocked(other *Job, now time.Time) bool {
 // addCoresLocked changes the number of cores that j holds.
 func (s *Scheduler) addCoresLocked(j *Job, coreCount int, now time.Time) {
 	j.chargeLocked(now)
-	j.heldCount += coreCount
-	s.heldCount += coreCount
-	s.lastYield = now
+	if j.heldCount == 0 {
+		s.holders = append(s.holders, j)
+	}
+	j.heldCount, s.heldCount, j.lastYield = j.heldCount+coreCount, s.heldCount+coreCount, now
+	if j.heldCount == 0 {
+		s.holders = slices.DeleteFunc(s.holders, func(other *Job) bool { return other == j })
+	}
 }
 
 // findNextLocked returns the waiting job that runs next. There must be one.
@@ -134,14 +136,15 @@ func (s *Scheduler) findNextLocked(now time.Time) *Job {
 	return next
 }
 
-func (s *Scheduler) enqueueLocked(j *Job) chan struct{} {
+// enqueueLocked adds a waiting goroutine at index among those of j.
+func (s *Scheduler) enqueueLocked(j *Job, index int) chan struct{} {
 	grant := make(chan struct{})
-	if j.grants = append(j.grants, grant); len(j.grants) == 1 {
-		s.waiting = append(s.waiting, j)
+	if j.grants = slices.Insert(j.grants, index, grant); len(j.grants) == 1 {
+		s.waiting, j.waitStart = append(s.waiting, j), time.Now()
 		s.isContended.Store(true)
 	}
-	if s.stallTimer == nil {
-		s.stallTimer = time.AfterFunc(stallTimeout, s.checkForStall)
+	if s.overrunTimer == nil {
+		s.overrunTimer = time.AfterFunc(timeSlice, s.checkForOverrun)
 	}
 	return grant
 }
@@ -166,21 +169,8 @@ func (s *Scheduler) grantCoresLocked(maxHeldCount int, now time.Time) {
 		grant := next.grants[0]
 		s.dequeueLocked(next, grant)
 		s.addCoresLocked(next, 1, now)
+		next.waitStart = now
 		close(grant)
-	}
-}
-
-func (s *Scheduler) checkForStall() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := time.Now()
-	if now.Sub(s.lastYield) >= stallTimeout {
-		s.grantCoresLocked(s.heldCount+1, now)
-	}
-	if len(s.waiting) == 0 {
-		s.stallTimer = nil
-	} else {
-		s.stallTimer.Reset(stallTimeout - now.Sub(s.lastYield))
 	}
 }
 
@@ -193,7 +183,7 @@ func (j *Job) acquire(done <-chan struct{}) bool {
 		s.mu.Unlock()
 		return true
 	}
-	grant := s.enqueueLocked(j)
+	grant := s.enqueueLocked(j, len(j.grants))
 	s.mu.Unlock()
 	return j.waitForGrant(grant, done)
 }
@@ -229,13 +219,14 @@ func (j *Job) yield(done <-chan struct{}) {
 	s := j.scheduler
 	s.mu.Lock()
 	now := time.Now()
-	s.lastYield = now
-	if j.heldCount <= 0 || s.heldCount <= s.coreCount && (len(s.waiting) == 0 || !s.findNextLocked(now).precedesLocked(j, now)) {
+	j.lastYield = now
+	isPreceded := len(s.waiting) > 0 && s.findNextLocked(now).precedesLocked(j, now)
+	if j.heldCount <= 0 || !isPreceded && !s.isOversubscribedLocked(j, now) {
 		s.mu.Unlock()
 		return
 	}
 	s.addCoresLocked(j, -1, now)
-	grant := s.enqueueLocked(j)
+	grant := s.enqueueLocked(j, 0) // It resumes first, because it may hold a mutex that the job's other goroutines need.
 	s.grantCoresLocked(s.coreCount, now)
 	s.mu.Unlock()
 	if !j.waitForGrant(grant, done) {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/lru"
 )
 
 const (
@@ -16,9 +15,9 @@ const (
 	MaxQueriesPerUser = 264
 	// MaxQueries bounds those of all users.
 	MaxQueries = 3 * MaxQueriesPerUser
-	// An interactive query counts as heavy after heavyAge, and so do the next ones of its shape until one of them is quick.
-	heavyAge       = 500 * time.Millisecond
-	maxHeavyShapes = 256
+	// An interactive query counts as heavy after heavyAge, and so do the others of its shape while it runs.
+	// Nothing is remembered for longer, or one slow moment would put a cheap shape behind all heavy queries.
+	heavyAge = 500 * time.Millisecond
 	// maxRunningQueries bounds the interactive and heavy queries together, since those that turn out heavy cannot be sent back.
 	maxRunningQueries = 32
 )
@@ -37,11 +36,12 @@ func getUserShare(slotCount int) int { return slotCount - slotCount/4 }
 //  2. A free slot goes to the user with the fewest running queries of the class, and among those
 //     to the one who has waited longest for a start. One user's queries start in order of arrival.
 type admission struct {
-	mu          sync.Mutex
-	total       userLoad
-	users       map[string]*userLoad
-	waiting     []*admissionTicket
-	heavyShapes *lru.Cache[uint64, bool]
+	mu      sync.Mutex
+	total   userLoad
+	users   map[string]*userLoad
+	waiting []*admissionTicket
+	// heavyCounts counts the running heavy queries of each shape that has any.
+	heavyCounts map[uint64]int
 	startCount  uint64
 }
 
@@ -55,7 +55,7 @@ type userLoad struct {
 }
 
 func newAdmission() *admission {
-	return &admission{users: map[string]*userLoad{}, heavyShapes: lru.New[uint64, bool](maxHeavyShapes)}
+	return &admission{users: map[string]*userLoad{}, heavyCounts: map[uint64]int{}}
 }
 
 // admissionTicket is one query's claim to run, from enqueue until close.
@@ -70,7 +70,6 @@ type admissionTicket struct {
 	// The admission's mutex guards these. class is the slot that the query holds while isRunning.
 	isRunning bool
 	class     costClass
-	startTime time.Time
 	started   chan struct{}
 	ageTimer  *time.Timer
 }
@@ -101,7 +100,7 @@ func (a *admission) countQueries() int {
 }
 
 func (a *admission) classifyLocked(cost queryCost) costClass {
-	if isHeavy := a.heavyShapes.Find(cost.shape); cost.class == interactiveCost && isHeavy != nil && *isHeavy {
+	if cost.class == interactiveCost && a.heavyCounts[cost.shape] > 0 {
 		return heavyCost
 	}
 	return cost.class
@@ -141,7 +140,7 @@ func (a *admission) startQueriesLocked() {
 		t := a.waiting[index]
 		a.waiting = slices.Delete(a.waiting, index, index+1)
 		a.startCount++
-		t.user.lastStart, t.isRunning, t.class, t.startTime = a.startCount, true, a.classifyLocked(t.cost), time.Now()
+		t.user.lastStart, t.isRunning, t.class = a.startCount, true, a.classifyLocked(t.cost)
 		t.addRunningLocked(1)
 		t.ageTimer = time.AfterFunc(heavyAge, t.reclassifyAsHeavy)
 		close(t.started)
@@ -151,6 +150,11 @@ func (a *admission) startQueriesLocked() {
 func (t *admissionTicket) addRunningLocked(count int) {
 	t.admission.total.runningCounts[t.class] += count
 	t.user.runningCounts[t.class] += count
+	if heavyCounts := t.admission.heavyCounts; t.class == heavyCost {
+		if heavyCounts[t.cost.shape] += count; heavyCounts[t.cost.shape] == 0 {
+			delete(heavyCounts, t.cost.shape)
+		}
+	}
 }
 
 func (t *admissionTicket) reclassifyAsHeavy() {
@@ -161,7 +165,6 @@ func (t *admissionTicket) reclassifyAsHeavy() {
 		t.addRunningLocked(-1)
 		t.class = heavyCost
 		t.addRunningLocked(1)
-		a.heavyShapes.Put(t.cost.shape, new(true))
 		a.startQueriesLocked()
 	}
 }
@@ -190,16 +193,13 @@ func (t *admissionTicket) waitForStart(ctx context.Context) error {
 }
 
 // finish frees the slot of a running query.
-func (t *admissionTicket) finish(hasAnswer bool) {
+func (t *admissionTicket) finish() {
 	a := t.admission
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	t.ageTimer.Stop()
 	t.addRunningLocked(-1)
 	t.isRunning = false
-	if hasAnswer && t.class == heavyCost && time.Since(t.startTime) < heavyAge {
-		a.heavyShapes.Put(t.cost.shape, new(false))
-	}
 	a.startQueriesLocked()
 }
 

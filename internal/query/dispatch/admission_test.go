@@ -42,7 +42,7 @@ func (r *admissionRun) submitQueries(count int, user string, cost queryCost, dur
 			if assert.NoError(r.t, ticket.waitForStart(r.t.Context())) {
 				startMS[index] = time.Since(r.startTime).Milliseconds()
 				time.Sleep(duration)
-				ticket.finish(true)
+				ticket.finish()
 			}
 		})
 		synctest.Wait()
@@ -98,15 +98,15 @@ func TestUsersTakeTurnsInTheQueue(t *testing.T) {
 	})
 }
 
-func TestShapeIsInteractiveAgainAfterAQuickRun(t *testing.T) {
+func TestOneSlowRunDoesNotPutAShapeBehindHeavyQueries(t *testing.T) {
 	runAdmission(t, func(t *testing.T, r *admissionRun) {
-		for duration, expected := range map[time.Duration]costClass{time.Second: heavyCost, time.Millisecond: interactiveCost} {
-			r.submitQueries(1, "a", undeclaredQuery, time.Second)
-			r.queries.Wait()
-			r.submitQueries(1, "a", undeclaredQuery, duration)
-			r.queries.Wait()
-			require.Equal(t, expected, r.admission.classifyLocked(undeclaredQuery))
-		}
+		r.submitQueries(200, "a", heavyQuery, time.Minute)
+		r.submitQueries(1, "a", interactiveQuery, time.Second)
+		time.Sleep(2 * time.Second)
+		startMS := r.submitQueries(1, "a", interactiveQuery, time.Millisecond)
+		r.queries.Wait()
+		require.Equal(t, []int64{2000}, startMS)
+		require.Empty(t, r.admission.heavyCounts)
 	})
 }
 

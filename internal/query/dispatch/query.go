@@ -69,7 +69,7 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 		startTime := time.Now()
 		q.request.reportState(Running)
 		reply, err := q.runTry(memory.WithReservation(ctx, q.request.ResultMemory))
-		ticket.finish(reply != nil && len(reply.Missing) == 0)
+		ticket.finish()
 		if reply != nil {
 			if q.recordCost(reply); len(reply.Missing) == 0 {
 				return reply, nil
