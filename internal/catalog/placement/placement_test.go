@@ -93,7 +93,7 @@ func TestPlacementObeysConstraints(t *testing.T) {
 		}
 		require.Subset(t, preferred, workers, "seed %d", seed)
 		require.Equal(t, slices.Contains(preferred, request.Writer), workers[0] == request.Writer, "seed %d", seed)
-		isInOtherZone := func(id snapshot.WorkerID) bool { return topology.nodes[id].Zone != topology.nodes[workers[0]].Zone }
+		isInOtherZone := func(id snapshot.WorkerID) bool { return topology.workers[id].Zone != topology.workers[workers[0]].Zone }
 		require.Equal(t, slices.ContainsFunc(preferred, isInOtherZone), isInOtherZone(workers[1]), "seed %d", seed)
 	}
 }
@@ -171,7 +171,7 @@ func TestRepairConvergesWithoutUnsafeRemovals(t *testing.T) {
 		isSource := func(held Copy) bool { return !held.IsIncomplete && states[held.Worker] == Verified }
 		countGoodCopies := func() int {
 			return len(slices.DeleteFunc(slices.Clone(copies), func(held Copy) bool {
-				return !isSource(held) || topology.nodes[held.Worker].IsDraining
+				return !isSource(held) || topology.workers[held.Worker].IsDraining
 			}))
 		}
 		hasSource := slices.ContainsFunc(copies, isSource)

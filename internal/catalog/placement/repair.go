@@ -41,7 +41,7 @@ func (t *Topology) PlanRepair(copies []Copy, isRecent bool, states []CopyVerific
 	var expectedCount, sourceCount int
 	anchor := copies[0].Worker
 	for _, held := range copies {
-		worker := &t.nodes[held.Worker]
+		worker := &t.workers[held.Worker]
 		canComplete := !held.IsIncomplete || !worker.IsDiskFull && states[held.Worker] != VerifiedWithoutSpace
 		// Waiting for a reboot saves nothing if the copy there has yet to be fetched.
 		isReplaced := states[held.Worker] == Lost || states[held.Worker] == Absent && (isRecent || held.IsIncomplete)
@@ -72,11 +72,11 @@ const fetchesPerTarget = 8
 func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID, states []CopyVerificationState) []snapshot.WorkerID {
 	const slackCopyCount = 4
 	copyLimit := 3*t.copyCount/(2*max(t.availableCount, 1)) + slackCopyCount
-	target, isFound := t.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *node) (cost, bool) {
+	target, isFound := t.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		isPartner := candidate.primaries[anchor] > 0 || candidate.secondaries[anchor] > 0 || candidate.fetchSources[anchor] > 0
 		hasCopy := slices.ContainsFunc(copies, func(held Copy) bool { return held.Worker == id })
 		return cost{
-			toInt(candidate.Zone == t.nodes[anchor].Zone),
+			toInt(candidate.Zone == t.workers[anchor].Zone),
 			candidate.incompleteCount / fetchesPerTarget,
 			toInt(!isPartner || candidate.copyCount >= copyLimit),
 			candidate.incompleteCount,
@@ -93,7 +93,7 @@ func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID, s
 func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (surplus []snapshot.WorkerID) {
 	var verified []snapshot.WorkerID
 	for _, held := range copies {
-		if worker := &t.nodes[held.Worker]; states[held.Worker].isVerified() && !held.IsIncomplete && !worker.IsDraining {
+		if worker := &t.workers[held.Worker]; states[held.Worker].isVerified() && !held.IsIncomplete && !worker.IsDraining {
 			verified = append(verified, held.Worker)
 		}
 	}
@@ -101,7 +101,7 @@ func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (s
 		return nil
 	}
 	first := verified[0]
-	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.nodes[id].Zone != t.nodes[first].Zone }))]
+	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.workers[id].Zone != t.workers[first].Zone }))]
 	for _, held := range copies {
 		if held.Worker != first && held.Worker != second && (held.IsIncomplete || states[held.Worker].isVerified()) {
 			surplus = append(surplus, held.Worker)

@@ -24,7 +24,7 @@ func (t *Topology) PlaceExtent(request Request) (extent Extent, isPlaced bool) {
 		return Extent{}, false
 	}
 	primary := request.Writer
-	if request.IsStripe || !t.nodes[primary].AcceptsCopies() || slices.Contains(request.Avoid, primary) {
+	if request.IsStripe || !t.workers[primary].AcceptsCopies() || slices.Contains(request.Avoid, primary) {
 		primary = t.chooseRemotePrimary(request)
 	}
 	copies := []Copy{{Worker: primary}, {Worker: t.chooseSecondary(request, primary)}}
@@ -41,7 +41,7 @@ func (r Request) getAvoidance(id snapshot.WorkerID) int {
 }
 
 func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {
-	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *node) (cost, bool) {
+	primary, _ := t.findCheapest(t.stripeCursor, func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		return cost{request.getAvoidance(id), candidate.stripeCount}, true
 	})
 	t.stripeCursor = int(primary)
@@ -51,8 +51,8 @@ func (t *Topology) chooseRemotePrimary(request Request) snapshot.WorkerID {
 // chooseSecondary keeps the number of distinct pairs near the number of workers, because
 // each pair is a way to lose data. It adds a pair only to even out the write load.
 func (t *Topology) chooseSecondary(request Request, primary snapshot.WorkerID) snapshot.WorkerID {
-	zone := t.nodes[primary].Zone
-	secondary, _ := t.findCheapest(int(primary), func(id snapshot.WorkerID, candidate *node) (cost, bool) {
+	zone := t.workers[primary].Zone
+	secondary, _ := t.findCheapest(int(primary), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		writeLoad := len(candidate.openPrimaries)
 		if candidate.openPrimaries[primary] > 0 {
 			writeLoad = 0 // The pair is in use, so choosing it again loads no other worker.

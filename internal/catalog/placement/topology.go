@@ -42,8 +42,8 @@ func (m multiset) add(worker snapshot.WorkerID, delta int) {
 	}
 }
 
-// node is a worker with its load.
-type node struct {
+// workerLoad is a worker with its load.
+type workerLoad struct {
 	Worker
 	// incompleteCount counts those of the worker's copies that it has yet to fetch.
 	copyCount, incompleteCount int
@@ -59,7 +59,7 @@ type node struct {
 
 // Topology is the workers and their load. The zero Topology has no workers.
 type Topology struct {
-	nodes []node
+	workers []workerLoad
 	// availableCount counts the workers that accept copies.
 	availableCount int
 	copyCount      int
@@ -69,12 +69,12 @@ type Topology struct {
 
 // SetWorker updates a worker, or adds it if id is the number of workers.
 func (t *Topology) SetWorker(id snapshot.WorkerID, worker Worker) {
-	if int(id) == len(t.nodes) {
-		t.nodes = append(t.nodes, node{secondaries: multiset{}, primaries: multiset{}, openPrimaries: multiset{}, fetchSources: multiset{}})
-	} else if t.nodes[id].AcceptsCopies() {
+	if int(id) == len(t.workers) {
+		t.workers = append(t.workers, workerLoad{secondaries: multiset{}, primaries: multiset{}, openPrimaries: multiset{}, fetchSources: multiset{}})
+	} else if t.workers[id].AcceptsCopies() {
 		t.availableCount--
 	}
-	t.nodes[id].Worker = worker
+	t.workers[id].Worker = worker
 	if worker.AcceptsCopies() {
 		t.availableCount++
 	}
@@ -99,15 +99,15 @@ func (t *Topology) addLoad(extent Extent, delta int) {
 	t.addFetchLoad(extent, delta)
 	primary := extent.Copies[0].Worker
 	t.copyCount += delta * len(extent.Copies)
-	t.nodes[primary].copyCount += delta
+	t.workers[primary].copyCount += delta
 	if extent.IsOpen && extent.IsStripe {
-		t.nodes[primary].stripeCount += delta
+		t.workers[primary].stripeCount += delta
 	}
 	for _, held := range extent.Copies[1:] {
-		secondary := &t.nodes[held.Worker]
+		secondary := &t.workers[held.Worker]
 		secondary.copyCount += delta
 		secondary.primaries.add(primary, delta)
-		t.nodes[primary].secondaries.add(held.Worker, delta)
+		t.workers[primary].secondaries.add(held.Worker, delta)
 		if extent.IsOpen {
 			secondary.openPrimaries.add(primary, delta)
 		}
@@ -117,7 +117,7 @@ func (t *Topology) addLoad(extent Extent, delta int) {
 func (t *Topology) addFetchLoad(extent Extent, delta int) {
 	for _, held := range extent.Copies {
 		if held.IsIncomplete {
-			target := &t.nodes[held.Worker]
+			target := &t.workers[held.Worker]
 			target.incompleteCount += delta
 			for _, source := range extent.Copies {
 				target.fetchSources.add(source.Worker, delta)
@@ -141,12 +141,12 @@ func toInt(condition bool) int {
 // findCheapest returns the candidate of lowest cost among the workers that accept copies.
 // A tie goes to the first one after start, in ring order.
 func (t *Topology) findCheapest(
-	start int, getCost func(snapshot.WorkerID, *node) (c cost, isCandidate bool),
+	start int, getCost func(snapshot.WorkerID, *workerLoad) (c cost, isCandidate bool),
 ) (best snapshot.WorkerID, isFound bool) {
 	var bestCost cost
-	for offset := range t.nodes {
-		id := snapshot.WorkerID((start + 1 + offset) % len(t.nodes))
-		if candidate := &t.nodes[id]; candidate.AcceptsCopies() {
+	for offset := range t.workers {
+		id := snapshot.WorkerID((start + 1 + offset) % len(t.workers))
+		if candidate := &t.workers[id]; candidate.AcceptsCopies() {
 			if c, isCandidate := getCost(id, candidate); isCandidate && (!isFound || c.isBelow(bestCost)) {
 				best, bestCost, isFound = id, c, true
 			}

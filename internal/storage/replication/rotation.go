@@ -33,7 +33,7 @@ func (n *Node) rotateDaily(random *rand.Rand) {
 // sealExtents waits for the queue of a detached writer, and ends its streams.
 func (w *shardWriter) sealExtents() {
 	w.running.Wait()
-	for _, idleStream := range append(w.stripes, w.home) {
+	for _, idleStream := range append(w.stripes, w.primaryStream) {
 		idleStream.sealExtent()
 	}
 }

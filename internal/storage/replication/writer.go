@@ -41,9 +41,9 @@ type shardWriter struct {
 	queue        []*pendingBatch
 	runningCount int
 	running      sync.WaitGroup
-	// home is the only stream while stripeCount is 0. Otherwise groups go round-robin
+	// primaryStream is the only stream while stripeCount is 0. Otherwise groups go round-robin
 	// to stripes[:stripeCount], so that any time window is spread over all of them.
-	home                    *stream
+	primaryStream           *stream
 	stripes                 []*stream
 	stripeCount, nextStripe int
 	// checkUntil is the time until which identities are checked before each append.
@@ -60,7 +60,7 @@ func (n *Node) enqueueBatch(key shardKey, pending *pendingBatch) {
 	writer := n.writers[key]
 	if writer == nil {
 		writer = &shardWriter{node: n, key: key}
-		writer.home = &stream{writer: writer}
+		writer.primaryStream = &stream{writer: writer}
 		n.writers[key] = writer
 	}
 	writer.queue = append(writer.queue, pending)
@@ -92,8 +92,8 @@ func (w *shardWriter) startGroupsLocked() {
 }
 
 func (w *shardWriter) findIdleStreamLocked() *stream {
-	if w.stripeCount == 0 && !w.home.isBusy {
-		return w.home
+	if w.stripeCount == 0 && !w.primaryStream.isBusy {
+		return w.primaryStream
 	}
 	if w.runningCount >= maxStripedGroups {
 		return nil
