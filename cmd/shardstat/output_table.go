@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,7 @@ func newResultTable(columns []client.Column, rows [][]*string) *textTable {
 	}
 	table := newTextTable(names...)
 	for index, column := range columns {
-		table.isNumeric[index] = column.Type != "text" && column.Type != "timestamptz"
+		table.isNumeric[index] = slices.Contains([]string{"smallint", "integer", "bigint", "numeric", "real", "double precision"}, column.Type)
 	}
 	for _, row := range rows {
 		values := make([]any, len(row))

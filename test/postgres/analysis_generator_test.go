@@ -6,7 +6,8 @@ package postgres
 func (g *generator) drawKey() string {
 	expression := g.choose(g.drawInteger, g.drawText, g.drawText, g.drawBoolean, format("%s::inet", g.drawInet), g.drawTimestamp, g.drawFloat,
 		format("round(%s, 1)", g.drawNumeric), format("extract(%s FROM ts)", g.drawField), format("%s::date", g.drawTimestamp),
-		format("floor(extract(epoch FROM ts) / %[1]s) * %[1]s", g.oneOf("600", "86400")), g.oneOf(columnNames...), g.oneOf(columnNames...))
+		format("floor(extract(epoch FROM ts) / %[1]s) * %[1]s", g.oneOf("600", "86400")), g.oneOf(columnNames...), g.oneOf(columnNames...),
+		format("CASE WHEN %[1]s < 1 THEN 0 WHEN %[1]s IN (2, 3, %[2]s) THEN 1 WHEN NOT %[1]s BETWEEN 2.5 AND 300 THEN 2 END", g.oneOf("latency", "port", "status / 100"), g.oneOf("4", "NULL")))
 	return "(" + expression + ")"
 }
 

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
@@ -27,4 +28,7 @@ type DerivedColumn struct {
 	// TimeStride, if positive, states that Expression depends on each timestamp t of
 	// Inputs only through floor(t / TimeStride), so that a scan may evaluate it less often.
 	TimeStride int64 `cbor:"5,keyasint,omitempty"`
+	// Boundaries, if set, states that Expression only compares its one input with constants, as a histogram
+	// does. These ascending keys split the non-NULL inputs into intervals [start, end) in which it is constant.
+	Boundaries []value.Key `cbor:"6,keyasint,omitempty"`
 }

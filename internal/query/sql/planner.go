@@ -196,6 +196,9 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 	if slices.ContainsFunc(inputs, isInstantInput) && dependsOnWholeSeconds(node) {
 		derived.TimeStride = calendar.Second
 	}
+	if len(inputs) == 1 {
+		derived.Boundaries = p.findBoundaries(node)
+	}
 	for _, other := range p.query.Derived {
 		if min(other.Column.ID, plan.FirstDerivedID) == derived.Column.ID && slices.Equal(other.Inputs, derived.Inputs) &&
 			other.Expression.Equal(derived.Expression) && isSamePredicate(other.Filter, derived.Filter) {

@@ -46,6 +46,28 @@ func (p *planner) translateCondition(condition *expression.Node, isNegated bool)
 	return newBooleanTest(p.planColumn(condition, nil), !isNegated)
 }
 
+// findBoundaries returns the keys at which an expression of one column can change, if it only tests that column against intervals.
+func (p *planner) findBoundaries(node *expression.Node) (boundaries []value.Key) {
+	remainder := node.Rewrite(func(part *expression.Node) *expression.Node {
+		// Only a single test is false wherever its intervals do not hold; AND with NULL, for one, is not.
+		if part.Type != value.Boolean || part.IsCall(expression.And, expression.Or, expression.Not) {
+			return nil
+		}
+		predicate, found := p.translateLogic(part, false)
+		if !found || predicate.Operator != plan.InIntervals && predicate.Operator != plan.IsNull {
+			return nil
+		}
+		for _, interval := range predicate.Intervals {
+			boundaries = append(boundaries, interval.Start, interval.End)
+		}
+		return expression.NewNull(value.Boolean)
+	})
+	if len(remainder.ListInputs()) > 0 {
+		return nil
+	}
+	return slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(boundaries, func(key value.Key) bool { return key == "" }))))
+}
+
 func isLeaf(predicate plan.Predicate) bool { return predicate.Children == nil }
 
 func isSamePredicate(a, b *plan.Predicate) bool { return reflect.DeepEqual(a, b) }

@@ -116,6 +116,9 @@ func (e *evaluator) readCell(column plan.Column, record []value.Value) (cell val
 			key.Bucket = new(calendar.NewBin(derived.TimeStride, 0))
 		}
 		inputs[index] = e.readKey(key, record)
+		if next, isBoundary := slices.BinarySearch(derived.Boundaries, inputs[index].Key); next > 0 && !isBoundary {
+			inputs[index].Key = derived.Boundaries[next-1]
+		}
 	}
 	cell, e.err = e.programs[column.ID].EvaluateRow(inputs)
 	return cell
