@@ -73,6 +73,12 @@ func putVector(writer *wire.Writer, vector *Vector) {
 
 func readRowCount(reader *wire.Reader) int { return int(min(reader.ReadUint(), math.MaxInt32)) }
 
+func readLayout(reader *wire.Reader) schema.Layout {
+	return schema.Layout{
+		Order: schema.RowOrder(reader.ReadUint()), KeyColumn: schema.ColumnID(reader.ReadUint()), ClusterColumn: schema.ColumnID(reader.ReadUint()),
+	}
+}
+
 func verifyHeader(encoded []byte) error {
 	switch {
 	case len(encoded) < headerBytes || !bytes.HasPrefix(encoded, []byte(magic)):
@@ -110,8 +116,8 @@ func DecodeWithBudget(encoded []byte, reserve func(byteCount int64) error) (*Bat
 			return nil, err
 		}
 	}
-	if layout := &decoded.Layout; encoded[len(magic)] == layoutVersion {
-		layout.Order, layout.KeyColumn, layout.ClusterColumn = schema.RowOrder(reader.ReadUint()), schema.ColumnID(reader.ReadUint()), schema.ColumnID(reader.ReadUint())
+	if encoded[len(magic)] == layoutVersion {
+		decoded.Layout = readLayout(reader)
 	}
 	if err := reader.Finish(); err != nil {
 		return nil, errcode.New(errcode.InvalidInput, "encoded batch: %w", err)

@@ -41,6 +41,9 @@ func Measure(encoded []byte) (Size, error) {
 			}
 		}
 	}
+	if encoded[len(magic)] == layoutVersion {
+		readLayout(reader)
+	}
 	if err := reader.Finish(); err != nil {
 		return Size{}, errcode.New(errcode.InvalidInput, "encoded batch: %w", err)
 	}
