@@ -72,17 +72,17 @@ func drawTexts(count int, drawText func(*rand.Rand) string) []string {
 
 // encodeTexts returns the pages of texts, the number of texts in each, and their total size.
 func encodeTexts(texts []string) (pages []Page, textCounts []int, size int) {
-	writer := Writer{Emit: func(chunk Chunk) {
+	writer := NewWriter(func(chunk Chunk) {
 		table := OpenTable(bytes.Clone(chunk.Table))
 		for index, data := range chunk.Pages {
 			pages, size = append(pages, Page{table, slices.Clip(bytes.Clone(data))}), size+len(data)
 			textCounts = append(textCounts, min(1<<chunk.PageShift, chunk.TextCount-index<<chunk.PageShift))
 		}
-	}}
+	})
 	for _, text := range texts {
 		writer.AddText([]byte(text))
 	}
-	writer.Flush()
+	writer.Close()
 	return pages, textCounts, size
 }
 

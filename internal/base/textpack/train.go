@@ -20,16 +20,15 @@ const (
 // IPv6 addresses and UUIDs, but break up words such as "2026". Each is a power of 2.
 var minDigitCounts = [...]int{8, 4}
 
-// train returns an encoder for the suffixes of entries.
-func train(input []byte, entries []entry) *encoder {
+// train makes the table for the suffixes of entries.
+func (e *encoder) train(input []byte, entries []entry) {
 	sample := drawSample(input, entries)
-	trained := new(encoder)
 	var bestSymbols []symbol
 	var encoded []byte
 	bestSize, bestDigitCount, previousRunCount := 0, 0, -1
 	for _, minDigitCount := range minDigitCounts {
-		trained.minDigitCount = minDigitCount
-		runCount := trained.countRuns(input, sample)
+		e.minDigitCount = minDigitCount
+		runCount := e.countRuns(input, sample)
 		if runCount == previousRunCount {
 			continue
 		}
@@ -38,20 +37,19 @@ func train(input []byte, entries []entry) *encoder {
 		}
 		var symbols []symbol
 		for round := range roundCount {
-			trained.reset(symbols, minDigitCount)
-			symbols = trained.proposeSymbols(input, sample, round)
+			e.reset(symbols, minDigitCount)
+			symbols = e.proposeSymbols(input, sample, round)
 		}
-		trained.reset(symbols, minDigitCount)
+		e.reset(symbols, minDigitCount)
 		encoded = encoded[:0]
 		for _, current := range sample {
-			encoded = trained.appendEncoded(encoded, input, current.start, current.end)
+			encoded = e.appendEncoded(encoded, input, current.start, current.end)
 		}
 		if bestSize == 0 || len(encoded) < bestSize {
 			bestSymbols, bestSize, bestDigitCount = symbols, len(encoded), minDigitCount
 		}
 	}
-	trained.reset(bestSymbols, bestDigitCount)
-	return trained
+	e.reset(bestSymbols, bestDigitCount)
 }
 
 // span is input[start:end].

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 )
 
 const (
@@ -33,14 +34,37 @@ type Chunk struct {
 
 // Writer divides texts into chunks.
 type Writer struct {
-	// Emit receives each chunk, whose bytes are valid only during the call.
-	Emit func(Chunk)
+	emit func(Chunk)
+	// plainBytes more bytes of suffixes are left uncompressed.
+	plainBytes int
 
 	previous []byte
 	// entries locates the suffixes of the current chunk in suffixes.
 	entries  []entry
 	suffixes []byte
 	spare    []byte
+	encoder  *encoder
+	headers  *headerIndex
+}
+
+// writers keeps the buffers of closed Writers. Growing them anew would take a tenth of the time of a build.
+var writers = sync.Pool{New: func() any { return new(Writer) }}
+
+// NewWriter returns a Writer that passes each chunk to emit. The chunk's bytes are valid only during the call.
+func NewWriter(emit func(Chunk)) *Writer {
+	w := writers.Get().(*Writer)
+	w.emit, w.plainBytes, w.previous = emit, 0, w.previous[:0]
+	return w
+}
+
+// SkipCompression only front-codes the first chunks, as long as their suffixes have at most byteCount bytes in all.
+func (w *Writer) SkipCompression(byteCount int) { w.plainBytes = byteCount }
+
+// Close emits the last chunk. No other call may follow.
+func (w *Writer) Close() {
+	w.flush()
+	w.emit = nil
+	writers.Put(w)
 }
 
 // AddText adds a text that is greater than the previous one.
@@ -49,7 +73,7 @@ func (w *Writer) AddText(text []byte) {
 	if len(w.entries)%BucketSize != 0 {
 		prefixLength = CountCommonPrefix(w.previous, text)
 	} else if len(w.entries) >= maxChunkTexts || len(w.suffixes) >= maxChunkSuffixBytes {
-		w.Flush()
+		w.flush()
 	}
 	start := len(w.suffixes)
 	w.suffixes, w.previous = append(w.suffixes, text[prefixLength:]...), append(w.previous[:prefixLength], text[prefixLength:]...)
@@ -70,16 +94,16 @@ func CountCommonPrefix(a, b []byte) int {
 	return length
 }
 
-// Flush emits the last chunk. It must follow the last AddText.
-func (w *Writer) Flush() {
+func (w *Writer) flush() {
 	if len(w.entries) == 0 {
 		return
 	}
 	chunk := Chunk{TextCount: len(w.entries)}
 	var headers *headerIndex
-	if len(w.suffixes) >= minCompressedBytes {
+	if w.plainBytes -= len(w.suffixes); w.plainBytes < 0 && len(w.suffixes) >= minCompressedBytes {
 		table := w.compressSuffixes()
-		headers, chunk.Table = table.chooseHeaders(w.entries), table.getBytes()
+		table.chooseHeaders(w.entries, w.headers)
+		headers, chunk.Table = w.headers, table.getBytes()
 	}
 	bucketsPerPage := maxMeanPageBytes * len(w.entries) / BucketSize / (len(w.suffixes) + len(w.entries))
 	chunk.PageShift = bits.Len(uint(max(bucketsPerPage, 1)*BucketSize)) - 1
@@ -89,14 +113,18 @@ func (w *Writer) Flush() {
 		w.spare = appendPage(w.spare, entries, w.suffixes, headers)
 		chunk.Pages = append(chunk.Pages, w.spare[start:])
 	}
-	w.Emit(chunk)
+	w.emit(chunk)
 	w.entries, w.suffixes = w.entries[:0], w.suffixes[:0]
 }
 
 // compressSuffixes replaces the suffixes with their encodings.
 func (w *Writer) compressSuffixes() *Table {
 	w.suffixes = append(w.suffixes, make([]byte, encoderPaddingBytes)...)
-	trained, encoded := train(w.suffixes, w.entries), w.spare[:0]
+	if w.encoder == nil {
+		w.encoder, w.headers = new(encoder), new(headerIndex)
+	}
+	trained, encoded := w.encoder, w.spare[:0]
+	trained.train(w.suffixes, w.entries)
 	for index := range w.entries {
 		current, start := &w.entries[index], len(encoded)
 		encoded = trained.appendEncoded(encoded, w.suffixes, int(current.start), int(current.end))
@@ -127,8 +155,8 @@ func (h *headerIndex) findUse(current entry) *headerUse {
 	return &h[current.prefixLength][current.end-current.start]
 }
 
-func (t *Table) chooseHeaders(entries []entry) *headerIndex {
-	index := new(headerIndex)
+func (t *Table) chooseHeaders(entries []entry, index *headerIndex) {
+	clear(index[:])
 	var distinct []entry
 	for _, current := range entries {
 		if use := index.findUse(current); use != nil {
@@ -147,7 +175,6 @@ func (t *Table) chooseHeaders(entries []entry) *headerIndex {
 			t.headers[code] = header{prefixLength: uint8(current.prefixLength), encodedLength: storedLength, firstCode: use.firstCode}
 		}
 	}
-	return index
 }
 
 // appendPage appends the Page of entries. headers is nil if the chunk has no Table.

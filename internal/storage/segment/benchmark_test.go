@@ -4,12 +4,14 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -73,7 +75,7 @@ func measureWrites(b *testing.B, rowCount int, write func(*pagefile.Writer) erro
 
 func BenchmarkBuild(b *testing.B) {
 	for _, dataset := range benchmarkDatasets {
-		for _, rowCount := range []int{10, 1000, 20_000, 250_000} {
+		for _, rowCount := range []int{10, 1000, 20_000, 100_000} {
 			b.Run(fmt.Sprintf("%s/%d", dataset.preset, rowCount), func(b *testing.B) {
 				batches := generateShard(b, dataset.preset, dataset.dayRows, rowCount)
 				measureWrites(b, rowCount, func(output *pagefile.Writer) error {
@@ -94,12 +96,12 @@ func buildInputs(t testing.TB, batches []*batch.Batch, inputCount int) (inputs [
 	return inputs
 }
 
-// BenchmarkMerge merges 16 segments. With -v, it lists the bytes per row of each section.
+// BenchmarkMerge merges 40 segments, as a backfill does. With -v, it lists the bytes per row of each section.
 func BenchmarkMerge(b *testing.B) {
 	for _, dataset := range benchmarkDatasets {
 		b.Run(dataset.preset, func(b *testing.B) {
 			rowCount := min(*mergedRows, dataset.dayRows)
-			inputs := buildInputs(b, generateShard(b, dataset.preset, dataset.dayRows, rowCount), 16)
+			inputs := buildInputs(b, generateShard(b, dataset.preset, dataset.dayRows, rowCount), 40)
 			merge := func(output *pagefile.Writer) error {
 				return segment.Merge(b.Context(), output, inputs, getBenchmarkOptions())
 			}
@@ -125,4 +127,41 @@ func describeSections(t testing.TB, data []byte, rowCount int) (description stri
 		}
 	}
 	return description
+}
+
+// BenchmarkRead measures single reads at random in the key column of a production segment.
+func BenchmarkRead(b *testing.B) {
+	built := segmenttest.Merge(b, buildInputs(b, generateShard(b, "wide", productionDayRows, *mergedRows), 16), segment.Options{Parallelism: 4})
+	column, runs := built.GetColumn(workload.KeyColumn), built.OpenRuns()
+	reader, digestReader := column.NewTextReader(), column.NewDigestReader()
+	var text []byte
+	var digests []segment.Digest
+	var ranges []segment.RowRange
+	nextCode := uint32(0)
+	readAhead := func(step uint32) {
+		nextCode = (nextCode + step) % column.GetNullCode()
+		reader.ReadText(nextCode)
+	}
+	for _, read := range []struct {
+		name string
+		run  func(code uint32)
+	}{
+		{"next text", func(uint32) { readAhead(1) }},
+		{"every 12th text", func(code uint32) { readAhead(1 + code%23) }},
+		{"text", func(code uint32) { text = column.AppendKey(text[:0], code) }},
+		{"text and its code", func(code uint32) { column.FindCode(column.GetKey(code)) }},
+		{"digest and its code", func(code uint32) {
+			hash := digestReader.ReadDigest(code).GetHash()
+			digests = column.AppendDigestsInRanges(digests[:0], []keyhash.Range{{Start: hash, End: hash + 1}})
+		}},
+		{"row", func(code uint32) { column.Codes.Get(int(code)) }},
+		{"count", func(code uint32) { column.CountRows(code) }},
+		{"runs", func(code uint32) { ranges = runs.AppendRuns(ranges[:0], code) }},
+	} {
+		b.Run(read.name, func(b *testing.B) {
+			for b.Loop() {
+				read.run(rand.Uint32N(column.GetNullCode()))
+			}
+		})
+	}
 }

@@ -119,6 +119,9 @@ func (s batchSource) readNumbers(column *draftColumn) {
 
 func (s batchSource) readTexts(ctx context.Context, column *draftColumn) {
 	var set textSet
+	if column.sampleDistinctCount > column.sampleRepeatCount {
+		set.reserve(len(column.codes)) // Most rows have a text of their own.
+	}
 	for run := range s.scanValueRuns(column.id) {
 		set.addRows(run.vector, run.start, column.codes[run.firstRow:][:run.end-run.start])
 	}

@@ -177,8 +177,8 @@ func TestUnusualColumnsEqualTheirNaiveTwins(t *testing.T) {
 		valueType value.Type
 		drawKey   func(random *rand.Rand, row int) value.Key
 	}{
-		"a plain chunk, compressed ones and a plain one": {200_000, value.Text, func(random *rand.Rand, row int) value.Key {
-			if row < 66_000 || row > 196_000 {
+		"a plain chunk, compressed ones and a plain one": {264_000, value.Text, func(random *rand.Rand, row int) value.Key {
+			if row < 66_000 || row > 260_000 {
 				return value.Key([]byte{byte(row >> 16), byte(row >> 8), byte(row)})
 			}
 			return value.Key(fmt.Sprintf("\x02%x", random.Uint64()))

@@ -26,7 +26,7 @@ type draftColumn struct {
 
 // beginTexts prepares for at most maxCount calls of addText.
 func (d *draftColumn) beginTexts(maxCount int) {
-	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader), make([]keyhash.Hash, 0, maxCount)
+	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader, len(d.codes)), make([]keyhash.Hash, 0, maxCount)
 }
 
 // addText gives the next code to text.

@@ -11,8 +11,8 @@ import (
 
 const (
 	// minOrderedRows is the size below which scanning a segment costs less than using its order.
-	minOrderedRows = 1024
-	maxSampleRows  = 8192
+	minOrderedRows               = 1024
+	minSampleRows, maxSampleRows = 1024, 8192
 	// maxClusterEntropy, in bits, excludes columns whose typical value has too few rows to fill a block.
 	maxClusterEntropy = 11
 	maxMeasures       = 2
@@ -68,7 +68,7 @@ func (b *builder) chooseLayout() {
 	if b.rowCount < minOrderedRows {
 		return
 	}
-	size := min(b.rowCount/4, maxSampleRows)
+	size := min(max(b.rowCount/32, minSampleRows), b.rowCount/4, maxSampleRows)
 	for _, column := range b.columns {
 		column.profile = computeProfile(column.valueType, b.source.drawSample(column, size))
 	}

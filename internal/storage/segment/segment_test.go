@@ -261,3 +261,26 @@ func TestLargeRequestLogIsCompactAndKeepsItsRows(t *testing.T) {
 	c.rows, c.batchIndexes = segmenttest.ReadRows(c.built, segmenttest.Columns)
 	checkSegment(t, c)
 }
+
+// The texts are prefixes of each other and end in zeros, at and around the boundaries of the units that a merge compares.
+func TestMergeOfManyInputsKeepsSimilarTextsApart(t *testing.T) {
+	for seed := range uint64(30) {
+		c := segmentCase{random: rand.New(rand.NewPCG(seed, 0))}
+		var inputs []segment.Slice
+		for range 1 + c.random.IntN(20) {
+			source := &batch.Batch{RowCount: c.random.IntN(40), Vectors: []batch.Vector{{Column: 3, Type: value.Text}, {Column: 6, Type: value.Bigint}}}
+			for range source.RowCount {
+				text := make([]byte, c.random.IntN(13))
+				for index := range text {
+					text[index] = []byte{0, 0, 0, 0, 0, 1, 255}[c.random.IntN(7)]
+				}
+				source.Vectors[0].AppendText(text)
+				source.Vectors[1].AppendNumber(math.MaxInt64 + c.random.Int64N(5) - 2)
+			}
+			c.batches, inputs = append(c.batches, source), append(inputs, segmenttest.Build(t, []*batch.Batch{source}, segment.Options{}).SliceAll())
+		}
+		c.built = segmenttest.Merge(t, inputs, segment.Options{})
+		c.rows, c.batchIndexes = segmenttest.ReadRows(c.built, segmenttest.Columns)
+		checkSegment(t, c)
+	}
+}

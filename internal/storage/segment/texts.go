@@ -113,7 +113,7 @@ func (c *Column) ScanTexts(startCode, endCode int) iter.Seq2[int, []byte] {
 
 // textWriter streams a textDictionary to a file.
 type textWriter struct {
-	textpack.Writer
+	*textpack.Writer
 	output *pagefile.Writer
 	stored *columnHeader
 	chunks []textChunk
@@ -122,9 +122,14 @@ type textWriter struct {
 	textCount, pageCount int
 }
 
-func newTextWriter(output *pagefile.Writer, stored *columnHeader) *textWriter {
+// maxPlainTextBytes of a segment with few rows stay uncompressed, because a merge will soon rewrite them.
+const maxPlainTextBytes = 8 << 20
+
+func newTextWriter(output *pagefile.Writer, stored *columnHeader, rowCount int) *textWriter {
 	w := &textWriter{output: output, stored: stored, pages: output.AddSection(newTag(stored.id, textPagesSection))}
-	w.Emit = w.writeChunk
+	if w.Writer = textpack.NewWriter(w.writeChunk); rowCount < minCompressedRows {
+		w.SkipCompression(maxPlainTextBytes)
+	}
 	return w
 }
 
@@ -146,7 +151,7 @@ func (w *textWriter) writeChunk(chunk textpack.Chunk) {
 }
 
 func (w *textWriter) finish() {
-	w.Flush()
+	w.Close()
 	if w.pages.Flush(); w.tables != nil {
 		w.tables.Flush()
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"math/bits"
+	"runtime"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -15,43 +17,55 @@ import (
 // valuesPerYield values of a dictionary take about a millisecond to write.
 const valuesPerYield = 8192
 
+// prefetchCount texts are touched in a loop of their own before they are used. The
+// loads of such a loop do not depend on each other, so their cache misses overlap.
+const prefetchCount = 64
+
 // textSet numbers distinct texts in order of arrival.
 type textSet struct {
 	// slots is an open-addressing table of 1<<slotBits elements, at most half full. An element is 0,
 	// or the inverse of the Digest of a hash and an index in texts.
 	slots    []Digest
 	slotBits int
-	texts    [][]byte
-	hashes   []keyhash.Hash
+	texts    []hashedText
+}
+
+type hashedText struct {
+	text []byte
+	hash keyhash.Hash
 }
 
 // addRows adds the texts of vector in [start, start+len(indexes)), and sets indexes to their numbers.
 func (s *textSet) addRows(vector *batch.Vector, start int, indexes []uint32) {
-	// Hashing in a loop of its own lets the table's cache misses overlap.
-	var hashes [64]keyhash.Hash
+	var buffer [prefetchCount]keyhash.Hash
 	for len(indexes) > 0 {
-		count := min(len(indexes), len(hashes))
-		for offset := range count {
+		hashes, touched := buffer[:min(len(indexes), prefetchCount)], Digest(0)
+		s.reserve(len(hashes))
+		for offset := range hashes {
 			hashes[offset] = keyhash.Hasher{}.HashText(vector.GetText(start + offset))
 		}
-		s.reserve(count)
-		for offset, hash := range hashes[:count] {
+		for _, hash := range hashes {
+			touched ^= s.slots[s.findFirstSlot(hash)]
+		}
+		runtime.KeepAlive(touched)
+		for offset, hash := range hashes {
 			indexes[offset] = s.addText(vector.GetText(start+offset), hash)
 		}
-		start, indexes = start+count, indexes[count:]
+		start, indexes = start+len(hashes), indexes[len(hashes):]
 	}
 }
 
+// reserve makes room for count more texts.
 func (s *textSet) reserve(count int) {
+	if len(s.texts)+count > cap(s.texts) {
+		s.texts = slices.Grow(s.texts, max(count, len(s.texts)))
+	}
 	if 2*(len(s.texts)+count) <= len(s.slots) {
 		return
 	}
-	for 2*(len(s.texts)+count) > 1<<s.slotBits {
-		s.slotBits++
-	}
 	previous := s.slots
+	s.slotBits = bits.Len(uint(2*(len(s.texts)+count) - 1))
 	s.slots = make([]Digest, 1<<s.slotBits)
-	s.texts, s.hashes = slices.Grow(s.texts, len(s.slots)/2-len(s.texts)), slices.Grow(s.hashes, len(s.slots)/2-len(s.hashes))
 	// The top bits of a hash choose its slot, so this writes the new table from front to back.
 	for _, slot := range previous {
 		if slot != 0 {
@@ -65,17 +79,17 @@ func (s *textSet) reserve(count int) {
 }
 
 func (s *textSet) findFirstSlot(hash keyhash.Hash) int {
-	return int(hash >> (keyhash.Bits - s.slotBits))
+	return int(hash >> (uint(keyhash.Bits-s.slotBits) & 63))
 }
 
 func (s *textSet) addText(text []byte, hash keyhash.Hash) uint32 {
 	for probe := s.findFirstSlot(hash); ; probe = (probe + 1) & (len(s.slots) - 1) {
 		slot := &s.slots[probe]
 		if *slot == 0 {
-			*slot, s.texts, s.hashes = ^NewDigest(hash, uint32(len(s.texts))), append(s.texts, text), append(s.hashes, hash)
+			*slot, s.texts = ^NewDigest(hash, uint32(len(s.texts))), append(s.texts, hashedText{text, hash})
 			return uint32(len(s.texts) - 1)
 		}
-		if stored := ^*slot; stored.GetHash() == hash && bytes.Equal(s.texts[stored.GetCode()], text) {
+		if stored := ^*slot; stored.GetHash() == hash && bytes.Equal(s.texts[stored.GetCode()].text, text) {
 			return stored.GetCode()
 		}
 	}
@@ -83,7 +97,7 @@ func (s *textSet) addText(text []byte, hash keyhash.Hash) uint32 {
 
 // writeSorted adds the texts to column in ascending order, and returns the code of each. It empties the set.
 func (s *textSet) writeSorted(ctx context.Context, column *draftColumn) []uint32 {
-	texts, hashes := s.texts, s.hashes
+	texts := s.texts
 	*s = textSet{}
 	items := make([]radix.Item, len(texts))
 	for index := range items {
@@ -92,20 +106,36 @@ func (s *textSet) writeSorted(ctx context.Context, column *draftColumn) []uint32
 	sortBySuffix(items, make([]radix.Item, len(items)), texts, 0)
 	codes := make([]uint32, len(texts))
 	column.beginTexts(len(texts))
-	for code, item := range items {
-		if code%valuesPerYield == 0 && cpu.Yield(ctx) != nil {
+	var buffer [prefetchCount]hashedText
+	for group := range slices.Chunk(items, prefetchCount) {
+		if column.distinctCount%valuesPerYield == 0 && cpu.Yield(ctx) != nil {
 			return nil
 		}
-		codes[item.Index] = uint32(code)
-		column.addText(texts[item.Index], hashes[item.Index])
+		for offset, item := range group {
+			buffer[offset], codes[item.Index] = texts[item.Index], column.distinctCount+uint32(offset)
+		}
+		touchTexts(buffer[:len(group)])
+		for _, sorted := range buffer[:len(group)] {
+			column.addText(sorted.text, sorted.hash)
+		}
 	}
 	return codes
 }
 
+func touchTexts(texts []hashedText) {
+	var touched byte
+	for _, current := range texts {
+		if text := current.text; len(text) > 0 {
+			touched ^= text[0] ^ text[len(text)/2] ^ text[len(text)-1]
+		}
+	}
+	runtime.KeepAlive(touched)
+}
+
 // sortBySuffix sorts items by their texts, which are distinct and equal in the first depth bytes.
-func sortBySuffix(items, buffer []radix.Item, texts [][]byte, depth int) {
+func sortBySuffix(items, buffer []radix.Item, texts []hashedText, depth int) {
 	for index := range items {
-		items[index].Key = readSortKey(texts[items[index].Index][depth:])
+		items[index].Key = readSortKey(texts[items[index].Index].text[depth:])
 	}
 	radix.Sort(items, buffer[:len(items)])
 	for start, end := 0, 0; start < len(items); start = end {
