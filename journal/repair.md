@@ -40,6 +40,7 @@ leaves, could be combined page by page; that is not implemented.
 - A resumed download passed its verification from the page cache, although an earlier fsync had failed and the disk lacked the bytes (one of 1,500 random schedules). It is now verified from the disk.
 - Renaming all new files and then syncing the directory once let a power loss keep only a later one. The start preferred it to an old file that overlapped it, and readable batches were hidden until the repair finished. Each name is now synced in order.
 - After a full disk and a drop, writes first stayed refused because a merge that did not fit failed every 10 s. With that fixed they still did: the drop freed about 5 MB, and compaction spent them on segments that covered no whole 32 MiB log. Logs are now at most 1/256 of the disk, and appends stop at a reserve. On 128 MB disks, writes resume 8 s after the drop.
+- Once a start read only metadata, the history checker failed: files that were corrupted while a worker was down counted as copies until something read them. A full pass after each start would read hundreds of gigabytes, so a worker checks only its newest 16 MiB.
 
 10,080 bit flips, zeroed pages, misplaced pages and read errors (6,720 in segments, 3,360 in logs) in the simulation gave no failed query, no wrong
 answer among 16,524, and a replaced file each time. Each fault is applied to the bytes of a read just before it happens, after the page cache is emptied, so none goes unread.

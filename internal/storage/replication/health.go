@@ -11,6 +11,9 @@ const (
 	diskFailureLifetime = 15 * time.Second
 	// inventoryInterval bounds the time for which a deleted file counts as a copy.
 	inventoryInterval = 10 * time.Second
+	// startupCheckBytes is how much a worker verifies in the background after its start. A start often follows a
+	// crash, whose damage is in the newest files. The bound keeps the cost of a start independent of the data.
+	startupCheckBytes = 16 << 20
 )
 
 // monitorDisk measures the free space after each heartbeat, for the next one, and sometimes looks for deleted

@@ -281,3 +281,15 @@ func TestInventoryFindsADeletedFile(t *testing.T) {
 		require.Len(t, f.damaged, 1)
 	})
 }
+
+func TestVerifyNewestFilesStaysWithinItsBound(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		f := newSealedFixture(t, random, 120)
+		oldest := path.Join(directory, strings.Fields(f.listFiles())[0])
+		require.True(t, f.fs.DamageFile(random, oldest, vfstest.DamageBitFlip))
+		f.VerifyNewestFiles(t.Context(), int64(f.fs.GetUsedBytes()-1))
+		require.Empty(t, f.damaged)
+		f.VerifyNewestFiles(t.Context(), int64(f.fs.GetUsedBytes()))
+		require.Len(t, f.damaged, 1)
+	})
+}
