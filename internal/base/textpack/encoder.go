@@ -39,6 +39,8 @@ type encoder struct {
 	byteMatches [256]match
 	// digitCodes[c][n] stands for the literal of code c and n digits, or is 0. Row escapeCode is for no literal.
 	digitCodes [256][maxDigitCount + 1]uint8
+	// operands is scratch space.
+	operands []byte
 }
 
 func hashLongLiteral(word uint64) uint32 {
@@ -47,8 +49,7 @@ func hashLongLiteral(word uint64) uint32 {
 
 // reset makes a table of as many of symbols as fit, in order.
 func (e *encoder) reset(symbols []symbol, minDigitCount int) {
-	e.table, e.codeCount, e.minDigitCount = Table{}, 1, minDigitCount // Code 0 is unused, so that it can mean none.
-	e.table.digitCounts[escapeCode] = 1                               // The decoder's fast path tests only this field.
+	e.table, e.codeCount, e.minDigitCount = Table{}, 1, minDigitCount
 	clear(e.longSlots[:])
 	clear(e.digitCodes[:])
 	for index := range e.byteMatches {
@@ -84,7 +85,8 @@ func (e *encoder) reset(symbols []symbol, minDigitCount int) {
 
 func (e *encoder) addCode(added symbol) uint8 {
 	code := e.codeCount
-	e.table.literals[code], e.table.literalLengths[code], e.table.digitCounts[code] = added.literal, added.literalLength, added.digitCount
+	e.table.literals[code], e.table.literalLengths[code] = added.literal, added.literalLength
+	e.table.textLengths[code], e.table.operandLengths[code] = added.literalLength+added.digitCount, (added.digitCount+1)/2
 	e.codeCount++
 	return uint8(code)
 }
@@ -133,42 +135,31 @@ func markDigits(word uint64) uint64 {
 	return (isDecimal | isLetter) &^ word & highBits * gatherMultiplier >> 56
 }
 
-// appendEncoded appends the encoding of input[start:end].
-func (e *encoder) appendEncoded(output, input []byte, start, end int) []byte {
+// appendEncoded appends the codes of input[start:end] and then their operands.
+func (e *encoder) appendEncoded(output, input []byte, start, end int) (_ []byte, codeCount int) {
+	firstOffset, operands := len(output), e.operands[:0]
 	for start < end {
 		runStart, runEnd := e.findDigits(input, start, end)
-		var lastCode uint8
-		output, lastCode = e.appendLiterals(output, input, start, runStart)
+		lastCode := uint8(escapeCode)
+		for start < runStart {
+			found := e.findMatch(binary.LittleEndian.Uint64(input[start:]), runStart-start)
+			if found.code == escapeCode {
+				operands = append(operands, input[start])
+			}
+			output, start, lastCode = append(output, found.code), start+int(found.length), found.code
+		}
 		if digitCount := runEnd - runStart; digitCount > 0 {
 			if fused := e.digitCodes[lastCode][digitCount]; lastCode != escapeCode && fused != 0 {
 				output[len(output)-1] = fused
 			} else {
 				output = append(output, e.digitCodes[escapeCode][digitCount])
 			}
-			byteCount := (digitCount + 1) / 2
-			low, high := binary.LittleEndian.Uint64(input[runStart:]), binary.LittleEndian.Uint64(input[runStart+byteCount:])
-			output = binary.LittleEndian.AppendUint64(output, parseDigits(low)|parseDigits(high)<<4)[:len(output)+byteCount]
+			low, high := binary.LittleEndian.Uint64(input[runStart:]), binary.LittleEndian.Uint64(input[runStart+8:])
+			packed := uint64(parseDigits(low)) | uint64(parseDigits(high))<<32
+			operands = binary.LittleEndian.AppendUint64(operands, packed)[:len(operands)+(digitCount+1)/2]
 		}
 		start = runEnd
 	}
-	return output
-}
-
-// appendLiterals also returns the last code that it has written, or escapeCode.
-func (e *encoder) appendLiterals(output, input []byte, start, end int) (_ []byte, lastCode uint8) {
-	lengthOffset := -1 // of the verbatim bytes that end output, if lastCode is escapeCode
-	for lastCode = escapeCode; start < end; {
-		found := e.findMatch(binary.LittleEndian.Uint64(input[start:]), end-start)
-		switch {
-		case found.code != escapeCode:
-			output = append(output, found.code)
-		case lastCode == escapeCode && lengthOffset >= 0 && output[lengthOffset] < 255:
-			output[lengthOffset]++
-			output = append(output, input[start])
-		default:
-			lengthOffset, output = len(output)+1, append(output, escapeCode, 1, input[start])
-		}
-		start, lastCode = start+int(found.length), found.code
-	}
-	return output, lastCode
+	e.operands = operands
+	return append(output, operands...), len(output) - firstOffset
 }

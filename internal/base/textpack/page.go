@@ -3,6 +3,7 @@ package textpack
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 // BucketSize is the number of texts from one that is stored in full to the next.
@@ -10,10 +11,11 @@ const BucketSize = 16
 
 // Page is consecutive buckets of one chunk.
 //
-//	+---------------------------+--------------------------+---------+
-//	| offset of each bucket     | (header, suffix) of each | padding |
-//	| uint16, or uint32 if long | text                     |         |
-//	+---------------------------+--------------------------+---------+
+//	page:  offset of each bucket (uint16, or uint32 in a long page) | entry... | padding
+//	entry: header | codes | their operands, in a chunk with a Table
+//	entry: prefix length | suffix length | suffix, in any other
+//
+// Codes are apart from their operands, so that finding a code does not wait for decoding the previous one.
 type Page struct {
 	Table *Table
 	Data  []byte
@@ -33,30 +35,106 @@ func (p Page) findBucket(bucket int) int {
 	return int(binary.LittleEndian.Uint32(p.Data[4*bucket:]))
 }
 
-// AppendText appends the text at index to buffer, whose spare capacity it may
-// overwrite. It also returns the offset at which ReadNext finds the following text.
+// AppendText appends the text at index to buffer, whose spare capacity it may overwrite.
+// It also returns the offset of the next entry.
 func (p Page) AppendText(buffer []byte, index int) (_ []byte, nextOffset int) {
-	// Only an entry whose prefix is shorter than that of all later ones contributes to the text.
-	var contributors [BucketSize]entry
-	count := 0
-	nextOffset = p.findBucket(index / BucketSize)
-	for range index%BucketSize + 1 {
-		current := p.Table.parseEntry(p.Data, int32(nextOffset))
-		for count > 0 && contributors[count-1].prefixLength >= current.prefixLength {
-			count--
-		}
-		contributors[count], count, nextOffset = current, count+1, int(current.end)
-	}
-	start := len(buffer)
-	for _, current := range contributors[:count] {
-		buffer = p.Table.appendSuffix(buffer[:start+int(current.prefixLength)], p.Data, current)
-	}
-	return buffer, nextOffset
+	state := decoding{offset: p.findBucket(index / BucketSize), count: index%BucketSize + 1, textStart: len(buffer), textEnd: len(buffer)}
+	return p.decode(buffer, nil, &state), state.offset
 }
 
-// ReadNext replaces text with its successor, which is at offset. It also returns
-// the length of the prefix that has stayed the same, and the offset of the next text.
-func (p Page) ReadNext(text []byte, offset int) (_ []byte, prefixLength, nextOffset int) {
-	current := p.Table.parseEntry(p.Data, int32(offset))
-	return p.Table.appendSuffix(text[:current.prefixLength], p.Data, current), int(current.prefixLength), int(current.end)
+// Advance replaces text with the count-th one after it. offset is that of the next entry, before and after.
+func (p Page) Advance(text []byte, offset, count int) (_ []byte, nextOffset int) {
+	state := decoding{offset: offset, count: count, textEnd: len(text)}
+	return p.decode(text, nil, &state), state.offset
+}
+
+// AppendTexts appends len(ends) texts from the first of a bucket on, and sets ends to the length of buffer after each.
+func (p Page) AppendTexts(buffer []byte, bucket int, ends []uint32) []byte {
+	state := decoding{offset: p.findBucket(bucket), count: len(ends), textStart: len(buffer), textEnd: len(buffer)}
+	return p.decode(buffer, ends, &state)
+}
+
+// decoding is the state of decoding count more entries, from offset on. The last text is output[textStart:textEnd].
+type decoding struct {
+	offset, count      int
+	textStart, textEnd int
+}
+
+// decode replaces each text with its successor if ends is nil, and otherwise appends the successor.
+func (p Page) decode(output []byte, ends []uint32, state *decoding) []byte {
+	// The vectorized kernel needs spare capacity, which short texts alone would never bring about.
+	const minCapacity = 128
+	if p.Table != nil && cap(output) < minCapacity {
+		output = slices.Grow(output, minCapacity)
+	}
+	for state.count > 0 {
+		if p.Table != nil {
+			decodeVectorized(p, output[:cap(output)], ends, state)
+		}
+		// The vectorized kernel stops at an entry that is long, or for which the output is too short.
+		if state.count > 0 {
+			output = p.decodeEntry(output[:state.textEnd], ends, state)
+		}
+	}
+	return output[:state.textEnd]
+}
+
+// decodeEntry defines the behavior of the vectorized kernel.
+func (p Page) decodeEntry(output []byte, ends []uint32, state *decoding) []byte {
+	prefixLength, length, firstCode, offset := p.parseHeader(state.offset)
+	if ends == nil {
+		output = output[:state.textStart+prefixLength]
+	} else {
+		output, state.textStart = append(output, output[state.textStart:][:prefixLength]...), state.textEnd
+	}
+	stored, operandOffset := p.Data[offset:offset+length], offset+length
+	if p.Table == nil {
+		output = append(output, stored...)
+	} else {
+		if firstCode != 0 {
+			output, operandOffset = p.appendSymbol(output, firstCode, operandOffset)
+		}
+		for _, code := range stored {
+			output, operandOffset = p.appendSymbol(output, code, operandOffset)
+		}
+	}
+	if ends != nil {
+		ends[len(ends)-state.count] = uint32(len(output))
+	}
+	state.offset, state.count, state.textEnd = operandOffset, state.count-1, len(output)
+	return output
+}
+
+func (p Page) parseHeader(offset int) (prefixLength, length int, firstCode uint8, nextOffset int) {
+	if p.Table != nil {
+		code := p.Data[offset]
+		if offset++; code != escapeCode {
+			stored := p.Table.headers[code]
+			return int(stored.prefixLength), int(stored.codeCount), stored.firstCode, offset
+		}
+	}
+	if first, second := p.Data[offset], p.Data[offset+1]; (first|second)&0x80 == 0 {
+		return int(first), int(second), 0, offset + 2
+	}
+	first, firstSize := binary.Uvarint(p.Data[offset:])
+	second, secondSize := binary.Uvarint(p.Data[offset+firstSize:])
+	return int(first), int(second), 0, offset + firstSize + secondSize
+}
+
+// maxSymbolBytes of output are written for every symbol, whatever its length.
+const maxSymbolBytes = maxLiteralLength + maxDigitCount
+
+func (p Page) appendSymbol(output []byte, code uint8, operandOffset int) (_ []byte, nextOffset int) {
+	if code == escapeCode {
+		return append(output, p.Data[operandOffset]), operandOffset + 1
+	}
+	output = slices.Grow(output, maxSymbolBytes)
+	table, target := p.Table, output[len(output):][:maxSymbolBytes]
+	binary.LittleEndian.PutUint64(target, table.literals[code])
+	if table.operandLengths[code] > 0 {
+		packed, digits := binary.LittleEndian.Uint64(p.Data[operandOffset:]), target[table.literalLengths[code]:]
+		binary.LittleEndian.PutUint64(digits, formatDigits(uint32(packed)))
+		binary.LittleEndian.PutUint64(digits[8:], formatDigits(uint32(packed>>32)))
+	}
+	return output[:len(output)+int(table.textLengths[code])], operandOffset + int(table.operandLengths[code])
 }

@@ -56,6 +56,12 @@ var distributions = []struct {
 		}
 		return string(text)
 	}},
+	{"rare bytes", 20_000, 0, func(random *rand.Rand) string {
+		return drawURL(random) + strings.Repeat(string([]byte{byte(random.Uint32())}), 1/(1+random.IntN(50)))
+	}},
+	{"long prefixes", 20_000, 0, func(random *rand.Rand) string {
+		return strings.Repeat("directory/", random.IntN(20)) + drawURL(random)
+	}},
 	{"long, with bytes that no sample has", 300, 0, func(random *rand.Rand) string {
 		return strings.Repeat("x", random.IntN(1000)) + drawURL(random) + strings.Repeat(drawDigits(random, "PQRSTUVW", 64), random.IntN(1000))
 	}},
@@ -89,7 +95,6 @@ func encodeTexts(texts []string) (pages []Page, textCounts []int, size int) {
 func TestEveryTextIsReadBackInSequenceAndAtRandom(t *testing.T) {
 	for _, distribution := range distributions {
 		t.Run(distribution.name, func(t *testing.T) {
-			t.Parallel()
 			texts := drawTexts(distribution.textCount, distribution.drawText)
 			pages, textCounts, size := encodeTexts(texts)
 			if distribution.maxTextBytes > 0 {
@@ -99,13 +104,21 @@ func TestEveryTextIsReadBackInSequenceAndAtRandom(t *testing.T) {
 				text, offset := page.AppendText(nil, 0)
 				for index, expected := range texts[:textCounts[pageIndex]] {
 					if index > 0 {
-						text, _, offset = page.ReadNext(text, offset)
+						text, offset = page.Advance(text, offset, 1)
 					}
 					appended, nextOffset := page.AppendText([]byte("start"), index)
 					if string(text) != expected || string(appended) != "start"+expected || nextOffset != offset {
 						t.Fatalf("text %d of page %d is %q and %q, expected %q", index, pageIndex, text, appended, expected)
 					}
 				}
+				bucket := pageIndex % (1 + (textCounts[pageIndex]-1)/BucketSize)
+				ends := make([]uint32, textCounts[pageIndex]-bucket*BucketSize)
+				all, start := page.AppendTexts(append(make([]byte, 0, pageIndex*100), 'x'), bucket, ends), uint32(1)
+				for index, end := range ends {
+					require.True(t, string(all[start:end]) == texts[bucket*BucketSize+index], "text %d from bucket %d of page %d", index, bucket, pageIndex)
+					start = end
+				}
+				require.Len(t, all, int(start))
 				texts = texts[textCounts[pageIndex]:]
 			}
 			require.Empty(t, texts)
@@ -134,7 +147,15 @@ func BenchmarkTexts(b *testing.B) {
 					var offset int
 					text, offset = page.AppendText(text[:0], 0)
 					for range textCounts[pageIndex] - 1 {
-						text, _, offset = page.ReadNext(text, offset)
+						text, offset = page.Advance(text, offset, 1)
+					}
+				}
+			},
+			"block": func() {
+				var ends [256]uint32
+				for pageIndex, page := range pages {
+					for first := 0; first < textCounts[pageIndex]; first += len(ends) {
+						text = page.AppendTexts(text[:0], first/BucketSize, ends[:min(len(ends), textCounts[pageIndex]-first)])
 					}
 				}
 			},

@@ -12,7 +12,7 @@ const (
 	maxSampleTextBytes = 512
 	// roundCount rounds let a literal double from 1 byte to 8, and then settle.
 	roundCount = 5
-	// byteGainFactor keeps rare single bytes in the table, because a missing one costs three.
+	// byteGainFactor keeps rare single bytes in the table, because a missing one costs two.
 	byteGainFactor = 8
 )
 
@@ -20,8 +20,8 @@ const (
 // IPv6 addresses and UUIDs, but break up words such as "2026". Each is a power of 2.
 var minDigitCounts = [...]int{8, 4}
 
-// train makes the table for the suffixes of entries.
-func (e *encoder) train(input []byte, entries []entry) {
+// train makes the table for the suffixes of entries, and reports whether it makes them shorter.
+func (e *encoder) train(input []byte, entries []entry) bool {
 	sample := drawSample(input, entries)
 	var bestSymbols []symbol
 	var encoded []byte
@@ -43,13 +43,17 @@ func (e *encoder) train(input []byte, entries []entry) {
 		e.reset(symbols, minDigitCount)
 		encoded = encoded[:0]
 		for _, current := range sample {
-			encoded = e.appendEncoded(encoded, input, current.start, current.end)
+			encoded, _ = e.appendEncoded(encoded, input, current.start, current.end)
 		}
 		if bestSize == 0 || len(encoded) < bestSize {
 			bestSymbols, bestSize, bestDigitCount = symbols, len(encoded), minDigitCount
 		}
 	}
 	e.reset(bestSymbols, bestDigitCount)
+	for _, current := range sample {
+		bestSize -= current.end - current.start
+	}
+	return bestSize < 0
 }
 
 // span is input[start:end].

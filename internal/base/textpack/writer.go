@@ -32,6 +32,13 @@ type Chunk struct {
 	Pages     [][]byte
 }
 
+// entry locates the suffix of a text, or its encoding, in a buffer.
+type entry struct {
+	prefixLength, start, end int32
+	// length is the number of the suffix's bytes, or of its codes once it is encoded.
+	length int32
+}
+
 // Writer divides texts into chunks.
 type Writer struct {
 	emit func(Chunk)
@@ -77,7 +84,7 @@ func (w *Writer) AddText(text []byte) {
 	}
 	start := len(w.suffixes)
 	w.suffixes, w.previous = append(w.suffixes, text[prefixLength:]...), append(w.previous[:prefixLength], text[prefixLength:]...)
-	w.entries = append(w.entries, entry{prefixLength: int32(prefixLength), start: int32(start), end: int32(len(w.suffixes))})
+	w.entries = append(w.entries, entry{prefixLength: int32(prefixLength), start: int32(start), end: int32(len(w.suffixes)), length: int32(len(text) - prefixLength)})
 }
 
 // CountCommonPrefix returns the number of leading bytes in which a and b are equal.
@@ -100,9 +107,9 @@ func (w *Writer) flush() {
 	}
 	chunk := Chunk{TextCount: len(w.entries)}
 	var headers *headerIndex
-	if w.plainBytes -= len(w.suffixes); w.plainBytes < 0 && len(w.suffixes) >= minCompressedBytes {
-		table := w.compressSuffixes()
-		table.chooseHeaders(w.entries, w.headers)
+	if w.plainBytes -= len(w.suffixes); w.plainBytes < 0 && len(w.suffixes) >= minCompressedBytes && w.maybeCompressSuffixes() {
+		table := &w.encoder.table
+		table.chooseHeaders(w.entries, w.suffixes, w.headers)
 		headers, chunk.Table = w.headers, table.getBytes()
 	}
 	bucketsPerPage := maxMeanPageBytes * len(w.entries) / BucketSize / (len(w.suffixes) + len(w.entries))
@@ -117,26 +124,26 @@ func (w *Writer) flush() {
 	w.entries, w.suffixes = w.entries[:0], w.suffixes[:0]
 }
 
-// compressSuffixes replaces the suffixes with their encodings.
-func (w *Writer) compressSuffixes() *Table {
-	w.suffixes = append(w.suffixes, make([]byte, encoderPaddingBytes)...)
+// maybeCompressSuffixes replaces the suffixes with their encodings, unless a sample shows that those are no shorter.
+func (w *Writer) maybeCompressSuffixes() bool {
 	if w.encoder == nil {
 		w.encoder, w.headers = new(encoder), new(headerIndex)
 	}
-	trained, encoded := w.encoder, w.spare[:0]
-	trained.train(w.suffixes, w.entries)
-	for index := range w.entries {
-		current, start := &w.entries[index], len(encoded)
-		encoded = trained.appendEncoded(encoded, w.suffixes, int(current.start), int(current.end))
-		if current.start, current.end = int32(start), int32(len(encoded)); start < len(encoded) {
-			current.firstCode = encoded[start]
-		}
+	w.suffixes = append(w.suffixes, make([]byte, encoderPaddingBytes)...)
+	if !w.encoder.train(w.suffixes, w.entries) {
+		return false
 	}
-	w.suffixes, w.spare = encoded, w.suffixes
-	return &trained.table
+	encoded := w.spare[:0]
+	for index := range w.entries {
+		current, start, codeCount := &w.entries[index], len(encoded), 0
+		encoded, codeCount = w.encoder.appendEncoded(encoded, w.suffixes, int(current.start), int(current.end))
+		current.start, current.end, current.length = int32(start), int32(len(encoded)), int32(codeCount)
+	}
+	w.suffixes, w.spare = append(encoded, 0), w.suffixes // An empty suffix has no first code to read.
+	return true
 }
 
-// headerIndex describes the entries with each pair of a prefix length and an encoded length.
+// headerIndex describes the entries with each pair of a prefix length and a number of codes.
 type headerIndex [maxHeaderLength][maxHeaderLength]headerUse
 
 const maxHeaderLength = 128
@@ -149,20 +156,21 @@ type headerUse struct {
 
 // findUse returns nil if the entry is too long for a header.
 func (h *headerIndex) findUse(current entry) *headerUse {
-	if current.prefixLength|(current.end-current.start) >= maxHeaderLength {
+	if current.prefixLength|current.length >= maxHeaderLength {
 		return nil
 	}
-	return &h[current.prefixLength][current.end-current.start]
+	return &h[current.prefixLength][current.length]
 }
 
-func (t *Table) chooseHeaders(entries []entry, index *headerIndex) {
+func (t *Table) chooseHeaders(entries []entry, suffixes []byte, index *headerIndex) {
 	clear(index[:])
 	var distinct []entry
 	for _, current := range entries {
 		if use := index.findUse(current); use != nil {
+			firstCode := suffixes[current.start] * uint8(min(current.length, 1))
 			if use.count++; use.count == 1 {
-				distinct, use.firstCode = append(distinct, current), current.firstCode
-			} else if use.firstCode != current.firstCode {
+				distinct, use.firstCode = append(distinct, current), firstCode
+			} else if use.firstCode != firstCode {
 				use.firstCode = 0
 			}
 		}
@@ -171,8 +179,8 @@ func (t *Table) chooseHeaders(entries []entry, index *headerIndex) {
 	for code, current := range distinct {
 		use := index.findUse(current)
 		if use.code = uint8(min(code, escapeCode)); code < escapeCode {
-			storedLength := uint8(current.end-current.start) - min(use.firstCode, 1)
-			t.headers[code] = header{prefixLength: uint8(current.prefixLength), encodedLength: storedLength, firstCode: use.firstCode}
+			codeCount := uint8(current.length) - min(use.firstCode, 1)
+			t.headers[code] = header{prefixLength: uint8(current.prefixLength), codeCount: codeCount, firstCode: use.firstCode}
 		}
 	}
 }
@@ -193,7 +201,7 @@ func appendPage(output []byte, entries []entry, suffixes []byte, headers *header
 			output = append(output, code)
 		}
 		if code == escapeCode {
-			output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(current.prefixLength)), uint64(current.end-current.start))
+			output = binary.AppendUvarint(binary.AppendUvarint(output, uint64(current.prefixLength)), uint64(current.length))
 		}
 		output = append(output, suffixes[current.start:current.end]...)
 	}

@@ -85,6 +85,13 @@ func checkDictionary(t *testing.T, column *segment.Column, naive naiveColumn) {
 	}
 	reader := column.NewDigestReader()
 	require.True(t, slices.Equal(naive.digests, reader.AppendDigests(nil, 0, len(naive.keys))))
+	start := len(naive.keys) / 3
+	require.True(t, slices.Equal(naive.digests[start:2*start], reader.AppendDigests(nil, start, 2*start)))
+	for code, step := 0, 0; code < len(naive.keys); code, step = code+step%23, step+1 {
+		if reader.ReadDigest(uint32(code)) != naive.digests[code] || reader.ReadDigest(uint32(max(code-step%3, 0))) != naive.digests[max(code-step%3, 0)] {
+			t.Fatalf("code %d or a predecessor has the wrong digest", code)
+		}
+	}
 	if column.IsText() {
 		return
 	}

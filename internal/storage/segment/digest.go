@@ -43,8 +43,8 @@ func (r *DigestReader) AppendDigests(digests []Digest, startCode, endCode int) [
 	if column := r.texts.column; !column.IsText() {
 		return column.appendNumberDigests(digests, startCode, endCode)
 	}
-	for code := startCode; code < endCode; code++ {
-		digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(r.texts.ReadText(uint32(code))), uint32(code)))
+	for code, text := range r.texts.column.ScanTexts(startCode, endCode) {
+		digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(text), uint32(code)))
 	}
 	return digests
 }

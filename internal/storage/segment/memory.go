@@ -49,7 +49,8 @@ func EstimateMergeMemory(inputs []Slice, options Options) int64 {
 		}
 	}
 	for id, size := range textBytes {
-		pageBytes := min(int64(len(inputs))*inputBytes, 8*valueCounts[id]+size)
+		// A page has at least one bucket of texts, however long they are.
+		pageBytes := min(int64(len(inputs))*(inputBytes+2*textpack.BucketSize*size/max(valueCounts[id], 1)), 8*valueCounts[id]+2*size)
 		textBytes[id] = mergedRowBytes*rowCount + mergedValueBytes*valueCounts[id] + pageBytes + estimateWriterMemory(size, valueCounts[id])
 	}
 	return sumMemory(rowCount, textBytes, options)

@@ -3,6 +3,7 @@ package segment
 import (
 	"iter"
 	"sort"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
@@ -80,32 +81,79 @@ type TextReader struct {
 // NewTextReader returns a reader of a text column.
 func (c *Column) NewTextReader() TextReader { return TextReader{column: c} }
 
-// maxTextSteps is the number of texts that take as long to decode in sequence as one at random.
-const maxTextSteps = 3
-
 // ReadText returns the text of a non-NULL code. It is valid until the next call.
 func (r *TextReader) ReadText(code uint32) []byte {
 	target := int(code)
 	if target < r.page.firstCode || target >= r.page.endCode {
-		r.page = r.column.readTextPage(target)
-	} else if uint(target+1-r.nextCode) <= maxTextSteps {
-		for ; r.nextCode <= target; r.nextCode++ {
-			r.text, _, r.nextOffset = r.page.ReadNext(r.text, r.nextOffset)
-		}
-		return r.text
+		r.page, r.nextCode = r.column.readTextPage(target), -1
 	}
-	r.text, r.nextOffset = r.page.AppendText(r.text[:0], target-r.page.firstCode)
+	// Decoding starts at the current text or at the first of the bucket, whichever is nearer.
+	if steps := target + 1 - r.nextCode; r.nextCode >= 0 && 0 <= steps && steps <= target%textpack.BucketSize+1 {
+		r.text, r.nextOffset = r.page.Advance(r.text, r.nextOffset, steps)
+	} else {
+		r.text, r.nextOffset = r.page.AppendText(r.text[:0], target-r.page.firstCode)
+	}
 	r.nextCode = target + 1
 	return r.text
+}
+
+// TextBlockSize is the largest number of texts in a TextBlock.
+const TextBlockSize = 256
+
+// TextBlock is the texts of consecutive codes, back to back.
+type TextBlock struct {
+	FirstCode int
+	// The text of FirstCode+i ends at Bytes[Ends[i]], where the next one starts. The first starts at 0.
+	Bytes []byte
+	Ends  []uint32
+}
+
+// textBlockBuffer is the memory of a TextBlock.
+type textBlockBuffer struct {
+	bytes []byte
+	ends  [TextBlockSize]uint32
+}
+
+var textBlockBuffers = sync.Pool{New: func() any { return new(textBlockBuffer) }}
+
+// ScanTextBlocks yields the texts of the codes in [startCode, endCode). A block is valid only during the iteration step.
+func (c *Column) ScanTextBlocks(startCode, endCode int) iter.Seq[TextBlock] {
+	return func(yield func(TextBlock) bool) {
+		buffer := textBlockBuffers.Get().(*textBlockBuffer)
+		defer textBlockBuffers.Put(buffer)
+		var page textPage
+		for code := startCode; code < endCode; {
+			if code >= page.endCode {
+				page = c.readTextPage(code)
+			}
+			first := code &^ (textpack.BucketSize - 1)
+			ends := buffer.ends[:min(TextBlockSize, page.endCode-first, endCode-first)]
+			buffer.bytes = page.AppendTexts(buffer.bytes[:0], (first-page.firstCode)/textpack.BucketSize, ends)
+			block := TextBlock{FirstCode: code, Bytes: buffer.bytes, Ends: ends[code-first:]}
+			if code > first {
+				skipped := ends[code-first-1]
+				block.Bytes = block.Bytes[skipped:]
+				for index := range block.Ends {
+					block.Ends[index] -= skipped
+				}
+			}
+			if code += len(block.Ends); !yield(block) {
+				return
+			}
+		}
+	}
 }
 
 // ScanTexts yields each code in [startCode, endCode) with its text, which is valid only during the iteration step.
 func (c *Column) ScanTexts(startCode, endCode int) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
-		reader := c.NewTextReader()
-		for code := startCode; code < endCode; code++ {
-			if !yield(code, reader.ReadText(uint32(code))) {
-				return
+		for block := range c.ScanTextBlocks(startCode, endCode) {
+			start := uint32(0)
+			for index, end := range block.Ends {
+				if !yield(block.FirstCode+index, block.Bytes[start:end:end]) {
+					return
+				}
+				start = end
 			}
 		}
 	}

@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package textpack
+
+func decodeVectorized(Page, []byte, []uint32, *decoding) {}
