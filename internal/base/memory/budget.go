@@ -121,6 +121,14 @@ func (b *Budget) SetCacheResizer(resize func(capacityBytes int64)) {
 	resize(b.cacheBytes.Load())
 }
 
+// SetCacheEvictor registers evict, which releases what class holds through Reservation.MaybeGrow and is not using.
+// It is called before a reservation of class waits or is refused.
+func (b *Budget) SetCacheEvictor(class Class, evict func()) {
+	if b != nil {
+		b.pools[class].evictCaches.Store(&evict)
+	}
+}
+
 func (b *Budget) maybeResizeCache() {
 	if b.GetCacheBytes() == b.cacheBytes.Load() {
 		return

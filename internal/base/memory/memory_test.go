@@ -106,6 +106,19 @@ func TestGrowingReservationsStayWithinTheBudgetAndNeverDeadlock(t *testing.T) {
 	require.Positive(t, refusedCount.Load(), "no schedule had a deadlock to break")
 }
 
+func TestOptionalMemoryIsEvictedForRequiredMemory(t *testing.T) {
+	budget := NewBudget(testSize)
+	cache := budget.NewReservation(Query, "")
+	budget.SetCacheEvictor(Query, cache.Release)
+	require.False(t, cache.MaybeGrow(queryLimitBytes/2+1))
+	require.True(t, cache.MaybeGrow(queryLimitBytes/2))
+	work := budget.NewReservation(Query, "")
+	require.NoError(t, work.TryGrow(1000))
+	require.Positive(t, cache.GetBytes())
+	require.NoError(t, work.TryGrow(4000))
+	require.Zero(t, cache.GetBytes())
+}
+
 func TestSplitKeepsTheBytesReserved(t *testing.T) {
 	budget := NewBudget(testSize)
 	whole := budget.NewReservation(Query, "")

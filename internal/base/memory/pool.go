@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
@@ -20,6 +21,8 @@ type pool struct {
 	budget     *Budget
 	class      Class
 	limitBytes int64
+	// evictCaches is nil unless Budget.SetCacheEvictor has been called.
+	evictCaches atomic.Pointer[func()]
 
 	// mu also guards the fields of the pool's reservations.
 	mu        sync.Mutex
@@ -54,6 +57,21 @@ func (p *pool) maybeGrantLocked(r *Reservation, byteCount int64, isQueued bool) 
 		p.addLocked(r, byteCount)
 	}
 	return fits
+}
+
+// request is requestLocked, but first evicts the optional memory of the class if that is in the way.
+func (p *pool) request(r *Reservation, byteCount int64) error {
+	p.mu.Lock()
+	err := p.requestLocked(r, byteCount)
+	p.mu.Unlock()
+	evict := p.evictCaches.Load()
+	if evict == nil || errcode.Get(err) != errcode.Overloaded {
+		return err
+	}
+	(*evict)()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.requestLocked(r, byteCount)
 }
 
 // requestLocked grows r if it can do so at once. Otherwise it returns errcode.TooLarge or errcode.Overloaded.

@@ -63,11 +63,10 @@ func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	}
 	p := r.pool
 	defer p.budget.maybeResizeCache()
-	p.mu.Lock()
-	if err := p.requestLocked(r, byteCount); errcode.Get(err) != errcode.Overloaded {
-		p.mu.Unlock()
+	if err := p.request(r, byteCount); errcode.Get(err) != errcode.Overloaded {
 		return err
 	}
+	p.mu.Lock()
 	w := p.enqueueLocked(r, byteCount)
 	p.mu.Unlock()
 	select {
@@ -93,9 +92,7 @@ func (r *Reservation) TryGrow(byteCount int64) error {
 		return nil
 	}
 	defer r.pool.budget.maybeResizeCache()
-	r.pool.mu.Lock()
-	defer r.pool.mu.Unlock()
-	return r.pool.requestLocked(r, byteCount)
+	return r.pool.request(r, byteCount)
 }
 
 // MaybeGrow adds byteCount bytes for something that the work can do without, such as a table that is kept for the

@@ -78,9 +78,11 @@ func NewDetector(transport rpc.Transport) *liveness.Detector {
 
 // NewNode returns a node that serves calls once it is registered.
 func NewNode(config Config) *Node {
+	sessions := &sessionTable{config: &config}
+	config.Memory.SetCacheEvictor(memory.Query, sessions.evictCaches)
 	return &Node{
 		config:            config,
-		sessions:          &sessionTable{config: &config},
+		sessions:          sessions,
 		detector:          NewDetector(config.Transport),
 		queries:           newQueryCounter(config.Seed),
 		directories:       lru.New[uint32, Directory](maxCachedDirectories),

@@ -19,8 +19,6 @@ type Root struct {
 	directory *Directory
 	session   *Session
 	deadline  time.Time
-	// resultMemory stands for what the query's algorithms keep of the largest round's results.
-	resultMemory *memory.Reservation
 
 	mu struct {
 		sync.Mutex
@@ -31,6 +29,8 @@ type Root struct {
 		// assignedTasks is the latest assignment, of assignedParts. It is nil after avoided or isolated has changed.
 		assignedParts []Part
 		assignedTasks []task
+		// maxResultBytes is the size of the largest round's results.
+		maxResultBytes int64
 	}
 }
 
@@ -40,21 +40,19 @@ type Root struct {
 func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, deadline time.Time) *Root {
 	query := n.queries.start()
 	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
-	root.resultMemory = newQueryReservation(n.config.Memory)
 	root.mu.avoided, root.mu.isolated = computeUnion(nil, avoided), map[snapshot.ExtentID]bool{}
 	return root
 }
 
 // Close ends the query. Other nodes learn of it with this node's next query, or by a timeout.
 func (r *Root) Close() {
-	r.resultMemory.Release()
 	r.node.queries.finish(r.session.id)
 	r.node.sessions.release(r.session)
 }
 
 // Reduce applies operation to parts, and returns partial results that cover each
 // part exactly once. isNarrow selects the tree for large requests or results.
-// parts must not change during the query.
+// parts must not change during the query. The memory.Reservation of ctx grows by the results.
 func (r *Root) Reduce(ctx context.Context, parts []Part, operation []byte, isNarrow bool) ([][]byte, Stats, error) {
 	shared := envelope{operation: operation, isNarrow: isNarrow}
 	return r.runRound(ctx, parts, [][]byte{operation}, shared, func(p *parent, tasks []task) []child {
@@ -79,7 +77,7 @@ func (r *Root) runRound(
 	}
 	replyMemory := newQueryReservation(r.node.config.Memory)
 	defer replyMemory.Release()
-	ctx = memory.WithReservation(rpc.WithMeter(ctx, &r.session.meter), replyMemory)
+	callContext := memory.WithReservation(rpc.WithMeter(ctx, &r.session.meter), replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
@@ -88,7 +86,7 @@ func (r *Root) runRound(
 		p := r.node.newParent(r.session, r.directory, shared)
 		p.deadline, p.envelope.root = r.deadline, p.self
 		r.session.hedges.recordRound(len(tasks))
-		gathered, err := p.gather(ctx, plan(p, tasks))
+		gathered, err := p.gather(callContext, plan(p, tasks))
 		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)
 		if r.recordFailures(gathered.stats.Suspects, err) && !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
@@ -102,11 +100,21 @@ func (r *Root) runRound(
 		if err == nil && gathered.coverage != expected {
 			err = errcode.New(errcode.Internal, "round covered %+v, expected %+v", gathered.coverage, expected)
 		}
-		if growthBytes := mergeMemoryFactor*countBytes(gathered.partials) - r.resultMemory.GetBytes(); err == nil && growthBytes > 0 {
-			err = r.node.nameWorker(r.resultMemory.Grow(ctx, growthBytes))
+		if replyMemory.Release(); err == nil {
+			err = r.reserveResults(ctx, gathered.partials)
 		}
 		return gathered.partials, stats, err
 	}
+}
+
+// reserveResults makes the caller's reservation cover what its algorithms keep of the largest round's results. In one
+// reservation with the caller's other memory, a query that cannot fit is refused instead of waiting for itself.
+func (r *Root) reserveResults(ctx context.Context, partials [][]byte) error {
+	r.mu.Lock()
+	growthBytes := max(0, countBytes(partials)-r.mu.maxResultBytes)
+	r.mu.maxResultBytes += growthBytes
+	r.mu.Unlock()
+	return memory.GetReservation(ctx).Grow(ctx, mergeMemoryFactor*growthBytes)
 }
 
 // assignParts returns the tasks of parts, which the rounds of a query share while no worker fails, and the avoided workers.

@@ -50,11 +50,16 @@ func newQueryReservation(budget *memory.Budget) *memory.Reservation {
 	return budget.NewReservation(memory.Query, "the query")
 }
 
+// evictCaches drops what only saves time. The results of a relay stay, because their verifiers are about to fetch them.
+func (s *Session) evictCaches() {
+	s.values.evictUnused()
+	s.leafResults.evictUnused()
+}
+
 // close must be called once, when the session has no user.
 func (s *Session) close() {
-	s.values.close()
-	s.leafResults.close()
-	s.relayResults.close()
+	s.evictCaches()
+	s.relayResults.evictUnused()
 	s.lists.memory.Release()
 }
 

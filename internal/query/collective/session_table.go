@@ -74,6 +74,14 @@ func (t *sessionTable) endSessionsLocked(matches func(*Session) bool) {
 	})
 }
 
+func (t *sessionTable) evictCaches() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, session := range t.sessions {
+		session.evictCaches()
+	}
+}
+
 func (t *sessionTable) close() {
 	t.mu.Lock()
 	defer t.mu.Unlock()

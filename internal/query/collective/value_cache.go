@@ -101,10 +101,12 @@ func (c *valueCache) discard(key string) {
 	c.entries[c.findIndexLocked(key)].isDiscarded = true
 }
 
-func (c *valueCache) close() {
+func (c *valueCache) evictUnused() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.entries) > 0 {
-		c.evictLocked(0)
+	for index := len(c.entries) - 1; index >= 0; index-- {
+		if c.entries[index].userCount == 0 {
+			c.evictLocked(index)
+		}
 	}
 }
