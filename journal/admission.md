@@ -35,3 +35,16 @@ below those of a limit of 1.
 - **A limit on concurrent scans in each worker.** It would not free the tables that queries keep between rounds, and a long scan would block short ones.
 - **A new driver fetches its view from another driver.** It would spare the coordinator's link for three of the four first queries on a table, but not for the first. A view
   takes 5 to 8 bytes per extent after compression, mostly record counts and times, so 2,000 extents exceed 10 KB in any case.
+
+## Cost classes and users
+
+With eight slots for all queries, eight modes per group made a one-row count wait 28 s. The slots are now per cost class, and the queue is served by user.
+
+| Option | Outcome |
+|---|---|
+| Order one queue by estimated cost | Not enough. The cheap query still waits for a slot, and slots are held for minutes. |
+| Classify by records alone | Not enough. A mode of a skewed column and one per customer of a unique column read the same records. |
+| Remember the shapes that once ran for 0.5 s, until one is quick | Built and removed. One slow moment marked a query of 13 ms as heavy, and its next run waited 10 s behind the heavy ones. It could not become quick without running. |
+| **A shape is heavy only while one of its queries is running as heavy** | Kept. The same query then had a median of 22 to 25 ms beside the eight. |
+
+The workers' side is in [core-sharing.md](core-sharing.md).

@@ -73,7 +73,21 @@ The sort is now a radix sort, and a part takes about 6 bytes. The two were measu
 | Mode over 30 days, 30,000 extents | 104 | 80 |
 | Median over 30 days (with the radix sort of [percentiles.md](percentiles.md)) | 253 | 137 |
 
-Not built: caching a row's tasks on its aggregator between rounds. It needs a fallback for a lost session, and saves only link time, of which production has 100 times more per extent.
+That left the exchange, which sent the whole list to every verifier and a row's list to every relay for each of them. A node now receives a list once per query and a reference afterwards, and
+fetches what it lacks. The coverage digest became linear in the ranges, so that a verifier can check a relay from the reference alone. MB of requests and empty replies on 1,000 simulated workers, with 32 x 31 verifiers:
+
+| Days | Exchange before | First exchange | Later ones | First tree round | Later ones |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 32.8 | 8.1 | 7.1 | 0.07 | 0.06 |
+| 30 | 546.7 | 28.7 | 11.7 | 0.46 | 0.20 |
+| 60 | 1,078.1 | 49.8 | 16.4 | 0.87 | 0.34 |
+
+Relays fetch from their column's head, along a connection that exists. Fetching from the driver would have given it 1,000 more. Leaves still receive their own ranges in every round.
+
+A driver also read all 60,000 extents twice per query, to apply the delta and to select the window. With a binary search and a time range per block, `BenchmarkViewOfOneDayInSixty` went from
+1.9 to 2.3 ms to 0.5 to 1.2 ms, on a shared machine. What remains is copying the pointers.
+
+Not built: starting the rounds before the snapshot is committed. A snapshot is a position in the catalog's log, and during ingest the state at that position differs from any that is known earlier.
 
 ## A driver that its own exchange delays
 
@@ -95,3 +109,23 @@ A parent cannot tell a silent leaf from a busy one, so a slow query named a heal
 - Ending the query after those pings broke a test that had passed only through a retry in the last 100 ms. A failed replica was never asked again while the other was silent; now it is, every second.
 - Counting suspects as unreachable was wrong, because they include workers that a hedge merely overtook.
 - Probing only the first 32 extents missed real outages ([history-checker.md](history-checker.md), finding 13).
+
+## Slow is not dead
+
+A child without finished siblings was hedged after a fixed 1 to 1.5 s, at each of up to four levels and up to three times. When all 1,000 tasks took 2 s, that started 53,640 scans and took 25 s.
+Each hedge shared a core with the task that it was meant to replace, which made more children late.
+
+| Option | Outcome |
+|---|---|
+| Longer ceilings | Rejected. Some query is always slower, and a dead worker would cost that much more. |
+| **No ceiling. Siblings show that a child is slow, and pings that it is dead** | Kept. 1,000 tasks of 2, 10 or 60 s take 1,000 scans on every route, and end within 0.1 s of that time, on the virtual clock. |
+| A share of the budget for each parent | Rejected. The narrow tree has about 180 parents of leaves, and one hedge each is 18%. |
+| **Ask the driver for each hedge** | Kept. It costs a round trip in the rare case. A worker is charged once, since a paused relay is late for 31 verifiers at once. |
+| **A leaf runs a task once for all parents** | Kept. Without it, one hedge at the top of the narrow tree repeats a fifth of all scans. |
+
+The pings of drivers, of copy sources, of replicas during a write and of late workers after a timeout had a timeout each, and the ceilings were a fifth. They are now one detector, whose timeout grows with the round trips
+to other peers. It keeps waiting for a late ping, because that answer is the only proof that a peer is merely busy. Only a copy's source still has a deadline from its caller, since the coordinator can send the same entries itself.
+
+The coordinator no longer pings after a timeout. It reached only 64 workers, within 100 ms, which busy ones missed. Each parent already knows which of its children are silent, and reports them at the deadline.
+
+A hedged driver repeats every task, because it is another query to the workers.
