@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/internal/server/daemon"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 func newWorkerCommand() *cobra.Command {
@@ -22,5 +23,7 @@ without their names. A new --name adds a worker to the cluster.`,
 	command.Flags().StringVar(&options.AdvertisedHost, "advertise-host", "",
 		"`HOST` at which nodes and clients reach this worker (default the listening host; for 0.0.0.0, the host name)")
 	command.Flags().BoolVar(&options.SharesCore, "shared-core", false, "run on one thread, tuned for more workers than cores on one machine")
+	command.Flags().DurationVar(&options.ScrubInterval, "scrub-interval", store.DefaultPolicy.ScrubInterval,
+		"time between two verifications of each file, which find damage that no query reads")
 	return command
 }

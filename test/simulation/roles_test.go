@@ -26,7 +26,7 @@ const dataDirectory = "/data"
 // With these thresholds, a few dozen batches exercise every form of storage.
 var (
 	storePolicy = store.Policy{
-		BuildRows: 16, BuildBytes: 1 << 20, IdleDelay: time.Second, PersistBytes: 2 << 10,
+		BuildRows: 16, BuildBytes: 1 << 20, PrebuildBytes: 300, IdleDelay: time.Second, PersistBytes: 2 << 10,
 		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second,
 	}
 	writerLimits = replication.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}

@@ -1,7 +1,9 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
@@ -15,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/server/sharedcore"
 	"github.com/shardstat/shardstat/internal/server/worker"
 	"github.com/shardstat/shardstat/internal/storage/replication"
+	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
 const joinProbeTimeout = 2 * time.Second
@@ -26,6 +29,8 @@ type WorkerOptions struct {
 	Zone string
 	// AdvertisedHost replaces the host of the addresses that the worker registers.
 	AdvertisedHost string
+	// ScrubInterval is that of store.Policy, or 0 for its default.
+	ScrubInterval time.Duration
 	// Version is the release that the worker reports.
 	Version string
 	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
@@ -34,6 +39,9 @@ type WorkerOptions struct {
 
 // RunWorker serves until ctx ends, or another process registers with the worker's name.
 func RunWorker(ctx context.Context, options *WorkerOptions) error {
+	if options.ScrubInterval < 0 || 0 < options.ScrubInterval && options.ScrubInterval < time.Second {
+		return fmt.Errorf("--scrub-interval is %s, expected at least 1s", options.ScrubInterval)
+	}
 	coordinators, err := options.parseJoin(false)
 	if err != nil {
 		return err
@@ -111,8 +119,10 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	if p.identity != nil {
 		scheme = "https://"
 	}
+	policy := store.DefaultPolicy
+	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
 	return replication.Config{
-		FS: vfs.OS, Directory: options.DataDirectory,
+		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
 		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory,

@@ -70,7 +70,10 @@ func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult,
 	if err := cmp.Or(catalog.CheckName("shard", key.shard), request.Batch.Validate(request.Table)); err != nil {
 		return AppendResult{}, err
 	}
-	pending := newPendingBatch(ctx, &request)
+	pending, err := n.newPendingBatch(ctx, &request)
+	if err != nil {
+		return AppendResult{}, err
+	}
 	key.isFuture = pending.maxTime > time.Now().Add(maxRecordLead).UnixMicro()
 	if err := n.reserveQueueMemory(pending); err != nil {
 		return AppendResult{}, err
@@ -84,13 +87,17 @@ func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult,
 	}
 }
 
-func newPendingBatch(ctx context.Context, request *AppendRequest) *pendingBatch {
-	pending := &pendingBatch{ctx: ctx, encoded: request.Encoded, done: make(chan struct{})}
+func (n *Node) newPendingBatch(ctx context.Context, request *AppendRequest) (*pendingBatch, error) {
+	records, plain := *request.Batch, request.Encoded
 	// The catalog decides the layout, whatever a client has encoded.
-	if records := *request.Batch; pending.encoded == nil || records.Layout != request.Table.Layout {
-		records.Layout = request.Table.Layout
-		pending.encoded = batch.Encode(&records)
+	if records.Layout != request.Table.Layout {
+		records.Layout, plain = request.Table.Layout, nil
 	}
+	encoded, err := n.store.EncodeBatch(ctx, &records, plain)
+	if err != nil {
+		return nil, err
+	}
+	pending := &pendingBatch{ctx: ctx, encoded: encoded, done: make(chan struct{})}
 	pending.summary = catalog.BatchSummary{
 		Identity:    request.Identity,
 		RecordCount: uint64(request.Batch.RowCount),
@@ -98,7 +105,7 @@ func newPendingBatch(ctx context.Context, request *AppendRequest) *pendingBatch 
 	}
 	timeColumn, _ := request.Table.FindTimeColumn() // No vector has the zero ID.
 	pending.minTime, pending.maxTime = request.Batch.GetTimeRange(timeColumn.ID)
-	return pending
+	return pending, nil
 }
 
 func (n *Node) reserveQueueMemory(pending *pendingBatch) error {

@@ -65,7 +65,7 @@ func openSlices(ctx context.Context, parts []*part, spans []snapshot.Span) (acqu
 	access, acquired := pagecache.GetAccess(ctx), make([]segment.Slice, len(parts))
 	var coldIndexes []int
 	for index, p := range parts {
-		if _, isCached := p.opened.Find(access); !isCached && p.isDurable() {
+		if _, isCached := p.opened.Find(access); !isCached && !p.isOnHeap() {
 			coldIndexes = append(coldIndexes, index)
 		} else if acquired[index], err = p.getSlice(access, spans[index]); err != nil {
 			return nil, err

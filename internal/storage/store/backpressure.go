@@ -31,7 +31,23 @@ func (r *replica) isThrottledLocked(now time.Time) bool {
 	if r.isReadLocked(now) {
 		maxBytes = min(maxBytes, int64(config.Resources.CoreCount)*readBacklogBytes)
 	}
-	return !r.readOnly && r.store.backlogBytes.Load() > maxBytes && r.backlogBytes > maxBytes/lightWriterDivisor
+	isBehind := r.store.backlogBytes.Load() > maxBytes && r.backlogBytes > maxBytes/lightWriterDivisor
+	return !r.readOnly && (isBehind || r.hasMergeDebtLocked(now))
+}
+
+// hasMergeDebtLocked reports whether so many rows await their merge that queries, a restart and the disk would suffer.
+func (r *replica) hasMergeDebtLocked(now time.Time) bool {
+	// One merge is running, one is being collected, and without readers the other cores have one each.
+	mergeCount, rowCount := 2, 0
+	if !r.isReadLocked(now) {
+		mergeCount = r.store.config.Resources.CoreCount + 1
+	}
+	for _, p := range r.parts {
+		if !p.isDurable() {
+			rowCount += p.size.rowCount
+		}
+	}
+	return rowCount > mergeCount*r.store.config.Policy.MergeRows && r.countTasksLocked(diskMergeTask) > 0
 }
 
 // throttleAppend waits until the backlog is short. The group is durable already, so the wait cannot fail.

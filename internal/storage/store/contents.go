@@ -6,14 +6,13 @@ import (
 	"sort"
 	"time"
 
-	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
 
 // contents says where each batch of a copy is. Queries read parts. A batch without
 // a part is indexed from its log record or its legacy file, and one that has none of
-// the three is missing. Only parts on the heap have batches in common with the other two.
+// the three is missing. Only parts that are not durable have batches in common with the other two.
 type contents struct {
 	// parts are ascending and disjoint. The slice is replaced, never modified, and owns one reference to each.
 	parts []*part
@@ -35,8 +34,8 @@ func getPartsEnd(parts []*part) snapshot.Sequence {
 // logRecord locates one batch. The bytes stay in the file, so that a backlog costs no heap.
 type logRecord struct {
 	wal.Record
-	logStart   snapshot.Sequence
-	size       batch.Size
+	logStart snapshot.Sequence
+	payloadSummary
 	appendTime time.Time
 }
 
@@ -112,9 +111,14 @@ func (c *contents) countMissing(span snapshot.Span) (missingCount int) {
 // measureBacklog returns the decoded size of the logged batches that have no part.
 func (c *contents) measureBacklog() (byteCount int64) {
 	for _, gap := range listGaps(c.parts, snapshot.Span{End: c.end}) {
-		for _, record := range c.findRecords(gap) {
-			byteCount += int64(record.size.MemoryBytes)
-		}
+		byteCount += sumDecodedBytes(c.findRecords(gap))
+	}
+	return byteCount
+}
+
+func sumDecodedBytes(records []logRecord) (byteCount int64) {
+	for index := range records {
+		byteCount += int64(records[index].size.MemoryBytes)
 	}
 	return byteCount
 }
@@ -132,6 +136,6 @@ func (c *contents) putPart(added *part) (replaced []*part) {
 
 func (c *contents) deleteConvertedFiles() {
 	c.legacyFiles = slices.DeleteFunc(c.legacyFiles, func(legacy *legacyFile) bool {
-		return len(listGaps(c.parts, legacy.Span)) == 0 && !slices.ContainsFunc(findParts(c.parts, legacy.Span), (*part).isOnHeap)
+		return len(listGaps(c.parts, legacy.Span)) == 0 && !slices.ContainsFunc(findParts(c.parts, legacy.Span), func(p *part) bool { return !p.isDurable() })
 	})
 }

@@ -61,7 +61,7 @@ func (r *replica) convertFile(t *task, legacy *legacyFile, span snapshot.Span) e
 	defer space.release()
 	windowBytes, policy := memoryBytes/3, r.store.config.Policy
 	maxBuildBytes := int(memoryBytes-windowBytes) / buildMemoryFactor
-	return r.compute(t, legacy.byteCount, func(ctx context.Context) error {
+	return r.store.compute(t.ctx, t.job, legacy.byteCount, func(ctx context.Context) error {
 		var batches []*batch.Batch
 		var size batch.Size
 		flush := func() error {

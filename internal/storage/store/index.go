@@ -32,17 +32,26 @@ func (r *replica) findBuildLocked(span snapshot.Span, maxBytes int) (records []l
 		if records = r.findRecords(gap); len(records) == 0 {
 			continue
 		}
-		size, count := records[0].size, 1
-		for ; count < len(records) && records[count].Sequence == records[count-1].Sequence+1; count++ {
-			if !r.store.config.Policy.fitsBuild(size, records[count].size, count, maxBytes) {
-				break
-			}
-			size = size.Add(records[count].size)
-		}
-		isFull := !r.store.config.Policy.fitsBuild(size, records[count-1].size, count, maxBytes)
+		count, isFull := r.store.config.Policy.countBuildRecords(records, maxBytes)
 		return records[:count], !isFull && records[count-1].getSequence()+1 == span.End
 	}
 	return nil, false
+}
+
+// countBuildRecords returns the length of the non-empty prefix of records that becomes one part. isFull means that no later record could join it.
+func (p Policy) countBuildRecords(records []logRecord, maxBytes int) (count int, isFull bool) {
+	if records[0].isPrebuilt() {
+		return 1, true
+	}
+	size := records[0].size
+	for count = 1; count < len(records); count++ {
+		next := &records[count]
+		if next.Sequence != records[count-1].Sequence+1 || next.isPrebuilt() || !p.fitsBuild(size, next.size, count, maxBytes) {
+			return count, true
+		}
+		size = size.Add(next.size)
+	}
+	return count, !p.fitsBuild(size, records[count-1].size, count, maxBytes)
 }
 
 // getBuildBytesLocked makes builds small while queries wait for them, so that all cores share the backlog.
@@ -83,16 +92,16 @@ func (r *replica) newIndexTask(records []logRecord) *task {
 }
 
 func (r *replica) indexRecords(t *task, span snapshot.Span, records []logRecord) error {
-	var decodedBytes int64
-	for _, record := range records {
-		decodedBytes += int64(record.size.MemoryBytes)
+	if records[0].isPrebuilt() {
+		return r.openPrebuilt(t, span, records[0])
 	}
+	decodedBytes := sumDecodedBytes(records)
 	space, err := r.store.reserveWorkspace(t.ctx, memory.Index, buildMemoryFactor*decodedBytes)
 	if err != nil {
 		return err
 	}
 	defer space.release()
-	return r.compute(t, space.byteCount, func(ctx context.Context) error {
+	return r.store.compute(t.ctx, t.job, space.byteCount, func(ctx context.Context) error {
 		batches := make([]*batch.Batch, 0, len(records))
 		readCount, err := r.readRecords(records, func(encoded []byte) error {
 			decoded, err := batch.Decode(encoded)

@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
 
-// Group is consecutive batches of one extent, each as batch.Encode returns it.
+// Group is consecutive batches of one extent, each as EncodeBatch returns it.
 type Group struct {
 	Extent  snapshot.ExtentID `cbor:"1,keyasint"`
 	Start   snapshot.Sequence `cbor:"2,keyasint"`
@@ -23,10 +22,10 @@ type Group struct {
 // previous one is committed, so Append implies Commit(group.Extent, group.Start).
 // After errcode.DiskUnavailable the copy refuses all appends.
 func (s *Store) Append(ctx context.Context, group *Group) error {
-	sizes, encodedBytes := make([]batch.Size, len(group.Batches)), 0
+	summaries, encodedBytes := make([]payloadSummary, len(group.Batches)), 0
 	for index, encoded := range group.Batches {
 		var err error
-		if sizes[index], err = batch.Measure(encoded); err != nil {
+		if summaries[index], err = summarizePayload(encoded); err != nil {
 			return err
 		}
 		encodedBytes += len(encoded)
@@ -38,7 +37,7 @@ func (s *Store) Append(ctx context.Context, group *Group) error {
 	if r == nil {
 		return errcode.New(errcode.Conflict, "append at batch %d of extent %d, of which this worker has no copy", group.Start, group.Extent)
 	}
-	err := r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, sizes) })
+	err := r.logLock.runLocked(ctx, func() error { return r.appendGroup(group, summaries) })
 	s.scheduleCompaction(r)
 	if err != nil {
 		return err
@@ -49,8 +48,8 @@ func (s *Store) Append(ctx context.Context, group *Group) error {
 }
 
 // appendGroup requires logLock.
-func (r *replica) appendGroup(group *Group, sizes []batch.Size) error {
-	groupEnd := group.Start + snapshot.Sequence(len(sizes))
+func (r *replica) appendGroup(group *Group, summaries []payloadSummary) error {
+	groupEnd := group.Start + snapshot.Sequence(len(summaries))
 	r.mu.Lock()
 	end, readOnly := r.end, r.readOnly
 	r.mu.Unlock()
@@ -75,8 +74,8 @@ func (r *replica) appendGroup(group *Group, sizes []batch.Size) error {
 	defer r.mu.Unlock()
 	r.end, r.lastAppend, r.committedEnd = groupEnd, time.Now(), max(r.committedEnd, group.Start)
 	for index, record := range written {
-		r.records = append(r.records, logRecord{Record: record, logStart: r.activeLog, size: sizes[index], appendTime: r.lastAppend})
-		r.appendRate.add(r.lastAppend, sizes[index].MemoryBytes)
+		r.records = append(r.records, logRecord{Record: record, logStart: r.activeLog, payloadSummary: summaries[index], appendTime: r.lastAppend})
+		r.appendRate.add(r.lastAppend, int(record.Size))
 	}
 	r.dropUncommittedLocked() // The extent may have been sealed during the write.
 	r.updateBacklogLocked()

@@ -13,26 +13,29 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// bulkBytesPerSecond separates a backfill from live traffic, which is some hundred kilobytes of decoded batches per second.
-const bulkBytesPerSecond = 4 << 20
+// bulkBytesPerSecond separates a backfill from live traffic, which logs some hundred kilobytes per second.
+const bulkBytesPerSecond = 2 << 20
 
-// getMergeRatioLocked returns how eagerly the copy's parts merge now.
-func (r *replica) getMergeRatioLocked(now time.Time) mergeRatio {
-	isComplete := len(listGaps(r.parts, snapshot.Span{End: r.committedEnd})) == 0
-	isBulk, isRead := r.appendRate.getRate(now) > bulkBytesPerSecond, r.isReadLocked(now)
+// getMergeGoalLocked returns how eagerly the copy's parts merge now.
+func (r *replica) getMergeGoalLocked(now time.Time) mergeGoal {
+	isComplete, isRead := len(listGaps(r.parts, snapshot.Span{End: r.committedEnd})) == 0, r.isReadLocked(now)
+	goal := mergeGoal{
+		ratio: readRatio, isBulk: r.appendRate.getRate(now) > bulkBytesPerSecond,
+		isHeapFull: r.store.heapBytes.Load() > r.store.getMaxHeapBytes()/2 && r.holdsMuchHeapLocked(),
+	}
 	switch {
 	case !isComplete && r.readOnly: // A conversion, or the indexing of a recovered log, delivers parts like a backfill.
-		return bulkRatio
+		goal.ratio = bulkRatio
 	case isComplete && r.sealed:
-		return sealedRatio
+		goal.ratio = sealedRatio
 	case isComplete && !r.isActiveLocked(now):
-		return idleRatio
-	case isBulk && !isRead:
-		return bulkRatio
-	case isBulk || !isRead:
-		return unreadRatio
+		goal.ratio = idleRatio
+	case goal.isBulk && !isRead:
+		goal.ratio = bulkRatio
+	case goal.isBulk || !isRead:
+		goal.ratio = unreadRatio
 	}
-	return readRatio
+	return goal
 }
 
 // listMergeableRunsLocked returns the runs of adjacent parts that no task has claimed. Files are
@@ -40,7 +43,7 @@ func (r *replica) getMergeRatioLocked(now time.Time) mergeRatio {
 func (r *replica) listMergeableRunsLocked() (runs [][]*part) {
 	for _, p := range r.parts {
 		isClaimed := slices.ContainsFunc(r.tasks, func(t *task) bool { return overlaps(t.span, p.Span) })
-		if isClaimed || p.End > r.committedEnd || r.damaged && p.isDurable() {
+		if isClaimed || p.End > r.committedEnd || r.damaged && !p.isOnHeap() {
 			continue
 		}
 		if len(runs) == 0 || getPartsEnd(runs[len(runs)-1]) != p.Start {
@@ -54,7 +57,7 @@ func (r *replica) listMergeableRunsLocked() (runs [][]*part) {
 // planMergeLocked returns the next merge, or nil. isBlocked means that there is one, which lacks a slot or disk space.
 func (r *replica) planMergeLocked(now time.Time, getFreeBytes func() int64) (_ *task, isBlocked bool) {
 	s := r.store
-	goal := mergeGoal{ratio: r.getMergeRatioLocked(now), mustPersist: s.heapBytes.Load() > s.getMaxHeapBytes()/2 && r.holdsMuchHeapLocked()}
+	goal := r.getMergeGoalLocked(now)
 	for _, run := range r.listMergeableRunsLocked() {
 		sizes := make([]partSize, len(run))
 		for index, p := range run {
@@ -100,7 +103,7 @@ func (r *replica) newMergeTaskLocked(kind taskKind, inputs []*part) *task {
 	span := snapshot.Span{Start: inputs[0].Start, End: getPartsEnd(inputs)}
 	return &task{kind: kind, span: span, run: func(t *task) error {
 		defer releaseParts(inputs)
-		if len(inputs) > 1 {
+		if len(inputs) > 1 || !inputs[0].isOnHeap() {
 			return r.mergeParts(t, span, inputs)
 		}
 		return r.persistFile(t.ctx, t, span, func(output io.Writer) error {
@@ -132,7 +135,7 @@ func (r *replica) mergeParts(t *task, span snapshot.Span, inputs []*part) error 
 		return err
 	}
 	defer space.release()
-	return r.compute(t, space.byteCount, func(ctx context.Context) error {
+	return r.store.compute(t.ctx, t.job, space.byteCount, func(ctx context.Context) error {
 		encode := func(writer *pagefile.Writer) error { return segment.Merge(ctx, writer, sources, options) }
 		if t.kind == diskMergeTask {
 			return r.encodeToDisk(ctx, t, span, encode)

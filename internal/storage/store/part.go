@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"unsafe"
@@ -23,7 +24,7 @@ type part struct {
 	snapshot.Span
 	replica *replica
 	size    partSize
-	// file has the same bytes whether it is on the disk or a heapFile.
+	// file has the same bytes whether it is a segment file or a heapFile. A loggedFile has another header.
 	file  vfs.Reader
 	owner *pagecache.Owner
 	// opened is cached like a page, because a worker has thousands of parts that no query is reading.
@@ -53,7 +54,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	p.size = partSize{
-		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(),
+		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(), isOnHeap: p.isOnHeap(),
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
 	if p.isOnHeap() {
@@ -70,11 +71,19 @@ func (p *part) isOnHeap() bool {
 	return isOnHeap
 }
 
-func (p *part) isDurable() bool { return !p.isOnHeap() }
+// isDurable reports whether the part has a segment file, and so needs no log.
+func (p *part) isDurable() bool {
+	_, isLogged := p.file.(loggedFile)
+	return !isLogged && !p.isOnHeap()
+}
 
 func (p *part) getID() fileID { return p.replica.getSegmentID(p.Span) }
 
 func newPageFileConfig(id fileID, file vfs.Reader) pagefile.Config {
+	if logged, ok := file.(loggedFile); ok {
+		name := fmt.Sprintf("batch %d of %s", id.Start, logged.logID.formatName())
+		return pagefile.Config{Name: name, Source: file, Size: file.GetSize(), Header: logged.record.encodePrebuiltHeader()}
+	}
 	return pagefile.Config{Name: id.formatName(), Source: file, Size: file.GetSize(), Header: encodeHeader(id, formatVersion)}
 }
 

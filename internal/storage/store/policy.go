@@ -15,6 +15,8 @@ import (
 type Policy struct {
 	// BuildRows and BuildBytes bound the decoded batches that become one segment.
 	BuildRows, BuildBytes int
+	// PrebuildBytes is the decoded size from which a batch is built by its writer. 0 means never.
+	PrebuildBytes int
 	// IdleDelay is the longest that a committed batch stays unindexed, and the
 	// time without appends after which an extent is idle.
 	IdleDelay time.Duration
@@ -35,6 +37,7 @@ type Policy struct {
 var DefaultPolicy = Policy{
 	BuildRows:     1 << 20,
 	BuildBytes:    32 << 20,
+	PrebuildBytes: 2 << 20,
 	IdleDelay:     5 * time.Second,
 	PersistBytes:  32 << 20,
 	LogBytes:      32 << 20,
@@ -105,8 +108,8 @@ const (
 // mergeGoal is what the state of a copy asks of its merges.
 type mergeGoal struct {
 	ratio mergeRatio
-	// mustPersist means that the heap is short of room.
-	mustPersist bool
+	// isBulk means that batches arrive fast enough to fill a segment in seconds, and isHeapFull that the heap is short of room.
+	isBulk, isHeapFull bool
 }
 
 // partSize is what the policy knows of a part, or of several.
@@ -114,8 +117,8 @@ type partSize struct {
 	rowCount, batchCount int
 	// mergeBytes is the memory that the part needs as the input of a merge.
 	byteCount, mergeBytes int64
-	// isDurable means that the part, or any of the parts, is on the disk.
-	isDurable bool
+	// isDurable means that the part, or any of the parts, has a segment file. isOnHeap is not defined for several parts.
+	isDurable, isOnHeap bool
 }
 
 func (s partSize) add(other partSize) partSize {
@@ -141,38 +144,56 @@ type mergePlan struct {
 
 // planMerge returns the next merge of adjacent parts.
 func (p Policy) planMerge(parts []partSize, goal mergeGoal) mergePlan {
-	const sameTierDivisor, spillDivisor = 8, 16
-	mustPersist := goal.mustPersist || goal.ratio >= idleRatio
 	for start, first := range parts {
 		end, total := p.findRunEnd(parts, start)
-		ratio, isFull := goal.ratio, end < len(parts)
-		if isFull && ratio < idleRatio {
-			// No later part will ever join this run, so the first part's last chance is to double.
-			ratio = 1
-		}
-		successorRows := max(1, total.rowCount-first.rowCount)
-		isWorthMerging := end-start > 1 && float64(first.rowCount) <= float64(ratio)*float64(successorRows)
-		if !first.isDurable && (mustPersist || isFull) {
-			if goal.ratio == bulkRatio && !isFull && first.byteCount >= int64(p.PersistBytes/spillDivisor) {
-				// Writing the part as it is costs no more bytes than an early merge would, and no processor time.
-				return mergePlan{start: start, end: start + 1, persist: true}
-			}
-			// A file that the heap parts happen to precede is not rewritten for them.
-			if index := slices.IndexFunc(parts[start:end], func(part partSize) bool { return part.isDurable }); index > 0 && !isWorthMerging {
+		isFull := end < len(parts)
+		ratio := p.chooseRatio(first, goal, isFull)
+		isWorthMerging := end-start > 1 && float64(first.rowCount) <= float64(ratio)*float64(max(1, total.rowCount-first.rowCount))
+		const spillDivisor = 16
+		switch {
+		case isWorthMerging:
+			plan := p.extendMerge(parts, start, end, total)
+			plan.persist = plan.persist || isFull || goal.isHeapFull || goal.ratio >= idleRatio
+			return plan
+		case first.isDurable || !isFull && goal.ratio < idleRatio && (!goal.isHeapFull || !first.isOnHeap):
+			// The part can wait.
+		case ratio == bulkRatio && first.byteCount >= int64(p.PersistBytes/spillDivisor):
+			// Writing the part as it is costs no more bytes than an early merge would, and no processor time.
+			return mergePlan{start: start, end: start + 1, persist: true}
+		default:
+			// A file that follows is not rewritten for it.
+			if index := slices.IndexFunc(parts[start:end], func(part partSize) bool { return part.isDurable }); index > 0 {
 				end = start + index
 			}
 			return mergePlan{start: start, end: end, persist: true}
 		}
-		if isWorthMerging {
-			// Predecessors of the same tier join in, or they would cause another merge of the result.
-			for start > 0 && parts[start-1].rowCount <= total.rowCount/sameTierDivisor && p.fitsMerge(total.add(parts[start-1])) {
-				start, total = start-1, total.add(parts[start-1])
-			}
-			isLarge := total.byteCount >= int64(p.PersistBytes) || total.mergeBytes > p.maxHeapMergeMemory
-			return mergePlan{start: start, end: end, persist: total.isDurable || isLarge}
-		}
 	}
 	return mergePlan{}
+}
+
+// chooseRatio returns the ratio for a run that begins with first. isFull means that no later part will ever join it.
+func (p Policy) chooseRatio(first partSize, goal mergeGoal, isFull bool) mergeRatio {
+	const maxWaitingCount = 128
+	switch {
+	case goal.ratio >= idleRatio:
+		return goal.ratio
+	case isFull:
+		return 1 // This is the first part's last chance to double.
+	case goal.isBulk && first.rowCount >= p.MergeRows/maxWaitingCount:
+		return bulkRatio
+	}
+	return goal.ratio
+}
+
+// extendMerge returns the merge of parts[start:end], whose size is total, and of the
+// predecessors in the same tier, which would otherwise cause another merge of the result.
+func (p Policy) extendMerge(parts []partSize, start, end int, total partSize) mergePlan {
+	const sameTierDivisor = 8
+	for start > 0 && parts[start-1].rowCount <= total.rowCount/sameTierDivisor && p.fitsMerge(total.add(parts[start-1])) {
+		start, total = start-1, total.add(parts[start-1])
+	}
+	isLarge := total.byteCount >= int64(p.PersistBytes) || total.mergeBytes > p.maxHeapMergeMemory
+	return mergePlan{start: start, end: end, persist: total.isDurable || isLarge}
 }
 
 // findRunEnd returns the end and the size of the longest non-empty run from start that fits one merge.

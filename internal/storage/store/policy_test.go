@@ -34,7 +34,7 @@ func (m *compactionModel) runMerges(ratio mergeRatio) {
 		if plan.end-plan.start > 1 {
 			m.mergedRows += merged.rowCount
 		}
-		if merged.isDurable = plan.persist; merged.isDurable {
+		if merged.isDurable, merged.isOnHeap = plan.persist, !plan.persist; merged.isDurable {
 			m.writtenRows += merged.rowCount
 		}
 		m.parts = slices.Replace(m.parts, plan.start, plan.end, merged)
@@ -60,7 +60,7 @@ func TestPolicyBoundsSegmentCountAndAmplification(t *testing.T) {
 		for rowCount := 0; rowCount < totalRows; {
 			buildRows := test.buildRows/2 + random.IntN(test.buildRows)
 			rowCount += buildRows
-			model.parts = append(model.parts, partSize{rowCount: buildRows, batchCount: 1, byteCount: modelRowBytes * int64(buildRows)})
+			model.parts = append(model.parts, partSize{rowCount: buildRows, batchCount: 1, isOnHeap: true, byteCount: modelRowBytes * int64(buildRows)})
 			model.runMerges(test.ratio)
 			maxParts = max(maxParts, len(model.parts))
 		}

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
-	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
@@ -132,9 +131,9 @@ func scanLogFile(file vfs.Reader, id fileID) (records []logRecord, err error) {
 		scan = wal.ScanVersion1(file, header, uint32(id.Start))
 	}
 	for record, encoded := range scan {
-		size, measureErr := batch.Measure(encoded)
+		summary, measureErr := summarizePayload(encoded)
 		if err = cmp.Or(err, measureErr); measureErr == nil {
-			records = append(records, logRecord{Record: record, logStart: id.Start, size: size})
+			records = append(records, logRecord{Record: record, logStart: id.Start, payloadSummary: summary})
 		}
 	}
 	if err != nil {

@@ -30,6 +30,7 @@ type Store struct {
 	config        Config
 	directoryLock io.Closer
 	cache         *sharedCache
+	prebuilder    *prebuilder
 	// ctx ends with Close.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -69,7 +70,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
-		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
+		prebuilder: newPrebuilder(config.Resources.Memory),
+		replicas:   map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {

@@ -22,6 +22,8 @@ import (
 const (
 	testExtent snapshot.ExtentID = 7
 	directory                    = "extents"
+	// prebuiltInterval is the distance between the batches that a fixture appends as segments.
+	prebuiltInterval = 9
 )
 
 // fixture is a store in which the batch at each sequence has that sequence as its label.
@@ -35,9 +37,11 @@ type fixture struct {
 func openFixture(t *testing.T, fs *vfstest.Memory) *fixture {
 	t.Helper()
 	f := &fixture{t: t, fs: fs, damaged: make(chan snapshot.ExtentID, 100)}
+	policy := storetest.SmallPolicy
+	policy.PrebuildBytes = 1
 	var err error
 	f.Store, err = store.Open(store.Config{
-		FS: fs, Directory: directory, Policy: storetest.SmallPolicy,
+		FS: fs, Directory: directory, Policy: policy,
 		OnDamage: func(extent snapshot.ExtentID) { f.damaged <- extent },
 	})
 	require.NoError(t, err)
@@ -60,7 +64,14 @@ func listExpectedLabels(start, end int) []int {
 func (f *fixture) appendGroup(start, end int) error {
 	group := &store.Group{Extent: testExtent, Start: snapshot.Sequence(start)}
 	for label := start; label < end; label++ {
-		group.Batches = append(group.Batches, batch.Encode(storetest.NewBatch(label, time.Now())))
+		records := storetest.NewBatch(label, time.Now())
+		encoded := batch.Encode(records)
+		if label%prebuiltInterval == prebuiltInterval-1 {
+			var err error
+			encoded, err = f.EncodeBatch(f.t.Context(), records, nil)
+			require.NoError(f.t, err)
+		}
+		group.Batches = append(group.Batches, encoded)
 	}
 	return f.Append(f.t.Context(), group)
 }

@@ -22,7 +22,7 @@ const (
 type taskKind int
 
 const (
-	// indexTask builds a part on the heap from log records.
+	// indexTask builds a part on the heap from log records, or opens a prebuilt one.
 	indexTask taskKind = iota
 	// heapMergeTask merges small parts on the heap.
 	heapMergeTask
@@ -110,13 +110,12 @@ func (r *replica) finishTask(t *task, err error) {
 	r.store.progress.notifyAll()
 }
 
-// compute runs work on the cores that the task is granted. memoryBytes is a measure of its size.
-func (r *replica) compute(t *task, memoryBytes int64, work func(context.Context) error) (err error) {
-	runLongTask := r.store.config.RunLongTask
-	if memoryBytes < longTaskBytes || runLongTask == nil {
-		return t.job.Run(t.ctx, work)
+// compute runs work on the cores that job is granted. memoryBytes is a measure of its size.
+func (s *Store) compute(ctx context.Context, job *cpu.Job, memoryBytes int64, work func(context.Context) error) (err error) {
+	if memoryBytes < longTaskBytes || s.config.RunLongTask == nil {
+		return job.Run(ctx, work)
 	}
-	runLongTask(func() { err = t.job.Run(t.ctx, work) })
+	s.config.RunLongTask(func() { err = job.Run(ctx, work) })
 	return err
 }
 

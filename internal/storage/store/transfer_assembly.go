@@ -78,7 +78,7 @@ func (a *assembly) useFile(file *candidate, use func(vfs.Reader) error) error {
 	return use(opened)
 }
 
-// cutSegment builds the segment of span from source, which is the file of id and has more batches.
+// cutSegment builds the segment of span from source, which holds the batches of id.
 func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id fileID, span snapshot.Span) error {
 	config, access := newPageFileConfig(id, source), pagecache.NewBypassAccess()
 	config.Owner = a.store.cache.NewOwner()
@@ -107,11 +107,8 @@ func (a *assembly) cutSegment(ctx context.Context, source vfs.Reader, id fileID,
 func (a *assembly) buildFromLog(ctx context.Context, log vfs.Reader, records []logRecord, span snapshot.Span) error {
 	policy, logged := a.store.config.Policy, contents{records: records}
 	for records = logged.findRecords(span); len(records) > 0; {
-		size, count := records[0].size, 1
-		for ; count < len(records) && policy.fitsBuild(size, records[count].size, count, policy.BuildBytes); count++ {
-			size = size.Add(records[count].size)
-		}
-		if err := a.buildFromRecords(ctx, log, records[:count], size); err != nil {
+		count, _ := policy.countBuildRecords(records, policy.BuildBytes)
+		if err := a.buildFromRecords(ctx, log, records[:count]); err != nil {
 			return err
 		}
 		records = records[count:]
@@ -119,8 +116,13 @@ func (a *assembly) buildFromLog(ctx context.Context, log vfs.Reader, records []l
 	return nil
 }
 
-func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, records []logRecord, size batch.Size) error {
-	space, err := a.store.reserveWorkspace(ctx, memory.Merge, buildMemoryFactor*int64(size.MemoryBytes))
+func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, records []logRecord) error {
+	span := snapshot.Span{Start: records[0].getSequence(), End: records[len(records)-1].getSequence() + 1}
+	if first := records[0]; first.isPrebuilt() {
+		return a.cutSegment(ctx, loggedFile{Reader: log, logID: a.getLogID(first.logStart), record: first}, a.getSegmentID(span), span)
+	}
+	decodedBytes := sumDecodedBytes(records)
+	space, err := a.store.reserveWorkspace(ctx, memory.Merge, buildMemoryFactor*decodedBytes)
 	if err != nil {
 		return err
 	}
@@ -135,8 +137,7 @@ func (a *assembly) buildFromRecords(ctx context.Context, log vfs.Reader, records
 			return err
 		}
 	}
-	space.growTo(int64(size.MemoryBytes) + segment.EstimateBuildMemory(batches, a.getSegmentOptions()))
-	span := snapshot.Span{Start: records[0].getSequence(), End: records[len(records)-1].getSequence() + 1}
+	space.growTo(decodedBytes + segment.EstimateBuildMemory(batches, a.getSegmentOptions()))
 	return a.buildFile(ctx, span, func(ctx context.Context, writer *pagefile.Writer) error {
 		return a.newBuildEncoder(ctx, batches)(writer)
 	})

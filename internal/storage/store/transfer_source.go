@@ -59,21 +59,34 @@ func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files 
 	if r == nil {
 		return nil, newMissingCopyError(request.Extent)
 	}
-	ids, err := r.listFiles()
-	if err != nil {
-		return nil, errcode.New(errcode.ShardUnavailable, "list the files of extent %d: %w", r.extent, err)
+	// A compaction or a repair can replace files while they are summarized, and the reply would then have neither the old nor the new ones.
+	const maxAttemptCount = 4
+	var summarized []fileID
+	for range maxAttemptCount {
+		ids, err := r.listFiles()
+		if err != nil {
+			return nil, errcode.New(errcode.ShardUnavailable, "list the files of extent %d: %w", r.extent, err)
+		}
+		if slices.Equal(ids, summarized) {
+			break
+		}
+		summarized, files = ids, r.summarizeFiles(ctx, slices.Clone(ids), request.Suspects)
 	}
+	return files, ctx.Err()
+}
+
+func (r *replica) summarizeFiles(ctx context.Context, ids []fileID, suspects []snapshot.BatchRange) (files []FileSummary) {
 	slices.SortFunc(ids, func(a, b fileID) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
 	for _, id := range ids {
-		summary, err := s.summarizeFile(id)
-		if err != nil || slices.Contains(request.Suspects, snapshot.BatchRange(id)) || r.isSuspect(id) {
+		summary, err := r.store.summarizeFile(id)
+		if err != nil || slices.Contains(suspects, snapshot.BatchRange(id)) || r.isSuspect(id) {
 			err = cmp.Or(r.recheckFile(ctx, id), err)
 		}
 		if err == nil || id.isLog() && summary.Size > 0 {
 			files = append(files, summary)
 		}
 	}
-	return files, ctx.Err()
+	return files
 }
 
 // summarizeFile returns the size after a failed read too. The fingerprint covers the trailer, which has the ID of the build.

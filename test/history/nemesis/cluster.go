@@ -92,6 +92,10 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 	for _, node := range cluster.coordinators {
 		node.Argv = append(node.Argv, "--repair-delay", repairDelay)
 	}
+	for _, node := range cluster.workers {
+		// Only the scrubber finds damage that no query reads, and the next fault must not hit the other copy before that.
+		node.Argv = append(node.Argv, "--scrub-interval", "1s")
+	}
 	if config.IsIsolated {
 		err = errors.Join(cluster.installPacketFilter(), cluster.coordinators[0].moveToTmpfs(), cluster.workers[0].moveToTmpfs())
 	}

@@ -130,7 +130,7 @@ func newDiskFault(damage func(*Nemesis, *node) error) func(*Nemesis, context.Con
 }
 
 // newRunningDiskFault returns a fault that damages the files of a running worker between two queries.
-// It restarts the worker afterwards, because only a start or the daily scrub finds damage in a file that no query reads.
+// It restarts the worker afterwards, which must then get by without its cached pages.
 func newRunningDiskFault(damage func(*node, *rand.Rand) error) func(*Nemesis, context.Context, *node) error {
 	const cancellationDelay, signalDelay, exposureTime = 500 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second
 	return func(n *Nemesis, ctx context.Context, target *node) error {
