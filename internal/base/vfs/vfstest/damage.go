@@ -22,7 +22,7 @@ const (
 	DamageZeroedPage Damage = "zeroed page"
 	// DamageMisplacedPage overwrites a page with a random page of a random file.
 	DamageMisplacedPage Damage = "misplaced page"
-	// DamageReadError makes every read that includes the byte fail with EIO, until the file is replaced.
+	// DamageReadError makes every read that touches the page fail with EIO, until the file is replaced.
 	DamageReadError Damage = "read error"
 )
 
@@ -36,7 +36,7 @@ func (m *Memory) DamageFile(random *rand.Rand, name string, damage Damage) bool 
 	return size > 0 && m.DamageFileAt(random, name, damage, random.IntN(size))
 }
 
-// DamageFileAt is DamageFile for the byte at offset, or the page that holds it.
+// DamageFileAt is DamageFile for the byte at offset, or for the page that holds it.
 func (m *Memory) DamageFileAt(random *rand.Rand, name string, damage Damage, offset int) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -54,7 +54,7 @@ func (m *Memory) DamageFileAt(random *rand.Rand, name string, damage Damage, off
 		source := m.files[slices.Sorted(maps.Keys(m.files))[random.IntN(len(m.files))]].data
 		copy(getPage(damaged, offset), getPage(source, random.IntN(max(1, len(source)))))
 	case DamageReadError:
-		node.unreadableOffsets = append(node.unreadableOffsets, offset)
+		node.unreadableOffsets = append(node.unreadableOffsets, offset/PageBytes*PageBytes)
 		return true
 	}
 	node.data = damaged
@@ -92,7 +92,7 @@ type memoryReader struct {
 func (r *memoryReader) ReadAt(buffer []byte, offset int64) (readBytes int, err error) {
 	err = r.memory.runOperation(OperationRead, r.name, func() error {
 		start := min(int(offset), len(r.node.data))
-		isInRead := func(badOffset int) bool { return start <= badOffset && badOffset < start+len(buffer) }
+		isInRead := func(badOffset int) bool { return max(start, badOffset) < min(start+len(buffer), badOffset+PageBytes) }
 		switch {
 		case r.isClosed:
 			return syscall.EBADF

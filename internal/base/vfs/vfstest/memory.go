@@ -34,7 +34,7 @@ type inode struct {
 	syncedBytes int
 	// syncFailed is set by a failed Sync, after which no more bytes become durable.
 	syncFailed bool
-	// unreadableOffsets holds the offsets of the bytes whose reads fail.
+	// unreadableOffsets holds the offsets of the pages whose reads fail.
 	unreadableOffsets []int
 }
 
