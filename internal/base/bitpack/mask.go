@@ -32,16 +32,17 @@ func (m *Mask) IsFull() bool { return ^(m[0] & m[1] & m[2] & m[3]) == 0 }
 
 // Add selects the values that other selects.
 func (m *Mask) Add(other *Mask) {
-	for word := range m {
-		m[word] |= other[word]
-	}
+	m[0], m[1], m[2], m[3] = m[0]|other[0], m[1]|other[1], m[2]|other[2], m[3]|other[3]
+}
+
+// Intersect deselects the values that other does not select.
+func (m *Mask) Intersect(other *Mask) {
+	m[0], m[1], m[2], m[3] = m[0]&other[0], m[1]&other[1], m[2]&other[2], m[3]&other[3]
 }
 
 // Remove deselects the values that other selects.
 func (m *Mask) Remove(other *Mask) {
-	for word := range m {
-		m[word] &^= other[word]
-	}
+	m[0], m[1], m[2], m[3] = m[0]&^other[0], m[1]&^other[1], m[2]&^other[2], m[3]&^other[3]
 }
 
 // FindSelected returns the index of the selected value that has rank selected values before it.

@@ -33,8 +33,7 @@ func selectRows(ctx context.Context, input Input) ([]*selection, error) {
 	selections := make([]*selection, len(input.Slices))
 	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
 		if ctx.Err() == nil {
-			selections[index] = filterSlice(ctx, input.Slices[index], input.Filter)
-			selections[index].shrinkBuffer()
+			selections[index] = compileFilter(input.Slices[index], input.Filter).selectRows(ctx)
 		}
 	})
 	if err := ctx.Err(); err != nil {

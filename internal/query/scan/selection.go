@@ -46,6 +46,34 @@ func (s *selection) addBlocks(startBlock, endBlock int, mask *bitpack.Mask) {
 	s.spans = append(growBuffer(s.spans, 1), span{startBlock: int32(startBlock), endBlock: int32(endBlock), mask: *mask})
 }
 
+// addMasks selects masks[i] in block firstBlock+i. These blocks follow all selected ones.
+func (s *selection) addMasks(firstBlock int, masks []bitpack.Mask) {
+	s.spans = growBuffer(s.spans, len(masks))
+	spans, rowCount := s.spans, s.rowCount
+	for index := range masks {
+		block, count := int32(firstBlock+index), masks[index].Count()
+		if last := len(spans) - 1; count == bitpack.BlockSize && last >= 0 && spans[last].endBlock == block && spans[last].mask.IsFull() {
+			spans[last].endBlock++
+		} else if count > 0 {
+			spans = append(spans, span{startBlock: block, endBlock: block + 1, mask: masks[index]})
+		}
+		rowCount += count
+	}
+	s.spans, s.rowCount = spans, rowCount
+}
+
+// expandSpans sets masks[i] to what spans select in block firstBlock+i, and returns masks.
+func expandSpans(spans []span, firstBlock int, masks []bitpack.Mask) []bitpack.Mask {
+	clear(masks)
+	for index := range spans {
+		current := &spans[index]
+		for offset := max(int(current.startBlock)-firstBlock, 0); offset < min(int(current.endBlock)-firstBlock, len(masks)); offset++ {
+			masks[offset] = current.mask
+		}
+	}
+	return masks
+}
+
 // isComplete reports whether every row is selected, so that the segment's indexes describe the selection.
 func (s *selection) isComplete() bool { return s.rowCount == s.segment.CountRows() }
 

@@ -54,6 +54,8 @@ type builder struct {
 	order schema.RowOrder
 	// sourceRows holds the source row of each stored row. It is nil if they are equal.
 	sourceRows []uint32
+	// lateCodeCount becomes LateRows.EndCode.
+	lateCodeCount uint32
 }
 
 func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, options Options) error {

@@ -12,12 +12,14 @@ import (
 var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
+	(*builder).chooseLateCodes,
 }
 
 // rowIndexWriters run in order for each column, on several columns at once, with its codes
 // in stored order. They may read its header, and its numbers if it is a bigint column.
 var rowIndexWriters = []func(b *builder, column *draftColumn, codes []uint32){
 	(*builder).writeBlockSums,
+	(*builder).writeLateRows,
 }
 
 // writeBlockSums also sets the header's sum.
