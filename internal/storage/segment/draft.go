@@ -14,9 +14,10 @@ type draftColumn struct {
 	profile
 
 	// numbers holds the value of each code. Texts go straight to the file, and only their hashes stay.
-	numbers []int64
-	texts   *textWriter
-	hashes  []keyhash.Hash
+	numbers  []int64
+	texts    *textWriter
+	hashes   []keyhash.Hash
+	trigrams *trigramCollector
 	// codes holds the code of each row in source order, or distinctCount for NULL. packCodes moves them to packedCodes.
 	codes       []uint32
 	packedCodes bitpack.Array
@@ -27,11 +28,15 @@ type draftColumn struct {
 // beginTexts prepares for at most maxCount calls of addText.
 func (d *draftColumn) beginTexts(maxCount int) {
 	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader, len(d.codes)), make([]keyhash.Hash, 0, maxCount)
+	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize {
+		d.trigrams = new(trigramCollector)
+	}
 }
 
 // addText gives the next code to text.
 func (d *draftColumn) addText(text []byte, hash keyhash.Hash) {
 	d.texts.AddText(text)
+	d.trigrams.addText(text)
 	d.hashes, d.distinctCount, d.textBytes = append(d.hashes, hash), d.distinctCount+1, d.textBytes+int64(len(text))
 }
 

@@ -13,6 +13,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
 	(*builder).chooseLateCodes,
+	(*builder).writeTrigramFilters,
 }
 
 // rowIndexWriters run in order for each column, on several columns at once, with its codes

@@ -1,9 +1,6 @@
 package segment
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "github.com/shardstat/shardstat/internal/base/textpack"
 
 const trigramFiltersSection sectionKind = 97
 
@@ -36,7 +33,9 @@ var foldedBytes = func() (folded [256]uint8) {
 func getTrigramMultiplier(group int) uint32 { return 0x9e3779b1 * uint32(2*group+1) }
 
 // shiftTrigram appends a byte to the three in the high bits of trigram, and drops the oldest.
-func shiftTrigram(trigram uint32, next byte) uint32 { return (trigram | uint32(foldedBytes[next])) << 8 }
+func shiftTrigram(trigram uint32, next byte) uint32 {
+	return (trigram | uint32(foldedBytes[next])) << 8
+}
 
 func hashTrigram(trigram, multiplier uint32) uint32 {
 	return trigram >> 8 * multiplier >> (32 - trigramHashBits)
@@ -73,7 +72,7 @@ func (c *trigramCollector) addText(text []byte) {
 	}
 	// The trigrams within the prefix that text shares with its predecessor are present already.
 	trigram, multiplier := uint32(0), getTrigramMultiplier(len(c.filters))
-	if start := max(MeasureCommonPrefix(text, c.previous), 2); start < len(text) {
+	if start := max(textpack.CountCommonPrefix(text, c.previous), 2); start < len(text) {
 		trigram = shiftTrigram(shiftTrigram(0, text[start-2]), text[start-1])
 		for _, next := range text[start:] {
 			trigram = shiftTrigram(trigram, next)
@@ -93,19 +92,6 @@ func (c *trigramCollector) finishGroup() {
 	}
 	c.filters, c.previous = append(c.filters, filter), c.previous[:0]
 	clear(c.isPresent[:])
-}
-
-// MeasureCommonPrefix returns the number of leading bytes in which a and b agree.
-func MeasureCommonPrefix(a, b []byte) (length int) {
-	for ; length+8 <= min(len(a), len(b)); length += 8 {
-		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for length < min(len(a), len(b)) && a[length] == b[length] {
-		length++
-	}
-	return length
 }
 
 func (b *builder) writeTrigramFilters(column *draftColumn) {
