@@ -57,12 +57,20 @@ func TestDemoPrintsAnswersAndCleansUp(t *testing.T) {
 func TestEveryWorkloadIsAnsweredExactly(t *testing.T) {
 	t.Parallel()
 	for index, preset := range workload.ListPresets() {
-		values := workload.ValueDistributions[index%len(workload.ValueDistributions)]
+		arguments := "--queries analyst --values " + string(workload.ValueDistributions[index%len(workload.ValueDistributions)])
+		if preset == "cdn" || preset == "wide" {
+			arguments = "--queries production"
+		}
 		t.Run(preset, func(t *testing.T) {
-			runBench(t, "--workload "+preset+" --values "+string(values)+
-				" --workers 5 --coordinators 1 --records 20000 --batch-rows 3000 --keys 50000 --queries analyst --count 40")
+			runBench(t, arguments+" --workload "+preset+" --workers 5 --coordinators 1 --records 20000 --batch-rows 3000 --keys 50000 --count 40")
 		})
 	}
+}
+
+func TestNamedQueriesAreAnsweredExactly(t *testing.T) {
+	t.Parallel()
+	report := runBench(t, "--workload wide --workers 3 --coordinators 1 --coordinator-bandwidth 1Gbit --records 20000 --queries wide,history --count 1")
+	require.Len(t, report.Sets, 46+9)
 }
 
 func TestAnswersAreExactDuringIngestAndFaults(t *testing.T) {

@@ -159,7 +159,7 @@ type SetDraining struct {
 	IsDraining bool   `cbor:"2,keyasint"`
 }
 
-func (c *SetDraining) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *SetDraining) apply(tx *transaction) (any, error) {
 	w, err := tx.findWorker(c.Worker)
 	if err != nil || w.IsDraining == c.IsDraining {
 		return nil, err

@@ -68,7 +68,7 @@ func putVector(writer *wire.Writer, vector *Vector) {
 		lengths[row] = int64(len(vector.GetText(row)))
 	}
 	putIntegers(writer, lengths)
-	writer.PutBytes(s2.Encode(nil, vector.TextBytes))
+	writer.PutBytes(s2.Encode(nil, vector.TextBytes)) //nolint:staticcheck // S2 is part of the stored format.
 }
 
 func readRowCount(reader *wire.Reader) int { return int(min(reader.ReadUint(), math.MaxInt32)) }

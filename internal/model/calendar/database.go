@@ -45,8 +45,9 @@ func LoadZone(name string) (Zone, error) {
 	return zone.(Zone), nil
 }
 
-// fixedZonePattern has no hour of 0 without minutes, because the database has GMT+0 and GMT-0.
-var fixedZonePattern = regexp.MustCompile(`^(?i:GMT|UTC)([+-])(?:(0?[1-9]|1[0-5])|(0?[0-9]|1[0-5]):([0-5][0-9]))$`)
+// fixedZonePattern is the form in which Java clients name their zone. A user who types UTC+3
+// rarely expects the sign that POSIX gives it, so the shorter forms are refused.
+var fixedZonePattern = regexp.MustCompile(`^(?i:GMT)([+-](?:0[0-9]|1[0-5])):([0-5][0-9])$`)
 
 // parseFixedZone follows POSIX, as PostgreSQL does: a positive offset lies west of Greenwich.
 func parseFixedZone(name string) (Zone, bool) {
@@ -54,7 +55,7 @@ func parseFixedZone(name string) (Zone, bool) {
 	if parts == nil {
 		return Zone{}, false
 	}
-	offset, _ := time.ParseDuration(parts[1] + parts[2] + parts[3] + "h0" + parts[4] + "m")
+	offset, _ := time.ParseDuration(parts[1] + "h" + parts[2] + "m")
 	return Zone{location: time.FixedZone(strings.ToUpper(name), -int(offset.Seconds()))}, true
 }
 
