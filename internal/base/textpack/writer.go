@@ -139,7 +139,8 @@ func (w *Writer) maybeCompressSuffixes() bool {
 		encoded, codeCount = w.encoder.appendEncoded(encoded, w.suffixes, int(current.start), int(current.end))
 		current.start, current.end, current.length = int32(start), int32(len(encoded)), int32(codeCount)
 	}
-	w.suffixes, w.spare = append(encoded, 0), w.suffixes // An empty suffix has no first code to read.
+	encoded = append(encoded, 0) // An empty last suffix has no first code to read.
+	w.suffixes, w.spare = encoded, w.suffixes
 	return true
 }
 
