@@ -39,6 +39,8 @@ type encoder struct {
 	byteMatches [256]match
 	// digitCodes[c][n] stands for the literal of code c and n digits, or is 0. Row escapeCode is for no literal.
 	digitCodes [256][maxDigitCount + 1]uint8
+	// digits has a bit for each byte of the input, which is set for a digit.
+	digits []byte
 	// operands is scratch space.
 	operands []byte
 }
@@ -103,23 +105,26 @@ func (e *encoder) findMatch(word uint64, maxLength int) match {
 	return e.pairMatches[uint16(word)]
 }
 
-// findDigits returns the bounds of the first run of digits in input[start:end] that is packed, or end twice.
-func (e *encoder) findDigits(input []byte, start, end int) (runStart, runEnd int) {
-	const windowSize = 64
+// markInput must precede the encoding of any part of input, which ends with encoderPaddingBytes.
+func (e *encoder) markInput(input []byte) {
+	digits := slices.Grow(e.digits[:0], len(input)/8+8)[:len(input)/8]
+	for index := range digits {
+		digits[index] = byte(markDigits(binary.LittleEndian.Uint64(input[8*index:])))
+	}
+	e.digits = digits[:len(digits)+8]
+}
+
+// findDigits returns the bounds of the first run of digits in the input's [start, end) that is packed, or end twice.
+func (e *encoder) findDigits(start, end int) (runStart, runEnd int) {
+	const windowSize = 56
 	for ; e.minDigitCount > 0 && start+e.minDigitCount <= end; start += windowSize - maxDigitCount {
-		var digits uint64
-		size := min(end-start, windowSize)
-		for offset := 0; offset < size; offset += 8 {
-			digits |= markDigits(binary.LittleEndian.Uint64(input[start+offset:])) << (offset & 63)
-		}
-		digits &= 1<<size - 1
-		runs := digits
-		for length := 1; length < e.minDigitCount; length *= 2 {
-			runs &= runs >> length
-		}
+		digits := binary.LittleEndian.Uint64(e.digits[uint(start)/8:]) >> (uint(start) % 8) & (1<<(uint(min(end-start, windowSize))&63) - 1)
+		runs := digits & (digits >> 1)
+		runs &= runs >> 2
+		runs &= runs >> (uint(e.minDigitCount-4) & 63)
 		// A run that the window may have cut is left to the next one.
 		if offset := bits.TrailingZeros64(runs); offset < windowSize-maxDigitCount {
-			return start + offset, start + offset + min(bits.TrailingZeros64(^(digits>>offset)), maxDigitCount)
+			return start + offset, start + offset + min(bits.TrailingZeros64(^(digits>>(offset&63))), maxDigitCount)
 		}
 	}
 	return end, end
@@ -139,7 +144,7 @@ func markDigits(word uint64) uint64 {
 func (e *encoder) appendEncoded(output, input []byte, start, end int) (_ []byte, codeCount int) {
 	firstOffset, operands := len(output), e.operands[:0]
 	for start < end {
-		runStart, runEnd := e.findDigits(input, start, end)
+		runStart, runEnd := e.findDigits(start, end)
 		lastCode := uint8(escapeCode)
 		for start < runStart {
 			found := e.findMatch(binary.LittleEndian.Uint64(input[start:]), runStart-start)

@@ -44,6 +44,13 @@ func (p Page) AppendText(buffer []byte, index int) (_ []byte, nextOffset int) {
 
 // Advance replaces text with the count-th one after it. offset is that of the next entry, before and after.
 func (p Page) Advance(text []byte, offset, count int) (_ []byte, nextOffset int) {
+	if p.Table == nil {
+		for range count {
+			prefixLength, length, _, start := p.parseHeader(offset)
+			text, offset = append(text[:prefixLength], p.Data[start:start+length]...), start+length
+		}
+		return text, offset
+	}
 	state := decoding{offset: offset, count: count, textEnd: len(text)}
 	return p.decode(text, nil, &state), state.offset
 }

@@ -17,18 +17,16 @@ const (
 )
 
 // minDigitCounts are the values of encoder.minDigitCount that training tries. Short runs suit
-// IPv6 addresses and UUIDs, but break up words such as "2026". Each is a power of 2.
+// IPv6 addresses and UUIDs, but break up words such as "2026". Each is from 4 to 8.
 var minDigitCounts = [...]int{8, 4}
 
-// train makes the table for the suffixes of entries, and reports whether it makes them shorter.
-func (e *encoder) train(input []byte, entries []entry) bool {
-	sample := drawSample(input, entries)
+// train makes the table for sample, and returns measureRatio.
+func (e *encoder) train(input []byte, sample []span) (bestRatio float64) {
 	var bestSymbols []symbol
-	var encoded []byte
-	bestSize, bestDigitCount, previousRunCount := 0, 0, -1
+	bestDigitCount, previousRunCount := 0, -1
 	for _, minDigitCount := range minDigitCounts {
 		e.minDigitCount = minDigitCount
-		runCount := e.countRuns(input, sample)
+		runCount := e.countRuns(sample)
 		if runCount == previousRunCount {
 			continue
 		}
@@ -41,19 +39,23 @@ func (e *encoder) train(input []byte, entries []entry) bool {
 			symbols = e.proposeSymbols(input, sample, round)
 		}
 		e.reset(symbols, minDigitCount)
-		encoded = encoded[:0]
-		for _, current := range sample {
-			encoded, _ = e.appendEncoded(encoded, input, current.start, current.end)
-		}
-		if bestSize == 0 || len(encoded) < bestSize {
-			bestSymbols, bestSize, bestDigitCount = symbols, len(encoded), minDigitCount
+		if ratio := e.measureRatio(input, sample); bestRatio == 0 || ratio < bestRatio {
+			bestSymbols, bestRatio, bestDigitCount = symbols, ratio, minDigitCount
 		}
 	}
 	e.reset(bestSymbols, bestDigitCount)
+	return bestRatio
+}
+
+// measureRatio returns the size of the encoding of sample, relative to its own. It is positive.
+func (e *encoder) measureRatio(input []byte, sample []span) float64 {
+	var encoded []byte
+	size, encodedSize := 1, 1
 	for _, current := range sample {
-		bestSize -= current.end - current.start
+		encoded, _ = e.appendEncoded(encoded[:0], input, current.start, current.end)
+		size, encodedSize = size+current.end-current.start, encodedSize+len(encoded)
 	}
-	return bestSize < 0
+	return float64(encodedSize) / float64(size)
 }
 
 // span is input[start:end].
@@ -72,10 +74,10 @@ func drawSample(input []byte, entries []entry) (sample []span) {
 	return sample
 }
 
-func (e *encoder) countRuns(input []byte, sample []span) (runCount int) {
+func (e *encoder) countRuns(sample []span) (runCount int) {
 	for _, current := range sample {
 		for start := current.start; start < current.end; {
-			runStart, runEnd := e.findDigits(input, start, current.end)
+			runStart, runEnd := e.findDigits(start, current.end)
 			runCount, start = runCount+min(runEnd-runStart, 1), runEnd
 		}
 	}
@@ -89,7 +91,7 @@ func (e *encoder) proposeSymbols(input []byte, sample []span, round int) []symbo
 	isLastRound := round == roundCount-1
 	for _, current := range sample[:len(sample)*(round+1)/roundCount] {
 		for start := current.start; start < current.end; {
-			runStart, runEnd := e.findDigits(input, start, current.end)
+			runStart, runEnd := e.findDigits(start, current.end)
 			last := e.countLiterals(counts, input, start, runStart, !isLastRound)
 			if last.digitCount = uint8(runEnd - runStart); isLastRound && last.digitCount > 0 && last.literalLength > 0 {
 				counts[last]++

@@ -130,7 +130,8 @@ func (w *Writer) maybeCompressSuffixes() bool {
 		w.encoder, w.headers = new(encoder), new(headerIndex)
 	}
 	w.suffixes = append(w.suffixes, make([]byte, encoderPaddingBytes)...)
-	if !w.encoder.train(w.suffixes, w.entries) {
+	w.encoder.markInput(w.suffixes)
+	if w.encoder.train(w.suffixes, drawSample(w.suffixes, w.entries)) >= 1 {
 		return false
 	}
 	encoded := w.spare[:0]
@@ -165,6 +166,7 @@ func (h *headerIndex) findUse(current entry) *headerUse {
 
 func (t *Table) chooseHeaders(entries []entry, suffixes []byte, index *headerIndex) {
 	clear(index[:])
+	clear(t.headers[:])
 	var distinct []entry
 	for _, current := range entries {
 		if use := index.findUse(current); use != nil {
