@@ -116,6 +116,7 @@ func (s *Stats) Add(other *Stats) {
 	s.NetworkBytes += other.NetworkBytes
 	s.CoordinatorBytes += other.CoordinatorBytes
 	s.MaxNodeBytes += other.MaxNodeBytes
+	s.DiskBytes += other.DiskBytes
 	s.QueueTime += other.QueueTime
 	s.RoundCount += other.RoundCount
 	s.RawBytes, s.SnapshotRecords = max(s.RawBytes, other.RawBytes), max(s.SnapshotRecords, other.SnapshotRecords)

@@ -20,7 +20,7 @@ import (
 
 // maxConversionBytes is the memory of one conversion on a large node. A third holds rows of the
 // legacy file, which is read once per such window, and the rest is for one build.
-const maxConversionBytes = 512 << 20
+const maxConversionBytes = 256 << 20
 
 // legacyFile is a segment file of release 0.1.0. Queries never read it. A conversion feeds its batches
 // to the builder, one durable part at a time, and the file is removed once those cover it.

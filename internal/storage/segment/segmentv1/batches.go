@@ -53,7 +53,9 @@ func (f *File) decodeWindow(start, end, maxTextBytes int) (window, bool) {
 	decoded := window{indexesByBatch: make([][]uint32, end-start)}
 	rows := make([]uint32, 0, f.batchStarts[end]-f.batchStarts[start])
 	for row := 0; row < f.CountRows() && f.err == nil; row++ {
-		if index := int(readPacked(f.sections[2], f.sections[3], row)); start <= index && index < end {
+		if row%packedBlockSize == 0 && !mayHold(f.sections[2], row, start, end) {
+			row += packedBlockSize - 1
+		} else if index := int(readPacked(f.sections[2], f.sections[3], row)); start <= index && index < end {
 			indexes := &decoded.indexesByBatch[index-start]
 			*indexes, rows = append(*indexes, uint32(len(rows))), append(rows, uint32(row))
 		}
@@ -77,7 +79,7 @@ func (f *File) decodeWindow(start, end, maxTextBytes int) (window, bool) {
 func (w window) newBatch(indexes []uint32) *batch.Batch {
 	result := &batch.Batch{RowCount: len(indexes)}
 	for _, source := range w.columns {
-		vector := batch.Vector{Column: source.id, Type: source.valueType}
+		vector := source.newVector(indexes)
 		for _, index := range indexes {
 			switch {
 			case source.isNull[index]:
@@ -93,4 +95,19 @@ func (w window) newBatch(indexes []uint32) *batch.Batch {
 		}
 	}
 	return result
+}
+
+// newVector returns an empty vector with room for the rows at indexes.
+func (d *decodedColumn) newVector(indexes []uint32) batch.Vector {
+	vector := batch.Vector{Column: d.id, Type: d.valueType}
+	if d.valueType != value.Text {
+		vector.Numbers = make([]int64, 0, len(indexes))
+		return vector
+	}
+	textBytes := 0
+	for _, index := range indexes {
+		textBytes += len(d.getText(int(index)))
+	}
+	vector.TextEnds, vector.TextBytes = make([]uint32, 0, len(indexes)), make([]byte, 0, textBytes)
+	return vector
 }

@@ -41,14 +41,21 @@ func (f *File) openColumn(index int) column {
 	}
 }
 
+const packedBlockSize, packedHeaderSize = 256, 12
+
+// mayHold reports whether the block of a packed array that has index can have a value in [start, end).
+func mayHold(blocks *section, index, start, end int) bool {
+	header := index / packedBlockSize * packedHeaderSize
+	return int(blocks.readUint32(header)) < end && int(blocks.readUint32(header+4)) >= start
+}
+
 // readPacked returns one value of an array in blocks of 256. A block has a header
 // of (minimum, maximum, byte offset), and stores the differences from its minimum.
 func readPacked(blocks, data *section, index int) uint32 {
-	const blockSize, blockHeaderSize = 256, 12
-	header := index / blockSize * blockHeaderSize
+	header := index / packedBlockSize * packedHeaderSize
 	low := blocks.readUint32(header)
 	width := bits.Len32(blocks.readUint32(header+4) - low)
-	bitOffset := index % blockSize * width
+	bitOffset := index % packedBlockSize * width
 	return low + data.readUint32(int(blocks.readUint32(header+8))+bitOffset/8)>>(bitOffset%8)&(1<<width-1)
 }
 
