@@ -63,7 +63,7 @@ func aggregateSelection(ctx context.Context, rows *selection, groupBy []plan.Gro
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	groups, err := newGrouping(rows, groupBy)
+	groups, err := newGrouping(rows, groupBy, plan.MaxResultRows)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +77,7 @@ func aggregateSelection(ctx context.Context, rows *selection, groupBy []plan.Gro
 	case !rows.isComplete():
 	case len(groupBy) == 0:
 		pending = slices.DeleteFunc(pending, func(each accumulator) bool { return each.maybeAddSegment(rows.rowCount) })
-	case len(groupBy) == 1 && groups.keys[0].groupsByPair == nil:
+	case len(groupBy) == 1 && !groups.keys[0].isSparse:
 		groups.keys[0].readRowCounts(rows.rowCount, a.rowCounts.counts)
 		pending = pending[1:]
 	}

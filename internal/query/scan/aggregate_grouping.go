@@ -20,8 +20,9 @@ const (
 // renumbers the combinations that occur, through a hash table.
 type grouping struct {
 	keys []groupingKey
-	// groupLimit is above every group number, unless hasOverflowed.
+	// groupLimit is above every group number, unless hasOverflowed: a hash table then exceeds maxGroupCount.
 	groupLimit    int
+	maxGroupCount int
 	hasOverflowed bool
 }
 
@@ -30,14 +31,14 @@ type groupingKey struct {
 	buckets *bucketIndex // Nil for a plain column.
 	radix   uint32
 	// A pair is the number formed by the earlier keys, above this key's digit.
-	// groupsByPair[pairs[group]] == group; it is nil if the key is dense.
-	groupsByPair map[uint64]uint32
-	pairs        []uint64
+	// The table numbers the pairs if isSparse, and is empty otherwise.
+	isSparse bool
+	pairTable
 }
 
-func newGrouping(rows *selection, groupBy []plan.GroupKey) (*grouping, error) {
-	g := &grouping{groupLimit: 1}
-	denseLimit := min(max(rows.rowCount, minDenseGroups), maxDenseGroups)
+func newGrouping(rows *selection, groupBy []plan.GroupKey, maxGroupCount int) (*grouping, error) {
+	g := &grouping{groupLimit: 1, maxGroupCount: maxGroupCount}
+	denseLimit := min(max(rows.rowCount, minDenseGroups), max(maxDenseGroups, maxGroupCount))
 	for _, definition := range groupBy {
 		column := rows.segment.GetColumn(definition.Column.ID)
 		key := groupingKey{column: column, radix: column.GetNullCode() + 1}
@@ -50,7 +51,7 @@ func newGrouping(rows *selection, groupBy []plan.GroupKey) (*grouping, error) {
 			key.radix = uint32(len(key.buckets.endCodes))
 		}
 		if g.groupLimit *= int(key.radix); g.groupLimit > denseLimit {
-			key.groupsByPair, g.groupLimit = map[uint64]uint32{}, min(rows.rowCount, plan.MaxResultRows)
+			key.isSparse, g.groupLimit = true, min(rows.rowCount, maxGroupCount)
 		}
 		g.keys = append(g.keys, key)
 	}
@@ -78,7 +79,7 @@ func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uin
 			}
 			key.appendDigits(groups, digits)
 		}
-		g.hasOverflowed = g.hasOverflowed || len(key.pairs) > plan.MaxResultRows
+		g.hasOverflowed = g.hasOverflowed || len(key.pairs) > g.maxGroupCount
 	}
 	return groups, isUniform
 }
@@ -99,7 +100,7 @@ func (k *groupingKey) findDigit(code uint32) uint32 {
 // appendDigits extends each of groups by the corresponding digit.
 func (k *groupingKey) appendDigits(groups, digits []uint32) {
 	digits = digits[:len(groups)]
-	if k.groupsByPair == nil {
+	if !k.isSparse {
 		base := k.radix
 		for index, digit := range digits {
 			groups[index] = groups[index]*base + digit
@@ -110,11 +111,7 @@ func (k *groupingKey) appendDigits(groups, digits []uint32) {
 	for index, digit := range digits {
 		pair := uint64(groups[index])<<32 | uint64(digit)
 		if index == 0 || pair != k.pairs[group] {
-			var found bool
-			if group, found = k.groupsByPair[pair]; !found {
-				group = uint32(len(k.pairs))
-				k.groupsByPair[pair], k.pairs = group, append(k.pairs, pair)
-			}
+			group = k.numberPair(pair)
 		}
 		groups[index] = group
 	}
@@ -136,7 +133,7 @@ func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
 
 // splitGroup returns the number that the earlier keys form, and this key's digit.
 func (k *groupingKey) splitGroup(group uint32) (earlier, digit uint32) {
-	if k.groupsByPair != nil {
+	if k.isSparse {
 		return uint32(k.pairs[group] >> 32), uint32(k.pairs[group])
 	}
 	return group / k.radix, group % k.radix
