@@ -65,3 +65,71 @@ Samples, minima and maxima compare the numbers themselves. p50 and p99 in ms on 
 | the analyst's filters and windows | 142, 673 | 114, 371 |
 
 A small selection loses, because it pays for a bitmap of the dictionary's size. Storing the ordinals in the segment would serve both, but would add an estimated 0.8 bytes to a Zipf record's 15.0, against a budget of 16.
+
+# Format 2: one kind of column, and compact encodings
+
+Everything above describes format 1. On a 14-column log it took 110 bytes per record, against a goal of 50: each distinct text had an 8-byte digest, texts were only front-coded,
+and hashed columns made ties, ranges and percentiles slow. All figures below are bytes per record of one segment of 2^22 rows (10^6 for `zipf` and `analyst`), from `BenchmarkMerge -v`. Times were taken on a shared, overloaded machine.
+
+## Codes in value order everywhere
+
+Format 1 rejected this design because its hash index was too large. The index is small if it stores neither the hash nor the code: Elias-Fano slots, two more bits of the hash, and the code without its low 4 or 6 bits.
+That is 20 to 22 bits per value instead of 64. A lookup hashes 16 or 64 neighbours again, and took 2.6 µs on cache-cold URLs, so the most frequent values keep their full digests in a list of their own.
+
+| Not built | Why |
+|---|---|
+| No dictionary for unique texts | A request ID takes 10.0 bytes with a sorted dictionary and would take about 9 without. The dictionary gives ties, equality filters and one code path. |
+| No hash index for values that occur once | One candidate that is rare in one segment would decode that segment's whole dictionary. |
+| Tails of dictionaries in hash order | Front coding is lost: 29 against 22 bytes per URL in the prototype. |
+| One size per run, with exceptions | The prototype saved 0.2 bytes on `wide` in key order, and every kernel on sizes would need a second form. |
+
+## What each step gained
+
+| Step | `wide` | `cdn` | `analyst` | `zipf` |
+|---|--:|--:|--:|--:|
+| Format 1 | 110 | not measured | 31.7 | 15.1 |
+| Sorted codes, key order, hash index, scaled numbers, symbol tables with packed digits | 55.9 | 21.1 | 22.6 | 17.1 |
+| Huffman-coded counts | -1.6 | -1.1 | -0.6 | -0.5 |
+| Huffman-coded gaps in number dictionaries | -0.7 | -0.6 | -1.0 | -1.0 |
+| Huffman-coded key codes in runs | -0.9 | -1.0 | | |
+| The same for `asn` and `user_agent` | -1.2 | | | |
+| Batch as a difference from the usual one at that time | -1.0 | -1.0 | -0.8 | -0.8 |
+| First symbol implied by the header byte | -1.0 | 0 | 0 | 0 |
+| Time order where the key does not determine the customer, which drops the run index | | | -2.7 | about -2 |
+
+The prototype's best text encoding, front coding with FSST, took 21.8 bytes per URL. Packing runs of hexadecimal digits makes it 18.0. A table cannot learn them: 255 symbols cover fewer than the 256 pairs of digits.
+
+`analyst` misses its goal of 16. Its 17.5 bytes are: URL text 6.2 (4.2 of them random digits), URL codes 2.5, hash index 1.4, times in microseconds 4.2, sizes 2.5, the rest 0.7.
+Two designs were measured: key order (22.6, before the later steps), and Huffman coding of the time codes as well (17.2), which slows every cold window.
+
+## Tried without gain
+
+| Change | Result |
+|---|---|
+| Reusing a symbol table for up to 8 chunks | URLs 0.15 bytes per record larger, and no gain in time that the noise let me see. Removed. |
+| 7 training rounds, twice the sample, or less weight for single bytes | Within 0.1 bytes per record |
+| Capping a symbol's gain at 3 bytes | URLs 15% larger |
+| Huffman coding wherever it saves 2.5 bits per value | It took in `response_bytes` of `cdn` for 0.45 bytes, at 3 ns per value in each cold scan. It must now also save a quarter. |
+
+## Decoding texts
+
+The first layout kept each symbol's digits right after its code, so finding the next code waited for two loads, and the branch on digits was mispredicted about twice per URL.
+Codes now precede all operands, and an AVX2 kernel writes digits for every symbol without a branch. Nanoseconds per text, 10^6 texts:
+
+| Texts | First layout, in sequence | Now, in blocks | First layout, at random | Now, at random |
+|---|--:|--:|--:|--:|
+| URLs | 39 | 15 | 474 | 228 |
+| 16-digit IDs | 16 | 8 | 369 | 121 |
+| IPv4 addresses | 17 | 10 | 258 | 138 |
+
+The load differed between the two runs. In a segment of 2^22 rows, a URL at random took 790 to 890 ns with either, because it is a chain of cache misses.
+
+## Building
+
+| Change | Effect on `wide`, ns per record |
+|---|---|
+| Touching slots and texts in batches, pooled buffers, a hash table sized from the sample | Build of 250,000 rows: 2,476 to 2,338; 1,440 to 940 bytes allocated per record |
+| No symbol tables in small segments, and a smaller sample | Build of 100,000 rows: 974, at a lower load. The output has 111 instead of 59 bytes per record until it is merged. |
+| A tree of losers with offset-value codes in place of a binary heap | Merge of 40 inputs: 1,140; the heap took 1,049 for 16. They were not compared at equal fan-in. |
+
+A merge's profile is flat: a third encodes texts, a third merges dictionaries, and the rest is random access to rows.
