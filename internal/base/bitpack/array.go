@@ -78,11 +78,10 @@ func NewZeros(valueCount int) Array {
 
 // FindBounds returns the minimum and the maximum of at least one value.
 func FindBounds(values []uint32) (low, high uint32) {
-	low, high = values[0], values[0]
-	for _, value := range values {
-		low, high = min(low, value), max(high, value)
+	if len(values) == BlockSize {
+		return findBlockBounds((*[BlockSize]uint32)(values))
 	}
-	return low, high
+	return findBoundsPortable(values)
 }
 
 // packBlock may write zeros to the 8 bytes after the packed values.
@@ -92,9 +91,14 @@ func packBlock(data []byte, values []uint32, base uint32, width uint) {
 	}
 	var pending uint64
 	var pendingBits, offset uint
-	for _, value := range values {
-		pending |= uint64(value-base) << (pendingBits & 63)
-		pendingBits += width
+	// Two values and the pending bits fit in one word, which halves the number of stores.
+	for index := 0; index < len(values); index += 2 {
+		pair := uint64(values[index] - base)
+		if index+1 < len(values) {
+			pair |= uint64(values[index+1]-base) << (width & 63)
+		}
+		pending |= pair << (pendingBits & 63)
+		pendingBits += 2 * width
 		binary.LittleEndian.PutUint64(data[offset:], pending)
 		offset += pendingBits / 8
 		pending >>= pendingBits & 56

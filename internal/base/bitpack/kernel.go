@@ -78,6 +78,14 @@ func matchUint8Portable(counters []uint8, minimum uint8, matches Set) {
 	}
 }
 
+func findBoundsPortable(values []uint32) (low, high uint32) {
+	low, high = values[0], values[0]
+	for _, value := range values {
+		low, high = min(low, value), max(high, value)
+	}
+	return low, high
+}
+
 // listValuesPortable writes the values of set to values, which has paddingBytes beyond them.
 func listValuesPortable(set Set, values []uint16) {
 	count := 0

@@ -102,6 +102,13 @@ func listValues(set Set, values []uint16) {
 	}
 }
 
+func findBlockBounds(values *[BlockSize]uint32) (low, high uint32) {
+	if hasAVX2 {
+		return findBlockBoundsAVX2(values)
+	}
+	return findBoundsPortable(values[:])
+}
+
 // maybeDecodeSorted decodes one block of a SortedArray, if a vectorized kernel can.
 func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
 	if !hasAVX512 || block.Width > maxWidth || len(output) < SortedBlockSize || len(data) < 8*int(block.Width)+paddingBytes {
@@ -110,6 +117,9 @@ func maybeDecodeSorted(data []byte, block SortedBlock, output []int64) bool {
 	decodeSortedAVX512(&data[0], int(block.Width), block.First, (*[SortedBlockSize]int64)(output))
 	return true
 }
+
+//go:noescape
+func findBlockBoundsAVX2(values *[BlockSize]uint32) (low, high uint32)
 
 //go:noescape
 func listValuesAVX2(set Set, values *uint16)

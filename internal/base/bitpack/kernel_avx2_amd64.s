@@ -1,5 +1,6 @@
 //go:build !purego
 
+#include "go_asm.h"
 #include "textflag.h"
 
 // A block is decoded in 32 steps of 8 values, which occupy width bytes. VPSHUFB cannot
@@ -279,3 +280,34 @@ dense:
 	LIST_BYTE(6)
 	LIST_BYTE(7)
 	JMP          next
+
+// REDUCE leaves the result of operation on all lanes of a vector in its first lane.
+#define REDUCE(operation, vector, lowHalf) \
+	VEXTRACTI128 $1, vector, X2 \
+	operation    X2, lowHalf, lowHalf \
+	VPSHUFD      $0x4e, lowHalf, X2 \
+	operation    X2, lowHalf, lowHalf \
+	VPSHUFD      $0xb1, lowHalf, X2 \
+	operation    X2, lowHalf, lowHalf
+
+// func findBlockBoundsAVX2(values *[BlockSize]uint32) (low, high uint32)
+TEXT ·findBlockBoundsAVX2(SB), NOSPLIT, $0-16
+	MOVQ    values+0(FP), SI
+	VMOVDQU (SI), Y0
+	VMOVDQU Y0, Y1
+	MOVL    $32, AX
+
+step:
+	VPMINUD (SI)(AX*1), Y0, Y0
+	VPMAXUD (SI)(AX*1), Y1, Y1
+	ADDL    $32, AX
+	CMPL    AX, $(4*const_BlockSize)
+	JNE     step
+	REDUCE(VPMINUD, Y0, X0)
+	REDUCE(VPMAXUD, Y1, X1)
+	VMOVD   X0, AX
+	VMOVD   X1, BX
+	MOVL    AX, low+8(FP)
+	MOVL    BX, high+12(FP)
+	VZEROUPPER
+	RET

@@ -25,6 +25,10 @@ func matchAtLeast[T Counter](counters []T, minimum T, matches Set) {
 	matchAtLeastPortable(counters, minimum, matches)
 }
 
+func findBlockBounds(values *[BlockSize]uint32) (low, high uint32) {
+	return findBoundsPortable(values[:])
+}
+
 func maybeDecodeSorted([]byte, SortedBlock, []int64) bool { return false }
 
 func listValues(set Set, values []uint16) { listValuesPortable(set, values) }

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 )
 
 // BucketSize is the number of texts from one that is stored in full to the next.
@@ -33,6 +35,17 @@ func (p Page) findBucket(bucket int) int {
 		return int(binary.LittleEndian.Uint16(p.Data[2*bucket:]))
 	}
 	return int(binary.LittleEndian.Uint32(p.Data[4*bucket:]))
+}
+
+// PrefetchOffset requests the memory that PrefetchTexts reads.
+func (p Page) PrefetchOffset(index int) {
+	prefetch.LoadBytes(p.Data, index/BucketSize*getOffsetSize(len(p.Data)), 1)
+}
+
+// PrefetchTexts requests the memory of the bucket of index, as far as a bucket of URLs reaches.
+func (p Page) PrefetchTexts(index int) {
+	const typicalBucketBytes = 384
+	prefetch.LoadBytes(p.Data, p.findBucket(index/BucketSize), typicalBucketBytes)
 }
 
 // AppendText appends the text at index to buffer, whose spare capacity it may overwrite.

@@ -1,6 +1,7 @@
 package segment_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io"
@@ -137,6 +138,14 @@ func BenchmarkRead(b *testing.B) {
 	var text []byte
 	var digests []segment.Digest
 	var ranges []segment.RowRange
+	candidates := make([][]keyhash.Range, 300)
+	for index := range candidates {
+		for range 1000 {
+			hash := digestReader.ReadDigest(rand.Uint32N(column.GetNullCode())).GetHash()
+			candidates[index] = append(candidates[index], keyhash.Range{Start: hash, End: hash + 1})
+		}
+		slices.SortFunc(candidates[index], func(a, b keyhash.Range) int { return cmp.Compare(a.Start, b.Start) })
+	}
 	nextCode := uint32(0)
 	readAhead := func(step uint32) {
 		nextCode = (nextCode + step) % column.GetNullCode()
@@ -153,6 +162,9 @@ func BenchmarkRead(b *testing.B) {
 		{"digest and its code", func(code uint32) {
 			hash := digestReader.ReadDigest(code).GetHash()
 			digests = column.AppendDigestsInRanges(digests[:0], []keyhash.Range{{Start: hash, End: hash + 1}})
+		}},
+		{"1000 hashes", func(code uint32) {
+			digests = column.AppendDigestsInRanges(digests[:0], candidates[code%uint32(len(candidates))])
 		}},
 		{"row", func(code uint32) { column.Codes.Get(int(code)) }},
 		{"count", func(code uint32) { column.CountRows(code) }},

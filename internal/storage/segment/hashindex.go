@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 )
 
 // A hash index finds the codes that may have a hash, in about 3 bytes per value. It stores
@@ -58,8 +59,11 @@ func (c *Column) scanCandidateCodes(ranges []keyhash.Range) iter.Seq2[int, int] 
 			yield(0, c.DistinctCount)
 			return
 		}
-		for _, group := range groups {
-			if start := int(group) << c.header.hashGroupBits; !yield(start, min(start+1<<c.header.hashGroupBits, c.DistinctCount)) {
+		for index := range groups {
+			groups[index] <<= c.header.hashGroupBits
+		}
+		for _, start := range c.ScanPrefetched(groups) {
+			if !yield(int(start), min(int(start)+1<<c.header.hashGroupBits, c.DistinctCount)) {
 				return
 			}
 		}
@@ -81,7 +85,17 @@ func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed 
 			return nil, false
 		}
 	}
-	for _, hashes := range ranges {
+	pageIndexes := make([]int, len(ranges))
+	for position, hashes := range ranges {
+		pageIndexes[position] = int(shape.locateHash(hashes.Start) / pagePositions)
+	}
+	index.prefetchPages(slices.Compact(pageIndexes))
+	for position, hashes := range ranges {
+		const prefetchDistance = 8
+		if ahead := position + prefetchDistance; ahead < len(ranges) {
+			first := shape.locateHash(ranges[ahead].Start)
+			shape.prefetchEntries(index.readPage(int(first/pagePositions)), first%pagePositions)
+		}
 		first, last := shape.locateHash(hashes.Start), shape.locateHash(hashes.End-1)
 		for ; first <= last; first = first | (pagePositions - 1) + 1 {
 			page := index.readPage(int(first / pagePositions))
@@ -90,6 +104,15 @@ func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed 
 	}
 	slices.Sort(groups)
 	return slices.Compact(groups), true
+}
+
+// prefetchEntries requests what appendGroups is likely to read. Hashes are uniform, so the slot predicts where that is.
+func (s hashIndexShape) prefetchEntries(page []byte, position uint64) {
+	const bitmapOffset, entriesOffset, margin = 4 * sampleCount, 4*sampleCount + 2*slotsPerPage/8, 48
+	slot := int(position >> fingerprintBits)
+	prefetch.LoadBytes(page, 0, 1)
+	prefetch.LoadBytes(page, bitmapOffset+2*slot/8, 1)
+	prefetch.LoadBytes(page, entriesOffset+slot*(len(page)-entriesOffset)/slotsPerPage-margin, 3*margin)
 }
 
 // appendGroups appends the groups of the entries of page whose positions lie in [first, last].

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"iter"
+	"slices"
 	"sort"
 	"sync"
 
@@ -25,25 +26,78 @@ type textPage struct {
 	firstCode, endCode int
 }
 
-func (c *Column) readTextPage(code int) (page textPage) {
-	chunks := viewAs[textChunk](c.texts.chunks.readPage(0))
-	index, endCode := 0, c.DistinctCount
+// locateText returns the indexes of the chunk and the page of a code, and the page without its content.
+func (c *Column) locateText(code int) (chunkIndex, pageIndex int, page textPage) {
+	chunks, endCode := viewAs[textChunk](c.texts.chunks.readPage(0)), c.DistinctCount
 	for size := len(chunks); size > 1; size -= size / 2 {
-		if int(chunks[index+size/2].firstCode) <= code {
-			index += size / 2
+		if int(chunks[chunkIndex+size/2].firstCode) <= code {
+			chunkIndex += size / 2
 		}
 	}
-	if index+1 < len(chunks) {
-		endCode = int(chunks[index+1].firstCode)
+	if chunkIndex+1 < len(chunks) {
+		endCode = int(chunks[chunkIndex+1].firstCode)
 	}
-	if !c.texts.tables.isAbsent() {
-		page.Table = textpack.OpenTable(c.texts.tables.readPage(index))
-	}
-	chunk := chunks[index]
-	pageIndex := (code - int(chunk.firstCode)) >> chunk.pageShift
-	page.Data, page.firstCode = c.texts.pages.readPage(int(chunk.firstPage)+pageIndex), int(chunk.firstCode)+pageIndex<<chunk.pageShift
+	chunk := chunks[chunkIndex]
+	pageInChunk := (code - int(chunk.firstCode)) >> chunk.pageShift
+	page.firstCode = int(chunk.firstCode) + pageInChunk<<chunk.pageShift
 	page.endCode = min(page.firstCode+1<<chunk.pageShift, endCode)
+	return chunkIndex, int(chunk.firstPage) + pageInChunk, page
+}
+
+func (c *Column) readTextPage(code int) textPage {
+	chunkIndex, pageIndex, page := c.locateText(code)
+	if !c.texts.tables.isAbsent() {
+		page.Table = textpack.OpenTable(c.texts.tables.readPage(chunkIndex))
+	}
+	page.Data = c.texts.pages.readPage(pageIndex)
 	return page
+}
+
+// ScanPrefetched yields the ascending non-NULL codes, and loads their texts ahead of them: from
+// the disk in parallel, and from the memory in groups, so that reading each takes no chain of cache misses.
+func (c *Column) ScanPrefetched(codes []uint32) iter.Seq2[int, uint32] {
+	return func(yield func(int, uint32) bool) {
+		const pageGroupSize, memoryGroupSize = 512, 16
+		for index, code := range codes {
+			if c.IsText() && index%pageGroupSize == 0 {
+				c.prefetchTextPages(codes[index:min(index+pageGroupSize, len(codes))])
+			}
+			if c.IsText() && index%memoryGroupSize == 0 {
+				var pages [memoryGroupSize]textPage
+				c.prefetchTexts(codes[index:min(index+memoryGroupSize, len(codes))], pages[:])
+			}
+			if !yield(index, code) {
+				return
+			}
+		}
+	}
+}
+
+func (c *Column) prefetchTextPages(codes []uint32) {
+	var chunkIndexes, pageIndexes []int
+	endCode := 0
+	for _, code := range codes {
+		if int(code) >= endCode {
+			chunkIndex, pageIndex, page := c.locateText(int(code))
+			chunkIndexes, pageIndexes, endCode = append(chunkIndexes, chunkIndex), append(pageIndexes, pageIndex), page.endCode
+		}
+	}
+	c.texts.tables.prefetchPages(slices.Compact(chunkIndexes))
+	c.texts.pages.prefetchPages(pageIndexes)
+}
+
+func (c *Column) prefetchTexts(codes []uint32, pages []textPage) {
+	var page textPage
+	for index, code := range codes {
+		if int(code) < page.firstCode || int(code) >= page.endCode {
+			page = c.readTextPage(int(code))
+		}
+		page.PrefetchOffset(int(code) - page.firstCode)
+		pages[index] = page
+	}
+	for index, code := range codes {
+		pages[index].PrefetchTexts(int(code) - pages[index].firstCode)
+	}
 }
 
 func (c *Column) appendText(buffer []byte, code int) []byte {
