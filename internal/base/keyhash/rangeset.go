@@ -35,9 +35,12 @@ func NewRangeSet(ranges []Range) RangeSet {
 func (s *RangeSet) getPrefix(hash Hash) uint64 { return uint64(hash-s.first) >> (s.shift & 63) }
 
 // Contains reports whether hash lies in one of the ranges.
-func (s *RangeSet) Contains(hash Hash) bool {
+func (s *RangeSet) Contains(hash Hash) bool { return s.MayContain(hash) && IsInRanges(s.ranges, hash) }
+
+// MayContain is true for every hash in the ranges, and for few others. Unlike Contains, it can be inlined.
+func (s *RangeSet) MayContain(hash Hash) bool {
 	prefix := s.getPrefix(hash)
-	return prefix/64 < uint64(len(s.prefixes)) && s.prefixes[prefix/64]>>(prefix%64)&1 != 0 && IsInRanges(s.ranges, hash)
+	return prefix/64 < uint64(len(s.prefixes)) && s.prefixes[prefix/64]>>(prefix%64)&1 != 0
 }
 
 // IsInRanges reports whether hash lies in one of the ascending, disjoint ranges.

@@ -2,235 +2,184 @@ package scan
 
 import (
 	"context"
+	"math"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// totalsPart is the totals per key of one selection. Its weight column is nil if totals are counts.
+// totalsQuery is what the parts of one Totals have in common.
+type totalsQuery struct {
+	key, weight plan.Column
+	// A row matches if it satisfies rowFilter, and its key all of keyPatterns.
+	rowFilter   *plan.Predicate
+	keyPatterns []keyPattern
+	cacheMemory *memory.Reservation
+	// maxCounterBytes limits the counters of one goroutine.
+	maxCounterBytes int64
+}
+
+// totalsPart is the totals per key of one slice.
 type totalsPart struct {
-	weightedRows
-	index uint32
-	tiers []tierTotals
-	// digests holds those of all keys in ascending order, once a sweep has needed them.
-	digests lazyValue[digestList]
-	// totalWeight estimates the sum of all weights, and maxTotalWeight bounds it.
-	totalWeight, maxTotalWeight uint64
+	query *totalsQuery
+	rows  lazyRows
+	// weight is nil if totals are counts.
+	key, weight *segment.Column
+	// runs is nil unless the rows are in the order of key.
+	runs *segment.Runs
+	// head is the heaviest keys that any call has found so far.
+	head     keyList
+	estimate partEstimate
+	// reservedBytes is the part's share of query.cacheMemory.
+	reservedBytes int
 }
 
-func newTotalsPart(index int, rows weightedRows, budget *memoryBudget) *totalsPart {
-	part := &totalsPart{
-		weightedRows: rows, index: uint32(index), tiers: make([]tierTotals, min(rows.key.DistinctCount, 1)),
-		totalWeight: uint64(rows.rowCount), maxTotalWeight: uint64(rows.rowCount),
-	}
-	maxRowWeight := uint64(1)
-	if rows.weight != nil {
-		part.maxTotalWeight, maxRowWeight = boundWeights(rows.weight, rows.segment.CountRows())
-		part.totalWeight = saturating.Multiply(part.totalWeight, min(part.maxTotalWeight/uint64(rows.segment.CountRows())+1, maxRowWeight))
-	}
-	for index := range part.tiers {
-		part.tiers[index].planTable(rows, maxRowWeight, budget)
-	}
-	return part
+// partEstimate describes the matching rows with a non-NULL key. It only guides plans.
+type partEstimate struct {
+	rowCount, keyCount int
+	weight             uint64
 }
 
-// boundWeights returns upper bounds on the sum and on the maximum of the positive parts of a column.
-func boundWeights(weight *segment.Column, rowCount int) (sum, largest uint64) {
-	minNumber, maxNumber := weight.GetNumberBounds()
-	if largest = uint64(max(maxNumber, 0)); minNumber < 0 {
-		return saturating.Multiply(largest, uint64(rowCount)), largest
-	}
-	return weight.Sum.Clamp(), largest
+// keyList has the exact total of every matching key whose weight exceeds residual, and may have others.
+type keyList struct {
+	// totals is in ascending order of code.
+	totals   []keyTotal
+	residual uint64
+	// isComplete states that no matching key is missing, not even one without a positive total.
+	isComplete bool
 }
 
-// partScan selects the keys of one part with a hash in ranges and at least minWeight.
-type partScan struct {
-	ranges    []keyhash.Range
-	minWeight uint64
-	// isSweep reports whether this is one of many scans that together cover much of the hash space.
-	isSweep bool
+var emptyKeyList = keyList{residual: math.MaxUint64}
+
+func newTotalsPart(ctx context.Context, slice segment.Slice, query *totalsQuery) *totalsPart {
+	source := slice.Segment
+	p := &totalsPart{query: query, rows: newLazyRows(ctx, slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
+	if query.weight.ID != 0 {
+		p.weight = source.GetColumn(query.weight.ID)
+	}
+	if source.GetKeyColumn() == query.key.ID {
+		p.runs = source.OpenRuns()
+	}
+	p.estimateRows(min(p.rows.maxCount, source.CountRows()-p.key.NullCount))
+	return p
 }
 
-// isWide reports whether ranges cover so many hashes that hashing all keys is cheaper than looking theirs up.
-func isWide(ranges []keyhash.Range) bool {
-	const minWideShare = 256
-	width := keyhash.Hash(0)
-	for _, hashes := range ranges {
-		width += hashes.End - hashes.Start
-	}
-	return width >= keyhash.All.End/minWideShare
-}
-
-// appendTotals appends the keys that scan selects to output, a pooled buffer.
-func (p *totalsPart) appendTotals(ctx context.Context, output []keyTotal, scan partScan) []keyTotal {
-	if len(p.tiers) == 0 || p.tiers[0].maxWeight.Load() < scan.minWeight || len(scan.ranges) == 0 {
-		return output
-	}
-	tier := &p.tiers[0]
-	if frequent := p.key.ReadFrequentValues(); tier.cellBytes == 0 && uint64(frequent.MaxOtherCount) < max(scan.minWeight, 1) {
-		for _, hashes := range scan.ranges {
-			for index, end := frequent.FindRange(hashes); index < end; index++ {
-				if count := uint64(frequent.Counts[index]); count >= scan.minWeight {
-					output = appendCount(growBuffer(output, 1), frequent.Digests[index].GetCode(), count)
-					p.setDigest(&output[len(output)-1], frequent.Digests[index])
-				}
-			}
+// estimateRows assumes that rowCount rows match, and that they have the segment's mean weight.
+func (p *totalsPart) estimateRows(rowCount int) {
+	meanWeight := uint64(1)
+	if p.weight != nil {
+		minNumber, maxNumber := p.weight.GetNumberBounds()
+		if meanWeight = uint64(max(maxNumber, 0)); minNumber >= 0 {
+			meanWeight = min(meanWeight, p.weight.Sum.Clamp()/uint64(max(p.rows.segment.CountRows(), 1))+1)
 		}
-		return output
 	}
-	if scan.minWeight > 1 && scan.isSweep {
-		return p.appendHeavyTotals(ctx, output, tier, scan)
-	}
-	return p.appendDigestTotals(ctx, output, tier, p.findDigests(ctx, scan), scan.minWeight)
+	p.estimate = partEstimate{rowCount, min(rowCount, p.key.DistinctCount), saturating.Multiply(uint64(rowCount), meanWeight)}
 }
 
-// setDigest completes a total that has only its code and sum.
-func (p *totalsPart) setDigest(total *keyTotal, digest segment.Digest) {
-	if total.partIndex |= p.index; p.key.IsText() {
-		total.digest = uint64(segment.NewDigest(digest.GetHash(), 0))
-	} else {
-		total.digest = keyhash.Mix(p.key.GetNumber(total.code))
+// hasStoredCounts reports whether the dictionary's counts are the totals.
+func (p *totalsPart) hasStoredCounts() bool { return p.weight == nil && p.rows.isComplete() }
+
+// summarizeNulls returns the exact fields of the part's summary.
+func (p *totalsPart) summarizeNulls(ctx context.Context) (summary topk.Summary) {
+	summary.MayHaveNullSums = p.mayHaveNullSums()
+	// NULL fails every pattern.
+	if p.key.NullCount == 0 || p.rows.maxCount == 0 || len(p.query.keyPatterns) > 0 {
+		return summary
 	}
-}
-
-type digestList []segment.Digest
-
-func (digestList) release() {}
-
-// findDigests returns the digests of the keys in scan.ranges.
-func (p *totalsPart) findDigests(ctx context.Context, scan partScan) (digests []segment.Digest) {
-	if !scan.isSweep && !p.digests.isLoaded() {
-		return p.key.AppendDigestsInRanges(nil, scan.ranges)
+	if p.hasStoredCounts() {
+		summary.NullKeyRecordCount = uint64(p.key.NullCount)
+		summary.NullKeyTotal = topk.Total{Sum: value.NewInt128(int64(p.key.NullCount)), Valid: true}
+		return summary
 	}
-	all, _ := p.digests.load(ctx, func() digestList {
-		reader := p.key.NewDigestReader()
-		all := reader.AppendDigests(nil, 0, p.key.DistinctCount)
-		slices.Sort(all)
-		return all
+	nulls := &selection{segment: p.rows.segment}
+	for block := range bitpack.CountBlocks(p.rows.segment.CountRows()) {
+		mask := bitpack.NewMask(p.rows.segment.CountRows() - block*bitpack.BlockSize)
+		p.key.Codes.Match(block, p.key.GetNullRange(), &mask)
+		nulls.addBlocks(block, block+1, &mask)
+	}
+	nulls = p.rows.refine(ctx, nulls)
+	defer nulls.release()
+	summary.NullKeyRecordCount = uint64(nulls.rowCount)
+	p.countRows(ctx, nulls, p.key.GetNullRange(), nil, func(cells *counters) {
+		cells.drain(new(uint64), func(totals []keyTotal) { summary.NullKeyTotal = totals[0].getTotal() })
 	})
-	for _, hashes := range scan.ranges {
-		start, end := segment.FrequentValues{Digests: all}.FindRange(hashes)
-		digests = append(digests, all[start:end]...)
-	}
-	return digests
+	return summary
 }
 
-// appendDigestTotals appends the totals of digests, which it reorders.
-func (p *totalsPart) appendDigestTotals(
-	ctx context.Context, output []keyTotal, tier *tierTotals, digests []segment.Digest, minWeight uint64,
-) []keyTotal {
-	slices.SortFunc(digests, func(a, b segment.Digest) int { return int(a.GetCode()) - int(b.GetCode()) })
-	var ranges []codeRange
-	for _, digest := range digests {
-		ranges = appendCodes(ranges, codeRange{digest.GetCode(), digest.GetCode() + 1})
-	}
-	defer putBuffer(ranges)
-	start := len(output)
-	tier.scanTables(ctx, ranges, minWeight, func(totals table, codes codeRange) {
-		output = totals.appendTotals(growBuffer(output, codes.countCodes()), codes, minWeight)
-	})
-	for index := start; index < len(output); index++ {
-		for digests[0].GetCode() != output[index].code {
-			digests = digests[1:]
-		}
-		p.setDigest(&output[index], digests[0])
-	}
-	return output
+func (p *totalsPart) mayHaveNullSums() bool {
+	return p.weight != nil && p.weight.NullCount > 0 && p.rows.maxCount > 0
 }
 
-// appendHeavyTotals hashes only the keys that reach scan.minWeight.
-func (p *totalsPart) appendHeavyTotals(ctx context.Context, output []keyTotal, tier *tierTotals, scan partScan) []keyTotal {
+// leaderGoal states how long a keyList should be.
+type leaderGoal struct {
+	// limit is the number of keys to list. A scan keeps scanLimit instead, because it has counted all keys anyway.
+	limit, scanLimit int
+	// rank, if not 0, is the number of keys that the query returns. Keys far below those need not be listed.
+	rank int
+	// residual is low enough in any case.
+	residual uint64
+}
+
+// findLeaders sets head, from the segment's directory if that is cheaper than a scan.
+func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
+	if p.head.isComplete || p.head.residual <= goal.residual {
+		return
+	}
+	leaders, isFound := p.searchDirectory(ctx, goal)
+	if !isFound {
+		leaders = p.scanLeaders(ctx, goal)
+	}
+	if leaders.residual <= p.head.residual {
+		p.head = leaders
+	}
+}
+
+// findResidual returns the smallest residual of at least l.residual that at most limit keys exceed.
+func (l *keyList) findResidual(limit int) uint64 {
+	if len(l.totals) <= limit {
+		return l.residual
+	}
+	largest := cutoff.New(limit)
+	for index := range l.totals {
+		largest.AddWeight(l.totals[index].getWeight())
+	}
+	return max(l.residual, largest.GetResidual())
+}
+
+// findTotal returns the listed total of code, or nil.
+func (l *keyList) findTotal(code uint32) *keyTotal {
+	if index, isFound := slices.BinarySearchFunc(l.totals, keyTotal{digest: segment.Digest(code)}, compareCodes); isFound {
+		return &l.totals[index]
+	}
+	return nil
+}
+
+// hashKeys completes the digests of the totals that reach minWeight. Their codes ascend.
+func (p *totalsPart) hashKeys(totals []keyTotal, minWeight uint64) {
 	reader := p.key.NewDigestReader()
-	tier.scanTables(ctx, []codeRange{tier.codes}, scan.minWeight, func(totals table, codes codeRange) {
-		output = growBuffer(output, codes.countCodes())
-		for _, total := range totals.appendTotals(output, codes, scan.minWeight)[len(output):] {
-			if digest := reader.ReadDigest(total.code); keyhash.IsInRanges(scan.ranges, digest.GetHash()) {
-				p.setDigest(&total, digest)
-				output = append(output, total)
-			}
+	for index := range totals {
+		if total := &totals[index]; total.digest.GetHash() == 0 && total.getWeight() >= minWeight {
+			total.digest = reader.ReadDigest(total.getCode())
 		}
-	})
-	return output
+	}
 }
 
-// findMinWeight returns a weight of at least 1 that at most limit of the part's keys reach.
-func (p *totalsPart) findMinWeight(ctx context.Context, limit int) uint64 {
-	cutoff := newWeightCutoff(limit)
-	if p.weight == nil && p.isComplete() {
-		frequent := p.key.ReadFrequentValues()
-		for _, count := range frequent.Counts {
-			cutoff.addWeight(uint64(count))
-		}
-		if cutoff.minWeight > uint64(frequent.MaxOtherCount) {
-			return cutoff.minWeight
-		}
-		cutoff = newWeightCutoff(limit)
+// settleMemory reserves what the part keeps for later rounds, or drops it if the node has no room for caches.
+func (p *totalsPart) settleMemory() {
+	if growth := p.rows.cacheBytes + countBytes(p.head.totals) - p.reservedBytes; growth <= 0 {
+		return
+	} else if p.query.cacheMemory.MaybeGrow(int64(growth)) {
+		p.reservedBytes += growth
+		return
 	}
-	buffer := getBuffer[keyTotal](scanChunkCodes)
-	defer putBuffer(buffer)
-	for index := range p.tiers {
-		tier, largest := &p.tiers[index], uint64(0)
-		if tier.maxWeight.Load() < cutoff.minWeight {
-			continue
-		}
-		if tier.groupShift > 0 {
-			largest = cutoff.minWeight - 1 // The scan may skip keys up to this weight.
-		}
-		tier.scanTables(ctx, []codeRange{tier.codes}, cutoff.minWeight, func(totals table, codes codeRange) {
-			for _, total := range totals.appendTotals(buffer, codes, min(cutoff.minWeight-1, largest)+1) {
-				cutoff.addWeight(total.sum.Clamp())
-				largest = max(largest, total.sum.Clamp())
-			}
-		})
-		if ctx.Err() == nil {
-			tier.maxWeight.Store(largest)
-		}
-	}
-	return cutoff.minWeight
-}
-
-// estimateScan returns an estimate of the number of keys that reach minWeight,
-// and the number of codes or rows that each call of appendTotals reads whatever its ranges.
-func (p *totalsPart) estimateScan(ctx context.Context, minWeight uint64) (keyCount, fixedCost int) {
-	for index := range p.tiers {
-		tier := &p.tiers[index]
-		if tier.maxWeight.Load() < minWeight {
-			continue
-		}
-		keyCount += tier.estimateKeys(ctx, minWeight)
-		fixedCost += tier.codes.countCodes()
-		if !tier.isCached {
-			fixedCost += p.rowCount
-		}
-	}
-	if keyCount = min(keyCount, p.rowCount); minWeight > 0 {
-		keyCount = int(min(uint64(keyCount), p.maxTotalWeight/minWeight))
-	}
-	return keyCount, fixedCost
-}
-
-// summarizeNullKey returns the number and the total of the rows whose key is NULL.
-func (p *totalsPart) summarizeNullKey(ctx context.Context) (rowCount int, total topk.Total) {
-	rowCount = p.countNulls(p.key)
-	if rowCount == 0 || p.weight == nil {
-		return rowCount, topk.Total{Sum: value.NewInt128(int64(rowCount)), Valid: rowCount > 0}
-	}
-	codes := codeRange{p.key.GetNullCode(), p.key.GetNullCode() + 1}
-	sums := newSumTable(ctx, p.weightedRows, codes)
-	defer sums.release()
-	for _, sum := range sums.appendTotals(nil, codes, 0) {
-		total = sum.getTotal()
-	}
-	return rowCount, total
-}
-
-func (p *totalsPart) release() {
-	p.selection.release()
-	for index := range p.tiers {
-		p.tiers[index].release()
+	if p.rows.release(); countBytes(p.head.totals) > p.reservedBytes {
+		p.head = emptyKeyList
 	}
 }

@@ -14,7 +14,7 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
 	run := encoder.pending.resize(0)
-	source.ScanBounds(ranges, head.residual+1, func(entries []Entry) {
+	source.ScanBounds(ranges, head.residual, func(entries []Entry) {
 		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
 		if completeCount := run.countBuckets() - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
 			complete, last := run.splitAt(completeCount)

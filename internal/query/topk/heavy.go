@@ -18,11 +18,11 @@ const maxKWithIntKeys = 16
 func (s *search) findHeavyHitters(ctx context.Context) (bool, error) {
 	if !s.IsWeighted && (s.K == 1 || !s.Format.IsText && s.K <= maxKWithIntKeys) {
 		limit := s.limits.keyLimit + s.K
-		return false, s.findHeavyKeys(ctx, Request{TaskLimit: limit, MergeLimit: 4 * limit})
+		return false, s.findHeavyKeys(ctx, Request{Rank: s.K, TaskLimit: limit, MergeLimit: 4 * limit})
 	}
 	// Tasks may all list the same keys, but with many tasks the lists only have to give an estimate.
 	taskLimit := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
-	return false, s.findHeavyBuckets(ctx, "heavy hitters", Request{TaskLimit: taskLimit, MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)})
+	return false, s.findHeavyBuckets(ctx, "heavy hitters", Request{Rank: s.K, TaskLimit: taskLimit, MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)})
 }
 
 func (s *search) findHeavyKeys(ctx context.Context, request Request) error {

@@ -61,73 +61,40 @@ func (o *Operator) encodeKeyReport(head header, list []byte) []byte {
 }
 
 // reportKeys lists the selected keys; with a limit, only those above the residual.
-func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header) (_ []byte, err error) {
-	minWeight := uint64(0)
+func (o *Operator) reportKeys(source Source, ranges []keyhash.Range, head header) ([]byte, error) {
 	if o.hasKeyExcess() {
-		minWeight = head.residual + 1
-	}
-	var writer wire.Writer
-	var key []byte
-	source.ScanEntries(ranges, minWeight, func(entries []Entry) {
-		head.taskEntryCount += uint64(len(entries))
-		for _, entry := range entries {
-			if err != nil {
-				return
+		var leaders []keyhash.Range
+		source.ScanBounds(ranges, head.residual, func(entries []Entry) {
+			for _, entry := range entries {
+				leaders = append(leaders, keyhash.Range{Start: entry.Hash, End: entry.Hash + 1})
 			}
-			key = source.AppendKey(key[:0], entry)
-			err = o.coverKeys(len(writer.Buffer) + len(key))
-			o.writeKey(&writer, value.Key(key), source.GetTotal(entry), entry.Weight-head.residual)
+		})
+		ranges = slices.Compact(leaders)
+	}
+	return o.reportScannedKeys(head, func(visit func([]byte, Total)) { source.ScanKeys(ranges, visit) })
+}
+
+// reportFirstKeys lists the task's first MergeLimit keys. A key among the first
+// MergeLimit of all tasks is in the list of every task that has it, so its merged total is exact.
+func (o *Operator) reportFirstKeys(source Source, head header) ([]byte, error) {
+	page := Page{After: o.After, Size: o.MergeLimit, IsDescending: o.Order.LargestKeyFirst, OnlyNullSums: o.OnlyNullSums}
+	return o.reportScannedKeys(head, func(visit func([]byte, Total)) { source.ScanFirstKeys(page, visit) })
+}
+
+func (o *Operator) reportScannedKeys(head header, scan func(visit func([]byte, Total))) (_ []byte, err error) {
+	var writer wire.Writer
+	scan(func(key []byte, total Total) {
+		if err != nil || o.hasKeyExcess() && total.Sum.Clamp() <= head.residual {
+			return
 		}
+		head.taskEntryCount++
+		err = o.coverKeys(len(writer.Buffer) + len(key))
+		o.writeKey(&writer, value.Key(key), total, total.Sum.Clamp()-head.residual)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return o.encodeKeyReport(head, writer.Buffer), nil
-}
-
-// reportFirstKeys lists the task's first MergeLimit keys. A key among the first
-// MergeLimit of all tasks is in the list of every task that has it, so its merged total is exact.
-func (o *Operator) reportFirstKeys(source Source, ranges []keyhash.Range, head header) (_ []byte, err error) {
-	var first []keyEntry
-	var firstBytes int
-	var last value.Value // valid once MergeLimit keys precede any later key
-	var buffer []byte
-	source.ScanEntries(ranges, 0, func(entries []Entry) {
-		for _, entry := range entries {
-			if err != nil || o.OnlyNullSums && (entry.Weight > 0 || source.GetTotal(entry).Valid) {
-				continue
-			}
-			buffer = source.AppendKey(buffer[:0], entry)
-			if o.After.Valid && !o.Order.isKeyAfter(buffer, o.After.Key) || last.Valid && o.Order.isKeyAfter(buffer, last.Key) {
-				continue
-			}
-			first = append(first, keyEntry{key: value.Key(buffer), total: source.GetTotal(entry)})
-			if firstBytes += len(buffer); len(first) >= 2*o.MergeLimit {
-				first = o.keepFirstKeys(first)
-				last, firstBytes = value.New(first[len(first)-1].key), countKeyBytes(first)
-			}
-			err = o.coverKeys(firstBytes)
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return o.encodeKeyReport(head, o.encodeKeys(o.keepFirstKeys(first))), nil
-}
-
-func countKeyBytes(entries []keyEntry) (byteCount int) {
-	for index := range entries {
-		byteCount += len(entries[index].key)
-	}
-	return byteCount
-}
-
-// isKeyAfter is compareKeys(a, b) > 0, without converting a.
-func (o Order) isKeyAfter(a []byte, b value.Key) bool {
-	if o.LargestKeyFirst {
-		return string(a) < string(b)
-	}
-	return string(a) > string(b)
 }
 
 func (o *Operator) keepFirstKeys(entries []keyEntry) []keyEntry {

@@ -33,18 +33,19 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	head := header{summary: source.GetSummary()}
-	head.residual = o.getAllowedResidual(head)
+	var head header
 	if o.TaskLimit > 0 {
-		head.residual = max(head.residual, source.FindMinWeight(o.TaskLimit)-1)
+		head.residual = source.FindResidual(o.TaskLimit, o.Rank)
 	}
+	head.summary = source.GetSummary()
+	head.residual = max(head.residual, o.getAllowedResidual(head))
 	switch o.Kind {
 	case Buckets:
 		return o.reportBuckets(source, ranges, head), nil
 	case Keys:
 		return o.reportKeys(source, ranges, head)
 	default:
-		return o.reportFirstKeys(source, ranges, head)
+		return o.reportFirstKeys(source, head)
 	}
 }
 

@@ -25,11 +25,7 @@ type header struct {
 }
 
 func (h *header) add(other header) {
-	h.summary.RecordCount += other.summary.RecordCount
-	h.summary.Weight = saturating.Add(h.summary.Weight, other.summary.Weight)
-	h.summary.NullKeyRecordCount += other.summary.NullKeyRecordCount
-	h.summary.NullKeyTotal = h.summary.NullKeyTotal.Add(other.summary.NullKeyTotal)
-	h.summary.MayHaveNullSums = h.summary.MayHaveNullSums || other.summary.MayHaveNullSums
+	h.summary.Add(other.summary)
 	h.residual = saturating.Add(h.residual, other.residual)
 	h.taskEntryCount += other.taskEntryCount
 	h.depth = max(h.depth, other.depth+1)

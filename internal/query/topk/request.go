@@ -53,6 +53,9 @@ type Request struct {
 	// After and OnlyNullSums restrict FirstKeys.
 	After        value.Value `cbor:"12,keyasint,omitzero"`
 	OnlyNullSums bool        `cbor:"13,keyasint,omitempty"`
+
+	// Rank goes with TaskLimit. See Source.FindResidual.
+	Rank int `cbor:"14,keyasint,omitempty"`
 }
 
 // IsDivisible reports whether the request may be split by hash range, which

@@ -42,6 +42,11 @@ type Query struct {
 	KeyBytes float64
 }
 
+// minLargeTaskRecords is the size of a task from which its time matters more than the bytes of its reports.
+const minLargeTaskRecords = 1 << 22
+
+func (q *Query) isLarge() bool { return q.RecordCount/uint64(q.TaskCount) >= minLargeTaskRecords }
+
 // Result is the outcome of a search.
 type Result struct {
 	// Groups holds the best K groups in order, or all groups if there are fewer.
@@ -100,6 +105,10 @@ const minBitCount = 16
 func newSearch(cluster Cluster, query Query, limits limits) *search {
 	// Two bits more than the record count make most buckets hold one key.
 	bitCount := uint8(min(max(bits.Len64(query.RecordCount)+2, minBitCount), keyhash.Bits))
+	// A segment finds a whole hash among its frequent values, but has to search its dictionary for a prefix.
+	if query.isLarge() {
+		bitCount = keyhash.Bits
+	}
 	limits.candidateLimit = max(limits.candidateLimit, 4*query.K)
 	return &search{Query: query, limits: limits, cluster: cluster, bounds: Bounds{bitCount: bitCount}, verified: map[uint64]bool{}}
 }

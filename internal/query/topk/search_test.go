@@ -52,7 +52,13 @@ func findExpectedGroups(records []record, query Query) []Group {
 type memorySource struct {
 	summary Summary
 	groups  []Group
-	entries []Entry
+	entries []memoryEntry
+	isLoose bool
+}
+
+type memoryEntry struct {
+	Entry
+	group Group
 }
 
 func newMemorySource(records []record, format KeyFormat) *memorySource {
@@ -65,42 +71,42 @@ func newMemorySource(records []record, format KeyFormat) *memorySource {
 			source.summary.NullKeyRecordCount++
 		}
 	}
-	for index, group := range source.groups {
+	for _, group := range source.groups {
 		if !group.Key.Valid {
 			source.summary.NullKeyTotal = group.Total
 			continue
 		}
-		source.entries = append(source.entries, Entry{format.hashKey(group.Key.Key), group.Total.Sum.Clamp(), uint64(index)})
+		source.entries = append(source.entries, memoryEntry{Entry{format.hashKey(group.Key.Key), group.Total.Sum.Clamp()}, group})
 		source.summary.Weight = saturating.Add(source.summary.Weight, group.Total.Sum.Clamp())
 		source.summary.MayHaveNullSums = source.summary.MayHaveNullSums || !group.Total.Valid
 	}
-	slices.SortStableFunc(source.entries, func(a, b Entry) int { return cmp.Compare(a.Hash, b.Hash) })
+	slices.SortStableFunc(source.entries, func(a, b memoryEntry) int { return cmp.Compare(a.Hash, b.Hash) })
 	return source
 }
 
-func (s *memorySource) GetSummary() Summary        { return s.summary }
-func (s *memorySource) GetTotal(entry Entry) Total { return s.groups[entry.Reference].Total }
+func (s *memorySource) GetSummary() Summary { return s.summary }
 
-func (s *memorySource) AppendKey(buffer []byte, entry Entry) []byte {
-	return append(buffer, s.groups[entry.Reference].Key.Key...)
-}
-
-func (s *memorySource) FindMinWeight(limit int) uint64 {
+func (s *memorySource) FindResidual(limit, _ int) uint64 {
 	var weights []uint64
 	for _, entry := range s.entries {
 		weights = append(weights, entry.Weight)
 	}
-	return saturating.Add(findKthLargest(weights, limit+1), 1)
+	return findKthLargest(weights, limit+1)
 }
 
-func (s *memorySource) ScanEntries(ranges []keyhash.Range, minWeight uint64, visit func([]Entry)) {
+func (s *memorySource) listEntries(ranges []keyhash.Range) []memoryEntry {
+	return slices.DeleteFunc(slices.Clone(s.entries), func(entry memoryEntry) bool { return !keyhash.IsInRanges(ranges, entry.Hash) })
+}
+
+// ScanBounds loosens some bounds as far as a Source may.
+func (s *memorySource) ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]Entry)) {
 	var selected []Entry
-	for _, entry := range s.entries {
-		for len(ranges) > 0 && ranges[0].End <= entry.Hash {
-			ranges = ranges[1:]
+	for index, entry := range s.listEntries(ranges) {
+		if s.isLoose && index%2 == 0 {
+			entry.Weight = saturating.Add(entry.Weight, residual/2)
 		}
-		if len(ranges) > 0 && ranges[0].Start <= entry.Hash && entry.Weight >= minWeight {
-			selected = append(selected, entry)
+		if entry.Weight > residual {
+			selected = append(selected, entry.Entry)
 		}
 	}
 	for chunk := range slices.Chunk(selected, 7) {
@@ -108,8 +114,23 @@ func (s *memorySource) ScanEntries(ranges []keyhash.Range, minWeight uint64, vis
 	}
 }
 
-func (s *memorySource) ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func([]Entry)) {
-	s.ScanEntries(ranges, minWeight, visit)
+func (s *memorySource) ScanKeys(ranges []keyhash.Range, visit func([]byte, Total)) {
+	for _, entry := range s.listEntries(ranges) {
+		visit([]byte(entry.group.Key.Key), entry.group.Total)
+	}
+}
+
+func (s *memorySource) ScanFirstKeys(page Page, visit func([]byte, Total)) {
+	order := Order{LargestKeyFirst: page.IsDescending}
+	groups := slices.DeleteFunc(slices.Clone(s.groups), func(group Group) bool {
+		return !group.Key.Valid || page.OnlyNullSums && group.Total.Valid || page.After.Valid && order.compareKeys(group.Key.Key, page.After.Key) <= 0
+	})
+	if page.IsDescending {
+		slices.Reverse(groups)
+	}
+	for _, group := range groups[:min(len(groups), page.Size)] {
+		visit([]byte(group.Key.Key), group.Total)
+	}
 }
 
 // memoryCluster routes each round through a random tree or grid.
@@ -252,6 +273,11 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		query.RecordCount = uint64(drawElement(random, 0, 5, 300, 2000))
 		tasks := generateTasks(random, query, int(query.RecordCount))
 		cluster := newMemoryCluster(t, random, tasks, query.Format)
+		for _, source := range cluster.sources {
+			source.isLoose = seed%3 == 0
+			// The summary is only an estimate.
+			source.summary.RecordCount = source.summary.RecordCount * []uint64{4, 4, 4, 1, 12}[seed%5] / 4
+		}
 		search := newSearch(cluster, query, limits)
 		result, err := search.run(t.Context())
 		require.NoError(t, err)

@@ -4,6 +4,7 @@ package topk
 
 import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -11,31 +12,37 @@ import (
 // is a record count, or the sum of a bigint column. A Source is safe for
 // concurrent use.
 type Source interface {
-	// GetSummary returns the task's scalar totals.
+	// GetSummary returns the task's scalar totals. Its estimates may improve with each other call.
 	GetSummary() Summary
-	// FindMinWeight returns a weight of at least 1 that at most limit keys reach,
-	// as small as the source can find cheaply. It is 1 if the task has at most limit keys.
-	FindMinWeight(limit int) uint64
-	// ScanEntries calls visit with every key whose hash lies in ranges and whose
-	// Weight is at least minWeight: each key once, in ascending hash order, in
-	// chunks that are valid only during the call. ranges is ascending and disjoint.
-	ScanEntries(ranges []keyhash.Range, minWeight uint64, visit func([]Entry))
-	// ScanBounds is ScanEntries for a caller that reads only Hash and Weight. Keys
-	// with equal hashes may share one entry whose Weight bounds each, which spares comparing them.
-	ScanBounds(ranges []keyhash.Range, minWeight uint64, visit func([]Entry))
-	// AppendKey appends the value.Key of entry to buffer.
-	AppendKey(buffer []byte, entry Entry) []byte
-	// GetTotal returns the exact total of entry.
-	GetTotal(entry Entry) Total
+	// FindResidual returns a weight that at most limit entries of ScanBounds exceed, as small as the source can
+	// find cheaply. rank, if not 0, is the number of keys that the query returns: a residual far below their weights is small enough.
+	FindResidual(limit, rank int) uint64
+	// ScanBounds calls visit with entries whose hashes lie in ranges and whose Weight exceeds residual, in ascending
+	// order, in chunks that are valid only during the call. Every key in ranges whose weight exceeds residual has an entry
+	// with its hash and at least its weight. ranges is ascending and disjoint.
+	ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]Entry))
+	// ScanKeys calls visit once for each key whose hash lies in ranges, with its
+	// value.Key, which is valid only during the call, and its exact total.
+	ScanKeys(ranges []keyhash.Range, visit func(key []byte, total Total))
+	// ScanFirstKeys is ScanKeys for the keys of page, in order.
+	ScanFirstKeys(page Page, visit func(key []byte, total Total))
 }
 
-// Entry is one key of a Source.
+// Entry bounds the keys that have one hash.
 type Entry struct {
 	Hash keyhash.Hash
-	// Weight is the key's total clamped to [0, math.MaxUint64]; 0 for a NULL sum.
+	// Weight is at least the weight of a key: its total clamped to [0, math.MaxUint64], or 0 for a NULL sum.
+	// It exceeds that by at most the residual of the scan, unless hashes collide or sums have negative parts.
 	Weight uint64
-	// Reference locates the key and its total within the Source.
-	Reference uint64
+}
+
+// Page is the first Size keys that follow After, or the first of all if After is NULL.
+type Page struct {
+	After        value.Value
+	Size         int
+	IsDescending bool
+	// OnlyNullSums allows a source to skip keys whose sum is not NULL, and to return any total for the others.
+	OnlyNullSums bool
 }
 
 // Total is an exact count or sum. The zero Total is a NULL sum.
@@ -46,7 +53,7 @@ type Total struct {
 
 // Summary describes a Source.
 type Summary struct {
-	// RecordCount is at least the number of matching records with a non-NULL key. It only guides the plan.
+	// RecordCount estimates the number of matching records with a non-NULL key. It only guides the plan.
 	RecordCount uint64
 	// Weight estimates the sum of all entries' weights. It only guides the plan.
 	Weight uint64
@@ -55,4 +62,13 @@ type Summary struct {
 	NullKeyTotal       Total
 	// MayHaveNullSums is false only if no key has a NULL sum.
 	MayHaveNullSums bool
+}
+
+// Add includes the summary of other records.
+func (s *Summary) Add(other Summary) {
+	s.RecordCount += other.RecordCount
+	s.Weight = saturating.Add(s.Weight, other.Weight)
+	s.NullKeyRecordCount += other.NullKeyRecordCount
+	s.NullKeyTotal = s.NullKeyTotal.Add(other.NullKeyTotal)
+	s.MayHaveNullSums = s.MayHaveNullSums || other.MayHaveNullSums
 }

@@ -33,7 +33,7 @@ func (s *search) pruneByThreshold(ctx context.Context) (bool, error) {
 			return false, err
 		}
 	}
-	if bitCount < int(s.bounds.bitCount) && len(s.verified) == 0 {
+	if bitCount < int(s.bounds.bitCount) && len(s.verified) == 0 && !s.isLarge() {
 		s.bounds.bitCount = uint8(bitCount)
 	}
 	if err := s.findHeavyBuckets(ctx, "threshold", request); err != nil {

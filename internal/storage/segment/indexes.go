@@ -14,6 +14,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeHashIndex,
 	(*builder).chooseLateCodes,
 	(*builder).writeTrigramFilters,
+	(*builder).writeHeavyValues,
 }
 
 // rowIndexWriters run in order for each column, on several columns at once, with its codes

@@ -1,0 +1,149 @@
+package scan
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// computeTotals sets the sums of keys, whose codes ascend, and removes those without a selected row.
+// It tests no key pattern. It reads only the keys' runs, and scans the selection once for the keys that have none.
+func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTotal {
+	if p.hasStoredCounts() {
+		for index := range keys {
+			keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
+		}
+		return keys
+	}
+	var inRuns, outside []keyTotal
+	for _, key := range keys {
+		if p.runs != nil && (p.runs.MinKeyCount == 1 || p.key.CountRows(key.getCode()) >= p.runs.MinKeyCount) {
+			inRuns = append(keys[:len(inRuns)], key)
+		} else {
+			outside = append(outside, key)
+		}
+	}
+	if len(inRuns) > 0 {
+		inRuns = p.sumRuns(ctx, inRuns)
+	}
+	if len(outside) == 0 {
+		return inRuns
+	}
+	return sortByCode(append(inRuns, p.sumScatteredRows(ctx, outside)...))
+}
+
+// sumRuns is computeTotals for keys in runs.
+func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
+	runs, ends := getBuffer[segment.RowRange](len(keys)), make([]int, len(keys))
+	for index := range keys {
+		code := keys[index].getCode()
+		runs = p.runs.AppendRuns(growBuffer(runs, p.runs.CountKeyRuns(code)), code)
+		ends[index] = len(runs)
+	}
+	selected, summer := p.rows.selectRanges(ctx, runs), runSummer{}
+	if p.weight != nil {
+		summer = runSummer{weight: p.weight, numbers: newNumberReader(p.weight, 0)}
+	}
+	totals, start := keys[:0], 0
+	for index, key := range keys {
+		if index%chunkCodes == 0 {
+			yield(ctx)
+		}
+		keyRuns, rowCount := runs[start:ends[index]], 0
+		for _, run := range keyRuns {
+			rowCount += countSelectedRows(selected, run)
+		}
+		if start, key.sum = ends[index], (value.Int128{Low: uint64(rowCount)}); rowCount == 0 {
+			continue
+		}
+		if p.weight != nil {
+			key.sum = summer.sumRuns(selected, keyRuns)
+		}
+		totals = append(totals, key)
+	}
+	putBuffer(runs) // This is not deferred: after a failed read, growBuffer may have recycled it already.
+	return totals
+}
+
+// countSelectedRows returns the number of the rows of a non-empty run that are in selected.
+func countSelectedRows(selected bitpack.Set, run segment.RowRange) int {
+	first, last := run.Start/64, (run.End-1)/64
+	word, count := selected[first]>>(run.Start%64)<<(run.Start%64), 0
+	for _, next := range selected[first+1 : last+1] {
+		count, word = count+bits.OnesCount64(word), next
+	}
+	return count + bits.OnesCount64(word<<(-run.End%64))
+}
+
+// runSummer sums the selected rows of runs. It must not outlive a round.
+type runSummer struct {
+	weight  *segment.Column
+	numbers numberReader
+	codes   codeBuffer
+}
+
+// sumRuns returns nullSum if no selected row has a value.
+func (s *runSummer) sumRuns(selected bitpack.Set, runs []segment.RowRange) value.Int128 {
+	var sum value.Int128
+	hasValue := false
+	for _, run := range runs {
+		for block := int(run.Start / bitpack.BlockSize); block*bitpack.BlockSize < int(run.End); block++ {
+			mask, before := bitpack.NewMask(int(run.End)-block*bitpack.BlockSize), bitpack.NewMask(int(run.Start)-block*bitpack.BlockSize)
+			for word, rows := range getBlockMask(selected, block) {
+				mask[word] &= rows &^ before[word]
+			}
+			if mask.IsEmpty() {
+				continue
+			}
+			if mask.IsFull() && s.weight.NullCount == 0 {
+				sum, hasValue = sum.Add(s.weight.GetBlockSum(block)), true
+				continue
+			}
+			codes := s.codes.readCodes(s.weight, block, &mask)
+			hasValue = hasValue || slices.ContainsFunc(codes, func(code uint32) bool { return code != s.weight.GetNullCode() })
+			sum = sum.Add(sumNumbers(s.numbers.readNumbers(codes)))
+		}
+	}
+	if !hasValue {
+		return nullSum
+	}
+	return sum
+}
+
+// sumScatteredRows is computeTotals for keys outside runs.
+func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	subset := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(p.key.DistinctCount + 1)))
+	defer putBuffer(subset)
+	for index := range keys {
+		subset.Add(keys[index].getCode())
+	}
+	rows, codes := p.rows.selectAll(ctx), bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()}
+	var totals []keyTotal
+	if unselected := p.maybeInvertRows(rows); unselected != nil {
+		defer unselected.release()
+		p.countRows(ctx, unselected, codes, subset, func(cells *counters) {
+			for _, key := range clipTotals(keys, cells.codes) {
+				if count := p.key.CountRows(key.getCode()) - int(cells.getCount(key.getCode())); count > 0 {
+					totals = append(totals, keyTotal{value.Int128{Low: uint64(count)}, key.digest})
+				}
+			}
+			cells.clearCounts()
+		})
+		return totals
+	}
+	p.countRows(ctx, rows, codes, subset, func(cells *counters) {
+		cells.drain(new(uint64), func(chunk []keyTotal) {
+			for _, total := range chunk {
+				for keys[0].getCode() != total.getCode() {
+					keys = keys[1:]
+				}
+				totals = append(totals, keyTotal{total.sum, keys[0].digest})
+			}
+		})
+	})
+	return totals
+}

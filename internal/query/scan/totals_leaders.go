@@ -1,0 +1,235 @@
+package scan
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// boundList bounds every key of a task: by the entry of its hash, or else by residual.
+//
+// It merges the parts as the cluster merges tasks. Each part lists its keys above a threshold, and the
+// thresholds add up to the residual. No key is looked up in the parts that do not list it.
+type boundList struct {
+	// entries has ascending full-width hashes.
+	entries  []topk.Entry
+	residual uint64
+}
+
+const (
+	// rowsPerExtraLeader limits the keys that a task hashes, beyond its parts' limits, to get a lower residual.
+	rowsPerExtraLeader = 2048
+	// leaderBytes is the memory of a listed key while the parts are merged.
+	leaderBytes = 96
+)
+
+// FindResidual implements topk.Source.
+func (t *Totals) FindResidual(limit, rank int) uint64 {
+	t.lock()
+	defer t.unlock()
+	depth, rowCount := limit+limit/2, 0
+	for _, part := range t.parts {
+		rowCount += part.rows.segment.CountRows()
+	}
+	maxDepth := max(depth, min(t.getMaxLeaderCount(), rowCount/rowsPerExtraLeader)/max(len(t.parts), 1))
+	scratch := t.reserveLeaders(maxDepth * len(t.parts))
+	defer scratch.Release()
+	t.forEach(len(t.parts), func(index int) {
+		t.parts[index].findLeaders(t.ctx, leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
+	})
+	for previous := uint64(math.MaxUint64); ; depth = min(4*depth, maxDepth) {
+		thresholds := make([]uint64, len(t.parts))
+		for index, part := range t.parts {
+			thresholds[index] = part.head.findResidual(depth)
+		}
+		if t.leaders != nil && sumWeights(thresholds) == previous && depth == maxDepth {
+			return t.leaders.findResidual(limit)
+		}
+		t.leaders, previous = t.mergeHeads(thresholds), sumWeights(thresholds)
+		// Longer lists help only if the thresholds, not the limit, set the residual, and if that is close to the answer.
+		residual := t.leaders.findResidual(limit)
+		if depth == maxDepth || previous <= residual-residual/4 || rank > 0 && residual <= t.leaders.findResidual(rank-1)/4 {
+			return residual
+		}
+	}
+}
+
+// unlock also settles what the call has left in the parts.
+func (t *Totals) unlock() {
+	for _, part := range t.parts {
+		part.settleMemory()
+	}
+	t.mu.Unlock()
+}
+
+func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/leaderBytes, 1<<20)) }
+
+func (t *Totals) reserveLeaders(count int) *memory.Allowance {
+	keyCount := 0
+	for _, part := range t.parts {
+		keyCount += min(part.key.DistinctCount, part.rows.maxCount)
+	}
+	scratch := memory.NewAllowance(t.ctx)
+	segment.RaiseReadError(scratch.Cover(int64(min(count, keyCount)) * leaderBytes))
+	return scratch
+}
+
+func sumWeights(weights []uint64) (sum uint64) {
+	for _, weight := range weights {
+		sum = saturating.Add(sum, weight)
+	}
+	return sum
+}
+
+// findResidual returns the smallest residual of at least l.residual that at most limit entries exceed.
+func (l *boundList) findResidual(limit int) uint64 {
+	largest := cutoff.New(limit)
+	for _, entry := range l.entries {
+		largest.AddWeight(entry.Weight)
+	}
+	return max(l.residual, largest.GetResidual())
+}
+
+// mergeHeads lists the keys that exceed their part's threshold, which is at least the residual of its head.
+func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
+	t.forEach(len(t.parts), func(index int) {
+		t.parts[index].hashKeys(t.parts[index].head.totals, saturating.Add(thresholds[index], 1))
+	})
+	keyCount := 0
+	for _, part := range t.parts {
+		keyCount += len(part.head.totals)
+	}
+	items, excesses := getBuffer[radix.Item](2*keyCount), getBuffer[uint64](keyCount)
+	defer putBuffer(items)
+	defer putBuffer(excesses)
+	for index, part := range t.parts {
+		for _, total := range part.head.totals {
+			if weight := total.getWeight(); weight > thresholds[index] {
+				items = append(items, radix.Item{Key: uint64(total.digest.GetHash()), Index: uint32(len(excesses))})
+				excesses = append(excesses, weight-thresholds[index])
+			}
+		}
+	}
+	radix.Sort(items, items[len(items):2*len(items)])
+	merged := &boundList{residual: sumWeights(thresholds)}
+	for index, item := range items {
+		if index == 0 || item.Key != items[index-1].Key {
+			merged.entries = append(merged.entries, topk.Entry{Hash: keyhash.Hash(item.Key), Weight: merged.residual})
+		}
+		entry := &merged.entries[len(merged.entries)-1]
+		entry.Weight = saturating.Add(entry.Weight, excesses[item.Index])
+	}
+	return merged
+}
+
+// maybeListAbove returns a list whose residual is at most maxResidual, or nil if too many keys would be in it.
+func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
+	if t.leaders != nil && t.leaders.residual <= maxResidual {
+		return t.leaders
+	}
+	thresholds, keyCount, minCount := t.divideResidual(maxResidual), 0, 0
+	for index, part := range t.parts {
+		keyCount += part.estimate.keyCount
+		if thresholds[index] == 0 {
+			minCount += part.estimate.keyCount
+		}
+	}
+	// A hashWindow holds a key at a small part of the cost.
+	maxCount := min(t.getMaxLeaderCount(), keyCount/4+chunkCodes*len(t.parts))
+	if minCount > maxCount {
+		return nil
+	}
+	scratch := t.reserveLeaders(2 * maxCount)
+	defer scratch.Release()
+	t.forEach(len(t.parts), func(index int) {
+		part := t.parts[index]
+		limit := maxCount/len(t.parts) + maxCount*part.estimate.keyCount/max(keyCount, 1)
+		part.findLeaders(t.ctx, leaderGoal{limit: limit, scanLimit: limit, residual: thresholds[index]})
+	})
+	for index, part := range t.parts {
+		thresholds[index] = max(thresholds[index], part.head.residual)
+	}
+	if sumWeights(thresholds) > maxResidual {
+		return nil
+	}
+	return t.mergeHeads(thresholds)
+}
+
+// divideResidual returns a threshold per part. They add up to about two thirds of maxResidual, and never to more than all of it.
+// The rest removes the keys that only one part lists.
+func (t *Totals) divideResidual(maxResidual uint64) []uint64 {
+	thresholds := make([]uint64, len(t.parts))
+	if len(t.parts) == 1 {
+		return append(thresholds[:0], maxResidual)
+	}
+	// A part of weight n lists about n/threshold keys, and square roots minimize the sum of those.
+	getShare := func(part *totalsPart) uint64 { return uint64(math.Sqrt(float64(part.estimate.weight))) + 1 }
+	totalShare, remaining := uint64(0), maxResidual
+	for _, part := range t.parts {
+		totalShare += getShare(part)
+	}
+	for index, part := range t.parts {
+		high, low := bits.Mul64(maxResidual-maxResidual/3, getShare(part))
+		threshold, remainder := bits.Div64(high, low, totalShare)
+		// Rounding up matters most for a share of 1, which skips all the keys that occur once.
+		if remainder > totalShare/2 {
+			threshold++
+		}
+		thresholds[index] = min(threshold, remaining)
+		remaining -= thresholds[index]
+	}
+	return thresholds
+}
+
+// ScanBounds implements topk.Source.
+func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
+	t.lock()
+	defer t.unlock()
+	ranges = widenRanges(ranges, t.hasher)
+	emit := func(entries []topk.Entry) {
+		for index := 0; t.hasher.DroppedBits > 0 && index < len(entries); index++ {
+			entries[index].Hash &^= 1<<t.hasher.DroppedBits - 1
+		}
+		if len(entries) > 0 {
+			visit(entries)
+		}
+	}
+	var leaders *boundList
+	if residual > 0 || t.leaders != nil && t.leaders.residual == 0 {
+		leaders = t.maybeListAbove(residual)
+	}
+	switch {
+	case leaders != nil:
+		selected := keyhash.NewRangeSet(ranges)
+		emit(slices.DeleteFunc(slices.Clone(leaders.entries), func(entry topk.Entry) bool {
+			return entry.Weight <= residual || !selected.Contains(entry.Hash)
+		}))
+	case t.prefersWindows(ranges):
+		t.scanWindowBounds(ranges, residual, emit)
+	default:
+		t.lookUpKeys(ranges, func(keys []partKey) { emit(boundKeys(keys, residual)) })
+	}
+}
+
+// widenRanges returns the full-width hashes that hasher truncates into ranges.
+func widenRanges(ranges []keyhash.Range, hasher keyhash.Hasher) []keyhash.Range {
+	if hasher.DroppedBits == 0 {
+		return ranges
+	}
+	lowBits := keyhash.Hash(1)<<hasher.DroppedBits - 1
+	var widened []keyhash.Range
+	for _, hashes := range ranges {
+		if hashes.Start, hashes.End = (hashes.Start+lowBits)&^lowBits, (hashes.End+lowBits)&^lowBits; hashes.Start < hashes.End {
+			widened = append(widened, hashes)
+		}
+	}
+	return widened
+}

@@ -1,0 +1,153 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/query/topk"
+)
+
+// partKey is a hashed keyTotal with the index of its part.
+type partKey struct {
+	keyTotal
+	partIndex int
+}
+
+// partKeyBytes is the memory of a partKey while a list of them is collected and sorted.
+const partKeyBytes = 128
+
+// ScanKeys implements topk.Source.
+func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total topk.Total)) {
+	t.lock()
+	defer t.unlock()
+	var buffer []byte
+	emit := func(keys []partKey) {
+		for _, key := range t.addEqualKeys(keys) {
+			buffer = t.appendKey(buffer[:0], &key)
+			visit(buffer, key.getTotal())
+		}
+	}
+	if ranges = widenRanges(ranges, t.hasher); t.prefersWindows(ranges) {
+		t.scanWindowKeys(ranges, emit)
+	} else {
+		t.lookUpKeys(ranges, emit)
+	}
+}
+
+func (t *Totals) appendKey(buffer []byte, key *partKey) []byte {
+	return t.parts[key.partIndex].key.AppendKey(buffer, key.getCode())
+}
+
+// lookUpKeys passes the keys of all parts in the narrow ranges to visit, in ascending chunks that split no hash.
+func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
+	maxRangeCount := max(int(min(t.layout.maxBytes, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
+	scratch := t.reserveLeaders(min(len(ranges), maxRangeCount) * len(t.parts))
+	defer scratch.Release()
+	for chunk := range slices.Chunk(ranges, maxRangeCount) {
+		selected, byPart := keyhash.NewRangeSet(chunk), make([][]keyTotal, len(t.parts))
+		t.forEach(len(t.parts), func(index int) { byPart[index] = t.parts[index].lookUpKeys(t.ctx, chunk, &selected) })
+		var keys []partKey
+		var order []radix.Item
+		for partIndex, totals := range byPart {
+			for _, total := range totals {
+				order = append(order, radix.Item{Key: uint64(total.digest.GetHash()), Index: uint32(len(keys))})
+				keys = append(keys, partKey{total, partIndex})
+			}
+		}
+		radix.Sort(order, make([]radix.Item, len(order)))
+		sorted := make([]partKey, len(keys))
+		for index, item := range order {
+			sorted[index] = keys[item.Index]
+		}
+		visit(sorted)
+	}
+}
+
+// lookUpKeys returns the matching keys whose hashes lie in ranges, which selected also describes.
+func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (totals []keyTotal) {
+	if p.head.isComplete {
+		p.hashKeys(p.head.totals, 0)
+		for _, total := range p.head.totals {
+			if selected.Contains(total.digest.GetHash()) {
+				totals = append(totals, total)
+			}
+		}
+		return totals
+	}
+	digests := p.key.AppendDigestsInRanges(nil, ranges)
+	keys := make([]keyTotal, len(digests))
+	for index, digest := range digests {
+		keys[index].digest = digest
+	}
+	keys = sortByCode(keys)
+	unknown := keys[:0]
+	for _, key := range keys {
+		if known := p.head.findTotal(key.getCode()); known != nil {
+			totals = append(totals, keyTotal{known.sum, key.digest})
+		} else {
+			unknown = append(unknown, key)
+		}
+	}
+	tester := p.newKeyTester()
+	return append(totals, p.computeTotals(ctx, tester.keepMatches(unknown))...)
+}
+
+// boundKeys returns the hashes of the ascending keys whose weights add up to more than residual.
+// It adds weights, not sums, because the negative sum of one key must not lower the bound of another.
+func boundKeys(keys []partKey, residual uint64) (entries []topk.Entry) {
+	for index := 0; index < len(keys); {
+		entry := topk.Entry{Hash: keys[index].digest.GetHash()}
+		for ; index < len(keys) && keys[index].digest.GetHash() == entry.Hash; index++ {
+			entry.Weight = saturating.Add(entry.Weight, keys[index].getWeight())
+		}
+		if entry.Weight > residual {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// addEqualKeys replaces keys, whose hashes ascend, by one element per distinct key, with its total over all parts.
+// Equal hashes prove nothing, so it compares the keys.
+func (t *Totals) addEqualKeys(keys []partKey) []partKey {
+	var pieces [][]partKey
+	for len(keys) > 0 {
+		end := min(chunkCodes, len(keys))
+		for end < len(keys) && keys[end].digest.GetHash() == keys[end-1].digest.GetHash() {
+			end++
+		}
+		pieces, keys = append(pieces, keys[:end]), keys[end:]
+	}
+	t.forEach(len(pieces), func(index int) { pieces[index] = t.addEqualKeysInPiece(pieces[index]) })
+	return slices.Concat(pieces...)
+}
+
+func (t *Totals) addEqualKeysInPiece(keys []partKey) []partKey {
+	var firstKey, otherKey []byte
+	distinct := keys[:0]
+	for len(keys) > 0 {
+		first, end := keys[0], 1
+		for index := 1; index < len(keys) && keys[index].digest.GetHash() == first.digest.GetHash(); index++ {
+			if index == 1 {
+				firstKey = t.appendKey(firstKey[:0], &first)
+			}
+			if otherKey = t.appendKey(otherKey[:0], &keys[index]); bytes.Equal(firstKey, otherKey) {
+				first.addTotal(&keys[index].keyTotal)
+				// The keys that differ move behind the consumed ones.
+				keys[index], end = keys[end], end+1
+			}
+		}
+		distinct, keys = append(distinct, first), keys[end:]
+	}
+	return distinct
+}
+
+func (k *keyTotal) addTotal(other *keyTotal) {
+	if total := k.getTotal().Add(other.getTotal()); total.Valid {
+		k.sum = total.Sum
+	}
+}

@@ -1,0 +1,247 @@
+package scan
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// A segment stores no order by hash. For the rounds that read all keys in slices of the hash space,
+// one pass therefore counts and hashes every key, and distributes the results to partitions by hash.
+// If they do not all fit in memory, each pass keeps one window of adjacent partitions.
+
+// windowLayout divides the hash space. The fields other than maxBytes are set by the first pass.
+type windowLayout struct {
+	// maxBytes limits the windows that are in memory together.
+	maxBytes int64
+	// A partition is the hashes that agree above partitionShift, and a window those that agree above windowShift.
+	partitionShift, windowShift uint8
+	// sumShift is the position of the sum in an entry's payload.
+	sumShift  uint8
+	blockSize int
+}
+
+const (
+	windowEntryBytes = 12
+	// partitionKeys entries and their sorted copy fit the second-level cache.
+	partitionKeys = 1 << 14
+	// maxWindowCount windows stay in memory, because the concurrent requests of one round may lie on both sides of a boundary.
+	maxWindowCount = 2
+	codeBits       = 24
+)
+
+// windowEntry is one key of one part. Its partition implies the high bits of the hash. The payload is
+//
+//	| sum, signed | part index | code: 24 bits |
+//
+// The two smallest values of the sum's field stand for NULL, and for a sum that is in windowWriter.largeSums.
+type windowEntry struct {
+	lowHash, lowPayload, highPayload uint32
+}
+
+func (e windowEntry) getPayload() uint64 { return uint64(e.highPayload)<<32 | uint64(e.lowPayload) }
+
+func (l *windowLayout) getNullMark() int64 { return math.MinInt64 >> l.sumShift }
+
+func (l *windowLayout) plan(keyCount, partCount int) {
+	const minPartitionBits, maxPartitionBits = keyhash.Bits - 32, 20
+	partitionBits := min(max(bits.Len(uint(keyCount/partitionKeys)), minPartitionBits), maxPartitionBits)
+	// The margin covers blocks that are not full.
+	windowBits, totalBytes := 0, int64(keyCount+keyCount/8)*windowEntryBytes
+	if totalBytes > l.maxBytes {
+		windowBits = min(bits.Len64(uint64(totalBytes*maxWindowCount/max(l.maxBytes, 1))), partitionBits)
+	}
+	l.partitionShift, l.windowShift = uint8(keyhash.Bits-partitionBits), uint8(keyhash.Bits-windowBits)
+	l.sumShift = uint8(codeBits + bits.Len(uint(partCount)))
+	l.blockSize = min(max(keyCount>>partitionBits/16, 8), 256)
+}
+
+// hashWindow is the matching keys of all parts whose hashes lie in one range. It does not change once it is built.
+type hashWindow struct {
+	layout *windowLayout
+	hashes keyhash.Range
+	// Each goroutine of the pass has filled a writer of its own.
+	writers []*windowWriter
+	memory  *memory.Reservation
+	// largeSums maps the low bits of a payload to its sum.
+	largeSums map[uint64]value.Int128
+}
+
+// windowWriter holds a list of blocks per partition, which are cut from pooled slabs.
+type windowWriter struct {
+	window *hashWindow
+	// open has the last block of each partition, and full the others.
+	open      [][]windowEntry
+	full      [][][]windowEntry
+	slabs     [][]windowEntry
+	free      []windowEntry
+	largeSums map[uint64]value.Int128
+}
+
+// windowTask is the keys that one goroutine hashes at a time.
+type windowTask struct {
+	partIndex int
+	codes     bitpack.Range
+}
+
+// listWindowTasks splits the parts whose counts are stored. Any other part counts its rows in one scan.
+func (t *Totals) listWindowTasks() (tasks []windowTask) {
+	const taskCodes = 1 << 18
+	for index, part := range t.parts {
+		all, size := part.getAllCodes(), uint32(segment.MaxRows)
+		if part.hasStoredCounts() && !part.head.isComplete {
+			size = taskCodes
+		}
+		for start := uint32(0); start <= all.Max; start += size {
+			tasks = append(tasks, windowTask{index, bitpack.Range{Min: start, Max: min(start+size-1, all.Max)}})
+		}
+	}
+	return tasks
+}
+
+func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
+	window := &hashWindow{layout: &t.layout, hashes: hashes, memory: t.cacheMemory.NewSibling("the query's keys in hash order")}
+	isBuilt := false
+	defer func() {
+		if !isBuilt {
+			window.release()
+		}
+	}()
+	var mu sync.Mutex
+	idle, tasks := make(chan *windowWriter, t.parallelism), t.listWindowTasks()
+	t.forEach(len(tasks), func(index int) {
+		var writer *windowWriter
+		select {
+		case writer = <-idle:
+		default:
+			count := (hashes.End - hashes.Start) >> t.layout.partitionShift
+			writer = &windowWriter{window: window, open: make([][]windowEntry, count), full: make([][][]windowEntry, count)}
+			mu.Lock()
+			window.writers = append(window.writers, writer)
+			mu.Unlock()
+		}
+		task := tasks[index]
+		t.parts[task.partIndex].scanHashedKeys(t.ctx, task.codes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
+		idle <- writer
+	})
+	window.largeSums = map[uint64]value.Int128{}
+	for _, writer := range window.writers {
+		for reference, sum := range writer.largeSums {
+			window.largeSums[reference] = sum
+		}
+		writer.largeSums = nil
+	}
+	isBuilt = true
+	return window
+}
+
+// scanHashedKeys passes all matching keys in codes to visit, with their hashes.
+func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, visit func([]keyTotal)) {
+	if p.head.isComplete {
+		p.hashKeys(p.head.totals, 0)
+		visit(p.head.totals)
+		return
+	}
+	tester, reader := p.newKeyTester(), p.key.NewDigestReader()
+	var digests []segment.Digest
+	p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) {
+		if totals = tester.keepMatches(totals); len(totals) == 0 {
+			return
+		}
+		// Numbers in sequence decode this many times faster than single ones.
+		const sequenceSpeedup = 4
+		first, end := int(totals[0].getCode()), int(totals[len(totals)-1].getCode())+1
+		if end-first == len(totals) || !p.key.IsText() && end-first <= sequenceSpeedup*len(totals) {
+			digests = reader.AppendDigests(digests[:0], first, end)
+			for index := range totals {
+				totals[index].digest = digests[int(totals[index].getCode())-first]
+			}
+		} else {
+			for index := range totals {
+				totals[index].digest = reader.ReadDigest(totals[index].getCode())
+			}
+		}
+		visit(totals)
+	})
+}
+
+func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyTotal) {
+	layout, hashes, open := w.window.layout, w.window.hashes, w.open
+	nullMark := layout.getNullMark()
+	for index := range totals {
+		total := &totals[index]
+		hash := total.digest.GetHash()
+		partition := uint64(hash-hashes.Start) >> (layout.partitionShift & 63)
+		if partition >= uint64(len(open)) {
+			continue
+		}
+		reference, sum := uint64(partIndex)<<codeBits|uint64(total.getCode()), int64(total.sum.Low)
+		if total.sum.High != sum>>63 || sum <= nullMark+1 || sum > ^nullMark {
+			sum = w.markSum(ctx, reference, total.sum)
+		}
+		if len(open[partition]) == cap(open[partition]) {
+			w.addBlock(ctx, int(partition))
+		}
+		payload := uint64(sum)<<(layout.sumShift&63) | reference
+		open[partition] = append(open[partition], windowEntry{uint32(hash), uint32(payload), uint32(payload >> 32)})
+	}
+}
+
+// markSum returns what stands for a sum that does not fit a payload.
+func (w *windowWriter) markSum(ctx context.Context, reference uint64, sum value.Int128) int64 {
+	if sum == nullSum {
+		return w.window.layout.getNullMark()
+	}
+	const mapElementBytes = 96
+	if w.largeSums == nil {
+		w.largeSums = map[uint64]value.Int128{}
+	}
+	if len(w.largeSums)%chunkCodes == 0 {
+		segment.RaiseReadError(w.window.memory.Grow(ctx, chunkCodes*mapElementBytes))
+	}
+	w.largeSums[reference] = sum
+	return w.window.layout.getNullMark() + 1
+}
+
+func (w *windowWriter) addBlock(ctx context.Context, partition int) {
+	const slabBlocks = 256
+	size := w.window.layout.blockSize
+	if len(w.free) < size {
+		segment.RaiseReadError(w.window.memory.Grow(ctx, int64(getBufferBytes(slabBlocks*size*windowEntryBytes))))
+		slab := getBuffer[windowEntry](slabBlocks * size)
+		w.slabs, w.free = append(w.slabs, slab), slab[:cap(slab)]
+	}
+	if block := w.open[partition]; len(block) > 0 {
+		w.full[partition] = append(w.full[partition], block)
+	}
+	w.open[partition], w.free = w.free[:0:size], w.free[size:]
+}
+
+// decodeSum returns the sum of a payload, as keyTotal has it.
+func (w *hashWindow) decodeSum(payload uint64) value.Int128 {
+	switch sum := int64(payload) >> w.layout.sumShift; sum {
+	case w.layout.getNullMark():
+		return nullSum
+	case w.layout.getNullMark() + 1:
+		return w.largeSums[payload&(1<<w.layout.sumShift-1)]
+	default:
+		return value.NewInt128(sum)
+	}
+}
+
+func (w *hashWindow) release() {
+	for _, writer := range w.writers {
+		for _, slab := range writer.slabs {
+			putBuffer(slab)
+		}
+	}
+	w.writers = nil
+	w.memory.Release()
+}
