@@ -115,20 +115,12 @@ func (d *benchmarkData) runTopK(b *testing.B, input Input, weight plan.Column, l
 	totals, err := NewTotals(b.Context(), input, d.getColumn(workload.KeyColumn), weight)
 	require.NoError(b, err)
 	defer totals.Close()
-	var key []byte
-	readKeys := func(entries []topk.Entry) {
-		for _, entry := range entries {
-			key = totals.AppendKey(key[:0], entry)
-		}
+	residual := totals.FindResidual(limit, 1+limit/16)
+	totals.ScanBounds(allHashes, residual, func([]topk.Entry) {})
+	if candidates != nil {
+		totals.ScanBounds(allHashes, max(residual/4, 1), func([]topk.Entry) {})
+		totals.ScanKeys(candidates, func([]byte, topk.Total) {})
 	}
-	minWeight := totals.FindMinWeight(limit)
-	if candidates == nil {
-		totals.ScanEntries(allHashes, minWeight, readKeys)
-		return
-	}
-	totals.ScanBounds(allHashes, minWeight, func([]topk.Entry) {})
-	totals.ScanBounds(allHashes, max(minWeight/4, 2), func([]topk.Entry) {})
-	totals.ScanEntries(candidates, 0, readKeys)
 }
 
 // listCandidates returns the hashes of the top keys of task 0.
@@ -136,7 +128,7 @@ func (d *benchmarkData) listCandidates(b *testing.B) (candidates []keyhash.Range
 	totals, err := NewTotals(b.Context(), Input{Slices: d.tasks[0]}, d.getColumn(workload.KeyColumn), plan.Column{})
 	require.NoError(b, err)
 	defer totals.Close()
-	totals.ScanEntries(allHashes, totals.FindMinWeight(*candidateCount), func(entries []topk.Entry) {
+	totals.ScanBounds(allHashes, totals.FindResidual(*candidateCount, 0), func(entries []topk.Entry) {
 		for _, entry := range entries {
 			candidates = append(candidates, keyhash.Range{Start: entry.Hash, End: entry.Hash + 1})
 		}
@@ -164,7 +156,7 @@ func (d *benchmarkData) runModeOfSize(b *testing.B, input Input) {
 	totals, err := NewTotals(b.Context(), input, d.getColumn(workload.ValueColumn), plan.Column{})
 	require.NoError(b, err)
 	defer totals.Close()
-	totals.ScanEntries(allHashes, totals.FindMinWeight(33), func([]topk.Entry) {})
+	totals.ScanBounds(allHashes, totals.FindResidual(33, 1), func([]topk.Entry) {})
 }
 
 // runGroupByKey skips the filters that leave too many groups.
@@ -251,7 +243,7 @@ func BenchmarkUniformScan(b *testing.B) {
 				require.NoError(b, err)
 				defer totals.Close()
 				for _, ranges := range calls {
-					totals.ScanBounds(ranges, 1, func([]topk.Entry) {})
+					totals.ScanBounds(ranges, 0, func([]topk.Entry) {})
 				}
 			})
 		})

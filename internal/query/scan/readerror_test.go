@@ -57,15 +57,10 @@ func runAllOperators(t *testing.T, input Input) (results []any, failureCount int
 	defer values.Close()
 	for _, call := range []func() (any, error){
 		func() (any, error) {
-			totalsByKey := map[string]topk.Total{}
-			totals.FindMinWeight(20)
-			totals.ScanEntries(allHashes, 5000, func(entries []topk.Entry) {
-				for _, entry := range entries {
-					totalsByKey[string(totals.AppendKey(nil, entry))] = totals.GetTotal(entry)
-				}
-			})
-			return totalsByKey, nil
+			return listKeys(totals, listLeaderRanges(totals, 20)), nil
 		},
+		func() (any, error) { return listKeys(totals, allHashes), nil },
+		func() (any, error) { return listFirstKeys(totals, topk.Page{Size: 5}), nil },
 		func() (any, error) {
 			return values.CountAround([]value.Key{value.NewIntKey(100), value.NewIntKey(900)}), nil
 		},

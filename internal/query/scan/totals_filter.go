@@ -65,59 +65,55 @@ func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
 	return slices.DeleteFunc(totals, func(total keyTotal) bool { return !t.matchKey(total.getCode()) })
 }
 
-// lazyRows is the rows of one slice that satisfy a filter. It tests only the blocks that a caller needs, and each once.
+// lazyRows is the rows of one slice that satisfy a filter. It tests only the blocks that a caller needs, and keeps the results.
 type lazyRows struct {
-	segment   *segment.Segment
-	condition condition
+	segment *segment.Segment
+	filter  *rowFilter
 	// minCount and maxCount bound the number of rows.
 	minCount, maxCount int
-	// all is set once every block has been tested.
-	all *selection
+	// matching and rejected are nil until they are needed.
+	matching, rejected *selection
 	// bitmap has a bit per row of the segment, which is valid if its block is in testedBlocks.
 	bitmap, testedBlocks bitpack.Set
 	// cacheBytes is what the fields above hold.
 	cacheBytes int
 }
 
-func newLazyRows(ctx context.Context, slice segment.Slice, filter *plan.Predicate) lazyRows {
-	recordCount := int(slice.CountRecords())
-	conditions := []condition{{matcher: batchMatcher{slice}, minRows: recordCount, maxRows: recordCount}}
-	if filter != nil {
-		conditions = append(conditions, compilePredicate(ctx, slice.Segment, filter))
-	}
-	segment.RaiseReadError(ctx.Err())
-	compiled := newConjunction(conditions, slice.Segment.CountRows())
-	return lazyRows{segment: slice.Segment, condition: compiled, minCount: compiled.minRows, maxCount: compiled.maxRows}
+func newLazyRows(slice segment.Slice, predicate *plan.Predicate) lazyRows {
+	filter := compileFilter(slice, predicate)
+	return lazyRows{segment: slice.Segment, filter: filter, minCount: filter.minRows, maxCount: filter.maxRows}
 }
 
 // isComplete reports whether every row of the segment is known to match.
 func (r *lazyRows) isComplete() bool { return r.minCount == r.segment.CountRows() }
 
-// refine returns the matching subset of candidates, which it releases.
-func (r *lazyRows) refine(ctx context.Context, candidates *selection) *selection {
-	matches := r.condition.refine(ctx, candidates)
-	candidates.release()
-	segment.RaiseReadError(ctx.Err())
-	return matches
+// selectMatching returns all matching rows. They stay with r.
+func (r *lazyRows) selectMatching(ctx context.Context) *selection {
+	if r.matching == nil {
+		rows := r.filter.selectRows(ctx)
+		segment.RaiseReadError(ctx.Err())
+		r.matching, r.minCount, r.maxCount = rows, rows.rowCount, rows.rowCount
+		r.cacheBytes += countBytes(rows.spans)
+	}
+	return r.matching
 }
 
-// selectAll returns all matching rows. They stay with r.
-func (r *lazyRows) selectAll(ctx context.Context) *selection {
-	if r.all == nil {
-		r.all = r.refine(ctx, selectAllRows(r.segment))
-		r.all.shrinkBuffer()
-		r.minCount, r.maxCount = r.all.rowCount, r.all.rowCount
-		r.cacheBytes += countBytes(r.all.spans)
+// selectRejected returns all other rows of the segment. They stay with r.
+func (r *lazyRows) selectRejected(ctx context.Context) *selection {
+	if r.rejected == nil {
+		rows := r.filter.selectRejectedRows(ctx)
+		segment.RaiseReadError(ctx.Err())
+		r.rejected, r.minCount, r.maxCount = rows, r.segment.CountRows()-rows.rowCount, r.segment.CountRows()-rows.rowCount
+		r.cacheBytes += countBytes(rows.spans)
 	}
-	return r.all
+	return r.rejected
 }
 
 // selectRanges returns a bitmap of the matching rows that is valid within ranges, which may be in any order.
 func (r *lazyRows) selectRanges(ctx context.Context, ranges []segment.RowRange) bitpack.Set {
-	blockCount := bitpack.CountBlocks(r.segment.CountRows())
 	if r.bitmap == nil {
 		wordCount := bitpack.CountSetWords(r.segment.CountRows())
-		r.bitmap, r.testedBlocks = getBuffer[uint64](wordCount)[:wordCount], make(bitpack.Set, blockCount/64+1)
+		r.bitmap, r.testedBlocks = getBuffer[uint64](wordCount)[:wordCount], make(bitpack.Set, r.segment.CountPages())
 		r.cacheBytes += countBytes(r.bitmap)
 	}
 	blocks := make(bitpack.Set, len(r.testedBlocks))
@@ -135,25 +131,37 @@ func (r *lazyRows) selectRanges(ctx context.Context, ranges []segment.RowRange) 
 	return r.bitmap
 }
 
+// testBlocks sets the bitmap of blocks, which has one word per page.
 func (r *lazyRows) testBlocks(ctx context.Context, blocks bitpack.Set) {
-	candidates := &selection{segment: r.segment}
-	for block := range blocks.ScanValues() {
-		*getBlockMask(r.bitmap, block) = bitpack.Mask{}
-		if r.all == nil {
-			mask := bitpack.NewMask(r.segment.CountRows() - block*bitpack.BlockSize)
-			candidates.addBlocks(block, block+1, &mask)
+	var pageIndexes []int
+	for pageIndex, word := range blocks {
+		if word != 0 && r.filter.classifyPage(pageIndex) != matchesNone {
+			pageIndexes = append(pageIndexes, pageIndex)
 		}
 	}
-	matches := r.all
-	if matches == nil {
-		matches = r.refine(ctx, candidates)
-		defer matches.release()
-	}
-	for block, mask := range matches.scanBlocks() {
-		*getBlockMask(r.bitmap, block) = *mask
-	}
-	for word := range blocks {
-		r.testedBlocks[word] |= blocks[word]
+	r.filter.prefetchPages(pageIndexes)
+	buffer := getBuffer[bitpack.Mask](segment.PageBlocks)
+	defer putBuffer(buffer)
+	for pageIndex, word := range blocks {
+		if word == 0 {
+			continue
+		}
+		yield(ctx)
+		masks, firstBlock := appendFullMasks(buffer, r.segment, pageIndex), pageIndex*segment.PageBlocks
+		for block := range masks {
+			if word>>block&1 == 0 {
+				masks[block] = bitpack.Mask{}
+			}
+		}
+		if r.filter.classifyPage(pageIndex) == matchesNone {
+			clear(masks)
+		} else {
+			r.filter.matchBlocks(firstBlock, masks)
+		}
+		for block := range blocks[pageIndex : pageIndex+1].ScanValues() {
+			*getBlockMask(r.bitmap, firstBlock+block) = masks[block]
+		}
+		r.testedBlocks[pageIndex] |= word
 	}
 }
 
@@ -163,7 +171,8 @@ func getBlockMask(rows bitpack.Set, block int) *bitpack.Mask {
 
 // release recycles what r has found out, which a later call then computes again.
 func (r *lazyRows) release() {
-	r.all.release()
+	r.matching.release()
+	r.rejected.release()
 	putBuffer(r.bitmap)
-	r.all, r.bitmap, r.testedBlocks, r.cacheBytes = nil, nil, nil, 0
+	r.matching, r.rejected, r.bitmap, r.testedBlocks, r.cacheBytes = nil, nil, nil, nil, 0
 }

@@ -121,11 +121,10 @@ func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []ke
 	for index := range keys {
 		subset.Add(keys[index].getCode())
 	}
-	rows, codes := p.rows.selectAll(ctx), bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()}
+	codes := bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()}
 	var totals []keyTotal
-	if unselected := p.maybeInvertRows(rows); unselected != nil {
-		defer unselected.release()
-		p.countRows(ctx, unselected, codes, subset, func(cells *counters) {
+	if p.prefersSubtraction() {
+		p.countRows(ctx, p.rows.selectRejected(ctx), codes, subset, func(cells *counters) {
 			for _, key := range clipTotals(keys, cells.codes) {
 				if count := p.key.CountRows(key.getCode()) - int(cells.getCount(key.getCode())); count > 0 {
 					totals = append(totals, keyTotal{value.Int128{Low: uint64(count)}, key.digest})
@@ -135,7 +134,7 @@ func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []ke
 		})
 		return totals
 	}
-	p.countRows(ctx, rows, codes, subset, func(cells *counters) {
+	p.countRows(ctx, p.rows.selectMatching(ctx), codes, subset, func(cells *counters) {
 		cells.drain(new(uint64), func(chunk []keyTotal) {
 			for _, total := range chunk {
 				for keys[0].getCode() != total.getCode() {

@@ -58,9 +58,9 @@ type keyList struct {
 
 var emptyKeyList = keyList{residual: math.MaxUint64}
 
-func newTotalsPart(ctx context.Context, slice segment.Slice, query *totalsQuery) *totalsPart {
+func newTotalsPart(slice segment.Slice, query *totalsQuery) *totalsPart {
 	source := slice.Segment
-	p := &totalsPart{query: query, rows: newLazyRows(ctx, slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
+	p := &totalsPart{query: query, rows: newLazyRows(slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
 	if query.weight.ID != 0 {
 		p.weight = source.GetColumn(query.weight.ID)
 	}
@@ -104,10 +104,12 @@ func (p *totalsPart) summarizeNulls(ctx context.Context) (summary topk.Summary) 
 		p.key.Codes.Match(block, p.key.GetNullRange(), &mask)
 		nulls.addBlocks(block, block+1, &mask)
 	}
-	nulls = p.rows.refine(ctx, nulls)
-	defer nulls.release()
-	summary.NullKeyRecordCount = uint64(nulls.rowCount)
-	p.countRows(ctx, nulls, p.key.GetNullRange(), nil, func(cells *counters) {
+	matches := p.rows.filter.refine(ctx, nulls)
+	defer matches.release()
+	nulls.release()
+	segment.RaiseReadError(ctx.Err())
+	summary.NullKeyRecordCount = uint64(matches.rowCount)
+	p.countRows(ctx, matches, p.key.GetNullRange(), nil, func(cells *counters) {
 		cells.drain(new(uint64), func(totals []keyTotal) { summary.NullKeyTotal = totals[0].getTotal() })
 	})
 	return summary

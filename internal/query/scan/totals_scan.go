@@ -20,24 +20,19 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		p.scanStoredCounts(ctx, codes, nil, minWeight, visit)
 		return
 	}
-	rows := p.rows.selectAll(ctx)
-	if unselected := p.maybeInvertRows(rows); unselected != nil {
-		defer unselected.release()
-		p.countRows(ctx, unselected, codes, nil, func(cells *counters) {
+	if p.prefersSubtraction() {
+		p.countRows(ctx, p.rows.selectRejected(ctx), codes, nil, func(cells *counters) {
 			p.scanStoredCounts(ctx, cells.codes, cells, minWeight, visit)
 			cells.clearCounts()
 		})
-	} else if rows.rowCount > 0 {
+	} else if rows := p.rows.selectMatching(ctx); rows.rowCount > 0 {
 		p.countRows(ctx, rows, codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })
 	}
 }
 
-// maybeInvertRows returns the unselected rows if subtracting them from the stored counts is cheaper, and otherwise nil.
-func (p *totalsPart) maybeInvertRows(rows *selection) *selection {
-	if p.weight != nil {
-		return nil
-	}
-	return rows.maybeInvert()
+// prefersSubtraction reports whether it is cheaper to count the rejected rows, and subtract them from the stored counts.
+func (p *totalsPart) prefersSubtraction() bool {
+	return p.weight == nil && p.rows.minCount > p.rows.segment.CountRows()/2
 }
 
 // scanStoredCounts is scanTotals for the dictionary's counts, less those of unselected unless that is nil.
@@ -126,7 +121,7 @@ func (p *totalsPart) improveEstimate(ctx context.Context, leaders *keyList) {
 // sampleMatchShare estimates the share of the selected rows whose keys match the patterns.
 func (p *totalsPart) sampleMatchShare(ctx context.Context) float64 {
 	const minStride, maxSampleSize = 256, 512
-	rows, tester := p.rows.selectAll(ctx), p.newKeyTester()
+	rows, tester := p.rows.selectMatching(ctx), p.newKeyTester()
 	stride := max(rows.rowCount/maxSampleSize, minStride)
 	next, sampleSize, matchCount := stride/2, 1, 1
 	for block, mask := range rows.scanBlocks() {

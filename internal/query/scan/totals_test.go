@@ -16,6 +16,8 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -33,6 +35,8 @@ type referenceTotals struct {
 	summary topk.Summary
 	totals  map[value.Key]topk.Total
 	hashes  map[value.Key]keyhash.Hash
+
+	hasNegativeWeights bool
 }
 
 func newReferenceTotals(c scanCase, key, weight plan.Column) *referenceTotals {
@@ -42,6 +46,7 @@ func newReferenceTotals(c scanCase, key, weight plan.Column) *referenceTotals {
 		if weight.ID != 0 {
 			addend = row[weight.ID-1]
 		}
+		reference.hasNegativeWeights = reference.hasNegativeWeights || addend.Valid && addend.Key.Int() < 0
 		addRow := func(total topk.Total) topk.Total {
 			if !addend.Valid {
 				return total
@@ -54,7 +59,6 @@ func newReferenceTotals(c scanCase, key, weight plan.Column) *referenceTotals {
 			reference.summary.NullKeyTotal = addRow(reference.summary.NullKeyTotal)
 			continue
 		}
-		reference.summary.RecordCount++
 		reference.totals[cell.Key] = addRow(reference.totals[cell.Key])
 		if key.Type == value.Text {
 			reference.hashes[cell.Key] = c.input.Hasher.HashText([]byte(cell.Key))
@@ -65,47 +69,107 @@ func newReferenceTotals(c scanCase, key, weight plan.Column) *referenceTotals {
 	return reference
 }
 
-func (r *referenceTotals) listTotals(ranges []keyhash.Range, minWeight uint64) map[value.Key]topk.Total {
-	matching := map[value.Key]topk.Total{}
-	for key, total := range r.totals {
-		hash := r.hashes[key]
-		if total.Sum.Clamp() >= minWeight && slices.ContainsFunc(ranges, func(r keyhash.Range) bool { return r.Start <= hash && hash < r.End }) {
-			matching[key] = total
+func listKeys(totals *Totals, ranges []keyhash.Range) map[value.Key]topk.Total {
+	listed := map[value.Key]topk.Total{}
+	totals.ScanKeys(ranges, func(key []byte, total topk.Total) {
+		if _, isRepeated := listed[value.Key(key)]; isRepeated {
+			panic(fmt.Sprintf("key %q is listed twice", key))
 		}
-	}
-	return matching
+		listed[value.Key(key)] = total
+	})
+	return listed
 }
 
-// checkScan may run on any goroutine.
-func (r *referenceTotals) checkScan(t *testing.T, totals *Totals, ranges []keyhash.Range, minWeight uint64) {
-	var entries []topk.Entry
-	totals.ScanEntries(ranges, minWeight, func(chunk []topk.Entry) { entries = append(entries, chunk...) })
-	actual := map[value.Key]topk.Total{}
-	for index, entry := range entries {
-		key, total := value.Key(totals.AppendKey(nil, entry)), totals.GetTotal(entry)
-		actual[key] = total
-		if entry.Hash != r.hashes[key] || entry.Weight != total.Sum.Clamp() || entry.Hash < entries[max(index-1, 0)].Hash {
-			t.Errorf("entry %d, %+v, is out of order or does not match key %q with total %v", index, entry, key, total)
+func listLeaderRanges(totals *Totals, limit int) (ranges []keyhash.Range) {
+	totals.ScanBounds(allHashes, totals.FindResidual(limit, 0), func(entries []topk.Entry) {
+		for _, entry := range entries {
+			ranges = append(ranges, keyhash.Range{Start: entry.Hash, End: entry.Hash + 1})
+		}
+	})
+	return slices.Compact(ranges)
+}
+
+func listFirstKeys(totals *Totals, page topk.Page) (groups []topk.Group) {
+	totals.ScanFirstKeys(page, func(key []byte, total topk.Total) {
+		groups = append(groups, topk.Group{Key: value.New(value.Key(key)), Total: total})
+	})
+	return groups
+}
+
+// checkKeys and the other checks may run on any goroutine.
+func (r *referenceTotals) checkKeys(t *testing.T, totals *Totals, ranges []keyhash.Range) {
+	expected := maps.Clone(r.totals)
+	maps.DeleteFunc(expected, func(key value.Key, _ topk.Total) bool { return !keyhash.IsInRanges(ranges, r.hashes[key]) })
+	actual := listKeys(totals, ranges)
+	assert.True(t, maps.Equal(expected, actual), "expected %d keys, found %d", len(expected), len(actual))
+}
+
+// checkBounds returns the number of entries.
+func (r *referenceTotals) checkBounds(t *testing.T, totals *Totals, ranges []keyhash.Range, residual uint64) (entryCount int) {
+	bounds, previous := map[keyhash.Hash]uint64{}, keyhash.Hash(0)
+	totals.ScanBounds(ranges, residual, func(entries []topk.Entry) {
+		for _, entry := range entries {
+			if entry.Hash < previous || entry.Weight <= residual || !keyhash.IsInRanges(ranges, entry.Hash) {
+				t.Errorf("entry %+v is out of order, outside the ranges, or not above the residual %d", entry, residual)
+			}
+			bounds[entry.Hash], previous, entryCount = max(bounds[entry.Hash], entry.Weight), entry.Hash, entryCount+1
+		}
+	})
+	sums := map[keyhash.Hash]uint64{}
+	for key, total := range r.totals {
+		hash := r.hashes[key]
+		sums[hash] = saturating.Add(sums[hash], total.Sum.Clamp())
+		if keyhash.IsInRanges(ranges, hash) && total.Sum.Clamp() > max(bounds[hash], residual) {
+			t.Errorf("key %q has the total %v, above its bound %d and the residual %d", key, total, bounds[hash], residual)
+			return entryCount
+		}
+	}
+	for hash, bound := range bounds {
+		if !r.hasNegativeWeights && bound > saturating.Add(sums[hash], residual) {
+			t.Errorf("the bound %d exceeds the weight %d by more than the residual %d", bound, sums[hash], residual)
+			return entryCount
+		}
+	}
+	return entryCount
+}
+
+func (r *referenceTotals) checkPage(t *testing.T, totals *Totals, page topk.Page) {
+	keys := slices.Sorted(maps.Keys(r.totals))
+	if page.IsDescending {
+		slices.Reverse(keys)
+	}
+	actual := listFirstKeys(totals, page)
+	var expected []topk.Group
+	for _, key := range keys {
+		if !page.After.Valid || key != page.After.Key && (key < page.After.Key) == page.IsDescending {
+			expected = append(expected, topk.Group{Key: value.New(key), Total: r.totals[key]})
+		}
+	}
+	if !page.OnlyNullSums {
+		assert.Equal(t, expected[:min(len(expected), page.Size)], actual, "page %+v", page)
+		return
+	}
+	// Every key with a NULL sum is listed, up to the last key of a full page.
+	for _, group := range expected {
+		index := slices.IndexFunc(actual, func(listed topk.Group) bool { return listed.Key == group.Key })
+		if assert.True(t, group.Total.Valid || index >= 0, "page %+v lacks %q", page, group.Key.Key); index == page.Size-1 {
 			return
 		}
 	}
-	expected := r.listTotals(ranges, minWeight)
-	assert.Equal(t, len(expected), len(entries), "minWeight %d", minWeight)
-	assert.True(t, maps.Equal(expected, actual), "minWeight %d", minWeight)
+}
 
-	bounds := map[keyhash.Hash]uint64{}
-	totals.ScanBounds(ranges, minWeight, func(chunk []topk.Entry) {
-		for _, entry := range chunk {
-			bounds[entry.Hash] = max(bounds[entry.Hash], entry.Weight)
-		}
-	})
-	isUnbounded := func(entry topk.Entry) bool { return bounds[entry.Hash] < entry.Weight }
-	assert.False(t, slices.ContainsFunc(entries, isUnbounded), "minWeight %d", minWeight)
+func (r *referenceTotals) drawPage(c scanCase) topk.Page {
+	page := topk.Page{Size: 1 + c.random.IntN(1<<c.random.IntN(9)), IsDescending: c.random.IntN(2) == 0, OnlyNullSums: c.random.IntN(4) == 0}
+	if keys := slices.Sorted(maps.Keys(r.totals)); len(keys) > 0 && c.random.IntN(2) == 0 {
+		page.After = value.New(keys[c.random.IntN(len(keys))])
+	}
+	return page
 }
 
 // drawRanges returns ranges whose bounds are random, or at or just above the hashes of keys.
 func (r *referenceTotals) drawRanges(c scanCase) []keyhash.Range {
-	bounds := []keyhash.Hash{keyhash.Hash(c.random.Uint64N(1 << keyhash.Bits)), keyhash.All.End}
+	start := keyhash.Hash(c.random.Uint64N(1 << keyhash.Bits))
+	bounds := []keyhash.Hash{start, min(start+1<<c.random.IntN(keyhash.Bits+8), keyhash.All.End)}
 	hashes := slices.Sorted(maps.Values(r.hashes))
 	for range min(len(hashes), c.random.IntN(1<<c.random.IntN(10))) {
 		hash := hashes[c.random.IntN(len(hashes))]
@@ -114,7 +178,9 @@ func (r *referenceTotals) drawRanges(c scanCase) []keyhash.Range {
 	slices.Sort(bounds)
 	var ranges []keyhash.Range
 	for pair := range slices.Chunk(bounds, 2) {
-		ranges = append(ranges, keyhash.Range{Start: pair[0], End: pair[1]})
+		if pair[0] < pair[1] {
+			ranges = append(ranges, keyhash.Range{Start: pair[0], End: pair[1]})
+		}
 	}
 	return ranges
 }
@@ -128,7 +194,14 @@ func TestTotalsEqualNaiveGrouping(t *testing.T) {
 
 func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
 	reference := newReferenceTotals(c, key, weight)
-	totals, err := newTotals(t.Context(), c.input, key, weight, []int{defaultCacheBytes, 8 * len(c.rows)}[c.random.IntN(2)])
+	shareBytes := []int64{1 << 30, 1 << 30, int64(16 * len(c.rows))}[c.random.IntN(3)]
+	if c.random.IntN(4) == 0 {
+		// Caches get no memory beside this reservation.
+		budget := memory.NewBudget(1 << 30)
+		c.input.CacheMemory = budget.NewReservation(memory.Query, "the test")
+		require.NoError(t, c.input.CacheMemory.TryGrow(c.input.CacheMemory.GetMaxBytes()*2/3))
+	}
+	totals, err := newTotals(t.Context(), c.input, key, weight, shareBytes)
 	require.NoError(t, err)
 	defer totals.Close()
 
@@ -136,94 +209,127 @@ func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
 	for _, total := range reference.totals {
 		require.True(t, total.Valid || summary.MayHaveNullSums)
 	}
-	summary.Weight, summary.MayHaveNullSums = 0, false
+	summary.RecordCount, summary.Weight, summary.MayHaveNullSums = 0, 0, false
 	require.Equal(t, reference.summary, summary)
 
 	var scans sync.WaitGroup
 	defer scans.Wait()
-	for _, limit := range []int{1 + c.random.IntN(10), 1 + c.random.IntN(500)} {
-		minWeight, ranges := totals.FindMinWeight(limit), reference.drawRanges(c)
-		if minWeight < math.MaxUint64 {
-			require.LessOrEqual(t, len(reference.listTotals(allHashes, minWeight)), limit)
-		}
-		if len(reference.totals) <= limit {
-			require.EqualValues(t, 1, minWeight)
-		}
-		smallWeight := c.random.Uint64N(6)
-		scans.Go(func() { reference.checkScan(t, totals, allHashes, minWeight) })
-		scans.Go(func() { reference.checkScan(t, totals, ranges, minWeight/2) })
-		scans.Go(func() { reference.checkScan(t, totals, ranges, 0) })
-		scans.Go(func() { reference.checkScan(t, totals, allHashes, smallWeight) })
-		scans.Go(func() { reference.checkScan(t, totals, ranges[len(ranges)-1:], 1) })
+	if c.random.IntN(2) == 0 {
+		reference.checkKeys(t, totals, reference.drawRanges(c))
 	}
+	for _, limit := range []int{1 + c.random.IntN(10), 1 + c.random.IntN(500)} {
+		residual, ranges := totals.FindResidual(limit, c.random.IntN(limit+1)), reference.drawRanges(c)
+		require.LessOrEqual(t, reference.checkBounds(t, totals, allHashes, residual), limit)
+		reference.checkKeys(t, totals, ranges)
+		reference.checkBounds(t, totals, ranges, residual/2)
+		smallWeight, page := c.random.Uint64N(6), reference.drawPage(c)
+		scans.Go(func() { reference.checkBounds(t, totals, ranges, 0) })
+		scans.Go(func() { reference.checkBounds(t, totals, allHashes, smallWeight) })
+		scans.Go(func() { reference.checkPage(t, totals, page) })
+		scans.Wait()
+	}
+	reference.checkKeys(t, totals, allHashes)
 }
 
-// These tasks have several large segments, positive sizes with a long tail, and a filter on the key.
+// The columns of generateRequestLog.
+var (
+	logURL, logClient    = plan.Column{ID: 1, Type: value.Text}, plan.Column{ID: 2, Type: value.Bigint}
+	logSize, logCustomer = plan.Column{ID: 3, Type: value.Bigint}, plan.Column{ID: 4, Type: value.Bigint}
+	logTime              = plan.Column{ID: 5, Type: value.Timestamp}
+)
+
+// generateRequestLog returns skewed URLs, some of which customers share, and times of which some are late.
+// Each size is drawn by drawSize, and is NULL if that returns false.
+func generateRequestLog(random *rand.Rand, rowCount, startTime int, drawSize func(url int64) (int64, bool)) *batch.Batch {
+	source := &batch.Batch{RowCount: rowCount}
+	for _, column := range []plan.Column{logURL, logClient, logSize, logCustomer, logTime} {
+		source.Vectors = append(source.Vectors, batch.Vector{Column: column.ID, Type: column.Type})
+	}
+	for row := range rowCount {
+		url, time := int64(math.Pow(20_000, random.Float64())), int64(startTime+row)
+		customer := url % 13
+		if url%5 == 0 {
+			customer = random.Int64N(13)
+		}
+		if random.IntN(100) == 0 {
+			time = random.Int64N(time + 1)
+		}
+		source.Vectors[0].AppendText(fmt.Append(nil, url))
+		source.Vectors[1].AppendNumber(int64(keyhash.Mix(int64(math.Pow(50_000, random.Float64())))))
+		if size, isValid := drawSize(url); isValid {
+			source.Vectors[2].AppendNumber(size)
+		} else {
+			source.Vectors[2].AppendNull()
+		}
+		source.Vectors[3].AppendNumber(customer)
+		source.Vectors[4].AppendNumber(time)
+	}
+	return source
+}
+
+// drawRequestLog returns segments that are large enough for directories, in any row order, and a part of their batches.
+func drawRequestLog(t *testing.T, random *rand.Rand) (c scanCase) {
+	c.random, c.input.Parallelism = random, random.IntN(3)
+	lowSize, nullShare := []int64{0, 0, 0, -300, math.MaxInt64 - 1e6}[random.IntN(5)], []float64{0, 0, 0.3}[random.IntN(3)]
+	drawSize := func(url int64) (int64, bool) {
+		return lowSize + int64(math.Pow(1e5, float64(keyhash.Mix(url)%100)/100)*random.Float64()), random.Float64() >= nullShare
+	}
+	for index := range 1 + random.IntN(3) {
+		batches := []*batch.Batch{
+			generateRequestLog(random, 1+random.IntN(20_000), 20_000*index, drawSize), generateRequestLog(random, random.IntN(500), 20_000*index, drawSize),
+		}
+		order := []schema.RowOrder{schema.KeyOrder, schema.KeyOrder, schema.HybridOrder, schema.TimeOrder}[random.IntN(4)]
+		layout := schema.Layout{Order: order, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}
+		endBatch := min(1+random.IntN(4), len(batches))
+		c.input.Slices = append(c.input.Slices, segment.Slice{Segment: segmenttest.Build(t, batches, segment.Options{Layout: layout}), EndBatch: endBatch})
+		c.rows = append(c.rows, segmenttest.ListRows(batches[:endBatch])...)
+	}
+	return c
+}
+
+func drawRequestFilter(random *rand.Rand) *plan.Predicate {
+	newInterval := func(column plan.Column, start, end int64) plan.Predicate {
+		return plan.Predicate{Operator: plan.InIntervals, Column: column, Intervals: []plan.Interval{{Start: value.NewIntKey(start), End: value.NewIntKey(end)}}}
+	}
+	operands := []plan.Predicate{
+		{Operator: plan.InIntervals, Column: logURL, Intervals: []plan.Interval{{Start: "2", End: "5"}}},
+		{Operator: plan.Like, Column: logURL, Pattern: "%1%"},
+		{Operator: plan.NotLike, Column: logURL, Pattern: "%0"},
+		newInterval(logSize, random.Int64N(30), math.MaxInt64),
+		newInterval(logCustomer, 0, 1+random.Int64N(12)),
+		newInterval(logTime, random.Int64N(5000), 5000+random.Int64N(60_000)),
+	}
+	return &plan.Predicate{Operator: plan.And, Children: slices.DeleteFunc(operands, func(plan.Predicate) bool { return random.IntN(4) > 0 })}
+}
+
 func TestTotalsOfRequestLogsEqualNaiveGrouping(t *testing.T) {
-	text, number, size := plan.Column{ID: 1, Type: value.Text}, plan.Column{ID: 2, Type: value.Bigint}, plan.Column{ID: 3, Type: value.Bigint}
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			c := scanCase{random: rand.New(rand.NewPCG(seed, 1))}
-			for range 1 + c.random.IntN(4) {
-				source := &batch.Batch{
-					RowCount: 1 + c.random.IntN(3000),
-					Vectors:  []batch.Vector{{Column: 1, Type: text.Type}, {Column: 2, Type: number.Type}, {Column: 3, Type: size.Type}},
-				}
-				for range source.RowCount {
-					key := int64(math.Pow(20_000, c.random.Float64()))
-					source.Vectors[0].AppendText(fmt.Append(nil, key))
-					source.Vectors[1].AppendNumber(int64(keyhash.Mix(key)))
-					source.Vectors[2].AppendNumber(int64(math.Pow(1e5, c.random.Float64())) - 1)
-				}
-				built := segmenttest.BuildSegment(t, c.random, []*batch.Batch{source})
-				c.input.Slices = append(c.input.Slices, segment.Slice{Segment: built, EndBatch: 1})
-				c.rows = append(c.rows, segmenttest.ListRows([]*batch.Batch{source})...)
-			}
-			operands := []plan.Predicate{
-				{Operator: plan.InIntervals, Column: text, Intervals: []plan.Interval{{Start: "2", End: "5"}}},
-				{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{Start: value.NewIntKey(c.random.Int64N(1000))}}},
-			}
-			c.input.Filter = &plan.Predicate{Operator: plan.And, Children: operands[:seed%3]}
-			matches := compileReference(*c.input.Filter)
-			c.rows = slices.DeleteFunc(c.rows, func(row segmenttest.Row) bool { return !matches(row) })
-			for _, key := range []plan.Column{text, number, size} {
-				checkTotals(t, c, key, []plan.Column{{}, size}[seed%2])
+			log := drawRequestLog(t, rand.New(rand.NewPCG(seed, 1)))
+			for index, key := range []plan.Column{logURL, logURL, logURL, logURL, logClient, logClient} {
+				c := log
+				c.input.Filter = drawRequestFilter(c.random)
+				matches := compileReference(*c.input.Filter)
+				c.rows = slices.DeleteFunc(slices.Clone(c.rows), func(row segmenttest.Row) bool { return !matches(row) })
+				checkTotals(t, c, key, []plan.Column{{}, logSize}[index%2])
 			}
 		})
 	}
 }
 
-// Each selection is counted directly or by its complement. The second set of candidates lies
-// within the first, and the third does not.
-func TestFewCandidatesInALongTailEqualNaiveGrouping(t *testing.T) {
-	key, size := plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
-	c := scanCase{random: rand.New(rand.NewPCG(1, 1))}
-	source := &batch.Batch{RowCount: 60_000, Vectors: []batch.Vector{{Column: 1, Type: key.Type}, {Column: 2, Type: size.Type}}}
-	for range source.RowCount {
-		source.Vectors[0].AppendNumber(int64(keyhash.Mix(c.random.Int64N(30_000))))
-		source.Vectors[1].AppendNumber(c.random.Int64N(100))
-	}
-	c.input.Slices = []segment.Slice{{Segment: segmenttest.BuildSegment(t, c.random, []*batch.Batch{source}), EndBatch: 1}}
-	for _, minSize := range []int64{20, 80} {
-		c.input.Filter = &plan.Predicate{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{Start: value.NewIntKey(minSize)}}}
-		matches := compileReference(*c.input.Filter)
-		c.rows = slices.DeleteFunc(segmenttest.ListRows([]*batch.Batch{source}), func(row segmenttest.Row) bool { return !matches(row) })
-		reference := newReferenceTotals(c, key, plan.Column{})
-		totals, err := NewTotals(t.Context(), c.input, key, plan.Column{})
+// The heavy keys of a skewed column come from the directories, and their totals from their runs.
+func TestLeadersAreFoundWithoutAScan(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	source := generateRequestLog(random, 200_000, 0, func(url int64) (int64, bool) { return int64(math.Pow(1e4, math.Pow(random.Float64(), 5))), true })
+	built := segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: schema.Layout{KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}})
+	window := &plan.Predicate{Operator: plan.InIntervals, Column: logTime, Intervals: []plan.Interval{{Start: value.NewIntKey(100_000)}}}
+	for _, weight := range []plan.Column{{}, logSize} {
+		totals, err := NewTotals(t.Context(), Input{Slices: []segment.Slice{built.SliceAll()}, Filter: window}, logURL, weight)
 		require.NoError(t, err)
-		// Wide ranges also have keys that the filter excludes.
-		var ranges []keyhash.Range
-		for index := range keyhash.Hash(100) {
-			ranges = append(ranges, keyhash.Range{Start: index * (keyhash.All.End / 100), End: index*(keyhash.All.End/100) + keyhash.All.End/10_000})
-		}
-		tiers := totals.parts[0].tiers
-		tail := &tiers[len(tiers)-1]
-		reference.checkScan(t, totals, ranges[:70], 0)
-		reference.checkScan(t, totals, ranges[10:30], 2)
-		require.Equal(t, bitpack.HasVectorizedFilter(), !tail.table.isLoaded())
-		reference.checkScan(t, totals, ranges[50:], 0)
-		require.True(t, tail.table.isLoaded())
+		require.Len(t, listKeys(totals, listLeaderRanges(totals, 20)), 20)
+		require.Nil(t, totals.parts[0].rows.matching)
+		require.Nil(t, totals.parts[0].rows.rejected)
 		totals.Close()
 	}
 }
@@ -255,30 +361,32 @@ func TestCanceledCallsStopAndLeaveNoPartialState(t *testing.T) {
 	built := segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: schema.Layout{Order: schema.TimeOrder, ClusterColumn: 3}})
 	filter := &plan.Predicate{Operator: plan.InIntervals, Column: size, Intervals: []plan.Interval{{End: value.NewIntKey(500)}}}
 	input := Input{Slices: []segment.Slice{{Segment: built, EndBatch: 1}}, Filter: filter}
-	readTotals := func(totals *Totals) (entries []topk.Entry) {
-		totals.ScanEntries(allHashes, totals.FindMinWeight(50), func(chunk []topk.Entry) { entries = append(entries, chunk...) })
-		return entries
+	readTotals := func(totals *Totals) (_ []map[value.Key]topk.Total, err error) {
+		defer segment.RecoverReadError(&err)
+		return []map[value.Key]topk.Total{listKeys(totals, listLeaderRanges(totals, 50)), listKeys(totals, allHashes)}, nil
 	}
 	pivots := []value.Key{value.NewIntKey(10), value.NewIntKey(5000)}
-	for _, cacheBytes := range []int{defaultCacheBytes, 1 << 16} {
-		var expectedEntries []topk.Entry
+	for _, shareBytes := range []int64{1 << 30, 1 << 18} {
+		var expectedEntries []map[value.Key]topk.Total
 		var expectedPositions []rank.Position
-		for _, checkCount := range []int64{math.MaxInt64, 1, 2, 3, 4, 5} {
+		for _, checkCount := range []int64{math.MaxInt64, 1, 2, 3, 5, 20, 50} {
 			ctx := &cancelingContext{Context: t.Context()}
-			totals, err := newTotals(t.Context(), input, key, size, cacheBytes)
+			totals, err := newTotals(t.Context(), input, key, size, shareBytes)
 			require.NoError(t, err)
 			values, err := NewValues(t.Context(), input, key)
 			require.NoError(t, err)
 			ctx.remainingChecks.Store(checkCount)
-			entries := readTotals(totals.WithContext(ctx))
+			entries, err := readTotals(totals.WithContext(ctx))
 			ctx.remainingChecks.Store(checkCount)
 			positions := values.WithContext(ctx).CountAround(pivots)
 			if checkCount == math.MaxInt64 {
 				expectedEntries, expectedPositions = entries, positions
 			} else {
-				require.Empty(t, entries)
+				require.ErrorIs(t, err, context.Canceled)
 			}
-			require.Equal(t, expectedEntries, readTotals(totals))
+			entries, err = readTotals(totals)
+			require.NoError(t, err)
+			require.Equal(t, expectedEntries, entries)
 			require.Equal(t, expectedPositions, values.CountAround(pivots))
 		}
 	}
@@ -320,9 +428,12 @@ func TestTotalsSeparateKeysWithEqualHashes(t *testing.T) {
 			for _, weight := range []plan.Column{{}, columns[2]} {
 				totals, err := NewTotals(t.Context(), c.input, key, weight)
 				require.NoError(t, err)
-				for minWeight := range uint64(20) {
-					newReferenceTotals(c, key, weight).checkScan(t, totals, allHashes, minWeight)
+				reference := newReferenceTotals(c, key, weight)
+				reference.checkKeys(t, totals, listLeaderRanges(totals, 3))
+				for residual := range uint64(20) {
+					reference.checkBounds(t, totals, allHashes, residual)
 				}
+				reference.checkKeys(t, totals, allHashes)
 				totals.Close()
 			}
 		}
