@@ -19,12 +19,6 @@ type memoryBudget struct {
 	reservation *memory.Reservation
 }
 
-// add counts something small that the operator keeps even if the node has no room for caches.
-func (b *memoryBudget) add(size int) {
-	b.usedBytes.Add(int64(size))
-	b.reservation.MaybeGrow(int64(size))
-}
-
 // maybeReserve adds size bytes and returns true, if they fit.
 func (b *memoryBudget) maybeReserve(size int) bool {
 	if b.usedBytes.Add(int64(size)) > int64(b.limitBytes) || !b.reservation.MaybeGrow(int64(size)) {

@@ -131,19 +131,6 @@ func (s *selection) scanBlocksUntilDone(ctx context.Context) iter.Seq2[int, *bit
 	}
 }
 
-// scanMatches is scanBlocksUntilDone for the rows whose code in column is in codes.
-func (s *selection) scanMatches(ctx context.Context, column *segment.Column, codes bitpack.Set) iter.Seq2[int, *bitpack.Mask] {
-	return func(yield func(int, *bitpack.Mask) bool) {
-		var matches bitpack.Mask
-		for block, mask := range s.scanBlocksUntilDone(ctx) {
-			matches = *mask
-			if column.Codes.MatchSet(block, codes, &matches); !matches.IsEmpty() && !yield(block, &matches) {
-				return
-			}
-		}
-	}
-}
-
 // codeBuffer holds the codes of one block.
 type codeBuffer [bitpack.BlockSize]uint32
 

@@ -19,10 +19,10 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 		}
 		return keys
 	}
-	var inRuns, outside []keyTotal
+	inRuns, outside := keys[:0], []keyTotal(nil)
 	for _, key := range keys {
 		if p.runs != nil && (p.runs.MinKeyCount == 1 || p.key.CountRows(key.getCode()) >= p.runs.MinKeyCount) {
-			inRuns = append(keys[:len(inRuns)], key)
+			inRuns = append(inRuns, key)
 		} else {
 			outside = append(outside, key)
 		}

@@ -37,7 +37,7 @@ func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
 		for _, part := range t.parts {
 			keyCount += part.estimate.keyCount
 		}
-		t.layout.plan(keyCount, len(t.parts))
+		t.layout.plan(keyCount, len(t.parts), t.parts[0].key.IsText())
 	}
 	start := hash >> t.layout.windowShift << t.layout.windowShift
 	var window *hashWindow

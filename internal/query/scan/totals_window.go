@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"maps"
 	"math"
 	"math/bits"
 	"sync"
@@ -50,13 +51,19 @@ func (e windowEntry) getPayload() uint64 { return uint64(e.highPayload)<<32 | ui
 
 func (l *windowLayout) getNullMark() int64 { return math.MinInt64 >> l.sumShift }
 
-func (l *windowLayout) plan(keyCount, partCount int) {
+func (l *windowLayout) plan(keyCount, partCount int, isText bool) {
 	const minPartitionBits, maxPartitionBits = keyhash.Bits - 32, 20
 	partitionBits := min(max(bits.Len(uint(keyCount/partitionKeys)), minPartitionBits), maxPartitionBits)
 	// The margin covers blocks that are not full.
 	windowBits, totalBytes := 0, int64(keyCount+keyCount/8)*windowEntryBytes
-	if totalBytes > l.maxBytes {
-		windowBits = min(bits.Len64(uint64(totalBytes*maxWindowCount/max(l.maxBytes, 1))), partitionBits)
+	maxBytes := max(l.maxBytes, 1)
+	if !isText {
+		// Hashing a number costs a fraction of storing and sorting it, so a few more passes are cheaper than the pages that they would evict.
+		const minBytes, minShare = 32 << 20, 2
+		maxBytes = min(maxBytes, max(minBytes, totalBytes/minShare+1))
+	}
+	if totalBytes > maxBytes {
+		windowBits = min(bits.Len64(uint64(totalBytes*maxWindowCount/maxBytes)), partitionBits)
 	}
 	l.partitionShift, l.windowShift = uint8(keyhash.Bits-partitionBits), uint8(keyhash.Bits-windowBits)
 	l.sumShift = uint8(codeBits + bits.Len(uint(partCount)))
@@ -133,9 +140,7 @@ func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
 	})
 	window.largeSums = map[uint64]value.Int128{}
 	for _, writer := range window.writers {
-		for reference, sum := range writer.largeSums {
-			window.largeSums[reference] = sum
-		}
+		maps.Copy(window.largeSums, writer.largeSums)
 		writer.largeSums = nil
 	}
 	isBuilt = true

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/cutoff"
+	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
