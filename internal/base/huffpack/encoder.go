@@ -51,7 +51,8 @@ func (e *Encoder) Append(output []byte, values []uint32, transform Transform) []
 	e.splitValues(values)
 	e.packed.Repack(e.exceptions)
 	blocks := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(e.packed.Blocks))), len(e.packed.Blocks)*blockBytes)
-	stored.symbolCount, stored.exceptionCount, stored.exceptionBytes = uint8(len(dictionary)), uint32(len(e.exceptions)), uint32(len(blocks)+len(e.packed.Data))
+	stored.symbolCount, stored.exceptionCount = uint8(len(dictionary)), uint32(len(e.exceptions))
+	stored.exceptionBytes = uint32(len(blocks) + len(e.packed.Data))
 
 	e.huffman.Reuse = huff0.ReusePolicyNone
 	symbols, _, err := huff0.Compress4X(e.symbols, &e.huffman)

@@ -82,9 +82,10 @@ func (w *Writer) AddText(text []byte) {
 	} else if len(w.entries) >= maxChunkTexts || len(w.suffixes) >= maxChunkSuffixBytes {
 		w.flush()
 	}
-	start := len(w.suffixes)
+	start := int32(len(w.suffixes))
 	w.suffixes, w.previous = append(w.suffixes, text[prefixLength:]...), append(w.previous[:prefixLength], text[prefixLength:]...)
-	w.entries = append(w.entries, entry{prefixLength: int32(prefixLength), start: int32(start), end: int32(len(w.suffixes)), length: int32(len(text) - prefixLength)})
+	end := int32(len(w.suffixes))
+	w.entries = append(w.entries, entry{prefixLength: int32(prefixLength), start: start, end: end, length: end - start})
 }
 
 // CountCommonPrefix returns the number of leading bytes in which a and b are equal.

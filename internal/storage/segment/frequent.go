@@ -5,12 +5,13 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 const (
 	// maxFrequentValues keeps a counter for each of the frequent values within the first-level cache.
 	maxFrequentValues = 8192
-	// maxCompleteDictionary is the number of distinct values up to which all of them are listed as frequent.
+	// maxCompleteDictionary is the number of distinct values up to which all of them are listed as frequent, unless they are times.
 	maxCompleteDictionary = 1024
 )
 
@@ -78,7 +79,7 @@ func chooseMinFrequentCount(counts []uint32, rowCount, limit int) uint32 {
 // writeFrequentValues also sets the header's counts. A column that is rarely a key lists fewer values.
 func (b *builder) writeFrequentValues(column *draftColumn) {
 	counts, minCount := column.counts[:column.distinctCount], uint32(1)
-	if limit := b.rowCount / 1024; len(counts) > maxCompleteDictionary {
+	if limit := b.rowCount / 1024; len(counts) > maxCompleteDictionary || column.valueType == value.Timestamp {
 		if column.isIdentifier {
 			limit = b.rowCount / 64
 		}

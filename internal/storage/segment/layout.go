@@ -36,6 +36,8 @@ type sample struct {
 type profile struct {
 	// isIdentifier reports whether the column is used as a key, not as a ranked or summed value.
 	isIdentifier bool
+	// isMeasurement reports whether the column has the long tail of a size or a duration.
+	isMeasurement bool
 	// sampleRepeatCount is the number of sampled rows whose value an earlier one has.
 	sampleDistinctCount, sampleRepeatCount int
 	meanLength                             int
@@ -59,6 +61,7 @@ func computeProfile(valueType value.Type, drawn sample) profile {
 		low, high := drawn.getNumber(cells[0]), drawn.getNumber(cells[len(cells)-1])
 		span, lowSpan := uint64(high-low), uint64(drawn.getNumber(cells[len(cells)*9/10])-low)
 		result.isIdentifier = span > 1<<48 || result.sampleDistinctCount > len(cells)/8 && lowSpan > span/16
+		result.isMeasurement = !result.isIdentifier && span > 1<<16 && lowSpan <= span/4
 	}
 	return result
 }
@@ -85,7 +88,7 @@ func (b *builder) chooseLayout() {
 		key.isIdentifier, keySample = true, b.source.drawSample(key, size)
 	}
 	cluster := b.chooseColumn(declared.ClusterColumn, []*draftColumn{timeColumn, key}, func(column *draftColumn) float64 {
-		if column.valueType == value.Double || column.sampleDistinctCount > size*3/4 || column.entropy > maxClusterEntropy {
+		if !column.mayBeCluster(size) {
 			return 0
 		}
 		return column.scoreAsCluster(computeDependence(keySample, b.source.drawSample(column, size)))
@@ -134,6 +137,13 @@ func (d *draftColumn) scoreAsKey(sampleSize int) float64 {
 		return 0
 	}
 	return float64(d.sampleDistinctCount * min(max(d.meanLength, minLength), maxLength))
+}
+
+// mayBeCluster excludes what nobody selects one value of: sizes, and long texts such as referrers and user agents.
+func (d *draftColumn) mayBeCluster(sampleSize int) bool {
+	const maxLength = 40
+	isName := d.valueType != value.Double && !d.isMeasurement && d.meanLength <= maxLength
+	return isName && d.sampleDistinctCount <= sampleSize*3/4 && d.entropy <= maxClusterEntropy
 }
 
 // scoreAsCluster prefers a column on which a filter is selective, and above all one that

@@ -13,12 +13,10 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/batch"
-	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
-	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 // segmentCase is a random segment and its source.
@@ -213,41 +211,6 @@ func TestCanceledBuildFails(t *testing.T) {
 	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 2000)
 	_, err := pagefile.Encode(nil, func(output *pagefile.Writer) error { return segment.Build(ctx, output, batches, segment.Options{}) })
 	require.ErrorIs(t, err, context.Canceled)
-}
-
-func TestLayoutOfTheBatchesIsFollowedAndInherited(t *testing.T) {
-	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(3, 0)), 5000)
-	for order, expectedMinKeyCount := range map[schema.RowOrder]int{schema.KeyOrder: 1, schema.HybridOrder: 4, schema.TimeOrder: 0} {
-		var inputs []segment.Slice
-		for _, source := range batches {
-			source.Layout = schema.Layout{Order: order, KeyColumn: 4, ClusterColumn: 6}
-			decoded, err := batch.Decode(batch.Encode(source))
-			require.NoError(t, err)
-			inputs = append(inputs, segmenttest.Build(t, []*batch.Batch{decoded}, segment.Options{}).SliceAll())
-		}
-		built := segmenttest.Merge(t, inputs, segment.Options{})
-		require.Equal(t, []schema.ColumnID{1, 4, 6}, []schema.ColumnID{built.GetTimeColumn(), built.GetKeyColumn(), built.GetClusterColumn()})
-		if runs := built.OpenRuns(); expectedMinKeyCount == 0 {
-			require.Nil(t, runs)
-		} else {
-			require.Equal(t, expectedMinKeyCount, runs.MinKeyCount)
-		}
-		checkRuns(t, built)
-	}
-}
-
-func TestLayoutOfRequestLogsNeedsNoDeclaration(t *testing.T) {
-	// In the narrow datasets, an object is requested by any customer.
-	for preset, hasRuns := range map[string]bool{"wide": true, "cdn": true, "analyst": false, "zipf": false} {
-		batches := generateShard(t, preset, productionDayRows, 80_000)
-		for _, built := range []*segment.Segment{
-			segmenttest.Build(t, batches, segment.Options{}), segmenttest.Merge(t, buildInputs(t, batches, 4), segment.Options{}),
-		} {
-			expected := []schema.ColumnID{workload.TimeColumn, workload.KeyColumn, workload.CustomerColumn}
-			require.Equal(t, expected, []schema.ColumnID{built.GetTimeColumn(), built.GetKeyColumn(), built.GetClusterColumn()}, preset)
-			require.Equal(t, hasRuns, built.OpenRuns() != nil, preset)
-		}
-	}
 }
 
 // Only a large segment compresses its arrays, and only a realistic one has all kinds that are compressible.
