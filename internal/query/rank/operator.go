@@ -8,7 +8,7 @@ import (
 
 // Request is one round's question to every task.
 type Request struct {
-	// SampleSize, if not 0, asks each task for its value count and that many samples.
+	// SampleSize, if not 0, asks each task for its value count and that many samples. There are then no Probes.
 	SampleSize int     `cbor:"1,keyasint,omitempty"`
 	Probes     []Probe `cbor:"2,keyasint,omitempty"`
 	// Pivots are ascending keys whose positions are requested.
@@ -16,13 +16,6 @@ type Request struct {
 	// MergeLimit, if not 0, is the least length to which aggregators reduce a sample with a stride above 1.
 	MergeLimit int    `cbor:"4,keyasint,omitempty"`
 	Seed       uint64 `cbor:"5,keyasint,omitempty"`
-}
-
-// Probe asks for the positions of a bracket's bounds, and for every Stride-th value between them.
-type Probe struct {
-	_         struct{} `cbor:",toarray"`
-	Low, High value.Value
-	Stride    uint64
 }
 
 // Operator produces and merges the reports that answer one Request.
@@ -36,41 +29,21 @@ func (o *Operator) Report(source Source, taskSeed uint64) []byte {
 	var result report
 	seed := o.Seed ^ taskSeed
 	if o.SampleSize > 0 {
-		count, samples := source.CountValues(), source.SampleAll(o.SampleSize, seed)
-		whole := section{high: Position{Below: count}, samples: samples}
-		if count > uint64(o.SampleSize) {
-			// The binomial error of the draw adds to that of the stride.
-			stride := count / uint64(o.SampleSize)
-			whole.variance = float64(count)*float64(stride)/(4*Oversampling) + sumStrideVariances(source, stride+1, count)
-		}
-		result.sections = append(result.sections, whole)
+		result.sections = []Section{source.SampleAll(o.SampleSize, seed)}
+	} else if len(o.Probes) > 0 {
+		result.sections = source.ReadProbes(o.Probes, seed)
 	}
-	for _, probe := range o.Probes {
-		low, high, samples := source.SampleBetween(Bracket{probe.Low, probe.High}, probe.Stride, seed)
-		next := section{low: low, high: high, samples: samples}
-		if probe.Stride > 1 {
-			next.variance = sumStrideVariances(source, probe.Stride, high.Below-low.Below-low.Equal)
+	for index := range result.sections {
+		section := &result.sections[index]
+		// Shortening a sample that is only slightly too long is not worth the added error.
+		if section.sortSamples(o.IsText); o.SampleSize > 0 && len(section.Samples) > o.SampleSize*3/2 {
+			section.downsample(o.SampleSize, math.MaxUint64, seed)
 		}
-		result.sections = append(result.sections, next)
 	}
 	if len(o.Pivots) > 0 {
 		result.pivots = source.CountAround(o.Pivots)
 	}
 	return o.encode(result)
-}
-
-// getStrideVariance bounds the variance of a rank read from every stride-th of count sorted values.
-func getStrideVariance(stride uint64, count float64) float64 {
-	return float64(stride) * min(float64(stride)/4, count)
-}
-
-// sumStrideVariances is getStrideVariance for count values that are spread over the runs of source.
-func sumStrideVariances(source Source, stride, count uint64) float64 {
-	share, variance := float64(count)/float64(max(source.CountValues(), 1)), 0.0
-	for _, runSize := range source.ListRunSizes() {
-		variance += getStrideVariance(stride, share*float64(runSize))
-	}
-	return variance
 }
 
 // maxStrideGrowth limits the stride of a merged sample to a multiple of its probe's. With MergeLimit
@@ -93,7 +66,10 @@ func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
 }
 
 func (o *Operator) merge(reports [][]byte) (report, error) {
-	merged := report{sections: make([]section, len(o.Probes)+min(o.SampleSize, 1)), pivots: make([]Position, len(o.Pivots))}
+	merged := report{sections: make([]Section, len(o.Probes)+min(o.SampleSize, 1)), pivots: make([]Position, len(o.Pivots))}
+	for index := range o.Probes {
+		merged.sections[index].Buckets = make([]uint64, o.Probes[index].CountBuckets())
+	}
 	for _, encoded := range reports {
 		if err := o.addEncoded(&merged, encoded); err != nil {
 			return merged, err

@@ -31,13 +31,13 @@ func TestMergeDownsamples(t *testing.T) {
 			output, err := operator.Merge([][]byte{input})
 			require.NoError(t, err)
 			before, after := decodeSection(t, &operator, input), decodeSection(t, &operator, output)
-			require.Len(t, after.samples, testCase.expectedSampleCount)
-			require.Equal(t, len(after.samples) < len(before.samples), after.variance > before.variance)
+			require.Len(t, after.Samples, testCase.expectedSampleCount)
+			require.Equal(t, len(after.Samples) < len(before.Samples), after.Variance > before.Variance)
 		})
 	}
 }
 
-func decodeSection(t *testing.T, operator *Operator, encoded []byte) section {
+func decodeSection(t *testing.T, operator *Operator, encoded []byte) Section {
 	decoded, err := operator.merge([][]byte{encoded})
 	require.NoError(t, err)
 	return decoded.sections[0]

@@ -15,34 +15,26 @@ import (
 // report answers a Request for a set of tasks. Every count in it is exact.
 type report struct {
 	// sections has one element for a SampleSize, whose bracket is unbounded, or one per probe.
-	sections []section
+	sections []Section
 	pivots   []Position
 }
 
-type section struct {
-	low, high Position
-	// samples ascend strictly. They are all the values of the bracket if variance is 0.
-	samples []Sample
-	// variance estimates the squared error of a rank read from samples.
-	variance float64
-}
-
 // sortSamples sorts the samples and combines equal keys.
-func (s *section) sortSamples(isText bool) {
+func (s *Section) sortSamples(isText bool) {
 	if isText {
-		slices.SortFunc(s.samples, func(a, b Sample) int { return strings.Compare(string(a.Key), string(b.Key)) })
+		slices.SortFunc(s.Samples, func(a, b Sample) int { return strings.Compare(string(a.Key), string(b.Key)) })
 	} else {
-		s.samples = sortIntSamples(s.samples)
+		s.Samples = sortIntSamples(s.Samples)
 	}
-	distinct := s.samples[:0]
-	for _, sample := range s.samples {
+	distinct := s.Samples[:0]
+	for _, sample := range s.Samples {
 		if last := len(distinct) - 1; last >= 0 && distinct[last].Key == sample.Key {
 			distinct[last].Weight += sample.Weight
 		} else {
 			distinct = append(distinct, sample)
 		}
 	}
-	s.samples = distinct
+	s.Samples = distinct
 }
 
 func sortIntSamples(samples []Sample) []Sample {
@@ -58,27 +50,27 @@ func sortIntSamples(samples []Sample) []Sample {
 }
 
 // downsample keeps about limit samples, evenly spaced by weight, or more if their stride would exceed maxStride.
-func (s *section) downsample(limit int, maxStride, seed uint64) {
-	if len(s.samples) <= limit {
+func (s *Section) downsample(limit int, maxStride, seed uint64) {
+	if len(s.Samples) <= limit {
 		return
 	}
 	totalWeight := uint64(0)
-	for _, sample := range s.samples {
+	for _, sample := range s.Samples {
 		totalWeight += sample.Weight
 	}
 	stride := min((totalWeight+uint64(limit)-1)/uint64(limit), maxStride)
-	kept := s.samples[:0]
+	kept := s.Samples[:0]
 	// The first key decorrelates the offsets of different aggregators.
-	offset := (seed + xxh3.HashString(string(s.samples[0].Key))) % stride
-	for _, sample := range s.samples {
+	offset := (seed + xxh3.HashString(string(s.Samples[0].Key))) % stride
+	for _, sample := range s.Samples {
 		offset += sample.Weight
 		if offset >= stride {
 			kept = append(kept, Sample{Key: sample.Key, Weight: offset - offset%stride})
 			offset %= stride
 		}
 	}
-	s.samples = kept
-	s.variance += getStrideVariance(stride, float64(totalWeight))
+	s.Samples = kept
+	s.Variance += GetStrideVariance(stride, totalWeight)
 }
 
 func (p Position) write(writer *wire.Writer) {
@@ -93,10 +85,11 @@ func readPosition(reader *wire.Reader) Position {
 func (o *Operator) encode(result report) []byte {
 	var writer wire.Writer
 	for _, section := range result.sections {
-		section.low.write(&writer)
-		section.high.write(&writer)
-		writer.PutUint(uint64(math.Ceil(math.Sqrt(section.variance))))
-		writeSamples(&writer, section.samples, o.IsText)
+		section.Low.write(&writer)
+		section.High.write(&writer)
+		writer.PutUint(uint64(math.Ceil(math.Sqrt(section.Variance))))
+		writeSamples(&writer, section.Samples, o.IsText)
+		writeBuckets(&writer, section.Buckets)
 	}
 	for _, position := range result.pivots {
 		position.write(&writer)
@@ -108,16 +101,54 @@ func (o *Operator) addEncoded(sum *report, encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	for index := range sum.sections {
 		section := &sum.sections[index]
-		section.low.Add(readPosition(reader))
-		section.high.Add(readPosition(reader))
+		section.Low.Add(readPosition(reader))
+		section.High.Add(readPosition(reader))
 		deviation := float64(reader.ReadUint())
-		section.variance += deviation * deviation
-		section.samples = appendSamples(section.samples, reader, o.IsText)
+		section.Variance += deviation * deviation
+		section.Samples = appendSamples(section.Samples, reader, o.IsText)
+		addBuckets(section.Buckets, reader)
 	}
 	for index := range sum.pivots {
 		sum.pivots[index].Add(readPosition(reader))
 	}
 	return reader.Finish()
+}
+
+// writeBuckets stores each count that is not 0. A run of zeros is a 0 and its length, and a length of 0 ends the list.
+func writeBuckets(writer *wire.Writer, counts []uint64) {
+	zeroCount := 0
+	for _, count := range counts {
+		if count == 0 {
+			zeroCount++
+			continue
+		}
+		if zeroCount > 0 {
+			writer.PutUint(0)
+			writer.PutCount(zeroCount)
+		}
+		writer.PutUint(count)
+		zeroCount = 0
+	}
+	writer.PutUint(0)
+	writer.PutCount(0)
+}
+
+// addBuckets adds what writeBuckets wrote to counts.
+func addBuckets(counts []uint64, reader *wire.Reader) {
+	for {
+		count, length := reader.ReadUint(), uint64(1)
+		if count == 0 {
+			if length = reader.ReadUint(); length == 0 {
+				return
+			}
+		}
+		if length > uint64(len(counts)) {
+			reader.Fail()
+			return
+		}
+		counts[0] += count
+		counts = counts[length:]
+	}
 }
 
 // writeSamples stores: count | keys | the weight of all samples, or 0 and each weight.

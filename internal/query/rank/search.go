@@ -52,11 +52,12 @@ const (
 	minSampleCount = 64
 	// fetchFactor is the multiple of the sample size below which a bracket is fetched whole.
 	fetchFactor = 4
-	// After sampledRounds rounds, evenPivotCount more pivots remove 6 bits of an
-	// integer's range a round, so every search ends within 5 + 11 = 16 rounds.
-	// They come late because each costs a filtered task a comparison per value.
-	sampledRounds  = 5
-	evenPivotCount = 63
+	// A probe of numbers has bucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
+	bucketCount    = 512
+	maxUnitBuckets = 2048
+	// After sampledRounds rounds, probes of numbers ignore the samples. Buckets alone
+	// remove 9 bits of an integer's range a round, so every such search ends within 5 + 7 = 12 rounds.
+	sampledRounds = 5
 )
 
 // Search returns the value of each percentile, or NULLs if there is no value.
@@ -105,14 +106,14 @@ func (s *search) start(ctx context.Context) ([]*target, error) {
 		round.Request.SampleSize = 1
 	}
 	result, err := s.runRound(ctx, round, 0)
-	if err != nil || result.sections[0].high.Below == 0 {
+	if err != nil || result.sections[0].High.Below == 0 {
 		return nil, err
 	}
 	whole := result.sections[0]
 	targets := make([]*target, len(s.Percentiles))
 	for index, percentile := range s.Percentiles {
-		targets[index] = &target{rank: percentile.GetRank(whole.high.Below), countBelowHigh: whole.high.Below}
-		targets[index].readSection(Bracket{}, whole)
+		targets[index] = &target{rank: percentile.GetRank(whole.High.Below), countBelowHigh: whole.High.Below}
+		targets[index].readSection(Probe{}, whole)
 	}
 	return targets, nil
 }
@@ -124,16 +125,14 @@ func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) e
 	for _, target := range targets {
 		round.CandidateCount += target.countBelowHigh - target.countAtLow
 		if s.Bisection {
-			round.Method, request.Pivots = "bisection", append(request.Pivots, target.listEvenPivots(1)...)
+			round.Method, request.Pivots = "bisection", append(request.Pivots, target.findMidpoint())
 			continue
 		}
-		probe := Probe{Low: target.guess.Low, High: target.guess.High, Stride: 1}
-		if target.guessCount > fetchFactor*uint64(s.sampleCount) {
-			round.Method, probe.Stride = "pivots", target.guessCount/uint64(s.sampleCount)
-		}
-		request.Probes = append(request.Probes, probe)
-		if roundIndex >= sampledRounds && !s.IsText {
-			request.Pivots = append(request.Pivots, target.listEvenPivots(evenPivotCount)...)
+		probe := s.chooseProbe(target, roundIndex)
+		if request.Probes = append(request.Probes, probe); probe.BucketWidth > 0 {
+			round.Method = "buckets"
+		} else if probe.Stride > 1 {
+			round.Method = "pivots"
 		}
 	}
 	slices.Sort(request.Pivots)
@@ -148,8 +147,33 @@ func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) e
 			target.narrow(value.New(request.Pivots[pivotIndex]), position)
 		}
 		if !s.Bisection {
-			target.readSection(target.guess, result.sections[index])
+			target.readSection(request.Probes[index], result.sections[index])
 		}
 	}
 	return nil
+}
+
+// chooseProbe prefers what ends the search: a bucket for each integer, or all values. Otherwise it
+// asks for buckets, which narrow a smooth distribution most, and for a sample, which narrows any distribution.
+func (s *search) chooseProbe(t *target, roundIndex int) Probe {
+	probe, count := Probe{Bracket: t.guess, Stride: 1}, t.guessCount
+	isLate := roundIndex >= sampledRounds && !s.IsText
+	if isLate {
+		probe.Bracket, count = t.bracket, t.countBelowHigh-t.countAtLow
+	}
+	if count > fetchFactor*uint64(s.sampleCount) {
+		probe.Stride = count / uint64(s.sampleCount)
+	}
+	if s.IsText || !isLate && (!probe.Bracket.Low.Valid || !probe.Bracket.High.Valid) {
+		return probe
+	}
+	// A guess between adjacent integers has first > last, and asks only for their positions.
+	switch first, last := probe.Bracket.GetNumberBounds(); {
+	case first > last:
+	case uint64(last-first) < maxUnitBuckets:
+		probe.Stride, probe.BucketWidth = 0, 1
+	case probe.Stride > 1:
+		probe.BucketWidth = uint64(last-first)/bucketCount + 1
+	}
+	return probe
 }

@@ -23,12 +23,8 @@ type sortedSource struct {
 	isMisleading bool
 }
 
-func (s sortedSource) CountValues() uint64 { return uint64(len(s.keys)) }
-
-func (s sortedSource) ListRunSizes() []uint64 { return []uint64{s.CountValues()} }
-
-func (s sortedSource) SampleAll(sampleSize int, seed uint64) []Sample {
-	return s.sample(s.keys, uint64(max(1, (len(s.keys)+sampleSize-1)/sampleSize)), seed)
+func (s sortedSource) SampleAll(sampleSize int, seed uint64) Section {
+	return s.ReadProbes([]Probe{{Stride: uint64(max(1, (len(s.keys)+sampleSize-1)/sampleSize))}}, seed)[0]
 }
 
 func (s sortedSource) sample(keys []value.Key, stride, seed uint64) []Sample {
@@ -53,15 +49,26 @@ func (s sortedSource) CountAround(pivots []value.Key) []Position {
 	return positions
 }
 
-func (s sortedSource) SampleBetween(bracket Bracket, stride, seed uint64) (low, high Position, samples []Sample) {
-	high.Below = s.CountValues()
-	if bracket.Low.Valid {
-		low = s.CountAround([]value.Key{bracket.Low.Key})[0]
+func (s sortedSource) ReadProbes(probes []Probe, seed uint64) (sections []Section) {
+	for _, probe := range probes {
+		section := Section{High: Position{Below: uint64(len(s.keys))}, Buckets: make([]uint64, probe.CountBuckets())}
+		if probe.Bracket.Low.Valid {
+			section.Low = s.CountAround([]value.Key{probe.Bracket.Low.Key})[0]
+		}
+		if probe.Bracket.High.Valid {
+			section.High = s.CountAround([]value.Key{probe.Bracket.High.Key})[0]
+		}
+		keys := s.keys[section.Low.Below+section.Low.Equal : section.High.Below]
+		if probe.Stride > 0 {
+			section.Samples, section.Variance = s.sample(keys, probe.Stride, seed), GetStrideVariance(probe.Stride, uint64(len(keys)))
+		}
+		for index := 0; probe.BucketWidth > 0 && index < len(keys); index++ {
+			first, _ := probe.Bracket.GetNumberBounds()
+			section.Buckets[uint64(keys[index].Int()-first)/probe.BucketWidth]++
+		}
+		sections = append(sections, section)
 	}
-	if bracket.High.Valid {
-		high = s.CountAround([]value.Key{bracket.High.Key})[0]
-	}
-	return low, high, s.sample(s.keys[low.Below+low.Equal:high.Below], stride, seed)
+	return sections
 }
 
 type memoryCluster struct {
@@ -154,7 +161,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 			require.Equal(t, findExpected(sorted, percentile), answers[index], "seed %d", seed)
 		}
 		if !query.IsText && !query.Bisection {
-			require.LessOrEqual(t, cluster.roundCount, 16, "seed %d", seed)
+			require.LessOrEqual(t, cluster.roundCount, 12, "seed %d", seed)
 		}
 	}
 }

@@ -2,36 +2,92 @@
 // tasks, by exact counts around sampled pivots. It performs no I/O.
 package rank
 
-import "github.com/shardstat/shardstat/internal/model/value"
+import (
+	"math"
 
-// Oversampling is the accuracy that Source.SampleAll promises.
-const Oversampling = 8
+	"github.com/shardstat/shardstat/internal/model/value"
+)
 
 // Source is the multiset of non-NULL values of one column in one task's
 // matching records. It is safe for concurrent use.
 type Source interface {
-	// CountValues returns the size of the multiset.
-	CountValues() uint64
-	// ListRunSizes returns the sizes of the sorted runs that make up the multiset.
-	// Each run is sampled from an offset of its own, and so adds to a sample's error.
-	ListRunSizes() []uint64
-	// SampleAll returns about sampleSize values that represent the multiset, in
-	// ascending order, or all values if there are at most sampleSize. They are evenly
-	// spaced in a sorted random draw that is at least Oversampling times as large.
-	SampleAll(sampleSize int, seed uint64) []Sample
+	// SampleAll returns the section of the unbounded bracket, with at least about
+	// sampleSize samples. It is exact if there are at most sampleSize values.
+	SampleAll(sampleSize int, seed uint64) Section
+	// ReadProbes returns the section of each probe. Successive probes of one
+	// search are usually nested, and the first hold about one percent of the values.
+	ReadProbes(probes []Probe, seed uint64) []Section
 	// CountAround returns the exact position of each of the ascending pivots.
 	CountAround(pivots []value.Key) []Position
-	// SampleBetween returns every stride-th value of the bracket in ascending
-	// order, from an offset derived from seed; with stride 1, exactly all of them.
-	// It also returns the exact positions of the bracket's bounds. Successive
-	// brackets of one search are usually nested, and the first holds a few percent of the values.
-	SampleBetween(bracket Bracket, stride, seed uint64) (low, high Position, samples []Sample)
 }
 
 // Bracket is the values with Low < value < High. A NULL bound is unbounded: its
-// Position is {0, 0} for Low, and {CountValues(), 0} for High.
+// Position is {0, 0} for Low, and {the number of values, 0} for High.
 type Bracket struct {
+	_         struct{} `cbor:",toarray"`
 	Low, High value.Value
+}
+
+// GetNumberBounds returns the first and the last physical int64 within a bracket that has any.
+func (b Bracket) GetNumberBounds() (first, last int64) {
+	first, last = math.MinInt64, math.MaxInt64
+	if b.Low.Valid {
+		first = b.Low.Key.Int() + 1
+	}
+	if b.High.Valid {
+		last = b.High.Key.Int() - 1
+	}
+	return first, last
+}
+
+// Probe asks for the positions of a bracket's bounds, and for a description of the values between them.
+type Probe struct {
+	_       struct{} `cbor:",toarray"`
+	Bracket Bracket
+	// Stride, if not 0, asks for every Stride-th value, from an offset derived from the seed. 1 asks for exactly all.
+	Stride uint64
+	// BucketWidth, if not 0, asks for the count of each BucketWidth consecutive physical int64, from the bracket's first on.
+	BucketWidth uint64
+}
+
+// CountBuckets returns the length of Section.Buckets.
+func (p *Probe) CountBuckets() int {
+	if p.BucketWidth == 0 {
+		return 0
+	}
+	first, last := p.Bracket.GetNumberBounds()
+	return int(uint64(last-first)/p.BucketWidth) + 1
+}
+
+// Section describes the values of one bracket in a set of tasks. Every count in it is exact.
+type Section struct {
+	Low, High Position
+	// Samples are in any order. They are all the values of the bracket if Variance is 0 and any were requested.
+	Samples []Sample
+	// Variance estimates the squared error of a rank read from Samples.
+	Variance float64
+	Buckets  []uint64
+}
+
+// Add includes the section of the same probe among other values.
+func (s *Section) Add(other *Section) {
+	s.Low.Add(other.Low)
+	s.High.Add(other.High)
+	s.Samples, s.Variance = append(s.Samples, other.Samples...), s.Variance+other.Variance
+	if len(s.Buckets) == 0 {
+		s.Buckets = make([]uint64, len(other.Buckets))
+	}
+	for index, count := range other.Buckets {
+		s.Buckets[index] += count
+	}
+}
+
+// GetStrideVariance bounds the variance of a rank read from every stride-th of count sorted values.
+func GetStrideVariance(stride, count uint64) float64 {
+	if stride <= 1 {
+		return 0
+	}
+	return float64(stride) * min(float64(stride)/4, float64(count))
 }
 
 // Position counts the values below a pivot and equal to it.

@@ -2,7 +2,6 @@ package rank
 
 import (
 	"math"
-	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -40,25 +39,54 @@ func (t *target) narrow(pivot value.Value, position Position) {
 const guessMargin = 3.5
 
 // readSection applies a report on the bracket probed, and sets the answer or the next guess.
-func (t *target) readSection(probed Bracket, section section) {
-	t.narrow(probed.Low, section.low)
-	t.narrow(probed.High, section.high)
-	t.guess, t.guessCount = t.bracket, t.countBelowHigh-t.countAtLow
-	start := section.low.Below + section.low.Equal
-	if t.answer.Valid || t.rank <= start || t.rank > section.high.Below {
+func (t *target) readSection(probe Probe, section Section) {
+	t.narrow(probe.Bracket.Low, section.Low)
+	t.narrow(probe.Bracket.High, section.High)
+	start := section.Low.Below + section.Low.Equal
+	isInside := !t.answer.Valid && t.rank > start && t.rank <= section.High.Below
+	if isInside && probe.BucketWidth > 0 {
+		t.narrowToBucket(probe, section.Buckets, start)
+	}
+	if t.guess, t.guessCount = t.bracket, t.countBelowHigh-t.countAtLow; !isInside || t.answer.Valid {
 		return
 	}
 	totalWeight := uint64(0)
-	for _, sample := range section.samples {
+	for _, sample := range section.Samples {
 		totalWeight += sample.Weight
 	}
-	if section.variance == 0 && totalWeight == section.high.Below-start {
-		t.answer = findAtRank(section.samples, t.rank-start)
+	if section.Variance == 0 && totalWeight == section.High.Below-start {
+		t.answer = findAtRank(section.Samples, t.rank-start)
 		return
 	}
 	if totalWeight > 0 {
-		scale := float64(section.high.Below-start) / float64(totalWeight)
-		t.chooseGuess(section.samples, float64(t.rank-start)/scale, guessMargin*math.Sqrt(section.variance))
+		scale := float64(section.High.Below-start) / float64(totalWeight)
+		nearest := t.chooseGuess(section.Samples, float64(t.rank-start)/scale, guessMargin*math.Sqrt(section.Variance))
+		// Without buckets, only a bound that moves lets every round exclude a value.
+		if t.guess == t.bracket && nearest.Valid && probe.BucketWidth == 0 {
+			t.guess.Low = nearest
+		}
+	}
+}
+
+// narrowToBucket moves the bracket to the bucket that has the rank. countBelow values precede the first bucket.
+func (t *target) narrowToBucket(probe Probe, counts []uint64, countBelow uint64) {
+	first, last := probe.Bracket.GetNumberBounds()
+	for index, count := range counts {
+		if t.rank > countBelow+count {
+			first, countBelow = first+int64(probe.BucketWidth), countBelow+count
+			continue
+		}
+		if index > 0 {
+			t.bracket.Low, t.countAtLow = value.NewInt(first-1), countBelow
+		}
+		if index < len(counts)-1 {
+			last = first + int64(probe.BucketWidth-1)
+			t.bracket.High, t.countBelowHigh = value.NewInt(last+1), countBelow+count
+		}
+		if first == last {
+			t.answer = value.NewInt(first)
+		}
+		return
 	}
 }
 
@@ -72,11 +100,9 @@ func findAtRank(values []Sample, rank uint64) value.Value {
 	panic("rank exceeds the weight of the values")
 }
 
-// chooseGuess brackets the samples within margin of center. It moves at least one
-// bound if a sample lies inside the bracket, so that every round excludes a value.
-func (t *target) chooseGuess(samples []Sample, center, margin float64) {
+// chooseGuess brackets the samples within margin of center. It returns the sample inside the bracket that is nearest to center, or NULL.
+func (t *target) chooseGuess(samples []Sample, center, margin float64) (nearest value.Value) {
 	var position, lowEnd, highStart float64
-	var nearest value.Value
 	highStart = math.Inf(1)
 	for _, sample := range samples {
 		start, pivot := position, value.New(sample.Key)
@@ -94,31 +120,12 @@ func (t *target) chooseGuess(samples []Sample, center, margin float64) {
 			break
 		}
 	}
-	if t.guess == t.bracket && nearest.Valid {
-		t.guess.Low = nearest
-	}
 	t.guessCount = min(t.guessCount, uint64(max(min(highStart, position)-lowEnd, 0)+margin))
+	return nearest
 }
 
-// listEvenPivots returns up to count integer keys that divide the bracket evenly,
-// or all its keys if there are no more.
-func (t *target) listEvenPivots(count uint64) []value.Key {
-	first, last := int64(math.MinInt64), int64(math.MaxInt64)
-	if t.bracket.Low.Valid {
-		first = t.bracket.Low.Key.Int() + 1
-	}
-	if t.bracket.High.Valid {
-		last = t.bracket.High.Key.Int() - 1
-	}
-	span := uint64(last - first)
-	var pivots []value.Key
-	for index := range min(count-1, span) + 1 {
-		offset := index
-		if span >= count {
-			high, low := bits.Mul64(span, index+1)
-			offset, _ = bits.Div64(high, low, count+1)
-		}
-		pivots = append(pivots, value.NewIntKey(first+int64(offset)))
-	}
-	return pivots
+// findMidpoint returns the integer key that halves the bracket.
+func (t *target) findMidpoint() value.Key {
+	first, last := t.bracket.GetNumberBounds()
+	return value.NewIntKey(first + int64(uint64(last-first)/2))
 }

@@ -143,7 +143,7 @@ func (d *benchmarkData) runMedian(b *testing.B, input Input) {
 	values.SampleAll(16, 1)
 	for _, width := range []int64{1500, 40, 2} {
 		bracket := rank.Bracket{Low: value.NewInt(21_000 - width), High: value.NewInt(21_000 + width)}
-		values.SampleBetween(bracket, values.CountValues()*uint64(width)/(45_000*16)+1, 1)
+		values.ReadProbes([]rank.Probe{{Bracket: bracket, Stride: values.valueCount*uint64(width)/(45_000*16) + 1}}, 1)
 	}
 }
 

@@ -87,6 +87,9 @@ func newConjunction(children []condition, rowCount int) condition {
 	if result.matcher = operands; len(operands) > 0 {
 		result.cost = operands[len(operands)-1].cost
 	}
+	if len(operands) == 1 {
+		return operands[0]
+	}
 	return result
 }
 
@@ -147,7 +150,7 @@ func (d disjunction) matchBlocks(firstBlock int, masks []bitpack.Mask) {
 	rejected := append(getBuffer[bitpack.Mask](len(masks)), masks...)
 	defer putBuffer(rejected)
 	for index := 0; index < len(d) && !areEmpty(rejected); index++ {
-		negation{d[index].matcher}.matchBlocks(firstBlock, rejected)
+		negate(d[index].matcher).matchBlocks(firstBlock, rejected)
 	}
 	removeMasks(masks, rejected)
 }
@@ -156,6 +159,13 @@ func (d disjunction) prefetchPages(pageIndexes []int) { conjunction(d).prefetchP
 
 // negation matches the rows that its operand does not match.
 type negation struct{ matcher }
+
+func negate(operand matcher) matcher {
+	if negated, ok := operand.(negation); ok {
+		return negated.matcher
+	}
+	return negation{operand}
+}
 
 func (n negation) classifyPage(pageIndex int) coverage {
 	return matchesAll - n.matcher.classifyPage(pageIndex)

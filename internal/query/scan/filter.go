@@ -39,14 +39,19 @@ const prefetchPageCount = 64
 
 // scanMasks returns the scan of the matching rows. It prefetches their pages of columns.
 func (f *rowFilter) scanMasks(ctx context.Context, columns ...*segment.Column) pageScan {
+	return f.scanPageRange(ctx, 0, f.segment.CountPages(), columns...)
+}
+
+// scanPageRange is scanMasks for the pages in [startPage, endPage).
+func (f *rowFilter) scanPageRange(ctx context.Context, startPage, endPage int, columns ...*segment.Column) pageScan {
 	return func(yield func(int, []bitpack.Mask) bool) {
 		if f.maxRows == 0 {
 			return
 		}
-		buffer, pageIndexes := getBuffer[bitpack.Mask](segment.PageBlocks), make([]int, 0, min(f.segment.CountPages(), prefetchPageCount))
+		buffer, pageIndexes := getBuffer[bitpack.Mask](segment.PageBlocks), make([]int, 0, min(endPage-startPage, prefetchPageCount))
 		defer putBuffer(buffer)
-		for next := 0; next < f.segment.CountPages(); {
-			for pageIndexes = pageIndexes[:0]; next < f.segment.CountPages() && len(pageIndexes) < prefetchPageCount; next++ {
+		for next := startPage; next < endPage; {
+			for pageIndexes = pageIndexes[:0]; next < endPage && len(pageIndexes) < prefetchPageCount; next++ {
 				if f.classifyPage(next) != matchesNone {
 					pageIndexes = append(pageIndexes, next)
 				}
@@ -73,9 +78,23 @@ func (f *rowFilter) selectRows(ctx context.Context) *selection {
 	if f.isComplete() {
 		return selectAllRows(f.segment)
 	}
-	rows := &selection{segment: f.segment}
-	for pageIndex, masks := range f.scanMasks(ctx) {
-		rows.addMasks(pageIndex*segment.PageBlocks, masks)
+	return collectRows(f.segment, f.scanMasks(ctx))
+}
+
+// selectRowsInParallel is selectRows on up to parallelism cores. A short window leaves one segment with all the work.
+func (f *rowFilter) selectRowsInParallel(ctx context.Context, parallelism int) *selection {
+	const chunkPages = 16
+	pageCount := f.segment.CountPages()
+	if parallelism <= 1 || pageCount <= chunkPages || f.cost < patternCost || f.maxRows <= segment.PageValues {
+		return f.selectRows(ctx)
+	}
+	chunks, rows := make([]*selection, (pageCount+chunkPages-1)/chunkPages), &selection{segment: f.segment}
+	runParallel(ctx, len(chunks), parallelism, func(index int) {
+		chunks[index] = collectRows(f.segment, f.scanPageRange(ctx, index*chunkPages, min((index+1)*chunkPages, pageCount)))
+	})
+	for _, chunk := range chunks {
+		rows.spans, rows.rowCount = append(growBuffer(rows.spans, len(chunk.spans)), chunk.spans...), rows.rowCount+chunk.rowCount
+		chunk.release()
 	}
 	rows.shrinkBuffer()
 	return rows
@@ -83,9 +102,20 @@ func (f *rowFilter) selectRows(ctx context.Context) *selection {
 
 // selectRejectedRows returns the rows of the segment that do not match.
 func (f *rowFilter) selectRejectedRows(ctx context.Context) *selection {
+	return f.invert().selectRows(ctx)
+}
+
+// invert returns the filter of all other rows of the segment.
+func (f *rowFilter) invert() *rowFilter {
 	rowCount := f.segment.CountRows()
-	inverse := rowFilter{f.segment, condition{matcher: negation{f.matcher}, minRows: rowCount - f.maxRows, maxRows: rowCount - f.minRows}}
-	return inverse.selectRows(ctx)
+	return &rowFilter{f.segment, condition{negate(f.matcher), f.cost, rowCount - f.maxRows, rowCount - f.minRows}}
+}
+
+// restrict returns the filter of the matching rows whose code in column is among codes, which is not empty.
+func (f *rowFilter) restrict(column *segment.Column, codes codeInterval) *rowFilter {
+	ranges := codeRanges{{Min: uint32(codes.start), Max: uint32(codes.end - 1)}}
+	added := newRangeCondition(f.segment, column, ranges, column.CountRowsBelow(codes.end)-column.CountRowsBelow(codes.start))
+	return &rowFilter{f.segment, newConjunction([]condition{f.condition, added}, f.segment.CountRows())}
 }
 
 // refine returns the matching subset of rows, as a new selection. Its cost follows the number of blocks in rows.

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"iter"
+	"math/rand/v2"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -30,6 +31,16 @@ func selectAllRows(source *segment.Segment) *selection {
 	full, last := bitpack.NewMask(bitpack.BlockSize), bitpack.NewMask(source.CountRows()%bitpack.BlockSize)
 	rows.addBlocks(0, fullBlockCount, &full)
 	rows.addBlocks(fullBlockCount, fullBlockCount+1, &last)
+	return rows
+}
+
+// collectRows returns the rows of source that pages yields.
+func collectRows(source *segment.Segment, pages pageScan) *selection {
+	rows := &selection{segment: source}
+	for pageIndex, masks := range pages {
+		rows.addMasks(pageIndex*segment.PageBlocks, masks)
+	}
+	rows.shrinkBuffer()
 	return rows
 }
 
@@ -109,6 +120,48 @@ func (s *selection) scanPages(ctx context.Context) iter.Seq2[int, []span] {
 			spans = spans[count:]
 		}
 	}
+}
+
+// scanMasks returns the scan of the selected rows. It prefetches their pages of columns.
+func (s *selection) scanMasks(ctx context.Context, columns ...*segment.Column) pageScan {
+	return func(yield func(int, []bitpack.Mask) bool) {
+		var pageIndexes []int
+		var pageSpans [][]span
+		for pageIndex, spans := range s.scanPages(ctx) {
+			pageIndexes, pageSpans = append(pageIndexes, pageIndex), append(pageSpans, spans)
+		}
+		buffer, blockCount := getBuffer[bitpack.Mask](segment.PageBlocks), bitpack.CountBlocks(s.segment.CountRows())
+		defer putBuffer(buffer)
+		for position, pageIndex := range pageIndexes {
+			for index := 0; position%prefetchPageCount == 0 && index < len(columns); index++ {
+				columns[index].Codes.PrefetchPages(pageIndexes[position:min(position+prefetchPageCount, len(pageIndexes))])
+			}
+			firstBlock := pageIndex * segment.PageBlocks
+			masks := expandSpans(pageSpans[position], firstBlock, buffer[:min(blockCount-firstBlock, segment.PageBlocks)])
+			if cpu.Yield(ctx) != nil || !yield(pageIndex, masks) {
+				return
+			}
+		}
+	}
+}
+
+// drawRows returns one random row among each stride selected rows, in ascending order.
+func (s *selection) drawRows(stride int, random *rand.Rand) []uint32 {
+	rows := make([]uint32, 0, s.rowCount/stride+1)
+	next, skipped := random.IntN(stride), 0
+	for index := range s.spans {
+		current := &s.spans[index]
+		end := skipped + int(current.endBlock-current.startBlock)*current.mask.Count()
+		for ; next < end; next = len(rows)*stride + random.IntN(stride) {
+			offset := next - skipped
+			if !current.mask.IsFull() {
+				offset = current.mask.FindSelected(offset)
+			}
+			rows = append(rows, uint32(int(current.startBlock)*bitpack.BlockSize+offset))
+		}
+		skipped = end
+	}
+	return rows
 }
 
 // clipToPage returns the bounds of the span's blocks within one page.

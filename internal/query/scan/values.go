@@ -1,8 +1,8 @@
 package scan
 
 import (
-	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -12,13 +12,12 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// Values is the rank.Source of one column. Segments are sampled independently
-// with one stride, so a sample's rank error is one stride per segment.
+// Values is the rank.Source of one column. A whole search reads each selected value
+// about once: in the first round with probes, whose brackets contain all later ones.
 type Values struct {
-	parts       []*valuePart
+	parts       []valuePart
 	valueCount  uint64
 	parallelism int
-	budget      *memoryBudget
 	// ctx stops the scans of the rank.Source methods, which take none.
 	ctx context.Context
 }
@@ -29,15 +28,16 @@ var _ rank.Source = (*Values)(nil)
 // If ctx ends, calls return early, and the caller must discard their results.
 func NewValues(ctx context.Context, input Input, column plan.Column) (_ *Values, err error) {
 	defer segment.RecoverReadError(&err)
-	selections, err := selectRows(ctx, input)
-	if err != nil {
+	values := &Values{parts: make([]valuePart, len(input.Slices)), parallelism: input.Parallelism, ctx: ctx}
+	runParallel(ctx, len(values.parts), input.Parallelism, func(index int) {
+		if ctx.Err() == nil {
+			values.parts[index] = newValuePart(ctx, &input, input.Slices[index], column)
+		}
+	})
+	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	values := &Values{parts: make([]*valuePart, len(selections)), parallelism: input.Parallelism, ctx: ctx}
-	values.budget = &memoryBudget{limitBytes: defaultCacheBytes, reservation: input.CacheMemory}
-	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
-		values.parts[index] = newValuePart(selections[index], column, values.budget)
-	})
+	values.parts = slices.DeleteFunc(values.parts, func(part valuePart) bool { return part.valueCount == 0 })
 	for _, part := range values.parts {
 		values.valueCount += uint64(part.valueCount)
 	}
@@ -51,56 +51,54 @@ func (v *Values) WithContext(ctx context.Context) *Values {
 	return &view
 }
 
-// CountValues implements rank.Source.
-func (v *Values) CountValues() uint64 { return v.valueCount }
-
-// ListRunSizes implements rank.Source.
-func (v *Values) ListRunSizes() []uint64 {
-	sizes := make([]uint64, len(v.parts))
-	for index, part := range v.parts {
-		sizes[index] = uint64(part.valueCount)
+// SampleAll implements rank.Source. Each part adds its own stride's variance, so
+// a small sample is drawn with a finer stride, and the caller reduces the merged result.
+func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
+	const maxRefinedSize = 1024
+	size, largePartCount := uint64(max(sampleSize, 1)), 0
+	for _, part := range v.parts {
+		if uint64(part.valueCount)*size*4 >= v.valueCount {
+			largePartCount++
+		}
 	}
-	return sizes
+	size = max(size, min(size*uint64(math.Sqrt(float64(largePartCount))), maxRefinedSize))
+	stride := max((v.valueCount+size-1)/size, 1)
+	return v.addSections(1, seed, func(part *valuePart, random *rand.Rand) []rank.Section {
+		return []rank.Section{part.sampleAll(v.ctx, stride, random)}
+	})[0]
 }
 
-// SampleAll implements rank.Source.
-func (v *Values) SampleAll(sampleSize int, seed uint64) []rank.Sample {
-	size := uint64(max(sampleSize, 1))
-	stride := max((v.valueCount+size-1)/size, 1)
-	samples := make([][]rank.Sample, len(v.parts))
-	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) {
-		samples[index] = v.parts[index].sampleAll(v.ctx, stride, newRandom(seed, index))
+// ReadProbes implements rank.Source.
+func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
+	return v.addSections(len(probes), seed, func(part *valuePart, random *rand.Rand) []rank.Section {
+		return part.readProbes(v.ctx, probes, random)
 	})
-	return mergeSamples(samples)
+}
+
+// addSections returns the sums of the sectionCount sections that read returns for each part.
+func (v *Values) addSections(sectionCount int, seed uint64, read func(*valuePart, *rand.Rand) []rank.Section) []rank.Section {
+	byPart, sums := make([][]rank.Section, len(v.parts)), make([]rank.Section, sectionCount)
+	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) {
+		byPart[index] = read(&v.parts[index], rand.New(rand.NewPCG(seed, uint64(index))))
+	})
+	for _, sections := range byPart {
+		for index := range sections {
+			sums[index].Add(&sections[index])
+		}
+	}
+	return sums
 }
 
 // CountAround implements rank.Source.
 func (v *Values) CountAround(pivots []value.Key) []rank.Position {
-	if len(pivots) == 0 {
-		return nil
+	probes, positions := make([]rank.Probe, len(pivots)), make([]rank.Position, len(pivots))
+	for index, pivot := range pivots {
+		probes[index].Bracket = rank.Bracket{Low: value.New(pivot), High: value.New(pivot)}
 	}
-	byPart := make([][]rank.Position, len(v.parts))
-	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) { byPart[index] = v.parts[index].countAround(v.ctx, pivots) })
-	positions := make([]rank.Position, len(pivots))
-	for _, partPositions := range byPart {
-		for index, position := range partPositions {
-			positions[index].Add(position)
-		}
+	for index, section := range v.ReadProbes(probes, 0) {
+		positions[index] = section.Low
 	}
 	return positions
-}
-
-// SampleBetween implements rank.Source.
-func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, high rank.Position, samples []rank.Sample) {
-	bounds, byPart := make([][2]rank.Position, len(v.parts)), make([][]rank.Sample, len(v.parts))
-	runParallel(v.ctx, len(v.parts), v.parallelism, func(index int) {
-		bounds[index][0], bounds[index][1], byPart[index] = v.parts[index].sampleBetween(v.ctx, bracket, max(stride, 1), newRandom(seed, index))
-	})
-	for _, positions := range bounds {
-		low.Add(positions[0])
-		high.Add(positions[1])
-	}
-	return low, high, mergeSamples(byPart)
 }
 
 // Close recycles the memory. No other call may be in progress or follow.
@@ -109,14 +107,4 @@ func (v *Values) Close() {
 		part.release()
 	}
 	v.parts = nil
-}
-
-func newRandom(seed uint64, partIndex int) *rand.Rand {
-	return rand.New(rand.NewPCG(seed, uint64(partIndex)))
-}
-
-func mergeSamples(byPart [][]rank.Sample) []rank.Sample {
-	samples := slices.Concat(byPart...)
-	slices.SortFunc(samples, func(a, b rank.Sample) int { return cmp.Compare(a.Key, b.Key) })
-	return samples
 }

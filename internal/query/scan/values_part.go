@@ -4,176 +4,124 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"sync"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// valuePart is the values of one selection.
+// valuePart is the selected values of one slice. Either index or scanned is set, unless there is no value.
 type valuePart struct {
-	rows       *selection
 	column     *segment.Column
 	valueCount int
-	budget     *memoryBudget
-
-	// mu guards histograms, which later, narrower brackets reuse.
-	mu         sync.Mutex
-	histograms []*histogram
+	// index covers all codes.
+	index   rankIndex
+	scanned *scannedValues
 }
 
-// rankIndex converts between codes and ranks among the selected values.
-type rankIndex interface {
-	CountRowsBelow(code int) int
-	FindCodeAtRank(rank int) int
+// sparseDivisor limits the rows that count as few. It is above the share of late records, and
+// sorting the codes of so few rows takes less time than one scan of the column.
+const sparseDivisor = 128
+
+// countSparseRows returns the number of rows of source that count as few.
+func countSparseRows(source *segment.Segment) int {
+	const minSparseRows = 256
+	return max(source.CountRows()/sparseDivisor, minSparseRows)
 }
 
-// codeInterval is the codes with start <= code < end. A key's range has one
-// code if the column contains the key, and otherwise none.
-type codeInterval struct {
-	start, end int
-}
-
-func newValuePart(rows *selection, column plan.Column, budget *memoryBudget) *valuePart {
-	part := &valuePart{rows: rows, column: rows.segment.GetColumn(column.ID), budget: budget}
-	part.valueCount = rows.rowCount - rows.countNulls(part.column)
+// newValuePart ranks by the stored counts if the filter rejects few rows, by sorted codes if it selects few, and otherwise by a scan.
+func newValuePart(ctx context.Context, input *Input, slice segment.Slice, definition plan.Column) valuePart {
+	source, column := slice.Segment, slice.Segment.GetColumn(definition.ID)
+	// A condition on the ranked column only limits the codes, however many rows it rejects.
+	allowed, others := splitInterval(input.Filter, column)
+	if allowed.start >= allowed.end {
+		return valuePart{}
+	}
+	filter := compileFilter(slice, others)
+	if rejectedCount := source.CountRows() - filter.minRows; rejectedCount <= countSparseRows(source) {
+		var rejected sortedCodes
+		if rejectedCount > 0 {
+			rejected = newSortedCodes(column, filter.invert().scanMasks(ctx), rejectedCount)
+		}
+		if len(rejected) == 0 || input.CacheMemory.MaybeGrow(int64(countBytes(rejected))) {
+			index := newStoredIndex(column, allowed, rejected)
+			return valuePart{column: column, valueCount: index.CountRowsBelow(allowed.end), index: index}
+		}
+	}
+	filter = filter.restrict(column, allowed)
+	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
+	part := valuePart{column: column, valueCount: rows.rowCount}
+	switch {
+	case rows.rowCount == 0:
+		rows.release()
+	case rows.rowCount <= countSparseRows(source) && input.CacheMemory.MaybeGrow(int64(getBufferBytes(4*rows.rowCount))):
+		part.index = newSortedCodes(column, rows.scanMasks(ctx, column), rows.rowCount)
+		rows.release()
+	default:
+		part.scanned = newScannedValues(column, filter, rows, input.CacheMemory)
+	}
 	return part
 }
 
-// useIndex calls use with an index that is valid from codes.start to codes.end, inclusive.
-// It does not call use if ctx ends first.
-func (p *valuePart) useIndex(ctx context.Context, codes codeInterval, use func(rankIndex)) {
-	if p.rows.isComplete() {
-		use(p.column)
-		return
+// splitInterval divides predicate, which may be nil, into a range of the non-NULL codes of column and the other conjuncts.
+func splitInterval(predicate *plan.Predicate, column *segment.Column) (codes codeInterval, others *plan.Predicate) {
+	codes = codeInterval{end: column.DistinctCount}
+	switch {
+	case predicate == nil:
+		return codes, nil
+	case predicate.Operator == plan.InIntervals && predicate.Column.ID == column.GetID() && len(predicate.Intervals) == 1:
+		return findInterval(column, predicate.Intervals[0]), nil
+	case predicate.Operator != plan.And:
+		return codes, predicate
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, cached := range p.histograms {
-		if cached.codes.start <= codes.start && codes.end <= cached.codes.end {
-			use(cached)
-			return
+	others = &plan.Predicate{Operator: plan.And}
+	for index := range predicate.Children {
+		childCodes, rest := splitInterval(&predicate.Children[index], column)
+		if codes = (codeInterval{max(codes.start, childCodes.start), min(codes.end, childCodes.end)}); rest != nil {
+			others.Children = append(others.Children, *rest)
 		}
 	}
-	built := newHistogram(ctx, p.rows, p.column, codes)
-	if ctx.Err() != nil {
-		putBuffer(built.rowsBelow)
-		return
-	}
-	use(built)
-	if p.budget.maybeReserve(countBytes(built.rowsBelow)) {
-		p.histograms = append(p.histograms, built)
-	} else {
-		putBuffer(built.rowsBelow)
-	}
+	return codes, others
 }
 
-func (p *valuePart) findKey(key value.Key) codeInterval {
-	code, found := p.column.FindCode(key)
-	if found {
-		return codeInterval{code, code + 1}
+func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.Rand) rank.Section {
+	if p.scanned == nil {
+		return p.readProbes(ctx, []rank.Probe{{Stride: stride}}, random)[0]
 	}
-	return codeInterval{code, code}
-}
-
-func getPosition(index rankIndex, key codeInterval) rank.Position {
-	below := index.CountRowsBelow(key.start)
-	return rank.Position{Below: uint64(below), Equal: uint64(index.CountRowsBelow(key.end) - below)}
-}
-
-func (p *valuePart) countAround(ctx context.Context, pivots []value.Key) []rank.Position {
-	keys, positions := make([]codeInterval, len(pivots)), make([]rank.Position, len(pivots))
-	for index, pivot := range pivots {
-		keys[index] = p.findKey(pivot)
-	}
-	p.useIndex(ctx, codeInterval{keys[0].start, keys[len(keys)-1].end}, func(index rankIndex) {
-		for pivot, key := range keys {
-			positions[pivot] = getPosition(index, key)
-		}
-	})
-	return positions
-}
-
-func (p *valuePart) sampleBetween(
-	ctx context.Context, bracket rank.Bracket, stride uint64, random *rand.Rand,
-) (low, high rank.Position, samples []rank.Sample) {
-	lowKey, highKey := codeInterval{}, codeInterval{p.column.DistinctCount, p.column.DistinctCount}
-	if bracket.Low.Valid {
-		lowKey = p.findKey(bracket.Low.Key)
-	}
-	if bracket.High.Valid {
-		highKey = p.findKey(bracket.High.Key)
-	}
-	p.useIndex(ctx, codeInterval{min(lowKey.start, highKey.start), max(lowKey.end, highKey.end)}, func(index rankIndex) {
-		low, high = getPosition(index, lowKey), getPosition(index, highKey)
-		for next := low.Below + low.Equal + random.Uint64N(stride); next < high.Below; {
-			code := index.FindCodeAtRank(int(next))
-			// One sample stands for all the strides that fall on equal values.
-			weight := ((uint64(index.CountRowsBelow(code+1))-next-1)/stride + 1) * stride
-			samples = append(samples, rank.Sample{Key: p.readSampleKey(ctx, uint32(code)), Weight: weight})
-			next += weight
-		}
-	})
-	return low, high, samples
-}
-
-func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.Rand) []rank.Sample {
-	if p.rows.isComplete() || p.valueCount < p.rows.rowCount/2 {
-		_, _, samples := p.sampleBetween(ctx, rank.Bracket{}, stride, random)
-		return samples
-	}
-	rowStride := max(int(stride)/rank.Oversampling, 1)
-	codes := p.sampleRows(rowStride, random)
-	step := int(stride) / rowStride
-	var samples []rank.Sample
+	// The samples are evenly spaced in a larger random draw, whose binomial error adds to that of their stride.
+	const oversampling = 8
+	rowStride := max(int(stride)/oversampling, 1)
+	codes, step := p.scanned.drawCodes(ctx, rowStride, random), int(stride)/rowStride
+	section := rank.Section{High: rank.Position{Below: uint64(p.valueCount)}, Variance: rank.GetStrideVariance(stride, uint64(p.valueCount))}
+	section.Variance += float64(p.valueCount) * float64(rowStride-1) / 4
 	for index := random.IntN(step); index < len(codes); index += step {
-		samples = append(samples, rank.Sample{Key: p.readSampleKey(ctx, codes[index]), Weight: uint64(step * rowStride)})
+		section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, p.column, codes[index]), Weight: uint64(step * rowStride)})
 	}
-	return samples
+	return section
 }
 
-// readSampleKey reserves the memory for a long key and its copies in the report. The number of samples bounds that of short keys.
-func (p *valuePart) readSampleKey(ctx context.Context, code uint32) value.Key {
-	const minReservedBytes, copyCount = 256, 3
-	key := p.column.GetKey(code)
-	if len(key) >= minReservedBytes {
-		segment.RaiseReadError(memory.GetReservation(ctx).Grow(ctx, copyCount*int64(len(key))))
+// readProbes returns no section if ctx ends.
+func (p *valuePart) readProbes(ctx context.Context, probes []rank.Probe, random *rand.Rand) (sections []rank.Section) {
+	readers, intervals := make([]probeReader, len(probes)), make([]codeInterval, len(probes))
+	for position := range probes {
+		readers[position] = newProbeReader(p.column, &probes[position])
+		intervals[position] = readers[position].getCodes()
 	}
-	return key
-}
-
-// sampleRows returns the ascending codes of one random row among each stride selected rows, without NULLs.
-func (p *valuePart) sampleRows(stride int, random *rand.Rand) []uint32 {
-	// The rows are listed first and read afterwards, so that their cache misses overlap.
-	samples := make([]uint32, 0, p.rows.rowCount/stride+1)
-	next, skipped := random.IntN(stride), 0
-	for index := range p.rows.spans {
-		current := &p.rows.spans[index]
-		end := skipped + int(current.endBlock-current.startBlock)*current.mask.Count()
-		for ; next < end; next = len(samples)*stride + random.IntN(stride) {
-			offset := next - skipped
-			if !current.mask.IsFull() {
-				offset = current.mask.FindSelected(offset)
-			}
-			samples = append(samples, uint32(int(current.startBlock)*bitpack.BlockSize+offset))
+	read := func(indexes []rankIndex) {
+		for position, index := range indexes {
+			sections = append(sections, readers[position].readSection(ctx, index, random))
 		}
-		skipped = end
 	}
-	for index, row := range samples {
-		samples[index] = p.column.Codes.Get(int(row))
+	if p.scanned == nil {
+		read(slices.Repeat([]rankIndex{p.index}, len(probes)))
+	} else {
+		p.scanned.useIndexes(ctx, intervals, read)
 	}
-	samples = slices.DeleteFunc(samples, func(code uint32) bool { return code == p.column.GetNullCode() })
-	slices.Sort(samples)
-	return samples
+	return sections
 }
 
 func (p *valuePart) release() {
-	p.rows.release()
-	for _, cached := range p.histograms {
-		putBuffer(cached.rowsBelow)
+	if p.scanned != nil {
+		p.scanned.release()
 	}
 }

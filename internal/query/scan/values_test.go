@@ -1,13 +1,15 @@
 package scan
 
 import (
-	"cmp"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sort"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/rank"
 )
@@ -22,11 +24,10 @@ func TestValuesEqualSortedRows(t *testing.T) {
 			}
 		}
 		slices.Sort(sorted)
+		c.input.CacheMemory = drawCacheMemory(c.random)
 		values, err := NewValues(t.Context(), c.input, column)
 		require.NoError(t, err)
 		defer values.Close()
-		values.budget.limitBytes = []int{0, defaultCacheBytes}[c.random.IntN(2)]
-		require.EqualValues(t, len(sorted), values.CountValues())
 
 		for range 4 {
 			var bracket rank.Bracket
@@ -35,15 +36,20 @@ func TestValuesEqualSortedRows(t *testing.T) {
 				bracket.High = value.Value{Key: bounds[len(bounds)-1], Valid: c.random.IntN(4) > 0}
 			}
 			checkBracket(t, c, values, sorted, bracket)
+			if column.Type != value.Text {
+				checkBuckets(t, c, values, sorted, bracket)
+			}
 		}
 		pivots := drawKeys(c.random, c.rows, column, 5)
 		for index, position := range values.CountAround(pivots) {
 			require.Equal(t, findPosition(sorted, pivots[index]), position)
 		}
-		require.True(t, slices.Equal(sorted, expandSamples(t, values.SampleAll(len(sorted), c.random.Uint64()))))
+		whole := values.SampleAll(len(sorted), c.random.Uint64())
+		require.EqualValues(t, len(sorted), whole.High.Below)
+		require.True(t, slices.Equal(sorted, expandSamples(whole.Samples)))
 
 		const sampleSize = 50
-		estimate := expandSamples(t, values.SampleAll(sampleSize, c.random.Uint64()))
+		estimate := expandSamples(values.SampleAll(sampleSize, c.random.Uint64()).Samples)
 		checkRanks(t, sorted, estimate, len(sorted)/8+(len(sorted)/sampleSize+1)*len(c.input.Slices))
 	})
 }
@@ -57,16 +63,41 @@ func checkBracket(t *testing.T, c scanCase, values *Values, sorted []value.Key, 
 		expectedHigh = findPosition(sorted, bracket.High.Key)
 	}
 	between := sorted[min(expectedLow.Below+expectedLow.Equal, expectedHigh.Below):expectedHigh.Below]
-	for _, stride := range []int{2 + c.random.IntN(50), 1} {
-		low, high, samples := values.SampleBetween(bracket, uint64(stride), c.random.Uint64())
-		require.Equal(t, expectedLow, low)
-		require.Equal(t, expectedHigh, high)
-		estimate := expandSamples(t, samples)
-		checkRanks(t, between, estimate, (stride-1)*len(c.input.Slices))
-		if stride == 1 {
+	probes := []rank.Probe{{Bracket: bracket, Stride: 2 + c.random.Uint64N(50)}, {Bracket: bracket, Stride: 1}}
+	for index, section := range values.ReadProbes(probes, c.random.Uint64()) {
+		require.Equal(t, []rank.Position{expectedLow, expectedHigh}, []rank.Position{section.Low, section.High})
+		estimate := expandSamples(section.Samples)
+		checkRanks(t, between, estimate, int(probes[index].Stride-1)*len(c.input.Slices))
+		if probes[index].Stride == 1 || section.Variance == 0 {
 			require.True(t, slices.Equal(between, estimate))
 		}
 	}
+}
+
+func checkBuckets(t *testing.T, c scanCase, values *Values, sorted []value.Key, bracket rank.Bracket) {
+	first, last := bracket.GetNumberBounds()
+	if first > last || bracket.Low == value.NewInt(math.MaxInt64) || bracket.High == value.NewInt(math.MinInt64) {
+		return
+	}
+	probe := rank.Probe{Bracket: bracket, BucketWidth: uint64(last-first)/(2+c.random.Uint64N(300)) + 1}
+	expected := rank.Section{Buckets: make([]uint64, probe.CountBuckets())}
+	for _, key := range sorted {
+		if key.Int() >= first && key.Int() <= last {
+			expected.Buckets[uint64(key.Int()-first)/probe.BucketWidth]++
+		}
+	}
+	// A section without values may omit its buckets.
+	actual := rank.Section{Buckets: make([]uint64, probe.CountBuckets())}
+	actual.Add(&values.ReadProbes([]rank.Probe{probe}, 0)[0])
+	require.Equal(t, expected.Buckets, actual.Buckets)
+}
+
+// drawCacheMemory returns a reservation that grants everything or nothing.
+func drawCacheMemory(random *rand.Rand) *memory.Reservation {
+	if random.IntN(3) > 0 {
+		return nil
+	}
+	return memory.NewBudget(1).NewReservation(memory.Query, "the test")
 }
 
 // checkRanks checks that estimate has only values of expected, at ranks that are off by at most maxError.
@@ -85,13 +116,13 @@ func findPosition(sorted []value.Key, pivot value.Key) rank.Position {
 	return rank.Position{Below: uint64(below), Equal: uint64(end - below)}
 }
 
-func expandSamples(t *testing.T, samples []rank.Sample) []value.Key {
-	require.True(t, slices.IsSortedFunc(samples, func(a, b rank.Sample) int { return cmp.Compare(a.Key, b.Key) }))
+func expandSamples(samples []rank.Sample) []value.Key {
 	var keys []value.Key
 	for _, sample := range samples {
 		for range sample.Weight {
 			keys = append(keys, sample.Key)
 		}
 	}
+	slices.Sort(keys)
 	return keys
 }

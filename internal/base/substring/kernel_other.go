@@ -1,0 +1,5 @@
+//go:build !amd64 || purego
+
+package substring
+
+func maybeFindCandidate(_, _ []byte) (offset int, isSupported bool) { return 0, false }

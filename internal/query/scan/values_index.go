@@ -1,0 +1,140 @@
+package scan
+
+import (
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// rankIndex converts between codes and ranks among the selected values of one segment.
+type rankIndex interface {
+	CountRowsBelow(code int) int
+	FindCodeAtRank(rank int) int
+}
+
+// codeInterval is the codes with start <= code < end.
+type codeInterval struct {
+	start, end int
+}
+
+func (c codeInterval) contains(other codeInterval) bool {
+	return c.start <= other.start && other.end <= c.end
+}
+
+// sortedCodes is the rankIndex of few rows: the code of each, in ascending order.
+type sortedCodes []uint32
+
+// newSortedCodes reads the codes of rows, of which there are at most maxRowCount.
+func newSortedCodes(column *segment.Column, rows pageScan, maxRowCount int) sortedCodes {
+	buffer, count := getBuffer[uint32](maxRowCount+bitpack.BlockSize), 0
+	defer putBuffer(buffer)
+	for pageIndex, masks := range rows {
+		page := column.Codes.ReadPage(pageIndex)
+		added, _ := page.ExtractBlocks(bitpack.AllValues, masks, buffer[count:cap(buffer)])
+		count += added
+	}
+	return sortCodes(buffer[:count], column.GetNullCode())
+}
+
+// sortCodes returns a sorted copy of codes, which are at most maxCode. It overwrites codes.
+func sortCodes(codes []uint32, maxCode uint32) []uint32 {
+	const minRadixCount, passCount = 256, 3
+	sorted := slices.Clone(codes)
+	if len(codes) < minRadixCount {
+		slices.Sort(sorted)
+		return sorted
+	}
+	// An odd number of passes ends in sorted.
+	source, target, digitBits := codes, sorted, (bits.Len32(maxCode)+passCount-1)/passCount
+	offsets, digitMask := make([]uint32, 1<<digitBits), uint32(1)<<digitBits-1
+	for pass := range passCount {
+		shift, total := uint(pass*digitBits)&31, uint32(0)
+		clear(offsets)
+		for _, code := range source {
+			offsets[code>>shift&digitMask]++
+		}
+		for digit, count := range offsets {
+			offsets[digit], total = total, total+count
+		}
+		for _, code := range source {
+			offset := &offsets[code>>shift&digitMask]
+			target[*offset] = code
+			*offset++
+		}
+		source, target = target, source
+	}
+	return sorted
+}
+
+func (s sortedCodes) CountRowsBelow(code int) int {
+	count, _ := slices.BinarySearch(s, uint32(code))
+	return count
+}
+
+func (s sortedCodes) FindCodeAtRank(rank int) int { return int(s[rank]) }
+
+// storedIndex is the rankIndex of all rows with an allowed code, except for a few rejected ones.
+type storedIndex struct {
+	column   *segment.Column
+	allowed  codeInterval
+	rejected sortedCodes
+	// skippedCount is the number of rows below allowed, whether rejected or not.
+	skippedCount int
+}
+
+func newStoredIndex(column *segment.Column, allowed codeInterval, rejected sortedCodes) *storedIndex {
+	rejected = rejected[rejected.CountRowsBelow(allowed.start):rejected.CountRowsBelow(allowed.end)]
+	return &storedIndex{column: column, allowed: allowed, rejected: rejected, skippedCount: column.CountRowsBelow(allowed.start)}
+}
+
+func (s *storedIndex) CountRowsBelow(code int) int {
+	code = min(max(code, s.allowed.start), s.allowed.end)
+	return s.column.CountRowsBelow(code) - s.skippedCount - s.rejected.CountRowsBelow(code)
+}
+
+// FindCodeAtRank orders the rejected rows of a code before its selected ones, and counts those that precede the answer.
+func (s *storedIndex) FindCodeAtRank(rank int) int {
+	rejectedCount := sort.Search(len(s.rejected), func(index int) bool {
+		return s.CountRowsBelow(int(s.rejected[index])) > rank
+	})
+	return s.column.FindCodeAtRank(s.skippedCount + rank + rejectedCount)
+}
+
+// histogram is the rankIndex of any selection, for a range of codes. Nothing is sorted, because codes are dense.
+type histogram struct {
+	codes codeInterval
+	// rowsBelow[i] is the number of selected rows whose code is below codes.start+i.
+	// len(rowsBelow) == codes.end - codes.start + 1.
+	rowsBelow []uint32
+}
+
+// addPage adds the rows below the range to rowsBelow[0], and those with code start+i to rowsBelow[i+1].
+func (h *histogram) addPage(page *bitpack.Array, masks []bitpack.Mask, buffer []uint32) {
+	if h.codes.end == 0 {
+		return
+	}
+	// A bitpack.Range cannot be empty, so the bounds also take in the code before the range.
+	first, counts := h.codes.start-1, h.rowsBelow
+	count, belowCount := page.ExtractBlocks(bitpack.Range{Min: uint32(max(first, 0)), Max: uint32(h.codes.end - 1)}, masks, buffer)
+	counts[0] += uint32(belowCount)
+	for _, code := range buffer[:count] {
+		counts[int(code)-first]++
+	}
+}
+
+// accumulateCounts follows the last call of addPage.
+func (h *histogram) accumulateCounts() {
+	for index := 1; index < len(h.rowsBelow); index++ {
+		h.rowsBelow[index] += h.rowsBelow[index-1]
+	}
+}
+
+func (h *histogram) CountRowsBelow(code int) int { return int(h.rowsBelow[code-h.codes.start]) }
+
+func (h *histogram) FindCodeAtRank(rank int) int {
+	index, _ := slices.BinarySearch(h.rowsBelow, uint32(rank)+1)
+	return h.codes.start + index - 1
+}

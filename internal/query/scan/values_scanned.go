@@ -1,0 +1,111 @@
+package scan
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// scannedValues ranks the values of a large selection, by histograms of the probed brackets.
+type scannedValues struct {
+	column *segment.Column
+	filter *rowFilter
+	// rows is nil if the node had no memory to keep them. The filter is then evaluated again.
+	rows        *selection
+	cacheMemory *memory.Reservation
+
+	// mu guards histograms, which later, narrower brackets reuse.
+	mu         sync.Mutex
+	histograms []*histogram
+}
+
+// newScannedValues takes over rows, which are the result of filter.
+func newScannedValues(column *segment.Column, filter *rowFilter, rows *selection, cacheMemory *memory.Reservation) *scannedValues {
+	if !cacheMemory.MaybeGrow(int64(countBytes(rows.spans))) {
+		rows.release()
+		rows = nil
+	}
+	return &scannedValues{column: column, filter: filter, rows: rows, cacheMemory: cacheMemory}
+}
+
+// drawCodes returns the ascending codes of one random row among each stride selected rows.
+func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.Rand) []uint32 {
+	rows := s.rows
+	if rows == nil {
+		rows = s.filter.selectRows(ctx)
+		defer rows.release()
+	}
+	// The rows are listed first and read afterwards, so that their cache misses overlap.
+	drawn, pageIndexes := rows.drawRows(stride, random), []int(nil)
+	for _, row := range drawn {
+		if pageIndex := int(row / segment.PageValues); len(pageIndexes) == 0 || pageIndexes[len(pageIndexes)-1] != pageIndex {
+			pageIndexes = append(pageIndexes, pageIndex)
+		}
+	}
+	s.column.Codes.PrefetchPages(pageIndexes)
+	for index, row := range drawn {
+		drawn[index] = s.column.Codes.Get(int(row))
+	}
+	return sortCodes(drawn, s.column.GetNullCode())
+}
+
+// useIndexes calls use with an index for each of intervals, which is valid from its
+// start to its end, inclusive. One scan builds all that are missing. It does not call use if ctx ends first.
+func (s *scannedValues) useIndexes(ctx context.Context, intervals []codeInterval, use func([]rankIndex)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	indexes, available, scratchBytes := make([]rankIndex, len(intervals)), slices.Clip(s.histograms), 0
+	for position, codes := range intervals {
+		found := slices.IndexFunc(available, func(each *histogram) bool { return each.codes.contains(codes) })
+		if found < 0 {
+			found, available = len(available), append(available, &histogram{codes: codes})
+			scratchBytes += getBufferBytes(4 * (codes.end - codes.start + 1))
+		}
+		indexes[position] = available[found]
+	}
+	missing := available[len(s.histograms):]
+	if len(missing) == 0 {
+		use(indexes)
+		return
+	}
+	reserveBytes(ctx, scratchBytes)
+	defer memory.GetReservation(ctx).Shrink(int64(scratchBytes))
+	if s.fillHistograms(ctx, missing); ctx.Err() != nil {
+		return
+	}
+	if use(indexes); s.cacheMemory.MaybeGrow(int64(scratchBytes)) {
+		s.histograms = available
+	}
+}
+
+func (s *scannedValues) fillHistograms(ctx context.Context, histograms []*histogram) {
+	for _, each := range histograms {
+		each.rowsBelow = getZeroedBuffer[uint32](each.codes.end - each.codes.start + 1)
+	}
+	rows, buffer := s.filter.scanMasks(ctx, s.column), getBuffer[uint32](segment.PageValues+bitpack.BlockSize)
+	defer putBuffer(buffer)
+	if s.rows != nil {
+		rows = s.rows.scanMasks(ctx, s.column)
+	}
+	for pageIndex, masks := range rows {
+		page := s.column.Codes.ReadPage(pageIndex)
+		for _, each := range histograms {
+			each.addPage(&page, masks, buffer[:cap(buffer)])
+		}
+	}
+	for _, each := range histograms {
+		each.accumulateCounts()
+	}
+}
+
+func (s *scannedValues) release() {
+	s.rows.release()
+	for _, each := range s.histograms {
+		putBuffer(each.rowsBelow)
+	}
+}
