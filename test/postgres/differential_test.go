@@ -151,7 +151,7 @@ func (c *comparison) compareAnswers(t *testing.T, text string, rule errorRule) (
 
 // isRefusedByDriver reports whether err is about a plan that the cluster cannot run yet.
 func isRefusedByDriver(err error) bool {
-	return err != nil && regexp.MustCompile(`an expression of a table's columns|individual records|count\(DISTINCT|at most 1000 groups`).MatchString(err.Error())
+	return err != nil && regexp.MustCompile(`count\(DISTINCT|at most 1000 groups`).MatchString(err.Error())
 }
 
 // assertSameLines reports only the first difference.

@@ -72,6 +72,17 @@ func (v *Vector) AppendNull() {
 	}
 }
 
+// AppendVector appends the rows of other, which has the same type.
+func (v *Vector) AppendVector(other *Vector) {
+	for _, row := range other.NullRows {
+		v.NullRows = append(v.NullRows, uint32(v.Len())+row)
+	}
+	for _, end := range other.TextEnds {
+		v.TextEnds = append(v.TextEnds, uint32(len(v.TextBytes))+end)
+	}
+	v.Numbers, v.TextBytes = append(v.Numbers, other.Numbers...), append(v.TextBytes, other.TextBytes...)
+}
+
 // GetText returns the text of row, without copying it.
 func (v *Vector) GetText(row int) []byte {
 	start := uint32(0)

@@ -14,6 +14,9 @@ type TableID uint32
 // ColumnID identifies a column within its table. IDs start at 1 and are never reused.
 type ColumnID uint16
 
+// FirstComputedID is the first ID that no table column has. A query gives such IDs to the columns that it computes.
+const FirstComputedID ColumnID = 1 << 15
+
 // Column is a named, typed, nullable column.
 type Column struct {
 	ID   ColumnID   `cbor:"1,keyasint"`

@@ -20,7 +20,7 @@ func (t Type) Format(key Key) string { return t.FormatInZone(key, nil) }
 // time zone is location. With a nil location it is Format.
 func (t Type) FormatInZone(key Key, location *time.Location) string {
 	switch t {
-	case Bigint, Integer, Smallint:
+	case Bigint, Integer, Smallint, OID:
 		return strconv.FormatInt(key.Int(), 10)
 	case Text, Varchar:
 		return string(key)

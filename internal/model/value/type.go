@@ -31,6 +31,8 @@ const (
 	Date
 	LocalTimestamp
 	Interval
+	// OID identifies an object in PostgreSQL's catalog.
+	OID
 )
 
 // arrayFlag marks the type of a one-dimensional array. The other bits are the type of its elements.
@@ -61,11 +63,12 @@ var typeDefinitions = [arrayFlag]typeDefinition{
 	Date:           {"date", "date", Timestamp, false},
 	LocalTimestamp: {"timestamp", "timestamp", Timestamp, false},
 	Interval:       {"interval", "interval", Text, false},
+	OID:            {"oid", "oid", Bigint, false},
 }
 
 // FindType returns the type whose String or GetCatalogName is name. It finds no array type.
 func FindType(name string) (Type, bool) {
-	for candidate := Interval; candidate >= Bigint; candidate-- { // Descending, so that Numeric precedes WideInteger.
+	for candidate := OID; candidate >= Bigint; candidate-- { // Descending, so that Numeric precedes WideInteger.
 		if definition := &typeDefinitions[candidate]; name == definition.name || name == definition.catalogName {
 			return candidate, true
 		}

@@ -103,10 +103,8 @@ func (e *execution) computeGroupRows(ctx context.Context) ([][]value.Value, erro
 	var rows [][]value.Value
 	var err error
 	switch {
-	case query.Derived != nil:
-		return nil, errcode.New(errcode.Unsupported, "an expression of a table's columns is not supported in a key, an argument or a condition")
 	case query.Records != nil:
-		return nil, errcode.New(errcode.Unsupported, "a SELECT of individual records is not supported: use an aggregate function or GROUP BY")
+		return e.selectRecords(ctx)
 	case slices.ContainsFunc(query.Aggregates, func(aggregate plan.Aggregate) bool { return aggregate.Function == plan.CountDistinct }):
 		return nil, errcode.New(errcode.Unsupported, "count(DISTINCT ...) is not supported")
 	case query.TopK != nil && query.TopK.K > 0 && !query.TopK.KeepsTies && len(query.GroupBy) == 1 && query.GroupBy[0].Bucket == nil:
@@ -154,6 +152,7 @@ func (e *execution) computeMergeable(ctx context.Context, filter *plan.Predicate
 	if slices.ContainsFunc(query.Aggregates, isHolistic) {
 		scope.Aggregates = append(scope.Aggregates, listBucketExtremes(query.GroupBy)...)
 	}
+	scope = scope.WithDerived(query.Derived)
 	// The number of groups is unknown, and is often in the thousands.
 	replyBytes := float64(len(query.GroupBy) * narrowTreeBytes)
 	partials, err := e.reduce(ctx, e.whole, RoundStats{Method: "aggregate"}, operation.EncodeAggregate(&scope), replyBytes)

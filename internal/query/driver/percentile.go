@@ -22,7 +22,7 @@ func (e *execution) findPercentiles(ctx context.Context, filter *plan.Predicate,
 			query.Percentiles = append(query.Percentiles, aggregate)
 		}
 	}
-	answers, err := rank.Search(ctx, &rankCluster{e, operation.Scope{Filter: filter, Column: column}}, query)
+	answers, err := rank.Search(ctx, &rankCluster{e, operation.Scope{Filter: filter, Column: column}.WithDerived(e.request.Query.Derived)}, query)
 	for index, answer := range answers {
 		cells[cellIndexes[index]] = answer
 	}

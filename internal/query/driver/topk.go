@@ -58,6 +58,7 @@ type priorSweep struct {
 
 // findTopGroups searches, from the bounds of an earlier search if the snapshot has only grown since.
 func (e *execution) findTopGroups(ctx context.Context, scope operation.Scope, query topk.Query) ([]topk.Group, error) {
+	scope = scope.WithDerived(e.request.Query.Derived)
 	whole := &topKCluster{e, scope, e.whole}
 	key := string(wire.Marshal([]any{e.request.Query.Table, scope}))
 	result, isUpdated, err := e.maybeUpdate(ctx, whole, query, e.service.sweeps.Find(key))

@@ -141,6 +141,7 @@ func (b *Builder) Unify(construct string, operands ...*Node) []*Node {
 // implicitCastChains lists types of which each converts implicitly to the later ones. The last is the preferred type.
 var implicitCastChains = [][]value.Type{
 	{value.Smallint, value.Integer, value.Bigint, value.Numeric, value.Real, value.Double},
+	{value.Smallint, value.Integer, value.Bigint, value.OID},
 	{value.Date, value.LocalTimestamp, value.Timestamp},
 	{value.Varchar, value.Text},
 	{value.Cidr, value.Inet},

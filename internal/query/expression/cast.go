@@ -29,7 +29,8 @@ func isRelabeling(source, target value.Type) bool {
 		return isRelabeling(source.GetElementType(), target.GetElementType())
 	}
 	isWidening := source.GetStorageType() == target.GetStorageType() && isImplicitCast(source, target)
-	return isWidening && target != value.Timestamp || source == value.Boolean && target == value.Integer
+	return isWidening && target != value.Timestamp || source == value.Boolean && target == value.Integer ||
+		source == value.OID && (target == value.Bigint || target == value.Integer)
 }
 
 // getZoneTrait returns usesZone for the types whose text depends on the session's time zone.

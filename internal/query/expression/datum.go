@@ -2,6 +2,7 @@ package expression
 
 import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -37,6 +38,18 @@ func (d Datum) ToValue(datumType value.Type) value.Value {
 		return value.NewInt(d.Number)
 	}
 	return value.Value{Key: d.getKey(), Valid: d.Valid}
+}
+
+// AppendTo appends d to a vector of its storage type.
+func (d Datum) AppendTo(vector *batch.Vector) {
+	switch {
+	case !d.Valid:
+		vector.AppendNull()
+	case vector.Type == value.Text:
+		vector.AppendText([]byte(d.Text))
+	default:
+		vector.AppendNumber(d.Number)
+	}
 }
 
 func newNumber(number int64) Datum { return Datum{Number: number, Valid: true} }

@@ -142,7 +142,10 @@ func bindNullIf(b *Builder, name string, operands []*Node) *Node {
 func bindConcatenation(b *Builder, name string, operands []*Node) *Node {
 	isText := func(operand *Node) bool { return isImplicitCast(operand.Type, value.Text) }
 	isArray := func(operand *Node) bool { return operand.Type.IsArray() }
-	if name == "||" && (!slices.ContainsFunc(operands, isText) || slices.ContainsFunc(operands, isArray)) {
+	switch {
+	case name == "||" && slices.ContainsFunc(operands, isArray):
+		return bindArrayConcatenation(b, slices.Clone(operands))
+	case name == "||" && !slices.ContainsFunc(operands, isText):
 		return nil
 	}
 	texts := make([]*Node, len(operands))
@@ -154,6 +157,17 @@ func bindConcatenation(b *Builder, name string, operands []*Node) *Node {
 		}
 	}
 	return b.newCall(name, value.Text, texts...)
+}
+
+// bindArrayConcatenation treats an operand that is no array as an array of one element.
+func bindArrayConcatenation(b *Builder, operands []*Node) *Node {
+	for index, operand := range operands {
+		if !operand.Type.IsArray() && operand.Type != Unknown {
+			operands[index] = b.Call(Array, operand)
+		}
+	}
+	operands = b.Unify("||", operands...)
+	return b.newCall("array_cat", operands[0].Type, operands...)
 }
 
 func bindMembership(b *Builder, name string, operands []*Node) *Node {

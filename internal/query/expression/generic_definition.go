@@ -37,6 +37,11 @@ func findGenericDefinition(call *Node) (definition, bool) {
 		return definition{traits: neverFails | acceptsNull, instantiate: newMembershipTest}, true
 	case Array:
 		return definition{traits: neverFails | acceptsNull, instantiate: newArrayConstructor}, true
+	case "array_cat": // The key of an array is a sequence of its elements.
+		concatenate := func(arguments []Datum) Datum {
+			return Datum{Text: arguments[0].Text + arguments[1].Text, Valid: arguments[0].Valid || arguments[1].Valid}
+		}
+		return definition{traits: acceptsNull, instantiate: newTotalFactory(concatenate)}, true
 	case "subscript", "cardinality", "array_length", "array_upper", "array_lower":
 		return definition{traits: neverFails, instantiate: newArrayAccessor}, true
 	case "array_to_string":

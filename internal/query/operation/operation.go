@@ -29,6 +29,9 @@ type Scope struct {
 	Weight     plan.Column      `cbor:"3,keyasint,omitzero"`
 	GroupBy    []plan.GroupKey  `cbor:"4,keyasint,omitempty"`
 	Aggregates []plan.Aggregate `cbor:"5,keyasint,omitempty"`
+	// Derived defines the computed columns that the other fields read. See WithDerived.
+	Derived []plan.DerivedColumn `cbor:"20,keyasint,omitempty"`
+	Records *plan.Records        `cbor:"21,keyasint,omitempty"`
 }
 
 // An operation is encoded as: kind | isText | scope | request. A node that only
@@ -37,6 +40,7 @@ const (
 	kindAggregate = iota
 	kindTopK
 	kindRank
+	kindRecords
 )
 
 func encode(kind uint64, scope *Scope, request []byte) []byte {
@@ -86,6 +90,9 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	case kindAggregate:
 		operator := &aggregateOperator{executor: e}
 		return operator, wire.UnmarshalStrictly(scope, &operator.scope)
+	case kindRecords:
+		operator := &recordsOperator{executor: e, memory: memory.NewAllowance(ctx)}
+		return operator, wire.UnmarshalStrictly(scope, &operator.scope)
 	case kindTopK:
 		operator := &topKOperator{scanner: scans, Operator: topk.Operator{Format: topk.KeyFormat{Hasher: e.Hasher, IsText: isText}}}
 		operator.Memory = memory.NewAllowance(ctx)
@@ -97,6 +104,8 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	return nil, fmt.Errorf("operation has unknown kind %d", kind)
 }
 
-func (e *Executor) newScanInput(scope *Scope, lease segment.Lease) scan.Input {
-	return scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
+// newScanInput computes the scope's derived columns, by whose memory reservation grows.
+func (e *Executor) newScanInput(ctx context.Context, scope *Scope, lease segment.Lease, reservation *memory.Reservation) (scan.Input, error) {
+	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
+	return scan.Derive(ctx, input, scope.Derived, reservation)
 }

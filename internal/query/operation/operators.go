@@ -27,7 +27,11 @@ func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, 
 		return nil, 0, err
 	}
 	defer lease.Release()
-	table, err := scan.Aggregate(ctx, o.executor.newScanInput(&o.scope, lease), o.scope.GroupBy, o.scope.Aggregates)
+	input, err := o.executor.newScanInput(ctx, &o.scope, lease, memory.GetReservation(ctx))
+	if err != nil {
+		return nil, 0, err
+	}
+	table, err := scan.Aggregate(ctx, input, o.scope.GroupBy, o.scope.Aggregates)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -126,18 +130,22 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		if err != nil {
 			return cached, nil, err
 		}
-		input := s.executor.newScanInput(&scope, lease)
-		input.CacheMemory = memory.GetReservation(ctx).NewSibling("the query's tables between rounds")
+		cacheMemory := memory.GetReservation(ctx).NewSibling("the query's tables between rounds")
 		defer func() {
 			if release == nil { // start has failed or panicked.
-				input.CacheMemory.Release()
+				cacheMemory.Release()
 				lease.Release()
 			}
 		}()
+		input, err := s.executor.newScanInput(ctx, &scope, lease, cacheMemory)
+		if err != nil {
+			return cached, nil, err
+		}
+		input.CacheMemory = cacheMemory
 		source, err := start(input, &scope)
 		if err != nil {
 			return cached, nil, err
 		}
-		return cachedScan[S]{source, lease}, func() { source.Close(); input.CacheMemory.Release(); lease.Release() }, nil
+		return cachedScan[S]{source, lease}, func() { source.Close(); cacheMemory.Release(); lease.Release() }, nil
 	})
 }

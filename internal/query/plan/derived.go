@@ -6,18 +6,12 @@ import (
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
-// FirstDerivedID is the first ID that no table column has.
-const FirstDerivedID schema.ColumnID = 1 << 15
-
 // DerivedColumn is a column that a scan computes from stored ones.
 //
-// An error of Expression, such as a division by zero, fails the query only if it occurs in a
-// selected record. For a key, an argument or a sort key, that is one that Query.Filter matches.
-// A condition that can fail is always a direct child of the root of Query.Filter, or that root,
-// and its errors count only in the records that all earlier children match.
+// An error of Expression, such as a division by zero, fails the query only if it occurs in a selected record:
+// one that matches each conjunct of Query.Filter whose derived columns all come earlier in Query.Derived.
 type DerivedColumn struct {
-	// Column.ID is below FirstDerivedID for a generated column that older records do not store.
-	// A segment that has the column without any NULL may read it; any other must compute it.
+	// Column.ID is at least schema.FirstComputedID.
 	Column Column `cbor:"1,keyasint"`
 	// Inputs are stored columns: Input n of Expression is Inputs[n-1]. There may be none.
 	Inputs     []Column         `cbor:"2,keyasint,omitempty"`
@@ -31,4 +25,6 @@ type DerivedColumn struct {
 	// Boundaries, if set, states that Expression only compares its one input with constants, as a histogram
 	// does. These ascending keys split the non-NULL inputs into intervals [start, end) in which it is constant.
 	Boundaries []value.Key `cbor:"6,keyasint,omitempty"`
+	// StoredID, if set, is a generated column that has the same values, except that it is NULL in older records.
+	StoredID schema.ColumnID `cbor:"7,keyasint,omitempty"`
 }

@@ -2,7 +2,9 @@ package plan
 
 import (
 	"math"
+	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -31,6 +33,11 @@ type Predicate struct {
 	Intervals []Interval `cbor:"4,keyasint,omitempty"`
 	// Pattern is a valid LIKE pattern with backslash as its escape character.
 	Pattern string `cbor:"5,keyasint,omitempty"`
+}
+
+// ReadsColumn reports whether a leaf of p tests the column with the given ID.
+func (p *Predicate) ReadsColumn(id schema.ColumnID) bool {
+	return p.Column.ID == id || slices.ContainsFunc(p.Children, func(child Predicate) bool { return child.ReadsColumn(id) })
 }
 
 // Interval is the keys with Start <= key < End. An empty Start is below every

@@ -34,8 +34,8 @@ func sortIndexes(ctx context.Context, order []plan.SortKey, rows []row) (indexes
 		indexes[index] = index
 	}
 	slices.SortFunc(indexes, func(a, b int) int {
-		for position := range order {
-			if comparison := compareCells(&order[position], keys[a][position], keys[b][position]); comparison != 0 {
+		for position, key := range order {
+			if comparison := CompareCells(keys[a][position], keys[b][position], key.Descending, key.NullsFirst); comparison != 0 {
 				return comparison
 			}
 		}
@@ -57,10 +57,11 @@ func selectElements[Element any](elements []Element, indexes []int) []Element {
 	return selected
 }
 
-func compareCells(key *plan.SortKey, a, b value.Value) int {
-	isReversed := key.Descending
+// CompareCells orders two cells by one sort key.
+func CompareCells(a, b value.Value, descending, nullsFirst bool) int {
+	isReversed := descending
 	if a.Valid != b.Valid {
-		isReversed = key.NullsFirst
+		isReversed = nullsFirst
 	}
 	if isReversed {
 		return value.Compare(b, a)

@@ -103,6 +103,8 @@ func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) accum
 		added = newCountAccumulator(column, groupLimit)
 	case call.Function != plan.Sum:
 		added = newExtremeAccumulator(column, call.Function, groupLimit)
+	case call.Column.Type == value.Text:
+		added = newNumericAccumulator(column, groupLimit)
 	case call.Column.Type == value.Double:
 		added = newDoubleAccumulator(column, groupLimit)
 	default:

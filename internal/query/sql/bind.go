@@ -95,12 +95,14 @@ type statementState struct {
 	// workCount counts the expression nodes that were bound, which WITH queries can multiply.
 	workCount  int
 	subqueries []subqueryResult
+	// workingTables holds the rows that the previous round of each running recursion has added.
+	workingTables map[*recursion]*relation
 }
 
 func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
 		Environment: environment, Builder: &expression.Builder{Zone: environment.Zone, Now: environment.Now.UnixMicro()},
-		ctx: ctx, statementState: &statementState{},
+		ctx: ctx, statementState: &statementState{workingTables: map[*recursion]*relation{}},
 	}
 }
 

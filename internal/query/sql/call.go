@@ -64,7 +64,7 @@ func (b *binder) bindSessionFunction(name string) *expression.Node {
 		return b.Cast(now, value.LocalTimestamp)
 	case "version":
 		return expression.NewText("PostgreSQL " + ServerVersion + " (shardstat)")
-	case "current_database", "current_catalog", "current_user", "session_user":
+	case "current_database", "current_catalog", "current_user", "session_user", "user":
 		return expression.NewText("shardstat")
 	case "current_schema":
 		return expression.NewText("public")

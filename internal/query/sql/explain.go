@@ -136,7 +136,9 @@ func (d planDescriber) describeColumn(column plan.Column) string {
 		}
 	}
 	for _, derived := range d.query.Derived {
-		if derived.Column == column {
+		if derived.Column == column && derived.StoredID != 0 {
+			return d.describeColumn(plan.Column{ID: derived.StoredID})
+		} else if derived.Column == column {
 			description := derived.Expression.Describe(func(position int) string { return d.describeColumn(derived.Inputs[position-1]) })
 			if derived.Filter != nil {
 				description += " where " + d.describePredicate(*derived.Filter)

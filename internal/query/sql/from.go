@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"slices"
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -53,12 +52,19 @@ func (b *binder) bindUnaliased(item *fromItem) *relation {
 		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.name, item.schema))
 	case subqueryItem:
 		return b.bindQuery(item.query)
+	case expansionItem:
+		return b.bindExpansion(item.query)
 	case functionItem:
 		return b.bindFunctionItem(item)
 	case valuesItem:
 		return b.bindValues(item.rows)
 	case unionItem:
+		if item.recursion != nil {
+			return b.bindRecursion(item)
+		}
 		return b.bindUnion(item.branches)
+	case workingTableItem:
+		return b.bindWorkingTable(item)
 	case joinItem:
 		return b.bindJoin(item.join)
 	}
@@ -166,32 +172,4 @@ func (b *binder) bindValues(rows [][]*syntaxNode) *relation {
 		}
 	}
 	return newRowRelation(columns, cells)
-}
-
-func (b *binder) bindUnion(branches []unionBranch) *relation {
-	union := b.bindQuery(branches[0].query)
-	for _, branch := range branches[1:] {
-		next := b.bindQuery(branch.query)
-		if len(next.columns) != len(union.columns) {
-			b.Fail(newInvalidError("each query of a UNION must have the same number of columns"))
-		}
-		if b.Err != nil {
-			break
-		}
-		for index := range union.columns {
-			unified := b.Unify("UNION", union.columns[index].node, next.columns[index].node)
-			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
-		}
-		rows, origins := b.materialize(union)
-		nextRows, nextOrigins := b.materialize(next)
-		union = newRowRelation(union.listColumns(), append(slices.Clip(rows), nextRows...))
-		b.Fail(postprocess.CheckSize(len(union.rows), union.width))
-		for index := range union.origins {
-			union.origins[index] = max(origins[index], nextOrigins[index])
-		}
-		if branch.isDistinct {
-			b.addDistinct(union)
-		}
-	}
-	return union
 }

@@ -29,7 +29,7 @@ const (
 
 var parameterTypes = []value.Type{
 	expression.Unknown, value.Boolean, value.Text, value.Interval, value.Bigint, value.Numeric, value.Double, value.Date,
-	value.LocalTimestamp, value.Timestamp, value.Integer, value.Smallint, value.Real, value.Varchar, value.Inet, value.Cidr,
+	value.LocalTimestamp, value.Timestamp, value.Integer, value.Smallint, value.Real, value.Varchar, value.Inet, value.Cidr, value.OID,
 }
 
 // String returns the type's name in PostgreSQL's catalog.
@@ -49,13 +49,10 @@ func newParameterType(valueType value.Type) Type {
 	return Type(max(0, slices.Index(parameterTypes, valueType)))
 }
 
-// findValueType is value.FindType with the types of PostgreSQL's own catalog, which have the same values as another type.
+// findValueType is value.FindType with the type of the names in PostgreSQL's own catalog.
 func findValueType(name string) value.Type {
-	switch name {
-	case "name":
+	if name == "name" {
 		return value.Text
-	case "oid":
-		return value.Bigint
 	}
 	found, _ := value.FindType(name)
 	return found

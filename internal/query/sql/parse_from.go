@@ -76,7 +76,12 @@ func (p *parser) parseNamedItem(start int) *fromItem {
 		return &fromItem{kind: functionItem, call: p.parseCall(start, name), alias: name}
 	}
 	for _, table := range slices.Backward(p.commonTables) {
-		if schemaName == "" && table.name == name {
+		switch {
+		case schemaName != "" || table.name != name:
+		case table.recursion != nil:
+			table.recursion.isReferenced = true
+			return &fromItem{kind: workingTableItem, name: name, recursion: table.recursion, alias: name, columnAliases: table.columnAliases}
+		default:
 			return &fromItem{kind: subqueryItem, query: table.query, alias: name, columnAliases: table.columnAliases}
 		}
 	}

@@ -19,7 +19,7 @@ func (p *parser) parsePrimary() *syntaxNode {
 		return p.newNode(start, booleanLiteral, p.advance().text)
 	case p.accept("null"):
 		return p.newNode(start, nullLiteral, "")
-	case p.isAt("current_date", "current_timestamp", "localtimestamp", "current_schema", "current_catalog", "current_user", "session_user"):
+	case p.isAt("current_date", "current_timestamp", "localtimestamp", "current_schema", "current_catalog", "current_user", "session_user", "user"):
 		name := p.advance().text
 		p.accept("(", ")")
 		return p.newFunctionCall(start, name)

@@ -6,7 +6,9 @@ import "slices"
 type commonTable struct {
 	name          string
 	columnAliases []string
-	query         *Select
+	// recursion is set instead of query while a recursive query itself is parsed.
+	query     *Select
+	recursion *recursion
 }
 
 // parseOutermostQuery parses the query of a statement.
@@ -22,10 +24,8 @@ func (p *parser) parseQuery() *Select {
 	outerTables := p.commonTables
 	defer func() { p.commonTables = outerTables }()
 	if p.accept("with") {
-		if p.isAt("recursive") {
-			p.failUnsupported("WITH RECURSIVE")
-		}
-		parseList(p, MaxListLength, p.parseCommonTable)
+		isRecursive := p.accept("recursive")
+		parseList(p, MaxListLength, func() commonTable { return p.parseCommonTable(isRecursive) })
 	}
 	start := p.token.start
 	query := p.parseUnionBranch()
@@ -46,14 +46,21 @@ func (p *parser) parseQuery() *Select {
 }
 
 // parseCommonTable parses a WITH query and brings it into scope.
-func (p *parser) parseCommonTable() commonTable {
+func (p *parser) parseCommonTable(isRecursive bool) commonTable {
 	table := commonTable{name: p.parseIdentifier("the name of a WITH query"), columnAliases: p.parseColumnNames()}
 	p.expect("as")
 	_ = p.accept("materialized") || p.accept("not", "materialized")
 	p.expect("(")
+	earlierTables, self := p.commonTables, &recursion{}
+	if isRecursive {
+		p.commonTables = slices.Concat(earlierTables, []commonTable{{name: table.name, columnAliases: table.columnAliases, recursion: self}})
+	}
 	table.query = p.parseQuery()
 	p.expect(")")
-	p.commonTables = append(slices.Clip(p.commonTables), table)
+	if from := table.query.from; self.isReferenced && from != nil && from.kind == unionItem {
+		from.recursion = self
+	}
+	p.commonTables = slices.Concat(earlierTables, []commonTable{table})
 	return table
 }
 
@@ -69,7 +76,12 @@ func (p *parser) parseUnionBranch() *Select {
 	case p.accept("table"):
 		return p.newSelectAll(start, p.parseFromPrimary())
 	}
-	return p.parseSelect()
+	start := p.token.start
+	query := p.parseSelect()
+	if slices.ContainsFunc(query.items, selectItem.isSetReturning) {
+		return p.newSelectAll(start, &fromItem{kind: expansionItem, query: query})
+	}
+	return query
 }
 
 func (p *parser) newSelectAll(start int, from *fromItem) *Select {

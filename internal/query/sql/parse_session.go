@@ -22,8 +22,10 @@ func (p *parser) parseSessionStatement() Statement {
 		return p.parseTransaction("COMMIT")
 	case p.accept("rollback"), p.accept("abort"):
 		return p.parseTransaction("ROLLBACK")
-	case p.isAt("savepoint", "release"):
-		p.failUnsupported("SAVEPOINT")
+	case p.accept("savepoint"):
+		return &Savepoint{Tag: "SAVEPOINT", Name: p.parseIdentifier("a savepoint")}
+	case p.accept("release"):
+		return p.parseSavepointReference("RELEASE")
 	case p.accept("close", "all"):
 		return &CloseAll{}
 	case p.accept("unlisten"):
@@ -79,17 +81,22 @@ func (p *parser) parseSettingValue() string {
 	return sign + p.advance().text
 }
 
-func (p *parser) parseTransaction(tag string) *Transaction {
+func (p *parser) parseTransaction(tag string) Statement {
 	if !p.accept("work") {
 		p.accept("transaction")
 	}
 	statement := &Transaction{Tag: tag}
 	if tag == "BEGIN" {
 		statement.ReadOnly = p.parseTransactionModes()
-	} else if p.isAt("to") {
-		p.failUnsupported("ROLLBACK TO SAVEPOINT")
+	} else if tag == "ROLLBACK" && p.accept("to") {
+		return p.parseSavepointReference(tag)
 	}
 	return statement
+}
+
+func (p *parser) parseSavepointReference(tag string) *Savepoint {
+	p.accept("savepoint")
+	return &Savepoint{Tag: tag, Name: p.parseIdentifier("a savepoint")}
 }
 
 // parseTransactionModes returns "on" for READ ONLY, "off" for READ WRITE, and "" if neither is given.

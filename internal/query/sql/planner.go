@@ -132,7 +132,7 @@ func (p *planner) planRecordOrder(steps []plan.Step) {
 
 // planColumn returns the stored or derived column that holds node, or NULL where filter is not true. filter may be nil.
 func (p *planner) planColumn(node, filter *expression.Node) plan.Column {
-	derived := plan.DerivedColumn{Column: plan.Column{ID: plan.FirstDerivedID, Type: node.Type.GetStorageType()}}
+	derived := plan.DerivedColumn{Column: plan.Column{Type: node.Type.GetStorageType()}}
 	if filter != nil {
 		if predicate, found := p.translateStored(filter); found && !p.readsComputedColumn(filter) {
 			derived.Filter = &predicate
@@ -151,7 +151,7 @@ func (p *planner) planStoredColumn(position int) plan.Column {
 	column := p.getColumn(position)
 	stored := plan.Column{ID: column.ID, Type: column.Type.GetStorageType()}
 	if column.HasOlderRecords {
-		p.addDerivedColumn(plan.DerivedColumn{Column: stored}, p.generations[column.ID])
+		return p.addDerivedColumn(plan.DerivedColumn{Column: stored, StoredID: column.ID}, p.generations[column.ID])
 	}
 	return stored
 }
@@ -200,7 +200,7 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 		derived.Boundaries = p.findBoundaries(node)
 	}
 	for _, other := range p.query.Derived {
-		if min(other.Column.ID, plan.FirstDerivedID) == derived.Column.ID && slices.Equal(other.Inputs, derived.Inputs) &&
+		if other.StoredID == derived.StoredID && slices.Equal(other.Inputs, derived.Inputs) &&
 			other.Expression.Equal(derived.Expression) && isSamePredicate(other.Filter, derived.Filter) {
 			return other.Column
 		}
@@ -209,9 +209,7 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 		p.Fail(newTooLargeError("the query computes more than %d distinct expressions of the table's columns", maxCallCount))
 		return plan.Column{Type: value.Bigint}
 	}
-	if derived.Column.ID == plan.FirstDerivedID {
-		derived.Column.ID += schema.ColumnID(len(p.query.Derived))
-	}
+	derived.Column.ID = schema.FirstComputedID + schema.ColumnID(len(p.query.Derived))
 	p.query.Derived = append(p.query.Derived, derived)
 	return derived.Column
 }

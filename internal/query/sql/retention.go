@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -106,7 +107,11 @@ func (p *planner) isWithinRetention(predicate plan.Predicate, origins []timeOrig
 	if predicate.Column.ID == 0 {
 		return !slices.ContainsFunc(predicate.Children, func(child plan.Predicate) bool { return !p.isWithinRetention(child, origins) })
 	}
-	switch origin := origins[predicate.Column.ID-1]; {
+	id := predicate.Column.ID
+	if id >= schema.FirstComputedID {
+		id = p.query.Derived[id-schema.FirstComputedID].StoredID
+	}
+	switch origin := origins[id-1]; {
 	case origin == unrelatedToTime || predicate.Operator == plan.IsNull || slices.Equal(predicate.Intervals, newSetFrom("")):
 		return true
 	case origin == computedFromTime:

@@ -78,6 +78,9 @@ type Transaction struct {
 	ReadOnly string
 }
 
+// Savepoint is SAVEPOINT, RELEASE or ROLLBACK TO. Tag is its first word.
+type Savepoint struct{ Tag, Name string }
+
 // CloseAll is CLOSE ALL, which connection pools send to reset a session.
 type CloseAll struct{}
 
@@ -96,6 +99,7 @@ func (*ShowTables) isStatement()  {}
 func (*ShowColumns) isStatement() {}
 func (*Set) isStatement()         {}
 func (*Show) isStatement()        {}
+func (*Savepoint) isStatement()   {}
 func (*Transaction) isStatement() {}
 func (*Deallocate) isStatement()  {}
 func (*CloseAll) isStatement()    {}

@@ -46,13 +46,15 @@ type fromKind uint8
 
 // The comments name the fields of fromItem that a kind uses.
 const (
-	tableItem    fromKind = iota // name
-	systemItem                   // schema, name
-	subqueryItem                 // query
-	functionItem                 // call
-	valuesItem                   // rows
-	unionItem                    // branches
-	joinItem                     // join
+	tableItem        fromKind = iota // name
+	systemItem                       // schema, name
+	subqueryItem                     // query
+	expansionItem                    // query, which has a set-returning function in its select list
+	functionItem                     // call
+	valuesItem                       // rows
+	unionItem                        // branches, and recursion if the last one refers to the whole
+	workingTableItem                 // name, recursion
+	joinItem                         // join
 )
 
 // fromItem is a source of rows.
@@ -65,6 +67,7 @@ type fromItem struct {
 	rows         [][]*syntaxNode
 	branches     []unionBranch
 	join         *joinClause
+	recursion    *recursion
 	// alias and columnAliases rename the item and its first columns.
 	alias         string
 	columnAliases []string
@@ -75,6 +78,9 @@ type unionBranch struct {
 	query      *Select
 	isDistinct bool
 }
+
+// recursion links a query of WITH RECURSIVE to the references to it within itself.
+type recursion struct{ isReferenced bool }
 
 type joinClause struct {
 	left, right           *fromItem

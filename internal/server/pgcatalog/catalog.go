@@ -84,7 +84,7 @@ func parseColumns(declarations string) (columns []sql.Column, defaults []value.V
 		columnType, defaultValue := value.Text, value.NewText("")
 		if hasType {
 			elementName, isArray := strings.CutSuffix(typeName, "[]")
-			if columnType, _ = value.FindType(strings.Replace(elementName, "oid", "int8", 1)); isArray {
+			if columnType, _ = value.FindType(elementName); isArray {
 				columnType = columnType.GetArrayType()
 			}
 			defaultValue = value.NewInt(0)

@@ -1,7 +1,6 @@
 package pgcatalog
 
 import (
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,13 +18,13 @@ var constantFunctions = map[string]*expression.Node{
 	"pg_is_in_recovery": expression.NewBoolean(false), "pg_advisory_unlock_all": expression.NewText(""),
 	"has_schema_privilege": expression.NewBoolean(true), "pg_get_userbyid": expression.NewText(databaseAndUser),
 	"pg_encoding_to_char": expression.NewText("UTF8"), "pg_table_size": expression.NewNull(value.Bigint),
-	"obj_description": nullText, "col_description": nullText, "shobj_description": nullText, "pg_get_constraintdef": nullText,
+	"pg_partition_ancestors": expression.NewNull(value.OID),
+	"obj_description":        nullText, "col_description": nullText, "shobj_description": nullText, "pg_get_constraintdef": nullText,
 	"pg_get_indexdef": nullText, "pg_get_viewdef": nullText, "pg_get_statisticsobjdef_columns": nullText, "pg_get_serial_sequence": nullText,
 }
 
 var (
-	nullText           = expression.NewNull(value.Text)
-	unquotedIdentifier = regexp.MustCompile(`^[a-z_][a-z0-9_]*$`)
+	nullText = expression.NewNull(value.Text)
 	// systemRelationOIDs are those that clients compare the class of a description or a dependency with.
 	systemRelationOIDs = map[string]int64{"pg_type": 1247, "pg_class": 1259, "pg_constraint": 2606, "pg_namespace": 2615}
 )
@@ -45,7 +44,7 @@ func (c *Catalog) BindFunction(builder *expression.Builder, name string, argumen
 			return compute(cells[0].Key, cells[1:])
 		}, operands...)
 	}
-	switch isOID := arguments[0].Type.IsInteger(); {
+	switch isOID := arguments[0].Type.IsInteger() || arguments[0].Type == value.OID; {
 	case name == "pg_get_expr": // An expression is stored as its text.
 		return builder.Cast(arguments[0], value.Text)
 	case name == "regproc" || name == "regnamespace" && isOID:
@@ -53,30 +52,29 @@ func (c *Catalog) BindFunction(builder *expression.Builder, name string, argumen
 	case name == "current_schemas":
 		return expression.NewConstant(value.Text.GetArrayType(), value.New(value.NewArrayKey([]value.Value{value.NewText("pg_catalog"), value.NewText("public")})))
 	case name == "format_type" || name == "regtype" && isOID:
-		return newCall(value.Bigint, value.Text, formatTypeCell)
+		return newCall(value.OID, value.Text, formatTypeCell)
 	case name == "regtype" || name == "to_regtype":
-		return newCall(value.Text, value.Bigint, findTypeOID)
+		return newCall(value.Text, value.OID, findTypeOID)
 	case name == "regclass" && isOID:
-		return newCall(value.Bigint, value.Text, c.findTableName)
+		return newCall(value.OID, value.Text, c.findTableName)
 	case name == "regclass" || name == "to_regclass":
-		return newCall(value.Text, value.Bigint, func(key value.Key, _ []value.Value) (value.Value, error) {
+		return newCall(value.Text, value.OID, func(key value.Key, _ []value.Value) (value.Value, error) {
 			return c.findTableOID(string(key), name == "regclass")
 		})
 	case name == "current_setting":
 		return newCall(value.Text, value.Text, c.getSetting)
+	case name == "set_config" && len(arguments) == 3:
+		return newCall(value.Text, value.Text, c.confirmSetting)
+	case name == "parse_ident":
+		return newCall(value.Text, value.Text.GetArrayType(), parseIdentifiers)
+	case name == "json_build_object" && len(arguments)%2 == 0:
+		return bindJSONObject(arguments)
 	case name == "quote_ident":
 		return newCall(value.Text, value.Text, func(key value.Key, _ []value.Value) (value.Value, error) {
 			return value.NewText(quoteIdentifier(string(key))), nil
 		})
 	}
 	return nil
-}
-
-func quoteIdentifier(name string) string {
-	if unquotedIdentifier.MatchString(name) {
-		return name
-	}
-	return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 }
 
 func formatTypeCell(oid value.Key, others []value.Value) (value.Value, error) {
@@ -110,8 +108,11 @@ func (c *Catalog) findTableName(oid value.Key, _ []value.Value) (value.Value, er
 	return value.NewText(quoteIdentifier(table.Name)), nil
 }
 
-// findTableOID resolves a name as it is written in SQL. An unknown one is NULL, or an error if isRequired.
+// findTableOID resolves an OID, or a name as it is written in SQL. An unknown one is NULL, or an error if isRequired.
 func (c *Catalog) findTableOID(name string, isRequired bool) (value.Value, error) {
+	if oid, err := strconv.ParseUint(name, 10, 32); err == nil {
+		return value.NewInt(int64(oid)), nil
+	}
 	if oid, isSystem := systemRelationOIDs[strings.TrimPrefix(name, "pg_catalog.")]; isSystem {
 		return value.NewInt(oid), nil
 	}
@@ -138,4 +139,13 @@ func (c *Catalog) getSetting(name value.Key, others []value.Value) (value.Value,
 		return value.Value{}, nil
 	}
 	return value.Value{}, errcode.New(errcode.InvalidInput, "unrecognized configuration parameter %q", name)
+}
+
+// confirmSetting is set_config, which drivers call to turn off what is already off. A query cannot change a setting.
+func (c *Catalog) confirmSetting(name value.Key, others []value.Value) (value.Value, error) {
+	current, err := c.getSetting(name, nil)
+	if err == nil && current != others[0] {
+		err = errcode.New(errcode.Unsupported, "changing %q with set_config is not supported: use SET", name)
+	}
+	return current, err
 }

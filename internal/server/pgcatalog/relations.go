@@ -60,7 +60,8 @@ var catalogRelations = map[string]relation{
 	"pg_settings":  {"name setting", listSettingRows},
 
 	"pg_constraint": {columns: "oid:oid conname connamespace:oid contype condeferrable:bool condeferred:bool convalidated:bool conrelid:oid " +
-		"contypid:oid conindid:oid conparentid:oid confrelid:oid confupdtype confdeltype confmatchtype conkey:int2[] confkey:int2[] conbin?"},
+		"contypid:oid conindid:oid conparentid:oid connoinherit:bool conislocal:bool coninhcount:int4 " +
+		"conenforced:bool conperiod:bool confrelid:oid confupdtype confdeltype confmatchtype conkey:int2[] confkey:int2[] conbin?"},
 	"pg_index": {columns: "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool indnullsnotdistinct:bool indisprimary:bool " +
 		"indisexclusion:bool indisclustered:bool indisvalid:bool indisreplident:bool indkey:int2[] indclass:oid[] indoption:int2[] indexprs? indpred?"},
 	"pg_depend":                {columns: "classid:oid objid:oid objsubid:int4 refclassid:oid refobjid:oid refobjsubid:int4 deptype"},

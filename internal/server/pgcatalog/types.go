@@ -14,7 +14,7 @@ import (
 // scalarTypes are the types that a result can have, apart from arrays of them.
 var scalarTypes = []value.Type{
 	value.Boolean, value.Smallint, value.Integer, value.Bigint, value.Real, value.Double, value.Numeric, value.Text, value.Varchar,
-	value.Date, value.LocalTimestamp, value.Timestamp, value.Interval, value.Inet, value.Cidr,
+	value.Date, value.LocalTimestamp, value.Timestamp, value.Interval, value.Inet, value.Cidr, value.OID,
 }
 
 // getBuiltInTypes returns a map that is used only to look types up, which is safe for concurrent use.
@@ -33,7 +33,7 @@ func GetTypeSize(cellType value.Type) int16 {
 		return 1
 	case value.Smallint:
 		return 2
-	case value.Integer, value.Real, value.Date:
+	case value.Integer, value.Real, value.Date, value.OID:
 		return 4
 	case value.Bigint, value.Double, value.Timestamp, value.LocalTimestamp:
 		return 8

@@ -21,6 +21,8 @@ const (
 	inFailedTransaction  = "25P02"
 	undefinedStatement   = "26000"
 	invalidAuthorization = "28000"
+	noActiveTransaction  = "25P01"
+	invalidSavepoint     = "3B001"
 	undefinedPortal      = "34000"
 	undefinedObject      = "42704"
 	duplicateStatement   = "42P05"

@@ -40,6 +40,8 @@ var settingDefinitions = [...]setting{
 	{noCacheSetting, "off", false, normalizeBoolean},
 	{readOnlySetting, "off", false, normalizeBoolean},
 	{defaultReadOnlySetting, "off", true, normalizeBoolean},
+	{"jit", "off", false, nil},
+	{"default_table_access_method", "heap", false, nil},
 	{"in_hot_standby", "off", true, nil},
 	{"application_name", "", true, keepValue},
 	{"client_encoding", "UTF8", true, normalizeEncoding},

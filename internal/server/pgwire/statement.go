@@ -33,6 +33,8 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 		return "SET"
 	case *sql.Transaction:
 		return statement.Tag
+	case *sql.Savepoint:
+		return statement.Tag
 	case *sql.Deallocate:
 		return "DEALLOCATE"
 	case *sql.CloseAll:
@@ -47,6 +49,9 @@ func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameter
 	block := s.ensureTransaction()
 	if statement, isTransaction := parsed.Statement.(*sql.Transaction); isTransaction {
 		return s.applyTransaction(ctx, statement)
+	}
+	if statement, isSavepoint := parsed.Statement.(*sql.Savepoint); isSavepoint {
+		return &Result{}, s.applySavepoint(statement)
 	}
 	if block.hasFailed {
 		return nil, errFailedTransaction

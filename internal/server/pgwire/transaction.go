@@ -20,6 +20,7 @@ type transaction struct {
 	// The settings that a rollback and a commit leave. SET LOCAL changes neither.
 	onRollback, onCommit settings
 	schemaChange         *Request
+	savepoints           []savepoint
 }
 
 var (

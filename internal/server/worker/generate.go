@@ -60,7 +60,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 		if err != nil {
 			return vector, fmt.Errorf("record %d, generated column %q: %w", index+1, column.Name, err)
 		}
-		appendDatum(&vector, result)
+		result.AppendTo(&vector)
 		// A growing slice has up to twice the capacity that it needs.
 		if unreservedBytes += 2 * (cellBytes + len(result.Text)); unreservedBytes >= chunkBytes {
 			if err := w.memory.TryGrow(int64(unreservedBytes)); err != nil {
@@ -72,17 +72,6 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 		}
 	}
 	return vector, nil
-}
-
-func appendDatum(vector *batch.Vector, datum expression.Datum) {
-	switch {
-	case !datum.Valid:
-		vector.AppendNull()
-	case expression.IsNumber(vector.Type):
-		vector.AppendNumber(datum.Number)
-	default:
-		vector.AppendText([]byte(datum.Text))
-	}
 }
 
 // vectorReader reads the rows of a vector in order. nullRows holds those that are still ahead.

@@ -54,6 +54,8 @@ type builder struct {
 	order schema.RowOrder
 	// sourceRows holds the source row of each stored row. It is nil if they are equal.
 	sourceRows []uint32
+	// isTemporary marks the segment of a ComputedColumn, which is read too briefly to be worth compressing.
+	isTemporary bool
 	// lateCodeCount becomes LateRows.EndCode.
 	lateCodeCount uint32
 }

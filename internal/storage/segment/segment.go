@@ -28,6 +28,8 @@ type Segment struct {
 	access *pagecache.Access
 	// columns holds the columns that this view has opened, in the order of metadata.columnHeaders.
 	columns []atomic.Pointer[Column]
+	// computedColumns holds the columns that a query has added to this view.
+	computedColumns map[schema.ColumnID]*Column
 }
 
 // metadata is what all views of a file share.
@@ -71,6 +73,13 @@ func (s *Segment) CountRows() int { return int(s.batchStarts[s.CountBatches()]) 
 // GetColumn returns the column with the given ID, and reads no page. A column that
 // the segment does not store is NULL in every row.
 func (s *Segment) GetColumn(id schema.ColumnID) *Column {
+	if id >= schema.FirstComputedID {
+		return s.getComputedColumn(id)
+	}
+	return s.getStoredColumn(id)
+}
+
+func (s *Segment) getStoredColumn(id schema.ColumnID) *Column {
 	index, found := slices.BinarySearchFunc(s.columnHeaders, id, func(stored columnHeader, id schema.ColumnID) int {
 		return cmp.Compare(stored.id, id)
 	})
@@ -87,7 +96,7 @@ func (s *Segment) GetColumn(id schema.ColumnID) *Column {
 func (s *Segment) ListColumns() []*Column {
 	columns := make([]*Column, len(s.columnHeaders))
 	for index := range columns {
-		columns[index] = s.GetColumn(s.columnHeaders[index].id)
+		columns[index] = s.getStoredColumn(s.columnHeaders[index].id)
 	}
 	return columns
 }

@@ -76,7 +76,7 @@ func isWithin(directory string, roots []string) bool {
 func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 	const (
 		model      = "base model rpc "
-		algorithms = "query/aggregate query/expression query/plan query/postprocess query/rank query/topk "
+		algorithms = "query/aggregate query/expression query/plan query/postprocess query/rank query/records query/topk "
 	)
 	// A rule covers the named directories and everything below them.
 	rules := []struct {

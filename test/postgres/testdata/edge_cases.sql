@@ -130,3 +130,8 @@ SELECT DISTINCT ON (customer) customer, id FROM requests ORDER BY customer, id D
 SELECT DISTINCT ON (customer) customer, id FROM requests ORDER BY id
 SELECT EXISTS (SELECT * FROM requests WHERE status = 404), EXISTS (SELECT 1 FROM requests WHERE status = 1), (SELECT id FROM requests WHERE id < 0)
 SELECT date_trunc('day', ts)::date, date_trunc('month', ts AT TIME ZONE 'Asia/Tokyo'), count(*) FROM requests GROUP BY 1, 2 HAVING date_trunc('day', ts)::date > '2021-04-03' ORDER BY 1, 2
+WITH RECURSIVE q(n, path) AS (SELECT 1, ARRAY[1] UNION ALL SELECT n + 1, path || n FROM q WHERE n < 4) SELECT * FROM q ORDER BY n
+WITH RECURSIVE q(n) AS (VALUES (0), (0) UNION SELECT (n + 2) % 6 FROM q), r AS (SELECT max(n) FROM q) SELECT * FROM q, r ORDER BY n
+SELECT ARRAY[1] || ARRAY[2.5], 0 || ARRAY[1], NULL::int[] || NULL::int[], ARRAY['a'] || '{b}', 5::oid = 5, '7'::oid::bigint
+SELECT host, unnest(ARRAY[0.5, 0.75]) AS fraction, unnest(percentile_disc(ARRAY[0.5, 0.75]) WITHIN GROUP (ORDER BY port)) FROM requests GROUP BY 1 ORDER BY 1, 2
+SELECT unnest(ARRAY['a']), generate_subscripts(ARRAY[7, 8, 9], 1), unnest(NULL::int[]) ORDER BY 2 DESC LIMIT 3

@@ -1,0 +1,58 @@
+package operation
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/records"
+	"github.com/shardstat/shardstat/internal/query/scan"
+)
+
+// EncodeRecords returns the operation that selects the scope's Records.
+func EncodeRecords(scope *Scope) []byte { return encode(kindRecords, scope, nil) }
+
+type recordsOperator struct {
+	executor *Executor
+	scope    Scope
+	// memory covers a merge.
+	memory *memory.Allowance
+}
+
+func (o *recordsOperator) RunTask(ctx context.Context, _ *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	lease, err := o.executor.Store.Acquire(ctx, ranges)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer lease.Release()
+	input, err := o.executor.newScanInput(ctx, &o.scope, lease, memory.GetReservation(ctx))
+	if err != nil {
+		return nil, 0, err
+	}
+	list, err := scan.SelectRecords(ctx, input, o.scope.Records)
+	if err != nil {
+		return nil, 0, err
+	}
+	encoded, err := list.Encode()
+	return encoded, lease.CountRecords(), err
+}
+
+func (o *recordsOperator) Merge(partials [][]byte) ([]byte, error) {
+	list, err := MergeRecords(&o.scope, partials, o.memory)
+	if err != nil {
+		return nil, err
+	}
+	return list.Encode()
+}
+
+// MergeRecords merges partial results of EncodeRecords(scope).
+func MergeRecords(scope *Scope, partials [][]byte, allowance *memory.Allowance) (*records.List, error) {
+	list := records.NewList(scope.Records, allowance)
+	for _, partial := range partials {
+		if err := list.AddEncoded(partial); err != nil {
+			return nil, err
+		}
+	}
+	return list, nil
+}

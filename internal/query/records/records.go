@@ -1,0 +1,129 @@
+// Package records keeps the first records of a query that returns single records, as tasks and subtrees merge them.
+package records
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/rowcodec"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+// CellBytes is the memory of a cell apart from its key.
+const CellBytes = 24
+
+// List holds the first Limit of the records that were added to it.
+//
+// Order includes every requested column, so records that tie in it are identical. Any
+// choice among them gives the same list, whichever replicas and merges produced it.
+type List struct {
+	// Order has a key for each cell of a row: those of the request's Order, and then its other Columns.
+	Order []plan.ColumnOrder
+	Limit int
+
+	request *plan.Records
+	// rows is sorted if isSorted.
+	rows      [][]value.Value
+	isSorted  bool
+	byteCount int
+	allowance *memory.Allowance
+}
+
+// NewList returns an empty list whose memory allowance covers.
+func NewList(request *plan.Records, allowance *memory.Allowance) *List {
+	l := &List{Order: slices.Clone(request.Order), Limit: plan.MaxResultRows, request: request, allowance: allowance}
+	if l.isLimited() {
+		l.Limit = request.Limit
+	}
+	for _, column := range request.Columns {
+		if l.findCell(column) < 0 {
+			l.Order = append(l.Order, plan.ColumnOrder{Column: column})
+		}
+	}
+	return l
+}
+
+func (l *List) isLimited() bool { return l.request.Limit > 0 && l.request.Limit <= plan.MaxResultRows }
+
+func (l *List) findCell(column plan.Column) int {
+	return slices.IndexFunc(l.Order, func(key plan.ColumnOrder) bool { return key.Column == column })
+}
+
+// CheckCount returns an error if the query needs all of recordCount records, and those are too many.
+func (l *List) CheckCount(recordCount int) error {
+	if !l.isLimited() && recordCount > l.Limit {
+		return errcode.New(errcode.TooLarge, "the query selects more than %d records: add a LIMIT of at most that, or use shardstat export", l.Limit)
+	}
+	return nil
+}
+
+// Add adds rows, which have a cell for each key of Order.
+func (l *List) Add(rows [][]value.Value) error {
+	l.rows, l.isSorted = append(l.rows, rows...), l.isSorted && len(rows) == 0
+	if err := l.CheckCount(len(l.rows)); err != nil {
+		return err
+	}
+	if l.byteCount += countBytes(rows); len(l.rows) >= l.Limit && !l.isSorted {
+		l.truncate()
+	}
+	return l.allowance.Cover(int64(l.byteCount))
+}
+
+// truncate copies the rows that it keeps, because those of one Add share an allocation.
+func (l *List) truncate() {
+	slices.SortFunc(l.rows, func(a, b []value.Value) int {
+		for index, key := range l.Order {
+			if order := postprocess.CompareCells(a[index], b[index], key.Descending, key.NullsFirst); order != 0 {
+				return order
+			}
+		}
+		return 0
+	})
+	l.rows, l.isSorted = slices.Collect(slices.Chunk(slices.Concat(l.rows[:l.Limit]...), len(l.Order))), true
+	l.byteCount = countBytes(l.rows)
+}
+
+func countBytes(rows [][]value.Value) (byteCount int) {
+	for _, row := range rows {
+		for _, cell := range row {
+			byteCount += CellBytes + len(cell.Key)
+		}
+	}
+	return byteCount
+}
+
+// FindLast returns the row that another must precede to matter, or nil if the list is not full.
+func (l *List) FindLast() []value.Value {
+	if !l.isLimited() || len(l.rows) < l.Limit {
+		return nil
+	}
+	return l.rows[l.Limit-1]
+}
+
+// Encode returns the list as a partial result.
+func (l *List) Encode() ([]byte, error) { return rowcodec.Rows(l.rows).MarshalBinary() }
+
+// AddEncoded adds a result of Encode for the same request.
+func (l *List) AddEncoded(encoded []byte) error {
+	var rows rowcodec.Rows
+	if err := rows.UnmarshalBinary(encoded); err != nil {
+		return err
+	}
+	return l.Add(rows)
+}
+
+// ListSourceRows returns the request's Columns of each record, in no particular order.
+func (l *List) ListSourceRows() [][]value.Value {
+	width := len(l.request.Columns)
+	cells := make([]value.Value, len(l.rows)*width)
+	for position, column := range l.request.Columns {
+		cellIndex := l.findCell(column)
+		for index, row := range l.rows {
+			cells[index*width+position] = row[cellIndex]
+		}
+	}
+	return slices.Collect(slices.Chunk(cells, width))
+}

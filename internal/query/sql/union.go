@@ -1,0 +1,96 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+func (b *binder) bindUnion(branches []unionBranch) *relation {
+	union := b.bindQuery(branches[0].query)
+	for _, branch := range branches[1:] {
+		next := b.bindBranch(branch, union)
+		if b.Err != nil {
+			break
+		}
+		for index := range union.columns {
+			unified := b.Unify("UNION", union.columns[index].node, next.columns[index].node)
+			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
+		}
+		if union = b.concatenate(b.computeRelation(union), b.computeRelation(next)); branch.isDistinct {
+			b.addDistinct(union)
+		}
+	}
+	return union
+}
+
+// bindBranch binds a query whose rows are to follow those of earlier.
+func (b *binder) bindBranch(branch unionBranch, earlier *relation) *relation {
+	next := b.bindQuery(branch.query)
+	if len(next.columns) != len(earlier.columns) {
+		b.Fail(newInvalidError("each query of a UNION must have the same number of columns"))
+		return earlier
+	}
+	return next
+}
+
+// computeRelation returns r as plain rows, without steps.
+func (b *binder) computeRelation(r *relation) *relation {
+	computed := newRowRelation(r.listColumns(), nil)
+	computed.rows, computed.origins = b.materialize(r)
+	computed.rows = slices.Clip(computed.rows) // The rows of a subquery are shared by all of its uses.
+	return computed
+}
+
+// concatenate joins two results of computeRelation. It may reuse the spare capacity of first.
+func (b *binder) concatenate(first, second *relation) *relation {
+	whole := newRowRelation(first.listColumns(), append(first.rows, second.rows...))
+	b.Fail(postprocess.CheckSize(len(whole.rows), whole.width))
+	for index := range whole.origins {
+		whole.origins[index] = max(first.origins[index], second.origins[index])
+	}
+	return whole
+}
+
+// bindRecursion evaluates WITH RECURSIVE: it repeats the last branch on the rows that its previous run has added.
+func (b *binder) bindRecursion(item *fromItem) *relation {
+	last := item.branches[len(item.branches)-1]
+	start := b.bindUnion(item.branches[:len(item.branches)-1])
+	b.resolveUnknownColumns(start)
+	seen := map[value.Key]bool{}
+	isRepeated := func(row []value.Value) bool {
+		key := value.NewArrayKey(row)
+		defer func() { seen[key] = true }()
+		return last.isDistinct && seen[key]
+	}
+	computeNewRows := func(r *relation) *relation {
+		computed := b.computeRelation(r)
+		computed.rows = slices.DeleteFunc(slices.Clone(computed.rows), isRepeated)
+		return computed
+	}
+	whole := computeNewRows(start)
+	defer func(outer *relation) { b.workingTables[item.recursion] = outer }(b.workingTables[item.recursion])
+	for added, isFirst := whole, true; b.Err == nil && (isFirst || len(added.rows) > 0); isFirst = false {
+		b.workingTables[item.recursion] = added
+		next := b.bindBranch(last, whole)
+		for index, column := range whole.columns {
+			next.columns[index].node, next.columns[index].name = b.Coerce(next.columns[index].node, column.node.Type, "a recursive column"), column.name
+		}
+		added = computeNewRows(next)
+		whole = b.concatenate(whole, added)
+	}
+	return whole
+}
+
+// bindWorkingTable binds the reference of a recursive query to itself.
+func (b *binder) bindWorkingTable(item *fromItem) *relation {
+	added := b.workingTables[item.recursion]
+	if added == nil {
+		b.Fail(newInvalidError("the recursive reference to %q must be in the last query of a UNION", item.name))
+		return newSingleRow()
+	}
+	reference := newRowRelation(added.listColumns(), added.rows)
+	reference.origins = added.origins
+	return reference
+}
