@@ -71,3 +71,8 @@ func (a Int128) ToBigInt() *big.Int {
 	number := big.NewInt(a.High)
 	return number.Lsh(number, 64).Add(number, new(big.Int).SetUint64(a.Low))
 }
+
+// JoinHalves returns high*2^32 + low. The high and the low halves of up to 2^31 numbers can be summed apart without a carry.
+func JoinHalves(high, low int64) Int128 {
+	return Int128{High: high >> 32, Low: uint64(high) << 32}.Add(NewInt128(low))
+}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -17,28 +18,17 @@ import (
 // The result does not refer to the input's slices.
 func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggregates []plan.Aggregate) (_ *aggregate.Table, err error) {
 	defer segment.RecoverReadError(&err)
-	selections, err := selectRows(ctx, input)
-	if err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	table := aggregate.NewTable(groupBy, aggregates)
+	table, tableMemory := aggregate.NewTable(groupBy, aggregates), memory.NewAllowance(ctx)
 	var tableMutex sync.Mutex
-	tableMemory := memory.NewAllowance(ctx)
-	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
-		rows := selections[index]
-		defer rows.release()
-		partial, err := aggregateSelection(ctx, rows, groupBy, aggregates)
-		if err == nil {
-			defer partial.release()
-			tableMutex.Lock()
-			defer tableMutex.Unlock()
-			if err = partial.addToTable(table); err == nil {
-				err = tableMemory.Cover(int64(table.GetMemoryBytes()))
-			}
-		}
-		if err != nil {
+	addToTable := func(add func(*aggregate.Table) error) error {
+		tableMutex.Lock()
+		defer tableMutex.Unlock()
+		return cmp.Or(add(table), tableMemory.Cover(int64(table.GetMemoryBytes())))
+	}
+	runParallel(ctx, len(input.Slices), input.Parallelism, func(index int) {
+		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, addToTable); err != nil {
 			cancel(err)
 		}
 	})
@@ -46,6 +36,36 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 		return nil, err
 	}
 	return table, nil
+}
+
+// aggregateSlice passes to addToTable a function that adds the aggregates of slice to a table.
+func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
+	addToTable func(func(*aggregate.Table) error) error,
+) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if len(groupBy) == 0 && !slices.ContainsFunc(aggregates, func(call plan.Aggregate) bool { return !isSubtractable(call) }) {
+		totals := computeTotals(ctx, input, slice, aggregates)
+		return addToTable(func(table *aggregate.Table) error {
+			states, err := table.FindStates(nil)
+			for index := range states {
+				states[index].Merge(aggregates[index].Function, &totals[index])
+			}
+			return err
+		})
+	}
+	rows := compileFilter(slice, input.Filter).selectRowsInParallel(ctx, input.Parallelism)
+	defer rows.release()
+	if rows.rowCount == 0 {
+		return nil
+	}
+	partial, err := aggregateSelection(ctx, rows, groupBy, aggregates)
+	if err != nil {
+		return err
+	}
+	defer partial.release()
+	return addToTable(partial.addToTable)
 }
 
 // aggregation holds the aggregates of one selection, in arrays indexed by group number.

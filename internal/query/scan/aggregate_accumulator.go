@@ -76,12 +76,7 @@ type sumAccumulator struct {
 }
 
 func newSumAccumulator(rows *selection, column *segment.Column, valueCounts *countAccumulator) *sumAccumulator {
-	useCount := 0
-	for index := range rows.spans {
-		count := rows.spans[index].mask.Count()
-		useCount += min(count, bitpack.BlockSize-count)
-	}
-	return &sumAccumulator{newNumberReader(column, useCount), getZeroedBuffer[value.Int128](len(valueCounts.counts)), valueCounts}
+	return &sumAccumulator{newNumberReader(column, rows.countDecodedRows()), getZeroedBuffer[value.Int128](len(valueCounts.counts)), valueCounts}
 }
 
 func (a *sumAccumulator) maybeAddSegment(int) bool {
@@ -112,7 +107,7 @@ func sumNumbers(numbers []int64) value.Int128 {
 	for _, number := range numbers {
 		high, low = high+number>>32, low+int64(uint32(number))
 	}
-	return value.Int128{High: high >> 32, Low: uint64(high) << 32}.Add(value.NewInt128(low))
+	return value.JoinHalves(high, low)
 }
 
 func (a *sumAccumulator) addToGroups(rows *blockRows, groups []uint32) {

@@ -193,6 +193,15 @@ func (b *codeBuffer) readCodes(column *segment.Column, block int, mask *bitpack.
 	return b[:count]
 }
 
+// countDecodedRows returns the number of values that a sum reads, if it subtracts from the sum of each block that is more than half selected.
+func (s *selection) countDecodedRows() (rowCount int) {
+	for index := range s.spans {
+		count := s.spans[index].mask.Count()
+		rowCount += min(count, bitpack.BlockSize-count)
+	}
+	return rowCount
+}
+
 // countNulls returns the number of selected rows in which column is NULL.
 func (s *selection) countNulls(column *segment.Column) int {
 	if column.NullCount == 0 || s.isComplete() {

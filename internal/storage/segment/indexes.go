@@ -13,6 +13,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
 	(*builder).chooseLateCodes,
+	(*builder).writeSumsBelow,
 	(*builder).writeTrigramFilters,
 	(*builder).writeHeavyValues,
 }

@@ -1,0 +1,150 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// isSubtractable reports whether the aggregate of a set of rows follows from those of a superset and of the difference.
+func isSubtractable(call plan.Aggregate) bool {
+	return call.Function == plan.Count || call.Function == plan.Sum && call.Column.Type == value.Bigint
+}
+
+// totalScanner computes the subtractable aggregates of one slice, without groups. Where the filter
+// rejects few rows of a set whose total is stored, it reads only those and subtracts them.
+type totalScanner struct {
+	ctx         context.Context
+	filter      *rowFilter
+	parallelism int
+	// rows is the result of filter, once it has been needed.
+	rows      *selection
+	supersets []superset
+}
+
+// superset is the rows with one of codes in column, of which only few do not match the filter.
+type superset struct {
+	column   *segment.Column
+	codes    codeInterval
+	rejected *rowFilter
+}
+
+// computeTotals returns the state of each of aggregates, which are subtractable.
+func computeTotals(ctx context.Context, input *Input, slice segment.Slice, aggregates []plan.Aggregate) []aggregate.State {
+	s := totalScanner{ctx: ctx, filter: compileFilter(slice, input.Filter), parallelism: input.Parallelism}
+	defer func() { s.rows.release() }()
+	states := make([]aggregate.State, len(aggregates))
+	if s.filter.maxRows == 0 {
+		return states
+	}
+	if s.filter.maxRows > countSparseRows(slice.Segment) && !s.filter.isComplete() {
+		s.findSupersets(slice, input.Filter, input.Filter)
+	}
+	for index, call := range aggregates {
+		switch column := slice.Segment.GetColumn(call.Column.ID); {
+		case call.Function == plan.Sum:
+			if total := s.sumColumn(column); total.ValueCount > 0 {
+				states[index].AddSum(total.Sum)
+			}
+		case call.Column.ID == 0 || column.NullCount == 0:
+			states[index].AddCount(uint64(s.countRows()))
+		default:
+			states[index].AddCount(uint64(s.selectRows().rowCount - s.selectRows().countNulls(column)))
+		}
+	}
+	return states
+}
+
+// findSupersets tries the column of each conjunct of part, which is a part of whole.
+func (s *totalScanner) findSupersets(slice segment.Slice, whole, part *plan.Predicate) {
+	// Each attempt compiles the whole filter again, and with many conjuncts none is likely to succeed.
+	const maxConjuncts = 4
+	switch {
+	case part == nil:
+	case part.Operator == plan.And && len(part.Children) <= maxConjuncts:
+		for index := range part.Children {
+			s.findSupersets(slice, whole, &part.Children[index])
+		}
+	case part.Operator == plan.InIntervals && len(part.Intervals) == 1 && part.Column.ID != slice.Segment.GetTimeColumn():
+		column := slice.Segment.GetColumn(part.Column.ID)
+		codes, others := splitInterval(whole, column)
+		if rejected := compileFilter(slice, others).invert(); codes.start < codes.end && rejected.maxRows <= countSparseRows(slice.Segment) {
+			s.supersets = append(s.supersets, superset{column, codes, rejected.restrict(column, codes)})
+		}
+	}
+}
+
+func (s *totalScanner) selectRows() *selection {
+	if s.rows == nil {
+		s.rows = s.filter.selectRowsInParallel(s.ctx, s.parallelism)
+	}
+	return s.rows
+}
+
+func (s *totalScanner) countRows() int {
+	switch {
+	case s.filter.minRows == s.filter.maxRows:
+		return s.filter.minRows
+	case len(s.supersets) == 0:
+		return s.selectRows().rowCount
+	}
+	stored := s.supersets[0]
+	rejected := stored.rejected.selectRows(s.ctx)
+	defer rejected.release()
+	return stored.column.CountRowsBelow(stored.codes.end) - stored.column.CountRowsBelow(stored.codes.start) - rejected.rowCount
+}
+
+func (s *totalScanner) sumColumn(column *segment.Column) segment.Total {
+	subtractRows := func(total segment.Total, filter *rowFilter) segment.Total {
+		rejected := filter.selectRows(s.ctx)
+		defer rejected.release()
+		return total.Subtract(sumRows(s.ctx, rejected, column))
+	}
+	for _, stored := range s.supersets {
+		if total, isStored := stored.column.MaybeSumRows(column, stored.codes.start, stored.codes.end); isStored {
+			return subtractRows(total, stored.rejected)
+		}
+	}
+	if rowCount := s.filter.segment.CountRows(); s.filter.minRows > rowCount/2 {
+		return subtractRows(segment.Total{Sum: column.Sum, ValueCount: int64(rowCount - column.NullCount)}, s.filter.invert())
+	}
+	return sumRows(s.ctx, s.selectRows(), column)
+}
+
+// sumRows returns the total of a bigint column. In each block it decodes the selected rows or the others, whichever are fewer.
+func sumRows(ctx context.Context, rows *selection, column *segment.Column) (total segment.Total) {
+	if rows.rowCount == 0 {
+		return total
+	}
+	reader, buffer := newNumberReader(column, rows.countDecodedRows()), getBuffer[uint32](segment.PageValues+bitpack.BlockSize)
+	defer putBuffer(buffer)
+	sumMasks := func(pageIndex int, masks []bitpack.Mask) (sum value.Int128) {
+		if !areEmpty(masks) {
+			page := column.Codes.ReadPage(pageIndex)
+			count, _ := page.ExtractBlocks(bitpack.AllValues, masks, buffer[:cap(buffer)])
+			for codes := range slices.Chunk(buffer[:count], bitpack.BlockSize) {
+				sum = sum.Add(sumNumbers(reader.readNumbers(codes)))
+			}
+		}
+		return sum
+	}
+	var othersBuffer [segment.PageBlocks]bitpack.Mask
+	for pageIndex, masks := range rows.scanMasks(ctx, column) {
+		others := appendFullMasks(othersBuffer[:0], rows.segment, pageIndex)
+		for block := range masks {
+			if others[block].Remove(&masks[block]); masks[block].Count() > bitpack.BlockSize/2 {
+				total.Sum, masks[block] = total.Sum.Add(column.GetBlockSum(pageIndex*segment.PageBlocks+block)), bitpack.Mask{}
+			} else {
+				others[block] = bitpack.Mask{}
+			}
+		}
+		total.Sum = total.Sum.Add(sumMasks(pageIndex, masks)).Subtract(sumMasks(pageIndex, others))
+	}
+	total.ValueCount = int64(rows.rowCount - rows.countNulls(column))
+	return total
+}
