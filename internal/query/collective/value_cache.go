@@ -104,8 +104,8 @@ func (c *valueCache) discard(key string) {
 func (c *valueCache) evictUnused() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for index := len(c.entries) - 1; index >= 0; index-- {
-		if c.entries[index].userCount == 0 {
+	for index, entry := range slices.Backward(c.entries) {
+		if entry.userCount == 0 {
 			c.evictLocked(index)
 		}
 	}
