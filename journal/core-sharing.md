@@ -22,3 +22,15 @@ Median and maximum time of a one-row count beside eight such queries, on 4 worke
 The first rule was meant to prevent deadlocks. It soon ran all 32 goroutines at once, which is the state that the scheduler exists to avoid.
 
 A worker also has one thread more than cores. When every thread computes, the runtime polls the network only every 10 ms. All three rows have that thread, so its gain was not measured alone.
+
+## Workers with one thread
+
+In a local cluster with more workers than cores, each has exactly one thread, because idle threads cost more than its queries. There a cheap query still waited for Go's preemption at every step.
+Such a worker now gets a second thread while a query with 0.2 s of service is running. A median over a window beside eight modes per group, on 12 workers, in two alternated runs on a shared machine:
+
+| | p50, ms | p99, ms |
+|---|--:|--:|
+| One thread | 33, 32 | 474, 500 |
+| A second thread during heavy queries (kept) | 39, 46 | 156, 166 |
+
+On 64 such workers and 32 cores that others also used, the same eight queries saturate the machine, and a count took 578 ms before this change. The kernel shares cores among processes, not queries, which no scheduler inside a worker can change.

@@ -26,6 +26,7 @@ func (j *Job) Run(ctx context.Context, work func(context.Context) error) error {
 		return fmt.Errorf("%w while waiting for a core", ctx.Err())
 	}
 	defer j.release()
+	j.reportIfHeavy()
 	return work(context.WithValue(ctx, contextKey{}, j))
 }
 

@@ -21,12 +21,16 @@ const (
 	timeSlice = 2 * time.Millisecond
 	// backgroundInterval is how often a background job gets a timeSlice while queries want every core.
 	backgroundInterval = 4 * timeSlice
+	heavyService       = 100 * timeSlice
 	// backgroundLevel is below the level of any query.
 	backgroundLevel = 64
 )
 
 // Scheduler grants cores to jobs. It is safe for concurrent use. A nil *Scheduler schedules nothing.
 type Scheduler struct {
+	// OnHeavyJob, if set before use, is called whenever a job that has had heavyService starts more work.
+	OnHeavyJob func()
+
 	coreCount int
 	// isContended is len(waiting) > 0, which lets Yield return without the mutex.
 	isContended atomic.Bool
@@ -196,6 +200,19 @@ func (j *Job) waitForGrant(grant chan struct{}, done <-chan struct{}) bool {
 		j.scheduler.mu.Lock()
 		defer j.scheduler.mu.Unlock()
 		return !j.scheduler.dequeueLocked(j, grant)
+	}
+}
+
+func (j *Job) reportIfHeavy() {
+	s := j.scheduler
+	if s.OnHeavyJob == nil {
+		return
+	}
+	s.mu.Lock()
+	isHeavy := j.service >= heavyService
+	s.mu.Unlock()
+	if isHeavy {
+		s.OnHeavyJob()
 	}
 }
 

@@ -55,21 +55,12 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	if err != nil {
 		return err
 	}
-	coreCount := runtime.GOMAXPROCS(0)
-	if options.SharesCore {
-		coreCount, storage.RunLongTask = 1, sharedcore.NewLongTaskRunner()
-		runtime.GOMAXPROCS(1)
-	} else {
-		// Queries and merges get coreCount threads. One more keeps reading the network while they compute:
-		// the runtime would otherwise notice a request, such as a ping or a cheap query, only every 10 ms.
-		runtime.GOMAXPROCS(coreCount + 1)
-	}
 	fatal := make(chan error, 1)
 	storage.OnFatal = func(err error) { fatal <- err }
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
 	go p.logJoinFailures(startContext, storage.Catalog)
-	node, err := worker.Start(ctx, worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory, Parallelism: coreCount})
+	node, err := worker.Start(ctx, configureThreads(worker.Config{Storage: storage, Mux: &p.mux, Memory: p.memory}, options.SharesCore))
 	endStart()
 	if err != nil && ctx.Err() != nil {
 		return nil
@@ -93,6 +84,21 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	p.close()
 	node.Close()
 	return err
+}
+
+// configureThreads sets the runtime's number of threads, and returns config with the worker's share of them.
+func configureThreads(config worker.Config, sharesCore bool) worker.Config {
+	if sharesCore {
+		spare := new(sharedcore.SpareThread)
+		config.Parallelism, config.Storage.RunLongTask, config.OnHeavyJob = 1, spare.RunTask, spare.Extend
+		runtime.GOMAXPROCS(1)
+		return config
+	}
+	// One thread more than queries and merges get keeps reading the network while they compute. The
+	// runtime would otherwise notice a request, such as a ping or a cheap query, only every 10 ms.
+	config.Parallelism = runtime.GOMAXPROCS(0)
+	runtime.GOMAXPROCS(config.Parallelism + 1)
+	return config
 }
 
 // logJoinFailures says why the catalog does not answer, such as a wrong cluster name or certificate, until ctx ends.

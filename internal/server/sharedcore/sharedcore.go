@@ -7,6 +7,7 @@ import (
 	"context"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -27,21 +28,39 @@ func SelectSystemCalls(ctx context.Context, nodeLink *link.Link, getStoredBytes 
 	}
 }
 
-// NewLongTaskRunner returns a function that gives a single-threaded worker a second thread while any
-// of its tasks runs. Go preempts a goroutine only every 10 ms, which each step of a write or a query
-// would otherwise wait for. See journal/compaction.md.
-func NewLongTaskRunner() func(task func()) {
-	var mu sync.Mutex
-	taskCount := 0
-	addTasks := func(change int) {
-		mu.Lock()
-		defer mu.Unlock()
-		taskCount += change
-		runtime.GOMAXPROCS(1 + min(taskCount, 1))
-	}
-	return func(task func()) {
-		addTasks(1)
-		defer addTasks(-1)
-		task()
+// spareThreadLifetime spans the gaps between a heavy query's rounds, since changing GOMAXPROCS stops the world.
+const spareThreadLifetime = time.Second
+
+// SpareThread gives the single-threaded process a second thread during long work. Go preempts a goroutine only every 10 ms,
+// which each step of a write or a cheap query would otherwise wait for. See journal/compaction.md and journal/core-sharing.md.
+// The zero SpareThread is ready for use.
+type SpareThread struct {
+	mu         sync.Mutex
+	userCount  int
+	isExtended atomic.Bool
+}
+
+func (s *SpareThread) addUsers(count int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.userCount += count
+	runtime.GOMAXPROCS(1 + min(s.userCount, 1))
+}
+
+// RunTask keeps the thread while task runs.
+func (s *SpareThread) RunTask(task func()) {
+	s.addUsers(1)
+	defer s.addUsers(-1)
+	task()
+}
+
+// Extend keeps the thread for spareThreadLifetime, unless an earlier call still does.
+func (s *SpareThread) Extend() {
+	if s.isExtended.CompareAndSwap(false, true) {
+		s.addUsers(1)
+		time.AfterFunc(spareThreadLifetime, func() {
+			s.isExtended.Store(false)
+			s.addUsers(-1)
+		})
 	}
 }

@@ -27,6 +27,8 @@ type Config struct {
 	// Parallelism is the number of cores that scans and parsers use. Zero is GOMAXPROCS.
 	Parallelism int
 	RouteCosts  driver.RouteCosts
+	// OnHeavyJob is that of cpu.Scheduler.
+	OnHeavyJob func()
 	// Memory is the node's budget. Nil is unlimited.
 	Memory *memory.Budget
 }
@@ -47,6 +49,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		config.Parallelism = runtime.GOMAXPROCS(0)
 	}
 	cores := cpu.NewScheduler(config.Parallelism)
+	cores.OnHeavyJob = config.OnHeavyJob
 	timesource.ServeWallClock(config.Mux)
 	storage := config.Storage
 	storage.Resources = store.Resources{Memory: config.Memory, Cores: cores, CoreCount: config.Parallelism}
