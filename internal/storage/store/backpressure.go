@@ -13,6 +13,8 @@ const (
 	readBacklogBytes = 4 << 20
 	// A copy with less than 1/lightWriterDivisor of the allowed backlog is not delayed for the backlog of others.
 	lightWriterDivisor = 16
+	// maxReadWaitingParts is the number of small parts that may queue behind a merge while queries read the copy.
+	maxReadWaitingParts = 40
 	// The delay stays below the lag after which a writer takes the replica's disk to be hung.
 	maxThrottleDelay, maxThrottleDelayPerByte = time.Second, time.Microsecond
 )
@@ -35,19 +37,18 @@ func (r *replica) isThrottledLocked(now time.Time) bool {
 	return !r.readOnly && (isBehind || r.hasMergeDebtLocked(now))
 }
 
-// hasMergeDebtLocked reports whether so many rows await their merge that queries, a restart and the disk would suffer.
+// hasMergeDebtLocked reports whether so many parts queue behind a merge that queries, a restart and the disk would suffer.
 func (r *replica) hasMergeDebtLocked(now time.Time) bool {
-	// One merge is running, one is being collected, and without readers the other cores have one each.
-	mergeCount, rowCount := 2, 0
-	if !r.isReadLocked(now) {
-		mergeCount = r.store.config.Resources.CoreCount + 1
+	if r.countTasksLocked(diskMergeTask) == 0 {
+		return false
 	}
+	waitingCount, waitingRows := 0, 0
 	for _, p := range r.parts {
-		if !p.isDurable() {
-			rowCount += p.size.rowCount
+		if !p.isDurable() && !r.isClaimedLocked(p) {
+			waitingCount, waitingRows = waitingCount+1, waitingRows+p.size.rowCount
 		}
 	}
-	return rowCount > mergeCount*r.store.config.Policy.MergeRows && r.countTasksLocked(diskMergeTask) > 0
+	return r.isReadLocked(now) && waitingCount > maxReadWaitingParts || waitingRows > r.store.config.Policy.MergeRows
 }
 
 // throttleAppend waits until the backlog is short. The group is durable already, so the wait cannot fail.

@@ -38,12 +38,15 @@ func (r *replica) getMergeGoalLocked(now time.Time) mergeGoal {
 	return goal
 }
 
+func (r *replica) isClaimedLocked(p *part) bool {
+	return slices.ContainsFunc(r.tasks, func(t *task) bool { return overlaps(t.span, p.Span) })
+}
+
 // listMergeableRunsLocked returns the runs of adjacent parts that no task has claimed. Files are
 // written only for committed batches, and those of a damaged copy stay as they are for its repair.
 func (r *replica) listMergeableRunsLocked() (runs [][]*part) {
 	for _, p := range r.parts {
-		isClaimed := slices.ContainsFunc(r.tasks, func(t *task) bool { return overlaps(t.span, p.Span) })
-		if isClaimed || p.End > r.committedEnd || r.damaged && !p.isOnHeap() {
+		if r.isClaimedLocked(p) || p.End > r.committedEnd || r.damaged && !p.isOnHeap() {
 			continue
 		}
 		if len(runs) == 0 || getPartsEnd(runs[len(runs)-1]) != p.Start {
