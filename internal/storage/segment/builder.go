@@ -19,6 +19,8 @@ type Options struct {
 	Layout schema.Layout
 	// Parallelism is the number of columns that are encoded at once; 0 means 1.
 	Parallelism int
+	// IsStored says that the segment goes to a disk or over the network, where compressing texts pays off even if it has few rows.
+	IsStored bool
 }
 
 // source is the rows of a new segment, in any fixed order: the source order.
@@ -75,7 +77,7 @@ func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, opt
 	}
 	slices.SortFunc(b.columnHeaders, func(a, b columnHeader) int { return cmp.Compare(a.id, b.id) })
 	for index := range b.columnHeaders {
-		b.columns = append(b.columns, &draftColumn{columnHeader: &b.columnHeaders[index], output: output})
+		b.columns = append(b.columns, &draftColumn{columnHeader: &b.columnHeaders[index], output: output, isStored: options.IsStored})
 	}
 	if err := b.writeColumns(ctx); err != nil {
 		return err

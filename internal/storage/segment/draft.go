@@ -11,6 +11,8 @@ import (
 type draftColumn struct {
 	*columnHeader
 	output *pagefile.Writer
+	// isStored is Options.IsStored.
+	isStored bool
 	profile
 
 	// numbers holds the value of each code. Texts go straight to the file, and only their hashes stay.
@@ -27,7 +29,7 @@ type draftColumn struct {
 
 // beginTexts prepares for at most maxCount calls of addText.
 func (d *draftColumn) beginTexts(maxCount int) {
-	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader, len(d.codes)), make([]keyhash.Hash, 0, maxCount)
+	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader, len(d.codes) < minCompressedRows && !d.isStored), make([]keyhash.Hash, 0, maxCount)
 	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize {
 		d.trigrams = new(trigramCollector)
 	}

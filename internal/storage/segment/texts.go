@@ -224,12 +224,12 @@ type textWriter struct {
 	textCount, pageCount int
 }
 
-// maxPlainTextBytes of a segment with few rows stay uncompressed, because a merge will soon rewrite them.
+// maxPlainTextBytes of a segment with few rows that is only in memory stay uncompressed, because a merge will soon rewrite them.
 const maxPlainTextBytes = 8 << 20
 
-func newTextWriter(output *pagefile.Writer, stored *columnHeader, rowCount int) *textWriter {
+func newTextWriter(output *pagefile.Writer, stored *columnHeader, isShortLived bool) *textWriter {
 	w := &textWriter{output: output, stored: stored, pages: output.AddSection(newTag(stored.id, textPagesSection))}
-	if w.Writer = textpack.NewWriter(w.writeChunk); rowCount < minCompressedRows {
+	if w.Writer = textpack.NewWriter(w.writeChunk); isShortLived {
 		w.SkipCompression(maxPlainTextBytes)
 	}
 	return w

@@ -114,15 +114,13 @@ func (r *replica) indexRecords(t *task, span snapshot.Span, records []logRecord)
 			failed := span.Start + snapshot.Sequence(readCount)
 			return r.dropSource(t, err, func() { r.deleteRecords(snapshot.Span{Start: failed, End: failed + 1}) })
 		}
-		space.growTo(decodedBytes + segment.EstimateBuildMemory(batches, r.getSegmentOptions()))
-		built, err := r.encodeOnHeap(span, r.newBuildEncoder(ctx, batches))
+		options := r.getSegmentOptions()
+		options.IsStored = false
+		space.growTo(decodedBytes + segment.EstimateBuildMemory(batches, options))
+		built, err := r.encodeOnHeap(span, func(writer *pagefile.Writer) error { return segment.Build(ctx, writer, batches, options) })
 		if err != nil {
 			return err
 		}
 		return r.installPart(t, built)
 	})
-}
-
-func (r *replica) newBuildEncoder(ctx context.Context, batches []*batch.Batch) encoder {
-	return func(writer *pagefile.Writer) error { return segment.Build(ctx, writer, batches, r.getSegmentOptions()) }
 }

@@ -3,6 +3,7 @@ package store_test
 import (
 	"math/rand/v2"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -152,5 +153,32 @@ func TestHeapStaysBoundedWhileSegmentsCannotBeWritten(t *testing.T) {
 		s.fs.SetFaultHook(nil)
 		advanceTime(time.Minute)
 		s.requireRecordCount(batchCount, batchCount*loadBatchRows)
+	})
+}
+
+func TestPrebuiltBatchesAreVerifiedAndReadFromTheLog(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		const batchCount = 12
+		f := openFixture(t, vfstest.NewMemory())
+		group := &store.Group{Extent: testExtent}
+		for label := range batchCount {
+			encoded, err := f.EncodeBatch(t.Context(), storetest.NewBatch(label, time.Now()), nil)
+			require.NoError(t, err)
+			group.Batches = append(group.Batches, encoded)
+		}
+		damaged := slices.Clone(group.Batches[0])
+		damaged[len(damaged)/2]++
+		require.Equal(t, errcode.InvalidInput, errcode.Get(f.Append(t.Context(), &store.Group{Extent: testExtent, Batches: [][]byte{damaged}})))
+		require.NoError(t, f.Append(t.Context(), group))
+		require.Zero(t, f.GetStats().BacklogBytes)
+
+		restarted := openFixture(t, f.fs.Crash(nil))
+		restarted.fs.SetCapacity(restarted.fs.GetUsedBytes())
+		restarted.requireBatches(0, batchCount)
+		restarted.fs.SetCapacity(0)
+		require.NoError(t, restarted.Seal(testExtent, batchCount))
+		advanceTime(time.Minute)
+		require.Equal(t, "7-0-12.segment", restarted.listFiles())
+		restarted.requireBatches(0, batchCount)
 	})
 }

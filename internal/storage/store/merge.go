@@ -127,7 +127,7 @@ func (r *replica) mergeParts(t *task, span snapshot.Span, inputs []*part) error 
 	}
 	class, options := memory.Merge, r.getSegmentOptions()
 	if t.kind == heapMergeTask {
-		class = memory.Index
+		class, options.IsStored = memory.Index, false
 	}
 	// Merges are planned for one core, because a smaller segment would slow every later query.
 	for options.Parallelism > 1 && segment.EstimateMergeMemory(sources, options) > r.store.config.Resources.Memory.GetMaxReservationBytes(class) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -17,8 +18,13 @@ import (
 // encoder writes the sections of a segment.
 type encoder func(*pagefile.Writer) error
 
+// getSegmentOptions returns the options for a segment file.
 func (r *replica) getSegmentOptions() segment.Options {
-	return segment.Options{Parallelism: r.store.config.Resources.CoreCount}
+	return segment.Options{Parallelism: r.store.config.Resources.CoreCount, IsStored: true}
+}
+
+func (r *replica) newBuildEncoder(ctx context.Context, batches []*batch.Batch) encoder {
+	return func(writer *pagefile.Writer) error { return segment.Build(ctx, writer, batches, r.getSegmentOptions()) }
 }
 
 // encodeOnHeap returns a part that is not durable.
