@@ -71,6 +71,15 @@ func (a *Array) Get(index int) uint32 {
 	return page.Get(int(uint(index) % PageValues))
 }
 
+// getPair returns the values at index and index+1, which are usually on one page.
+func (a *Array) getPair(index int) (first, second uint32) {
+	page, offset := a.ReadPage(int(uint(index)/PageValues)), int(uint(index)%PageValues)
+	if offset == PageValues-1 {
+		return page.Get(offset), a.Get(index + 1)
+	}
+	return page.Get(offset), page.Get(offset + 1)
+}
+
 func (a *Array) locateBlock(block int) (page bitpack.Array, blockInPage int) {
 	return a.ReadPage(int(uint(block) / PageBlocks)), int(uint(block) % PageBlocks)
 }

@@ -110,7 +110,8 @@ func (c *Column) CountRowsBelow(code int) int {
 
 // CountRows returns the number of rows with a non-NULL code.
 func (c *Column) CountRows(code uint32) int {
-	return 1 + int(c.duplicatesBelow.Get(int(code)+1)-c.duplicatesBelow.Get(int(code)))
+	below, through := c.duplicatesBelow.getPair(int(code))
+	return 1 + int(through-below)
 }
 
 // GetMaxCount returns the largest result of CountRows, and reads no page.

@@ -27,6 +27,7 @@ const (
 	runBitmapSection        sectionKind = 6
 	runsBelowSection        sectionKind = 7
 	runStartsSection        sectionKind = 8
+	runLengthsSection       sectionKind = 10
 	clusterStartsSection    sectionKind = 9
 
 	codesSection          sectionKind = 16

@@ -92,12 +92,3 @@ func sumPositiveParts(column, measure *draftColumn) []uint64 {
 	}
 	return sums[:column.distinctCount]
 }
-
-// CountKeyRuns returns the number of runs that AppendRuns appends for code.
-func (r *Runs) CountKeyRuns(code uint32) int {
-	count := int(r.runsBelow.Get(int(code)+1) - r.runsBelow.Get(int(code)))
-	if r.MinKeyCount == 1 {
-		count++
-	}
-	return count
-}

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"math/bits"
-
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -31,7 +29,9 @@ type Runs struct {
 	// firstRows holds the first row of each run, ordered by key code and then by row. Where every key has a run,
 	// they are stored as differences from a prediction, and take no bits if the key determines the cluster.
 	runsBelow, firstRows Array
-	clusterStarts        Array
+	// lengths is in the order of firstRows. It has 0 for a key's only run, whose length is the key's count.
+	lengths       Array
+	clusterStarts Array
 }
 
 // GetTimeColumn returns the ID of the column whose order the rows follow last, or 0.
@@ -55,6 +55,7 @@ func (s *Segment) OpenRuns() *Runs {
 	}
 	r.runsBelow = s.openArray(newTag(0, runsBelowSection), r.Key.DistinctCount+1)
 	r.firstRows = s.openArray(newTag(0, runStartsSection), int(s.header.runCount))
+	r.lengths = s.openArray(newTag(0, runLengthsSection), int(s.header.runCount))
 	r.clusterStarts = s.openArray(newTag(0, clusterStartsSection), r.Cluster.DistinctCount+2)
 	return r
 }
@@ -64,39 +65,52 @@ func (r *Runs) CountRuns() int { return r.firstRows.valueCount }
 
 // FindClusterRows returns the rows in runs that have a code of Cluster, which may be that of NULL.
 func (r *Runs) FindClusterRows(code uint32) RowRange {
-	return RowRange{r.clusterStarts.Get(int(code)), r.clusterStarts.Get(int(code) + 1)}
+	start, end := r.clusterStarts.getPair(int(code))
+	return RowRange{start, end}
+}
+
+// findRunIndexes returns the bounds of a key's elements of firstRows and lengths.
+func (r *Runs) findRunIndexes(code uint32) (start, end int) {
+	below, through := r.runsBelow.getPair(int(code))
+	if r.MinKeyCount == 1 {
+		return int(below + code), int(through + code + 1)
+	}
+	return int(below), int(through)
+}
+
+// CountKeyRuns returns the number of runs that AppendRuns appends for code.
+func (r *Runs) CountKeyRuns(code uint32) int {
+	start, end := r.findRunIndexes(code)
+	return end - start
 }
 
 // AppendRuns appends the runs of a non-NULL code of Key in ascending order. It appends none if the key is not in runs.
 func (r *Runs) AppendRuns(runs []RowRange, code uint32) []RowRange {
-	start, end, prediction := r.runsBelow.Get(int(code)), r.runsBelow.Get(int(code)+1), uint32(0)
-	if r.MinKeyCount == 1 {
-		start, end, prediction = start+code, end+code+1, uint32(r.Key.CountRowsBelow(int(code))-r.RowCount)
+	start, end := r.findRunIndexes(code)
+	if start == end {
+		return runs
 	}
-	for run := start; run < end; run++ {
-		first := r.firstRows.Get(int(run)) + prediction
-		if end-start == 1 {
-			return append(runs, RowRange{first, first + uint32(r.Key.CountRows(code))})
+	below, through := r.Key.duplicatesBelow.getPair(int(code))
+	prediction := uint32(0)
+	if r.MinKeyCount == 1 {
+		prediction = code + below - uint32(r.RowCount)
+	}
+	if end-start == 1 {
+		first := r.firstRows.Get(start) + prediction
+		return append(runs, RowRange{first, first + 1 + through - below})
+	}
+	for start < end {
+		pageIndex := start / PageValues
+		firstRows, lengths := r.firstRows.ReadPage(pageIndex), r.lengths.ReadPage(pageIndex)
+		for ; start < min(end, (pageIndex+1)*PageValues); start++ {
+			first := firstRows.Get(start%PageValues) + prediction
+			runs = append(runs, RowRange{first, first + lengths.Get(start%PageValues)})
 		}
-		runs = append(runs, RowRange{first, r.FindRunEnd(first)})
 	}
 	return runs
 }
 
-// FindRunEnd returns the first row after the run that contains row, which is below RowCount.
-func (r *Runs) FindRunEnd(row uint32) uint32 {
-	word, mask := (row+1)/64, ^uint64(0)<<((row+1)%64)
-	for {
-		for _, starts := range r.Starts.ReadPage(int(word / VectorPageSize))[word%VectorPageSize:] {
-			if starts&mask != 0 {
-				return word*64 + uint32(bits.TrailingZeros64(starts&mask))
-			}
-			word, mask = word+1, ^uint64(0)
-		}
-	}
-}
-
-// writeRuns indexes the rows in key order, given their codes. keyCounts has the number of rows of each key code.
+// writeRuns indexes the rows in key order, given their codes, and overwrites clusters. keyCounts has the number of rows of each key code.
 func (b *builder) writeRuns(keys, clusters, keyCounts []uint32, clusterCodeCount int) {
 	starts, runCount := make(bitpack.Set, len(keys)/64+1), 0
 	runsBelow, clusterStarts := make([]uint32, len(keyCounts)+1), make([]uint32, clusterCodeCount+1)
@@ -109,21 +123,27 @@ func (b *builder) writeRuns(keys, clusters, keyCounts []uint32, clusterCodeCount
 	}
 	convertToOffsets(clusterStarts)
 	convertToOffsets(runsBelow)
-	firstRows := make([]uint32, runCount)
+	firstRows, lengths, previousRun := make([]uint32, runCount), clusters[:runCount], uint32(0)
+	starts.Add(uint32(len(keys)))
 	for row := range starts.ScanValues() {
-		firstRows[runsBelow[keys[row]]] = uint32(row)
-		runsBelow[keys[row]]++
+		if row > 0 {
+			lengths[previousRun] = (uint32(row) - firstRows[previousRun]) % keyCounts[keys[row-1]]
+		}
+		if row < len(keys) {
+			previousRun = runsBelow[keys[row]]
+			firstRows[previousRun], runsBelow[keys[row]] = uint32(row), previousRun+1
+		}
 	}
 	// Each offset has advanced to the next key's.
 	copy(runsBelow[1:], runsBelow)
 	if runsBelow[0] = 0; b.header.minRunKeyCount == 1 {
 		subtractPredictions(runsBelow, firstRows, keyCounts, uint32(len(keys)))
 	}
-	starts.Add(uint32(len(keys)))
 	b.header.runRowCount, b.header.runCount = uint32(len(keys)), uint32(runCount)
 	writeVector(b.output, newTag(0, runBitmapSection), starts)
 	b.writeCompressibleArray(newTag(0, runsBelowSection), runsBelow)
 	writeArray(b.output, newTag(0, runStartsSection), firstRows)
+	b.writeCompressibleArray(newTag(0, runLengthsSection), lengths)
 	writeArray(b.output, newTag(0, clusterStartsSection), clusterStarts)
 }
 
