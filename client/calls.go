@@ -104,10 +104,11 @@ func (c *Client) call(ctx context.Context, method, target string, body, result a
 		}
 		request.header = http.Header{"Content-Type": {ContentTypeJSON}}
 	}
-	isRetryable := func(err error) bool {
-		// These two codes mean that the query has already used up its own timeout.
-		code := GetErrorCode(err)
-		return code != "shard_unavailable" && code != "timeout" && isTransient(err)
-	}
-	return c.retry(ctx, isRetryable, func(server string) error { return c.send(ctx, server, request) })
+	return c.retry(ctx, isRetryableQueryError, func(server string) error { return c.send(ctx, server, request) })
+}
+
+func isRetryableQueryError(err error) bool {
+	// These two codes mean that the query has already used up its own timeout.
+	code := GetErrorCode(err)
+	return code != "shard_unavailable" && code != "timeout" && isTransient(err)
 }

@@ -38,6 +38,8 @@ type request struct {
 	body   []byte
 	// result receives the body of a successful response: as is if it is a *[]byte, else decoded from JSON.
 	result any
+	// readResponse, if set, reads a successful response instead.
+	readResponse func(*http.Response) error
 	// probeTimeout doubles whenever it expires, so that a request still
 	// completes when every node is slow.
 	probeTimeout time.Duration
@@ -142,6 +144,9 @@ func (c *Client) roundTrip(ctx context.Context, server string, request *request)
 		return err
 	}
 	defer response.Body.Close()
+	if request.readResponse != nil && response.StatusCode == http.StatusOK {
+		return request.readResponse(response)
+	}
 	body, err := io.ReadAll(response.Body)
 	switch {
 	case err != nil:

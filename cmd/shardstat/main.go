@@ -32,6 +32,7 @@ func newRootCommand() *cobra.Command {
 		newCoordinatorCommand(),
 		newDemoCommand(),
 		newDrainCommand(),
+		newExportCommand(),
 		newIngestCommand(),
 		newInitCommand(),
 		newLoadsCommand(),

@@ -25,6 +25,9 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 	return &Client{leader: leader.NewClient(transport, coordinators), tables: map[string]*Table{}}
 }
 
+// GetLeaderClient returns the client that follows the leader, for the procedures of other packages.
+func (c *Client) GetLeaderClient() *leader.Client { return c.leader }
+
 // GetTable returns a table from a cache that is at most one heartbeat old. Call
 // FetchTable and retry if a batch does not fit the table, or the table is not found.
 func (c *Client) GetTable(ctx context.Context, name string) (*Table, error) {

@@ -15,20 +15,21 @@ import (
 
 // registerWorkerProcedures adds the handlers that workers call. Workers retry, so the handlers propose only once.
 func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
-	catalog.RegisterProcedure.Handle(mux, s.locateLeader, s.registerWorker)
-	catalog.HeartbeatProcedure.Handle(mux, s.locateLeader, s.answerHeartbeat)
-	catalog.ListAssignmentsProcedure.Handle(mux, s.locateLeader, s.listAssignments)
-	catalog.ReportCopiesProcedure.Handle(mux, s.locateLeader, s.reportCopies)
-	catalog.OpenExtentProcedure.Handle(mux, s.locateLeader, s.openExtent)
-	catalog.SealExtentProcedure.Handle(mux, s.locateLeader, s.sealExtent)
-	catalog.CommitProcedure.Handle(mux, s.locateLeader, s.commitGroup)
-	catalog.CheckBatchesProcedure.Handle(mux, s.locateLeader, s.checkBatches)
-	catalog.CreateTableProcedure.Handle(mux, s.locateLeader, s.createTable)
-	catalog.ListTablesProcedure.Handle(mux, s.locateLeader, s.listTables)
-	catalog.ListLoadsProcedure.Handle(mux, s.locateLeader, s.listLoads)
+	catalog.RegisterProcedure.Handle(mux, s.LocateLeader, s.registerWorker)
+	catalog.HeartbeatProcedure.Handle(mux, s.LocateLeader, s.answerHeartbeat)
+	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
+	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
+	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
+	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
+	catalog.CommitProcedure.Handle(mux, s.LocateLeader, s.commitGroup)
+	catalog.CheckBatchesProcedure.Handle(mux, s.LocateLeader, s.checkBatches)
+	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
+	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)
+	catalog.ListLoadsProcedure.Handle(mux, s.LocateLeader, s.listLoads)
 }
 
-func (s *Service) locateLeader() (leader rpc.Peer, isSelf bool) {
+// LocateLeader is the leader.Locator of this coordinator.
+func (s *Service) LocateLeader() (leader rpc.Peer, isSelf bool) {
 	status := s.node.GetStatus()
 	return status.Leader, status.Role == consensus.Leader
 }

@@ -13,20 +13,21 @@ import (
 // results in any order, gives the same rows as applying the Steps to all group rows.
 type Split struct {
 	// KeyIndexes are ascending indexes in Query.GroupBy. There is at least one, unless GroupBy is empty.
-	KeyIndexes     []int
+	KeyIndexes []int
+	// Origins has, for each leading cell of the rows that Final receives, the index of the group key that it holds, or -1.
+	Origins        []int
 	Partial, Final []Step
 }
 
 // SplitSteps returns the Split with the longest Partial.
 func (q *Query) SplitSteps() Split {
-	// origins has, for each leading cell of the current rows, the index of the group key that it holds, or -1.
-	var origins []int
+	split := Split{Final: q.Steps}
 	for index := range q.GroupBy {
-		origins = append(origins, index)
+		split.KeyIndexes = append(split.KeyIndexes, index)
 	}
-	split := Split{KeyIndexes: origins, Final: q.Steps}
+	split.Origins = split.KeyIndexes
 	for ; len(split.Final) > 0 && len(q.GroupBy) > 0; split.Final = split.Final[1:] {
-		step, kept := split.Final[0], split.KeyIndexes
+		step, kept, origins := split.Final[0], split.KeyIndexes, split.Origins
 		switch {
 		case step.Filter != nil:
 		case step.Window != nil:
@@ -42,7 +43,7 @@ func (q *Query) SplitSteps() Split {
 		if len(kept) == 0 {
 			break
 		}
-		split.KeyIndexes, split.Partial = kept, append(split.Partial, step)
+		split.KeyIndexes, split.Origins, split.Partial = kept, origins, append(split.Partial, step)
 	}
 	return split
 }

@@ -9,10 +9,12 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/activity"
+	"github.com/shardstat/shardstat/internal/server/exporter"
 )
 
 // Config configures a Coordinator.
@@ -25,6 +27,8 @@ type Config struct {
 	SlowQueryThreshold time.Duration
 	// MinTransferEntries is that of dispatch.Config.
 	MinTransferEntries int
+	// Memory is the node's budget. Nil is unlimited.
+	Memory *memory.Budget
 	// OnQuery, if set, is called after each query of a table. Either result or err is nil.
 	OnQuery func(result *Result, err error)
 }
@@ -36,6 +40,7 @@ type Coordinator struct {
 	activity   *activity.Registry
 	onQuery    func(*Result, error)
 	logger     *slog.Logger
+	memory     *memory.Budget
 }
 
 // Start opens the coordinator's directory. It does not wait for other nodes.
@@ -47,7 +52,7 @@ func Start(config Config) (*Coordinator, error) {
 	catalogService.Register(config.Mux)
 	members := config.Catalog.Consensus
 	logger := cmp.Or(members.Logger, slog.New(slog.DiscardHandler))
-	return &Coordinator{
+	c := &Coordinator{
 		activity: activity.NewRegistry(activity.Config{
 			Self: members.Name, Members: members.Members, Transport: members.Transport, SlowQueryThreshold: config.SlowQueryThreshold, Logger: logger,
 		}, config.Mux),
@@ -57,7 +62,10 @@ func Start(config Config) (*Coordinator, error) {
 		}),
 		onQuery: config.OnQuery,
 		logger:  logger,
-	}, nil
+		memory:  config.Memory,
+	}
+	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
+	return c, nil
 }
 
 // GetCatalog returns the coordinator's member of the catalog.

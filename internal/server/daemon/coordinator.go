@@ -61,7 +61,7 @@ func RunCoordinator(ctx context.Context, options *CoordinatorOptions) error {
 			FS: vfs.OS, Directory: options.DataDirectory,
 			State: kv.Directory{Path: options.DataDirectory, CacheBytes: p.memory.GetTotalBytes() / catalogCacheDivisor},
 		}},
-		Mux: &p.mux, SlowQueryThreshold: options.SlowQueryThreshold, OnQuery: p.metrics.NewQueryObserver(),
+		Mux: &p.mux, Memory: p.memory, SlowQueryThreshold: options.SlowQueryThreshold, OnQuery: p.metrics.NewQueryObserver(),
 	})
 	if err != nil {
 		return err

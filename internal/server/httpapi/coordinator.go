@@ -41,6 +41,7 @@ func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Ha
 		return node.GetReceipt(ctx, incoming.PathValue("id"))
 	})
 	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) { return redirectBatch(incoming, node) })
+	r.addEndpoint(exportPattern, auth.Read, func(incoming *request) (any, error) { return redirectExport(incoming, node) })
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().GetTable)
 	addAdminRoutes(r, node.GetCatalog())
 	addActivityRoutes(r, node.GetActivity())
@@ -48,6 +49,13 @@ func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Ha
 	r.addFallback(describeMissingRoute("coordinator"))
 	// The coordinator has the slowest link, and a large result or status compresses severalfold.
 	return gzhttp.GzipHandler(r)
+}
+
+func parseTimeout(timeoutMS int64) (time.Duration, error) {
+	if maxTimeoutMS := coordinator.MaxTimeout.Milliseconds(); timeoutMS < 0 || timeoutMS > maxTimeoutMS {
+		return 0, errcode.New(errcode.InvalidInput, "timeout_ms %d is outside [0, %d]", timeoutMS, maxTimeoutMS)
+	}
+	return time.Duration(timeoutMS) * time.Millisecond, nil
 }
 
 func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coordinator.Request, error) {
@@ -58,14 +66,15 @@ func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coord
 	if body.SQL == "" {
 		return nil, errcode.New(errcode.InvalidInput, `the request has no "sql" field`)
 	}
-	if maxTimeoutMS := coordinator.MaxTimeout.Milliseconds(); body.TimeoutMS < 0 || body.TimeoutMS > maxTimeoutMS {
-		return nil, errcode.New(errcode.InvalidInput, "timeout_ms %d is outside [0, %d]", body.TimeoutMS, maxTimeoutMS)
+	timeout, err := parseTimeout(body.TimeoutMS)
+	if err != nil {
+		return nil, err
 	}
 	request := &coordinator.Request{
 		SQL: body.SQL, Snapshot: body.Snapshot, NoCache: body.NoCache, Method: body.Method,
-		Timeout: time.Duration(body.TimeoutMS) * time.Millisecond, Role: incoming.role, User: incoming.user, ResultMemory: incoming.resultMemory,
+		Timeout: timeout, Role: incoming.role, User: incoming.user, ResultMemory: incoming.resultMemory,
 	}
-	err := sqlMemory.Grow(incoming.Context(), sql.EstimateMemory(len(body.SQL)+len(body.Parameters)))
+	err = sqlMemory.Grow(incoming.Context(), sql.EstimateMemory(len(body.SQL)+len(body.Parameters)))
 	if err != nil {
 		return nil, err
 	}

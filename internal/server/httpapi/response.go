@@ -50,6 +50,9 @@ func getStatusCode(code errcode.Code) int {
 
 // respond sends err if it is not nil, and otherwise body. It returns the status code.
 func (r *router) respond(writer http.ResponseWriter, body any, err error) int {
+	if _, isStreamed := body.(streamed); isStreamed {
+		return http.StatusOK
+	}
 	header, statusCode := writer.Header(), http.StatusOK
 	if err != nil {
 		code := errcode.Get(err)

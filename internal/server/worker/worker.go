@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/server/exporter"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -39,6 +40,7 @@ type Worker struct {
 	catalog *catalog.Client
 	log     *replication.Node
 	queries *driver.Service
+	exports *exporter.Exporter
 	memory  *memory.Budget
 	cores   *cpu.Scheduler
 }
@@ -66,11 +68,15 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	queries.Register(config.Mux)
 	return &Worker{
 		name: storage.Self.Name, catalog: storage.Catalog, log: log, queries: queries, memory: config.Memory, cores: cores,
+		exports: exporter.New(storage.Transport, storage.Catalog.GetLeaderClient(), config.Memory),
 	}, nil
 }
 
 // GetCatalog returns the worker's client of the catalog.
 func (w *Worker) GetCatalog() *catalog.Client { return w.catalog }
+
+// GetExporter returns what runs the exports that clients send to the worker.
+func (w *Worker) GetExporter() *exporter.Exporter { return w.exports }
 
 // GetStoreStats summarizes the worker's data.
 func (w *Worker) GetStoreStats() store.Stats { return w.log.GetStore().GetStats() }

@@ -1,0 +1,123 @@
+package export
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// maxPageRows is the limit on a result in these tests.
+const maxPageRows = 40
+
+var testTable = &schema.Table{ID: 1, Name: "t", Columns: []schema.Column{
+	{ID: 1, Name: "ts", Type: value.Timestamp}, {ID: 2, Name: "url", Type: value.Text}, {ID: 3, Name: "size", Type: value.Bigint},
+}}
+
+// generateRecords returns skewed records with NULLs and extreme values, a quarter of which are identical.
+func generateRecords(random *rand.Rand) (records [][]value.Value) {
+	for range 400 {
+		record := []value.Value{
+			value.NewInt(random.Int64N(600) * 1e6), value.NewText("aaab"[:random.IntN(5)] + "xyz"[:random.IntN(3)]),
+			value.NewInt([]int64{random.Int64N(1 << random.IntN(10)), 1<<63 - 1, -1 << 63}[random.IntN(12)/10*(1+random.IntN(2))]),
+		}
+		if random.IntN(4) == 0 {
+			record = []value.Value{value.NewInt(5e6), value.NewText("a"), {}}
+		} else if random.IntN(5) == 0 {
+			record[random.IntN(3)] = value.Value{}
+		}
+		records = append(records, record)
+	}
+	return records
+}
+
+// runExport fails the query with the index failingIndex. It requires that every page is released.
+func runExport(t *testing.T, text string, records [][]value.Value, failingIndex int64) (query *plan.Query, rows [][]value.Value, _ error) {
+	statement, err := sql.Parse(text)
+	require.NoError(t, err)
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: testTable})
+	require.NoError(t, err)
+	var queryCount, heldCount atomic.Int64
+	err = Run(t.Context(), Config{
+		Query: bound.Query, TimeColumn: 1, PageRecords: maxPageRows * 3 / 4,
+		RunQuery: func(_ context.Context, query *plan.Query) (Page, error) {
+			if queryCount.Add(1) == failingIndex {
+				return Page{}, errInjected
+			}
+			rows, err := plantest.Evaluate(query, slices.DeleteFunc(slices.Clone(records), func(record []value.Value) bool {
+				return query.Window != nil && (!record[0].Valid || !query.Window.Overlaps(record[0].Key.Int(), record[0].Key.Int()))
+			}))
+			if err != nil || len(rows) > maxPageRows {
+				return Page{}, errors.Join(err, errcode.New(errcode.TooLarge, "too many rows"))
+			}
+			heldCount.Add(1)
+			return Page{rows, func() { heldCount.Add(-1) }}, nil
+		},
+		WriteRows: func(page [][]value.Value) error {
+			rows = append(rows, page...)
+			return nil
+		},
+	})
+	require.Zero(t, heldCount.Load())
+	return bound.Query, rows, err
+}
+
+var errInjected = errors.New("injected failure")
+
+func TestPagesAddUpToTheResult(t *testing.T) {
+	for seed := range uint64(4) {
+		records := generateRecords(rand.New(rand.NewPCG(seed, 0)))
+		for _, text := range []string{
+			"SELECT * FROM t",
+			"SELECT * FROM t WHERE size < 0 AND url = 'a'",
+			"SELECT upper(url) FROM t WHERE ts >= to_timestamp(3)",
+			"SELECT * FROM t ORDER BY url DESC, size NULLS FIRST, ts DESC NULLS LAST",
+			"SELECT size, ts FROM t WHERE length(url) > 0 ORDER BY size % 3 DESC OFFSET 77",
+			"SELECT * FROM t ORDER BY size LIMIT 1000000 OFFSET 3",
+			"SELECT * FROM t ORDER BY size LIMIT 5",
+			"SELECT url, size, count(*), median(ts) FROM t GROUP BY 1, 2",
+			"SELECT date_bin('4 s', ts, 'epoch'), url, sum(size) FROM t GROUP BY 1, 2 HAVING count(*) < 3 ORDER BY 2 DESC, 1 DESC",
+			"SELECT size, max(n) FROM (SELECT url, size, count(*) AS n FROM t GROUP BY 1, 2) q GROUP BY 1 ORDER BY 1 DESC",
+			"SELECT DISTINCT ON (size) size, url FROM t GROUP BY 1, 2 ORDER BY size, count(*) DESC",
+			"SELECT count(*) FROM t",
+		} {
+			query, actual, err := runExport(t, text, records, 0)
+			require.NoError(t, err, text)
+			expected, err := plantest.Evaluate(query, records)
+			require.NoError(t, err)
+			require.True(t, slices.EqualFunc(expected, actual, slices.Equal), "seed %d: %s", seed, text)
+		}
+	}
+}
+
+func TestResultThatCannotBePagedIsRefused(t *testing.T) {
+	for _, text := range []string{"SELECT size FROM t GROUP BY 1 ORDER BY count(*)", "SELECT row_number() OVER (ORDER BY size) FROM t"} {
+		_, rows, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+		require.Equal(t, errcode.TooLarge, errcode.Get(err), text)
+		require.Empty(t, rows)
+	}
+}
+
+func TestAnyFailedQueryFailsTheExport(t *testing.T) {
+	records := generateRecords(rand.New(rand.NewPCG(1, 0)))
+	for failingIndex := int64(1); ; failingIndex++ {
+		_, rows, err := runExport(t, "SELECT * FROM t", records, failingIndex)
+		if err == nil {
+			require.Len(t, rows, len(records))
+			require.Greater(t, failingIndex, int64(len(records)/maxPageRows))
+			return
+		}
+		require.ErrorIs(t, err, errInjected)
+	}
+}

@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/tablefile"
+	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/exporter"
+)
+
+// bindExport serves exporter.BindProcedure. It runs the statement's subqueries, but not its own plan.
+func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statement) (binding *exporter.Binding, err error) {
+	sqlMemory, resultMemory := c.memory.NewReservation(memory.SQL, "the SQL text"), c.memory.NewReservation(memory.Query, "the export's subqueries")
+	defer sqlMemory.Release()
+	defer resultMemory.Release()
+	if err := sqlMemory.Grow(ctx, sql.EstimateMemory(len(statement.SQL))); err != nil {
+		return nil, err
+	}
+	parsed, err := sql.Parse(statement.SQL)
+	if err != nil {
+		return nil, err
+	}
+	query, isQuery := parsed.(*sql.Select)
+	if !isQuery {
+		return nil, errcode.New(errcode.InvalidInput, "only a SELECT can be exported")
+	}
+	request := &Request{Statement: query, SQL: statement.SQL, Snapshot: statement.Snapshot, User: statement.User, ResultMemory: resultMemory}
+	if request.Zone, err = calendar.LoadZone(statement.TimeZone); err != nil {
+		return nil, err
+	}
+	ctx, request.entry = c.activity.Start(ctx, request.User, request.SQL)
+	execution, err := c.startSelect(ctx, request, query)
+	if err != nil {
+		return nil, request.entry.Finish(dispatch.Stats{}, err)
+	}
+	defer execution.release()
+	binding = &exporter.Binding{}
+	if view := execution.view; view != nil {
+		timeColumn, _ := view.Table.Schema.FindTimeColumn()
+		binding.Table, binding.TimeColumn, binding.RetainedSince = view.Table.Schema.ID, timeColumn.ID, view.RetainedSince
+		binding.Manifest, binding.Roster = view.Manifest, c.catalog.GetRoster()
+	}
+	if !statement.NeedsOnlyReplicas {
+		err = execution.bindExportedQuery(ctx, query, binding)
+	}
+	return binding, request.entry.Finish(execution.stats, err)
+}
+
+func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Select, binding *exporter.Binding) error {
+	bound, err := sql.Bind(ctx, query, e.environment)
+	if err != nil {
+		return err
+	}
+	for _, column := range bound.Columns {
+		binding.Columns = append(binding.Columns, tablefile.Column(column))
+	}
+	if binding.Query, binding.Rows = bound.Query, bound.Rows; bound.Query == nil {
+		return nil
+	}
+	return e.view.CheckWindow(bound.Query.Window)
+}

@@ -1,0 +1,46 @@
+// Package exporter runs exports on a worker, so that no record crosses a coordinator's link.
+// A coordinator binds the statement to a snapshot. The worker then dispatches its pages as a coordinator would.
+package exporter
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/model/rowcodec"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/tablefile"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+// BindProcedure binds the statement of an export. The worker has already checked the client's token.
+var BindProcedure = leader.Procedure[Statement, Binding]{Method: 61, Lane: rpc.Bulk}
+
+// Statement is a SELECT with what its meaning depends on.
+type Statement struct {
+	SQL      string `cbor:"1,keyasint"`
+	TimeZone string `cbor:"2,keyasint,omitempty"`
+	// Snapshot is an ID or a pin's name, or empty for a new snapshot.
+	Snapshot string `cbor:"3,keyasint,omitempty"`
+	// Timeout limits the binding, and then each page.
+	Timeout time.Duration `cbor:"4,keyasint"`
+	User    auth.User     `cbor:"5,keyasint"`
+	// NeedsOnlyReplicas asks for a Binding with only its Manifest and Roster.
+	NeedsOnlyReplicas bool `cbor:"6,keyasint,omitempty"`
+}
+
+// Binding is a statement whose subqueries have run.
+type Binding struct {
+	Columns []tablefile.Column `cbor:"1,keyasint,omitempty"`
+	// Query is nil if nothing is left for the workers to do. Rows is then the result.
+	Query      *plan.Query     `cbor:"2,keyasint,omitempty"`
+	Rows       rowcodec.Rows   `cbor:"3,keyasint,omitempty"`
+	TimeColumn schema.ColumnID `cbor:"4,keyasint,omitempty"`
+	// Manifest is nil if the statement reads no table.
+	Manifest      *snapshot.Manifest `cbor:"5,keyasint,omitempty"`
+	Roster        *snapshot.Roster   `cbor:"6,keyasint,omitempty"`
+	RetainedSince *int64             `cbor:"7,keyasint,omitempty"`
+	Table         schema.TableID     `cbor:"8,keyasint,omitempty"`
+}

@@ -1,0 +1,108 @@
+package httpapi
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
+	"github.com/shardstat/shardstat/internal/server/exporter"
+)
+
+const exportPattern = "POST /v1/export"
+
+var exportContentTypes = map[string]string{"csv": "text/csv; charset=utf-8", "parquet": "application/vnd.apache.parquet"}
+
+// streamed is the result of an endpoint that has written its own response.
+type streamed struct{}
+
+func redirectExport(incoming *request, node *coordinator.Coordinator) (any, error) {
+	if err := node.CheckReady(); err != nil {
+		return nil, err
+	}
+	// Any worker that is up can export, also one whose disk is full.
+	var workerURLs []string
+	for _, candidate := range node.GetCatalog().ListWorkers() {
+		if !candidate.IsDown && candidate.HTTPURL != incoming.Header.Get(client.HeaderAvoidWorker) {
+			workerURLs = append(workerURLs, candidate.HTTPURL)
+		}
+	}
+	if workerURLs == nil {
+		return nil, errcode.New(errcode.ShardUnavailable, "no worker is up")
+	}
+	return redirect{Location: workerURLs[rand.IntN(len(workerURLs))] + incoming.URL.RequestURI()}, nil
+}
+
+func serveExport(incoming *request, exports *exporter.Exporter) (any, error) {
+	var body client.ExportRequest
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	switch body.Format = cmp.Or(body.Format, "csv"); {
+	case exportContentTypes[body.Format] == "":
+		return nil, errcode.New(errcode.InvalidInput, "format %q is not csv or parquet", body.Format)
+	case len(body.SQL) > sql.MaxTextBytes:
+		return nil, errcode.New(errcode.TooLarge, "the SQL text has %d bytes; the limit is %d", len(body.SQL), sql.MaxTextBytes)
+	}
+	timeout, err := parseTimeout(body.TimeoutMS)
+	if err != nil {
+		return nil, err
+	}
+	export, err := exports.Bind(incoming.Context(), exporter.Statement{
+		SQL: body.SQL, TimeZone: body.TimeZone, Snapshot: body.Snapshot, Timeout: cmp.Or(timeout, coordinator.DefaultTimeout), User: incoming.user,
+	})
+	if err != nil {
+		return nil, err
+	}
+	output := &exportOutput{writer: incoming.writer, export: export, format: body.Format}
+	rowCount, err := export.Write(incoming.Context(), output, body.Format, body.Raw)
+	switch header := incoming.writer.Header(); {
+	case err == nil:
+		header.Set(client.TrailerRows, strconv.Itoa(rowCount))
+	case !output.hasStarted:
+		return nil, err
+	case strings.Contains(incoming.Header.Get("TE"), "trailers"):
+		encoded, _ := json.Marshal(client.Error{Code: string(errcode.Get(err)), Message: fmt.Sprintf("%.1000s", err)}) // Texts always encode.
+		header.Set(client.TrailerError, string(encoded))
+	default:
+		// A client that ignores trailers would take a response that ends normally for the whole file.
+		panic(http.ErrAbortHandler)
+	}
+	return streamed{}, nil
+}
+
+// exportOutput sends the headers with the first bytes, so that an earlier error is an ordinary response.
+type exportOutput struct {
+	writer     http.ResponseWriter
+	export     *exporter.Export
+	format     string
+	hasStarted bool
+}
+
+// exportWriteTimeout ends an export whose client has stopped reading. It allows for a pager or a slow pipeline.
+const exportWriteTimeout = 10 * time.Minute
+
+func (o *exportOutput) Write(data []byte) (int, error) {
+	if header := o.writer.Header(); !o.hasStarted {
+		o.hasStarted = true
+		header.Set("Content-Type", exportContentTypes[o.format])
+		header.Set("Cache-Control", "no-store")
+		header.Set("Trailer", client.TrailerRows+", "+client.TrailerError)
+		if manifest := o.export.Manifest; manifest != nil {
+			header.Set(client.HeaderSnapshot, strconv.FormatUint(uint64(manifest.Snapshot), 10))
+		}
+		if since := o.export.RetainedSince; since != nil {
+			header.Set(client.HeaderRetainedSince, time.UnixMicro(*since).UTC().Format(time.RFC3339Nano))
+		}
+	}
+	_ = http.NewResponseController(o.writer).SetWriteDeadline(time.Now().Add(exportWriteTimeout)) // It fails only if the client is gone.
+	return o.writer.Write(data)
+}

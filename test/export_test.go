@@ -1,0 +1,152 @@
+package test
+
+import (
+	"bytes"
+	"encoding/csv"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/parquet-go/parquet-go"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/server/auth"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
+)
+
+// exportedRecordCount is above the limit on a result, and far more than a connection buffers.
+const exportedRecordCount = 240_000
+
+// interruptingWriter calls interrupt once, when the first bytes arrive.
+type interruptingWriter struct {
+	buffer    bytes.Buffer
+	interrupt func()
+}
+
+func (w *interruptingWriter) Write(data []byte) (int, error) {
+	if w.buffer.Len() == 0 {
+		w.interrupt()
+	}
+	return w.buffer.Write(data)
+}
+
+// writeExportedRecords writes batches of which each has the same record many times.
+func writeExportedRecords(t *testing.T, writer *client.Client) {
+	const batchCount = 6
+	for batchIndex := range batchCount {
+		body := []byte("ts,url,size\n")
+		for index := batchIndex; index < exportedRecordCount; index += batchCount {
+			number := index * min(index%5, 1)
+			body = fmt.Appendf(body, "%s,\"=/%0100d,\",%d\n", time.Unix(int64(number), 0).UTC().Format(time.RFC3339), number, number%1000)
+		}
+		_, err := writer.WriteBatch(t.Context(), client.BatchRequest{Table: "hits", Shard: fmt.Sprint("w", batchIndex%3), ContentType: client.ContentTypeCSV, Body: body})
+		require.NoError(t, err)
+	}
+}
+
+// summarizeCSV returns the number of rows after the header, and the sum of the last column.
+func summarizeCSV(t *testing.T, data []byte) string {
+	rows, err := csv.NewReader(bytes.NewReader(data)).ReadAll()
+	require.NoError(t, err)
+	sum := 0
+	for _, row := range rows[1:] {
+		size, err := strconv.Atoi(row[len(row)-1])
+		require.NoError(t, err)
+		sum += size
+	}
+	return fmt.Sprint(len(rows)-1, " ", sum)
+}
+
+func TestExportAddsUpToTheInvoice(t *testing.T) {
+	t.Parallel()
+	tokensPath := filepath.Join(t.TempDir(), "tokens")
+	writeToken, err := auth.CreateToken(tokensPath, auth.Write, "shipper")
+	require.NoError(t, err)
+	readToken, err := auth.CreateToken(tokensPath, auth.Read, "analyst")
+	require.NoError(t, err)
+	arguments := []string{"--tokens-file", tokensPath}
+	cluster := clustertest.Start(t, localcluster.Config{CoordinatorCount: 1, WorkerMemory: 1 << 30, WorkerArguments: arguments, CoordinatorArguments: arguments})
+	coordinator, workers := cluster.ListCoordinators()[0], cluster.ListWorkers()
+	writer := clustertest.NewClient(t, client.Config{Token: writeToken}, coordinator)
+	_, err = writer.Query(t.Context(), client.QueryRequest{SQL: "CREATE TABLE hits (ts timestamptz, url text, size bigint)"})
+	require.NoError(t, err)
+	writeExportedRecords(t, writer)
+	invoice, err := writer.Query(t.Context(), client.QueryRequest{SQL: "SELECT count(*), sum(size) FROM hits"})
+	require.NoError(t, err)
+	expected := clustertest.FormatRows(invoice, " ")[0]
+	_, err = writer.WriteBatch(t.Context(), client.BatchRequest{Table: "hits", ContentType: client.ContentTypeCSV, Body: []byte("size\n1\n")})
+	require.NoError(t, err)
+
+	runCommand := func(token string, arguments ...string) ([]byte, error) {
+		command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), append([]string{"export", "--snapshot", invoice.Snapshot}, arguments...)...)
+		command.Env = append(os.Environ(), "SHARDSTAT_SERVER="+coordinator.HTTP, "SHARDSTAT_TOKEN="+token)
+		return command.Output()
+	}
+	whole, err := runCommand(readToken, "SELECT * FROM hits")
+	require.NoError(t, err)
+	require.Equal(t, expected, summarizeCSV(t, whole))
+	require.True(t, bytes.HasPrefix(whole, []byte("ts,url,size\n1970-01-01T00:00:00Z,\"'=/000")))
+
+	t.Run("groups as Parquet", func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "groups.parquet")
+		_, err := runCommand("unknown", "--output", path, "SELECT 1")
+		require.Error(t, err)
+		require.NoFileExists(t, path)
+		_, err = runCommand(readToken, "--format=parquet", "--output", path,
+			"SELECT url, min(ts) AS first, count(*) AS hits, sum(size)::bigint AS size FROM hits GROUP BY 1 ORDER BY 1 DESC")
+		require.NoError(t, err)
+		groups, err := parquet.ReadFile[struct {
+			URL   string    `parquet:"url,optional"`
+			First time.Time `parquet:"first,optional,timestamp(microsecond)"`
+			Hits  int64     `parquet:"hits,optional"`
+			Size  int64     `parquet:"size,optional"`
+		}](path)
+		require.NoError(t, err)
+		var hitCount, size int64
+		for index, group := range groups {
+			require.True(t, index == 0 || group.URL < groups[index-1].URL)
+			require.Equal(t, fmt.Sprintf("=/%0100d,", group.First.Unix()), group.URL)
+			hitCount, size = hitCount+group.Hits, size+group.Size
+		}
+		require.Equal(t, expected, fmt.Sprint(hitCount, " ", size))
+	})
+	t.Run("an error after the first page ends the response abnormally", func(t *testing.T) {
+		body := fmt.Sprintf(`{"sql": "SELECT ts, url, 1 / (extract(epoch FROM ts)::int - %d) FROM hits"}`, exportedRecordCount-1)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, workers[0].HTTP+"/v1/export", strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Authorization", "Bearer "+readToken)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		_, err = io.Copy(io.Discard, response.Body)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	})
+
+	// The client asks the first worker before the coordinator, so that one serves the export.
+	reader := clustertest.NewClient(t, client.Config{Token: readToken}, workers[0], coordinator)
+	request := client.ExportRequest{SQL: "SELECT * FROM hits", Snapshot: invoice.Snapshot}
+	for _, victim := range []localcluster.Node{workers[1], workers[0]} {
+		output := &interruptingWriter{interrupt: func() { cluster.KillNode(victim.ID) }}
+		result, err := reader.Export(t.Context(), request, output)
+		require.NoError(t, err, victim.ID)
+		require.EqualValues(t, exportedRecordCount, result.Rows)
+		require.True(t, bytes.Equal(whole, output.buffer.Bytes()), victim.ID)
+		require.NoError(t, cluster.RestartNode(victim.ID))
+		require.NoError(t, cluster.WaitUntilReady(t.Context(), victim.ID))
+	}
+	request.TimeoutMS = 2000
+	_, err = clustertest.NewClient(t, client.Config{Token: readToken}, workers[0]).Export(t.Context(), request, &interruptingWriter{interrupt: func() {
+		cluster.KillNode(workers[1].ID)
+		cluster.KillNode(workers[2].ID)
+	}})
+	require.Equal(t, "shard_unavailable", client.GetErrorCode(err), err)
+}
