@@ -38,9 +38,9 @@ type totalsState struct {
 	parts []*totalsPart
 	// leaders is the result of the last FindResidual, which the next scan usually asks for.
 	leaders *boundList
-	// windows holds the most recently used hashWindows, the latest last.
-	windows []*hashWindow
-	layout  windowLayout
+	// window is the last one that a call has needed.
+	window *hashWindow
+	layout windowLayout
 }
 
 var _ topk.Source = (*Totals)(nil)
@@ -55,7 +55,7 @@ func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Tota
 func newTotals(ctx context.Context, input Input, key, weight plan.Column, shareBytes int64) (_ *Totals, err error) {
 	defer segment.RecoverReadError(&err)
 	t := &Totals{&totalsState{hasher: input.Hasher, parallelism: max(input.Parallelism, 1), cacheMemory: input.CacheMemory}, ctx}
-	t.layout.maxBytes = shareBytes / 2
+	t.layout.maxBytes = shareBytes
 	query := &totalsQuery{key: key, weight: weight, cacheMemory: input.CacheMemory, maxCounterBytes: shareBytes / 2 / int64(t.parallelism)}
 	query.rowFilter, query.keyPatterns = separateKeyPatterns(input.Filter, key)
 	t.parts = make([]*totalsPart, len(input.Slices))
@@ -110,10 +110,8 @@ func (t *Totals) Close() {
 	for _, part := range t.parts {
 		part.rows.release()
 	}
-	for _, window := range t.windows {
-		window.release()
-	}
-	t.parts, t.windows = nil, nil
+	t.releaseWindow()
+	t.parts = nil
 }
 
 // keyTotal is the exact total of one key in one part.

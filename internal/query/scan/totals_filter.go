@@ -2,32 +2,24 @@ package scan
 
 import (
 	"context"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// keyPattern is a condition that selects or rejects all rows of a key, so it is tested only on keys that matter.
-type keyPattern struct {
-	pattern likePattern
-	// isMatchExpected is false for NOT LIKE.
-	isMatchExpected bool
-}
-
 // separateKeyPatterns splits filter, which may be nil, into the patterns that it requires of key, and the rest.
-func separateKeyPatterns(filter *plan.Predicate, key plan.Column) (*plan.Predicate, []keyPattern) {
+// Such a pattern selects or rejects all rows of a key, so it is tested only on the keys that matter.
+func separateKeyPatterns(filter *plan.Predicate, key plan.Column) (rest *plan.Predicate, patterns []*plan.Predicate) {
 	switch {
 	case filter == nil:
 		return nil, nil
 	case (filter.Operator == plan.Like || filter.Operator == plan.NotLike) && filter.Column == key:
-		return nil, []keyPattern{{compileLikePattern(filter.Pattern), filter.Operator == plan.Like}}
+		return nil, []*plan.Predicate{filter}
 	case filter.Operator != plan.And:
 		return filter, nil
 	}
-	rest := &plan.Predicate{Operator: plan.And}
-	var patterns []keyPattern
+	rest = &plan.Predicate{Operator: plan.And}
 	for index := range filter.Children {
 		child, childPatterns := separateKeyPatterns(&filter.Children[index], key)
 		if patterns = append(patterns, childPatterns...); child != nil {
@@ -39,18 +31,16 @@ func separateKeyPatterns(filter *plan.Predicate, key plan.Column) (*plan.Predica
 
 // keyTester tests the keys of one part against the query's patterns. It must not outlive a round.
 type keyTester struct {
-	patterns []keyPattern
+	patterns []*patternMatcher
 	texts    segment.TextReader
 }
 
-func (p *totalsPart) newKeyTester() keyTester {
-	return keyTester{p.query.keyPatterns, p.key.NewTextReader()}
-}
+func (p *totalsPart) newKeyTester() keyTester { return keyTester{p.patterns, p.key.NewTextReader()} }
 
 // matchKey is fastest for ascending codes.
 func (t *keyTester) matchKey(code uint32) bool {
-	for index := range t.patterns {
-		if test := &t.patterns[index]; test.pattern.matchText(t.texts.ReadText(code)) != test.isMatchExpected {
+	for _, pattern := range t.patterns {
+		if !pattern.matchCode(&t.texts, code) {
 			return false
 		}
 	}
@@ -59,10 +49,20 @@ func (t *keyTester) matchKey(code uint32) bool {
 
 // keepMatches removes the keys that fail a pattern.
 func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
-	if len(t.patterns) == 0 {
-		return totals
+	for _, pattern := range t.patterns {
+		pattern.allocateGroups()
+		count := 0
+		for _, total := range totals {
+			// Whether a key matches is unpredictable, so the usual case takes no branch on it.
+			if totals[count] = total; pattern.groups[total.getCode()/segment.TextGroupSize].isEvaluated.Load() {
+				count += int(pattern.matches.GetBit(total.getCode()))
+			} else if pattern.matchCode(&t.texts, total.getCode()) {
+				count++
+			}
+		}
+		totals = totals[:count]
 	}
-	return slices.DeleteFunc(totals, func(total keyTotal) bool { return !t.matchKey(total.getCode()) })
+	return totals
 }
 
 // lazyRows is the rows of one slice that satisfy a filter. It tests only the blocks that a caller needs, and keeps the results.

@@ -19,7 +19,7 @@ import (
 // It merges the parts as the cluster merges tasks. Each part lists its keys above a threshold, and the
 // thresholds add up to the residual. No key is looked up in the parts that do not list it.
 type boundList struct {
-	// entries has ascending full-width hashes.
+	// entries is in ascending order of full-width hash.
 	entries  []topk.Entry
 	residual uint64
 }
@@ -70,7 +70,7 @@ func (t *Totals) unlock() {
 	t.mu.Unlock()
 }
 
-func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/leaderBytes, 1<<20)) }
+func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/4/leaderBytes, 1<<20)) }
 
 func (t *Totals) reserveLeaders(count int) *memory.Allowance {
 	keyCount := 0
@@ -101,7 +101,7 @@ func (l *boundList) findResidual(limit int) uint64 {
 // mergeHeads lists the keys that exceed their part's threshold, which is at least the residual of its head.
 func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
 	t.forEach(len(t.parts), func(index int) {
-		t.parts[index].hashKeys(t.parts[index].head.totals, saturating.Add(thresholds[index], 1))
+		t.parts[index].hashHead(saturating.Add(thresholds[index], 1))
 	})
 	keyCount := 0
 	for _, part := range t.parts {
@@ -205,6 +205,10 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 	var leaders *boundList
 	if residual > 0 || t.leaders != nil && t.leaders.residual == 0 {
 		leaders = t.maybeListAbove(residual)
+	}
+	// A slice of the hash space is usually followed by the others, for which a window is better.
+	if leaders == nil && residual > 0 && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All {
+		leaders = t.maybeMergeByKey(residual, t.getMaxLeaderCount()/4)
 	}
 	switch {
 	case leaders != nil:

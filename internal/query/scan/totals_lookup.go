@@ -44,33 +44,41 @@ func (t *Totals) appendKey(buffer []byte, key *partKey) []byte {
 
 // lookUpKeys passes the keys of all parts in the narrow ranges to visit, in ascending chunks that split no hash.
 func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
-	maxRangeCount := max(int(min(t.layout.maxBytes, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
+	maxRangeCount := max(int(min(t.layout.maxBytes/2, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
 	scratch := t.reserveLeaders(min(len(ranges), maxRangeCount) * len(t.parts))
 	defer scratch.Release()
 	for chunk := range slices.Chunk(ranges, maxRangeCount) {
 		selected, byPart := keyhash.NewRangeSet(chunk), make([][]keyTotal, len(t.parts))
 		t.forEach(len(t.parts), func(index int) { byPart[index] = t.parts[index].lookUpKeys(t.ctx, chunk, &selected) })
 		var keys []partKey
-		var order []radix.Item
 		for partIndex, totals := range byPart {
 			for _, total := range totals {
-				order = append(order, radix.Item{Key: uint64(total.digest.GetHash()), Index: uint32(len(keys))})
 				keys = append(keys, partKey{total, partIndex})
 			}
 		}
-		radix.Sort(order, make([]radix.Item, len(order)))
-		sorted := make([]partKey, len(keys))
-		for index, item := range order {
-			sorted[index] = keys[item.Index]
-		}
-		visit(sorted)
+		visit(sortByHash(keys))
 	}
+}
+
+// sortByHash returns a sorted copy of keys.
+func sortByHash(keys []partKey) []partKey {
+	order := getBuffer[radix.Item](2 * len(keys))
+	defer putBuffer(order)
+	for index := range keys {
+		order = append(order, radix.Item{Key: uint64(keys[index].digest.GetHash()), Index: uint32(index)})
+	}
+	radix.Sort(order, order[len(keys):2*len(keys)])
+	sorted := make([]partKey, len(keys))
+	for index, item := range order {
+		sorted[index] = keys[item.Index]
+	}
+	return sorted
 }
 
 // lookUpKeys returns the matching keys whose hashes lie in ranges, which selected also describes.
 func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (totals []keyTotal) {
 	if p.head.isComplete {
-		p.hashKeys(p.head.totals, 0)
+		p.hashHead(0)
 		for _, total := range p.head.totals {
 			if selected.Contains(total.digest.GetHash()) {
 				totals = append(totals, total)

@@ -20,7 +20,7 @@ type totalsQuery struct {
 	key, weight plan.Column
 	// A row matches if it satisfies rowFilter, and its key all of keyPatterns.
 	rowFilter   *plan.Predicate
-	keyPatterns []keyPattern
+	keyPatterns []*plan.Predicate
 	cacheMemory *memory.Reservation
 	// maxCounterBytes limits the counters of one goroutine.
 	maxCounterBytes int64
@@ -32,6 +32,7 @@ type totalsPart struct {
 	rows  lazyRows
 	// weight is nil if totals are counts.
 	key, weight *segment.Column
+	patterns    []*patternMatcher
 	// runs is nil unless the rows are in the order of key.
 	runs *segment.Runs
 	// head is the heaviest keys that any call has found so far.
@@ -63,6 +64,9 @@ func newTotalsPart(slice segment.Slice, query *totalsQuery) *totalsPart {
 	p := &totalsPart{query: query, rows: newLazyRows(slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
 	if query.weight.ID != 0 {
 		p.weight = source.GetColumn(query.weight.ID)
+	}
+	for _, pattern := range query.keyPatterns {
+		p.patterns = append(p.patterns, newPatternMatcher(p.key, pattern))
 	}
 	if source.GetKeyColumn() == query.key.ID {
 		p.runs = source.OpenRuns()
@@ -161,16 +165,6 @@ func (l *keyList) findTotal(code uint32) *keyTotal {
 		return &l.totals[index]
 	}
 	return nil
-}
-
-// hashKeys completes the digests of the totals that reach minWeight. Their codes ascend.
-func (p *totalsPart) hashKeys(totals []keyTotal, minWeight uint64) {
-	reader := p.key.NewDigestReader()
-	for index := range totals {
-		if total := &totals[index]; total.digest.GetHash() == 0 && total.getWeight() >= minWeight {
-			total.digest = reader.ReadDigest(total.getCode())
-		}
-	}
 }
 
 // settleMemory reserves what the part keeps for later rounds, or drops it if the node has no room for caches.

@@ -25,9 +25,7 @@ func (t *Totals) prefersWindows(ranges []keyhash.Range) bool {
 	if width >= keyhash.All.End/minShare || len(ranges) == 1 && width >= minSliceWidth {
 		return true
 	}
-	return slices.ContainsFunc(t.windows, func(window *hashWindow) bool {
-		return window.hashes.Start <= ranges[0].Start && ranges[len(ranges)-1].End <= window.hashes.End
-	})
+	return t.window != nil && t.window.hashes.Start <= ranges[0].Start && ranges[len(ranges)-1].End <= t.window.hashes.End
 }
 
 // loadWindow returns the window that contains hash.
@@ -40,19 +38,18 @@ func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
 		t.layout.plan(keyCount, len(t.parts), t.parts[0].key.IsText())
 	}
 	start := hash >> t.layout.windowShift << t.layout.windowShift
-	var window *hashWindow
-	if index := slices.IndexFunc(t.windows, func(window *hashWindow) bool { return window.hashes.Start == start }); index >= 0 {
-		window = t.windows[index]
-		t.windows = slices.Delete(t.windows, index, index+1)
-	} else {
-		if len(t.windows) == maxWindowCount {
-			t.windows[0].release()
-			t.windows = t.windows[1:]
-		}
-		window = t.buildWindow(keyhash.Range{Start: start, End: start + 1<<t.layout.windowShift})
+	if t.window == nil || t.window.hashes.Start != start {
+		t.releaseWindow()
+		t.window = t.buildWindow(keyhash.Range{Start: start, End: start + 1<<t.layout.windowShift})
 	}
-	t.windows = append(t.windows, window)
-	return window
+	return t.window
+}
+
+func (t *Totals) releaseWindow() {
+	if t.window != nil {
+		t.window.release()
+		t.window = nil
+	}
 }
 
 // partition is the entries of one partition of a window that lie in some ranges, in ascending order of hash.

@@ -16,11 +16,12 @@ import (
 
 // A segment stores no order by hash. For the rounds that read all keys in slices of the hash space,
 // one pass therefore counts and hashes every key, and distributes the results to partitions by hash.
-// If they do not all fit in memory, each pass keeps one window of adjacent partitions.
+// If they do not all fit in memory, each pass keeps one window of adjacent partitions. A sweep
+// visits them in order, and its slices, like the windows, are a power of two in number.
 
 // windowLayout divides the hash space. The fields other than maxBytes are set by the first pass.
 type windowLayout struct {
-	// maxBytes limits the windows that are in memory together.
+	// maxBytes limits a window, and any other list of keys.
 	maxBytes int64
 	// A partition is the hashes that agree above partitionShift, and a window those that agree above windowShift.
 	partitionShift, windowShift uint8
@@ -33,9 +34,7 @@ const (
 	windowEntryBytes = 12
 	// partitionKeys entries and their sorted copy fit the second-level cache.
 	partitionKeys = 1 << 14
-	// maxWindowCount windows stay in memory, because the concurrent requests of one round may lie on both sides of a boundary.
-	maxWindowCount = 2
-	codeBits       = 24
+	codeBits      = 24
 )
 
 // windowEntry is one key of one part. Its partition implies the high bits of the hash. The payload is
@@ -59,11 +58,11 @@ func (l *windowLayout) plan(keyCount, partCount int, isText bool) {
 	maxBytes := max(l.maxBytes, 1)
 	if !isText {
 		// Hashing a number costs a fraction of storing and sorting it, so a few more passes are cheaper than the pages that they would evict.
-		const minBytes, minShare = 32 << 20, 2
+		const minBytes, minShare = 32 << 20, 4
 		maxBytes = min(maxBytes, max(minBytes, totalBytes/minShare+1))
 	}
 	if totalBytes > maxBytes {
-		windowBits = min(bits.Len64(uint64(totalBytes*maxWindowCount/maxBytes)), partitionBits)
+		windowBits = min(bits.Len64(uint64((totalBytes-1)/maxBytes)), partitionBits)
 	}
 	l.partitionShift, l.windowShift = uint8(keyhash.Bits-partitionBits), uint8(keyhash.Bits-windowBits)
 	l.sumShift = uint8(codeBits + bits.Len(uint(partCount)))
@@ -150,31 +149,12 @@ func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
 // scanHashedKeys passes all matching keys in codes to visit, with their hashes.
 func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, visit func([]keyTotal)) {
 	if p.head.isComplete {
-		p.hashKeys(p.head.totals, 0)
+		p.hashHead(0)
 		visit(p.head.totals)
 		return
 	}
-	tester, reader := p.newKeyTester(), p.key.NewDigestReader()
-	var digests []segment.Digest
-	p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) {
-		if totals = tester.keepMatches(totals); len(totals) == 0 {
-			return
-		}
-		// Numbers in sequence decode this many times faster than single ones.
-		const sequenceSpeedup = 4
-		first, end := int(totals[0].getCode()), int(totals[len(totals)-1].getCode())+1
-		if end-first == len(totals) || !p.key.IsText() && end-first <= sequenceSpeedup*len(totals) {
-			digests = reader.AppendDigests(digests[:0], first, end)
-			for index := range totals {
-				totals[index].digest = digests[int(totals[index].getCode())-first]
-			}
-		} else {
-			for index := range totals {
-				totals[index].digest = reader.ReadDigest(totals[index].getCode())
-			}
-		}
-		visit(totals)
-	})
+	hasher := p.newKeyHasher()
+	p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) { visit(hasher.hashMatches(totals)) })
 }
 
 func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyTotal) {

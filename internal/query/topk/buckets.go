@@ -2,10 +2,8 @@ package topk
 
 import (
 	"math"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
 // reportBuckets lists the largest weight of each bucket, less the residual.
@@ -13,18 +11,23 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	encoder := newBucketEncoder()
 	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
-	run := encoder.pending.resize(0)
+	run, largest := encoder.pending.resize(0), newBucketLimiter(o.MergeLimit)
 	source.ScanBounds(ranges, head.residual, func(entries []Entry) {
 		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
-		if completeCount := run.countBuckets() - 1; o.MergeLimit == 0 && completeCount >= bucketBlockSize {
+		if completeCount := run.countBuckets() - 1; completeCount >= bucketBlockSize {
 			complete, last := run.splitAt(completeCount)
-			encoder.add(complete)
-			head.taskEntryCount += uint64(completeCount)
+			if o.MergeLimit > 0 {
+				largest.addBuckets(complete, 1)
+			} else {
+				encoder.add(complete)
+				head.taskEntryCount += uint64(completeCount)
+			}
 			run = run.resize(0).appendRun(last)
 		}
 	})
-	if encoder.pending = run; o.MergeLimit > 0 && run.countBuckets() > o.MergeLimit {
-		run = newBucketRun(limitLength(run.appendTo(nil), o.MergeLimit, &head, getBucketExcess))
+	if encoder.pending = run; o.MergeLimit > 0 {
+		largest.addBuckets(run, 1)
+		run = newBucketRun(largest.deductDropped(&head, 0))
 	}
 	encoder.add(run)
 	head.taskEntryCount += uint64(run.countBuckets())
@@ -65,15 +68,18 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 		deduction = max(o.getAllowedResidual(head), head.residual) - head.residual
 		head.residual, minExcess = head.residual+deduction, deduction+1
 	}
-	var buckets []bucket
-	err = mergeBucketLists(lists, minExcess, func(chunk bucketRun) {
-		for index, excess := range chunk.excesses {
-			if excess >= minExcess {
-				buckets = append(buckets, bucket{chunk.prefixes[index], excess - deduction})
-			}
-		}
-	})
-	buckets = limitLength(buckets, o.MergeLimit, &head, getBucketExcess)
+	limit := o.MergeLimit
+	if isFinal && limit == 0 {
+		limit = o.FinalLimit
+	}
+	largest := newBucketLimiter(limit)
+	err = mergeBucketLists(lists, minExcess, func(chunk bucketRun) { largest.addBuckets(chunk, minExcess) })
+	if o.MergeLimit == 0 && limit > 0 {
+		largest.compact()
+		head.maxDroppedExcess = max(head.maxDroppedExcess, largest.maxDroppedExcess)
+		return head, largest.buckets, err
+	}
+	buckets := largest.deductDropped(&head, deduction)
 	return head, buckets, err
 }
 
@@ -97,29 +103,4 @@ func (o *Operator) splitBuckets(head header, lists [][]byte, count int) ([][]byt
 		pieces = append(pieces, head.encodeReport(encoder.finish()))
 	}
 	return pieces, err
-}
-
-func getBucketExcess(bucket *bucket) *uint64 { return &bucket.excess }
-
-// limitLength shortens a report's entries to at most limit, unless limit is 0,
-// by moving the largest excess that does not fit to the residual.
-func limitLength[T any](entries []T, limit int, head *header, getExcess func(*T) *uint64) []T {
-	if limit == 0 || len(entries) <= limit {
-		return entries
-	}
-	excesses := make([]uint64, len(entries))
-	for index := range entries {
-		excesses[index] = *getExcess(&entries[index])
-	}
-	slices.Sort(excesses)
-	deduction := excesses[len(excesses)-1-limit]
-	head.residual = saturating.Add(head.residual, deduction)
-	kept := entries[:0]
-	for index := range entries {
-		if excess := getExcess(&entries[index]); *excess > deduction {
-			*excess -= deduction
-			kept = append(kept, entries[index])
-		}
-	}
-	return kept
 }

@@ -50,15 +50,6 @@ func listUpperBounds(candidates []candidate) []uint64 {
 	return upperBounds
 }
 
-// findKthLargest sorts weights and returns the k-th largest, or 0 if there are fewer.
-func findKthLargest(weights []uint64, k int) uint64 {
-	if len(weights) < k {
-		return 0
-	}
-	slices.Sort(weights)
-	return weights[len(weights)-k]
-}
-
 // replaceBounds starts over from a bucket report.
 func (s *search) replaceBounds(head header, buckets []bucket) {
 	s.bounds.candidates, s.bounds.residual = nil, head.residual

@@ -3,6 +3,7 @@ package topk
 import (
 	"context"
 	"math"
+	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -107,8 +108,12 @@ func (s *search) countSlices(memoryBytes float64) int {
 	return max(1, int(math.Ceil(memoryBytes/s.Parallelism/s.limits.nodeMemoryBytes)))
 }
 
-// forEachSlice divides request and volume into sliceCount parts, and runs them in turn.
+// forEachSlice divides request and volume into at least sliceCount parts, and runs them in turn.
 func (s *search) forEachSlice(request Request, volume Volume, sliceCount int, run func(Request, Volume) error) error {
+	// A large task hashes its keys in a power of two of passes, and no slice should need two of them.
+	if s.isLarge() {
+		sliceCount = 1 << bits.Len(uint(sliceCount-1))
+	}
 	parts, err := request.Divide(sliceCount)
 	if err != nil {
 		return err

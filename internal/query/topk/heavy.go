@@ -21,8 +21,14 @@ func (s *search) findHeavyHitters(ctx context.Context) (bool, error) {
 		return false, s.findHeavyKeys(ctx, Request{Rank: s.K, TaskLimit: limit, MergeLimit: 4 * limit})
 	}
 	// Tasks may all list the same keys, but with many tasks the lists only have to give an estimate.
-	taskLimit := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
-	return false, s.findHeavyBuckets(ctx, "heavy hitters", Request{Rank: s.K, TaskLimit: taskLimit, MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)})
+	request := Request{Rank: s.K, TaskLimit: max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount), MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)}
+	if s.isLarge() {
+		// These lengths halve the K-th weight of a Zipf distribution, even if half of the keys are regional. That saves two rounds.
+		const taskFactor, mergeFactor = 5, 16
+		request.TaskLimit = max(s.limits.bucketLimit, min(taskFactor*s.K, s.limits.candidateLimit/4), request.TaskLimit)
+		request.MergeLimit = max(request.MergeLimit, request.TaskLimit, min(mergeFactor*max(s.K, s.limits.bucketLimit), s.limits.candidateLimit))
+	}
+	return false, s.findHeavyBuckets(ctx, "heavy hitters", request)
 }
 
 func (s *search) findHeavyKeys(ctx context.Context, request Request) error {

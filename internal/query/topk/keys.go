@@ -119,7 +119,7 @@ func (o *Operator) mergeKeys(reports [][]byte) (header, []keyEntry, error) {
 	if o.Kind == FirstKeys {
 		return head, o.keepFirstKeys(entries), err
 	}
-	entries = limitLength(entries, o.MergeLimit, &head, func(entry *keyEntry) *uint64 { return &entry.excess })
+	entries = limitKeys(entries, o.MergeLimit, &head)
 	return head, entries, err
 }
 

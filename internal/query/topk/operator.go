@@ -38,7 +38,7 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 		head.residual = source.FindResidual(o.TaskLimit, o.Rank)
 	}
 	head.summary = source.GetSummary()
-	head.residual = max(head.residual, o.getAllowedResidual(head))
+	head.residual = max(head.residual, o.MinResidual, o.getAllowedResidual(head))
 	switch o.Kind {
 	case Buckets:
 		return o.reportBuckets(source, ranges, head), nil

@@ -20,6 +20,9 @@ type header struct {
 	residual uint64
 	// taskEntryCount sums the lengths of the tasks' own lists.
 	taskEntryCount uint64
+	// maxDroppedExcess bounds the excess of the buckets that FinalLimit has removed, for which the second guarantee
+	// does not hold. Only reports on disjoint hash ranges have one, so they merge by the maximum.
+	maxDroppedExcess uint64
 	// depth is the number of merges below the report.
 	depth uint64
 }
@@ -28,6 +31,7 @@ func (h *header) add(other header) {
 	h.summary.Add(other.summary)
 	h.residual = saturating.Add(h.residual, other.residual)
 	h.taskEntryCount += other.taskEntryCount
+	h.maxDroppedExcess = max(h.maxDroppedExcess, other.maxDroppedExcess)
 	h.depth = max(h.depth, other.depth+1)
 }
 
@@ -41,6 +45,7 @@ func (h *header) encodeReport(list []byte) []byte {
 	writer.PutBool(h.summary.MayHaveNullSums)
 	writer.PutUint(h.residual)
 	writer.PutUint(h.taskEntryCount)
+	writer.PutUint(h.maxDroppedExcess)
 	writer.PutUint(h.depth)
 	writer.PutBytes(list)
 	return writer.Buffer
@@ -60,9 +65,10 @@ func openReports(reports [][]byte) (header, [][]byte, error) {
 				NullKeyTotal:       readTotal(reader),
 				MayHaveNullSums:    reader.ReadBool(),
 			},
-			residual:       reader.ReadUint(),
-			taskEntryCount: reader.ReadUint(),
-			depth:          reader.ReadUint(),
+			residual:         reader.ReadUint(),
+			taskEntryCount:   reader.ReadUint(),
+			maxDroppedExcess: reader.ReadUint(),
+			depth:            reader.ReadUint(),
 		})
 		lists[index] = reader.ReadBytes()
 		if err := reader.Finish(); err != nil {

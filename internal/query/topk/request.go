@@ -56,6 +56,10 @@ type Request struct {
 
 	// Rank goes with TaskLimit. See Source.FindResidual.
 	Rank int `cbor:"14,keyasint,omitempty"`
+	// MinResidual goes with MergeLimit. It is the residual that a task's report may have in any case.
+	MinResidual uint64 `cbor:"15,keyasint,omitempty"`
+	// FinalLimit, if not 0, keeps at most that many of the largest buckets of a report that covers every task.
+	FinalLimit int `cbor:"16,keyasint,omitempty"`
 }
 
 // IsDivisible reports whether the request may be split by hash range, which
@@ -83,6 +87,15 @@ func (r *Request) Divide(count int) ([]Request, error) {
 		pieces[index] = piece
 	}
 	return pieces, nil
+}
+
+// ShareFinalLimit prepares for pieceCount reports on equal ranges, each of which is finalized by itself.
+func (r *Request) ShareFinalLimit(pieceCount int) {
+	// Hashes are uniform, so the margins cover all but a rare piece, which then only raises the residual.
+	const factor, margin = 2, 32
+	if r.FinalLimit > 0 {
+		r.FinalLimit = min(r.FinalLimit, factor*r.FinalLimit/pieceCount+margin)
+	}
 }
 
 // getBoundary returns the first hash of piece index out of count.

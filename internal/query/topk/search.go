@@ -42,11 +42,6 @@ type Query struct {
 	KeyBytes float64
 }
 
-// minLargeTaskRecords is the size of a task from which its time matters more than the bytes of its reports.
-const minLargeTaskRecords = 1 << 22
-
-func (q *Query) isLarge() bool { return q.RecordCount/uint64(q.TaskCount) >= minLargeTaskRecords }
-
 // Result is the outcome of a search.
 type Result struct {
 	// Groups holds the best K groups in order, or all groups if there are fewer.
@@ -69,6 +64,8 @@ type limits struct {
 	pilotRecordCount uint64
 	// nodeMemoryBytes is what one node may hold for one round.
 	nodeMemoryBytes float64
+	// largeTaskRecordCount is the size of a task from which rounds and its time matter more than the bytes of its reports.
+	largeTaskRecordCount uint64
 }
 
 var defaultLimits = limits{
@@ -79,6 +76,8 @@ var defaultLimits = limits{
 	tightenBytes:     24 << 10,
 	pilotRecordCount: 1 << 19,
 	nodeMemoryBytes:  12 << 20,
+
+	largeTaskRecordCount: 1 << 22,
 }
 
 // search is the state between rounds. Every key is in best, ranks after the K
@@ -95,6 +94,8 @@ type search struct {
 	verified map[uint64]bool
 	// thresholdBound is the estimate on which a threshold round was based, or 0.
 	thresholdBound uint64
+	// hasSweptDirectly keeps a later step from repeating sweepDirectly.
+	hasSweptDirectly bool
 	// isReusable states that bounds came from a sweep.
 	isReusable bool
 }
@@ -105,12 +106,17 @@ const minBitCount = 16
 func newSearch(cluster Cluster, query Query, limits limits) *search {
 	// Two bits more than the record count make most buckets hold one key.
 	bitCount := uint8(min(max(bits.Len64(query.RecordCount)+2, minBitCount), keyhash.Bits))
-	// A segment finds a whole hash among its frequent values, but has to search its dictionary for a prefix.
-	if query.isLarge() {
-		bitCount = keyhash.Bits
-	}
 	limits.candidateLimit = max(limits.candidateLimit, 4*query.K)
-	return &search{Query: query, limits: limits, cluster: cluster, bounds: Bounds{bitCount: bitCount}, verified: map[uint64]bool{}}
+	s := &search{Query: query, limits: limits, cluster: cluster, bounds: Bounds{bitCount: bitCount}, verified: map[uint64]bool{}}
+	// A segment finds a whole hash among its frequent values, but has to search its dictionary for a prefix.
+	if s.isLarge() {
+		s.bounds.bitCount = keyhash.Bits
+	}
+	return s
+}
+
+func (s *search) isLarge() bool {
+	return s.RecordCount/uint64(s.TaskCount) >= s.limits.largeTaskRecordCount
 }
 
 // Search returns the exact best K groups. K must be at least 1.
@@ -130,7 +136,7 @@ func (s *search) run(ctx context.Context) (Result, error) {
 		return s.runSteps(ctx, s.runTPUT, s.shuffle)
 	default:
 		return s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, s.verifySurvivors, s.shuffleIfSmall,
-			s.pruneByThreshold, s.sweepIfSmall, s.sweep, s.shuffle)
+			s.sweepIfFlat, s.pruneByThreshold, s.sweepDirectly, s.sweepIfSmall, s.sweep, s.shuffle)
 	}
 }
 

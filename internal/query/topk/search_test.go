@@ -262,6 +262,8 @@ func generateLimits(random *rand.Rand) limits {
 		shuffleBytes:     100,
 		pilotRecordCount: drawElement[uint64](random, 64, 512, 100_000),
 		nodeMemoryBytes:  drawElement[float64](random, 16<<10, 1<<20),
+
+		largeTaskRecordCount: drawElement[uint64](random, 16, 1<<14, math.MaxUint64),
 	}
 }
 
@@ -272,6 +274,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		query, limits := generateQuery(random), generateLimits(random)
 		query.RecordCount = uint64(drawElement(random, 0, 5, 300, 2000))
 		tasks := generateTasks(random, query, int(query.RecordCount))
+		query.RecordCount <<= drawElement(random, 0, 0, 12) // A filter may have selected few of the records.
 		cluster := newMemoryCluster(t, random, tasks, query.Format)
 		for _, source := range cluster.sources {
 			source.isLoose = seed%3 == 0
@@ -285,7 +288,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		if query.Method == Planned && slices.ContainsFunc(cluster.methods, func(m string) bool { return m == "threshold" || m == "-bit buckets" }) {
 			requireValidBounds(t, search, slices.Concat(tasks...), seed)
 		}
-		if sweepIndex := slices.Index(cluster.methods, "-bit buckets"); sweepIndex >= 0 && slices.Contains(cluster.methods[:sweepIndex], "verify") {
+		if sweepIndex := slices.Index(cluster.methods, "-bit buckets"); sweepIndex >= 0 && !search.hasSweptDirectly && slices.Contains(cluster.methods[:sweepIndex], "verify") {
 			require.Contains(t, cluster.methods[:sweepIndex], "pilot", "seed %d: sweepIfSmall changed the width of verified prefixes", seed)
 		}
 		requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, seed, cluster)

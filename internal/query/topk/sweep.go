@@ -10,12 +10,15 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
+// copiesPerNode counts a node's own report, a relay's input and output, and a verifier's input.
+const copiesPerNode = 3
+
 func (s *search) isSweepSmall() bool { return s.summary.RecordCount <= s.limits.pilotRecordCount }
 
 // sweepIfSmall sums every bucket in one round, which for few records costs less than
 // a pilot and a refinement. It relies on the estimates, unless a verification has disproved them.
 func (s *search) sweepIfSmall(ctx context.Context) (bool, error) {
-	if !s.isSweepSmall() || len(s.verified) > 0 {
+	if !s.isSweepSmall() || len(s.verified) > 0 || s.hasSweptDirectly {
 		return false, nil
 	}
 	s.thresholdBound = 0
@@ -83,8 +86,6 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	if err != nil {
 		return err
 	}
-	// A node holds its own report, a relay's input and output, and a verifier's input.
-	const copiesPerNode = 3
 	// The driver holds the survivors of a slice.
 	survivorLimit := float64(8 * s.limits.candidateLimit)
 	memoryBytes := copiesPerNode * (plan.bucketVolume.TaskBytes + plan.refineVolume.TaskBytes)

@@ -1,0 +1,79 @@
+package topk
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+)
+
+// A direct sweep sums every key at full hash width, and keeps the largest sums. It sends about twice the bytes of
+// a planned sweep, but needs no bound, no pilot and no refinement. So it suits a selection that is a small part of large tasks.
+
+const (
+	// directKeyBytes is what one key of one task costs on all links together.
+	directKeyBytes = 6.5
+	// maxDirectShare limits those bytes, relative to the keys of all records.
+	maxDirectShare = 0.004
+)
+
+func (s *search) canSweepDirectly() bool {
+	isCheap := float64(s.summary.RecordCount)*directKeyBytes <= maxDirectShare*float64(s.RecordCount)*s.KeyBytes
+	// A single task keeps its largest sums itself.
+	return s.isLarge() && !s.hasSweptDirectly && (isCheap || s.TaskCount == 1)
+}
+
+// sweepIfFlat skips the threshold where that would cost more rounds than it saves time: for
+// few records, or if the tasks have seen hardly any key more often than their typical one.
+func (s *search) sweepIfFlat(ctx context.Context) (bool, error) {
+	const fewRecordsShare, minBoundRatio = 32, 8
+	hasFewRecords := s.summary.RecordCount/uint64(s.TaskCount) <= s.limits.largeTaskRecordCount/fewRecordsShare
+	// Keys that are popular on some tasks only, or sums with a long tail, leave a large residual. A threshold then prunes well.
+	const maxResidualPerTask = 4
+	hasSmallResidual := s.bounds.residual <= maxResidualPerTask*uint64(s.TaskCount) || s.TaskCount == 1
+	if isFlat := !s.IsWeighted && hasSmallResidual && s.estimateBound() <= s.bounds.residual/minBoundRatio; !hasFewRecords && !isFlat {
+		return false, nil
+	}
+	return s.sweepDirectly(ctx)
+}
+
+func (s *search) sweepDirectly(ctx context.Context) (bool, error) {
+	if !s.canSweepDirectly() {
+		return false, nil
+	}
+	s.hasSweptDirectly, s.thresholdBound = true, 0
+	// The limit is far above K, so that all keys that tie with the K-th usually fit, beside those whose hashes collide.
+	request := Request{Range: keyhash.All, BucketBits: keyhash.Bits, FinalLimit: max(2*s.K, s.limits.candidateLimit/4)}
+	size := float64(s.summary.RecordCount) * bucketBytes
+	volume, sliceCount := Volume{TaskBytes: size, MergedBytes: size}, s.countSlices(copiesPerNode*size)
+	if s.TaskCount == 1 {
+		request.MergeLimit, sliceCount = request.FinalLimit, 1
+		volume = Volume{TaskBytes: float64(request.MergeLimit) * bucketBytes, MergedBytes: float64(request.MergeLimit) * bucketBytes}
+		if !s.IsWeighted {
+			request.MinResidual = 1 // resolveTies finds the keys that occur once, if they matter.
+		}
+	}
+	// isLarge keeps all prefixes at full width, so the verified ones stay valid.
+	s.bounds = Bounds{bitCount: keyhash.Bits}
+	err := s.forEachSlice(request, volume, sliceCount, func(slice Request, volume Volume) error {
+		head, buckets, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", keyhash.Bits), slice, volume)
+		for index := range buckets {
+			buckets[index].excess = saturating.Add(buckets[index].excess, head.residual)
+		}
+		s.bounds.residual = max(s.bounds.residual, saturating.Add(head.residual, head.maxDroppedExcess))
+		s.keepCandidates(buckets)
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	s.bounds.limitCandidates(request.FinalLimit)
+	s.isReusable = !s.isSweepSmall()
+	if isProven, err := s.verifySurvivors(ctx); err != nil || isProven || s.bounds.residual == 0 {
+		return isProven, err
+	}
+	// More keys than the limit weigh about as much as the residual. If they tie, the first of them decide.
+	const pageGrowth = 4
+	return s.resolveTies(ctx, pageGrowth*s.K+s.limits.keyLimit)
+}
