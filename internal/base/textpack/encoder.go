@@ -124,7 +124,12 @@ func (e *encoder) findDigits(start, end int) (runStart, runEnd int) {
 		runs &= runs >> (uint(e.minDigitCount-4) & 63)
 		// A run that the window may have cut is left to the next one.
 		if offset := bits.TrailingZeros64(runs); offset < windowSize-maxDigitCount {
-			return start + offset, start + offset + min(bits.TrailingZeros64(^(digits>>(offset&63))), maxDigitCount)
+			runStart, runEnd = start+offset, start+offset+min(bits.TrailingZeros64(^(digits>>(offset&63))), maxDigitCount)
+			// An odd digit would waste half a byte. If the run is all that remains, as in an ID, it joins the symbol instead.
+			if offset == 0 && runEnd == end {
+				runStart += (runEnd - runStart) % 2
+			}
+			return runStart, runEnd
 		}
 	}
 	return end, end

@@ -146,8 +146,9 @@ func (w *Writer) maybeCompressSuffixes() bool {
 	return true
 }
 
-// headerIndex describes the entries with each pair of a prefix length and a number of codes.
-type headerIndex [maxHeaderLength][maxHeaderLength]headerUse
+// headerIndex describes the entries with each pair of a prefix length and a number of codes. Entries
+// whose only code has digits are also told apart by that code, which their header can then imply.
+type headerIndex [maxHeaderLength][maxHeaderLength + 256]headerUse
 
 const maxHeaderLength = 128
 
@@ -158,9 +159,12 @@ type headerUse struct {
 }
 
 // findUse returns nil if the entry is too long for a header.
-func (h *headerIndex) findUse(current entry) *headerUse {
-	if current.prefixLength|current.length >= maxHeaderLength {
+func (h *headerIndex) findUse(current entry, suffixes []byte) *headerUse {
+	switch {
+	case current.prefixLength|current.length >= maxHeaderLength:
 		return nil
+	case current.length == 1 && current.end-current.start > 2:
+		return &h[current.prefixLength][maxHeaderLength+int(suffixes[current.start])]
 	}
 	return &h[current.prefixLength][current.length]
 }
@@ -170,7 +174,7 @@ func (t *Table) chooseHeaders(entries []entry, suffixes []byte, index *headerInd
 	clear(t.headers[:])
 	var distinct []entry
 	for _, current := range entries {
-		if use := index.findUse(current); use != nil {
+		if use := index.findUse(current, suffixes); use != nil {
 			firstCode := suffixes[current.start] * uint8(min(current.length, 1))
 			if use.count++; use.count == 1 {
 				distinct, use.firstCode = append(distinct, current), firstCode
@@ -179,9 +183,9 @@ func (t *Table) chooseHeaders(entries []entry, suffixes []byte, index *headerInd
 			}
 		}
 	}
-	slices.SortStableFunc(distinct, func(a, b entry) int { return cmp.Compare(index.findUse(b).count, index.findUse(a).count) })
+	slices.SortStableFunc(distinct, func(a, b entry) int { return cmp.Compare(index.findUse(b, suffixes).count, index.findUse(a, suffixes).count) })
 	for code, current := range distinct {
-		use := index.findUse(current)
+		use := index.findUse(current, suffixes)
 		if use.code = uint8(min(code, escapeCode)); code < escapeCode {
 			codeCount := uint8(current.length) - min(use.firstCode, 1)
 			t.headers[code] = header{prefixLength: uint8(current.prefixLength), codeCount: codeCount, firstCode: use.firstCode}
@@ -199,7 +203,7 @@ func appendPage(output []byte, entries []entry, suffixes []byte, headers *header
 		}
 		code := uint8(escapeCode)
 		if headers != nil {
-			if use := headers.findUse(current); use != nil && use.code != escapeCode {
+			if use := headers.findUse(current, suffixes); use != nil && use.code != escapeCode {
 				code, current.start = use.code, current.start+int32(min(use.firstCode, 1))
 			}
 			output = append(output, code)
