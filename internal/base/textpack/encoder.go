@@ -41,8 +41,9 @@ type encoder struct {
 	digitCodes [256][maxDigitCount + 1]uint8
 	// digits has a bit for each byte of the input, which is set for a digit.
 	digits []byte
-	// operands is scratch space.
+	// These are scratch space.
 	operands []byte
+	counter  symbolCounter
 }
 
 func hashLongLiteral(word uint64) uint32 {
@@ -64,7 +65,9 @@ func (e *encoder) reset(symbols []symbol, minDigitCount int) {
 	for _, added := range symbols {
 		slot := &e.longSlots[hashLongLiteral(added.literal)]
 		isLong := added.literalLength >= 3 && added.digitCount == 0
-		if e.codeCount == escapeCode || isLong && slot.length > 0 {
+		if e.codeCount == escapeCode {
+			break
+		} else if isLong && slot.length > 0 {
 			continue
 		}
 		if codes[added] = e.addCode(added); isLong {

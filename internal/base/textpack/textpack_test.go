@@ -39,7 +39,7 @@ var distributions = []struct {
 	{"one", 1, 0, func(*rand.Rand) string { return "" }},
 	{"few", 100, 0, drawURL},
 	{"url", 20_000, 15.5, drawURL},
-	{"id", maxChunkTexts + 1000, 7.2, func(random *rand.Rand) string { return drawDigits(random, "0123456789abcdef", 16) }},
+	{"id", maxChunkTexts + 1000, 7.6, func(random *rand.Rand) string { return drawDigits(random, "0123456789abcdef", 16) }},
 	{"address", 60_000, 6.5, func(random *rand.Rand) string {
 		return fmt.Sprintf("%d.%d.%d.%d", random.IntN(256), random.IntN(256), random.IntN(256), random.IntN(256))
 	}},

@@ -1,7 +1,6 @@
 package textpack
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 )
@@ -87,39 +86,63 @@ func (e *encoder) countRuns(sample []span) (runCount int) {
 // proposeSymbols parses a part of sample that grows with round. It returns the symbols
 // that it used and the concatenations of adjacent ones, by descending number of bytes covered.
 func (e *encoder) proposeSymbols(input []byte, sample []span, round int) []symbol {
-	counts := make(map[symbol]int, 4096)
 	isLastRound := round == roundCount-1
 	for _, current := range sample[:len(sample)*(round+1)/roundCount] {
 		for start := current.start; start < current.end; {
 			runStart, runEnd := e.findDigits(start, current.end)
-			last := e.countLiterals(counts, input, start, runStart, !isLastRound)
+			last := e.countLiterals(input, start, runStart, !isLastRound)
 			if last.digitCount = uint8(runEnd - runStart); isLastRound && last.digitCount > 0 && last.literalLength > 0 {
-				counts[last]++
+				e.counter.addSymbol(last)
 			}
 			start = runEnd
 		}
 	}
-	return rankSymbols(counts)
+	return e.counter.takeRanking()
 }
 
 // countLiterals returns the last literal of input[start:end].
-func (e *encoder) countLiterals(counts map[symbol]int, input []byte, start, end int, countsPairs bool) (last symbol) {
+func (e *encoder) countLiterals(input []byte, start, end int, countsPairs bool) (last symbol) {
 	for start < end {
 		word := binary.LittleEndian.Uint64(input[start:])
 		length := e.findMatch(word, end-start).length
 		current := symbol{literal: word & (1<<(8*length) - 1), literalLength: length}
-		counts[current]++
+		e.counter.addSymbol(current)
 		if countsPairs && 0 < last.literalLength && last.literalLength < maxLiteralLength {
-			counts[symbol{
+			e.counter.addSymbol(symbol{
 				literal: last.literal | current.literal<<(8*last.literalLength), literalLength: min(last.literalLength+length, maxLiteralLength),
-			}]++
+			})
 		}
 		last, start = current, start+int(length)
 	}
 	return last
 }
 
-func rankSymbols(counts map[symbol]int) []symbol {
+// symbolCounter is an open-addressing table. A map took most of the time of training.
+type symbolCounter struct {
+	slots [1 << counterSlotBits]struct {
+		symbol
+		count int32
+	}
+	usedSlots []uint16
+}
+
+const counterSlotBits = 14
+
+// addSymbol ignores a new symbol once the table is half full. The frequent ones have occurred by then.
+func (c *symbolCounter) addSymbol(added symbol) {
+	index := (added.literal + uint64(added.digitCount)<<56 + uint64(added.literalLength)<<61) * 0x9e3779b97f4a7c15 >> (64 - counterSlotBits)
+	for c.slots[index].count > 0 && c.slots[index].symbol != added {
+		index = (index + 1) % uint64(len(c.slots))
+	}
+	if slot := &c.slots[index]; slot.count > 0 {
+		slot.count++
+	} else if len(c.usedSlots) < len(c.slots)/2 {
+		slot.symbol, slot.count, c.usedSlots = added, 1, append(c.usedSlots, uint16(index))
+	}
+}
+
+// takeRanking returns the symbols by descending gain, and empties the table.
+func (c *symbolCounter) takeRanking() []symbol {
 	// A long symbol that a sample has only a few times is probably rare.
 	const minCount = 3
 	type candidate struct {
@@ -127,19 +150,17 @@ func rankSymbols(counts map[symbol]int) []symbol {
 		gain int
 	}
 	var candidates []candidate
-	for proposed, count := range counts {
+	for _, index := range c.usedSlots {
+		proposed, count := c.slots[index].symbol, int(c.slots[index].count)
+		c.slots[index].count = 0
 		if proposed.literalLength == 1 && proposed.digitCount == 0 {
 			candidates = append(candidates, candidate{proposed, count * byteGainFactor})
 		} else if count >= minCount {
 			candidates = append(candidates, candidate{proposed, count * int(proposed.literalLength+min(proposed.digitCount, 1))})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int {
-		if a.gain != b.gain {
-			return b.gain - a.gain
-		}
-		return cmp.Or(cmp.Compare(a.literal, b.literal), cmp.Compare(a.literalLength, b.literalLength), cmp.Compare(a.digitCount, b.digitCount))
-	})
+	c.usedSlots = c.usedSlots[:0]
+	slices.SortFunc(candidates, func(a, b candidate) int { return b.gain - a.gain })
 	symbols := make([]symbol, len(candidates))
 	for index := range candidates {
 		symbols[index] = candidates[index].symbol

@@ -183,7 +183,9 @@ func (t *Table) chooseHeaders(entries []entry, suffixes []byte, index *headerInd
 			}
 		}
 	}
-	slices.SortStableFunc(distinct, func(a, b entry) int { return cmp.Compare(index.findUse(b, suffixes).count, index.findUse(a, suffixes).count) })
+	slices.SortStableFunc(distinct, func(a, b entry) int {
+		return cmp.Compare(index.findUse(b, suffixes).count, index.findUse(a, suffixes).count)
+	})
 	for code, current := range distinct {
 		use := index.findUse(current, suffixes)
 		if use.code = uint8(min(code, escapeCode)); code < escapeCode {

@@ -76,11 +76,12 @@ func measureWrites(b *testing.B, rowCount int, write func(*pagefile.Writer) erro
 
 func BenchmarkBuild(b *testing.B) {
 	for _, dataset := range benchmarkDatasets {
-		for _, rowCount := range []int{10, 1000, 20_000, 100_000} {
+		for _, rowCount := range []int{10, 1000, 20_000, 50_000} {
 			b.Run(fmt.Sprintf("%s/%d", dataset.preset, rowCount), func(b *testing.B) {
-				batches := generateShard(b, dataset.preset, dataset.dayRows, rowCount)
+				batches, options := generateShard(b, dataset.preset, dataset.dayRows, rowCount), getBenchmarkOptions()
+				options.IsStored = rowCount >= 50_000 // A batch of a backfill is built once, and sent to both replicas.
 				measureWrites(b, rowCount, func(output *pagefile.Writer) error {
-					return segment.Build(b.Context(), output, batches, getBenchmarkOptions())
+					return segment.Build(b.Context(), output, batches, options)
 				})
 			})
 		}
