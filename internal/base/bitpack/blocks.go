@@ -1,41 +1,101 @@
 package bitpack
 
-// maxSparseMask is the number of selected values up to which reading each of them loads fewer cache lines than a kernel.
-const maxSparseMask = 3
+import (
+	"encoding/binary"
+	"unsafe"
+)
+
+// MaxMaskCount is the most masks that one call of MatchBlocks or ExtractBlocks takes.
+const MaxMaskCount = 64
+
+const (
+	// sparseValuesPerBlock is the mean number of selected values up to which reading each loads fewer cache lines than a kernel.
+	sparseValuesPerBlock = 4
+	maxSparseCount       = sparseValuesPerBlock * MaxMaskCount
+)
+
+// CountSelected returns the number of values that masks select.
+func CountSelected(masks []Mask) (count int) {
+	for index := range masks {
+		count += masks[index].Count()
+	}
+	return count
+}
+
+// viewSet returns the memory of masks, in which value i of masks[j] is j*BlockSize + i.
+func viewSet(masks []Mask) Set {
+	return unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(masks))), len(masks)*len(Mask{}))
+}
+
+// isSparse stops at the first masks if they are dense.
+func isSparse(masks []Mask) bool {
+	count, usedCount := 0, 0
+	for index := 0; index < len(masks) && count <= maxSparseCount; index++ {
+		added := masks[index].Count()
+		count, usedCount = count+added, usedCount+min(added, 1)
+	}
+	return count <= sparseValuesPerBlock*usedCount
+}
+
+// sparseValues is the selected values of a few blocks.
+type sparseValues struct {
+	indexes [maxSparseCount + paddingBytes/2]uint16
+	values  [maxSparseCount]uint32
+}
+
+// read returns the indexes of the values in viewSet(masks), and the values. Each value is a cache miss.
+// They overlap only because the loop over them has no branch that depends on the data.
+func (s *sparseValues) read(a *Array, firstBlock int, masks []Mask) ([]uint16, []uint32) {
+	indexes, blocks, data := viewSet(masks).AppendValues(s.indexes[:0]), a.Blocks[firstBlock:], a.Data
+	values := s.values[:len(indexes)]
+	for position, index := range indexes {
+		block := &blocks[index/BlockSize]
+		values[position] = block.Offset*8 + uint32(index%BlockSize)*uint32(block.getWidth())
+	}
+	for position, bitOffset := range values {
+		values[position] = binary.LittleEndian.Uint32(data[bitOffset/8:]) >> (bitOffset % 8)
+	}
+	for position, index := range indexes {
+		block := &blocks[index/BlockSize]
+		values[position] = block.Min + values[position]&(1<<(block.getWidth()&31)-1)
+	}
+	return indexes, values
+}
 
 // MatchBlocks is Match for masks[i] and block firstBlock+i.
 func (a *Array) MatchBlocks(firstBlock int, bounds Range, masks []Mask) {
-	for index, block := range a.Blocks[firstBlock:][:len(masks)] {
-		switch mask := &masks[index]; {
-		case !block.Overlaps(bounds):
-			*mask = Mask{}
-		case block.IsWithin(bounds):
-		case mask.Count() > maxSparseMask:
-			match(a.getBits(block), block.getWidth(), block.Min, bounds, mask)
-		case !mask.IsEmpty():
-			matchPortable(a.getBits(block), block.getWidth(), block.Min, bounds, mask)
+	if isSparse(masks) {
+		var sparse sparseValues
+		set := viewSet(masks)
+		indexes, values := sparse.read(a, firstBlock, masks)
+		for position, index := range indexes {
+			set[index/64] &^= uint64(convertToInt(values[position]-bounds.Min > bounds.Max-bounds.Min)) << (index % 64)
+		}
+		return
+	}
+	for index := range masks {
+		if !masks[index].IsEmpty() {
+			a.Match(firstBlock+index, bounds, &masks[index])
 		}
 	}
 }
 
 // ExtractBlocks is Extract for masks[i] and block i. output has room for BlockSize more values than it receives.
 func (a *Array) ExtractBlocks(bounds Range, masks []Mask, output []uint32) (count, belowCount int) {
+	if isSparse(masks) {
+		var sparse sparseValues
+		_, values := sparse.read(a, 0, masks)
+		for _, value := range values {
+			output[count] = value
+			count, belowCount = count+convertToInt(value-bounds.Min <= bounds.Max-bounds.Min), belowCount+convertToInt(value < bounds.Min)
+		}
+		return count, belowCount
+	}
 	for index := range masks {
-		mask := &masks[index]
-		if mask.IsEmpty() {
-			continue
+		if !masks[index].IsEmpty() {
+			added, below := a.Extract(index, bounds, &masks[index], output[count:])
+			count, belowCount = count+added, belowCount+below
 		}
-		var added, below int
-		switch block, selectedCount := a.Blocks[index], mask.Count(); {
-		case block.Max < bounds.Min:
-			below = selectedCount
-		case block.Min > bounds.Max:
-		case selectedCount > maxSparseMask:
-			added, below = extract(a.getBits(block), block.getWidth(), block.Min, bounds, mask, (*[BlockSize]uint32)(output[count:]))
-		default:
-			added, below = extractPortable(a.getBits(block), block.getWidth(), block.Min, bounds, mask, (*[BlockSize]uint32)(output[count:]))
-		}
-		count, belowCount = count+added, belowCount+below
 	}
 	return count, belowCount
 }
