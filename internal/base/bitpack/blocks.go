@@ -14,16 +14,8 @@ const (
 	maxSparseCount       = sparseValuesPerBlock * MaxMaskCount
 )
 
-// CountSelected returns the number of values that masks select.
-func CountSelected(masks []Mask) (count int) {
-	for index := range masks {
-		count += masks[index].Count()
-	}
-	return count
-}
-
-// viewSet returns the memory of masks, in which value i of masks[j] is j*BlockSize + i.
-func viewSet(masks []Mask) Set {
+// ViewSet returns the memory of masks, in which value i of masks[j] is j*BlockSize + i.
+func ViewSet(masks []Mask) Set {
 	return unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(masks))), len(masks)*len(Mask{}))
 }
 
@@ -43,10 +35,10 @@ type sparseValues struct {
 	values  [maxSparseCount]uint32
 }
 
-// read returns the indexes of the values in viewSet(masks), and the values. Each value is a cache miss.
+// read returns the indexes of the values in ViewSet(masks), and the values. Each value is a cache miss.
 // They overlap only because the loop over them has no branch that depends on the data.
 func (s *sparseValues) read(a *Array, firstBlock int, masks []Mask) ([]uint16, []uint32) {
-	indexes, blocks, data := viewSet(masks).AppendValues(s.indexes[:0]), a.Blocks[firstBlock:], a.Data
+	indexes, blocks, data := ViewSet(masks).AppendValues(s.indexes[:0]), a.Blocks[firstBlock:], a.Data
 	values := s.values[:len(indexes)]
 	for position, index := range indexes {
 		block := &blocks[index/BlockSize]
@@ -66,7 +58,7 @@ func (s *sparseValues) read(a *Array, firstBlock int, masks []Mask) ([]uint16, [
 func (a *Array) MatchBlocks(firstBlock int, bounds Range, masks []Mask) {
 	if isSparse(masks) {
 		var sparse sparseValues
-		set := viewSet(masks)
+		set := ViewSet(masks)
 		indexes, values := sparse.read(a, firstBlock, masks)
 		for position, index := range indexes {
 			set[index/64] &^= uint64(convertToInt(values[position]-bounds.Min > bounds.Max-bounds.Min)) << (index % 64)

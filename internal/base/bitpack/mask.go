@@ -35,11 +35,6 @@ func (m *Mask) Add(other *Mask) {
 	m[0], m[1], m[2], m[3] = m[0]|other[0], m[1]|other[1], m[2]|other[2], m[3]|other[3]
 }
 
-// Intersect deselects the values that other does not select.
-func (m *Mask) Intersect(other *Mask) {
-	m[0], m[1], m[2], m[3] = m[0]&other[0], m[1]&other[1], m[2]&other[2], m[3]&other[3]
-}
-
 // Remove deselects the values that other selects.
 func (m *Mask) Remove(other *Mask) {
 	m[0], m[1], m[2], m[3] = m[0]&^other[0], m[1]&^other[1], m[2]&^other[2], m[3]&^other[3]

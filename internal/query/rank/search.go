@@ -167,9 +167,9 @@ func (s *search) chooseProbe(t *target, roundIndex int) Probe {
 	if s.IsText || !isLate && (!probe.Bracket.Low.Valid || !probe.Bracket.High.Valid) {
 		return probe
 	}
-	// A guess between adjacent integers has first > last, and asks only for their positions.
+	// A guess with no integer between its bounds asks only for their positions.
 	switch first, last := probe.Bracket.GetNumberBounds(); {
-	case first > last:
+	case first > last || probe.Bracket.Low.Valid && probe.Bracket.Low == probe.Bracket.High:
 	case uint64(last-first) < maxUnitBuckets:
 		probe.Stride, probe.BucketWidth = 0, 1
 	case probe.Stride > 1:

@@ -58,7 +58,7 @@ func (s sortedSource) ReadProbes(probes []Probe, seed uint64) (sections []Sectio
 		if probe.Bracket.High.Valid {
 			section.High = s.CountAround([]value.Key{probe.Bracket.High.Key})[0]
 		}
-		keys := s.keys[section.Low.Below+section.Low.Equal : section.High.Below]
+		keys := s.keys[min(section.Low.Below+section.Low.Equal, section.High.Below):section.High.Below]
 		if probe.Stride > 0 {
 			section.Samples, section.Variance = s.sample(keys, probe.Stride, seed), GetStrideVariance(probe.Stride, uint64(len(keys)))
 		}

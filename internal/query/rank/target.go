@@ -60,7 +60,7 @@ func (t *target) readSection(probe Probe, section Section) {
 	}
 	if totalWeight > 0 {
 		scale := float64(section.High.Below-start) / float64(totalWeight)
-		nearest := t.chooseGuess(section.Samples, float64(t.rank-start)/scale, guessMargin*math.Sqrt(section.Variance))
+		nearest := t.chooseGuess(section.Samples, float64(totalWeight), float64(t.rank-start)/scale, guessMargin*math.Sqrt(section.Variance))
 		// Without buckets, only a bound that moves lets every round exclude a value.
 		if t.guess == t.bracket && nearest.Valid && probe.BucketWidth == 0 {
 			t.guess.Low = nearest
@@ -101,7 +101,7 @@ func findAtRank(values []Sample, rank uint64) value.Value {
 }
 
 // chooseGuess brackets the samples within margin of center. It returns the sample inside the bracket that is nearest to center, or NULL.
-func (t *target) chooseGuess(samples []Sample, center, margin float64) (nearest value.Value) {
+func (t *target) chooseGuess(samples []Sample, totalWeight, center, margin float64) (nearest value.Value) {
 	var position, lowEnd, highStart float64
 	highStart = math.Inf(1)
 	for _, sample := range samples {
@@ -112,6 +112,11 @@ func (t *target) chooseGuess(samples []Sample, center, margin float64) (nearest 
 		}
 		if start < center || !nearest.Valid {
 			nearest = pivot
+		}
+		if start <= max(center-margin, 0) && position >= min(center+margin, totalWeight) {
+			// One value has all the likely ranks, so its position alone is asked for.
+			t.guess, t.guessCount = Bracket{Low: pivot, High: pivot}, 0
+			return pivot
 		}
 		if start <= center-margin {
 			t.guess.Low, lowEnd = pivot, position

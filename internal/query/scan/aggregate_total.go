@@ -88,32 +88,44 @@ func (s *totalScanner) selectRows() *selection {
 
 func (s *totalScanner) countRows() int {
 	switch {
-	case s.filter.minRows == s.filter.maxRows:
-		return s.filter.minRows
-	case len(s.supersets) == 0:
+	case s.rows != nil || s.filter.cost == patternCost:
 		return s.selectRows().rowCount
+	case len(s.supersets) == 0 || s.filter.minRows == s.filter.maxRows:
+		return s.filter.countRows(s.ctx)
 	}
 	stored := s.supersets[0]
-	rejected := stored.rejected.selectRows(s.ctx)
-	defer rejected.release()
-	return stored.column.CountRowsBelow(stored.codes.end) - stored.column.CountRowsBelow(stored.codes.start) - rejected.rowCount
+	return stored.column.CountRowsBelow(stored.codes.end) - stored.column.CountRowsBelow(stored.codes.start) - stored.rejected.countRows(s.ctx)
 }
 
 func (s *totalScanner) sumColumn(column *segment.Column) segment.Total {
-	subtractRows := func(total segment.Total, filter *rowFilter) segment.Total {
-		rejected := filter.selectRows(s.ctx)
-		defer rejected.release()
-		return total.Subtract(sumRows(s.ctx, rejected, column))
-	}
 	for _, stored := range s.supersets {
 		if total, isStored := stored.column.MaybeSumRows(column, stored.codes.start, stored.codes.end); isStored {
-			return subtractRows(total, stored.rejected)
+			return total.Subtract(s.sumMatches(stored.rejected, column))
 		}
 	}
 	if rowCount := s.filter.segment.CountRows(); s.filter.minRows > rowCount/2 {
-		return subtractRows(segment.Total{Sum: column.Sum, ValueCount: int64(rowCount - column.NullCount)}, s.filter.invert())
+		return segment.Total{Sum: column.Sum, ValueCount: int64(rowCount - column.NullCount)}.Subtract(s.sumMatches(s.filter.invert(), column))
 	}
-	return sumRows(s.ctx, s.selectRows(), column)
+	return s.sumMatches(s.filter, column)
+}
+
+// sumMatches returns the total of column over the rows that filter selects.
+func (s *totalScanner) sumMatches(filter *rowFilter, column *segment.Column) (total segment.Total) {
+	switch {
+	case filter.maxRows == 0:
+		return total
+	case filter.maxRows <= countSparseRows(filter.segment):
+		codes := filter.readCodes(s.ctx, column)
+		defer putBuffer(codes)
+		values := slices.DeleteFunc(codes, func(code uint32) bool { return code == column.GetNullCode() })
+		reader := newNumberReader(column, len(values))
+		return segment.Total{Sum: reader.sumCodes(values), ValueCount: int64(len(values))}
+	case filter == s.filter:
+		return sumRows(s.ctx, s.selectRows(), column)
+	}
+	rows := filter.selectRows(s.ctx)
+	defer rows.release()
+	return sumRows(s.ctx, rows, column)
 }
 
 // sumRows returns the total of a bigint column. In each block it decodes the selected rows or the others, whichever are fewer.
@@ -127,9 +139,7 @@ func sumRows(ctx context.Context, rows *selection, column *segment.Column) (tota
 		if !areEmpty(masks) {
 			page := column.Codes.ReadPage(pageIndex)
 			count, _ := page.ExtractBlocks(bitpack.AllValues, masks, buffer[:cap(buffer)])
-			for codes := range slices.Chunk(buffer[:count], bitpack.BlockSize) {
-				sum = sum.Add(sumNumbers(reader.readNumbers(codes)))
-			}
+			sum = reader.sumCodes(buffer[:count])
 		}
 		return sum
 	}

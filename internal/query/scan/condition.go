@@ -161,8 +161,11 @@ func (d disjunction) prefetchPages(pageIndexes []int) { conjunction(d).prefetchP
 type negation struct{ matcher }
 
 func negate(operand matcher) matcher {
-	if negated, ok := operand.(negation); ok {
-		return negated.matcher
+	switch operand := operand.(type) {
+	case negation:
+		return operand.matcher
+	case *lateRowMatcher:
+		return &lateRowMatcher{operand.rows, operand.exceptions, !operand.matchesPunctual}
 	}
 	return negation{operand}
 }

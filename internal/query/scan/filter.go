@@ -100,6 +100,23 @@ func (f *rowFilter) selectRowsInParallel(ctx context.Context, parallelism int) *
 	return rows
 }
 
+// countRows returns the number of matching rows.
+func (f *rowFilter) countRows(ctx context.Context) (rowCount int) {
+	if f.minRows == f.maxRows {
+		return f.minRows
+	}
+	_, pages := f.maybeScanLateCopy(f.segment.GetColumn(f.segment.GetTimeColumn()))
+	if pages == nil {
+		pages = f.scanMasks(ctx)
+	}
+	for _, masks := range pages {
+		for index := range masks {
+			rowCount += masks[index].Count()
+		}
+	}
+	return rowCount
+}
+
 // selectRejectedRows returns the rows of the segment that do not match.
 func (f *rowFilter) selectRejectedRows(ctx context.Context) *selection {
 	return f.invert().selectRows(ctx)
@@ -144,7 +161,12 @@ var fullMasks = func() (masks [segment.PageBlocks]bitpack.Mask) {
 
 // appendFullMasks appends the masks of all rows of one page.
 func appendFullMasks(masks []bitpack.Mask, source *segment.Segment, pageIndex int) []bitpack.Mask {
-	rowCount := min(source.CountRows()-pageIndex*segment.PageValues, segment.PageValues)
+	return appendMasks(masks, source.CountRows()-pageIndex*segment.PageValues)
+}
+
+// appendMasks appends the masks of the first rowCount rows of a page, or of all if it has fewer.
+func appendMasks(masks []bitpack.Mask, rowCount int) []bitpack.Mask {
+	rowCount = min(rowCount, segment.PageValues)
 	if masks = append(masks, fullMasks[:rowCount/bitpack.BlockSize]...); rowCount%bitpack.BlockSize > 0 {
 		masks = append(masks, bitpack.NewMask(rowCount%bitpack.BlockSize))
 	}

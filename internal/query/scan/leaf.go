@@ -86,25 +86,27 @@ func newRangeCondition(source *segment.Segment, column *segment.Column, ranges c
 		// Rows are sorted by this column, so bounds decide nearly all of its blocks.
 		result.cost = indexCost
 	}
-	result.matcher = &rangeMatcher{column: column, ranges: ranges}
+	result.matcher = &rangeMatcher{column: column, codes: &column.Codes, ranges: ranges}
 	return result
 }
 
 // rangeMatcher matches the rows whose code in column is in ranges.
 type rangeMatcher struct {
 	column *segment.Column
+	// codes are those of column, or their copy for the late rows.
+	codes  *segment.Array
 	ranges codeRanges
-	// codes replaces more than maxMatchRanges ranges. It is built when the first row is tested.
-	codes     bitpack.Set
-	codesOnce sync.Once
+	// set replaces more than maxMatchRanges ranges. It is built when the first row is tested.
+	set     bitpack.Set
+	setOnce sync.Once
 }
 
 func (m *rangeMatcher) classifyPage(pageIndex int) coverage {
-	return m.ranges.classifyCodes(m.column.Codes.GetPageBounds(pageIndex))
+	return m.ranges.classifyCodes(m.codes.GetPageBounds(pageIndex))
 }
 
 func (m *rangeMatcher) prefetchPages(pageIndexes []int) {
-	m.column.Codes.PrefetchPages(slices.DeleteFunc(slices.Clone(pageIndexes), func(pageIndex int) bool {
+	m.codes.PrefetchPages(slices.DeleteFunc(slices.Clone(pageIndexes), func(pageIndex int) bool {
 		return m.classifyPage(pageIndex) != matchesSome
 	}))
 }
@@ -117,7 +119,7 @@ func (m *rangeMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
 		}
 		return
 	}
-	switch page := m.column.Codes.ReadPage(pageIndex); {
+	switch page := m.codes.ReadPage(pageIndex); {
 	case len(m.ranges) == 1:
 		page.MatchBlocks(offset, m.ranges[0], masks)
 	case len(m.ranges) <= maxMatchRanges:
@@ -135,10 +137,10 @@ func (m *rangeMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
 }
 
 func (m *rangeMatcher) matchSet(page *bitpack.Array, offset int, masks []bitpack.Mask) {
-	m.codesOnce.Do(func() {
-		m.codes = make(bitpack.Set, bitpack.CountSetWords(m.column.DistinctCount+1))
+	m.setOnce.Do(func() {
+		m.set = make(bitpack.Set, bitpack.CountSetWords(m.column.DistinctCount+1))
 		for _, bounds := range m.ranges {
-			m.codes.AddRange(bounds)
+			m.set.AddRange(bounds)
 		}
 	})
 	for index := range masks {
@@ -147,7 +149,7 @@ func (m *rangeMatcher) matchSet(page *bitpack.Array, offset int, masks []bitpack
 		case matchesNone:
 			masks[index] = bitpack.Mask{}
 		case matchesSome:
-			page.MatchSet(offset+index, m.codes, &masks[index])
+			page.MatchSet(offset+index, m.set, &masks[index])
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -41,4 +44,12 @@ func (r *numberReader) readNumbers(codes []uint32) []int64 {
 		numbers[index] = dictionary[code]
 	}
 	return numbers
+}
+
+// sumCodes returns the sum of the integers of any number of codes.
+func (r *numberReader) sumCodes(codes []uint32) (sum value.Int128) {
+	for block := range slices.Chunk(codes, bitpack.BlockSize) {
+		sum = sum.Add(sumNumbers(r.readNumbers(block)))
+	}
+	return sum
 }

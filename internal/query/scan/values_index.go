@@ -27,16 +27,10 @@ func (c codeInterval) contains(other codeInterval) bool {
 // sortedCodes is the rankIndex of few rows: the code of each, in ascending order.
 type sortedCodes []uint32
 
-// newSortedCodes reads the codes of rows, of which there are at most maxRowCount.
-func newSortedCodes(column *segment.Column, rows pageScan, maxRowCount int) sortedCodes {
-	buffer, count := getBuffer[uint32](maxRowCount+bitpack.BlockSize), 0
-	defer putBuffer(buffer)
-	for pageIndex, masks := range rows {
-		page := column.Codes.ReadPage(pageIndex)
-		added, _ := page.ExtractBlocks(bitpack.AllValues, masks, buffer[count:cap(buffer)])
-		count += added
-	}
-	return sortCodes(buffer[:count], column.GetNullCode())
+// newSortedCodes recycles codes, which are a pooled buffer with codes of column.
+func newSortedCodes(codes []uint32, column *segment.Column) sortedCodes {
+	defer putBuffer(codes)
+	return sortCodes(codes, column.GetNullCode())
 }
 
 // sortCodes returns a sorted copy of codes, which are at most maxCode. It overwrites codes.

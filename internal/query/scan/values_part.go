@@ -41,21 +41,26 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 	if rejectedCount := source.CountRows() - filter.minRows; rejectedCount <= countSparseRows(source) {
 		var rejected sortedCodes
 		if rejectedCount > 0 {
-			rejected = newSortedCodes(column, filter.invert().scanMasks(ctx), rejectedCount)
+			rejected = newSortedCodes(filter.invert().readCodes(ctx, column), column)
 		}
 		if len(rejected) == 0 || input.CacheMemory.MaybeGrow(int64(countBytes(rejected))) {
 			index := newStoredIndex(column, allowed, rejected)
 			return valuePart{column: column, valueCount: index.CountRowsBelow(allowed.end), index: index}
 		}
 	}
-	filter = filter.restrict(column, allowed)
+	if filter = filter.restrict(column, allowed); filter.maxRows <= countSparseRows(source) {
+		codes := newSortedCodes(filter.readCodes(ctx, column), column)
+		if len(codes) == 0 || input.CacheMemory.MaybeGrow(int64(countBytes(codes))) {
+			return valuePart{column: column, valueCount: len(codes), index: codes}
+		}
+	}
 	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
 	part := valuePart{column: column, valueCount: rows.rowCount}
 	switch {
 	case rows.rowCount == 0:
 		rows.release()
 	case rows.rowCount <= countSparseRows(source) && input.CacheMemory.MaybeGrow(int64(getBufferBytes(4*rows.rowCount))):
-		part.index = newSortedCodes(column, rows.scanMasks(ctx, column), rows.rowCount)
+		part.index = newSortedCodes(extractCodes(&column.Codes, rows.scanMasks(ctx, column), rows.rowCount), column)
 		rows.release()
 	default:
 		part.scanned = newScannedValues(column, filter, rows, input.CacheMemory)

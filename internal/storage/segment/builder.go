@@ -60,6 +60,8 @@ type builder struct {
 	isTemporary bool
 	// lateCodeCount becomes LateRows.EndCode.
 	lateCodeCount uint32
+	// lateRows holds the stored rows that LateRows lists.
+	lateRows []uint32
 }
 
 func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, options Options) error {
@@ -106,6 +108,7 @@ func (b *builder) writeColumns(ctx context.Context) (err error) {
 	if err := b.orderRows(ctx); err != nil {
 		return err
 	}
+	b.writeLateRows()
 	// Texts take longest, so they start first.
 	columns := slices.Clone(b.columns)
 	slices.SortStableFunc(columns, func(a, b *draftColumn) int { return cmp.Compare(b.estimateCost(), a.estimateCost()) })

@@ -22,7 +22,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 // in stored order. They may read its header, and its numbers if it is a bigint column.
 var rowIndexWriters = []func(b *builder, column *draftColumn, codes []uint32){
 	(*builder).writeBlockSums,
-	(*builder).writeLateRows,
+	(*builder).writeLateCodes,
 }
 
 // writeBlockSums also sets the header's sum.

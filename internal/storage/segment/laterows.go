@@ -3,9 +3,15 @@ package segment
 import (
 	"slices"
 	"sort"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 )
 
-const lateRowsSection sectionKind = 96
+const (
+	lateRowsSection sectionKind = 96
+	// lateCodesSection is an Array of a column's codes in the late rows.
+	lateCodesSection sectionKind = 99
+)
 
 const (
 	lateOffsetBits = 14
@@ -28,8 +34,10 @@ func (r LateRow) GetCode() uint32 { return uint32(r) >> lateOffsetBits }
 // them over all pages, so without the list every earlier time window would scan the whole time column.
 type LateRows struct {
 	// EndCode is above the time code of every late row, and at most that of every other row.
-	EndCode uint32
+	EndCode  uint32
+	RowCount int
 
+	segment *Segment
 	// rows has a page with the index of each page's first late row and EndCode, then a page for each lateGroupPages pages of rows.
 	rows section
 }
@@ -43,7 +51,20 @@ func (s *Segment) OpenLateRows() *LateRows {
 	if rows.isAbsent() {
 		return nil
 	}
-	return &LateRows{EndCode: viewAs[uint32](rows.readPage(0))[s.CountPages()+1], rows: rows}
+	starts := viewAs[uint32](rows.readPage(0))
+	return &LateRows{EndCode: starts[s.CountPages()+1], RowCount: int(starts[s.CountPages()]), segment: s, rows: rows}
+}
+
+// OpenCodes returns a copy of the codes of column in the late rows, in row order, or nil if the segment has none.
+func (l *LateRows) OpenCodes(column *Column) *Array {
+	if column.segment.metadata != l.segment.metadata {
+		return nil // A computed column has a file of its own.
+	}
+	codes := l.segment.openArray(newTag(column.header.id, lateCodesSection), l.RowCount)
+	if codes.pages.isAbsent() {
+		return nil
+	}
+	return &codes
 }
 
 // ReadPage returns the late rows of one page of rows, in row order.
@@ -83,17 +104,24 @@ func (b *builder) chooseLateCodes(column *draftColumn) {
 	b.lateCodeCount = uint32(min(sort.Search(low, func(code int) bool { return float64(column.numbers[code]) >= start }), maxLateCodes))
 }
 
-// writeLateRows writes nothing in time order, where the late rows are in the first pages.
-func (b *builder) writeLateRows(column *draftColumn, codes []uint32) {
-	if column.id != b.header.timeColumn || b.lateCodeCount == 0 || b.header.runRowCount == 0 {
+// writeLateRows sets lateRows. It writes nothing in time order, where the late rows are in the first pages.
+func (b *builder) writeLateRows() {
+	if b.lateCodeCount == 0 || b.header.runRowCount == 0 {
 		return
 	}
+	// A set of source rows fits in the processor's cache, unlike their codes.
+	codes, isLate := &b.findColumn(b.header.timeColumn).packedCodes, make([]bitpack.Mask, bitpack.CountBlocks(b.rowCount))
+	for block := range isLate {
+		isLate[block] = bitpack.NewMask(bitpack.BlockSize)
+		codes.Match(block, bitpack.Range{Max: b.lateCodeCount - 1}, &isLate[block])
+	}
 	var rows []LateRow
-	starts := []uint32{0}
-	for page := range slices.Chunk(codes, PageValues) {
-		for offset, code := range page {
-			if code < b.lateCodeCount {
-				rows = append(rows, LateRow(code<<lateOffsetBits|uint32(offset)))
+	starts, lateSourceRows := []uint32{0}, bitpack.ViewSet(isLate)
+	for page := range slices.Chunk(b.sourceRows, PageValues) {
+		for offset, sourceRow := range page {
+			if lateSourceRows.GetBit(sourceRow) != 0 {
+				rows = append(rows, LateRow(codes.Get(int(sourceRow))<<lateOffsetBits|uint32(offset)))
+				b.lateRows = append(b.lateRows, uint32((len(starts)-1)*PageValues+offset))
 			}
 		}
 		starts = append(starts, uint32(len(rows)))
@@ -104,4 +132,11 @@ func (b *builder) writeLateRows(column *draftColumn, codes []uint32) {
 		pages.AddPage(viewBytes(rows[starts[first]:starts[min(first+lateGroupPages, pageCount)]]))
 	}
 	pages.Flush()
+}
+
+// writeLateCodes leaves out the identifiers, which are wide and are not summed or ranked by value.
+func (b *builder) writeLateCodes(column *draftColumn, codes []uint32) {
+	if len(b.lateRows) > 0 && (!column.isIdentifier || column.distinctCount <= PageValues) {
+		writeArray(b.output, newTag(column.id, lateCodesSection), gather(make([]uint32, len(b.lateRows)), codes, b.lateRows))
+	}
 }
