@@ -94,6 +94,31 @@ func TestKernelsEqualNaiveEvaluation(t *testing.T) {
 	}
 }
 
+func TestBlockOperationsEqualThoseOfEachBlock(t *testing.T) {
+	random := rand.New(rand.NewPCG(6, 0))
+	for trial := range 500 {
+		masks, width := make([]Mask, 1+random.IntN(MaxMaskCount)), trial%(maxWidth+1)
+		values := drawValues(random, len(masks)*BlockSize, width)
+		for range len(masks) << random.IntN(9) / 2 {
+			ViewSet(masks).Add(random.Uint32N(uint32(len(values))))
+		}
+		array, bounds := Pack(values), Range{min(values[0], values[1]), max(values[0], values[1])}
+		expectedValues, expectedBelowCount, expectedMasks := []uint32{}, 0, make([]Mask, len(masks))
+		for index := range ViewSet(masks).ScanValues() {
+			if expectedBelowCount += convertToInt(values[index] < bounds.Min); values[index] >= bounds.Min && values[index] <= bounds.Max {
+				expectedValues = append(expectedValues, values[index])
+				ViewSet(expectedMasks).Add(uint32(index))
+			}
+		}
+		output := make([]uint32, len(expectedValues)+BlockSize)
+		count, belowCount := array.ExtractBlocks(bounds, masks, output)
+		require.Equal(t, []any{expectedValues, expectedBelowCount}, []any{output[:count], belowCount})
+		firstBlock := random.IntN(len(masks))
+		array.MatchBlocks(firstBlock, bounds, masks[firstBlock:])
+		require.Equal(t, expectedMasks[firstBlock:], masks[firstBlock:])
+	}
+}
+
 func checkMatchAtLeast[T Counter](t *testing.T, random *rand.Rand) {
 	counters := make([]T, BlockSize)
 	for index := range counters {

@@ -8,6 +8,7 @@ func TestFallbackKernelsEqualNaiveEvaluation(t *testing.T) {
 	defer func(avx2, avx512 bool) { hasAVX2, hasAVX512 = avx2, avx512 }(hasAVX2, hasAVX512)
 	testKernels := func(t *testing.T) {
 		TestKernelsEqualNaiveEvaluation(t)
+		TestBlockOperationsEqualThoseOfEachBlock(t)
 		TestMatchAtLeastEqualsComparison(t)
 
 		TestAppendValuesEqualsScanValues(t)

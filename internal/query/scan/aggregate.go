@@ -22,13 +22,13 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 	defer cancel(nil)
 	table, tableMemory := aggregate.NewTable(groupBy, aggregates), memory.NewAllowance(ctx)
 	var tableMutex sync.Mutex
-	addToTable := func(add func(*aggregate.Table) error) error {
+	updateTable := func(update func(*aggregate.Table) error) error {
 		tableMutex.Lock()
 		defer tableMutex.Unlock()
-		return cmp.Or(add(table), tableMemory.Cover(int64(table.GetMemoryBytes())))
+		return cmp.Or(update(table), tableMemory.Cover(int64(table.GetMemoryBytes())))
 	}
 	runParallel(ctx, len(input.Slices), input.Parallelism, func(index int) {
-		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, addToTable); err != nil {
+		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, updateTable); err != nil {
 			cancel(err)
 		}
 	})
@@ -38,16 +38,18 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 	return table, nil
 }
 
-// aggregateSlice passes to addToTable a function that adds the aggregates of slice to a table.
+// tableUpdater calls update with exclusive access to a query's table, and reserves the memory by which that grows.
+type tableUpdater func(update func(*aggregate.Table) error) error
+
 func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
-	addToTable func(func(*aggregate.Table) error) error,
+	updateTable tableUpdater,
 ) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if len(groupBy) == 0 && !slices.ContainsFunc(aggregates, func(call plan.Aggregate) bool { return !isSubtractable(call) }) {
 		totals := computeTotals(ctx, input, slice, aggregates)
-		return addToTable(func(table *aggregate.Table) error {
+		return updateTable(func(table *aggregate.Table) error {
 			states, err := table.FindStates(nil)
 			for index := range states {
 				states[index].Merge(aggregates[index].Function, &totals[index])
@@ -65,7 +67,7 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 		return err
 	}
 	defer partial.release()
-	return addToTable(partial.addToTable)
+	return partial.addToTable(updateTable)
 }
 
 // aggregation holds the aggregates of one selection, in arrays indexed by group number.
@@ -93,13 +95,14 @@ func aggregateSelection(ctx context.Context, rows *selection, groupBy []plan.Gro
 		a.outputs = append(a.outputs, a.addAccumulator(rows, call))
 	}
 	pending := slices.Clone(a.accumulators)
-	switch {
-	case !rows.isComplete():
-	case len(groupBy) == 0:
-		pending = slices.DeleteFunc(pending, func(each accumulator) bool { return each.maybeAddSegment(rows.rowCount) })
-	case len(groupBy) == 1 && !groups.keys[0].isSparse:
-		groups.keys[0].readRowCounts(rows.rowCount, a.rowCounts.counts)
-		pending = pending[1:]
+	if key, step, isOnly := groups.findOnlyVaryingKey(); rows.isComplete() && isOnly {
+		pending = slices.DeleteFunc(pending, func(each accumulator) bool {
+			if key == nil {
+				return each.maybeAddSegment(rows.rowCount)
+			}
+			stored, isStored := each.(digitAccumulator)
+			return isStored && stored.maybeAddDigits(key, step, rows.rowCount)
+		})
 	}
 	if len(pending) > 0 {
 		if err := scanGroups(ctx, rows, groups, pending); err != nil {
@@ -169,19 +172,33 @@ func (b *blockRows) readCodes(column *segment.Column) []uint32 {
 	return b.codes.readCodes(column, b.block, b.mask)
 }
 
-func (a *aggregation) addToTable(table *aggregate.Table) error {
+// addToTable decodes the keys of the groups while other goroutines update the table.
+func (a *aggregation) addToTable(updateTable tableUpdater) error {
+	// A chunk bounds the memory of long keys, and lets the other segments add theirs in between.
+	const chunkBytes = 64 << 10
 	groups := a.grouping.listGroups(a.rowCounts.counts)
 	defer putBuffer(groups)
-	table.Reserve(len(groups))
-	var key aggregate.GroupKey
-	for _, group := range groups {
-		key = a.grouping.appendKey(key[:0], len(a.grouping.keys), group)
-		states, err := table.FindStates(key)
-		if err != nil {
-			return err
+	var keys aggregate.GroupKey
+	var keyEnds []int
+	for remaining := groups; len(remaining) > 0; remaining = remaining[len(keyEnds)-1:] {
+		for keys, keyEnds = keys[:0], append(keyEnds[:0], 0); len(keyEnds) <= len(remaining) && len(keys) < chunkBytes; {
+			keys = a.grouping.appendKey(keys, len(a.grouping.keys), remaining[len(keyEnds)-1])
+			keyEnds = append(keyEnds, len(keys))
 		}
-		for index, output := range a.outputs {
-			output.addToState(int(group), &states[index])
+		if err := updateTable(func(table *aggregate.Table) error {
+			table.Reserve(len(groups))
+			for position, group := range remaining[:len(keyEnds)-1] {
+				states, err := table.FindStates(keys[keyEnds[position]:keyEnds[position+1]])
+				if err != nil {
+					return err
+				}
+				for index, output := range a.outputs {
+					output.addToState(int(group), &states[index])
+				}
+			}
+			return nil
+		}); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -1,13 +1,15 @@
 package scan
 
 import (
+	"math/bits"
+
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// codesPerBucketHint trades the size of bucketIndex.hints against the search that follows one.
-const codesPerBucketHint = 64
+// hintsPerBucket makes the search that follows a hint rare, and keeps the hints of few buckets in the processor's first cache.
+const hintsPerBucket = 64
 
 // bucketIndex maps the codes of a timestamp column, which are in time order, to buckets.
 type bucketIndex struct {
@@ -15,10 +17,13 @@ type bucketIndex struct {
 	// starts at starts[d]. The last digit is NULL, and has no start.
 	endCodes []uint32
 	starts   []int64
-	// hints[i] is the digit of the code firstCode + i*codesPerBucketHint.
+	// hints[i] has the digit of the code firstCode + i<<hintShift.
 	firstCode uint32
-	hints     []uint32
+	hintShift uint
+	hints     []bucketHint
 }
+
+type bucketHint struct{ digit, endCode uint32 }
 
 // newBucketIndex covers the codes of the blocks that have selected rows.
 func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.Bucketer) *bucketIndex {
@@ -40,11 +45,13 @@ func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.B
 		}
 	}
 	index.endCodes = append(index.endCodes, column.GetNullCode()+1)
-	index.hints = make([]uint32, (lastCode-index.firstCode)/codesPerBucketHint+1)
+	const minHintShift = 6
+	index.hintShift = uint(max(bits.Len(uint(lastCode-index.firstCode)/uint(hintsPerBucket*len(index.endCodes))), minHintShift))
+	index.hints = make([]bucketHint, (lastCode-index.firstCode)>>index.hintShift+1)
 	digit := uint32(0)
 	for position := range index.hints {
-		digit = index.advanceDigit(digit, index.firstCode+uint32(position)*codesPerBucketHint)
-		index.hints[position] = digit
+		digit = index.advanceDigit(digit, index.firstCode+uint32(position)<<index.hintShift)
+		index.hints[position] = bucketHint{digit, index.endCodes[digit]}
 	}
 	return index
 }
@@ -57,12 +64,15 @@ func (b *bucketIndex) advanceDigit(digit, code uint32) uint32 {
 }
 
 func (b *bucketIndex) findDigit(code uint32) uint32 {
-	return b.advanceDigit(b.hints[(code-b.firstCode)/codesPerBucketHint], code)
+	return b.advanceDigit(b.hints[(code-b.firstCode)>>b.hintShift].digit, code)
 }
 
 func (b *bucketIndex) convertToDigits(codes []uint32) {
-	index := *b // A copy stays in registers across the stores to codes.
+	hints, firstCode, shift := b.hints, b.firstCode, b.hintShift&31
 	for position, code := range codes {
-		codes[position] = index.findDigit(code)
+		hint := hints[(code-firstCode)>>shift]
+		if codes[position] = hint.digit; code >= hint.endCode {
+			codes[position] = b.advanceDigit(hint.digit, code)
+		}
 	}
 }

@@ -81,16 +81,18 @@ func (f *rowFilter) selectRows(ctx context.Context) *selection {
 	return collectRows(f.segment, f.scanMasks(ctx))
 }
 
+// patternChunkPages pages of rows are the work that one core takes at a time, if a pattern must be tested.
+const patternChunkPages = 16
+
 // selectRowsInParallel is selectRows on up to parallelism cores. A short window leaves one segment with all the work.
 func (f *rowFilter) selectRowsInParallel(ctx context.Context, parallelism int) *selection {
-	const chunkPages = 16
 	pageCount := f.segment.CountPages()
-	if parallelism <= 1 || pageCount <= chunkPages || f.cost < patternCost || f.maxRows <= segment.PageValues {
+	if parallelism <= 1 || pageCount <= patternChunkPages || f.cost < patternCost || f.maxRows <= segment.PageValues {
 		return f.selectRows(ctx)
 	}
-	chunks, rows := make([]*selection, (pageCount+chunkPages-1)/chunkPages), &selection{segment: f.segment}
+	chunks, rows := make([]*selection, (pageCount+patternChunkPages-1)/patternChunkPages), &selection{segment: f.segment}
 	runParallel(ctx, len(chunks), parallelism, func(index int) {
-		chunks[index] = collectRows(f.segment, f.scanPageRange(ctx, index*chunkPages, min((index+1)*chunkPages, pageCount)))
+		chunks[index] = collectRows(f.segment, f.scanPageRange(ctx, index*patternChunkPages, min((index+1)*patternChunkPages, pageCount)))
 	})
 	for _, chunk := range chunks {
 		rows.spans, rows.rowCount = append(growBuffer(rows.spans, len(chunk.spans)), chunk.spans...), rows.rowCount+chunk.rowCount

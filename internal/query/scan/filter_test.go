@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
 
@@ -21,10 +22,20 @@ func TestLikePatternEqualsRegexp(t *testing.T) {
 	for range 3000 {
 		pattern := drawText("a", "a", "é", "%", "%", "_", "_", `\%`, `\_`, `\\`)
 		compiled, expected := compileLikePattern(pattern), convertLikeToRegexp(pattern)
-		for range 30 {
-			text := drawText("a", "a", "a", "é", "é", "\n", "%", "_", `\`)
-			require.Equal(t, expected.MatchString(text), compiled.matchText([]byte(text)), "pattern %q, text %q", pattern, text)
+		var block segment.TextBlock
+		var expectedCodes, actualCodes []int
+		for code := range 30 {
+			text := drawText("a", "a", "a", "é", "é", "€", "\n", "%", "_", `\`)
+			isMatch := expected.MatchString(text)
+			require.Equal(t, isMatch, compiled.matchText([]byte(text)), "pattern %q, text %q", pattern, text)
+			require.True(t, isMatch || !compiled.matchesExtensions([]byte(text[:random.IntN(len(text)+1)])), "pattern %q, text %q", pattern, text)
+			if block.Bytes = append(block.Bytes, text...); isMatch {
+				expectedCodes = append(expectedCodes, code)
+			}
+			block.Ends = append(block.Ends, uint32(len(block.Bytes)))
 		}
+		compiled.matchBlock(block, func(code int) { actualCodes = append(actualCodes, code) })
+		require.Equal(t, expectedCodes, actualCodes, "pattern %q, texts %q", pattern, block.Bytes)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -71,6 +72,14 @@ func runAllOperators(t *testing.T, input Input) (results []any, failureCount int
 			}
 			return table.Encode(), nil
 		},
+		func() (any, error) { return values.SampleAll(10, 1), nil },
+		func() (any, error) {
+			table, err := Aggregate(t.Context(), input, nil, []plan.Aggregate{{Function: plan.Sum, Column: size}, {Function: plan.Count}})
+			if err != nil {
+				return nil, err
+			}
+			return table.Encode(), nil
+		},
 	} {
 		results = append(results, retryOnReadError(t, &failureCount, call))
 	}
@@ -78,16 +87,23 @@ func runAllOperators(t *testing.T, input Input) (results []any, failureCount int
 }
 
 func TestEveryFailedReadIsReportedAndLeavesNoPartialState(t *testing.T) {
-	batches := segmenttest.GenerateBatches(rand.New(rand.NewPCG(2, 0)), 3000)
+	random := rand.New(rand.NewPCG(2, 0))
+	failEachRead(t, segmenttest.GenerateBatches(random, 3000), plan.Predicate{Operator: plan.Like, Column: customerColumn, Pattern: "%1%"})
+	requests := generateAccessLog(random, 0, 4000, 0, 0)
+	failEachRead(t, requests, plan.Predicate{Operator: plan.Like, Column: urlColumn, Pattern: "%/js/%1%"})
+	failEachRead(t, requests, plan.Predicate{Operator: plan.And, Children: []plan.Predicate{
+		newRangePredicate(timeColumn, value.NewIntKey(-1e9), ""), newRangePredicate(statusColumn, value.NewIntKey(300), ""),
+	}})
+}
+
+func failEachRead(t *testing.T, batches []*batch.Batch, filter plan.Predicate) {
 	data := segmenttest.Encode(t, func(output *pagefile.Writer) error {
 		return segment.Build(t.Context(), output, batches, segment.Options{})
 	})
 	var expected []any
 	for failingRead := int64(0); ; failingRead++ {
 		source := &failingReader{ReaderAt: bytes.NewReader(data)}
-		input := Input{
-			Filter: &plan.Predicate{Operator: plan.Like, Column: plan.Column{ID: 5, Type: value.Text}, Pattern: "%1%"}, Parallelism: int(failingRead % 3),
-		}
+		input := Input{Filter: &filter, Parallelism: int(failingRead % 3)}
 		for startBatch := range 2 {
 			file, err := pagefile.Open(pagefile.Config{Source: source, Size: int64(len(data))}, nil)
 			require.NoError(t, err)

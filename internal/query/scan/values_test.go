@@ -11,47 +11,49 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 )
 
 func TestValuesEqualSortedRows(t *testing.T) {
-	runScanCases(t, func(t *testing.T, c scanCase) {
-		column := drawColumn(c.random)
-		var sorted []value.Key
-		for _, row := range c.rows {
-			if cell := row[column.ID-1]; cell.Valid {
-				sorted = append(sorted, cell.Key)
-			}
-		}
-		slices.Sort(sorted)
-		c.input.CacheMemory = drawCacheMemory(c.random)
-		values, err := NewValues(t.Context(), c.input, column)
-		require.NoError(t, err)
-		defer values.Close()
+	runScanCases(t, func(t *testing.T, c scanCase) { checkValues(t, c, drawColumn(c.random)) })
+}
 
-		for range 4 {
-			var bracket rank.Bracket
-			if bounds := drawKeys(c.random, c.rows, column, 2); len(bounds) > 0 {
-				bracket.Low = value.Value{Key: bounds[0], Valid: c.random.IntN(4) > 0}
-				bracket.High = value.Value{Key: bounds[len(bounds)-1], Valid: c.random.IntN(4) > 0}
-			}
-			checkBracket(t, c, values, sorted, bracket)
-			if column.Type != value.Text {
-				checkBuckets(t, c, values, sorted, bracket)
-			}
+func checkValues(t *testing.T, c scanCase, column plan.Column) {
+	var sorted []value.Key
+	for _, row := range c.rows {
+		if cell := row[column.ID-1]; cell.Valid {
+			sorted = append(sorted, cell.Key)
 		}
-		pivots := drawKeys(c.random, c.rows, column, 5)
-		for index, position := range values.CountAround(pivots) {
-			require.Equal(t, findPosition(sorted, pivots[index]), position)
-		}
-		whole := values.SampleAll(len(sorted), c.random.Uint64())
-		require.EqualValues(t, len(sorted), whole.High.Below)
-		require.True(t, slices.Equal(sorted, expandSamples(whole.Samples)))
+	}
+	slices.Sort(sorted)
+	c.input.CacheMemory = drawCacheMemory(c.random)
+	values, err := NewValues(t.Context(), c.input, column)
+	require.NoError(t, err)
+	defer values.Close()
 
-		const sampleSize = 50
-		estimate := expandSamples(values.SampleAll(sampleSize, c.random.Uint64()).Samples)
-		checkRanks(t, sorted, estimate, len(sorted)/8+(len(sorted)/sampleSize+1)*len(c.input.Slices))
-	})
+	for range 4 {
+		var bracket rank.Bracket
+		if bounds := drawKeys(c.random, c.rows, column, 2); len(bounds) > 0 {
+			bracket.Low = value.Value{Key: bounds[0], Valid: c.random.IntN(4) > 0}
+			bracket.High = value.Value{Key: bounds[len(bounds)-1], Valid: c.random.IntN(4) > 0}
+		}
+		checkBracket(t, c, values, sorted, bracket)
+		if column.Type != value.Text {
+			checkBuckets(t, c, values, sorted, bracket)
+		}
+	}
+	pivots := drawKeys(c.random, c.rows, column, 5)
+	for index, position := range values.CountAround(pivots) {
+		require.Equal(t, findPosition(sorted, pivots[index]), position)
+	}
+	whole := values.SampleAll(len(sorted), c.random.Uint64())
+	require.EqualValues(t, len(sorted), whole.High.Below)
+	require.True(t, slices.Equal(sorted, expandSamples(whole.Samples)))
+
+	const sampleSize = 50
+	estimate := expandSamples(values.SampleAll(sampleSize, c.random.Uint64()).Samples)
+	checkRanks(t, sorted, estimate, len(sorted)/8+(len(sorted)/sampleSize+1)*len(c.input.Slices))
 }
 
 func checkBracket(t *testing.T, c scanCase, values *Values, sorted []value.Key, bracket rank.Bracket) {

@@ -12,9 +12,11 @@ import (
 const sumsBelowSection sectionKind = 98
 
 const (
-	// maxSummedCodes is the most distinct values of a column that has the sums of a measure per value.
-	maxSummedCodes = 1024
-	ownSumStep     = 4 * bitpack.BlockSize
+	// A column has the sums of a measure per value if it has few values. The cluster column, by which invoices are grouped, may have more.
+	maxSummedCodes    = 1024
+	rowsPerSum        = 1024
+	rowsPerClusterSum = 256
+	ownSumStep        = 4 * bitpack.BlockSize
 )
 
 // Total is the sum and the number of the non-NULL values of a column in some rows.
@@ -67,12 +69,16 @@ func multiplyNumber(number int64, count uint32) Total {
 
 // writeSumsBelow sums each measure by itself, and the likeliest measure by each column with few values.
 func (b *builder) writeSumsBelow(column *draftColumn) {
+	maxCodeCount := min(maxSummedCodes, b.rowCount/rowsPerSum)
+	if column.id == b.header.clusterColumn {
+		maxCodeCount = b.rowCount / rowsPerClusterSum
+	}
 	for index, measure := range b.measures {
 		var sums []Total
 		switch {
 		case measure == column:
 			sums = sumOwnCodes(column)
-		case index == 0 && column.distinctCount > 1 && int(column.distinctCount) <= min(maxSummedCodes, b.rowCount/maxSummedCodes) && !slices.Contains(b.measures, column):
+		case index == 0 && column.distinctCount > 1 && int(column.distinctCount) <= maxCodeCount && !slices.Contains(b.measures, column):
 			sums = sumByCode(column, measure)
 		default:
 			continue

@@ -19,7 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
 
-// The segments of a request log are regular and large enough to have every optional index, which random ones rarely do.
+// The segments of an access log are regular and large enough to have every optional index, which random ones rarely do.
 var (
 	timeColumn     = plan.Column{ID: 1, Type: value.Timestamp}
 	urlColumn      = plan.Column{ID: 3, Type: value.Text}
@@ -28,8 +28,8 @@ var (
 	statusColumn   = plan.Column{ID: 6, Type: value.Bigint}
 )
 
-// generateRequestLog returns a row a second from startRow on, of which 0.6% are late. Sizes are at least minSize.
-func generateRequestLog(random *rand.Rand, startRow, rowCount int, minSize int64, nullShare float64) (batches []*batch.Batch) {
+// generateAccessLog returns a row a second from startRow on, of which 0.6% are late. Sizes are at least minSize.
+func generateAccessLog(random *rand.Rand, startRow, rowCount int, minSize int64, nullShare float64) (batches []*batch.Batch) {
 	for row := startRow; row < startRow+rowCount; row++ {
 		if (row-startRow)%(rowCount/8+1) == 0 {
 			batches = append(batches, batch.New(&schema.Table{Columns: slices.Concat(segmenttest.Columns[:1], segmenttest.Columns[2:6])}))
@@ -59,7 +59,7 @@ func generateRequestLog(random *rand.Rand, startRow, rowCount int, minSize int64
 	return batches
 }
 
-func getRequestLogOptions(order schema.RowOrder) segment.Options {
+func getAccessLogOptions(order schema.RowOrder) segment.Options {
 	return segment.Options{Layout: schema.Layout{Order: order, KeyColumn: urlColumn.ID, ClusterColumn: customerColumn.ID}}
 }
 
@@ -67,8 +67,8 @@ func newRangePredicate(column plan.Column, start, end value.Key) plan.Predicate 
 	return plan.Predicate{Operator: plan.InIntervals, Column: column, Intervals: []plan.Interval{{Start: start, End: end}}}
 }
 
-// drawRequestLogFilter returns a window and up to two other conditions.
-func drawRequestLogFilter(random *rand.Rand, rows []segmenttest.Row) *plan.Predicate {
+// drawAccessLogFilter returns a window and up to two other conditions.
+func drawAccessLogFilter(random *rand.Rand, rows []segmenttest.Row) *plan.Predicate {
 	drawKey := func(column plan.Column) value.Key { return rows[random.IntN(len(rows))][column.ID-1].Key }
 	start := (random.Int64N(3*int64(len(rows))) - 2*int64(len(rows))) * calendar.Second
 	end := start + random.Int64N(4*int64(len(rows)))*calendar.Second
@@ -90,7 +90,7 @@ func drawRequestLogFilter(random *rand.Rand, rows []segmenttest.Row) *plan.Predi
 	return filter
 }
 
-func TestRequestLogScansEqualNaiveEvaluation(t *testing.T) {
+func TestAccessLogScansEqualNaiveEvaluation(t *testing.T) {
 	for seed, order := range []schema.RowOrder{schema.KeyOrder, schema.KeyOrder, schema.KeyOrder, schema.HybridOrder, schema.TimeOrder} {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
@@ -99,8 +99,8 @@ func TestRequestLogScansEqualNaiveEvaluation(t *testing.T) {
 			var inputSlices []segment.Slice
 			var rows []segmenttest.Row
 			for index, rowCount := range []int{20_000, 3000} {
-				batches := generateRequestLog(random, len(rows), rowCount, minSize, nullShare)
-				slice := segmenttest.Build(t, batches, getRequestLogOptions(order)).SliceAll()
+				batches := generateAccessLog(random, len(rows), rowCount, minSize, nullShare)
+				slice := segmenttest.Build(t, batches, getAccessLogOptions(order)).SliceAll()
 				require.Equal(t, order != schema.TimeOrder, slice.Segment.OpenLateRows() != nil)
 				slice.EndBatch -= index * random.IntN(2)
 				inputSlices, rows = append(inputSlices, slice), append(rows, segmenttest.ListRows(batches[:slice.EndBatch])...)
@@ -108,7 +108,7 @@ func TestRequestLogScansEqualNaiveEvaluation(t *testing.T) {
 			_, hasSums := inputSlices[0].Segment.GetColumn(statusColumn.ID).MaybeSumRows(inputSlices[0].Segment.GetColumn(sizeColumn.ID), 0, 1)
 			require.True(t, hasSums)
 			for range 50 {
-				filter := drawRequestLogFilter(random, rows)
+				filter := drawAccessLogFilter(random, rows)
 				matches := compileReference(*filter)
 				c := scanCase{random: random, input: Input{Slices: inputSlices, Filter: filter, Parallelism: random.IntN(4)}}
 				c.rows = slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool { return !matches(row) })
@@ -159,7 +159,7 @@ func listSortedRows(t *testing.T, table *aggregate.Table) [][]value.Value {
 
 func TestPatternIsEvaluatedInParallelWithinOneSegment(t *testing.T) {
 	t.Parallel()
-	batches := generateRequestLog(rand.New(rand.NewPCG(1, 2)), 0, (patternChunkPages+1)*segment.PageValues, 0, 0.001)
+	batches := generateAccessLog(rand.New(rand.NewPCG(1, 2)), 0, (patternChunkPages+1)*segment.PageValues, 0, 0.001)
 	for _, current := range batches {
 		current.Vectors = current.Vectors[1:3]
 	}
