@@ -1,0 +1,157 @@
+package summary
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// Options limits the size of a summary. Each part gets a share of the record count, so a small
+// extent has a small summary. No option affects an answer. See journal/day-summaries.md.
+type Options struct {
+	// MemoryBytes is what the build may allocate, apart from cached pages. Less than EstimateMemory gives fewer keys and cells.
+	MemoryBytes int64
+	// RecordsPerCluster is the least mean size of the groups. With smaller ones, there is only AllRecords.
+	RecordsPerCluster int
+	// RecordsPerCell limits the totals per hour and per 5 minutes of the groups.
+	RecordsPerCell int
+	// RecordsPerKey sets the length of a group's lists, within MinKeys and MaxKeys. A list that would be shorter is left out.
+	RecordsPerKey, MinKeys, MaxKeys int
+	// HistogramBytesPerRecord limits all histograms together, before compression.
+	HistogramBytesPerRecord float64
+}
+
+// DefaultOptions are the production Options, without MemoryBytes.
+var DefaultOptions = Options{
+	RecordsPerCluster: 32, RecordsPerCell: 32, RecordsPerKey: 384, MinKeys: 32, MaxKeys: 1024, HistogramBytesPerRecord: 0.5,
+}
+
+const (
+	maxMeasures = 2
+	// minMeasureValues excludes codes, such as a status, which nobody sums.
+	minMeasureValues = 32
+)
+
+// builder makes one pass over the segments for the totals, two for the keys and one per histogram.
+// It holds one segment's dictionaries at a time.
+type builder struct {
+	Header
+	ctx     context.Context
+	options Options
+	output  *pagefile.Writer
+	// segments holds those with a row. largest, which is one of them, chooses the columns.
+	segments []*segment.Segment
+	largest  *segment.Segment
+	// tableBytes is the memory for whatever one pass accumulates.
+	tableBytes int64
+
+	clusters []value.Value
+	// groupSizes holds the number of records of each group.
+	groupSizes  []int
+	firstGroups map[pagefile.Tag][]Group
+}
+
+// EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
+func EstimateMemory(segments []*segment.Segment) int64 {
+	const fixedBytes, tableBytesPerRecord = 2 << 20, 2
+	recordCount := int64(0)
+	for _, each := range segments {
+		recordCount += int64(each.CountRows())
+	}
+	return fixedBytes + estimateReaderMemory(segments) + tableBytesPerRecord*recordCount
+}
+
+// Build writes the summary of all records of segments.
+func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Segment, options Options) (err error) {
+	defer segment.RecoverReadError(&err)
+	b := &builder{ctx: ctx, options: options, output: output, firstGroups: map[pagefile.Tag][]Group{}}
+	b.segments = slices.DeleteFunc(slices.Clone(segments), func(each *segment.Segment) bool { return each.CountRows() == 0 })
+	b.tableBytes = max(options.MemoryBytes-estimateReaderMemory(segments), options.MemoryBytes/4)
+	for _, each := range b.segments {
+		b.RecordCount += uint64(each.CountRows())
+	}
+	if b.RecordCount > 0 {
+		b.chooseColumns()
+		b.choosePeriods()
+		b.collectClusters()
+		for _, writePart := range []func() error{b.writeTotals, b.writeKeyLists, b.writeHistograms} {
+			if err := writePart(); err != nil {
+				return err
+			}
+		}
+	}
+	output.WriteSection(newTag(metadataSection, 0, 0), wire.Marshal(metadata{Version: Version, Header: b.Header, FirstGroups: b.firstGroups}))
+	return output.Err()
+}
+
+// chooseColumns follows the layout of the largest segment. A wrong guess only leaves the summary unused.
+func (b *builder) chooseColumns() {
+	b.largest = slices.MaxFunc(b.segments, func(x, y *segment.Segment) int { return cmp.Compare(x.CountRows(), y.CountRows()) })
+	b.TimeColumn, b.KeyColumn, b.ClusterColumn = b.largest.GetTimeColumn(), b.largest.GetKeyColumn(), b.largest.GetClusterColumn()
+	b.IsTextKey, b.IsTextCluster = b.largest.GetColumn(b.KeyColumn).IsText(), b.largest.GetColumn(b.ClusterColumn).IsText()
+	for _, column := range b.listMeasurementColumns() {
+		if column.GetType() == value.Bigint && len(b.Measures) < maxMeasures && b.hasSmallSums(column.GetID()) {
+			b.Measures = append(b.Measures, column.GetID())
+		}
+	}
+}
+
+// listMeasurementColumns returns the number columns that have many values and are not unique, those with the most values first.
+func (b *builder) listMeasurementColumns() []*segment.Column {
+	columns := slices.DeleteFunc(b.largest.ListColumns(), func(column *segment.Column) bool {
+		return column.GetType() != value.Bigint && column.GetType() != value.Double || column.GetID() == b.KeyColumn ||
+			column.GetID() == b.ClusterColumn || column.DistinctCount < minMeasureValues || column.GetMaxCount() == 1
+	})
+	slices.SortStableFunc(columns, func(x, y *segment.Column) int { return cmp.Compare(y.DistinctCount, x.DistinctCount) })
+	return columns
+}
+
+// hasSmallSums reports whether every sum of a column's values fits an int64, with a margin for the rounding of this bound.
+func (b *builder) hasSmallSums(id schema.ColumnID) bool {
+	bound := 0.0
+	for _, each := range b.segments {
+		if column := each.GetColumn(id); column.DistinctCount > 0 {
+			low, high := column.GetNumberBounds()
+			bound += float64(each.CountRows()) * max(-float64(low), float64(high))
+		}
+	}
+	return bound < math.MaxInt64/2
+}
+
+// collectClusters sets the groups from the dictionaries. It drops a cluster column with too many values.
+func (b *builder) collectClusters() {
+	// entryBytes covers a group's state in every pass.
+	const entryBytes = 512
+	b.groupSizes = []int{AllRecords: int(b.RecordCount)}
+	if b.ClusterColumn == 0 {
+		return
+	}
+	sizes, memoryBytes := map[value.Value]int{}, int64(0)
+	for _, each := range b.segments {
+		for cluster, rowCount := range scanValues(each.GetColumn(b.ClusterColumn)) {
+			if sizes[cluster] == 0 {
+				memoryBytes += int64(entryBytes + len(cluster.Key))
+			}
+			sizes[cluster] += rowCount
+			if len(sizes) > int(b.RecordCount)/b.options.RecordsPerCluster || memoryBytes > b.tableBytes {
+				b.ClusterColumn = 0
+				return
+			}
+		}
+	}
+	for cluster := range sizes {
+		b.clusters = append(b.clusters, cluster)
+	}
+	slices.SortFunc(b.clusters, value.Compare)
+	for _, cluster := range b.clusters {
+		b.groupSizes = append(b.groupSizes, sizes[cluster])
+	}
+	b.output.WriteSection(newTag(clustersSection, 0, 0), compressPage(encodeClusters(b.clusters)))
+}

@@ -1,0 +1,85 @@
+package summary
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+)
+
+// sectionKind says what a section holds. Every page but that of the metadata is varints in one zstd frame.
+type sectionKind uint8
+
+const (
+	metadataSection sectionKind = iota
+	clustersSection
+	// totalsSection exists per period and level.
+	totalsSection
+	// keyListsSection exists per metric, and has one page for each group with a list.
+	keyListsSection
+	// The sections of a histogram exist per period and column.
+	histogramIndexSection
+	histogramValuesSection
+)
+
+func newTag(kind sectionKind, periodIndex, variant int) pagefile.Tag {
+	return pagefile.Tag(kind)<<48 | pagefile.Tag(periodIndex)<<32 | pagefile.Tag(variant)
+}
+
+// The page file has its own checksums. Neither constructor fails with these options.
+var (
+	getEncoder = sync.OnceValue(func() *zstd.Encoder {
+		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+		return encoder
+	})
+	getDecoder = sync.OnceValue(func() *zstd.Decoder {
+		decoder, _ := zstd.NewReader(nil)
+		return decoder
+	})
+)
+
+func compressPage(payload []byte) []byte { return getEncoder().EncodeAll(payload, nil) }
+
+// readPage returns the cached result of decode, which also gives the heap bytes that its result keeps alive.
+func readPage[T any](s *Summary, tag pagefile.Tag, pageIndex int, decode func(*wire.Reader) (T, int)) (T, error) {
+	return pagefile.ReadDecoded(s.file.FindSection(tag), s.access, pageIndex, func(data []byte) (decoded T, costBytes int, err error) {
+		payload, err := getDecoder().DecodeAll(data, nil)
+		if err == nil {
+			reader := wire.NewReader(payload)
+			decoded, costBytes = decode(reader)
+			err = reader.Finish()
+		}
+		if err != nil {
+			err = fmt.Errorf("page %d of section %#x of a summary: %w", pageIndex, tag, err)
+		}
+		return decoded, costBytes, err
+	})
+}
+
+// findGroupPage returns the last page of a section that starts at or before group, or -1.
+func (s *Summary) findGroupPage(tag pagefile.Tag, group Group) (pageIndex int, isFirst bool) {
+	if pageIndex, isFirst = slices.BinarySearch(s.firstGroups[tag], group); isFirst {
+		return pageIndex, true
+	}
+	return pageIndex - 1, false
+}
+
+// groupSectionWriter writes a section whose pages are in ascending order of group.
+type groupSectionWriter struct {
+	tag         pagefile.Tag
+	pages       *pagefile.SectionWriter
+	firstGroups map[pagefile.Tag][]Group
+}
+
+func (b *builder) addGroupSection(tag pagefile.Tag) groupSectionWriter {
+	return groupSectionWriter{tag: tag, pages: b.output.AddSection(tag), firstGroups: b.firstGroups}
+}
+
+func (w groupSectionWriter) addPage(firstGroup Group, payload []byte) {
+	w.pages.AddPage(compressPage(payload))
+	w.firstGroups[w.tag] = append(w.firstGroups[w.tag], firstGroup)
+}

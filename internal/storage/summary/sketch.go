@@ -1,0 +1,49 @@
+package summary
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+)
+
+const (
+	// A sketch that will yield n buckets grows to sketchGrowth*n, and is then cut to sketchRetention*n.
+	sketchGrowth, sketchRetention = 8, 2
+	// sketchEntryBytes is the size of an element of a map at its lowest load.
+	sketchEntryBytes = 40
+)
+
+// sketch finds the heaviest buckets of a stream in bounded memory, as Misra and Gries do. The weight of a bucket is
+// at most its excess plus the residual, and an absent bucket's excess is 0. Cutting many at once keeps the residual low.
+type sketch struct {
+	limit    int
+	excesses map[keyhash.Hash]uint64
+	residual uint64
+	// isTruncated means that some bucket of the stream is absent.
+	isTruncated bool
+}
+
+func newSketch(limit int) *sketch { return &sketch{limit: limit, excesses: map[keyhash.Hash]uint64{}} }
+
+func (s *sketch) addWeight(bucket keyhash.Hash, weight uint64) {
+	if s.excesses[bucket] += weight; len(s.excesses) >= sketchGrowth*s.limit {
+		s.keepHeaviest(sketchRetention * s.limit)
+	}
+}
+
+// keepHeaviest leaves at most bucketCount buckets.
+func (s *sketch) keepHeaviest(bucketCount int) {
+	if len(s.excesses) <= bucketCount {
+		return
+	}
+	weights := slices.AppendSeq(make([]uint64, 0, len(s.excesses)), maps.Values(s.excesses))
+	slices.Sort(weights)
+	cutoff, kept := weights[len(weights)-1-bucketCount], make(map[keyhash.Hash]uint64, bucketCount)
+	for bucket, excess := range s.excesses {
+		if excess > cutoff {
+			kept[bucket] = excess - cutoff
+		}
+	}
+	s.excesses, s.residual, s.isTruncated = kept, s.residual+cutoff, true
+}
