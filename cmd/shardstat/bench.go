@@ -97,6 +97,7 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&queries.Seed, "query-seed", defaults.Seed, "seed of the windows, filters and mix")
 	flags.IntVar(&queries.Concurrency, "concurrency", defaults.Concurrency, "queries in flight")
 	flags.BoolVar(&queries.Burst, "burst", false, "start --concurrency queries at once, and time each such burst")
+	flags.BoolVar(&queries.Cold, "cold", false, "restart the local workers and evict their files before each timed query")
 	flags.Float64Var(&queries.AppendPercent, "append-percent", 0,
 		"allow caches, and repeat each set after appending this percentage of records")
 	flags.StringVar(&queries.Method, "method", "", "baseline to use instead of the planner: shuffle, tput or bisection")

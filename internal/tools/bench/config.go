@@ -67,6 +67,8 @@ type QueryConfig struct {
 	Concurrency int
 	// Burst starts Concurrency queries at once, and the next ones only when all have ended.
 	Burst bool
+	// Cold restarts the workers of a local cluster, and evicts their files, before each timed query.
+	Cold bool
 	// AppendPercent, if positive, allows caches and runs each set twice: before and after
 	// this percentage of records is appended.
 	AppendPercent float64
@@ -122,6 +124,8 @@ func (c *Config) validate() error {
 		return fmt.Errorf("loader index %d is outside [0, %d)", c.Load.LoaderIndex, c.Load.LoaderCount)
 	case c.Load.LoaderCount > 1 && len(c.Queries.Sets) > 0:
 		return fmt.Errorf("one of %d loaders cannot run queries, because the other shards are still changing", c.Load.LoaderCount)
+	case c.Queries.Cold && (!c.isLocal() || c.Fault.Kind != NoFault || c.Queries.Concurrency > 1):
+		return errors.New("cold queries need a local cluster, no fault and a concurrency of 1")
 	case c.Fault.Kind != NoFault && !c.isLocal():
 		return errors.New("faults can be injected only into a local cluster")
 	}

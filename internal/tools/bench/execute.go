@@ -74,12 +74,17 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	s.executeQueries(ctx, warmups, 1, nil)
 	before := s.readCounters(ctx)
 	start := time.Now()
-	report.BurstMS = s.runTimedPart(ctx, timed, fault)
+	var restartError error
+	if s.config.Queries.Cold {
+		restartError = s.executeColdQueries(ctx, timed)
+	} else {
+		report.BurstMS = s.runTimedPart(ctx, timed, fault)
+	}
 	end := time.Now()
 	faultError := fault.end(ctx)
 	report.setCounters(before, s.readCounters(ctx))
 	history, ingestError := stopIngest()
-	if err := cmp.Or(ctx.Err(), faultError, ingestError); err != nil {
+	if err := cmp.Or(ctx.Err(), restartError, faultError, ingestError); err != nil {
 		return err
 	}
 

@@ -67,6 +67,7 @@ type SetReport struct {
 	RawBytesPercent  Distribution  `json:"raw_bytes_percent"`
 	CoordinatorBytes Distribution  `json:"coordinator_bytes"`
 	MaxNodeBytes     Distribution  `json:"max_node_bytes"`
+	DiskBytes        Distribution  `json:"disk_bytes"`
 
 	Ingest *WriteReport `json:"ingest,omitempty"`
 	// CoordinatorBitsPerSecond is the mean load of the busiest direction of any coordinator's link.
@@ -153,6 +154,7 @@ func (r *SetReport) setQueries(timed []*execution, elapsed time.Duration) {
 	r.NetworkBytes = summarizeSamples(r.Queries, func(q QueryReport) float64 { return float64(q.Stats.NetworkBytes) })
 	r.CoordinatorBytes = summarizeSamples(r.Queries, func(q QueryReport) float64 { return float64(q.Stats.CoordinatorBytes) })
 	r.MaxNodeBytes = summarizeSamples(r.Queries, func(q QueryReport) float64 { return float64(q.Stats.MaxNodeBytes) })
+	r.DiskBytes = summarizeSamples(r.Queries, func(q QueryReport) float64 { return float64(q.Stats.DiskBytes) })
 	r.RawBytesPercent = summarizeSamples(r.Queries, func(q QueryReport) float64 {
 		return 100 * float64(q.Stats.NetworkBytes) / float64(max(1, q.Stats.RawBytes))
 	})

@@ -24,19 +24,28 @@ func (r *Report) WriteTable(output io.Writer) {
 
 func (r *Report) writeLatencies(output io.Writer) {
 	table := newTableWriter(output)
-	fmt.Fprintln(table,
-		"\nset\tqueries\tp50 ms\tp99 ms\tmax ms\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\twrong\terrors")
+	fmt.Fprintln(table, "\nset\tqueries\tp50 ms\tp99 ms\tmax ms\trounds\tmax rounds\tbytes\tmax bytes\tof raw\tcoordinator\tbusiest node\t"+
+		"disk bytes\tof a copy\twrong\terrors")
 	for _, set := range r.Sets {
 		if set.QueryCount == 0 {
 			continue
 		}
-		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t%s\t%s\t%.3g%%\t%s\t%s\t%d\t%d\n",
+		fmt.Fprintf(table, "%s\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.0f\t%s\t%s\t%.3g%%\t%s\t%s\t%s\t%s\t%d\t%d\n",
 			set.Name, set.QueryCount, set.LatencyMS.P50, set.LatencyMS.P99, set.LatencyMS.Max, set.Rounds.P50, set.Rounds.Max,
 			FormatBytes(set.NetworkBytes.P50), FormatBytes(set.NetworkBytes.Max), set.RawBytesPercent.P50,
-			FormatBytes(set.CoordinatorBytes.P50), FormatBytes(set.MaxNodeBytes.P50), len(set.WrongAnswers), len(set.Errors))
+			FormatBytes(set.CoordinatorBytes.P50), FormatBytes(set.MaxNodeBytes.P50),
+			FormatBytes(set.DiskBytes.P50), r.Cluster.formatStoredShare(set.DiskBytes.P50), len(set.WrongAnswers), len(set.Errors))
 	}
 	table.Flush()
 	fmt.Fprintln(output)
+}
+
+// formatStoredShare relates byteCount to one copy of the stored data, whose size only a local cluster tells.
+func (c *ClusterReport) formatStoredShare(byteCount float64) string {
+	if c.DiskBytesPerRecordCopy == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2g%%", 100*byteCount/(c.DiskBytesPerRecordCopy*float64(c.RecordCount)))
 }
 
 func newTableWriter(output io.Writer) *tabwriter.Writer {
