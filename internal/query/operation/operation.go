@@ -73,7 +73,9 @@ type Store interface {
 
 // Executor runs operations on one worker.
 type Executor struct {
-	Store       Store
+	Store Store
+	// Summaries may be nil.
+	Summaries   SummaryStore
 	Hasher      keyhash.Hasher
 	Parallelism int
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -22,20 +21,26 @@ type aggregateOperator struct {
 }
 
 func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	lease, err := o.executor.Store.Acquire(ctx, ranges)
+	table, recordCount, err := o.executor.aggregate(ctx, &o.scope, ranges)
+	if err != nil {
+		return nil, 0, err
+	}
+	return table.Encode(), recordCount, nil
+}
+
+// aggregateSegments also returns the number of records in ranges.
+func (e *Executor) aggregateSegments(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (*aggregate.Table, uint64, error) {
+	lease, err := e.Store.Acquire(ctx, ranges)
 	if err != nil {
 		return nil, 0, err
 	}
 	defer lease.Release()
-	input, err := o.executor.newScanInput(ctx, &o.scope, lease, memory.GetReservation(ctx))
+	input, err := e.newScanInput(ctx, scope, lease, memory.GetReservation(ctx))
 	if err != nil {
 		return nil, 0, err
 	}
-	table, err := scan.Aggregate(ctx, input, o.scope.GroupBy, o.scope.Aggregates)
-	if err != nil {
-		return nil, 0, err
-	}
-	return table.Encode(), lease.CountRecords(), nil
+	table, err := scan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
+	return table, lease.CountRecords(), err
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
@@ -66,15 +71,22 @@ func (o *topKOperator) RunTask(
 	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
 ) (_ []byte, _ uint64, err error) {
 	defer segment.RecoverReadError(&err)
-	totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
-		return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
+	var pins pinList
+	defer pins.unpinAll()
+	source, recordCount, err := o.openTotals(ctx, ranges, &pins, func(ranges []snapshot.BatchRange) (topk.Source, uint64, error) {
+		totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
+			return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
+		})
+		if pins = append(pins, unpin); err != nil {
+			return nil, 0, err
+		}
+		return totals.source.WithContext(ctx), totals.lease.CountRecords(), nil
 	})
-	defer unpin()
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := o.Report(totals.source.WithContext(ctx))
-	return report, totals.lease.CountRecords(), cmp.Or(ctx.Err(), err)
+	report, err := o.Report(source)
+	return report, recordCount, cmp.Or(ctx.Err(), err)
 }
 
 type rankOperator struct {
@@ -86,15 +98,18 @@ func (o *rankOperator) RunTask(
 	ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange,
 ) (_ []byte, _ uint64, err error) {
 	defer segment.RecoverReadError(&err)
-	values, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
-		return scan.NewValues(ctx, input, scope.Column)
+	var pins pinList
+	defer pins.unpinAll()
+	report, recordCount, err := o.reportRanks(ctx, ranges, &pins, func(ranges []snapshot.BatchRange) (rank.Source, uint64, error) {
+		values, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
+			return scan.NewValues(ctx, input, scope.Column)
+		})
+		if pins = append(pins, unpin); err != nil {
+			return nil, 0, err
+		}
+		return values.source.WithContext(ctx), values.lease.CountRecords(), nil
 	})
-	defer unpin()
-	if err != nil {
-		return nil, 0, err
-	}
-	report := o.Report(values.source.WithContext(ctx), keyhash.Mix(int64(ranges[0].Extent)))
-	return report, values.lease.CountRecords(), ctx.Err()
+	return report, recordCount, cmp.Or(err, ctx.Err())
 }
 
 // scanner identifies the scan that the rounds of one search share.

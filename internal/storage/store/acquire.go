@@ -71,21 +71,26 @@ func openSlices(ctx context.Context, parts []*part, spans []snapshot.Span) (acqu
 			return nil, err
 		}
 	}
-	if len(coldIndexes) == 0 {
-		return acquired, nil
+	return acquired, openConcurrently(ctx, coldIndexes, func(index int) (err error) {
+		acquired[index], err = parts[index].getSlice(access, spans[index])
+		return err
+	})
+}
+
+// openConcurrently calls open, which reads a file's metadata, with each of indexes.
+func openConcurrently(ctx context.Context, indexes []int, open func(index int) error) (err error) {
+	if len(indexes) == 0 {
+		return nil
 	}
 	cpu.Block(ctx, func() {
 		var group errgroup.Group
 		group.SetLimit(maxParallelOpens)
-		for _, index := range coldIndexes {
-			group.Go(func() (err error) {
-				acquired[index], err = parts[index].getSlice(access, spans[index])
-				return err
-			})
+		for _, index := range indexes {
+			group.Go(func() error { return open(index) })
 		}
 		err = group.Wait()
 	})
-	return acquired, err
+	return err
 }
 
 // retainSpan returns the parts that cover a non-empty committed span, once there are such parts.

@@ -84,12 +84,13 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 		r.maybeStartLocked(r.planCleanupLocked(isActive))
 	}
 	isCleanupBlocked := !r.store.hasIdleSlot(cleanupTask) && (r.hasUnusedFiles || r.hasActiveLog)
+	isSummaryBlocked := !isMergeBlocked && r.startSummaryLocked(getFreeBytes)
 	switch {
 	case !indexTime.IsZero():
 		return indexTime
 	case isActive:
 		return r.lastAppend.Add(r.store.config.Policy.IdleDelay)
-	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || len(r.tasks) > 0:
+	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || isSummaryBlocked || len(r.tasks) > 0:
 		return now.Add(retryDelay)
 	}
 	return time.Time{}

@@ -59,7 +59,7 @@ func (s *Store) Delete(ctx context.Context, extent snapshot.ExtentID) error {
 			return nil
 		}
 		r.discardContents()
-		err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles())
+		err := errors.Join(r.removeUnusedFiles(), r.removeStagedFiles(), r.removeSummary())
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		delete(s.replicas, extent)

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // Policy holds the thresholds of compaction. A small memory budget lowers those that are sizes.
@@ -28,6 +29,9 @@ type Policy struct {
 	MergeRows, MergeBytes int
 	// ScrubInterval is the time between two verifications of a file.
 	ScrubInterval time.Duration
+	// SummaryRows is the size from which a sealed copy gets a summary. 0 means never.
+	SummaryRows int
+	Summary     summary.Options
 
 	// maxMergeMemory bounds the memory of a merge to the disk, and maxHeapMergeMemory that of a merge to the heap.
 	maxMergeMemory, maxHeapMergeMemory int64
@@ -44,6 +48,8 @@ var DefaultPolicy = Policy{
 	MergeRows:     min(1<<22, segment.MaxRows),
 	MergeBytes:    768 << 20,
 	ScrubInterval: 24 * time.Hour,
+	SummaryRows:   1 << 18,
+	Summary:       summary.DefaultOptions,
 }
 
 // applyBudget lets every core have a build at once, and leaves the heap room for several extents.

@@ -37,7 +37,11 @@ func (s *Store) recoverReplicas() error {
 	for _, r := range s.listReplicas() {
 		group.Go(func() error { return r.recoverFiles(filesByExtent[r.extent]) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	s.recoverSummaries(names)
+	return nil
 }
 
 // recoverFiles leaves it to Seal to notice a short log, because only the catalog knows whether its last batches were committed.

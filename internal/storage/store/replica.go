@@ -33,6 +33,8 @@ type replica struct {
 	// activeLog is the start of the log that logWriter appends to, if hasActiveLog is set.
 	activeLog    snapshot.Sequence
 	hasActiveLog bool
+	// summary may be nil. It outlives a repair, which changes the files but not the batches.
+	summary *summaryFile
 	// tasks are running. Their spans are disjoint.
 	tasks []*task
 	// backlogBytes is the last result of measureBacklog.
@@ -150,6 +152,7 @@ func (r *replica) replaceContents(replacement contents) {
 // discardContents ends the life of the replica, and leaves its files. It must run exclusively.
 func (r *replica) discardContents() {
 	r.replaceContents(contents{})
+	r.replaceSummary(nil)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isDiscarded = true

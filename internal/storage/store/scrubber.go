@@ -36,6 +36,9 @@ func (s *Store) runScrubber(ctx context.Context) {
 		}
 		for _, r := range s.listReplicas() {
 			_ = r.scrubFiles(ctx, isDue, pace) // Damage is recorded in the replica.
+			if isDue(fileID{Extent: r.extent}) {
+				r.scrubSummary(ctx, pace)
+			}
 		}
 		nextSlot = endSlot
 	}

@@ -16,6 +16,9 @@ type Stats struct {
 	ExtentCount, SegmentCount int
 	// SegmentBytes is the size of the segments, in memory or on disk.
 	SegmentBytes int
+	// SummaryCount copies have a summary, of SummaryBytes in all.
+	SummaryCount int
+	SummaryBytes int64
 	// PendingCompactionCount is 0 once no copy awaits indexing, a merge or a conversion.
 	PendingCompactionCount int
 	// UnconvertedBytes is the size of the segment files of release 0.1.0 that remain.
@@ -48,6 +51,9 @@ func (s *Store) GetStats() Stats {
 		stats.SegmentCount += len(r.parts)
 		for _, p := range r.parts {
 			stats.SegmentBytes += int(p.file.GetSize())
+		}
+		if r.summary != nil {
+			stats.SummaryCount, stats.SummaryBytes = stats.SummaryCount+1, stats.SummaryBytes+r.summary.file.GetSize()
 		}
 		for _, legacy := range r.legacyFiles {
 			stats.UnconvertedBytes += legacy.byteCount

@@ -32,6 +32,8 @@ const (
 	conversionTask
 	// cleanupTask removes files.
 	cleanupTask
+	// summaryTask builds the summary of a sealed copy.
+	summaryTask
 	taskKindCount
 )
 

@@ -38,13 +38,18 @@ func (r *replica) encodeOnHeap(span snapshot.Span, encode encoder) (*part, error
 
 // encodeToDisk streams a segment to its file, and puts it into the copy on behalf of t.
 func (r *replica) encodeToDisk(ctx context.Context, t *task, span snapshot.Span, encode encoder) error {
-	return r.persistFile(ctx, t, span, func(output io.Writer) error {
-		writer := pagefile.NewWriter(output, encodeHeader(r.getSegmentID(span), formatVersion))
+	return r.persistFile(ctx, t, span, newPageFileWriter(r.getSegmentID(span), encode))
+}
+
+// newPageFileWriter returns a function that writes a whole page file with the header of id.
+func newPageFileWriter(id fileID, encode encoder) func(io.Writer) error {
+	return func(output io.Writer) error {
+		writer := pagefile.NewWriter(output, encodeHeader(id, formatVersion))
 		if err := encode(writer); err != nil {
 			return err
 		}
 		return writer.Finish()
-	})
+	}
 }
 
 // persistFile makes the segment file that write produces durable, and puts it into the copy on behalf of t.
@@ -67,7 +72,12 @@ func (r *replica) persistFile(ctx context.Context, t *task, span snapshot.Span, 
 // stageFile writes the segment file of id under a temporary name, which it returns. It verifies
 // the result, because the file will replace others. Only waiting for the disk lends ctx's core.
 func (s *Store) stageFile(ctx context.Context, id fileID, write func(io.Writer) error) (name string, err error) {
-	name = s.getPath(id) + vfs.TemporarySuffix
+	return s.stageFileAs(ctx, s.getPath(id), id, write)
+}
+
+// stageFileAs is stageFile for a page file that will be named finalName.
+func (s *Store) stageFileAs(ctx context.Context, finalName string, id fileID, write func(io.Writer) error) (name string, err error) {
+	name = finalName + vfs.TemporarySuffix
 	_ = s.config.FS.Remove(name) // If a leftover cannot be removed, Create fails.
 	file, err := s.config.FS.Create(name)
 	if err != nil {

@@ -29,13 +29,6 @@ func (b *builder) chooseClusterLevels() {
 	}
 }
 
-func (p *Period) getFinestLevel(group Group) Level {
-	if group == AllRecords {
-		return p.FinestLevel
-	}
-	return p.FinestClusterLevel
-}
-
 // writeTotals counts at the finest level of each period and group, and adds up the coarser ones.
 func (b *builder) writeTotals() error {
 	b.chooseClusterLevels()
@@ -46,7 +39,7 @@ func (b *builder) writeTotals() error {
 	}
 	findTotals := func(slot timeSlot, group Group) Totals {
 		period, groupCells := &b.Periods[slot.getPeriodIndex()], &cells[slot.getPeriodIndex()][group]
-		cellCount := cellsPerDay[period.getFinestLevel(group)]
+		cellCount := cellsPerDay[period.GetFinestLevel(group)]
 		if *groupCells == nil {
 			*groupCells = make([]int64, cellCount*b.getTotalsWidth())
 		}

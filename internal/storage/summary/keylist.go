@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -66,15 +67,20 @@ func (l *KeyList) FindRange(hashes keyhash.Range) (start, end int, isCovered boo
 		end++
 	}
 	bucket := hashes.Start >> l.bucketShift
-	isInBucket := func(index int) bool { return index >= 0 && index < len(l.Hashes) && l.Hashes[index]>>l.bucketShift == bucket }
+	isInBucket := func(index int) bool {
+		return index >= 0 && index < len(l.Hashes) && l.Hashes[index]>>l.bucketShift == bucket
+	}
 	return start, end, l.IsComplete || (hashes.End-1)>>l.bucketShift == bucket && (isInBucket(start-1) || isInBucket(start))
 }
 
-// ReadKeyList returns the keys of KeyColumn in group, or nil if the group has no list. The caller must not keep it beyond its current round.
-func (s *Summary) ReadKeyList(group Group, metric Metric) (*KeyList, error) {
+// ReadKeyList returns the keys of column in group, or nil if there is no such list. The caller must not keep it beyond its current round.
+func (s *Summary) ReadKeyList(column schema.ColumnID, group Group, metric Metric) (*KeyList, error) {
+	if column == s.ClusterColumn && group == AllRecords {
+		return s.listClusters(metric)
+	}
 	tag := newTag(keyListsSection, 0, int(metric))
 	pageIndex, isFound := s.findGroupPage(tag, group)
-	if !isFound {
+	if !isFound || column != s.KeyColumn {
 		return nil, nil
 	}
 	return readPage(s, tag, pageIndex, func(reader *wire.Reader) (*KeyList, int) { return s.decodeKeyList(reader, s.IsTextKey) })

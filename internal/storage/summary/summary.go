@@ -84,6 +84,8 @@ type Summary struct {
 	firstGroups map[pagefile.Tag][]Group
 	file        *pagefile.Reader
 	access      *pagecache.Access
+	// clusterLists has an element per metric.
+	clusterLists []pagecache.Slot[*KeyList]
 }
 
 // Open reads the metadata of the summary in file. The result reads pages on behalf of access, which may be nil.
@@ -101,7 +103,10 @@ func Open(file *pagefile.Reader, access *pagecache.Access) (_ *Summary, costByte
 	}
 	const sectionBytes, decodedSizeRatio = 160, 4
 	costBytes = sectionBytes*len(file.ListTags()) + decodedSizeRatio*len(data)
-	return &Summary{Header: &stored.Header, firstGroups: stored.FirstGroups, file: file, access: access}, costBytes, nil
+	return &Summary{
+		Header: &stored.Header, firstGroups: stored.FirstGroups, file: file, access: access,
+		clusterLists: make([]pagecache.Slot[*KeyList], 1+len(stored.Header.Measures)),
+	}, costBytes, nil
 }
 
 // WithAccess returns a view whose page reads belong to access.

@@ -3,6 +3,7 @@ package summary
 import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 // Level is a division of a period into cells of time.
@@ -19,6 +20,14 @@ var cellsPerDay = [...]int{PeriodLevel: 1, HourLevel: 24, FiveMinuteLevel: slots
 
 // slotsPerDay is the number of cells of the finest level.
 const slotsPerDay = 288
+
+// GetFinestLevel returns the finest level at which the period has totals of group.
+func (p *Period) GetFinestLevel(group Group) Level {
+	if group == AllRecords {
+		return p.FinestLevel
+	}
+	return p.FinestClusterLevel
+}
 
 // ListCells returns the times of the cells of a level, by index. A cell outside the period has First > Last.
 func (p *Period) ListCells(level Level) []TimeRange {
@@ -81,16 +90,32 @@ func (t Totals) read(reader *wire.Reader) {
 //
 //	group - previous group | size of the rest | (cell index - previous cell index | Totals)...
 
+func (s *Summary) readTotalsPage(tag pagefile.Tag, pageIndex int) ([]byte, error) {
+	return readPage(s, tag, pageIndex, func(reader *wire.Reader) ([]byte, int) {
+		payload := reader.ReadBytes()
+		return payload, len(payload)
+	})
+}
+
+// PrefetchTotals loads the first pages that ScanTotals reads into the cache. At PeriodLevel, those are usually all.
+func (s *Summary) PrefetchTotals(periodIndex int, level Level, groups []Group) (err error) {
+	const maxPageCount = 4
+	tag := newTag(totalsSection, periodIndex, int(level))
+	first, _ := s.findGroupPage(tag, groups[0])
+	last, _ := s.findGroupPage(tag, groups[len(groups)-1])
+	for pageIndex := first; pageIndex <= last && pageIndex < first+maxPageCount && err == nil; pageIndex++ {
+		_, err = s.readTotalsPage(tag, pageIndex)
+	}
+	return err
+}
+
 // ScanTotals calls visit with each cell of the ascending groups that has a record, in order of group and
 // then of time. The period must have that level for these groups. totals is valid only during the call.
 func (s *Summary) ScanTotals(periodIndex int, level Level, groups []Group, visit func(_ Group, cellIndex int, totals Totals)) error {
 	tag, totals := newTag(totalsSection, periodIndex, int(level)), make(Totals, s.getTotalsWidth())
 	for len(groups) > 0 {
 		pageIndex, _ := s.findGroupPage(tag, groups[0])
-		payload, err := readPage(s, tag, pageIndex, func(reader *wire.Reader) ([]byte, int) {
-			payload := reader.ReadBytes()
-			return payload, len(payload)
-		})
+		payload, err := s.readTotalsPage(tag, pageIndex)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,95 @@
+// Package summaryscan answers a round from the day summaries of a task's extents, as far as they are exact for
+// its filter. It leaves everything else to the operators of package scan, which it reaches through callbacks, so
+// a segment is opened only if a summary cannot decide.
+//
+// Nothing here outlives a round. A round is a pure function of the records, so each one may use other summaries, or none.
+package summaryscan
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/summary"
+)
+
+// ErrUnused means that the round must run on segments alone: no summary helps, or one could not be read.
+var ErrUnused = errors.New("summaries do not answer the round")
+
+// maxParallelReads is the queue depth at which the summaries of a task are read.
+const maxParallelReads = 16
+
+// Task is the records of one round on one worker.
+type Task struct {
+	Ranges []snapshot.BatchRange
+	// Summaries has, for each range, a summary of exactly its records, or nil.
+	Summaries []*summary.Summary
+	// Filter selects the matching records; nil matches all.
+	Filter *plan.Predicate
+}
+
+// division is a task's ranges, divided into those that parts of type P answer and the rest.
+type division[P any] struct {
+	parts []*P
+	rest  []snapshot.BatchRange
+	// recordCount is the number of records outside rest, before the filter.
+	recordCount uint64
+}
+
+// divideTask calls newPart for each summary of which the filter may select a record.
+// A nil part leaves the range to the segments. The calls run concurrently, to overlap their reads.
+func divideTask[P any](ctx context.Context, task Task, newPart func(*selection) (*P, error)) (result division[P], err error) {
+	parts, isAnswered := make([]*P, len(task.Ranges)), make([]bool, len(task.Ranges))
+	err = readConcurrently(ctx, len(task.Ranges), func(index int) error {
+		selected, err := newSelection(task.Ranges[index], task.Summaries[index], task.Filter)
+		if selected == nil {
+			return err
+		}
+		if isAnswered[index] = selected.isEmpty(); !isAnswered[index] {
+			parts[index], err = newPart(selected)
+			isAnswered[index] = parts[index] != nil
+		}
+		return err
+	})
+	for index, batches := range task.Ranges {
+		if !isAnswered[index] {
+			result.rest = append(result.rest, batches)
+			continue
+		}
+		if result.recordCount += task.Summaries[index].RecordCount; parts[index] != nil {
+			result.parts = append(result.parts, parts[index])
+		}
+	}
+	if err == nil && len(result.rest) == len(task.Ranges) {
+		err = ErrUnused
+	}
+	return result, err
+}
+
+// readConcurrently calls read, which mostly waits for a few pages of a summary, with each index in [0, count).
+func readConcurrently(ctx context.Context, count int, read func(index int) error) (err error) {
+	if count == 1 {
+		return wrapReadError(read(0))
+	}
+	cpu.Block(ctx, func() {
+		var group errgroup.Group
+		group.SetLimit(maxParallelReads)
+		for index := range count {
+			group.Go(func() error { return read(index) })
+		}
+		err = group.Wait()
+	})
+	return wrapReadError(err)
+}
+
+func wrapReadError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrUnused, err)
+}

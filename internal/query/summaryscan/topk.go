@@ -1,0 +1,196 @@
+package summaryscan
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/summary"
+)
+
+// maxLookedUpKeys is the expected number of keys in a scan's ranges above which one pass over all segments beats lookups.
+const maxLookedUpKeys = 1 << 15
+
+// SourceOpener returns the source, valid for this round, of the matching
+// records in the segments of ranges, and their number before the filter.
+type SourceOpener[S any] func(ranges []snapshot.BatchRange) (S, uint64, error)
+
+// Totals is a topk.Source, with the hashes of the zero keyhash.Hasher, for one round on one goroutine.
+// The key lists bound every key, and give the exact totals of those that they have. Other keys are looked up in the
+// segments of only the extents whose lists lack them. Where the lists are too short, all segments answer as one source.
+//
+// Its methods raise failures as those of scan.Totals do.
+type Totals struct {
+	ctx  context.Context
+	task Task
+	open SourceOpener[topk.Source]
+
+	parts []*listPart
+	// listResidual bounds the weight that a key has in the parts that do not list it.
+	listResidual uint64
+	listSummary  topk.Summary
+	// rest has the ranges without a part, and whole has all ranges once the lists have failed. Both may be nil.
+	rest, whole topk.Source
+	// leaders is set by FindResidual.
+	leaders *leaderList
+}
+
+var _ topk.Source = (*Totals)(nil)
+
+// listPart is some periods of one key list.
+type listPart struct {
+	*summary.KeyList
+	batches snapshot.BatchRange
+	periods summary.PeriodSet
+	metric  summary.Metric
+}
+
+// NewTotals returns the totals of key, by weight or by count if that is the zero Column, and the number of the task's records.
+func NewTotals(ctx context.Context, task Task, key, weight plan.Column, open SourceOpener[topk.Source]) (_ *Totals, recordCount uint64, _ error) {
+	divided, err := divideTask(ctx, task, func(selected *selection) (*listPart, error) {
+		metric, isFound := selected.FindMetric(weight.ID)
+		if !isFound || !selected.isOneGroupOfPeriods() {
+			return nil, nil
+		}
+		list, err := selected.ReadKeyList(key.ID, selected.groups[0], metric)
+		if list == nil {
+			return nil, err
+		}
+		return &listPart{KeyList: list, batches: selected.batches, periods: selected.periods, metric: metric}, nil
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	t := &Totals{ctx: ctx, task: task, open: open, parts: divided.parts}
+	for _, part := range t.parts {
+		t.listResidual = saturating.Add(t.listResidual, part.Residual)
+		t.listSummary.Add(part.getSummary())
+	}
+	if len(divided.rest) > 0 {
+		t.rest, recordCount, err = open(divided.rest)
+	}
+	return t, recordCount + divided.recordCount, err
+}
+
+func (p *listPart) getSummary() (result topk.Summary) {
+	for periodIndex, all := range p.GroupTotals {
+		if !p.periods.Contains(periodIndex) {
+			continue
+		}
+		nullKey := p.NullKeyTotals[periodIndex]
+		recordCount := all.CountValues(summary.RecordMetric) - nullKey.CountValues(summary.RecordMetric)
+		result.Add(topk.Summary{
+			RecordCount:        uint64(recordCount),
+			Weight:             uint64(max(all.GetSum(p.metric)-nullKey.GetSum(p.metric), 0)),
+			NullKeyRecordCount: uint64(nullKey.CountValues(summary.RecordMetric)),
+			NullKeyTotal:       topk.Total{Sum: value.NewInt128(nullKey.GetSum(p.metric)), Valid: nullKey.CountValues(p.metric) > 0},
+			MayHaveNullSums:    all.CountValues(p.metric)-nullKey.CountValues(p.metric) < recordCount,
+		})
+	}
+	return result
+}
+
+func (p *listPart) getWeight(index int) uint64 {
+	return uint64(max(p.GetTotal(index, p.periods).Sum, 0))
+}
+
+// GetSummary implements topk.Source.
+func (t *Totals) GetSummary() topk.Summary {
+	result := t.listSummary
+	if t.rest != nil {
+		result.Add(t.rest.GetSummary())
+	}
+	return result
+}
+
+func (t *Totals) openSegments(ranges ...snapshot.BatchRange) topk.Source {
+	source, _, err := t.open(ranges)
+	segment.RaiseReadError(err)
+	return source
+}
+
+func (t *Totals) openWhole() topk.Source {
+	if t.whole == nil {
+		t.whole = t.openSegments(t.task.Ranges...)
+	}
+	return t.whole
+}
+
+// canLookUp reports whether the keys in ranges are few enough to be held in memory.
+func (t *Totals) canLookUp(ranges []keyhash.Range) bool {
+	width := 0.0
+	for _, hashes := range ranges {
+		width += float64(hashes.End - hashes.Start)
+	}
+	keyCount := 0.0
+	for _, part := range t.parts {
+		if part.IsComplete {
+			keyCount = max(keyCount, float64(len(part.Hashes)))
+		} else {
+			keyCount += float64(part.getSummary().RecordCount)
+		}
+	}
+	if t.rest != nil {
+		keyCount += float64(t.rest.GetSummary().RecordCount)
+	}
+	return t.whole == nil && float64(len(ranges))+keyCount*width/float64(keyhash.All.End) <= maxLookedUpKeys
+}
+
+// lookUp visits all keys in ranges, part by part: each listed one, and each source of segments with the ranges that it must answer.
+func (t *Totals) lookUp(ranges []keyhash.Range, visitListed func(*listPart, int), visitSegments func(topk.Source, []keyhash.Range)) {
+	for _, part := range t.parts {
+		var uncovered []keyhash.Range
+		for _, hashes := range ranges {
+			start, end, isCovered := part.FindRange(hashes)
+			if !isCovered {
+				uncovered = append(uncovered, hashes)
+			}
+			for index := start; index < end && isCovered; index++ {
+				visitListed(part, index)
+			}
+		}
+		if len(uncovered) > 0 && t.ctx.Err() == nil {
+			visitSegments(t.openSegments(part.batches), uncovered)
+		}
+	}
+	if t.rest != nil {
+		visitSegments(t.rest, ranges)
+	}
+}
+
+// ScanKeys implements topk.Source.
+func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total topk.Total)) {
+	if !t.canLookUp(ranges) {
+		t.openWhole().ScanKeys(ranges, visit)
+		return
+	}
+	var keys [][]byte
+	var totals []topk.Total
+	indexes := map[string]int{}
+	add := func(key []byte, total topk.Total) {
+		index, isKnown := indexes[string(key)]
+		if !isKnown {
+			index, indexes[string(key)] = len(keys), len(keys)
+			keys, totals = append(keys, append([]byte(nil), key...)), append(totals, topk.Total{})
+		}
+		totals[index] = totals[index].Add(total)
+	}
+	t.lookUp(ranges, func(part *listPart, index int) {
+		if total := part.GetTotal(index, part.periods); total.HasRecords {
+			add(part.GetKey(index), topk.Total{Sum: value.NewInt128(total.Sum), Valid: total.IsValid})
+		}
+	}, func(source topk.Source, uncovered []keyhash.Range) { source.ScanKeys(uncovered, add) })
+	for index, key := range keys {
+		visit(key, totals[index])
+	}
+}
+
+// ScanFirstKeys implements topk.Source. Only the segments have the keys in order.
+func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total topk.Total)) {
+	t.openWhole().ScanFirstKeys(page, visit)
+}

@@ -1,0 +1,83 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/pagecache"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/summary"
+)
+
+// summarySizeDivisor is the least ratio of a copy's size to that of its summary, for the check of free space.
+const summarySizeDivisor = 8
+
+// startSummaryLocked starts to build the summary of a sealed copy whose compaction has
+// ended. It reports whether one is due, but lacks a slot or disk space.
+func (r *replica) startSummaryLocked(getFreeBytes func() int64) (isBlocked bool) {
+	span, size := snapshot.Span{End: r.committedEnd}, partSize{}
+	if !r.sealed || r.damaged || r.isExclusive || len(r.tasks) > 0 || r.summary != nil && r.summary.Span == span {
+		return false
+	}
+	for _, p := range r.parts {
+		size = size.add(p.size)
+	}
+	minRows := r.store.config.Policy.SummaryRows
+	if minRows == 0 || size.rowCount < minRows || len(listGaps(r.parts, span)) > 0 || getPartsEnd(r.parts) != span.End ||
+		slices.ContainsFunc(r.parts, (*part).isOnHeap) {
+		return false
+	}
+	if !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
+		return true
+	}
+	parts := r.parts
+	retainParts(parts)
+	r.maybeStartLocked(&task{kind: summaryTask, span: span, run: func(t *task) error {
+		defer releaseParts(parts)
+		return r.buildSummary(t, span, parts)
+	}})
+	return false
+}
+
+func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error {
+	// The build reads columns several times. As one reader of the cache, it displaces no page that queries share.
+	access, segments := pagecache.NewAccess(), make([]*segment.Segment, len(parts))
+	for index, p := range parts {
+		slice, err := p.getSlice(access, span)
+		if err != nil {
+			return err
+		}
+		segments[index] = slice.Segment
+	}
+	options := r.store.config.Policy.Summary
+	options.MemoryBytes = min(summary.EstimateMemory(segments), r.store.config.Resources.Memory.GetMaxReservationBytes(memory.Merge))
+	space, err := r.store.reserveWorkspace(t.ctx, memory.Merge, options.MemoryBytes)
+	if err != nil {
+		return err
+	}
+	defer space.release()
+	return r.store.compute(t.ctx, t.job, space.byteCount, func(ctx context.Context) error {
+		return r.writeSummary(ctx, span, func(writer *pagefile.Writer) error { return summary.Build(ctx, writer, segments, options) })
+	})
+}
+
+// writeSummary does not sync the directory: a summary that a crash loses is built again.
+func (r *replica) writeSummary(ctx context.Context, span snapshot.Span, encode encoder) (err error) {
+	id, fs := r.getSegmentID(span), r.store.config.FS
+	staged, err := r.store.stageFileAs(ctx, r.getSummaryPath(), id, newPageFileWriter(id, encode))
+	if err != nil {
+		return err
+	}
+	var written *summaryFile
+	cpu.Block(ctx, func() {
+		if err = fs.Rename(staged, r.getSummaryPath()); err == nil {
+			written, err = r.openSummaryFile(span.End)
+		}
+	})
+	r.replaceSummary(written)
+	return err
+}
