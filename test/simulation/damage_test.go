@@ -17,6 +17,7 @@ import (
 const (
 	logSuffix     = ".log"
 	segmentSuffix = ".segment"
+	summarySuffix = ".summary"
 )
 
 // readFault damages a file just before a worker reads it, within the bytes that the read asks for.
@@ -130,7 +131,8 @@ func (i *injector) damageRunningDisk(ctx context.Context, random *rand.Rand) {
 		return
 	}
 	fault := &readFault{
-		kind: drawElement(random, vfstest.AllDamage), suffix: drawElement(random, []string{logSuffix, segmentSuffix}), skipCount: random.IntN(4),
+		kind: drawElement(random, vfstest.AllDamage), suffix: drawElement(random, []string{logSuffix, segmentSuffix, summarySuffix}),
+		skipCount: random.IntN(4),
 	}
 	victim.setReadFault(fault)
 	sleep(ctx, 3*time.Second)

@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/server/worker"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 const dataDirectory = "/data"
@@ -27,7 +28,12 @@ const dataDirectory = "/data"
 var (
 	storePolicy = store.Policy{
 		BuildRows: 16, BuildBytes: 1 << 20, PrebuildBytes: 300, IdleDelay: time.Second, PersistBytes: 2 << 10,
-		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second,
+		MergeRows: 64, MergeBytes: 1 << 20, ScrubInterval: 20 * time.Second, SummaryRows: 4, Summary: summaryOptions,
+	}
+	// The lists are shorter than the number of objects, so that queries need both summaries and segments.
+	summaryOptions = summary.Options{
+		RecordsPerCluster: 1, RecordsPerCell: 1, RecordsPerKey: 2, MinKeys: 1, MaxKeys: 4, HistogramBytesPerRecord: 16,
+		Columns: summary.Columns{Time: 1, Cluster: 2, Key: 3, Measure: 4},
 	}
 	writerLimits = replication.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}
 )

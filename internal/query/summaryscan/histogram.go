@@ -15,12 +15,6 @@ const maxInterpolatedStrides = 2
 // histogram searches a summary.Histogram.
 type histogram struct{ summary.Histogram }
 
-// histogramSection is the result of rank.Source.SampleBetween for one histogram.
-type histogramSection struct {
-	low, high rank.Position
-	samples   []rank.Sample
-}
-
 // findPosition reads at most one page.
 func (h histogram) findPosition(pivot int64) (rank.Position, error) {
 	pageIndex := sort.Search(len(h.Pages), func(index int) bool { return h.Pages[index].Last >= pivot })
@@ -45,17 +39,33 @@ func (h histogram) findPosition(pivot int64) (rank.Position, error) {
 	return position, nil
 }
 
-// sampleBetween takes the values of bracket whose ranks within it, from 0, are offset plus a multiple of stride.
-func (h histogram) sampleBetween(bracket rank.Bracket, stride, offset uint64) (section histogramSection, err error) {
-	if section.high.Below = h.CountValues(); bracket.High.Valid {
-		section.high, err = h.findPosition(bracket.High.Key.Int())
+// readProbe samples the values whose ranks within the bracket, from 0, are offset plus a multiple of the stride.
+func (h histogram) readProbe(probe rank.Probe, offset uint64) (section rank.Section, err error) {
+	if section.High.Below = h.CountValues(); probe.Bracket.High.Valid {
+		section.High, err = h.findPosition(probe.Bracket.High.Key.Int())
 	}
-	if bracket.Low.Valid && err == nil {
-		section.low, err = h.findPosition(bracket.Low.Key.Int())
+	if probe.Bracket.Low.Valid && err == nil {
+		section.Low, err = h.findPosition(probe.Bracket.Low.Key.Int())
 	}
-	start, end := section.low.Below+section.low.Equal, section.high.Below
+	start, end := section.Low.Below+section.Low.Equal, section.High.Below
+	if probe.Stride > 0 && start < end && err == nil {
+		section.Variance = rank.GetStrideVariance(probe.Stride, end-start)
+		section.Samples, err = h.sampleRanks(start, end, probe.Stride, offset)
+	}
+	if probe.BucketWidth > 0 && start < end && err == nil {
+		section.Buckets, err = h.countBuckets(probe, start, end)
+	}
+	return section, err
+}
+
+// findPage returns the page of the value that has valueRank values before it.
+func (h histogram) findPage(valueRank uint64) int {
+	return sort.Search(len(h.Pages), func(index int) bool { return h.Pages[index].EndRank > valueRank })
+}
+
+func (h histogram) sampleRanks(start, end, stride, offset uint64) (samples []rank.Sample, err error) {
 	for next := start + offset; next < end && err == nil; {
-		pageIndex := sort.Search(len(h.Pages), func(index int) bool { return h.Pages[index].EndRank > next })
+		pageIndex := h.findPage(next)
 		page, values := h.Pages[pageIndex], []summary.RankedValue(nil)
 		// An interpolated value must lie inside the bracket, and a stride of 1 asks for the values themselves.
 		if stride > 1 && start <= page.StartRank && page.EndRank <= end && page.EndRank-page.StartRank <= maxInterpolatedStrides*stride {
@@ -66,11 +76,32 @@ func (h histogram) sampleBetween(bracket rank.Bracket, stride, offset uint64) (s
 		for _, each := range values {
 			if valueEnd := min(each.EndRank, end); next < valueEnd {
 				weight := (valueEnd - next + stride - 1) / stride * stride
-				section.samples, next = append(section.samples, rank.Sample{Key: value.NewIntKey(each.Value), Weight: weight}), next+weight
+				samples, next = append(samples, rank.Sample{Key: value.NewIntKey(each.Value), Weight: weight}), next+weight
 			}
 		}
 	}
-	return section, err
+	return samples, err
+}
+
+// countBuckets counts the values with the ranks [start, end), which are those of the probe's bracket.
+func (h histogram) countBuckets(probe rank.Probe, start, end uint64) (buckets []uint64, err error) {
+	buckets = make([]uint64, probe.CountBuckets())
+	first, _ := probe.Bracket.GetNumberBounds()
+	getBucket := func(number int64) uint64 { return uint64(number-first) / probe.BucketWidth }
+	for pageIndex := h.findPage(start); start < end && err == nil; pageIndex++ {
+		page := h.Pages[pageIndex]
+		values := []summary.RankedValue{{Value: page.Last, EndRank: page.EndRank}}
+		if page.StartRank < start || page.EndRank > end || getBucket(page.First) != getBucket(page.Last) {
+			values, err = h.ReadValues(pageIndex)
+		}
+		for _, each := range values {
+			if start < each.EndRank && each.EndRank <= end {
+				buckets[getBucket(each.Value)] += each.EndRank - start
+				start = each.EndRank
+			}
+		}
+	}
+	return buckets, err
 }
 
 // interpolate estimates the value of a page that has valueRank values before it.

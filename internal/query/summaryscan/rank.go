@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -12,7 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
-// Values is a rank.Source for one round on one goroutine. Each period's histogram is one sorted run.
+// Values is a rank.Source for one round on one goroutine.
 // The caller must check Err before it uses a result, and recover the failures of the segments' source.
 type Values struct {
 	ctx        context.Context
@@ -58,37 +59,46 @@ func NewValues(ctx context.Context, task Task, column plan.Column, open SourceOp
 // Err returns the first failure to read a summary, which wraps ErrUnused.
 func (v *Values) Err() error { return v.err }
 
-// CountValues implements rank.Source.
-func (v *Values) CountValues() (valueCount uint64) {
-	if v.rest != nil {
-		valueCount = v.rest.CountValues()
-	}
+// SampleAll implements rank.Source.
+func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
+	valueCount := uint64(0)
 	for _, each := range v.histograms {
 		valueCount += each.CountValues()
 	}
-	return valueCount
+	stride := max(valueCount/uint64(max(sampleSize, 1)), 1)
+	section := v.probeHistograms(rank.Probe{Stride: stride}, seed)
+	if v.rest != nil {
+		section.Add(new(v.rest.SampleAll(sampleSize, seed)))
+	}
+	return section
 }
 
-// ListRunSizes implements rank.Source.
-func (v *Values) ListRunSizes() (sizes []uint64) {
+// ReadProbes implements rank.Source.
+func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
+	sections := make([]rank.Section, len(probes))
+	for index, probe := range probes {
+		sections[index] = v.probeHistograms(probe, seed)
+	}
 	if v.rest != nil {
-		sizes = slices.Clone(v.rest.ListRunSizes())
+		for index, section := range v.rest.ReadProbes(probes, seed) {
+			sections[index].Add(&section)
+		}
 	}
-	for _, each := range v.histograms {
-		sizes = append(sizes, each.CountValues())
-	}
-	return sizes
+	return sections
 }
 
-// SampleAll implements rank.Source.
-func (v *Values) SampleAll(sampleSize int, seed uint64) []rank.Sample {
-	size := uint64(max(sampleSize, 1))
-	stride := max((v.CountValues()+size-1)/size, 1)
-	_, _, samples := v.sampleHistograms(rank.Bracket{}, stride, seed)
-	if v.rest != nil {
-		samples = append(samples, v.rest.SampleAll(int((v.rest.CountValues()+stride-1)/stride), seed)...)
-	}
-	return sortSamples(samples)
+func (v *Values) probeHistograms(probe rank.Probe, seed uint64) rank.Section {
+	var mu sync.Mutex
+	sum := rank.Section{Buckets: make([]uint64, probe.CountBuckets())}
+	v.readHistograms(func(index int) error {
+		offset := rand.New(rand.NewPCG(^seed, uint64(index))).Uint64N(max(probe.Stride, 1))
+		section, err := v.histograms[index].readProbe(probe, offset)
+		mu.Lock()
+		defer mu.Unlock()
+		sum.Add(&section)
+		return err
+	})
+	return sum
 }
 
 // CountAround implements rank.Source.
@@ -113,38 +123,6 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 	return positions
 }
 
-// SampleBetween implements rank.Source.
-func (v *Values) SampleBetween(bracket rank.Bracket, stride, seed uint64) (low, high rank.Position, samples []rank.Sample) {
-	low, high, samples = v.sampleHistograms(bracket, max(stride, 1), seed)
-	if v.rest != nil {
-		restLow, restHigh, restSamples := v.rest.SampleBetween(bracket, stride, seed)
-		low.Add(restLow)
-		high.Add(restHigh)
-		samples = append(samples, restSamples...)
-	}
-	return low, high, sortSamples(samples)
-}
-
-func (v *Values) sampleHistograms(bracket rank.Bracket, stride, seed uint64) (low, high rank.Position, samples []rank.Sample) {
-	sections := make([]histogramSection, len(v.histograms))
-	v.readHistograms(func(index int) (err error) {
-		offset := rand.New(rand.NewPCG(^seed, uint64(index))).Uint64N(stride)
-		sections[index], err = v.histograms[index].sampleBetween(bracket, stride, offset)
-		return err
-	})
-	for _, section := range sections {
-		low.Add(section.low)
-		high.Add(section.high)
-		samples = append(samples, section.samples...)
-	}
-	return low, high, samples
-}
-
 func (v *Values) readHistograms(read func(index int) error) {
 	v.err = cmp.Or(v.err, readConcurrently(v.ctx, len(v.histograms), read))
-}
-
-func sortSamples(samples []rank.Sample) []rank.Sample {
-	slices.SortFunc(samples, func(a, b rank.Sample) int { return cmp.Compare(a.Key, b.Key) })
-	return samples
 }

@@ -38,6 +38,8 @@ type Totals struct {
 	rest, whole topk.Source
 	// leaders is set by FindResidual.
 	leaders *leaderList
+	// lookupLimit is maxLookedUpKeys, except in tests.
+	lookupLimit float64
 }
 
 var _ topk.Source = (*Totals)(nil)
@@ -66,7 +68,7 @@ func NewTotals(ctx context.Context, task Task, key, weight plan.Column, open Sou
 	if err != nil {
 		return nil, 0, err
 	}
-	t := &Totals{ctx: ctx, task: task, open: open, parts: divided.parts}
+	t := &Totals{ctx: ctx, task: task, open: open, parts: divided.parts, lookupLimit: maxLookedUpKeys}
 	for _, part := range t.parts {
 		t.listResidual = saturating.Add(t.listResidual, part.Residual)
 		t.listSummary.Add(part.getSummary())
@@ -138,7 +140,7 @@ func (t *Totals) canLookUp(ranges []keyhash.Range) bool {
 	if t.rest != nil {
 		keyCount += float64(t.rest.GetSummary().RecordCount)
 	}
-	return t.whole == nil && float64(len(ranges))+keyCount*width/float64(keyhash.All.End) <= maxLookedUpKeys
+	return t.whole == nil && float64(len(ranges))+keyCount*width/float64(keyhash.All.End) <= t.lookupLimit
 }
 
 // lookUp visits all keys in ranges, part by part: each listed one, and each source of segments with the ranges that it must answer.

@@ -33,7 +33,13 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 		leaders.excesses, leaders.residual = sumByHash(leaders.excesses), saturating.Add(leaders.residual, restResidual)
 	}
 	t.leaders = leaders
-	return saturating.Add(leaders.residual, findWeightAtRank(leaders.excesses, limit+1))
+	excess := findWeightAtRank(leaders.excesses, limit+1)
+	if rank == 1 {
+		// A mode asks for the exact totals of all that exceed the result. Those near the lists' residual would be missing from some lists.
+		const listedRatio, leaderRatio = 2, 4
+		excess = max(excess, listedRatio*min(t.listResidual, findWeightAtRank(leaders.excesses, 1)/leaderRatio/listedRatio))
+	}
+	return saturating.Add(leaders.residual, excess)
 }
 
 // listExcesses returns, in ascending order of hash, by how much the listed keys exceed the residuals of their lists.

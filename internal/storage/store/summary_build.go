@@ -65,7 +65,7 @@ func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error
 	})
 }
 
-// writeSummary does not sync the directory: a summary that a crash loses is built again.
+// writeSummary replaces the summary file, and the one that queries get.
 func (r *replica) writeSummary(ctx context.Context, span snapshot.Span, encode encoder) (err error) {
 	id, fs := r.getSegmentID(span), r.store.config.FS
 	staged, err := r.store.stageFileAs(ctx, r.getSummaryPath(), id, newPageFileWriter(id, encode))
@@ -75,6 +75,9 @@ func (r *replica) writeSummary(ctx context.Context, span snapshot.Span, encode e
 	var written *summaryFile
 	cpu.Block(ctx, func() {
 		if err = fs.Rename(staged, r.getSummaryPath()); err == nil {
+			err = fs.SyncDirectory(r.store.config.Directory)
+		}
+		if err == nil {
 			written, err = r.openSummaryFile(span.End)
 		}
 	})

@@ -26,6 +26,13 @@ type Options struct {
 	RecordsPerKey, MinKeys, MaxKeys int
 	// HistogramBytesPerRecord limits all histograms together, before compression.
 	HistogramBytesPerRecord float64
+	// Columns, unless it is zero, replaces the choice from the data, which needs segments of some size.
+	Columns Columns
+}
+
+// Columns names the columns of a summary. Time is a timestamp and Measure a bigint; each may be 0.
+type Columns struct {
+	Time, Key, Cluster, Measure schema.ColumnID
 }
 
 // DefaultOptions are the production Options, without MemoryBytes.
@@ -95,7 +102,13 @@ func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Seg
 func (b *builder) chooseColumns() {
 	b.largest = slices.MaxFunc(b.segments, func(x, y *segment.Segment) int { return cmp.Compare(x.CountRows(), y.CountRows()) })
 	b.TimeColumn, b.KeyColumn, b.ClusterColumn = b.largest.GetTimeColumn(), b.largest.GetKeyColumn(), b.largest.GetClusterColumn()
-	b.IsTextKey, b.IsTextCluster = b.largest.GetColumn(b.KeyColumn).IsText(), b.largest.GetColumn(b.ClusterColumn).IsText()
+	if given := b.options.Columns; given != (Columns{}) {
+		b.TimeColumn, b.KeyColumn, b.ClusterColumn = given.Time, given.Key, given.Cluster
+	}
+	for _, each := range b.segments { // A column that was added later is absent from some.
+		b.IsTextKey = b.IsTextKey || each.GetColumn(b.KeyColumn).IsText()
+		b.IsTextCluster = b.IsTextCluster || each.GetColumn(b.ClusterColumn).IsText()
+	}
 	for _, column := range b.listMeasurementColumns() {
 		if column.GetType() == value.Bigint && len(b.Measures) < maxMeasures && b.hasSmallSums(column.GetID()) {
 			b.Measures = append(b.Measures, column.GetID())
@@ -106,6 +119,9 @@ func (b *builder) chooseColumns() {
 // listMeasurementColumns returns the number columns that have many values and are not unique, those with the most values first.
 func (b *builder) listMeasurementColumns() []*segment.Column {
 	columns := slices.DeleteFunc(b.largest.ListColumns(), func(column *segment.Column) bool {
+		if b.options.Columns != (Columns{}) {
+			return column.GetID() != b.options.Columns.Measure || column.GetType() != value.Bigint
+		}
 		return column.GetType() != value.Bigint && column.GetType() != value.Double || column.GetID() == b.KeyColumn ||
 			column.GetID() == b.ClusterColumn || column.DistinctCount < minMeasureValues || column.GetMaxCount() == 1
 	})

@@ -139,8 +139,8 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 	forbidden := append(listInternal("base/clock base/vfs catalog/consensus query/collective rpc/link rpc/tcp storage/store storage/wal"),
 		"io/fs", "net", "net/http", "os", "os/exec", "syscall")
 	packages := loadModule(t)
-	for _, directory := range listInternal("catalog/placement catalog/state model/batch storage/segment " +
-		"query/aggregate query/expression query/plan query/postprocess query/rank query/scan query/sql query/topk") {
+	for _, directory := range listInternal("catalog/placement catalog/state model/batch storage/segment storage/summary " +
+		"query/aggregate query/expression query/plan query/postprocess query/rank query/scan query/sql query/summaryscan query/topk") {
 		for _, imported := range packages.listImports(t, directory) {
 			assert.NotContains(t, forbidden, imported, "%s performs no I/O", directory)
 		}
