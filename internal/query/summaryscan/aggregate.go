@@ -139,7 +139,8 @@ func (a *aggregation) coverPeriods(part *totalsPart) bool {
 		for _, each := range cover.cells {
 			if each.match == matchesAll {
 				wholeCount++
-			} else if each.match == matchesSome {
+			}
+			if each.match == matchesSome {
 				part.remainder = appendTimes(part.remainder, each.times)
 			}
 		}

@@ -56,7 +56,7 @@ func drawBucket(t *testing.T, random *rand.Rand) *calendar.Bucket {
 }
 
 func TestAggregateEqualsNaiveGrouping(t *testing.T) {
-	runSeeds(t, 12, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h, usedCount := newHistory(t, random, false), 0
 		for range 30 {
 			byTime, byCustomer := plan.GroupKey{Column: timeColumn, Bucket: drawBucket(t, random)}, invoice.GroupBy[0]

@@ -65,8 +65,8 @@ type extent struct {
 	file     []byte
 }
 
-func runSeeds(t *testing.T, seedCount uint64, run func(*testing.T, *rand.Rand)) {
-	for seed := range seedCount {
+func runSeeds(t *testing.T, run func(*testing.T, *rand.Rand)) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			run(t, rand.New(rand.NewPCG(seed, 1)))

@@ -59,7 +59,7 @@ func (h *history) checkPercentiles(task summaryscan.Task, column plan.Column) bo
 }
 
 func TestPercentilesEqualNaiveSorting(t *testing.T) {
-	runSeeds(t, 12, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h, usedCount := newHistory(t, random, false), 0
 		for range 12 {
 			if h.checkPercentiles(h.newTask(h.drawFilter()), draw(random, sizeColumn, sizeColumn, latencyColumn, extremeColumn)) {

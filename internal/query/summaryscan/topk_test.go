@@ -95,7 +95,7 @@ func (h *history) drawRanking() (key, weight plan.Column) {
 }
 
 func TestTopKEqualsNaiveRanking(t *testing.T) {
-	runSeeds(t, 12, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h, usedCount := newHistory(t, random, false), 0
 		for range 20 {
 			if key, weight := h.drawRanking(); h.checkTopK(h.newTask(h.drawFilter()), key, weight, draw(random, 1, 3, 20, 200)) {
@@ -108,7 +108,7 @@ func TestTopKEqualsNaiveRanking(t *testing.T) {
 
 // A search on one task uses few of the requests that a cluster can make, so this checks the contract of topk.Source itself.
 func TestTotalsBoundEveryKeyAndCountEveryRangeExactly(t *testing.T) {
-	runSeeds(t, 12, func(t *testing.T, random *rand.Rand) {
+	runSeeds(t, func(t *testing.T, random *rand.Rand) {
 		h := newHistory(t, random, false)
 		for range 10 {
 			c := topKTask{history: h, task: h.newTask(h.drawFilter())}
