@@ -34,3 +34,7 @@ missing or repeated row, a row too many, the runner-up, another snapshot), and r
 The snapshot of a query during ingest is found by looking for one record of each batch in flight. That was the batch's first record, which is unique in the
 narrow tables because their times have microseconds. The request logs have milliseconds, and 1,200 records per millisecond, so the first record often equals one of
 another shard. The marker is now the batch's least popular URL.
+
+The first version took 6.3 µs per record for 1,000 queries of the production mix, or ten minutes per pass on a full-size shard (one core of a loaded machine).
+Late records made every chunk overlap every window, and each matching row went through the general code for groups. Keeping a chunk's late rows apart, and
+tight loops for single aggregates and plain rankings, gave 1.8 µs together; they were not timed apart.

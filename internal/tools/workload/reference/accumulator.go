@@ -12,6 +12,8 @@ type accumulator struct {
 	tally              *Tally
 	groups, partitions *groupIndex
 	searches           []searchAccumulator
+	// notableHashes is nil unless the query ranks KeyColumn and does nothing else.
+	notableHashes *hashSet
 	// claimedRows holds, for each row being added, the index of its group or -1.
 	claimedRows []int
 }
@@ -60,6 +62,7 @@ func newAccumulator(request *Request) *accumulator {
 		*search.tally = SearchTally{make([]uint64, search.PartitionCount), make([]uint64, partCount), map[PartitionKey]uint64{}}
 		a.searches = append(a.searches, search)
 	}
+	a.notableHashes = listNotableHashes(request)
 	return a
 }
 

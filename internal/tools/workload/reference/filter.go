@@ -3,28 +3,27 @@ package reference
 import (
 	"cmp"
 	"math"
-	"sync"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-var getAllRows = sync.OnceValue(func() []int32 {
-	rows := make([]int32, chunkRows)
-	for row := range rows {
-		rows[row] = int32(row)
-	}
-	return rows
-})
-
-// selectRows returns the matches among the first rowCount rows of chunk. The result may use buffer.
+// selectRows returns the matches among the first rowCount rows of chunk. The result uses buffer.
 func selectRows(filter *workload.Filter, chunk *chunk, rowCount int, buffer *[chunkRows]int32) []int32 {
 	window := workload.CodeRange{Min: filter.StartTime, Max: cmp.Or(filter.EndTime, math.MaxInt64) - 1}
-	if chunk.maxTime < window.Min || chunk.minTime > window.Max {
-		return nil
+	times, rows := chunk.records[workload.TimeColumn], buffer[:0]
+	if timely := chunk.timelyRange; window.Min <= timely.Min && timely.Max <= window.Max {
+		rows = append(rows, chunk.timelyRows...)
+	} else if window.Min <= timely.Max && timely.Min <= window.Max {
+		rows = keepRowsInRange(chunk.timelyRows, times, -1, window, buffer)
 	}
-	rows := getAllRows()[:rowCount]
-	if chunk.minTime < window.Min || chunk.maxTime > window.Max {
-		rows = keepRowsInRange(rows, chunk.records[workload.TimeColumn], -1, window, buffer)
+	for _, row := range chunk.lateRows {
+		if countInRange(times[row], window) > 0 {
+			rows = append(rows, row)
+		}
+	}
+	if rowCount < len(times) {
+		rows = slices.DeleteFunc(rows, func(row int32) bool { return int(row) >= rowCount })
 	}
 	for _, condition := range filter.Conditions {
 		if codes := chunk.records[condition.Column]; len(condition.Ranges) == 1 {
@@ -44,6 +43,9 @@ func countInRange(code int64, accepted workload.CodeRange) int {
 	return 0
 }
 
+// Inlined, the loop keeps its variables on the stack, and is much slower.
+//
+//go:noinline
 func keepRowsInRange(rows []int32, codes []int64, mask int64, accepted workload.CodeRange, buffer *[chunkRows]int32) []int32 {
 	keptCount := 0
 	for _, row := range rows {

@@ -13,14 +13,33 @@ import (
 const (
 	chunkRows = 4096
 	// chunksPerThread chunks per thread are generated together, and then read by every request of the pass.
-	chunksPerThread = 8
+	chunksPerThread = 4
 )
 
 // chunk is a row range of one shard.
 type chunk struct {
 	shard, startRow, endRow int
 	records                 workload.Records
-	minTime, maxTime        int64
+	// keyHashes holds hashCode of each row's KeyColumn.
+	keyHashes []uint64
+	// A few records are hours late, so the range of all times would overlap most windows. The rows
+	// are therefore divided into lateRows, and timelyRows, whose times lie in timelyRange.
+	timelyRows, lateRows []int32
+	timelyRange          workload.CodeRange
+}
+
+func (c *chunk) generate(dataset *workload.Dataset) {
+	dataset.FillRecords(&c.records, c.shard, c.startRow, c.endRow)
+	times := c.records[workload.TimeColumn]
+	c.timelyRange = workload.CodeRange{Min: slices.Max(times[:min(len(times), 8)]) - workload.Minute, Max: slices.Max(times)}
+	c.keyHashes, c.timelyRows, c.lateRows = c.keyHashes[:0], c.timelyRows[:0], c.lateRows[:0]
+	for row, key := range c.records[workload.KeyColumn] {
+		if c.keyHashes = append(c.keyHashes, hashCode(key)); times[row] < c.timelyRange.Min {
+			c.lateRows = append(c.lateRows, int32(row))
+		} else {
+			c.timelyRows = append(c.timelyRows, int32(row))
+		}
+	}
 }
 
 // NewLocalCounter returns the Counter that regenerates, on all cores, the shards whose index is partIndex modulo partCount.
@@ -54,18 +73,14 @@ func NewLocalCounter(dataset *workload.Dataset, partIndex, partCount int) Counte
 }
 
 func countBlock(dataset *workload.Dataset, block []chunk, accumulators []*accumulator) {
-	runParallel(len(block), func(index int) {
-		chunk := &block[index]
-		dataset.FillRecords(&chunk.records, chunk.shard, chunk.startRow, chunk.endRow)
-		chunk.minTime, chunk.maxTime = slices.Min(chunk.records[workload.TimeColumn]), slices.Max(chunk.records[workload.TimeColumn])
-	})
+	runParallel(len(block), func(index int) { block[index].generate(dataset) })
 	runParallel(len(accumulators), func(index int) {
 		var buffer [chunkRows]int32
 		accumulator := accumulators[index]
 		for chunkIndex := range block {
 			chunk := &block[chunkIndex]
 			if rowCount := min(chunk.endRow, accumulator.request.RowCounts[chunk.shard]) - chunk.startRow; rowCount > 0 {
-				accumulator.addRows(&chunk.records, selectRows(&accumulator.request.Query.Filter, chunk, rowCount, &buffer))
+				accumulator.addChunk(chunk, selectRows(&accumulator.request.Query.Filter, chunk, rowCount, &buffer))
 			}
 		}
 	})

@@ -291,3 +291,28 @@ func TestRunnerUpIsFoundAfterSplits(t *testing.T) {
 	require.ErrorContains(t, differences[1], ranking[k-1][0]+" with a total of "+ranking[k-1][1]+" ranks before")
 	require.Equal(t, 3, passCount)
 }
+
+// BenchmarkFirstPass counts 1,000 queries of the production mix over one shard.
+func BenchmarkFirstPass(b *testing.B) {
+	const recordCount = 3_000_000
+	spec, err := workload.NewSpec("cdn", 1, recordCount)
+	require.NoError(b, err)
+	dataset, err := workload.NewDataset(spec)
+	require.NoError(b, err)
+	var records workload.Records
+	dataset.FillRecords(&records, 0, 0, 2000)
+	var requests []*Request
+	for _, query := range drawQueries(1000, dataset.DrawProductionQuery) {
+		claimed := &verification{dataset: dataset, request: Request{Query: query, RowCounts: []int{recordCount}, CountsGroups: true}}
+		for _, key := range slices.Compact(slices.Sorted(slices.Values(records[workload.KeyColumn][:max(1, query.Limit)]))) {
+			claimed.request.Groups, claimed.request.Claims = append(claimed.request.Groups, Group{key}), append(claimed.request.Claims, []int64{20_000})
+		}
+		claimed.startSearches()
+		requests = append(requests, &claimed.request)
+	}
+	for b.Loop() {
+		_, err := NewLocalCounter(dataset, 0, 1)(b.Context(), requests)
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*recordCount), "ns/record")
+}

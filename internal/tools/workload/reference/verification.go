@@ -65,6 +65,7 @@ func (v *verification) parseRow(row []string) (group Group, claims []int64, _ er
 			claims[aggregateIndex], _ = strconv.ParseInt(text, 10, 64) // This serves only to order rows. checkRow compares the text.
 		} else if text != Null {
 			claims[aggregateIndex], isValid = v.dataset.GetColumn(aggregate.Column).ParseValue(text)
+			isValid = isValid && (aggregate.Function == workload.Mode || claims[aggregateIndex] >= 0)
 		}
 		if !isValid {
 			return group, nil, fmt.Errorf("no record can have the value %q", text)
