@@ -99,10 +99,15 @@ func TestBlockOperationsEqualThoseOfEachBlock(t *testing.T) {
 	for trial := range 500 {
 		masks, width := make([]Mask, 1+random.IntN(MaxMaskCount)), trial%(maxWidth+1)
 		values := drawValues(random, len(masks)*BlockSize, width)
+		for block := 0; trial%3 == 0 && block < len(masks); block++ {
+			// These blocks have their own widths, and many lie wholly below, within or above the bounds.
+			copy(values[block*BlockSize:], drawValues(random, BlockSize, random.IntN(maxWidth+1)))
+		}
 		for range len(masks) << random.IntN(9) / 2 {
 			ViewSet(masks).Add(random.Uint32N(uint32(len(values))))
 		}
-		array, bounds := Pack(values), Range{min(values[0], values[1]), max(values[0], values[1])}
+		first, last := values[0], values[len(values)-1]
+		array, bounds := Pack(values), []Range{{min(first, last), max(first, last)}, {first, first}, {0, first}, {first, MaxValue}}[random.IntN(4)]
 		expectedValues, expectedBelowCount, expectedMasks := []uint32{}, 0, make([]Mask, len(masks))
 		for index := range ViewSet(masks).ScanValues() {
 			if expectedBelowCount += convertToInt(values[index] < bounds.Min); values[index] >= bounds.Min && values[index] <= bounds.Max {
@@ -111,8 +116,11 @@ func TestBlockOperationsEqualThoseOfEachBlock(t *testing.T) {
 			}
 		}
 		output := make([]uint32, len(expectedValues)+BlockSize)
-		count, belowCount := array.ExtractBlocks(bounds, masks, output)
-		require.Equal(t, []any{expectedValues, expectedBelowCount}, []any{output[:count], belowCount})
+		for _, extractBlocks := range []func(Range, []Mask, []uint32) (int, int){array.ExtractBlocks, array.ExtractFewBlocks} {
+			clear(output)
+			count, belowCount := extractBlocks(bounds, masks, output)
+			require.Equal(t, []any{expectedValues, expectedBelowCount}, []any{output[:count], belowCount})
+		}
 		firstBlock := random.IntN(len(masks))
 		array.MatchBlocks(firstBlock, bounds, masks[firstBlock:])
 		require.Equal(t, expectedMasks[firstBlock:], masks[firstBlock:])

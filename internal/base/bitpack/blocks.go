@@ -14,6 +14,14 @@ const (
 	maxSparseCount       = sparseValuesPerBlock * MaxMaskCount
 )
 
+// CountSelected returns the number of values that masks select.
+func CountSelected(masks []Mask) (count int) {
+	for index := range masks {
+		count += masks[index].Count()
+	}
+	return count
+}
+
 // ViewSet returns the memory of masks, in which value i of masks[j] is j*BlockSize + i.
 func ViewSet(masks []Mask) Set {
 	return unsafe.Slice((*uint64)(unsafe.Pointer(unsafe.SliceData(masks))), len(masks)*len(Mask{}))
@@ -65,11 +73,31 @@ func (a *Array) MatchBlocks(firstBlock int, bounds Range, masks []Mask) {
 		}
 		return
 	}
+	splitBlocks(a, firstBlock, bounds, masks, false)
+}
+
+// splitBlocksPortable is MatchBlocks that also counts the selected values below bounds.
+func splitBlocksPortable(a *Array, firstBlock int, bounds Range, masks []Mask) (belowCount int) {
 	for index := range masks {
-		if !masks[index].IsEmpty() {
-			a.Match(firstBlock+index, bounds, &masks[index])
+		if below := masks[index]; bounds.Min > 0 {
+			a.Match(firstBlock+index, Range{Max: bounds.Min - 1}, &below)
+			belowCount += below.Count()
 		}
+		a.Match(firstBlock+index, bounds, &masks[index])
 	}
+	return belowCount
+}
+
+// ExtractFewBlocks is ExtractBlocks for bounds that contain about one value in a hundred, or fewer. It only compares the others.
+func (a *Array) ExtractFewBlocks(bounds Range, masks []Mask, output []uint32) (count, belowCount int) {
+	if isSparse(masks) {
+		return a.ExtractBlocks(bounds, masks, output)
+	}
+	var buffer [MaxMaskCount]Mask
+	matches := append(buffer[:0], masks...)
+	belowCount = splitBlocks(a, 0, bounds, matches, true)
+	count, _ = a.ExtractBlocks(bounds, matches, output)
+	return count, belowCount
 }
 
 // ExtractBlocks is Extract for masks[i] and block i. output has room for BlockSize more values than it receives.

@@ -28,8 +28,6 @@ func init() {
 
 func match(data []byte, width int, base uint32, bounds Range, mask *Mask) {
 	switch {
-	case hasAVX2 && width <= maxNarrowWidth:
-		matchNarrow(data, width, base, bounds, mask)
 	case hasAVX512:
 		matchAVX512(&data[0], width, base, bounds.Min, bounds.Max, mask)
 	case hasAVX2:

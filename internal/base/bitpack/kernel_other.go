@@ -40,3 +40,7 @@ func packRice(lowBits []byte, unary Set, numbers []uint64, sequence Sequence, sh
 func unpackRice(numbers []uint64, lowBits []byte, unaryEnds []uint16, sequence Sequence, shift int) {
 	unpackRicePortable(numbers, lowBits, unaryEnds, sequence, shift)
 }
+
+func splitBlocks(a *Array, firstBlock int, bounds Range, masks []Mask, _ bool) int {
+	return splitBlocksPortable(a, firstBlock, bounds, masks)
+}

@@ -173,7 +173,8 @@ func (s *search) chooseProbe(t *target, roundIndex int) Probe {
 	case uint64(last-first) < maxUnitBuckets:
 		probe.Stride, probe.BucketWidth = 0, 1
 	case probe.Stride > 1:
-		probe.BucketWidth = uint64(last-first)/bucketCount + 1
+		// The sample is now only a safeguard, so it has the least useful size.
+		probe.BucketWidth, probe.Stride = uint64(last-first)/bucketCount+1, count/uint64(min(s.sampleCount, max(minSamplesPerTask*s.TaskCount, bucketCount/4)))
 	}
 	return probe
 }

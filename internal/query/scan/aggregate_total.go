@@ -23,7 +23,7 @@ type totalScanner struct {
 	filter      *rowFilter
 	parallelism int
 	// rows is the result of filter, once it has been needed.
-	rows      *selection
+	rows      *maskStore
 	supersets []superset
 }
 
@@ -54,7 +54,7 @@ func computeTotals(ctx context.Context, input *Input, slice segment.Slice, aggre
 		case call.Column.ID == 0 || column.NullCount == 0:
 			states[index].AddCount(uint64(s.countRows()))
 		default:
-			states[index].AddCount(uint64(s.selectRows().rowCount - s.selectRows().countNulls(column)))
+			states[index].AddCount(uint64(countValues(s.ctx, s.loadRows(), column)))
 		}
 	}
 	return states
@@ -79,9 +79,9 @@ func (s *totalScanner) findSupersets(slice segment.Slice, whole, part *plan.Pred
 	}
 }
 
-func (s *totalScanner) selectRows() *selection {
+func (s *totalScanner) loadRows() *maskStore {
 	if s.rows == nil {
-		s.rows = s.filter.selectRowsInParallel(s.ctx, s.parallelism)
+		s.rows = s.filter.storeMasks(s.ctx, s.parallelism)
 	}
 	return s.rows
 }
@@ -89,7 +89,7 @@ func (s *totalScanner) selectRows() *selection {
 func (s *totalScanner) countRows() int {
 	switch {
 	case s.rows != nil || s.filter.cost == patternCost:
-		return s.selectRows().rowCount
+		return s.loadRows().rowCount
 	case len(s.supersets) == 0 || s.filter.minRows == s.filter.maxRows:
 		return s.filter.countRows(s.ctx)
 	}
@@ -121,19 +121,21 @@ func (s *totalScanner) sumMatches(filter *rowFilter, column *segment.Column) (to
 		reader := newNumberReader(column, len(values))
 		return segment.Total{Sum: reader.sumCodes(values), ValueCount: int64(len(values))}
 	case filter == s.filter:
-		return sumRows(s.ctx, s.selectRows(), column)
+		return sumRows(s.ctx, s.loadRows(), column)
 	}
-	rows := filter.selectRows(s.ctx)
+	rows := filter.storeMasks(s.ctx, s.parallelism)
 	defer rows.release()
 	return sumRows(s.ctx, rows, column)
 }
 
 // sumRows returns the total of a bigint column. In each block it decodes the selected rows or the others, whichever are fewer.
-func sumRows(ctx context.Context, rows *selection, column *segment.Column) (total segment.Total) {
+func sumRows(ctx context.Context, rows *maskStore, column *segment.Column) (total segment.Total) {
 	if rows.rowCount == 0 {
 		return total
 	}
-	reader, buffer := newNumberReader(column, rows.countDecodedRows()), getBuffer[uint32](segment.PageValues+bitpack.BlockSize)
+	// Rows in few pages fill most of their blocks, and then need few numbers.
+	useCount := min(rows.rowCount, len(rows.pageRowCounts)*segment.PageValues-rows.rowCount)
+	reader, buffer := newNumberReader(column, useCount), getBuffer[uint32](segment.PageValues+bitpack.BlockSize)
 	defer putBuffer(buffer)
 	sumMasks := func(pageIndex int, masks []bitpack.Mask) (sum value.Int128) {
 		if !areEmpty(masks) {
@@ -155,6 +157,20 @@ func sumRows(ctx context.Context, rows *selection, column *segment.Column) (tota
 		}
 		total.Sum = total.Sum.Add(sumMasks(pageIndex, masks)).Subtract(sumMasks(pageIndex, others))
 	}
-	total.ValueCount = int64(rows.rowCount - rows.countNulls(column))
+	total.ValueCount = int64(countValues(ctx, rows, column))
 	return total
+}
+
+// countValues returns the number of rows in which column is not NULL.
+func countValues(ctx context.Context, rows *maskStore, column *segment.Column) int {
+	count := rows.rowCount
+	if column.NullCount == 0 {
+		return count
+	}
+	nulls := rangeMatcher{column: column, codes: &column.Codes, ranges: codeRanges{column.GetNullRange()}}
+	for pageIndex, masks := range rows.scanMasks(ctx) {
+		nulls.matchBlocks(pageIndex*segment.PageBlocks, masks)
+		count -= bitpack.CountSelected(masks)
+	}
+	return count
 }

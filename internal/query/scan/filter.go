@@ -57,9 +57,7 @@ func (f *rowFilter) scanPageRange(ctx context.Context, startPage, endPage int, c
 				}
 			}
 			f.prefetchPages(pageIndexes)
-			for _, column := range columns {
-				column.Codes.PrefetchPages(pageIndexes)
-			}
+			prefetchCodes(columns, pageIndexes)
 			for _, pageIndex := range pageIndexes {
 				if cpu.Yield(ctx) != nil {
 					return
@@ -81,25 +79,14 @@ func (f *rowFilter) selectRows(ctx context.Context) *selection {
 	return collectRows(f.segment, f.scanMasks(ctx))
 }
 
-// patternChunkPages pages of rows are the work that one core takes at a time, if a pattern must be tested.
-const patternChunkPages = 16
-
-// selectRowsInParallel is selectRows on up to parallelism cores. A short window leaves one segment with all the work.
+// selectRowsInParallel is selectRows that tests a pattern on up to parallelism cores.
 func (f *rowFilter) selectRowsInParallel(ctx context.Context, parallelism int) *selection {
-	pageCount := f.segment.CountPages()
-	if parallelism <= 1 || pageCount <= patternChunkPages || f.cost < patternCost || f.maxRows <= segment.PageValues {
+	if parallelism <= 1 || f.cost < patternCost {
 		return f.selectRows(ctx)
 	}
-	chunks, rows := make([]*selection, (pageCount+patternChunkPages-1)/patternChunkPages), &selection{segment: f.segment}
-	runParallel(ctx, len(chunks), parallelism, func(index int) {
-		chunks[index] = collectRows(f.segment, f.scanPageRange(ctx, index*patternChunkPages, min((index+1)*patternChunkPages, pageCount)))
-	})
-	for _, chunk := range chunks {
-		rows.spans, rows.rowCount = append(growBuffer(rows.spans, len(chunk.spans)), chunk.spans...), rows.rowCount+chunk.rowCount
-		chunk.release()
-	}
-	rows.shrinkBuffer()
-	return rows
+	store := f.storeMasks(ctx, parallelism)
+	defer store.release()
+	return collectRows(f.segment, store.scanMasks(ctx))
 }
 
 // countRows returns the number of matching rows.
@@ -112,9 +99,7 @@ func (f *rowFilter) countRows(ctx context.Context) (rowCount int) {
 		pages = f.scanMasks(ctx)
 	}
 	for _, masks := range pages {
-		for index := range masks {
-			rowCount += masks[index].Count()
-		}
+		rowCount += bitpack.CountSelected(masks)
 	}
 	return rowCount
 }

@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"iter"
-	"math/rand/v2"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -122,48 +121,6 @@ func (s *selection) scanPages(ctx context.Context) iter.Seq2[int, []span] {
 	}
 }
 
-// scanMasks returns the scan of the selected rows. It prefetches their pages of columns.
-func (s *selection) scanMasks(ctx context.Context, columns ...*segment.Column) pageScan {
-	return func(yield func(int, []bitpack.Mask) bool) {
-		var pageIndexes []int
-		var pageSpans [][]span
-		for pageIndex, spans := range s.scanPages(ctx) {
-			pageIndexes, pageSpans = append(pageIndexes, pageIndex), append(pageSpans, spans)
-		}
-		buffer, blockCount := getBuffer[bitpack.Mask](segment.PageBlocks), bitpack.CountBlocks(s.segment.CountRows())
-		defer putBuffer(buffer)
-		for position, pageIndex := range pageIndexes {
-			for index := 0; position%prefetchPageCount == 0 && index < len(columns); index++ {
-				columns[index].Codes.PrefetchPages(pageIndexes[position:min(position+prefetchPageCount, len(pageIndexes))])
-			}
-			firstBlock := pageIndex * segment.PageBlocks
-			masks := expandSpans(pageSpans[position], firstBlock, buffer[:min(blockCount-firstBlock, segment.PageBlocks)])
-			if cpu.Yield(ctx) != nil || !yield(pageIndex, masks) {
-				return
-			}
-		}
-	}
-}
-
-// drawRows returns one random row among each stride selected rows, in ascending order.
-func (s *selection) drawRows(stride int, random *rand.Rand) []uint32 {
-	rows := make([]uint32, 0, s.rowCount/stride+1)
-	next, skipped := random.IntN(stride), 0
-	for index := range s.spans {
-		current := &s.spans[index]
-		end := skipped + int(current.endBlock-current.startBlock)*current.mask.Count()
-		for ; next < end; next = len(rows)*stride + random.IntN(stride) {
-			offset := next - skipped
-			if !current.mask.IsFull() {
-				offset = current.mask.FindSelected(offset)
-			}
-			rows = append(rows, uint32(int(current.startBlock)*bitpack.BlockSize+offset))
-		}
-		skipped = end
-	}
-	return rows
-}
-
 // clipToPage returns the bounds of the span's blocks within one page.
 func (s *span) clipToPage(pageIndex int) (startBlock, endBlock int) {
 	return max(int(s.startBlock), pageIndex*segment.PageBlocks), min(int(s.endBlock), (pageIndex+1)*segment.PageBlocks)
@@ -200,47 +157,6 @@ func (s *selection) countDecodedRows() (rowCount int) {
 		rowCount += min(count, bitpack.BlockSize-count)
 	}
 	return rowCount
-}
-
-// countNulls returns the number of selected rows in which column is NULL.
-func (s *selection) countNulls(column *segment.Column) int {
-	if column.NullCount == 0 || s.isComplete() {
-		return column.NullCount
-	}
-	count := 0
-	for block, mask := range s.scanBlocks() {
-		nulls := *mask
-		column.Codes.Match(block, column.GetNullRange(), &nulls)
-		count += nulls.Count()
-	}
-	return count
-}
-
-// maybeInvert returns the unselected rows if there are fewer of them than selected
-// rows, and otherwise nil. Scanning them and subtracting from an index is then cheaper.
-func (s *selection) maybeInvert() *selection {
-	if s.rowCount <= s.segment.CountRows()/2 {
-		return nil
-	}
-	inverse := &selection{segment: s.segment}
-	full := bitpack.NewMask(bitpack.BlockSize)
-	addDifference := func(block int, selected *bitpack.Mask) {
-		mask := bitpack.NewMask(s.segment.CountRows() - block*bitpack.BlockSize)
-		mask.Remove(selected)
-		inverse.addBlocks(block, block+1, &mask)
-	}
-	next := 0
-	for index := range s.spans {
-		current := &s.spans[index]
-		inverse.addBlocks(next, int(current.startBlock), &full)
-		addDifference(int(current.startBlock), &current.mask)
-		next = int(current.endBlock)
-	}
-	if lastBlock := bitpack.CountBlocks(s.segment.CountRows()) - 1; next <= lastBlock {
-		inverse.addBlocks(next, lastBlock, &full)
-		addDifference(lastBlock, &bitpack.Mask{})
-	}
-	return inverse
 }
 
 // shrinkBuffer returns to the pool what doubling has left unused in a large selection.

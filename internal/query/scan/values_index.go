@@ -103,6 +103,8 @@ type histogram struct {
 	// rowsBelow[i] is the number of selected rows whose code is below codes.start+i.
 	// len(rowsBelow) == codes.end - codes.start + 1.
 	rowsBelow []uint32
+	// isDense reports whether the previous page had many rows in the range.
+	isDense bool
 }
 
 // addPage adds the rows below the range to rowsBelow[0], and those with code start+i to rowsBelow[i+1].
@@ -112,7 +114,12 @@ func (h *histogram) addPage(page *bitpack.Array, masks []bitpack.Mask, buffer []
 	}
 	// A bitpack.Range cannot be empty, so the bounds also take in the code before the range.
 	first, counts := h.codes.start-1, h.rowsBelow
-	count, belowCount := page.ExtractBlocks(bitpack.Range{Min: uint32(max(first, 0)), Max: uint32(h.codes.end - 1)}, masks, buffer)
+	bounds, extract := bitpack.Range{Min: uint32(max(first, 0)), Max: uint32(h.codes.end - 1)}, (*bitpack.Array).ExtractFewBlocks
+	if h.isDense {
+		extract = (*bitpack.Array).ExtractBlocks
+	}
+	count, belowCount := extract(page, bounds, masks, buffer)
+	h.isDense = count > len(masks)*bitpack.BlockSize/100
 	counts[0] += uint32(belowCount)
 	for _, code := range buffer[:count] {
 		counts[int(code)-first]++

@@ -54,7 +54,7 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 			return valuePart{column: column, valueCount: len(codes), index: codes}
 		}
 	}
-	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
+	rows := filter.storeMasks(ctx, input.Parallelism)
 	part := valuePart{column: column, valueCount: rows.rowCount}
 	switch {
 	case rows.rowCount == 0:

@@ -16,7 +16,7 @@ type scannedValues struct {
 	column *segment.Column
 	filter *rowFilter
 	// rows is nil if the node had no memory to keep them. The filter is then evaluated again.
-	rows        *selection
+	rows        *maskStore
 	cacheMemory *memory.Reservation
 
 	// mu guards histograms, which later, narrower brackets reuse.
@@ -25,8 +25,8 @@ type scannedValues struct {
 }
 
 // newScannedValues takes over rows, which are the result of filter.
-func newScannedValues(column *segment.Column, filter *rowFilter, rows *selection, cacheMemory *memory.Reservation) *scannedValues {
-	if !cacheMemory.MaybeGrow(int64(countBytes(rows.spans))) {
+func newScannedValues(column *segment.Column, filter *rowFilter, rows *maskStore, cacheMemory *memory.Reservation) *scannedValues {
+	if !cacheMemory.MaybeGrow(int64(rows.countBytes())) {
 		rows.release()
 		rows = nil
 	}
@@ -37,7 +37,7 @@ func newScannedValues(column *segment.Column, filter *rowFilter, rows *selection
 func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.Rand) []uint32 {
 	rows := s.rows
 	if rows == nil {
-		rows = s.filter.selectRows(ctx)
+		rows = s.filter.storeMasks(ctx, 1)
 		defer rows.release()
 	}
 	// The rows are listed first and read afterwards, so that their cache misses overlap.
