@@ -146,12 +146,7 @@ func (c *comparison) compareAnswers(t *testing.T, text string, rule errorRule) (
 		return 0, false
 	}
 	actual, err = runAsText(t, c.shardstat, text)
-	return max(len(expected)-1, 0), isRefusedByDriver(err) || check("cluster", actual, err)
-}
-
-// isRefusedByDriver reports whether err is about a plan that the cluster cannot run yet.
-func isRefusedByDriver(err error) bool {
-	return err != nil && regexp.MustCompile(`count\(DISTINCT|at most 1000 groups`).MatchString(err.Error())
+	return max(len(expected)-1, 0), check("cluster", actual, err)
 }
 
 // assertSameLines reports only the first difference.

@@ -39,7 +39,7 @@ var (
 )
 
 // The simulated data is tiny. With these thresholds its queries still use the grid exchange, and its drivers copy views from each other.
-var routeCosts = driver.RouteCosts{MaxTreeBytes: 192, MessageBytes: 1}
+var routeCosts = driver.RouteCosts{MaxTreeBytes: 192, MessageBytes: 1, MaxNodeBytes: 2048}
 
 const minTransferEntries = 4
 

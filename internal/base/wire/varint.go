@@ -101,6 +101,12 @@ func (r *Reader) ReadFixed(size int) []byte {
 	return data
 }
 
+// ReadRest reads all remaining bytes without copying them.
+func (r *Reader) ReadRest() []byte { return r.ReadFixed(len(r.remaining)) }
+
+// CountRemainingBytes returns the number of bytes that are left to read.
+func (r *Reader) CountRemainingBytes() int { return len(r.remaining) }
+
 // Fail marks the payload as malformed.
 func (r *Reader) Fail() { r.remaining, r.failed = nil, true }
 

@@ -29,7 +29,7 @@ func (t *Table) Encode() []byte {
 		}
 		states := t.getStates(group)
 		for index := range states {
-			states[index].encode(&writer, &t.aggregates[index])
+			states[index].Encode(&writer, &t.aggregates[index])
 		}
 	}
 	return writer.Buffer
@@ -65,7 +65,7 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 			return err
 		}
 		for index := range states {
-			states[index].mergeEncoded(reader, &t.aggregates[index])
+			states[index].MergeEncoded(reader, &t.aggregates[index])
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -86,6 +86,14 @@ func (s *State) GetResult(function plan.Function) (value.Value, error) {
 	return value.New(s.sum.Key()), nil
 }
 
+// GetTotal returns a Count or a Sum of integers as a number. A Sum of no values is not valid.
+func (s *State) GetTotal(function plan.Function) (total value.Int128, isValid bool) {
+	if function == plan.Count {
+		return value.Int128{Low: s.count}, true
+	}
+	return s.sum, s.isValid
+}
+
 func (s *State) getDoubles() *doubleSum {
 	if s.doubles == nil {
 		s.doubles, s.isValid = new(doubleSum), true
@@ -93,7 +101,8 @@ func (s *State) getDoubles() *doubleSum {
 	return s.doubles
 }
 
-func (s *State) encode(writer *wire.Writer, aggregate *plan.Aggregate) {
+// Encode appends the state of aggregate.
+func (s *State) Encode(writer *wire.Writer, aggregate *plan.Aggregate) {
 	if aggregate.Function == plan.Count {
 		writer.PutUint(s.count)
 		return
@@ -107,14 +116,15 @@ func (s *State) encode(writer *wire.Writer, aggregate *plan.Aggregate) {
 		writer.PutString(s.numeric.String())
 	case aggregate.Function == plan.Sum:
 		putInt128(writer, s.sum)
-	case aggregate.Column.Type == value.Text:
+	case aggregate.Column.Type == value.Text || aggregate.Column.Type == value.WideInteger:
 		writer.PutString(string(s.extreme))
 	default:
 		writer.PutInt(s.extreme.Int())
 	}
 }
 
-func (s *State) mergeEncoded(reader *wire.Reader, aggregate *plan.Aggregate) {
+// MergeEncoded adds the values that an encoded state has seen, or fails reader.
+func (s *State) MergeEncoded(reader *wire.Reader, aggregate *plan.Aggregate) {
 	switch {
 	case aggregate.Function == plan.Count:
 		s.count += reader.ReadUint()
@@ -125,7 +135,7 @@ func (s *State) mergeEncoded(reader *wire.Reader, aggregate *plan.Aggregate) {
 		s.mergeEncodedNumeric(reader)
 	case aggregate.Function == plan.Sum:
 		s.AddSum(readInt128(reader))
-	case aggregate.Column.Type == value.Text:
+	case aggregate.Column.Type == value.Text || aggregate.Column.Type == value.WideInteger:
 		s.AddExtreme(aggregate.Function, value.Key(reader.ReadBytes()))
 	default:
 		s.AddExtreme(aggregate.Function, value.NewIntKey(reader.ReadInt()))

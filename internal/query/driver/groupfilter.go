@@ -3,70 +3,42 @@ package driver
 import (
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// listBucketExtremes returns the minimum and the maximum of each time bucket's column.
-func listBucketExtremes(groupBy []plan.GroupKey) []plan.Aggregate {
-	var extremes []plan.Aggregate
-	for _, key := range groupBy {
-		if key.Bucket != nil {
-			extremes = append(extremes,
-				plan.Aggregate{Function: plan.Min, Column: key.Column},
-				plan.Aggregate{Function: plan.Max, Column: key.Column})
-		}
-	}
-	return extremes
-}
-
-// restrictToGroup returns filter, restricted to the group with the given keys and listBucketExtremes cells.
-func restrictToGroup(filter *plan.Predicate, groupBy []plan.GroupKey, keys, extremes []value.Value) (*plan.Predicate, error) {
+// restrictToGroups returns filter, restricted to a superset of the groups with which rows begin. It tests each
+// key on its own, and no time bucket, whose instants need not be contiguous. The caller drops the other groups.
+func restrictToGroups(filter *plan.Predicate, groupBy []plan.GroupKey, rows [][]value.Value) *plan.Predicate {
 	for index, key := range groupBy {
-		restriction := matchValues(key.Column, keys[index:index+1])
-		if key.Bucket != nil {
-			if keys[index].Valid {
-				bucketer, err := calendar.NewBucketer(*key.Bucket)
-				if err != nil {
-					return nil, err
-				}
-				restriction.Intervals = listBucketIntervals(bucketer, keys[index].Key.Int(), extremes[0].Key.Int(), extremes[1].Key.Int())
+		if key.Bucket == nil {
+			cells := make([]value.Value, len(rows))
+			for rowIndex, row := range rows {
+				cells[rowIndex] = row[index]
 			}
-			extremes = extremes[2:]
+			filter = intersect(filter, matchValues(key.Column, cells))
 		}
-		filter = intersect(filter, restriction)
 	}
-	return filter, nil
+	return filter
 }
 
-// listBucketIntervals returns the instants from first to last whose bucket begins
-// at start. Around a change of UTC offset they are not contiguous.
-func listBucketIntervals(bucketer calendar.Bucketer, start, first, last int64) []plan.Interval {
-	var intervals []plan.Interval
-	for first <= last {
-		span := bucketer.FindSpan(first)
-		end := min(span.Last, last) + 1
-		if span.Start == start {
-			intervals = append(intervals, plan.Interval{Start: value.NewIntKey(first), End: value.NewIntKey(end)})
-		}
-		first = end
-	}
-	return intervals
-}
-
+// intersect keeps the conditions of a conjunction in the root and in their order, on which it depends whether their errors count.
 func intersect(filter *plan.Predicate, restriction plan.Predicate) *plan.Predicate {
-	if filter == nil {
+	switch {
+	case filter == nil:
 		return &restriction
+	case filter.Operator == plan.And:
+		return &plan.Predicate{Operator: plan.And, Children: append(slices.Clone(filter.Children), restriction)}
 	}
 	return &plan.Predicate{Operator: plan.And, Children: []plan.Predicate{*filter, restriction}}
 }
 
-// matchValues returns the predicate that column is one of cells, which may include NULL.
+// matchValues returns the predicate that column is one of cells, which may include NULL. It reorders cells.
 func matchValues(column plan.Column, cells []value.Value) plan.Predicate {
 	either := plan.Predicate{Operator: plan.Or}
 	listed := plan.Predicate{Operator: plan.InIntervals, Column: column}
-	for _, cell := range slices.SortedFunc(slices.Values(cells), value.Compare) {
+	slices.SortFunc(cells, value.Compare)
+	for _, cell := range slices.Compact(cells) {
 		if cell.Valid {
 			listed.Intervals = append(listed.Intervals, plan.NewPointInterval(column.Type, cell.Key))
 		} else {
@@ -78,4 +50,8 @@ func matchValues(column plan.Column, cells []value.Value) plan.Predicate {
 	}
 	either.Children = append(either.Children, listed)
 	return either
+}
+
+func matchNotNull(column plan.Column) plan.Predicate {
+	return plan.Predicate{Operator: plan.InIntervals, Column: column, Intervals: []plan.Interval{{}}}
 }

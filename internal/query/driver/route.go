@@ -17,9 +17,11 @@ type RouteCosts struct {
 	MaxTreeBytes int
 	// MessageBytes is what a link carries in the time that one more message adds to a round.
 	MessageBytes int
+	// MaxNodeBytes is the most that one node should hold of the reports on groups in one round, however much memory it has.
+	MaxNodeBytes int
 }
 
-var defaultRouteCosts = RouteCosts{MaxTreeBytes: 1536 << 10, MessageBytes: 64}
+var defaultRouteCosts = RouteCosts{MaxTreeBytes: 1536 << 10, MessageBytes: 64, MaxNodeBytes: 256 << 20}
 
 // route is the way that a round's reports take: the tree if columnCount is 0, and otherwise an exchange.
 type route struct {
@@ -28,18 +30,27 @@ type route struct {
 	columnCount, verifierCount int
 }
 
+// roundVolume describes a round for the choice of its route.
+type roundVolume struct {
+	topk.Volume
+	// requestBytes is the part of the request that an exchange divides among its columns.
+	requestBytes int
+	// maxColumnCount is 0 if the round cannot be an exchange.
+	maxColumnCount int
+}
+
 // chooseRoute uses the tree unless that would overload one link. An exchange gets
 // only as many columns and verifiers as its volume needs, because each costs messages.
-func (c RouteCosts) chooseRoute(round *topk.Round, taskCount, gridWidth int) route {
-	volume, rowCount := round.Volume, max(1, taskCount/gridWidth)
+func (c RouteCosts) chooseRoute(volume roundVolume, taskCount, gridWidth int) route {
+	rowCount := max(1, taskCount/gridWidth)
 	rowInputBytes := volume.TaskBytes / float64(rowCount)
 	rowOutputBytes := min(rowInputBytes, volume.MergedBytes)
 	narrowFanIn := max(math.Sqrt(float64(gridWidth)), min(float64(taskCount), collective.MaxDirectLeaves))
 	narrowInputBytes := min(volume.TaskBytes, volume.MergedBytes*narrowFanIn)
 	// Each level sends the whole selection to its children, one after another.
 	const narrowLevelCount = 4
-	selectionBytes := float64(len(round.Request.Selection)) * min(float64(taskCount), narrowLevelCount*math.Sqrt(float64(gridWidth)))
-	if !round.Request.IsDivisible() || taskCount == 1 || narrowInputBytes+selectionBytes <= float64(c.MaxTreeBytes) {
+	selectionBytes := float64(volume.requestBytes) * min(float64(taskCount), narrowLevelCount*math.Sqrt(float64(gridWidth)))
+	if volume.maxColumnCount == 0 || taskCount == 1 || narrowInputBytes+selectionBytes <= float64(c.MaxTreeBytes) {
 		return route{messageBytes: (rowOutputBytes + volume.TaskBytes/float64(taskCount)) / 2}
 	}
 	// The time for n columns or verifiers is bytes/n + n*cost, which is least at the square root.
@@ -47,9 +58,9 @@ func (c RouteCosts) chooseRoute(round *topk.Round, taskCount, gridWidth int) rou
 		return max(1, min(int(math.Ceil(math.Sqrt(byteCount/costBytes))), limit))
 	}
 	rootInputBytes := rowOutputBytes * float64(rowCount)
-	columnCount := countShares(max(rowInputBytes, rootInputBytes), float64(taskCount*c.MessageBytes), gridWidth)
+	columnCount := countShares(max(rowInputBytes, rootInputBytes), float64(taskCount*c.MessageBytes), min(gridWidth, volume.maxColumnCount))
 	// Each verifier also receives the column's selection, and repeats it to the relays.
-	verifierCostBytes := float64(columnCount*rowCount*c.MessageBytes + 2*len(round.Request.Selection)/columnCount)
+	verifierCostBytes := float64(columnCount*rowCount*c.MessageBytes + 2*volume.requestBytes/columnCount)
 	return route{columnCount: columnCount, verifierCount: countShares(rootInputBytes/float64(columnCount), verifierCostBytes, rowCount)}
 }
 
@@ -59,7 +70,11 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	if round.Bound > 0 {
 		stats.Bound = strconv.FormatUint(round.Bound, 10)
 	}
-	chosen := c.service.config.RouteCosts.chooseRoute(&round, c.data.taskCount, c.directory.GetWidth())
+	volume := roundVolume{Volume: round.Volume, requestBytes: len(round.Request.Selection)}
+	if round.Request.IsDivisible() {
+		volume.maxColumnCount = c.directory.GetWidth()
+	}
+	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.data.taskCount, c.directory.GetWidth())
 	if chosen.columnCount == 0 {
 		return c.reduce(ctx, c.data, stats, operation.EncodeTopK(&c.scope, &round.Request), chosen.messageBytes)
 	}
@@ -72,14 +87,19 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	for index := range columns {
 		operations[index] = operation.EncodeTopK(&c.scope, &columns[index])
 	}
-	if err := c.service.exchange.acquire(ctx); err != nil {
+	return c.exchange(ctx, c.data, stats, operations, chosen.verifierCount)
+}
+
+// exchange runs a round through the grid, with one column for each of operations.
+func (e *execution) exchange(ctx context.Context, data dataset, stats RoundStats, operations [][]byte, verifierCount int) ([][]byte, error) {
+	if err := e.service.exchange.acquire(ctx); err != nil {
 		return nil, err
 	}
-	defer c.service.exchange.release()
-	c.service.load.Add(exchangeLoad)
-	defer c.service.load.Add(-exchangeLoad)
-	stats.Method += fmt.Sprintf(", %d x %d verifiers", chosen.columnCount, chosen.verifierCount)
-	return c.recordRound(stats, func() ([][]byte, collective.Stats, error) {
-		return c.root.Exchange(ctx, c.data.parts, operations, chosen.verifierCount)
+	defer e.service.exchange.release()
+	e.service.load.Add(exchangeLoad)
+	defer e.service.load.Add(-exchangeLoad)
+	stats.Method += fmt.Sprintf(", %d x %d verifiers", len(operations), verifierCount)
+	return e.recordRound(stats, func() ([][]byte, collective.Stats, error) {
+		return e.root.Exchange(ctx, data.parts, operations, verifierCount)
 	})
 }

@@ -109,14 +109,14 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	reservation := s.config.Memory.NewReservation(memory.Query, "the query's result on worker "+s.config.Self.Name)
 	defer reservation.Release()
 	ctx = memory.WithReservation(ctx, reservation)
-	groupRows, err := e.computeGroupRows(ctx)
+	rows, steps, err := e.computeRows(ctx)
 	reply := &e.mu.reply
 	if missing, ok := errors.AsType[*collective.MissingError](err); ok {
 		reply.Missing = missing.Extents
 		return reply, nil
 	}
 	if err == nil {
-		reply.Rows, err = postprocess.Apply(ctx, request.Query, groupRows)
+		reply.Rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows)
 	}
 	if err == nil {
 		err = reserveResult(ctx, reply.Rows, request.MaxResultBytes)

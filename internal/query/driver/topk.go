@@ -19,35 +19,20 @@ func (e *execution) findMode(ctx context.Context, filter *plan.Predicate, mode p
 	return groups[0].Key, err
 }
 
-// computeTopRows returns the group rows of the best groups, as computeMergeable does.
-func (e *execution) computeTopRows(ctx context.Context) ([][]value.Value, error) {
+// computeTopRows returns the key and the total of the k best groups of a query with one key, best first.
+func (e *execution) computeTopRows(ctx context.Context, k int) ([][]value.Value, error) {
 	query := e.request.Query
-	if query.TopK.K == 0 {
-		return nil, nil
-	}
 	scope := operation.Scope{Filter: query.Filter, Column: query.GroupBy[0].Column, Weight: query.Aggregates[query.TopK.Aggregate].Column}
 	groups, err := e.findTopGroups(ctx, scope, topk.Query{
-		K:               query.TopK.K,
+		K:               k,
 		Order:           topk.Order{NullSumsFirst: query.TopK.NullSumsFirst},
 		IncludesNullKey: true,
 	})
-	if err != nil || len(groups) == 0 {
-		return nil, err
-	}
-	rows, keys := make([][]value.Value, len(groups)), make([]value.Value, len(groups))
+	rows := make([][]value.Value, len(groups))
 	for index, group := range groups {
-		var total value.Value
-		if scope.Weight.ID == 0 {
-			total = value.NewInt(int64(group.Total.Sum.Low))
-		} else if group.Total.Valid {
-			total = value.New(group.Total.Sum.Key())
-		}
-		rows[index], keys[index] = []value.Value{group.Key, total}, group.Key
+		rows[index] = []value.Value{group.Key, e.newTotalCell(group.Total.Sum, group.Total.Valid)}
 	}
-	if len(query.Aggregates) > 1 {
-		return e.computeMergeable(ctx, intersect(query.Filter, matchValues(scope.Column, keys)))
-	}
-	return rows, nil
+	return rows, err
 }
 
 // priorSweep is what an expensive search leaves for the same search of a later snapshot.

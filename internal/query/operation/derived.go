@@ -12,7 +12,7 @@ func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
 		return s
 	}
 	columns := []plan.Column{s.Column, s.Weight}
-	for _, key := range s.GroupBy {
+	for _, key := range slices.Concat(s.GroupBy, s.RankedKeys) {
 		columns = append(columns, key.Column)
 	}
 	for _, aggregate := range s.Aggregates {

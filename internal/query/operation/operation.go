@@ -29,6 +29,10 @@ type Scope struct {
 	Weight     plan.Column      `cbor:"3,keyasint,omitzero"`
 	GroupBy    []plan.GroupKey  `cbor:"4,keyasint,omitempty"`
 	Aggregates []plan.Aggregate `cbor:"5,keyasint,omitempty"`
+	// RankedKeys are the keys that a search for all groups ranks within each group, if it has no Column.
+	RankedKeys []plan.GroupKey `cbor:"10,keyasint,omitempty"`
+	// HashKeys are those of a keyed.Table.
+	HashKeys []int `cbor:"11,keyasint,omitempty"`
 	// Derived defines the computed columns that the other fields read. See WithDerived.
 	Derived []plan.DerivedColumn `cbor:"20,keyasint,omitempty"`
 	Records *plan.Records        `cbor:"21,keyasint,omitempty"`
@@ -41,6 +45,8 @@ const (
 	kindTopK
 	kindRank
 	kindRecords
+	kindGrouped
+	kindKeyed
 )
 
 func encode(kind uint64, scope *Scope, request []byte) []byte {
@@ -99,6 +105,11 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 		operator := &topKOperator{scanner: scans, Operator: topk.Operator{Format: topk.KeyFormat{Hasher: e.Hasher, IsText: isText}}}
 		operator.Memory = memory.NewAllowance(ctx)
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)
+	case kindGrouped:
+		operator := &groupedOperator{scanner: scans}
+		return operator, wire.UnmarshalStrictly(request, &operator.Request)
+	case kindKeyed:
+		return decodeKeyed(ctx, scans, request)
 	case kindRank:
 		operator := &rankOperator{scanner: scans, Operator: rank.Operator{IsText: isText}}
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)

@@ -42,6 +42,19 @@ type Call struct {
 	IsDistinct bool      `cbor:"5,keyasint,omitempty"`
 }
 
+// GetFilteredArgument returns an expression that is the call's argument where Filter is true, and otherwise NULL.
+func (c Call) GetFilteredArgument() *expression.Node {
+	argument := c.Argument
+	if argument == nil {
+		argument = expression.NewBoolean(true)
+	}
+	if c.Filter == nil {
+		return argument
+	}
+	operands := []*expression.Node{c.Filter, argument, expression.NewNull(argument.Type)}
+	return &expression.Node{Type: argument.Type, Function: expression.Case, Operands: operands}
+}
+
 // SortKey is one ORDER BY expression.
 type SortKey struct {
 	_                      struct{} `cbor:",toarray"`

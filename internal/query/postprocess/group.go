@@ -78,15 +78,7 @@ func listGroups(keys []row) [][]int {
 
 // computeArguments returns the argument of call for each row, which is NULL where its Filter is not true.
 func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.Value, error) {
-	argument := call.Argument
-	if argument == nil {
-		argument = expression.NewBoolean(true)
-	}
-	if call.Filter != nil {
-		operands := []*expression.Node{call.Filter, argument, expression.NewNull(argument.Type)}
-		argument = &expression.Node{Type: argument.Type, Function: expression.Case, Operands: operands}
-	}
-	return computeCells(ctx, []*expression.Node{argument}, rows)
+	return computeCells(ctx, []*expression.Node{call.GetFilteredArgument()}, rows)
 }
 
 // computeAggregate reorders arguments.

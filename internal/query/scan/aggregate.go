@@ -62,7 +62,7 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 	if rows.rowCount == 0 {
 		return nil
 	}
-	partial, err := aggregateSelection(ctx, rows, groupBy, aggregates)
+	partial, err := aggregateSelection(ctx, rows, groupBy, aggregates, plan.MaxResultRows)
 	if err != nil {
 		return err
 	}
@@ -81,11 +81,13 @@ type aggregation struct {
 	accumulators []accumulator
 }
 
-func aggregateSelection(ctx context.Context, rows *selection, groupBy []plan.GroupKey, aggregates []plan.Aggregate) (*aggregation, error) {
+func aggregateSelection(
+	ctx context.Context, rows *selection, groupBy []plan.GroupKey, aggregates []plan.Aggregate, maxGroupCount int,
+) (*aggregation, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	groups, err := newGrouping(rows, groupBy, plan.MaxResultRows)
+	groups, err := newGrouping(rows, groupBy, maxGroupCount)
 	if err != nil {
 		return nil, err
 	}

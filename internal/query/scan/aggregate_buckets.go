@@ -2,6 +2,7 @@ package scan
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -21,6 +22,8 @@ type bucketIndex struct {
 	firstCode uint32
 	hintShift uint
 	hints     []bucketHint
+	// Around a change of UTC offset one bucket can have several digits. firstDigits then maps each to the first of them.
+	firstDigits []uint32
 }
 
 type bucketHint struct{ digit, endCode uint32 }
@@ -45,6 +48,7 @@ func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.B
 		}
 	}
 	index.endCodes = append(index.endCodes, column.GetNullCode()+1)
+	index.findFirstDigits()
 	const minHintShift = 6
 	index.hintShift = uint(max(bits.Len(uint(lastCode-index.firstCode)/uint(hintsPerBucket*len(index.endCodes))), minHintShift))
 	index.hints = make([]bucketHint, (lastCode-index.firstCode)>>index.hintShift+1)
@@ -74,5 +78,35 @@ func (b *bucketIndex) convertToDigits(codes []uint32) {
 		if codes[position] = hint.digit; code >= hint.endCode {
 			codes[position] = b.advanceDigit(hint.digit, code)
 		}
+	}
+}
+
+func (b *bucketIndex) findFirstDigits() {
+	if slices.IsSorted(b.starts) { // Adjacent starts differ, so none repeats.
+		return
+	}
+	digitsByStart := map[int64]uint32{}
+	for digit, start := range b.starts {
+		if _, found := digitsByStart[start]; !found {
+			digitsByStart[start] = uint32(digit)
+		}
+		b.firstDigits = append(b.firstDigits, digitsByStart[start])
+	}
+	b.firstDigits = append(b.firstDigits, uint32(len(b.starts)))
+}
+
+// unifyDigits replaces each digit by the first one of its bucket, so that a group has one number. A nil index is allowed.
+func (b *bucketIndex) unifyDigits(digits []uint32) {
+	for index := 0; b != nil && b.firstDigits != nil && index < len(digits); index++ {
+		digits[index] = b.firstDigits[digits[index]]
+	}
+}
+
+// unifyCounts moves the count of each digit to the first digit of its bucket. A nil index is allowed.
+func (b *bucketIndex) unifyCounts(counts []uint32) {
+	for digit := 0; b != nil && digit < len(b.firstDigits); digit++ {
+		count := counts[digit]
+		counts[digit] = 0
+		counts[b.firstDigits[digit]] += count
 	}
 }

@@ -100,6 +100,7 @@ func (k *groupingKey) findDigit(code uint32) uint32 {
 // appendDigits extends each of groups by the corresponding digit.
 func (k *groupingKey) appendDigits(groups, digits []uint32) {
 	digits = digits[:len(groups)]
+	k.buckets.unifyDigits(digits)
 	if !k.isSparse {
 		base := k.radix
 		for index, digit := range digits {
@@ -129,6 +130,7 @@ func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
 		rowsBelow += int(counts[digit])
 	}
 	counts[nullDigit] = uint32(rowCount - rowsBelow)
+	k.buckets.unifyCounts(counts)
 }
 
 // splitGroup returns the number that the earlier keys form, and this key's digit.
@@ -156,12 +158,16 @@ func (g *grouping) appendKey(cells aggregate.GroupKey, keyCount int, group uint3
 	}
 	key := &g.keys[keyCount-1]
 	earlier, digit := key.splitGroup(group)
-	switch cells = g.appendKey(cells, keyCount-1, earlier); {
-	case digit == key.radix-1:
+	return key.appendCell(g.appendKey(cells, keyCount-1, earlier), digit)
+}
+
+func (k *groupingKey) appendCell(cells aggregate.GroupKey, digit uint32) aggregate.GroupKey {
+	switch {
+	case digit == k.radix-1:
 		return cells.AppendNull()
-	case key.buckets != nil:
-		return cells.AppendInt(key.buckets.starts[digit])
+	case k.buckets != nil:
+		return cells.AppendInt(k.buckets.starts[digit])
 	}
 	var buffer [256]byte
-	return cells.AppendText(key.column.AppendKey(buffer[:0], digit))
+	return cells.AppendText(k.column.AppendKey(buffer[:0], digit))
 }

@@ -76,7 +76,7 @@ func isWithin(directory string, roots []string) bool {
 func TestPackagesDependOnlyOnTheirLowerLayers(t *testing.T) {
 	const (
 		model      = "base model rpc "
-		algorithms = "query/aggregate query/expression query/plan query/postprocess query/rank query/records query/topk "
+		algorithms = "query/aggregate query/expression query/grouped query/keyed query/plan query/postprocess query/rank query/records query/topk "
 	)
 	// A rule covers the named directories and everything below them.
 	rules := []struct {
@@ -140,7 +140,7 @@ func TestAlgorithmsPerformNoIO(t *testing.T) {
 		"io/fs", "net", "net/http", "os", "os/exec", "syscall")
 	packages := loadModule(t)
 	for _, directory := range listInternal("catalog/placement catalog/state model/batch storage/segment storage/summary " +
-		"query/aggregate query/expression query/plan query/postprocess query/rank query/scan query/sql query/summaryscan query/topk") {
+		"query/aggregate query/expression query/grouped query/keyed query/plan query/postprocess query/rank query/scan query/sql query/summaryscan query/topk") {
 		for _, imported := range packages.listImports(t, directory) {
 			assert.NotContains(t, forbidden, imported, "%s performs no I/O", directory)
 		}

@@ -1,0 +1,81 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+// extentStore holds the slices of each extent, and serves only whole extents.
+type extentStore map[snapshot.ExtentID][]segment.Slice
+
+func (s extentStore) Acquire(_ context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
+	lease := segment.Lease{Release: func() {}}
+	for _, batches := range ranges {
+		lease.Slices = append(lease.Slices, s[batches.Extent]...)
+	}
+	return lease, nil
+}
+
+// testCluster is workers on a simulated network, with one extent each.
+type testCluster struct {
+	services []*Service
+	request  Request
+	records  [][]value.Value
+}
+
+// newTestCluster starts a worker with config for each element of batches.
+func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]*batch.Batch) *testCluster {
+	c, store, network := new(testCluster), extentStore{}, simnet.New(random.Uint64())
+	t.Cleanup(network.Close)
+	var extents []*snapshot.Extent
+	for worker, workerBatches := range batches {
+		extent := &snapshot.Extent{ID: snapshot.ExtentID(worker + 1), Replicas: []snapshot.WorkerID{snapshot.WorkerID(worker)}, BatchCount: 1}
+		slices, rows := segmenttest.BuildSlices(t, random, workerBatches)
+		for _, row := range rows {
+			c.records = append(c.records, row)
+		}
+		store[extent.ID], extent.RecordCount, extents = slices, uint64(len(rows)), append(extents, extent)
+		mux := new(rpc.Mux)
+		config.Self, config.Store, config.Seed = rpc.Peer{Name: fmt.Sprint("w", worker)}, store, random.Uint64()
+		config.Transport = network.Listen(config.Self.Name, mux)
+		service := NewService(config)
+		service.Register(mux)
+		t.Cleanup(service.Close)
+		c.services, c.request.Peers = append(c.services, service), append(c.request.Peers, config.Self)
+	}
+	const recordBytes = 50
+	c.request.View, c.request.RecordBytes = NewViewDelta(nil, 0, extents), recordBytes
+	c.request.DirectoryDigest = collective.NewDirectory(c.request.Peers).Digest
+	return c
+}
+
+func bindQuery(t *testing.T, text string) *plan.Query {
+	statement, err := sql.Parse(text)
+	require.NoError(t, err, text)
+	table := &schema.Table{Name: "t", Columns: segmenttest.Columns}
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: table})
+	require.NoError(t, err, text)
+	return bound.Query
+}
+
+func (c *testCluster) runQuery(t *testing.T, query *plan.Query, method Method) (*Reply, error) {
+	request := c.request
+	request.Query, request.Method, request.NoCache = query, method, true
+	return c.services[0].run(t.Context(), &request)
+}

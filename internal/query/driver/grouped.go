@@ -1,0 +1,124 @@
+package driver
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/operation"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/topk"
+)
+
+// getNodeBytes returns how many bytes of reports one node should hold in a round. The driver assumes that the other workers
+// have its own memory. A node can be leaf, relay and verifier at once, and each role needs a multiple of its reports.
+func (e *execution) getNodeBytes(ctx context.Context) float64 {
+	const copyCount = 12
+	return min(float64(memory.GetReservation(ctx).GetMaxBytes())/copyCount, float64(e.service.config.RouteCosts.MaxNodeBytes))
+}
+
+// groupedCluster routes the rounds of a search for all groups.
+type groupedCluster struct {
+	*execution
+	scope          operation.Scope
+	maxColumnCount int
+	sizes          grouped.Sizes
+}
+
+func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope, groups []grouped.Group) *groupedCluster {
+	c := &groupedCluster{execution: e, scope: scope.WithDerived(e.request.Query.Derived), maxColumnCount: e.directory.GetWidth()}
+	matchedCount := 0.0
+	for _, group := range groups {
+		matchedCount += float64(group.Count)
+	}
+	// A task that cannot keep its records partitioned by group would partition them again for each column.
+	const partitionRowBytes, maxGroupBytes = 4, 32 << 20
+	taskRows, receiverCount := matchedCount*float64(e.whole.largestTask)/float64(e.whole.recordCount), e.whole.taskCount
+	if taskRows*partitionRowBytes > float64(memory.GetReservation(ctx).GetMaxBytes())/2 {
+		c.maxColumnCount, receiverCount = 1, max(1, receiverCount/e.directory.GetWidth())
+	}
+	c.sizes = grouped.Sizes{
+		TaskCount: e.whole.taskCount, KeyBytes: e.estimateKeyBytes(scope.Column),
+		MaxGroupBytes: min(e.getNodeBytes(ctx), maxGroupBytes), MaxRoundBytes: e.getNodeBytes(ctx) * float64(receiverCount),
+	}
+	if len(scope.RankedKeys) > 0 {
+		c.sizes.KeyBytes = e.estimateTupleBytes(scope.RankedKeys)
+	}
+	return c
+}
+
+// estimateTupleBytes counts only one text, since estimateKeyBytes takes each for most of its record.
+func (e *execution) estimateTupleBytes(keys []plan.GroupKey) (byteCount float64) {
+	for _, key := range keys {
+		byteCount = max(byteCount, e.estimateKeyBytes(key.Column))
+	}
+	return byteCount + float64(len(keys)-1)*e.estimateKeyBytes(plan.Column{})
+}
+
+// RunRound implements grouped.Cluster.
+func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([][]byte, error) {
+	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CountProbes())}
+	volume := roundVolume{topk.Volume{TaskBytes: round.TaskBytes, MergedBytes: round.MergedBytes}, round.ProbeBytes, c.maxColumnCount}
+	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.whole.taskCount, c.directory.GetWidth())
+	var operations [][]byte
+	for _, request := range round.Divide(max(chosen.columnCount, 1)) {
+		operations = append(operations, operation.EncodeGrouped(&c.scope, &request))
+	}
+	if chosen.columnCount == 0 {
+		return c.reduce(ctx, c.whole, stats, operations[0], chosen.messageBytes)
+	}
+	return c.exchange(ctx, c.whole, stats, operations, min(chosen.verifierCount, round.CountProbes()))
+}
+
+// findGroupPercentiles fills in the percentiles of one column, which are the aggregates with the given indexes.
+func (e *execution) findGroupPercentiles(ctx context.Context, list *groupList, groups []grouped.Group, indexes []int) error {
+	query := e.request.Query
+	search := grouped.PercentileQuery{Groups: groups, Seed: e.request.View.Result}
+	for _, index := range indexes {
+		search.Percentiles = append(search.Percentiles, query.Aggregates[index])
+	}
+	cluster := e.newGroupedCluster(ctx, operation.Scope{Filter: list.filter, GroupBy: query.GroupBy, Column: search.Percentiles[0].Column}, groups)
+	search.Sizes = cluster.sizes
+	answers, err := grouped.FindPercentiles(ctx, cluster, search)
+	for position, answer := range answers {
+		list.rows[position/len(indexes)][len(query.GroupBy)+indexes[position%len(indexes)]] = answer
+	}
+	return err
+}
+
+// findGroupModes fills in the mode that is the aggregate with the given index.
+func (e *execution) findGroupModes(ctx context.Context, list *groupList, groups []grouped.Group, index int) error {
+	query, mode := e.request.Query, e.request.Query.Aggregates[index]
+	scope := operation.Scope{Filter: list.filter, GroupBy: query.GroupBy, RankedKeys: []plan.GroupKey{{Column: mode.Column}}}
+	leaders, err := e.findLeaders(ctx, scope, grouped.LeaderQuery{
+		Ranking: keyed.Ranking{K: 1, PrefersLargestKey: mode.Descending}, SkipsNullKey: true, Groups: groups,
+	})
+	for group, totals := range leaders {
+		if len(totals) > 0 {
+			list.rows[group][len(query.GroupBy)+index] = totals[0].Key.AppendCells(nil)[0]
+		}
+	}
+	return err
+}
+
+// findLeaders returns the leading scope.RankedKeys in each of search.Groups, best first.
+func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([][]keyed.Total, error) {
+	cluster := e.newGroupedCluster(ctx, scope, search.Groups)
+	search.Sizes, search.IsWeighted, search.HashBytes = cluster.sizes, scope.Weight.ID != 0, scope.GetGroupedColumns().CountHashBytes()
+	leaders, unresolved, err := grouped.FindLeaders(ctx, cluster, search)
+	if err != nil || len(unresolved) == 0 {
+		return leaders, err
+	}
+	groups := search.Groups
+	search.Groups = nil
+	for _, group := range unresolved {
+		search.Groups = append(search.Groups, groups[group])
+	}
+	exchanged, err := e.exchangeLeaders(ctx, scope, search)
+	for index := range exchanged {
+		leaders[unresolved[index]] = slices.Clip(exchanged[index].ListTotals(&search.Ranking))
+	}
+	return leaders, err
+}

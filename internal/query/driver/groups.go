@@ -1,0 +1,206 @@
+package driver
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/operation"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// computeRows returns rows, and the steps that turn them into the query's result.
+func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []plan.Step, err error) {
+	query := e.request.Query
+	switch {
+	case query.Records != nil:
+		rows, err = e.selectRecords(ctx)
+	case len(query.GroupBy) == 0:
+		rows, err = e.computeOnlyRow(ctx)
+	case e.request.Method == MethodShuffle && !isRankedByOneKey(query):
+		return e.exchangeAllGroups(ctx)
+	default:
+		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many.
+		if rows, err = e.computeGroupRows(ctx); errcode.Get(err) == errcode.TooLarge {
+			return e.exchangeAllGroups(ctx)
+		}
+	}
+	return rows, query.Steps, err
+}
+
+// maxConcurrentSearches bounds the searches of one query that run side by side.
+const maxConcurrentSearches = 4
+
+func isMergeable(call plan.Aggregate) bool { return call.Function.IsMergeable() }
+
+func isHolistic(call plan.Aggregate) bool { return !isMergeable(call) }
+
+// listSearches returns the indexes of the aggregates that each search computes. The percentiles of one column share a search.
+func listSearches(aggregates []plan.Aggregate) (searches [][]int) {
+	for index, call := range aggregates {
+		search := slices.IndexFunc(searches, func(search []int) bool {
+			first := aggregates[search[0]]
+			return call.Function == plan.Percentile && first.Function == plan.Percentile && first.Column == call.Column
+		})
+		if search >= 0 {
+			searches[search] = append(searches[search], index)
+		} else if isHolistic(call) {
+			searches = append(searches, []int{index})
+		}
+	}
+	return searches
+}
+
+// computeOnlyRow returns the row of a query without GROUP BY. None of its searches depends on another's result.
+func (e *execution) computeOnlyRow(ctx context.Context) ([][]value.Value, error) {
+	query := e.request.Query
+	row := make([]value.Value, len(query.Aggregates))
+	searches, ctx := errgroup.WithContext(ctx)
+	searches.SetLimit(maxConcurrentSearches)
+	if mergeable := slices.DeleteFunc(slices.Clone(query.Aggregates), isHolistic); len(mergeable) > 0 {
+		searches.Go(func() error {
+			rows, err := e.computeMergeable(ctx, query.Filter, nil, mergeable)
+			if err == nil {
+				spreadMergeable(row, rows[0], query.Aggregates)
+			}
+			return err
+		})
+	}
+	for _, search := range listSearches(query.Aggregates) {
+		searches.Go(func() (err error) {
+			switch call := query.Aggregates[search[0]]; call.Function {
+			case plan.Mode:
+				row[search[0]], err = e.findMode(ctx, query.Filter, call)
+			case plan.Percentile:
+				err = e.findPercentiles(ctx, query.Filter, call.Column, row)
+			default:
+				err = e.countDistinct(ctx, &groupList{filter: query.Filter, rows: [][]value.Value{row}, keys: indexRows([][]value.Value{row}, 0)}, search[0])
+			}
+			return err
+		})
+	}
+	return [][]value.Value{row}, searches.Wait()
+}
+
+// spreadMergeable copies the results of the mergeable aggregates to their cells among those of all aggregates.
+func spreadMergeable(cells, results []value.Value, aggregates []plan.Aggregate) {
+	for index, call := range aggregates {
+		if isMergeable(call) {
+			cells[index], results = results[0], results[1:]
+		}
+	}
+}
+
+// computeMergeable returns the keys and the aggregates of each group, in one round through the tree.
+func (e *execution) computeMergeable(
+	ctx context.Context, filter *plan.Predicate, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
+) ([][]value.Value, error) {
+	scope := operation.Scope{Filter: filter, GroupBy: groupBy, Aggregates: aggregates}.WithDerived(e.request.Query.Derived)
+	// The number of groups is unknown, and is often in the thousands.
+	replyBytes := float64(len(groupBy) * narrowTreeBytes)
+	partials, err := e.reduce(ctx, e.whole, RoundStats{Method: "aggregate"}, operation.EncodeAggregate(&scope), replyBytes)
+	if err != nil {
+		return nil, err
+	}
+	table, err := operation.MergeAggregates(&scope, partials)
+	if err != nil {
+		return nil, err
+	}
+	return table.ListRows()
+}
+
+// groupList is the groups whose modes, percentiles and distinct counts are still to be found.
+type groupList struct {
+	// filter matches the records of the groups, and possibly those of others.
+	filter *plan.Predicate
+	rows   [][]value.Value
+	// keys numbers the groups as rows does.
+	keys *keyindex.Index
+}
+
+// indexRows numbers rows by their first keyCount cells, in which they differ.
+func indexRows(rows [][]value.Value, keyCount int) *keyindex.Index {
+	keys := new(keyindex.Index)
+	for _, row := range rows {
+		keys.Add(aggregate.NewGroupKey(row[:keyCount]))
+	}
+	return keys
+}
+
+// listGroups returns the groups for a search, given their counts in the cell at countIndex of rows.
+func listGroups(rows [][]value.Value, keys *keyindex.Index, countIndex int) []grouped.Group {
+	groups := make([]grouped.Group, len(rows))
+	for index, row := range rows {
+		groups[index] = grouped.Group{Key: keys.GetKey(index), Count: uint64(row[countIndex].Key.Int())}
+	}
+	return groups
+}
+
+func compareRows(a, b []value.Value) int { return slices.CompareFunc(a, b, value.Compare) }
+
+// computeGroupRows returns the keys and the aggregates of the groups on which the result depends.
+func (e *execution) computeGroupRows(ctx context.Context) ([][]value.Value, error) {
+	query := e.request.Query
+	if query.TopK == nil {
+		return e.computeAggregates(ctx, query.Filter, nil)
+	}
+	leaders, err := e.computeLeaderRows(ctx)
+	if err != nil || len(leaders) == 0 || len(query.Aggregates) == 1 {
+		return leaders, err
+	}
+	return e.computeAggregates(ctx, restrictToGroups(query.Filter, query.GroupBy, leaders), indexRows(leaders, len(query.GroupBy)))
+}
+
+// computeAggregates returns the group rows of the records that filter matches, or only of the selected groups if there are any.
+// The round that computes the mergeable aggregates also lists the groups, with the counts that the searches for the others need.
+func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicate, selected *keyindex.Index) ([][]value.Value, error) {
+	query, keyCount := e.request.Query, len(e.request.Query.GroupBy)
+	mergeable, searches := slices.DeleteFunc(slices.Clone(query.Aggregates), isHolistic), listSearches(query.Aggregates)
+	firstCountIndex := keyCount + len(mergeable)
+	for _, search := range searches {
+		if mergeable = append(mergeable, plan.Aggregate{Function: plan.Count}); query.Aggregates[search[0]].Function == plan.Percentile {
+			mergeable[len(mergeable)-1].Column = query.Aggregates[search[0]].Column
+		}
+	}
+	counted, err := e.computeMergeable(ctx, filter, query.GroupBy, mergeable)
+	if selected != nil {
+		counted = slices.DeleteFunc(counted, func(row []value.Value) bool {
+			_, found := selected.Find(aggregate.NewGroupKey(row[:keyCount]))
+			return !found
+		})
+	}
+	if err != nil || len(searches) == 0 || len(counted) == 0 {
+		return counted, err
+	}
+	slices.SortFunc(counted, compareRows)
+	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), keys: indexRows(counted, keyCount)}
+	for index, row := range counted {
+		list.rows[index] = append(row[:keyCount:keyCount], make([]value.Value, len(query.Aggregates))...)
+		spreadMergeable(list.rows[index][keyCount:], row[keyCount:], query.Aggregates)
+	}
+	running, ctx := errgroup.WithContext(ctx)
+	running.SetLimit(maxConcurrentSearches)
+	for index, search := range searches {
+		running.Go(func() error {
+			return e.searchGroups(ctx, list, listGroups(counted, list.keys, firstCountIndex+index), search)
+		})
+	}
+	return list.rows, running.Wait()
+}
+
+// searchGroups fills in the cells of the aggregates with the given indexes, in every row of list.
+func (e *execution) searchGroups(ctx context.Context, list *groupList, groups []grouped.Group, indexes []int) error {
+	switch e.request.Query.Aggregates[indexes[0]].Function {
+	case plan.Mode:
+		return e.findGroupModes(ctx, list, groups, indexes[0])
+	case plan.Percentile:
+		return e.findGroupPercentiles(ctx, list, groups, indexes)
+	}
+	return e.countDistinct(ctx, list, indexes[0])
+}

@@ -1,0 +1,102 @@
+package driver
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+var seedCount = flag.Int("seeds", 40, "number of random clusters on which grouped queries are compared with the reference")
+
+type queryGenerator struct{ *rand.Rand }
+
+func (g queryGenerator) choose(options ...string) string { return options[g.IntN(len(options))] }
+
+func (g queryGenerator) drawKeys(count int) []string {
+	keys := []string{"customer", "url", "object", "extreme", "size % 7", "date_bin('100 milliseconds', ts, '2000-01-01')"}
+	if g.IntN(2) == 0 { // Otherwise the cluster column and the key column of the segments come first.
+		g.Shuffle(len(keys), func(a, b int) { keys[a], keys[b] = keys[b], keys[a] })
+	}
+	return keys[:count]
+}
+
+func (g queryGenerator) drawAggregate() string {
+	column, direction := g.choose("url", "size", "latency", "extreme", "object", "customer"), g.choose("", " DESC")
+	return g.choose(
+		"count(*)", "sum(size)", "sum(latency)", "max("+column+")", "count(DISTINCT "+column+")",
+		"mode() WITHIN GROUP (ORDER BY "+column+direction+")", "mode() WITHIN GROUP (ORDER BY url)",
+		"percentile_disc("+g.choose("0", "0.5", "0.95", "1")+") WITHIN GROUP (ORDER BY "+column+direction+")",
+		"percentile_disc(ARRAY[0.1, 0.5, 0.99]) WITHIN GROUP (ORDER BY size)", "percentile_cont(0.5) WITHIN GROUP (ORDER BY size)",
+	)
+}
+
+func (g queryGenerator) drawQuery() string {
+	keys := g.drawKeys(1 + g.IntN(3))
+	from := " FROM t" + g.choose("", "", " WHERE size > 400", " WHERE customer < 'c3'", " WHERE size > 100000") + " GROUP BY " + strings.Join(keys, ", ")
+	selected := "SELECT " + keys[0] + " AS k, " + strings.Join(append(keys[1:len(keys):len(keys)], ""), ", ")
+	total, k := g.choose("count(*)", "count(*)", "sum(size)", "sum(extreme)", "sum(size - 500)"), g.choose("1", "3", "20")
+	order, extra := total+" DESC"+g.choose("", "", " NULLS LAST", ", min(size)"), g.choose("", "", ", "+g.drawAggregate())
+	switch g.IntN(6) {
+	case 0:
+		return selected + total + extra + from + " ORDER BY " + order + " LIMIT " + k
+	case 1:
+		return selected + total + extra + from + " HAVING " + total + " > " + g.choose("-5", "2", "30", "100000") + g.choose("", " ORDER BY "+order+" LIMIT 5")
+	case 2:
+		window := g.choose("row_number()", "rank()") + " OVER (PARTITION BY " + keys[g.IntN(len(keys))] + " ORDER BY " + order + ") AS r"
+		return "SELECT * FROM (" + selected + total + " AS n, " + window + extra + from + ") s WHERE r <= " + k
+	case 3:
+		outer := g.choose("percentile_disc(0.9) WITHIN GROUP (ORDER BY n)", "mode() WITHIN GROUP (ORDER BY n)", "count(DISTINCT n)", "max(n)")
+		inner := " count(*) FILTER (WHERE n > 1), " + outer + ", sum(n) FROM (" + selected + total + " AS n" + from + ") s"
+		return g.choose("SELECT"+inner, "SELECT k,"+inner+" GROUP BY 1", "SELECT n % 3,"+inner+" GROUP BY 1")
+	case 4:
+		return "SELECT " + g.drawAggregate() + ", count(DISTINCT url) FROM t"
+	}
+	return selected + g.drawAggregate() + ", " + g.drawAggregate() + from
+}
+
+// drawConfig returns routes and limits that make little data take every path, and hashes that collide.
+func drawConfig(random *rand.Rand) Config {
+	return Config{
+		Hasher: keyhash.Hasher{DroppedBits: []uint8{0, 0, 30, 36}[random.IntN(4)]}, Parallelism: 1 + random.IntN(3),
+		RouteCosts: RouteCosts{MaxTreeBytes: 1 << random.IntN(20), MessageBytes: 1 << random.IntN(8), MaxNodeBytes: 2048 << random.IntN(10)},
+	}
+}
+
+func TestGroupedQueriesEqualTheReference(t *testing.T) {
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			batches, dataSeed := make([][]*batch.Batch, []int{1, 2, 5, 11}[random.IntN(4)]), random.Uint64()
+			for worker := range batches {
+				// Workers with the same seed have the same keys, and thus ties.
+				batches[worker] = segmenttest.GenerateBatches(rand.New(rand.NewPCG(dataSeed, random.Uint64N(3))), random.IntN(1+12000/len(batches)>>random.IntN(4)))
+			}
+			cluster := newTestCluster(t, random, drawConfig(random), batches)
+			for range 12 {
+				text, method := queryGenerator{random}.drawQuery(), []Method{"", "", MethodShuffle}[random.IntN(3)]
+				query := bindQuery(t, text)
+				expected, expectedErr := plantest.Evaluate(query, cluster.records)
+				reply, err := cluster.runQuery(t, query, method)
+				if expectedErr != nil {
+					require.Error(t, err, text)
+					continue
+				}
+				require.NoError(t, err, text)
+				assert.True(t, slices.EqualFunc(expected, reply.Rows, slices.Equal[[]value.Value]), "method %q returned %d rows, expected %d: %s", method, len(reply.Rows), len(expected), text)
+			}
+		})
+	}
+}

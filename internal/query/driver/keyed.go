@@ -1,0 +1,182 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/rowcodec"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/operation"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/topk"
+)
+
+// keyedCluster routes the rounds of a keyed exchange.
+type keyedCluster struct {
+	*execution
+	scope operation.Scope
+}
+
+// RunRound implements keyed.Cluster.
+func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, nodeBytes float64) ([][]byte, error) {
+	stats, taskCount := RoundStats{Method: "keyed exchange"}, c.whole.taskCount
+	allBytes := nodeBytes * float64(c.whole.recordCount) / float64(c.whole.largestTask)
+	volume := roundVolume{Volume: topk.Volume{TaskBytes: allBytes, MergedBytes: allBytes}, maxColumnCount: c.directory.GetWidth()}
+	chosen := c.service.config.RouteCosts.chooseRoute(volume, taskCount, c.directory.GetWidth())
+	// Small columns also keep a merge within the processor's cache, and let the cores of one node share a slice.
+	const columnBytes, maxColumnCount = 1 << 20, 64
+	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount)); minCount > 1 {
+		chosen.columnCount, chosen.verifierCount = max(chosen.columnCount, minCount), max(chosen.verifierCount, 1)
+	}
+	if chosen.columnCount == 0 {
+		return c.reduce(ctx, c.whole, stats, operation.EncodeKeyed(&c.scope, &request), chosen.messageBytes)
+	}
+	request.Slice.ColumnCount = chosen.columnCount
+	operations := make([][]byte, chosen.columnCount)
+	for request.Column = range operations {
+		operations[request.Column] = operation.EncodeKeyed(&c.scope, &request)
+	}
+	return c.exchange(ctx, c.whole, stats, operations, chosen.verifierCount)
+}
+
+// exchangeGroups runs a keyed exchange of the records that filter matches.
+func (e *execution) exchangeGroups(ctx context.Context, filter *plan.Predicate, exchange keyed.Exchange, consume func([]byte) error) error {
+	const stateBytes = 4
+	table := &exchange.Table
+	entryBytes := e.estimateTupleBytes(table.GroupBy) + float64(stateBytes*len(table.Aggregates))
+	exchange.MaxNodeBytes, exchange.WorstNodeBytes = e.getNodeBytes(ctx), float64(e.whole.largestTask)*entryBytes
+	scope := operation.Scope{Filter: filter, GroupBy: table.GroupBy, Aggregates: table.Aggregates, HashKeys: table.HashKeys}
+	return exchange.Run(ctx, &keyedCluster{e, scope.WithDerived(e.request.Query.Derived)}, consume)
+}
+
+// exchangeRows is exchangeGroups for a reduction that gives rows.
+func (e *execution) exchangeRows(ctx context.Context, filter *plan.Predicate, exchange keyed.Exchange, consume func([][]value.Value) error) error {
+	return e.exchangeGroups(ctx, filter, exchange, func(output []byte) error {
+		var rows rowcodec.Rows
+		if err := rows.UnmarshalBinary(output); err != nil {
+			return err
+		}
+		return consume(rows)
+	})
+}
+
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// newGroupExchange returns the exchange in which each verifier applies split.Partial to complete group rows of query.
+func newGroupExchange(query *plan.Query, split plan.Split) keyed.Exchange {
+	exchange := keyed.Exchange{Table: keyed.Table{GroupBy: query.GroupBy, Aggregates: query.Aggregates}, Reduction: keyed.Reduction{Steps: split.Partial}}
+	if topK := query.TopK; slices.ContainsFunc(query.Aggregates, isHolistic) {
+		exchange.Reduction.Fold = &keyed.Fold{KeyCount: len(query.GroupBy), Aggregates: query.Aggregates}
+		exchange.Table = exchange.Reduction.Fold.NewTable(query.GroupBy)
+	} else if topK != nil {
+		exchange.Reduction.Selection = &keyed.Selection{Ranking: newRanking(topK), PartitionKeys: topK.PartitionKeys, Aggregate: topK.Aggregate}
+	}
+	exchange.Table.HashKeys = split.KeyIndexes
+	return exchange
+}
+
+// exchangeAllGroups is computeRows for any number of groups. The driver receives only what the verifiers cannot reduce.
+func (e *execution) exchangeAllGroups(ctx context.Context) (rows [][]value.Value, _ []plan.Step, err error) {
+	query, allowance := e.request.Query, memory.NewAllowance(ctx)
+	split := query.SplitSteps()
+	exchange := newGroupExchange(query, split)
+	if grouping := split.Final[0].Group; keyed.CanMergeOuter(grouping) {
+		outer := keyed.NewOuterResult(grouping)
+		exchange.Reduction.Outer = grouping
+		err = e.exchangeGroups(ctx, query.Filter, exchange, func(output []byte) error {
+			return errors.Join(outer.AddOutput(output), allowance.Cover(outer.CountBytes()))
+		})
+		if err == nil {
+			rows, err = outer.ListRows()
+		}
+		return rows, split.Final[1:], err
+	}
+	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
+	byteCount := int64(0)
+	err = e.exchangeRows(ctx, query.Filter, exchange, func(more [][]value.Value) error {
+		if rows, byteCount = append(rows, more...), byteCount+EstimateResultBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
+			return aggregate.NewTooManyGroupsError()
+		}
+		return allowance.Cover(byteCount)
+	})
+	return rows, split.Final, err
+}
+
+// countDistinct fills in the distinct count that is the aggregate with the given index. Each value
+// of a group goes to one verifier, so the verifiers' counts add up, however large the group is.
+func (e *execution) countDistinct(ctx context.Context, list *groupList, index int) error {
+	query, keyCount := e.request.Query, len(e.request.Query.GroupBy)
+	fold := &keyed.Fold{KeyCount: keyCount, Aggregates: query.Aggregates[index : index+1]}
+	exchange := keyed.Exchange{Table: fold.NewTable(query.GroupBy), Reduction: keyed.Reduction{Fold: fold}}
+	exchange.Table.HashKeys = listIndexes(keyCount + 1)
+	counts := make([]int64, len(list.rows))
+	err := e.exchangeRows(ctx, list.filter, exchange, func(rows [][]value.Value) error {
+		for _, row := range rows {
+			if group, found := list.keys.Find(aggregate.NewGroupKey(row[:keyCount])); found {
+				counts[group] += row[keyCount].Key.Int()
+			}
+		}
+		return nil
+	})
+	for group, count := range counts {
+		list.rows[group][keyCount+index] = value.NewInt(count)
+	}
+	return err
+}
+
+// exchangeLeaders finds the leaders of each of search.Groups without pruning: every key goes to the verifier of its hash.
+func (e *execution) exchangeLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([]keyed.Leaders, error) {
+	keyCount, groupRows := len(scope.GroupBy), make([][]value.Value, len(search.Groups))
+	for index, group := range search.Groups {
+		groupRows[index] = group.Key.AppendCells(nil)
+	}
+	filter, total := restrictToGroups(scope.Filter, scope.GroupBy, groupRows), plan.Aggregate{Function: plan.Count}
+	if search.SkipsNullKey {
+		filter = intersect(filter, matchNotNull(scope.RankedKeys[0].Column))
+	}
+	if search.IsWeighted {
+		total = plan.Aggregate{Function: plan.Sum, Column: scope.Weight}
+	}
+	groupBy := slices.Concat(scope.GroupBy, scope.RankedKeys)
+	exchange := keyed.Exchange{
+		Table:     keyed.Table{GroupBy: groupBy, Aggregates: []plan.Aggregate{total}, HashKeys: listIndexes(len(groupBy))},
+		Reduction: keyed.Reduction{Selection: &keyed.Selection{Ranking: search.Ranking, PartitionKeys: listIndexes(keyCount)}},
+	}
+	groups, leaders := indexRows(groupRows, keyCount), make([]keyed.Leaders, len(groupRows))
+	allowance, byteCount := memory.NewAllowance(ctx), int64(0)
+	return leaders, e.exchangeRows(ctx, filter, exchange, func(rows [][]value.Value) error {
+		for _, row := range rows {
+			if group, found := groups.Find(aggregate.NewGroupKey(row[:keyCount])); found {
+				leaders[group].Add(&search.Ranking, newTotal(row[keyCount:], search.IsWeighted))
+			}
+		}
+		if search.Ranking.K > 0 && !search.Ranking.KeepsTies { // Only K leaders are kept of each group.
+			return nil
+		}
+		byteCount += EstimateResultBytes(rows)
+		return allowance.Cover(byteCount)
+	})
+}
+
+// newTotal converts keys that are followed by their count or sum.
+func newTotal(cells []value.Value, isSum bool) keyed.Total {
+	last := cells[len(cells)-1]
+	total := keyed.Total{Key: aggregate.NewGroupKey(cells[:len(cells)-1]), IsValid: last.Valid}
+	if !isSum {
+		total.Sum = value.NewInt128(last.Key.Int())
+	} else if last.Valid {
+		total.Sum = last.Key.Int128()
+	}
+	return total
+}

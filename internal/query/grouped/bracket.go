@@ -1,0 +1,204 @@
+package grouped
+
+import (
+	"cmp"
+	"math"
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/quickselect"
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// bracketProbe asks for the exact counts around a bracket, and for one in stride of the values inside it.
+//
+// A section is the bracketCounts and the samples. A finalized section is the
+// counts and, for each of ranks that lies inside the bracket, a bracketOutcome.
+type bracketProbe[V cmp.Ordered] struct {
+	bracket[V]
+	stride uint64
+	// ranks count from 1, among all the group's values.
+	ranks []uint64
+}
+
+func (p *bracketProbe[V]) write(writer *wire.Writer, values codec[V]) {
+	p.bracket.write(writer, values)
+	writer.PutUint(p.stride)
+	wire.PutList(writer, p.ranks)
+}
+
+func (p *bracketProbe[V]) read(reader *wire.Reader, values codec[V]) {
+	p.bracket, p.stride, p.ranks = readBracket(reader, values), max(reader.ReadUint(), 1), p.ranks[:0]
+	for range reader.ReadCount() {
+		p.ranks = append(p.ranks, reader.ReadUint())
+	}
+}
+
+// bracketCounts are exact numbers of values, in ascending order of the values.
+type bracketCounts struct {
+	below, atLow, inside, atHigh uint64
+}
+
+// write leaves out the counts at the bounds where they are zero, as they are in most tasks.
+func (c bracketCounts) write(writer *wire.Writer) {
+	writer.PutUint(c.below)
+	if writer.PutUint(c.inside<<1 | min(c.atLow+c.atHigh, 1)); c.atLow+c.atHigh > 0 {
+		writer.PutUint(c.atLow)
+		writer.PutUint(c.atHigh)
+	}
+}
+
+func (c *bracketCounts) addEncoded(reader *wire.Reader) {
+	c.below += reader.ReadUint()
+	header := reader.ReadUint()
+	if c.inside += header >> 1; header&1 != 0 {
+		c.atLow, c.atHigh = c.atLow+reader.ReadUint(), c.atHigh+reader.ReadUint()
+	}
+}
+
+// findInsideRank returns rank as a rank among the values inside the bracket, if it is one.
+func (c bracketCounts) findInsideRank(rank uint64) (insideRank uint64, isInside bool) {
+	insideRank = rank - c.below - c.atLow
+	return insideRank, rank > c.below+c.atLow && insideRank <= c.inside
+}
+
+// bracketOutcome is the answer, as guess.low, or else a narrower bracket that probably holds it.
+type bracketOutcome[V cmp.Ordered] struct {
+	isAnswer bool
+	guess    bracket[V]
+	// guessCount estimates the number of values in guess.
+	guessCount uint64
+}
+
+func (o *bracketOutcome[V]) write(writer *wire.Writer, values codec[V]) {
+	writer.PutBool(o.isAnswer)
+	o.guess.write(writer, values)
+	writer.PutUint(o.guessCount)
+}
+
+func readBracketOutcome[V cmp.Ordered](reader *wire.Reader, values codec[V]) bracketOutcome[V] {
+	return bracketOutcome[V]{isAnswer: reader.ReadBool(), guess: readBracket(reader, values), guessCount: reader.ReadUint()}
+}
+
+type bracketHandler[V cmp.Ordered] struct {
+	codec  codec[V]
+	margin float64
+	part   Part
+
+	probe   bracketProbe[V]
+	inside  []uint32
+	samples []V
+}
+
+func (h *bracketHandler[V]) preparePart(part Part, _ []probe) { h.part = part }
+
+func (h *bracketHandler[V]) reportSection(output *wire.Writer, group []byte, body *wire.Reader, seed uint64) {
+	h.probe.read(body, h.codec)
+	counts, inside := h.countCodes(group)
+	if counts == (bracketCounts{}) {
+		return
+	}
+	counts.write(output)
+	// A random code of each stretch avoids the bias that a fixed offset has on periodic data.
+	for start := uint64(0); start < counts.inside; start += h.probe.stride {
+		offset, _ := bits.Mul64(keyhash.Mix(int64(keyhash.Mix(int64(seed))+start)), h.probe.stride)
+		if start+offset < counts.inside {
+			h.codec.putCode(output, h.part, inside[start+offset], h.probe.low)
+		}
+	}
+}
+
+// countCodes returns the part's counts for the probe, and the codes inside its bracket.
+func (h *bracketHandler[V]) countCodes(group []byte) (counts bracketCounts, inside []uint32) {
+	start, end := 0, int(h.part.GetNullCode())
+	var hasLowCode, hasHighCode bool
+	if h.probe.hasLow {
+		start, hasLowCode = h.codec.findCode(h.part, h.probe.low)
+	}
+	if h.probe.hasHigh {
+		if end, hasHighCode = h.codec.findCode(h.part, h.probe.high); hasHighCode {
+			end++
+		}
+	}
+	// An empty range of codes is read as one code, which is then ignored.
+	codes, belowCount := h.part.ReadCodes(group, bitpack.Range{Min: uint32(start), Max: uint32(max(end-1, start))})
+	if counts.below = uint64(belowCount); start >= end {
+		return counts, nil
+	}
+	if inside = codes; hasLowCode || hasHighCode {
+		h.inside = h.inside[:0]
+		for _, code := range codes {
+			switch {
+			case int(code) == start && hasLowCode:
+				counts.atLow++
+			case int(code) == end-1 && hasHighCode:
+				counts.atHigh++
+			default:
+				h.inside = append(h.inside, code)
+			}
+		}
+		inside = h.inside
+	}
+	counts.inside = uint64(len(inside))
+	return counts, inside
+}
+
+func addCounts(sections []wire.Reader) (counts bracketCounts) {
+	for index := range sections {
+		counts.addEncoded(&sections[index])
+	}
+	return counts
+}
+
+// mergeSections concatenates the samples without decoding them, since all have the same stride and base.
+func (*bracketHandler[V]) mergeSections(output *wire.Writer, _ *wire.Reader, sections []wire.Reader) {
+	addCounts(sections).write(output)
+	for index := range sections {
+		output.Buffer = append(output.Buffer, sections[index].ReadRest()...)
+	}
+}
+
+func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
+	h.probe.read(body, h.codec)
+	counts := addCounts(sections)
+	h.samples = h.samples[:0]
+	for index := range sections {
+		for sections[index].HasMore() {
+			h.samples = append(h.samples, h.codec.readValue(&sections[index], h.probe.low))
+		}
+	}
+	counts.write(output)
+	for _, rank := range h.probe.ranks {
+		if insideRank, isInside := counts.findInsideRank(rank); isInside {
+			outcome := h.computeOutcome(insideRank, counts.inside)
+			outcome.write(output, h.codec)
+		}
+	}
+}
+
+// computeOutcome moves at least one bound of the bracket to a sample, if there is one, so that every round excludes a value.
+func (h *bracketHandler[V]) computeOutcome(rank, valueCount uint64) bracketOutcome[V] {
+	if uint64(len(h.samples)) == valueCount { // No value is sampled twice, so these are all.
+		return bracketOutcome[V]{isAnswer: true, guess: bracket[V]{low: quickselect.Select(h.samples, int(rank-1)), hasLow: true}}
+	}
+	outcome := bracketOutcome[V]{guess: h.probe.bracket, guessCount: valueCount}
+	if len(h.samples) == 0 {
+		return outcome
+	}
+	sampleCount, fraction := float64(len(h.samples)), float64(rank)/float64(valueCount+1)
+	// The second term covers the skew of the binomial distribution near either end.
+	margin := h.margin*math.Sqrt(sampleCount*fraction*(1-fraction)) + h.margin*h.margin/6
+	low, high := int(math.Floor(fraction*sampleCount-margin)), int(math.Ceil(fraction*sampleCount+margin))
+	if low < 0 && high >= len(h.samples) {
+		low = int(fraction * sampleCount)
+	}
+	if low >= 0 {
+		outcome.guess.low, outcome.guess.hasLow = quickselect.Select(h.samples, low), true
+	}
+	if high < len(h.samples) {
+		outcome.guess.high, outcome.guess.hasHigh = quickselect.Select(h.samples, high), true
+	}
+	outcome.guessCount = uint64(float64(valueCount) * float64(min(high, len(h.samples))-max(low, -1)) / (sampleCount + 1))
+	return outcome
+}

@@ -1,0 +1,51 @@
+// Package grouped finds percentiles and leading keys for all groups of a GROUP BY in shared rounds.
+//
+// A request has one probe per group: a bracket of values, a bound on totals, or candidate keys. A report has
+// one section per probe. Sections merge on the way to the probe's verifier, which reduces them to a few
+// numbers for the driver. So no node holds more than its share of the groups. The package performs no I/O.
+package grouped
+
+import (
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+)
+
+// Source is the matching records of one task, in disjoint parts.
+type Source interface {
+	CountParts() int
+	// ScanParts calls visit once for each part, possibly concurrently. A Part is valid only during its call.
+	ScanParts(visit func(index int, part Part) error) error
+}
+
+// Part is some records by group. A code stands for a value of the searched column, or for a tuple of the
+// ranked keys. The codes of a single column ascend with its values. A returned slice is valid until the next call.
+type Part interface {
+	// ReadCodes returns those codes of a group's records that lie in bounds, and the number of those below bounds.
+	ReadCodes(group aggregate.GroupKey, bounds bitpack.Range) (codes []uint32, belowCount int)
+	// GetNullCode returns the code of NULL, which is above all others, if there is a single column.
+	GetNullCode() uint32
+	// FindNumber and FindText return the number of codes with smaller values.
+	FindNumber(number int64) (code int, found bool)
+	FindText(text string) (code int, found bool)
+	GetNumber(code uint32) int64
+	ReadText(code uint32) []byte
+
+	// ReadRuns returns the codes of a group's records such that equal codes are adjacent, and their weights if there are any.
+	ReadRuns(group aggregate.GroupKey) (codes, weightCodes []uint32)
+	// SumWeights returns the sum of the weights that are not NULL.
+	SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool)
+	// AppendKey appends the cells that code stands for.
+	AppendKey(key aggregate.GroupKey, code uint32) aggregate.GroupKey
+	// HashCode returns a hash of those cells that is the same in every part.
+	HashCode(code uint32) uint64
+	// MatchHashes returns a test that passes at least the codes with any of hashes. It is valid until the visit ends.
+	MatchHashes(hashes []uint64) func(code uint32) bool
+}
+
+// Group is one group of a search. A search names groups by their indexes in its list.
+type Group struct {
+	Key aggregate.GroupKey
+	// Count is the exact number of the group's non-NULL values, or for leaders that of its records.
+	Count uint64
+}

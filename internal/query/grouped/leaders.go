@@ -1,0 +1,155 @@
+package grouped
+
+import (
+	"context"
+	"math"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+)
+
+// LeaderQuery describes a ranking of keys within each group.
+type LeaderQuery struct {
+	Ranking keyed.Ranking
+	// SkipsNullKey applies to a single column, as a mode has.
+	SkipsNullKey bool
+	// IsWeighted states that the totals are sums. HashBytes is the width of Part.HashCode.
+	IsWeighted bool
+	HashBytes  int
+	Groups     []Group
+	Sizes
+}
+
+// stage is the next question about a group. A group only moves to later stages.
+type stage uint8
+
+const (
+	// stageHeavy lists each part's heaviest keys, which estimates the smallest leader's total.
+	stageHeavy stage = iota
+	// stageThreshold lists enough keys that the residual stays well below that estimate.
+	stageThreshold
+	// stageAllHashes lists every key's hash.
+	stageAllHashes
+	// stageCandidates computes the exact totals of the keys that the bounds have not excluded.
+	stageCandidates
+	// stageAllKeys sends the group whole.
+	stageAllKeys
+	stageDone
+	stageUnresolved
+)
+
+type groupState struct {
+	stage stage
+	boundOutcome
+}
+
+type leaderSearch struct {
+	LeaderQuery
+	cluster Cluster
+	states  []groupState
+	leaders [][]keyed.Total
+}
+
+// FindLeaders returns the leaders of each group, best first, in at most five rounds if they fit in memory.
+// It also returns the groups that bounds cannot prune and that are too large for one verifier. Those need a keyed exchange.
+func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leaders [][]keyed.Total, unresolved []int, err error) {
+	s := &leaderSearch{LeaderQuery: query, cluster: cluster, states: make([]groupState, len(query.Groups))}
+	s.leaders = make([][]keyed.Total, len(query.Groups))
+	for group := range s.states {
+		s.startGroup(group)
+	}
+	// The groups that are ready for verification wait for the others, so that all share its round.
+	for err == nil {
+		if groups := s.listGroups(stageHeavy, stageAllHashes); len(groups) > 0 {
+			err = s.boundGroups(ctx, groups)
+		} else if groups := s.listGroups(stageCandidates, stageAllKeys); len(groups) > 0 {
+			err = s.verifyGroups(ctx, groups)
+		} else {
+			break
+		}
+	}
+	return s.leaders, s.listGroups(stageUnresolved, stageUnresolved), err
+}
+
+func (s *leaderSearch) listGroups(first, last stage) (groups []int) {
+	for group := range s.states {
+		if current := s.states[group].stage; first <= current && current <= last {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func (s *leaderSearch) newRequest(kind Kind) Request {
+	return Request{Kind: kind, Ranking: s.Ranking, SkipsNullKey: s.SkipsNullKey, HashBytes: s.HashBytes}
+}
+
+func (s *leaderSearch) startGroup(group int) {
+	state, count := &s.states[group], s.Groups[group].Count
+	if s.Ranking.MinTotal != nil {
+		state.minTotal = s.Ranking.MinTotal.Clamp()
+	}
+	switch {
+	case count == 0 || !s.IsWeighted && count < state.minTotal:
+		state.stage = stageDone
+	case count <= uint64(countHeavyEntries(s.Ranking.K)):
+		state.stage = stageAllKeys
+	case s.Ranking.K == 0:
+		state.stage = stageThreshold
+	}
+}
+
+// sendWhole gives up pruning a group.
+func (s *leaderSearch) sendWhole(group int) {
+	if s.states[group].stage = stageAllKeys; float64(s.Groups[group].Count)*s.KeyBytes > s.MaxGroupBytes {
+		s.states[group].stage = stageUnresolved
+	}
+}
+
+func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
+	probes := make([]probe, len(groups))
+	for index, group := range groups {
+		state, recordCount := &s.states[group], float64(s.Groups[group].Count)
+		var body wire.Writer
+		keyCount := recordCount
+		if body.PutBool(state.stage == stageAllKeys); state.stage == stageCandidates {
+			body.Buffer, keyCount = append(body.Buffer, state.candidates...), float64(len(state.candidates)/s.HashBytes)
+		}
+		probes[index] = probe{
+			group: s.Groups[group].Key, body: body.Buffer,
+			taskBytes: sectionBytes + s.KeyBytes*min(recordCount, keyCount*float64(s.TaskCount)), mergedBytes: sectionBytes + s.KeyBytes*keyCount,
+		}
+	}
+	request := s.newRequest(kindVerify)
+	sections, err := runProbes(ctx, s.cluster, s.MaxRoundBytes, "grouped verify", request, probes)
+	handler := &verifyHandler{Request: &request}
+	for index := 0; index < len(sections) && err == nil; index++ {
+		var leaders []keyed.Total
+		group := groups[index]
+		if leaders, err = handler.decodeLeaders(sections[index]); s.states[group].stage == stageAllKeys || s.areProven(leaders, s.states[group].otherBound) {
+			s.leaders[group], s.states[group].stage = leaders, stageDone
+		} else {
+			s.sendWhole(group)
+		}
+	}
+	return err
+}
+
+// areProven reports whether the leaders among the candidates are those of their group, given a bound on all other keys.
+// It compares only exact totals with that bound, so an estimate that a collision has inflated costs a round, never the answer.
+func (s *leaderSearch) areProven(leaders []keyed.Total, otherBound uint64) bool {
+	switch k := s.Ranking.K; {
+	case otherBound == 0:
+		return true
+	case otherBound == math.MaxUint64:
+		return false
+	case s.Ranking.MinTotal != nil && s.Ranking.MinTotal.Clamp() > otherBound:
+		return true
+	case k == 0 || len(leaders) < k:
+		return false
+	case !leaders[k-1].IsValid:
+		return s.Ranking.NullSumsFirst
+	default:
+		return leaders[k-1].Sum.Clamp() > otherBound
+	}
+}

@@ -1,0 +1,212 @@
+package grouped
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// A report is a flag that states whether verifiers have finalized it, followed by sections:
+//
+//	isFinal | (difference from the previous section's probe index | length | section)*
+//
+// Until then the indexes ascend, and a probe whose group has no record in the report's tasks has no section.
+type reportWriter struct {
+	wire.Writer
+	previousIndex int
+}
+
+func newReportWriter(isFinal bool) *reportWriter {
+	writer := new(reportWriter)
+	writer.PutBool(isFinal)
+	return writer
+}
+
+func (w *reportWriter) putSection(index int, section []byte) {
+	if len(section) > 0 {
+		w.PutInt(int64(index - w.previousIndex))
+		w.PutBytes(section)
+		w.previousIndex = index
+	}
+}
+
+// reportReader is positioned at one section, which is nil after the last.
+type reportReader struct {
+	wire.Reader
+	isFinal bool
+	index   int
+	section []byte
+}
+
+func newReportReader(encoded []byte) reportReader {
+	reader := reportReader{Reader: *wire.NewReader(encoded)}
+	reader.isFinal = reader.ReadBool()
+	reader.advance()
+	return reader
+}
+
+func (r *reportReader) advance() {
+	if r.section = nil; r.HasMore() {
+		r.index += int(r.ReadInt())
+		r.section = r.ReadBytes()
+	}
+}
+
+// sectionHandler implements one Kind. It is not safe for concurrent use. Its methods
+// append one section to output, and fail a reader that is malformed.
+type sectionHandler interface {
+	// preparePart precedes the calls of reportSection for a part.
+	preparePart(part Part, probes []probe)
+	// reportSection appends nothing if the part has no record of the group.
+	reportSection(output *wire.Writer, group []byte, body *wire.Reader, seed uint64)
+	mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
+	finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
+}
+
+// Operator produces and merges the reports that answer one Request.
+type Operator struct{ Request }
+
+func (o *Operator) newHandler() (sectionHandler, error) {
+	switch o.Kind {
+	case kindNumberBracket:
+		return &bracketHandler[int64]{codec: numberCodec{}, margin: o.Margin}, nil
+	case kindTextBracket:
+		return &bracketHandler[string]{codec: textCodec{}, margin: o.Margin}, nil
+	case kindBound:
+		return &boundHandler{Request: &o.Request}, nil
+	case kindVerify:
+		return &verifyHandler{Request: &o.Request}, nil
+	}
+	return nil, fmt.Errorf("grouped request has unknown kind %d", o.Kind)
+}
+
+// Report answers the request for one task. taskSeed decorrelates the tasks' samples.
+func (o *Operator) Report(ctx context.Context, source Source, taskSeed uint64) ([]byte, error) {
+	probes, err := decodeProbes(o.Probes)
+	if err != nil {
+		return nil, err
+	}
+	reports := make([][]byte, source.CountParts())
+	err = source.ScanParts(func(index int, part Part) (err error) {
+		reports[index], err = o.reportPart(ctx, part, probes, o.Seed^taskSeed+uint64(index)<<32)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return o.Merge(reports)
+}
+
+func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, seed uint64) ([]byte, error) {
+	handler, err := o.newHandler()
+	if err != nil {
+		return nil, err
+	}
+	handler.preparePart(part, probes)
+	report, section, body := newReportWriter(false), new(wire.Writer), new(wire.Reader)
+	for index := 0; index < len(probes) && err == nil; index++ {
+		section.Buffer, *body = section.Buffer[:0], *wire.NewReader(probes[index].body)
+		handler.reportSection(section, probes[index].group, body, seed+uint64(o.FirstIndex+index))
+		report.putSection(o.FirstIndex+index, section.Buffer)
+		const probesPerYield = 16
+		if err = body.Finish(); err == nil && index%probesPerYield == 0 {
+			err = cpu.Yield(ctx)
+		}
+	}
+	return report.Buffer, err
+}
+
+// Merge combines the reports of disjoint sets of tasks.
+func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
+	pieces, err := o.Split(reports, 1)
+	if err != nil {
+		return nil, err
+	}
+	return pieces[0], nil
+}
+
+// Split merges reports into count pieces. Each piece has every count-th probe.
+func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
+	if len(reports) == 1 && count == 1 {
+		return reports, nil
+	}
+	return o.combineReports(reports, count, false)
+}
+
+// Finalize reduces the pieces that one verifier received, or concatenates the results of several verifiers.
+func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
+	if !slices.ContainsFunc(reports, func(report []byte) bool { return newReportReader(report).isFinal }) {
+		pieces, err := o.combineReports(reports, 1, true)
+		if err != nil {
+			return nil, err
+		}
+		return pieces[0], nil
+	}
+	all := newReportWriter(true)
+	for _, report := range reports {
+		reader := newReportReader(report)
+		for ; reader.section != nil; reader.advance() {
+			all.putSection(reader.index, reader.section)
+		}
+		if reader.Finish() != nil || !reader.isFinal {
+			return nil, wire.ErrMalformed
+		}
+	}
+	return all.Buffer, nil
+}
+
+func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool) ([][]byte, error) {
+	probes, err := decodeProbes(o.Probes)
+	if err != nil {
+		return nil, err
+	}
+	handler, err := o.newHandler()
+	if err != nil {
+		return nil, err
+	}
+	combine, readers, writers := handler.mergeSections, make([]reportReader, len(reports)), make([]*reportWriter, pieceCount)
+	if isFinal {
+		combine = handler.finalizeSections
+	}
+	for index, report := range reports {
+		readers[index] = newReportReader(report)
+	}
+	for piece := range writers {
+		writers[piece] = newReportWriter(isFinal)
+	}
+	var sections []wire.Reader
+	combined, body := new(wire.Writer), new(wire.Reader)
+	for offset := range probes {
+		if sections = appendSections(sections[:0], readers, o.FirstIndex+offset); len(sections) == 0 {
+			continue
+		}
+		combined.Buffer, *body = combined.Buffer[:0], *wire.NewReader(probes[offset].body)
+		combine(combined, body, sections)
+		if slices.ContainsFunc(sections, func(section wire.Reader) bool { return section.Finish() != nil }) {
+			return nil, fmt.Errorf("section for probe %d: %w", o.FirstIndex+offset, wire.ErrMalformed)
+		}
+		writers[offset%pieceCount].putSection(o.FirstIndex+offset, combined.Buffer)
+	}
+	if slices.ContainsFunc(readers, func(reader reportReader) bool { return reader.section != nil || reader.Finish() != nil }) {
+		return nil, fmt.Errorf("report for %d probes: %w", len(probes), wire.ErrMalformed)
+	}
+	pieces := make([][]byte, pieceCount)
+	for piece, writer := range writers {
+		pieces[piece] = writer.Buffer
+	}
+	return pieces, nil
+}
+
+// appendSections takes the section for one probe from each reader that has it.
+func appendSections(sections []wire.Reader, readers []reportReader, probeIndex int) []wire.Reader {
+	for index := range readers {
+		if reader := &readers[index]; reader.section != nil && reader.index == probeIndex {
+			sections = append(sections, *wire.NewReader(reader.section))
+			reader.advance()
+		}
+	}
+	return sections
+}

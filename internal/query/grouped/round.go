@@ -1,0 +1,100 @@
+package grouped
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// Cluster runs the rounds of a search.
+type Cluster interface {
+	// RunRound divides round into requests, and returns either the finalized result of
+	// each, or reports for a single request that together cover every task exactly once.
+	RunRound(ctx context.Context, round *Round) ([][]byte, error)
+}
+
+// Sizes describes the data and the cluster. It affects the rounds of a search, never its answer.
+type Sizes struct {
+	// TaskCount is at least 1.
+	TaskCount int
+	// KeyBytes estimates the size of a value or a ranked key.
+	KeyBytes float64
+	// MaxGroupBytes limits the sections of one probe, which meet on one verifier, and MaxRoundBytes those of all probes.
+	MaxGroupBytes, MaxRoundBytes float64
+}
+
+// Round is a list of probes, with its description for the user.
+type Round struct {
+	Method string
+	// TaskBytes estimates the size of all tasks' reports together, and MergedBytes that of their merge.
+	TaskBytes, MergedBytes float64
+	// ProbeBytes is about the size of the requests.
+	ProbeBytes int
+
+	shared Request
+	probes []probe
+}
+
+// CountProbes returns the number of probes.
+func (r *Round) CountProbes() int { return len(r.probes) }
+
+// Divide returns up to count requests with about equal volumes. Each has consecutive
+// probes, because groups with adjacent keys are adjacent in a segment too.
+func (r *Round) Divide(count int) (requests []Request) {
+	start, dividedBytes := 0, 0.0
+	for index := range r.probes {
+		dividedBytes += r.probes[index].taskBytes
+		isFull := len(requests) < count-1 && dividedBytes >= r.TaskBytes*float64(len(requests)+1)/float64(count)
+		if end := index + 1; isFull || end == len(r.probes) {
+			request := r.shared
+			request.FirstIndex, request.Probes = start, encodeProbes(r.probes[start:end])
+			requests, start = append(requests, request), end
+		}
+	}
+	return requests
+}
+
+// runProbes returns the finalized section for each probe. It takes more than one round only if they exceed the nodes' memory.
+func runProbes(ctx context.Context, cluster Cluster, maxBytes float64, method string, shared Request, probes []probe) (sections [][]byte, _ error) {
+	const maxFailureCount, divisor = 3, 4
+	for failureCount := 0; len(probes) > 0; {
+		round, count := &Round{Method: method, shared: shared}, 0
+		for ; count < len(probes) && (count == 0 || round.TaskBytes+probes[count].taskBytes <= maxBytes); count++ {
+			round.TaskBytes, round.MergedBytes = round.TaskBytes+probes[count].taskBytes, round.MergedBytes+probes[count].mergedBytes
+			round.ProbeBytes += len(probes[count].body) + len(probes[count].group)/2
+		}
+		round.probes = probes[:count]
+		results, err := round.run(ctx, cluster)
+		if errcode.Get(err) == errcode.TooLarge && count > 1 && failureCount < maxFailureCount {
+			maxBytes, failureCount = round.TaskBytes/divisor, failureCount+1
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		sections, probes = append(sections, results...), probes[count:]
+	}
+	return sections, nil
+}
+
+func (r *Round) run(ctx context.Context, cluster Cluster) ([][]byte, error) {
+	reports, err := cluster.RunRound(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	finalized, err := (&Operator{r.Divide(1)[0]}).Finalize(reports)
+	if err != nil {
+		return nil, err
+	}
+	// Every group has a record, so exactly one verifier has a section for each probe.
+	sections, reader, sectionCount := make([][]byte, len(r.probes)), newReportReader(finalized), 0
+	for ; reader.section != nil && uint(reader.index) < uint(len(sections)) && sections[reader.index] == nil; reader.advance() {
+		sections[reader.index], sectionCount = reader.section, sectionCount+1
+	}
+	if reader.section != nil || sectionCount < len(sections) {
+		return nil, fmt.Errorf("round %q has results for %d of %d probes: %w", r.Method, sectionCount, len(sections), wire.ErrMalformed)
+	}
+	return sections, nil
+}

@@ -1,0 +1,71 @@
+package keyed
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+// Cluster runs the rounds of an exchange.
+type Cluster interface {
+	// RunRound applies request to every task, after choosing its columns. It returns either the finalized
+	// results of all columns, or reports of a single column that together cover every task exactly once.
+	// nodeBytes estimates the size of the slice on the busiest node.
+	RunRound(ctx context.Context, request Request, nodeBytes float64) ([][]byte, error)
+}
+
+// Exchange describes one GROUP BY. Only Table and Reduction affect its rows.
+type Exchange struct {
+	Table     Table
+	Reduction Reduction
+	// MaxNodeBytes is how much of a slice one node should hold.
+	MaxNodeBytes float64
+	// WorstNodeBytes is the size of all slices on the busiest node, if each record is a group of its own.
+	WorstNodeBytes float64
+}
+
+const (
+	// maxSliceGrowth limits the extrapolation from a slice that may have been emptier than the others.
+	maxSliceGrowth = 16
+	// A slice that a node has no memory for is divided by sliceDivisor, up to maxFailureCount times in a row.
+	sliceDivisor    = 4
+	maxFailureCount = 4
+)
+
+// Run passes the output of each verifier to consume, one slice after another. An output
+// is rowcodec.Rows, unless Reduction.Outer is set. Every group is in exactly one output.
+func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output []byte) error) error {
+	bytesPerHash := e.WorstNodeBytes / HashLimit
+	for start, failureCount := uint64(0), 0; start < HashLimit; {
+		width := uint64(max(1, min(e.MaxNodeBytes/max(bytesPerHash, 1.0/HashLimit), float64(HashLimit-start))))
+		request := Request{Slice: Slice{Start: start, End: start + width, ColumnCount: 1}, Reduction: e.Reduction}
+		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
+		if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && failureCount < maxFailureCount {
+			bytesPerHash, failureCount = sliceDivisor*e.MaxNodeBytes/float64(width), failureCount+1
+			continue
+		}
+		for index := 0; index < len(result.outputs) && err == nil; index++ {
+			err = consume(result.outputs[index])
+		}
+		if err != nil {
+			return err
+		}
+		if failureCount == 0 {
+			bytesPerHash = max(float64(result.peakBytes)/float64(width), bytesPerHash/maxSliceGrowth)
+		}
+		start, failureCount = start+width, 0
+	}
+	return nil
+}
+
+func (e *Exchange) runSlice(ctx context.Context, cluster Cluster, request Request, nodeBytes float64) (report, error) {
+	reports, err := cluster.RunRound(ctx, request, nodeBytes)
+	if err != nil {
+		return report{}, err
+	}
+	finalized, err := (&Operator{Request: request, Table: e.Table, Context: ctx}).Finalize(reports)
+	if err != nil {
+		return report{}, err
+	}
+	return decodeReports([][]byte{finalized})
+}

@@ -1,0 +1,102 @@
+package keyed
+
+import (
+	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// groupSet holds the states of distinct groups. Only its user's memory reservation limits their number.
+type groupSet struct {
+	aggregates []plan.Aggregate
+	keys       keyindex.Index
+	states     []aggregate.State
+}
+
+const stateBytes = int(unsafe.Sizeof(aggregate.State{}))
+
+func newGroupSet(aggregates []plan.Aggregate, expectedCount int) *groupSet {
+	groups := &groupSet{aggregates: aggregates, states: make([]aggregate.State, 0, expectedCount*len(aggregates))}
+	groups.keys.Reset(expectedCount)
+	return groups
+}
+
+func (s *groupSet) countGroups() int { return s.keys.CountKeys() }
+
+func (s *groupSet) countBytes() int { return s.keys.CountBytes() + cap(s.states)*stateBytes }
+
+func (s *groupSet) getKey(group int) aggregate.GroupKey { return s.keys.GetKey(group) }
+
+func (s *groupSet) getStates(group int) []aggregate.State {
+	return s.states[group*len(s.aggregates):][:len(s.aggregates)]
+}
+
+// findGroup returns the number of a group, and adds the group if it is new.
+func (s *groupSet) findGroup(key aggregate.GroupKey) int {
+	group, isNew := s.keys.Add(key)
+	if isNew {
+		s.states = append(s.states, make([]aggregate.State, len(s.aggregates))...)
+	}
+	return group
+}
+
+func (s *groupSet) mergeEntries(entries Entries) error {
+	reader := wire.NewReader(entries.Buffer)
+	for range entries.Count {
+		states := s.getStates(s.findGroup(reader.ReadBytes()))
+		for index := range states {
+			states[index].MergeEncoded(reader, &s.aggregates[index])
+		}
+	}
+	return reader.Finish()
+}
+
+// splitEntries returns the groups in count lists, of which findList chooses one for each key.
+func (s *groupSet) splitEntries(count int, findList func(aggregate.GroupKey) int) []Entries {
+	lists := make([]Entries, count)
+	for group := range s.countGroups() {
+		list, key := 0, s.getKey(group)
+		if count > 1 {
+			list = findList(key)
+		}
+		lists[list].Add(key, s.aggregates, s.getStates(group))
+	}
+	return lists
+}
+
+func (s *groupSet) listEntries() *Entries { return &s.splitEntries(1, nil)[0] }
+
+// appendRow appends the keys and the aggregates of a group to cells.
+func (s *groupSet) appendRow(cells []value.Value, group int) ([]value.Value, error) {
+	cells = s.getKey(group).AppendCells(cells)
+	for index, states := 0, s.getStates(group); index < len(states); index++ {
+		result, err := states[index].GetResult(s.aggregates[index].Function)
+		if err != nil {
+			return nil, err
+		}
+		cells = append(cells, result)
+	}
+	return cells, nil
+}
+
+// listRows returns the rows of groups, which have keyCount keys.
+func (s *groupSet) listRows(groups []int, keyCount int) (_ [][]value.Value, err error) {
+	width := keyCount + len(s.aggregates)
+	rows, cells := make([][]value.Value, len(groups)), make([]value.Value, len(groups)*width)
+	for index := 0; index < len(groups) && err == nil; index++ {
+		rows[index], err = s.appendRow(cells[index*width:][:0:width], groups[index])
+	}
+	return rows, err
+}
+
+func (s *groupSet) listGroups() []int {
+	groups := make([]int, s.countGroups())
+	for group := range groups {
+		groups[group] = group
+	}
+	return groups
+}

@@ -1,0 +1,144 @@
+package keyed
+
+import (
+	"context"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+)
+
+// report is the result of some tasks for some of the groups of a Request.
+type report struct {
+	// peakBytes is the most that one node has held of the slice. The driver sizes the next slice by it.
+	peakBytes int
+	// A report has either the entries of groups, or the outputs of verifiers that have reduced theirs.
+	lists   []Entries
+	outputs [][]byte
+}
+
+func (r *report) encode() []byte {
+	var writer wire.Writer
+	writer.PutCount(r.peakBytes)
+	writer.PutCount(len(r.lists))
+	for index := range r.lists {
+		r.lists[index].write(&writer)
+	}
+	writer.PutCount(len(r.outputs))
+	for _, output := range r.outputs {
+		writer.PutBytes(output)
+	}
+	return writer.Buffer
+}
+
+// decodeReports concatenates reports.
+func decodeReports(encoded [][]byte) (all report, _ error) {
+	entryBytes := 0
+	for _, each := range encoded {
+		reader := wire.NewReader(each)
+		all.peakBytes = max(all.peakBytes, int(reader.ReadUint()))
+		for range reader.ReadCount() {
+			all.lists = append(all.lists, readEntries(reader))
+			entryBytes += len(all.lists[len(all.lists)-1].Buffer)
+		}
+		for range reader.ReadCount() {
+			all.outputs = append(all.outputs, reader.ReadBytes())
+		}
+		if err := reader.Finish(); err != nil {
+			return report{}, err
+		}
+	}
+	all.peakBytes = max(all.peakBytes, entryBytes)
+	return all, nil
+}
+
+// Operator produces and merges the reports that answer one Request.
+type Operator struct {
+	Request
+	Table Table
+	// Context ends a reduction early, and its memory.Reservation covers the merged groups.
+	Context context.Context
+}
+
+// Report answers the request for one task, given the entries that each of its
+// segments has in the column, and the size of those of the whole slice.
+func (o *Operator) Report(lists []Entries, sliceBytes int) ([]byte, error) {
+	pieces, err := o.splitReport(report{peakBytes: sliceBytes, lists: lists}, 1)
+	if err != nil {
+		return nil, err
+	}
+	return pieces[0], nil
+}
+
+// Merge combines the reports of disjoint sets of tasks.
+func (o *Operator) Merge(reports [][]byte) ([]byte, error) {
+	pieces, err := o.Split(reports, 1)
+	if err != nil {
+		return nil, err
+	}
+	return pieces[0], nil
+}
+
+// Split merges reports into count pieces, each for one verifier.
+func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
+	if len(reports) == 1 && count == 1 {
+		return reports, nil
+	}
+	all, err := decodeReports(reports)
+	if err != nil {
+		return nil, err
+	}
+	return o.splitReport(all, count)
+}
+
+func (o *Operator) splitReport(all report, count int) ([][]byte, error) {
+	if len(all.lists) <= 1 && count == 1 {
+		return [][]byte{all.encode()}, nil
+	}
+	allowance := memory.NewAllowance(o.Context)
+	defer allowance.Release()
+	groups, err := o.mergeLists(all.lists, allowance, 0)
+	if err != nil {
+		return nil, err
+	}
+	pieces := make([][]byte, count)
+	for piece, entries := range groups.splitEntries(count, func(key aggregate.GroupKey) int { return findPiece(o.Table.HashGroup(key), count) }) {
+		pieces[piece] = (&report{peakBytes: all.peakBytes, lists: []Entries{entries}}).encode()
+	}
+	return pieces, nil
+}
+
+// mergeLists makes allowance cover the groups, and extraBytes more for each.
+func (o *Operator) mergeLists(lists []Entries, allowance *memory.Allowance, extraBytes int) (*groupSet, error) {
+	entryCount := 0
+	for _, list := range lists {
+		entryCount += list.Count
+	}
+	const indexBytes = 40
+	if err := allowance.Cover(int64(entryCount * (indexBytes + len(o.Table.Aggregates)*stateBytes + extraBytes))); err != nil {
+		return nil, err
+	}
+	groups := newGroupSet(o.Table.Aggregates, entryCount)
+	for _, list := range lists {
+		if err := groups.mergeEntries(list); err != nil {
+			return nil, err
+		}
+	}
+	return groups, nil
+}
+
+// Finalize reduces the pieces that one verifier received, or concatenates the results of several verifiers.
+func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
+	all, err := decodeReports(reports)
+	if err != nil || len(all.lists) == 0 {
+		return all.encode(), err
+	}
+	allowance := memory.NewAllowance(o.Context)
+	defer allowance.Release()
+	groups, err := o.mergeLists(all.lists, allowance, o.Reduction.estimateRowBytes(&o.Table))
+	if err != nil {
+		return nil, err
+	}
+	output, err := o.Reduction.reduceGroups(o.Context, &o.Table, groups)
+	return (&report{peakBytes: all.peakBytes, outputs: [][]byte{output}}).encode(), err
+}

@@ -1,0 +1,139 @@
+package keyed
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// OuterResult is the partial result of an aggregation over the rows of several verifiers, such as a
+// percentile of per-key counts. Its size follows the number of outer groups and of distinct arguments, not that of the rows.
+type OuterResult struct {
+	grouping *plan.Grouping
+	// groups has the mergeable calls.
+	groups *groupSet
+	// histograms has, for each other call, the number of rows per outer group and argument.
+	histograms []*groupSet
+}
+
+// CanMergeOuter reports whether an OuterResult can compute grouping.
+func CanMergeOuter(grouping *plan.Grouping) bool {
+	return grouping != nil && !slices.ContainsFunc(grouping.Calls, func(call plan.Call) bool { return call.Aggregate.Function == plan.Collect })
+}
+
+// NewOuterResult returns the result of no rows.
+func NewOuterResult(grouping *plan.Grouping) *OuterResult {
+	r := &OuterResult{grouping: grouping}
+	var mergeable []plan.Aggregate
+	for _, call := range grouping.Calls {
+		if call.Aggregate.Function.IsMergeable() {
+			mergeable = append(mergeable, call.Aggregate)
+		} else {
+			r.histograms = append(r.histograms, newGroupSet([]plan.Aggregate{{Function: plan.Count}}, 0))
+		}
+	}
+	if r.groups = newGroupSet(mergeable, 0); len(grouping.Keys) == 0 {
+		r.groups.findGroup(nil)
+	}
+	return r
+}
+
+func (r *OuterResult) listSets() []*groupSet { return append([]*groupSet{r.groups}, r.histograms...) }
+
+func (r *OuterResult) addRows(rows [][]value.Value) (err error) {
+	nodes := slices.Clone(r.grouping.Keys)
+	for _, call := range r.grouping.Calls {
+		nodes = append(nodes, call.GetFilteredArgument())
+	}
+	programs, cells := make([]*expression.Program, len(nodes)), make([]value.Value, len(nodes))
+	for index := 0; index < len(nodes) && err == nil; index++ {
+		programs[index], err = expression.Compile(nodes[index].TrimRelabeling())
+	}
+	var key aggregate.GroupKey
+	for _, row := range rows {
+		for index := 0; index < len(nodes) && err == nil; index++ {
+			cells[index], err = programs[index].EvaluateRow(row)
+		}
+		if err != nil {
+			return err
+		}
+		key = key[:0]
+		for _, cell := range cells[:len(r.grouping.Keys)] {
+			key = key.AppendValue(cell)
+		}
+		key = r.addArguments(key, cells[len(r.grouping.Keys):])
+	}
+	return err
+}
+
+// addArguments adds one row to the outer group with the given key, and returns that key's buffer for reuse.
+func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments []value.Value) aggregate.GroupKey {
+	states, histograms, keyLength := r.groups.getStates(r.groups.findGroup(key)), r.histograms, len(key)
+	for index, argument := range arguments {
+		if call := &r.grouping.Calls[index].Aggregate; call.Function.IsMergeable() {
+			if argument.Valid {
+				states[0].Add(*call, argument.Key)
+			}
+			states = states[1:]
+			continue
+		}
+		key = key[:keyLength].AppendValue(argument)
+		histograms[0].getStates(histograms[0].findGroup(key))[0].AddCount(1)
+		histograms = histograms[1:]
+	}
+	return key
+}
+
+func (r *OuterResult) encode() []byte {
+	var writer wire.Writer
+	for _, set := range r.listSets() {
+		set.listEntries().write(&writer)
+	}
+	return writer.Buffer
+}
+
+// AddOutput includes the output of one verifier.
+func (r *OuterResult) AddOutput(output []byte) error {
+	reader := wire.NewReader(output)
+	for _, set := range r.listSets() {
+		if err := set.mergeEntries(readEntries(reader)); err != nil {
+			return err
+		}
+	}
+	return reader.Finish()
+}
+
+// CountBytes returns the memory that the result holds, and that ListRows adds.
+func (r *OuterResult) CountBytes() (byteCount int64) {
+	for _, set := range r.listSets() {
+		byteCount += 2 * int64(set.countBytes())
+	}
+	return byteCount
+}
+
+// ListRows returns the rows that the grouping makes of all included rows, in no particular order.
+func (r *OuterResult) ListRows() ([][]value.Value, error) {
+	keyCount, sets := len(r.grouping.Keys), r.histograms
+	rows, err := r.groups.listRows(r.groups.listGroups(), keyCount)
+	for callIndex, call := range r.grouping.Calls {
+		if call.Aggregate.Function.IsMergeable() || err != nil {
+			continue
+		}
+		histograms := make([]histogram, len(rows))
+		for index := range sets[0].countGroups() {
+			key := sets[0].getKey(index)
+			argument := skipCells(key, keyCount)
+			count, _ := sets[0].getStates(index)[0].GetTotal(plan.Count)
+			histograms[r.groups.findGroup(key[:len(key)-len(argument)])].add(argument, count.Low)
+		}
+		for group := range rows {
+			rows[group] = slices.Insert(rows[group], keyCount+callIndex, histograms[group].computeAggregate(call.Aggregate, true))
+		}
+		sets = sets[1:]
+	}
+	return rows, err
+}

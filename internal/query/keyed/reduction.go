@@ -1,0 +1,90 @@
+package keyed
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/model/rowcodec"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+// Reduction is what a verifier makes of its groups. The fields that are set apply in their order.
+type Reduction struct {
+	// Selection and Fold exclude each other.
+	Selection *Selection `cbor:"1,keyasint,omitempty"`
+	Fold      *Fold      `cbor:"2,keyasint,omitempty"`
+	// Steps apply to the group rows, as the Partial of a plan.Split does.
+	Steps []plan.Step `cbor:"3,keyasint,omitempty"`
+	// Outer replaces the rows by partial results of an aggregation, which an OuterResult completes.
+	Outer *plan.Grouping `cbor:"4,keyasint,omitempty"`
+}
+
+// Selection keeps the leaders of each partition. A leader among all groups is also one among a verifier's.
+type Selection struct {
+	Ranking Ranking `cbor:"1,keyasint"`
+	// PartitionKeys are ascending indexes in Table.GroupBy, and Aggregate is the index of the total in Table.Aggregates.
+	PartitionKeys []int `cbor:"2,keyasint,omitempty"`
+	Aggregate     int   `cbor:"3,keyasint,omitempty"`
+}
+
+// estimateRowBytes returns the memory that the reduction needs per group, apart from the group itself.
+func (r *Reduction) estimateRowBytes(table *Table) int {
+	const rowBytes, cellBytes = 64, 48
+	if r.Selection != nil {
+		return rowBytes
+	}
+	return rowBytes*(1+len(r.Steps)) + cellBytes*(len(table.GroupBy)+len(table.Aggregates))
+}
+
+// reduceGroups returns encoded rows, or with Outer an encoded OuterResult.
+func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *groupSet) (_ []byte, err error) {
+	var rows [][]value.Value
+	switch {
+	case r.Selection != nil:
+		rows, err = groups.listRows(r.Selection.selectGroups(groups), len(table.GroupBy))
+	case r.Fold != nil:
+		rows, err = r.Fold.foldGroups(groups)
+	default:
+		rows, err = groups.listRows(groups.listGroups(), len(table.GroupBy))
+	}
+	if err == nil && len(r.Steps) > 0 {
+		rows, err = postprocess.ApplyToSourceRows(ctx, r.Steps, rows)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.Outer == nil {
+		return rowcodec.Rows(rows).MarshalBinary()
+	}
+	outer := NewOuterResult(r.Outer)
+	err = outer.addRows(rows)
+	return outer.encode(), err
+}
+
+func (s *Selection) selectGroups(groups *groupSet) (selected []int) {
+	var partitions keyindex.Index
+	var leaders []Leaders
+	var partitionKey aggregate.GroupKey
+	function := groups.aggregates[s.Aggregate].Function
+	for group := range groups.countGroups() {
+		total := Total{Key: groups.getKey(group)}
+		total.Sum, total.IsValid = groups.getStates(group)[s.Aggregate].GetTotal(function)
+		partitionKey = partitionKey[:0].AppendProjection(total.Key, s.PartitionKeys)
+		partition, isNew := partitions.Add(partitionKey)
+		if isNew {
+			leaders = append(leaders, Leaders{})
+		}
+		leaders[partition].Add(&s.Ranking, total)
+	}
+	for index := range leaders {
+		for _, total := range leaders[index].ListTotals(&s.Ranking) {
+			selected = append(selected, groups.findGroup(total.Key))
+		}
+	}
+	slices.Sort(selected)
+	return selected
+}

@@ -1,0 +1,83 @@
+package operation
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/scan"
+)
+
+// EncodeGrouped returns the operation for one round of a search for all groups.
+func EncodeGrouped(scope *Scope, request *grouped.Request) []byte {
+	return encode(kindGrouped, scope, wire.Marshal(request))
+}
+
+// GetGroupedColumns returns what a search for all groups reads.
+func (s *Scope) GetGroupedColumns() *scan.GroupedColumns {
+	return &scan.GroupedColumns{GroupBy: s.GroupBy, Column: s.Column, Keys: s.RankedKeys, Weight: s.Weight}
+}
+
+type groupedOperator struct {
+	grouped.Operator
+	scanner
+}
+
+func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Grouped, error) {
+		return scan.NewGrouped(ctx, input, *scope.GetGroupedColumns())
+	})
+	defer unpin()
+	if err != nil {
+		return nil, 0, err
+	}
+	report, err := o.Report(ctx, groups.source.WithContext(ctx), keyhash.Mix(int64(ranges[0].Extent)))
+	return report, groups.lease.CountRecords(), err
+}
+
+// EncodeKeyed returns the operation for one column of one slice of a keyed exchange.
+func EncodeKeyed(scope *Scope, request *keyed.Request) []byte {
+	return encode(kindKeyed, scope, wire.Marshal(request))
+}
+
+type keyedOperator struct {
+	keyed.Operator
+	scanner
+}
+
+func decodeKeyed(ctx context.Context, scans scanner, request []byte) (*keyedOperator, error) {
+	var scope Scope
+	if err := wire.UnmarshalStrictly(scans.encodedScope, &scope); err != nil {
+		return nil, err
+	}
+	operator := &keyedOperator{scanner: scans}
+	operator.Context, operator.Table = ctx, keyed.Table{GroupBy: scope.GroupBy, Aggregates: scope.Aggregates, HashKeys: scope.HashKeys}
+	if err := wire.UnmarshalStrictly(request, &operator.Request); err != nil {
+		return nil, err
+	}
+	if slice := operator.Slice; operator.Column < 0 || operator.Column >= slice.ColumnCount || slice.Start >= slice.End {
+		return nil, fmt.Errorf("keyed request for column %d of slice %+v: %w", operator.Column, slice, wire.ErrMalformed)
+	}
+	return operator, nil
+}
+
+func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	groups, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, _ *Scope) (*scan.Keyed, error) {
+		return scan.NewKeyed(ctx, input, o.Table)
+	})
+	defer unpin()
+	if err != nil {
+		return nil, 0, err
+	}
+	lists, sliceBytes, err := groups.source.ReadColumn(ctx, o.Slice, o.Column)
+	if err != nil {
+		return nil, 0, err
+	}
+	report, err := o.Report(lists, sliceBytes)
+	return report, groups.lease.CountRecords(), err
+}

@@ -1,0 +1,230 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// groupPartition is the codes of one selection by group. It is immutable, and refers to no page.
+type groupPartition struct {
+	rows *selection
+	// column is the searched column, or nil if tuples numbers the ranked keys. weight may be nil.
+	column, weight *segment.Column
+	tuples         *grouping
+
+	// The group with the number n in keys has the number groups[n] in the segment.
+	keys   keyindex.Index
+	groups []uint32
+	// runs is set if the segment's rows in runs are stored by group. They are then left out of codes.
+	runs *segment.Runs
+	// The codes of a group are codes[starts[group]:starts[group+1]]. They ascend if keys are ranked.
+	starts             []uint32
+	codes, weightCodes []uint32
+	maxGroupRows       int
+}
+
+func buildPartition(ctx context.Context, rows *selection, columns *GroupedColumns, allowance *memory.Allowance) (*groupPartition, error) {
+	groups, err := newGrouping(rows, columns.GroupBy, segment.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	p := &groupPartition{rows: rows}
+	if err := p.openColumns(columns); err != nil {
+		return nil, err
+	}
+	copied := rows
+	if p.runs = p.maybeOpenRuns(groups, columns); p.runs != nil {
+		copied = rows.selectFrom(p.runs.RowCount)
+		defer copied.release()
+	}
+	if err := allowance.Cover(p.estimateBuildBytes(groups, copied.rowCount, len(columns.Keys) > 0)); err != nil {
+		return nil, err
+	}
+	if err := p.countGroups(ctx, copied, groups); err != nil {
+		return nil, err
+	}
+	p.copyCodes(ctx, copied, groups)
+	if len(columns.Keys) > 0 && ctx.Err() == nil {
+		p.sortGroups(ctx)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return p, p.indexGroups(groups, allowance)
+}
+
+func (p *groupPartition) openColumns(columns *GroupedColumns) (err error) {
+	source := p.rows.segment
+	if columns.Weight.ID != 0 {
+		p.weight = source.GetColumn(columns.Weight.ID)
+	}
+	switch {
+	case columns.isTuple():
+		p.tuples, err = newGrouping(p.rows, columns.Keys, segment.MaxRows)
+	case len(columns.Keys) == 1:
+		p.column = source.GetColumn(columns.Keys[0].Column.ID)
+	default:
+		p.column = source.GetColumn(columns.Column.ID)
+	}
+	return err
+}
+
+// maybeOpenRuns returns the segment's runs if a group is a cluster, and any ranked key is that of the runs.
+func (p *groupPartition) maybeOpenRuns(groups *grouping, columns *GroupedColumns) *segment.Runs {
+	runs := p.rows.segment.OpenRuns()
+	if runs == nil || len(groups.keys) != 1 || len(columns.Keys) > 0 && p.column != runs.Key {
+		return nil
+	}
+	if key := &groups.keys[0]; key.column != runs.Cluster || key.buckets != nil || key.isSparse {
+		return nil
+	}
+	return runs
+}
+
+func (p *groupPartition) estimateBuildBytes(groups *grouping, rowCount int, isSorted bool) int64 {
+	const codeBytes, pairBytes, itemBytes = 4, 32, 16
+	rowBytes := codeBytes
+	switch {
+	case p.weight != nil:
+		rowBytes += codeBytes + 2*itemBytes
+	case isSorted:
+		rowBytes += codeBytes
+	}
+	if p.tuples != nil {
+		rowBytes += pairBytes
+	}
+	return int64(rowCount*rowBytes + groups.groupLimit*codeBytes)
+}
+
+// countGroups sets starts[group+1] to the start of the group's codes. copyCodes advances it to their end.
+func (p *groupPartition) countGroups(ctx context.Context, rows *selection, groups *grouping) (err error) {
+	p.starts = getZeroedBuffer[uint32](groups.groupLimit + 2)
+	counts := p.starts[2:]
+	if rows.isComplete() && len(groups.keys) == 1 && !groups.keys[0].isSparse {
+		groups.keys[0].readRowCounts(rows.rowCount, counts)
+	} else {
+		err = scanGroups(ctx, rows, groups, []accumulator{&countAccumulator{counts: counts}})
+	}
+	for index := 1; index < len(counts); index++ {
+		counts[index] += counts[index-1]
+	}
+	return err
+}
+
+func (p *groupPartition) copyCodes(ctx context.Context, rows *selection, groups *grouping) {
+	if p.codes = getBuffer[uint32](rows.rowCount)[:rows.rowCount]; p.weight != nil {
+		p.weightCodes = getBuffer[uint32](rows.rowCount)[:rows.rowCount]
+	}
+	current, ends := &blockRows{segmentRowCount: rows.segment.CountRows()}, p.starts[1:]
+	var groupBuffer, tupleBuffer, weightBuffer codeBuffer
+	for current.block, current.mask = range rows.scanBlocksUntilDone(ctx) {
+		rowGroups, isUniform := groups.numberRows(current, &groupBuffer)
+		codes, weightCodes := p.readBlockCodes(current, &tupleBuffer), []uint32(nil)
+		if p.weight != nil {
+			weightCodes = weightBuffer.readCodes(p.weight, current.block, current.mask)
+		}
+		switch {
+		case isUniform:
+			end := &ends[rowGroups[0]]
+			if copy(p.codes[*end:], codes); p.weight != nil {
+				copy(p.weightCodes[*end:], weightCodes)
+			}
+			*end += uint32(len(codes))
+		case p.weight == nil:
+			appendToGroups(p.codes, ends, rowGroups, codes)
+		default:
+			for index, group := range rowGroups {
+				p.codes[ends[group]], p.weightCodes[ends[group]] = codes[index], weightCodes[index]
+				ends[group]++
+			}
+		}
+	}
+}
+
+func appendToGroups(target, ends, groups, codes []uint32) {
+	for index, code := range codes[:len(groups)] {
+		end := &ends[groups[index]]
+		target[*end] = code
+		*end++
+	}
+}
+
+func (p *groupPartition) readBlockCodes(rows *blockRows, buffer *codeBuffer) []uint32 {
+	if p.tuples == nil {
+		return rows.readCodes(p.column)
+	}
+	numbers, isUniform := p.tuples.numberRows(rows, buffer)
+	if isUniform {
+		numbers = buffer[:rows.mask.Count()]
+		fillGroups(numbers, numbers[0])
+	}
+	return numbers
+}
+
+func (p *groupPartition) sortGroups(ctx context.Context) {
+	var codeScratch []uint32
+	var items []radix.Item
+	for group := 0; group+2 < len(p.starts); group++ {
+		start, end := p.starts[group], p.starts[group+1]
+		codes := p.codes[start:end]
+		if len(codes) >= bitpack.BlockSize && cpu.Yield(ctx) != nil {
+			return
+		}
+		if p.weight == nil {
+			codeScratch = growBuffer(codeScratch, len(codes))
+			radix.SortNumbers(codes, codeScratch[:len(codes)])
+			continue
+		}
+		weightCodes := p.weightCodes[start:end]
+		items = slices.Grow(items[:0], 2*len(codes))[:2*len(codes)]
+		for index, code := range codes {
+			items[index] = radix.Item{Key: uint64(code), Index: weightCodes[index]}
+		}
+		radix.Sort(items[:len(codes)], items[len(codes):])
+		for index, item := range items[:len(codes)] {
+			codes[index], weightCodes[index] = uint32(item.Key), item.Index
+		}
+	}
+	putBuffer(codeScratch)
+}
+
+// indexGroups indexes the key of each group that may have rows.
+func (p *groupPartition) indexGroups(groups *grouping, allowance *memory.Allowance) error {
+	var key aggregate.GroupKey
+	for group := range uint32(groups.groupLimit) {
+		if p.runs != nil || p.starts[group] < p.starts[group+1] {
+			key = groups.appendKey(key[:0], len(groups.keys), group)
+			p.keys.Add(key)
+			p.groups, p.maxGroupRows = append(p.groups, group), max(p.maxGroupRows, int(p.starts[group+1]-p.starts[group]))
+		}
+	}
+	if p.runs != nil {
+		p.maxGroupRows = min(p.rows.rowCount, max(p.runs.Cluster.GetMaxCount(), p.runs.Cluster.NullCount))
+	}
+	return allowance.Cover(p.countBytes())
+}
+
+func (p *groupPartition) countBytes() int64 {
+	byteCount := p.keys.CountBytes() + countBytes(p.groups) + countBytes(p.starts) + countBytes(p.codes) + countBytes(p.weightCodes)
+	for index := 0; p.tuples != nil && index < len(p.tuples.keys); index++ {
+		byteCount += countBytes(p.tuples.keys[index].pairs) + countBytes(p.tuples.keys[index].slots)
+	}
+	return int64(byteCount)
+}
+
+// release recycles the partition's memory. A nil partition is allowed.
+func (p *groupPartition) release() {
+	if p != nil {
+		putBuffer(p.starts)
+		putBuffer(p.codes)
+		putBuffer(p.weightCodes)
+	}
+}

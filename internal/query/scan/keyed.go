@@ -1,0 +1,148 @@
+package scan
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// Keyed is the groups of one task for a keyed exchange. It is safe for concurrent use.
+//
+// The columns of a slice ask at about the same time, so the first computes the groups for all of them.
+type Keyed struct {
+	input Input
+	table keyed.Table
+
+	// mutex guards the other fields.
+	mutex sync.Mutex
+	parts []keyedPart
+	// columns has the entries of each column of slice, from each part. It is nil if there is no such slice yet.
+	slice         keyed.Slice
+	columns       [][]keyed.Entries
+	columnsMemory *memory.Reservation
+}
+
+// NewKeyed selects the matching records.
+func NewKeyed(ctx context.Context, input Input, table keyed.Table) (_ *Keyed, err error) {
+	defer segment.RecoverReadError(&err)
+	selections, err := selectRows(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keyed{input: input, table: table, parts: make([]keyedPart, len(selections))}
+	k.columnsMemory = memory.GetReservation(ctx).NewSibling("the query's groups")
+	for index, rows := range selections {
+		k.parts[index].rows = rows
+	}
+	return k, nil
+}
+
+// Close recycles the memory of k.
+func (k *Keyed) Close() {
+	k.columnsMemory.Release()
+	for index := range k.parts {
+		k.parts[index].rows.release()
+	}
+}
+
+// ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
+func (k *Keyed) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (_ []keyed.Entries, sliceBytes int, _ error) {
+	if !k.mutex.TryLock() {
+		cpu.Block(ctx, k.mutex.Lock)
+	}
+	defer k.mutex.Unlock()
+	if k.columns == nil || k.slice != slice {
+		if err := k.computeColumns(ctx, slice); err != nil {
+			k.columnsMemory.Release()
+			return nil, 0, err
+		}
+	}
+	for _, lists := range k.columns {
+		for index := range lists {
+			sliceBytes += len(lists[index].Buffer)
+		}
+	}
+	return k.columns[column], sliceBytes, nil
+}
+
+func (k *Keyed) computeColumns(ctx context.Context, slice keyed.Slice) error {
+	k.columns = nil
+	k.columnsMemory.Release()
+	partColumns := make([][]keyed.Entries, len(k.parts))
+	err := cpu.ForEach(ctx, len(k.parts), k.input.Parallelism, func(index int) (err error) {
+		defer segment.RecoverReadError(&err)
+		partColumns[index], err = k.aggregatePart(ctx, &k.parts[index], slice)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	k.slice, k.columns = slice, make([][]keyed.Entries, slice.ColumnCount)
+	for _, columns := range partColumns {
+		for column, entries := range columns {
+			if entries.Count > 0 {
+				k.columns[column] = append(k.columns[column], entries)
+			}
+		}
+	}
+	return nil
+}
+
+// aggregatePart returns the part's groups in each column of slice.
+func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice) ([]keyed.Entries, error) {
+	allowance := memory.NewAllowance(ctx)
+	defer allowance.Release()
+	rows := part.rows
+	if slice.End-slice.Start < keyed.HashLimit {
+		var err error
+		if rows, err = part.selectSlice(ctx, &k.table, slice, k.input.CacheMemory); err != nil {
+			return nil, err
+		}
+		defer rows.release()
+	}
+	const pairBytes, accumulatorBytes = 32, 20
+	if err := allowance.Cover(int64(rows.rowCount * (pairBytes + accumulatorBytes*len(k.table.Aggregates)))); err != nil || rows.rowCount == 0 {
+		return nil, err
+	}
+	partial, err := aggregateSelection(ctx, rows, k.table.GroupBy, k.table.Aggregates, segment.MaxRows)
+	if err != nil {
+		return nil, err
+	}
+	defer partial.release()
+	return k.encodeGroups(ctx, partial, slice)
+}
+
+func (k *Keyed) encodeGroups(ctx context.Context, partial *aggregation, slice keyed.Slice) ([]keyed.Entries, error) {
+	groups := partial.grouping.listGroups(partial.rowCounts.counts)
+	defer putBuffer(groups)
+	columns, states := make([]keyed.Entries, slice.ColumnCount), make([]aggregate.State, len(k.table.Aggregates))
+	reader, reservedBytes := newKeyReader(nil, partial.grouping, k.input.Hasher), 0
+	var key aggregate.GroupKey
+	for position, group := range groups {
+		key = reader.AppendKey(key[:0], group)
+		clear(states)
+		for index, output := range partial.outputs {
+			output.addToState(int(group), &states[index])
+		}
+		columns[slice.FindColumn(k.table.HashGroup(key))].Add(key, k.table.Aggregates, states)
+		const groupsPerYield = 4096
+		if (position+1)%groupsPerYield != 0 && position+1 < len(groups) {
+			continue
+		}
+		growthBytes := -reservedBytes
+		for index := range columns {
+			growthBytes += cap(columns[index].Buffer)
+		}
+		if err := cmp.Or(cpu.Yield(ctx), k.columnsMemory.Grow(ctx, int64(growthBytes))); err != nil {
+			return nil, err
+		}
+		reservedBytes += growthBytes
+	}
+	return columns, nil
+}
