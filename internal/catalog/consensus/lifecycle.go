@@ -129,6 +129,9 @@ func (n *Node) detachStorage(cause error) error {
 	detached := n.storage
 	n.withLock(func() {
 		n.storage = nil
+		for export := range detached.exports {
+			export.closeLocked()
+		}
 		if n.adoption != nil {
 			n.adoption.outcome <- cause
 			n.adoption = nil

@@ -100,18 +100,18 @@ func (n *Node) Propose(ctx context.Context, command []byte) (any, error) {
 	case len(command) > MaxCommandBytes:
 		return nil, errcode.New(errcode.TooLarge, "catalog command has %d bytes, the limit is %d", len(command), MaxCommandBytes)
 	}
-	return n.submitProposal(ctx, command)
+	return n.submitProposal(ctx, &proposal{command: command})
 }
 
 // WaitForBarrier returns once this member has applied every command that was
 // committed before the call, so that a View after it is linearizable.
 func (n *Node) WaitForBarrier(ctx context.Context) error {
-	_, err := n.submitProposal(ctx, nil)
+	_, err := n.submitProposal(ctx, new(proposal))
 	return err
 }
 
-func (n *Node) submitProposal(ctx context.Context, command []byte) (any, error) {
-	submitted := &proposal{command: command, outcome: make(chan outcome, 1)}
+func (n *Node) submitProposal(ctx context.Context, submitted *proposal) (any, error) {
+	submitted.outcome = make(chan outcome, 1)
 	if err := n.withReplica(func(r *replica) { r.enqueueProposalLocked(submitted) }); err != nil {
 		return nil, err
 	}

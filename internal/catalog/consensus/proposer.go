@@ -18,6 +18,8 @@ const (
 type proposal struct {
 	command []byte
 	outcome chan outcome
+	// onApplied, if not nil, runs between command and the next one.
+	onApplied func(*storage)
 	// isAbandoned is set once the caller has returned.
 	isAbandoned atomic.Bool
 }
@@ -95,6 +97,14 @@ func (r *replica) tickProposerLocked() {
 	} else if p.leaderlessTicks > maxLeaderlessTicks && len(p.batch)+len(p.queue) > 0 {
 		p.failProposals(r.node.newUnavailableError("no leader is reachable"))
 	}
+}
+
+// listCommands returns the proposals with a command in the batch id, if that is the batch in flight.
+func (p *proposer) listCommands(id batchID) []*proposal {
+	if id != p.id {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(p.batch), func(batched *proposal) bool { return batched.command == nil })
 }
 
 // observeEntry settles the batch in flight, if the applied entry decides its outcome.

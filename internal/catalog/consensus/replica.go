@@ -190,9 +190,12 @@ func (r *replica) applyEntriesLocked(entries []*raftpb.Entry) {
 		if content.generation != 0 {
 			stateMachine.StartGeneration(s.state, content.generation)
 		}
-		results := make([]any, len(content.commands))
+		results, ownProposals := make([]any, len(content.commands)), r.proposer.listCommands(content.batch)
 		for index, command := range content.commands {
 			results[index] = stateMachine.Apply(s.state, command)
+			if index < len(ownProposals) && ownProposals[index].onApplied != nil {
+				ownProposals[index].onApplied(s)
+			}
 		}
 		s.applied = position{Term: entry.GetTerm(), Index: entry.GetIndex()}
 		r.checkpointer.pendingBytes += len(entry.GetData())

@@ -26,6 +26,7 @@ type storage struct {
 	state *kv.Overlay
 	// transfers holds the copy in progress for each requesting member.
 	transfers map[string]*transfer
+	exports   map[*Export]struct{}
 }
 
 // wrapDiskError classifies an error after which the storage must be opened again.
@@ -40,7 +41,8 @@ func wrapDiskError(err error) error {
 // A corrupt directory is discarded, and loads as an empty one.
 func (n *Node) openStorage() (*storage, error) {
 	config := &n.config
-	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: drawNonce(), transfers: map[string]*transfer{}}
+	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: drawNonce()}
+	s.transfers, s.exports = map[string]*transfer{}, map[*Export]struct{}{}
 	loadAndRestore := func() error {
 		err := s.load(config)
 		if err == nil {

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"bytes"
 	"context"
 	"time"
 
@@ -50,15 +49,10 @@ type readTransferRequest struct {
 	AfterIndex uint64 `cbor:"6,keyasint"`
 }
 
-type pair struct {
-	_          struct{} `cbor:",toarray"`
-	Key, Value []byte
-}
-
 // transferChunk has no pairs at the end of the state.
 type transferChunk struct {
-	Pairs   []pair `cbor:"1,keyasint"`
-	Entries []byte `cbor:"2,keyasint"`
+	Pairs   []kv.Pair `cbor:"1,keyasint"`
+	Entries []byte    `cbor:"2,keyasint"`
 }
 
 // transfer is an immutable copy of a member's log and checkpoint, which another member reads in chunks.
@@ -137,7 +131,8 @@ func (n *Node) serveReadTransfer(_ context.Context, request *readTransferRequest
 
 func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, error) {
 	if request.IsState && t.checkpoint != nil {
-		return t.readPairs(request.StartKey)
+		pairs, err := readPairs(t.checkpoint, request.StartKey)
+		return &transferChunk{Pairs: pairs}, err
 	}
 	if _, ok := t.log.findPosition(request.AfterIndex); !ok || request.IsState {
 		return nil, errcode.New(errcode.InvalidInput, "transfer %x does not hold the requested chunk (state %t, index %d)",
@@ -146,22 +141,6 @@ func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, erro
 	var writer wire.Writer
 	putEntries(&writer, limitEntries(t.log.listEntriesAfter(request.AfterIndex), chunkBytes))
 	return &transferChunk{Entries: writer.Buffer}, nil
-}
-
-func (t *transfer) readPairs(startKey []byte) (*transferChunk, error) {
-	chunk, size := new(transferChunk), 0
-	err := kv.CatchReadFailure(func() {
-		for key, value := range t.checkpoint.Scan(startKey, nil) {
-			chunk.Pairs = append(chunk.Pairs, pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-			if size += len(key) + len(value); size >= chunkBytes {
-				break
-			}
-		}
-	})
-	if err != nil {
-		return nil, err
-	}
-	return chunk, nil
 }
 
 // expireTransfersLocked ends the transfers that have been idle for transferLifetime.

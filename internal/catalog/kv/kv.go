@@ -7,6 +7,12 @@ import (
 	"slices"
 )
 
+// Pair is a key with its value.
+type Pair struct {
+	_          struct{} `cbor:",toarray"`
+	Key, Value []byte
+}
+
 // Reader reads keys in byte order. The slices that it returns are read-only,
 // and valid only as long as the Reader: copy what must outlive it.
 type Reader interface {

@@ -38,6 +38,14 @@ func (o *Overlay) ListChanges() iter.Seq2[[]byte, []byte] {
 	return scanTree(o.changes.Copy(), nil, nil)
 }
 
+// CopyOnto returns a copy of o, and of the overlays below it, on top of base. It takes constant time per overlay.
+func (o *Overlay) CopyOnto(base Reader) *Overlay {
+	if lower, isOverlay := o.Base.(*Overlay); isOverlay {
+		base = lower.CopyOnto(base)
+	}
+	return &Overlay{Base: base, changes: *o.changes.Copy()}
+}
+
 // Scan implements Reader.
 func (o *Overlay) Scan(start, end []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {

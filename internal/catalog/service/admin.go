@@ -56,14 +56,14 @@ func (s *Service) ListLoads(ctx context.Context, table string, filter catalog.Lo
 // RetractBatch removes a batch from later snapshots.
 func (s *Service) RetractBatch(ctx context.Context, table string, batch catalog.BatchID) (catalog.Retraction, error) {
 	retraction, err := propose[catalog.Retraction](ctx, s, &state.RetractBatch{Table: table, Batch: batch})
-	s.logAction(ctx, err, "retract", "table", table, "batch", batch.String(), "record_count", retraction.RecordCount)
+	s.LogAction(ctx, err, "retract", "table", table, "batch", batch.String(), "record_count", retraction.RecordCount)
 	return retraction, err
 }
 
 // RetractLoad removes all batches of a load from later snapshots, and forgets the load's offset.
 func (s *Service) RetractLoad(ctx context.Context, table, loadID string) (catalog.Retraction, error) {
 	retraction, err := propose[catalog.Retraction](ctx, s, &state.RetractLoad{Table: table, Load: loadID})
-	s.logAction(ctx, err, "retract", "table", table, "load", loadID, "record_count", retraction.RecordCount)
+	s.LogAction(ctx, err, "retract", "table", table, "load", loadID, "record_count", retraction.RecordCount)
 	return retraction, err
 }
 
@@ -75,7 +75,7 @@ func (s *Service) PinSnapshot(ctx context.Context, name string, id snapshot.ID) 
 // UnpinSnapshot deletes a pin.
 func (s *Service) UnpinSnapshot(ctx context.Context, name string) error {
 	err := s.execute(ctx, &state.UnpinSnapshot{Name: name})
-	s.logAction(ctx, err, "unpin", "pin", name)
+	s.LogAction(ctx, err, "unpin", "pin", name)
 	return err
 }
 

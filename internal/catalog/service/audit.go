@@ -9,8 +9,8 @@ func WithTokenName(ctx context.Context, tokenName string) context.Context {
 	return context.WithValue(ctx, tokenNameKey{}, tokenName)
 }
 
-// logAction logs a call that removes or restores data. A failure is logged too, because a call that times out may still take effect.
-func (s *Service) logAction(ctx context.Context, err error, action string, attributes ...any) {
+// LogAction logs a call that removes, copies or restores data. A failure is logged too, because a call that times out may still take effect.
+func (s *Service) LogAction(ctx context.Context, err error, action string, attributes ...any) {
 	tokenName, hasToken := ctx.Value(tokenNameKey{}).(string)
 	if !hasToken {
 		tokenName = "(system)"

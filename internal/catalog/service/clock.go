@@ -50,7 +50,7 @@ func (s *Service) ResetTime(ctx context.Context) (time.Time, error) {
 	var err error
 	if previousTime.UnixMicro()-majorityTime > timesource.Tolerance.Microseconds() {
 		err = s.execute(ctx, &state.ResetTime{MajorityTime: majorityTime})
-		s.logAction(ctx, err, "reset time", "previous_time", previousTime.UTC(), "time", s.GetTime().UTC())
+		s.LogAction(ctx, err, "reset time", "previous_time", previousTime.UTC(), "time", s.GetTime().UTC())
 	}
 	return s.GetTime(), err
 }

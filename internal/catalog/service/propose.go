@@ -21,12 +21,15 @@ func proposeOnce[Value any](ctx context.Context, s *Service, requestID catalog.R
 			return value, err
 		}
 	}
-	proposal := state.Proposal{Time: time.UnixMicro(s.timeSource.GetEstimate(s.machine.GetTime())), RequestID: requestID, Command: command}
-	result, err := s.node.Propose(ctx, proposal.Encode())
+	result, err := s.node.Propose(ctx, s.encodeProposal(requestID, command))
 	if err != nil {
 		return value, err
 	}
 	return state.GetValue[Value](result.(state.Result))
+}
+
+func (s *Service) encodeProposal(requestID catalog.RequestID, command state.Command) []byte {
+	return state.Proposal{Time: time.UnixMicro(s.timeSource.GetEstimate(s.machine.GetTime())), RequestID: requestID, Command: command}.Encode()
 }
 
 // executeOnce is proposeOnce for a command without a request ID or a result.

@@ -23,7 +23,7 @@ const (
 // A longer retention restores the expired records that are not purged yet.
 func (s *Service) SetRetention(ctx context.Context, table string, retention time.Duration) (catalog.RetentionChange, error) {
 	change, err := propose[catalog.RetentionChange](ctx, s, &state.SetRetention{Table: table, Retention: retention})
-	s.logAction(ctx, err, "set retention", "table", table, "retention", retention, "previous_retention", change.PreviousRetention)
+	s.LogAction(ctx, err, "set retention", "table", table, "retention", retention, "previous_retention", change.PreviousRetention)
 	return change, err
 }
 
@@ -31,7 +31,7 @@ func (s *Service) SetRetention(ctx context.Context, table string, retention time
 // It fails with errcode.Conflict while a pin holds data of the table.
 func (s *Service) DropTable(ctx context.Context, name string, ifExists bool) error {
 	err := s.execute(ctx, &state.DropTable{Name: name, IfExists: ifExists})
-	s.logAction(ctx, err, "drop table", "table", name)
+	s.LogAction(ctx, err, "drop table", "table", name)
 	return err
 }
 
@@ -43,14 +43,14 @@ func (s *Service) ListDroppedTables(ctx context.Context) ([]catalog.DroppedTable
 // RestoreTable undoes the last drop of a table with the given name. newName, if not empty, renames the table.
 func (s *Service) RestoreTable(ctx context.Context, name, newName string) (*catalog.Table, error) {
 	table, err := propose[*catalog.Table](ctx, s, &state.RestoreTable{Name: name, NewName: newName})
-	s.logAction(ctx, err, "undrop table", "table", name, "new_name", newName)
+	s.LogAction(ctx, err, "undrop table", "table", name, "new_name", newName)
 	return table, err
 }
 
 // PurgeTable makes the expiry of a table's records final, or with isDropped the drop of every table of that name.
 func (s *Service) PurgeTable(ctx context.Context, name string, isDropped bool) (catalog.Purge, error) {
 	purge, err := propose[catalog.Purge](ctx, s, &state.PurgeTable{Name: name, IsDropped: isDropped})
-	s.logAction(ctx, err, "purge", "table", name, "dropped", isDropped, "extent_count", purge.ExtentCount, "record_count", purge.RecordCount)
+	s.LogAction(ctx, err, "purge", "table", name, "dropped", isDropped, "extent_count", purge.ExtentCount, "record_count", purge.RecordCount)
 	return purge, err
 }
 
@@ -87,7 +87,7 @@ func (s *Service) reclaimSpace(ctx context.Context) error {
 
 func (s *Service) executePurge(ctx context.Context, planned state.PlannedPurge, reason string) error {
 	purge, err := proposeOnce[catalog.Purge](ctx, s, 0, planned.Command)
-	s.logAction(ctx, err, "purge", "table", planned.TableName, "reason", reason, "extent_count", purge.ExtentCount, "record_count", purge.RecordCount)
+	s.LogAction(ctx, err, "purge", "table", planned.TableName, "reason", reason, "extent_count", purge.ExtentCount, "record_count", purge.RecordCount)
 	return err
 }
 

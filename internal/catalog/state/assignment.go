@@ -62,6 +62,9 @@ func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.
 	var extentIDs []snapshot.ExtentID
 	if request.Since < max(w.changesStart, w.Incarnation) {
 		list.IsFull, list.MinExtent, list.NextExtent = true, m.MinExtent, m.NextExtent
+		if m.ImportAttempt != 0 {
+			list.NextExtent = list.MinExtent // The worker keeps the copies that it has fetched from the backup.
+		}
 		extentIDs = slices.Collect(maps.Keys(w.held))
 	} else {
 		for _, change := range w.changes {

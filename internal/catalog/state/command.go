@@ -49,6 +49,10 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[PurgeTable](),
 	reflect.TypeFor[PurgeDueData](),
 	reflect.TypeFor[RestoreTable](),
+	reflect.TypeFor[BeginImport](),
+	reflect.TypeFor[ClearRecords](),
+	reflect.TypeFor[ImportRecords](),
+	reflect.TypeFor[FinishImport](),
 }
 
 // Result is the outcome of one command.
@@ -132,6 +136,9 @@ func (tx *transaction) applyOnce(p Proposal) Result {
 		if record := getRecord[requestRecord](tx.store, key); record != nil {
 			return Result{encoded: record.Result}
 		}
+	}
+	if tx.ImportAttempt != 0 && !isAllowedDuringImport(p.Command) {
+		return Result{err: errImportInProgress}
 	}
 	value, err := p.Command.apply(tx)
 	if key != nil && err == nil {

@@ -27,7 +27,12 @@ type StartEpoch struct {
 	Nonce            uint64 `cbor:"3,keyasint"`
 }
 
-func (c *StartEpoch) apply(tx *transaction) (any, error) {
+func (c *StartEpoch) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+	tx.startEpoch(c)
+	return nil, nil
+}
+
+func (tx *transaction) startEpoch(c *StartEpoch) {
 	if tx.Time == 0 {
 		tx.FirstEpoch = tx.Revision
 		tx.setTime(cmp.Or(c.MajorityTime, c.EarliestWallTime))
@@ -48,7 +53,6 @@ func (c *StartEpoch) apply(tx *transaction) (any, error) {
 		tx.store.Put(newKey(skippedExtentsPrefix, uint64(end)), wire.Marshal(tx.NextExtent))
 		tx.NextExtent = end
 	}
-	return nil, nil
 }
 
 // keepLostExtents handles a worker's highest extent. If this catalog never issued that ID, then the

@@ -25,6 +25,12 @@ const (
 // migrationPrefix is present only during a migration, which also uses the prefixes of migration_version1.go.
 const migrationPrefix keyPrefix = 'M' // -> migrationProgress
 
+// Records that are present only during an import.
+const (
+	stagedPrefix    keyPrefix = 'R' // key of a record that lives in memory -> its value in the backup
+	placementPrefix keyPrefix = 'C' // extent -> the workers with a copy
+)
+
 // snapshotPrefix is never swept, so that an ID stays valid as long as its data.
 const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 

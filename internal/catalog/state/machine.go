@@ -42,6 +42,8 @@ type header struct {
 	SweepCursor []byte `cbor:"7,keyasint,omitempty"`
 	// LastSnapshot is at least the revision of the latest snapshot.
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
+	// ImportAttempt is nonzero from BeginImport until FinishImport.
+	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
 }
 
 // Machine implements consensus.StateMachine. Restore must be called first.

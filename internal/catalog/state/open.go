@@ -85,3 +85,21 @@ func (c *OpenExtent) apply(tx *transaction) (any, error) {
 	tx.saveExtent(e)
 	return reply, nil
 }
+
+// PlanReplicaPairs returns the replicas that each worker would get as a writer in an empty cluster, if it accepts copies.
+func (m *Machine) PlanReplicaPairs() (pairs [][]snapshot.WorkerID) {
+	var topology placement.Topology
+	for _, w := range m.workers {
+		topology.SetWorker(w.ID, w.toPlacement())
+	}
+	for _, w := range m.workers {
+		if !w.toPlacement().AcceptsCopies() {
+			continue
+		}
+		if placed, isPlaced := topology.PlaceExtent(placement.Request{Writer: w.ID}); isPlaced {
+			topology.AddExtent(placed)
+			pairs = append(pairs, []snapshot.WorkerID{placed.Copies[0].Worker, placed.Copies[1].Worker})
+		}
+	}
+	return pairs
+}

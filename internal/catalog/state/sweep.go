@@ -24,7 +24,9 @@ const (
 type Sweep struct{}
 
 // IsSweepDue reports whether enough has been written since the last Sweep.
-func (m *Machine) IsSweepDue() bool { return m.unsweptKeyCount >= unsweptKeyLimit }
+func (m *Machine) IsSweepDue() bool {
+	return m.unsweptKeyCount >= unsweptKeyLimit && m.ImportAttempt == 0
+}
 
 func (*Sweep) apply(tx *transaction) (any, error) {
 	start := tx.SweepCursor

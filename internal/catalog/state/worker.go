@@ -114,7 +114,9 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		tx.addWorker(w)
 		tx.isRosterStale = true
 	}
-	tx.keepLostExtents(c.MaxExtent)
+	if tx.ImportAttempt == 0 {
+		tx.keepLostExtents(c.MaxExtent)
+	}
 	tx.sealExtentsOf(w)
 	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer
 	w.Peer, w.HTTPURL, w.Zone, w.Incarnation = peer, c.Registration.HTTPURL, c.Registration.Zone, tx.Revision

@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/dispatch"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/activity"
+	"github.com/shardstat/shardstat/internal/server/backup"
 	"github.com/shardstat/shardstat/internal/server/exporter"
 )
 
@@ -38,6 +39,7 @@ type Coordinator struct {
 	catalog    *service.Service
 	dispatcher *dispatch.Dispatcher
 	activity   *activity.Registry
+	backups    *backup.Manager
 	onQuery    func(*Result, error)
 	logger     *slog.Logger
 	memory     *memory.Budget
@@ -57,6 +59,7 @@ func Start(config Config) (*Coordinator, error) {
 			Self: members.Name, Members: members.Members, Transport: members.Transport, SlowQueryThreshold: config.SlowQueryThreshold, Logger: logger,
 		}, config.Mux),
 		catalog: catalogService,
+		backups: backup.NewManager(catalogService, members.Transport, logger),
 		dispatcher: dispatch.New(dispatch.Config{
 			Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, MinTransferEntries: config.MinTransferEntries,
 		}),
@@ -73,6 +76,9 @@ func (c *Coordinator) GetCatalog() *service.Service { return c.catalog }
 
 // GetActivity returns the statements in progress.
 func (c *Coordinator) GetActivity() *activity.Registry { return c.activity }
+
+// GetBackups returns the manager of backups and restores.
+func (c *Coordinator) GetBackups() *backup.Manager { return c.backups }
 
 // CheckReady returns an error that says what the coordinator waits for, or nil if it can serve requests.
 func (c *Coordinator) CheckReady() error {

@@ -45,6 +45,7 @@ func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Ha
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().GetTable)
 	addAdminRoutes(r, node.GetCatalog())
 	addActivityRoutes(r, node.GetActivity())
+	addBackupRoutes(r, node.GetBackups())
 	console.Register(r.mux)
 	r.addFallback(describeMissingRoute("coordinator"))
 	// The coordinator has the slowest link, and a large result or status compresses severalfold.

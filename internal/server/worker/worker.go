@@ -14,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/exporter"
+	"github.com/shardstat/shardstat/internal/storage/archive"
 	"github.com/shardstat/shardstat/internal/storage/replication"
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
@@ -60,6 +61,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		return nil, err
 	}
 	log.Register(config.Mux)
+	archive.Register(config.Mux, log.GetStore())
 	queries := driver.NewService(driver.Config{
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), Summaries: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,

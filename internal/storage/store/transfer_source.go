@@ -32,6 +32,12 @@ type FileSummary struct {
 
 func (f FileSummary) getID() fileID { return fileID(f.Range) }
 
+// FormatName returns the name of the file in a store.
+func (f FileSummary) FormatName() string { return f.getID().formatName() }
+
+// IsLog reports whether the file is a log, and not a segment.
+func (f FileSummary) IsLog() bool { return f.getID().isLog() }
+
 // FileListRequest asks for the files of an extent.
 type FileListRequest struct {
 	Extent snapshot.ExtentID `cbor:"1,keyasint"`
@@ -89,14 +95,18 @@ func (r *replica) summarizeFiles(ctx context.Context, ids []fileID, suspects []s
 	return files
 }
 
-// summarizeFile returns the size after a failed read too. The fingerprint covers the trailer, which has the ID of the build.
 func (s *Store) summarizeFile(id fileID) (FileSummary, error) {
-	const fingerprintedBytes = 256
 	file, err := s.config.FS.Open(s.getPath(id))
 	if err != nil {
 		return FileSummary{}, err
 	}
 	defer file.Close()
+	return summarizeOpened(id, file)
+}
+
+// summarizeOpened returns the size after a failed read too. The fingerprint covers the trailer, which has the ID of the build.
+func summarizeOpened(id fileID, file vfs.Reader) (_ FileSummary, err error) {
+	const fingerprintedBytes = 256
 	end := make([]byte, min(file.GetSize(), fingerprintedBytes))
 	if len(end) > 0 {
 		_, err = file.ReadAt(end, file.GetSize()-int64(len(end)))

@@ -116,13 +116,18 @@ func (w *restoration) maybeDownload(ctx context.Context, file *candidate) error 
 
 // verifyCandidate reads every byte of file, and reduces its spans to the intact batches. It fails unless those include the expected ones.
 func (w *restoration) verifyCandidate(ctx context.Context, file *candidate) error {
-	expected := file.spans[0]
-	file.spans = nil
 	opened, err := w.store.config.FS.Open(file.path)
 	if err != nil {
+		file.spans = nil
 		return err
 	}
 	defer opened.Close()
+	return w.verifyOpened(ctx, file, opened)
+}
+
+func (w *restoration) verifyOpened(ctx context.Context, file *candidate, opened vfs.Reader) error {
+	expected := file.spans[0]
+	file.spans = nil
 	// The operating system may still have bytes that the disk has lost, or that a failed fsync of an earlier attempt never wrote.
 	if file.isLocal() || file.isResumed {
 		opened.DropCache()

@@ -1,0 +1,90 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+// Export is the whole catalog as of one snapshot. No extent is deleted until it is closed.
+type Export struct {
+	Snapshot catalog.Snapshot
+	// Extents holds the batches that the catalog refers to.
+	Extents []snapshot.BatchRange
+	state   *consensus.Export
+	release func()
+}
+
+// OpenExport takes a snapshot. The caller must close the Export.
+func (s *Service) OpenExport(ctx context.Context) (*Export, error) {
+	// The receipts of queries that have already returned may still be queued on any coordinator.
+	if err := clock.Sleep(ctx, 3*receiptDelay); err != nil {
+		return nil, err
+	}
+	// The lease is on the oldest possible snapshot, since a pin that holds purged extents may be deleted during the backup.
+	release := s.leases.acquire(1)
+	export, err := retryWhileUnavailable(ctx, func() (*Export, error) { return s.tryOpenExport(ctx) })
+	if err != nil {
+		release()
+		return nil, err
+	}
+	export.release = release
+	return export, nil
+}
+
+func (s *Service) tryOpenExport(ctx context.Context) (*Export, error) {
+	if err := s.maybeStartEpoch(ctx); err != nil {
+		return nil, err
+	}
+	export := new(Export)
+	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(0, new(state.TakeSnapshot)), func() {
+		export.Extents = s.machine.ListRetainedExtents()
+	})
+	if err != nil {
+		return nil, err
+	}
+	if export.Snapshot, err = state.GetValue[catalog.Snapshot](result.(state.Result)); err != nil {
+		opened.Close()
+		return nil, err
+	}
+	export.state = opened
+	return export, nil
+}
+
+// VisitPairs calls visit with each record of the catalog, in the order of the keys.
+func (e *Export) VisitPairs(visit func(kv.Pair) error) error {
+	for startKey := []byte(nil); ; {
+		pairs, err := e.state.ReadPairs(startKey)
+		if err != nil || len(pairs) == 0 {
+			return err
+		}
+		for _, pair := range pairs {
+			if !state.IsExported(pair.Key) {
+				continue
+			}
+			if err := visit(pair); err != nil {
+				return err
+			}
+		}
+		startKey = slices.Concat(pairs[len(pairs)-1].Key, []byte{0})
+	}
+}
+
+// Close ends the export.
+func (e *Export) Close() {
+	e.state.Close()
+	e.release()
+}
+
+// ListReadableCopies returns the workers from which an extent can be read, as far as this coordinator knows.
+func (s *Service) ListReadableCopies(extent snapshot.ExtentID) []rpc.Peer {
+	peers, _ := readLocal(s, func(kv.Reader) ([]rpc.Peer, error) { return s.machine.ListReadableCopies(extent), nil })
+	return peers
+}

@@ -1,0 +1,86 @@
+package service
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+const (
+	// maxImportBytes bounds the pairs of one command, and leaves room for the last key and the envelope.
+	maxImportBytes = consensus.MaxCommandBytes / 2
+	// pairOverheadBytes bounds the encoded size of an empty pair.
+	pairOverheadBytes = 9
+	// importStepTimeout outlasts several elections.
+	importStepTimeout = time.Minute
+)
+
+// Import fills an empty catalog with the pairs of an Export. The catalog refuses clients until an Import has finished.
+type Import struct {
+	service *Service
+	// pending is the next command, with pendingBytes of pairs.
+	pending      state.ImportRecords
+	pendingBytes int
+}
+
+func proposeImportStep[Value any](ctx context.Context, s *Service, command state.Command) (Value, error) {
+	ctx, cancel := context.WithTimeout(ctx, importStepTimeout)
+	defer cancel()
+	return propose[Value](ctx, s, command)
+}
+
+// BeginImport fails with errcode.Conflict unless the catalog is empty. It discards any unfinished import.
+func (s *Service) BeginImport(ctx context.Context) (*Import, error) {
+	attempt, err := proposeImportStep[state.ImportAttempt](ctx, s, new(state.BeginImport))
+	for startKey := []byte{0}; err == nil && len(startKey) > 0; {
+		startKey, err = proposeImportStep[[]byte](ctx, s, &state.ClearRecords{Attempt: attempt, StartKey: startKey})
+	}
+	return &Import{service: s, pending: state.ImportRecords{Attempt: attempt}}, err
+}
+
+// AddPair imports a pair of Export.VisitPairs.
+func (i *Import) AddPair(ctx context.Context, pair kv.Pair) error {
+	for {
+		size := min(len(pair.Value), maxImportBytes-i.pendingBytes)
+		i.pending.Pairs = append(i.pending.Pairs, kv.Pair{Key: pair.Key, Value: pair.Value[:size]})
+		pair.Value = pair.Value[size:]
+		if i.pendingBytes += len(pair.Key) + size + pairOverheadBytes; i.pendingBytes < maxImportBytes {
+			return nil
+		}
+		if err := i.flushPairs(ctx); err != nil || len(pair.Value) == 0 {
+			return err
+		}
+		i.pending.IsContinuation = true
+	}
+}
+
+func (i *Import) flushPairs(ctx context.Context) error {
+	_, err := proposeImportStep[any](ctx, i.service, &i.pending)
+	i.pending, i.pendingBytes = state.ImportRecords{Attempt: i.pending.Attempt}, 0
+	return err
+}
+
+// AddCopies records the workers that have fetched an extent of Export.Extents.
+func (i *Import) AddCopies(ctx context.Context, extent snapshot.ExtentID, workers []snapshot.WorkerID) error {
+	return i.AddPair(ctx, state.NewPlacementPair(extent, workers))
+}
+
+// Finish publishes everything that was added, in one command.
+func (i *Import) Finish(ctx context.Context) error {
+	if err := i.flushPairs(ctx); err != nil {
+		return err
+	}
+	_, err := proposeImportStep[any](ctx, i.service, &state.FinishImport{Attempt: i.pending.Attempt, Nonce: rand.Uint64()})
+	return err
+}
+
+// PlanReplicaPairs returns a pair of replicas for each worker that accepts copies, or none if there are too few.
+func (s *Service) PlanReplicaPairs() [][]snapshot.WorkerID {
+	pairs, _ := readLocal(s, func(kv.Reader) ([][]snapshot.WorkerID, error) { return s.machine.PlanReplicaPairs(), nil })
+	return pairs
+}

@@ -1,0 +1,213 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// An import fills an empty catalog from a backup, which is far larger than one command. Tables, extents and pins are only
+// staged until FinishImport, and no other record can be reached without them, so the backup appears whole or not at all.
+
+// clearedKeyCount is the number of keys that one ClearRecords deletes.
+const clearedKeyCount = 20_000
+
+var errImportInProgress = errcode.New(errcode.Conflict,
+	"a restore is in progress or was interrupted; the cluster is usable once 'shardstat restore' has succeeded")
+
+// isAllowedDuringImport admits what keeps the nodes running.
+func isAllowedDuringImport(command Command) bool {
+	switch command.(type) {
+	case *BeginImport, *ClearRecords, *ImportRecords, *FinishImport,
+		*RegisterWorker, *SetWorkerHealth, *ReportCopies, *StartEpoch, *RecordTime, *StoreReceipts:
+		return true
+	}
+	return false
+}
+
+// ImportAttempt is the revision of a BeginImport. It fences the commands of earlier attempts.
+type ImportAttempt uint64
+
+func (m *Machine) checkImportAttempt(attempt ImportAttempt) error {
+	if attempt != m.ImportAttempt {
+		return errcode.New(errcode.Conflict, "a later restore has replaced this one")
+	}
+	return nil
+}
+
+// BeginImport closes an empty catalog to clients, and returns an ImportAttempt. It replaces any import in progress.
+type BeginImport struct{}
+
+func (*BeginImport) apply(tx *transaction) (any, error) {
+	if len(tx.tables) > 0 || len(tx.pins) > 0 {
+		return nil, errcode.New(errcode.Conflict, "the cluster is not empty: it has %d tables, %d dropped tables that are not deleted yet, and %d pins",
+			len(tx.tablesByName), len(tx.tables)-len(tx.tablesByName), len(tx.pins))
+	}
+	tx.ImportAttempt = ImportAttempt(tx.Revision)
+	return tx.ImportAttempt, nil
+}
+
+// ClearRecords deletes some of the records of purged tables and earlier attempts, whose keys may have another meaning in the
+// backup. It returns the key at which to continue as a []byte, which is empty at the end.
+type ClearRecords struct {
+	Attempt  ImportAttempt `cbor:"1,keyasint"`
+	StartKey []byte        `cbor:"2,keyasint,omitempty"`
+}
+
+func (c *ClearRecords) apply(tx *transaction) (any, error) {
+	if err := tx.checkImportAttempt(c.Attempt); err != nil {
+		return nil, err
+	}
+	keyCount := 0
+	for key := range tx.store.Scan(c.StartKey, nil) {
+		// Whether the store has a record that lives in memory depends on the member's checkpoints, so those must not count.
+		if !IsExported(key) || isMemoryRecord(key) {
+			continue
+		}
+		if keyCount++; keyCount > clearedKeyCount {
+			return slices.Clone(key), nil
+		}
+		tx.store.Delete(key)
+	}
+	return []byte{}, nil
+}
+
+func isMemoryRecord(key []byte) bool {
+	return slices.Contains([]keyPrefix{headerPrefix, tablePrefix, extentPrefix, pinPrefix, openChunkPrefix}, keyPrefix(key[0]))
+}
+
+// ImportRecords stores pairs for which IsExported holds, and those of NewPlacementPair.
+type ImportRecords struct {
+	Attempt ImportAttempt `cbor:"1,keyasint"`
+	Pairs   []kv.Pair     `cbor:"2,keyasint"`
+	// IsContinuation appends the first value to that of its key, for a value that exceeds one command.
+	IsContinuation bool `cbor:"3,keyasint,omitempty"`
+}
+
+// NewPlacementPair returns the pair that tells FinishImport which workers have a complete copy of extent.
+func NewPlacementPair(extent snapshot.ExtentID, workers []snapshot.WorkerID) kv.Pair {
+	return kv.Pair{Key: newKey(placementPrefix, uint64(extent)), Value: wire.Marshal(workers)}
+}
+
+func (c *ImportRecords) apply(tx *transaction) (any, error) {
+	if err := tx.checkImportAttempt(c.Attempt); err != nil {
+		return nil, err
+	}
+	for index, pair := range c.Pairs {
+		if isMemoryRecord(pair.Key) {
+			pair.Key = newStagedKey(pair.Key)
+		}
+		if index == 0 && c.IsContinuation {
+			pair.Value = slices.Concat(tx.store.Get(pair.Key), pair.Value)
+		}
+		tx.store.Put(pair.Key, pair.Value)
+	}
+	return nil, nil
+}
+
+func newStagedKey(key []byte) []byte { return append(newKey(stagedPrefix), key...) }
+
+func listStagedRecords[Record any](store kv.Reader, prefix keyPrefix) (records []*Record) {
+	for _, encoded := range kv.ScanPrefix(store, newStagedKey(newKey(prefix))) {
+		records = append(records, decodeRecord[Record](encoded))
+	}
+	return records
+}
+
+// FinishImport publishes the imported records, and opens the catalog to clients.
+type FinishImport struct {
+	Attempt ImportAttempt `cbor:"1,keyasint"`
+	// Nonce is that of StartEpoch.
+	Nonce uint64 `cbor:"2,keyasint"`
+}
+
+func (c *FinishImport) apply(tx *transaction) (any, error) {
+	if err := tx.checkImportAttempt(c.Attempt); err != nil {
+		return nil, err
+	}
+	source := getRecord[header](tx.store, newStagedKey(newKey(headerPrefix)))
+	if source == nil || source.Version != formatVersion {
+		return nil, errcode.New(errcode.Unsupported, "the backup has no catalog of format version %d", formatVersion)
+	}
+	extents, err := tx.placeStagedExtents()
+	if err != nil {
+		return nil, err
+	}
+	tx.continueIDs(source, c.Nonce)
+	tx.publishStagedRecords(extents)
+	tx.continueTime(source)
+	for _, w := range tx.workers {
+		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
+		w.AssignmentRevision, w.changes, w.changesStart = tx.Revision, nil, tx.Revision
+		tx.saveWorker(w)
+	}
+	for _, prefix := range []keyPrefix{stagedPrefix, placementPrefix} {
+		for key := range kv.ScanPrefix(tx.store, newKey(prefix)) {
+			tx.store.Delete(key)
+		}
+	}
+	tx.ImportAttempt = 0
+	return nil, nil
+}
+
+// placeStagedExtents returns the extents sealed, with their new copies. It omits those that were empty or about to be deleted.
+func (tx *transaction) placeStagedExtents() (placed []*extent, err error) {
+	for _, e := range listStagedRecords[extent](tx.store, extentPrefix) {
+		workers := getRecord[[]snapshot.WorkerID](tx.store, newKey(placementPrefix, uint64(e.ID)))
+		if workers == nil && (e.Totals.BatchCount == 0 || e.ExpiredAt != 0) {
+			continue
+		}
+		if workers == nil || len(*workers) != placement.ReplicaCount {
+			return nil, errcode.New(errcode.Conflict, "extent %d of the backup does not have %d copies", e.ID, placement.ReplicaCount)
+		}
+		e.Writer, e.IsOpen, e.IsStripe, e.Copies = (*workers)[0], false, false, nil
+		for _, id := range *workers {
+			e.Copies = append(e.Copies, extentCopy{Worker: id})
+		}
+		placed = append(placed, e)
+	}
+	return placed, nil
+}
+
+// continueIDs starts an epoch at a random distance above both histories, because the source may still be running.
+func (tx *transaction) continueIDs(source *header, nonce uint64) {
+	tx.setTime(max(tx.now, source.Time))
+	tx.Revision = max(tx.Revision, source.Revision, catalog.Revision(tx.NextExtent))
+	tx.NextTable, tx.IDOffset = max(tx.NextTable, source.NextTable), max(tx.IDOffset, source.IDOffset)
+	tx.NextExtent, tx.MinExtent, tx.FirstEpoch, tx.SweepCursor = source.NextExtent, 0, source.FirstEpoch, nil
+	tx.Revision++
+	tx.startEpoch(&StartEpoch{Nonce: nonce})
+	tx.SchemaRevision, tx.LastSnapshot = tx.Revision, tx.Revision
+}
+
+func (tx *transaction) publishStagedRecords(extents []*extent) {
+	for _, t := range listStagedRecords[table](tx.store, tablePrefix) {
+		tx.addTable(t)
+		tx.compactable[t] = true // That saves it, or ends it if it is purged.
+	}
+	for _, e := range extents {
+		if encoded := tx.store.Get(newStagedKey(newOpenChunkKey(e.ID))); encoded != nil {
+			e.openChunk = decodeChunk(encoded)
+			tx.closeChunk(e)
+		}
+		tx.addExtent(e)
+		tx.saveExtent(e)
+	}
+	for _, p := range listStagedRecords[pin](tx.store, pinPrefix) {
+		tx.pins, tx.unflushed[p.getKey()] = append(tx.pins, p), p
+	}
+}
+
+// continueTime treats the age of the backup as an outage: what has expired meanwhile gets its whole undo period from now.
+func (tx *transaction) continueTime(source *header) {
+	now, isConfirmed := tx.now, tx.HasConfirmedTime
+	tx.now, tx.HasConfirmedTime = source.Time, source.HasConfirmedTime
+	tx.setTimeConfirmed(false)
+	tx.now = now
+	tx.setTimeConfirmed(isConfirmed)
+}

@@ -1,0 +1,162 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/storage/archive"
+)
+
+const (
+	// snapshotTimeout outlasts several elections.
+	snapshotTimeout = 20 * time.Second
+	// A chunk of the catalog ends at a key that its hash selects, so that a change elsewhere leaves the chunk as it was.
+	meanChunkBytes = 512 << 10
+	maxChunkBytes  = 2 * meanChunkBytes
+	// maxParallelChunks hides the latency of the location.
+	maxParallelChunks = 4
+)
+
+// BackUp writes everything that is retained in a new snapshot to location. It reads back what it writes.
+// It checks the files that it shares with the latest backup by their sizes, or with isFullCheck by their digests, and replaces lost ones.
+func (m *Manager) BackUp(ctx context.Context, location string, isFullCheck bool) (Result, error) {
+	return m.runLogged(ctx, "backup", location, func(target *archive.Archive) (Result, error) {
+		job := &backupJob{Manager: m, target: target, request: archive.BackupRequest{Location: location, IsFullCheck: isFullCheck}}
+		if err := job.writeBackup(ctx); err != nil {
+			return Result{}, err
+		}
+		result := summarizeManifest(&job.manifest)
+		result.WrittenBytes = job.writtenBytes.Load()
+		return result, nil
+	})
+}
+
+type backupJob struct {
+	*Manager
+	target *archive.Archive
+	// request has the fields that all extents share.
+	request      archive.BackupRequest
+	manifest     archive.Manifest
+	writtenBytes atomic.Int64
+}
+
+func (j *backupJob) writeBackup(ctx context.Context) error {
+	snapshotContext, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	export, err := j.catalog.OpenExport(snapshotContext)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	j.manifest = archive.Manifest{ClusterID: catalog.ClusterID(j.catalog.GetConsensusStatus().ClusterID), Snapshot: export.Snapshot}
+	previous, err := j.listPreviousExtents(ctx)
+	if err != nil {
+		return err
+	}
+	if err := j.writeCatalog(ctx, export); err != nil {
+		return err
+	}
+	if err := j.writeExtents(ctx, export.Extents, previous); err != nil {
+		return err
+	}
+	return j.target.PutManifest(ctx, &j.manifest)
+}
+
+// listPreviousExtents returns the extents of the latest backup, if that is intact and of this cluster.
+func (j *backupJob) listPreviousExtents(ctx context.Context) (map[snapshot.ExtentID]*archive.Extent, error) {
+	previous, err := j.target.FindManifest(ctx, 0)
+	if err != nil && !archive.IsObjectLost(err) {
+		return nil, err
+	}
+	extents := map[snapshot.ExtentID]*archive.Extent{}
+	if err == nil && previous.ClusterID == j.manifest.ClusterID {
+		for index, extent := range previous.Extents {
+			extents[extent.Batches.Extent] = &previous.Extents[index]
+		}
+	}
+	return extents, nil
+}
+
+func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelChunks)
+	var chunks []*archive.Object
+	var pending []kv.Pair
+	pendingBytes := 0
+	startChunk := func() {
+		chunk, pairs := new(archive.Object), pending
+		chunks, pending, pendingBytes = append(chunks, chunk), nil, 0
+		group.Go(func() (err error) {
+			var writtenBytes int64
+			*chunk, writtenBytes, err = j.target.PutCatalogChunk(ctx, pairs)
+			j.writtenBytes.Add(writtenBytes)
+			return err
+		})
+	}
+	visitErr := export.VisitPairs(func(pair kv.Pair) error {
+		size := len(pair.Key) + len(pair.Value)
+		pending, pendingBytes = append(pending, pair), pendingBytes+size
+		if pendingBytes >= maxChunkBytes || xxh3.Hash(pair.Key)%meanChunkBytes < uint64(size) {
+			startChunk()
+		}
+		return ctx.Err()
+	})
+	if visitErr == nil && len(pending) > 0 {
+		startChunk()
+	}
+	if err := cmp.Or(group.Wait(), visitErr); err != nil {
+		return err
+	}
+	for _, chunk := range chunks {
+		j.manifest.CatalogChunks = append(j.manifest.CatalogChunks, *chunk)
+	}
+	return nil
+}
+
+func (j *backupJob) writeExtents(ctx context.Context, extents []snapshot.BatchRange, previous map[snapshot.ExtentID]*archive.Extent) error {
+	j.manifest.Extents = make([]archive.Extent, len(extents))
+	planRound := func(roundIndex int, pending []int) (queues map[rpc.Peer][]int, err error) {
+		queues = map[rpc.Peer][]int{}
+		for _, task := range pending {
+			holders := j.catalog.ListReadableCopies(extents[task].Extent)
+			if len(holders) == 0 {
+				err = fmt.Errorf("no worker that is up has a copy of extent %d", extents[task].Extent)
+				continue
+			}
+			// An extent starts at the same copy in each backup, whose files an interrupted backup has already written.
+			holder := holders[roundIndex%len(holders)]
+			queues[holder] = append(queues[holder], task)
+		}
+		return queues, err
+	}
+	runTask := func(ctx context.Context, worker rpc.Peer, task int) error {
+		request := j.request
+		request.Batches, request.Previous = extents[task], previous[extents[task].Extent]
+		reply, err := archive.BackupProcedure.Call(ctx, j.transport, worker, &request)
+		if err != nil {
+			return err
+		}
+		j.manifest.Extents[task] = reply.Extent
+		j.writtenBytes.Add(reply.WrittenBytes)
+		if request.Previous != nil && *request.Previous == reply.Extent && reply.WrittenBytes == 0 {
+			return nil
+		}
+		if err = j.target.CheckIndex(ctx, &reply.Extent); archive.IsObjectLost(err) {
+			return errcode.New(errcode.InvalidInput, "the coordinator does not see what the worker wrote, so the nodes do not share the location: %w", err)
+		}
+		return err
+	}
+	return j.runTasks(ctx, taskSet{taskCount: len(extents), planRound: planRound, runTask: runTask})
+}

@@ -1,0 +1,123 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/rpc"
+)
+
+const (
+	// callsPerWorker lets one extent use the link while another is verified.
+	callsPerWorker = 2
+	roundDelay     = 500 * time.Millisecond
+	// maxStall outlasts the reboot of a machine. It is how long tasks are retried while none succeeds.
+	maxStall = 5 * time.Minute
+	// maxDiskStall replaces maxStall while a disk or the location fails, which is usually a full disk or a missing permission.
+	maxDiskStall = 15 * time.Second
+)
+
+// taskSet is work of which each task is one call of a worker.
+type taskSet struct {
+	taskCount int
+	// planRound returns the tasks of each worker among pending. The error explains any that it leaves out.
+	planRound func(roundIndex int, pending []int) (map[rpc.Peer][]int, error)
+	// runTask is called concurrently for different tasks.
+	runTask func(ctx context.Context, worker rpc.Peer, task int) error
+}
+
+// runTasks repeats the failed tasks in rounds until all have succeeded, one fails for good, or none has succeeded for too long.
+func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
+	isDone, previousCount, progressTime := make([]bool, tasks.taskCount), tasks.taskCount, time.Now()
+	var lastErr error
+	for roundIndex := 0; ; roundIndex++ {
+		var pending []int
+		for task := range isDone {
+			if !isDone[task] {
+				pending = append(pending, task)
+			}
+		}
+		if len(pending) == 0 {
+			return nil
+		}
+		if len(pending) < previousCount {
+			previousCount, progressTime = len(pending), time.Now()
+			m.logger.Warn("retrying copies of extents", "count", len(pending), "error", lastErr)
+		}
+		if roundIndex > 0 {
+			if err := waitForRetry(ctx, time.Since(progressTime), lastErr); err != nil {
+				return err
+			}
+		}
+		queues, planErr := tasks.planRound(roundIndex, pending)
+		round := &taskRound{Manager: m, taskSet: tasks, isDone: isDone}
+		if err := round.runQueues(ctx, queues); err != nil {
+			return err
+		}
+		lastErr = cmp.Or(round.lastErr, planErr)
+	}
+}
+
+// waitForRetry gives up with errcode.ShardUnavailable, which a client does not retry.
+func waitForRetry(ctx context.Context, stall time.Duration, cause error) error {
+	if stall >= maxStall || stall >= maxDiskStall && errcode.Get(cause) == errcode.DiskUnavailable {
+		return errcode.New(errcode.ShardUnavailable, "no extent was copied for %v: %w", stall.Round(time.Second), cause)
+	}
+	return clock.Sleep(ctx, roundDelay)
+}
+
+// taskRound is one attempt of each pending task.
+type taskRound struct {
+	*Manager
+	taskSet
+	isDone []bool
+
+	mu      sync.Mutex
+	lastErr error
+}
+
+func (r *taskRound) runQueues(ctx context.Context, queues map[rpc.Peer][]int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for worker, tasks := range queues {
+		queue := make(chan int, len(tasks))
+		for _, task := range tasks {
+			queue <- task
+		}
+		close(queue)
+		for range callsPerWorker {
+			group.Go(func() error { return r.runQueue(ctx, worker, queue) })
+		}
+	}
+	return group.Wait()
+}
+
+// runQueue returns only an error that no retry can resolve.
+func (r *taskRound) runQueue(ctx context.Context, worker rpc.Peer, queue <-chan int) error {
+	for task := range queue {
+		err := r.detector.RunWhileAlive(ctx, worker, func(ctx context.Context) error { return r.runTask(ctx, worker, task) })
+		if r.isDone[task] = err == nil; err == nil {
+			continue
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		err = fmt.Errorf("worker %s: %w", worker.Name, err)
+		r.mu.Lock()
+		r.lastErr = err
+		r.mu.Unlock()
+		switch errcode.Get(err) {
+		case errcode.NotFound, errcode.Conflict, errcode.InvalidInput, errcode.Unsupported:
+			return err
+		case errcode.Unreachable, errcode.DiskUnavailable:
+			return nil // The worker's other tasks would fail too.
+		}
+	}
+	return nil
+}

@@ -1,0 +1,135 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/storage/store"
+)
+
+// archivedFile is an element of an extent's index.
+type archivedFile struct {
+	_       struct{} `cbor:",toarray"`
+	Summary store.FileSummary
+	Object  Object
+}
+
+func formatIndexStem(extent snapshot.ExtentID) string { return fmt.Sprintf("extents/%d/index", extent) }
+
+func (f archivedFile) formatStem() string {
+	return fmt.Sprintf("extents/%d/%s", f.Summary.Range.Extent, f.Summary.FormatName())
+}
+
+func (a *Archive) readIndex(ctx context.Context, extent *Extent) (files []archivedFile, err error) {
+	err = a.readMessage(ctx, formatIndexStem(extent.Batches.Extent), extent.Index, &files)
+	return files, err
+}
+
+// listIntactFiles returns what remains of previous, which may be nil, and whether that is all of it.
+func (a *Archive) listIntactFiles(ctx context.Context, previous *Extent, isFullCheck bool) (intact []archivedFile, isWhole bool, err error) {
+	if previous == nil {
+		return nil, false, nil
+	}
+	files, err := a.readIndex(ctx, previous)
+	if IsObjectLost(err) {
+		return nil, false, nil
+	}
+	for _, file := range files {
+		if err := a.checkObject(ctx, file.formatStem(), file.Object, isFullCheck); err == nil {
+			intact = append(intact, file)
+		} else if !IsObjectLost(err) {
+			return nil, false, err
+		}
+	}
+	return intact, len(intact) == len(files), err
+}
+
+// backUpExtent writes the batches that the previous backup lacks, or has lost.
+func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request *BackupRequest) (*BackupReply, error) {
+	intact, isWhole, err := a.listIntactFiles(ctx, request.Previous, request.IsFullCheck)
+	if err != nil {
+		return nil, err
+	}
+	if isWhole && request.Previous.Batches == request.Batches {
+		return &BackupReply{Extent: *request.Previous}, nil
+	}
+	var segments []store.FileSummary
+	for _, file := range intact {
+		if !file.Summary.IsLog() { // The name of a log does not say which batches it has.
+			segments = append(segments, file.Summary)
+		}
+	}
+	var files []archivedFile
+	reply := &BackupReply{Extent: Extent{Batches: request.Batches}}
+	reused, err := source.ExportFiles(ctx, request.Batches, segments, func(summary store.FileSummary, contents vfs.Reader) error {
+		object, writtenBytes, err := a.putObject(ctx, archivedFile{Summary: summary}.formatStem(), contents, summary.Size)
+		files, reply.WrittenBytes = append(files, archivedFile{Summary: summary, Object: object}), reply.WrittenBytes+writtenBytes
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	files = append(files, slices.DeleteFunc(intact, func(file archivedFile) bool { return !slices.Contains(reused, file.Summary) })...)
+	slices.SortFunc(files, func(x, y archivedFile) int {
+		return cmp.Or(cmp.Compare(x.Summary.Range.Start, y.Summary.Range.Start), cmp.Compare(x.Summary.Range.End, y.Summary.Range.End))
+	})
+	for _, file := range files {
+		reply.Extent.FileBytes += file.Object.Size
+	}
+	index, writtenBytes, err := a.putMessage(ctx, formatIndexStem(request.Batches.Extent), files)
+	reply.Extent.Index, reply.WrittenBytes = index, reply.WrittenBytes+writtenBytes
+	return reply, err
+}
+
+// restoreExtent gives target a complete copy by a repair, which verifies every byte and resumes an earlier attempt.
+func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent *Extent) error {
+	files, err := a.readIndex(ctx, extent)
+	if err != nil {
+		return err
+	}
+	id, source := extent.Batches.Extent, &extentSource{archive: a, files: files}
+	// An attempt with the backup of another cluster may have left other batches under the same ID.
+	localFiles, _ := target.ListFiles(ctx, &store.FileListRequest{Extent: id}) // It fails if there is no copy.
+	if slices.ContainsFunc(localFiles, func(local store.FileSummary) bool { return !slices.Contains(source.listSummaries(), local) }) {
+		if err := target.Delete(ctx, id); err != nil {
+			return err
+		}
+	}
+	restoreErr := target.Restore(ctx, id, extent.Batches.End, []store.Source{source})
+	if errcode.Get(restoreErr) == errcode.ShardUnavailable {
+		// A repair only knows which batch it lacks. The digests tell which object is at fault.
+		for _, file := range files {
+			if err := a.checkObject(ctx, file.formatStem(), file.Object, true); err != nil {
+				return err
+			}
+		}
+	}
+	return restoreErr
+}
+
+// extentSource is the store.Source of one extent in a backup.
+type extentSource struct {
+	archive *Archive
+	files   []archivedFile
+}
+
+func (s *extentSource) listSummaries() (summaries []store.FileSummary) {
+	for _, file := range s.files {
+		summaries = append(summaries, file.Summary)
+	}
+	return summaries
+}
+
+func (s *extentSource) ListFiles(context.Context, *store.FileListRequest) ([]store.FileSummary, error) {
+	return s.listSummaries(), nil
+}
+
+func (s *extentSource) ReadChunk(ctx context.Context, request *store.ChunkRequest) ([]byte, error) {
+	file := s.files[slices.IndexFunc(s.files, func(file archivedFile) bool { return file.Summary.Range == request.File })]
+	return s.archive.readRange(ctx, file.Object.formatName(file.formatStem()), request.Offset, int64(request.Size))
+}

@@ -1,0 +1,133 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// A manifest is manifestMagic, the format version (1 byte), a Manifest as CBOR, and the SHA-256 of all that.
+const (
+	manifestMagic     = "SSBACKUP"
+	formatVersion     = 1
+	manifestDirectory = "manifests"
+	catalogStem       = "catalog/chunk"
+	// maxManifestBytes allows for three million extents.
+	maxManifestBytes = 256 << 20
+)
+
+// Manifest describes one complete backup.
+type Manifest struct {
+	// ClusterID is the cluster within which an extent's ID determines its batches.
+	ClusterID catalog.ClusterID `cbor:"1,keyasint"`
+	Snapshot  catalog.Snapshot  `cbor:"2,keyasint"`
+	// CatalogChunks is in the order of the keys.
+	CatalogChunks []Object `cbor:"3,keyasint"`
+	Extents       []Extent `cbor:"4,keyasint"`
+}
+
+// Extent is the committed batches of one extent in a backup.
+type Extent struct {
+	_       struct{} `cbor:",toarray"`
+	Batches snapshot.BatchRange
+	Index   Object
+	// FileBytes is the size of the files that Index lists.
+	FileBytes int64
+}
+
+// CountBytes returns the size of the objects that m refers to.
+func (m *Manifest) CountBytes() (byteCount int64) {
+	for _, chunk := range m.CatalogChunks {
+		byteCount += chunk.Size
+	}
+	for _, extent := range m.Extents {
+		byteCount += extent.Index.Size + extent.FileBytes
+	}
+	return byteCount
+}
+
+// PutManifest completes a backup. Every object that manifest refers to must be durable.
+func (a *Archive) PutManifest(ctx context.Context, manifest *Manifest) error {
+	baseName := fmt.Sprintf("%s-%d", time.UnixMicro(manifest.Snapshot.Time).UTC().Format("20060102T150405.000000Z"), manifest.Snapshot.ID)
+	name, encoded := path.Join(manifestDirectory, baseName), append([]byte(manifestMagic), formatVersion)
+	encoded = append(encoded, wire.Marshal(manifest)...)
+	digest := sha256.Sum256(encoded)
+	encoded = append(encoded, digest[:]...)
+	if err := a.objects.Put(ctx, name, io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))); err != nil {
+		return a.wrapError(name, err)
+	}
+	_, err := a.readManifest(ctx, name)
+	return err
+}
+
+// FindManifest returns the backup of the given snapshot, or the latest one if id is 0.
+func (a *Archive) FindManifest(ctx context.Context, id snapshot.ID) (*Manifest, error) {
+	names, err := a.objects.List(ctx, manifestDirectory)
+	if err != nil {
+		return nil, errcode.New(errcode.DiskUnavailable, "list the backups at %s: %w", a.location, err)
+	}
+	for _, name := range slices.Backward(names) {
+		if _, idText, isManifest := strings.Cut(name, "Z-"); isManifest && (id == 0 || idText == fmt.Sprint(id)) {
+			return a.readManifest(ctx, path.Join(manifestDirectory, name))
+		}
+	}
+	if id != 0 {
+		return nil, errcode.New(errcode.NotFound, "%s/%s has no backup of snapshot %d", a.location, manifestDirectory, id)
+	}
+	return nil, errcode.New(errcode.NotFound, "%s/%s has no complete backup", a.location, manifestDirectory)
+}
+
+func (a *Archive) readManifest(ctx context.Context, name string) (*Manifest, error) {
+	const headerBytes = len(manifestMagic) + 1
+	size, err := a.objects.GetSize(ctx, name)
+	if err != nil {
+		return nil, a.wrapError(name, err)
+	}
+	if size < int64(headerBytes+sha256.Size) || size > maxManifestBytes {
+		return nil, a.newDamageError(name, fmt.Sprintf("it has %d bytes", size))
+	}
+	encoded, err := a.readRange(ctx, name, 0, size)
+	if err != nil {
+		return nil, err
+	}
+	encoded, digest := encoded[:size-sha256.Size], encoded[size-sha256.Size:]
+	if sha256.Sum256(encoded) != [sha256.Size]byte(digest) || !bytes.HasPrefix(encoded, []byte(manifestMagic)) {
+		return nil, a.newDamageError(name, "it fails its checksum")
+	}
+	if version := encoded[len(manifestMagic)]; version != formatVersion {
+		return nil, errcode.New(errcode.Unsupported, "backup %s/%s has format version %d; this release reads version %d", a.location, name, version, formatVersion)
+	}
+	manifest := new(Manifest)
+	if err := wire.Unmarshal(encoded[headerBytes:], manifest); err != nil {
+		return nil, a.newDamageError(name, err.Error())
+	}
+	return manifest, nil
+}
+
+// PutCatalogChunk stores consecutive records of the catalog, and returns the bytes that it wrote.
+func (a *Archive) PutCatalogChunk(ctx context.Context, pairs []kv.Pair) (chunk Object, writtenBytes int64, err error) {
+	return a.putMessage(ctx, catalogStem, pairs)
+}
+
+// ReadCatalogChunk is the inverse of PutCatalogChunk.
+func (a *Archive) ReadCatalogChunk(ctx context.Context, chunk Object) (pairs []kv.Pair, err error) {
+	err = a.readMessage(ctx, catalogStem, chunk, &pairs)
+	return pairs, err
+}
+
+// CheckIndex fails unless this node sees the index that a worker has written.
+func (a *Archive) CheckIndex(ctx context.Context, extent *Extent) error {
+	return a.checkSize(ctx, formatIndexStem(extent.Batches.Extent), extent.Index)
+}

@@ -1,0 +1,36 @@
+// Package objectstore reads and writes named objects in a directory or under a prefix of an S3 bucket.
+package objectstore
+
+import (
+	"context"
+	"io"
+	"path"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+// Store holds objects with slash-separated names. It is safe for concurrent use.
+// The error for a missing object matches fs.ErrNotExist.
+type Store interface {
+	// Put durably replaces an object. After a failure it has either its old or its new contents.
+	Put(ctx context.Context, name string, contents *io.SectionReader) error
+	// OpenRange reads size > 0 bytes from offset, or fewer if the object ends before.
+	OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error)
+	// GetSize returns the size of an object.
+	GetSize(ctx context.Context, name string) (int64, error)
+	// List returns the sorted base names of the objects in directory, which need not exist.
+	List(ctx context.Context, directory string) ([]string, error)
+}
+
+// Open returns the Store at location: an absolute path, or s3://BUCKET/PREFIX. It performs no I/O.
+func Open(location string) (Store, error) {
+	if bucketAndPrefix, isS3 := strings.CutPrefix(location, "s3://"); isS3 {
+		return openS3(bucketAndPrefix)
+	}
+	if !path.IsAbs(location) {
+		// The message omits location, which may be a URL with credentials.
+		return nil, errcode.New(errcode.InvalidInput, "the location is neither an absolute path nor an s3:// URL")
+	}
+	return directoryStore{root: location}, nil
+}

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// ExportFiles calls export with files that, together with the segments in archived, hold the batches of an extent. It returns
+// the segments of archived that are still needed. The extent may be open, and appends and merges go on meanwhile.
+//
+// Each file has just passed its verification. Restore takes such files from a Source.
+func (s *Store) ExportFiles(
+	ctx context.Context, batches snapshot.BatchRange, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
+) (reused []FileSummary, err error) {
+	work := &fileExport{restoration: restoration{replica: s.findReplica(batches.Extent), batchCount: batches.End}, readers: map[*candidate]vfs.Reader{}}
+	if work.replica == nil {
+		return nil, newMissingCopyError(batches.Extent)
+	}
+	defer work.closeFiles()
+	for _, file := range archived {
+		key := candidateKey{FileSummary: FileSummary{Range: file.Range}, sourceIndex: 1} // Without a size it costs nothing.
+		work.files = append(work.files, &candidate{candidateKey: key, spans: []snapshot.Span{file.Range.Span}, isChecked: true})
+	}
+	if err := work.openFiles(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		selections, err := work.planCover(work.files)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(selections, func(selected selectedSpan) bool { return !selected.file.isChecked })
+		if index < 0 {
+			return work.exportSelected(selections, archived, export)
+		}
+		work.checkFile(ctx, selections[index].file)
+	}
+}
+
+// fileExport is the state of one ExportFiles.
+type fileExport struct {
+	restoration
+	// files begins with the archived ones.
+	files []*candidate
+	// readers keeps the local files readable after a merge has removed them.
+	readers map[*candidate]vfs.Reader
+}
+
+// openFiles skips a file that was replaced since the listing. If it was needed, the export fails, and the caller repeats it.
+func (e *fileExport) openFiles(ctx context.Context) error {
+	listed, err := e.store.ListFiles(ctx, &FileListRequest{Extent: e.extent})
+	for index, summary := range listed {
+		file := e.newCandidate(candidateKey{FileSummary: summary}, listed[index+1:])
+		opened, err := e.store.config.FS.Open(file.path)
+		if err != nil {
+			e.lastErr = err
+			continue
+		}
+		e.files, e.readers[file] = append(e.files, file), opened
+	}
+	return err
+}
+
+func (e *fileExport) closeFiles() {
+	for _, opened := range e.readers {
+		_ = opened.Close() // It was only read.
+	}
+}
+
+// checkFile reduces the spans of file to its intact batches. A damaged segment also gets a repair.
+func (e *fileExport) checkFile(ctx context.Context, file *candidate) {
+	file.isChecked = true
+	if err := e.verifyOpened(ctx, file, e.readers[file]); err != nil {
+		e.lastErr = errors.Join(fmt.Errorf("verify %s: %w", file.getID().formatName(), err), e.recheckFile(ctx, file.getID()))
+	}
+}
+
+func (e *fileExport) exportSelected(
+	selections []selectedSpan, archived []FileSummary, export func(FileSummary, vfs.Reader) error,
+) (reused []FileSummary, err error) {
+	for index, file := range e.files {
+		if !slices.ContainsFunc(selections, func(selected selectedSpan) bool { return selected.file == file }) {
+			continue
+		}
+		if index < len(archived) {
+			reused = append(reused, archived[index])
+			continue
+		}
+		summary, err := summarizeOpened(file.getID(), e.readers[file]) // A log may have grown since the listing.
+		if err != nil {
+			return nil, errcode.New(errcode.ShardUnavailable, "read %s: %w", file.getID().formatName(), err)
+		}
+		if err := export(summary, e.readers[file]); err != nil {
+			return nil, err
+		}
+	}
+	return reused, nil
+}
