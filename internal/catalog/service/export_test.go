@@ -48,6 +48,7 @@ func TestExportEndsAtItsSnapshotAndKeepsItsExtents(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.Len(c.t, c.listHolders(opened.Extent, batchCount), 2)
 		require.Equal(c.t, expected, listPairs())
+		c.update(func() { delete(c.retained, opened.Extent) }) // From now on the last copy may be deleted.
 		export.Close()
 		c.waitUntil("the extent is deleted", func() bool { return len(c.listHolders(opened.Extent, batchCount)) == 0 })
 	})

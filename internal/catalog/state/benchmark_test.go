@@ -58,6 +58,21 @@ func BenchmarkControlScans(b *testing.B) {
 	})
 }
 
+// Every coordinator applies FinishImport at once, and sends no heartbeat meanwhile.
+func BenchmarkFinishImport(b *testing.B) {
+	runWithExtents(b, func(b *testing.B, f *fixture, _ snapshot.ExtentID) {
+		pairs := f.exportPairs()
+		for b.Loop() {
+			b.StopTimer()
+			target := newEmptyFixture(b, benchmarkWorkerCount, f.now)
+			target.twin = nil
+			attempt := target.stagePairs(pairs)
+			b.StartTimer()
+			run[any](target, &FinishImport{Attempt: attempt})
+		}
+	})
+}
+
 func BenchmarkRestore(b *testing.B) {
 	getHeapBytes := func() float64 {
 		var stats runtime.MemStats

@@ -27,7 +27,7 @@ type StartEpoch struct {
 	Nonce            uint64 `cbor:"3,keyasint"`
 }
 
-func (c *StartEpoch) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *StartEpoch) apply(tx *transaction) (any, error) {
 	tx.startEpoch(c)
 	return nil, nil
 }

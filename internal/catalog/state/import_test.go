@@ -29,7 +29,7 @@ func (f *fixture) exportPairs() (pairs []kv.Pair) {
 }
 
 // newEmptyFixture returns a catalog whose only table, with the same ID as that of any other fixture, was purged.
-func newEmptyFixture(t *testing.T, workerCount int, now time.Time) *fixture {
+func newEmptyFixture(t testing.TB, workerCount int, now time.Time) *fixture {
 	f := newFixture(t, workerCount, new(newReplica(t)))
 	f.now = now
 	f.commit(f.openExtent(0).Extent, 0, catalog.BatchSummary{RecordCount: 1, Identity: catalog.NewKeyIdentity("1", [16]byte{})})
@@ -50,7 +50,7 @@ func (f *fixture) stagePairs(pairs []kv.Pair) ImportAttempt {
 // moveToNewCluster first interrupts an import of stalePairs, which must leave no trace.
 func (m *model) moveToNewCluster(stalePairs []kv.Pair) {
 	last, workerCount := m.takeSnapshot(), 2+m.random.IntN(4)
-	nextExtent, target := m.machine.NextExtent, newEmptyFixture(m.t.(*testing.T), workerCount, m.now)
+	nextExtent, target := m.machine.NextExtent, newEmptyFixture(m.t, workerCount, m.now)
 	interrupted := target.stagePairs(stalePairs)
 	attempt := target.stagePairs(m.exportPairs())
 	target.twin.restart(m.t)
