@@ -70,8 +70,12 @@ func (e *exporter) splitPart(ctx context.Context, p part, wasRefused bool) ([]pa
 // splitValues returns ascending parts that cover the valueCount records of p whose key is not NULL.
 func (e *exporter) splitValues(ctx context.Context, p part, valueCount int) ([]part, error) {
 	key := e.keys[p.keyIndex]
-	// A page has up to half more records than its share of the quantiles, unless one value has two of them.
-	count := min(max(3*valueCount/(2*e.PageRecords)+1, 4), quantileCount)
+	// The ranges aim at two thirds of a page. If that needs too many, each gets enough pages to keep the requests overlapping.
+	count := 3*valueCount/(2*e.PageRecords) + 1
+	if count > quantileCount {
+		count = count/(quantileCount*3/4) + 1
+	}
+	count = min(max(count, 4), quantileCount)
 	if e.pageQuery.Records == nil {
 		count = quantileCount / 4 // There may be far fewer groups than records.
 	}

@@ -56,13 +56,29 @@ func (e *columnEvaluation) evaluateRows(ctx context.Context) (computed segment.C
 			codes[index] = append(codes[index], buffer.readCodes(input, block, mask)...)
 		}
 	}
-	computed.Values, err = e.evaluateCodes(ctx, codes, e.rows.rowCount, fixedBytes)
+	valueIndexes := make([]uint32, e.rows.rowCount)
+	if computed.Values, err = e.evaluateCodes(ctx, codes, valueIndexes, fixedBytes); err != nil {
+		return computed, err
+	}
+	computed.RowCounts = make([]uint32, computed.Values.Len())
+	for _, index := range valueIndexes {
+		computed.RowCounts[index]++
+	}
 	computed.AssignCodes = func(rowCodes, valueCodes []uint32) {
+		codes := translateCodes(valueIndexes, valueCodes)
 		for block, mask := range e.rows.scanBlocks() {
-			valueCodes = valueCodes[scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, valueCodes):]
+			codes = codes[scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, codes):]
 		}
 	}
-	return computed, err
+	return computed, nil
+}
+
+// translateCodes replaces each of codes by that element of table.
+func translateCodes(codes, table []uint32) []uint32 {
+	for index, code := range codes {
+		codes[index] = table[code]
+	}
+	return codes
 }
 
 // scatterCodes copies the first codes to the rows of a block that mask selects, and returns their number.
@@ -81,45 +97,56 @@ func scatterCodes(block []uint32, mask *bitpack.Mask, codes []uint32) (count int
 
 // evaluateTuples gives each of tupleCount tuples that a selected row has its own result.
 func (e *columnEvaluation) evaluateTuples(ctx context.Context, tupleCount int) (computed segment.ComputedColumn, err error) {
-	fixedBytes := 4 * (e.rows.segment.CountRows() + tupleCount)
+	fixedBytes := 4 * (e.rows.segment.CountRows() + (2+len(e.inputs))*tupleCount)
 	if err := e.scratch.Cover(int64(fixedBytes)); err != nil {
 		return computed, err
 	}
-	// slots holds each tuple's number of rows, then the index of its result, and at last its code.
-	slots, codes := e.countTuples(ctx, tupleCount), make([][]uint32, len(e.inputs))
+	slots := e.countTuples(ctx, tupleCount)
+	codes, rowCounts := e.listEvaluations(slots)
+	valueIndexes := make([]uint32, len(rowCounts))
+	if computed.Values, err = e.evaluateCodes(ctx, codes, valueIndexes, fixedBytes+bytesPerEvaluation*len(rowCounts)); err != nil {
+		return computed, err
+	}
+	computed.RowCounts = make([]uint32, computed.Values.Len())
+	for evaluation, index := range valueIndexes {
+		computed.RowCounts[index] += rowCounts[evaluation]
+	}
+	computed.AssignCodes = func(rowCodes, valueCodes []uint32) {
+		if len(valueCodes) == 0 {
+			return
+		}
+		tupleCodes := translateCodes(slots, translateCodes(valueIndexes, valueCodes))
+		var buffers [2]codeBuffer
+		for block, mask := range e.rows.scanBlocksUntilDone(ctx) {
+			scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, translateCodes(e.readTuples(block, mask, &buffers), tupleCodes))
+		}
+	}
+	return computed, nil
+}
+
+// listEvaluations returns the input codes and the number of rows of each necessary evaluation. It
+// replaces each element of slots, the number of rows with a tuple, by the index of the tuple's evaluation.
+func (e *columnEvaluation) listEvaluations(slots []uint32) (codes [][]uint32, rowCounts []uint32) {
+	codes, rowCounts = make([][]uint32, len(e.inputs)), make([]uint32, 0, min(len(slots), e.rows.rowCount))
+	for index := range codes {
+		codes[index] = make([]uint32, 0, cap(rowCounts))
+	}
 	findRunEnd, runEnd := e.newRunFinder(), 0
 	for tuple, count := range slots {
 		if count == 0 {
 			continue
 		}
 		if tuple >= runEnd {
-			runEnd, computed.RowCounts = findRunEnd(tuple), append(computed.RowCounts, 0)
-			for index, remainder := len(codes)-1, tuple; index >= 0; index-- {
-				codeCount := e.inputs[index].DistinctCount + 1
-				codes[index], remainder = append(codes[index], uint32(remainder%codeCount)), remainder/codeCount
+			runEnd, rowCounts = findRunEnd(tuple), append(rowCounts, 0)
+			for index, remainder := len(codes)-1, uint32(tuple); index >= 0; index-- {
+				codeCount := uint32(e.inputs[index].DistinctCount + 1)
+				codes[index], remainder = append(codes[index], remainder%codeCount), remainder/codeCount
 			}
 		}
-		slots[tuple] = uint32(len(computed.RowCounts) - 1)
-		computed.RowCounts[slots[tuple]] += count
+		slots[tuple] = uint32(len(rowCounts) - 1)
+		rowCounts[slots[tuple]] += count
 	}
-	computed.Values, err = e.evaluateCodes(ctx, codes, len(computed.RowCounts), fixedBytes+bytesPerEvaluation*len(computed.RowCounts))
-	computed.AssignCodes = func(rowCodes, valueCodes []uint32) {
-		if len(valueCodes) == 0 {
-			return
-		}
-		for tuple, index := range slots {
-			slots[tuple] = valueCodes[index]
-		}
-		var buffers [2]codeBuffer
-		for block, mask := range e.rows.scanBlocksUntilDone(ctx) {
-			tuples := e.readTuples(block, mask, &buffers)
-			for index, tuple := range tuples {
-				tuples[index] = slots[tuple]
-			}
-			scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, tuples)
-		}
-	}
-	return computed, err
+	return codes, rowCounts
 }
 
 // countTuples returns the number of selected rows with each tuple.

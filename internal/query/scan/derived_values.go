@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -20,10 +21,41 @@ const (
 	evaluationsPerYield = 1 << 10
 )
 
-// evaluateCodes returns count results, the n-th of which has the inputs codes[0][n], codes[1][n] and so on.
-// fixedBytes is the scratch space that the evaluation needs besides the texts of the results.
-func (e *columnEvaluation) evaluateCodes(ctx context.Context, codes [][]uint32, count, fixedBytes int) (*batch.Vector, error) {
-	chunks := make([]batch.Vector, (count+evaluationsPerChunk-1)/evaluationsPerChunk)
+// resultChunk holds the results of some evaluations. It omits most repeated ones, so that the builder sorts fewer.
+type resultChunk struct {
+	values batch.Vector
+	// previous is the last result. Sorted inputs often give equal results in a row, as the URLs of one path do.
+	previous      expression.Datum
+	previousIndex uint32
+	// smallIndexes holds 1 + the index in values of NULL, and then of the numbers from 0 on, such as booleans.
+	smallIndexes [64]uint32
+}
+
+// addResult returns the index of result in values.
+func (c *resultChunk) addResult(result expression.Datum) uint32 {
+	if result == c.previous && c.values.Len() > 0 {
+		return c.previousIndex
+	}
+	unused := uint32(0)
+	known := &unused
+	if !result.Valid {
+		known = &c.smallIndexes[0]
+	} else if c.values.Type != value.Text && uint64(result.Number) < uint64(len(c.smallIndexes)-1) {
+		known = &c.smallIndexes[result.Number+1]
+	}
+	if *known == 0 {
+		result.AppendTo(&c.values)
+		*known = uint32(c.values.Len())
+	}
+	c.previous, c.previousIndex = result, *known-1
+	return c.previousIndex
+}
+
+// evaluateCodes evaluates len(valueIndexes) times: the n-th time on the inputs codes[0][n], codes[1][n] and so on. It sets
+// valueIndexes[n] to the index of that result in the vector. fixedBytes is the scratch space apart from the results' texts.
+func (e *columnEvaluation) evaluateCodes(ctx context.Context, codes [][]uint32, valueIndexes []uint32, fixedBytes int) (*batch.Vector, error) {
+	chunkIndexes := slices.Collect(slices.Chunk(valueIndexes, evaluationsPerChunk))
+	chunks := make([]batch.Vector, len(chunkIndexes))
 	var mutex sync.Mutex
 	textBytes := 0
 	// The texts are held twice, while the chunks are concatenated.
@@ -40,17 +72,26 @@ func (e *columnEvaluation) evaluateCodes(ctx context.Context, codes [][]uint32, 
 	}
 	err := cpu.ForEach(ctx, len(chunks), e.parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		start := index * evaluationsPerChunk
-		chunks[index].Type = e.Column.Type
-		return e.evaluateChunk(ctx, codes, start, min(start+evaluationsPerChunk, count), &chunks[index], coverTexts)
+		chunks[index], err = e.evaluateChunk(ctx, codes, index*evaluationsPerChunk, chunkIndexes[index], coverTexts)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	values := &batch.Vector{Column: e.Column.ID, Type: e.Column.Type, TextBytes: make([]byte, 0, textBytes)}
+	values, valueCount := &batch.Vector{Column: e.Column.ID, Type: e.Column.Type, TextBytes: make([]byte, 0, textBytes)}, 0
+	for index := range chunks {
+		for offset := range chunkIndexes[index] {
+			chunkIndexes[index][offset] += uint32(valueCount)
+		}
+		valueCount += chunks[index].Len()
+	}
+	if values.Type == value.Text {
+		values.TextEnds = make([]uint32, 0, valueCount)
+	} else {
+		values.Numbers = make([]int64, 0, valueCount)
+	}
 	for index := range chunks {
 		values.AppendVector(&chunks[index])
-		chunks[index] = batch.Vector{}
 	}
 	return values, nil
 }
@@ -61,37 +102,36 @@ const maxComputedTextBytes = 1 << 31
 var errComputedTextsTooLarge = errcode.New(errcode.TooLarge, "an expression computes more than %d bytes of text for one segment", maxComputedTextBytes)
 
 func (e *columnEvaluation) evaluateChunk(
-	ctx context.Context, codes [][]uint32, start, end int, results *batch.Vector, coverTexts func(addedBytes int) error,
-) error {
+	ctx context.Context, codes [][]uint32, start int, valueIndexes []uint32, coverTexts func(addedBytes int) error,
+) (batch.Vector, error) {
 	program, err := expression.Compile(e.Expression)
-	if err != nil {
-		return err
-	}
 	readers, row := make([]datumReader, len(e.inputs)), make([]expression.Datum, len(e.inputs))
 	for index, input := range e.inputs {
-		readers[index] = newDatumReader(input, codes[index][start:end], len(codes[index]))
+		readers[index] = newDatumReader(input, codes[index][start:][:len(valueIndexes)], len(codes[index]))
 	}
 	const uncoveredLimit = 1 << 20
-	coveredBytes := 0
-	for offset := range end - start {
+	chunk, coveredBytes := resultChunk{values: batch.Vector{Type: e.Column.Type}}, 0
+	for offset := 0; offset < len(valueIndexes) && err == nil; offset++ {
 		for index := range readers {
 			row[index] = readers[index].readDatum(offset)
 		}
-		result, err := program.Evaluate(row)
-		if err != nil {
-			return err
+		var result expression.Datum
+		if result, err = program.Evaluate(row); err != nil {
+			break
 		}
-		result.AppendTo(results)
-		if len(results.TextBytes)-coveredBytes > uncoveredLimit {
-			err, coveredBytes = coverTexts(len(results.TextBytes)-coveredBytes), len(results.TextBytes)
-		} else if offset%evaluationsPerYield == 0 {
+		valueIndexes[offset] = chunk.addResult(result)
+		if textBytes := len(chunk.values.TextBytes); textBytes-coveredBytes > uncoveredLimit {
+			err, coveredBytes = coverTexts(textBytes-coveredBytes), textBytes
+		} else if offset%evaluationsPerYield == evaluationsPerYield-1 {
 			err = cpu.Yield(ctx)
-		}
-		if err != nil {
-			return err
+			// The texts so far predict the rest, which spares most of the copies of a growing slice.
+			chunk.values.TextBytes = slices.Grow(chunk.values.TextBytes, min(textBytes*(len(valueIndexes)-offset)/offset, uncoveredLimit))
 		}
 	}
-	return coverTexts(len(results.TextBytes) - coveredBytes)
+	if err != nil {
+		return batch.Vector{}, err
+	}
+	return chunk.values, coverTexts(len(chunk.values.TextBytes) - coveredBytes)
 }
 
 // datumReader reads the values of a list of codes.

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/records"
@@ -30,6 +31,17 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 	}
 	if err := list.CheckCount(matchCount); err != nil {
 		return nil, err
+	}
+	// The segments that may have the first records come first, so that their last one bounds the search of the others.
+	if first := list.Order[0]; first.Column.Type != value.Text {
+		slices.SortFunc(selections, func(a, b *selection) int {
+			minA, maxA := a.segment.GetColumn(first.Column.ID).GetNumberBounds()
+			minB, maxB := b.segment.GetColumn(first.Column.ID).GetNumberBounds()
+			if first.Descending {
+				return cmp.Compare(maxB, maxA)
+			}
+			return cmp.Compare(minA, minB)
+		})
 	}
 	var mutex sync.Mutex
 	return list, cpu.ForEach(ctx, len(selections), input.Parallelism, func(index int) (err error) {
@@ -111,7 +123,7 @@ func (s *recordSorter) findFirstRows(ctx context.Context, limit int, last []valu
 	if last != nil {
 		maxPosition = first.findMaxPosition(last[0])
 	}
-	if s.rows.rowCount > limit {
+	if s.rows.rowCount > limit && maxPosition > 0 {
 		maxPosition = s.boundPosition(ctx, limit, maxPosition)
 	}
 	// Many rows may tie in the first key, so the candidates are cut back whenever they have doubled.
@@ -187,15 +199,19 @@ func (s *recordSorter) decodeRows(ctx context.Context, rows []uint32, scratch *m
 	if err := scratch.Cover(int64(byteCount)); err != nil {
 		return nil, err
 	}
-	cells, items := make([]value.Value, len(rows)*width), make([]uint64, len(rows))
+	cells, items, buffer := make([]value.Value, len(rows)*width), make([]radix.Item, len(rows)), make([]radix.Item, len(rows))
 	for keyIndex, key := range s.keys {
+		var page bitpack.Array
 		for index, row := range rows {
-			items[index] = uint64(key.column.Codes.Get(int(row)))<<32 | uint64(index)
+			if index == 0 || row/segment.PageValues != rows[index-1]/segment.PageValues {
+				page = key.column.Codes.ReadPage(int(row / segment.PageValues))
+			}
+			items[index] = radix.Item{Key: uint64(page.Get(int(row % segment.PageValues))), Index: uint32(index)}
 		}
-		slices.Sort(items)
+		radix.Sort(items, buffer)
 		reader, cell, previousCode := key.column.NewTextReader(), value.Value{}, key.column.GetNullCode()
 		for _, item := range items {
-			code := uint32(item >> 32)
+			code := uint32(item.Key)
 			if code == key.column.GetNullCode() {
 				break
 			}
@@ -210,7 +226,7 @@ func (s *recordSorter) decodeRows(ctx context.Context, rows []uint32, scratch *m
 					return nil, err
 				}
 			}
-			cells[int(uint32(item))*width+keyIndex] = cell
+			cells[int(item.Index)*width+keyIndex] = cell
 		}
 		if err := cpu.Yield(ctx); err != nil {
 			return nil, err

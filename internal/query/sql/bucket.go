@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 func isInstantInput(node *expression.Node) bool {
@@ -93,19 +94,34 @@ func getField(node *expression.Node) string {
 
 func isEpoch(node *expression.Node) bool { return getField(node) == "epoch" }
 
-// dependsOnWholeSeconds reports whether no fraction of a second in a timestamptz input affects node.
-// UTC offsets are whole seconds, so that holds in every zone.
-func dependsOnWholeSeconds(node *expression.Node) bool {
+// wholeMinuteOffsetsSince is the start of 1973. Every zone's offset has been whole minutes since then, and whole seconds before.
+const wholeMinuteOffsetsSince = 94_694_400 * calendar.Second
+
+// findTimeStride returns the longest of a minute and a second within which no timestamptz input affects node, or 0.
+func findTimeStride(node *expression.Node, window *plan.Window) int64 {
+	isZoned := node.Contains(func(part *expression.Node) bool {
+		zone, err := expression.FindZone(part)
+		return err != nil || zone != calendar.Zone{}
+	})
+	if (!isZoned || window != nil && window.Min >= wholeMinuteOffsetsSince) && dependsOnWholeStrides(node, calendar.Minute) {
+		return calendar.Minute
+	}
+	return calendar.Second * value.EncodeBoolean(dependsOnWholeStrides(node, calendar.Second))
+}
+
+// dependsOnWholeStrides reports whether no fraction of stride in a timestamptz input affects node, given that UTC offsets are multiples of stride.
+func dependsOnWholeStrides(node *expression.Node, stride int64) bool {
+	finerPatterns := []string{"ms", "us", "ss"}[:2+value.EncodeBoolean(stride > calendar.Second)]
 	bucket, isBucket := expression.FindBucket(node)
 	ignoresFraction := node.IsCall(expression.Cast) && node.Type == value.Date ||
-		isBucket && bucket.Stride%calendar.Second == 0 && bucket.Phase%calendar.Second == 0 ||
+		isBucket && bucket.Stride%stride == 0 && bucket.Phase%stride == 0 ||
 		slices.Contains([]string{"year", "quarter", "month", "week", "day", "doy", "dow", "isodow", "isoyear", "hour", "minute"}, getField(node)) ||
-		node.IsCall("to_char") && node.Operands[1].IsConstant() && !containsAny(expression.ToLower(string(node.Operands[1].Constant.Key)), "ms", "us")
+		node.IsCall("to_char") && node.Operands[1].IsConstant() && !containsAny(expression.ToLower(string(node.Operands[1].Constant.Key)), finerPatterns...)
 	for _, operand := range node.Operands {
 		if ignoresFraction && (operand.IsCall("timezone") && operand.Operands[0].IsConstant() || operand.IsCall(expression.Cast) && operand.Type == value.LocalTimestamp) {
 			operand = operand.Operands[len(operand.Operands)-1]
 		}
-		if (!ignoresFraction || !isInstantInput(operand)) && !dependsOnWholeSeconds(operand) {
+		if (!ignoresFraction || !isInstantInput(operand)) && !dependsOnWholeStrides(operand, stride) {
 			return false
 		}
 	}

@@ -3,7 +3,6 @@ package sql
 import (
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -193,8 +192,13 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 	derived.Expression = node.ReplaceInputs(func(input *expression.Node) *expression.Node {
 		return expression.NewInput(input.Type, slices.IndexFunc(inputs, input.Equal)+1)
 	})
-	if slices.ContainsFunc(inputs, isInstantInput) && dependsOnWholeSeconds(node) {
-		derived.TimeStride = calendar.Second
+	if slices.ContainsFunc(inputs, isInstantInput) {
+		// The window bounds only the time column.
+		window := p.query.Window
+		if timeColumn, _ := p.Table.FindTimeColumn(); len(inputs) > 1 || inputs[0].Input != int(timeColumn.ID) {
+			window = nil
+		}
+		derived.TimeStride = findTimeStride(node, window)
 	}
 	if len(inputs) == 1 {
 		derived.Boundaries = p.findBoundaries(node)

@@ -14,7 +14,7 @@ import (
 type ComputedColumn struct {
 	// Values holds the results in any order, and may repeat them. Its Column is at least schema.FirstComputedID.
 	Values *batch.Vector
-	// RowCounts has the positive number of rows with each of Values. If it is nil, each has one row.
+	// RowCounts has the positive number of rows with each of Values.
 	RowCounts []uint32
 	// AssignCodes sets the code of each row that has one of Values, given the code of each of those. The other rows are NULL.
 	AssignCodes func(rowCodes, valueCodes []uint32)
@@ -69,11 +69,9 @@ func (s *Segment) writeComputedColumn(ctx context.Context, output *pagefile.Writ
 	}
 	valueCodes := column.codes
 	b.finishDictionary(column)
-	if computed.RowCounts != nil {
-		clear(column.counts)
-		for index, code := range valueCodes {
-			column.counts[code] += computed.RowCounts[index]
-		}
+	clear(column.counts)
+	for index, code := range valueCodes {
+		column.counts[code] += computed.RowCounts[index]
 	}
 	column.nullCount = uint32(b.rowCount)
 	for _, count := range column.counts[:column.distinctCount] {
