@@ -108,6 +108,10 @@ func TestToolsFindTablesAndQueryThem(t *testing.T) {
 				ELSE quote_ident(table_name) = '"Mixed Case"' AND ` + isInSearchPath + " END": "pop|character varying;address|inet",
 			`SELECT floor(extract(epoch from ts)/3600)*3600 AS "time", count(*) FROM requests
 				WHERE ts BETWEEN '2021-09-05T00:00:00Z' AND '2021-09-06T00:00:00.5Z' GROUP BY 1 ORDER BY 1`: "1630810800|1;1630814400|2",
+			`SELECT extract(epoch from ts) as "time", latency FROM requests WHERE customer IN ('globex') ORDER BY 1`: "1630816260.000000|",
+			`SELECT floor(response_bytes/1000000)*1000000 AS "time", count(*) FROM requests
+				WHERE response_bytes >= 0 AND response_bytes <= 1630814400 GROUP BY 1 ORDER BY 1`: "0|2",
+			`SELECT ts, AVG(latency) FROM requests WHERE customer = 'acme' GROUP BY ts ORDER BY ts DESC LIMIT 50 `: "2021-09-05 04:30:00+00|1.5;2021-09-05 03:30:00+00|0.25",
 		} {
 			require.Equal(t, expected, queryTexts(t, admin.PgConn(), statement), statement)
 		}

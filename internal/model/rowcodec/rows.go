@@ -10,6 +10,7 @@ import (
 type Rows [][]value.Value
 
 // MarshalBinary implements encoding.BinaryMarshaler.
+// Tag a field of this type omitzero: for omitempty, the CBOR encoder calls MarshalBinary twice.
 func (r Rows) MarshalBinary() ([]byte, error) {
 	if len(r) == 0 {
 		return nil, nil

@@ -62,7 +62,7 @@ type Reply struct {
 	CacheMisses CacheMisses `cbor:"1,keyasint,omitempty"`
 	// Missing lists the extents of which no copy answered.
 	Missing []snapshot.ExtentID `cbor:"2,keyasint,omitempty"`
-	Rows    rowcodec.Rows       `cbor:"3,keyasint,omitempty"`
+	Rows    rowcodec.Rows       `cbor:"3,keyasint,omitzero"`
 	// Rounds details the first maxDetailedRounds rounds. Total covers all RoundCount.
 	Rounds     []RoundStats     `cbor:"4,keyasint,omitempty"`
 	RoundCount int              `cbor:"5,keyasint,omitempty"`

@@ -36,7 +36,7 @@ type Binding struct {
 	Columns []tablefile.Column `cbor:"1,keyasint,omitempty"`
 	// Query is nil if nothing is left for the workers to do. Rows is then the result.
 	Query      *plan.Query     `cbor:"2,keyasint,omitempty"`
-	Rows       rowcodec.Rows   `cbor:"3,keyasint,omitempty"`
+	Rows       rowcodec.Rows   `cbor:"3,keyasint,omitzero"`
 	TimeColumn schema.ColumnID `cbor:"4,keyasint,omitempty"`
 	// Manifest is nil if the statement reads no table.
 	Manifest      *snapshot.Manifest `cbor:"5,keyasint,omitempty"`

@@ -22,6 +22,8 @@ def check_sqlalchemy(url):
         assert_equal(datetime(2021, 9, 5, 3, 30, tzinfo=timezone.utc), frame["min"][0])
         query = sqlalchemy.text("SELECT mode(object_id) FROM requests WHERE customer = :customer")
         assert_equal("/é", pandas.read_sql(query, engine, params={"customer": "globex"})["mode"][0])
+        frame = pandas.read_sql("requests", engine)
+        assert_equal((COLUMN_NAMES, 3), (list(frame.columns), len(frame)))
 
         inspector = sqlalchemy.inspect(engine)
         assert_equal(["Mixed Case", "requests"], sorted(inspector.get_table_names()))

@@ -1,0 +1,28 @@
+# Exporting results of any size
+
+## Problem
+
+In a dispute, the customer gets the records behind an invoice. They may be billions, some identical, and must add up to the invoice of the same
+snapshot. No coordinator may carry them, and a worker's failure must not shorten the file.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Each worker streams its segments | Rejected: copies merge their segments independently, so a row position means nothing on the other copy. It needs a second protocol for coverage and retries. |
+| Keyset pagination: the next n records after the last one | Rejected: pages cannot overlap in time, and a page can end among identical records. |
+| Partition by a hash of the record | Rejected: every page scans everything, and there is no order. |
+| One ordinary query for each range of a key (chosen) | Each page has the coverage check, the retries and the limits of any query. Time ranges skip extents. |
+
+Percentiles of the key give the ranges. A value that fills a page is split by the next column, and records that are equal in all columns are
+counted and repeated. The order is total, so the file has the same bytes whichever copies served it.
+
+## Measurements
+
+967,742 records of 24 columns, out of 10^7, on two workers with two threads each, on a shared machine under heavy load: 8.5 s for 309 MB of CSV and 9.0 s for Parquet.
+DuckDB's `COPY` on four threads took 1.8 and 1.2 s. The records are encoded and compressed twice, from a scanning worker to the driver and from there to the
+serving worker, which with the decoding is about half of the CPU time. A profile showed a third encoding: for a field tagged `omitempty`, the CBOR library
+marshals the value once more only to test it for emptiness. That affected the result of every query. Without it, 865,594 records (272 MB) took 5.6 to 7.3 s
+instead of 6.6 to 9.0 s.
