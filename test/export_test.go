@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -143,10 +144,17 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 		require.NoError(t, cluster.RestartNode(victim.ID))
 		require.NoError(t, cluster.WaitUntilReady(t.Context(), victim.ID))
 	}
+
+	// The catalog chooses the second copies, so one worker may hold all shards. The one with the fewest extents does not.
+	status, err := writer.GetStatus(t.Context())
+	require.NoError(t, err)
+	slices.SortFunc(status.Workers, func(a, b client.WorkerStatus) int { return a.Extents - b.Extents })
+	require.Less(t, status.Workers[0].Extents, len(workers))
+	survivor := clustertest.NewClient(t, client.Config{Token: readToken}, localcluster.Node{HTTP: status.Workers[0].HTTP})
 	request.TimeoutMS = 2000
-	_, err = clustertest.NewClient(t, client.Config{Token: readToken}, workers[0]).Export(t.Context(), request, &interruptingWriter{interrupt: func() {
-		cluster.KillNode(workers[1].ID)
-		cluster.KillNode(workers[2].ID)
+	_, err = survivor.Export(t.Context(), request, &interruptingWriter{interrupt: func() {
+		cluster.KillNode(status.Workers[1].ID)
+		cluster.KillNode(status.Workers[2].ID)
 	}})
 	require.Equal(t, "shard_unavailable", client.GetErrorCode(err), err)
 }
