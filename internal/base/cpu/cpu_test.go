@@ -75,6 +75,16 @@ func TestBackgroundJobGetsIdleCoresAndASmallShareOfBusyOnes(t *testing.T) {
 	})
 }
 
+func TestManyBackgroundJobsHaveOneShare(t *testing.T) {
+	runOnNode(t, 2, func(t *testing.T, n *testNode) {
+		for range 16 {
+			n.jobs.Go(func() { n.runJob(n.NewBackgroundJob(), 200*time.Millisecond) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		require.Less(t, n.runJob(n.NewJob(), 400*time.Millisecond), 250*time.Millisecond, "alone it takes 200 ms")
+	})
+}
+
 func TestHolderOfAMutexGetsACoreAlthoughAllAreBlocked(t *testing.T) {
 	runOnNode(t, 1, func(t *testing.T, n *testNode) {
 		unblocked := make(chan struct{})

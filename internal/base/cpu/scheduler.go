@@ -18,10 +18,14 @@ import (
 
 const (
 	// timeSlice is the service after which a job drops to the second level. Each further level is twice as long.
-	timeSlice = 2 * time.Millisecond
-	// backgroundInterval is how often a background job gets a timeSlice while queries want every core.
-	backgroundInterval = 4 * timeSlice
-	heavyService       = 100 * timeSlice
+	timeSlice    = 2 * time.Millisecond
+	heavyService = 100 * timeSlice
+	// While queries want every core, all background jobs together get 1/backgroundDivisor of the cores, or of two if there is only one.
+	backgroundDivisor = 8
+	// maxBackgroundDebt keeps the use of idle cores from being paid for long afterwards.
+	maxBackgroundDebt = 10 * timeSlice
+	// Background jobs from this level on count as equally long, so the oldest finishes first, and a stream of short ones cannot starve it.
+	longBackgroundLevel = 4
 	// backgroundLevel is below the level of any query.
 	backgroundLevel = 64
 )
@@ -42,6 +46,9 @@ type Scheduler struct {
 	// holders and waiting list the jobs that hold a core, and those that wait for one.
 	holders, waiting []*Job
 	lastSequence     uint64
+	// backgroundDebt is the service that background jobs have had beyond their share, up to backgroundChargedAt.
+	backgroundDebt      time.Duration
+	backgroundChargedAt time.Time
 	// overrunTimer is nil unless it is pending.
 	overrunTimer *time.Timer
 }
@@ -57,10 +64,9 @@ type Job struct {
 	isBackground bool
 
 	heldCount int
-	// service is the time for which the job has held cores, up to chargedAt. For a background job it restarts at every turn.
+	// service is the time for which the job has held cores, up to chargedAt.
 	service   time.Duration
 	chargedAt time.Time
-	turnStart time.Time
 	// lastYield is when the job last took a core or offered one, and waitStart when it began to wait for the next.
 	lastYield, waitStart time.Time
 	// grants has one channel per waiting goroutine, which is closed to give it a core.
@@ -70,7 +76,7 @@ type Job struct {
 // NewJob returns the job of a query, or of other work that a client waits for.
 func (s *Scheduler) NewJob() *Job { return s.newJob(false) }
 
-// NewBackgroundJob returns a job that gets the idle cores, and a small share of one core if none is idle.
+// NewBackgroundJob returns a job that gets the idle cores. If none is idle, it shares a small part of them with all other such jobs.
 func (s *Scheduler) NewBackgroundJob() *Job { return s.newJob(true) }
 
 func (s *Scheduler) newJob(isBackground bool) *Job {
@@ -88,6 +94,7 @@ func (j *Job) Promote() {
 	if j != nil {
 		j.scheduler.mu.Lock()
 		defer j.scheduler.mu.Unlock()
+		j.scheduler.chargeBackgroundLocked(time.Now())
 		j.isBackground = false
 	}
 }
@@ -99,27 +106,44 @@ func (j *Job) chargeLocked(now time.Time) int {
 	}
 	j.chargedAt = now
 	if !j.isBackground {
-		return bits.Len64(uint64(j.service / timeSlice))
+		return j.getServiceLevel()
 	}
-	if now.Sub(j.turnStart) >= backgroundInterval {
-		j.service, j.turnStart = 0, now
-	}
-	if j.service < timeSlice {
+	if j.scheduler.chargeBackgroundLocked(now); j.scheduler.backgroundDebt < timeSlice {
 		return 1
 	}
 	return backgroundLevel
+}
+
+func (j *Job) getServiceLevel() int { return bits.Len64(uint64(j.service / timeSlice)) }
+
+// chargeBackgroundLocked brings the debt up to now. It is common to all background jobs, because a
+// backfill runs dozens of them, and with a share each they would leave nothing to a query.
+func (s *Scheduler) chargeBackgroundLocked(now time.Time) {
+	// No debt outlasts a minute, and the limit prevents an overflow at the first call.
+	elapsed, heldCount := min(now.Sub(s.backgroundChargedAt), time.Minute), 0
+	for _, holder := range s.holders {
+		if holder.isBackground {
+			heldCount += holder.heldCount
+		}
+	}
+	change := elapsed*time.Duration(heldCount) - elapsed*time.Duration(max(2, s.coreCount))/backgroundDivisor
+	s.backgroundDebt, s.backgroundChargedAt = min(max(0, s.backgroundDebt+change), maxBackgroundDebt), now
 }
 
 // precedesLocked orders jobs by level. Within a level the older job runs first,
 // so that equal queries finish one after another instead of all at the end.
 func (j *Job) precedesLocked(other *Job, now time.Time) bool {
 	level, otherLevel := j.chargeLocked(now), other.chargeLocked(now)
+	if j.isBackground && other.isBackground {
+		level, otherLevel = min(j.getServiceLevel(), longBackgroundLevel), min(other.getServiceLevel(), longBackgroundLevel)
+	}
 	return level < otherLevel || level == otherLevel && j.sequence < other.sequence
 }
 
 // addCoresLocked changes the number of cores that j holds.
 func (s *Scheduler) addCoresLocked(j *Job, coreCount int, now time.Time) {
 	j.chargeLocked(now)
+	s.chargeBackgroundLocked(now)
 	if j.heldCount == 0 {
 		s.holders = append(s.holders, j)
 	}
