@@ -75,9 +75,10 @@ func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uin
 			}
 			if isUniform {
 				groups, isUniform = buffer[:len(digits)], false
-				fillGroups(groups, groups[0])
+				key.appendFirstDigits(groups, digits)
+			} else {
+				key.appendDigits(groups, digits)
 			}
-			key.appendDigits(groups, digits)
 		}
 		g.hasOverflowed = g.hasOverflowed || len(key.pairs) > g.maxGroupCount
 	}
@@ -95,6 +96,21 @@ func (k *groupingKey) findDigit(code uint32) uint32 {
 		return k.buckets.findDigit(code)
 	}
 	return code
+}
+
+// appendFirstDigits is appendDigits for rows that have all been in groups[0] so far.
+func (k *groupingKey) appendFirstDigits(groups, digits []uint32) {
+	switch first := groups[0] * k.radix; {
+	case k.isSparse:
+		fillGroups(groups, groups[0])
+		k.appendDigits(groups, digits)
+	case first == 0:
+		copy(groups, digits)
+	default:
+		for index, digit := range digits[:len(groups)] {
+			groups[index] = first + digit
+		}
+	}
 }
 
 // appendDigits extends each of groups by the corresponding digit.

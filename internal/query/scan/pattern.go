@@ -13,7 +13,7 @@ import (
 
 const (
 	// prefixTestCount single tests of a group make it worth reading the group's first and last text.
-	prefixTestCount = 4
+	prefixTestCount = 16
 	// maxSingleTests texts at random codes take as long to test as a whole group in sequence.
 	maxSingleTests = 96
 )
@@ -53,82 +53,36 @@ func (m *patternMatcher) allocateGroups() {
 	})
 }
 
-func (m *patternMatcher) classifyPage(int) coverage { return matchesSome }
-
-func (m *patternMatcher) prefetchPages(pageIndexes []int) { m.column.Codes.PrefetchPages(pageIndexes) }
-
-func (m *patternMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
-	m.allocateGroups()
-	page, offset := m.column.Codes.ReadPage(firstBlock/segment.PageBlocks), firstBlock%segment.PageBlocks
-	reader := m.column.NewTextReader()
-	var codes codeBuffer
-	for index := range masks {
-		mask := &masks[index]
-		if mask.IsEmpty() {
-			continue
-		}
-		switch outcome, isEvaluated := m.classifyBlock(page.Blocks[offset+index]); {
-		case !isEvaluated:
-			page.Extract(offset+index, bitpack.AllValues, mask, codes[:])
-			m.matchRows(&reader, &codes, mask)
-		case outcome == matchesNone:
-			*mask = bitpack.Mask{}
-		case outcome == matchesSome:
-			page.MatchSet(offset+index, m.matches, mask)
-		}
-	}
-}
-
-// classifyBlock also reports whether matches is known to be final for all codes of block.
-func (m *patternMatcher) classifyBlock(block bitpack.Block) (outcome coverage, isEvaluated bool) {
-	groups := m.groups[block.Min/segment.TextGroupSize : block.Max/segment.TextGroupSize+1]
-	first, last := &groups[0], &groups[len(groups)-1]
-	if len(groups) > 2 || !first.isEvaluated.Load() || !last.isEvaluated.Load() {
-		return matchesSome, int(m.evaluatedCount.Load()) == len(m.groups)
-	}
-	if first.outcome != last.outcome || block.Max == m.column.GetNullCode() {
-		return matchesSome, true
-	}
-	return first.outcome, true
-}
-
-// matchRows clears the bits of mask whose codes do not match. codes has an element for each bit.
-func (m *patternMatcher) matchRows(reader *segment.TextReader, codes *codeBuffer, mask *bitpack.Mask) {
-	position, previous, rejection := 0, m.column.GetNullCode(), uint64(1)
-	for word, remaining := range mask {
-		var rejected uint64
-		for ; remaining != 0; remaining, position = remaining&(remaining-1), position+1 {
-			if code := codes[position]; m.groups[code/segment.TextGroupSize].isEvaluated.Load() {
-				previous, rejection = code, m.matches.GetBit(code)^1
-			} else if code != previous {
-				if previous, rejection = code, 1; m.matchCode(reader, code) {
-					rejection = 0
-				}
-			}
-			rejected |= rejection << (bits.TrailingZeros64(remaining) & 63)
-		}
-		mask[word] &^= rejected
-	}
-}
-
 // matchCode reports whether the value of code, which may be that of NULL, satisfies the condition.
 func (m *patternMatcher) matchCode(reader *segment.TextReader, code uint32) bool {
-	m.allocateGroups()
-	index := int(code / segment.TextGroupSize)
-	group := &m.groups[index]
-	if !group.isEvaluated.Load() {
-		switch count, codes := group.singleTestCount.Add(1), m.getGroupCodes(index); {
-		case count == 1 && (codes.start == codes.end || !m.pattern.mayMatchGroup(m.column, index)):
-			m.evaluateGroup(index, matchesNone)
-		case count == prefixTestCount && codes.start < codes.end && m.pattern.matchesExtensions(m.readCommonPrefix(codes)):
-			m.evaluateGroup(index, matchesAll)
-		case count > maxSingleTests:
-			m.evaluateGroup(index, matchesSome)
-		default:
-			return code != m.column.GetNullCode() && m.pattern.matchText(reader.ReadText(code)) != m.isNegated
-		}
+	if m.allocateGroups(); m.maybeEvaluateGroup(code/segment.TextGroupSize, 1) {
+		return m.matches.GetBit(code) != 0
 	}
-	return m.matches.GetBit(code) != 0
+	return code != m.column.GetNullCode() && m.testText(reader, code)
+}
+
+func (m *patternMatcher) testText(reader *segment.TextReader, code uint32) bool {
+	return m.pattern.matchText(reader.ReadText(code)) != m.isNegated
+}
+
+// maybeEvaluateGroup is told that testCount texts of a group are about to be tested. It reports whether matches has the whole group.
+func (m *patternMatcher) maybeEvaluateGroup(groupIndex uint32, testCount int) bool {
+	group, index := &m.groups[groupIndex], int(groupIndex)
+	if group.isEvaluated.Load() {
+		return true
+	}
+	count, codes := int(group.singleTestCount.Add(int32(testCount))), m.getGroupCodes(index)
+	switch previous := count - testCount; {
+	case codes.start == codes.end || previous == 0 && !m.pattern.mayMatchGroup(m.column, index):
+		m.evaluateGroup(index, matchesNone)
+	case previous < prefixTestCount && count >= prefixTestCount && m.pattern.matchesExtensions(m.readCommonPrefix(codes)):
+		m.evaluateGroup(index, matchesAll)
+	case count > maxSingleTests:
+		m.evaluateGroup(index, matchesSome)
+	default:
+		return false
+	}
+	return true
 }
 
 func (m *patternMatcher) getGroupCodes(index int) codeInterval {
@@ -137,7 +91,10 @@ func (m *patternMatcher) getGroupCodes(index int) codeInterval {
 
 // readCommonPrefix returns the bytes with which all texts of codes begin.
 func (m *patternMatcher) readCommonPrefix(codes codeInterval) []byte {
-	first, last := m.column.AppendKey(nil, uint32(codes.start)), m.column.AppendKey(nil, uint32(codes.end-1))
+	const expectedBytes = 256
+	buffer := make([]byte, 2*expectedBytes)
+	first := m.column.AppendKey(buffer[:0:expectedBytes], uint32(codes.start))
+	last := m.column.AppendKey(buffer[expectedBytes:expectedBytes], uint32(codes.end-1))
 	return first[:textpack.CountCommonPrefix(first, last)]
 }
 

@@ -1,0 +1,104 @@
+package scan
+
+import (
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+func (m *patternMatcher) classifyPage(int) coverage { return matchesSome }
+
+func (m *patternMatcher) prefetchPages(pageIndexes []int) { m.column.Codes.PrefetchPages(pageIndexes) }
+
+func (m *patternMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
+	m.allocateGroups()
+	page := m.column.Codes.ReadPage(firstBlock / segment.PageBlocks)
+	page.Blocks = page.Blocks[firstBlock%segment.PageBlocks:]
+	var buffer [segment.PageBlocks]bitpack.Mask
+	undecided := buffer[:len(masks)]
+	for index := range masks {
+		mask := &masks[index]
+		if mask.IsEmpty() {
+			continue
+		}
+		switch outcome, isEvaluated := m.classifyBlock(page.Blocks[index], mask.Count()); {
+		case !isEvaluated:
+			undecided[index] = *mask
+		case outcome == matchesNone:
+			*mask = bitpack.Mask{}
+		case outcome == matchesSome:
+			page.MatchSet(index, m.matches, mask)
+		}
+	}
+	if rowCount := bitpack.CountSelected(undecided); rowCount > 0 {
+		codes := getBuffer[uint32](rowCount + bitpack.BlockSize)
+		defer putBuffer(codes)
+		page.ExtractBlocks(bitpack.AllValues, undecided, codes[:cap(codes)])
+		removeRejected(masks, undecided, m.convertToOutcomes(codes[:rowCount]))
+	}
+}
+
+// classifyBlock also reports whether matches is final for all codes of block, of which rowCount rows are selected.
+func (m *patternMatcher) classifyBlock(block bitpack.Block, rowCount int) (outcome coverage, isEvaluated bool) {
+	first, last := block.Min/segment.TextGroupSize, block.Max/segment.TextGroupSize
+	if last-first > 1 {
+		return matchesSome, int(m.evaluatedCount.Load()) == len(m.groups)
+	}
+	// A block that is mostly selected needs most codes within its bounds. The rows of any other are counted one by one.
+	testCount := min(rowCount, int(block.Max-block.Min)+1)
+	for _, index := range [...]uint32{first, last} {
+		if !m.groups[index].isEvaluated.Load() && (rowCount < bitpack.BlockSize/2 || !m.maybeEvaluateGroup(index, testCount)) {
+			return matchesSome, false
+		}
+	}
+	if m.groups[first].outcome != m.groups[last].outcome || block.Max == m.column.GetNullCode() {
+		return matchesSome, true
+	}
+	return m.groups[first].outcome, true
+}
+
+// convertToOutcomes replaces each of codes by 1 if it matches, and otherwise by 0. It first lists
+// the texts that must be read, so that their disk reads and cache misses overlap.
+func (m *patternMatcher) convertToOutcomes(codes []uint32) []uint32 {
+	var singles, positions []uint32
+	for start, end := 0, 0; start < len(codes); start = end {
+		index, testCount := codes[start]/segment.TextGroupSize, 1
+		for end = start + 1; end < len(codes) && codes[end]/segment.TextGroupSize == index; end++ {
+			testCount += int(min(codes[end]^codes[end-1], 1))
+		}
+		isEvaluated := m.maybeEvaluateGroup(index, testCount)
+		for position := start; position < end; position++ {
+			switch code := codes[position]; {
+			case isEvaluated:
+				codes[position] = uint32(m.matches.GetBit(code))
+			case code == m.column.GetNullCode():
+				codes[position] = 0
+			default:
+				singles, positions = append(growBuffer(singles, 1), code), append(growBuffer(positions, 1), uint32(position))
+			}
+		}
+	}
+	reader, outcome := m.column.NewTextReader(), uint32(0)
+	for index, code := range m.column.ScanPrefetched(singles) {
+		if index == 0 || code != singles[index-1] {
+			if outcome = 0; m.testText(&reader, code) {
+				outcome = 1
+			}
+		}
+		codes[positions[index]] = outcome
+	}
+	putBuffer(singles)
+	putBuffer(positions)
+	return codes
+}
+
+// removeRejected clears the bits of masks that tested selects and whose element of outcomes is 0.
+func removeRejected(masks, tested []bitpack.Mask, outcomes []uint32) {
+	selected, position := bitpack.ViewSet(masks), 0
+	for word, remaining := range bitpack.ViewSet(tested) {
+		for ; remaining != 0; remaining, position = remaining&(remaining-1), position+1 {
+			selected[word] &^= uint64(outcomes[position]^1) << (bits.TrailingZeros64(remaining) & 63)
+		}
+	}
+}
