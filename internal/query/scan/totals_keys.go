@@ -39,9 +39,14 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 // sumRuns is computeTotals for keys in runs.
 func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
 	runs, ends := getBuffer[segment.RowRange](len(keys)), make([]int, len(keys))
+	frequent := p.runs.ReadFrequentRuns()
 	for index := range keys {
 		code := keys[index].getCode()
-		runs = p.runs.AppendRuns(growBuffer(runs, p.runs.CountKeyRuns(code)), code)
+		if rows, isListed := frequent.SeekRun(code); isListed {
+			runs = append(growBuffer(runs, 1), rows)
+		} else {
+			runs = p.runs.AppendRuns(growBuffer(runs, p.runs.CountKeyRuns(code)), code)
+		}
 		ends[index] = len(runs)
 	}
 	selected, summer := p.rows.selectRanges(ctx, runs), runSummer{}

@@ -24,7 +24,6 @@ const (
 	batchIndexesSection     sectionKind = 2
 	batchDifferencesSection sectionKind = 3
 	usualBatchesSection     sectionKind = 4
-	runBitmapSection        sectionKind = 6
 	runsBelowSection        sectionKind = 7
 	runStartsSection        sectionKind = 8
 	runLengthsSection       sectionKind = 10
@@ -40,6 +39,7 @@ const (
 	hashIndexSection      sectionKind = 23
 	blockSumLowsSection   sectionKind = 24
 	blockSumHighsSection  sectionKind = 25
+	frequentRunsSection   sectionKind = 26
 )
 
 // A tag is

@@ -22,8 +22,6 @@ type Runs struct {
 	RowCount     int
 	// MinKeyCount is the number of rows from which a key is in runs. It is 1 in key order, and larger in hybrid order.
 	MinKeyCount int
-	// Starts is a bitpack.Set of the first row of each run, and of RowCount.
-	Starts Vector[uint64]
 
 	// runsBelow holds, for each key code and for DistinctCount, the number of runs with a smaller key code.
 	// firstRows holds the first row of each run, ordered by key code and then by row. Where every key has a run,
@@ -51,7 +49,6 @@ func (s *Segment) OpenRuns() *Runs {
 	r := &Runs{
 		Key: s.GetColumn(s.header.keyColumn), Cluster: s.GetColumn(s.header.clusterColumn),
 		RowCount: int(s.header.runRowCount), MinKeyCount: int(s.header.minRunKeyCount),
-		Starts: Vector[uint64]{s.openSection(newTag(0, runBitmapSection))},
 	}
 	r.runsBelow = s.openArray(newTag(0, runsBelowSection), r.Key.DistinctCount+1)
 	r.firstRows = s.openArray(newTag(0, runStartsSection), int(s.header.runCount))
@@ -136,11 +133,11 @@ func (b *builder) writeRuns(keys, clusters, keyCounts []uint32, clusterCodeCount
 	}
 	// Each offset has advanced to the next key's.
 	copy(runsBelow[1:], runsBelow)
-	if runsBelow[0] = 0; b.header.minRunKeyCount == 1 {
+	runsBelow[0] = 0
+	if b.writeFrequentRuns(runsBelow, firstRows, keyCounts); b.header.minRunKeyCount == 1 {
 		subtractPredictions(runsBelow, firstRows, keyCounts, uint32(len(keys)))
 	}
 	b.header.runRowCount, b.header.runCount = uint32(len(keys)), uint32(runCount)
-	writeVector(b.output, newTag(0, runBitmapSection), starts)
 	b.writeCompressibleArray(newTag(0, runsBelowSection), runsBelow)
 	writeArray(b.output, newTag(0, runStartsSection), firstRows)
 	b.writeCompressibleArray(newTag(0, runLengthsSection), lengths)

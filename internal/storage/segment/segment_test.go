@@ -116,9 +116,8 @@ func checkRuns(t *testing.T, built *segment.Segment) {
 		}
 		previous := max(row-1, 0)
 		isStart := row == 0 || key != keys[previous] || clusters[row] != clusters[previous]
-		if slices.Compare([]uint32{clusters[previous], keys[previous], times[previous]}, []uint32{clusters[row], key, times[row]}) > 0 ||
-			isStart != (runs.Starts.Get(row/64)>>(row%64)&1 == 1) {
-			t.Fatalf("row %d is out of order, or its bit in Runs.Starts is not %t", row, isStart)
+		if slices.Compare([]uint32{clusters[previous], keys[previous], times[previous]}, []uint32{clusters[row], key, times[row]}) > 0 {
+			t.Fatalf("row %d is out of order", row)
 		}
 		if isStart {
 			expectedRuns[key], runCount = append(expectedRuns[key], segment.RowRange{Start: uint32(row)}), runCount+1
@@ -128,7 +127,18 @@ func checkRuns(t *testing.T, built *segment.Segment) {
 		expectedClusters[clusters[row]] = segment.RowRange{Start: uint32(row) - (known.End - known.Start), End: uint32(row + 1)}
 	}
 	require.Equal(t, runCount, runs.CountRuns())
+	for _, step := range []uint32{1, 7, 300} {
+		frequent, listedCount := runs.ReadFrequentRuns(), 0
+		for code := uint32(0); code < runs.Key.GetNullCode(); code += step {
+			if rows, isListed := frequent.SeekRun(code); isListed {
+				require.Equal(t, expectedRuns[code], []segment.RowRange{rows})
+				listedCount++
+			}
+		}
+		require.True(t, step > 1 || listedCount == len(runs.ReadFrequentRuns()))
+	}
 	for code := range runs.Key.GetNullCode() {
+		require.True(t, len(expectedRuns[code]) == runs.CountKeyRuns(code), "key code %d", code)
 		require.True(t, slices.Equal(expectedRuns[code], runs.AppendRuns(nil, code)), "key code %d", code)
 	}
 	for code := range runs.Cluster.GetNullCode() + 1 {
