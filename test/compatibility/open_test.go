@@ -51,6 +51,29 @@ func TestOpensEveryFixture(t *testing.T) {
 	}
 }
 
+// The backup starts at once, so it can meet files that are not converted yet. The source's IDs are small, unlike the target's.
+func TestRestoresABackupOfEveryFixture(t *testing.T) {
+	for _, path := range requireFiles(t, "testdata/*.tar.zst") {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			directory, location := extractArchive(t, path), t.TempDir()
+			source := clustertest.Start(t, localcluster.Config{Directory: directory, WorkerCount: workerCount})
+			_, err := clustertest.NewClient(t, client.Config{}, source.ListCoordinators()...).BackUp(t.Context(), client.BackupRequest{To: location})
+			require.NoError(t, err)
+			source.Kill()
+
+			fixture := &openedFixture{cluster: clustertest.Start(t, localcluster.Config{WorkerCount: workerCount + 1})}
+			fixture.client = clustertest.NewClient(t, client.Config{}, fixture.cluster.ListCoordinators()...)
+			readJSON(t, filepath.Join(directory, identifiersFile), &fixture.identifiers)
+			_, err = fixture.client.Restore(t.Context(), client.RestoreRequest{From: location})
+			require.NoError(t, err)
+			fixture.requireSummary(t, "", indexedRows, fileRows, producerRows, tailRows)
+			fixture.checkPinAndReceipt(t)
+			fixture.checkIdentities(t)
+			fixture.checkGrownFile(t)
+		})
+	}
+}
+
 // checkKeyCounts adds up keys across stored segments and the log tail, which is indexed
 // after the start. That needs the stored hashes to equal those that this version computes.
 func (f *openedFixture) checkKeyCounts(t *testing.T, ranges ...rowRange) {
