@@ -2,15 +2,17 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/archive"
 )
+
+var errTooFewWorkers = errcode.New(errcode.ShardUnavailable, "a restore needs %d workers that are up, not draining and not full", placement.ReplicaCount)
 
 // Restore fills an empty cluster from the backup of a snapshot, or from the latest one if id is 0.
 // After a failure it can be called again, with any backup. The cluster refuses clients until a call has succeeded.
@@ -19,6 +21,9 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 		manifest, err := source.FindManifest(ctx, id)
 		if err != nil {
 			return Result{}, err
+		}
+		if len(manifest.Extents) > 0 && len(m.catalog.PlanReplicaPairs()) == 0 {
+			return Result{}, errTooFewWorkers
 		}
 		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest}
 		return summarizeManifest(manifest), job.restoreBackup(ctx)
@@ -87,7 +92,7 @@ func (j *restoreJob) fetchExtents(ctx context.Context) error {
 func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
 	pairs, queues := j.catalog.PlanReplicaPairs(), map[rpc.Peer][]int{}
 	if len(pairs) == 0 {
-		return nil, errors.New("fewer than two workers are up, not draining and not full")
+		return nil, errTooFewWorkers
 	}
 	workers := j.catalog.GetRoster().Workers
 	for _, task := range pending {

@@ -22,6 +22,8 @@ const (
 	maxStall = 5 * time.Minute
 	// maxDiskStall replaces maxStall while a disk or the location fails, which is usually a full disk or a missing permission.
 	maxDiskStall = 15 * time.Second
+	// minFailedRounds gives both copies of an extent a chance, even if one attempt takes longer than maxStall.
+	minFailedRounds = 4
 )
 
 // taskSet is work of which each task is one call of a worker.
@@ -37,6 +39,7 @@ type taskSet struct {
 func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 	isDone, previousCount, progressTime := make([]bool, tasks.taskCount), tasks.taskCount, time.Now()
 	var lastErr error
+	progressRound := 0
 	for roundIndex := 0; ; roundIndex++ {
 		var pending []int
 		for task := range isDone {
@@ -48,11 +51,11 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 			return nil
 		}
 		if len(pending) < previousCount {
-			previousCount, progressTime = len(pending), time.Now()
+			previousCount, progressTime, progressRound = len(pending), time.Now(), roundIndex
 			m.logger.Warn("retrying copies of extents", "count", len(pending), "error", lastErr)
 		}
 		if roundIndex > 0 {
-			if err := waitForRetry(ctx, time.Since(progressTime), lastErr); err != nil {
+			if err := waitForRetry(ctx, roundIndex-progressRound, time.Since(progressTime), lastErr); err != nil {
 				return err
 			}
 		}
@@ -66,8 +69,9 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 }
 
 // waitForRetry gives up with errcode.ShardUnavailable, which a client does not retry.
-func waitForRetry(ctx context.Context, stall time.Duration, cause error) error {
-	if stall >= maxStall || stall >= maxDiskStall && errcode.Get(cause) == errcode.DiskUnavailable {
+func waitForRetry(ctx context.Context, failedRoundCount int, stall time.Duration, cause error) error {
+	isOverdue := stall >= maxStall || stall >= maxDiskStall && errcode.Get(cause) == errcode.DiskUnavailable
+	if isOverdue && failedRoundCount >= minFailedRounds {
 		return errcode.New(errcode.ShardUnavailable, "no extent was copied for %v: %w", stall.Round(time.Second), cause)
 	}
 	return clock.Sleep(ctx, roundDelay)
