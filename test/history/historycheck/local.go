@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
@@ -66,10 +67,32 @@ func runLocal(ctx context.Context, arguments []string) error {
 		var faultErr error
 		err = clients.Run(ctx, func() { faultErr = injector.Run(ctx, names, *holdTime) })
 		err = errors.Join(err, faultErr, injector.ReadWithoutEachWorker(ctx))
+		hasBackup := clients.BackUp(ctx)
 		injector.QueryWithOneWorker(ctx)
+		if cluster.Stop(); hasBackup {
+			err = errors.Join(err, restoreIntoNewCluster(ctx, clients, clusterConfig))
+		}
 	}
 	cluster.Stop()
 	return errors.Join(err, saveAndCheck(clients.GetHistory(), config.Directory, *stallLimit))
+}
+
+// restoreIntoNewCluster ends the history on a cluster with one worker fewer than source.
+func restoreIntoNewCluster(ctx context.Context, clients *recorder.Recorder, source nemesis.Config) error {
+	directory := filepath.Join(source.Directory, "restored")
+	cluster, err := nemesis.NewCluster(ctx, nemesis.Config{
+		Binary: source.Binary, Directory: directory, CoordinatorCount: source.CoordinatorCount, WorkerCount: source.WorkerCount - 1,
+	})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	if err := cluster.Start(func(err error) { clients.RecordCondition("no node exits by itself", clients.GetTime(), err) }); err != nil {
+		return err
+	}
+	coordinators, workers := cluster.ListURLs()
+	clients.RestoreInto(ctx, coordinators, workers)
+	return nil
 }
 
 // canIsolate reports whether this process may create namespaces, and has the programs that configure them.

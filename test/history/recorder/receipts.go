@@ -2,11 +2,8 @@ package recorder
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"os/exec"
-	"strings"
 
 	"github.com/shardstat/shardstat/test/history"
 )
@@ -40,15 +37,8 @@ func (r *Recorder) verifyReceipts(ctx context.Context) {
 	random := r.newRandom()
 	for index, id := range r.shownReceipts {
 		r.lookUpReceipt(ctx, ChooseElement(random, r.config.Coordinators...), id)
-		if index%(1+len(r.shownReceipts)/verifiedReceiptCount) != 0 {
-			continue
+		if index%(1+len(r.shownReceipts)/verifiedReceiptCount) == 0 {
+			r.runCommand(ctx, "receipt "+id+" is verified", "receipt", "verify", id)
 		}
-		start := r.GetTime()
-		command := exec.CommandContext(ctx, r.config.Binary, "receipt", "verify", "--server", strings.Join(r.config.Coordinators, ","), id)
-		output, err := command.CombinedOutput()
-		if err != nil {
-			err = fmt.Errorf("%w: %s", err, output)
-		}
-		r.RecordCondition("receipt "+id+" is verified", start, err)
 	}
 }
