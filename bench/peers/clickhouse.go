@@ -73,7 +73,10 @@ func startClickHouse(ctx context.Context, bed *testBed) ([]*variant, error) {
 		return run("SELECT object_id FROM (" + bed.formatKeyCounts(&distributedClickHouse, "all_resharded", query) +
 			" ORDER BY total DESC, object_id LIMIT 1) ORDER BY total DESC, object_id LIMIT 1")
 	}
-	variants := []*variant{{"ClickHouse cluster, plain", hosts, runPlain}, {"ClickHouse cluster, tuned", hosts, runTuned}}
+	variants := []*variant{
+		{name: "ClickHouse cluster, plain", hosts: hosts, runQuery: runPlain},
+		{name: "ClickHouse cluster, tuned", hosts: hosts, runQuery: runTuned},
+	}
 	return variants, cmp.Or(limitLinks(ctx, workers, bed.workerMegabits), limitLinks(ctx, hosts[:1], bed.initiatorMegabits))
 }
 

@@ -29,24 +29,29 @@ type variant struct {
 	// hosts is empty if the engine is one process.
 	hosts    []*host
 	runQuery func(context.Context, workload.Query) ([][]string, error)
+	// restart, if set, replaces the processes that cache the engine's data.
+	restart func(context.Context) error
+	// getDiskBytes, if set, returns what the last query has read from files.
+	getDiskBytes func() int64
 }
 
 // measurement is the timed runs of one variant on one query set.
 type measurement struct {
-	durations []time.Duration
-	sentBytes []int64
-	tasks     []reference.Task
+	durations            []time.Duration
+	sentBytes, diskBytes []int64
+	tasks                []reference.Task
 }
 
 // compareVariants prints a Markdown table in which times are relative to the first variant, and then checks every answer.
-func compareVariants(ctx context.Context, dataset *workload.Dataset, variants []*variant, sets []string, repeatCount int) error {
-	fmt.Println("| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links |")
-	fmt.Println("|---|---|--:|--:|--:|--:|--:|")
+func (b *testBed) compareVariants(ctx context.Context, variants []*variant, sets []string, repeatCount int) error {
+	dataset := b.dataset
+	fmt.Println("| Query | Engine | Median ms | Range ms | Runs | Time ratio | Bytes on the links | Bytes from files |")
+	fmt.Println("|---|---|--:|--:|--:|--:|--:|--:|")
 	var tasks []reference.Task
 	var taskNames []string
 	logRatioSum := 0.0
 	for _, set := range sets {
-		measurements, err := measureSet(ctx, dataset, variants, set, repeatCount)
+		measurements, err := b.measureSet(ctx, variants, set, repeatCount)
 		if err != nil {
 			return fmt.Errorf("%s: %w", set, err)
 		}
@@ -54,9 +59,9 @@ func compareVariants(ctx context.Context, dataset *workload.Dataset, variants []
 		for index, result := range measurements {
 			median := getMedian(result.durations)
 			ratio := median.Seconds() / getMedian(measurements[0].durations).Seconds()
-			fmt.Printf("| %s | %s | %.1f | %.1f to %.1f | %d | %.1f | %s |\n", set, variants[index].name,
+			fmt.Printf("| %s | %s | %.1f | %.1f to %.1f | %d | %.1f | %s | %s |\n", set, variants[index].name,
 				1e3*median.Seconds(), 1e3*slices.Min(result.durations).Seconds(), 1e3*slices.Max(result.durations).Seconds(),
-				len(result.durations), ratio, bench.FormatBytes(float64(getMedian(result.sentBytes))))
+				len(result.durations), ratio, bench.FormatBytes(float64(getMedian(result.sentBytes))), result.formatDiskBytes())
 			if index > 0 {
 				bestPeerRatio = min(bestPeerRatio, ratio)
 			}
@@ -86,7 +91,8 @@ func getMedian[T ~int64](samples []T) T {
 }
 
 // measureSet alternates between the variants, so that noise on the machine affects all alike.
-func measureSet(ctx context.Context, dataset *workload.Dataset, variants []*variant, set string, repeatCount int) ([]measurement, error) {
+func (b *testBed) measureSet(ctx context.Context, variants []*variant, set string, repeatCount int) ([]measurement, error) {
+	dataset := b.dataset
 	random := rand.New(rand.NewPCG(dataset.Spec.Seed, 0))
 	queries := make([]workload.Query, 1+repeatCount) // The warm-up query comes first.
 	for index := range queries {
@@ -96,7 +102,7 @@ func measureSet(ctx context.Context, dataset *workload.Dataset, variants []*vari
 		}
 	}
 	for _, variant := range variants {
-		for start, count := time.Now(), 0; count < maxWarmupCount && time.Since(start) < warmupBudget; count++ {
+		for start, count := time.Now(), 0; !b.isCold && count < maxWarmupCount && time.Since(start) < warmupBudget; count++ {
 			if _, err := variant.runQuery(ctx, queries[0]); err != nil {
 				return nil, fmt.Errorf("%s: %w", variant.name, err)
 			}
@@ -105,7 +111,7 @@ func measureSet(ctx context.Context, dataset *workload.Dataset, variants []*vari
 	measurements := make([]measurement, len(variants))
 	for _, query := range queries[1:] {
 		for index, variant := range variants {
-			if err := measurements[index].addRun(ctx, variant, reference.Task{Query: query, RowCounts: dataset.ListRowCounts()}); err != nil {
+			if err := b.addRun(ctx, &measurements[index], variant, reference.Task{Query: query, RowCounts: dataset.ListRowCounts()}); err != nil {
 				return nil, fmt.Errorf("%s: %w", variant.name, err)
 			}
 		}
@@ -113,13 +119,33 @@ func measureSet(ctx context.Context, dataset *workload.Dataset, variants []*vari
 	return measurements, nil
 }
 
-func (m *measurement) addRun(ctx context.Context, variant *variant, task reference.Task) error {
+func (m *measurement) formatDiskBytes() string {
+	if len(m.diskBytes) == 0 {
+		return "-"
+	}
+	return bench.FormatBytes(float64(getMedian(m.diskBytes)))
+}
+
+// makeCold leaves no page of variant in its own caches, and no file in the operating system's.
+func (b *testBed) makeCold(ctx context.Context, variant *variant) error {
+	if err := variant.restart(ctx); err != nil {
+		return err
+	}
+	return errors.Join(b.confineProcesses(ctx), bench.EvictFiles(b.directory))
+}
+
+func (b *testBed) addRun(ctx context.Context, m *measurement, variant *variant, task reference.Task) error {
 	var elapsed time.Duration
 	for _, duration := range m.durations {
 		elapsed += duration
 	}
 	if elapsed > timeBudget {
 		return nil
+	}
+	if b.isCold {
+		if err := b.makeCold(ctx, variant); err != nil {
+			return err
+		}
 	}
 	bytesBefore, start := countSentBytes(variant.hosts), time.Now()
 	var err error
@@ -128,6 +154,8 @@ func (m *measurement) addRun(ctx context.Context, variant *variant, task referen
 	}
 	m.durations = append(m.durations, time.Since(start))
 	m.sentBytes = append(m.sentBytes, countSentBytes(variant.hosts)-bytesBefore)
-	m.tasks = append(m.tasks, task)
+	if m.tasks = append(m.tasks, task); variant.getDiskBytes != nil {
+		m.diskBytes = append(m.diskBytes, variant.getDiskBytes())
+	}
 	return nil
 }

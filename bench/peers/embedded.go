@@ -56,11 +56,49 @@ func runStatements(run queryFunc, statements ...string) error {
 	return nil
 }
 
-// newEmbeddedVariants returns the plain variant of a single-process engine.
-func (b *testBed) newEmbeddedVariants(name string, run queryFunc, dialect *workload.Dialect) []*variant {
-	return []*variant{{name: name, runQuery: func(_ context.Context, query workload.Query) ([][]string, error) {
-		return b.runPlainQuery(run, dialect, "requests", query)
-	}}}
+// embeddedEngine is an engine that runs in one process, behind a shell.
+type embeddedEngine struct {
+	name    string
+	dialect *workload.Dialect
+	// newCommand returns the shell, whose working directory no other process has.
+	newCommand func() *exec.Cmd
+	// loadStatements fill the table from the Parquet files. setting prepares a session for the queries.
+	loadStatements []string
+	setting        string
+}
+
+// startEmbedded loads the engine, and returns its plain variant.
+func (b *testBed) startEmbedded(engine embeddedEngine) ([]*variant, error) {
+	var shell *exec.Cmd
+	var run queryFunc
+	var diskBytes int64
+	start := func(statements ...string) (err error) {
+		shell = engine.newCommand()
+		if run, err = b.startShell(shell); err != nil {
+			return err
+		}
+		return runStatements(run, append(statements, engine.setting)...)
+	}
+	return []*variant{{
+		name: engine.name,
+		runQuery: func(_ context.Context, query workload.Query) ([][]string, error) {
+			bytesBefore := countReadBytes(shell.Process.Pid)
+			defer func() { diskBytes = countReadBytes(shell.Process.Pid) - bytesBefore }()
+			return b.runPlainQuery(run, engine.dialect, "requests", query)
+		},
+		restart: func(context.Context) error {
+			b.killProcesses(shell.Dir)
+			return start()
+		},
+		getDiskBytes: func() int64 { return diskBytes },
+	}}, start(engine.loadStatements...)
+}
+
+// countReadBytes returns the total of a process's read calls, which like shardstat's own count includes cached files.
+func countReadBytes(processID int) (byteCount int64) {
+	counters, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", processID))
+	_, _ = fmt.Sscanf(string(counters), "rchar: %d", &byteCount)
+	return byteCount
 }
 
 func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
@@ -68,15 +106,17 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err != nil {
 		return nil, err
 	}
-	run, err := bed.startShell(exec.CommandContext(ctx, filepath.Join(bed.toolDirectory, "duckdb/bin/duckdb"),
-		"-bail", "-noheader", "-list", "-separator", "\t", filepath.Join(bed.directory, "requests.duckdb")))
-	if err != nil {
-		return nil, err
-	}
-	return bed.newEmbeddedVariants("DuckDB", run, &duckDB), runStatements(run,
-		fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet' ORDER BY %s", parquetDirectory, bed.sortKey),
-		"CHECKPOINT",
-		fmt.Sprintf("SET threads = %d", bed.threadCount))
+	return bed.startEmbedded(embeddedEngine{
+		name: "DuckDB", dialect: &duckDB,
+		newCommand: func() *exec.Cmd {
+			command := exec.CommandContext(ctx, filepath.Join(bed.toolDirectory, "duckdb/bin/duckdb"),
+				"-bail", "-noheader", "-list", "-separator", "\t", filepath.Join(bed.directory, "requests.duckdb"))
+			command.Dir = bed.directory
+			return command
+		},
+		loadStatements: []string{fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet' ORDER BY %s", parquetDirectory, bed.sortKey), "CHECKPOINT"},
+		setting:        fmt.Sprintf("SET threads = %d", bed.threadCount),
+	})
 }
 
 func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
@@ -84,19 +124,22 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err != nil {
 		return nil, err
 	}
-	command := exec.CommandContext(ctx, "node", "--eval", chdbShell, filepath.Join(bed.directory, "chdb"))
-	command.Dir = filepath.Join(bed.toolDirectory, "chdb")
-	run, err := bed.startShell(command)
-	if err != nil {
-		return nil, err
-	}
-	return bed.newEmbeddedVariants("ClickHouse embedded", run, &embeddedClickHouse), runStatements(run,
-		fmt.Sprintf("CREATE TABLE requests (%s) ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
-			bed.dataset.JoinColumns(", ", formatClickHouseColumn), bed.sortKey),
-		fmt.Sprintf("INSERT INTO requests SELECT %s FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8",
-			bed.dataset.JoinColumns(", ", func(column *workload.Column) string { return column.Name }), parquetDirectory),
-		"OPTIMIZE TABLE requests FINAL",
-		fmt.Sprintf("SET max_threads = %d, use_query_condition_cache = 0", bed.threadCount))
+	return bed.startEmbedded(embeddedEngine{
+		name: "ClickHouse embedded", dialect: &embeddedClickHouse,
+		newCommand: func() *exec.Cmd {
+			command := exec.CommandContext(ctx, "node", "--eval", chdbShell, filepath.Join(bed.directory, "chdb"))
+			command.Dir = filepath.Join(bed.toolDirectory, "chdb")
+			return command
+		},
+		loadStatements: []string{
+			fmt.Sprintf("CREATE TABLE requests (%s) ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
+				bed.dataset.JoinColumns(", ", formatClickHouseColumn), bed.sortKey),
+			fmt.Sprintf("INSERT INTO requests SELECT %s FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8",
+				bed.dataset.JoinColumns(", ", func(column *workload.Column) string { return column.Name }), parquetDirectory),
+			"OPTIMIZE TABLE requests FINAL",
+		},
+		setting: fmt.Sprintf("SET max_threads = %d, use_query_condition_cache = 0", bed.threadCount),
+	})
 }
 
 func formatClickHouseColumn(column *workload.Column) string {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -112,15 +113,26 @@ func (b *testBed) startProcess(command *exec.Cmd) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	b.processIDs = append(b.processIDs, command.Process.Pid)
+	b.processes = append(b.processes, command)
 	return nil
+}
+
+// killProcesses ends the processes whose working directory is directory.
+func (b *testBed) killProcesses(directory string) {
+	b.processes = slices.DeleteFunc(b.processes, func(command *exec.Cmd) bool {
+		if command.Dir == directory {
+			_ = command.Process.Kill()
+			_ = command.Wait() // It reports the signal.
+		}
+		return command.Dir == directory
+	})
 }
 
 // confineProcesses restricts every engine process to the first threadCount cores.
 func (b *testBed) confineProcesses(ctx context.Context) error {
-	for _, processID := range b.processIDs {
+	for _, command := range b.processes {
 		// taskset fails if a thread exits meanwhile.
-		confine := func() error { return runScript(ctx, "taskset -apc 0-%d %d", b.threadCount-1, processID) }
+		confine := func() error { return runScript(ctx, "taskset -apc 0-%d %d", b.threadCount-1, command.Process.Pid) }
 		if err := waitUntil(ctx, confine); err != nil {
 			return err
 		}

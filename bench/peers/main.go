@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"os/exec"
 	"os/signal"
 	"strings"
 
@@ -29,9 +30,11 @@ type testBed struct {
 	workerMegabits, coordinatorMegabits, initiatorMegabits int
 	// threadCount is the number of cores that every engine's queries are confined to.
 	threadCount int
+	// isCold restarts an engine, and evicts all files, before each timed run.
+	isCold bool
 
 	hostCount        int
-	processIDs       []int
+	processes        []*exec.Cmd
 	parquetDirectory string
 }
 
@@ -68,6 +71,7 @@ func run(ctx context.Context) error {
 	flag.IntVar(&bed.initiatorMegabits, "initiator-mbit", 100,
 		"link rate of the ClickHouse initiator and the Trino coordinator; 0 is unlimited")
 	flag.IntVar(&bed.threadCount, "threads", 4, "cores for the queries of each engine")
+	flag.BoolVar(&bed.isCold, "cold", false, "restart the engine and evict its files before each run; for shardstat, duckdb and chdb")
 	preset := flag.String("workload", "zipf", fmt.Sprintf("one of %v", workload.ListPresets()))
 	shardCount := flag.Int("shards", 64, "shard count")
 	recordCount := flag.Int("records", 1_000_000, "records per shard")
@@ -95,7 +99,7 @@ func run(ctx context.Context) error {
 		"Mbit/s (0 is unlimited): workers %d, coordinators %d, initiators %d\n\n",
 		*preset, *shardCount, *recordCount, spec.KeyType, *seed, bed.sortKey, bed.threadCount,
 		bed.workerMegabits, bed.coordinatorMegabits, bed.initiatorMegabits)
-	return compareVariants(ctx, bed.dataset, variants, bench.ExpandSetNames(bed.dataset, strings.Split(*sets, ",")), *repeatCount)
+	return bed.compareVariants(ctx, variants, bench.ExpandSetNames(bed.dataset, strings.Split(*sets, ",")), *repeatCount)
 }
 
 // startEngines loads each engine on all cores and unlimited links, and then applies the limits.
@@ -110,6 +114,9 @@ func (b *testBed) startEngines(ctx context.Context, names []string) ([]*variant,
 		started, err := start(ctx, b)
 		if err != nil {
 			return nil, fmt.Errorf("start %s: %w", name, err)
+		}
+		if b.isCold && started[0].restart == nil {
+			return nil, fmt.Errorf("engine %q has no cold mode", name)
 		}
 		variants = append(variants, started...)
 	}

@@ -53,7 +53,18 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 		return nil, err
 	}
 	cluster, err := client.New(config.Client)
-	return &variant{name, hosts, func(ctx context.Context, query workload.Query) ([][]string, error) {
+	var diskBytes int64
+	started := &variant{name: name, hosts: hosts, getDiskBytes: func() int64 { return diskBytes }}
+	started.restart = func(ctx context.Context) error {
+		for index := coordinatorCount; index < len(hosts); index++ {
+			b.killProcesses(hosts[index].directory)
+			if err := b.startShardstatNode(ctx, hosts, index, workerMegabits); err != nil {
+				return err
+			}
+		}
+		return waitUntilReady(ctx, hosts)
+	}
+	started.runQuery = func(ctx context.Context, query workload.Query) ([][]string, error) {
 		response, err := cluster.Query(ctx, client.QueryRequest{
 			SQL:       b.dataset.FormatSQL(query),
 			NoCache:   true,
@@ -63,39 +74,56 @@ func (b *testBed) startShardstat(ctx context.Context, name string, coordinatorMe
 		if err != nil {
 			return nil, err
 		}
+		diskBytes = int64(response.Stats.DiskBytes)
 		return bench.ConvertRows(response), nil
-	}}, err
+	}
+	return started, err
 }
 
-func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordinatorMegabits, workerMegabits int) error {
+func formatClusterArguments(hosts []*host) []string {
 	members := make([]string, coordinatorCount)
 	for index := range members {
 		members[index] = fmt.Sprintf("c%d=%s:%d", index, hosts[index].address, shardstatRPCPort)
 	}
-	clusterArguments := []string{"--cluster", "peers", "--join", strings.Join(members, ",")}
-	// With one shard, the worker that holds the second copy shares the cores of the first.
-	workerThreads := max(1, b.threadCount/b.dataset.Spec.ShardCount)
-	for index, node := range hosts {
-		argv, megabits := []string{b.shardstatBinary, "coordinator", "--name", "c" + strconv.Itoa(index)}, coordinatorMegabits
-		if index >= coordinatorCount {
-			name := "w" + strconv.Itoa(index-coordinatorCount)
-			argv, megabits = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(workerThreads)}, workerMegabits
-			if b.workerMemory != "" {
-				argv = append(argv, "--memory", b.workerMemory)
-			}
+	return []string{"--cluster", "peers", "--join", strings.Join(members, ",")}
+}
+
+func (b *testBed) startShardstatNodes(ctx context.Context, hosts []*host, coordinatorMegabits, workerMegabits int) error {
+	for index := range hosts {
+		megabits := workerMegabits
+		if index < coordinatorCount {
+			megabits = coordinatorMegabits
 		}
-		argv = append(argv, "--data-dir", "data", "--insecure",
-			"--listen", fmt.Sprintf("%s:%d", node.address, shardstatRPCPort), "--http", fmt.Sprintf("%s:%d", node.address, shardstatHTTPPort))
-		if megabits > 0 {
-			argv = append(argv, "--bandwidth", fmt.Sprintf("%dMbit", megabits))
-		}
-		if err := b.startServer(ctx, node, nil, slices.Concat(argv, clusterArguments)...); err != nil {
+		if err := b.startShardstatNode(ctx, hosts, index, megabits); err != nil {
 			return err
 		}
 	}
-	if output, err := hosts[0].newCommand(ctx, slices.Concat([]string{b.shardstatBinary, "init"}, clusterArguments)...).CombinedOutput(); err != nil {
+	argv := slices.Concat([]string{b.shardstatBinary, "init"}, formatClusterArguments(hosts))
+	if output, err := hosts[0].newCommand(ctx, argv...).CombinedOutput(); err != nil {
 		return fmt.Errorf("init: %w: %s", err, output)
 	}
+	return waitUntilReady(ctx, hosts)
+}
+
+func (b *testBed) startShardstatNode(ctx context.Context, hosts []*host, index, megabits int) error {
+	node, argv := hosts[index], []string{b.shardstatBinary, "coordinator", "--name", "c" + strconv.Itoa(index)}
+	if index >= coordinatorCount {
+		// With one shard, the worker that holds the second copy shares the cores of the first.
+		name, threadCount := "w"+strconv.Itoa(index-coordinatorCount), max(1, b.threadCount/b.dataset.Spec.ShardCount)
+		argv = []string{b.shardstatBinary, "worker", "--name", name, "--threads", strconv.Itoa(threadCount)}
+		if b.workerMemory != "" {
+			argv = append(argv, "--memory", b.workerMemory)
+		}
+	}
+	argv = append(argv, "--data-dir", "data", "--insecure",
+		"--listen", fmt.Sprintf("%s:%d", node.address, shardstatRPCPort), "--http", fmt.Sprintf("%s:%d", node.address, shardstatHTTPPort))
+	if megabits > 0 {
+		argv = append(argv, "--bandwidth", fmt.Sprintf("%dMbit", megabits))
+	}
+	return b.startServer(ctx, node, nil, slices.Concat(argv, formatClusterArguments(hosts))...)
+}
+
+func waitUntilReady(ctx context.Context, hosts []*host) error {
 	return runForEach(hosts, func(_ int, node *host) error {
 		return waitUntil(ctx, func() error {
 			_, err := sendRequest(ctx, http.MethodGet, node.getURL(shardstatHTTPPort)+"/readyz", http.Header{}, nil)

@@ -100,7 +100,7 @@ func startTrino(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err := limitLinks(ctx, hosts[1:], bed.workerMegabits*bed.dataset.Spec.ShardCount/trinoWorkerCount); err != nil {
 		return nil, err
 	}
-	return []*variant{{"Trino", hosts, func(_ context.Context, query workload.Query) ([][]string, error) {
+	return []*variant{{name: "Trino", hosts: hosts, runQuery: func(_ context.Context, query workload.Query) ([][]string, error) {
 		if isMode(query) {
 			return bed.runPlainQuery(run, &duckDB, table, query) // The two engines spell a mode alike.
 		}
