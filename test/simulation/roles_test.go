@@ -32,7 +32,7 @@ var (
 	}
 	// The lists are shorter than the number of objects, so that queries need both summaries and segments.
 	summaryOptions = summary.Options{
-		RecordsPerCluster: 1, RecordsPerCell: 1, RecordsPerKey: 2, MinKeys: 1, MaxKeys: 4, HistogramBytesPerRecord: 16,
+		RecordsPerCluster: 1, RecordsPerCell: 1, RecordsPerKey: 1, ShortListKeys: 1, LongListKeys: 4, HistogramBytesPerRecord: 16,
 		Columns: summary.Columns{Time: 1, Cluster: 2, Key: 3, Measure: 4},
 	}
 	writerLimits = replication.Limits{QueueBytes: 1 << 20, QueueTimeout: time.Second, ExtentRecords: 1 << 20, ExtentBatches: 12}

@@ -22,8 +22,9 @@ type Options struct {
 	RecordsPerCluster int
 	// RecordsPerCell limits the totals per hour and per 5 minutes of the groups.
 	RecordsPerCell int
-	// RecordsPerKey sets the length of a group's lists, within MinKeys and MaxKeys. A list that would be shorter is left out.
-	RecordsPerKey, MinKeys, MaxKeys int
+	// A group has lists of LongListKeys if it has RecordsPerKey records for each. Smaller groups may have lists of ShortListKeys.
+	// The first serve a top-100 and the second a mode. Lengths in between would cost space and serve neither.
+	RecordsPerKey, ShortListKeys, LongListKeys int
 	// HistogramBytesPerRecord limits all histograms together, before compression.
 	HistogramBytesPerRecord float64
 	// Columns, unless it is zero, replaces the choice from the data, which needs segments of some size.
@@ -37,7 +38,7 @@ type Columns struct {
 
 // DefaultOptions are the production Options, without MemoryBytes.
 var DefaultOptions = Options{
-	RecordsPerCluster: 32, RecordsPerCell: 32, RecordsPerKey: 384, MinKeys: 32, MaxKeys: 1024, HistogramBytesPerRecord: 0.5,
+	RecordsPerCluster: 32, RecordsPerCell: 32, RecordsPerKey: 80, ShortListKeys: 64, LongListKeys: 1024, HistogramBytesPerRecord: 0.5,
 }
 
 const (
@@ -67,12 +68,13 @@ type builder struct {
 
 // EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
 func EstimateMemory(segments []*segment.Segment) int64 {
-	const fixedBytes, tableBytesPerRecord = 2 << 20, 2
+	// The lists of all records have a fixed maximum length, which extents of 10^6 records reach.
+	const fixedBytes, tableBytesPerRecord, maxSmallBytes, smallBytesPerRecord = 1 << 20, 3, 16 << 20, 16
 	recordCount := int64(0)
 	for _, each := range segments {
 		recordCount += int64(each.CountRows())
 	}
-	return fixedBytes + estimateReaderMemory(segments) + tableBytesPerRecord*recordCount
+	return fixedBytes + estimateReaderMemory(segments) + tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
 }
 
 // Build writes the summary of all records of segments.

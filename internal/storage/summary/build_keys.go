@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// allRecordsKeyFactor lengthens the lists of AllRecords, which serve the largest limits.
-	allRecordsKeyFactor = 4
+	// allRecordsFactor lengthens the lists of AllRecords, which serve the largest limits.
+	allRecordsFactor = 4
 	// listedKeyBytes is the memory of a listedKey and of its bucket, without its key and totals.
 	listedKeyBytes = 160
 )
@@ -26,33 +27,46 @@ type groupKeys struct {
 	groupTotals, nullKeyTotals []int64
 }
 
+// getListLength returns the number of buckets in each list of a group, or 0.
+func (b *builder) getListLength(group Group) int {
+	// shortListDivisor leaves out the many small groups, whose segments are cheap to read.
+	const shortListDivisor = 4
+	switch maxLength := b.groupSizes[group] / b.options.RecordsPerKey; {
+	case group == AllRecords:
+		return min(maxLength/shortListDivisor, allRecordsFactor*b.options.LongListKeys)
+	case maxLength >= b.options.LongListKeys:
+		return b.options.LongListKeys
+	case maxLength/shortListDivisor >= b.options.ShortListKeys:
+		return b.options.ShortListKeys
+	}
+	return 0
+}
+
 // planKeyLists returns an element per group, which is nil for a group without lists.
 func (b *builder) planKeyLists() []*groupKeys {
-	limits, keyCount := make([]int, len(b.groupSizes)), 0
-	for group, size := range b.groupSizes {
-		limits[group] = min(size/b.options.RecordsPerKey, b.options.MaxKeys)
-		if Group(group) == AllRecords {
-			limits[group] = min(size/b.options.RecordsPerKey, allRecordsKeyFactor*b.options.MaxKeys)
-		}
-		if limits[group] >= b.options.MinKeys {
-			keyCount += limits[group]
-		}
-	}
 	metricCount := 1 + len(b.Measures)
-	keyBytes := max(sketchGrowth*sketchEntryBytes, 2*(listedKeyBytes+8*len(b.newPeriodTotals())))
-	share := min(1, float64(b.tableBytes)/float64(1+keyCount*metricCount*keyBytes))
-	groups := make([]*groupKeys, len(limits))
-	for group, limit := range limits {
-		if Group(group) != AllRecords {
-			limit = int(share * float64(limit))
+	keyBytes := metricCount * max(sketchGrowth*sketchEntryBytes, 2*(listedKeyBytes+8*len(b.newPeriodTotals())))
+	// With too little memory, the largest groups come first.
+	order := make([]Group, len(b.groupSizes))
+	for index := range order {
+		order[index] = Group(index)
+	}
+	slices.SortStableFunc(order, func(x, y Group) int { return cmp.Compare(b.groupSizes[y], b.groupSizes[x]) })
+	groups, remainingKeys := make([]*groupKeys, len(order)), int(b.tableBytes)/keyBytes
+	for _, group := range order {
+		// Every cut of a sketch raises its residual, and that of all records is cut most often.
+		length, sizeFactor := b.getListLength(group), 1
+		if group == AllRecords {
+			sizeFactor = allRecordsFactor
 		}
-		if limit < b.options.MinKeys {
+		if length = min(length, remainingKeys/sizeFactor); length == 0 {
 			continue
 		}
+		remainingKeys -= length * sizeFactor
 		// A search has prefixes with two bits more than its record count, so each of them lies within one bucket.
 		keys := &groupKeys{bucketShift: uint8(max(keyhash.Bits-2-bits.Len(uint(b.groupSizes[group])), 0))}
 		for range metricCount {
-			keys.sketches = append(keys.sketches, newSketch(limit))
+			keys.sketches = append(keys.sketches, newSketch(length, length*sizeFactor))
 		}
 		groups[group], keys.groupTotals, keys.nullKeyTotals = keys, b.newPeriodTotals(), b.newPeriodTotals()
 	}
@@ -148,7 +162,7 @@ func (g *groupKeys) sketchRun(run *keyRun) {
 func (g *groupKeys) chooseBuckets() {
 	g.buckets = map[keyhash.Hash][]*listedKey{}
 	for _, each := range g.sketches {
-		each.keepHeaviest(each.limit)
+		each.keepHeaviest(each.resultLength)
 		for bucket := range each.excesses {
 			g.buckets[bucket] = nil
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A sketch that will yield n buckets grows to sketchGrowth*n, and is then cut to sketchRetention*n.
+	// A sketch of size n grows to sketchGrowth*n buckets, and is then cut to sketchRetention*n.
 	sketchGrowth, sketchRetention = 8, 2
 	// sketchEntryBytes is the size of an element of a map at its lowest load.
 	sketchEntryBytes = 40
@@ -17,18 +17,20 @@ const (
 // sketch finds the heaviest buckets of a stream in bounded memory, as Misra and Gries do. The weight of a bucket is
 // at most its excess plus the residual, and an absent bucket's excess is 0. Cutting many at once keeps the residual low.
 type sketch struct {
-	limit    int
-	excesses map[keyhash.Hash]uint64
-	residual uint64
+	resultLength, size int
+	excesses           map[keyhash.Hash]uint64
+	residual           uint64
 	// isTruncated means that some bucket of the stream is absent.
 	isTruncated bool
 }
 
-func newSketch(limit int) *sketch { return &sketch{limit: limit, excesses: map[keyhash.Hash]uint64{}} }
+func newSketch(resultLength, size int) *sketch {
+	return &sketch{resultLength: resultLength, size: size, excesses: map[keyhash.Hash]uint64{}}
+}
 
 func (s *sketch) addWeight(bucket keyhash.Hash, weight uint64) {
-	if s.excesses[bucket] += weight; len(s.excesses) >= sketchGrowth*s.limit {
-		s.keepHeaviest(sketchRetention * s.limit)
+	if s.excesses[bucket] += weight; len(s.excesses) >= sketchGrowth*s.size {
+		s.keepHeaviest(sketchRetention * s.size)
 	}
 }
 
