@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
-	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
-	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // Values is a rank.Source for one round on one goroutine.
@@ -28,14 +26,14 @@ var _ rank.Source = (*Values)(nil)
 // NewValues returns the non-NULL values of column, and the number of the task's records.
 func NewValues(ctx context.Context, task Task, column plan.Column, open SourceOpener[rank.Source]) (_ *Values, recordCount uint64, _ error) {
 	divided, err := divideTask(ctx, task, func(selected *selection) (*[]histogram, error) {
-		if !selected.isOneGroupOfPeriods() || selected.groups[0] != summary.AllRecords || !slices.Contains(selected.HistogramColumns, column.ID) {
+		if !selected.isOneGroupOfPeriods() {
 			return nil, nil
 		}
 		var histograms []histogram
 		for periodIndex := range selected.Periods {
 			if selected.periods.Contains(periodIndex) {
-				stored, err := selected.ReadHistogram(column.ID, periodIndex)
-				if err != nil {
+				stored, isFound, err := selected.ReadHistogram(column.ID, selected.groups[0], periodIndex)
+				if !isFound || err != nil {
 					return nil, err
 				}
 				histograms = append(histograms, histogram{stored})
@@ -65,8 +63,12 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 	for _, each := range v.histograms {
 		valueCount += each.CountValues()
 	}
-	stride := max(valueCount/uint64(max(sampleSize, 1)), 1)
-	section := v.probeHistograms(rank.Probe{Stride: stride}, seed)
+	// The errors of the histograms add up, so the sample is finer than asked, as far as their page indexes alone allow.
+	const oversampling, maxSamplesPerHistogram = 4, 512
+	stride := (max(valueCount, 1) - 1) / uint64(max(sampleSize, 1))
+	section := v.probeHistograms(seed, func(each histogram) rank.Probe {
+		return rank.Probe{Stride: max(stride/oversampling, min(2*stride, each.CountValues()/maxSamplesPerHistogram), 1)}
+	})
 	if v.rest != nil {
 		section.Add(new(v.rest.SampleAll(sampleSize, seed)))
 	}
@@ -77,7 +79,8 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
 	sections := make([]rank.Section, len(probes))
 	for index, probe := range probes {
-		sections[index] = v.probeHistograms(probe, seed)
+		sections[index].Buckets = make([]uint64, probe.CountBuckets())
+		sections[index].Add(new(v.probeHistograms(seed, func(histogram) rank.Probe { return probe })))
 	}
 	if v.rest != nil {
 		for index, section := range v.rest.ReadProbes(probes, seed) {
@@ -87,10 +90,10 @@ func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
 	return sections
 }
 
-func (v *Values) probeHistograms(probe rank.Probe, seed uint64) rank.Section {
+func (v *Values) probeHistograms(seed uint64, getProbe func(histogram) rank.Probe) (sum rank.Section) {
 	var mu sync.Mutex
-	sum := rank.Section{Buckets: make([]uint64, probe.CountBuckets())}
 	v.readHistograms(func(index int) error {
+		probe := getProbe(v.histograms[index])
 		offset := rand.New(rand.NewPCG(^seed, uint64(index))).Uint64N(max(probe.Stride, 1))
 		section, err := v.histograms[index].readProbe(probe, offset)
 		mu.Lock()

@@ -75,5 +75,6 @@ func TestPercentilesOfWholeDaysOpenNoSegment(t *testing.T) {
 	window := newWindow(firstDay*calendar.Day, (firstDay+3)*calendar.Day)
 	require.True(t, h.checkPercentiles(h.newTask(&window), sizeColumn))
 	require.True(t, h.checkPercentiles(h.newTask(&window), latencyColumn))
+	require.True(t, h.checkPercentiles(h.newTask(combine(plan.And, window, newCustomerFilter(1))), sizeColumn))
 	require.Zero(t, h.openCount)
 }

@@ -22,7 +22,7 @@ type Options struct {
 	RecordsPerCluster int
 	// RecordsPerCell limits the totals per hour and per 5 minutes of the groups.
 	RecordsPerCell int
-	// A group has lists of LongListKeys if it has RecordsPerKey records for each. Smaller groups may have lists of ShortListKeys.
+	// A group has lists of LongListKeys, and a histogram, if it has RecordsPerKey records per key. Smaller groups may have lists of ShortListKeys.
 	// The first serve a top-100 and the second a mode. Lengths in between would cost space and serve neither.
 	RecordsPerKey, ShortListKeys, LongListKeys int
 	// HistogramBytesPerRecord limits all histograms together, before compression.
@@ -38,7 +38,7 @@ type Columns struct {
 
 // DefaultOptions are the production Options, without MemoryBytes.
 var DefaultOptions = Options{
-	RecordsPerCluster: 32, RecordsPerCell: 32, RecordsPerKey: 80, ShortListKeys: 64, LongListKeys: 1024, HistogramBytesPerRecord: 0.5,
+	RecordsPerCluster: 32, RecordsPerCell: 32, RecordsPerKey: 80, ShortListKeys: 64, LongListKeys: 1024, HistogramBytesPerRecord: 0.75,
 }
 
 const (

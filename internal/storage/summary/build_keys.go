@@ -27,6 +27,11 @@ type groupKeys struct {
 	groupTotals, nullKeyTotals []int64
 }
 
+// isLarge reports whether a group gets long lists and histograms.
+func (b *builder) isLarge(group Group) bool {
+	return b.groupSizes[group] >= b.options.RecordsPerKey*b.options.LongListKeys
+}
+
 // getListLength returns the number of buckets in each list of a group, or 0.
 func (b *builder) getListLength(group Group) int {
 	// shortListDivisor leaves out the many small groups, whose segments are cheap to read.
@@ -34,7 +39,7 @@ func (b *builder) getListLength(group Group) int {
 	switch maxLength := b.groupSizes[group] / b.options.RecordsPerKey; {
 	case group == AllRecords:
 		return min(maxLength/shortListDivisor, allRecordsFactor*b.options.LongListKeys)
-	case maxLength >= b.options.LongListKeys:
+	case b.isLarge(group):
 		return b.options.LongListKeys
 	case maxLength/shortListDivisor >= b.options.ShortListKeys:
 		return b.options.ShortListKeys

@@ -9,9 +9,9 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// estimateReaderMemory returns the size of what a pass decodes of one segment: hashes, numbers and time slots per code.
+// estimateReaderMemory returns the size of what a pass decodes of one segment: hashes, numbers and time slots per code, or lists of codes.
 func estimateReaderMemory(segments []*segment.Segment) (maxBytes int64) {
-	const bytesPerRow = 12
+	const bytesPerRow = 16
 	for _, each := range segments {
 		maxBytes = max(maxBytes, bytesPerRow*int64(each.CountRows()))
 	}

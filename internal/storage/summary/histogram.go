@@ -9,7 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// Histogram is the exact distribution of the non-NULL values of one number column in one period.
+// Histogram is the exact distribution of the non-NULL values of one number column in one group and period.
 // Values are physical int64s. The caller must not keep it beyond its current round.
 type Histogram struct {
 	// Pages is ascending. Its bounds are exact (value, rank) points, which often spare reading a page.
@@ -17,6 +17,8 @@ type Histogram struct {
 
 	summary   *Summary
 	valuesTag pagefile.Tag
+	// firstPage is the index of Pages[0] in its section.
+	firstPage int
 }
 
 // HistogramPage describes the values with First <= value <= Last. Both bounds occur.
@@ -32,25 +34,36 @@ type RankedValue struct {
 	EndRank uint64
 }
 
-// ReadHistogram reads the page index of one of HistogramColumns.
-func (s *Summary) ReadHistogram(column schema.ColumnID, periodIndex int) (Histogram, error) {
+// ReadHistogram reads the page index of a histogram. isFound is false if the summary has none for column and group.
+func (s *Summary) ReadHistogram(column schema.ColumnID, group Group, periodIndex int) (_ Histogram, isFound bool, _ error) {
 	variant := slices.Index(s.HistogramColumns, column)
-	pages, err := readPage(s, newTag(histogramIndexSection, periodIndex, variant), 0, func(reader *wire.Reader) ([]HistogramPage, int) {
+	if variant < 0 {
+		return Histogram{}, false, nil
+	}
+	indexTag := newTag(histogramIndexSection, periodIndex, variant)
+	pageIndex, isFound := s.findGroupPage(indexTag, group)
+	if !isFound {
+		return Histogram{}, false, nil
+	}
+	histogram, err := readPage(s, indexTag, pageIndex, func(reader *wire.Reader) (Histogram, int) {
+		firstPage := int(reader.ReadUint())
 		pages, previous := make([]HistogramPage, reader.ReadCount()), HistogramPage{}
 		for index := range pages {
 			page := HistogramPage{First: previous.Last + int64(reader.ReadUint()), StartRank: previous.EndRank}
 			page.Last, page.EndRank = page.First+int64(reader.ReadUint()), page.StartRank+reader.ReadUint()
 			pages[index], previous = page, page
 		}
-		return pages, len(pages) * int(unsafe.Sizeof(previous))
+		return Histogram{Pages: pages, firstPage: firstPage}, len(pages) * int(unsafe.Sizeof(previous))
 	})
-	return Histogram{Pages: pages, summary: s, valuesTag: newTag(histogramValuesSection, periodIndex, variant)}, err
+	histogram.summary, histogram.valuesTag = s, newTag(histogramValuesSection, periodIndex, variant)
+	return histogram, true, err
 }
 
-// Differences wrap around, so every one fits a uint64.
-func encodeHistogramIndex(pages []HistogramPage) []byte {
+// encodeHistogramIndex writes differences, which wrap around and so always fit a uint64.
+func encodeHistogramIndex(firstPage int, pages []HistogramPage) []byte {
 	var writer wire.Writer
 	var previous HistogramPage
+	writer.PutCount(firstPage)
 	writer.PutCount(len(pages))
 	for _, page := range pages {
 		writer.PutUint(uint64(page.First - previous.Last))
@@ -72,7 +85,7 @@ func (h *Histogram) CountValues() uint64 {
 // ReadValues returns the distinct values of one page in ascending order.
 func (h *Histogram) ReadValues(pageIndex int) ([]RankedValue, error) {
 	page := h.Pages[pageIndex]
-	return readPage(h.summary, h.valuesTag, pageIndex, func(reader *wire.Reader) ([]RankedValue, int) {
+	return readPage(h.summary, h.valuesTag, h.firstPage+pageIndex, func(reader *wire.Reader) ([]RankedValue, int) {
 		values, previous := make([]RankedValue, reader.ReadCount()), RankedValue{Value: page.First, EndRank: page.StartRank}
 		for index := range values {
 			previous.Value += int64(reader.ReadUint())

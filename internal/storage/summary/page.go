@@ -21,7 +21,7 @@ const (
 	totalsSection
 	// keyListsSection exists per metric, and has one page for each group with a list.
 	keyListsSection
-	// The sections of a histogram exist per period and column.
+	// The sections of histograms exist per period and column. The index has one page for each group with a histogram.
 	histogramIndexSection
 	histogramValuesSection
 )

@@ -7,7 +7,7 @@
 //
 //   - the count and the sums of each group per period, and per hour and 5 minutes where that is small;
 //   - the heaviest keys of the large groups with their exact totals per period, and a bound on all other keys;
-//   - the count of every value of some number columns per period.
+//   - the count of every value of some number columns per period, for all records and the large groups.
 //
 // It depends on the extent's records only, so it stays valid when segments are merged or repaired.
 package summary
@@ -24,7 +24,7 @@ import (
 )
 
 // Version is that of the format. A summary of another version is rebuilt, so none needs a migration.
-const Version = 1
+const Version = 2
 
 // Header says what a summary holds. A column ID is 0 if the extent has no such column.
 type Header struct {
@@ -34,7 +34,7 @@ type Header struct {
 	ClusterColumn schema.ColumnID `cbor:"4,keyasint"`
 	// Measures are the summed columns. No sum of their values overflows an int64.
 	Measures []schema.ColumnID `cbor:"5,keyasint"`
-	// HistogramColumns have a Histogram for each period.
+	// HistogramColumns have a Histogram of AllRecords for each period. They may have those of large groups too.
 	HistogramColumns []schema.ColumnID `cbor:"6,keyasint"`
 	// Periods are disjoint and ascending, with that of NULL last. Each has a record.
 	Periods       []Period `cbor:"7,keyasint"`
@@ -122,25 +122,32 @@ func (s *Summary) ReadClusters() ([]value.Value, error) {
 		return nil, nil
 	}
 	return readPage(s, newTag(clustersSection, 0, 0), 0, func(reader *wire.Reader) (_ []value.Value, costBytes int) {
-		const valueBytes = 32
-		clusters := make([]value.Value, reader.ReadCount())
+		const valueBytes = 24
+		keys, clusters := value.Key(reader.ReadBytes()), make([]value.Value, reader.ReadCount())
+		costBytes = len(keys) + valueBytes*len(clusters)
 		for index := range clusters {
-			clusters[index].Valid = reader.ReadBool()
-			clusters[index].Key = value.Key(reader.ReadBytes())
-			costBytes += valueBytes + len(clusters[index].Key)
+			if size := int(reader.ReadUint()) - 1; size >= 0 && size <= len(keys) {
+				clusters[index], keys = value.New(keys[:size]), keys[size:]
+			}
 		}
 		return clusters, costBytes
 	})
 }
 
+// encodeClusters writes: all keys | count | (size of the key + 1, or 0 for NULL)...
 func encodeClusters(clusters []value.Value) []byte {
-	var writer wire.Writer
-	writer.PutCount(len(clusters))
+	var keys []byte
+	var writer, sizes wire.Writer
+	sizes.PutCount(len(clusters))
 	for _, cluster := range clusters {
-		writer.PutBool(cluster.Valid)
-		writer.PutString(string(cluster.Key))
+		if keys = append(keys, cluster.Key...); cluster.Valid {
+			sizes.PutCount(len(cluster.Key) + 1)
+		} else {
+			sizes.PutCount(0)
+		}
 	}
-	return writer.Buffer
+	writer.PutBytes(keys)
+	return append(writer.Buffer, sizes.Buffer...)
 }
 
 // Metric is what a total adds up: RecordMetric, or 1 plus an index in Header.Measures.
