@@ -32,6 +32,8 @@ func listStoreMetrics(stats store.Stats) []prometheus.Metric {
 		newMetric(gauge, "store_segments", "Segments on this worker.", stats.SegmentCount),
 		newMetric(gauge, "store_segment_bytes", "Size of the segments, in memory or on disk.", stats.SegmentBytes),
 		newMetric(gauge, "store_pending_compactions", "Copies that compaction has not finished with.", stats.PendingCompactionCount),
+		newMetric(gauge, "store_summaries", "Copies of extents that have a day summary.", stats.SummaryCount),
+		newMetric(gauge, "store_summary_bytes", "Size of the day summaries.", stats.SummaryBytes),
 		newMetric(gauge, "store_unconverted_bytes", "Size of the segment files of release 0.1.0 that remain.", stats.UnconvertedBytes),
 		newMetric(gauge, "store_backlog_bytes", "Decoded size of the batches that are not indexed yet.", stats.BacklogBytes),
 		newMetric(gauge, "store_heap_bytes", "Size of the segments that are not on the disk yet.", stats.HeapBytes),
