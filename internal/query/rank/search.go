@@ -54,7 +54,7 @@ const (
 	fetchFactor = 4
 	// A probe of numbers has bucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
 	bucketCount    = 512
-	maxUnitBuckets = 2048
+	maxUnitBuckets = 1024
 	// After sampledRounds rounds, probes of numbers ignore the samples. Buckets alone
 	// remove 9 bits of an integer's range a round, so every such search ends within 5 + 7 = 12 rounds.
 	sampledRounds = 5

@@ -57,12 +57,21 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 			return err
 		})
 	}
-	rows := compileFilter(slice, input.Filter).selectRowsInParallel(ctx, input.Parallelism)
+	filter := compileFilter(slice, input.Filter)
+	defer reserveScratch(ctx, filter.estimateScratchBytes())()
+	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
 	defer rows.release()
 	if rows.rowCount == 0 {
 		return nil
 	}
-	partial, err := aggregateSelection(ctx, rows, groupBy, aggregates, plan.MaxResultRows)
+	groups, err := newGrouping(rows, groupBy, plan.MaxResultRows)
+	if err != nil {
+		return err
+	}
+	// A sum and its count are the usual aggregate. The result's table reserves the larger states of the others.
+	const accumulatorBytes = 20
+	defer reserveScratch(ctx, groups.groupLimit*accumulatorBytes*(len(aggregates)+1))()
+	partial, err := aggregateGroups(ctx, rows, groups, aggregates)
 	if err != nil {
 		return err
 	}
@@ -91,6 +100,10 @@ func aggregateSelection(
 	if err != nil {
 		return nil, err
 	}
+	return aggregateGroups(ctx, rows, groups, aggregates)
+}
+
+func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, aggregates []plan.Aggregate) (*aggregation, error) {
 	a := &aggregation{grouping: groups, rowCounts: newCountAccumulator(nil, groups.groupLimit)}
 	a.accumulators = []accumulator{a.rowCounts}
 	for _, call := range aggregates {

@@ -42,7 +42,10 @@ func computeTotals(ctx context.Context, input *Input, slice segment.Slice, aggre
 	if s.filter.maxRows == 0 {
 		return states
 	}
-	if s.filter.maxRows > countSparseRows(slice.Segment) && !s.filter.isComplete() {
+	defer reserveScratch(ctx, s.filter.estimateScratchBytes())()
+	// Fewer rows are read in the time that compiling another filter takes.
+	const minSupersetRows = 512
+	if s.filter.maxRows > minSupersetRows && !s.filter.isComplete() {
 		s.findSupersets(slice, input.Filter, input.Filter)
 	}
 	for index, call := range aggregates {

@@ -30,6 +30,14 @@ func compileFilter(slice segment.Slice, predicate *plan.Predicate) *rowFilter {
 // isComplete reports whether the stored counts prove that every row of the segment matches.
 func (f *rowFilter) isComplete() bool { return f.minRows == f.segment.CountRows() }
 
+// estimateScratchBytes returns the memory that evaluating the whole filter takes: a bit per row for its result, and as much for a pattern's codes.
+func (f *rowFilter) estimateScratchBytes() int {
+	if f.maxRows == 0 || f.isComplete() {
+		return 0
+	}
+	return f.segment.CountRows() / 4
+}
+
 // pageScan yields the index of each page that has rows to visit, in ascending order, with a mask for each of
 // its blocks. The caller may change the masks, which are valid during one step. A scan stops soon after its context ends.
 type pageScan = iter.Seq2[int, []bitpack.Mask]

@@ -126,6 +126,23 @@ func TestAccessLogScansEqualNaiveEvaluation(t *testing.T) {
 	}
 }
 
+func TestLongWindowIsRankedByItsComplement(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 3))
+	batches := generateAccessLog(random, 0, 5*segment.PageValues, -3000, 0)
+	c := scanCase{random: random, input: Input{Slices: []segment.Slice{segmenttest.Build(t, batches, getAccessLogOptions(schema.TimeOrder)).SliceAll()}}}
+	c.input.Filter = new(newRangePredicate(timeColumn, "", value.NewIntKey(70_000*calendar.Second)))
+	matches := compileReference(*c.input.Filter)
+	c.rows = slices.DeleteFunc(segmenttest.ListRows(batches), func(row segmenttest.Row) bool { return !matches(row) })
+	values, err := NewValues(t.Context(), c.input, sizeColumn)
+	require.NoError(t, err)
+	defer values.Close()
+	require.True(t, values.parts[0].scanned.scansComplement)
+	for _, column := range []plan.Column{sizeColumn, sizeColumn, statusColumn, urlColumn} {
+		checkValues(t, c, column)
+	}
+}
+
 func checkSums(t *testing.T, c scanCase, groupBy []plan.GroupKey) {
 	aggregates := []plan.Aggregate{{Function: plan.Count}, {Function: plan.Sum, Column: sizeColumn}, {Function: plan.Count, Column: sizeColumn}}
 	expected := aggregate.NewTable(groupBy, aggregates)

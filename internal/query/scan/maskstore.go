@@ -76,6 +76,45 @@ func (s *maskStore) scanMasks(ctx context.Context, columns ...*segment.Column) p
 	}
 }
 
+// isComplementSmaller reports whether the other rows of the segment lie in fewer pages, as they do for a long window in time order.
+func (s *maskStore) isComplementSmaller() bool {
+	usedCount, fullCount := 0, 0
+	for _, count := range s.pageRowCounts {
+		usedCount, fullCount = usedCount+min(count, 1), fullCount+count/segment.PageValues
+	}
+	return s.segment.CountPages()-fullCount < usedCount
+}
+
+// classifyPage, matchBlocks and prefetchPages make the store a matcher.
+func (s *maskStore) classifyPage(pageIndex int) coverage {
+	switch offset := pageIndex - s.firstPage; {
+	case offset < 0 || offset >= len(s.pageRowCounts) || s.pageRowCounts[offset] == 0:
+		return matchesNone
+	case s.pageRowCounts[offset] == segment.PageValues:
+		return matchesAll
+	}
+	return matchesSome
+}
+
+func (s *maskStore) matchBlocks(firstBlock int, masks []bitpack.Mask) {
+	if s.classifyPage(firstBlock/segment.PageBlocks) == matchesNone {
+		clear(masks)
+		return
+	}
+	stored := bitpack.ViewSet(s.getMasks(firstBlock / segment.PageBlocks)[firstBlock%segment.PageBlocks:])
+	selected := bitpack.ViewSet(masks)
+	for word := range selected {
+		selected[word] &= stored[word]
+	}
+}
+
+func (s *maskStore) prefetchPages([]int) {}
+
+// scanComplement is scanMasks for the other rows of the segment.
+func (s *maskStore) scanComplement(ctx context.Context, columns ...*segment.Column) pageScan {
+	return (&rowFilter{s.segment, condition{matcher: s, minRows: s.rowCount, maxRows: s.rowCount}}).invert().scanMasks(ctx, columns...)
+}
+
 func prefetchCodes(columns []*segment.Column, pageIndexes []int) {
 	for _, column := range columns {
 		column.Codes.PrefetchPages(pageIndexes)

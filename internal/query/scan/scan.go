@@ -1,7 +1,16 @@
-// Package scan evaluates a query's filter and operators over the segments of one task.
+// Package scan evaluates a query's filter and operators over the segments of one task. It guarantees:
 //
-// A function that returns an error returns a failed page read as one. The methods of Totals and Values
-// return none, so their caller must defer segment.RecoverReadError. A failed call leaves no partial state.
+//  1. A result describes exactly the rows that lie in a slice's batch range and satisfy the filter. Bounds, samples
+//     and optional indexes choose how those rows are found. A segment without an index gives the same result.
+//  2. Only samples depend on a seed. Nothing depends on the row order, on Input.Parallelism or on the free memory.
+//  3. A failed page read fails the call that needed the page. A function that returns an error returns it.
+//     The methods of Totals and Values return none, so their caller must defer segment.RecoverReadError.
+//  4. A failed or canceled call leaves no partial state, so the next call on the same operator is exact.
+//     The caller must discard the result of a call whose context has ended.
+//  5. What an operator keeps between calls is a cache. It holds no page, and is charged to Input.CacheMemory.
+//     If that is refused, each call computes it again. Scratch space is charged to the context's reservation.
+//  6. Compiling a filter reads no row. A condition reads only the pages that its bounds and the cheaper
+//     conditions leave undecided, and a pattern tests only the groups of texts that those rows use.
 package scan
 
 import (
@@ -50,4 +59,16 @@ func runParallel(ctx context.Context, count, parallelism int, run func(index int
 		run(index)
 		return nil
 	}))
+}
+
+// reserveScratch adds byteCount to the round's reservation until release is called. A refusal reaches the caller as a failed read does.
+func reserveScratch(ctx context.Context, byteCount int) (release func()) {
+	// Less than a few pages is not worth the budget's mutex, which every small segment of a live table would take.
+	const minReservedBytes = 64 << 10
+	if byteCount < minReservedBytes {
+		return func() {}
+	}
+	reservation := memory.GetReservation(ctx)
+	segment.RaiseReadError(reservation.Grow(ctx, int64(byteCount)))
+	return func() { reservation.Shrink(int64(byteCount)) }
 }

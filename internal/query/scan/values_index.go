@@ -139,3 +139,18 @@ func (h *histogram) FindCodeAtRank(rank int) int {
 	index, _ := slices.BinarySearch(h.rowsBelow, uint32(rank)+1)
 	return h.codes.start + index - 1
 }
+
+// complementIndex is the rankIndex of the rows that a histogram has not counted, for the same range of codes.
+type complementIndex struct {
+	column   *segment.Column
+	rejected *histogram
+}
+
+func (c complementIndex) CountRowsBelow(code int) int {
+	return c.column.CountRowsBelow(code) - c.rejected.CountRowsBelow(code)
+}
+
+func (c complementIndex) FindCodeAtRank(rank int) int {
+	codes := c.rejected.codes
+	return codes.start + sort.Search(codes.end-codes.start, func(offset int) bool { return c.CountRowsBelow(codes.start+offset+1) > rank })
+}

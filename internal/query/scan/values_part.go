@@ -54,6 +54,7 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 			return valuePart{column: column, valueCount: len(codes), index: codes}
 		}
 	}
+	defer reserveScratch(ctx, filter.estimateScratchBytes())()
 	rows := filter.storeMasks(ctx, input.Parallelism)
 	part := valuePart{column: column, valueCount: rows.rowCount}
 	switch {
@@ -63,7 +64,8 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 		part.index = newSortedCodes(extractCodes(&column.Codes, rows.scanMasks(ctx, column), rows.rowCount), column)
 		rows.release()
 	default:
-		part.scanned = newScannedValues(column, filter, rows, input.CacheMemory)
+		compileAgain := func() *rowFilter { return compileFilter(slice, others).restrict(column, allowed) }
+		part.scanned = newScannedValues(column, compileAgain, rows, input.CacheMemory)
 	}
 	return part
 }

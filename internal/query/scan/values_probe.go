@@ -97,12 +97,7 @@ func readSampleKey(ctx context.Context, column *segment.Column, code uint32) val
 	const minReservedBytes, copyCount = 256, 3
 	key := column.GetKey(code)
 	if len(key) >= minReservedBytes {
-		reserveBytes(ctx, copyCount*len(key))
+		segment.RaiseReadError(memory.GetReservation(ctx).Grow(ctx, copyCount*int64(len(key))))
 	}
 	return key
-}
-
-// reserveBytes adds to the round's reservation. A refusal reaches the caller as a failed read does.
-func reserveBytes(ctx context.Context, byteCount int) {
-	segment.RaiseReadError(memory.GetReservation(ctx).Grow(ctx, int64(byteCount)))
 }

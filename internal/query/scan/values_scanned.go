@@ -14,30 +14,32 @@ import (
 // scannedValues ranks the values of a large selection, by histograms of the probed brackets.
 type scannedValues struct {
 	column *segment.Column
-	filter *rowFilter
-	// rows is nil if the node had no memory to keep them. The filter is then evaluated again.
-	rows        *maskStore
-	cacheMemory *memory.Reservation
+	// rows is nil if the node had no memory to keep them. compileFilter then gives the filter again, whose patterns have tables of their own.
+	rows          *maskStore
+	compileFilter func() *rowFilter
+	// scansComplement means that the histograms count the rows that are not selected.
+	scansComplement bool
+	cacheMemory     *memory.Reservation
 
 	// mu guards histograms, which later, narrower brackets reuse.
 	mu         sync.Mutex
 	histograms []*histogram
 }
 
-// newScannedValues takes over rows, which are the result of filter.
-func newScannedValues(column *segment.Column, filter *rowFilter, rows *maskStore, cacheMemory *memory.Reservation) *scannedValues {
+// newScannedValues takes over rows, which are the result of the filter.
+func newScannedValues(column *segment.Column, compileFilter func() *rowFilter, rows *maskStore, cacheMemory *memory.Reservation) *scannedValues {
 	if !cacheMemory.MaybeGrow(int64(rows.countBytes())) {
 		rows.release()
 		rows = nil
 	}
-	return &scannedValues{column: column, filter: filter, rows: rows, cacheMemory: cacheMemory}
+	return &scannedValues{column: column, compileFilter: compileFilter, rows: rows, scansComplement: rows != nil && rows.isComplementSmaller(), cacheMemory: cacheMemory}
 }
 
 // drawCodes returns the ascending codes of one random row among each stride selected rows.
 func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.Rand) []uint32 {
 	rows := s.rows
 	if rows == nil {
-		rows = s.filter.storeMasks(ctx, 1)
+		rows = s.compileFilter().storeMasks(ctx, 1)
 		defer rows.release()
 	}
 	// The rows are listed first and read afterwards, so that their cache misses overlap.
@@ -66,15 +68,16 @@ func (s *scannedValues) useIndexes(ctx context.Context, intervals []codeInterval
 			found, available = len(available), append(available, &histogram{codes: codes})
 			scratchBytes += getBufferBytes(4 * (codes.end - codes.start + 1))
 		}
-		indexes[position] = available[found]
+		if indexes[position] = available[found]; s.scansComplement {
+			indexes[position] = complementIndex{s.column, available[found]}
+		}
 	}
 	missing := available[len(s.histograms):]
 	if len(missing) == 0 {
 		use(indexes)
 		return
 	}
-	reserveBytes(ctx, scratchBytes)
-	defer memory.GetReservation(ctx).Shrink(int64(scratchBytes))
+	defer reserveScratch(ctx, scratchBytes)()
 	if s.fillHistograms(ctx, missing); ctx.Err() != nil {
 		return
 	}
@@ -87,12 +90,9 @@ func (s *scannedValues) fillHistograms(ctx context.Context, histograms []*histog
 	for _, each := range histograms {
 		each.rowsBelow = getZeroedBuffer[uint32](each.codes.end - each.codes.start + 1)
 	}
-	rows, buffer := s.filter.scanMasks(ctx, s.column), getBuffer[uint32](segment.PageValues+bitpack.BlockSize)
+	buffer := getBuffer[uint32](segment.PageValues + bitpack.BlockSize)
 	defer putBuffer(buffer)
-	if s.rows != nil {
-		rows = s.rows.scanMasks(ctx, s.column)
-	}
-	for pageIndex, masks := range rows {
+	for pageIndex, masks := range s.scanMasks(ctx) {
 		page := s.column.Codes.ReadPage(pageIndex)
 		for _, each := range histograms {
 			each.addPage(&page, masks, buffer[:cap(buffer)])
@@ -101,6 +101,16 @@ func (s *scannedValues) fillHistograms(ctx context.Context, histograms []*histog
 	for _, each := range histograms {
 		each.accumulateCounts()
 	}
+}
+
+func (s *scannedValues) scanMasks(ctx context.Context) pageScan {
+	switch {
+	case s.rows == nil:
+		return s.compileFilter().scanMasks(ctx, s.column)
+	case s.scansComplement:
+		return s.rows.scanComplement(ctx, s.column)
+	}
+	return s.rows.scanMasks(ctx, s.column)
 }
 
 func (s *scannedValues) release() {
