@@ -45,6 +45,8 @@ func startSeaweedFS(t *testing.T) string {
 	}
 	for index, service := range []string{"s3", "master", "volume", "filer"} {
 		arguments = append(arguments, fmt.Sprintf("-%s.port=%d", service, ports[2*index]), fmt.Sprintf("-%s.port.grpc=%d", service, ports[2*index+1]))
+		// The server has no flag for the path of this socket, and leaves it behind when it is killed.
+		t.Cleanup(func() { os.Remove(fmt.Sprintf("/tmp/seaweedfs-%s-grpc-%d.sock", service, ports[2*index+1])) })
 	}
 	var log bytes.Buffer
 	server := exec.CommandContext(t.Context(), binary, arguments...)
