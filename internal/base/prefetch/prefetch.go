@@ -2,6 +2,8 @@
 // does not hold up the instructions after it, so the cache misses of many lookups can overlap.
 package prefetch
 
+import "unsafe"
+
 const cacheLineBytes = 64
 
 // LoadBytes requests data[start:start+size], as far as that lies within data.
@@ -10,4 +12,10 @@ func LoadBytes(data []byte, start, size int) {
 	for start = max(start, 0); start < end; start += cacheLineBytes {
 		loadLine(&data[start])
 	}
+}
+
+// LoadElements requests table[index-first] for each of indexes. A request outside table is harmless.
+func LoadElements[T any](table []T, indexes []uint32, first uint32) {
+	var element T
+	loadLines(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(element), indexes, first)
 }

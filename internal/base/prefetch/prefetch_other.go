@@ -2,4 +2,8 @@
 
 package prefetch
 
+import "unsafe"
+
 func loadLine(*byte) {}
+
+func loadLines(unsafe.Pointer, uintptr, []uint32, uint32) {}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -14,8 +15,9 @@ import (
 // counters has a cell for each of a range of codes. All cells are zero between uses, and a bitmap
 // tells which ones a use has changed. So its cost follows the rows, not the size of the dictionary.
 type counters struct {
-	codes bitpack.Range
-	kind  cellKind
+	codes        bitpack.Range
+	kind         cellKind
+	isInKeyOrder bool
 	// touched is the codes that have a row, less codes.Min.
 	touched bitpack.Set
 	counts  []uint32
@@ -60,6 +62,7 @@ func (p *totalsPart) countRows(ctx context.Context, rows *selection, codes bitpa
 	maxCodeCount := uint32(min(max(p.query.maxCounterBytes/int64(kind)/bitpack.BlockSize, 1)*bitpack.BlockSize, int64(codes.Max-codes.Min)+1))
 	segment.RaiseReadError(scratch.Cover(int64(maxCodeCount) * int64(kind)))
 	cells := counterPool.Get().(*counters)
+	cells.isInKeyOrder = p.runs != nil && p.runs.MinKeyCount == 1
 	for start := codes.Min; start <= codes.Max; start += maxCodeCount {
 		cells.setRange(bitpack.Range{Min: start, Max: min(start+maxCodeCount-1, codes.Max)}, kind)
 		cells.addRows(ctx, p, rows, subset)
@@ -84,7 +87,8 @@ func (c *counters) setRange(codes bitpack.Range, kind cellKind) {
 // resizeZeros returns length zeros, in the memory of zeros if that is enough. It leaves room for a slightly larger segment.
 func resizeZeros[T any](zeros []T, length int) []T {
 	if length > cap(zeros) {
-		return make([]T, length, length+length/8)
+		zeros = make([]T, length+length/8)
+		memory.PreferHugePages(zeros)
 	}
 	return zeros[:length]
 }
@@ -115,12 +119,24 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows *selection, 
 			c.touched.Add(bounds.Min - c.codes.Min)
 		default:
 			count, _ := page.Extract(blockInPage, bitpack.AllValues, &mask, keys[:])
-			if c.kind == countCell {
+			if c.prefetchCells(keys[:count]); c.kind == countCell {
 				c.addCounts(keys[:count])
 			} else {
 				c.addSums(keys[:count], weights.readNumbers(weightCodes.readCodes(p.weight, block, &mask)), &weightCodes, p.weight.GetNullCode())
 			}
 		}
+	}
+}
+
+// prefetchCells overlaps the cache misses of keys, unless they are likely to be close to each other.
+func (c *counters) prefetchCells(keys []uint32) {
+	const minDistance = 1 << 17
+	switch {
+	case c.codes.Max-c.codes.Min < minDistance || c.isInKeyOrder:
+	case c.kind == countCell:
+		prefetch.LoadElements(c.counts, keys, c.codes.Min)
+	default:
+		prefetch.LoadElements(c.lows, keys, c.codes.Min)
 	}
 }
 

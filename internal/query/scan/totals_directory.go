@@ -99,7 +99,7 @@ func (d *directory) findResidual(limit int) uint64 {
 func (g leaderGoal) chooseResiduals(findResidual func(limit int) uint64) (ideal, tolerable uint64) {
 	ideal = max(g.residual, findResidual(g.limit))
 	if g.rank == 0 {
-		return ideal, ideal
+		return ideal, max(ideal, g.maxResidual)
 	}
 	// The margins allow for keys that are popular on a few workers only: their totals grow less than the sum of all residuals.
 	const rankMargin, firstMargin, minMargin = 8, 64, 3

@@ -1,6 +1,9 @@
 package scan
 
-import "github.com/shardstat/shardstat/internal/storage/segment"
+import (
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
 
 // keyHasher completes the digests of one part's keys. It must not outlive a round.
 type keyHasher struct {
@@ -17,20 +20,58 @@ func (p *totalsPart) newKeyHasher() *keyHasher {
 
 // hashMatches removes the keys that fail a pattern, and hashes the others. Their codes ascend.
 func (h *keyHasher) hashMatches(totals []keyTotal) []keyTotal {
-	if totals = h.keepMatches(totals); len(totals) == 0 {
-		return nil
+	if isDense(totals) && h.hasUndecidedGroup(totals) {
+		return h.matchAndHashTexts(totals)
 	}
-	// Keys in sequence decode about this many times faster than single ones.
-	const sequenceSpeedup = 4
-	if first, end := int(totals[0].getCode()), int(totals[len(totals)-1].getCode())+1; end-first <= sequenceSpeedup*len(totals) {
-		h.digests = h.reader.AppendDigests(h.digests[:0], first, end)
-		for index := range totals {
-			totals[index].digest = h.digests[int(totals[index].getCode())-first]
-		}
-	} else {
+	if totals = h.keepMatches(totals); !isDense(totals) {
 		h.hashScatteredKeys(totals, 0)
+		return totals
+	}
+	first := totals[0].getCode()
+	h.digests = h.reader.AppendDigests(h.digests[:0], int(first), int(totals[len(totals)-1].getCode())+1)
+	for index := range totals {
+		totals[index].digest = h.digests[totals[index].getCode()-first]
 	}
 	return totals
+}
+
+// isDense reports whether it is faster to decode all keys from the first of totals to the last than each by itself.
+func isDense(totals []keyTotal) bool {
+	const sequenceSpeedup = 5
+	return len(totals) > 0 && int(totals[len(totals)-1].getCode()-totals[0].getCode()) < sequenceSpeedup*len(totals)
+}
+
+// hasUndecidedGroup reports whether the first pattern has to read the texts of totals.
+func (h *keyHasher) hasUndecidedGroup(totals []keyTotal) bool {
+	if len(h.patterns) == 0 {
+		return false
+	}
+	// Any test lets the pattern consult the index of the code's group.
+	pattern, code := h.patterns[0], totals[len(totals)/2].getCode()
+	if pattern.allocateGroups(); pattern.groups[code/segment.TextGroupSize].singleTestCount.Load() == 0 {
+		pattern.matchCode(&h.texts, code)
+	}
+	return !pattern.groups[code/segment.TextGroupSize].isEvaluated.Load()
+}
+
+// matchAndHashTexts is hashMatches with one decoding for both steps.
+func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
+	matches, pattern := totals[:0], h.patterns[0]
+	for block := range h.key.ScanTextBlocks(int(totals[0].getCode()), int(totals[len(totals)-1].getCode())+1) {
+		var isFound [segment.TextBlockSize]bool
+		pattern.pattern.matchBlock(block, func(code int) { isFound[code-block.FirstCode] = true })
+		for ; len(totals) > 0 && int(totals[0].getCode()) < block.FirstCode+len(block.Ends); totals = totals[1:] {
+			if index, start := int(totals[0].getCode())-block.FirstCode, uint32(0); isFound[index] != pattern.isNegated {
+				if index > 0 {
+					start = block.Ends[index-1]
+				}
+				hash := keyhash.Hasher{}.HashText(block.Bytes[start:block.Ends[index]])
+				matches = append(matches, keyTotal{totals[0].sum, segment.NewDigest(hash, totals[0].getCode())})
+			}
+		}
+	}
+	others := keyTester{h.patterns[1:], h.key.NewTextReader()}
+	return others.keepMatches(matches)
 }
 
 // hashScatteredKeys hashes those of the ascending totals that reach minWeight and are not hashed yet.

@@ -152,7 +152,12 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	t.forEach(len(t.parts), func(index int) {
 		part := t.parts[index]
 		limit := maxCount/len(t.parts) + maxCount*part.estimate.keyCount/max(keyCount, 1)
-		part.findLeaders(t.ctx, leaderGoal{limit: limit, scanLimit: limit, residual: thresholds[index]})
+		goal := leaderGoal{limit: limit, scanLimit: limit, residual: thresholds[index]}
+		if total := sumWeights(thresholds); total > 0 {
+			high, low := bits.Mul64(thresholds[index], maxResidual)
+			goal.maxResidual, _ = bits.Div64(high, low, total)
+		}
+		part.findLeaders(t.ctx, goal)
 	})
 	for index, part := range t.parts {
 		thresholds[index] = max(thresholds[index], part.head.residual)

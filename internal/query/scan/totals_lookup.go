@@ -6,9 +6,11 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // partKey is a hashed keyTotal with the index of its part.
@@ -122,9 +124,10 @@ func boundKeys(keys []partKey, residual uint64) (entries []topk.Entry) {
 // addEqualKeys replaces keys, whose hashes ascend, by one element per distinct key, with its total over all parts.
 // Equal hashes prove nothing, so it compares the keys.
 func (t *Totals) addEqualKeys(keys []partKey) []partKey {
+	const pieceKeys = 1024
 	var pieces [][]partKey
 	for len(keys) > 0 {
-		end := min(chunkCodes, len(keys))
+		end := min(pieceKeys, len(keys))
 		for end < len(keys) && keys[end].digest.GetHash() == keys[end-1].digest.GetHash() {
 			end++
 		}
@@ -135,23 +138,51 @@ func (t *Totals) addEqualKeys(keys []partKey) []partKey {
 }
 
 func (t *Totals) addEqualKeysInPiece(keys []partKey) []partKey {
-	var firstKey, otherKey []byte
-	distinct := keys[:0]
+	scratch := memory.NewAllowance(t.ctx)
+	defer scratch.Release()
+	texts, distinct := t.readRepeatedKeys(keys, scratch), keys[:0]
 	for len(keys) > 0 {
 		first, end := keys[0], 1
 		for index := 1; index < len(keys) && keys[index].digest.GetHash() == first.digest.GetHash(); index++ {
-			if index == 1 {
-				firstKey = t.appendKey(firstKey[:0], &first)
-			}
-			if otherKey = t.appendKey(otherKey[:0], &keys[index]); bytes.Equal(firstKey, otherKey) {
+			if bytes.Equal(texts[0], texts[index]) {
 				first.addTotal(&keys[index].keyTotal)
 				// The keys that differ move behind the consumed ones.
-				keys[index], end = keys[end], end+1
+				keys[index], texts[index], end = keys[end], texts[end], end+1
 			}
 		}
-		distinct, keys = append(distinct, first), keys[end:]
+		distinct, keys, texts = append(distinct, first), keys[end:], texts[end:]
 	}
 	return distinct
+}
+
+// readRepeatedKeys returns the value.Key of each of keys that has the hash of a neighbor. It
+// reads them in the order of parts and codes, so that their pages and cache lines load together.
+func (t *Totals) readRepeatedKeys(keys []partKey, scratch *memory.Allowance) [][]byte {
+	var order []radix.Item
+	for index, key := range keys {
+		if hash := key.digest.GetHash(); index > 0 && keys[index-1].digest.GetHash() == hash || index+1 < len(keys) && keys[index+1].digest.GetHash() == hash {
+			order = append(order, radix.Item{Key: uint64(key.partIndex)<<codeBits | uint64(key.getCode()), Index: uint32(index)})
+		}
+	}
+	radix.Sort(order, make([]radix.Item, len(order)))
+	const typicalKeyBytes = 96
+	texts, buffer := make([][]byte, len(keys)), make([]byte, 0, typicalKeyBytes*len(order))
+	for codes := []uint32(nil); len(order) > 0; order, codes = order[len(codes):], codes[:0] {
+		partIndex := order[0].Key >> codeBits
+		for len(codes) < len(order) && order[len(codes)].Key>>codeBits == partIndex {
+			codes = append(codes, uint32(order[len(codes)].Key%(1<<codeBits)))
+		}
+		column := t.parts[partIndex].key
+		for index, code := range column.ScanPrefetched(codes) {
+			start := len(buffer)
+			buffer = column.AppendKey(buffer, code)
+			texts[order[index].Index] = buffer[start:]
+		}
+		// The earlier texts keep each outgrown buffer alive.
+		const copyCount = 4
+		segment.RaiseReadError(scratch.Cover(copyCount * int64(len(buffer))))
+	}
+	return texts
 }
 
 func (k *keyTotal) addTotal(other *keyTotal) {

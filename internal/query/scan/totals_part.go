@@ -129,8 +129,8 @@ type leaderGoal struct {
 	limit, scanLimit int
 	// rank, if not 0, is the number of keys that the query returns. Keys far below those need not be listed.
 	rank int
-	// residual is low enough in any case.
-	residual uint64
+	// residual is low enough in any case, and maxResidual is if a lower one would take a scan.
+	residual, maxResidual uint64
 }
 
 // findLeaders sets head, from the segment's directory if that is cheaper than a scan.
