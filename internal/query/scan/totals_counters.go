@@ -56,7 +56,7 @@ func (p *totalsPart) getCellKind() cellKind {
 
 // countRows adds up the rows whose key is in codes, and in subset unless that is nil. It calls use with the counters
 // of consecutive ranges, which are as long as memory allows. use must zero them, by drain or clearCounts.
-func (p *totalsPart) countRows(ctx context.Context, rows *selection, codes bitpack.Range, subset bitpack.Set, use func(*counters)) {
+func (p *totalsPart) countRows(ctx context.Context, rows *selection, codes bitpack.Range, subset *keySubset, use func(*counters)) {
 	kind, scratch := p.getCellKind(), memory.NewAllowance(ctx)
 	defer scratch.Release()
 	maxCodeCount := uint32(min(max(p.query.maxCounterBytes/int64(kind)/bitpack.BlockSize, 1)*bitpack.BlockSize, int64(codes.Max-codes.Min)+1))
@@ -93,24 +93,33 @@ func resizeZeros[T any](zeros []T, length int) []T {
 	return zeros[:length]
 }
 
-func (c *counters) addRows(ctx context.Context, p *totalsPart, rows *selection, subset bitpack.Set) {
+func (c *counters) addRows(ctx context.Context, p *totalsPart, rows *selection, subset *keySubset) {
 	var keys, weightCodes codeBuffer
 	var weights numberReader
 	if p.weight != nil {
 		weights = newNumberReader(p.weight, rows.rowCount)
 	}
 	var page bitpack.Array
-	pageIndex := -1
+	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes() || subset != nil && c.codes == subset.bounds
 	for block, selected := range rows.scanBlocks() {
+		if subset != nil && block < subset.firstBlock {
+			continue
+		}
 		if block/segment.PageBlocks != pageIndex {
 			yield(ctx)
 			pageIndex = block / segment.PageBlocks
 			page = p.key.Codes.ReadPage(pageIndex)
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
-		page.Match(blockInPage, c.codes, &mask)
-		if subset != nil && !mask.IsEmpty() {
-			page.MatchSet(blockInPage, subset, &mask)
+		if subset != nil && subset.filter != nil {
+			c.addCounts(subset.keepMembers(keys[:page.ExtractFiltered(blockInPage, c.codes, subset.filter, &mask, keys[:])]))
+			continue
+		}
+		if subset != nil {
+			page.MatchSet(blockInPage, subset.codes, &mask)
+		}
+		if !hasAllCodes && !mask.IsEmpty() {
+			page.Match(blockInPage, c.codes, &mask)
 		}
 		switch bounds := page.Blocks[blockInPage]; {
 		case mask.IsEmpty():

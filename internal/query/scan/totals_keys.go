@@ -119,14 +119,51 @@ func (s *runSummer) sumRuns(selected bitpack.Set, runs []segment.RowRange) value
 	return sum
 }
 
+// keySubset is some keys outside runs.
+type keySubset struct {
+	codes  bitpack.Set
+	bounds bitpack.Range
+	// filter, if not nil, is a faster test that lets a few other codes pass.
+	filter *bitpack.Filter
+	// firstBlock is the first that has a row outside runs.
+	firstBlock int
+}
+
+func (p *totalsPart) newKeySubset(keys []keyTotal) *keySubset {
+	subset := &keySubset{
+		codes:  getZeroedBuffer[uint64](bitpack.CountSetWords(p.key.DistinctCount + 1)),
+		bounds: bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()},
+	}
+	// With more keys than this, a filter lets a sixth of the others pass.
+	const maxFilterKeys = 800
+	if p.weight == nil && len(keys) <= maxFilterKeys && bitpack.HasVectorizedFilter() {
+		subset.filter = new(bitpack.Filter)
+	}
+	for index := range keys {
+		if subset.codes.Add(keys[index].getCode()); subset.filter != nil {
+			subset.filter.Add(keys[index].getCode())
+		}
+	}
+	if p.runs != nil {
+		subset.firstBlock = p.runs.RowCount / bitpack.BlockSize
+	}
+	return subset
+}
+
+func (s *keySubset) keepMembers(codes []uint32) []uint32 {
+	count := uint64(0)
+	for _, code := range codes {
+		codes[count] = code
+		count += s.codes.GetBit(code)
+	}
+	return codes[:count]
+}
+
 // sumScatteredRows is computeTotals for keys outside runs.
 func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []keyTotal {
-	subset := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(p.key.DistinctCount + 1)))
-	defer putBuffer(subset)
-	for index := range keys {
-		subset.Add(keys[index].getCode())
-	}
-	codes := bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()}
+	subset := p.newKeySubset(keys)
+	defer putBuffer(subset.codes)
+	codes := subset.bounds
 	var totals []keyTotal
 	if p.prefersSubtraction() {
 		p.countRows(ctx, p.rows.selectRejected(ctx), codes, subset, func(cells *counters) {
