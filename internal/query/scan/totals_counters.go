@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"math"
 	"math/bits"
 	"sync"
 
@@ -56,7 +57,7 @@ func (p *totalsPart) getCellKind() cellKind {
 
 // countRows adds up the rows whose key is in codes, and in subset unless that is nil. It calls use with the counters
 // of consecutive ranges, which are as long as memory allows. use must zero them, by drain or clearCounts.
-func (p *totalsPart) countRows(ctx context.Context, rows *selection, codes bitpack.Range, subset *keySubset, use func(*counters)) {
+func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.Range, subset *keySubset, use func(*counters)) {
 	kind, scratch := p.getCellKind(), memory.NewAllowance(ctx)
 	defer scratch.Release()
 	maxCodeCount := uint32(min(max(p.query.maxCounterBytes/int64(kind)/bitpack.BlockSize, 1)*bitpack.BlockSize, int64(codes.Max-codes.Min)+1))
@@ -66,6 +67,7 @@ func (p *totalsPart) countRows(ctx context.Context, rows *selection, codes bitpa
 	for start := codes.Min; start <= codes.Max; start += maxCodeCount {
 		cells.setRange(bitpack.Range{Min: start, Max: min(start+maxCodeCount-1, codes.Max)}, kind)
 		cells.addRows(ctx, p, rows, subset)
+		segment.RaiseReadError(ctx.Err())
 		use(cells)
 	}
 	counterPool.Put(cells) // This is not deferred: after a failure, the cells may not be zero.
@@ -93,22 +95,24 @@ func resizeZeros[T any](zeros []T, length int) []T {
 	return zeros[:length]
 }
 
-func (c *counters) addRows(ctx context.Context, p *totalsPart, rows *selection, subset *keySubset) {
+func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subset *keySubset) {
 	var keys, weightCodes codeBuffer
 	var weights numberReader
 	if p.weight != nil {
-		weights = newNumberReader(p.weight, rows.rowCount)
+		weights = newNumberReader(p.weight, rows.maxCount)
 	}
-	var page bitpack.Array
+	var page, weightPage bitpack.Array
 	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes() || subset != nil && c.codes == subset.bounds
-	for block, selected := range rows.scanBlocks() {
-		if subset != nil && block < subset.firstBlock {
+	for block, selected := range rows.blocks {
+		if block < rows.firstBlock {
 			continue
 		}
 		if block/segment.PageBlocks != pageIndex {
 			yield(ctx)
 			pageIndex = block / segment.PageBlocks
-			page = p.key.Codes.ReadPage(pageIndex)
+			if page = rows.keys.ReadPage(pageIndex); p.weight != nil {
+				weightPage = rows.weights.ReadPage(pageIndex)
+			}
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
 		if subset != nil && subset.filter != nil {
@@ -131,7 +135,8 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows *selection, 
 			if c.prefetchCells(keys[:count]); c.kind == countCell {
 				c.addCounts(keys[:count])
 			} else {
-				c.addSums(keys[:count], weights.readNumbers(weightCodes.readCodes(p.weight, block, &mask)), &weightCodes, p.weight.GetNullCode())
+				weightPage.Extract(blockInPage, bitpack.AllValues, &mask, weightCodes[:])
+				c.addSums(keys[:count], weights.readNumbers(weightCodes[:count]), &weightCodes, p.weight.GetNullCode())
 			}
 		}
 	}
@@ -231,8 +236,13 @@ func (c *counters) drainWideWord(word int, remaining, minWeight uint64, count in
 	return count
 }
 
-// clearCounts zeroes the cells of a caller that has read counts directly.
-func (c *counters) clearCounts() { c.drain(new(uint64(segment.MaxRows+1)), func([]keyTotal) {}) }
+// clearCells zeroes the cells of a caller that has read them directly.
+func (c *counters) clearCells() { c.drain(new(uint64(math.MaxUint64)), func([]keyTotal) {}) }
 
-// getCount returns the count of a code in c.codes.
-func (c *counters) getCount(code uint32) uint32 { return c.counts[code-c.codes.Min] }
+// getWeight returns the cell of a code in c.codes, which must not be a wideCell.
+func (c *counters) getWeight(code uint32) uint64 {
+	if c.kind == countCell {
+		return uint64(c.counts[code-c.codes.Min])
+	}
+	return c.lows[code-c.codes.Min]
+}

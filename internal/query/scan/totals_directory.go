@@ -19,7 +19,7 @@ type directory struct {
 	sums   []uint64
 	// residual bounds every other key.
 	residual uint64
-	// isExact states that the weights are the part's totals.
+	// isExact states that the weights are the totals of the segment, and that the part has all or nearly all of its rows.
 	isExact bool
 }
 
@@ -27,15 +27,15 @@ type directory struct {
 func (p *totalsPart) openDirectory() (directory, bool) {
 	if p.weight == nil {
 		frequent := p.key.ReadFrequentValues()
-		return directory{digests: frequent.Digests, counts: frequent.Counts, residual: uint64(frequent.MaxOtherCount), isExact: p.rows.isComplete()}, true
+		return directory{digests: frequent.Digests, counts: frequent.Counts, residual: uint64(frequent.MaxOtherCount), isExact: p.hasFewRejectedRows()}, true
 	}
 	heavy, isStored := p.key.ReadHeavyValues(p.weight.GetID())
 	minNumber, _ := p.weight.GetNumberBounds()
-	isExact := p.rows.isComplete() && minNumber >= 0 && p.weight.Sum.High == 0
+	isExact := p.rows.isComplete() && minNumber >= 0 && p.weight.Sum.High == 0 || p.hasFewRejectedRows() && p.getCellKind() == narrowCell
 	return directory{digests: heavy.Digests, sums: heavy.Sums, residual: heavy.MaxOtherSum, isExact: isExact}, isStored
 }
 
-// listKeys returns the keys with low < weight <= high, with those weights, in ascending order of code.
+// listKeys returns the keys with low < weight <= high, with those weights, in ascending order of code. low <= high.
 func (d *directory) listKeys(low, high uint64) []keyTotal {
 	if d.sums != nil {
 		return listWeights(d.digests, d.sums, low, high)
@@ -43,38 +43,48 @@ func (d *directory) listKeys(low, high uint64) []keyTotal {
 	return sortByCode(listWeights(d.digests, d.counts, low, high))
 }
 
-func listWeights[T uint32 | uint64](digests []segment.Digest, weights []T, low, high uint64) (totals []keyTotal) {
-	for index, weight := range weights {
-		if uint64(weight) > low && uint64(weight) <= high {
-			totals = append(totals, keyTotal{value.Int128{Low: uint64(weight)}, digests[index]})
+func listWeights[T uint32 | uint64](digests []segment.Digest, weights []T, low, high uint64) []keyTotal {
+	count := 0
+	for _, weight := range weights {
+		if uint64(weight)-low-1 < high-low {
+			count++
 		}
 	}
-	return totals
+	totals := make([]keyTotal, count+1)
+	count = 0
+	for index, weight := range weights {
+		if totals[count] = (keyTotal{value.Int128{Low: uint64(weight)}, digests[index]}); uint64(weight)-low-1 < high-low {
+			count++
+		}
+	}
+	return totals[:count]
 }
 
-// sortByCode is a radix sort. It returns totals or a copy.
+// sortByCode sorts totals in place. It is a radix sort with an even number of passes.
 func sortByCode(totals []keyTotal) []keyTotal {
-	const digitBits, minLength = 8, 64
+	const digitBits, minLength = codeBits / 2, 128
 	if len(totals) < minLength {
 		slices.SortFunc(totals, compareCodes)
 		return totals
 	}
-	sorted := make([]keyTotal, len(totals))
-	for shift := uint(0); 1<<shift < segment.MaxRows; shift += digitBits {
+	buffer := getBuffer[keyTotal](len(totals))
+	defer putBuffer(buffer)
+	source, target := totals, buffer[:len(totals)]
+	for shift := uint(0); shift < codeBits; shift += digitBits {
 		var offsets [1 << digitBits]uint32
-		for index := range totals {
-			offsets[uint8(totals[index].getCode()>>shift)]++
+		for index := range source {
+			offsets[source[index].getCode()>>shift%(1<<digitBits)]++
 		}
 		start := uint32(0)
 		for digit, count := range &offsets {
 			offsets[digit], start = start, start+count
 		}
-		for _, total := range totals {
-			offset := &offsets[uint8(total.getCode()>>shift)]
-			sorted[*offset] = total
+		for _, total := range source {
+			offset := &offsets[total.getCode()>>shift%(1<<digitBits)]
+			target[*offset] = total
 			*offset++
 		}
-		totals, sorted = sorted, totals
+		source, target = target, source
 	}
 	return totals
 }
@@ -105,6 +115,9 @@ func (g leaderGoal) chooseResiduals(findResidual func(limit int) uint64) (ideal,
 	const rankMargin, firstMargin, minMargin = 8, 64, 3
 	last := findResidual(g.rank - 1)
 	ideal = max(ideal, min(last/rankMargin, findResidual(0)/firstMargin))
+	if g.isScanExpensive {
+		return ideal, max(ideal, last)
+	}
 	return ideal, max(ideal, last/minMargin)
 }
 
@@ -125,7 +138,8 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	floor := max(keys.residual, goal.residual)
 	if keys.isExact && len(p.query.keyPatterns) == 0 {
 		residual := max(floor, keys.findResidual(goal.limit))
-		leaders := keyList{totals: keys.listKeys(residual, math.MaxUint64), residual: residual, isComplete: residual == 0 && p.weight == nil}
+		leaders := keyList{residual: residual, isComplete: residual == 0 && p.weight == nil}
+		leaders.totals = p.subtractRejectedRows(ctx, keys.listKeys(residual, math.MaxUint64))
 		return leaders, residual > keys.residual || p.isTolerable(&leaders, goal)
 	}
 	next, isPromising := p.planSearch(&keys, goal)
@@ -136,7 +150,9 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	for leaders.residual > floor {
 		next = max(next, floor)
 		batch := tester.keepMatches(keys.listKeys(next, leaders.residual))
-		if !keys.isExact {
+		if keys.isExact {
+			batch = p.subtractRejectedRows(ctx, batch)
+		} else {
 			batch = p.computeTotals(ctx, batch)
 		}
 		leaders = keyList{totals: append(leaders.totals, batch...), residual: next}
@@ -155,7 +171,7 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 
 func (p *totalsPart) isTolerable(leaders *keyList, goal leaderGoal) bool {
 	// No scan lowers a residual of one row, which a flat column has.
-	if p.weight == nil && leaders.residual <= 1 && goal.rank > 0 && p.key.DistinctCount > goal.scanLimit && p.hasStoredCounts() {
+	if p.weight == nil && leaders.residual <= 1 && goal.rank > 0 && p.key.DistinctCount > goal.scanLimit && p.hasFewRejectedRows() {
 		return true
 	}
 	_, tolerable := goal.chooseResiduals((&keyList{totals: leaders.totals}).findResidual)

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"math/bits"
+
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -92,5 +94,38 @@ func (h *keyHasher) hashScatteredKeys(totals []keyTotal, minWeight uint64) {
 
 // hashHead hashes the keys of the head that reach minWeight.
 func (p *totalsPart) hashHead(minWeight uint64) {
+	// A text costs as much to read as this many frequent values do to pass over.
+	const frequentValuesPerText = 256
+	if count := p.head.countUnhashed(minWeight); p.key.IsText() && count > 0 {
+		if frequent := p.key.ReadFrequentValues().Digests; count*frequentValuesPerText > len(frequent) {
+			p.head.copyHashes(frequent)
+		}
+	}
 	p.newKeyHasher().hashScatteredKeys(p.head.totals, minWeight)
+}
+
+func (l *keyList) countUnhashed(minWeight uint64) (count int) {
+	for index := range l.totals {
+		if total := &l.totals[index]; total.digest.GetHash() == 0 && total.getWeight() >= minWeight {
+			count++
+		}
+	}
+	return count
+}
+
+// copyHashes completes the keys that have one of digests, which may be in any order.
+func (l *keyList) copyHashes(digests []segment.Digest) {
+	// A slot has the index of one key whose code leads there. The few keys that lose their slot are hashed later.
+	const slotsPerKey, goldenRatio = 8, 0x9e3779b1
+	slotBits := bits.Len(uint(slotsPerKey * len(l.totals)))
+	slots, shift := getZeroedBuffer[uint32](1<<slotBits), 32-slotBits
+	defer putBuffer(slots)
+	for index := range l.totals {
+		slots[l.totals[index].getCode()*goldenRatio>>shift] = uint32(index)
+	}
+	for _, digest := range digests {
+		if total := &l.totals[slots[digest.GetCode()*goldenRatio>>shift]]; total.getCode() == digest.GetCode() {
+			total.digest = digest
+		}
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -13,11 +14,14 @@ import (
 // computeTotals sets the sums of keys, whose codes ascend, and removes those without a selected row.
 // It tests no key pattern. It reads only the keys' runs, and scans the selection once for the keys that have none.
 func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTotal {
-	if p.hasStoredCounts() {
-		for index := range keys {
-			keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
-		}
-		return keys
+	if len(keys) == 0 {
+		return nil
+	}
+	if p.weight == nil && p.hasFewRejectedRows() {
+		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
+	}
+	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {
+		return p.sumSubset(ctx, rows, keys)
 	}
 	inRuns, outside := keys[:0], []keyTotal(nil)
 	for _, key := range keys {
@@ -36,19 +40,18 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 	return sortByCode(append(inRuns, p.sumScatteredRows(ctx, outside)...))
 }
 
+var runBuffers = sync.Pool{New: func() any { return new(segment.KeyRuns) }}
+
 // sumRuns is computeTotals for keys in runs.
 func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
-	runs, ends := getBuffer[segment.RowRange](len(keys)), make([]int, len(keys))
-	frequent := p.runs.ReadFrequentRuns()
+	codes := make([]uint32, len(keys))
 	for index := range keys {
-		code := keys[index].getCode()
-		if rows, isListed := frequent.SeekRun(code); isListed {
-			runs = append(growBuffer(runs, 1), rows)
-		} else {
-			runs = p.runs.AppendRuns(growBuffer(runs, p.runs.CountKeyRuns(code)), code)
-		}
-		ends[index] = len(runs)
+		codes[index] = keys[index].getCode()
 	}
+	buffer := runBuffers.Get().(*segment.KeyRuns)
+	defer runBuffers.Put(buffer)
+	p.runs.ListRuns(codes, buffer)
+	runs, ends := buffer.Runs, buffer.Ends
 	selected, summer := p.rows.selectRanges(ctx, runs), runSummer{}
 	if p.weight != nil {
 		summer = runSummer{weight: p.weight, numbers: newNumberReader(p.weight, 0)}
@@ -70,7 +73,6 @@ func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
 		}
 		totals = append(totals, key)
 	}
-	putBuffer(runs) // This is not deferred: after a failed read, growBuffer may have recycled it already.
 	return totals
 }
 
@@ -125,8 +127,6 @@ type keySubset struct {
 	bounds bitpack.Range
 	// filter, if not nil, is a faster test that lets a few other codes pass.
 	filter *bitpack.Filter
-	// firstBlock is the first that has a row outside runs.
-	firstBlock int
 }
 
 func (p *totalsPart) newKeySubset(keys []keyTotal) *keySubset {
@@ -144,9 +144,6 @@ func (p *totalsPart) newKeySubset(keys []keyTotal) *keySubset {
 			subset.filter.Add(keys[index].getCode())
 		}
 	}
-	if p.runs != nil {
-		subset.firstBlock = p.runs.RowCount / bitpack.BlockSize
-	}
 	return subset
 }
 
@@ -159,24 +156,51 @@ func (s *keySubset) keepMembers(codes []uint32) []uint32 {
 	return codes[:count]
 }
 
-// sumScatteredRows is computeTotals for keys outside runs.
-func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []keyTotal {
+func (p *totalsPart) readStoredCounts(keys []keyTotal) []keyTotal {
+	for index := range keys {
+		keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
+	}
+	return keys
+}
+
+// subtractRejectedRows takes ascending keys with their totals in the whole segment, which are
+// counts or fit a narrowCell. It returns those whose totals in the matching rows are positive.
+func (p *totalsPart) subtractRejectedRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	if len(keys) == 0 || p.rows.isComplete() {
+		return keys
+	}
 	subset := p.newKeySubset(keys)
 	defer putBuffer(subset.codes)
-	codes := subset.bounds
-	var totals []keyTotal
-	if p.prefersSubtraction() {
-		p.countRows(ctx, p.rows.selectRejected(ctx), codes, subset, func(cells *counters) {
-			for _, key := range clipTotals(keys, cells.codes) {
-				if count := p.key.CountRows(key.getCode()) - int(cells.getCount(key.getCode())); count > 0 {
-					totals = append(totals, keyTotal{value.Int128{Low: uint64(count)}, key.digest})
-				}
+	p.countRows(ctx, p.listRejectedRows(ctx), subset.bounds, subset, func(cells *counters) {
+		covered := clipTotals(keys, cells.codes)
+		for index := range covered {
+			// Most keys have no rejected row, and the bitmap says so without a cache miss.
+			if code := covered[index].getCode(); cells.touched.GetBit(code-cells.codes.Min) != 0 {
+				covered[index].sum.Low -= cells.getWeight(code)
 			}
-			cells.clearCounts()
-		})
-		return totals
+		}
+		cells.clearCells()
+	})
+	return slices.DeleteFunc(keys, func(key keyTotal) bool { return key.sum.Low == 0 })
+}
+
+// sumScatteredRows is computeTotals for keys outside runs.
+func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	if p.prefersSubtraction() {
+		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
 	}
-	p.countRows(ctx, p.rows.selectMatching(ctx), codes, subset, func(cells *counters) {
+	rows := p.newRowSet(p.rows.selectMatching(ctx))
+	if p.runs != nil {
+		rows.firstBlock = p.runs.RowCount / bitpack.BlockSize
+	}
+	return p.sumSubset(ctx, rows, keys)
+}
+
+// sumSubset is computeTotals by one scan of rows.
+func (p *totalsPart) sumSubset(ctx context.Context, rows rowSet, keys []keyTotal) (totals []keyTotal) {
+	subset := p.newKeySubset(keys)
+	defer putBuffer(subset.codes)
+	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
 		cells.drain(new(uint64), func(chunk []keyTotal) {
 			for _, total := range chunk {
 				for keys[0].getCode() != total.getCode() {

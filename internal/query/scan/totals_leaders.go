@@ -8,7 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -35,9 +34,14 @@ const (
 func (t *Totals) FindResidual(limit, rank int) uint64 {
 	t.lock()
 	defer t.unlock()
-	depth, rowCount := limit+limit/2, 0
+	// A part lists more keys than the task, because chance reorders them. That matters less for a long list.
+	const maxExtraKeys = 512
+	depth, rowCount := limit+min(limit/2, maxExtraKeys), 0
 	for _, part := range t.parts {
 		rowCount += part.rows.segment.CountRows()
+	}
+	if t.maybeSkipLeaders(rowCount) {
+		return t.leaders.residual
 	}
 	maxDepth := max(depth, min(t.getMaxLeaderCount(), rowCount/rowsPerExtraLeader)/max(len(t.parts), 1))
 	scratch := t.reserveLeaders(maxDepth * len(t.parts))
@@ -45,21 +49,59 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	t.forEach(len(t.parts), func(index int) {
 		t.parts[index].findLeaders(t.ctx, leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
 	})
-	for previous := uint64(math.MaxUint64); ; depth = min(4*depth, maxDepth) {
-		thresholds := make([]uint64, len(t.parts))
-		for index, part := range t.parts {
-			thresholds[index] = part.head.findResidual(depth)
-		}
-		if t.leaders != nil && sumWeights(thresholds) == previous && depth == maxDepth {
+	for isFirst := true; ; isFirst, depth = false, min(4*depth, maxDepth) {
+		thresholds := t.chooseThresholds(depth)
+		if !isFirst && sumWeights(thresholds) >= t.leaders.residual-t.leaders.residual/8 {
 			return t.leaders.findResidual(limit)
 		}
-		t.leaders, previous = t.mergeHeads(thresholds), sumWeights(thresholds)
+		t.leaders = t.mergeHeads(thresholds)
 		// Longer lists help only if the thresholds, not the limit, set the residual, and if that is close to the answer.
 		residual := t.leaders.findResidual(limit)
-		if depth == maxDepth || previous <= residual-residual/4 || rank > 0 && residual <= t.leaders.findResidual(rank-1)/4 {
+		if depth == maxDepth || t.leaders.residual <= residual-residual/4 || rank > 0 && residual <= t.leaders.findResidual(rank-1)/4 {
 			return residual
 		}
 	}
+}
+
+// chooseThresholds lets each part list depth keys. A part with few matching rows lists fewer, as far as that hardly raises the residual.
+func (t *Totals) chooseThresholds(depth int) []uint64 {
+	thresholds := make([]uint64, len(t.parts))
+	for index, part := range t.parts {
+		thresholds[index] = part.head.findResidual(depth)
+	}
+	const maxIncreaseDivisor = 6
+	minThreshold := sumWeights(thresholds) / maxIncreaseDivisor / uint64(max(len(t.parts), 1))
+	for index := range thresholds {
+		thresholds[index] = max(thresholds[index], minThreshold)
+	}
+	return thresholds
+}
+
+// maybeSkipLeaders lists no key if a sample shows that the patterns select few keys of a large task, none of which is
+// frequent. The next round will then ask for all of them, and a search for leaders would only read their texts twice.
+func (t *Totals) maybeSkipLeaders(rowCount int) bool {
+	const minRowCount, maxSampledRows, maxMatchingRows, minSampledMatches, maxRepeatedShare = 1 << 22, 1 << 23, 1 << 17, 1 << 13, 16
+	sampledRows := 0
+	for _, part := range t.parts {
+		sampledRows += part.rows.maxCount
+	}
+	if rowCount < minRowCount || sampledRows > maxSampledRows || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
+		return false
+	}
+	t.forEach(len(t.parts), func(index int) { t.parts[index].sampleMatches(t.ctx) })
+	var sum matchSample
+	for _, part := range t.parts {
+		sum.rowCount, sum.repeatedRowCount = sum.rowCount+part.sample.rowCount, sum.repeatedRowCount+part.sample.repeatedRowCount
+	}
+	if sum.rowCount < minSampledMatches || sum.rowCount > maxMatchingRows || sum.repeatedRowCount > sum.rowCount/maxRepeatedShare {
+		return false
+	}
+	t.leaders = &boundList{}
+	for _, part := range t.parts {
+		part.estimateRows(part.sample.rowCount)
+		t.leaders.residual += uint64(min(part.key.GetMaxCount(), part.rows.maxCount))
+	}
+	return true
 }
 
 // unlock also settles what the call has left in the parts.
@@ -107,26 +149,15 @@ func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
 	for _, part := range t.parts {
 		keyCount += len(part.head.totals)
 	}
-	items, excesses := getBuffer[radix.Item](2*keyCount), getBuffer[uint64](keyCount)
-	defer putBuffer(items)
-	defer putBuffer(excesses)
+	merged, table := &boundList{residual: sumWeights(thresholds)}, newExcessTable(keyCount/max(len(t.parts), 1))
 	for index, part := range t.parts {
 		for _, total := range part.head.totals {
 			if weight := total.getWeight(); weight > thresholds[index] {
-				items = append(items, radix.Item{Key: uint64(total.digest.GetHash()), Index: uint32(len(excesses))})
-				excesses = append(excesses, weight-thresholds[index])
+				table.addExcess(total.digest.GetHash(), weight-thresholds[index])
 			}
 		}
 	}
-	radix.Sort(items, items[len(items):2*len(items)])
-	merged := &boundList{residual: sumWeights(thresholds)}
-	for index, item := range items {
-		if index == 0 || item.Key != items[index-1].Key {
-			merged.entries = append(merged.entries, topk.Entry{Hash: keyhash.Hash(item.Key), Weight: merged.residual})
-		}
-		entry := &merged.entries[len(merged.entries)-1]
-		entry.Weight = saturating.Add(entry.Weight, excesses[item.Index])
-	}
+	merged.entries = table.listBounds(merged.residual)
 	return merged
 }
 

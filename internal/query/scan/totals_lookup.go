@@ -79,7 +79,8 @@ func sortByHash(keys []partKey) []partKey {
 
 // lookUpKeys returns the matching keys whose hashes lie in ranges, which selected also describes.
 func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (totals []keyTotal) {
-	if p.head.isComplete {
+	// A range costs less than a key, because most are found among the frequent values.
+	if p.head.isComplete && p.head.countUnhashed(0) <= len(ranges)/2 {
 		p.hashHead(0)
 		for _, total := range p.head.totals {
 			if selected.Contains(total.digest.GetHash()) {
@@ -94,11 +95,15 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 		keys[index].digest = digest
 	}
 	keys = sortByCode(keys)
-	unknown := keys[:0]
+	unknown, head := keys[:0], p.head.totals
 	for _, key := range keys {
-		if known := p.head.findTotal(key.getCode()); known != nil {
-			totals = append(totals, keyTotal{known.sum, key.digest})
-		} else {
+		for len(head) > 0 && head[0].getCode() < key.getCode() {
+			head = head[1:]
+		}
+		if len(head) > 0 && head[0].getCode() == key.getCode() {
+			head[0].digest = key.digest
+			totals = append(totals, head[0])
+		} else if !p.head.isComplete {
 			unknown = append(unknown, key)
 		}
 	}
@@ -124,10 +129,10 @@ func boundKeys(keys []partKey, residual uint64) (entries []topk.Entry) {
 // addEqualKeys replaces keys, whose hashes ascend, by one element per distinct key, with its total over all parts.
 // Equal hashes prove nothing, so it compares the keys.
 func (t *Totals) addEqualKeys(keys []partKey) []partKey {
-	const pieceKeys = 1024
+	pieceSize := max(len(keys)/t.parallelism+1, chunkCodes)
 	var pieces [][]partKey
 	for len(keys) > 0 {
-		end := min(pieceKeys, len(keys))
+		end := min(pieceSize, len(keys))
 		for end < len(keys) && keys[end].digest.GetHash() == keys[end-1].digest.GetHash() {
 			end++
 		}
@@ -137,52 +142,68 @@ func (t *Totals) addEqualKeys(keys []partKey) []partKey {
 	return slices.Concat(pieces...)
 }
 
-func (t *Totals) addEqualKeysInPiece(keys []partKey) []partKey {
-	scratch := memory.NewAllowance(t.ctx)
-	defer scratch.Release()
-	texts, distinct := t.readRepeatedKeys(keys, scratch), keys[:0]
-	for len(keys) > 0 {
-		first, end := keys[0], 1
-		for index := 1; index < len(keys) && keys[index].digest.GetHash() == first.digest.GetHash(); index++ {
-			if bytes.Equal(texts[0], texts[index]) {
-				first.addTotal(&keys[index].keyTotal)
-				// The keys that differ move behind the consumed ones.
-				keys[index], texts[index], end = keys[end], texts[end], end+1
-			}
-		}
-		distinct, keys, texts = append(distinct, first), keys[end:], texts[end:]
-	}
-	return distinct
+// hashGroup is the keys that have one hash.
+type hashGroup struct {
+	// total is that of the keys that equal text, which is nil until the first of them is read.
+	total partKey
+	text  []byte
 }
 
-// readRepeatedKeys returns the value.Key of each of keys that has the hash of a neighbor. It
-// reads them in the order of parts and codes, so that their pages and cache lines load together.
-func (t *Totals) readRepeatedKeys(keys []partKey, scratch *memory.Allowance) [][]byte {
+func (t *Totals) addEqualKeysInPiece(keys []partKey) (distinct []partKey) {
+	var groups []hashGroup
+	// order has the part and the code of each key that shares its hash. groupIndexes is in the order of keys.
 	var order []radix.Item
+	groupIndexes := make([]int32, len(keys))
 	for index, key := range keys {
-		if hash := key.digest.GetHash(); index > 0 && keys[index-1].digest.GetHash() == hash || index+1 < len(keys) && keys[index+1].digest.GetHash() == hash {
+		isFirst := index == 0 || keys[index-1].digest.GetHash() != key.digest.GetHash()
+		if isFirst {
+			groups = append(groups, hashGroup{total: key})
+		}
+		if groupIndexes[index] = int32(len(groups) - 1); !isFirst || index+1 < len(keys) && keys[index+1].digest.GetHash() == key.digest.GetHash() {
 			order = append(order, radix.Item{Key: uint64(key.partIndex)<<codeBits | uint64(key.getCode()), Index: uint32(index)})
 		}
 	}
-	radix.Sort(order, make([]radix.Item, len(order)))
-	const typicalKeyBytes = 96
-	texts, buffer := make([][]byte, len(keys)), make([]byte, 0, typicalKeyBytes*len(order))
-	for codes := []uint32(nil); len(order) > 0; order, codes = order[len(codes):], codes[:0] {
-		partIndex := order[0].Key >> codeBits
-		for len(codes) < len(order) && order[len(codes)].Key>>codeBits == partIndex {
-			codes = append(codes, uint32(order[len(codes)].Key%(1<<codeBits)))
+	scratch, textBytes := memory.NewAllowance(t.ctx), 0
+	defer scratch.Release()
+	var colliding []partKey
+	t.scanKeyTexts(order, func(index uint32, text []byte) {
+		switch group := &groups[groupIndexes[index]]; {
+		case group.text == nil:
+			textBytes += len(text)
+			segment.RaiseReadError(scratch.Cover(int64(textBytes)))
+			*group = hashGroup{keys[index], append([]byte{}, text...)}
+		case bytes.Equal(group.text, text):
+			group.total.addTotal(&keys[index].keyTotal)
+		default:
+			colliding = append(colliding, keys[index])
+		}
+	})
+	for index := range groups {
+		distinct = append(distinct, groups[index].total)
+	}
+	if len(colliding) == 0 {
+		return distinct
+	}
+	return sortByHash(append(distinct, t.addEqualKeysInPiece(sortByHash(colliding))...))
+}
+
+// scanKeyTexts calls visit with the Index and the value.Key of each item, whose Key is a part's index above
+// a code. It reads them in that order, so that their pages and cache lines load together.
+func (t *Totals) scanKeyTexts(items []radix.Item, visit func(index uint32, text []byte)) {
+	radix.Sort(items, make([]radix.Item, len(items)))
+	var buffer []byte
+	for codes := []uint32(nil); len(items) > 0; items, codes = items[len(codes):], codes[:0] {
+		yield(t.ctx)
+		partIndex := items[0].Key >> codeBits
+		for len(codes) < len(items) && items[len(codes)].Key>>codeBits == partIndex {
+			codes = append(codes, uint32(items[len(codes)].Key%(1<<codeBits)))
 		}
 		column := t.parts[partIndex].key
 		for index, code := range column.ScanPrefetched(codes) {
-			start := len(buffer)
-			buffer = column.AppendKey(buffer, code)
-			texts[order[index].Index] = buffer[start:]
+			buffer = column.AppendKey(buffer[:0], code)
+			visit(items[index].Index, buffer)
 		}
-		// The earlier texts keep each outgrown buffer alive.
-		const copyCount = 4
-		segment.RaiseReadError(scratch.Cover(copyCount * int64(len(buffer))))
 	}
-	return texts
 }
 
 func (k *keyTotal) addTotal(other *keyTotal) {

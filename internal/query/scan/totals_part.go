@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"math"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cutoff"
@@ -38,6 +37,8 @@ type totalsPart struct {
 	// head is the heaviest keys that any call has found so far.
 	head     keyList
 	estimate partEstimate
+	// sample is nil until it is needed.
+	sample *matchSample
 	// reservedBytes is the part's share of query.cacheMemory.
 	reservedBytes int
 }
@@ -113,7 +114,7 @@ func (p *totalsPart) summarizeNulls(ctx context.Context) (summary topk.Summary) 
 	nulls.release()
 	segment.RaiseReadError(ctx.Err())
 	summary.NullKeyRecordCount = uint64(matches.rowCount)
-	p.countRows(ctx, matches, p.key.GetNullRange(), nil, func(cells *counters) {
+	p.countRows(ctx, p.newRowSet(matches), p.key.GetNullRange(), nil, func(cells *counters) {
 		cells.drain(new(uint64), func(totals []keyTotal) { summary.NullKeyTotal = totals[0].getTotal() })
 	})
 	return summary
@@ -129,6 +130,8 @@ type leaderGoal struct {
 	limit, scanLimit int
 	// rank, if not 0, is the number of keys that the query returns. Keys far below those need not be listed.
 	rank int
+	// isScanExpensive accepts any residual that has a chance of proving the answer.
+	isScanExpensive bool
 	// residual is low enough in any case, and maxResidual is if a lower one would take a scan.
 	residual, maxResidual uint64
 }
@@ -138,6 +141,9 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 	if p.head.isComplete || p.head.residual <= goal.residual {
 		return
 	}
+	// Summing a large share of all rows takes longer than the round that a poor residual may add.
+	const minExpensiveRows = 1 << 19
+	goal.isScanExpensive = p.weight != nil && p.rows.maxCount >= minExpensiveRows
 	leaders, isFound := p.searchDirectory(ctx, goal)
 	if !isFound {
 		leaders = p.scanLeaders(ctx, goal)
@@ -157,14 +163,6 @@ func (l *keyList) findResidual(limit int) uint64 {
 		largest.AddWeight(l.totals[index].getWeight())
 	}
 	return max(l.residual, largest.GetResidual())
-}
-
-// findTotal returns the listed total of code, or nil.
-func (l *keyList) findTotal(code uint32) *keyTotal {
-	if index, isFound := slices.BinarySearchFunc(l.totals, keyTotal{digest: segment.Digest(code)}, compareCodes); isFound {
-		return &l.totals[index]
-	}
-	return nil
 }
 
 // settleMemory reserves what the part keeps for later rounds, or drops it if the node has no room for caches.

@@ -20,19 +20,14 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		p.scanStoredCounts(ctx, codes, nil, minWeight, visit)
 		return
 	}
-	if p.prefersSubtraction() {
-		p.countRows(ctx, p.rows.selectRejected(ctx), codes, nil, func(cells *counters) {
-			p.scanStoredCounts(ctx, cells.codes, cells, minWeight, visit)
-			cells.clearCounts()
-		})
-	} else if rows := p.rows.selectMatching(ctx); rows.rowCount > 0 {
-		p.countRows(ctx, rows, codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })
+	if !p.prefersSubtraction() {
+		p.countRows(ctx, p.listMatchingRows(ctx), codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })
+		return
 	}
-}
-
-// prefersSubtraction reports whether it is cheaper to count the rejected rows, and subtract them from the stored counts.
-func (p *totalsPart) prefersSubtraction() bool {
-	return p.weight == nil && p.rows.minCount > p.rows.segment.CountRows()/2
+	p.countRows(ctx, p.listRejectedRows(ctx), codes, nil, func(cells *counters) {
+		p.scanStoredCounts(ctx, cells.codes, cells, minWeight, visit)
+		cells.clearCells()
+	})
 }
 
 // scanStoredCounts is scanTotals for the dictionary's counts, less those of unselected unless that is nil.
@@ -53,7 +48,7 @@ func (p *totalsPart) scanStoredCounts(ctx context.Context, codes bitpack.Range, 
 		for code := max(first, codes.Min); code <= min(first+bitpack.BlockSize-1, codes.Max); code++ {
 			count := uint64(counts[code-first])
 			if count >= minCount && unselected != nil {
-				count -= uint64(unselected.getCount(code))
+				count -= unselected.getWeight(code)
 			}
 			if count >= minCount {
 				chunk = append(chunk, keyTotal{value.Int128{Low: count}, segment.Digest(code)})
@@ -97,11 +92,11 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 	return leaders
 }
 
-// improveEstimate follows a scan, which has selected all rows.
+// improveEstimate follows a scan.
 func (p *totalsPart) improveEstimate(ctx context.Context, leaders *keyList) {
 	rowCount := min(p.rows.maxCount, p.rows.segment.CountRows()-p.key.NullCount)
-	if len(p.query.keyPatterns) > 0 {
-		rowCount = int(float64(rowCount) * p.sampleMatchShare(ctx))
+	if len(p.query.keyPatterns) > 0 && rowCount > 0 {
+		rowCount = p.sampleMatches(ctx).rowCount
 	}
 	p.estimateRows(max(rowCount, len(leaders.totals)))
 	listedWeight := uint64(0)
@@ -118,21 +113,38 @@ func (p *totalsPart) improveEstimate(ctx context.Context, leaders *keyList) {
 	}
 }
 
-// sampleMatchShare estimates the share of the selected rows whose keys match the patterns.
-func (p *totalsPart) sampleMatchShare(ctx context.Context) float64 {
-	const minStride, maxSampleSize = 256, 512
-	rows, tester := p.rows.selectMatching(ctx), p.newKeyTester()
-	stride := max(rows.rowCount/maxSampleSize, minStride)
-	next, sampleSize, matchCount := stride/2, 1, 1
-	for block, mask := range rows.scanBlocks() {
-		if count := mask.Count(); next >= count {
-			next -= count
-		} else {
-			if code := p.key.Codes.Get(block*bitpack.BlockSize + mask.FindSelected(next)); code != p.key.GetNullCode() && tester.matchKey(code) {
-				matchCount++
-			}
-			next, sampleSize = next+stride-count, sampleSize+1
-		}
+// matchSample estimates the matching rows of a part that has patterns.
+type matchSample struct {
+	rowCount int
+	// repeatedRowCount is those whose keys have more than maxFlatCount rows in the segment.
+	repeatedRowCount int
+}
+
+const maxFlatCount = 2
+
+// sampleMatches tests the patterns on evenly spaced rows among those that satisfy the row filter.
+func (p *totalsPart) sampleMatches(ctx context.Context) matchSample {
+	if p.sample != nil {
+		return *p.sample
 	}
-	return float64(matchCount) / float64(sampleSize)
+	const minStride, maxSampleSize = 1024, 512
+	rows, tester, sample := p.listMatchingRows(ctx), p.newKeyTester(), matchSample{}
+	stride := max(rows.maxCount/maxSampleSize, minStride)
+	next := stride / 2
+	for block, mask := range rows.blocks {
+		count := mask.Count()
+		if next -= count; next >= 0 {
+			continue
+		}
+		if code := rows.keys.Get(block*bitpack.BlockSize + mask.FindSelected(next+count)); code != p.key.GetNullCode() && tester.matchKey(code) {
+			if sample.rowCount += stride; p.key.CountRows(code) > maxFlatCount {
+				sample.repeatedRowCount += stride
+			}
+		}
+		next += stride
+	}
+	// A sample without a match does not show that there is none.
+	sample.rowCount = min(sample.rowCount+stride/8, rows.maxCount)
+	p.sample = &sample
+	return sample
 }

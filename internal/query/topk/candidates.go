@@ -99,7 +99,7 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	}
 	// No bound excludes a sum that is not positive.
 	if s.bounds.residual == 0 && s.IsWeighted && len(s.bounds.candidates) < s.K && s.estimateBound() == 0 {
-		return s.countAllKeys(ctx)
+		return s.resolveZeroTies(ctx)
 	}
 	if !s.canPruneUnlisted(s.estimateBound()) {
 		return false, nil

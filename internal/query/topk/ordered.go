@@ -43,14 +43,32 @@ func (s *search) getMaxPageSize() int {
 	return max(min(s.limits.candidateLimit/16, int(s.limits.nodeMemoryBytes/s.KeyBytes)), s.K)
 }
 
-// countAllKeys finishes a search that no bound can prune: in one round if the keys fit a page, and otherwise by a shuffle.
-func (s *search) countAllKeys(ctx context.Context) (bool, error) {
-	page, err := s.requestPage(ctx, "ties", Request{MergeLimit: s.getMaxPageSize()})
-	s.addVerified(page)
-	if err == nil && len(page) >= s.getMaxPageSize() {
-		return s.shuffle(ctx)
+// resolveZeroTies finishes a search in which fewer than K sums are positive, so that no bound can prune.
+// The first keys whose sum is 0 are then the rest of the answer. If those are rare, it has to count all keys.
+func (s *search) resolveZeroTies(ctx context.Context) (bool, error) {
+	if err := s.verify(ctx, s.listSurvivors(0)); err != nil {
+		return false, err
 	}
-	return true, err
+	isProven, hasZeros := false, true
+	isComplete, err := s.scanInKeyOrder(ctx, "ties", Request{}, 2*s.K+s.limits.keyLimit, func(page []keyEntry) (bool, error) {
+		s.addVerified(page)
+		isProven = s.winsTies(page[len(page)-1].key)
+		hasZeros = slices.ContainsFunc(page, func(entry keyEntry) bool { return entry.total == Total{Valid: true} })
+		return isProven || !hasZeros, nil
+	})
+	if err != nil || isProven || isComplete && hasZeros {
+		return true, err
+	}
+	return s.shuffle(ctx)
+}
+
+// winsTies reports whether no key after lastKey whose weight is at most the residual can enter best.
+func (s *search) winsTies(lastKey value.Key) bool {
+	if len(s.best) < s.K {
+		return false
+	}
+	last := s.best[s.K-1]
+	return last.Total == Total{Sum: value.Int128{Low: s.bounds.residual}, Valid: true} && s.Order.compareKeys(last.Key.Key, lastKey) <= 0
 }
 
 // resolveTies finishes a search whose K-th weight may equal the residual. Once
@@ -65,9 +83,7 @@ func (s *search) resolveTies(ctx context.Context, pageSize int) (bool, error) {
 	}
 	return s.scanInKeyOrder(ctx, "ties", Request{}, pageSize, func(page []keyEntry) (bool, error) {
 		s.addVerified(page)
-		bound := s.getProvenBound()
-		return s.isProven() ||
-			bound == s.bounds.residual && bound > 0 && s.Order.compareKeys(s.best[s.K-1].Key.Key, page[len(page)-1].key) <= 0, nil
+		return s.isProven() || s.winsTies(page[len(page)-1].key), nil
 	})
 }
 

@@ -65,3 +65,16 @@ func TestNegativeSumsAreShuffledAfterOnePage(t *testing.T) {
 	requireGroups(t, findExpectedGroups(records, query), result.Groups, 1, cluster)
 	require.Equal(t, []string{"heavy hitters", "ties", "shuffle"}, cluster.methods)
 }
+
+func TestZeroSumsAreResolvedByOnePage(t *testing.T) {
+	query := Query{K: 10, IsWeighted: true, TaskCount: 1, Parallelism: 1, RecordCount: 20_000, KeyBytes: 8}
+	records := []record{{Key: value.NewInt(15_000), Total: Total{Sum: value.NewInt128(7), Valid: true}}}
+	for key := range int64(query.RecordCount) {
+		records = append(records, record{Key: value.NewInt(key), Total: Total{Sum: value.NewInt128(-(key % 2)), Valid: true}})
+	}
+	cluster := newMemoryCluster(t, rand.New(rand.NewPCG(1, 1)), [][]record{records}, query.Format)
+	result, err := Search(t.Context(), cluster, query)
+	require.NoError(t, err)
+	requireGroups(t, findExpectedGroups(records, query), result.Groups, 1, cluster)
+	require.Equal(t, []string{"heavy hitters", "verify", "ties"}, cluster.methods)
+}

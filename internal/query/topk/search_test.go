@@ -226,6 +226,7 @@ func generateTasks(random *rand.Rand, query Query, recordCount int) [][]record {
 		func() int64 { return random.Int64N(1000) },
 		func() int64 { return random.Int64N(7) - 3 },
 		func() int64 { return -random.Int64N(5) },
+		func() int64 { return random.Int64N(400) / 399 * (random.Int64N(3) - 1) },
 		func() int64 { return drawElement[int64](random, math.MaxInt64, math.MaxInt64, math.MinInt64, 1) })
 	routesByKey, nullShare := random.IntN(4) == 0, drawElement(random, 0, 0, 0.01, 0.4)
 	tasks := make([][]record, query.TaskCount)

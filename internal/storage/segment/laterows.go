@@ -136,7 +136,7 @@ func (b *builder) writeLateRows() {
 
 // writeLateCodes leaves out the identifiers, which are wide and are not summed or ranked by value.
 func (b *builder) writeLateCodes(column *draftColumn, codes []uint32) {
-	if len(b.lateRows) > 0 && (!column.isIdentifier || column.distinctCount <= PageValues) {
+	if len(b.lateRows) > 0 && (!column.isIdentifier || column.id == b.header.keyColumn || column.distinctCount <= PageValues) {
 		writeArray(b.output, newTag(column.id, lateCodesSection), gather(make([]uint32, len(b.lateRows)), codes, b.lateRows))
 	}
 }

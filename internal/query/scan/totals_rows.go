@@ -1,0 +1,80 @@
+package scan
+
+import (
+	"context"
+	"iter"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// rowSet is rows to count: those of the segment, or those of its copy of the late rows. It must not outlive a round.
+type rowSet struct {
+	// weights is nil if totals are counts.
+	keys, weights *segment.Array
+	// blocks can be scanned repeatedly. The blocks before firstBlock are ignored.
+	blocks               iter.Seq2[int, *bitpack.Mask]
+	firstBlock, maxCount int
+}
+
+func (p *totalsPart) newRowSet(rows *selection) rowSet {
+	set := rowSet{keys: &p.key.Codes, blocks: rows.scanBlocks(), maxCount: rows.rowCount}
+	if p.weight != nil {
+		set.weights = &p.weight.Codes
+	}
+	return set
+}
+
+// listMatchingRows returns the rows that satisfy the row filter.
+func (p *totalsPart) listMatchingRows(ctx context.Context) rowSet {
+	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {
+		return rows
+	}
+	return p.newRowSet(p.rows.selectMatching(ctx))
+}
+
+// listRejectedRows returns all other rows of the segment.
+func (p *totalsPart) listRejectedRows(ctx context.Context) rowSet {
+	only := p.rows.filter.matcher
+	if operands, isConjunction := only.(conjunction); isConjunction && len(operands) == 1 {
+		only = operands[0].matcher
+	}
+	if window, isLate := only.(*lateRowMatcher); isLate && window.matchesPunctual {
+		rejectedCount := p.rows.segment.CountRows() - p.rows.minCount
+		inverse := condition{matcher: &lateRowMatcher{rows: window.rows, exceptions: window.exceptions}, maxRows: rejectedCount}
+		if rows, isCopied := p.maybeListLateRows(&rowFilter{p.rows.segment, inverse}); isCopied {
+			return rows
+		}
+	}
+	return p.newRowSet(p.rows.selectRejected(ctx))
+}
+
+// maybeListLateRows succeeds if filter matches only late rows, and the segment has a copy of what is needed of them.
+func (p *totalsPart) maybeListLateRows(filter *rowFilter) (rowSet, bool) {
+	keys, pages := filter.maybeScanLateCopy(p.key)
+	rows := rowSet{keys: keys, maxCount: filter.maxRows}
+	if pages != nil && p.weight != nil {
+		rows.weights, pages = filter.maybeScanLateCopy(p.weight)
+	}
+	rows.blocks = func(yield func(int, *bitpack.Mask) bool) {
+		for pageIndex, masks := range pages {
+			for index := range masks {
+				if !masks[index].IsEmpty() && !yield(pageIndex*segment.PageBlocks+index, &masks[index]) {
+					return
+				}
+			}
+		}
+	}
+	return rows, pages != nil
+}
+
+// prefersSubtraction reports whether it is cheaper to count the rejected rows, and subtract them from the stored counts.
+func (p *totalsPart) prefersSubtraction() bool {
+	return p.weight == nil && p.rows.minCount > p.rows.segment.CountRows()/2
+}
+
+// hasFewRejectedRows reports whether even one run per key costs more to look up than all rejected rows do to count.
+func (p *totalsPart) hasFewRejectedRows() bool {
+	const maxRejectedShare = 64
+	return p.rows.segment.CountRows()-p.rows.minCount <= p.rows.segment.CountRows()/maxRejectedShare
+}
