@@ -88,23 +88,37 @@ func splitBlocksPortable(a *Array, firstBlock int, bounds Range, masks []Mask) (
 	return belowCount
 }
 
+// trimBlocks removes the blocks with empty masks from both ends. A filter on a sorted column leaves only a few in between.
+func (a *Array) trimBlocks(masks []Mask) (Array, []Mask) {
+	start, end := 0, len(masks)
+	for start < end && masks[start].IsEmpty() {
+		start++
+	}
+	for start < end && masks[end-1].IsEmpty() {
+		end--
+	}
+	return Array{Blocks: a.Blocks[start:end], Data: a.Data}, masks[start:end]
+}
+
 // ExtractFewBlocks is ExtractBlocks for bounds that contain about one value in a hundred, or fewer. It only compares the others.
 func (a *Array) ExtractFewBlocks(bounds Range, masks []Mask, output []uint32) (count, belowCount int) {
-	if isSparse(masks) {
-		return a.ExtractBlocks(bounds, masks, output)
+	used, masks := a.trimBlocks(masks)
+	if len(masks) < MaxMaskCount/4 || isSparse(masks) {
+		return used.ExtractBlocks(bounds, masks, output)
 	}
 	var buffer [MaxMaskCount]Mask
 	matches := append(buffer[:0], masks...)
-	belowCount = splitBlocks(a, 0, bounds, matches, true)
-	count, _ = a.ExtractBlocks(bounds, matches, output)
+	belowCount = splitBlocks(&used, 0, bounds, matches, true)
+	count, _ = used.ExtractBlocks(bounds, matches, output)
 	return count, belowCount
 }
 
 // ExtractBlocks is Extract for masks[i] and block i. output has room for BlockSize more values than it receives.
 func (a *Array) ExtractBlocks(bounds Range, masks []Mask, output []uint32) (count, belowCount int) {
+	used, masks := a.trimBlocks(masks)
 	if isSparse(masks) {
 		var sparse sparseValues
-		_, values := sparse.read(a, 0, masks)
+		_, values := sparse.read(&used, 0, masks)
 		for _, value := range values {
 			output[count] = value
 			count, belowCount = count+convertToInt(value-bounds.Min <= bounds.Max-bounds.Min), belowCount+convertToInt(value < bounds.Min)
@@ -113,7 +127,7 @@ func (a *Array) ExtractBlocks(bounds Range, masks []Mask, output []uint32) (coun
 	}
 	for index := range masks {
 		if !masks[index].IsEmpty() {
-			added, below := a.Extract(index, bounds, &masks[index], output[count:])
+			added, below := used.Extract(index, bounds, &masks[index], output[count:])
 			count, belowCount = count+added, belowCount+below
 		}
 	}

@@ -52,6 +52,8 @@ const (
 	minSampleCount = 64
 	// fetchFactor is the multiple of the sample size below which a bracket is fetched whole.
 	fetchFactor = 4
+	// sampleNarrowing is the factor by which a sample almost always narrows its bracket. If a fetch can follow, buckets save no round.
+	sampleNarrowing = 24
 	// A probe of numbers has bucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
 	bucketCount    = 512
 	maxUnitBuckets = 1024
@@ -172,7 +174,7 @@ func (s *search) chooseProbe(t *target, roundIndex int) Probe {
 	case first > last || probe.Bracket.Low.Valid && probe.Bracket.Low == probe.Bracket.High:
 	case uint64(last-first) < maxUnitBuckets:
 		probe.Stride, probe.BucketWidth = 0, 1
-	case probe.Stride > 1:
+	case probe.Stride > sampleNarrowing*fetchFactor || isLate && probe.Stride > 1:
 		// The sample is now only a safeguard, so it has the least useful size.
 		probe.BucketWidth, probe.Stride = uint64(last-first)/bucketCount+1, count/uint64(min(s.sampleCount, max(minSamplesPerTask*s.TaskCount, bucketCount/4)))
 	}

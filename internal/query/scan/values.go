@@ -70,9 +70,17 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 
 // ReadProbes implements rank.Source.
 func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
-	return v.addSections(len(probes), seed, func(part *valuePart, random *rand.Rand) []rank.Section {
-		return part.readProbes(v.ctx, probes, random)
+	shared := make([]sharedProbe, len(probes))
+	for index, probe := range probes {
+		shared[index] = sharedProbe{probe, make([]uint64, probe.CountBuckets())}
+	}
+	sections := v.addSections(len(probes), seed, func(part *valuePart, random *rand.Rand) []rank.Section {
+		return part.readProbes(v.ctx, shared, random)
 	})
+	for index := range sections {
+		sections[index].Buckets = shared[index].buckets
+	}
+	return sections
 }
 
 // addSections returns the sums of the sectionCount sections that read returns for each part.

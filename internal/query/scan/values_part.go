@@ -93,7 +93,7 @@ func splitInterval(predicate *plan.Predicate, column *segment.Column) (codes cod
 
 func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.Rand) rank.Section {
 	if p.scanned == nil {
-		return p.readProbes(ctx, []rank.Probe{{Stride: stride}}, random)[0]
+		return p.readProbes(ctx, []sharedProbe{{Probe: rank.Probe{Stride: stride}}}, random)[0]
 	}
 	// The samples are evenly spaced in a larger random draw, whose binomial error adds to that of their stride.
 	const oversampling = 8
@@ -108,7 +108,7 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 }
 
 // readProbes returns no section if ctx ends.
-func (p *valuePart) readProbes(ctx context.Context, probes []rank.Probe, random *rand.Rand) (sections []rank.Section) {
+func (p *valuePart) readProbes(ctx context.Context, probes []sharedProbe, random *rand.Rand) (sections []rank.Section) {
 	readers, intervals := make([]probeReader, len(probes)), make([]codeInterval, len(probes))
 	for position := range probes {
 		readers[position] = newProbeReader(p.column, &probes[position])

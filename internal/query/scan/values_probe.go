@@ -4,22 +4,30 @@ import (
 	"context"
 	"math/rand/v2"
 	"sort"
+	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
+// sharedProbe is a probe with the buckets to which all segments add, atomically. Most segments of a live table have a value in few of them.
+type sharedProbe struct {
+	rank.Probe
+	buckets []uint64
+}
+
 // probeReader answers one probe for one segment.
 type probeReader struct {
-	*rank.Probe
+	*sharedProbe
 	column *segment.Column
 	// low and high are the codes of the bracket's bounds: one code if the column contains the bound, and otherwise none.
 	low, high codeInterval
 }
 
-func newProbeReader(column *segment.Column, probe *rank.Probe) probeReader {
+func newProbeReader(column *segment.Column, probe *sharedProbe) probeReader {
 	findBound := func(bound value.Value, unbounded int) codeInterval {
 		if !bound.Valid {
 			return codeInterval{unbounded, unbounded}
@@ -66,30 +74,38 @@ func (r *probeReader) readSection(ctx context.Context, index rankIndex, random *
 		}
 	}
 	if r.BucketWidth > 0 {
-		section.Buckets = r.countBuckets(index, int(start), int(end))
+		r.addToBuckets(index, int(start), int(end))
 	}
 	return section
 }
 
-// countBuckets visits only the buckets in which the column has a value. The bracket has the ranks in [start, end).
-func (r *probeReader) countBuckets(index rankIndex, start, end int) []uint64 {
-	counts := make([]uint64, r.CountBuckets())
+// addToBuckets reads the dictionary in order, and asks index only where a bucket ends. The bracket has the ranks in [start, end).
+func (r *probeReader) addToBuckets(index rankIndex, start, end int) {
+	counts, width := r.buckets, r.BucketWidth
 	first, _ := r.Bracket.GetNumberBounds()
-	findBucket := func(code int) uint64 { return uint64(r.column.GetNumber(uint32(code))-first) / r.BucketWidth }
-	for code, step := r.low.end, 1; start < end; {
-		// Adjacent buckets have about equally many codes, so the search starts with the previous one's count.
-		bucket, low := findBucket(code), code+1
-		for ; low+step <= r.high.start && findBucket(low+step-1) == bucket; step *= 2 {
-			low += step
+	// The numbers of bucket are at bucketStart <= number-first < bucketStart+width.
+	var bucket, bucketStart uint64
+	var buffer [bitpack.SortedBlockSize]int64
+	for code := r.low.end; code < r.high.start && start < end; {
+		chunkStart, chunkBucket := code/len(buffer)*len(buffer), bucket
+		numbers := buffer[:min(len(buffer), r.column.DistinctCount-chunkStart)]
+		r.column.DecodeNumbers(chunkStart, numbers)
+		for chunkEnd := min(chunkStart+len(numbers), r.high.start); code < chunkEnd; code++ {
+			if offset := uint64(numbers[code-chunkStart] - first); offset-bucketStart >= width {
+				next := index.CountRowsBelow(code)
+				atomic.AddUint64(&counts[bucket], uint64(next-start))
+				bucket, start = offset/width, next
+				bucketStart = bucket * width
+			}
 		}
-		endCode := low + sort.Search(min(step-1, r.high.start-low), func(offset int) bool { return findBucket(low+offset) > bucket })
-		next := index.CountRowsBelow(endCode)
-		if counts[bucket], code, step = uint64(next-start), endCode, endCode-code; next == start {
-			code = index.FindCodeAtRank(start)
+		// A bucket that has filled a whole chunk may have many more codes, which a search skips.
+		if bucket == chunkBucket {
+			code += sort.Search(r.high.start-code, func(offset int) bool {
+				return uint64(r.column.GetNumber(uint32(code+offset))-first)-bucketStart >= width
+			})
 		}
-		start = next
 	}
-	return counts
+	atomic.AddUint64(&counts[bucket], uint64(end-start))
 }
 
 // readSampleKey reserves the memory for a long key and its copies in the report. The number of samples bounds that of short keys.

@@ -88,10 +88,7 @@ func checkBuckets(t *testing.T, c scanCase, values *Values, sorted []value.Key, 
 			expected.Buckets[uint64(key.Int()-first)/probe.BucketWidth]++
 		}
 	}
-	// A section without values may omit its buckets.
-	actual := rank.Section{Buckets: make([]uint64, probe.CountBuckets())}
-	actual.Add(&values.ReadProbes([]rank.Probe{probe}, 0)[0])
-	require.Equal(t, expected.Buckets, actual.Buckets)
+	require.Equal(t, expected.Buckets, values.ReadProbes([]rank.Probe{probe}, 0)[0].Buckets)
 }
 
 // drawCacheMemory returns a reservation that grants everything or nothing.
