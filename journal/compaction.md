@@ -1,5 +1,7 @@
 # Compaction policy
 
+The figures here are for release 0.1.0. [backfill.md](backfill.md) describes the parallel tasks that replaced its single goroutine.
+
 ## Problem
 
 Query time grows with the number of segments, and merging costs the CPU and disk that acknowledgements need.

@@ -1,5 +1,7 @@
 # Detecting a write to a segment during a query
 
+Superseded by [verified-reads.md](verified-reads.md), which removed the mappings, stamps and leases.
+
 ## Problem
 
 Segments are mapped, and were verified before a scan if their file's size or modification time had changed. A write by another program

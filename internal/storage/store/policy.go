@@ -37,7 +37,7 @@ type Policy struct {
 	maxMergeMemory, maxHeapMergeMemory int64
 }
 
-// DefaultPolicy is the production Policy. See journal/compaction.md.
+// DefaultPolicy is the production Policy. See journal/compaction.md and journal/backfill.md.
 var DefaultPolicy = Policy{
 	BuildRows:     1 << 20,
 	BuildBytes:    32 << 20,
