@@ -83,3 +83,7 @@ Alternated on a machine that ran nothing else, `3003a35` against `df51f95`, seed
 What remains in a filtered query is the few workers inside the bracket, each of which builds a histogram of all its 10^6 values in one thread.
 Marking the shorter side is done by the histogram alone. In `Column.MarkCodes` it would also serve wide range filters on hashed columns; that was not built.
 A fetch limit in bytes was not built either. On distinct values, a fetch just below the limit takes 65 ms where another round would take about 20, but only because the test bed's links are 100 times slower than production's.
+
+## Buckets
+
+Rounds of exact buckets have since replaced the evenly spaced pivots, and most second and third samples. See [filters-and-ranks.md](filters-and-ranks.md#rounds).
