@@ -55,7 +55,8 @@ func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Tota
 func newTotals(ctx context.Context, input Input, key, weight plan.Column, shareBytes int64) (_ *Totals, err error) {
 	defer segment.RecoverReadError(&err)
 	t := &Totals{&totalsState{hasher: input.Hasher, parallelism: max(input.Parallelism, 1), cacheMemory: input.CacheMemory}, ctx}
-	t.layout.maxBytes = shareBytes
+	// Each halving of a window doubles the passes over all keys, so it takes more than a fair share. Few queries need one.
+	t.layout.maxBytes = 2 * shareBytes
 	query := &totalsQuery{key: key, weight: weight, cacheMemory: input.CacheMemory, maxCounterBytes: shareBytes / 2 / int64(t.parallelism)}
 	query.rowFilter, query.keyPatterns = separateKeyPatterns(input.Filter, key)
 	t.parts = make([]*totalsPart, len(input.Slices))

@@ -112,7 +112,7 @@ func (t *Totals) unlock() {
 	t.mu.Unlock()
 }
 
-func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/4/leaderBytes, 1<<20)) }
+func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/8/leaderBytes, 1<<20)) }
 
 func (t *Totals) reserveLeaders(count int) *memory.Allowance {
 	keyCount := 0

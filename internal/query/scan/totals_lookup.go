@@ -46,7 +46,7 @@ func (t *Totals) appendKey(buffer []byte, key *partKey) []byte {
 
 // lookUpKeys passes the keys of all parts in the narrow ranges to visit, in ascending chunks that split no hash.
 func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
-	maxRangeCount := max(int(min(t.layout.maxBytes/2, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
+	maxRangeCount := max(int(min(t.layout.maxBytes/4, 1<<30))/partKeyBytes/max(len(t.parts), 1), 1)
 	scratch := t.reserveLeaders(min(len(ranges), maxRangeCount) * len(t.parts))
 	defer scratch.Release()
 	for chunk := range slices.Chunk(ranges, maxRangeCount) {

@@ -35,7 +35,7 @@ func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
 		for _, part := range t.parts {
 			keyCount += part.estimate.keyCount
 		}
-		t.layout.plan(keyCount, len(t.parts), t.parts[0].key.IsText())
+		t.layout.plan(keyCount, len(t.parts), t.parallelism, t.parts[0].key.IsText())
 	}
 	start := hash >> t.layout.windowShift << t.layout.windowShift
 	if t.window == nil || t.window.hashes.Start != start {

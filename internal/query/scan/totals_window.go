@@ -27,7 +27,8 @@ type windowLayout struct {
 	partitionShift, windowShift uint8
 	// sumShift is the position of the sum in an entry's payload.
 	sumShift  uint8
-	blockSize int
+	// A slab is allocated at a time, and cut into blocks. Both sizes count entries.
+	blockSize, slabSize int
 }
 
 const (
@@ -50,7 +51,7 @@ func (e windowEntry) getPayload() uint64 { return uint64(e.highPayload)<<32 | ui
 
 func (l *windowLayout) getNullMark() int64 { return math.MinInt64 >> l.sumShift }
 
-func (l *windowLayout) plan(keyCount, partCount int, isText bool) {
+func (l *windowLayout) plan(keyCount, partCount, parallelism int, isText bool) {
 	const minPartitionBits, maxPartitionBits = keyhash.Bits - 32, 20
 	partitionBits := min(max(bits.Len(uint(keyCount/partitionKeys)), minPartitionBits), maxPartitionBits)
 	// The margin covers blocks that are not full.
@@ -67,6 +68,8 @@ func (l *windowLayout) plan(keyCount, partCount int, isText bool) {
 	l.partitionShift, l.windowShift = uint8(keyhash.Bits-partitionBits), uint8(keyhash.Bits-windowBits)
 	l.sumShift = uint8(codeBits + bits.Len(uint(partCount)))
 	l.blockSize = min(max(keyCount>>partitionBits/16, 8), 256)
+	const minSlabBlocks, maxSlabBytes, slabsPerWriter = 64, 8 << 20, 2
+	l.slabSize = max(min((keyCount+keyCount/16)>>windowBits/parallelism/slabsPerWriter, maxSlabBytes/windowEntryBytes), minSlabBlocks*l.blockSize)
 }
 
 // hashWindow is the matching keys of all parts whose hashes lie in one range. It does not change once it is built.
@@ -159,11 +162,11 @@ func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, vi
 
 func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyTotal) {
 	layout, hashes, open := w.window.layout, w.window.hashes, w.open
-	nullMark := layout.getNullMark()
+	nullMark, partitionShift, sumShift := layout.getNullMark(), layout.partitionShift&63, layout.sumShift&63
 	for index := range totals {
 		total := &totals[index]
 		hash := total.digest.GetHash()
-		partition := uint64(hash-hashes.Start) >> (layout.partitionShift & 63)
+		partition := uint64(hash-hashes.Start) >> partitionShift
 		if partition >= uint64(len(open)) {
 			continue
 		}
@@ -171,11 +174,13 @@ func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyT
 		if total.sum.High != sum>>63 || sum <= nullMark+1 || sum > ^nullMark {
 			sum = w.markSum(ctx, reference, total.sum)
 		}
-		if len(open[partition]) == cap(open[partition]) {
+		block := &open[partition]
+		if len(*block) == cap(*block) {
 			w.addBlock(ctx, int(partition))
 		}
-		payload := uint64(sum)<<(layout.sumShift&63) | reference
-		open[partition] = append(open[partition], windowEntry{uint32(hash), uint32(payload), uint32(payload >> 32)})
+		payload, length := uint64(sum)<<sumShift|reference, len(*block)
+		*block = (*block)[:length+1]
+		(*block)[length] = windowEntry{uint32(hash), uint32(payload), uint32(payload >> 32)}
 	}
 }
 
@@ -196,11 +201,11 @@ func (w *windowWriter) markSum(ctx context.Context, reference uint64, sum value.
 }
 
 func (w *windowWriter) addBlock(ctx context.Context, partition int) {
-	const slabBlocks = 256
-	size := w.window.layout.blockSize
+	size, slabSize := w.window.layout.blockSize, w.window.layout.slabSize
 	if len(w.free) < size {
-		segment.RaiseReadError(w.window.memory.Grow(ctx, int64(getBufferBytes(slabBlocks*size*windowEntryBytes))))
-		slab := getBuffer[windowEntry](slabBlocks * size)
+		segment.RaiseReadError(w.window.memory.Grow(ctx, int64(getBufferBytes(slabSize*windowEntryBytes))))
+		slab := getBuffer[windowEntry](slabSize)
+		memory.PreferHugePages(slab[:cap(slab)])
 		w.slabs, w.free = append(w.slabs, slab), slab[:cap(slab)]
 	}
 	if block := w.open[partition]; len(block) > 0 {

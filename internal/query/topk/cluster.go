@@ -110,10 +110,8 @@ func (s *search) countSlices(memoryBytes float64) int {
 
 // forEachSlice divides request and volume into at least sliceCount parts, and runs them in turn.
 func (s *search) forEachSlice(request Request, volume Volume, sliceCount int, run func(Request, Volume) error) error {
-	// A large task hashes its keys in a power of two of passes, and no slice should need two of them.
-	if s.isLarge() {
-		sliceCount = 1 << bits.Len(uint(sliceCount-1))
-	}
+	// A task hashes its keys in a power of two of passes, and no slice should need two of them.
+	sliceCount = 1 << bits.Len(uint(sliceCount-1))
 	parts, err := request.Divide(sliceCount)
 	if err != nil {
 		return err

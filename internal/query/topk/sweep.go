@@ -13,6 +13,9 @@ import (
 // copiesPerNode counts a node's own report, a relay's input and output, and a verifier's input.
 const copiesPerNode = 3
 
+// hashedKeyBytes keeps a slice within the keys that a task with the least memory can hold in hash order.
+const hashedKeyBytes = 10
+
 func (s *search) isSweepSmall() bool { return s.summary.RecordCount <= s.limits.pilotRecordCount }
 
 // sweepIfSmall sums every bucket in one round, which for few records costs less than
@@ -88,7 +91,7 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	}
 	// The driver holds the survivors of a slice.
 	survivorLimit := float64(8 * s.limits.candidateLimit)
-	memoryBytes := copiesPerNode * (plan.bucketVolume.TaskBytes + plan.refineVolume.TaskBytes)
+	memoryBytes := max(copiesPerNode*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes), pilot.pairCount*pilot.getScale()*hashedKeyBytes)
 	sliceCount := max(s.countSlices(memoryBytes), int(math.Ceil(plan.survivorCount/survivorLimit)))
 	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
 	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {

@@ -38,31 +38,15 @@ func (c *pageCursor) unpackBlock(index int, values *[bitpack.BlockSize]uint32) {
 }
 
 // ListRuns replaces the contents of output by what AppendRuns returns for each of the ascending codes.
-// It passes over each array by itself, so that the cache misses of different keys overlap.
 func (r *Runs) ListRuns(codes []uint32, output *KeyRuns) {
-	// A key has the elements of firstRows in [startRun, endRun), and duplicates more rows than one.
-	type keyIndex struct{ startRun, endRun, prediction, duplicates uint32 }
-	keys := make([]keyIndex, len(codes))
-	runsBelow, duplicatesBelow := pageCursor{array: &r.runsBelow}, pageCursor{array: &r.Key.duplicatesBelow}
-	runCount := 0
-	for index, code := range codes {
-		key := &keys[index]
-		if key.startRun, key.endRun = runsBelow.get(int(code)), runsBelow.get(int(code)+1); r.MinKeyCount == 1 {
-			key.startRun, key.endRun = key.startRun+code, key.endRun+code+1
-		}
-		runCount += int(key.endRun - key.startRun)
-	}
-	for index, code := range codes {
-		below := duplicatesBelow.get(int(code))
-		if keys[index].duplicates = duplicatesBelow.get(int(code)+1) - below; r.MinKeyCount == 1 {
-			keys[index].prediction = code + below - uint32(r.RowCount)
-		}
-	}
+	keys, runCount := r.indexKeys(codes)
 	runs, ends := slices.Grow(output.Runs[:0], runCount), slices.Grow(output.Ends[:0], len(codes))
 	firstRows, lengths := pageCursor{array: &r.firstRows}, pageCursor{array: &r.lengths}
 	var firstBlock, lengthBlock [bitpack.BlockSize]uint32
 	for _, key := range keys {
-		if key.endRun-key.startRun == 1 {
+		if key.listedRun.End > 0 {
+			runs = append(runs, key.listedRun)
+		} else if key.endRun-key.startRun == 1 {
 			first := firstRows.get(int(key.startRun)) + key.prediction
 			runs, key.startRun = append(runs, RowRange{first, first + 1 + key.duplicates}), key.endRun
 		}
@@ -77,4 +61,30 @@ func (r *Runs) ListRuns(codes []uint32, output *KeyRuns) {
 		ends = append(ends, len(runs))
 	}
 	output.Runs, output.Ends = runs, ends
+}
+
+// keyIndex locates the runs of one key. It has listedRun if the key is among the FrequentRuns, and otherwise the other fields.
+type keyIndex struct {
+	listedRun RowRange
+	// The key has the elements of firstRows in [startRun, endRun), and duplicates more rows than one.
+	startRun, endRun, prediction, duplicates uint32
+}
+
+func (r *Runs) indexKeys(codes []uint32) (keys []keyIndex, runCount int) {
+	keys = make([]keyIndex, len(codes))
+	frequent, runsBelow, duplicatesBelow := r.ReadFrequentRuns(), pageCursor{array: &r.runsBelow}, pageCursor{array: &r.Key.duplicatesBelow}
+	for index, code := range codes {
+		key := &keys[index]
+		if rows, isListed := frequent.SeekRun(code); isListed {
+			key.listedRun, runCount = rows, runCount+1
+			continue
+		}
+		below := duplicatesBelow.get(int(code))
+		key.startRun, key.endRun, key.duplicates = runsBelow.get(int(code)), runsBelow.get(int(code)+1), duplicatesBelow.get(int(code)+1)-below
+		if r.MinKeyCount == 1 {
+			key.startRun, key.endRun, key.prediction = key.startRun+code, key.endRun+code+1, code+below-uint32(r.RowCount)
+		}
+		runCount += int(key.endRun - key.startRun)
+	}
+	return keys, runCount
 }
