@@ -95,13 +95,18 @@ func resizeZeros[T any](zeros []T, length int) []T {
 	return zeros[:length]
 }
 
+// blockReader decodes the keys and weights of a rowSet.
+type blockReader struct {
+	keyPage, weightPage bitpack.Array
+	keys, weightCodes   codeBuffer
+	weights             numberReader
+}
+
 func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subset *keySubset) {
-	var keys, weightCodes codeBuffer
-	var weights numberReader
+	var reader blockReader
 	if p.weight != nil {
-		weights = newNumberReader(p.weight, rows.maxCount)
+		reader.weights = newNumberReader(p.weight, rows.maxCount)
 	}
-	var page, weightPage bitpack.Array
 	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes() || subset != nil && c.codes == subset.bounds
 	for block, selected := range rows.blocks {
 		if block < rows.firstBlock {
@@ -110,43 +115,53 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subs
 		if block/segment.PageBlocks != pageIndex {
 			yield(ctx)
 			pageIndex = block / segment.PageBlocks
-			if page = rows.keys.ReadPage(pageIndex); p.weight != nil {
-				weightPage = rows.weights.ReadPage(pageIndex)
+			if reader.keyPage = rows.keys.ReadPage(pageIndex); p.weight != nil {
+				reader.weightPage = rows.weights.ReadPage(pageIndex)
 			}
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
 		if subset != nil && subset.filter != nil {
-			c.addCounts(subset.keepMembers(keys[:page.ExtractFiltered(blockInPage, c.codes, subset.filter, &mask, keys[:])]))
-			continue
+			keys := reader.keys[:reader.keyPage.ExtractFiltered(blockInPage, c.codes, subset.filter, &mask, reader.keys[:])]
+			// Sums also need the rows of the keys, which only the slower test tells.
+			if keys = subset.keepMembers(keys); c.kind == countCell || len(keys) == 0 {
+				c.addCounts(keys)
+				continue
+			}
 		}
 		if subset != nil {
-			page.MatchSet(blockInPage, subset.codes, &mask)
+			reader.keyPage.MatchSet(blockInPage, subset.codes, &mask)
 		}
-		if !hasAllCodes && !mask.IsEmpty() {
-			page.Match(blockInPage, c.codes, &mask)
+		if !hasAllCodes {
+			reader.keyPage.Match(blockInPage, c.codes, &mask)
 		}
-		switch bounds := page.Blocks[blockInPage]; {
-		case mask.IsEmpty():
-		case c.kind == countCell && bounds.Min == bounds.Max:
-			c.counts[bounds.Min-c.codes.Min] += uint32(mask.Count())
-			c.touched.Add(bounds.Min - c.codes.Min)
-		default:
-			count, _ := page.Extract(blockInPage, bitpack.AllValues, &mask, keys[:])
-			if c.prefetchCells(keys[:count]); c.kind == countCell {
-				c.addCounts(keys[:count])
-			} else {
-				weightPage.Extract(blockInPage, bitpack.AllValues, &mask, weightCodes[:])
-				c.addSums(keys[:count], weights.readNumbers(weightCodes[:count]), &weightCodes, p.weight.GetNullCode())
-			}
+		if !mask.IsEmpty() {
+			c.addBlock(&reader, blockInPage, &mask, p.weight)
 		}
 	}
 }
 
-// prefetchCells overlaps the cache misses of keys, unless they are likely to be close to each other.
+// addBlock adds rows whose keys all have a cell.
+func (c *counters) addBlock(reader *blockReader, block int, mask *bitpack.Mask, weight *segment.Column) {
+	if bounds := reader.keyPage.Blocks[block]; c.kind == countCell && bounds.Min == bounds.Max {
+		c.counts[bounds.Min-c.codes.Min] += uint32(mask.Count())
+		c.touched.Add(bounds.Min - c.codes.Min)
+		return
+	}
+	count, _ := reader.keyPage.Extract(block, bitpack.AllValues, mask, reader.keys[:])
+	keys := reader.keys[:count]
+	if c.prefetchCells(keys); c.kind == countCell {
+		c.addCounts(keys)
+		return
+	}
+	reader.weightPage.Extract(block, bitpack.AllValues, mask, reader.weightCodes[:])
+	c.addSums(keys, reader.weights.readNumbers(reader.weightCodes[:count]), &reader.weightCodes, weight.GetNullCode())
+}
+
+// prefetchCells overlaps the cache misses of keys, unless they are many and close to each other.
 func (c *counters) prefetchCells(keys []uint32) {
 	const minDistance = 1 << 17
 	switch {
-	case c.codes.Max-c.codes.Min < minDistance || c.isInKeyOrder:
+	case c.codes.Max-c.codes.Min < minDistance || c.isInKeyOrder && len(keys) > bitpack.BlockSize/4:
 	case c.kind == countCell:
 		prefetch.LoadElements(c.counts, keys, c.codes.Min)
 	default:

@@ -136,7 +136,7 @@ func (p *totalsPart) newKeySubset(keys []keyTotal) *keySubset {
 	}
 	// With more keys than this, a filter lets a sixth of the others pass.
 	const maxFilterKeys = 800
-	if p.weight == nil && len(keys) <= maxFilterKeys && bitpack.HasVectorizedFilter() {
+	if len(keys) <= maxFilterKeys && bitpack.HasVectorizedFilter() {
 		subset.filter = new(bitpack.Filter)
 	}
 	for index := range keys {

@@ -3,12 +3,14 @@ package scan
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -94,21 +96,41 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 	for index, digest := range digests {
 		keys[index].digest = digest
 	}
-	keys = sortByCode(keys)
-	unknown, head := keys[:0], p.head.totals
-	for _, key := range keys {
-		for len(head) > 0 && head[0].getCode() < key.getCode() {
-			head = head[1:]
+	totals, keys = separateKnownKeys(sortByCode(keys), p.head.totals, nil)
+	if p.head.isComplete {
+		return totals
+	}
+	totals, keys = separateKnownKeys(keys, p.lookedUp, totals)
+	if len(keys) > 0 {
+		tester := p.newKeyTester()
+		found := p.computeTotals(ctx, tester.keepMatches(slices.Clone(keys)))
+		for index := range keys {
+			if keys[index].sum = absentSum; len(found) > 0 && found[0].getCode() == keys[index].getCode() {
+				keys[index].sum, found = found[0].sum, found[1:]
+			}
 		}
-		if len(head) > 0 && head[0].getCode() == key.getCode() {
-			head[0].digest = key.digest
-			totals = append(totals, head[0])
-		} else if !p.head.isComplete {
+		totals, p.lookedUp = append(totals, keys...), keys
+	}
+	return slices.DeleteFunc(totals, func(total keyTotal) bool { return total.sum == absentSum })
+}
+
+// absentSum marks a key without a matching row in totalsPart.lookedUp. Like nullSum, it is no possible sum.
+var absentSum = value.Int128{High: math.MinInt64, Low: 1}
+
+// separateKnownKeys appends the keys that known has to totals, and returns the others in the memory of keys. Codes ascend in both.
+func separateKnownKeys(keys, known, totals []keyTotal) (_, unknown []keyTotal) {
+	unknown = keys[:0]
+	for _, key := range keys {
+		for len(known) > 0 && known[0].getCode() < key.getCode() {
+			known = known[1:]
+		}
+		if len(known) > 0 && known[0].getCode() == key.getCode() {
+			totals = append(totals, keyTotal{known[0].sum, key.digest})
+		} else {
 			unknown = append(unknown, key)
 		}
 	}
-	tester := p.newKeyTester()
-	return append(totals, p.computeTotals(ctx, tester.keepMatches(unknown))...)
+	return totals, unknown
 }
 
 // boundKeys returns the hashes of the ascending keys whose weights add up to more than residual.

@@ -35,7 +35,9 @@ type totalsPart struct {
 	// runs is nil unless the rows are in the order of key.
 	runs *segment.Runs
 	// head is the heaviest keys that any call has found so far.
-	head     keyList
+	head keyList
+	// lookedUp is the keys that the last lookup had to count, by ascending code. The next round usually asks for some of them.
+	lookedUp []keyTotal
 	estimate partEstimate
 	// sample is nil until it is needed.
 	sample *matchSample
@@ -167,13 +169,14 @@ func (l *keyList) findResidual(limit int) uint64 {
 
 // settleMemory reserves what the part keeps for later rounds, or drops it if the node has no room for caches.
 func (p *totalsPart) settleMemory() {
-	if growth := p.rows.cacheBytes + countBytes(p.head.totals) - p.reservedBytes; growth <= 0 {
+	if growth := p.rows.cacheBytes + countBytes(p.head.totals) + countBytes(p.lookedUp) - p.reservedBytes; growth <= 0 {
 		return
 	} else if p.query.cacheMemory.MaybeGrow(int64(growth)) {
 		p.reservedBytes += growth
 		return
 	}
-	if p.rows.release(); countBytes(p.head.totals) > p.reservedBytes {
+	p.rows.release()
+	if p.lookedUp = nil; countBytes(p.head.totals) > p.reservedBytes {
 		p.head = emptyKeyList
 	}
 }

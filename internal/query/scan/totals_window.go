@@ -26,7 +26,7 @@ type windowLayout struct {
 	// A partition is the hashes that agree above partitionShift, and a window those that agree above windowShift.
 	partitionShift, windowShift uint8
 	// sumShift is the position of the sum in an entry's payload.
-	sumShift  uint8
+	sumShift uint8
 	// A slab is allocated at a time, and cut into blocks. Both sizes count entries.
 	blockSize, slabSize int
 }
