@@ -19,9 +19,10 @@ const encodingVersion = 1
 func (t *Table) Encode() []byte {
 	var writer wire.Writer
 	writer.PutUint(encodingVersion)
-	writer.PutCount(len(t.keys))
+	writer.PutCount(t.keys.CountKeys())
 	columns := make([]rowcodec.Column, len(t.groupBy))
-	for group, key := range t.keys {
+	for group := range t.keys.CountKeys() {
+		key := t.getKey(group)
 		for index := range columns {
 			var cell value.Value
 			cell, key = cutCell(key)

@@ -3,11 +3,13 @@
 package aggregate
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
@@ -23,19 +25,21 @@ type Table struct {
 	groupBy    []plan.GroupKey
 	aggregates []plan.Aggregate
 
-	// indexes[keys[group]] == group, and the states of a group are contiguous.
-	indexes     map[string]int
-	keys        []string
+	// keys numbers the groups, and the states of a group are contiguous.
+	keys        keyindex.Index
 	states      []State
 	memoryBytes int
+	// nextGroup follows the group that was found last. Tables that are merged list their groups in about the same order.
+	nextGroup int
 }
 
 // NewTable returns a Table that has seen no record. Without groupBy, it has
 // its one group already. Every aggregate must be mergeable.
 func NewTable(groupBy []plan.GroupKey, aggregates []plan.Aggregate) *Table {
-	table := &Table{groupBy: groupBy, aggregates: aggregates, indexes: map[string]int{}}
+	table := &Table{groupBy: groupBy, aggregates: aggregates}
 	if len(groupBy) == 0 {
-		table.addGroup("")
+		table.keys.Add(nil)
+		table.states = make([]State, len(aggregates))
 	}
 	return table
 }
@@ -76,15 +80,19 @@ func cutCell(key string) (cell value.Value, rest string) {
 // FindStates returns the states of a group, adding it if it is new. They are
 // valid until the next call.
 func (t *Table) FindStates(key GroupKey) ([]State, error) {
-	group, found := t.indexes[string(key)]
-	if !found {
-		if len(t.keys) == plan.MaxResultRows {
+	group, isNew := t.nextGroup, false
+	if group == t.keys.CountKeys() || !bytes.Equal(t.keys.GetKey(group), key) {
+		group, isNew = t.keys.Add(key)
+	}
+	if t.nextGroup = group + 1; isNew {
+		// The states are added even past a limit, because other goroutines may use the table until they learn of the error.
+		t.states, t.memoryBytes = append(t.states, make([]State, len(t.aggregates))...), t.memoryBytes+len(key)+len(t.aggregates)*stateBytes
+		if group >= plan.MaxResultRows {
 			return nil, NewTooManyGroupsError()
 		}
-		if t.memoryBytes += len(key) + len(t.aggregates)*stateBytes; t.memoryBytes > MaxTableBytes {
-			return nil, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", len(t.keys), MaxTableBytes)
+		if t.memoryBytes > MaxTableBytes {
+			return nil, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", group, MaxTableBytes)
 		}
-		group = t.addGroup(string(key))
 	}
 	return t.getStates(group), nil
 }
@@ -101,20 +109,16 @@ func NewTooManyGroupsError() error {
 // Reserve allocates for a total of groupCount groups at once, which is faster than growing.
 func (t *Table) Reserve(groupCount int) {
 	groupCount = min(groupCount, plan.MaxResultRows, MaxTableBytes/(1+len(t.aggregates)*stateBytes))
-	if len(t.keys) == 0 {
-		t.indexes = make(map[string]int, groupCount)
+	if t.keys.CountKeys() == 0 {
+		t.keys.Reset(groupCount)
 	}
-	if extraCount := groupCount - len(t.keys); extraCount > 0 {
-		t.keys, t.states = slices.Grow(t.keys, extraCount), slices.Grow(t.states, extraCount*len(t.aggregates))
-	}
+	t.states = slices.Grow(t.states, max(groupCount-t.keys.CountKeys(), 0)*len(t.aggregates))
 }
 
-func (t *Table) addGroup(key string) int {
-	group := len(t.keys)
-	t.indexes[key] = group
-	t.keys = append(t.keys, key)
-	t.states = append(t.states, make([]State, len(t.aggregates))...)
-	return group
+// getKey does not copy, because the index never changes the bytes of a key.
+func (t *Table) getKey(group int) string {
+	key := t.keys.GetKey(group)
+	return unsafe.String(unsafe.SliceData(key), len(key))
 }
 
 func (t *Table) getStates(group int) []State {
@@ -124,10 +128,10 @@ func (t *Table) getStates(group int) []State {
 // ListRows returns the group rows, in no particular order.
 func (t *Table) ListRows() ([][]value.Value, error) {
 	width := len(t.groupBy) + len(t.aggregates)
-	cells := make([]value.Value, len(t.keys)*width)
-	rows := make([][]value.Value, len(t.keys))
-	for group, key := range t.keys {
-		row := cells[group*width : (group+1)*width : (group+1)*width]
+	cells := make([]value.Value, t.keys.CountKeys()*width)
+	rows := make([][]value.Value, t.keys.CountKeys())
+	for group := range rows {
+		row, key := cells[group*width:(group+1)*width:(group+1)*width], t.getKey(group)
 		for index := range t.groupBy {
 			row[index], key = cutCell(key)
 		}

@@ -182,3 +182,16 @@ func BenchmarkMergeMonthOfBuckets(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(encoded)), "encoded-bytes")
 }
+
+func BenchmarkMergeIntoEmptyTable(b *testing.B) {
+	const groupCount, partialCount = 60_000, 6
+	source := buildSeries(b, groupCount)
+	encoded := source.Encode()
+	for b.Loop() {
+		table := NewTable(source.groupBy, source.aggregates)
+		for range partialCount {
+			require.NoError(b, table.MergeEncoded(encoded))
+		}
+		table.Encode()
+	}
+}
