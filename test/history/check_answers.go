@@ -94,7 +94,8 @@ func (c *checker) checkAnswer(read Read, runs []BatchRun, expected *reference) {
 // checkNetworkBytes checks the planner's mode, top-k and percentile queries on the Zipfian objects of Bulk.
 func (c *checker) checkNetworkBytes(read Read) {
 	query := read.Query
-	if query.Table != Bulk || query.Method != "" || query.Kind == TopAmounts || read.Stats.Cached || read.Stats.RawBytes == 0 {
+	canPrune := query.Kind != TopAmounts && query.Kind != DistinctObjects && query.Kind != CountPercentile
+	if query.Table != Bulk || query.Method != "" || !canPrune || read.Stats.Cached || read.Stats.RawBytes == 0 {
 		return
 	}
 	share := float64(read.Stats.NetworkBytes) / float64(read.Stats.RawBytes)

@@ -46,6 +46,9 @@ func (q Query) FormatSQL() string {
 	if q.WindowEnd != 0 {
 		source += fmt.Sprintf(" %s ts >= '%s' AND ts < '%s'", keyword, formatTime(q.WindowStart), formatTime(q.WindowEnd))
 	}
+	if format, isGrouped := groupedFormats[q.Kind]; isGrouped {
+		return fmt.Sprintf(format, source, fmt.Sprintf("%.2f", float64(q.Percent)/100), q.Limit)
+	}
 	const topK = "SELECT %[1]s, %[2]s FROM %[3]s GROUP BY %[1]s ORDER BY %[2]s DESC, %[1]s LIMIT %[4]d"
 	switch q.Kind {
 	case ListBatches:
@@ -73,6 +76,9 @@ func (q Query) matchRecord(record Record) bool {
 
 // computeAnswer is the single-machine computation of any query but ListBatches.
 func (q Query) computeAnswer(batches [][]Record) [][]string {
+	if groupedFormats[q.Kind] != "" {
+		return q.computeGroupedAnswer(batches)
+	}
 	totals := map[int64]int64{}
 	var amounts []int64
 	for _, records := range batches {

@@ -64,7 +64,7 @@ var inventoryQuery = &query{"SELECT batch, count(*) FROM events GROUP BY batch O
 	return rows
 }}
 
-var queries = []*query{
+var queries = append([]*query{
 	inventoryQuery,
 	{"SELECT object, count(*) FROM events GROUP BY object ORDER BY count(*) DESC, object LIMIT 6", func(records []record) [][]string {
 		return rankObjects(records, 6, func(record) int { return 1 })
@@ -79,7 +79,7 @@ var queries = []*query{
 		records = slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.object <= "b" })
 		return [][]string{{findMedian(records), findMode(records), strconv.Itoa(len(records))}}
 	}},
-}
+}, groupedQueries...)
 
 func rankObjects(records []record, limit int, getWeight func(record) int) (rows [][]string) {
 	totals := map[string]int{}

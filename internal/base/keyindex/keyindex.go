@@ -50,6 +50,9 @@ func (x *Index) Reset(keyCount int) {
 	clear(x.slots)
 }
 
+// ReserveBytes allocates for byteCount more bytes of keys at once, which is faster than growing.
+func (x *Index) ReserveBytes(byteCount int) { x.arena = slices.Grow(x.arena, byteCount) }
+
 // Add returns the number of key, which is CountKeys()-1 if the key is new.
 func (x *Index) Add(key []byte) (number int, isNew bool) {
 	if 2*len(x.ends) >= len(x.slots) {

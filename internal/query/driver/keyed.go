@@ -25,11 +25,12 @@ type keyedCluster struct {
 // RunRound implements keyed.Cluster.
 func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, nodeBytes float64) ([][]byte, error) {
 	stats, taskCount := RoundStats{Method: "keyed exchange"}, c.whole.taskCount
+	request.IsOnlyTask = taskCount == 1
 	allBytes := nodeBytes * float64(c.whole.recordCount) / float64(c.whole.largestTask)
 	volume := roundVolume{Volume: topk.Volume{TaskBytes: allBytes, MergedBytes: allBytes}, maxColumnCount: c.directory.GetWidth()}
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, taskCount, c.directory.GetWidth())
 	// Small columns also keep a merge within the processor's cache, and let the cores of one node share a slice.
-	const columnBytes, maxColumnCount = 1 << 20, 64
+	const columnBytes, maxColumnCount = 512 << 10, 128
 	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount)); minCount > 1 {
 		chosen.columnCount, chosen.verifierCount = max(chosen.columnCount, minCount), max(chosen.verifierCount, 1)
 	}

@@ -86,9 +86,9 @@ type bracketHandler[V cmp.Ordered] struct {
 	margin float64
 	part   Part
 
-	probe   bracketProbe[V]
-	inside  []uint32
-	samples []V
+	probe           bracketProbe[V]
+	inside, sampled []uint32
+	samples         []V
 }
 
 func (h *bracketHandler[V]) preparePart(part Part, _ []probe) { h.part = part }
@@ -100,13 +100,21 @@ func (h *bracketHandler[V]) reportSection(output *wire.Writer, group []byte, bod
 		return
 	}
 	counts.write(output)
-	// A random code of each stretch avoids the bias that a fixed offset has on periodic data.
-	for start := uint64(0); start < counts.inside; start += h.probe.stride {
-		offset, _ := bits.Mul64(keyhash.Mix(int64(keyhash.Mix(int64(seed))+start)), h.probe.stride)
-		if start+offset < counts.inside {
-			h.codec.putCode(output, h.part, inside[start+offset], h.probe.low)
+	if h.probe.stride > 1 {
+		inside = h.sampleCodes(inside, seed)
+	}
+	h.codec.putCodes(output, h.part, inside, h.probe.low)
+}
+
+// sampleCodes returns a random one of each stride codes. A fixed offset would be biased on periodic data.
+func (h *bracketHandler[V]) sampleCodes(codes []uint32, seed uint64) []uint32 {
+	h.sampled, seed = h.sampled[:0], keyhash.Mix(int64(seed))
+	for start := uint64(0); start < uint64(len(codes)); start += h.probe.stride {
+		if offset, _ := bits.Mul64(keyhash.Mix(int64(seed+start)), h.probe.stride); start+offset < uint64(len(codes)) {
+			h.sampled = append(h.sampled, codes[start+offset])
 		}
 	}
+	return h.sampled
 }
 
 // countCodes returns the part's counts for the probe, and the codes inside its bracket.

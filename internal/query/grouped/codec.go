@@ -2,6 +2,7 @@ package grouped
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -11,20 +12,25 @@ import (
 type codec[V cmp.Ordered] interface {
 	putValue(writer *wire.Writer, content, base V)
 	readValue(reader *wire.Reader, base V) V
-	putCode(writer *wire.Writer, part Part, code uint32, base V)
+	putCodes(writer *wire.Writer, part Part, codes []uint32, base V)
 	findCode(part Part, content V) (code int, found bool)
 	toKey(content V) value.Key
 }
 
-type numberCodec struct{}
+type numberCodec struct{ numbers []int64 }
 
-func (numberCodec) putValue(writer *wire.Writer, number, base int64) { writer.PutInt(number - base) }
-func (numberCodec) readValue(reader *wire.Reader, base int64) int64  { return base + reader.ReadInt() }
-func (numberCodec) findCode(part Part, number int64) (int, bool)     { return part.FindNumber(number) }
-func (numberCodec) toKey(number int64) value.Key                     { return value.NewIntKey(number) }
+func (*numberCodec) putValue(writer *wire.Writer, number, base int64) { writer.PutInt(number - base) }
+func (*numberCodec) readValue(reader *wire.Reader, base int64) int64  { return base + reader.ReadInt() }
+func (*numberCodec) findCode(part Part, number int64) (int, bool)     { return part.FindNumber(number) }
+func (*numberCodec) toKey(number int64) value.Key                     { return value.NewIntKey(number) }
 
-func (numberCodec) putCode(writer *wire.Writer, part Part, code uint32, base int64) {
-	writer.PutInt(part.GetNumber(code) - base)
+// putCodes reads all numbers first, so that their cache misses overlap.
+func (c *numberCodec) putCodes(writer *wire.Writer, part Part, codes []uint32, base int64) {
+	c.numbers = slices.Grow(c.numbers[:0], len(codes))[:len(codes)]
+	part.ReadNumbers(codes, c.numbers)
+	for _, number := range c.numbers {
+		writer.PutInt(number - base)
+	}
 }
 
 type textCodec struct{}
@@ -34,8 +40,10 @@ func (textCodec) readValue(reader *wire.Reader, _ string) string { return reader
 func (textCodec) findCode(part Part, text string) (int, bool)    { return part.FindText(text) }
 func (textCodec) toKey(text string) value.Key                    { return value.Key(text) }
 
-func (textCodec) putCode(writer *wire.Writer, part Part, code uint32, _ string) {
-	writer.PutBytes(part.ReadText(code))
+func (textCodec) putCodes(writer *wire.Writer, part Part, codes []uint32, _ string) {
+	for _, code := range codes {
+		writer.PutBytes(part.ReadText(code))
+	}
 }
 
 // bracket is the values with low < value < high. A bound that is not set is zero, and excludes nothing.

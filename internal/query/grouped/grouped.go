@@ -28,7 +28,7 @@ type Part interface {
 	// FindNumber and FindText return the number of codes with smaller values.
 	FindNumber(number int64) (code int, found bool)
 	FindText(text string) (code int, found bool)
-	GetNumber(code uint32) int64
+	ReadNumbers(codes []uint32, numbers []int64)
 	ReadText(code uint32) []byte
 
 	// ReadRuns returns the codes of a group's records such that equal codes are adjacent, and their weights if there are any.
@@ -39,8 +39,8 @@ type Part interface {
 	AppendKey(key aggregate.GroupKey, code uint32) aggregate.GroupKey
 	// HashCode returns a hash of those cells that is the same in every part.
 	HashCode(code uint32) uint64
-	// MatchHashes returns a test that passes at least the codes with any of hashes. It is valid until the visit ends.
-	MatchHashes(hashes []uint64) func(code uint32) bool
+	// MatchHashes returns at least the codes with any of hashes. It may be called once, and the set is valid until the visit ends.
+	MatchHashes(hashes []uint64) bitpack.Set
 }
 
 // Group is one group of a search. A search names groups by their indexes in its list.

@@ -72,7 +72,7 @@ type Operator struct{ Request }
 func (o *Operator) newHandler() (sectionHandler, error) {
 	switch o.Kind {
 	case kindNumberBracket:
-		return &bracketHandler[int64]{codec: numberCodec{}, margin: o.Margin}, nil
+		return &bracketHandler[int64]{codec: new(numberCodec), margin: o.Margin}, nil
 	case kindTextBracket:
 		return &bracketHandler[string]{codec: textCodec{}, margin: o.Margin}, nil
 	case kindBound:

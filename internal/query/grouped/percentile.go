@@ -24,7 +24,7 @@ func FindPercentiles(ctx context.Context, cluster Cluster, query PercentileQuery
 	if query.Percentiles[0].Column.Type == value.Text {
 		return (&percentileSearch[string]{PercentileQuery: query, codec: textCodec{}}).run(ctx, cluster, kindTextBracket)
 	}
-	return (&percentileSearch[int64]{PercentileQuery: query, codec: numberCodec{}}).run(ctx, cluster, kindNumberBracket)
+	return (&percentileSearch[int64]{PercentileQuery: query, codec: new(numberCodec)}).run(ctx, cluster, kindNumberBracket)
 }
 
 // target is the search for one rank. Until it has an answer, the value lies inside

@@ -3,6 +3,7 @@ package grouped
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -17,8 +18,8 @@ import (
 type verifyHandler struct {
 	*Request
 	part Part
-	// mayBeCandidate spares most codes from being hashed.
-	mayBeCandidate func(code uint32) bool
+	// matchedCodes spares most codes from being hashed.
+	matchedCodes bitpack.Set
 
 	hashes           []uint64
 	key, previousKey aggregate.GroupKey
@@ -38,7 +39,7 @@ func (h *verifyHandler) preparePart(part Part, probes []probe) {
 	for index := range probes {
 		h.hashes, _ = h.appendHashes(h.hashes, wire.NewReader(probes[index].body))
 	}
-	h.part, h.mayBeCandidate = part, part.MatchHashes(h.hashes)
+	h.part, h.matchedCodes = part, part.MatchHashes(h.hashes)
 }
 
 func (h *verifyHandler) reportSection(output *wire.Writer, group []byte, body *wire.Reader, _ uint64) {
@@ -51,11 +52,12 @@ func (h *verifyHandler) reportSection(output *wire.Writer, group []byte, body *w
 	slices.Sort(h.hashes)
 	h.startSection(output)
 	for start := 0; start < len(codes); start++ {
-		code := codes[start]
-		if !isWhole && !h.mayBeCandidate(code) {
-			continue
+		if !isWhole {
+			if start += countUnmatched(codes[start:], h.matchedCodes); start == len(codes) {
+				return
+			}
 		}
-		end := findRunEnd(codes, start)
+		code, end := codes[start], findRunEnd(codes, start)
 		if (!h.SkipsNullKey || code != h.part.GetNullCode()) && (isWhole || h.isCandidate(code)) {
 			h.key = h.part.AppendKey(h.key[:0], code)
 			total := keyed.Total{Key: h.key, Sum: value.NewInt128(int64(end - start)), IsValid: true}
@@ -66,6 +68,16 @@ func (h *verifyHandler) reportSection(output *wire.Writer, group []byte, body *w
 		}
 		start = end - 1
 	}
+}
+
+// countUnmatched returns the number of leading codes that are not in matched.
+func countUnmatched(codes []uint32, matched bitpack.Set) int {
+	for index, code := range codes {
+		if matched.GetBit(code) != 0 {
+			return index
+		}
+	}
+	return len(codes)
 }
 
 func (h *verifyHandler) isCandidate(code uint32) bool {

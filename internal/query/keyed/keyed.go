@@ -3,6 +3,8 @@
 package keyed
 
 import (
+	"slices"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -17,6 +19,8 @@ type Request struct {
 	// Column selects one of the slice's ColumnCount columns.
 	Column    int       `cbor:"2,keyasint,omitempty"`
 	Reduction Reduction `cbor:"3,keyasint"`
+	// IsOnlyTask leaves all merging to the verifiers, since merging a single task first would save little.
+	IsOnlyTask bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Slice is the groups whose hash lies in [Start, End), divided among ColumnCount columns.
@@ -77,7 +81,10 @@ type Entries struct {
 
 // Add appends one group.
 func (e *Entries) Add(key aggregate.GroupKey, aggregates []plan.Aggregate, states []aggregate.State) {
-	e.Count++
+	// append grows a large buffer by only a quarter, and would copy each byte four times.
+	if e.Count++; cap(e.Buffer)-len(e.Buffer) < 2*len(key) {
+		e.Buffer = slices.Grow(e.Buffer, len(e.Buffer)+2*len(key))
+	}
 	e.PutBytes(key)
 	for index := range aggregates {
 		states[index].Encode(&e.Writer, &aggregates[index])

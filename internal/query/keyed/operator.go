@@ -18,7 +18,8 @@ type report struct {
 }
 
 func (r *report) encode() []byte {
-	var writer wire.Writer
+	const headerBytes = 16
+	writer := wire.Writer{Buffer: make([]byte, 0, countEntryBytes(r.lists)+headerBytes*(1+len(r.lists)))}
 	writer.PutCount(r.peakBytes)
 	writer.PutCount(len(r.lists))
 	for index := range r.lists {
@@ -31,15 +32,20 @@ func (r *report) encode() []byte {
 	return writer.Buffer
 }
 
+func countEntryBytes(lists []Entries) (byteCount int) {
+	for index := range lists {
+		byteCount += len(lists[index].Buffer)
+	}
+	return byteCount
+}
+
 // decodeReports concatenates reports.
 func decodeReports(encoded [][]byte) (all report, _ error) {
-	entryBytes := 0
 	for _, each := range encoded {
 		reader := wire.NewReader(each)
 		all.peakBytes = max(all.peakBytes, int(reader.ReadUint()))
 		for range reader.ReadCount() {
 			all.lists = append(all.lists, readEntries(reader))
-			entryBytes += len(all.lists[len(all.lists)-1].Buffer)
 		}
 		for range reader.ReadCount() {
 			all.outputs = append(all.outputs, reader.ReadBytes())
@@ -48,7 +54,7 @@ func decodeReports(encoded [][]byte) (all report, _ error) {
 			return report{}, err
 		}
 	}
-	all.peakBytes = max(all.peakBytes, entryBytes)
+	all.peakBytes = max(all.peakBytes, countEntryBytes(all.lists))
 	return all, nil
 }
 
@@ -92,7 +98,7 @@ func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 }
 
 func (o *Operator) splitReport(all report, count int) ([][]byte, error) {
-	if len(all.lists) <= 1 && count == 1 {
+	if (len(all.lists) <= 1 || o.IsOnlyTask) && count == 1 {
 		return [][]byte{all.encode()}, nil
 	}
 	allowance := memory.NewAllowance(o.Context)
@@ -119,6 +125,7 @@ func (o *Operator) mergeLists(lists []Entries, allowance *memory.Allowance, extr
 		return nil, err
 	}
 	groups := newGroupSet(o.Table.Aggregates, entryCount)
+	groups.keys.ReserveBytes(countEntryBytes(lists))
 	for _, list := range lists {
 		if err := groups.mergeEntries(list); err != nil {
 			return nil, err

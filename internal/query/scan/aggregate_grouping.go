@@ -67,11 +67,14 @@ func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uin
 		key := &g.keys[index]
 		bounds := key.column.Codes.GetBlock(rows.block)
 		if digit := key.findDigit(bounds.Min); isUniform && digit == key.findDigit(bounds.Max) {
-			key.appendDigits(groups, []uint32{digit})
+			digits := []uint32{digit}
+			key.buckets.unifyDigits(digits)
+			key.appendDigits(groups, digits)
 		} else {
 			digits := rows.readCodes(key.column)
 			if key.buckets != nil {
 				key.buckets.convertToDigits(digits)
+				key.buckets.unifyDigits(digits)
 			}
 			if isUniform {
 				groups, isUniform = buffer[:len(digits)], false
@@ -116,7 +119,6 @@ func (k *groupingKey) appendFirstDigits(groups, digits []uint32) {
 // appendDigits extends each of groups by the corresponding digit.
 func (k *groupingKey) appendDigits(groups, digits []uint32) {
 	digits = digits[:len(groups)]
-	k.buckets.unifyDigits(digits)
 	if !k.isSparse {
 		base := k.radix
 		for index, digit := range digits {
@@ -124,14 +126,7 @@ func (k *groupingKey) appendDigits(groups, digits []uint32) {
 		}
 		return
 	}
-	var group uint32
-	for index, digit := range digits {
-		pair := uint64(groups[index])<<32 | uint64(digit)
-		if index == 0 || pair != k.pairs[group] {
-			group = k.numberPair(pair)
-		}
-		groups[index] = group
-	}
+	k.numberPairs(groups, digits)
 }
 
 // readRowCounts sets counts[digit] from the indexes of a segment of rowCount rows.

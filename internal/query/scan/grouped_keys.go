@@ -22,14 +22,20 @@ type keyReader struct {
 	numbered *grouping
 	texts    segment.TextReader
 
-	earlierCells aggregate.GroupKey
-	matchedCodes bitpack.Set
+	// earlierCells caches the cells of the other keys, by their number modulo its length.
+	earlierCells []numberedCells
+}
+
+type numberedCells struct {
+	number uint32
+	cells  aggregate.GroupKey
 }
 
 func newKeyReader(column *segment.Column, tuples *grouping, hasher keyhash.Hasher) keyReader {
 	r := keyReader{hasher: hasher, numbered: tuples}
 	if tuples != nil {
-		r.last = &tuples.keys[len(tuples.keys)-1]
+		const cachedCellCount = 1024
+		r.last, r.earlierCells = &tuples.keys[len(tuples.keys)-1], make([]numberedCells, cachedCellCount)
 	} else {
 		r.last = &groupingKey{column: column, radix: column.GetNullCode() + 1}
 	}
@@ -37,17 +43,22 @@ func newKeyReader(column *segment.Column, tuples *grouping, hasher keyhash.Hashe
 	return r
 }
 
-// splitCode appends the cells of all keys but the last, and returns the digit of that one.
-func (r *keyReader) splitCode(key aggregate.GroupKey, code uint32) (_ aggregate.GroupKey, digit uint32) {
+// splitCode returns the cells of all keys but the last, and the digit of that one.
+func (r *keyReader) splitCode(code uint32) (_ aggregate.GroupKey, digit uint32) {
 	if r.numbered == nil {
-		return key, code
+		return nil, code
 	}
 	earlier, digit := r.last.splitGroup(code)
-	return r.numbered.appendKey(key, len(r.numbered.keys)-1, earlier), digit
+	cached := &r.earlierCells[earlier%uint32(len(r.earlierCells))]
+	if cached.number != earlier || cached.cells == nil {
+		cached.number, cached.cells = earlier, r.numbered.appendKey(cached.cells[:0], len(r.numbered.keys)-1, earlier)
+	}
+	return cached.cells, digit
 }
 
 func (r *keyReader) AppendKey(key aggregate.GroupKey, code uint32) aggregate.GroupKey {
-	key, digit := r.splitCode(key, code)
+	earlierCells, digit := r.splitCode(code)
+	key = append(key, earlierCells...)
 	if r.last.column.IsText() && digit != r.last.radix-1 {
 		return key.AppendText(r.texts.ReadText(digit))
 	}
@@ -55,9 +66,9 @@ func (r *keyReader) AppendKey(key aggregate.GroupKey, code uint32) aggregate.Gro
 }
 
 func (r *keyReader) HashCode(code uint32) uint64 {
-	var digit uint32
 	var hash keyhash.Hash
-	switch r.earlierCells, digit = r.splitCode(r.earlierCells[:0], code); {
+	earlierCells, digit := r.splitCode(code)
+	switch {
 	case digit == r.last.radix-1:
 	case r.last.buckets != nil:
 		hash = r.hasher.HashInt(r.last.buckets.starts[digit])
@@ -69,12 +80,33 @@ func (r *keyReader) HashCode(code uint32) uint64 {
 	if r.numbered == nil {
 		return uint64(hash)
 	}
-	return uint64(hash)<<tupleHashBits | uint64(r.hasher.Truncate(xxh3.Hash(r.earlierCells)))>>(keyhash.Bits-tupleHashBits)
+	return uint64(hash)<<tupleHashBits | uint64(r.hasher.Truncate(xxh3.Hash(earlierCells)))>>(keyhash.Bits-tupleHashBits)
 }
 
-func (r *keyReader) MatchHashes(hashes []uint64) func(code uint32) bool {
-	if r.last.buckets != nil || len(hashes) == 0 {
-		return func(uint32) bool { return len(hashes) > 0 }
+// matchHashes returns a pooled set of at least the codes with any of hashes, among those below codeLimit.
+func (r *keyReader) matchHashes(hashes []uint64, codeLimit int) bitpack.Set {
+	digits := r.matchLastKey(hashes)
+	if r.numbered == nil {
+		return digits
+	}
+	defer putBuffer(digits)
+	codes := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(codeLimit)))
+	if r.last.isSparse {
+		codeLimit = len(r.last.pairs)
+	}
+	for code := range uint32(codeLimit) {
+		if _, digit := r.last.splitGroup(code); digits.GetBit(digit) != 0 {
+			codes.Add(code)
+		}
+	}
+	return codes
+}
+
+func (r *keyReader) matchLastKey(hashes []uint64) bitpack.Set {
+	digits := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(int(r.last.radix))))
+	if r.last.buckets != nil {
+		digits.AddRange(bitpack.Range{Max: r.last.radix - 1})
+		return digits
 	}
 	starts := slices.Clone(hashes)
 	for index := 0; r.numbered != nil && index < len(starts); index++ {
@@ -85,18 +117,9 @@ func (r *keyReader) MatchHashes(hashes []uint64) func(code uint32) bool {
 	for _, start := range slices.Compact(starts) {
 		ranges = append(ranges, keyhash.Range{Start: keyhash.Hash(start), End: keyhash.Hash(start) + 1<<r.hasher.DroppedBits})
 	}
-	column := r.last.column
-	r.matchedCodes = getZeroedBuffer[uint64](bitpack.CountSetWords(column.DistinctCount + 1))
-	codes := r.matchedCodes
-	codes.Add(column.GetNullCode())
-	for _, digest := range column.AppendDigestsInRanges(nil, ranges) {
-		codes.Add(digest.GetCode())
+	digits.Add(r.last.column.GetNullCode())
+	for _, digest := range r.last.column.AppendDigestsInRanges(nil, ranges) {
+		digits.Add(digest.GetCode())
 	}
-	if r.numbered == nil {
-		return func(code uint32) bool { return codes.GetBit(code) != 0 }
-	}
-	return func(code uint32) bool {
-		_, digit := r.last.splitGroup(code)
-		return codes.GetBit(digit) != 0
-	}
+	return digits
 }

@@ -52,6 +52,9 @@ func buildPartition(ctx context.Context, rows *selection, columns *GroupedColumn
 		return nil, err
 	}
 	p.copyCodes(ctx, copied, groups)
+	for index := 0; p.tuples != nil && index < len(p.tuples.keys); index++ {
+		p.tuples.keys[index].slots = nil // Every tuple has its number now.
+	}
 	if len(columns.Keys) > 0 && ctx.Err() == nil {
 		p.sortGroups(ctx)
 	}
@@ -215,7 +218,7 @@ func (p *groupPartition) indexGroups(groups *grouping, allowance *memory.Allowan
 func (p *groupPartition) countBytes() int64 {
 	byteCount := p.keys.CountBytes() + countBytes(p.groups) + countBytes(p.starts) + countBytes(p.codes) + countBytes(p.weightCodes)
 	for index := 0; p.tuples != nil && index < len(p.tuples.keys); index++ {
-		byteCount += countBytes(p.tuples.keys[index].pairs) + countBytes(p.tuples.keys[index].slots)
+		byteCount += countBytes(p.tuples.keys[index].pairs)
 	}
 	return int64(byteCount)
 }

@@ -19,6 +19,7 @@ type partitionReader struct {
 	dictionary []int64
 	weights    numberReader
 
+	matchedCodes             bitpack.Set
 	codeBuffer, weightBuffer []uint32
 }
 
@@ -88,6 +89,15 @@ func (r *partitionReader) ReadRuns(group aggregate.GroupKey) (codes, weightCodes
 	return read(r.column, r.codes, &r.codeBuffer), weightCodes
 }
 
+func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
+	codeLimit := 0
+	if r.tuples != nil {
+		codeLimit = r.tuples.groupLimit
+	}
+	r.matchedCodes = r.matchHashes(hashes, codeLimit)
+	return r.matchedCodes
+}
+
 func (r *partitionReader) SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool) {
 	for codes := range slices.Chunk(weightCodes, bitpack.BlockSize) {
 		sum = sum.Add(sumNumbers(r.weights.readNumbers(codes)))
@@ -108,11 +118,8 @@ func (r *partitionReader) FindText(text string) (code int, found bool) {
 	return r.column.FindCode(value.Key(text))
 }
 
-func (r *partitionReader) GetNumber(code uint32) int64 {
-	if r.dictionary != nil {
-		return r.dictionary[code]
-	}
-	return r.column.GetNumber(code)
+func (r *partitionReader) ReadNumbers(codes []uint32, numbers []int64) {
+	r.column.ReadNumbers(codes, numbers)
 }
 
 func (r *partitionReader) ReadText(code uint32) []byte { return r.texts.ReadText(code) }

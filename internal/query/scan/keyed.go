@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -106,7 +107,7 @@ func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.
 		}
 		defer rows.release()
 	}
-	const pairBytes, accumulatorBytes = 32, 20
+	const pairBytes, accumulatorBytes = 64, 20
 	if err := allowance.Cover(int64(rows.rowCount * (pairBytes + accumulatorBytes*len(k.table.Aggregates)))); err != nil || rows.rowCount == 0 {
 		return nil, err
 	}
@@ -121,6 +122,7 @@ func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.
 func (k *Keyed) encodeGroups(ctx context.Context, partial *aggregation, slice keyed.Slice) ([]keyed.Entries, error) {
 	groups := partial.grouping.listGroups(partial.rowCounts.counts)
 	defer putBuffer(groups)
+	sortByLastText(groups, partial.grouping)
 	columns, states := make([]keyed.Entries, slice.ColumnCount), make([]aggregate.State, len(k.table.Aggregates))
 	reader, reservedBytes := newKeyReader(nil, partial.grouping, k.input.Hasher), 0
 	var key aggregate.GroupKey
@@ -145,4 +147,22 @@ func (k *Keyed) encodeGroups(ctx context.Context, partial *aggregation, slice ke
 		reservedBytes += growthBytes
 	}
 	return columns, nil
+}
+
+// sortByLastText orders groups so that the texts of their last key are decoded in ascending order, which is several times faster.
+func sortByLastText(groups []uint32, numbered *grouping) {
+	last := &numbered.keys[len(numbered.keys)-1]
+	if !last.isSparse || !last.column.IsText() {
+		return
+	}
+	items := getBuffer[radix.Item](2 * len(groups))[:2*len(groups)]
+	defer putBuffer(items)
+	for index, group := range groups {
+		_, digit := last.splitGroup(group)
+		items[index] = radix.Item{Key: uint64(digit), Index: group}
+	}
+	radix.Sort(items[:len(groups)], items[len(groups):])
+	for index := range groups {
+		groups[index] = items[index].Index
+	}
 }

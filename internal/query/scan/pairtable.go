@@ -2,36 +2,76 @@ package scan
 
 import "math/bits"
 
-// pairTable numbers distinct 64-bit pairs in the order of their first occurrence.
+// pairTable numbers distinct 64-bit pairs in the order of their first occurrence. It holds up to segment.MaxRows.
 type pairTable struct {
 	pairs []uint64
-	// slots is an open-addressing table of indexes in pairs, plus one. It is at most half full.
+	// slots is an open-addressing table that is at most half full. A used slot is an index in pairs plus one,
+	// below some bits of the pair's hash. Those spare most unequal pairs from being read, which would miss the cache.
 	slots []uint32
+	// touchedBits only keeps the compiler from removing the reads that warm the cache.
+	touchedBits uint32
 }
 
-// numberPair returns the index of pair in t.pairs, to which it is appended if it is new.
-func (t *pairTable) numberPair(pair uint64) uint32 {
-	if 2*len(t.pairs) >= len(t.slots) {
-		const minSlotCount = 256
-		t.slots = make([]uint32, max(4*len(t.slots), minSlotCount))
-		for index, known := range t.pairs {
-			*t.findSlot(known) = uint32(index + 1)
+const (
+	pairIndexBits = 25
+	pairIndexMask = 1<<pairIndexBits - 1
+)
+
+// numberPairs replaces each of groups by the number of the pair that it forms with the corresponding digit.
+func (t *pairTable) numberPairs(groups, digits []uint32) {
+	t.reserve(len(groups))
+	// Independent reads overlap their cache misses, which the searches cannot.
+	touchedBits := uint32(0)
+	for index, digit := range digits {
+		position, _ := t.hashPair(uint64(groups[index])<<32 | uint64(digit))
+		touchedBits |= t.slots[position]
+	}
+	t.touchedBits = touchedBits
+	var previous uint64
+	for index, digit := range digits {
+		pair := uint64(groups[index])<<32 | uint64(digit)
+		if index > 0 && pair == previous {
+			groups[index] = groups[index-1]
+			continue
 		}
+		slot, tag := t.findSlot(pair)
+		if *slot == 0 {
+			t.pairs = append(t.pairs, pair)
+			*slot = tag | uint32(len(t.pairs))
+		}
+		groups[index], previous = *slot&pairIndexMask-1, pair
 	}
-	slot := t.findSlot(pair)
-	if *slot == 0 {
-		t.pairs = append(t.pairs, pair)
-		*slot = uint32(len(t.pairs))
+}
+
+// reserve makes room for extraCount more pairs.
+func (t *pairTable) reserve(extraCount int) {
+	if 2*(len(t.pairs)+extraCount) < len(t.slots) {
+		return
 	}
-	return *slot - 1
+	const growthFactor, maxCheapSlotCount = 4, 1 << 20
+	slotCount := 2 << bits.Len(uint(len(t.pairs)+extraCount))
+	t.slots = make([]uint32, max(slotCount, min(growthFactor*len(t.slots), maxCheapSlotCount)))
+	// A fresh page that is read before it is written would take a second page fault.
+	clear(t.slots)
+	t.pairs = append(make([]uint64, 0, len(t.slots)/2), t.pairs...)
+	for index, pair := range t.pairs {
+		slot, tag := t.findSlot(pair)
+		*slot = tag | uint32(index+1)
+	}
+}
+
+func (t *pairTable) hashPair(pair uint64) (position uint64, tag uint32) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	position, fraction := bits.Mul64((pair^pair>>29)*goldenRatio, uint64(len(t.slots)))
+	return position, uint32(fraction>>32) &^ pairIndexMask
 }
 
 // findSlot returns the slot that refers to pair, or the empty one that would.
-func (t *pairTable) findSlot(pair uint64) *uint32 {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	index, _ := bits.Mul64(pair*goldenRatio, uint64(len(t.slots)))
-	for t.slots[index] != 0 && t.pairs[t.slots[index]-1] != pair {
-		index = (index + 1) & uint64(len(t.slots)-1)
+func (t *pairTable) findSlot(pair uint64) (_ *uint32, tag uint32) {
+	position, tag := t.hashPair(pair)
+	for ; ; position = (position + 1) & uint64(len(t.slots)-1) {
+		if slot := &t.slots[position]; *slot == 0 || *slot&^pairIndexMask == tag && t.pairs[*slot&pairIndexMask-1] == pair {
+			return slot, tag
+		}
 	}
-	return &t.slots[index]
 }
