@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -39,7 +41,7 @@ type testCluster struct {
 	records  [][]value.Value
 }
 
-// newTestCluster starts a worker with config for each element of batches.
+// newTestCluster starts a worker with config for each element of batches. Each gets a copy of config.Memory, and then one core.
 func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]*batch.Batch) *testCluster {
 	c, store, network := new(testCluster), extentStore{}, simnet.New(random.Uint64())
 	t.Cleanup(network.Close)
@@ -54,6 +56,9 @@ func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]
 		mux := new(rpc.Mux)
 		config.Self, config.Store, config.Seed = rpc.Peer{Name: fmt.Sprint("w", worker)}, store, random.Uint64()
 		config.Transport = network.Listen(config.Self.Name, mux)
+		if config.Memory != nil {
+			config.Memory, config.Cores = memory.NewBudget(memory.Size(config.Memory.GetTotalBytes())), cpu.NewScheduler(1)
+		}
 		service := NewService(config)
 		service.Register(mux)
 		t.Cleanup(service.Close)

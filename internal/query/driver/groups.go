@@ -26,7 +26,7 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 	case e.request.Method == MethodShuffle && !isRankedByOneKey(query):
 		return e.exchangeAllGroups(ctx)
 	default:
-		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many.
+		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many for the limit or for its memory.
 		if rows, err = e.computeGroupRows(ctx); errcode.Get(err) == errcode.TooLarge {
 			return e.exchangeAllGroups(ctx)
 		}

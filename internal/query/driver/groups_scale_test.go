@@ -70,8 +70,8 @@ func isKeyedExchange(round RoundStats) bool { return strings.HasPrefix(round.Met
 
 func TestOnlyTheResultIsLimitedInRows(t *testing.T) {
 	t.Parallel()
-	random, budget := rand.New(rand.NewPCG(1, 0)), memory.NewBudget(128<<20)
-	cluster := newTestCluster(t, random, Config{Memory: budget}, generateBatches(2, plan.MaxResultRows, func() (ts, object, size int64) {
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster := newTestCluster(t, random, Config{Memory: memory.NewBudget(128 << 20)}, generateBatches(2, plan.MaxResultRows, func() (ts, object, size int64) {
 		return random.Int64N(1e4), random.Int64N(100), random.Int64N(1e6)
 	}))
 	for _, text := range []string{
@@ -85,8 +85,8 @@ func TestOnlyTheResultIsLimitedInRows(t *testing.T) {
 	assert.Equal(t, errcode.TooLarge, errcode.Get(err), err)
 	for _, service := range cluster.services {
 		service.Close()
+		assert.Zero(t, service.config.Memory.GetReservedBytes(memory.Query))
 	}
-	assert.Zero(t, budget.GetReservedBytes(memory.Query))
 }
 
 // Lord Howe Island sets its clocks back by half an hour, and St. John's used to do so at a minute past midnight.

@@ -30,7 +30,8 @@ func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, node
 	volume := roundVolume{Volume: topk.Volume{TaskBytes: allBytes, MergedBytes: allBytes}, maxColumnCount: c.directory.GetWidth()}
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, taskCount, c.directory.GetWidth())
 	// Small columns also keep a merge within the processor's cache, and let the cores of one node share a slice.
-	const columnBytes, maxColumnCount = 512 << 10, 128
+	const maxColumnBytes, maxColumnCount = 512 << 10, 128
+	columnBytes := min(maxColumnBytes, max(c.getNodeBytes(ctx), maxColumnBytes)/maxColumnCount*2)
 	if minCount := int(min(nodeBytes/columnBytes, maxColumnCount)); minCount > 1 {
 		chosen.columnCount, chosen.verifierCount = max(chosen.columnCount, minCount), max(chosen.verifierCount, 1)
 	}

@@ -118,11 +118,10 @@ func batchTargets[V cmp.Ordered](targets []target[V]) (batches [][]target[V]) {
 }
 
 const (
-	// A round samples minTaskSamples to maxTaskSamples values per task, by the size of the tasks.
-	minTaskSamples, maxTaskSamples = 12 << 10, 48 << 10
-	valuesPerSample                = 256
-	// minRoundSamples applies to few tasks, for which a round costs more than its samples.
-	minRoundSamples = 128 << 10
+	// A round samples one in valuesPerSample values, which keeps a search below 1% of the raw bytes.
+	// The limit is maxTaskSamples per task, but at least minSampleLimit, below which a round costs more than its samples.
+	valuesPerSample                = 128
+	maxTaskSamples, minSampleLimit = 48 << 10, 192 << 10
 	// A smaller sample than minProbeSamples barely narrows a bracket, and a larger one than maxProbeSamples delays its verifier.
 	minProbeSamples, maxProbeSamples = 256, 32 << 10
 	// fetchFactor is the multiple of the sample size up to which a bracket is fetched whole.
@@ -140,7 +139,7 @@ func (s *percentileSearch[V]) listProbes(batches [][]target[V]) (probes []probe,
 	for _, batch := range batches {
 		rootSum += math.Sqrt(float64(batch[0].guessCount + 1))
 	}
-	roundSamples := max(minRoundSamples, min(max(valueCount/valuesPerSample, taskCount*minTaskSamples), taskCount*maxTaskSamples))
+	roundSamples := min(valueCount/valuesPerSample, max(taskCount*maxTaskSamples, minSampleLimit))
 	sampleLimit := max(1, min(maxProbeSamples, s.MaxGroupBytes/fetchFactor/s.KeyBytes))
 	var bodies wire.Writer
 	question, method := bracketProbe[V]{}, "grouped fetch"

@@ -26,7 +26,7 @@ type Exchange struct {
 
 const (
 	// maxSliceGrowth limits the extrapolation from a slice that may have been emptier than the others.
-	maxSliceGrowth = 16
+	maxSliceGrowth = 256
 	// A slice that a node has no memory for is divided by sliceDivisor, up to maxFailureCount times in a row.
 	sliceDivisor    = 4
 	maxFailureCount = 4

@@ -103,7 +103,7 @@ func (o *Operator) splitReport(all report, count int) ([][]byte, error) {
 	}
 	allowance := memory.NewAllowance(o.Context)
 	defer allowance.Release()
-	groups, err := o.mergeLists(all.lists, allowance, 0)
+	groups, err := o.mergeLists(&all, allowance, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -114,14 +114,19 @@ func (o *Operator) splitReport(all report, count int) ([][]byte, error) {
 	return pieces, nil
 }
 
-// mergeLists makes allowance cover the groups, and extraBytes more for each.
-func (o *Operator) mergeLists(lists []Entries, allowance *memory.Allowance, extraBytes int) (*groupSet, error) {
-	entryCount := 0
+// mergeMemoryFactor is the multiple of Exchange.MaxNodeBytes that one merge may take. A short entry takes far more in memory than in a report.
+const mergeMemoryFactor = 4
+
+// mergeLists makes allowance cover the groups, and extraBytes more for each. It raises all.peakBytes accordingly.
+func (o *Operator) mergeLists(all *report, allowance *memory.Allowance, extraBytes int) (*groupSet, error) {
+	lists, entryCount := all.lists, 0
 	for _, list := range lists {
 		entryCount += list.Count
 	}
 	const indexBytes = 40
-	if err := allowance.Cover(int64(entryCount * (indexBytes + len(o.Table.Aggregates)*stateBytes + extraBytes))); err != nil {
+	byteCount := entryCount * (indexBytes + len(o.Table.Aggregates)*stateBytes + extraBytes)
+	all.peakBytes = max(all.peakBytes, byteCount/mergeMemoryFactor)
+	if err := allowance.Cover(int64(byteCount)); err != nil {
 		return nil, err
 	}
 	groups := newGroupSet(o.Table.Aggregates, entryCount)
@@ -142,7 +147,7 @@ func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 	}
 	allowance := memory.NewAllowance(o.Context)
 	defer allowance.Release()
-	groups, err := o.mergeLists(all.lists, allowance, o.Reduction.estimateRowBytes(&o.Table))
+	groups, err := o.mergeLists(&all, allowance, o.Reduction.estimateRowBytes(&o.Table))
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package scan
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -126,16 +127,16 @@ func (k *Keyed) encodeGroups(ctx context.Context, partial *aggregation, slice ke
 	columns, states := make([]keyed.Entries, slice.ColumnCount), make([]aggregate.State, len(k.table.Aggregates))
 	reader, reservedBytes := newKeyReader(nil, partial.grouping, k.input.Hasher), 0
 	var key aggregate.GroupKey
-	for position, group := range groups {
-		key = reader.AppendKey(key[:0], group)
-		clear(states)
-		for index, output := range partial.outputs {
-			output.addToState(int(group), &states[index])
-		}
-		columns[slice.FindColumn(k.table.HashGroup(key))].Add(key, k.table.Aggregates, states)
-		const groupsPerYield = 4096
-		if (position+1)%groupsPerYield != 0 && position+1 < len(groups) {
-			continue
+	const groupsPerYield = 2048
+	for chunk := range slices.Chunk(groups, groupsPerYield) {
+		partial.warmCache(chunk)
+		for _, group := range chunk {
+			key = reader.AppendKey(key[:0], group)
+			clear(states)
+			for index, output := range partial.outputs {
+				output.addToState(int(group), &states[index])
+			}
+			columns[slice.FindColumn(k.table.HashGroup(key))].Add(key, k.table.Aggregates, states)
 		}
 		growthBytes := -reservedBytes
 		for index := range columns {
@@ -164,5 +165,16 @@ func sortByLastText(groups []uint32, numbered *grouping) {
 	radix.Sort(items[:len(groups)], items[len(groups):])
 	for index := range groups {
 		groups[index] = items[index].Index
+	}
+}
+
+// warmCache reads the pairs and the counts of groups in a tight loop, in which their cache misses overlap.
+func (a *aggregation) warmCache(groups []uint32) {
+	if last := &a.grouping.keys[len(a.grouping.keys)-1]; last.isSparse {
+		touchedBits := uint32(0)
+		for _, group := range groups {
+			touchedBits |= uint32(last.pairs[group]) | a.rowCounts.counts[group]
+		}
+		last.touchedBits = touchedBits
 	}
 }
