@@ -22,6 +22,7 @@ const (
 	RuleExactlyOnce     Rule = "exactly-once"
 	RuleReplay          Rule = "replay"
 	RuleAnswer          Rule = "answer"
+	RuleCutoff          Rule = "cutoff"
 	RuleNetworkBytes    Rule = "network-bytes"
 	RuleReceipt         Rule = "receipt"
 	RuleWriteStall      Rule = "write-stall"
@@ -101,6 +102,7 @@ func Check(history *History, stallLimit time.Duration) *Report {
 	c.collectContents()
 	c.checkSnapshots()
 	c.checkAnswers()
+	c.checkCutoffs()
 	c.checkReceipts()
 	c.checkStalls(stallLimit)
 	c.checkConditions()
@@ -108,6 +110,9 @@ func Check(history *History, stallLimit time.Duration) *Report {
 }
 
 func (c *checker) checkConditions() {
+	for _, description := range c.history.Damage {
+		c.Counts["damaged reads: "+description]++
+	}
 	for _, condition := range c.history.Conditions {
 		c.Counts["conditions"]++
 		if condition.Failure != "" {

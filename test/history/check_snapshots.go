@@ -24,7 +24,7 @@ func newLifetime(batch Batch, writes []Write) *lifetime {
 		}
 	}
 	if batch.canExpire() {
-		life.mayEnd = life.mayBegin
+		life.mayEnd = batch.getEarliestExpiry()
 	}
 	return life
 }

@@ -70,6 +70,15 @@ func newExpiredRead(second int, snapshot string) Read {
 	return read
 }
 
+// newCutoffRead returns a read at second, of a snapshot whose catalog time is snapshotSecond into the history.
+func newCutoffRead(second int, snapshotSecond int64) CutoffRead {
+	expiredTickCount := snapshotSecond - int64(ExpiryDelay.Seconds())
+	return CutoffRead{Outcome: newOutcome(second), Snapshot: formatInteger(snapshotSecond), Reply: CutoffReply{
+		Now: FutureTime + snapshotSecond, RetainedSince: PastTime + expiredTickCount, MinTime: PastTime + expiredTickCount,
+		RecordCount: (TickCount - expiredTickCount) * RecordsPerTick,
+	}}
+}
+
 func newReceiptLookup(second int, read Read) ReceiptLookup {
 	var row []*string
 	for _, value := range read.Rows[0] {
@@ -87,7 +96,7 @@ const (
 )
 
 func newCorrectHistory() *History {
-	h := &History{Version: FormatVersion, Seed: testSeed}
+	h := &History{Version: FormatVersion, Seed: testSeed, StartTime: time.Unix(FutureTime, 0)}
 	h.Writes = []Write{
 		newWrite(3, repeatedBatch), newWrite(4, unconfirmedBatch), newWrite(5, refusedBatch), newWrite(52, lateBatch),
 		newWrite(1, retractedBatch), newWrite(2, repeatedBatch), newWrite(1, expiredBatch), newWrite(1, retainedBatch), newWrite(1, zipfianBatch),
@@ -112,6 +121,9 @@ func newCorrectHistory() *History {
 	h.Pins = []Pin{{Span: Span{Start: 10 * time.Second, End: 30 * time.Second}, Snapshot: "1"}}
 	h.Faults = []Fault{{Span: Span{Start: 50 * time.Second, End: 55 * time.Second}, Description: "kill", UnaffectedWorkers: []string{"worker"}}}
 	h.Conditions = []Condition{{Name: "two copies"}}
+	h.CutoffReads = []CutoffRead{newCutoffRead(10, 10), newCutoffRead(20, 20), newCutoffRead(30, 10), newCutoffRead(40, 10)}
+	h.CutoffReads[2].IsReplay = true
+	h.CutoffReads[3].NamesExpiredPeriod, h.CutoffReads[3].Status = true, http.StatusGone
 	return h
 }
 
@@ -179,6 +191,18 @@ func TestAlteredHistoriesFail(t *testing.T) {
 		{"receipt is lost after it was shown", RuleReceipt, func(h *History) { h.ReceiptLookups[0].Span = newOutcome(23).Span }},
 		{"receipt has another answer", RuleReceipt, func(h *History) { h.ReceiptLookups[1].Reply.Rows[0][1] = nil }},
 		{"receipt has another snapshot", RuleReceipt, func(h *History) { h.ReceiptLookups[1].Reply.Snapshot = "9" }},
+		{"batch expires early", RuleMissingBatch, func(h *History) { h.Writes = append(h.Writes, newWrite(35, Batch{Expiring, 50})) }},
+		{"batch is refused as expired early", RuleErrorCode, func(h *History) {
+			refused := newWrite(35, Batch{Expiring, 50})
+			refused.Status = http.StatusGone
+			h.Writes = append(h.Writes, refused)
+		}},
+		{"record before the cutoff is counted", RuleCutoff, func(h *History) { h.CutoffReads[1].Reply.RecordCount++ }},
+		{"cutoff is ahead of now()", RuleCutoff, func(h *History) { h.CutoffReads[1].Reply.Now-- }},
+		{"now() follows a wrong clock", RuleCutoff, func(h *History) { h.CutoffReads[1] = newCutoffRead(20, 25) }},
+		{"cutoff moves back", RuleCutoff, func(h *History) { h.CutoffReads[1] = newCutoffRead(20, 9) }},
+		{"expired period is answered", RuleCutoff, func(h *History) { h.CutoffReads[3].Status = http.StatusOK }},
+		{"cutoff of a snapshot changes", RuleReplay, func(h *History) { h.CutoffReads[2].Reply = h.CutoffReads[1].Reply }},
 		{"writes stall", RuleWriteStall, func(h *History) { h.Writes[probeWriteIndex].End += time.Second }},
 		{"repair never ends", RuleCondition, func(h *History) { h.Conditions[0].Failure = "1 extent has one copy" }},
 	} {

@@ -27,7 +27,7 @@ func (c *checker) checkWrites() {
 			}
 			continue
 		}
-		if write.Status == http.StatusGone && write.Batch.canExpire() {
+		if write.Status == http.StatusGone && write.Batch.canExpire() && write.End >= write.Batch.getEarliestExpiry() {
 			c.Counts["writes refused as expired"]++
 			continue
 		}

@@ -32,6 +32,9 @@ type History struct {
 	Faults         []Fault
 	Conditions     []Condition
 	ReceiptLookups []ReceiptLookup
+	CutoffReads    []CutoffRead
+	// Damage has the kind and the file type of each damaged range that a node has read.
+	Damage []string
 }
 
 // Span is an interval on the recorder's monotonic clock, from History.StartTime.

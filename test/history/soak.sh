@@ -9,7 +9,8 @@ first_seed=${1:?FIRST_SEED} last_seed=${2:?LAST_SEED} process_count=${3:-1}
 shift "$(($# < 3 ? $# : 3))"
 
 output_directory=$(mktemp -d -t history.XXXXXX)
-go build -o "$output_directory/" ./cmd/shardstat ./test/history/historycheck
+test/history/build.sh "$output_directory/shardstat"
+go build -o "$output_directory/" ./test/history/historycheck
 echo "reports are in $output_directory"
 
 run_seed() {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/test/history"
+	"github.com/shardstat/shardstat/test/history/injector"
 	"github.com/shardstat/shardstat/test/history/recorder"
 )
 
@@ -151,6 +152,7 @@ func (c *Cluster) startNode(node *node) error {
 	defer log.Close()
 	command := exec.Command(node.Argv[0], node.Argv[1:]...)
 	command.Stdout, command.Stderr = log, log
+	command.Env = append(os.Environ(), injector.ControlVariable+"="+node.getControlPath())
 	// In the caller's process group, a paused node gets SIGHUP when the caller's shell exits.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if c.config.IsIsolated {

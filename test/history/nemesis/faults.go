@@ -21,6 +21,7 @@ type fault struct {
 	chooseTarget   func(*Nemesis, context.Context) *node
 	inject         func(n *Nemesis, ctx context.Context, target *node) error
 	needsIsolation bool
+	needsInjector  bool
 }
 
 // listFaults returns every fault, with names such as "kill-worker" and "kill-leader".
@@ -31,6 +32,8 @@ func listFaults() []fault {
 		{name: "kill-most-workers", inject: (*Nemesis).killMostWorkers},
 		{name: "overload", inject: (*Nemesis).sendOverload},
 		{name: "random", inject: (*Nemesis).injectRandomFailures},
+		{name: "step-all-clocks", inject: (*Nemesis).stepAllClocks, needsInjector: true},
+		{name: "step-clock-follower", chooseTarget: (*Nemesis).findFollower, inject: (*Nemesis).stepClock, needsInjector: true},
 		{name: "split", inject: (*Nemesis).splitNetwork, needsIsolation: true},
 		{name: "lose-packets", inject: func(*Nemesis, context.Context, *node) error { return dropRandomPackets(10) }, needsIsolation: true},
 		{name: "cut-link-worker", chooseTarget: (*Nemesis).chooseWorker, inject: (*Nemesis).cutLink, needsIsolation: true},
@@ -59,6 +62,8 @@ func listFaults() []fault {
 		{name: "truncate", inject: newDiskFault(func(n *Nemesis, target *node) error { return target.truncateFiles(n.random) })},
 		{name: "corrupt", inject: newDiskFault(func(n *Nemesis, target *node) error { return target.corruptFiles(n.random) })},
 		{name: "unlink", inject: newDiskFault(func(n *Nemesis, target *node) error { return target.deleteFiles(n.random) })},
+		{name: "damage-reads", inject: (*Nemesis).damageReads, needsInjector: true},
+		{name: "step-clock", inject: (*Nemesis).stepClock, needsInjector: true},
 		{name: "isolate", inject: newPartition(dropPackets, true, true), needsIsolation: true},
 		{name: "drop-from", inject: newPartition(dropPackets, true, false), needsIsolation: true},
 		{name: "drop-to", inject: newPartition(dropPackets, false, true), needsIsolation: true},
@@ -129,19 +134,16 @@ func newDiskFault(damage func(*Nemesis, *node) error) func(*Nemesis, context.Con
 	}
 }
 
-// newRunningDiskFault returns a fault that damages the files of a running worker between two queries.
+// newRunningDiskFault returns a fault that damages the files of a running worker, also in the middle of queries.
 // It restarts the worker afterwards, which must then get by without its cached pages.
 func newRunningDiskFault(damage func(*node, *rand.Rand) error) func(*Nemesis, context.Context, *node) error {
-	const cancellationDelay, signalDelay, exposureTime = 500 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second
+	const signalDelay, exposureTime = 100 * time.Millisecond, 5 * time.Second
 	return func(n *Nemesis, ctx context.Context, target *node) error {
-		err := n.recorder.RunWithoutQueries(func() error {
-			recorder.Sleep(ctx, cancellationDelay)
-			// A paused worker does not rename or remove files during the directory walk.
-			target.sendSignal(syscall.SIGSTOP)
-			defer target.sendSignal(syscall.SIGCONT)
-			recorder.Sleep(ctx, signalDelay)
-			return damage(target, n.random)
-		})
+		// A paused worker does not rename or remove files during the directory walk.
+		target.sendSignal(syscall.SIGSTOP)
+		recorder.Sleep(ctx, signalDelay)
+		err := damage(target, n.random)
+		target.sendSignal(syscall.SIGCONT)
 		n.recorder.ReadAllTables(ctx, "with damaged files on "+target.ID)
 		recorder.Sleep(ctx, exposureTime)
 		killNodes(target)

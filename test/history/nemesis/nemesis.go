@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/test/history"
+	"github.com/shardstat/shardstat/test/history/injector"
 	"github.com/shardstat/shardstat/test/history/recorder"
 )
 
@@ -49,7 +50,7 @@ func ListFaultNames() (names []string) {
 }
 
 func (n *Nemesis) isPossible(fault fault) bool {
-	return !fault.needsIsolation || n.cluster.config.IsIsolated
+	return (!fault.needsIsolation || n.cluster.config.IsIsolated) && (!fault.needsInjector || hasInjector(n.cluster.config.Binary))
 }
 
 // Run injects each named fault, holds it for holdTime, ends it, and waits until the cluster is healthy.
@@ -62,7 +63,7 @@ func (n *Nemesis) Run(ctx context.Context, names []string, holdTime time.Duratio
 		}
 		fault := listFaults()[index]
 		if !n.isPossible(fault) {
-			log.Printf("skipping %s: it needs root, ip and nft", name)
+			log.Printf("skipping %s: it needs root, ip and nft, or a binary from build.sh", name)
 			continue
 		}
 		if !n.recorder.WaitUntilHealthy(ctx) {
@@ -96,6 +97,9 @@ func (n *Nemesis) runFault(ctx context.Context, fault fault, holdTime time.Durat
 func (n *Nemesis) endFaults() (err error) {
 	if n.cluster.config.IsIsolated {
 		err = errors.Join(unblockLinks(), n.cluster.coordinators[0].freeDisk(), n.cluster.workers[0].freeDisk())
+	}
+	for _, node := range n.cluster.listNodes() {
+		err = errors.Join(err, node.setControl(injector.Control{}))
 	}
 	return errors.Join(err, n.cluster.startStoppedNodes())
 }

@@ -35,7 +35,7 @@ func (r *Recorder) GetStatus(ctx context.Context) (status Status, err error) {
 // WaitUntilHealthy requires that every node becomes ready and every extent returns to two copies.
 func (r *Recorder) WaitUntilHealthy(ctx context.Context) bool {
 	pollCount := 0
-	return r.waitUntil(ctx, "every node is ready and every extent has two copies", func() error {
+	return r.WaitUntil(ctx, "every node is ready and every extent has two copies", func() error {
 		if err := r.checkHealth(ctx); err != nil {
 			pollCount = 0
 			return err
@@ -69,7 +69,7 @@ func (r *Recorder) checkHealth(ctx context.Context) error {
 
 // WaitUntilReplicated requires that every extent gets two copies on live workers while worker is in state.
 func (r *Recorder) WaitUntilReplicated(ctx context.Context, worker, state string) bool {
-	return r.waitUntil(ctx, fmt.Sprintf("every extent has two copies while %s is %s", worker, state), func() error {
+	return r.WaitUntil(ctx, fmt.Sprintf("every extent has two copies while %s is %s", worker, state), func() error {
 		status, err := r.GetStatus(ctx)
 		if err == nil && (status.UnderReplicated > 0 || !slices.Contains(status.Workers, struct{ ID, State string }{worker, state})) {
 			return fmt.Errorf("status is %+v", status)
@@ -85,7 +85,7 @@ func (r *Recorder) SetDraining(ctx context.Context, worker string, isDraining bo
 		method = http.MethodPut
 	}
 	random := r.newRandom()
-	r.waitUntil(ctx, method+" "+path+" succeeds", func() error {
+	r.WaitUntil(ctx, method+" "+path+" succeeds", func() error {
 		return getError(r.callJSON(ctx, method, ChooseElement(random, r.config.Coordinators...), path, nil, nil))
 	})
 }
@@ -103,7 +103,7 @@ func (r *Recorder) ReadAllTables(ctx context.Context, situation string) {
 func (r *Recorder) retryQuery(ctx context.Context, situation string, query history.Query, snapshot string) string {
 	random := r.newRandom()
 	var read history.Read
-	r.waitUntil(ctx, fmt.Sprintf("table %s can be read %s", query.Table, situation), func() error {
+	r.WaitUntil(ctx, fmt.Sprintf("table %s can be read %s", query.Table, situation), func() error {
 		if read = r.sendQuery(ctx, ChooseElement(random, r.config.Coordinators...), query, snapshot, callTimeout); !read.IsRetryable() {
 			return nil
 		}
@@ -139,7 +139,7 @@ func (r *Recorder) readMissingContents(ctx context.Context) {
 // waitUntilContents requires that a new snapshot of table gets contents that satisfy isExpected.
 func (r *Recorder) waitUntilContents(ctx context.Context, name string, table history.Table, isExpected func([]history.BatchRun) bool) {
 	random := r.newRandom()
-	r.waitUntil(ctx, name, func() error {
+	r.WaitUntil(ctx, name, func() error {
 		read := r.sendQuery(ctx, ChooseElement(random, r.config.Coordinators...), history.Query{Table: table, Kind: history.ListBatches}, "", callTimeout)
 		if read.IsSuccess() && !isExpected(read.Contents) {
 			return fmt.Errorf("the contents are %v", read.Contents)

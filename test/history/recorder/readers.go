@@ -38,8 +38,6 @@ type queryResponse struct {
 func (r *Recorder) sendQuery(
 	ctx context.Context, baseURL string, query history.Query, snapshot string, timeout time.Duration,
 ) history.Read {
-	r.queryGate.RLock()
-	defer r.queryGate.RUnlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout+responseGrace)
 	defer cancel()
 	isPostgres := strings.HasPrefix(baseURL, history.PostgresScheme)
@@ -68,13 +66,6 @@ func (r *Recorder) sendQuery(
 	}
 	appendEvent(r, &r.history.Reads, read)
 	return read
-}
-
-// RunWithoutQueries calls run while no client has a query in progress. Writes go on.
-func (r *Recorder) RunWithoutQueries(run func() error) error {
-	r.queryGate.Lock()
-	defer r.queryGate.Unlock()
-	return run()
 }
 
 func copyResponse(read *history.Read, response queryResponse) error {

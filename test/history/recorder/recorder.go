@@ -4,6 +4,7 @@ package recorder
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -46,8 +47,6 @@ type Recorder struct {
 	followed                 *followedFile
 	// shownReceipts belongs to runReceiptReader until that returns.
 	shownReceipts []string
-	// queryGate is read-locked during each query.
-	queryGate sync.RWMutex
 
 	mu      sync.Mutex
 	history history.History
@@ -104,7 +103,7 @@ func (r *Recorder) listClients() []client {
 	clients := []client{
 		r.newWriter(keyIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
 		r.newWriter(contentIdentity), r.newWriter(producerIdentity), r.newWriter(keyIdentity),
-		r.runHotWriter, r.runExpiringWriter, r.runPinner, r.runFileWriter, r.runReceiptReader,
+		r.runHotWriter, r.runExpiringWriter, r.runPinner, r.runFileWriter, r.runReceiptReader, r.runCutoffReader,
 		r.newReader(history.Events, 4), r.newReader(history.Events, 4), r.newReader(history.Events, 4),
 		r.newReader(history.Bulk, 12), r.newReader(history.Expiring, 4), r.newReader(history.Followed, 4),
 	}
@@ -114,20 +113,27 @@ func (r *Recorder) listClients() []client {
 	return clients
 }
 
-// expiryDelay is how long a batch of history.ExpiredStream lives.
-const expiryDelay = 4 * time.Second
-
 func (r *Recorder) createTables(ctx context.Context) error {
 	for _, table := range history.Tables {
-		sql := fmt.Sprintf("CREATE TABLE %s (%s)", table, history.ColumnDefinitions)
-		if outcome := r.callJSON(ctx, http.MethodPost, r.config.Coordinators[0], "/v1/query", queryRequest{SQL: sql}, nil); !outcome.IsSuccess() {
-			return fmt.Errorf("%s: %v", sql, outcome)
+		if err := r.createTable(ctx, table); err != nil {
+			return err
 		}
 	}
-	// The cutoff reaches PastTime plus N seconds at N seconds into the history, plus expiryDelay.
-	retentionSeconds := int(r.startTime.Add(expiryDelay).Unix() - history.PastTime)
-	path := fmt.Sprintf("/v1/tables/%s/retention", history.Expiring)
-	if outcome := r.callJSON(ctx, http.MethodPut, r.config.Coordinators[0], path, map[string]int{"retention_seconds": retentionSeconds}, nil); !outcome.IsSuccess() {
+	return errors.Join(r.setRetention(ctx, history.Expiring), r.loadTicks(ctx))
+}
+
+func (r *Recorder) createTable(ctx context.Context, table history.Table) error {
+	sql := fmt.Sprintf("CREATE TABLE %s (%s)", table, history.ColumnDefinitions)
+	if outcome := r.callJSON(ctx, http.MethodPost, r.config.Coordinators[0], "/v1/query", queryRequest{SQL: sql}, nil); !outcome.IsSuccess() {
+		return fmt.Errorf("%s: %v", sql, outcome)
+	}
+	return nil
+}
+
+// setRetention makes the cutoff of table reach PastTime plus N seconds at N seconds into the history, plus history.ExpiryDelay.
+func (r *Recorder) setRetention(ctx context.Context, table history.Table) error {
+	path, body := fmt.Sprintf("/v1/tables/%s/retention", table), map[string]int64{"retention_seconds": r.history.GetRetentionSeconds()}
+	if outcome := r.callJSON(ctx, http.MethodPut, r.config.Coordinators[0], path, body, nil); !outcome.IsSuccess() {
 		return fmt.Errorf("PUT %s: %v", path, outcome)
 	}
 	return nil
@@ -142,6 +148,9 @@ func (r *Recorder) GetTime() time.Duration { return time.Since(r.startTime) }
 // RecordFault adds a fault to the history.
 func (r *Recorder) RecordFault(fault history.Fault) { appendEvent(r, &r.history.Faults, fault) }
 
+// RecordDamage adds the description of a damaged range that a node has read.
+func (r *Recorder) RecordDamage(description string) { appendEvent(r, &r.history.Damage, description) }
+
 // RecordCondition adds a condition that was due since start. It held if err is nil.
 func (r *Recorder) RecordCondition(name string, start time.Duration, err error) {
 	condition := history.Condition{Span: history.Span{Start: start, End: r.GetTime()}, Name: name}
@@ -151,8 +160,8 @@ func (r *Recorder) RecordCondition(name string, start time.Duration, err error) 
 	appendEvent(r, &r.history.Conditions, condition)
 }
 
-// waitUntil polls test until it returns nil or conditionTimeout has passed, and records the result.
-func (r *Recorder) waitUntil(ctx context.Context, name string, test func() error) bool {
+// WaitUntil polls test until it returns nil or conditionTimeout has passed, and records the result.
+func (r *Recorder) WaitUntil(ctx context.Context, name string, test func() error) bool {
 	start := r.GetTime()
 	err := test()
 	for err != nil && r.GetTime()-start < conditionTimeout && Sleep(ctx, pollInterval) {

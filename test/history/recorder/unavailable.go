@@ -21,7 +21,7 @@ var queryBytesPattern = regexp.MustCompile(`(?m)^shardstat_rpc_sent_bytes_total\
 // shard_unavailable, and that one which would wait for an hour stops on every node when its client disconnects.
 func (r *Recorder) QueryUnavailableData(ctx context.Context, liveWorker string) {
 	query := history.Query{Table: history.Events, Kind: history.Summary, NoCache: true}
-	r.waitUntil(ctx, "a query on unreachable shards fails with shard_unavailable", func() error {
+	r.WaitUntil(ctx, "a query on unreachable shards fails with shard_unavailable", func() error {
 		if read := r.sendQuery(ctx, r.config.Coordinators[0], query, "", time.Second); read.Code != "shard_unavailable" {
 			return errors.New(read.String())
 		}
@@ -32,7 +32,7 @@ func (r *Recorder) QueryUnavailableData(ctx context.Context, liveWorker string) 
 	defer cancel()
 	r.sendQuery(queryCtx, r.config.Coordinators[0], query, "", time.Hour)
 	urls := append(slices.Clone(r.config.Coordinators), liveWorker)
-	r.waitUntil(ctx, "a canceled query stops sending", func() error {
+	r.WaitUntil(ctx, "a canceled query stops sending", func() error {
 		before, beforeErr := r.readQueryBytes(ctx, urls)
 		Sleep(ctx, idleTime)
 		after, afterErr := r.readQueryBytes(ctx, urls)

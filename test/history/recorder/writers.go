@@ -183,7 +183,7 @@ func (r *Recorder) newProber(workerURL string) client {
 	}
 }
 
-// runExpiringWriter alternates between batches that expire within expiryDelay and batches that never will. Some purges follow.
+// runExpiringWriter alternates between batches that expire within history.ExpiryDelay and batches that never will. Some purges follow.
 func (r *Recorder) runExpiringWriter(ctx context.Context, random *rand.Rand) {
 	for index := 0; r.sleepThinkTime(ctx, random, 4); index++ {
 		r.retryWrite(ctx, random, newWriteRequest(history.Expiring, keyIdentity, history.ExpiredStream+1, index))
@@ -201,7 +201,7 @@ func (r *Recorder) runExpiringWriter(ctx context.Context, random *rand.Rand) {
 func (r *Recorder) loadBulkTable(ctx context.Context) {
 	for index := range r.config.BulkBatchCount {
 		request := newWriteRequest(history.Bulk, keyIdentity, 0, index)
-		r.waitUntil(ctx, "a bulk batch is acknowledged", func() error {
+		r.WaitUntil(ctx, "a bulk batch is acknowledged", func() error {
 			return getError(r.sendWrite(ctx, r.config.Workers[1-min(index, 1)], request, conditionTimeout).Outcome)
 		})
 	}
