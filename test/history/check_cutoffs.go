@@ -10,8 +10,11 @@ import (
 const (
 	// Ticks is a table with RecordsPerTick records in each of TickCount seconds from PastTime. It has the
 	// retention of Expiring and few extents, so its cutoff moves through the middle of them. It is not in Tables.
-	Ticks                     Table = "ticks"
-	RecordsPerTick, TickCount       = 3, 4 * 3600
+	Ticks Table = "ticks"
+	// RecordsPerTick is the number of records of Ticks in one second.
+	RecordsPerTick = 3
+	// TickCount limits the length of a run.
+	TickCount = 4 * 3600
 	// ExpiryDelay is the time from the start of a history until the cutoff reaches PastTime.
 	ExpiryDelay = 4 * time.Second
 	// clockTolerance is the documented distance within which clocks agree, and so how far the catalog time may be ahead.

@@ -57,7 +57,7 @@ func (d Damage) isAtPath(path string) bool {
 	if err != nil {
 		return false
 	}
-	defer syscall.Close(descriptor) //nolint:errcheck // Nothing was written.
+	defer syscall.Close(descriptor)
 	var status syscall.Stat_t
 	return syscall.Fstat(descriptor, &status) == nil && d.isInFile(descriptor, status.Ino)
 }
