@@ -20,7 +20,7 @@ const maxSearchCount = 2
 type openLoad struct {
 	isFinished  bool
 	searchCount int
-	// unclaimedPath is a later file that is named like the load's, but may belong to another log.
+	// unclaimedPath is a later file that is named like the load's, but may belong to another log or cannot be decompressed.
 	unclaimedPath string
 }
 
@@ -40,22 +40,36 @@ func (f *follower) resumeOpenLoads(ctx context.Context) error {
 	}
 	for _, load := range loads {
 		f.openLoads[load.ID] = &openLoad{}
-		isListed := slices.ContainsFunc(f.files, func(file *followedFile) bool {
-			return file.description != nil && strings.HasPrefix(load.ID, file.description.fingerprint)
-		})
-		if !isListed {
+		if f.findRotatedFile(load.ID) == nil {
 			if err := f.addDisplacedFiles(ctx, load.ID, true); err != nil {
 				return err
 			}
 		}
 	}
-	if len(f.displacedPaths) == 0 {
-		return nil
+	if len(f.displacedPaths) > 0 {
+		if err := f.scanDirectory(ctx); err != nil {
+			return err
+		}
+		if err := f.describeRotatedFiles(ctx); err != nil {
+			return err
+		}
 	}
-	if err := f.scanDirectory(ctx); err != nil {
-		return err
+	for id, load := range f.openLoads {
+		if file := f.findRotatedFile(id); file != nil && load.unclaimedPath == "" {
+			load.unclaimedPath = f.findUnreadableSibling(file)
+		}
 	}
-	return f.describeRotatedFiles(ctx)
+	return nil
+}
+
+// findRotatedFile returns a file that begins like the load and was found under a rotated name, or nil.
+func (f *follower) findRotatedFile(loadID string) *followedFile {
+	for _, file := range f.files {
+		if file.description != nil && strings.HasPrefix(loadID, file.description.fingerprint) {
+			return file
+		}
+	}
+	return nil
 }
 
 // reviewOpenLoads closes the loads whose files are finished, and reports those whose files are gone.

@@ -130,3 +130,35 @@ func TestFollowerReportsLaterFilesThatMayBelongToAnotherLog(t *testing.T) {
 		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 	})
 }
+
+func TestFollowerLoadsOrReportsEveryFileRotatedWhileItWasDown(t *testing.T) {
+	for _, test := range []struct {
+		firstName, secondName string
+		isLoaded              bool
+	}{
+		{"access.log.Sun", "access.log.Mon", true},
+		{"access-31Jan2024.log", "access-01Feb2024.log", true},
+		{"Sunday.log", "Monday.log", false},
+		{"access.log.2", "access.log.1.xz", false},
+		{"old/access-20240301.log", "old/access-20240302.log.bz2", false},
+	} {
+		t.Run(test.secondName, func(t *testing.T) {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				cluster, directory := newFakeCluster(), t.TempDir()
+				path, firstPath := filepath.Join(directory, "access.log"), filepath.Join(directory, test.firstName)
+				appendFile(t, path, formatLog(0, 10))
+				followBriefly(t, cluster, path)
+				moveFile(t, path, firstPath)
+				require.NoError(t, os.Chtimes(firstPath, time.Time{}, time.Now().Add(-time.Hour)))
+				appendFile(t, filepath.Join(directory, test.secondName), formatLog(10, 20))
+				appendFile(t, path, formatLog(20, 30))
+				if notices := followBriefly(t, cluster, path); test.isLoaded {
+					require.Equal(t, listRange(0, 30), cluster.listNumbers("requests"))
+				} else {
+					require.Contains(t, notices, test.secondName)
+					require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+				}
+			})
+		})
+	}
+}

@@ -20,10 +20,19 @@ const (
 	maxSearchFiles   = 1000
 )
 
-var digitsPattern = regexp.MustCompile(`\d+`)
+// dateNameExpression matches a weekday or a month.
+const dateNameExpression = `(?i:(?:mon|tues|wednes|thurs|fri|satur|sun)day|mon|tue|wed|thu|fri|sat|sun|` +
+	`jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)`
+
+var (
+	digitsPattern   = regexp.MustCompile(`\d+`)
+	dateNamePattern = regexp.MustCompile(dateNameExpression)
+	// unreadableExtensions are those of the compression formats that the loader does not read.
+	unreadableExtensions = []string{".bz2", ".xz", ".lzma", ".lz", ".lz4", ".br", ".Z", ".zip", ".7z"}
+)
 
 // addDisplacedFiles searches near the followed path for a file that begins like the load. With
-// addsSiblings it also adds the files whose names differ from that file's only in their numbers,
+// addsSiblings it also adds the files whose names differ from that file's only in their numbers or dates,
 // because the log may have been rotated more than once while no follower ran.
 func (f *follower) addDisplacedFiles(ctx context.Context, loadID string, addsSiblings bool) error {
 	if f.beginsLikeLoad(ctx, f.path, loadID) {
@@ -49,6 +58,23 @@ func (f *follower) addDisplacedFiles(ctx context.Context, loadID string, addsSib
 		}
 	}
 	return nil
+}
+
+// findUnreadableSibling returns a file that was rotated after file and compressed in a format that the loader does not read, or "".
+func (f *follower) findUnreadableSibling(file *followedFile) string {
+	directory, name := filepath.Split(file.file.name)
+	siblingPattern, _ := newSiblingPattern(name, filepath.Base(f.path))
+	entries, _ := os.ReadDir(filepath.Clean(directory)) // A file was just opened in it.
+	for _, entry := range entries {
+		extension := filepath.Ext(entry.Name())
+		if siblingPattern == nil || !slices.Contains(unreadableExtensions, extension) || !siblingPattern.MatchString(strings.TrimSuffix(entry.Name(), extension)) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && !info.ModTime().Before(file.info.ModTime()) {
+			return directory + entry.Name()
+		}
+	}
+	return ""
 }
 
 func (f *follower) addDisplacedPath(path string) {
@@ -98,7 +124,9 @@ func listNearbyFiles(directory string) []string {
 // is not UTF-8. The numbers in the followed file's own name are fixed, so web1.log never claims the files of
 // web2.log. isOwnScheme is false if rotatedName does not contain that name, so that other logs may share the scheme.
 func newSiblingPattern(rotatedName, followedName string) (pattern *regexp.Regexp, isOwnScheme bool) {
-	generalize := func(text string) string { return digitsPattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), `\d+`) }
+	generalize := func(text string) string {
+		return dateNamePattern.ReplaceAllLiteralString(digitsPattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), `\d+`), dateNameExpression)
+	}
 	rotatedName = strings.TrimSuffix(strings.TrimSuffix(rotatedName, ".gz"), ".zst")
 	expression, stem := generalize(rotatedName), strings.TrimSuffix(followedName, filepath.Ext(followedName))
 	before, after, found := strings.Cut(rotatedName, stem)
