@@ -1,8 +1,7 @@
 package summaryscan
 
 import (
-	"slices"
-
+	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/base/saturating"
@@ -43,20 +42,34 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 }
 
 // listExcesses returns, in ascending order of hash, by how much the listed keys exceed the residuals of their lists.
-func (t *Totals) listExcesses() []topk.Entry {
-	keyCount := 0
+// Days mostly list the same keys, so adding one list at a time needs little more memory than one list.
+func (t *Totals) listExcesses() (sums []topk.Entry) {
+	var previous []topk.Entry
 	for _, part := range t.parts {
-		keyCount += len(part.Hashes)
-	}
-	excesses := make([]topk.Entry, 0, keyCount)
-	for _, part := range t.parts {
+		previous, sums = sums, previous[:0]
+		remaining := previous
 		for index, hash := range part.Hashes {
-			if weight := part.getWeight(index); weight > part.Residual {
-				excesses = append(excesses, topk.Entry{Hash: hash, Weight: weight - part.Residual})
+			weight := part.getWeight(index)
+			if weight <= part.Residual {
+				continue
 			}
+			for ; len(remaining) > 0 && remaining[0].Hash <= hash; remaining = remaining[1:] {
+				sums = append(sums, remaining[0])
+			}
+			sums = addEntry(sums, topk.Entry{Hash: hash, Weight: weight - part.Residual})
 		}
+		sums = append(sums, remaining...)
 	}
-	return sumByHash(excesses)
+	return sums
+}
+
+// addEntry adds an entry whose hash is at least the last one of sums.
+func addEntry(sums []topk.Entry, entry topk.Entry) []topk.Entry {
+	if last := len(sums) - 1; last >= 0 && sums[last].Hash == entry.Hash {
+		sums[last].Weight = saturating.Add(sums[last].Weight, entry.Weight)
+		return sums
+	}
+	return append(sums, entry)
 }
 
 // sumByHash returns one entry per hash, in ascending order.
@@ -67,26 +80,18 @@ func sumByHash(entries []topk.Entry) (sums []topk.Entry) {
 	}
 	radix.Sort(order, make([]radix.Item, len(order)))
 	for _, item := range order {
-		if entry, last := entries[item.Index], len(sums)-1; last >= 0 && sums[last].Hash == entry.Hash {
-			sums[last].Weight = saturating.Add(sums[last].Weight, entry.Weight)
-		} else {
-			sums = append(sums, entry)
-		}
+		sums = addEntry(sums, entries[item.Index])
 	}
 	return sums
 }
 
-// findWeightAtRank returns the rank-th largest weight, or 0 if there are fewer.
+// findWeightAtRank returns the rank-th largest weight or slightly more, or 0 if there are fewer.
 func findWeightAtRank(entries []topk.Entry, rank int) uint64 {
-	if len(entries) < rank {
-		return 0
+	largest := cutoff.New(rank - 1)
+	for _, entry := range entries {
+		largest.AddWeight(entry.Weight)
 	}
-	weights := make([]uint64, len(entries))
-	for index, entry := range entries {
-		weights[index] = entry.Weight
-	}
-	slices.Sort(weights)
-	return weights[len(weights)-rank]
+	return largest.GetResidual()
 }
 
 // ScanBounds implements topk.Source.
