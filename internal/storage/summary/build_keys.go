@@ -2,6 +2,7 @@ package summary
 
 import (
 	"cmp"
+	"maps"
 	"math/bits"
 	"slices"
 
@@ -168,6 +169,7 @@ func (g *groupKeys) chooseBuckets() {
 	g.buckets = map[keyhash.Hash][]*listedKey{}
 	for _, each := range g.sketches {
 		each.keepHeaviest(each.resultLength)
+		each.excesses = maps.Collect(maps.All(each.excesses)) // The second pass needs the memory of its capacity.
 		for bucket := range each.excesses {
 			g.buckets[bucket] = nil
 		}

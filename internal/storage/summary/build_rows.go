@@ -48,6 +48,17 @@ type rowReader struct {
 	slots   []timeSlot
 	groups  []Group
 	numbers [][]int64
+	// rowSlots and rowNumbers are indexed by row. Filling them in tight loops lets the cache misses overlap.
+	rowSlots   []timeSlot
+	rowNumbers [maxMeasures][]int64
+}
+
+func gather[T any](buffer, byCode []T, codes []uint32) []T {
+	buffer = slices.Grow(buffer[:0], len(codes))[:len(codes)]
+	for row, code := range codes {
+		buffer[row] = byCode[code]
+	}
+	return buffer
 }
 
 // scanPages calls visit with each page of the rows of source, after loading it into extra too, unless that is nil.
@@ -68,8 +79,10 @@ func (b *builder) scanPages(source *segment.Segment, extra *codeReader, visit fu
 		}
 		rows.times.loadPage(pageIndex)
 		rows.clusters.loadPage(pageIndex)
+		rows.rowSlots = gather(rows.rowSlots, rows.slots, rows.times.codes)
 		for index := range rows.measures {
 			rows.measures[index].loadPage(pageIndex)
+			rows.rowNumbers[index] = gather(rows.rowNumbers[index], rows.numbers[index], rows.measures[index].codes)
 		}
 		if extra != nil {
 			extra.loadPage(pageIndex)
@@ -79,7 +92,7 @@ func (b *builder) scanPages(source *segment.Segment, extra *codeReader, visit fu
 	return nil
 }
 
-func (r *rowReader) getSlot(row int) timeSlot { return r.slots[r.times.codes[row]] }
+func (r *rowReader) getSlot(row int) timeSlot { return r.rowSlots[row] }
 
 // getGroup returns the group of the row's cluster, or AllRecords if the summary has no other.
 func (r *rowReader) getGroup(row int) Group { return r.groups[r.clusters.codes[row]] }
@@ -87,9 +100,9 @@ func (r *rowReader) getGroup(row int) Group { return r.groups[r.clusters.codes[r
 func (r *rowReader) addToTotals(totals Totals, row int) {
 	totals[0]++
 	for index := range r.measures {
-		if code := r.measures[index].codes[row]; code != r.measures[index].GetNullCode() {
+		if r.measures[index].codes[row] != r.measures[index].GetNullCode() {
 			totals[1+2*index]++
-			totals[2+2*index] += r.numbers[index][code]
+			totals[2+2*index] += r.rowNumbers[index][row]
 		}
 	}
 }
@@ -99,8 +112,8 @@ func (r *rowReader) sumPositiveParts(metric Metric, start, end int) (sum uint64)
 	if metric == RecordMetric {
 		return uint64(end - start)
 	}
-	for _, code := range r.measures[metric-1].codes[start:end] {
-		sum += uint64(max(r.numbers[metric-1][code], 0))
+	for _, number := range r.rowNumbers[metric-1][start:end] {
+		sum += uint64(max(number, 0))
 	}
 	return sum
 }

@@ -2,8 +2,8 @@ package summary
 
 import (
 	"maps"
-	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 )
 
@@ -39,13 +39,17 @@ func (s *sketch) keepHeaviest(bucketCount int) {
 	if len(s.excesses) <= bucketCount {
 		return
 	}
-	weights := slices.AppendSeq(make([]uint64, 0, len(s.excesses)), maps.Values(s.excesses))
-	slices.Sort(weights)
-	cutoff, kept := weights[len(weights)-1-bucketCount], make(map[keyhash.Hash]uint64, bucketCount)
+	largest := cutoff.New(bucketCount)
+	for _, excess := range s.excesses {
+		largest.AddWeight(excess)
+	}
+	removed, kept := largest.GetResidual(), make(map[keyhash.Hash]uint64, bucketCount)
 	for bucket, excess := range s.excesses {
-		if excess > cutoff {
-			kept[bucket] = excess - cutoff
+		if excess > removed {
+			kept[bucket] = excess - removed
 		}
 	}
-	s.excesses, s.residual, s.isTruncated = kept, s.residual+cutoff, true
+	clear(s.excesses) // The map keeps its capacity.
+	maps.Copy(s.excesses, kept)
+	s.residual, s.isTruncated = s.residual+removed, true
 }
