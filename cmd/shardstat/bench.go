@@ -119,14 +119,14 @@ func (o *benchOptions) run(command *cobra.Command) (err error) {
 	if o.loadOnly {
 		config.Queries.Sets = nil
 	}
+	if o.slowestCount > 0 {
+		config.BeforeCheck = func(report *bench.Report) { report.WriteRounds(command.OutOrStdout(), o.slowestCount) }
+	}
 	report, err := bench.Run(command.Context(), config)
 	if err != nil {
 		return err
 	}
 	report.WriteTable(command.OutOrStdout())
-	if o.slowestCount > 0 {
-		report.WriteRounds(command.OutOrStdout(), o.slowestCount)
-	}
 	if o.jsonPath != "" {
 		encoded, err := json.MarshalIndent(report, "", " ")
 		if err != nil {

@@ -57,6 +57,9 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 		}
 	}
 	s.closeCluster()
+	if config.BeforeCheck != nil {
+		config.BeforeCheck(&s.report)
+	}
 	if err := s.checkAnswers(ctx); err != nil {
 		return nil, err
 	}

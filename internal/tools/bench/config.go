@@ -32,6 +32,8 @@ type Config struct {
 	// CheckerURLs, if set, are the `bench-checker` processes that regenerate the records, instead of this one.
 	CheckerURLs []string
 
+	// BeforeCheck, if set, receives the timings before the answers are checked, which can take minutes.
+	BeforeCheck func(*Report)
 	// Progress receives one line per step.
 	Progress io.Writer
 }

@@ -102,8 +102,8 @@ func (r *Report) WriteRounds(output io.Writer, slowestCount int) {
 			if index != (len(set.Queries)-1)/2 && index < len(set.Queries)-slowestCount {
 				continue
 			}
-			fmt.Fprintf(output, "\n%s, rank %d of %d by latency, %.1f ms: %s\n",
-				set.Name, index+1, len(set.Queries), query.LatencyMS, query.SQL)
+			fmt.Fprintf(output, "\n%s, rank %d of %d by latency, %.1f ms, %s from disk: %s\n",
+				set.Name, index+1, len(set.Queries), query.LatencyMS, FormatBytes(float64(query.Stats.DiskBytes)), query.SQL)
 			table := newTableWriter(output)
 			fmt.Fprintln(table, "  round\tmethod\tbound\tcandidates\tbytes\tms\tslowest node\thedges")
 			for roundIndex, round := range query.Stats.RoundDetails {
