@@ -174,6 +174,9 @@ func (s *search) chooseProbe(t *target, roundIndex int) Probe {
 	case first > last || probe.Bracket.Low.Valid && probe.Bracket.Low == probe.Bracket.High:
 	case uint64(last-first) < maxUnitBuckets:
 		probe.Stride, probe.BucketWidth = 0, 1
+	case probe.Stride > 1 && uint64(last-first) < maxUnitBuckets*maxUnitBuckets:
+		// The next round can give each integer of a bucket its own, and both rounds have the fewest buckets at the square root.
+		probe.Stride, probe.BucketWidth = 0, uint64(math.Sqrt(float64(last-first)))+1
 	case probe.Stride > sampleNarrowing*fetchFactor || isLate && probe.Stride > 1:
 		// The sample is now only a safeguard, so it has the least useful size.
 		probe.BucketWidth, probe.Stride = uint64(last-first)/bucketCount+1, count/uint64(min(s.sampleCount, max(minSamplesPerTask*s.TaskCount, bucketCount/4)))

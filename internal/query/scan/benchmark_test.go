@@ -140,17 +140,13 @@ func (d *benchmarkData) runMedian(b *testing.B, input Input) {
 	values, err := NewValues(b.Context(), input, d.getColumn(workload.ValueColumn))
 	require.NoError(b, err)
 	defer values.Close()
-	// These are the three rounds of a task among 1,000. A small selection gets no buckets in the second.
+	// These are the three rounds of a task among 1,000.
 	values.SampleAll(32, 1)
 	newBracket := func(width int64) rank.Bracket {
 		return rank.Bracket{Low: value.NewInt(21_000 - width), High: value.NewInt(21_000 + width)}
 	}
-	probe := rank.Probe{Bracket: newBracket(768), Stride: values.valueCount/(60*32) + 1}
-	if probe.Stride > 100 {
-		probe.BucketWidth = 3
-	}
-	values.ReadProbes([]rank.Probe{probe}, 1)
-	values.ReadProbes([]rank.Probe{{Bracket: newBracket(2), BucketWidth: 1}}, 1)
+	values.ReadProbes([]rank.Probe{{Bracket: newBracket(768), BucketWidth: 40}}, 1)
+	values.ReadProbes([]rank.Probe{{Bracket: newBracket(20), BucketWidth: 1}}, 1)
 }
 
 func (d *benchmarkData) runSum(b *testing.B, input Input) {
