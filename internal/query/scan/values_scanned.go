@@ -42,7 +42,7 @@ func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.
 		rows = s.compileFilter().storeMasks(ctx, 1)
 		defer rows.release()
 	}
-	// The rows are listed first and read afterwards, so that their cache misses overlap.
+	// The rows and their pages are listed first and read afterwards, so that their cache misses overlap.
 	drawn, pageIndexes := rows.drawRows(stride, random), []int(nil)
 	for _, row := range drawn {
 		if pageIndex := int(row / segment.PageValues); len(pageIndexes) == 0 || pageIndexes[len(pageIndexes)-1] != pageIndex {
@@ -50,8 +50,14 @@ func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.
 		}
 	}
 	s.column.Codes.PrefetchPages(pageIndexes)
-	for index, row := range drawn {
-		drawn[index] = s.column.Codes.Get(int(row))
+	var pages [32]bitpack.Array
+	for group := range slices.Chunk(drawn, len(pages)) {
+		for index, row := range group {
+			pages[index] = s.column.Codes.ReadPage(int(row / segment.PageValues))
+		}
+		for index, row := range group {
+			group[index] = pages[index].Get(int(row % segment.PageValues))
+		}
 	}
 	return sortCodes(drawn, s.column.GetNullCode())
 }
