@@ -30,6 +30,8 @@ type totalsState struct {
 	hasher      keyhash.Hasher
 	parallelism int
 	cacheMemory *memory.Reservation
+	// These two have their default values, except in tests.
+	mergeRangeCodes, minLargeRowCount int
 	// nullKey has the fields of the summary that are exact.
 	nullKey topk.Summary
 
@@ -57,6 +59,7 @@ func newTotals(ctx context.Context, input Input, key, weight plan.Column, shareB
 	t := &Totals{&totalsState{hasher: input.Hasher, parallelism: max(input.Parallelism, 1), cacheMemory: input.CacheMemory}, ctx}
 	// Each halving of a window doubles the passes over all keys, so it takes more than a fair share. Few queries need one.
 	t.layout.maxBytes = 2 * shareBytes
+	t.mergeRangeCodes, t.minLargeRowCount = defaultMergeRangeCodes, defaultMinLargeRowCount
 	query := &totalsQuery{key: key, weight: weight, cacheMemory: input.CacheMemory, maxCounterBytes: shareBytes / 2 / int64(t.parallelism)}
 	query.rowFilter, query.keyPatterns = separateKeyPatterns(input.Filter, key)
 	t.parts = make([]*totalsPart, len(input.Slices))

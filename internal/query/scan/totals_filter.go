@@ -8,63 +8,6 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// separateKeyPatterns splits filter, which may be nil, into the patterns that it requires of key, and the rest.
-// Such a pattern selects or rejects all rows of a key, so it is tested only on the keys that matter.
-func separateKeyPatterns(filter *plan.Predicate, key plan.Column) (rest *plan.Predicate, patterns []*plan.Predicate) {
-	switch {
-	case filter == nil:
-		return nil, nil
-	case (filter.Operator == plan.Like || filter.Operator == plan.NotLike) && filter.Column == key:
-		return nil, []*plan.Predicate{filter}
-	case filter.Operator != plan.And:
-		return filter, nil
-	}
-	rest = &plan.Predicate{Operator: plan.And}
-	for index := range filter.Children {
-		child, childPatterns := separateKeyPatterns(&filter.Children[index], key)
-		if patterns = append(patterns, childPatterns...); child != nil {
-			rest.Children = append(rest.Children, *child)
-		}
-	}
-	return rest, patterns
-}
-
-// keyTester tests the keys of one part against the query's patterns. It must not outlive a round.
-type keyTester struct {
-	patterns []*patternMatcher
-	texts    segment.TextReader
-}
-
-func (p *totalsPart) newKeyTester() keyTester { return keyTester{p.patterns, p.key.NewTextReader()} }
-
-// matchKey is fastest for ascending codes.
-func (t *keyTester) matchKey(code uint32) bool {
-	for _, pattern := range t.patterns {
-		if !pattern.matchCode(&t.texts, code) {
-			return false
-		}
-	}
-	return true
-}
-
-// keepMatches removes the keys that fail a pattern.
-func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
-	for _, pattern := range t.patterns {
-		pattern.allocateGroups()
-		count := 0
-		for _, total := range totals {
-			// Whether a key matches is unpredictable, so the usual case takes no branch on it.
-			if totals[count] = total; pattern.groups[total.getCode()/segment.TextGroupSize].isEvaluated.Load() {
-				count += int(pattern.matches.GetBit(total.getCode()))
-			} else if pattern.matchCode(&t.texts, total.getCode()) {
-				count++
-			}
-		}
-		totals = totals[:count]
-	}
-	return totals
-}
-
 // lazyRows is the rows of one slice that satisfy a filter. It tests only the blocks that a caller needs, and keeps the results.
 type lazyRows struct {
 	segment *segment.Segment

@@ -13,7 +13,6 @@ type keyHasher struct {
 	key     *segment.Column
 	reader  segment.DigestReader
 	digests []segment.Digest
-	codes   []uint32
 }
 
 func (p *totalsPart) newKeyHasher() *keyHasher {
@@ -72,7 +71,7 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 			}
 		}
 	}
-	others := keyTester{h.patterns[1:], h.key.NewTextReader()}
+	others := keyTester{patterns: h.patterns[1:], texts: h.key.NewTextReader()}
 	return others.keepMatches(matches)
 }
 

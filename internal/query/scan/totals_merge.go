@@ -18,8 +18,8 @@ import (
 // Dictionaries are sorted, so a range of keys is a range of codes in each part. Each such range is
 // added up by itself, in a table that fits the cache. That takes one pass and next to no memory.
 
-// mergeRangeCodes is the mean number of codes, over all parts, in one range of keys.
-const mergeRangeCodes = 1 << 15
+// defaultMergeRangeCodes is the mean number of codes, over all parts, in one range of keys.
+const defaultMergeRangeCodes = 1 << 15
 
 // selectedCounts is the counts of a part that has a filter, in a form that is small if most of them are 1.
 type selectedCounts struct {
@@ -117,7 +117,7 @@ func (m *keyMerger) listSplitters() (splitters []value.Key) {
 	// A splitter need not be a key, so a prefix bounds its memory.
 	const maxLength = 256
 	for index, part := range m.parts {
-		stride := mergeRangeCodes * part.key.DistinctCount / max(part.estimate.keyCount, part.key.DistinctCount/64, 1)
+		stride := m.mergeRangeCodes * part.key.DistinctCount / max(part.estimate.keyCount, part.key.DistinctCount/64, 1)
 		for code := stride * (index + 1) / len(m.parts); code < part.key.DistinctCount; code += stride {
 			key := part.key.GetKey(uint32(code))
 			splitters = append(splitters, value.Key([]byte(key[:min(len(key), maxLength)])))
@@ -129,7 +129,7 @@ func (m *keyMerger) listSplitters() (splitters []value.Key) {
 
 // mergeRange returns the entries above the residual for the keys from splitters[index-1] up to splitters[index].
 func (m *keyMerger) mergeRange(splitters []value.Key, index int) []topk.Entry {
-	keys := getBuffer[countedKey](2 * mergeRangeCodes)
+	keys := getBuffer[countedKey](2 * m.mergeRangeCodes)
 	for partIndex, part := range m.parts {
 		start, end := 0, part.key.DistinctCount
 		if index > 0 {

@@ -204,6 +204,7 @@ func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
 	totals, err := newTotals(t.Context(), c.input, key, weight, shareBytes)
 	require.NoError(t, err)
 	defer totals.Close()
+	totals.mergeRangeCodes = 16 << c.random.IntN(8)
 
 	summary := totals.GetSummary()
 	for _, total := range reference.totals {
@@ -314,6 +315,43 @@ func TestTotalsOfRequestLogsEqualNaiveGrouping(t *testing.T) {
 				c.rows = slices.DeleteFunc(slices.Clone(c.rows), func(row segmenttest.Row) bool { return !matches(row) })
 				checkTotals(t, c, key, []plan.Column{{}, logSize}[index%2])
 			}
+		})
+	}
+}
+
+// Few keys repeat, some only across segments, so neither a directory nor a threshold can list them.
+func TestFlatKeysEqualNaiveGrouping(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := scanCase{random: rand.New(rand.NewPCG(seed, 2)), input: Input{Parallelism: int(seed % 3)}}
+			for index := range 3 {
+				source := generateRequestLog(c.random, 15_000, 15_000*index, func(int64) (int64, bool) { return 1, true })
+				source.Vectors[0] = batch.Vector{Column: logURL.ID, Type: logURL.Type}
+				for range source.RowCount {
+					source.Vectors[0].AppendText(fmt.Appendf(nil, "/objects/%d", c.random.IntN(2_000_000)))
+				}
+				c.input.Slices = append(c.input.Slices, segmenttest.BuildSegment(t, c.random, []*batch.Batch{source}).SliceAll())
+				c.rows = append(c.rows, segmenttest.ListRows([]*batch.Batch{source})...)
+			}
+			operands := []plan.Predicate{
+				{Operator: []plan.Operator{plan.Like, plan.NotLike}[seed/4], Column: logURL, Pattern: "%7%"},
+				{Operator: plan.InIntervals, Column: logTime, Intervals: []plan.Interval{{Start: value.NewIntKey(5000)}}},
+			}
+			c.input.Filter = &plan.Predicate{Operator: plan.And, Children: operands[seed%2 : 1+seed/2%2]}
+			matches := compileReference(*c.input.Filter)
+			c.rows = slices.DeleteFunc(c.rows, func(row segmenttest.Row) bool { return !matches(row) })
+			reference := newReferenceTotals(c, logURL, plan.Column{})
+			totals, err := NewTotals(t.Context(), c.input, logURL, plan.Column{})
+			require.NoError(t, err)
+			defer totals.Close()
+			totals.mergeRangeCodes, totals.minLargeRowCount = 1000, 1
+			require.LessOrEqual(t, reference.checkBounds(t, totals, allHashes, totals.FindResidual(5, 1)), 5)
+			require.Equal(t, seed%2 == 0, totals.parts[0].head.residual == math.MaxUint64, "only a pattern skips the leaders")
+			require.Positive(t, reference.checkBounds(t, totals, allHashes, 1))
+			require.Nil(t, totals.window)
+			reference.checkBounds(t, totals, allHashes, 0)
+			reference.checkKeys(t, totals, reference.drawRanges(c))
 		})
 	}
 }

@@ -1,0 +1,123 @@
+package scan
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/query/topk"
+)
+
+// maybeListAbove returns a list whose residual is at most maxResidual, or nil if too many keys would be in it.
+func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
+	if t.leaders != nil && t.leaders.residual <= maxResidual {
+		return t.leaders
+	}
+	thresholds, keyCount, minCount := t.divideResidual(maxResidual), 0, 0
+	for index, part := range t.parts {
+		keyCount += part.estimate.keyCount
+		if thresholds[index] == 0 {
+			minCount += part.estimate.keyCount
+		}
+	}
+	// A hashWindow holds a key at a small part of the cost.
+	maxCount := min(t.getMaxLeaderCount(), keyCount/4+chunkCodes*len(t.parts))
+	if minCount > maxCount {
+		return nil
+	}
+	scratch := t.reserveLeaders(2 * maxCount)
+	defer scratch.Release()
+	t.forEach(len(t.parts), func(index int) {
+		part := t.parts[index]
+		limit := maxCount/len(t.parts) + maxCount*part.estimate.keyCount/max(keyCount, 1)
+		goal := leaderGoal{limit: limit, scanLimit: limit, residual: thresholds[index]}
+		if total := sumWeights(thresholds); total > 0 {
+			high, low := bits.Mul64(thresholds[index], maxResidual)
+			goal.maxResidual, _ = bits.Div64(high, low, total)
+		}
+		part.findLeaders(t.ctx, goal)
+	})
+	for index, part := range t.parts {
+		thresholds[index] = max(thresholds[index], part.head.residual)
+	}
+	if sumWeights(thresholds) > maxResidual {
+		return nil
+	}
+	return t.mergeHeads(thresholds)
+}
+
+// divideResidual returns a threshold per part. They add up to about two thirds of maxResidual, and never to more than all of it.
+// The rest removes the keys that only one part lists.
+func (t *Totals) divideResidual(maxResidual uint64) []uint64 {
+	thresholds := make([]uint64, len(t.parts))
+	if len(t.parts) == 1 {
+		return append(thresholds[:0], maxResidual)
+	}
+	// A part of weight n lists about n/threshold keys, and square roots minimize the sum of those.
+	getShare := func(part *totalsPart) uint64 { return uint64(math.Sqrt(float64(part.estimate.weight))) + 1 }
+	totalShare, remaining := uint64(0), maxResidual
+	for _, part := range t.parts {
+		totalShare += getShare(part)
+	}
+	for index, part := range t.parts {
+		high, low := bits.Mul64(maxResidual-maxResidual/3, getShare(part))
+		threshold, remainder := bits.Div64(high, low, totalShare)
+		// Rounding up matters most for a share of 1, which skips all the keys that occur once.
+		if remainder > totalShare/2 {
+			threshold++
+		}
+		thresholds[index] = min(threshold, remaining)
+		remaining -= thresholds[index]
+	}
+	return thresholds
+}
+
+// ScanBounds implements topk.Source.
+func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
+	t.lock()
+	defer t.unlock()
+	ranges = widenRanges(ranges, t.hasher)
+	emit := func(entries []topk.Entry) {
+		for index := 0; t.hasher.DroppedBits > 0 && index < len(entries); index++ {
+			entries[index].Hash &^= 1<<t.hasher.DroppedBits - 1
+		}
+		if len(entries) > 0 {
+			visit(entries)
+		}
+	}
+	var leaders *boundList
+	if residual > 0 || t.leaders != nil && t.leaders.residual == 0 {
+		leaders = t.maybeListAbove(residual)
+	}
+	// A slice of the hash space is usually followed by the others, for which a window is better.
+	if leaders == nil && residual > 0 && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All {
+		leaders = t.maybeMergeByKey(residual, t.getMaxLeaderCount()/4)
+	}
+	switch {
+	case leaders != nil:
+		selected := keyhash.NewRangeSet(ranges)
+		emit(slices.DeleteFunc(slices.Clone(leaders.entries), func(entry topk.Entry) bool {
+			return entry.Weight <= residual || !selected.Contains(entry.Hash)
+		}))
+	case t.prefersWindows(ranges):
+		t.scanWindowBounds(ranges, residual, emit)
+	default:
+		t.lookUpKeys(ranges, func(keys []partKey) { emit(boundKeys(keys, residual)) })
+	}
+}
+
+// widenRanges returns the full-width hashes that hasher truncates into ranges.
+func widenRanges(ranges []keyhash.Range, hasher keyhash.Hasher) []keyhash.Range {
+	if hasher.DroppedBits == 0 {
+		return ranges
+	}
+	lowBits := keyhash.Hash(1)<<hasher.DroppedBits - 1
+	var widened []keyhash.Range
+	for _, hashes := range ranges {
+		if hashes.Start, hashes.End = (hashes.Start+lowBits)&^lowBits, (hashes.End+lowBits)&^lowBits; hashes.Start < hashes.End {
+			widened = append(widened, hashes)
+		}
+	}
+	return widened
+}

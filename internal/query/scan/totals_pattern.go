@@ -1,0 +1,91 @@
+package scan
+
+import (
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// separateKeyPatterns splits filter, which may be nil, into the patterns that it requires of key, and the rest.
+// Such a pattern selects or rejects all rows of a key, so it is tested only on the keys that matter.
+func separateKeyPatterns(filter *plan.Predicate, key plan.Column) (rest *plan.Predicate, patterns []*plan.Predicate) {
+	switch {
+	case filter == nil:
+		return nil, nil
+	case (filter.Operator == plan.Like || filter.Operator == plan.NotLike) && filter.Column == key:
+		return nil, []*plan.Predicate{filter}
+	case filter.Operator != plan.And:
+		return filter, nil
+	}
+	rest = &plan.Predicate{Operator: plan.And}
+	for index := range filter.Children {
+		child, childPatterns := separateKeyPatterns(&filter.Children[index], key)
+		if patterns = append(patterns, childPatterns...); child != nil {
+			rest.Children = append(rest.Children, *child)
+		}
+	}
+	return rest, patterns
+}
+
+// keyTester tests the keys of one part against the query's patterns. It must not outlive a round.
+type keyTester struct {
+	patterns []*patternMatcher
+	texts    segment.TextReader
+	codes    []uint32
+}
+
+func (p *totalsPart) newKeyTester() keyTester {
+	return keyTester{patterns: p.patterns, texts: p.key.NewTextReader()}
+}
+
+// matchKey is fastest for ascending codes.
+func (t *keyTester) matchKey(code uint32) bool {
+	for _, pattern := range t.patterns {
+		if !pattern.matchCode(&t.texts, code) {
+			return false
+		}
+	}
+	return true
+}
+
+// keepMatches removes the keys that fail a pattern. Their codes ascend.
+func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
+	for _, pattern := range t.patterns {
+		rejected, count := t.testSingleTexts(pattern, totals), 0
+		for _, total := range totals {
+			code := total.getCode()
+			// Whether a key matches is unpredictable, so the usual case takes no branch on it.
+			if totals[count] = total; len(rejected) > 0 && rejected[0] == code {
+				rejected = rejected[1:]
+			} else if pattern.groups[code/segment.TextGroupSize].isEvaluated.Load() {
+				count += int(pattern.matches.GetBit(code))
+			} else {
+				count++
+			}
+		}
+		totals = totals[:count]
+	}
+	return totals
+}
+
+// testSingleTexts lets pattern evaluate the groups for which that pays, and returns the codes in other groups that fail it.
+func (t *keyTester) testSingleTexts(pattern *patternMatcher, totals []keyTotal) (rejected []uint32) {
+	pattern.allocateGroups()
+	t.codes = t.codes[:0]
+	for start, end := 0, 0; start < len(totals); start = end {
+		group := totals[start].getCode() / segment.TextGroupSize
+		for end < len(totals) && totals[end].getCode()/segment.TextGroupSize == group {
+			end++
+		}
+		if !pattern.maybeEvaluateGroup(group, end-start) {
+			for index := range totals[start:end] {
+				t.codes = append(t.codes, totals[start+index].getCode())
+			}
+		}
+	}
+	for _, code := range pattern.column.ScanPrefetched(t.codes) {
+		if !pattern.testText(&t.texts, code) {
+			rejected = append(rejected, code)
+		}
+	}
+	return rejected
+}
