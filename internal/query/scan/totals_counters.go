@@ -95,29 +95,16 @@ func resizeZeros[T any](zeros []T, length int) []T {
 	return zeros[:length]
 }
 
-// blockReader decodes the keys and weights of a rowSet.
-type blockReader struct {
-	keyPage, weightPage bitpack.Array
-	keys, weightCodes   codeBuffer
-	weights             numberReader
-}
-
 func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subset *keySubset) {
-	var reader blockReader
-	if p.weight != nil {
-		reader.weights = newNumberReader(p.weight, rows.maxCount)
-	}
+	reader := p.newBlockReader(rows)
 	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes() || subset != nil && c.codes == subset.bounds
 	for block, selected := range rows.blocks {
 		if block < rows.firstBlock {
 			continue
 		}
 		if block/segment.PageBlocks != pageIndex {
-			yield(ctx)
 			pageIndex = block / segment.PageBlocks
-			if reader.keyPage = rows.keys.ReadPage(pageIndex); p.weight != nil {
-				reader.weightPage = rows.weights.ReadPage(pageIndex)
-			}
+			reader.readPage(ctx, rows, pageIndex)
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
 		if subset != nil && subset.filter != nil {
@@ -135,7 +122,7 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subs
 			reader.keyPage.Match(blockInPage, c.codes, &mask)
 		}
 		if !mask.IsEmpty() {
-			c.addBlock(&reader, blockInPage, &mask, p.weight)
+			c.addBlock(reader, blockInPage, &mask, p.weight)
 		}
 	}
 }

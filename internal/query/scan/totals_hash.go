@@ -1,9 +1,12 @@
 package scan
 
 import (
+	"context"
 	"math/bits"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -126,5 +129,38 @@ func (l *keyList) copyHashes(digests []segment.Digest) {
 		if total := &l.totals[slots[digest.GetCode()*goldenRatio>>shift]]; total.getCode() == digest.GetCode() {
 			total.digest = digest
 		}
+	}
+}
+
+// scanHashedKeys passes the matching keys in codes to visit, with their hashes. It may leave out those outside hashes.
+func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func([]keyTotal)) {
+	switch {
+	case p.head.isComplete:
+		p.hashHead(0)
+		visit(p.head.totals)
+	case p.hasStoredCounts() && len(p.patterns) == 0:
+		p.scanHashedDictionary(ctx, codes, hashes, visit)
+	default:
+		hasher := p.newKeyHasher()
+		p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) { visit(hasher.hashMatches(totals)) })
+	}
+}
+
+// scanHashedDictionary is scanHashedKeys for a part that has every key with its stored count. codes starts at a block.
+func (p *totalsPart) scanHashedDictionary(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func([]keyTotal)) {
+	var countBuffer [bitpack.BlockSize]uint32
+	reader, digests, totals := p.key.NewDigestReader(), []segment.Digest(nil), make([]keyTotal, bitpack.BlockSize)
+	for start := int(codes.Min); start <= int(codes.Max); start += bitpack.BlockSize {
+		if start%segment.PageValues == 0 {
+			yield(ctx)
+		}
+		digests = reader.AppendDigests(digests[:0], start, min(start+bitpack.BlockSize, int(codes.Max)+1))
+		counts, length := p.key.ReadCounts(start/bitpack.BlockSize, &countBuffer)[:len(digests)], 0
+		for index, digest := range digests {
+			totals[length] = keyTotal{value.Int128{Low: uint64(counts[index])}, digest}
+			_, isInside := bits.Sub64(uint64(digest.GetHash()-hashes.Start), uint64(hashes.End-hashes.Start), 0)
+			length += int(isInside)
+		}
+		visit(totals[:length])
 	}
 }

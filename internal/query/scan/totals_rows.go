@@ -25,6 +25,28 @@ func (p *totalsPart) newRowSet(rows *selection) rowSet {
 	return set
 }
 
+// blockReader decodes the keys and weights of a rowSet.
+type blockReader struct {
+	keyPage, weightPage bitpack.Array
+	keys, weightCodes   codeBuffer
+	weights             numberReader
+}
+
+func (p *totalsPart) newBlockReader(rows rowSet) *blockReader {
+	reader := new(blockReader)
+	if p.weight != nil {
+		reader.weights = newNumberReader(p.weight, rows.maxCount)
+	}
+	return reader
+}
+
+func (r *blockReader) readPage(ctx context.Context, rows rowSet, pageIndex int) {
+	yield(ctx)
+	if r.keyPage = rows.keys.ReadPage(pageIndex); rows.weights != nil {
+		r.weightPage = rows.weights.ReadPage(pageIndex)
+	}
+}
+
 // listMatchingRows returns the rows that satisfy the row filter.
 func (p *totalsPart) listMatchingRows(ctx context.Context) rowSet {
 	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {

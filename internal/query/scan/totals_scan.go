@@ -21,7 +21,11 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		return
 	}
 	if !p.prefersSubtraction() {
-		p.countRows(ctx, p.listMatchingRows(ctx), codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })
+		if rows := p.listMatchingRows(ctx); p.prefersSorting(rows, codes) {
+			p.sumSortedRows(ctx, rows, codes, minWeight, visit)
+		} else {
+			p.countRows(ctx, rows, codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })
+		}
 		return
 	}
 	p.countRows(ctx, p.listRejectedRows(ctx), codes, nil, func(cells *counters) {

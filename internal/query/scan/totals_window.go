@@ -137,7 +137,7 @@ func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
 			mu.Unlock()
 		}
 		task := tasks[index]
-		t.parts[task.partIndex].scanHashedKeys(t.ctx, task.codes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
+		t.parts[task.partIndex].scanHashedKeys(t.ctx, task.codes, hashes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
 		idle <- writer
 	})
 	window.largeSums = map[uint64]value.Int128{}
@@ -147,17 +147,6 @@ func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
 	}
 	isBuilt = true
 	return window
-}
-
-// scanHashedKeys passes all matching keys in codes to visit, with their hashes.
-func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, visit func([]keyTotal)) {
-	if p.head.isComplete {
-		p.hashHead(0)
-		visit(p.head.totals)
-		return
-	}
-	hasher := p.newKeyHasher()
-	p.scanTotals(ctx, codes, new(uint64), func(totals []keyTotal) { visit(hasher.hashMatches(totals)) })
 }
 
 func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyTotal) {
