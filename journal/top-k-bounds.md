@@ -1,0 +1,74 @@
+# Top-k within a worker: bounds before rows
+
+## Problem
+
+A task merged its segments exactly in every round. Any filter meant counting all selected rows, and a top-k by `sum` summed every key.
+The goal for the production mix is about 50 ms of CPU per query at 10^8 records per worker, and 3 times the faster peer for each ranking of `wide`.
+
+All times were taken on a shared 32-core machine whose load average was between 20 and 210. Repeats differ by up to 2 times, so only large differences mean anything.
+They are the best of 2 to 12 warm runs through a running cluster.
+
+## Design
+
+- `topk.Source` returns upper bounds instead of exact totals wherever the protocol only prunes. Segments merge like tasks, by thresholds that add up to a residual.
+- A directory by positive sum, beside the one by count, gives each segment its list without reading a row.
+- Under a filter, keys are visited by descending stored total, and the filter is evaluated only on the blocks of their runs, each block once.
+- Large tasks use whole hashes, and first lists of 5k keys. A whole hash is found among the frequent values, while a prefix needs the hash index. Lists of that length prove a Zipf top-1,000 in two rounds.
+
+## Steps, each by itself
+
+`wide` has 5 x 10^7 records and 4 threads here.
+
+| Change | Query | Before | After |
+|---|---|--:|--:|
+| Huge pages for the table of counters | `wide`, top-10 `client_ip` by bytes | 564 ms | 457 ms |
+| Verify the leaders before lowering a threshold on sums. The directory's residual was already low enough, but the estimate of the k-th sum was not high enough to show it. | the same | 457 ms | 42 ms |
+| Sort the codes of a sparse selection. Cache misses in the counters were 70% of its profile. | `wide`, top-10 `client_ip` with status 404 | 38 ms | 18 ms |
+| | `wide`, top-10 `url` with status >= 500 | 24 ms | 13 ms |
+| Resolve ties at a sum of 0 from the dictionaries. Responses with status 304 have no bytes, so no bound pruned and every key was shuffled. | `cdn`, 10^8 records, 1 thread, top-100 by bytes with status 304 | 16.7 s | 0.41 s |
+| Keep a round's lookups for the next | `analyst`, 48 workers, CPU of top-100 by bytes | 252 ms | 163 ms |
+
+## Results
+
+`wide`, 5 x 10^7 records, 4 threads, 8 GiB. The flat keys are in [flat-keys.md](flat-keys.md).
+
+| Ranking | ms |
+|---|--:|
+| Modes, and top-10 or top-100 without a filter, by count or by bytes of `url` | 4 to 17 |
+| `url` with status 200, three countries, a size, `%.mp4`, 5 minutes or one customer | 3 to 16 |
+| `url` with `MISS` or status >= 500, and `client_ip` with status 404 | 13 to 21 |
+| Top-1,000 of `url` and of `client_ip` | 37 to 64 |
+| Top-10 `client_ip` by bytes | 42 to 67 |
+| Top-100 `url` by bytes with `MISS` | 157 |
+
+120 rankings of the production mix on `cdn`, with the windows of 1,000 workers, on one worker with 5 x 10^7 records and one thread:
+p50 9 ms, p90 52 ms, slowest 102 ms. At 10^8 records, before the last three changes and without a copy of the late rows' keys, they were 39, 145 and 568 ms.
+
+## Misses
+
+**The worst case is 2 to 4 times the 50 ms that we aimed at.** The profile is flat: decoding texts at random, testing the filter, and counting take about a fifth each.
+
+| Class | Cause | Tried |
+|---|---|---|
+| Top-1,000 | Verification compares 1,300 texts in every segment, about 1.5 us each. | They are read per segment, in order and with prefetching. Comparing longer hashes instead would break the rule that answers come from full keys. |
+| A filter that keeps 3 to 10% of the rows | The directory ends above the filtered k-th total, so all selected rows are counted. | A table of counters and sorting, of which the faster is chosen. A longer directory would cost more than the scan, because paths that customers share have thousands of runs. |
+| By bytes with a pattern or status that excludes the large objects | The heaviest keys by sum all fail the filter. | Accepting any residual below the k-th sum avoids the scan for some. Otherwise every row is summed: 0.9 to 1.6 s for `%/img/%` over nine hours at 10^8 records. |
+
+**Small segments in time order cost more CPU than in release 0.1.0,** which stored each key's hash and gave frequent keys dense codes.
+On `analyst`, 48 workers of 10^6 records, with all processes' CPU per query:
+
+| Query | 0.1.0 | Now |
+|---|--:|--:|
+| Mode | 34 ms | 56 ms |
+| Top-100 | 65 ms | 86 ms |
+| Top-100, 12 hours | 96 ms | 194 ms |
+| Top-100, one customer | 66 ms | 175 ms |
+| Top-1,000 | 170 ms | 336 ms |
+| Top-100 by bytes | 1,413 ms | 163 ms |
+
+The time goes to scanning the key column for the visited keys, and to hashing texts. A Bloom filter in registers replaced the gathers of that scan for up to 800 keys, and lookups are kept between rounds.
+
+## Wrong guesses
+
+- That a lazy filter would read little. With shared paths, the heavy keys' runs touch most blocks of a segment.
+- That a window leaves most segments either whole or empty. With 1% of late records it cuts every one, so subtracting the late rows from the directory matters more than any kernel.
