@@ -95,11 +95,12 @@ That is 20 to 22 bits per value instead of 64. A lookup hashes 16 or 64 neighbou
 | The same for `asn` and `user_agent` | -1.2 | | | |
 | Batch as a difference from the usual one at that time | -1.0 | -1.0 | -0.8 | -0.8 |
 | First symbol implied by the header byte | -1.0 | 0 | 0 | 0 |
+| The odd digit of an ID implied by the header byte too | -0.6 | 0 | 0 | 0 |
 | Time order where the key does not determine the customer, which drops the run index | | | -2.7 | about -2 |
 
 The prototype's best text encoding, front coding with FSST, took 21.8 bytes per URL. Packing runs of hexadecimal digits makes it 18.0. A table cannot learn them: 255 symbols cover fewer than the 256 pairs of digits.
 
-`analyst` misses its goal of 16. Its 17.5 bytes are: URL text 6.2 (4.2 of them random digits), URL codes 2.5, hash index 1.4, times in microseconds 4.2, sizes 2.5, the rest 0.7.
+`analyst` misses its goal of 16. Its 17.5 bytes, before the indexes for sums and patterns, are: URL text 6.2 (4.2 of them random digits), URL codes 2.5, hash index 1.4, times in microseconds 4.2, sizes 2.5, the rest 0.7.
 Two designs were measured: key order (22.6, before the later steps), and Huffman coding of the time codes as well (17.2), which slows every cold window.
 
 ## Tried without gain
@@ -129,7 +130,11 @@ The load differed between the two runs. In a segment of 2^22 rows, a URL at rand
 | Change | Effect on `wide`, ns per record |
 |---|---|
 | Touching slots and texts in batches, pooled buffers, a hash table sized from the sample | Build of 250,000 rows: 2,476 to 2,338; 1,440 to 940 bytes allocated per record |
-| No symbol tables in small segments, and a smaller sample | Build of 100,000 rows: 974, at a lower load. The output has 111 instead of 59 bytes per record until it is merged. |
+| No symbol tables in small segments, and a smaller sample | Build of 100,000 rows: 974, at a lower load. The output has 111 instead of 59 bytes per record until it is merged. It now applies only to segments that stay in memory: those that are logged and replicated doubled a backfill's traffic. |
 | A tree of losers with offset-value codes in place of a binary heap | Merge of 40 inputs: 1,140; the heap took 1,049 for 16. They were not compared at equal fan-in. |
 
 A merge's profile is flat: a third encodes texts, a third merges dictionaries, and the rest is random access to rows.
+
+The goal of 200,000 `wide` records per second and core allows 5 µs for both copies. A backfill of 2 x 10^7 records cost the two workers 8.7 µs per record, or 115,000 per second,
+at a load average of 22 to 38 on 32 cores: about 2.5 µs for the one build, up to 2 for each copy's merge, and the rest for decoding, the log and the collector. No function has over 7% of that.
+Reaching the goal takes a merge that is not repeated on the second copy, which would then have to be sent the merged file.
