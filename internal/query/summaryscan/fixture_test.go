@@ -85,6 +85,7 @@ func newHistory(t *testing.T, random *rand.Rand, isTidy bool) *history {
 	for day := range 4 {
 		if model.day = int64(firstDay + day); !isTidy {
 			model.keyCount, model.nullShare = draw(random, 20.0, 3000, 3000, 1e6), draw(random, 0, 0, 0.002, 0.3)
+			model.extremeShift = draw(random, 0, 0, 55)
 			model.negativeShare, model.strayShare = draw(random, 0, 0, 0.3), draw(random, 0, 0, 0.03)
 			options.LongListKeys, options.MemoryBytes = draw(random, 2, 16, 64, 1024), draw[int64](random, 1<<30, 1<<30, 1<<18)
 			options.RecordsPerCluster, options.HistogramBytesPerRecord = draw(random, 1, 1, 1, 1000), draw(random, 16.0, 16, 16, 0.1)
@@ -118,9 +119,11 @@ func (h *history) newExtent(model recordModel, options summary.Options) *extent 
 }
 
 type recordModel struct {
-	random                               *rand.Rand
-	day                                  int64
-	keyCount                             float64
+	random   *rand.Rand
+	day      int64
+	keyCount float64
+	// extremeShift makes the extreme column a second measure, or one whose sums overflow an int64.
+	extremeShift                         int
 	nullShare, negativeShare, strayShare float64
 }
 
@@ -138,7 +141,7 @@ func (m recordModel) drawBatch(rowCount int) *batch.Batch {
 		cells := []any{
 			// Pairs of objects have the same hash.
 			m.drawTime(), keyhash.Unmix(keyhash.Mix(object/2)&^1 | uint64(object%2)), fmt.Sprint("/object/", object), size,
-			formatCustomer(int(customer)), int64(m.random.Uint64()) >> 8 << 8, value.EncodeDouble(float64(m.random.IntN(400)-20) / 8),
+			formatCustomer(int(customer)), m.random.Int64N(200) << m.extremeShift, value.EncodeDouble(float64(m.random.IntN(400)-20) / 8),
 		}
 		for index, cell := range cells {
 			// Some objects never have a size.

@@ -91,7 +91,7 @@ func (h *history) checkTopK(task summaryscan.Task, key, weight plan.Column, k in
 }
 
 func (h *history) drawRanking() (key, weight plan.Column) {
-	return draw(h.random, h.key, h.key, h.key, h.key, customerColumn, latencyColumn), draw(h.random, plan.Column{}, sizeColumn)
+	return draw(h.random, h.key, h.key, h.key, h.key, customerColumn, latencyColumn), draw(h.random, plan.Column{}, plan.Column{}, sizeColumn, sizeColumn, extremeColumn)
 }
 
 func TestTopKEqualsNaiveRanking(t *testing.T) {

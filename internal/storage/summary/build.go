@@ -45,6 +45,8 @@ const (
 	maxMeasures = 2
 	// minMeasureValues excludes codes, such as a status, which nobody sums.
 	minMeasureValues = 32
+	// A further measure enlarges the lists and the totals by half, so it needs 1/measureValueRatio of the first's values.
+	measureValueRatio = 8
 )
 
 // builder makes one pass over the segments for the totals, two for the keys and one per histogram.
@@ -111,9 +113,10 @@ func (b *builder) chooseColumns() {
 		b.IsTextKey = b.IsTextKey || each.GetColumn(b.KeyColumn).IsText()
 		b.IsTextCluster = b.IsTextCluster || each.GetColumn(b.ClusterColumn).IsText()
 	}
+	minValueCount := 0
 	for _, column := range b.listMeasurementColumns() {
-		if column.GetType() == value.Bigint && len(b.Measures) < maxMeasures && b.hasSmallSums(column.GetID()) {
-			b.Measures = append(b.Measures, column.GetID())
+		if column.GetType() == value.Bigint && len(b.Measures) < maxMeasures && column.DistinctCount >= minValueCount && b.hasSmallSums(column.GetID()) {
+			b.Measures, minValueCount = append(b.Measures, column.GetID()), column.DistinctCount/measureValueRatio
 		}
 	}
 }
