@@ -79,7 +79,7 @@ var queries = append([]*query{
 		records = slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.object <= "b" })
 		return [][]string{{findMedian(records), findMode(records), strconv.Itoa(len(records))}}
 	}},
-}, groupedQueries...)
+}, slices.Concat(groupedQueries, derivedQueries)...)
 
 func rankObjects(records []record, limit int, getWeight func(record) int) (rows [][]string) {
 	totals := map[string]int{}

@@ -18,6 +18,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
+	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -26,8 +27,9 @@ type Config struct {
 	Self      rpc.Peer
 	Transport rpc.Transport
 	Store     operation.Store
-	// Summaries may be nil.
+	// Summaries and Scratch may be nil.
 	Summaries operation.SummaryStore
+	Scratch   scan.ScratchStore
 	// Hasher must be the same on every worker.
 	Hasher keyhash.Hasher
 	// Parallelism is the number of threads that one scan may use.
@@ -59,7 +61,9 @@ const maxLightLoad, exchangeLoad, copyLoad = 2, 2, 3
 // NewService returns a service that serves calls once it is registered.
 func NewService(config Config) *Service {
 	config.RouteCosts = cmp.Or(config.RouteCosts, defaultRouteCosts)
-	local := &operation.Executor{Store: config.Store, Summaries: config.Summaries, Hasher: config.Hasher, Parallelism: config.Parallelism}
+	local := &operation.Executor{
+		Store: config.Store, Summaries: config.Summaries, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
+	}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
 	s.node = collective.NewNode(collective.Config{
 		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,

@@ -140,8 +140,8 @@ func memoize[Result any](parse func(string) (Result, error)) func(string) (Resul
 	}
 	return func(text string) (Result, error) {
 		if !last.isValid || text != last.text {
-			last.result, last.err = parse(text)
-			last.text, last.isValid = text, true
+			last.text, last.isValid = strings.Clone(text), true // The caller may reuse the bytes of text.
+			last.result, last.err = parse(last.text)
 		}
 		return last.result, last.err
 	}

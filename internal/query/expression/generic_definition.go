@@ -81,13 +81,17 @@ func newComparator(operandType value.Type) func(a, b Datum) int {
 	}
 }
 
-func newComparison(site callSite) implementation {
-	compare := newComparator(site.Operands[0].Type)
-	// The name of each operator has the symbols of the orders that satisfy it.
-	var results [3]Datum
+// listComparisonResults returns the results of operator for a smaller, an equal and a greater left operand.
+// The name of each operator has the symbols of the orders that satisfy it.
+func listComparisonResults(operator string) (results [3]Datum) {
 	for index, symbol := range []string{"<", "=", ">"} {
-		results[index] = newBoolean(strings.Contains(site.Function, symbol))
+		results[index] = newBoolean(strings.Contains(operator, symbol))
 	}
+	return results
+}
+
+func newComparison(site callSite) implementation {
+	compare, results := newComparator(site.Operands[0].Type), listComparisonResults(site.Function)
 	return func(arguments []Datum) (Datum, error) { return results[1+compare(arguments[0], arguments[1])], nil }
 }
 

@@ -30,8 +30,7 @@ func Compile(node *Node) (*Program, error) {
 }
 
 // Evaluate returns the value of the expression, where Input n is row[n-1]. The
-// result's Text may share memory with a Text of row, and so may the Program's caches:
-// the bytes of a Text must never change.
+// result's Text may share memory with a Text of row. The Program keeps none of them.
 func (p *Program) Evaluate(row []Datum) (Datum, error) { return p.evaluate(row) }
 
 // EvaluateRow is Evaluate for a row of cells.

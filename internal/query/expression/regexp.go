@@ -1,30 +1,29 @@
 package expression
 
 import (
-	"regexp"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // regexpFunction computes a result from a compiled pattern and the arguments of the call.
-type regexpFunction func(pattern *regexp.Regexp, arguments []Datum, isGlobal bool) (Datum, error)
+type regexpFunction func(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error)
 
 func (l library) addPatternMatching() {
 	text := value.Text
 	l.addFactory(Like+" ~~*", signature{text, text, value.Boolean}, 0, newLikeMatcher)
 	l.addFunction("like_escape", signature{text, text, text}, replaceLikeEscape)
 
-	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
-		return newBoolean(pattern.MatchString(arguments[0].Text)), nil
+	l.addRegexpFunction("~ ~* regexp_like", signature{text, text, value.Boolean}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
+		return newBoolean(pattern.matchText(arguments[0].Text)), nil
 	})
-	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		return newNumber(int64(len(listMatches(pattern, arguments[0].Text)))), nil
 	})
-	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		return getGroup(arguments[0].Text, pattern.FindStringIndex(arguments[0].Text), 0), nil
 	})
-	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 		return getGroup(arguments[0].Text, pattern.FindStringSubmatchIndex(arguments[0].Text), min(pattern.NumSubexp(), 1)), nil
 	})
 	l.addRegexpFunction("regexp_match", signature{text, text, text.GetArrayType()}, listGroups)
@@ -35,14 +34,14 @@ func (l library) addPatternMatching() {
 func (l library) addRegexpFunction(names string, types signature, apply regexpFunction) {
 	parameterCount := len(types) - 1
 	instantiate := func(site callSite) implementation {
-		compileExact := memoize(func(pattern string) (*regexp.Regexp, error) { return compileRegexp(pattern, false) })
-		compileFolded := memoize(func(pattern string) (*regexp.Regexp, error) { return compileRegexp(pattern, true) })
+		compileExact := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, false) })
+		compileFolded := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, true) })
 		return func(arguments []Datum) (Datum, error) {
 			flags, compile := "", compileExact
 			if len(arguments) > parameterCount {
 				flags = arguments[parameterCount].Text
 			}
-			if strings.Trim(flags, "icg") != "" || strings.Contains(flags, "g") && site.Function != "regexp_replace" {
+			if flags != "" && (strings.Trim(flags, "icg") != "" || strings.Contains(flags, "g") && site.Function != "regexp_replace") {
 				return Datum{}, newUnsupportedError("the flags %.80q of %s are not supported", flags, site.Function)
 			}
 			if site.Function == "~*" || strings.LastIndexByte(flags, 'i') > strings.LastIndexByte(flags, 'c') {
@@ -71,7 +70,7 @@ func getGroup(text string, match []int, group int) Datum {
 	return newText(text[match[2*group]:match[2*group+1]])
 }
 
-func listGroups(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error) {
+func listGroups(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 	match := pattern.FindStringSubmatchIndex(arguments[0].Text)
 	if match == nil {
 		return Datum{}, nil
@@ -85,7 +84,7 @@ func listGroups(pattern *regexp.Regexp, arguments []Datum, _ bool) (Datum, error
 
 // listMatches returns all matches. Unlike package regexp, PostgreSQL also counts an
 // empty match that directly follows another match, as for 'a*' at the end of 'aa'.
-func listMatches(pattern *regexp.Regexp, text string) [][]int {
+func listMatches(pattern *regexpMatcher, text string) [][]int {
 	found := pattern.FindAllStringSubmatchIndex(text, -1)
 	// Between two ordinary characters, the anchors ^ and $ do not match.
 	emptyMatch := pattern.FindStringSubmatchIndex("")
@@ -105,13 +104,13 @@ func listMatches(pattern *regexp.Regexp, text string) [][]int {
 }
 
 // matchesEmptySuffix reports whether pattern matches the empty text at the end of a text that is not empty.
-func matchesEmptySuffix(pattern *regexp.Regexp) bool {
+func matchesEmptySuffix(pattern *regexpMatcher) bool {
 	matches := pattern.FindAllStringIndex("\x00", -1)
 	return len(matches) > 0 && matches[len(matches)-1][0] == 1
 }
 
 // replaceMatches is regexp_replace. In the replacement, \1 to \9 are groups and \& is the whole match.
-func replaceMatches(pattern *regexp.Regexp, arguments []Datum, isGlobal bool) (Datum, error) {
+func replaceMatches(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error) {
 	text, template := arguments[0].Text, arguments[2].Text
 	var matches [][]int
 	if isGlobal {

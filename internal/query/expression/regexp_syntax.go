@@ -13,7 +13,7 @@ const maxPatternBytes = 16 << 10
 
 // compileRegexp compiles one of PostgreSQL's advanced regular expressions for package regexp,
 // which matches in linear time. Back references and lookaround need backtracking, and are refused.
-func compileRegexp(pattern string, ignoresCase bool) (*regexp.Regexp, error) {
+func compileRegexp(pattern string, ignoresCase bool) (*regexpMatcher, error) {
 	if len(pattern) > maxPatternBytes {
 		return nil, newInvalidError("the regular expression has %d bytes; the limit is %d", len(pattern), maxPatternBytes)
 	}
@@ -31,10 +31,13 @@ func compileRegexp(pattern string, ignoresCase bool) (*regexp.Regexp, error) {
 		return nil, newInvalidError("invalid regular expression %.80q: %s", pattern, syntaxError.Code)
 	}
 	compiled, err := regexp.Compile(options + translated)
-	if err == nil && !hasLazyQuantifier(tree) {
+	if err != nil {
+		return nil, err
+	}
+	if !hasLazyQuantifier(tree) {
 		compiled.Longest() // PostgreSQL prefers the longest match, not the first alternative.
 	}
-	return compiled, err
+	return newRegexpMatcher(compiled, tree), nil
 }
 
 func hasLazyQuantifier(tree *syntax.Regexp) bool {

@@ -1,6 +1,8 @@
 package expression
 
 import (
+	"strings"
+
 	"math"
 	"time"
 
@@ -98,7 +100,11 @@ func newBucketFunction(site callSite) implementation {
 			if bucketer, err = calendar.NewBucketer(bucket); err != nil {
 				return Datum{}, err
 			}
-			lastArguments, span = otherArguments, bucketer.FindSpan(instant)
+			for index, argument := range otherArguments {
+				argument.Text = strings.Clone(argument.Text) // The caller may reuse its bytes.
+				lastArguments[index] = argument
+			}
+			span = bucketer.FindSpan(instant)
 		} else if instant < span.First || instant > span.Last {
 			span = bucketer.FindSpan(instant)
 		}

@@ -80,8 +80,9 @@ type Store interface {
 // Executor runs operations on one worker.
 type Executor struct {
 	Store Store
-	// Summaries may be nil.
+	// Summaries and Spiller may be nil.
 	Summaries   SummaryStore
+	Spiller     *scan.Spiller
 	Hasher      keyhash.Hasher
 	Parallelism int
 }
@@ -117,8 +118,8 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	return nil, fmt.Errorf("operation has unknown kind %d", kind)
 }
 
-// newScanInput computes the scope's derived columns, by whose memory reservation grows.
-func (e *Executor) newScanInput(ctx context.Context, scope *Scope, lease segment.Lease, reservation *memory.Reservation) (scan.Input, error) {
+// newScanInput computes the scope's derived columns, which are readable until release is called. release is never nil.
+func (e *Executor) newScanInput(ctx context.Context, scope *Scope, lease segment.Lease) (_ scan.Input, release func(), _ error) {
 	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
-	return scan.Derive(ctx, input, scope.Derived, reservation)
+	return scan.Derive(ctx, input, scope.Derived, e.Spiller)
 }

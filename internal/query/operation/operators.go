@@ -35,7 +35,8 @@ func (e *Executor) aggregateSegments(ctx context.Context, scope *Scope, ranges [
 		return nil, 0, err
 	}
 	defer lease.Release()
-	input, err := e.newScanInput(ctx, scope, lease, memory.GetReservation(ctx))
+	input, releaseInput, err := e.newScanInput(ctx, scope, lease)
+	defer releaseInput()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -146,13 +147,14 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 			return cached, nil, err
 		}
 		cacheMemory := memory.GetReservation(ctx).NewSibling("the query's tables between rounds")
+		releaseInput := func() {}
+		releaseResources := func() { releaseInput(); cacheMemory.Release(); lease.Release() }
 		defer func() {
 			if release == nil { // start has failed or panicked.
-				cacheMemory.Release()
-				lease.Release()
+				releaseResources()
 			}
 		}()
-		input, err := s.executor.newScanInput(ctx, &scope, lease, cacheMemory)
+		input, releaseInput, err := s.executor.newScanInput(ctx, &scope, lease)
 		if err != nil {
 			return cached, nil, err
 		}
@@ -161,6 +163,6 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 		if err != nil {
 			return cached, nil, err
 		}
-		return cachedScan[S]{source, lease}, func() { source.Close(); cacheMemory.Release(); lease.Release() }, nil
+		return cachedScan[S]{source, lease}, func() { source.Close(); releaseResources() }, nil
 	})
 }

@@ -26,7 +26,8 @@ func (o *recordsOperator) RunTask(ctx context.Context, _ *collective.Session, ra
 		return nil, 0, err
 	}
 	defer lease.Release()
-	input, err := o.executor.newScanInput(ctx, &o.scope, lease, memory.GetReservation(ctx))
+	input, releaseInput, err := o.executor.newScanInput(ctx, &o.scope, lease)
+	defer releaseInput()
 	if err != nil {
 		return nil, 0, err
 	}

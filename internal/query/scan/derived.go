@@ -1,7 +1,9 @@
 package scan
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -12,20 +14,37 @@ import (
 
 // Derive returns input with segments that also have columns, so that every operator reads those like stored ones.
 // A derived column is computed only for the rows that can still match input.Filter, and is NULL in the others.
-// reservation grows by the memory of the result.
-func Derive(ctx context.Context, input Input, columns []plan.DerivedColumn, reservation *memory.Reservation) (Input, error) {
+// The columns take spare memory until release is called, and go to the spiller's files when there is none.
+func Derive(ctx context.Context, input Input, columns []plan.DerivedColumn, spiller *Spiller) (_ Input, release func(), err error) {
 	if len(columns) == 0 {
-		return input, nil
+		return input, func() {}, nil
 	}
-	input.Slices = slices.Clone(input.Slices)
-	stages := splitFilter(input.Filter, columns)
-	err := cpu.ForEach(ctx, len(input.Slices), input.Parallelism, func(index int) (err error) {
-		defer segment.RecoverReadError(&err)
-		deriver := sliceDeriver{slice: &input.Slices[index], reservation: reservation, parallelism: input.Parallelism}
-		return deriver.deriveColumns(ctx, columns, stages)
+	d := &deriver{
+		columns: columns, stages: splitFilter(input.Filter, columns), parallelism: input.Parallelism,
+		spiller: cmp.Or(spiller, NewSpiller(nil)), reservation: memory.GetReservation(ctx).NewSibling("the values of the query's expressions"),
+	}
+	results := make([][]derivedSlice, len(input.Slices))
+	release = func() {
+		for _, result := range slices.Concat(results...) {
+			result.storage.release()
+		}
+	}
+	err = cpu.ForEach(ctx, len(input.Slices), input.Parallelism, func(index int) error {
+		err := d.appendDerivedSlice(ctx, &results[index], input.Slices[index], false)
+		if errors.Is(err, errScratchExceeded) {
+			return d.spiller.runExclusively(ctx, func() error { return d.appendDerivedParts(ctx, &results[index], input.Slices[index]) })
+		}
+		return err
 	})
-	input.Slices = slices.DeleteFunc(input.Slices, func(slice segment.Slice) bool { return slice.Segment == nil })
-	return input, err
+	if err != nil {
+		release()
+		return input, func() {}, err
+	}
+	input.Slices = nil
+	for _, result := range slices.Concat(results...) {
+		input.Slices = append(input.Slices, result.Slice)
+	}
+	return input, release, nil
 }
 
 // splitFilter returns, for each of columns, the conjuncts of filter that need the column before it and no later one.
@@ -52,60 +71,89 @@ func splitFilter(filter *plan.Predicate, columns []plan.DerivedColumn) []plan.Pr
 	return stages[:len(columns)]
 }
 
-// sliceDeriver adds the derived columns to the segment of one slice.
-type sliceDeriver struct {
-	slice       *segment.Slice
-	reservation *memory.Reservation
+// deriver adds the derived columns to the segments of one task.
+type deriver struct {
+	columns     []plan.DerivedColumn
+	stages      []plan.Predicate
 	parallelism int
+	spiller     *Spiller
+	// reservation covers the columns that stay in memory.
+	reservation *memory.Reservation
 }
 
-// deriveColumns sets the slice's segment to nil if no row can match.
-func (d sliceDeriver) deriveColumns(ctx context.Context, columns []plan.DerivedColumn, stages []plan.Predicate) error {
-	rows := compileFilter(*d.slice, &stages[0]).selectRows(ctx)
-	for index := range columns {
-		if index > 0 && len(stages[index].Children) > 0 {
-			rows = d.refineRows(ctx, rows, &stages[index])
+// derivedSlice is a slice whose segment has the columns in storage.
+type derivedSlice struct {
+	segment.Slice
+	storage *columnStorage
+}
+
+// appendDerivedParts halves the batches of slice until the scratch space suffices. The caller holds the spiller's lock.
+func (d *deriver) appendDerivedParts(ctx context.Context, results *[]derivedSlice, slice segment.Slice) error {
+	err := d.appendDerivedSlice(ctx, results, slice, true)
+	if !errors.Is(err, errScratchExceeded) || slice.EndBatch-slice.StartBatch == 1 {
+		return err
+	}
+	first, second := slice, slice
+	first.EndBatch = (slice.StartBatch + slice.EndBatch) / 2
+	second.StartBatch = first.EndBatch
+	if err := d.appendDerivedParts(ctx, results, first); err != nil {
+		return err
+	}
+	return d.appendDerivedParts(ctx, results, second)
+}
+
+// appendDerivedSlice appends nothing if no row can match.
+func (d *deriver) appendDerivedSlice(ctx context.Context, results *[]derivedSlice, slice segment.Slice, isExclusive bool) (err error) {
+	defer segment.RecoverReadError(&err)
+	derived, isAppended := derivedSlice{slice, &columnStorage{spiller: d.spiller, reservation: d.reservation}}, false
+	defer func() {
+		if !isAppended {
+			derived.storage.release()
+		}
+	}()
+	rows := compileFilter(slice, &d.stages[0]).selectRows(ctx)
+	for index := range d.columns {
+		if index > 0 && len(d.stages[index].Children) > 0 {
+			rows = derived.refineRows(ctx, rows, &d.stages[index])
 		}
 		if err := ctx.Err(); err != nil || rows.rowCount == 0 {
-			d.slice.Segment = nil
 			return err
 		}
-		if err := d.deriveColumn(ctx, &columns[index], rows); err != nil {
+		scratch := &scratchSpace{reservation: memory.GetReservation(ctx), isExclusive: isExclusive}
+		if err := derived.addColumn(ctx, &columnEvaluation{DerivedColumn: &d.columns[index], rows: rows, parallelism: d.parallelism, scratch: scratch}); err != nil {
 			return err
 		}
 	}
+	*results, isAppended = append(*results, derived), true
 	return nil
 }
 
-func (d sliceDeriver) refineRows(ctx context.Context, rows *selection, predicate *plan.Predicate) *selection {
-	rows.segment = d.slice.Segment
-	return compileFilter(d.slice.Segment.SliceAll(), predicate).refine(ctx, rows)
+func (d *derivedSlice) refineRows(ctx context.Context, rows *selection, predicate *plan.Predicate) *selection {
+	rows.segment = d.Segment
+	return compileFilter(d.Segment.SliceAll(), predicate).refine(ctx, rows)
 }
 
-func (d sliceDeriver) deriveColumn(ctx context.Context, column *plan.DerivedColumn, rows *selection) error {
-	source := d.slice.Segment
-	if column.StoredID != 0 && source.GetColumn(column.StoredID).NullCount == 0 {
-		d.slice.Segment = source.WithColumn(column.Column.ID, source.GetColumn(column.StoredID))
+func (d *derivedSlice) addColumn(ctx context.Context, evaluation *columnEvaluation) error {
+	defer evaluation.scratch.release()
+	if evaluation.StoredID != 0 && d.Segment.GetColumn(evaluation.StoredID).NullCount == 0 {
+		d.Segment = d.Segment.WithColumn(evaluation.Column.ID, d.Segment.GetColumn(evaluation.StoredID))
 		return nil
 	}
-	if column.Filter != nil {
-		rows = d.refineRows(ctx, rows, column.Filter)
-		defer rows.release()
+	if evaluation.Filter != nil {
+		evaluation.rows = d.refineRows(ctx, evaluation.rows, evaluation.Filter)
+		defer evaluation.rows.release()
 	}
-	scratch := memory.NewAllowance(ctx)
-	defer scratch.Release()
-	evaluation := &columnEvaluation{DerivedColumn: column, rows: rows, parallelism: d.parallelism, scratch: scratch}
-	for _, input := range column.Inputs {
-		evaluation.inputs = append(evaluation.inputs, source.GetColumn(input.ID))
+	for _, input := range evaluation.Inputs {
+		evaluation.inputs = append(evaluation.inputs, d.Segment.GetColumn(input.ID))
 	}
 	computed, err := evaluation.computeColumn(ctx)
 	if err != nil {
 		return err
 	}
-	extended, byteCount, err := source.WithComputedColumn(ctx, computed)
+	file, err := d.storage.storeColumn(ctx, computed)
 	if err != nil {
 		return err
 	}
-	d.slice.Segment = extended
-	return d.reservation.TryGrow(int64(byteCount))
+	d.Segment, err = d.Segment.WithComputedColumn(file)
+	return err
 }

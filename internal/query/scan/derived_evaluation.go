@@ -1,11 +1,13 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -22,55 +24,115 @@ type columnEvaluation struct {
 	inputs      []*segment.Column
 	rows        *selection
 	parallelism int
-	scratch     *memory.Allowance
+	scratch     *scratchSpace
 }
 
 const (
-	// bytesPerEvaluation is the scratch space of a result apart from its text: its inputs, itself, and the builder's sort.
-	bytesPerEvaluation = 72
+	// evaluationsPerChunk evaluations are one unit of parallel work, which pays for compiling the expression.
+	evaluationsPerChunk = 1 << 15
 	// minTupleLimit tuples are cheap to count however few rows there are.
 	minTupleLimit = 1 << 12
 )
 
-func (e *columnEvaluation) computeColumn(ctx context.Context) (segment.ComputedColumn, error) {
+func (e *columnEvaluation) computeColumn(ctx context.Context) (*segment.ComputedColumn, error) {
+	computed := &segment.ComputedColumn{ID: e.Column.ID, Type: e.Column.Type, RowCount: e.rows.segment.CountRows()}
+	computed.ReserveScratch = func(byteCount int) error { return e.scratch.reserve(ctx, byteCount) }
 	tupleCount := 1
 	for _, input := range e.inputs {
 		if tupleCount *= input.DistinctCount + 1; len(e.inputs) > 1 && tupleCount > max(e.rows.rowCount, minTupleLimit) {
-			return e.evaluateRows(ctx)
+			return computed, e.evaluateRows(ctx, computed)
 		}
 	}
-	return e.evaluateTuples(ctx, tupleCount)
+	return computed, e.evaluateTuples(ctx, computed, tupleCount)
+}
+
+// evaluateChunks sets the chunks of computed, and the result number of each evaluation in resultNumbers. readChunk
+// returns the input codes of a chunk's evaluations, and their row counts, or nil if each is 1.
+func (e *columnEvaluation) evaluateChunks(ctx context.Context, computed *segment.ComputedColumn, resultNumbers [][]uint32,
+	readChunk func(index int, buffers [][]uint32) (codes [][]uint32, rowCounts []uint32),
+) error {
+	for _, input := range e.inputs {
+		// Decoding a number in sequence costs about an eighth of reading one at random.
+		if !input.IsText() && len(resultNumbers) > 0 && input.DistinctCount <= min(8*len(resultNumbers)*len(resultNumbers[0]), segment.MaxLoadedNumbers) {
+			input.LoadNumbers()
+		}
+	}
+	computed.Chunks = make([]segment.ComputedChunk, len(resultNumbers))
+	return cpu.ForEach(ctx, len(resultNumbers), e.parallelism, func(index int) (err error) {
+		defer segment.RecoverReadError(&err)
+		chunk, buffers := &computed.Chunks[index], make([][]uint32, len(e.inputs))
+		for input := range buffers {
+			buffers[input] = getBuffer[uint32](len(resultNumbers[index]))
+			defer putBuffer(buffers[input])
+		}
+		codes, rowCounts := readChunk(index, buffers)
+		if chunk.Values, err = e.evaluateChunk(ctx, codes, resultNumbers[index]); err != nil {
+			return err
+		}
+		totals := make([]uint32, 1+chunk.Values.Len())
+		for evaluation, number := range resultNumbers[index] {
+			if rowCounts == nil {
+				totals[number]++
+			} else {
+				totals[number] += rowCounts[evaluation]
+			}
+		}
+		chunk.RowCounts = totals[nullResult+1:]
+		return nil
+	})
+}
+
+// translateResults replaces the result numbers of each chunk by their codes.
+func translateResults(computed *segment.ComputedColumn, resultNumbers [][]uint32, resultCodes []uint32, nullCode uint32) {
+	table := []uint32{nullResult: nullCode}
+	for index, numbers := range resultNumbers {
+		count := len(computed.Chunks[index].RowCounts)
+		table, resultCodes = append(table[:nullResult+1], resultCodes[:count]...), resultCodes[count:]
+		translateCodes(numbers, table)
+	}
+}
+
+// splitRows returns the selected rows in parts of at most about evaluationsPerChunk.
+func (e *columnEvaluation) splitRows() (parts []*selection) {
+	for block, mask := range e.rows.scanBlocks() {
+		if len(parts) == 0 || parts[len(parts)-1].rowCount >= evaluationsPerChunk {
+			parts = append(parts, &selection{segment: e.rows.segment})
+		}
+		parts[len(parts)-1].addBlocks(block, block+1, mask)
+	}
+	return parts
 }
 
 // evaluateRows gives each selected row its own result.
-func (e *columnEvaluation) evaluateRows(ctx context.Context) (computed segment.ComputedColumn, err error) {
-	fixedBytes := 4*e.rows.segment.CountRows() + (bytesPerEvaluation+4*len(e.inputs))*e.rows.rowCount
-	if err := e.scratch.Cover(int64(fixedBytes)); err != nil {
-		return computed, err
+func (e *columnEvaluation) evaluateRows(ctx context.Context, computed *segment.ComputedColumn) error {
+	if err := e.scratch.reserve(ctx, 4*e.rows.rowCount); err != nil {
+		return err
 	}
-	codes := make([][]uint32, len(e.inputs))
-	for index, input := range e.inputs {
-		codes[index] = make([]uint32, 0, e.rows.rowCount)
+	parts := e.splitRows()
+	resultNumbers := make([][]uint32, len(parts))
+	for index, part := range parts {
+		resultNumbers[index] = getBuffer[uint32](part.rowCount)[:part.rowCount]
+	}
+	computed.AssignCodes = func(rowCodes, resultCodes []uint32, nullCode uint32) {
+		translateResults(computed, resultNumbers, resultCodes, nullCode)
+		for index, part := range parts {
+			codes := resultNumbers[index]
+			for block, mask := range part.scanBlocks() {
+				codes = codes[scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, codes):]
+			}
+			putBuffer(resultNumbers[index])
+			part.release()
+		}
+	}
+	return e.evaluateChunks(ctx, computed, resultNumbers, func(index int, codes [][]uint32) ([][]uint32, []uint32) {
 		var buffer codeBuffer
-		for block, mask := range e.rows.scanBlocksUntilDone(ctx) {
-			codes[index] = append(codes[index], buffer.readCodes(input, block, mask)...)
+		for block, mask := range parts[index].scanBlocks() {
+			for input, column := range e.inputs {
+				codes[input] = append(codes[input], buffer.readCodes(column, block, mask)...)
+			}
 		}
-	}
-	valueIndexes := make([]uint32, e.rows.rowCount)
-	if computed.Values, err = e.evaluateCodes(ctx, codes, valueIndexes, fixedBytes); err != nil {
-		return computed, err
-	}
-	computed.RowCounts = make([]uint32, computed.Values.Len())
-	for _, index := range valueIndexes {
-		computed.RowCounts[index]++
-	}
-	computed.AssignCodes = func(rowCodes, valueCodes []uint32) {
-		codes := translateCodes(valueIndexes, valueCodes)
-		for block, mask := range e.rows.scanBlocks() {
-			codes = codes[scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, codes):]
-		}
-	}
-	return computed, nil
+		return codes, nil
+	})
 }
 
 // translateCodes replaces each of codes by that element of table.
@@ -96,32 +158,31 @@ func scatterCodes(block []uint32, mask *bitpack.Mask, codes []uint32) (count int
 }
 
 // evaluateTuples gives each of tupleCount tuples that a selected row has its own result.
-func (e *columnEvaluation) evaluateTuples(ctx context.Context, tupleCount int) (computed segment.ComputedColumn, err error) {
-	fixedBytes := 4 * (e.rows.segment.CountRows() + (2+len(e.inputs))*tupleCount)
-	if err := e.scratch.Cover(int64(fixedBytes)); err != nil {
-		return computed, err
+func (e *columnEvaluation) evaluateTuples(ctx context.Context, computed *segment.ComputedColumn, tupleCount int) error {
+	if err := e.scratch.reserve(ctx, 4*(tupleCount+(2+len(e.inputs))*min(tupleCount, e.rows.rowCount))); err != nil {
+		return err
 	}
 	slots := e.countTuples(ctx, tupleCount)
 	codes, rowCounts := e.listEvaluations(slots)
-	valueIndexes := make([]uint32, len(rowCounts))
-	if computed.Values, err = e.evaluateCodes(ctx, codes, valueIndexes, fixedBytes+bytesPerEvaluation*len(rowCounts)); err != nil {
-		return computed, err
-	}
-	computed.RowCounts = make([]uint32, computed.Values.Len())
-	for evaluation, index := range valueIndexes {
-		computed.RowCounts[index] += rowCounts[evaluation]
-	}
-	computed.AssignCodes = func(rowCodes, valueCodes []uint32) {
-		if len(valueCodes) == 0 {
+	allNumbers := make([]uint32, len(rowCounts))
+	resultNumbers := slices.Collect(slices.Chunk(allNumbers, evaluationsPerChunk))
+	computed.AssignCodes = func(rowCodes, resultCodes []uint32, nullCode uint32) {
+		if len(resultCodes) == 0 {
 			return
 		}
-		tupleCodes := translateCodes(slots, translateCodes(valueIndexes, valueCodes))
+		translateResults(computed, resultNumbers, resultCodes, nullCode)
+		tupleCodes := translateCodes(slots, allNumbers)
 		var buffers [2]codeBuffer
 		for block, mask := range e.rows.scanBlocksUntilDone(ctx) {
 			scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, translateCodes(e.readTuples(block, mask, &buffers), tupleCodes))
 		}
 	}
-	return computed, nil
+	return cmp.Or(e.evaluateChunks(ctx, computed, resultNumbers, func(index int, chunkCodes [][]uint32) ([][]uint32, []uint32) {
+		for input := range chunkCodes {
+			chunkCodes[input] = codes[input][index*evaluationsPerChunk:]
+		}
+		return chunkCodes, rowCounts[index*evaluationsPerChunk:]
+	}), ctx.Err())
 }
 
 // listEvaluations returns the input codes and the number of rows of each necessary evaluation. It

@@ -23,7 +23,8 @@ func generateDerivedQuery(random *rand.Rand) string {
 	pick := func(choices ...string) string { return choices[random.IntN(len(choices))] }
 	key := func() string {
 		return pick("left(url, 3)", "customer || '/' || size % 3", "coalesce(url, customer)", "size / 10", "object % 7 + size", "extract(minute FROM ts)",
-			"CASE WHEN latency < 0.5 THEN 'a' WHEN latency IS NULL THEN 'b' END", "round(size / 7.0, 1)", "size > object", "customer", "ts", "latency")
+			"CASE WHEN latency < 0.5 THEN 'a' WHEN latency IS NULL THEN 'b' END", "round(size / 7.0, 1)", "size > object", "size * 8 / (latency + 1)", "latency > size", "split_part(url, '1', 1)", "reverse(url)",
+			"customer", "ts", "latency")
 	}
 	// The last conditions fail unless they are evaluated only for the rows that the one before has left.
 	source := " FROM t WHERE " + pick("true", "true", "size > 20", "customer = 'c1'", "url IS NULL", "url ILIKE '%1%' OR size = 3", "size < 0",
@@ -41,7 +42,12 @@ func generateDerivedQuery(random *rand.Rand) string {
 }
 
 func scanSourceRows(ctx context.Context, query *plan.Query, input Input) ([][]value.Value, error) {
-	input, err := Derive(ctx, input, query.Derived, memory.GetReservation(ctx))
+	return scanSourceRowsWithSpiller(ctx, query, input, nil)
+}
+
+func scanSourceRowsWithSpiller(ctx context.Context, query *plan.Query, input Input, spiller *Spiller) ([][]value.Value, error) {
+	input, release, err := Derive(ctx, input, query.Derived, spiller)
+	defer release()
 	if err != nil {
 		return nil, err
 	}

@@ -4,175 +4,168 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-const (
-	// evaluationsPerChunk evaluations are one unit of parallel work, which pays for compiling the expression.
-	evaluationsPerChunk = 1 << 15
-	evaluationsPerYield = 1 << 10
-)
+// nullResult is the number of a result that is NULL. The n-th of a chunk's values has the number n.
+const nullResult = 0
 
-// resultChunk holds the results of some evaluations. It omits most repeated ones, so that the builder sorts fewer.
-type resultChunk struct {
+// resultList numbers the results of a chunk. It omits most repeated ones, so that the builder sorts fewer.
+type resultList struct {
 	values batch.Vector
-	// previous is the last result. Sorted inputs often give equal results in a row, as the URLs of one path do.
-	previous      expression.Datum
-	previousIndex uint32
-	// smallIndexes holds 1 + the index in values of NULL, and then of the numbers from 0 on, such as booleans.
-	smallIndexes [64]uint32
+	// smallResults holds the result numbers of the values from 0 on, such as booleans, or nullResult before their first use.
+	smallResults [64]uint32
 }
 
-// addResult returns the index of result in values.
-func (c *resultChunk) addResult(result expression.Datum) uint32 {
-	if result == c.previous && c.values.Len() > 0 {
-		return c.previousIndex
+func (l *resultList) addNumber(number int64) uint32 {
+	isSmall, count := uint64(number) < uint64(len(l.smallResults)), len(l.values.Numbers)
+	if isSmall && l.smallResults[number] != nullResult {
+		return l.smallResults[number]
 	}
-	unused := uint32(0)
-	known := &unused
-	if !result.Valid {
-		known = &c.smallIndexes[0]
-	} else if c.values.Type != value.Text && uint64(result.Number) < uint64(len(c.smallIndexes)-1) {
-		known = &c.smallIndexes[result.Number+1]
+	if count > 0 && l.values.Numbers[count-1] == number {
+		return uint32(count)
 	}
-	if *known == 0 {
-		result.AppendTo(&c.values)
-		*known = uint32(c.values.Len())
+	if l.values.Numbers = append(l.values.Numbers, number); isSmall {
+		l.smallResults[number] = uint32(count + 1)
 	}
-	c.previous, c.previousIndex = result, *known-1
-	return c.previousIndex
+	return uint32(count + 1)
 }
 
-// evaluateCodes evaluates len(valueIndexes) times: the n-th time on the inputs codes[0][n], codes[1][n] and so on. It sets
-// valueIndexes[n] to the index of that result in the vector. fixedBytes is the scratch space apart from the results' texts.
-func (e *columnEvaluation) evaluateCodes(ctx context.Context, codes [][]uint32, valueIndexes []uint32, fixedBytes int) (*batch.Vector, error) {
-	chunkIndexes := slices.Collect(slices.Chunk(valueIndexes, evaluationsPerChunk))
-	chunks := make([]batch.Vector, len(chunkIndexes))
-	var mutex sync.Mutex
-	textBytes := 0
-	// The texts are held twice, while the chunks are concatenated.
-	coverTexts := func(addedBytes int) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if textBytes += addedBytes; textBytes > maxComputedTextBytes {
-			return errComputedTextsTooLarge
-		}
-		return e.scratch.Cover(int64(fixedBytes + 2*textBytes))
+// addResult compares a text with the last one, because sorted inputs often give equal results in a row, as the URLs of one path do.
+func (l *resultList) addResult(result expression.Datum) uint32 {
+	switch count := len(l.values.TextEnds); {
+	case !result.Valid:
+		return nullResult
+	case l.values.Type != value.Text:
+		return l.addNumber(result.Number)
+	case count == 0 || string(l.values.GetText(count-1)) != result.Text:
+		l.values.TextBytes = append(l.values.TextBytes, result.Text...)
+		l.values.TextEnds = append(l.values.TextEnds, uint32(len(l.values.TextBytes)))
 	}
-	if err := coverTexts(0); err != nil || ctx.Err() != nil {
-		return nil, cmp.Or(err, ctx.Err())
-	}
-	err := cpu.ForEach(ctx, len(chunks), e.parallelism, func(index int) (err error) {
-		defer segment.RecoverReadError(&err)
-		chunks[index], err = e.evaluateChunk(ctx, codes, index*evaluationsPerChunk, chunkIndexes[index], coverTexts)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	values, valueCount := &batch.Vector{Column: e.Column.ID, Type: e.Column.Type, TextBytes: make([]byte, 0, textBytes)}, 0
-	for index := range chunks {
-		for offset := range chunkIndexes[index] {
-			chunkIndexes[index][offset] += uint32(valueCount)
-		}
-		valueCount += chunks[index].Len()
-	}
-	if values.Type == value.Text {
-		values.TextEnds = make([]uint32, 0, valueCount)
-	} else {
-		values.Numbers = make([]int64, 0, valueCount)
-	}
-	for index := range chunks {
-		values.AppendVector(&chunks[index])
-	}
-	return values, nil
+	return uint32(len(l.values.TextEnds))
 }
 
-// maxComputedTextBytes keeps the offsets of a batch.Vector within 32 bits.
-const maxComputedTextBytes = 1 << 31
+// chunkEvaluator evaluates an expression on lists of input codes. One goroutine uses it.
+type chunkEvaluator struct {
+	*columnEvaluation
+	program       *expression.Program
+	vectorProgram expression.VectorProgram
+	// texts has a reader for each input that is a text, and numbers the current vector of each other input.
+	texts   []segment.TextReader
+	numbers [][]int64
+	row     []expression.Datum
 
-var errComputedTextsTooLarge = errcode.New(errcode.TooLarge, "an expression computes more than %d bytes of text for one segment", maxComputedTextBytes)
+	results resultList
+	// reservedTextBytes of the results are covered by the scratch space.
+	reservedTextBytes int
+}
 
-func (e *columnEvaluation) evaluateChunk(
-	ctx context.Context, codes [][]uint32, start int, valueIndexes []uint32, coverTexts func(addedBytes int) error,
-) (batch.Vector, error) {
+// evaluateChunk sets resultNumbers[n] to the number of the result for the inputs codes[0][n], codes[1][n] and so on.
+func (e *columnEvaluation) evaluateChunk(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (batch.Vector, error) {
 	program, err := expression.Compile(e.Expression)
-	readers, row := make([]datumReader, len(e.inputs)), make([]expression.Datum, len(e.inputs))
-	for index, input := range e.inputs {
-		readers[index] = newDatumReader(input, codes[index][start:][:len(valueIndexes)], len(codes[index]))
+	evaluator := &chunkEvaluator{columnEvaluation: e, program: program, row: make([]expression.Datum, len(e.inputs))}
+	if len(resultNumbers) >= expression.VectorSize/4 { // Fewer rows do not pay for its vectors.
+		evaluator.vectorProgram = expression.CompileVectorProgram(e.Expression)
 	}
-	const uncoveredLimit = 1 << 20
-	chunk, coveredBytes := resultChunk{values: batch.Vector{Type: e.Column.Type}}, 0
-	for offset := 0; offset < len(valueIndexes) && err == nil; offset++ {
-		for index := range readers {
-			row[index] = readers[index].readDatum(offset)
+	for _, input := range e.inputs {
+		evaluator.texts = append(evaluator.texts, input.NewTextReader())
+		evaluator.numbers = append(evaluator.numbers, make([]int64, min(len(resultNumbers), expression.VectorSize)))
+	}
+	values, vectorCodes := &evaluator.results.values, make([][]uint32, len(codes))
+	values.Type = e.Column.Type
+	for start := 0; start < len(resultNumbers) && err == nil; start += expression.VectorSize {
+		end := min(start+expression.VectorSize, len(resultNumbers))
+		for index := range codes {
+			vectorCodes[index] = codes[index][start:end]
 		}
-		var result expression.Datum
-		if result, err = program.Evaluate(row); err != nil {
-			break
-		}
-		valueIndexes[offset] = chunk.addResult(result)
-		if textBytes := len(chunk.values.TextBytes); textBytes-coveredBytes > uncoveredLimit {
-			err, coveredBytes = coverTexts(textBytes-coveredBytes), textBytes
-		} else if offset%evaluationsPerYield == evaluationsPerYield-1 {
-			err = cpu.Yield(ctx)
-			// The texts so far predict the rest, which spares most of the copies of a growing slice.
-			chunk.values.TextBytes = slices.Grow(chunk.values.TextBytes, min(textBytes*(len(valueIndexes)-offset)/offset, uncoveredLimit))
+		if err = cmp.Or(evaluator.evaluateVector(ctx, vectorCodes, resultNumbers[start:end]), cpu.Yield(ctx)); err == nil && start == 0 {
+			// The first results predict the rest, which spares most of the copies of a growing slice.
+			predictRest := func(count int) int { return min(count*(len(resultNumbers)-end)/end*9/8, maxChunkTextBytes/256) }
+			values.TextBytes = slices.Grow(values.TextBytes, predictRest(len(values.TextBytes)))
+			values.TextEnds = slices.Grow(values.TextEnds, predictRest(len(values.TextEnds)))
+			values.Numbers = slices.Grow(values.Numbers, predictRest(len(values.Numbers)))
 		}
 	}
 	if err != nil {
 		return batch.Vector{}, err
 	}
-	return chunk.values, coverTexts(len(chunk.values.TextBytes) - coveredBytes)
+	const rowCountBytes = 4
+	unreservedBytes := cap(values.TextBytes) - evaluator.reservedTextBytes + countBytes(values.TextEnds) + countBytes(values.Numbers)
+	return *values, e.scratch.reserve(ctx, unreservedBytes+rowCountBytes*values.Len())
 }
 
-// datumReader reads the values of a list of codes.
-type datumReader struct {
-	codes    []uint32
-	nullCode uint32
-	// numbers holds the value of each of codes, unless the column has texts.
-	numbers []int64
-	texts   segment.TextReader
-	// arena holds the texts that were read. A Program may keep a text, so its bytes are never reused.
-	arena []byte
+// maxChunkTextBytes keeps the offsets of a batch.Vector within 32 bits.
+const maxChunkTextBytes = 1 << 30
+
+func (e *chunkEvaluator) evaluateVector(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (err error) {
+	for index, input := range e.inputs {
+		if input.GetType() != value.Text {
+			input.ReadNumbers(codes[index], e.numbers[index])
+		}
+	}
+	if e.vectorProgram != nil && e.tryVectorProgram(codes, resultNumbers) {
+		return nil
+	}
+	for offset := range resultNumbers {
+		for index, input := range e.inputs {
+			switch code := codes[index][offset]; {
+			case code == input.GetNullCode():
+				e.row[index] = expression.Datum{}
+			case input.IsText():
+				text := e.texts[index].ReadText(code)
+				e.row[index] = expression.Datum{Text: unsafe.String(unsafe.SliceData(text), len(text)), Valid: true}
+			default:
+				e.row[index] = expression.Datum{Number: e.numbers[index][offset], Valid: true}
+			}
+		}
+		result, err := e.program.Evaluate(e.row)
+		if err != nil {
+			return err
+		}
+		resultNumbers[offset] = e.results.addResult(result)
+		if textBytes := cap(e.results.values.TextBytes); textBytes > maxChunkTextBytes {
+			return errScratchExceeded
+		} else if textBytes > e.reservedTextBytes {
+			if err := e.scratch.reserve(ctx, textBytes-e.reservedTextBytes); err != nil {
+				return err
+			}
+			e.reservedTextBytes = textBytes
+		}
+	}
+	return nil
 }
 
-// newDatumReader returns the reader of codes, which are some of the totalCount codes that the caller reads from column.
-func newDatumReader(column *segment.Column, codes []uint32, totalCount int) datumReader {
-	reader := datumReader{codes: codes, nullCode: column.GetNullCode()}
-	if column.GetType() == value.Text {
-		reader.texts = column.NewTextReader()
-		return reader
+// tryVectorProgram returns false if the rows must be evaluated one by one, which then reports any error.
+func (e *chunkEvaluator) tryVectorProgram(codes [][]uint32, resultNumbers []uint32) bool {
+	// nullMasks has all bits set in a row with a NULL input. Masks avoid branches, which NULLs at random would mispredict.
+	var buffer [expression.VectorSize]int64
+	nullMasks := buffer[:len(resultNumbers)]
+	for index, input := range e.inputs {
+		if input.NullCount == 0 {
+			continue
+		}
+		// NULL was read as 0, which would look like a division by zero.
+		_, substitute := input.GetNumberBounds()
+		numbers, nullCode := e.numbers[index], input.GetNullCode()
+		for offset, code := range codes[index] {
+			mask := -value.EncodeBoolean(code == nullCode)
+			numbers[offset] |= substitute & mask
+			nullMasks[offset] |= mask
+		}
 	}
-	// Decoding a number in sequence costs about an eighth of reading one at random.
-	if column.DistinctCount <= min(8*totalCount, segment.MaxLoadedNumbers) {
-		column.LoadNumbers()
+	results, ok := e.vectorProgram(e.numbers, len(resultNumbers))
+	for offset, number := range results {
+		if known := e.results.smallResults[uint64(number)%64]; uint64(number) < 64 && known != nullResult {
+			resultNumbers[offset] = known &^ uint32(nullMasks[offset])
+		} else if resultNumbers[offset] = nullResult; nullMasks[offset] == 0 {
+			resultNumbers[offset] = e.results.addNumber(number)
+		}
 	}
-	reader.numbers = make([]int64, len(codes))
-	column.ReadNumbers(codes, reader.numbers)
-	return reader
-}
-
-func (r *datumReader) readDatum(index int) expression.Datum {
-	const arenaBytes = 32 << 10
-	switch {
-	case r.codes[index] == r.nullCode:
-		return expression.Datum{}
-	case r.numbers != nil:
-		return expression.Datum{Number: r.numbers[index], Valid: true}
-	}
-	text := r.texts.ReadText(r.codes[index])
-	if len(text) > cap(r.arena)-len(r.arena) {
-		r.arena = make([]byte, 0, max(len(text), arenaBytes))
-	}
-	r.arena = append(r.arena, text...)
-	return expression.Datum{Text: unsafe.String(unsafe.SliceData(r.arena[len(r.arena)-len(text):]), len(text)), Valid: true}
+	return ok
 }

@@ -1,45 +1,210 @@
 package segment
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
+	"math/bits"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// ComputedColumn is a column that a query has computed for the rows of a segment.
+// ComputedColumn is a column that a query has computed for the rows of a segment. It is written as a
+// segment of its own, by the usual builder, so that no reader can tell it from a stored column.
 type ComputedColumn struct {
-	// Values holds the results in any order, and may repeat them. Its Column is at least schema.FirstComputedID.
-	Values *batch.Vector
-	// RowCounts has the positive number of rows with each of Values.
-	RowCounts []uint32
-	// AssignCodes sets the code of each row that has one of Values, given the code of each of those. The other rows are NULL.
-	AssignCodes func(rowCodes, valueCodes []uint32)
+	// ID is at least schema.FirstComputedID.
+	ID       schema.ColumnID
+	Type     value.Type
+	RowCount int
+	// Chunks hold the results that are not NULL, in any order, and may repeat them.
+	Chunks []ComputedChunk
+	// AssignCodes sets the code of each row that has a result, given the code of each result. It may omit rows that are NULL.
+	AssignCodes func(rowCodes, resultCodes []uint32, nullCode uint32)
+	// ReserveScratch is called before WriteFile allocates byteCount bytes.
+	ReserveScratch func(byteCount int) error
 }
 
-// WithComputedColumn returns a view of s that also has computed, and the memory that this takes. The column
-// is a segment of its own in memory, written by the usual builder, so that no reader can tell it from a stored one.
-func (s *Segment) WithComputedColumn(ctx context.Context, computed ComputedColumn) (_ *Segment, byteCount int, _ error) {
-	data, err := pagefile.Encode(nil, func(output *pagefile.Writer) error { return s.writeComputedColumn(ctx, output, computed) })
-	if err != nil {
-		return nil, 0, err
+// ComputedChunk is some results of a ComputedColumn, with the positive number of rows that have each.
+type ComputedChunk struct {
+	Values    batch.Vector
+	RowCounts []uint32
+}
+
+func (c *ComputedColumn) countResults() (resultCount, textBytes int) {
+	for index := range c.Chunks {
+		resultCount, textBytes = resultCount+len(c.Chunks[index].RowCounts), textBytes+len(c.Chunks[index].Values.TextBytes)
 	}
-	file, err := pagefile.OpenBytes(data, nil, nil)
-	if err != nil {
-		return nil, 0, err
+	return resultCount, textBytes
+}
+
+// EstimateFileSize guesses the size of the output of WriteFile. Front coding usually saves at least half of the texts.
+func (c *ComputedColumn) EstimateFileSize() int {
+	const resultBytes, fixedBytes = 8, 1 << 10
+	resultCount, textBytes := c.countResults()
+	return fixedBytes + textBytes/2 + resultBytes*resultCount + c.RowCount*(1+bits.Len(uint(resultCount)))/8
+}
+
+// WriteFile writes the file that WithComputedColumn reads. It frees the Values of the chunks.
+func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer) error {
+	// A result has a code, a count, and a hash or number.
+	resultCount, _ := c.countResults()
+	if err := c.ReserveScratch(4*c.RowCount + 16*resultCount); err != nil {
+		return err
 	}
-	holder, err := Open(file, nil)
+	b := &builder{output: output, rowCount: c.RowCount, isTemporary: true}
+	b.batchStarts, b.columnHeaders = []uint32{0, uint32(b.rowCount)}, []columnHeader{{id: c.ID, valueType: c.Type}}
+	column := &draftColumn{columnHeader: &b.columnHeaders[0], output: output, profile: profile{isIdentifier: true}}
+	resultCodes, addValues := make([]uint32, resultCount), c.addNumbers
+	if c.Type == value.Text {
+		addValues = c.addTexts
+	}
+	if err := addValues(ctx, column, resultCodes); err != nil {
+		return err
+	}
+	b.finishDictionary(column)
+	column.nullCount = uint32(b.rowCount)
+	remainingCodes := resultCodes
+	for index := range c.Chunks {
+		chunk := &c.Chunks[index]
+		for offset, rowCount := range chunk.RowCounts {
+			column.counts[remainingCodes[offset]] += rowCount
+			column.nullCount -= rowCount
+		}
+		chunk.Values, remainingCodes = batch.Vector{}, remainingCodes[len(chunk.RowCounts):]
+	}
+	column.counts[column.distinctCount] = column.nullCount
+	b.writeFrequentValues(column)
+	b.writeCounts(column)
+
+	rowCodes := make([]uint32, b.rowCount)
+	for row := range rowCodes {
+		rowCodes[row] = column.distinctCount
+	}
+	c.AssignCodes(rowCodes, resultCodes, column.distinctCount)
+	writeArray(output, newTag(column.id, codesSection), rowCodes)
+	b.writeBlockSums(column, rowCodes)
+	output.WriteSection(newTag(0, metadataSection), b.encode())
+	return ctx.Err()
+}
+
+// addNumbers fills the dictionary of column, and sets the code of each result.
+func (c *ComputedColumn) addNumbers(_ context.Context, column *draftColumn, codes []uint32) error {
+	const sortBytes = 2 * 16
+	if err := c.ReserveScratch(sortBytes * len(codes)); err != nil {
+		return err
+	}
+	items := make([]radix.Item, 0, len(codes))
+	for index := range c.Chunks {
+		for _, number := range c.Chunks[index].Values.Numbers {
+			items = appendNumber(items, number, len(items))
+		}
+	}
+	column.setNumbers(sortNumbers(items, codes))
+	return nil
+}
+
+// scanTexts yields each result with its index.
+func (c *ComputedColumn) scanTexts(yield func(int, []byte) bool) {
+	index := 0
+	for chunkIndex := range c.Chunks {
+		values, start := &c.Chunks[chunkIndex].Values, uint32(0)
+		for _, end := range values.TextEnds {
+			if !yield(index, values.TextBytes[start:end]) {
+				return
+			}
+			index, start = index+1, end
+		}
+	}
+}
+
+// inOrder marks a result that is greater than all before it.
+const inOrder = math.MaxUint32
+
+// addTexts is addNumbers for texts. The results of a sorted dictionary are often nearly sorted, as its prefixes
+// are. So it sorts only the results that are out of order, and merges them with the others.
+func (c *ComputedColumn) addTexts(ctx context.Context, column *draftColumn, codes []uint32) error {
+	outliers, err := c.collectOutliers(ctx, codes)
 	if err != nil {
-		return nil, 0, err
+		return err
+	}
+	order, outlierCodes := sortTexts(outliers), make([]uint32, len(outliers))
+	column.beginTexts(len(codes))
+	column.texts.SkipCompression(math.MaxInt)
+	// addOutliersUpTo adds the outliers below limit, and gives one that equals it the next code.
+	addOutliersUpTo := func(limit []byte) {
+		for ; len(order) > 0; order = order[1:] {
+			outlier := outliers[order[0].Index]
+			comparison := bytes.Compare(outlier.text, limit)
+			if comparison > 0 {
+				return
+			}
+			if outlierCodes[order[0].Index] = column.distinctCount; comparison < 0 {
+				column.addText(outlier.text, outlier.hash)
+			}
+		}
+	}
+	// The greatest text is in order, so no outlier remains.
+	isOutlier := make([]bool, len(codes))
+	for index, text := range c.scanTexts {
+		if index%valuesPerYield == 0 && cpu.Yield(ctx) != nil {
+			return ctx.Err()
+		}
+		if isOutlier[index] = codes[index] != inOrder; !isOutlier[index] {
+			addOutliersUpTo(text)
+			codes[index] = column.distinctCount
+			column.addText(text, keyhash.Hasher{}.HashText(text))
+		}
+	}
+	for index, code := range codes {
+		if isOutlier[index] {
+			codes[index] = outlierCodes[code]
+		}
+	}
+	return nil
+}
+
+// collectOutliers returns the distinct results that are out of order. It sets each of codes to an index in those, or to inOrder.
+func (c *ComputedColumn) collectOutliers(ctx context.Context, codes []uint32) ([]hashedText, error) {
+	// An outlier has an entry and slots in a growing set, two sort items, and a code.
+	const outlierBytes = 2*32 + 32 + 2*16 + 4
+	var outliers textSet
+	var greatest []byte
+	reservedCount := 0
+	for index, text := range c.scanTexts {
+		if index == 0 || bytes.Compare(text, greatest) > 0 {
+			greatest, codes[index] = text, inOrder
+			continue
+		}
+		if len(outliers.texts) == reservedCount {
+			addedCount := min(valuesPerYield, len(codes)-index)
+			if err := cmp.Or(c.ReserveScratch(outlierBytes*addedCount), cpu.Yield(ctx)); err != nil {
+				return nil, err
+			}
+			outliers.reserve(addedCount + 1)
+			reservedCount += addedCount
+		}
+		codes[index] = outliers.addText(text, keyhash.Hasher{}.HashText(text))
+	}
+	return outliers.texts, nil
+}
+
+// WithComputedColumn returns a view of s that also has the column in file, which a ComputedColumn of its rows has written.
+func (s *Segment) WithComputedColumn(file *pagefile.Reader) (*Segment, error) {
+	holder, err := Open(file, s.access)
+	if err != nil {
+		return nil, err
 	}
 	column := holder.ListColumns()[0]
-	if byteCount = cap(data); !column.IsText() {
-		byteCount += 8 * min(column.DistinctCount, MaxLoadedNumbers) // No cache evicts what LoadNumbers decodes.
-	}
-	return s.WithColumn(computed.Values.Column, column), byteCount, nil
+	return s.WithColumn(column.GetID(), column), nil
 }
 
 // WithColumn returns a view of s in which id, at least schema.FirstComputedID, names column, which has the same rows.
@@ -57,37 +222,4 @@ func (s *Segment) getComputedColumn(id schema.ColumnID) *Column {
 		RaiseReadError(fmt.Errorf("the scan reads the computed column %d, which its operation does not define", id))
 	}
 	return column
-}
-
-func (s *Segment) writeComputedColumn(ctx context.Context, output *pagefile.Writer, computed ComputedColumn) error {
-	b := &builder{output: output, rowCount: s.CountRows(), isTemporary: true}
-	b.batchStarts, b.columnHeaders = []uint32{0, uint32(b.rowCount)}, []columnHeader{{id: computed.Values.Column, valueType: computed.Values.Type}}
-	column := &draftColumn{columnHeader: &b.columnHeaders[0], output: output, profile: profile{isIdentifier: true}}
-	batchSource{{RowCount: computed.Values.Len(), Vectors: []batch.Vector{*computed.Values}}}.readColumn(ctx, column)
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	valueCodes := column.codes
-	b.finishDictionary(column)
-	clear(column.counts)
-	for index, code := range valueCodes {
-		column.counts[code] += computed.RowCounts[index]
-	}
-	column.nullCount = uint32(b.rowCount)
-	for _, count := range column.counts[:column.distinctCount] {
-		column.nullCount -= count
-	}
-	column.counts[column.distinctCount] = column.nullCount
-	b.writeFrequentValues(column)
-	b.writeCounts(column)
-
-	rowCodes := make([]uint32, b.rowCount)
-	for row := range rowCodes {
-		rowCodes[row] = column.distinctCount
-	}
-	computed.AssignCodes(rowCodes, valueCodes)
-	writeArray(output, newTag(column.id, codesSection), rowCodes)
-	b.writeBlockSums(column, rowCodes)
-	output.WriteSection(newTag(0, metadataSection), b.encode())
-	return ctx.Err()
 }

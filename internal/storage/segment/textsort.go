@@ -99,12 +99,7 @@ func (s *textSet) addText(text []byte, hash keyhash.Hash) uint32 {
 func (s *textSet) writeSorted(ctx context.Context, column *draftColumn) []uint32 {
 	texts := s.texts
 	*s = textSet{}
-	items := make([]radix.Item, len(texts))
-	for index := range items {
-		items[index].Index = uint32(index)
-	}
-	sortBySuffix(items, make([]radix.Item, len(items)), texts, 0)
-	codes := make([]uint32, len(texts))
+	items, codes := sortTexts(texts), make([]uint32, len(texts))
 	column.beginTexts(len(texts))
 	var buffer [prefetchCount]hashedText
 	for group := range slices.Chunk(items, prefetchCount) {
@@ -130,6 +125,16 @@ func touchTexts(texts []hashedText) {
 		}
 	}
 	runtime.KeepAlive(touched)
+}
+
+// sortTexts returns the indexes of distinct texts in their ascending order.
+func sortTexts(texts []hashedText) []radix.Item {
+	items := make([]radix.Item, len(texts))
+	for index := range items {
+		items[index].Index = uint32(index)
+	}
+	sortBySuffix(items, make([]radix.Item, len(items)), texts, 0)
+	return items
 }
 
 // sortBySuffix sorts items by their texts, which are distinct and equal in the first depth bytes.

@@ -45,6 +45,8 @@ type Store struct {
 	// lastQueryTime is in Unix nanoseconds.
 	lastQueryTime atomic.Int64
 	counters      counters
+	// scratchFileCount numbers the scratch files.
+	scratchFileCount atomic.Int64
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica

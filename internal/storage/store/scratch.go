@@ -1,0 +1,72 @@
+package store
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"path"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
+)
+
+// Queries leave one part in scratchReserveDivisor of the disk to the logs and the merges.
+const scratchReserveDivisor = 20
+
+// WriteScratchFile stores what encode writes, for one query, and returns a reader whose pages go through the page cache.
+// The file is not synced. The caller removes it, or else the next start does.
+func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
+	fs, name := s.config.FS, path.Join(s.config.Directory, fmt.Sprintf("scratch%d%s", s.scratchFileCount.Add(1), vfs.TemporarySuffix))
+	if space, err := fs.GetSpace(s.config.Directory); err == nil && space.FreeBytes < space.TotalBytes/scratchReserveDivisor {
+		return nil, nil, errcode.New(errcode.Overloaded, "the query's expressions exceed the memory, and the disk has only %d free bytes", space.FreeBytes)
+	}
+	var file vfs.Reader
+	owner := s.cache.NewOwner()
+	removeFile := func() {
+		if owner.Close(); file != nil {
+			_ = file.Close()
+		}
+		_ = fs.Remove(name) // A leftover only wastes space.
+	}
+	defer func() {
+		if remove == nil { // encode may also have panicked.
+			removeFile()
+		}
+	}()
+	if err := writeUnsyncedFile(fs, name, encode); err != nil {
+		return nil, nil, err
+	}
+	opened, err := fs.Open(name)
+	if err != nil {
+		return nil, nil, newScratchError(err)
+	}
+	file = opened
+	reader, err := pagefile.Open(pagefile.Config{Name: path.Base(name), Source: file, Size: file.GetSize(), Owner: owner}, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	return reader, removeFile, nil
+}
+
+func writeUnsyncedFile(fs vfs.FS, name string, encode func(*pagefile.Writer) error) error {
+	file, err := fs.Create(name)
+	if err != nil {
+		return newScratchError(err)
+	}
+	defer file.Close() // Checksums detect what a failed close has lost.
+	buffer := bufio.NewWriter(file)
+	writer := pagefile.NewWriter(buffer, nil)
+	if err := encode(writer); err != nil {
+		return err
+	}
+	if err := errors.Join(writer.Finish(), buffer.Flush()); err != nil {
+		return newScratchError(err)
+	}
+	return nil
+}
+
+// newScratchError lets the other copy answer.
+func newScratchError(cause error) error {
+	return errcode.New(errcode.ShardUnavailable, "write a scratch file: %w", cause)
+}
