@@ -57,6 +57,8 @@ const (
 	// A probe of numbers has bucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
 	bucketCount    = 512
 	maxUnitBuckets = 1024
+	// With fewer than minBucketTasks tasks, a round costs less than counting buckets that do not end the search.
+	minBucketTasks = 4
 	// After sampledRounds rounds, probes of numbers ignore the samples. Buckets alone
 	// remove 9 bits of an integer's range a round, so every such search ends within 5 + 7 = 12 rounds.
 	sampledRounds = 5
@@ -174,6 +176,7 @@ func (s *search) chooseProbe(t *target, roundIndex int) Probe {
 	case first > last || probe.Bracket.Low.Valid && probe.Bracket.Low == probe.Bracket.High:
 	case uint64(last-first) < maxUnitBuckets:
 		probe.Stride, probe.BucketWidth = 0, 1
+	case s.TaskCount < minBucketTasks && !isLate:
 	case probe.Stride > 1 && uint64(last-first) < maxUnitBuckets*maxUnitBuckets:
 		// The next round can give each integer of a bucket its own, and both rounds have the fewest buckets at the square root.
 		probe.Stride, probe.BucketWidth = 0, uint64(math.Sqrt(float64(last-first)))+1

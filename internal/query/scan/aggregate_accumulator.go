@@ -49,6 +49,9 @@ func (a *countAccumulator) addToGroup(rows *blockRows, group uint32) {
 
 func (a *countAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 	counts := a.counts
+	if a.column == nil && len(counts) <= maxLaneGroups {
+		groups = countInLanes(counts, groups)
+	}
 	if a.column == nil {
 		for _, group := range groups {
 			counts[group]++
@@ -59,6 +62,24 @@ func (a *countAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 	for index, code := range rows.readCodes(a.column) {
 		counts[groups[index]] += (code - nullCode) >> 31 // 1 for every code below nullCode.
 	}
+}
+
+const maxLaneGroups = 32
+
+// countInLanes counts the groups of one block, and returns the last few, which it has left out. With few groups
+// most increments would wait for the previous one, so adjacent rows use separate counters.
+func countInLanes(counts, groups []uint32) (remaining []uint32) {
+	var lanes [maxLaneGroups][4]uint8
+	for ; len(groups) >= 4; groups = groups[4:] {
+		lanes[groups[0]%maxLaneGroups][0]++
+		lanes[groups[1]%maxLaneGroups][1]++
+		lanes[groups[2]%maxLaneGroups][2]++
+		lanes[groups[3]%maxLaneGroups][3]++
+	}
+	for group, lane := range lanes[:len(counts)] {
+		counts[group] += uint32(lane[0]) + uint32(lane[1]) + uint32(lane[2]) + uint32(lane[3])
+	}
+	return groups
 }
 
 func (a *countAccumulator) addToState(group int, state *aggregate.State) {
