@@ -41,7 +41,7 @@ func estimateCost(query *plan.Query, recordCount uint64) queryCost {
 	switch {
 	case recordCount <= maxTrivialRecords:
 		cost.class = trivialCost
-	case len(query.GroupBy) > 0 && slices.ContainsFunc(query.Aggregates, isHolistic):
+	case len(query.GroupBy) > 0 && slices.ContainsFunc(query.Aggregates, isHolistic), query.TopK != nil && len(query.TopK.PartitionKeys) > 0:
 		cost.class = heavyCost
 	}
 	return cost

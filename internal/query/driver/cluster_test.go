@@ -49,6 +49,11 @@ func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]
 	for worker, workerBatches := range batches {
 		extent := &snapshot.Extent{ID: snapshot.ExtentID(worker + 1), Replicas: []snapshot.WorkerID{snapshot.WorkerID(worker)}, BatchCount: 1}
 		slices, rows := segmenttest.BuildSlices(t, random, workerBatches)
+		if random.IntN(2) == 0 { // Searches have a path of their own for the usual layout.
+			layout := schema.Layout{Order: []schema.RowOrder{schema.KeyOrder, schema.HybridOrder}[random.IntN(2)], KeyColumn: 3, ClusterColumn: 5}
+			slices = []segment.Slice{segmenttest.Build(t, workerBatches, segment.Options{Layout: layout}).SliceAll()}
+			rows = segmenttest.ListRows(workerBatches)
+		}
 		for _, row := range rows {
 			c.records = append(c.records, row)
 		}

@@ -107,3 +107,18 @@ func TestABucketThatAChangeOfOffsetInterruptsIsOneGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestPercentilesNeedNoMemoryForTheirPartitions(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster := newTestCluster(t, random, Config{Memory: memory.NewBudget(256 << 20)}, generateBatches(1, 300_000, func() (ts, object, size int64) {
+		return 0, random.Int64N(3), random.Int64N(1e5)
+	}))
+	// No cache may grow while half of the memory for queries is in use.
+	budget := cluster.services[0].config.Memory
+	require.NoError(t, budget.NewReservation(memory.Query, "another query").TryGrow(budget.GetMaxReservationBytes(memory.Query)*5/8))
+	for _, fractions := range []string{"0.99", "0.5", "ARRAY[0, 0.01, 0.99]"} {
+		cluster.checkQuery(t, "SELECT object, percentile_disc("+fractions+") WITHIN GROUP (ORDER BY size) FROM t GROUP BY 1")
+	}
+	cluster.checkQuery(t, "SELECT object, percentile_disc(0.3) WITHIN GROUP (ORDER BY size::text) FROM t GROUP BY 1")
+}

@@ -24,9 +24,9 @@ func countHeavyEntries(k int) int { return k + k/2 + 3 }
 
 func (h *boundHandler) preparePart(part Part, _ []probe) { h.part = part }
 
-func (h *boundHandler) reportSection(output *wire.Writer, group []byte, body *wire.Reader, _ uint64) {
+func (h *boundHandler) reportSection(output *wire.Writer, body *wire.Reader, _ uint64) {
 	probe := readBoundProbe(body)
-	codes, weightCodes := h.part.ReadRuns(group)
+	codes, weightCodes := h.part.ReadRuns()
 	if len(codes) == 0 {
 		return
 	}

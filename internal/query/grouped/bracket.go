@@ -93,9 +93,9 @@ type bracketHandler[V cmp.Ordered] struct {
 
 func (h *bracketHandler[V]) preparePart(part Part, _ []probe) { h.part = part }
 
-func (h *bracketHandler[V]) reportSection(output *wire.Writer, group []byte, body *wire.Reader, seed uint64) {
+func (h *bracketHandler[V]) reportSection(output *wire.Writer, body *wire.Reader, seed uint64) {
 	h.probe.read(body, h.codec)
-	counts, inside := h.countCodes(group)
+	counts, inside := h.countCodes()
 	if counts == (bracketCounts{}) {
 		return
 	}
@@ -118,7 +118,7 @@ func (h *bracketHandler[V]) sampleCodes(codes []uint32, seed uint64) []uint32 {
 }
 
 // countCodes returns the part's counts for the probe, and the codes inside its bracket.
-func (h *bracketHandler[V]) countCodes(group []byte) (counts bracketCounts, inside []uint32) {
+func (h *bracketHandler[V]) countCodes() (counts bracketCounts, inside []uint32) {
 	start, end := 0, int(h.part.GetNullCode())
 	var hasLowCode, hasHighCode bool
 	if h.probe.hasLow {
@@ -130,7 +130,7 @@ func (h *bracketHandler[V]) countCodes(group []byte) (counts bracketCounts, insi
 		}
 	}
 	// An empty range of codes is read as one code, which is then ignored.
-	codes, belowCount := h.part.ReadCodes(group, bitpack.Range{Min: uint32(start), Max: uint32(max(end-1, start))})
+	codes, belowCount := h.part.ReadCodes(bitpack.Range{Min: uint32(start), Max: uint32(max(end-1, start))})
 	if counts.below = uint64(belowCount); start >= end {
 		return counts, nil
 	}

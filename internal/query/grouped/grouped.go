@@ -21,8 +21,11 @@ type Source interface {
 // Part is some records by group. A code stands for a value of the searched column, or for a tuple of the
 // ranked keys. The codes of a single column ascend with its values. A returned slice is valid until the next call.
 type Part interface {
-	// ReadCodes returns those codes of a group's records that lie in bounds, and the number of those below bounds.
-	ReadCodes(group aggregate.GroupKey, bounds bitpack.Range) (codes []uint32, belowCount int)
+	// SelectGroup chooses the group that the next reads refer to. It returns false if that is certain to have no record in the part.
+	SelectGroup(group aggregate.GroupKey) bool
+
+	// ReadCodes returns those codes of the group's records that lie in bounds, and the number of those below bounds.
+	ReadCodes(bounds bitpack.Range) (codes []uint32, belowCount int)
 	// GetNullCode returns the code of NULL, which is above all others, if there is a single column.
 	GetNullCode() uint32
 	// FindNumber and FindText return the number of codes with smaller values.
@@ -31,8 +34,8 @@ type Part interface {
 	ReadNumbers(codes []uint32, numbers []int64)
 	ReadText(code uint32) []byte
 
-	// ReadRuns returns the codes of a group's records such that equal codes are adjacent, and their weights if there are any.
-	ReadRuns(group aggregate.GroupKey) (codes, weightCodes []uint32)
+	// ReadRuns returns the codes of the group's records such that equal codes are adjacent, and their weights if there are any.
+	ReadRuns() (codes, weightCodes []uint32)
 	// SumWeights returns the sum of the weights that are not NULL.
 	SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool)
 	// AppendKey appends the cells that code stands for.

@@ -60,8 +60,8 @@ func (r *reportReader) advance() {
 type sectionHandler interface {
 	// preparePart precedes the calls of reportSection for a part.
 	preparePart(part Part, probes []probe)
-	// reportSection appends nothing if the part has no record of the group.
-	reportSection(output *wire.Writer, group []byte, body *wire.Reader, seed uint64)
+	// reportSection appends nothing if the part has no record of its selected group.
+	reportSection(output *wire.Writer, body *wire.Reader, seed uint64)
 	mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
 	finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
 }
@@ -108,8 +108,11 @@ func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, se
 	handler.preparePart(part, probes)
 	report, section, body := newReportWriter(false), new(wire.Writer), new(wire.Reader)
 	for index := 0; index < len(probes) && err == nil; index++ {
+		if !part.SelectGroup(probes[index].group) {
+			continue
+		}
 		section.Buffer, *body = section.Buffer[:0], *wire.NewReader(probes[index].body)
-		handler.reportSection(section, probes[index].group, body, seed+uint64(o.FirstIndex+index))
+		handler.reportSection(section, body, seed+uint64(o.FirstIndex+index))
 		report.putSection(o.FirstIndex+index, section.Buffer)
 		const probesPerYield = 16
 		if err = body.Finish(); err == nil && index%probesPerYield == 0 {

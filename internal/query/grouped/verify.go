@@ -42,10 +42,10 @@ func (h *verifyHandler) preparePart(part Part, probes []probe) {
 	h.part, h.matchedCodes = part, part.MatchHashes(h.hashes)
 }
 
-func (h *verifyHandler) reportSection(output *wire.Writer, group []byte, body *wire.Reader, _ uint64) {
+func (h *verifyHandler) reportSection(output *wire.Writer, body *wire.Reader, _ uint64) {
 	var isWhole bool
 	h.hashes, isWhole = h.appendHashes(h.hashes[:0], body)
-	codes, weightCodes := h.part.ReadRuns(group)
+	codes, weightCodes := h.part.ReadRuns()
 	if len(codes) == 0 {
 		return
 	}

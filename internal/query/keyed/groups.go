@@ -1,6 +1,8 @@
 package keyed
 
 import (
+	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/keyindex"
@@ -15,15 +17,28 @@ type groupSet struct {
 	aggregates []plan.Aggregate
 	keys       keyindex.Index
 	states     []aggregate.State
+	// entryBytes is the size of the entries that have been merged into the set.
+	entryBytes int
 }
 
 const stateBytes = int(unsafe.Sizeof(aggregate.State{}))
 
+// groupSetPool spares the garbage collector the thousands of short-lived sets of an exchange, whose states it would have to scan.
+var groupSetPool = sync.Pool{New: func() any { return new(groupSet) }}
+
 func newGroupSet(aggregates []plan.Aggregate, expectedCount int) *groupSet {
-	groups := &groupSet{aggregates: aggregates, states: make([]aggregate.State, 0, expectedCount*len(aggregates))}
-	groups.keys.Reset(expectedCount)
+	groups := &groupSet{aggregates: aggregates}
+	if expectedCount > 0 {
+		groups = groupSetPool.Get().(*groupSet)
+		groups.aggregates, groups.states = aggregates, slices.Grow(groups.states[:0], expectedCount*len(aggregates))
+		groups.keys.Reset(expectedCount)
+		groups.entryBytes = 0
+	}
 	return groups
 }
+
+// release recycles the set. Its keys and states are invalid afterwards, but not the rows that it has listed.
+func (s *groupSet) release() { groupSetPool.Put(s) }
 
 func (s *groupSet) countGroups() int { return s.keys.CountKeys() }
 
@@ -46,6 +61,7 @@ func (s *groupSet) findGroup(key aggregate.GroupKey) int {
 
 func (s *groupSet) mergeEntries(entries Entries) error {
 	reader := wire.NewReader(entries.Buffer)
+	s.entryBytes += len(entries.Buffer)
 	for range entries.Count {
 		states := s.getStates(s.findGroup(reader.ReadBytes()))
 		for index := range states {
@@ -58,6 +74,9 @@ func (s *groupSet) mergeEntries(entries Entries) error {
 // splitEntries returns the groups in count lists, of which findList chooses one for each key.
 func (s *groupSet) splitEntries(count int, findList func(aggregate.GroupKey) int) []Entries {
 	lists := make([]Entries, count)
+	for index := range lists {
+		lists[index].Buffer = make([]byte, 0, (s.entryBytes+s.entryBytes/8)/count)
+	}
 	for group := range s.countGroups() {
 		list, key := 0, s.getKey(group)
 		if count > 1 {

@@ -107,6 +107,7 @@ func (o *Operator) splitReport(all report, count int) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer groups.release()
 	pieces := make([][]byte, count)
 	for piece, entries := range groups.splitEntries(count, func(key aggregate.GroupKey) int { return findPiece(o.Table.HashGroup(key), count) }) {
 		pieces[piece] = (&report{peakBytes: all.peakBytes, lists: []Entries{entries}}).encode()
@@ -151,6 +152,7 @@ func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer groups.release()
 	output, err := o.Reduction.reduceGroups(o.Context, &o.Table, groups)
 	return (&report{peakBytes: all.peakBytes, outputs: [][]byte{output}}).encode(), err
 }

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -51,6 +52,7 @@ type groupedPart struct {
 	// mutex is held while the partition is built. partition is nil unless it is kept.
 	mutex     sync.Mutex
 	partition *groupPartition
+	brackets  atomic.Pointer[keptBrackets]
 }
 
 // NewGrouped selects the matching records.
@@ -88,27 +90,49 @@ func (s groupedSource) CountParts() int { return len(s.parts) }
 func (s groupedSource) ScanParts(visit func(index int, part grouped.Part) error) error {
 	return cpu.ForEach(s.ctx, len(s.parts), s.input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		allowance := memory.NewAllowance(s.ctx)
-		defer allowance.Release()
-		rows, isKept, err := s.loadPartition(&s.parts[index], allowance)
-		if err != nil {
-			return err
+		return s.visitPart(&s.parts[index], func(part grouped.Part) error { return visit(index, part) })
+	})
+}
+
+func (s groupedSource) visitPart(part *groupedPart, visit func(grouped.Part) error) error {
+	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
+	var temporary *groupPartition
+	defer func() { temporary.release(); allowance.Release(); scratch.Release() }()
+	load := func() (loaded *groupPartition, isKept bool, err error) {
+		if loaded, isKept, err = s.loadPartition(part, allowance); err != nil {
+			return nil, false, err
 		}
 		if !isKept {
-			defer rows.release()
+			temporary = loaded
 		}
 		// A reader and its user copy the codes and the weights of one group at a time.
 		const copiedRowBytes = 8
-		scratch := memory.NewAllowance(s.ctx)
-		defer scratch.Release()
-		if err := scratch.Cover(int64(rows.maxGroupRows) * copiedRowBytes); err != nil {
-			return err
-		}
-		reader := newPartitionReader(rows, s.input.Hasher)
-		err = visit(index, reader)
-		reader.release()
+		return loaded, isKept, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
+	}
+	if len(s.columns.Keys) == 0 {
+		return s.visitBrackets(part, load, visit)
+	}
+	loaded, _, err := load()
+	if err != nil {
 		return err
-	})
+	}
+	reader := newPartitionReader(loaded, s.input.Hasher)
+	err = visit(reader)
+	reader.release()
+	return err
+}
+
+func (s groupedSource) visitBrackets(part *groupedPart, load func() (*groupPartition, bool, error), visit func(grouped.Part) error) error {
+	unloaded := &groupPartition{rows: part.rows, column: part.rows.segment.GetColumn(s.columns.Column.ID)}
+	reader := &bracketReader{partitionReader: newPartitionReader(unloaded, s.input.Hasher), kept: part.brackets.Load(), load: load}
+	err := visit(reader)
+	reader.release()
+	// The partitions of other segments have taken all that MaybeGrow gives, but the brackets save more per byte.
+	cache := s.input.CacheMemory
+	if err == nil && reader.next != nil && reader.hasReadMostGroups() && cache.GetBytes() < cache.GetMaxBytes()/4*3 && cache.TryGrow(reader.next.countBytes()) == nil {
+		part.brackets.Store(reader.next)
+	}
+	return err
 }
 
 // loadPartition returns the kept partition of part, or builds one. allowance covers one that is not kept.

@@ -15,6 +15,8 @@ import (
 type partitionReader struct {
 	*groupPartition
 	keyReader
+	// selected is the number of the selected group in keys.
+	selected int
 	// dictionary has the column's numbers, if that is worth their decoding.
 	dictionary []int64
 	weights    numberReader
@@ -40,21 +42,22 @@ func (r *partitionReader) release() {
 	putBuffer(r.matchedCodes)
 }
 
-// findGroup returns the group's rows in runs, and its range of r.codes.
-func (r *partitionReader) findGroup(key aggregate.GroupKey) (inRuns, copied segment.RowRange) {
-	number, found := r.keys.Find(key)
-	if !found {
-		return inRuns, copied
-	}
-	group := r.groups[number]
+func (r *partitionReader) SelectGroup(key aggregate.GroupKey) (found bool) {
+	r.selected, found = r.keys.Find(key)
+	return found
+}
+
+// locateGroup returns the selected group's rows in runs, and its range of r.codes.
+func (r *partitionReader) locateGroup() (inRuns, copied segment.RowRange) {
+	group := r.groups[r.selected]
 	if r.runs != nil {
 		inRuns = r.runs.FindClusterRows(group)
 	}
 	return inRuns, segment.RowRange{Start: r.starts[group], End: r.starts[group+1]}
 }
 
-func (r *partitionReader) ReadCodes(group aggregate.GroupKey, bounds bitpack.Range) (_ []uint32, belowCount int) {
-	inRuns, copied := r.findGroup(group)
+func (r *partitionReader) ReadCodes(bounds bitpack.Range) (_ []uint32, belowCount int) {
+	inRuns, copied := r.locateGroup()
 	codes := r.codes[copied.Start:copied.End]
 	if inRuns.Start == inRuns.End && bounds.Min == 0 && bounds.Max+1 >= r.column.GetNullCode() && r.column.NullCount == 0 {
 		return codes, 0
@@ -62,17 +65,12 @@ func (r *partitionReader) ReadCodes(group aggregate.GroupKey, bounds bitpack.Ran
 	r.codeBuffer = growBuffer(r.codeBuffer[:0], r.maxGroupRows+bitpack.BlockSize)
 	output := r.codeBuffer[:cap(r.codeBuffer)]
 	count, belowCount := r.rows.extractRange(r.column, inRuns, bounds, output)
-	// The loop has no branch, because whether a code is below bounds is unpredictable.
-	for _, code := range codes {
-		output[count] = code
-		count += int((uint64(code-bounds.Min) - uint64(bounds.Max-bounds.Min) - 1) >> 63)
-		belowCount += int((code - bounds.Min) >> 31)
-	}
-	return output[:count], belowCount
+	copiedCount, copiedBelowCount := extractUnpacked(codes, bounds, output[count:])
+	return output[:count+copiedCount], belowCount + copiedBelowCount
 }
 
-func (r *partitionReader) ReadRuns(group aggregate.GroupKey) (codes, weightCodes []uint32) {
-	inRuns, copied := r.findGroup(group)
+func (r *partitionReader) ReadRuns() (codes, weightCodes []uint32) {
+	inRuns, copied := r.locateGroup()
 	read := func(column *segment.Column, all []uint32, buffer *[]uint32) []uint32 {
 		rest := all[copied.Start:copied.End]
 		if inRuns.Start == inRuns.End {
