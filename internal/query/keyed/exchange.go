@@ -30,15 +30,17 @@ const (
 	// A slice that a node has no memory for is divided by sliceDivisor, up to maxFailureCount times in a row.
 	sliceDivisor    = 4
 	maxFailureCount = 4
+	// Tasks and relays merge only if the previous slice had minEntriesPerGroup entries per group.
+	minEntriesPerGroup = 2
 )
 
 // Run passes the output of each verifier to consume, one slice after another. An output
 // is rowcodec.Rows, unless Reduction.Outer is set. Every group is in exactly one output.
 func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output []byte) error) error {
-	bytesPerHash := e.WorstNodeBytes / HashLimit
+	bytesPerHash, skipsMerges := e.WorstNodeBytes/HashLimit, false
 	for start, failureCount := uint64(0), 0; start < HashLimit; {
 		width := uint64(max(1, min(e.MaxNodeBytes/max(bytesPerHash, 1.0/HashLimit), float64(HashLimit-start))))
-		request := Request{Slice: Slice{Start: start, End: start + width, ColumnCount: 1}, Reduction: e.Reduction}
+		request := Request{Slice: Slice{Start: start, End: start + width, ColumnCount: 1}, Reduction: e.Reduction, SkipsMerges: skipsMerges}
 		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
 		if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && failureCount < maxFailureCount {
 			bytesPerHash, failureCount = sliceDivisor*e.MaxNodeBytes/float64(width), failureCount+1
@@ -53,7 +55,7 @@ func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output
 		if failureCount == 0 {
 			bytesPerHash = max(float64(result.peakBytes)/float64(width), bytesPerHash/maxSliceGrowth)
 		}
-		start, failureCount = start+width, 0
+		start, failureCount, skipsMerges = start+width, 0, result.scannedCount < minEntriesPerGroup*result.groupCount
 	}
 	return nil
 }

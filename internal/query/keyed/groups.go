@@ -64,6 +64,7 @@ func (s *groupSet) mergeEntries(entries Entries) error {
 	s.entryBytes += len(entries.Buffer)
 	for range entries.Count {
 		states := s.getStates(s.findGroup(reader.ReadBytes()))
+		reader.ReadCount() // The states delimit themselves.
 		for index := range states {
 			states[index].MergeEncoded(reader, &s.aggregates[index])
 		}
@@ -73,10 +74,7 @@ func (s *groupSet) mergeEntries(entries Entries) error {
 
 // splitEntries returns the groups in count lists, of which findList chooses one for each key.
 func (s *groupSet) splitEntries(count int, findList func(aggregate.GroupKey) int) []Entries {
-	lists := make([]Entries, count)
-	for index := range lists {
-		lists[index].Buffer = make([]byte, 0, (s.entryBytes+s.entryBytes/8)/count)
-	}
+	lists := newEntryLists(count, s.entryBytes)
 	for group := range s.countGroups() {
 		list, key := 0, s.getKey(group)
 		if count > 1 {

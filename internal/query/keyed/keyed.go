@@ -19,8 +19,8 @@ type Request struct {
 	// Column selects one of the slice's ColumnCount columns.
 	Column    int       `cbor:"2,keyasint,omitempty"`
 	Reduction Reduction `cbor:"3,keyasint"`
-	// IsOnlyTask leaves all merging to the verifiers, since merging a single task first would save little.
-	IsOnlyTask bool `cbor:"4,keyasint,omitempty"`
+	// SkipsMerges leaves all merging to the verifiers. It saves time, and costs few bytes, if few entries share a group.
+	SkipsMerges bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Slice is the groups whose hash lies in [Start, End), divided among ColumnCount columns.
@@ -73,22 +73,41 @@ func (t *Table) HashGroup(key aggregate.GroupKey) (hash uint32) {
 }
 
 // Entries is a list of groups with partial aggregates, in which a group may repeat.
-// Each entry is a length-prefixed key followed by the encoded states.
+// Each entry is a key and the encoded states, both length-prefixed.
 type Entries struct {
 	Count int
 	wire.Writer
+	// encodedStates is scratch space.
+	encodedStates wire.Writer
 }
 
 // Add appends one group.
 func (e *Entries) Add(key aggregate.GroupKey, aggregates []plan.Aggregate, states []aggregate.State) {
-	// append grows a large buffer by only a quarter, and would copy each byte four times.
-	if e.Count++; cap(e.Buffer)-len(e.Buffer) < 2*len(key) {
-		e.Buffer = slices.Grow(e.Buffer, len(e.Buffer)+2*len(key))
-	}
-	e.PutBytes(key)
+	e.encodedStates.Buffer = e.encodedStates.Buffer[:0]
 	for index := range aggregates {
-		states[index].Encode(&e.Writer, &aggregates[index])
+		states[index].Encode(&e.encodedStates, &aggregates[index])
 	}
+	e.addEncoded(key, e.encodedStates.Buffer)
+}
+
+func (e *Entries) addEncoded(key, states []byte) {
+	// append grows a large buffer by only a quarter, and would copy each byte four times.
+	if size := 2 * (len(key) + len(states)); cap(e.Buffer)-len(e.Buffer) < size {
+		e.Buffer = slices.Grow(e.Buffer, len(e.Buffer)+size)
+	}
+	e.Count++
+	e.PutBytes(key)
+	e.PutBytes(states)
+}
+
+// newEntryLists returns count lists, with room for about byteCount bytes between them.
+func newEntryLists(count, byteCount int) []Entries {
+	const slackDivisor = 8
+	lists := make([]Entries, count)
+	for index := range lists {
+		lists[index].Buffer = make([]byte, 0, (byteCount+byteCount/slackDivisor)/count)
+	}
+	return lists
 }
 
 func (e *Entries) write(writer *wire.Writer) {

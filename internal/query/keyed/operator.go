@@ -12,15 +12,19 @@ import (
 type report struct {
 	// peakBytes is the most that one node has held of the slice. The driver sizes the next slice by it.
 	peakBytes int
+	// scannedCount is the number of entries that the tasks have produced, and groupCount that of the groups in outputs.
+	scannedCount, groupCount int
 	// A report has either the entries of groups, or the outputs of verifiers that have reduced theirs.
 	lists   []Entries
 	outputs [][]byte
 }
 
 func (r *report) encode() []byte {
-	const headerBytes = 16
+	const headerBytes = 32
 	writer := wire.Writer{Buffer: make([]byte, 0, countEntryBytes(r.lists)+headerBytes*(1+len(r.lists)))}
 	writer.PutCount(r.peakBytes)
+	writer.PutCount(r.scannedCount)
+	writer.PutCount(r.groupCount)
 	writer.PutCount(len(r.lists))
 	for index := range r.lists {
 		r.lists[index].write(&writer)
@@ -30,6 +34,13 @@ func (r *report) encode() []byte {
 		writer.PutBytes(output)
 	}
 	return writer.Buffer
+}
+
+func countEntries(lists []Entries) (entryCount int) {
+	for index := range lists {
+		entryCount += lists[index].Count
+	}
+	return entryCount
 }
 
 func countEntryBytes(lists []Entries) (byteCount int) {
@@ -44,6 +55,7 @@ func decodeReports(encoded [][]byte) (all report, _ error) {
 	for _, each := range encoded {
 		reader := wire.NewReader(each)
 		all.peakBytes = max(all.peakBytes, int(reader.ReadUint()))
+		all.scannedCount, all.groupCount = all.scannedCount+int(reader.ReadUint()), all.groupCount+int(reader.ReadUint())
 		for range reader.ReadCount() {
 			all.lists = append(all.lists, readEntries(reader))
 		}
@@ -69,7 +81,7 @@ type Operator struct {
 // Report answers the request for one task, given the entries that each of its
 // segments has in the column, and the size of those of the whole slice.
 func (o *Operator) Report(lists []Entries, sliceBytes int) ([]byte, error) {
-	pieces, err := o.splitReport(report{peakBytes: sliceBytes, lists: lists}, 1)
+	pieces, err := o.splitReport(report{peakBytes: sliceBytes, scannedCount: countEntries(lists), lists: lists}, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -97,22 +109,50 @@ func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 	return o.splitReport(all, count)
 }
 
-func (o *Operator) splitReport(all report, count int) ([][]byte, error) {
-	if (len(all.lists) <= 1 || o.IsOnlyTask) && count == 1 {
+func (o *Operator) splitReport(all report, count int) (pieces [][]byte, err error) {
+	if (len(all.lists) <= 1 || o.SkipsMerges) && count == 1 {
 		return [][]byte{all.encode()}, nil
 	}
+	var lists []Entries
+	findList := func(key aggregate.GroupKey) int { return findPiece(o.Table.HashGroup(key), count) }
+	if o.SkipsMerges {
+		lists, err = distributeEntries(all.lists, count, findList)
+	} else {
+		lists, err = o.mergeAndSplit(&all, count, findList)
+	}
+	for _, entries := range lists {
+		all.lists = []Entries{entries}
+		pieces = append(pieces, all.encode())
+		all.scannedCount = 0 // The first piece has reported it.
+	}
+	return pieces, err
+}
+
+func (o *Operator) mergeAndSplit(all *report, count int, findList func(aggregate.GroupKey) int) ([]Entries, error) {
 	allowance := memory.NewAllowance(o.Context)
 	defer allowance.Release()
-	groups, err := o.mergeLists(&all, allowance, 0)
+	groups, err := o.mergeLists(all, allowance, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer groups.release()
-	pieces := make([][]byte, count)
-	for piece, entries := range groups.splitEntries(count, func(key aggregate.GroupKey) int { return findPiece(o.Table.HashGroup(key), count) }) {
-		pieces[piece] = (&report{peakBytes: all.peakBytes, lists: []Entries{entries}}).encode()
+	return groups.splitEntries(count, findList), nil
+}
+
+// distributeEntries copies the entries of sources to count lists, without decoding their states.
+func distributeEntries(sources []Entries, count int, findList func(aggregate.GroupKey) int) ([]Entries, error) {
+	lists := newEntryLists(count, countEntryBytes(sources))
+	for _, source := range sources {
+		reader := wire.NewReader(source.Buffer)
+		for range source.Count {
+			key := reader.ReadBytes()
+			lists[findList(key)].addEncoded(key, reader.ReadBytes())
+		}
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
 	}
-	return pieces, nil
+	return lists, nil
 }
 
 // mergeMemoryFactor is the multiple of Exchange.MaxNodeBytes that one merge may take. A short entry takes far more in memory than in a report.
@@ -120,10 +160,7 @@ const mergeMemoryFactor = 4
 
 // mergeLists makes allowance cover the groups, and extraBytes more for each. It raises all.peakBytes accordingly.
 func (o *Operator) mergeLists(all *report, allowance *memory.Allowance, extraBytes int) (*groupSet, error) {
-	lists, entryCount := all.lists, 0
-	for _, list := range lists {
-		entryCount += list.Count
-	}
+	lists, entryCount := all.lists, countEntries(all.lists)
 	const indexBytes = 40
 	byteCount := entryCount * (indexBytes + len(o.Table.Aggregates)*stateBytes + extraBytes)
 	all.peakBytes = max(all.peakBytes, byteCount/mergeMemoryFactor)
@@ -154,5 +191,6 @@ func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 	}
 	defer groups.release()
 	output, err := o.Reduction.reduceGroups(o.Context, &o.Table, groups)
-	return (&report{peakBytes: all.peakBytes, outputs: [][]byte{output}}).encode(), err
+	all.groupCount, all.lists, all.outputs = groups.countGroups(), nil, [][]byte{output}
+	return all.encode(), err
 }
