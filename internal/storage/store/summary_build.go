@@ -13,8 +13,12 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
-// summarySizeDivisor is the least ratio of a copy's size to that of its summary, for the check of free space.
-const summarySizeDivisor = 8
+const (
+	// summarySizeDivisor is the least ratio of a copy's size to that of its summary, for the check of free space.
+	summarySizeDivisor = 8
+	// summaryCacheBytes holds the pages that a build is reading.
+	summaryCacheBytes = 4 << 20
+)
 
 // startSummaryLocked starts to build the summary of a sealed copy whose compaction has
 // ended. It reports whether one is due, but lacks a slot or disk space.
@@ -44,18 +48,18 @@ func (r *replica) startSummaryLocked(getFreeBytes func() int64) (isBlocked bool)
 }
 
 func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error {
-	// The build reads columns several times. As one reader of the cache, it displaces no page that queries share.
-	access, segments := pagecache.NewAccess(), make([]*segment.Segment, len(parts))
+	// The build reads single values, so it cannot bypass the cache. One of its own keeps its pages out of that of the queries.
+	owner, segments := pagecache.New(summaryCacheBytes).NewOwner(), make([]*segment.Segment, len(parts))
+	defer owner.Close()
 	for index, p := range parts {
-		slice, err := p.getSlice(access, span)
-		if err != nil {
+		var err error
+		if segments[index], _, err = p.openSegment(owner, nil); err != nil {
 			return err
 		}
-		segments[index] = slice.Segment
 	}
-	options := r.store.config.Policy.Summary
-	options.MemoryBytes = min(summary.EstimateMemory(segments), r.store.config.Resources.Memory.GetMaxReservationBytes(memory.Merge))
-	space, err := r.store.reserveWorkspace(t.ctx, memory.Merge, options.MemoryBytes)
+	options, maxBytes := r.store.config.Policy.Summary, r.store.config.Resources.Memory.GetMaxReservationBytes(memory.Merge)
+	options.MemoryBytes = min(summary.EstimateMemory(segments), max(maxBytes-summaryCacheBytes, maxBytes/2))
+	space, err := r.store.reserveWorkspace(t.ctx, memory.Merge, options.MemoryBytes+summaryCacheBytes)
 	if err != nil {
 		return err
 	}

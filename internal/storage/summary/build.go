@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -56,6 +58,7 @@ type builder struct {
 	ctx     context.Context
 	options Options
 	output  *pagefile.Writer
+	encoder *zstd.Encoder
 	// segments holds those with a row. largest, which is one of them, chooses the columns.
 	segments []*segment.Segment
 	largest  *segment.Segment
@@ -71,7 +74,7 @@ type builder struct {
 // EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
 func EstimateMemory(segments []*segment.Segment) int64 {
 	// The lists of all records have a fixed maximum length, which extents of 10^6 records reach.
-	const fixedBytes, tableBytesPerRecord, maxSmallBytes, smallBytesPerRecord = 1 << 20, 3, 16 << 20, 16
+	const fixedBytes, tableBytesPerRecord, maxSmallBytes, smallBytesPerRecord = 4 << 20, 3, 16 << 20, 16
 	recordCount := int64(0)
 	for _, each := range segments {
 		recordCount += int64(each.CountRows())
@@ -83,6 +86,9 @@ func EstimateMemory(segments []*segment.Segment) int64 {
 func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Segment, options Options) (err error) {
 	defer segment.RecoverReadError(&err)
 	b := &builder{ctx: ctx, options: options, output: output, firstGroups: map[pagefile.Tag][]Group{}}
+	if b.encoder, err = newEncoder(); err != nil {
+		return err
+	}
 	b.segments = slices.DeleteFunc(slices.Clone(segments), func(each *segment.Segment) bool { return each.CountRows() == 0 })
 	b.tableBytes = max(options.MemoryBytes-estimateReaderMemory(segments), options.MemoryBytes/4)
 	for _, each := range b.segments {
@@ -174,5 +180,5 @@ func (b *builder) collectClusters() {
 	for _, cluster := range b.clusters {
 		b.groupSizes = append(b.groupSizes, sizes[cluster])
 	}
-	b.output.WriteSection(newTag(clustersSection, 0, 0), compressPage(encodeClusters(b.clusters)))
+	b.output.WriteSection(newTag(clustersSection, 0, 0), b.compressPage(encodeClusters(b.clusters)))
 }

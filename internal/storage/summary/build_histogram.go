@@ -164,7 +164,7 @@ func (b *builder) writeHistogramPages(section *pagefile.SectionWriter, histogram
 	flushPage := func() {
 		last := values[len(values)-1]
 		page := HistogramPage{First: values[0].Value, Last: last.Value, StartRank: startRank, EndRank: last.EndRank}
-		section.AddPage(compressPage(encodeHistogramPage(page, values)))
+		section.AddPage(b.compressPage(encodeHistogramPage(page, values)))
 		pages, values, startRank = append(pages, page), values[:0], last.EndRank
 	}
 	for reader := wire.NewReader(histogram.encoded.Buffer); reader.HasMore(); {

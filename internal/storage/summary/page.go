@@ -30,19 +30,17 @@ func newTag(kind sectionKind, periodIndex, variant int) pagefile.Tag {
 	return pagefile.Tag(kind)<<48 | pagefile.Tag(periodIndex)<<32 | pagefile.Tag(variant)
 }
 
-// The page file has its own checksums. Neither constructor fails with these options.
-var (
-	getEncoder = sync.OnceValue(func() *zstd.Encoder {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
-		return encoder
-	})
-	getDecoder = sync.OnceValue(func() *zstd.Decoder {
-		decoder, _ := zstd.NewReader(nil)
-		return decoder
-	})
-)
+var getDecoder = sync.OnceValue(func() *zstd.Decoder {
+	decoder, _ := zstd.NewReader(nil) // Only an invalid option fails.
+	return decoder
+})
 
-func compressPage(payload []byte) []byte { return getEncoder().EncodeAll(payload, nil) }
+// newEncoder adds no checksum, because the page file has its own.
+func newEncoder() (*zstd.Encoder, error) {
+	return zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
+}
+
+func (b *builder) compressPage(payload []byte) []byte { return b.encoder.EncodeAll(payload, nil) }
 
 // readPage returns the cached result of decode, which also gives the heap bytes that its result keeps alive.
 func readPage[T any](s *Summary, tag pagefile.Tag, pageIndex int, decode func(*wire.Reader) (T, int)) (T, error) {
@@ -70,16 +68,16 @@ func (s *Summary) findGroupPage(tag pagefile.Tag, group Group) (pageIndex int, i
 
 // groupSectionWriter writes a section whose pages are in ascending order of group.
 type groupSectionWriter struct {
-	tag         pagefile.Tag
-	pages       *pagefile.SectionWriter
-	firstGroups map[pagefile.Tag][]Group
+	*builder
+	tag   pagefile.Tag
+	pages *pagefile.SectionWriter
 }
 
 func (b *builder) addGroupSection(tag pagefile.Tag) groupSectionWriter {
-	return groupSectionWriter{tag: tag, pages: b.output.AddSection(tag), firstGroups: b.firstGroups}
+	return groupSectionWriter{builder: b, tag: tag, pages: b.output.AddSection(tag)}
 }
 
 func (w groupSectionWriter) addPage(firstGroup Group, payload []byte) {
-	w.pages.AddPage(compressPage(payload))
+	w.pages.AddPage(w.compressPage(payload))
 	w.firstGroups[w.tag] = append(w.firstGroups[w.tag], firstGroup)
 }
