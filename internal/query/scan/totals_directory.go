@@ -114,11 +114,7 @@ func (g leaderGoal) chooseResiduals(findResidual func(limit int) uint64) (ideal,
 	// The margins allow for keys that are popular on a few workers only: their totals grow less than the sum of all residuals.
 	const rankMargin, firstMargin, minMargin = 8, 64, 3
 	last := findResidual(g.rank - 1)
-	comfortable := min(last/rankMargin, findResidual(0)/firstMargin)
-	if g.hasPatterns {
-		comfortable *= 2 // Each visited key costs a text, and few of them match.
-	}
-	ideal = max(ideal, comfortable)
+	ideal = max(ideal, min(last/rankMargin, findResidual(0)/firstMargin))
 	if g.isScanExpensive {
 		return ideal, max(ideal, last)
 	}

@@ -16,6 +16,7 @@ type keyHasher struct {
 	key     *segment.Column
 	reader  segment.DigestReader
 	digests []segment.Digest
+	indexes []int
 }
 
 func (p *totalsPart) newKeyHasher() *keyHasher {
@@ -80,17 +81,20 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 
 // hashScatteredKeys hashes those of the ascending totals that reach minWeight and are not hashed yet.
 func (h *keyHasher) hashScatteredKeys(totals []keyTotal, minWeight uint64) {
-	h.codes = h.codes[:0]
+	h.codes, h.indexes = h.codes[:0], h.indexes[:0]
 	for index := range totals {
 		if total := &totals[index]; total.digest.GetHash() == 0 && total.getWeight() >= minWeight {
-			h.codes = append(h.codes, total.getCode())
+			h.codes, h.indexes = append(h.codes, total.getCode()), append(h.indexes, index)
 		}
 	}
-	for _, code := range h.key.ScanPrefetched(h.codes) {
-		for totals[0].getCode() != code {
-			totals = totals[1:]
+	if !h.key.IsText() {
+		for position, code := range h.codes {
+			totals[h.indexes[position]].digest = h.reader.ReadDigest(code)
 		}
-		totals[0].digest = h.reader.ReadDigest(code)
+		return
+	}
+	for position, text := range h.key.ScanKeys(h.codes) {
+		totals[h.indexes[position]].digest = segment.NewDigest(keyhash.Hasher{}.HashText(text), h.codes[position])
 	}
 }
 

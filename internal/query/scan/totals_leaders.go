@@ -47,7 +47,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 		t.parts[index].findLeaders(t.ctx, leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
 	})
 	for isFirst := true; ; isFirst, depth = false, min(4*depth, maxDepth) {
-		thresholds := t.chooseThresholds(depth)
+		thresholds := t.chooseThresholds(depth, rank)
 		if !isFirst && sumWeights(thresholds) >= t.leaders.residual-t.leaders.residual/8 {
 			return t.leaders.findResidual(limit)
 		}
@@ -61,13 +61,16 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 }
 
 // chooseThresholds lets each part list depth keys. A part with few matching rows lists fewer, as far as that hardly raises the residual.
-func (t *Totals) chooseThresholds(depth int) []uint64 {
-	thresholds := make([]uint64, len(t.parts))
+// Its light keys are the costliest to list, because their texts lie anywhere in its dictionary.
+func (t *Totals) chooseThresholds(depth, rank int) []uint64 {
+	thresholds, rankWeight := make([]uint64, len(t.parts)), uint64(0)
 	for index, part := range t.parts {
-		thresholds[index] = part.head.findResidual(depth)
+		if thresholds[index] = part.head.findResidual(depth); rank > 0 && len(part.head.totals) >= rank {
+			rankWeight = saturating.Add(rankWeight, part.head.findResidual(rank-1))
+		}
 	}
-	const maxIncreaseDivisor = 6
-	minThreshold := sumWeights(thresholds) / maxIncreaseDivisor / uint64(max(len(t.parts), 1))
+	const maxResidualShare, maxRankShare = 6, 12
+	minThreshold := max(sumWeights(thresholds)/maxResidualShare, rankWeight/maxRankShare) / uint64(max(len(t.parts), 1))
 	for index := range thresholds {
 		thresholds[index] = max(thresholds[index], minThreshold)
 	}

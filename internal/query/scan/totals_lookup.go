@@ -21,6 +21,11 @@ type partKey struct {
 	partIndex int
 }
 
+// locate returns an item for scanKeyTexts.
+func (k *partKey) locate(index int) radix.Item {
+	return radix.Item{Key: uint64(k.partIndex)<<codeBits | uint64(k.getCode()), Index: uint32(index)}
+}
+
 // partKeyBytes is the memory of a partKey while a list of them is collected and sorted.
 const partKeyBytes = 128
 
@@ -28,22 +33,19 @@ const partKeyBytes = 128
 func (t *Totals) ScanKeys(ranges []keyhash.Range, visit func(key []byte, total topk.Total)) {
 	t.lock()
 	defer t.unlock()
-	var buffer []byte
 	emit := func(keys []partKey) {
-		for _, key := range t.addEqualKeys(keys) {
-			buffer = t.appendKey(buffer[:0], &key)
-			visit(buffer, key.getTotal())
+		distinct := t.addEqualKeys(keys)
+		order := make([]radix.Item, len(distinct))
+		for index := range distinct {
+			order[index] = distinct[index].locate(index)
 		}
+		t.scanKeyTexts(order, func(index uint32, key []byte) { visit(key, distinct[index].getTotal()) })
 	}
 	if ranges = widenRanges(ranges, t.hasher); t.prefersWindows(ranges) {
 		t.scanWindowKeys(ranges, emit)
 	} else {
 		t.lookUpKeys(ranges, emit)
 	}
-}
-
-func (t *Totals) appendKey(buffer []byte, key *partKey) []byte {
-	return t.parts[key.partIndex].key.AppendKey(buffer, key.getCode())
 }
 
 // lookUpKeys passes the keys of all parts in the narrow ranges to visit, in ascending chunks that split no hash.
@@ -182,7 +184,7 @@ func (t *Totals) addEqualKeysInPiece(keys []partKey) (distinct []partKey) {
 			groups = append(groups, hashGroup{total: key})
 		}
 		if groupIndexes[index] = int32(len(groups) - 1); !isFirst || index+1 < len(keys) && keys[index+1].digest.GetHash() == key.digest.GetHash() {
-			order = append(order, radix.Item{Key: uint64(key.partIndex)<<codeBits | uint64(key.getCode()), Index: uint32(index)})
+			order = append(order, key.locate(index))
 		}
 	}
 	scratch, textBytes := memory.NewAllowance(t.ctx), 0
@@ -213,17 +215,14 @@ func (t *Totals) addEqualKeysInPiece(keys []partKey) (distinct []partKey) {
 // a code. It reads them in that order, so that their pages and cache lines load together.
 func (t *Totals) scanKeyTexts(items []radix.Item, visit func(index uint32, text []byte)) {
 	radix.Sort(items, make([]radix.Item, len(items)))
-	var buffer []byte
 	for codes := []uint32(nil); len(items) > 0; items, codes = items[len(codes):], codes[:0] {
 		yield(t.ctx)
 		partIndex := items[0].Key >> codeBits
 		for len(codes) < len(items) && items[len(codes)].Key>>codeBits == partIndex {
 			codes = append(codes, uint32(items[len(codes)].Key%(1<<codeBits)))
 		}
-		column := t.parts[partIndex].key
-		for index, code := range column.ScanPrefetched(codes) {
-			buffer = column.AppendKey(buffer[:0], code)
-			visit(items[index].Index, buffer)
+		for index, key := range t.parts[partIndex].key.ScanKeys(codes) {
+			visit(items[index].Index, key)
 		}
 	}
 }

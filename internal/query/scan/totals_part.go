@@ -134,7 +134,6 @@ type leaderGoal struct {
 	rank int
 	// isScanExpensive accepts any residual that has a chance of proving the answer.
 	isScanExpensive bool
-	hasPatterns     bool
 	// residual is low enough in any case, and maxResidual is if a lower one would take a scan.
 	residual, maxResidual uint64
 }
@@ -147,7 +146,6 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 	// Summing a large share of all rows takes longer than the round that a poor residual may add.
 	const minExpensiveRows = 1 << 19
 	goal.isScanExpensive = p.weight != nil && p.rows.maxCount >= minExpensiveRows
-	goal.hasPatterns = len(p.patterns) > 0
 	leaders, isFound := p.searchDirectory(ctx, goal)
 	if !isFound {
 		leaders = p.scanLeaders(ctx, goal)

@@ -1,6 +1,8 @@
 package scan
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -70,22 +72,42 @@ func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
 // testSingleTexts lets pattern evaluate the groups for which that pays, and returns the codes in other groups that fail it.
 func (t *keyTester) testSingleTexts(pattern *patternMatcher, totals []keyTotal) (rejected []uint32) {
 	pattern.allocateGroups()
+	hotCodes := pattern.column.ReadHotCodes()
 	t.codes = t.codes[:0]
 	for start, end := 0, 0; start < len(totals); start = end {
 		group := totals[start].getCode() / segment.TextGroupSize
 		for end < len(totals) && totals[end].getCode()/segment.TextGroupSize == group {
 			end++
 		}
-		if !pattern.maybeEvaluateGroup(group, end-start) {
-			for index := range totals[start:end] {
-				t.codes = append(t.codes, totals[start+index].getCode())
-			}
+		// A hot key is cheaper to read than anything about its group.
+		if pattern.groups[group].isEvaluated.Load() || !areAllHot(totals[start:end], hotCodes) && pattern.maybeEvaluateGroup(group, end-start) {
+			continue
+		}
+		for index := range totals[start:end] {
+			t.codes = append(t.codes, totals[start+index].getCode())
 		}
 	}
-	for _, code := range pattern.column.ScanPrefetched(t.codes) {
-		if !pattern.testText(&t.texts, code) {
+	isRejected := make([]bool, len(t.codes))
+	for index, text := range pattern.column.ScanKeys(t.codes) {
+		isRejected[index] = pattern.pattern.matchText(text) == pattern.isNegated
+	}
+	for index, code := range t.codes {
+		if isRejected[index] {
 			rejected = append(rejected, code)
 		}
 	}
 	return rejected
+}
+
+func areAllHot(totals []keyTotal, hotCodes []uint32) bool {
+	position, _ := slices.BinarySearch(hotCodes, totals[0].getCode())
+	for index := range totals {
+		for position < len(hotCodes) && hotCodes[position] < totals[index].getCode() {
+			position++
+		}
+		if position == len(hotCodes) || hotCodes[position] != totals[index].getCode() {
+			return false
+		}
+	}
+	return true
 }

@@ -125,8 +125,15 @@ func (s batchSource) readTexts(ctx context.Context, column *draftColumn) {
 	for run := range s.scanValueRuns(column.id) {
 		set.addRows(run.vector, run.start, column.codes[run.firstRow:][:run.end-run.start])
 	}
+	var texts []hashedText
+	if column.isKey {
+		texts = set.texts
+	}
 	if codes := set.writeSorted(ctx, column); len(codes) > 0 {
 		translate(column.codes, codes)
+		if column.isKey {
+			column.scanTexts = func(hotCodes []uint32, visit func([]byte)) { scanBuiltTexts(texts, codes, hotCodes, visit) }
+		}
 	}
 }
 

@@ -140,6 +140,7 @@ func (b *builder) findColumn(id schema.ColumnID) *draftColumn {
 // writeDictionary reads a column, and writes the sections that do not depend on the row order.
 // It returns false if ctx has ended.
 func (b *builder) writeDictionary(ctx context.Context, column *draftColumn) bool {
+	column.isKey = column.id == b.header.keyColumn
 	if b.source.readColumn(ctx, column); cpu.Yield(ctx) != nil {
 		return false
 	}

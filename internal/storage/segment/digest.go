@@ -82,6 +82,17 @@ func (c *Column) AppendDigestsInRanges(digests []Digest, ranges []keyhash.Range)
 			remaining = append(remaining, hashes)
 		}
 	}
+	if len(remaining) > 0 {
+		hot := c.readHotDigests()
+		remaining = slices.DeleteFunc(remaining, func(hashes keyhash.Range) bool {
+			if hashes.End-hashes.Start > 1 {
+				return false
+			}
+			start, end := hot.FindRange(hashes)
+			digests = append(digests, hot.Digests[start:end]...)
+			return start < end
+		})
+	}
 	if len(remaining) == 0 {
 		return digests
 	}

@@ -20,6 +20,11 @@ type draftColumn struct {
 	texts    *textWriter
 	hashes   []keyhash.Hash
 	trigrams *trigramCollector
+	// scanTexts reads the texts of ascending codes from the source again. Only the key column has it.
+	scanTexts func(codes []uint32, visit func(text []byte))
+	isKey     bool
+	// frequentCodes and heavyCodes are those of the column's directories, in any order.
+	frequentCodes, heavyCodes []uint32
 	// codes holds the code of each row in source order, or distinctCount for NULL. packCodes moves them to packedCodes.
 	codes       []uint32
 	packedCodes bitpack.Array
@@ -29,7 +34,7 @@ type draftColumn struct {
 
 // beginTexts prepares for at most maxCount calls of addText.
 func (d *draftColumn) beginTexts(maxCount int) {
-	d.texts, d.hashes = newTextWriter(d.output, d.columnHeader, len(d.codes) < minCompressedRows && !d.isStored), make([]keyhash.Hash, 0, maxCount)
+	d.texts, d.hashes = newTextWriter(d.output, d.id, 0, len(d.codes) < minCompressedRows && !d.isStored), make([]keyhash.Hash, 0, maxCount)
 	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize {
 		d.trigrams = new(trigramCollector)
 	}

@@ -112,7 +112,7 @@ func (b *builder) writeFrequentValues(column *draftColumn) {
 	}
 	listedCounts := make([]uint32, len(digests))
 	for index, digest := range digests {
-		listedCounts[index] = counts[digest.GetCode()]
+		listedCounts[index], column.frequentCodes = counts[digest.GetCode()], append(column.frequentCodes, digest.GetCode())
 	}
 	if len(digests) > 0 {
 		b.output.WriteSection(newTag(column.id, frequentValuesSection), slices.Concat(viewBytes(digests), viewBytes(listedCounts)))

@@ -13,7 +13,7 @@ import (
 const heavyValuesSection sectionKind = 64
 
 const (
-	// A directory has one entry per this many rows, within the limits below. The key column is ranked most often.
+	// A directory has one entry per this many rows, within the limits below. The key column is ranked most often, by the first measure.
 	rowsPerHeavyKey   = 256
 	rowsPerHeavyValue = 1024
 	minHeavyValues    = 64
@@ -53,7 +53,10 @@ func (b *builder) writeHeavyValues(column *draftColumn) {
 		}
 		measures, limit = measures[:min(len(measures), 1)], b.rowCount/rowsPerHeavyValue
 	}
-	for _, measure := range measures {
+	for index, measure := range measures {
+		if index > 0 {
+			limit = b.rowCount / rowsPerHeavyValue
+		}
 		sums := sumPositiveParts(column, measure)
 		largest := cutoff.New(min(max(limit, minHeavyValues), maxHeavyValues))
 		for _, sum := range sums {
@@ -67,6 +70,9 @@ func (b *builder) writeHeavyValues(column *draftColumn) {
 			} else {
 				maxOtherSum = max(maxOtherSum, sum)
 			}
+		}
+		for position := 0; index == 0 && position < len(digests); position++ {
+			column.heavyCodes = append(column.heavyCodes, Digest(digests[position]).GetCode())
 		}
 		tag := newVariantTag(column.id, heavyValuesSection, uint32(measure.id))
 		b.output.WriteSection(tag, viewBytes(slices.Concat(digests, listedSums, []uint64{maxOtherSum})))

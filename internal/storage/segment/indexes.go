@@ -16,6 +16,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeSumsBelow,
 	(*builder).writeTrigramFilters,
 	(*builder).writeHeavyValues,
+	(*builder).writeHotKeys,
 }
 
 // rowIndexWriters run in order for each column, on several columns at once, with its codes

@@ -146,6 +146,9 @@ func (s sliceSource) readColumn(ctx context.Context, column *draftColumn) {
 		}
 	}
 	mergeDictionaries(ctx, column, cursors)
+	if column.isKey && column.valueType == value.Text {
+		column.scanTexts = func(codes []uint32, visit func([]byte)) { scanMergedTexts(cursors, codes, visit) }
+	}
 	for index, cursor := range cursors {
 		cursor.newCodes[cursor.column.GetNullCode()] = column.distinctCount
 		translate(rows[index], cursor.newCodes)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/textpack"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
@@ -217,8 +218,10 @@ func (c *Column) ScanTexts(startCode, endCode int) iter.Seq2[int, []byte] {
 type textWriter struct {
 	*textpack.Writer
 	output *pagefile.Writer
-	stored *columnHeader
-	chunks []textChunk
+	// The sections have these two in their tags.
+	column  schema.ColumnID
+	variant uint32
+	chunks  []textChunk
 	// tables is nil until a chunk is compressed.
 	tables, pages        *pagefile.SectionWriter
 	textCount, pageCount int
@@ -227,8 +230,8 @@ type textWriter struct {
 // maxPlainTextBytes of a segment with few rows that is only in memory stay uncompressed, because a merge will soon rewrite them.
 const maxPlainTextBytes = 8 << 20
 
-func newTextWriter(output *pagefile.Writer, stored *columnHeader, isShortLived bool) *textWriter {
-	w := &textWriter{output: output, stored: stored, pages: output.AddSection(newTag(stored.id, textPagesSection))}
+func newTextWriter(output *pagefile.Writer, column schema.ColumnID, variant uint32, isShortLived bool) *textWriter {
+	w := &textWriter{output: output, column: column, variant: variant, pages: output.AddSection(newVariantTag(column, textPagesSection, variant))}
 	if w.Writer = textpack.NewWriter(w.writeChunk); isShortLived {
 		w.SkipCompression(maxPlainTextBytes)
 	}
@@ -237,7 +240,7 @@ func newTextWriter(output *pagefile.Writer, stored *columnHeader, isShortLived b
 
 func (w *textWriter) writeChunk(chunk textpack.Chunk) {
 	if w.tables == nil && len(chunk.Table) > 0 {
-		w.tables = w.output.AddSection(newTag(w.stored.id, textTablesSection))
+		w.tables = w.output.AddSection(newVariantTag(w.column, textTablesSection, w.variant))
 		for range w.chunks {
 			w.tables.AddPage(nil)
 		}
@@ -257,5 +260,5 @@ func (w *textWriter) finish() {
 	if w.pages.Flush(); w.tables != nil {
 		w.tables.Flush()
 	}
-	w.output.WriteSection(newTag(w.stored.id, textChunksSection), viewBytes(w.chunks))
+	w.output.WriteSection(newVariantTag(w.column, textChunksSection, w.variant), viewBytes(w.chunks))
 }

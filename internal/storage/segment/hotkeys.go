@@ -1,0 +1,181 @@
+package segment
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+)
+
+// The hot keys are the frequent and the heavy values of a key column of texts. A top-k reads mostly these, but they are spread
+// over nearly every page of the dictionary, which is the largest part of a segment. So the segment has a copy of their texts.
+const (
+	// hotCodesSection has one page, of ascending codes.
+	hotCodesSection sectionKind = 65
+	// hotDigestsSection has one page, with the ascending digests of the hot keys that are not frequent and share no hash.
+	hotDigestsSection sectionKind = 66
+	// hotTextsVariant marks the sections of the copy, which is a dictionary of its own.
+	hotTextsVariant = 1
+	// minKeysPerHotKey leaves out the copy where it would not be much smaller than the dictionary.
+	minKeysPerHotKey = 12
+)
+
+// ReadHotCodes returns the ascending codes that ScanKeys reads without the pages of the dictionary. It refers to a page.
+func (c *Column) ReadHotCodes() []uint32 {
+	if stored := c.openSection(hotCodesSection); !stored.isAbsent() {
+		return viewAs[uint32](stored.readPage(0))
+	}
+	return nil
+}
+
+// ScanKeys yields the index and the value.Key of each of the ascending non-NULL
+// codes, in no particular order. A key is valid only during its iteration step.
+func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		if len(codes) == 0 {
+			return
+		}
+		hotCodes, position := c.ReadHotCodes(), 0
+		var hot, cold keyBatch
+		for index, code := range codes {
+			// The search doubles its steps, because codes may be few or many.
+			end := position + 1
+			for end < len(hotCodes) && hotCodes[end-1] < code {
+				end += end - position
+			}
+			offset, isHot := slices.BinarySearch(hotCodes[position:min(end, len(hotCodes))], code)
+			if position += offset; isHot {
+				hot.add(index, uint32(position))
+			} else {
+				cold.add(index, code)
+			}
+		}
+		if len(hot.codes) == 0 || hot.scan(c.openHotTexts(len(hotCodes)), yield) {
+			cold.scan(c, yield)
+		}
+	}
+}
+
+// keyBatch is codes of one dictionary, each with its index in a caller's list.
+type keyBatch struct {
+	indexes []int
+	codes   []uint32
+}
+
+func (b *keyBatch) add(index int, code uint32) {
+	b.indexes, b.codes = append(b.indexes, index), append(b.codes, code)
+}
+
+// scan returns false if yield does.
+func (b *keyBatch) scan(column *Column, yield func(int, []byte) bool) bool {
+	reader := column.NewTextReader()
+	var key []byte
+	for position, code := range column.ScanPrefetched(b.codes) {
+		if column.IsText() {
+			key = reader.ReadText(code)
+		} else {
+			key = column.AppendKey(key[:0], code)
+		}
+		if !yield(b.indexes[position], key) {
+			return false
+		}
+	}
+	return true
+}
+
+// openHotTexts returns a column that has only a dictionary, whose codes are indexes of the hot codes.
+func (c *Column) openHotTexts(count int) *Column {
+	open := func(kind sectionKind) section {
+		return c.segment.openSection(newVariantTag(c.header.id, kind, hotTextsVariant))
+	}
+	return &Column{
+		DistinctCount: count, segment: c.segment, header: c.header,
+		texts: textDictionary{open(textChunksSection), open(textTablesSection), open(textPagesSection)},
+	}
+}
+
+// readHotDigests returns a list in which a hash belongs to no other value. Its Counts are nil.
+func (c *Column) readHotDigests() (hot FrequentValues) {
+	if stored := c.openSection(hotDigestsSection); !stored.isAbsent() {
+		hot.Digests = viewAs[Digest](stored.readPage(0))
+	}
+	return hot
+}
+
+// writeHotKeys follows the writers that fill column.frequentCodes and column.heavyCodes.
+func (b *builder) writeHotKeys(column *draftColumn) {
+	scanTexts, frequent, heavy := column.scanTexts, column.frequentCodes, column.heavyCodes
+	column.scanTexts, column.frequentCodes, column.heavyCodes = nil, nil, nil
+	codes := slices.Concat(frequent, heavy)
+	slices.Sort(codes)
+	if codes = slices.Compact(codes); scanTexts == nil || len(codes) == 0 || minKeysPerHotKey*len(codes) > int(column.distinctCount) {
+		return
+	}
+	b.output.WriteSection(newTag(column.id, hotCodesSection), viewBytes(codes))
+	writer := newTextWriter(b.output, column.id, hotTextsVariant, false)
+	scanTexts(codes, writer.AddText)
+	writer.finish()
+	b.writeHotDigests(column, frequent, heavy)
+}
+
+func (b *builder) writeHotDigests(column *draftColumn, frequent, heavy []uint32) {
+	isFrequent := make(bitpack.Set, bitpack.CountSetWords(int(column.distinctCount)))
+	for _, code := range frequent {
+		isFrequent.Add(code)
+	}
+	var digests []Digest
+	for _, code := range heavy {
+		if isFrequent.GetBit(code) == 0 {
+			digests = append(digests, NewDigest(column.getHash(int(code)), code))
+		}
+	}
+	slices.Sort(digests)
+	var hashes []keyhash.Range
+	for _, digest := range digests {
+		hashes = append(hashes, keyhash.Range{Start: digest.GetHash(), End: digest.GetHash() + 1})
+	}
+	listed, valueCounts := keyhash.NewRangeSet(slices.Compact(hashes)), map[keyhash.Hash]int{}
+	for _, hash := range column.hashes {
+		if listed.Contains(hash) {
+			valueCounts[hash]++
+		}
+	}
+	if digests = slices.DeleteFunc(digests, func(digest Digest) bool { return valueCounts[digest.GetHash()] > 1 }); len(digests) > 0 {
+		b.output.WriteSection(newTag(column.id, hotDigestsSection), viewBytes(digests))
+	}
+}
+
+// scanMergedTexts is draftColumn.scanTexts for a merge. It reads each text from the first input that has it.
+func scanMergedTexts(cursors []*dictionaryCursor, codes []uint32, visit func([]byte)) {
+	nextCodes := make([]uint32, len(cursors))
+	for _, code := range codes {
+		for index, cursor := range cursors {
+			next, end := &nextCodes[index], cursor.column.GetNullCode()
+			for *next < end && (cursor.usedCodes != nil && cursor.usedCodes.GetBit(*next) == 0 || cursor.newCodes[*next] < code) {
+				*next++
+			}
+			if *next < end && cursor.newCodes[*next] == code {
+				visit(cursor.texts.ReadText(*next))
+				break
+			}
+		}
+	}
+}
+
+// scanBuiltTexts is draftColumn.scanTexts for a build, in which texts[i] has received the code newCodes[i].
+func scanBuiltTexts(texts []hashedText, newCodes, codes []uint32, visit func([]byte)) {
+	selected, indexes := make(bitpack.Set, bitpack.CountSetWords(len(newCodes))), make([]uint32, len(codes))
+	for _, code := range codes {
+		selected.Add(code)
+	}
+	for index, code := range newCodes {
+		if selected.GetBit(code) != 0 {
+			position, _ := slices.BinarySearch(codes, code)
+			indexes[position] = uint32(index)
+		}
+	}
+	for _, index := range indexes {
+		visit(texts[index].text)
+	}
+}

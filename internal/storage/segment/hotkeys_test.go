@@ -1,0 +1,79 @@
+package segment_test
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+// These two texts have the same hash. Only the first gets a large size.
+var collidingTexts = []string{"553382", "1387416"}
+
+func generateDownloads(random *rand.Rand, rowCount int) *batch.Batch {
+	source := &batch.Batch{RowCount: rowCount, Vectors: []batch.Vector{{Column: 1, Type: value.Text}, {Column: 2, Type: value.Bigint}}}
+	for range rowCount {
+		source.Vectors[0].AppendText(fmt.Appendf(nil, "/files/%d", int64(math.Pow(1e8, random.Float64()))))
+		source.Vectors[1].AppendNumber(int64(math.Pow(1e6, random.Float64())) - 500)
+	}
+	return source
+}
+
+func TestDirectoriesAndHotKeysDescribeTheRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	collisions := &batch.Batch{RowCount: 2, Vectors: []batch.Vector{{Column: 1, Type: value.Text}, {Column: 2, Type: value.Bigint, Numbers: []int64{5e6, 1}}}}
+	for _, text := range collidingTexts {
+		collisions.Vectors[0].AppendText([]byte(text))
+	}
+	batches := []*batch.Batch{generateDownloads(random, 3000), generateDownloads(random, 9000), collisions, generateDownloads(random, 12_000)}
+	options := segment.Options{Layout: schema.Layout{KeyColumn: 1}}
+	checkHotKeys(t, segmenttest.Build(t, batches, options), batches)
+
+	inputs := []segment.Slice{{Segment: segmenttest.Build(t, batches[:3], options), StartBatch: 1, EndBatch: 3}, segmenttest.Build(t, batches[3:], options).SliceAll()}
+	checkHotKeys(t, segmenttest.Merge(t, inputs, options), batches[1:])
+}
+
+func checkHotKeys(t *testing.T, built *segment.Segment, batches []*batch.Batch) {
+	positiveSums := map[value.Key]uint64{}
+	for _, row := range segmenttest.ListRows(batches) {
+		positiveSums[row[0].Key] += uint64(max(row[1].Key.Int(), 0))
+	}
+	key := built.GetColumn(1)
+	heavy, isStored := key.ReadHeavyValues(2)
+	require.True(t, isStored)
+	for index, digest := range heavy.Digests {
+		require.Equal(t, positiveSums[key.GetKey(digest.GetCode())], heavy.Sums[index])
+		require.Contains(t, key.ReadHotCodes(), digest.GetCode())
+		delete(positiveSums, key.GetKey(digest.GetCode()))
+
+		found := key.AppendDigestsInRanges(nil, []keyhash.Range{{Start: digest.GetHash(), End: digest.GetHash() + 1}})
+		require.Contains(t, found, digest)
+		require.Equal(t, key.GetKey(digest.GetCode()) == value.Key(collidingTexts[0]), len(found) == 2)
+	}
+	require.NotContains(t, positiveSums, value.Key(collidingTexts[0]))
+	require.Equal(t, slices.Max(slices.Collect(maps.Values(positiveSums))), heavy.MaxOtherSum)
+
+	for _, stride := range []int{1, 7, 900} {
+		var codes []uint32
+		for code := 0; code < key.DistinctCount; code += stride {
+			codes = append(codes, uint32(code))
+		}
+		seen := map[int]bool{}
+		for index, text := range key.ScanKeys(codes) {
+			require.Equal(t, key.GetKey(codes[index]), value.Key(text))
+			seen[index] = true
+		}
+		require.Len(t, seen, len(codes))
+	}
+}
