@@ -25,7 +25,7 @@ func generateDownloads(random *rand.Rand, rowCount int) *batch.Batch {
 	source := &batch.Batch{RowCount: rowCount, Vectors: []batch.Vector{{Column: 1, Type: value.Text}, {Column: 2, Type: value.Bigint}}}
 	for range rowCount {
 		source.Vectors[0].AppendText(fmt.Appendf(nil, "/files/%d", int64(math.Pow(1e8, random.Float64()))))
-		source.Vectors[1].AppendNumber(int64(math.Pow(1e6, random.Float64())) - 500)
+		source.Vectors[1].AppendNumber(int64(math.Pow(1e6, math.Pow(random.Float64(), 4))) - 50)
 	}
 	return source
 }
