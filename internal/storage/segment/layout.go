@@ -61,7 +61,7 @@ func computeProfile(valueType value.Type, drawn sample) profile {
 		low, high := drawn.getNumber(cells[0]), drawn.getNumber(cells[len(cells)-1])
 		span, lowSpan := uint64(high-low), uint64(drawn.getNumber(cells[len(cells)*9/10])-low)
 		result.isIdentifier = span > 1<<48 || result.sampleDistinctCount > len(cells)/8 && lowSpan > span/16
-		result.isMeasurement = !result.isIdentifier && span > 1<<16 && lowSpan <= span/4
+		result.isMeasurement = span > 1<<16 && uint64(drawn.getNumber(cells[len(cells)/2])-low) <= span/16
 	}
 	return result
 }
