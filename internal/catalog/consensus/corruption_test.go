@@ -19,11 +19,16 @@ type failingDisk struct {
 	kv.Disk
 	readErr                                    error
 	hasFailingGets, hasFailingScans, hasFailed atomic.Bool
-	discardCount                               atomic.Int32
+	// corruptOpenCount is the number of calls of Open that will fail, even after Discard.
+	corruptOpenCount atomic.Int32
+	discardCount     atomic.Int32
 }
 
 func (d *failingDisk) Open() (kv.Store, error) {
 	d.hasFailed.Store(false)
+	if d.corruptOpenCount.Add(-1) >= 0 {
+		return nil, kv.ErrCorrupt
+	}
 	store, err := d.Disk.Open()
 	return failingStore{store, d}, err
 }
@@ -112,6 +117,16 @@ func TestUnreadableLogIsReplacedByCopy(t *testing.T) {
 		c.commitCommands(3)
 		c.checkConvergence()
 		require.EqualValues(c.t, 1, member.failing.discardCount.Load())
+	})
+}
+
+func TestMemberStartsOnADiskThatCorruptsItsNewStateToo(t *testing.T) {
+	runWithFailingMember(t, nil, func(c *testCluster, member *testMember) {
+		c.crash(member)
+		member.failing.corruptOpenCount.Store(3)
+		c.start(member)
+		c.commitCommands(3)
+		c.checkConvergence()
 	})
 }
 

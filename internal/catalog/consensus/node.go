@@ -78,7 +78,8 @@ func Open(config Config) (*Node, error) {
 
 // isDiskFault reports whether waiting, or a copy from another member, can resolve err. An exit would only repeat it.
 func isDiskFault(err error) bool {
-	return errors.Is(err, kv.ErrUnreadable) || kv.IsDeviceError(err) || errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return isCorruption(err) || errors.Is(err, kv.ErrUnreadable) || kv.IsDeviceError(err) ||
+		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // Register adds the member's handlers to mux.
