@@ -119,20 +119,22 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		reply.Missing = missing.Extents
 		return reply, nil
 	}
+	sourceBytes := reservation.GetBytes()
 	if err == nil {
 		reply.Rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows)
 	}
 	if err == nil {
-		err = reserveResult(ctx, reply.Rows, request.MaxResultBytes)
+		err = reserveResult(ctx, reply.Rows, reservation.GetBytes()-sourceBytes, request.MaxResultBytes)
 	}
 	return reply, err
 }
 
-func reserveResult(ctx context.Context, rows [][]value.Value, maxBytes int64) error {
+// reserveResult reserves the memory of rows, apart from the reservedBytes that computing them has reserved.
+func reserveResult(ctx context.Context, rows [][]value.Value, reservedBytes, maxBytes int64) error {
 	byteCount := EstimateResultBytes(rows)
 	if maxBytes > 0 && byteCount > maxBytes {
 		return errcode.New(errcode.TooLarge, "the result of %d rows needs %s of memory, but the coordinator's --memory allows %s for one query",
 			len(rows), memory.Size(byteCount).Describe(), memory.Size(maxBytes).Describe())
 	}
-	return memory.GetReservation(ctx).Grow(ctx, byteCount)
+	return memory.GetReservation(ctx).Grow(ctx, max(0, byteCount-reservedBytes))
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -52,7 +53,10 @@ func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *grou
 		rows, err = groups.listRows(groups.listGroups(), len(table.GroupBy))
 	}
 	if err == nil && len(r.Steps) > 0 {
-		rows, err = postprocess.ApplyToSourceRows(ctx, r.Steps, rows)
+		// A query reduces many sets of groups, and keeps the computed texts of none.
+		texts := memory.GetReservation(ctx).NewSibling("the text that the query computes")
+		defer texts.Release()
+		rows, err = postprocess.ApplyToSourceRows(memory.WithReservation(ctx, texts), r.Steps, rows)
 	}
 	if err != nil {
 		return nil, err

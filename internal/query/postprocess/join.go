@@ -1,9 +1,11 @@
 package postprocess
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -58,6 +60,7 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 	}
 	program, err := expression.Compile(j.Condition)
 	isRightMatched, pair := make([]bool, len(rightRows)), make(row, j.LeftWidth+j.RightWidth)
+	allowance := memory.NewAllowance(ctx)
 	for leftIndex := 0; leftIndex < len(leftRows) && err == nil; leftIndex++ {
 		copy(pair, leftRows[leftIndex])
 		countBefore := len(joined)
@@ -73,7 +76,7 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 			joined = append(joined, slices.Clone(pair))
 		}
 		if err = CheckSize(len(joined), len(pair)); err == nil {
-			err = ctx.Err()
+			err = cmp.Or(ctx.Err(), allowance.Cover(int64(len(joined)*len(pair))*cellBytes))
 		}
 	}
 	for index, right := range rightRows {

@@ -5,9 +5,11 @@ package postprocess
 import (
 	"context"
 	"slices"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -18,6 +20,8 @@ const (
 	MaxCells = 40 * plan.MaxResultRows
 	// maxComputedBytes bounds the text that the expressions of one list add to what the rows already hold.
 	maxComputedBytes = 256 << 20
+	// cellBytes is the memory of a cell apart from its key.
+	cellBytes = int64(unsafe.Sizeof(value.Value{}))
 	// cancellationInterval is the number of rows between two checks of the context.
 	cancellationInterval = 256
 )
@@ -55,8 +59,13 @@ func SortSourceRows(rows [][]value.Value) [][]value.Value {
 
 // ApplySteps applies steps to rows, which it does not modify. Only a Project or a Series,
 // with which every plan ends, is limited to plan.MaxResultRows rows and MaxCells cells.
+// The reservation of ctx grows by the cells and texts that the steps compute, which the result may refer to.
 func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ [][]value.Value, err error) {
+	allowance := memory.NewAllowance(ctx)
 	for _, step := range steps {
+		if err := allowance.Cover(countNewCells(step, rows) * cellBytes); err != nil {
+			return nil, err
+		}
 		switch {
 		case step.Filter != nil:
 			rows, err = filterRows(ctx, step.Filter, rows)
@@ -81,6 +90,17 @@ func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_
 		}
 	}
 	return rows, nil
+}
+
+// countNewCells returns the number of cells that a step which widens rows needs at once. Those of a Project that is too large count as none.
+func countNewCells(step plan.Step, rows []row) int64 {
+	switch {
+	case step.Project != nil && CheckSize(len(rows), len(step.Project)) == nil:
+		return int64(len(rows) * len(step.Project))
+	case step.Window != nil && len(rows) > 0:
+		return int64(2 * len(rows) * (len(rows[0]) + 1)) // The rows that it copies may be those of the preceding window.
+	}
+	return 0
 }
 
 // CheckSize returns an error if a result of this size exceeds the limits.
@@ -109,6 +129,7 @@ func projectRows(ctx context.Context, nodes []*expression.Node, rows []row) ([]r
 func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]value.Value, error) {
 	const fixedKeyBytes = 32 // A shorter key costs about as much as its cell, which the caller has accounted for.
 	cells, computedBytes := make([]value.Value, len(rows)*len(nodes)), 0
+	allowance := memory.NewAllowance(ctx)
 	for column, node := range nodes {
 		node = node.TrimRelabeling()
 		program, err := expression.Compile(node)
@@ -119,7 +140,10 @@ func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]
 			}
 			if computedBytes > maxComputedBytes {
 				err = errcode.New(errcode.TooLarge, "the query computes more than %d bytes of text", maxComputedBytes)
-			} else if index%cancellationInterval == 0 && err == nil {
+			} else if err == nil {
+				err = allowance.Cover(int64(computedBytes))
+			}
+			if index%cancellationInterval == 0 && err == nil {
 				err = cpu.Yield(ctx)
 			}
 		}

@@ -22,7 +22,7 @@ func (c *Coordinator) executeExplain(ctx context.Context, request *Request, stat
 		bound, err = execution.run(ctx, statement.Select)
 	} else {
 		execution.environment.RunSubquery = nil
-		bound, err = sql.Bind(ctx, statement.Select, execution.environment)
+		bound, err = execution.bindStatement(ctx, statement.Select)
 	}
 	if err != nil {
 		return nil, err

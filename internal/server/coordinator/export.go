@@ -51,7 +51,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 }
 
 func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Select, binding *exporter.Binding) error {
-	bound, err := sql.Bind(ctx, query, e.environment)
+	bound, err := e.bindStatement(ctx, query)
 	if err != nil {
 		return err
 	}

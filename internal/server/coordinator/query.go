@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/pgcatalog"
@@ -102,11 +104,18 @@ func (e *selectExecution) refreshManifest(ctx context.Context) (*snapshot.Manife
 	return view.Manifest, nil
 }
 
+// bindStatement also computes the parts of statement that no worker runs, within the memory of the result.
+func (e *selectExecution) bindStatement(ctx context.Context, statement *sql.Select) (*sql.Bound, error) {
+	return sql.Bind(memory.WithReservation(ctx, e.request.ResultMemory), statement, e.environment)
+}
+
 // run binds and runs statement.
 func (e *selectExecution) run(ctx context.Context, statement *sql.Select) (*sql.Bound, error) {
-	bound, err := sql.Bind(ctx, statement, e.environment)
+	bound, err := e.bindStatement(ctx, statement)
 	if err == nil && bound.Query != nil {
 		bound.Rows, err = e.runPlan(ctx, bound.Query)
+	} else if err == nil {
+		err = e.request.ResultMemory.Grow(ctx, driver.EstimateResultBytes(bound.Rows))
 	}
 	return bound, err
 }
