@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
@@ -93,7 +94,7 @@ func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, sel
 		}
 		return totals
 	}
-	digests := p.key.AppendDigestsInRanges(nil, ranges)
+	digests := p.key.AppendNeededDigests(nil, ranges, func(codes bitpack.Range) bool { return p.mayHaveRows(ctx, codes) })
 	keys := make([]keyTotal, len(digests))
 	for index, digest := range digests {
 		keys[index].digest = digest

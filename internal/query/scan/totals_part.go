@@ -38,7 +38,9 @@ type totalsPart struct {
 	head keyList
 	// lookedUp is the keys that the last lookup had to count, by ascending code. The next round usually asks for some of them.
 	lookedUp []keyTotal
-	estimate partEstimate
+	// usedGroups has code/usedGroupSize of each matching row, once mayHaveRows has needed it.
+	usedGroups bitpack.Set
+	estimate   partEstimate
 	// sample is nil until it is needed.
 	sample *matchSample
 	// reservedBytes is the part's share of query.cacheMemory.
@@ -169,14 +171,14 @@ func (l *keyList) findResidual(limit int) uint64 {
 
 // settleMemory reserves what the part keeps for later rounds, or drops it if the node has no room for caches.
 func (p *totalsPart) settleMemory() {
-	if growth := p.rows.cacheBytes + countBytes(p.head.totals) + countBytes(p.lookedUp) - p.reservedBytes; growth <= 0 {
+	if growth := p.rows.cacheBytes + countBytes(p.head.totals) + countBytes(p.lookedUp) + countBytes(p.usedGroups) - p.reservedBytes; growth <= 0 {
 		return
 	} else if p.query.cacheMemory.MaybeGrow(int64(growth)) {
 		p.reservedBytes += growth
 		return
 	}
 	p.rows.release()
-	if p.lookedUp = nil; countBytes(p.head.totals) > p.reservedBytes {
+	if p.lookedUp, p.usedGroups = nil, nil; countBytes(p.head.totals) > p.reservedBytes {
 		p.head = emptyKeyList
 	}
 }

@@ -100,3 +100,35 @@ func (p *totalsPart) hasFewRejectedRows() bool {
 	const maxRejectedShare = 64
 	return p.rows.segment.CountRows()-p.rows.minCount <= p.rows.segment.CountRows()/maxRejectedShare
 }
+
+const usedGroupSize = 4
+
+// mayHaveRows returns false only if no matching row has one of a few codes. In a part with few
+// matching rows, such as the late ones of a window, that spares reading most texts that a lookup leads to.
+func (p *totalsPart) mayHaveRows(ctx context.Context, codes bitpack.Range) bool {
+	const minCodesPerRow = 16
+	if p.head.isComplete {
+		return len(clipTotals(p.head.totals, codes)) > 0
+	}
+	if p.rows.maxCount > p.key.DistinctCount/minCodesPerRow {
+		return true
+	}
+	if p.usedGroups == nil {
+		used := make(bitpack.Set, bitpack.CountSetWords(p.key.DistinctCount/usedGroupSize+1))
+		rows := p.listMatchingRows(ctx)
+		var keys codeBuffer
+		for block, mask := range rows.blocks {
+			count, _ := rows.keys.Extract(block, bitpack.AllValues, mask, keys[:])
+			for _, code := range keys[:count] {
+				used.Add(code / usedGroupSize)
+			}
+		}
+		p.usedGroups = used
+	}
+	for group := codes.Min / usedGroupSize; group <= codes.Max/usedGroupSize; group++ {
+		if p.usedGroups.GetBit(group) != 0 {
+			return true
+		}
+	}
+	return false
+}

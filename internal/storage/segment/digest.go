@@ -66,6 +66,14 @@ func (c *Column) appendNumberDigests(digests []Digest, startCode, endCode int) [
 // order. ranges is ascending and disjoint. The cost is that of a lookup per range if the ranges are narrow and
 // the column has a hash index, and otherwise that of hashing the whole dictionary.
 func (c *Column) AppendDigestsInRanges(digests []Digest, ranges []keyhash.Range) []Digest {
+	return c.AppendNeededDigests(digests, ranges, nil)
+}
+
+// CodeTest returns false only if the caller needs none of some neighboring codes.
+type CodeTest func(codes bitpack.Range) bool
+
+// AppendNeededDigests is AppendDigestsInRanges, but may skip the values that fail isNeeded, and then does not read them.
+func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, isNeeded CodeTest) []Digest {
 	frequent := c.ReadFrequentValues()
 	var remaining []keyhash.Range
 	for rangeIndex, hashes := range ranges {
@@ -98,7 +106,7 @@ func (c *Column) AppendDigestsInRanges(digests []Digest, ranges []keyhash.Range)
 	}
 	filter, reader := keyhash.NewRangeSet(remaining), c.NewDigestReader()
 	var buffer [bitpack.BlockSize]Digest
-	for startCode, endCode := range c.scanCandidateCodes(remaining) {
+	for startCode, endCode := range c.scanCandidateCodes(remaining, isNeeded) {
 		for ; startCode < endCode; startCode += len(buffer) {
 			for _, digest := range reader.AppendDigests(buffer[:0], startCode, min(startCode+len(buffer), endCode)) {
 				if filter.Contains(digest.GetHash()) {

@@ -78,7 +78,9 @@ type columnHeader struct {
 	decimalPlaces int8
 	// hashGroupBits is the number of low bits of a code that the hash index leaves out.
 	hashGroupBits uint8
-	_             [3]byte
+	// extraFingerprintBits lengthens the entries of the hash index.
+	extraFingerprintBits uint8
+	_                    [2]byte
 
 	distinctCount, nullCount uint32
 	// maxCount is the largest number of rows with one value, and maxInfrequentCount that outside the frequent values.

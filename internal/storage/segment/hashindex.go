@@ -6,8 +6,10 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/prefetch"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // A hash index finds the codes that may have a hash, in about 3 bytes per value. It stores
@@ -24,11 +26,11 @@ import (
 //	+-------------------------------------------------+--------+---------+---------+
 const (
 	// slotsPerPage lets the builder hold a position within a page and a group in 32 bits.
-	slotsPerPage    = 1024
-	pagePositions   = slotsPerPage << fingerprintBits
-	sampleSlots     = 128
-	sampleCount     = slotsPerPage/sampleSlots + 2 // The last one only aligns the bitmap.
-	fingerprintBits = 2
+	slotsPerPage = 1024
+	sampleSlots  = 128
+	sampleCount  = slotsPerPage/sampleSlots + 2 // The last one only aligns the bitmap.
+	// With b fingerprint bits, one in 1<<b lookups of an absent hash reads a group of values in vain.
+	minFingerprintBits, maxFingerprintBits = 2, 5
 
 	// The key column is searched most often, so its groups are as small as a bucket of texts.
 	keyHashGroupBits   = 4
@@ -38,21 +40,28 @@ const (
 type hashIndexShape struct {
 	slotCount uint64
 	// groupWidth is the number of bits of a group.
-	groupWidth uint
+	groupWidth, fingerprintBits uint
+	// pagePositions is the number of positions in a page.
+	pagePositions uint64
 }
 
 func (h *columnHeader) getHashIndexShape() hashIndexShape {
-	return hashIndexShape{uint64(h.distinctCount), uint(bits.Len32((h.distinctCount - 1) >> h.hashGroupBits))}
+	fingerprintBits := minFingerprintBits + uint(h.extraFingerprintBits)
+	return hashIndexShape{uint64(h.distinctCount), uint(bits.Len32((h.distinctCount - 1) >> h.hashGroupBits)), fingerprintBits, slotsPerPage << fingerprintBits}
+}
+
+func (s hashIndexShape) getPageIndex(position uint64) uint64 {
+	return position >> (s.fingerprintBits & 63) / slotsPerPage
 }
 
 // locateHash returns the slot of hash above its fingerprint. It does not decrease as hash grows.
 func (s hashIndexShape) locateHash(hash keyhash.Hash) uint64 {
-	position, _ := bits.Mul64(uint64(hash)<<codeBits, s.slotCount<<fingerprintBits)
+	position, _ := bits.Mul64(uint64(hash)<<codeBits, s.slotCount<<s.fingerprintBits)
 	return position
 }
 
-// scanCandidateCodes yields ascending, disjoint bounds of codes, which include all with a hash in ranges.
-func (c *Column) scanCandidateCodes(ranges []keyhash.Range) iter.Seq2[int, int] {
+// scanCandidateCodes yields ascending, disjoint bounds of codes, which include all with a hash in ranges that pass isNeeded.
+func (c *Column) scanCandidateCodes(ranges []keyhash.Range, isNeeded CodeTest) iter.Seq2[int, int] {
 	return func(yield func(startCode, endCode int) bool) {
 		groups, isIndexed := c.findGroups(ranges)
 		if !isIndexed {
@@ -61,6 +70,11 @@ func (c *Column) scanCandidateCodes(ranges []keyhash.Range) iter.Seq2[int, int] 
 		}
 		for index := range groups {
 			groups[index] <<= c.header.hashGroupBits
+		}
+		if isNeeded != nil {
+			groups = slices.DeleteFunc(groups, func(start uint32) bool {
+				return !isNeeded(bitpack.Range{Min: start, Max: min(start+1<<c.header.hashGroupBits, c.GetNullCode()) - 1})
+			})
 		}
 		for _, start := range c.ScanPrefetched(groups) {
 			if !yield(int(start), min(int(start)+1<<c.header.hashGroupBits, c.DistinctCount)) {
@@ -81,25 +95,25 @@ func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed 
 	cost := uint64(0)
 	for _, hashes := range ranges {
 		positionCount := shape.locateHash(hashes.End-1) - shape.locateHash(hashes.Start) + 1
-		if cost += lookupCost + positionCount<<c.header.hashGroupBits>>fingerprintBits; cost > shape.slotCount {
+		if cost += lookupCost + positionCount<<c.header.hashGroupBits>>shape.fingerprintBits; cost > shape.slotCount {
 			return nil, false
 		}
 	}
 	pageIndexes := make([]int, len(ranges))
 	for position, hashes := range ranges {
-		pageIndexes[position] = int(shape.locateHash(hashes.Start) / pagePositions)
+		pageIndexes[position] = int(shape.getPageIndex(shape.locateHash(hashes.Start)))
 	}
 	index.prefetchPages(slices.Compact(pageIndexes))
 	for position, hashes := range ranges {
 		const prefetchDistance = 8
 		if ahead := position + prefetchDistance; ahead < len(ranges) {
 			first := shape.locateHash(ranges[ahead].Start)
-			shape.prefetchEntries(index.readPage(int(first/pagePositions)), first%pagePositions)
+			shape.prefetchEntries(index.readPage(int(shape.getPageIndex(first))), first&(shape.pagePositions-1))
 		}
 		first, last := shape.locateHash(hashes.Start), shape.locateHash(hashes.End-1)
-		for ; first <= last; first = first | (pagePositions - 1) + 1 {
-			page := index.readPage(int(first / pagePositions))
-			groups = shape.appendGroups(groups, page, first%pagePositions, min(last, first|(pagePositions-1))%pagePositions)
+		for ; first <= last; first = first | (shape.pagePositions - 1) + 1 {
+			page := index.readPage(int(shape.getPageIndex(first)))
+			groups = shape.appendGroups(groups, page, first&(shape.pagePositions-1), min(last, first|(shape.pagePositions-1))&(shape.pagePositions-1))
 		}
 	}
 	slices.Sort(groups)
@@ -109,7 +123,7 @@ func (c *Column) findGroups(ranges []keyhash.Range) (groups []uint32, isIndexed 
 // prefetchEntries requests what appendGroups is likely to read. Hashes are uniform, so the slot predicts where that is.
 func (s hashIndexShape) prefetchEntries(page []byte, position uint64) {
 	const bitmapOffset, entriesOffset, margin = 4 * sampleCount, 4*sampleCount + 2*slotsPerPage/8, 48
-	slot := int(position >> fingerprintBits)
+	slot := int(position >> s.fingerprintBits)
 	prefetch.LoadBytes(page, 0, 1)
 	prefetch.LoadBytes(page, bitmapOffset+2*slot/8, 1)
 	prefetch.LoadBytes(page, entriesOffset+slot*(len(page)-entriesOffset)/slotsPerPage-margin, 3*margin)
@@ -119,17 +133,17 @@ func (s hashIndexShape) prefetchEntries(page []byte, position uint64) {
 func (s hashIndexShape) appendGroups(groups []uint32, page []byte, first, last uint64) []uint32 {
 	samples := viewAs[uint32](page[:4*sampleCount])
 	bitmap := viewAs[uint64](page[4*sampleCount:])[:(slotsPerPage+samples[slotsPerPage/sampleSlots]+63)/64]
-	entries, width := page[4*sampleCount+8*len(bitmap):], uint64(s.groupWidth+fingerprintBits)
-	slot := first >> fingerprintBits
+	entries, width := page[4*sampleCount+8*len(bitmap):], uint64(s.groupWidth+s.fingerprintBits)
+	slot := first >> s.fingerprintBits
 	bit := skipZeros(bitmap, uint64(samples[slot/sampleSlots])+slot/sampleSlots*sampleSlots, int(slot%sampleSlots))
-	for ; slot <= last>>fingerprintBits; bit++ {
+	for ; slot <= last>>s.fingerprintBits; bit++ {
 		if bitmap[bit/64]>>(bit%64)&1 == 0 {
 			slot++
 			continue
 		}
 		offset := (bit - slot) * width
 		entry := binary.LittleEndian.Uint64(entries[offset/8:]) >> (offset % 8) & (1<<width - 1)
-		if position := slot<<fingerprintBits | entry>>s.groupWidth; first <= position && position <= last {
+		if position := slot<<s.fingerprintBits | entry>>s.groupWidth; first <= position && position <= last {
 			groups = append(groups, uint32(entry&(1<<s.groupWidth-1)))
 		}
 	}
@@ -162,17 +176,23 @@ func (b *builder) writeHashIndex(column *draftColumn) {
 	if column.hashGroupBits = otherHashGroupBits; isKey {
 		column.hashGroupBits = keyHashGroupBits
 	}
+	// Among many workers, most candidates are absent from a given segment, and each wrong guess reads a page of texts.
+	// The bits that avoid it are affordable unless most rows have a key of their own.
+	if isKey && column.valueType == value.Text && int(column.distinctCount) <= b.rowCount/2 {
+		freeBits := 32 - bits.Len(slotsPerPage-1) - int(column.getHashIndexShape().groupWidth)
+		column.extraFingerprintBits = uint8(min(freeBits, maxFingerprintBits) - minFingerprintBits)
+	}
 	// One counting sort brings the values of each page together. An item is a position within the page above a group.
 	shape, distinctCount := column.getHashIndexShape(), int(column.distinctCount)
 	items, ends := make([]uint32, distinctCount), make([]uint32, (distinctCount+slotsPerPage-1)/slotsPerPage)
 	for code := range distinctCount {
-		ends[shape.locateHash(column.getHash(code))/pagePositions]++
+		ends[shape.getPageIndex(shape.locateHash(column.getHash(code)))]++
 	}
 	convertToOffsets(ends)
 	for code := range distinctCount {
 		position := shape.locateHash(column.getHash(code))
-		items[ends[position/pagePositions]] = uint32(position%pagePositions)<<shape.groupWidth | uint32(code)>>column.hashGroupBits
-		ends[position/pagePositions]++
+		items[ends[shape.getPageIndex(position)]] = uint32(position&(shape.pagePositions-1))<<shape.groupWidth | uint32(code)>>column.hashGroupBits
+		ends[shape.getPageIndex(position)]++
 	}
 	pages, start := b.output.AddSection(newTag(column.id, hashIndexSection)), uint32(0)
 	var page []uint64
@@ -186,7 +206,7 @@ func (b *builder) writeHashIndex(column *draftColumn) {
 
 // encodePage returns the page of items, in the memory of buffer.
 func (s hashIndexShape) encodePage(buffer []uint64, items []uint32) []uint64 {
-	width, bitmapWords := s.groupWidth+fingerprintBits, (slotsPerPage+len(items)+63)/64
+	width, bitmapWords := s.groupWidth+s.fingerprintBits, (slotsPerPage+len(items)+63)/64
 	size := sampleCount/2 + bitmapWords + (len(items)*int(width)+63)/64 + 1
 	page := slices.Grow(buffer[:0], size)[:size]
 	clear(page)
