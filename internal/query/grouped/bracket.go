@@ -35,6 +35,10 @@ func (p *bracketProbe[V]) read(reader *wire.Reader, values codec[V]) {
 	}
 }
 
+func (p *bracketProbe[V]) isThinnable() bool {
+	return !p.hasLow && !p.hasHigh && p.stride%ThinningStride == 0
+}
+
 // bracketCounts are exact numbers of values, in ascending order of the values.
 type bracketCounts struct {
 	below, atLow, inside, atHigh uint64
@@ -82,55 +86,87 @@ func readBracketOutcome[V cmp.Ordered](reader *wire.Reader, values codec[V]) bra
 }
 
 type bracketHandler[V cmp.Ordered] struct {
-	codec  codec[V]
-	margin float64
-	part   Part
+	codec codec[V]
+	*Request
+	part Part
 
 	probe           bracketProbe[V]
 	inside, sampled []uint32
 	samples         []V
 }
 
-func (h *bracketHandler[V]) preparePart(part Part, _ []probe) { h.part = part }
+func (h *bracketHandler[V]) preparePart(part Part, probes []probe) {
+	if h.part = part; !h.IsUndivided {
+		return
+	}
+	var reads []Read
+	for index := range probes {
+		if part.NeedsAnnouncement(probes[index].group) {
+			h.probe.read(wire.NewReader(probes[index].body), h.codec)
+			reads = append(reads, Read{probes[index].group, h.findCodes().getRange(), h.probe.isThinnable()})
+		}
+	}
+	part.AnnounceReads(reads)
+}
 
 func (h *bracketHandler[V]) reportSection(output *wire.Writer, body *wire.Reader, seed uint64) {
 	h.probe.read(body, h.codec)
+	if codes, codeCount, isThinned := h.part.MaybeReadThinned(); isThinned {
+		bracketCounts{inside: uint64(codeCount)}.write(output)
+		h.codec.putCodes(output, h.part, h.sampleCodes(codes, h.probe.stride/ThinningStride, seed), h.probe.low)
+		return
+	}
 	counts, inside := h.countCodes()
 	if counts == (bracketCounts{}) {
 		return
 	}
 	counts.write(output)
 	if h.probe.stride > 1 {
-		inside = h.sampleCodes(inside, seed)
+		inside = h.sampleCodes(inside, h.probe.stride, seed)
 	}
 	h.codec.putCodes(output, h.part, inside, h.probe.low)
 }
 
 // sampleCodes returns a random one of each stride codes. A fixed offset would be biased on periodic data.
-func (h *bracketHandler[V]) sampleCodes(codes []uint32, seed uint64) []uint32 {
+func (h *bracketHandler[V]) sampleCodes(codes []uint32, stride, seed uint64) []uint32 {
 	h.sampled, seed = h.sampled[:0], keyhash.Mix(int64(seed))
-	for start := uint64(0); start < uint64(len(codes)); start += h.probe.stride {
-		if offset, _ := bits.Mul64(keyhash.Mix(int64(seed+start)), h.probe.stride); start+offset < uint64(len(codes)) {
+	for start := uint64(0); start < uint64(len(codes)); start += stride {
+		if offset, _ := bits.Mul64(keyhash.Mix(int64(seed+start)), stride); start+offset < uint64(len(codes)) {
 			h.sampled = append(h.sampled, codes[start+offset])
 		}
 	}
 	return h.sampled
 }
 
-// countCodes returns the part's counts for the probe, and the codes inside its bracket.
-func (h *bracketHandler[V]) countCodes() (counts bracketCounts, inside []uint32) {
-	start, end := 0, int(h.part.GetNullCode())
-	var hasLowCode, hasHighCode bool
+// codeBracket is the codes in [start, end). The first and the last may be those of a bracket's bounds.
+type codeBracket struct {
+	start, end              int
+	hasLowCode, hasHighCode bool
+}
+
+// getRange turns an empty bracket into one code, which its reader ignores.
+func (b codeBracket) getRange() bitpack.Range {
+	return bitpack.Range{Min: uint32(b.start), Max: uint32(max(b.end-1, b.start))}
+}
+
+func (h *bracketHandler[V]) findCodes() codeBracket {
+	found := codeBracket{end: int(h.part.GetNullCode())}
 	if h.probe.hasLow {
-		start, hasLowCode = h.codec.findCode(h.part, h.probe.low)
+		found.start, found.hasLowCode = h.codec.findCode(h.part, h.probe.low)
 	}
 	if h.probe.hasHigh {
-		if end, hasHighCode = h.codec.findCode(h.part, h.probe.high); hasHighCode {
-			end++
+		if found.end, found.hasHighCode = h.codec.findCode(h.part, h.probe.high); found.hasHighCode {
+			found.end++
 		}
 	}
-	// An empty range of codes is read as one code, which is then ignored.
-	codes, belowCount := h.part.ReadCodes(bitpack.Range{Min: uint32(start), Max: uint32(max(end-1, start))})
+	return found
+}
+
+// countCodes returns the part's counts for the probe, and the codes inside its bracket.
+func (h *bracketHandler[V]) countCodes() (counts bracketCounts, inside []uint32) {
+	found := h.findCodes()
+	start, end, hasLowCode, hasHighCode := found.start, found.end, found.hasLowCode, found.hasHighCode
+	codes, belowCount := h.part.ReadCodes(found.getRange())
 	if counts.below = uint64(belowCount); start >= end {
 		return counts, nil
 	}
@@ -196,7 +232,7 @@ func (h *bracketHandler[V]) computeOutcome(rank, valueCount uint64) bracketOutco
 	}
 	sampleCount, fraction := float64(len(h.samples)), float64(rank)/float64(valueCount+1)
 	// The second term covers the skew of the binomial distribution near either end.
-	margin := h.margin*math.Sqrt(sampleCount*fraction*(1-fraction)) + h.margin*h.margin/6
+	margin := h.Margin*math.Sqrt(sampleCount*fraction*(1-fraction)) + h.Margin*h.Margin/6
 	low, high := int(math.Floor(fraction*sampleCount-margin)), int(math.Ceil(fraction*sampleCount+margin))
 	if low < 0 && high >= len(h.samples) {
 		low = int(fraction * sampleCount)

@@ -26,6 +26,12 @@ type Part interface {
 
 	// ReadCodes returns those codes of the group's records that lie in bounds, and the number of those below bounds.
 	ReadCodes(bounds bitpack.Range) (codes []uint32, belowCount int)
+	// AnnounceReads precedes the reads of a request that has all the probes of its round, so that one pass can serve them.
+	AnnounceReads(reads []Read)
+	// NeedsAnnouncement is false if announcing the reads of a group is of no use, as it is where the group has no record.
+	NeedsAnnouncement(group aggregate.GroupKey) bool
+	// MaybeReadThinned returns about one in ThinningStride of the group's codes, and the exact number of all, if the part has thinned them.
+	MaybeReadThinned() (codes []uint32, codeCount int, isThinned bool)
 	// GetNullCode returns the code of NULL, which is above all others, if there is a single column.
 	GetNullCode() uint32
 	// FindNumber and FindText return the number of codes with smaller values.
@@ -45,6 +51,17 @@ type Part interface {
 	// MatchHashes returns at least the codes with any of hashes. It may be called once, and the set is valid until the visit ends.
 	MatchHashes(hashes []uint64) bitpack.Set
 }
+
+// Read is the arguments of a later SelectGroup and ReadCodes.
+type Read struct {
+	Group  aggregate.GroupKey
+	Bounds bitpack.Range
+	// MayThin states that the read is for a sample of the whole group, whose stride is a multiple of ThinningStride.
+	MayThin bool
+}
+
+// ThinningStride is the factor by which a part may reduce a group before it is sampled. It divides 64.
+const ThinningStride = 16
 
 // Group is one group of a search. A search names groups by their indexes in its list.
 type Group struct {

@@ -72,9 +72,9 @@ type Operator struct{ Request }
 func (o *Operator) newHandler() (sectionHandler, error) {
 	switch o.Kind {
 	case kindNumberBracket:
-		return &bracketHandler[int64]{codec: new(numberCodec), margin: o.Margin}, nil
+		return &bracketHandler[int64]{codec: new(numberCodec), Request: &o.Request}, nil
 	case kindTextBracket:
-		return &bracketHandler[string]{codec: textCodec{}, margin: o.Margin}, nil
+		return &bracketHandler[string]{codec: textCodec{}, Request: &o.Request}, nil
 	case kindBound:
 		return &boundHandler{Request: &o.Request}, nil
 	case kindVerify:

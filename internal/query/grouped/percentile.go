@@ -126,6 +126,8 @@ const (
 	minProbeSamples, maxProbeSamples = 256, 32 << 10
 	// fetchFactor is the multiple of the sample size up to which a bracket is fetched whole.
 	fetchFactor = 5
+	// A stride of at least minThinnedStride is rounded to a multiple of ThinningStride.
+	minThinnedStride = 2 * ThinningStride
 	// sectionBytes is the size of a section without its samples.
 	sectionBytes = 6
 )
@@ -149,6 +151,9 @@ func (s *percentileSearch[V]) listProbes(batches [][]target[V]) (probes []probe,
 		question.bracket, question.stride, question.ranks = batch[0].guess, 1, question.ranks[:0]
 		if guessCount > fetchFactor*sampleCount {
 			question.stride, method = uint64(guessCount/sampleCount), "grouped pivots"
+		}
+		if question.stride >= minThinnedStride {
+			question.stride -= question.stride % ThinningStride
 		}
 		for index := range batch {
 			question.ranks = append(question.ranks, batch[index].rank)

@@ -24,6 +24,9 @@ type Request struct {
 	// Probes is a count, and for each probe its front-coded group and its length-prefixed body.
 	Probes []byte `cbor:"3,keyasint"`
 
+	// IsUndivided states that the request has all the probes of its round.
+	IsUndivided bool `cbor:"9,keyasint,omitempty"`
+
 	// Seed and Margin apply to brackets. Margin is the half-width of a guess, in standard deviations.
 	Seed   uint64  `cbor:"4,keyasint,omitempty"`
 	Margin float64 `cbor:"5,keyasint,omitempty"`

@@ -50,6 +50,7 @@ func (r *Round) Divide(count int) (requests []Request) {
 		if end := index + 1; isFull || end == len(r.probes) {
 			request := r.shared
 			request.FirstIndex, request.Probes = start, encodeProbes(r.probes[start:end])
+			request.IsUndivided = end-start == len(r.probes)
 			requests, start = append(requests, request), end
 		}
 	}

@@ -50,9 +50,11 @@ type Grouped struct {
 type groupedPart struct {
 	rows *selection
 	// mutex is held while the partition is built. partition is nil unless it is kept.
-	mutex     sync.Mutex
-	partition *groupPartition
-	brackets  atomic.Pointer[keptBrackets]
+	mutex         sync.Mutex
+	partition     *groupPartition
+	isPartitioned atomic.Bool
+	// brackets is from the latest stream.
+	brackets atomic.Pointer[keptBrackets]
 }
 
 // NewGrouped selects the matching records.
@@ -98,21 +100,22 @@ func (s groupedSource) visitPart(part *groupedPart, visit func(grouped.Part) err
 	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
 	var temporary *groupPartition
 	defer func() { temporary.release(); allowance.Release(); scratch.Release() }()
-	load := func() (loaded *groupPartition, isKept bool, err error) {
-		if loaded, isKept, err = s.loadPartition(part, allowance); err != nil {
-			return nil, false, err
+	load := func() (*groupPartition, error) {
+		loaded, isKept, err := s.loadPartition(part, allowance)
+		if err != nil {
+			return nil, err
 		}
 		if !isKept {
 			temporary = loaded
 		}
 		// A reader and its user copy the codes and the weights of one group at a time.
 		const copiedRowBytes = 8
-		return loaded, isKept, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
+		return loaded, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
 	}
 	if len(s.columns.Keys) == 0 {
 		return s.visitBrackets(part, load, visit)
 	}
-	loaded, _, err := load()
+	loaded, err := load()
 	if err != nil {
 		return err
 	}
@@ -122,15 +125,22 @@ func (s groupedSource) visitPart(part *groupedPart, visit func(grouped.Part) err
 	return err
 }
 
-func (s groupedSource) visitBrackets(part *groupedPart, load func() (*groupPartition, bool, error), visit func(grouped.Part) error) error {
+func (s groupedSource) visitBrackets(part *groupedPart, load func() (*groupPartition, error), visit func(grouped.Part) error) error {
 	unloaded := &groupPartition{rows: part.rows, column: part.rows.segment.GetColumn(s.columns.Column.ID)}
 	reader := &bracketReader{partitionReader: newPartitionReader(unloaded, s.input.Hasher), kept: part.brackets.Load(), load: load}
+	streamMemory := memory.NewAllowance(s.ctx)
+	defer streamMemory.Release()
+	if !part.isPartitioned.Load() {
+		reader.openStream = func() (*groupStream, error) { return newGroupStream(s.ctx, part.rows, &s.columns, streamMemory) }
+	}
 	err := visit(reader)
-	reader.release()
-	// The partitions of other segments have taken all that MaybeGrow gives, but the brackets save more per byte.
-	cache := s.input.CacheMemory
-	if err == nil && reader.next != nil && reader.hasReadMostGroups() && cache.GetBytes() < cache.GetMaxBytes()/4*3 && cache.TryGrow(reader.next.countBytes()) == nil {
-		part.brackets.Store(reader.next)
+	if reader.release(); reader.stream != nil {
+		reader.stream.counted.release()
+	}
+	if err == nil && reader.isCollected && s.input.CacheMemory.MaybeGrow(reader.kept.countBytes()) {
+		if replaced := part.brackets.Swap(reader.kept); replaced != nil {
+			s.input.CacheMemory.Shrink(replaced.countBytes())
+		}
 	}
 	return err
 }
@@ -150,6 +160,7 @@ func (s groupedSource) loadPartition(part *groupedPart, allowance *memory.Allowa
 	}
 	if isKept = s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
 		part.partition = built
+		part.isPartitioned.Store(true)
 		allowance.Release()
 	}
 	return built, isKept, nil

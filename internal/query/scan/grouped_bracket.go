@@ -6,43 +6,39 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// keptBrackets is what one round has read of a partition that there is no memory to keep. The brackets of
+// keptBrackets is what a groupStream has collected for one round. The brackets of
 // a percentile search are nearly always nested, so the later rounds need only these few codes. It is immutable once shared.
 type keptBrackets struct {
-	// keys is that of the partition, which numbers its groups alike each time that it is built. brackets is indexed by those numbers.
+	// keys is that of a partition of the same rows, which numbers its groups alike each time that it is built. brackets is indexed by those numbers.
 	keys      keyindex.Index
-	brackets  [][]keptBracket
+	brackets  []keptBracket
 	codeCount int
 }
 
 // keptBracket is a result of ReadCodes.
 type keptBracket struct {
-	bounds     bitpack.Range
-	belowCount int
-	codes      []uint32
+	isCollected bool
+	bounds      bitpack.Range
+	belowCount  int
+	codes       []uint32
 }
 
 // maxKeptShare is the share of a partition's codes beyond which its brackets are not worth keeping.
-const maxKeptShare = 0.125
+const maxKeptShare = 0.25
 
 func (k *keptBrackets) countBytes() int64 {
 	const codeBytes, groupBytes = 4, 64
 	return int64(k.keys.CountBytes() + groupBytes*len(k.brackets) + codeBytes*k.codeCount)
 }
 
-// maybeReadCodes is ReadCodes for the group with the given number, if a kept bracket contains bounds.
-func (k *keptBrackets) maybeReadCodes(number int, bounds bitpack.Range, buffer *[]uint32) (_ []uint32, belowCount int, found bool) {
-	for _, kept := range k.brackets[number] {
-		if kept.bounds.Min <= bounds.Min && bounds.Max <= kept.bounds.Max {
-			*buffer = growBuffer((*buffer)[:0], len(kept.codes))
-			count, belowCount := extractUnpacked(kept.codes, bounds, (*buffer)[:cap(*buffer)])
-			return (*buffer)[:count], kept.belowCount + belowCount, true
-		}
-	}
-	return nil, 0, false
+// contains reports whether the bracket of the group with the given number contains bounds.
+func (k *keptBrackets) contains(number int, bounds bitpack.Range) bool {
+	kept := &k.brackets[number]
+	return kept.isCollected && kept.bounds.Min <= bounds.Min && bounds.Max <= kept.bounds.Max
 }
 
 // extractUnpacked is bitpack.Array.Extract for unpacked codes. It has no branch, because whether a code is below bounds is unpredictable.
@@ -55,59 +51,98 @@ func extractUnpacked(codes []uint32, bounds bitpack.Range, output []uint32) (cou
 	return count, belowCount
 }
 
-// bracketReader is a partitionReader for percentiles, which builds the partition only if the kept brackets do not suffice.
+// bracketReader is a partitionReader for percentiles. It builds the partition only if neither kept brackets nor a stream can serve its reads.
 type bracketReader struct {
 	*partitionReader
-	kept *keptBrackets
-	// load is nil once it has been called.
-	load func() (_ *groupPartition, isKept bool, _ error)
-	// next collects the brackets of this round. It is nil if they are not needed, or too large.
-	next *keptBrackets
+	// load and openStream are nil once they have been called.
+	load       func() (*groupPartition, error)
+	openStream func() (*groupStream, error)
+	stream     *groupStream
+	// kept and thinned may be nil. isCollected states that kept is from this round.
+	kept, thinned *keptBrackets
+	isCollected   bool
 }
 
 func (r *bracketReader) loadPartition() {
-	if r.load == nil {
-		return
-	}
-	loaded, isKept, err := r.load()
-	segment.RaiseReadError(err)
-	if r.groupPartition, r.load = loaded, nil; !isKept && r.kept == nil {
-		r.next = &keptBrackets{keys: loaded.keys, brackets: make([][]keptBracket, len(loaded.groups))}
+	if r.load != nil {
+		loaded, err := r.load()
+		segment.RaiseReadError(err)
+		r.groupPartition, r.load, r.openStream = loaded, nil, nil
 	}
 }
 
-func (r *bracketReader) SelectGroup(key aggregate.GroupKey) (found bool) {
-	if r.kept == nil {
-		r.loadPartition()
-		return r.partitionReader.SelectGroup(key)
+// maybeOpenStream returns nil if the partition serves the reads better.
+func (r *bracketReader) maybeOpenStream() *groupStream {
+	if r.openStream != nil {
+		stream, err := r.openStream()
+		segment.RaiseReadError(err)
+		r.stream, r.openStream = stream, nil
 	}
-	r.selected, found = r.kept.keys.Find(key)
+	return r.stream
+}
+
+// maybeGetKeys returns the index of the groups, if that is known without the partition.
+func (r *bracketReader) maybeGetKeys() *keyindex.Index {
+	switch {
+	case r.kept != nil:
+		return &r.kept.keys
+	case r.stream != nil:
+		return &r.stream.counted.keys
+	}
+	return nil
+}
+
+func (r *bracketReader) NeedsAnnouncement(key aggregate.GroupKey) bool {
+	if r.kept == nil && r.maybeOpenStream() == nil {
+		return false
+	}
+	_, found := r.maybeGetKeys().Find(key)
 	return found
 }
 
-func (r *bracketReader) ReadCodes(bounds bitpack.Range) (codes []uint32, belowCount int) {
-	if r.kept != nil {
-		if codes, belowCount, found := r.kept.maybeReadCodes(r.selected, bounds, &r.codeBuffer); found {
-			return codes, belowCount
-		}
-		r.loadPartition()
+func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
+	isMissing := func(read grouped.Read) bool {
+		number, _ := r.maybeGetKeys().Find(read.Group)
+		return r.kept == nil || !r.kept.contains(number, read.Bounds)
 	}
-	if codes, belowCount = r.partitionReader.ReadCodes(bounds); r.next == nil {
-		return codes, belowCount
+	if !slices.ContainsFunc(reads, isMissing) || r.maybeOpenStream() == nil {
+		return
 	}
-	if r.next.codeCount += len(codes); float64(r.next.codeCount) > maxKeptShare*float64(r.rows.rowCount) {
-		r.next = nil
+	var err error
+	// Thinning needs a pass of its own, and the sizes of the groups are their numbers of values only without NULLs.
+	if r.column.NullCount == 0 && !slices.ContainsFunc(reads, func(read grouped.Read) bool { return !read.MayThin }) {
+		r.thinned, err = r.stream.collectBrackets(reads, true)
 	} else {
-		r.next.brackets[r.selected] = append(r.next.brackets[r.selected], keptBracket{bounds, belowCount, slices.Clone(codes)})
+		r.kept, err = r.stream.collectBrackets(reads, false)
+		r.isCollected = r.kept != nil
 	}
-	return codes, belowCount
+	segment.RaiseReadError(err)
 }
 
-// hasReadMostGroups is false for one column of an exchange, whose brackets would not spare the others the partition.
-func (r *bracketReader) hasReadMostGroups() bool {
-	readCount := 0
-	for _, brackets := range r.next.brackets {
-		readCount += min(len(brackets), 1)
+func (r *bracketReader) SelectGroup(key aggregate.GroupKey) (found bool) {
+	keys := r.maybeGetKeys()
+	if keys == nil {
+		r.loadPartition()
+		keys = &r.keys
 	}
-	return 2*readCount > len(r.next.brackets)
+	r.selected, found = keys.Find(key)
+	return found
+}
+
+func (r *bracketReader) MaybeReadThinned() (codes []uint32, codeCount int, isThinned bool) {
+	if r.thinned == nil {
+		return nil, 0, false
+	}
+	return r.thinned.brackets[r.selected].codes, r.stream.countGroupRows(r.selected), true
+}
+
+func (r *bracketReader) ReadCodes(bounds bitpack.Range) (_ []uint32, belowCount int) {
+	if r.kept == nil || !r.kept.contains(r.selected, bounds) {
+		r.loadPartition()
+		return r.partitionReader.ReadCodes(bounds)
+	}
+	kept := &r.kept.brackets[r.selected]
+	r.codeBuffer = growBuffer(r.codeBuffer[:0], len(kept.codes))
+	count, belowCount := extractUnpacked(kept.codes, bounds, r.codeBuffer[:cap(r.codeBuffer)])
+	return r.codeBuffer[:count], kept.belowCount + belowCount
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -95,6 +96,12 @@ func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
 	r.matchedCodes = r.matchHashes(hashes, codeLimit)
 	return r.matchedCodes
 }
+
+// A partition serves reads in any order, so it needs no announcement, and it thins nothing.
+
+func (*partitionReader) AnnounceReads([]grouped.Read)                  {}
+func (*partitionReader) NeedsAnnouncement(aggregate.GroupKey) bool     { return false }
+func (*partitionReader) MaybeReadThinned() (_ []uint32, _ int, _ bool) { return nil, 0, false }
 
 func (r *partitionReader) SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool) {
 	for codes := range slices.Chunk(weightCodes, bitpack.BlockSize) {

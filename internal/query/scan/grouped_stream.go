@@ -1,0 +1,152 @@
+package scan
+
+import (
+	"context"
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// groupStream answers all reads of one round in a single pass over a selection. That takes half the time of
+// partitioning its rows, and little memory, but only a request that has all the round's groups can share the pass.
+type groupStream struct {
+	ctx       context.Context
+	allowance *memory.Allowance
+	// counted has the groups and their sizes, but no codes.
+	counted *groupPartition
+	groups  *grouping
+}
+
+// newGroupStream returns nil if the rows are stored by group, so that reading them needs no pass.
+func newGroupStream(ctx context.Context, rows *selection, columns *GroupedColumns, allowance *memory.Allowance) (*groupStream, error) {
+	groups, err := newGrouping(rows, columns.GroupBy, segment.MaxRows)
+	counted := &groupPartition{rows: rows, column: rows.segment.GetColumn(columns.Column.ID)}
+	if err != nil || counted.maybeOpenRuns(groups, columns) != nil {
+		return nil, err
+	}
+	const groupBytes = 48
+	if err := allowance.Cover(int64(groups.groupLimit) * groupBytes); err != nil {
+		return nil, err
+	}
+	if err := counted.countGroups(ctx, rows, groups); err != nil {
+		return nil, err
+	}
+	// No codes are copied, which would advance each element to the end of its group.
+	copy(counted.starts[1:], counted.starts[2:])
+	return &groupStream{ctx, allowance, counted, groups}, counted.indexGroups(groups, allowance)
+}
+
+// groupBounds is the state of one group in a pass. The codes with code-min < width are collected.
+type groupBounds struct {
+	min, width, belowCount uint32
+}
+
+// collectBrackets returns, for each group, the hull of its reads. With isThinned, it reads only one in grouped.ThinningStride rows.
+// It returns nil if the brackets hold too many of the codes.
+func (s *groupStream) collectBrackets(reads []grouped.Read, isThinned bool) (*keptBrackets, error) {
+	keys, bounds := &s.counted.keys, make([]groupBounds, s.groups.groupLimit)
+	for _, read := range reads {
+		if number, found := keys.Find(read.Group); found {
+			hull, end := &bounds[s.counted.groups[number]], read.Bounds.Max+1
+			if hull.width > 0 {
+				read.Bounds.Min, end = min(read.Bounds.Min, hull.min), max(end, hull.min+hull.width)
+			}
+			hull.min, hull.width = read.Bounds.Min, end-read.Bounds.Min
+		}
+	}
+	const collectedBytes = 8 + 4
+	maxCount := int(maxKeptShare * float64(s.counted.rows.rowCount))
+	if err := s.allowance.Cover(s.counted.countBytes() + int64(maxCount*collectedBytes+len(bounds)*collectedBytes)); err != nil {
+		return nil, err
+	}
+	collected := s.scanRows(bounds, getBuffer[uint64](maxCount+bitpack.BlockSize), maxCount, isThinned)
+	defer putBuffer(collected)
+	if len(collected) > maxCount || s.ctx.Err() != nil {
+		return nil, s.ctx.Err()
+	}
+	return newKeptBrackets(*keys, s.counted.groups, bounds, collected), nil
+}
+
+// scanRows appends each collected code, below its group's number. It stops once it has more than maxCount.
+func (s *groupStream) scanRows(bounds []groupBounds, collected []uint64, maxCount int, isThinned bool) []uint64 {
+	rows := s.counted.rows
+	current := &blockRows{segmentRowCount: rows.segment.CountRows()}
+	var groupBuffer codeBuffer
+	var thinned bitpack.Mask
+	for current.block, current.mask = range rows.scanBlocksUntilDone(s.ctx) {
+		if isThinned {
+			if thinned = thinMask(current.mask, current.block); thinned.IsEmpty() {
+				continue
+			}
+			current.mask = &thinned
+		}
+		rowGroups, isUniform := s.groups.numberRows(current, &groupBuffer)
+		codes := current.readCodes(s.counted.column)
+		if isUniform {
+			rowGroups = groupBuffer[:len(codes)]
+			fillGroups(rowGroups, rowGroups[0])
+		}
+		count := collectCodes(collected[len(collected):cap(collected)], bounds, rowGroups, codes)
+		if collected = collected[:len(collected)+count]; len(collected) > maxCount {
+			break
+		}
+	}
+	return collected
+}
+
+// thinMask keeps every grouped.ThinningStride-th row of each word of mask, from offsets that differ between blocks.
+func thinMask(mask *bitpack.Mask, block int) (thinned bitpack.Mask) {
+	const pattern = (1<<64 - 1) / (1<<grouped.ThinningStride - 1)
+	offsets := keyhash.Mix(int64(block))
+	for word := range thinned {
+		thinned[word] = mask[word] & bits.RotateLeft64(pattern, int(offsets>>(8*word)))
+	}
+	return thinned
+}
+
+// collectCodes has no branch, for the same reason as extractUnpacked.
+func collectCodes(output []uint64, bounds []groupBounds, groups, codes []uint32) (count int) {
+	for index, code := range codes[:len(groups)] {
+		group := groups[index]
+		state := &bounds[group]
+		offset := code - state.min
+		output[count] = uint64(group)<<32 | uint64(code)
+		count += int((uint64(offset) - uint64(state.width)) >> 63)
+		state.belowCount += offset >> 31
+	}
+	return count
+}
+
+// newKeptBrackets sorts collected by group. groups has the group for each number in keys.
+func newKeptBrackets(keys keyindex.Index, groups []uint32, bounds []groupBounds, collected []uint64) *keptBrackets {
+	ends, codes := make([]uint32, len(bounds)+1), make([]uint32, len(collected))
+	for _, entry := range collected {
+		ends[entry>>32+1]++
+	}
+	for group := range bounds {
+		ends[group+1] += ends[group]
+	}
+	kept := &keptBrackets{keys: keys, brackets: make([]keptBracket, len(groups)), codeCount: len(codes)}
+	for number, group := range groups {
+		if hull := bounds[group]; hull.width > 0 {
+			codeRange := bitpack.Range{Min: hull.min, Max: hull.min + hull.width - 1}
+			kept.brackets[number] = keptBracket{true, codeRange, int(hull.belowCount), codes[ends[group]:ends[group+1]]}
+		}
+	}
+	for _, entry := range collected {
+		codes[ends[entry>>32]] = uint32(entry)
+		ends[entry>>32]++
+	}
+	return kept
+}
+
+// countGroupRows returns the number of rows of the group with the given number in the keys.
+func (s *groupStream) countGroupRows(number int) int {
+	group := s.counted.groups[number]
+	return int(s.counted.starts[group+1] - s.counted.starts[group])
+}
