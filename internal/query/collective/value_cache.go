@@ -10,8 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 )
 
-// maxCacheEntries bounds a cache's values that are not in use. A query with
-// groups runs a few searches at a time, but up to thousands in all.
+// maxCacheEntries bounds a cache's values that are not in use. A query runs a few searches at a time, but may have hundreds in all.
 const maxCacheEntries = 8
 
 // valueCache builds each value once for all concurrent users. The zero valueCache is ready for use.
