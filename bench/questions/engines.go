@@ -102,7 +102,8 @@ func startShardstat(ctx context.Context, o *options, duckDB *engine) (*engine, e
 	isNew := isAbsent(directory)
 	cluster, err := localcluster.Start(ctx, localcluster.Config{
 		Binary: o.shardstatBinary, Directory: directory, FreePorts: true, CoordinatorCount: 1, WorkerCount: workerCount,
-		WorkerThreads: max(1, o.threadCount/workerCount), WorkerMemory: o.workerMemory, WorkerArguments: []string{"--pprof"},
+		// Either worker may hold the first copy of all records, so each may use all cores.
+		WorkerThreads: o.threadCount, WorkerMemory: o.workerMemory,
 	})
 	if err != nil {
 		return nil, err

@@ -19,6 +19,13 @@ func (l library) addNumericFunctions() {
 		return apd.New(int64(number.Sign()), 0), nil
 	})
 	l.addNumericFunction("sqrt", computeNumericRoot)
+	l.addNumericFunction(RootAtSameScale, func(number *apd.Decimal) (*apd.Decimal, error) {
+		if number.Form != apd.Finite {
+			return number, nil
+		}
+		return approximate(getMagnitude(number)/2+1, getScale(number), func(context *apd.ErrDecimal, result *apd.Decimal) { context.Sqrt(result, number) })
+	})
+	l.addFactory("to_char", signature{value.Numeric, value.Text, value.Text}, 0, newNumberFormatter)
 	l.addNumericFunction("exp", computeNumericExp)
 	l.addNumericFunction("ln", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(nil, number) })
 	l.addNumericFunction("log log10", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(apd.New(10, 0), number) })
@@ -38,6 +45,9 @@ func (l library) addNumericFunctions() {
 	l.addFunction("width_bucket", signature{value.Numeric, value.Numeric, value.Numeric, value.Integer, value.Integer}, findNumericBucket)
 	l.addTotalFunction("pg_size_pretty", signature{value.Numeric, value.Text}, formatByteCount)
 }
+
+// RootAtSameScale is the last step of stddev: a square root with as many decimal places as its argument.
+const RootAtSameScale = "root_at_same_scale"
 
 // approximate rounds the result of compute, which is about 10^magnitude, to scale decimal places.
 func approximate(magnitude, scale int, compute func(context *apd.ErrDecimal, result *apd.Decimal)) (*apd.Decimal, error) {

@@ -27,6 +27,8 @@ func (l library) addPatternMatching() {
 		return getGroup(arguments[0].Text, pattern.FindStringSubmatchIndex(arguments[0].Text), min(pattern.NumSubexp(), 1)), nil
 	})
 	l.addRegexpFunction("regexp_match", signature{text, text, text.GetArrayType()}, listGroups)
+	l.addRegexpFunction("regexp_split_to_array", signature{text, text, text.GetArrayType()}, splitAtMatches)
+	l.addFunction(SimilarPattern, signature{text, text}, translateSimilarPattern)
 	l.addRegexpFunction("regexp_replace", signature{text, text, text, text}, replaceMatches)
 }
 
@@ -80,6 +82,18 @@ func listGroups(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error
 		groups = append(groups, getGroup(arguments[0].Text, match, group).ToValue(value.Text))
 	}
 	return newText(value.NewArrayKey(groups)), nil
+}
+
+// splitAtMatches ignores an empty match at either end of the text or after another match.
+func splitAtMatches(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
+	var parts []string
+	text, start := arguments[0].Text, 0
+	for _, match := range pattern.FindAllStringIndex(text, -1) {
+		if match[0] < len(text) && match[1] > start {
+			parts, start = append(parts, text[start:match[0]]), match[1]
+		}
+	}
+	return newTextArray(append(parts, text[start:])), nil
 }
 
 // listMatches returns all matches. Unlike package regexp, PostgreSQL also counts an

@@ -48,6 +48,22 @@ func hasLazyQuantifier(tree *syntax.Regexp) bool {
 	return isLazy
 }
 
+// SimilarPattern converts a pattern of SIMILAR TO to a regular expression.
+const SimilarPattern = "similar_to_escape"
+
+// similarTokenPattern matches an escape, a bracket expression, or a character that means something else in a regular expression.
+var similarTokenPattern = regexp.MustCompile(`(?s)\\.?|\[\^?\]?(?:\[:\w+:\]|\\.|[^\]])*\]|[%_.^$(]`)
+
+func translateSimilarPattern(arguments []Datum) (Datum, error) {
+	replacements := map[string]string{"%": ".*", "_": ".", ".": `\.`, "^": `\^`, "$": `\$`, "(": "(?:", `\`: ""}
+	return newText("^(?:" + similarTokenPattern.ReplaceAllStringFunc(arguments[0].Text, func(token string) string {
+		if replacement, found := replacements[token]; found {
+			return replacement
+		}
+		return token
+	}) + ")$"), nil
+}
+
 // translatedEscapes maps the letter of an escape to its spelling in package regexp.
 var translatedEscapes = map[byte]string{
 	'd': `\d`, 'D': `\D`, 'w': `\w`, 'W': `\W`, 'S': `\S`, 's': `\s`, 'A': `\A`, 'Z': `\z`, 'y': `\b`, 'Y': `\B`,

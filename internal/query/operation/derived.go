@@ -27,5 +27,8 @@ func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
 	s.Derived = slices.DeleteFunc(slices.Clone(derived), func(candidate plan.DerivedColumn) bool {
 		return !slices.Contains(columns, candidate.Column) && (s.Filter == nil || !s.Filter.ReadsColumn(candidate.Column.ID))
 	})
+	for index := range s.Derived {
+		s.Derived[index].IsOnlyTested = !slices.Contains(columns, s.Derived[index].Column)
+	}
 	return s
 }

@@ -27,4 +27,6 @@ type DerivedColumn struct {
 	Boundaries []value.Key `cbor:"6,keyasint,omitempty"`
 	// StoredID, if set, is a generated column that has the same values, except that it is NULL in older records.
 	StoredID schema.ColumnID `cbor:"7,keyasint,omitempty"`
+	// IsOnlyTested, in the scope of an operation, states that nothing but its filter reads the column.
+	IsOnlyTested bool `cbor:"8,keyasint,omitempty"`
 }

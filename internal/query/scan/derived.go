@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -134,7 +135,7 @@ func (d *derivedSlice) refineRows(ctx context.Context, rows *selection, predicat
 }
 
 func (d *derivedSlice) addColumn(ctx context.Context, evaluation *columnEvaluation) error {
-	defer evaluation.scratch.release()
+	defer evaluation.release()
 	if evaluation.StoredID != 0 && d.Segment.GetColumn(evaluation.StoredID).NullCount == 0 {
 		d.Segment = d.Segment.WithColumn(evaluation.Column.ID, d.Segment.GetColumn(evaluation.StoredID))
 		return nil
@@ -145,6 +146,16 @@ func (d *derivedSlice) addColumn(ctx context.Context, evaluation *columnEvaluati
 	}
 	for _, input := range evaluation.Inputs {
 		evaluation.inputs = append(evaluation.inputs, d.Segment.GetColumn(input.ID))
+	}
+	// Such an expression is NULL wherever an input is, and excluding those rows costs less than evaluating them.
+	if len(evaluation.inputs) > 1 && evaluation.rows.rowCount > expression.VectorSize && !evaluation.Expression.CanFail() &&
+		expression.CompileVectorProgram(evaluation.Expression) != nil {
+		present := plan.Predicate{Operator: plan.And}
+		for _, input := range evaluation.Inputs {
+			present.Children = append(present.Children, plan.Predicate{Operator: plan.InIntervals, Column: input, Intervals: []plan.Interval{{}}})
+		}
+		evaluation.rows = d.refineRows(ctx, evaluation.rows, &present)
+		defer evaluation.rows.release()
 	}
 	computed, err := evaluation.computeColumn(ctx)
 	if err != nil {

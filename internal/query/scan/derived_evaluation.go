@@ -1,15 +1,11 @@
 package scan
 
 import (
-	"cmp"
 	"context"
 	"math/bits"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
-	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -25,6 +21,8 @@ type columnEvaluation struct {
 	rows        *selection
 	parallelism int
 	scratch     *scratchSpace
+	// buffers are recycled by release.
+	buffers [][]uint32
 }
 
 const (
@@ -34,9 +32,26 @@ const (
 	minTupleLimit = 1 << 12
 )
 
+// takeBuffer returns an empty buffer that is valid until release.
+func (e *columnEvaluation) takeBuffer(capacity int) []uint32 {
+	e.buffers = append(e.buffers, getBuffer[uint32](capacity))
+	return e.buffers[len(e.buffers)-1]
+}
+
+func (e *columnEvaluation) release() {
+	for _, buffer := range e.buffers {
+		putBuffer(buffer)
+	}
+	e.scratch.release()
+}
+
 func (e *columnEvaluation) computeColumn(ctx context.Context) (*segment.ComputedColumn, error) {
-	computed := &segment.ComputedColumn{ID: e.Column.ID, Type: e.Column.Type, RowCount: e.rows.segment.CountRows()}
+	computed := &segment.ComputedColumn{ID: e.Column.ID, Type: e.Column.Type, RowCount: e.rows.segment.CountRows(), OmitsSums: e.IsOnlyTested}
 	computed.ReserveScratch = func(byteCount int) error { return e.scratch.reserve(ctx, byteCount) }
+	if err := e.scratch.reserve(ctx, 4*computed.RowCount); err != nil {
+		return nil, err
+	}
+	computed.RowBuffer = e.takeBuffer(computed.RowCount)
 	tupleCount := 1
 	for _, input := range e.inputs {
 		if tupleCount *= input.DistinctCount + 1; len(e.inputs) > 1 && tupleCount > max(e.rows.rowCount, minTupleLimit) {
@@ -111,7 +126,7 @@ func (e *columnEvaluation) evaluateRows(ctx context.Context, computed *segment.C
 	parts := e.splitRows()
 	resultNumbers := make([][]uint32, len(parts))
 	for index, part := range parts {
-		resultNumbers[index] = getBuffer[uint32](part.rowCount)[:part.rowCount]
+		resultNumbers[index] = e.takeBuffer(part.rowCount)[:part.rowCount]
 	}
 	computed.AssignCodes = func(rowCodes, resultCodes []uint32, nullCode uint32) {
 		translateResults(computed, resultNumbers, resultCodes, nullCode)
@@ -120,7 +135,6 @@ func (e *columnEvaluation) evaluateRows(ctx context.Context, computed *segment.C
 			for block, mask := range part.scanBlocks() {
 				codes = codes[scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, codes):]
 			}
-			putBuffer(resultNumbers[index])
 			part.release()
 		}
 	}
@@ -155,117 +169,4 @@ func scatterCodes(block []uint32, mask *bitpack.Mask, codes []uint32) (count int
 		}
 	}
 	return count
-}
-
-// evaluateTuples gives each of tupleCount tuples that a selected row has its own result.
-func (e *columnEvaluation) evaluateTuples(ctx context.Context, computed *segment.ComputedColumn, tupleCount int) error {
-	if err := e.scratch.reserve(ctx, 4*(tupleCount+(2+len(e.inputs))*min(tupleCount, e.rows.rowCount))); err != nil {
-		return err
-	}
-	slots := e.countTuples(ctx, tupleCount)
-	codes, rowCounts := e.listEvaluations(slots)
-	allNumbers := make([]uint32, len(rowCounts))
-	resultNumbers := slices.Collect(slices.Chunk(allNumbers, evaluationsPerChunk))
-	computed.AssignCodes = func(rowCodes, resultCodes []uint32, nullCode uint32) {
-		if len(resultCodes) == 0 {
-			return
-		}
-		translateResults(computed, resultNumbers, resultCodes, nullCode)
-		tupleCodes := translateCodes(slots, allNumbers)
-		var buffers [2]codeBuffer
-		for block, mask := range e.rows.scanBlocksUntilDone(ctx) {
-			scatterCodes(rowCodes[block*bitpack.BlockSize:], mask, translateCodes(e.readTuples(block, mask, &buffers), tupleCodes))
-		}
-	}
-	return cmp.Or(e.evaluateChunks(ctx, computed, resultNumbers, func(index int, chunkCodes [][]uint32) ([][]uint32, []uint32) {
-		for input := range chunkCodes {
-			chunkCodes[input] = codes[input][index*evaluationsPerChunk:]
-		}
-		return chunkCodes, rowCounts[index*evaluationsPerChunk:]
-	}), ctx.Err())
-}
-
-// listEvaluations returns the input codes and the number of rows of each necessary evaluation. It
-// replaces each element of slots, the number of rows with a tuple, by the index of the tuple's evaluation.
-func (e *columnEvaluation) listEvaluations(slots []uint32) (codes [][]uint32, rowCounts []uint32) {
-	codes, rowCounts = make([][]uint32, len(e.inputs)), make([]uint32, 0, min(len(slots), e.rows.rowCount))
-	for index := range codes {
-		codes[index] = make([]uint32, 0, cap(rowCounts))
-	}
-	findRunEnd, runEnd := e.newRunFinder(), 0
-	for tuple, count := range slots {
-		if count == 0 {
-			continue
-		}
-		if tuple >= runEnd {
-			runEnd, rowCounts = findRunEnd(tuple), append(rowCounts, 0)
-			for index, remainder := len(codes)-1, uint32(tuple); index >= 0; index-- {
-				codeCount := uint32(e.inputs[index].DistinctCount + 1)
-				codes[index], remainder = append(codes[index], remainder%codeCount), remainder/codeCount
-			}
-		}
-		slots[tuple] = uint32(len(rowCounts) - 1)
-		rowCounts[slots[tuple]] += count
-	}
-	return codes, rowCounts
-}
-
-// countTuples returns the number of selected rows with each tuple.
-func (e *columnEvaluation) countTuples(ctx context.Context, tupleCount int) []uint32 {
-	counts := make([]uint32, 0, tupleCount)
-	if len(e.inputs) == 1 && e.rows.isComplete() {
-		var buffer [bitpack.BlockSize]uint32
-		for block := range bitpack.CountBlocks(e.inputs[0].DistinctCount) {
-			counts = append(counts, e.inputs[0].ReadCounts(block, &buffer)...)
-		}
-		return append(counts, uint32(e.inputs[0].NullCount))
-	}
-	var buffers [2]codeBuffer
-	counts = counts[:tupleCount]
-	for block, mask := range e.rows.scanBlocksUntilDone(ctx) {
-		for _, tuple := range e.readTuples(block, mask, &buffers) {
-			counts[tuple]++
-		}
-	}
-	return counts
-}
-
-// readTuples returns the tuple of each selected row of a block: its codes as the digits of one number.
-func (e *columnEvaluation) readTuples(block int, mask *bitpack.Mask, buffers *[2]codeBuffer) []uint32 {
-	if len(e.inputs) == 0 {
-		clear(buffers[0][:])
-		return buffers[0][:mask.Count()]
-	}
-	tuples := buffers[0].readCodes(e.inputs[0], block, mask)
-	for _, input := range e.inputs[1:] {
-		for index, code := range buffers[1].readCodes(input, block, mask) {
-			tuples[index] = tuples[index]*uint32(input.DistinctCount+1) + code
-		}
-	}
-	return tuples
-}
-
-// newRunFinder returns a function that returns the first tuple after the given one whose result may differ.
-// The dictionary is sorted, so the plan's Boundaries and TimeStride delimit runs of codes. Tuples must ascend.
-func (e *columnEvaluation) newRunFinder() func(tuple int) int {
-	if len(e.inputs) != 1 || e.Boundaries == nil && e.TimeStride == 0 {
-		return func(tuple int) int { return tuple + 1 }
-	}
-	input, boundaries := e.inputs[0], e.Boundaries
-	return func(code int) (end int) {
-		if code == input.DistinctCount {
-			return code + 1
-		}
-		if boundaries == nil {
-			bucketer, _ := calendar.NewBucketer(calendar.NewBin(e.TimeStride, 0)) // The stride is positive.
-			end, _ = input.FindCode(value.NewIntKey(bucketer.FindSpan(input.GetNumber(uint32(code))).Last + 1))
-			return end
-		}
-		for ; len(boundaries) > 0; boundaries = boundaries[1:] {
-			if end, _ = input.FindCode(boundaries[0]); end > code {
-				return end
-			}
-		}
-		return input.DistinctCount
-	}
 }

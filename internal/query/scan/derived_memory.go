@@ -3,7 +3,6 @@ package scan
 import (
 	"bytes"
 	"context"
-	"errors"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -115,14 +114,14 @@ func (s *columnStorage) storeColumn(ctx context.Context, computed *segment.Compu
 	if err := encode(output); err != nil {
 		return nil, err
 	}
-	excessBytes, err := int64(0), output.Finish()
-	if excessBytes = int64(buffer.Cap() - fileBytes); excessBytes > 0 {
-		if err = errors.Join(err, s.reservation.TryGrow(excessBytes)); err == nil {
-			s.reservedBytes += excessBytes
-		}
-	}
-	if err != nil {
+	if err := output.Finish(); err != nil {
 		return nil, err
+	}
+	if excessBytes := int64(buffer.Cap() - fileBytes); excessBytes > 0 {
+		if err := s.reservation.TryGrow(excessBytes); err != nil {
+			return nil, err
+		}
+		s.reservedBytes += excessBytes
 	}
 	return pagefile.OpenBytes(buffer.Bytes(), nil, nil)
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func isAggregateFunction(name string) bool {
-	return containsWord(" count sum avg min max bool_and bool_or every mode median percentile_disc percentile_cont array_agg string_agg ", name)
+	return containsWord(" count sum avg min max bool_and bool_or every mode median percentile_disc percentile_cont array_agg string_agg ", name) ||
+		isVarianceFunction(name)
 }
 
 // aggregateBinder expresses one SQL aggregate function in terms of the functions of a plan.
@@ -50,7 +51,11 @@ func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *ex
 		return a.bindMode(s.bindValue(modifiers.withinGroup.node), modifiers.withinGroup.descending)
 	case modifiers.withinGroup != nil && isPercentile && argumentCount == 1:
 		return a.bindPercentiles(s.bindValue(modifiers.withinGroup.node))
+	case modifiers.withinGroup != nil && isHypotheticalFunction(node.name) && argumentCount == 1:
+		return a.bindHypotheticalRank()
 	case modifiers.withinGroup != nil || isPercentile:
+	case node.name == "count" && argumentCount == 1 && node.operands[0].isCall(rowConstructor):
+		return a.bindCount(a.bindRowKey(node.operands[0]))
 	case node.name == "string_agg" && argumentCount == 2:
 		return a.bindStringAggregate()
 	case node.name == "count" && argumentCount == 1 && node.operands[0].kind == star:
@@ -108,6 +113,8 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 			sum = a.Cast(sum, value.Numeric)
 		}
 		return a.Call("/", sum, a.Cast(a.bindCount(argument), sum.Type)) // Without values the sum is NULL, so nothing is divided by zero.
+	case isVarianceFunction(name) && expression.IsNumberType(argument.Type):
+		return a.bindVariance(argument)
 	case name == "min" && argument.Type != value.Boolean, (name == "bool_and" || name == "every") && argument.Type == value.Boolean:
 		return a.bindExtreme(plan.Min, argument)
 	case name == "max" && argument.Type != value.Boolean, name == "bool_or" && argument.Type == value.Boolean:

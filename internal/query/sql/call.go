@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"strings"
+
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 )
@@ -15,12 +17,16 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 	switch modifiers := node.modifiers; {
 	case modifiers.window != nil:
 		return s.bindWindowCall(node)
-	case isAggregateFunction(node.name):
+	case isAggregateFunction(node.name) || modifiers.withinGroup != nil && isHypotheticalFunction(node.name):
 		return s.bindGroupAggregate(node)
 	case modifiers.isDistinct || modifiers.order != nil || modifiers.withinGroup != nil || modifiers.filter != nil:
 		return s.Fail(newUnsupportedError("aggregate function %s is not supported", abbreviate(node.name)))
 	case windowFunctions[node.name] != windowFunction{}:
 		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.name))
+	case node.isCall(rowConstructor):
+		return s.Fail(newUnsupportedError("a row constructor is not supported outside a comparison, an IN list, GROUP BY and count"))
+	case node.isCall(groupingFunction) && s.grouping != nil && s.grouping.hasSets && len(node.operands) > 0:
+		return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.operands, s.bindValue)}
 	case node.isCall(expression.Array) && len(node.operands) == 0:
 		return expression.NewConstant(expression.Unknown, value.NewText("{}"))
 	}
@@ -30,6 +36,12 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 			return narrow
 		}
 		arguments[0] = s.Cast(arguments[0], value.Bigint)
+	}
+	if node.isCall("to_char") && len(arguments) == 2 && expression.IsNumberType(arguments[0].Type) {
+		arguments[0] = s.Cast(arguments[0], value.Numeric)
+	}
+	if node.isCall("format") && len(arguments) > 0 {
+		return s.bindFormat(arguments[0], arguments[1:])
 	}
 	if bound := s.bindSystemFunction(node.name, arguments); bound != nil {
 		return bound
@@ -43,6 +55,31 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return s.Cast(arguments[0], target)
 	}
 	return s.Call(node.name, arguments...)
+}
+
+// bindFormat expresses format as a concatenation.
+func (b *binder) bindFormat(format *expression.Node, arguments []*expression.Node) *expression.Node {
+	constant := b.evaluateConstant(b.Coerce(format, value.Text, "the format"), "a format")
+	if !constant.Valid {
+		return expression.NewNull(value.Text)
+	}
+	var parts []*expression.Node
+	for rest := string(constant.Key); ; rest = rest[1:] {
+		literal, after, hasSpecifier := strings.Cut(rest, "%")
+		parts, rest = append(parts, expression.NewText(literal)), after
+		switch {
+		case !hasSpecifier:
+			return b.Call("concat", parts...)
+		case strings.HasPrefix(rest, "%"):
+			parts = append(parts, expression.NewText("%"))
+		case !strings.HasPrefix(rest, "s"):
+			return b.Fail(newUnsupportedError("the specifier %%%.1s of format is not supported", rest))
+		case len(arguments) == 0:
+			return b.Fail(newInvalidError("the format %.80q has too few arguments", constant.Key))
+		default:
+			parts, arguments = append(parts, arguments[0]), arguments[1:]
+		}
+	}
 }
 
 func (b *binder) bindSystemFunction(name string, arguments []*expression.Node) *expression.Node {

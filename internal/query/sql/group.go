@@ -21,7 +21,11 @@ const maxCallCount = 1024
 func isSlot(node *expression.Node) bool { return node.Input >= firstAggregateSlot }
 
 // grouping collects the distinct aggregate calls of one SELECT.
-type grouping struct{ calls []plan.Call }
+type grouping struct {
+	calls []plan.Call
+	// hasSets is set if the SELECT has grouping sets.
+	hasSets bool
+}
 
 // addCall returns the index of call, which it appends if necessary.
 func (g *grouping) addCall(call plan.Call) int {
@@ -38,7 +42,7 @@ func (g *grouping) addCall(call plan.Call) int {
 // addGrouping groups the rows of r. It returns the function that rewrites an expression on the old rows,
 // with slots for calls, into one on the group rows. problem describes a column that prevents that.
 func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.Call, problem string) plan.Mapper {
-	step, collected := &plan.Grouping{}, grouping{slices.Clone(calls)}
+	step, collected := &plan.Grouping{}, grouping{calls: slices.Clone(calls)}
 	// A constant key does not divide the rows, but without any row it leaves no group.
 	keyCount := len(keys)
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key *expression.Node) bool { return len(key.ListInputs()) == 0 })
@@ -48,13 +52,18 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 		rowCount := expression.NewInput(value.Bigint, firstAggregateSlot+collected.addCall(plan.Call{Aggregate: plan.Aggregate{Function: plan.Count}}))
 		condition = b.Call(">", rowCount, expression.NewInteger(value.Bigint, 0))
 	}
-	if step.Calls = collected.calls; !slices.ContainsFunc(step.Calls, isCollect) {
+	step.Calls = collected.calls
+	steps := []plan.Step{{Group: step}}
+	if split := b.splitDistinctCollection(step); split != nil && r.isRecords() {
+		steps = split
+	}
+	if !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
 		r.steps = slices.Clone(r.steps)
 		for len(r.steps) > 0 && r.steps[len(r.steps)-1].Sort != nil { // The order of a subquery does not affect the groups.
 			r.steps = r.steps[:len(r.steps)-1]
 		}
 	}
-	r.steps, r.width = append(r.steps, plan.Step{Group: step}), len(step.Keys)+len(step.Calls)
+	r.steps, r.width = append(r.steps, steps...), len(step.Keys)+len(step.Calls)
 	resolveSlot := func(input *expression.Node) *expression.Node {
 		if isSlot(input) && input.Input < firstWindowSlot {
 			return expression.NewInput(input.Type, len(step.Keys)+input.Input-firstAggregateSlot+1)

@@ -95,6 +95,9 @@ func (p *parser) parseRightOperand(start int, operator string, left *syntaxNode,
 
 // newOperator returns a binary operator. One that starts with "!" is the negation of the rest.
 func (p *parser) newOperator(start int, operator string, left, right *syntaxNode) *syntaxNode {
+	if left.isCall(rowConstructor) && containsWord(" = <> < <= > >= ", operator) {
+		return p.newRowComparison(start, operator, left, right)
+	}
 	operator, isNegated := strings.CutPrefix(operator, "!")
 	return p.negateIf(isNegated, start, p.newNode(start, call, operator, left, right))
 }
@@ -107,7 +110,7 @@ func negateOperator(operator string) string {
 	return strings.TrimPrefix("!"+operator, "!!")
 }
 
-// parseMembership parses [NOT] BETWEEN, [NOT] IN, [NOT] LIKE and [NOT] ILIKE.
+// parseMembership parses [NOT] BETWEEN, [NOT] IN, [NOT] LIKE, [NOT] ILIKE and [NOT] SIMILAR TO.
 func (p *parser) parseMembership() *syntaxNode {
 	start := p.token.start
 	node := p.parseOtherOperators()
@@ -119,7 +122,7 @@ func (p *parser) parseMembership() *syntaxNode {
 		if p.isAtSubquery() {
 			node = p.newNode(start, quantified, "=", node, p.parseSubquery(p.token.start, "array"))
 		} else {
-			node = p.newNode(start, valueList, "", append([]*syntaxNode{node}, p.parseExpressionList(maxValueListLength)...)...)
+			node = p.newValueList(start, node, p.parseExpressionList(maxValueListLength))
 		}
 	case p.isAt("like", "ilike"):
 		operator := map[string]string{"like": expression.Like, "ilike": "~~*"}[p.advance().text]
@@ -127,6 +130,11 @@ func (p *parser) parseMembership() *syntaxNode {
 			operator = negateOperator(operator)
 		}
 		return p.parseRightOperand(start, operator, node, p.parseLikePattern)
+	case p.accept("similar", "to"):
+		node = p.newNode(start, call, "~", node, p.newNode(start, call, expression.SimilarPattern, p.parseOtherOperators()))
+		if p.isAt("escape") {
+			p.failUnsupported("SIMILAR TO with ESCAPE")
+		}
 	case isNegated:
 		p.failExpected("BETWEEN, IN or LIKE")
 	}

@@ -47,10 +47,11 @@ func (p *parser) parsePrimary() *syntaxNode {
 }
 
 func (p *parser) parseParenthesized() *syntaxNode {
+	start := p.token.start
 	p.expect("(")
 	node := p.parseExpression()
-	if p.isAt(",") {
-		p.failUnsupported("a row constructor")
+	if p.accept(",") {
+		node = p.newNode(start, call, rowConstructor, append([]*syntaxNode{node}, parseList(p, MaxListLength, p.parseExpression)...)...)
 	}
 	if p.expect(")"); p.isAt(".") {
 		p.failUnsupported("a field of a composite value")

@@ -1,6 +1,9 @@
 package sql
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // commonTable is a WITH query that is in scope.
 type commonTable struct {
@@ -27,22 +30,30 @@ func (p *parser) parseQuery() *Select {
 		isRecursive := p.accept("recursive")
 		parseList(p, MaxListLength, func() commonTable { return p.parseCommonTable(isRecursive) })
 	}
-	start := p.token.start
-	query := p.parseUnionBranch()
-	if p.isAt("union") {
-		union := &fromItem{kind: unionItem, branches: []unionBranch{{query: query}}}
-		for p.accept("union") {
-			isDistinct := p.accept("distinct") || !p.accept("all")
-			union.branches = append(union.branches, unionBranch{p.parseUnionBranch(), isDistinct})
-		}
-		query = p.newSelectAll(start, union)
-	}
+	query := p.parseSetOperations(func() *Select { return p.parseSetOperations(p.parseUnionBranch, "intersect") }, "union", "except")
 	query.orderBy = p.parseOrderBy()
 	query.offset = p.parseOffset()
-	if query.limit = p.parseLimit(); query.offset == nil {
+	if query.limit = p.parseLimit(query); query.offset == nil {
 		query.offset = p.parseOffset()
 	}
 	return query
+}
+
+// parseSetOperations parses operands that any of operators connect.
+func (p *parser) parseSetOperations(parseOperand func() *Select, operators ...string) *Select {
+	start := p.token.start
+	query := parseOperand()
+	if !p.isAt(operators...) {
+		return query
+	}
+	union := &fromItem{kind: unionItem, branches: []unionBranch{{query: query}}}
+	for p.isAt(operators...) {
+		branch := unionBranch{operator: strings.ToUpper(p.advance().text)}
+		branch.isDistinct = p.accept("distinct") || !p.accept("all")
+		branch.query = parseOperand()
+		union.branches = append(union.branches, branch)
+	}
+	return p.newSelectAll(start, union)
 }
 
 // parseCommonTable parses a WITH query and brings it into scope.
@@ -57,7 +68,7 @@ func (p *parser) parseCommonTable(isRecursive bool) commonTable {
 	}
 	table.query = p.parseQuery()
 	p.expect(")")
-	if from := table.query.from; self.isReferenced && from != nil && from.kind == unionItem {
+	if from := table.query.from; self.isReferenced && from != nil && from.kind == unionItem && from.branches[len(from.branches)-1].operator == "UNION" {
 		from.recursion = self
 	}
 	p.commonTables = slices.Concat(earlierTables, []commonTable{table})
@@ -110,7 +121,7 @@ func (p *parser) parseSelect() *Select {
 	}
 	if p.accept("group") {
 		p.expect("by")
-		query.groupBy = slices.Concat(parseList(p, MaxListLength, p.parseGroupItem)...)
+		p.parseGroupBy(query)
 	}
 	if p.accept("having") {
 		query.having = p.parseExpression()
@@ -128,34 +139,6 @@ func (p *parser) parseSelectItem() selectItem {
 		return selectItem{node: p.newNode(start, star, "")}
 	}
 	return selectItem{node: p.parseExpression(), alias: p.parseAlias()}
-}
-
-// parseGroupItem parses a key, or several in parentheses.
-func (p *parser) parseGroupItem() []*syntaxNode {
-	if p.isAtSequence("rollup", "(") || p.isAtSequence("cube", "(") || p.isAtSequence("grouping", "sets") || p.isAtSequence("(", ")") {
-		p.failUnsupported("GROUP BY with ROLLUP, CUBE or GROUPING SETS")
-	}
-	if p.isAt("(") && !p.isAtSubquery() && p.isAtList() {
-		return p.parseExpressionList(MaxListLength)
-	}
-	return []*syntaxNode{p.parseExpression()}
-}
-
-// isAtList reports whether the parentheses that open at the token directly contain a comma.
-func (p *parser) isAtList() bool {
-	lookahead := *p
-	lookahead.advance()
-	for depth := 1; depth > 0 && lookahead.token.kind != endToken; lookahead.advance() {
-		switch {
-		case lookahead.isAt("(", "["):
-			depth++
-		case lookahead.isAt(")", "]"):
-			depth--
-		case lookahead.isAt(",") && depth == 1:
-			return true
-		}
-	}
-	return false
 }
 
 // parseAlias parses an optional alias. After AS, a reserved word is one too.
@@ -208,7 +191,7 @@ func (p *parser) parseOffset() *syntaxNode {
 	return offset
 }
 
-func (p *parser) parseLimit() *syntaxNode {
+func (p *parser) parseLimit(query *Select) *syntaxNode {
 	switch start := p.token.start; {
 	case p.accept("limit", "all"):
 	case p.accept("limit"):
@@ -221,10 +204,11 @@ func (p *parser) parseLimit() *syntaxNode {
 		if !p.accept("row") {
 			p.expect("rows")
 		}
-		if p.isAt("with") {
-			p.failUnsupported("WITH TIES")
+		if query.keepsTies = p.accept("with", "ties"); !query.keepsTies {
+			p.expect("only")
+		} else if query.orderBy == nil {
+			p.fail(newInvalidError("WITH TIES requires ORDER BY"))
 		}
-		p.expect("only")
 		return limit
 	}
 	return nil

@@ -74,9 +74,9 @@ const (
 		" default desc distinct else end except false fetch for from full group having ilike in inner intersect into is" +
 		" isnull join lateral left like limit natural not notnull null offset on only or order outer primary right select" +
 		" similar some table tablesample then true union unique using when where window with "
-	unsupportedWords = " analyze call check checkpoint close cluster comment constraint copy declare default delete do except execute" +
-		" fetch for foreign grant import inherits insert intersect into lateral listen load lock merge move natural notify overlaps" +
-		" ordinality partition prepare primary references refresh reindex revoke similar tablesample truncate unique update vacuum with "
+	unsupportedWords = " analyze call check checkpoint close cluster comment constraint copy declare default delete do execute" +
+		" fetch for foreign grant import inherits insert into lateral listen load lock merge move natural notify overlaps" +
+		" ordinality partition prepare primary references refresh reindex revoke tablesample truncate unique update vacuum with "
 )
 
 func containsWord(list, word string) bool { return strings.Contains(list, " "+word+" ") }
@@ -143,9 +143,8 @@ func (p *parser) fail(err error) {
 
 // alternativesByFeature names what to use instead of the unsupported features that have a substitute.
 var alternativesByFeature = map[string]string{
-	"INSERT":  "load records with shardstat ingest or the batch endpoint",
-	"COPY":    "use shardstat ingest or shardstat export",
-	"SIMILAR": "use LIKE or a regular expression",
+	"INSERT": "load records with shardstat ingest or the batch endpoint",
+	"COPY":   "use shardstat ingest or shardstat export",
 }
 
 func (p *parser) failUnsupported(feature string) {

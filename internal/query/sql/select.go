@@ -19,6 +19,8 @@ type selection struct {
 	distinctOn []*expression.Node
 }
 
+const ungroupedProblem = "must appear in the GROUP BY clause or be used in an aggregate function"
+
 // bindQuery returns the relation of query. The type of a literal among its columns is still Unknown.
 func (b *binder) bindQuery(query *Select) *relation {
 	b.workCount += queryWorkCount
@@ -27,7 +29,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 	if query.where != nil {
 		source.addFilter((&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
 	}
-	s := &selection{scope: scope{binder: b, source: source, grouping: &grouping{}, windowing: &windowing{definitions: query.windows}}}
+	s := &selection{scope: scope{binder: b, source: source, grouping: &grouping{hasSets: query.groupingSets != nil}, windowing: &windowing{definitions: query.windows}}}
 	s.bindOutputs(query.items)
 	keys := mapSlice(query.groupBy, s.bindGroupItem)
 	if s.having = expression.NewBoolean(true); query.having != nil {
@@ -35,8 +37,11 @@ func (b *binder) bindQuery(query *Select) *relation {
 	}
 	s.order = bindOrder(query.orderBy, s.bindSortItem)
 	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
-	if b.Err == nil && (keys != nil || query.having != nil || s.grouping.calls != nil) {
-		s.rewrite(b.addGrouping(source, keys, s.grouping.calls, "must appear in the GROUP BY clause or be used in an aggregate function"))
+	if b.Err == nil && query.groupingSets != nil {
+		s.addGroupingSets(keys, query.groupingSets)
+		source.addFilter(s.having)
+	} else if b.Err == nil && (keys != nil || query.having != nil || s.grouping.calls != nil) {
+		s.rewrite(b.addGrouping(source, keys, s.grouping.calls, ungroupedProblem))
 		source.addFilter(s.having)
 	}
 	if b.Err != nil {
@@ -44,7 +49,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 	}
 	s.rewrite(b.addWindows(source, s.windowing.steps))
 	s.addDistinctAndOrder(query.isDistinct)
-	b.addLimit(source, query)
+	s.addLimit(query)
 	return source
 }
 
@@ -163,12 +168,19 @@ func (b *binder) addDistinct(r *relation) {
 	}
 }
 
-func (b *binder) addLimit(r *relation, query *Select) {
-	limit := plan.Limit{Offset: b.evaluateRowCount(query.offset, "OFFSET", 0), Count: b.evaluateRowCount(query.limit, "LIMIT", plan.Unlimited)}
+func (s *selection) addLimit(query *Select) {
+	r := s.source
+	limit := plan.Limit{Offset: s.evaluateRowCount(query.offset, "OFFSET", 0), Count: s.evaluateRowCount(query.limit, "LIMIT", plan.Unlimited)}
+	if query.keepsTies && limit.Count > 0 {
+		r.steps = r.steps[:len(r.steps)-1] // The sort follows the filter.
+		rank := r.addWindow(plan.Step{Window: &plan.WindowCall{Function: "rank", Order: s.order}}, value.Bigint)
+		r.addFilter(s.Call("<=", rank, expression.NewInteger(value.Bigint, int64(limit.Offset+limit.Count))))
+		r.steps, limit.Count = append(r.steps, plan.Step{Sort: s.order}), plan.Unlimited
+	}
 	if limit.Count == 0 { // Clients send this to learn the columns, and it need not read any record.
 		r.steps = slices.Insert(r.steps, 0, plan.Step{Filter: expression.NewBoolean(false)})
 	}
-	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && b.isDryRun {
+	if limit != (plan.Limit{Count: plan.Unlimited}) || query.limit != nil && s.isDryRun {
 		r.steps = append(r.steps, plan.Step{Limit: &limit})
 	}
 }

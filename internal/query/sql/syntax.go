@@ -16,6 +16,10 @@ type Select struct {
 	windows       map[string]*windowClause
 	orderBy       []orderItem
 	limit, offset *syntaxNode
+	// keepsTies is WITH TIES.
+	keepsTies bool
+	// groupingSets is nil for a plain GROUP BY.
+	groupingSets keySets
 
 	// table, in a statement's outermost query, is the first reference to the one table that it reads.
 	table *fromItem
@@ -73,9 +77,11 @@ type fromItem struct {
 	columnAliases []string
 }
 
-// unionBranch is one query of a UNION. isDistinct removes the duplicates among its rows and all earlier ones.
+// unionBranch is one query of a set operation, which combines it with all earlier ones. isDistinct removes the duplicates from the result.
 type unionBranch struct {
-	query      *Select
+	query *Select
+	// operator is UNION, INTERSECT or EXCEPT.
+	operator   string
 	isDistinct bool
 }
 

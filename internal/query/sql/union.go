@@ -15,21 +15,55 @@ func (b *binder) bindUnion(branches []unionBranch) *relation {
 			break
 		}
 		for index := range union.columns {
-			unified := b.Unify("UNION", union.columns[index].node, next.columns[index].node)
+			unified := b.Unify(branch.operator, union.columns[index].node, next.columns[index].node)
 			union.columns[index].node, next.columns[index].node = unified[0], unified[1]
 		}
-		if union = b.concatenate(b.computeRelation(union), b.computeRelation(next)); branch.isDistinct {
+		if union, next = b.computeRelation(union), b.computeRelation(next); branch.operator == "UNION" {
+			union = b.concatenate(union, next)
+		} else {
+			union = b.matchRows(union, next, branch)
+		}
+		if branch.isDistinct {
 			b.addDistinct(union)
 		}
 	}
 	return union
 }
 
+// matchRows returns the rows of first that second has, for INTERSECT, or lacks, for EXCEPT. Both are results of computeRelation.
+func (b *binder) matchRows(first, second *relation, branch unionBranch) *relation {
+	if slices.ContainsFunc(slices.Concat(first.origins, second.origins), func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
+		b.failExpired()
+	}
+	getKey := func(row []value.Value) value.Key {
+		cells := slices.Clone(row)
+		for index := range cells {
+			if cells[index].Valid {
+				cells[index].Key = first.columns[index].node.Type.TrimDisplaySuffix(cells[index].Key)
+			}
+		}
+		return value.NewArrayKey(cells)
+	}
+	counts := map[value.Key]int{}
+	for _, row := range second.rows {
+		counts[getKey(row)]++
+	}
+	first.rows = slices.DeleteFunc(slices.Clone(first.rows), func(row []value.Value) bool {
+		key := getKey(row)
+		isMatched := counts[key] > 0
+		if isMatched && !branch.isDistinct {
+			counts[key]--
+		}
+		return isMatched == (branch.operator == "EXCEPT")
+	})
+	return first
+}
+
 // bindBranch binds a query whose rows are to follow those of earlier.
 func (b *binder) bindBranch(branch unionBranch, earlier *relation) *relation {
 	next := b.bindQuery(branch.query)
 	if len(next.columns) != len(earlier.columns) {
-		b.Fail(newInvalidError("each query of a UNION must have the same number of columns"))
+		b.Fail(newInvalidError("each query of %s must have the same number of columns", branch.operator))
 		return earlier
 	}
 	return next

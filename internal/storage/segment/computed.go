@@ -25,10 +25,14 @@ type ComputedColumn struct {
 	ID       schema.ColumnID
 	Type     value.Type
 	RowCount int
+	// OmitsSums leaves out the stored sums, which a column needs if it is aggregated.
+	OmitsSums bool
 	// Chunks hold the results that are not NULL, in any order, and may repeat them.
 	Chunks []ComputedChunk
 	// AssignCodes sets the code of each row that has a result, given the code of each result. It may omit rows that are NULL.
 	AssignCodes func(rowCodes, resultCodes []uint32, nullCode uint32)
+	// RowBuffer has room for RowCount codes.
+	RowBuffer []uint32
 	// ReserveScratch is called before WriteFile allocates byteCount bytes.
 	ReserveScratch func(byteCount int) error
 }
@@ -57,7 +61,7 @@ func (c *ComputedColumn) EstimateFileSize() int {
 func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer) error {
 	// A result has a code, a count, and a hash or number.
 	resultCount, _ := c.countResults()
-	if err := c.ReserveScratch(4*c.RowCount + 16*resultCount); err != nil {
+	if err := c.ReserveScratch(16 * resultCount); err != nil {
 		return err
 	}
 	b := &builder{output: output, rowCount: c.RowCount, isTemporary: true}
@@ -85,13 +89,15 @@ func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer)
 	b.writeFrequentValues(column)
 	b.writeCounts(column)
 
-	rowCodes := make([]uint32, b.rowCount)
-	for row := range rowCodes {
-		rowCodes[row] = column.distinctCount
+	rowCodes := append(c.RowBuffer[:0], column.distinctCount)
+	for len(rowCodes) < b.rowCount { // Copying is several times faster than a loop of stores.
+		rowCodes = append(rowCodes, rowCodes[:min(len(rowCodes), b.rowCount-len(rowCodes))]...)
 	}
 	c.AssignCodes(rowCodes, resultCodes, column.distinctCount)
 	writeArray(output, newTag(column.id, codesSection), rowCodes)
-	b.writeBlockSums(column, rowCodes)
+	if !c.OmitsSums {
+		b.writeBlockSums(column, rowCodes)
+	}
 	output.WriteSection(newTag(0, metadataSection), b.encode())
 	return ctx.Err()
 }

@@ -30,3 +30,23 @@ SELECT customer, round(100.0 * count(*) FILTER (WHERE is_cached) / count(*), 1) 
 SELECT ts::date AS day, sum(port) AS total, sum(port) - lag(sum(port)) OVER days AS change, sum(sum(port)) OVER days FROM requests GROUP BY 1 WINDOW days AS (ORDER BY ts::date) ORDER BY 1
 SELECT percentile_disc(ARRAY[0.5, 0.99]) WITHIN GROUP (ORDER BY hits), count(*) FROM (SELECT count(*) AS hits FROM requests GROUP BY client) clients
 SELECT public.requests.customer, string_agg(DISTINCT host, ', ' ORDER BY host) FROM public.requests WHERE requests.client << '10.0.0.0/8' GROUP BY requests.customer ORDER BY 1
+SELECT customer, stddev(status), stddev_pop(response_bytes), variance(port), var_pop(hops), stddev_samp(status / 7.0) FILTER (WHERE is_cached) FROM requests GROUP BY 1 ORDER BY 1
+SELECT round(stddev(latency)::numeric, 6), variance(status) FILTER (WHERE false), stddev(1), var_samp(id) FILTER (WHERE id = 5) FROM requests WHERE latency BETWEEN -100 AND 100
+SELECT customer, status / 100, grouping(customer, status / 100), count(*), mode() WITHIN GROUP (ORDER BY port) FROM requests GROUP BY ROLLUP (customer, status / 100) ORDER BY 3, 1, 2
+SELECT is_cached, host, count(*), rank() OVER (PARTITION BY grouping(host) ORDER BY count(*)) FROM requests GROUP BY CUBE (1, host) HAVING count(*) > 3 ORDER BY 1, 2, 3, 4
+SELECT customer, is_cached, status FROM requests GROUP BY customer, GROUPING SETS ((is_cached, status), is_cached, ()) HAVING status IS NULL ORDER BY 1, 2, 3
+SELECT count(*), 1 FROM requests WHERE status < -9999 AND status > 9999 GROUP BY ROLLUP (customer)
+SELECT count(DISTINCT (customer, status, is_cached)), count((customer, status)) FROM requests
+SELECT count(*) FILTER (WHERE (customer, status) IN (('acme', 200), ('acme', 404))), count(*) FILTER (WHERE (status, port, id) >= (304, 3, 500)), count(*) FILTER (WHERE (status, customer) <> (200, 'acme')) FROM requests
+SELECT status FROM requests WHERE is_cached INTERSECT ALL SELECT status FROM requests WHERE NOT is_cached ORDER BY 1
+SELECT customer FROM requests EXCEPT SELECT 'acme' INTERSECT SELECT customer FROM requests UNION ALL SELECT 'z' ORDER BY 1
+SELECT status FROM requests EXCEPT ALL SELECT status FROM requests WHERE is_cached ORDER BY 1
+SELECT * FROM (SELECT port, count(*) / 20 FROM requests GROUP BY 1 ORDER BY 2 DESC OFFSET 1 FETCH FIRST 3 ROWS WITH TIES) AS leaders ORDER BY 1
+SELECT status FROM requests ORDER BY status FETCH FIRST 2 ROWS WITH TIES
+SELECT rank(300) WITHIN GROUP (ORDER BY status), percent_rank(1.5) WITHIN GROUP (ORDER BY latency DESC), cume_dist('acme') WITHIN GROUP (ORDER BY customer) FILTER (WHERE is_cached) FROM requests
+SELECT customer, array_agg(DISTINCT status), string_agg(DISTINCT host::text, ',' ORDER BY host::text DESC), count(*), count(port), sum(port), min(ts), count(DISTINCT hops) FILTER (WHERE is_cached) FROM requests GROUP BY 1 ORDER BY 1
+SELECT array_agg(DISTINCT status) FILTER (WHERE is_cached), count(*), sum(status / 3.0) FROM requests
+SELECT array_agg(DISTINCT status), count(*) FROM requests WHERE status < -9999 AND status > 9999
+SELECT object_id, object_id SIMILAR TO '/(a|b)%', object_id NOT SIMILAR TO '%[._]_*\?%', object_id SIMILAR TO '%.j%', regexp_split_to_array(object_id, '[/.]'), regexp_split_to_array(object_id, 'a*'), format('%s: 100%% %s', object_id, count(*)) FROM requests GROUP BY 1 ORDER BY 1
+SELECT n, f, to_char(n, f) FROM unnest(ARRAY[0, 0.004, -0.004, 0.5, -0.25, 7, -12.345, 100, 999.999, 1234.5, -1234567]) AS n, unnest(ARRAY['999', '000', '0999', 'FM999', 'FM00', '9,999.99', '9G990D00', 'FM999,999.99', 'FM9,999,990.00', 'fm990.09%', 'FM990.90', '990.9 %', '0,000']) AS f ORDER BY 1, 2
+SELECT to_char(count(*), 'FM999,999'), to_char(max(port)::float8 / 8, '999990.999') FROM requests

@@ -1,0 +1,151 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// This file has the aggregates that follow from counts and sums of expressions.
+
+func isVarianceFunction(name string) bool {
+	return containsWord(" variance var_samp var_pop stddev stddev_samp stddev_pop ", name)
+}
+
+// bindVariance computes in numerics, in which the difference of two large sums loses no digit.
+func (a aggregateBinder) bindVariance(argument *expression.Node) *expression.Node {
+	number := a.Cast(argument, value.Numeric)
+	count, sum := a.Cast(a.bindCount(argument), value.Numeric), a.Cast(a.bindSum(number), value.Numeric)
+	numerator := a.Call("-", a.Call("*", count, a.bindSum(a.Call("*", number, number))), a.Call("*", sum, sum))
+	zero, degreesOfFreedom := a.Cast(expression.NewInteger(value.Integer, 0), value.Numeric), count
+	if !strings.HasSuffix(a.node.name, "_pop") {
+		degreesOfFreedom = a.Call("-", count, expression.NewInteger(value.Integer, 1))
+	}
+	result := a.Call("/", numerator, a.Call("*", count, degreesOfFreedom))
+	if strings.HasPrefix(a.node.name, "stddev") {
+		result = a.Call(expression.RootAtSameScale, result)
+	}
+	result = a.Call(expression.Case, a.Call("<=", degreesOfFreedom, zero), expression.NewNull(value.Numeric), a.Call("=", numerator, zero), zero, result)
+	if argument.Type.GetStorageType() == value.Double {
+		return a.Cast(result, value.Double)
+	}
+	return result
+}
+
+func isHypotheticalFunction(name string) bool {
+	return containsWord(" rank percent_rank cume_dist ", name)
+}
+
+// bindHypotheticalRank returns the rank that the argument would have among the values, as a window function gives it.
+func (a aggregateBinder) bindHypotheticalRank() *expression.Node {
+	order, operator := a.node.modifiers.withinGroup, "<"
+	subject, constant := a.bindValue(order.node), a.bindExpression(a.node.operands[0])
+	if len(constant.ListInputs()) > 0 || constant.IsConstant() && !constant.Constant.Valid {
+		return a.Fail(newUnsupportedError("the argument of %s must be a constant that is not NULL", a.node.name))
+	}
+	if order.descending {
+		operator = ">"
+	}
+	if a.node.name == "cume_dist" {
+		operator += "="
+	}
+	precedes := a.Call(operator, subject, constant)
+	if order.nullsFirst {
+		precedes = a.Call(expression.Or, precedes, a.Call(expression.IsNull, subject))
+	}
+	always, one := expression.NewBoolean(true), expression.NewInteger(value.Bigint, 1)
+	count := a.bindCount(always)
+	if a.filter != nil {
+		precedes = a.Call(expression.And, a.filter, precedes)
+	}
+	a.filter = precedes
+	switch precedingCount := a.bindCount(always); a.node.name {
+	case "rank":
+		return a.Call("+", precedingCount, one)
+	case "cume_dist":
+		return a.Call("/", a.Cast(a.Call("+", precedingCount, one), value.Double), a.Call("+", count, one))
+	default:
+		return a.Call("/", a.Cast(precedingCount, value.Double), a.Call("greatest", count, one))
+	}
+}
+
+// bindRowKey returns a value that is equal for two rows exactly if none of their fields is distinct.
+func (a aggregateBinder) bindRowKey(row *syntaxNode) *expression.Node {
+	return a.Call(expression.Array, mapSlice(row.operands, func(field *syntaxNode) *expression.Node {
+		bound := a.bindValue(field)
+		if bound.Type == value.Interval || bound.Type.IsArray() { // Equal values of these types can have different texts.
+			return a.Fail(newUnsupportedError("a field of type %s in a row is not supported", bound.Type))
+		}
+		return a.Cast(a.normalizeKey(bound), value.Text)
+	})...)
+}
+
+// splitDistinctCollection returns steps with the rows of grouping, or nil if it has no such form. The first
+// groups by the arguments of the DISTINCT calls too, so that array_agg(DISTINCT x) needs no single record.
+func (b *binder) splitDistinctCollection(grouping *plan.Grouping) []plan.Step {
+	if !slices.ContainsFunc(grouping.Calls, isCollect) || slices.ContainsFunc(grouping.Calls, needsRecords) {
+		return nil
+	}
+	inner, outer := &plan.Grouping{Keys: slices.Clone(grouping.Keys)}, &plan.Grouping{Calls: slices.Clone(grouping.Calls)}
+	addKey := func(key *expression.Node) *expression.Node {
+		if !slices.ContainsFunc(inner.Keys, key.Equal) {
+			inner.Keys = append(inner.Keys, key)
+		}
+		return expression.NewInput(key.Type, slices.IndexFunc(inner.Keys, key.Equal)+1)
+	}
+	outer.Keys = mapSlice(grouping.Keys, addKey)
+	for index, call := range grouping.Calls {
+		if merged := &outer.Calls[index]; !call.Aggregate.Function.IsMergeable() {
+			argument := addKey(call.GetFilteredArgument())
+			merged.Argument, merged.Order = argument, plan.Mapper(func(*expression.Node) *expression.Node { return argument }).MapOrder(call.Order)
+			if call.Filter != nil {
+				merged.Filter = addKey(call.Filter)
+			}
+		}
+	}
+	cells := slices.Clone(outer.Keys)
+	for index, call := range grouping.Calls {
+		cell := expression.NewInput(getResultType(call), len(outer.Keys)+index+1)
+		if function := call.Aggregate.Function; function.IsMergeable() {
+			if inner.Calls = append(inner.Calls, call); function == plan.Count {
+				total := b.Cast(expression.NewInput(value.WideInteger, cell.Input), value.Bigint)
+				function, cell = plan.Sum, b.Call(expression.Coalesce, total, expression.NewInteger(value.Bigint, 0))
+			}
+			outer.Calls[index] = newAggregateCall(plan.Aggregate{Function: function}, expression.NewInput(getResultType(call), len(inner.Keys)+len(inner.Calls)))
+		}
+		cells = append(cells, cell)
+	}
+	return []plan.Step{{Group: inner}, {Group: outer}, {Project: cells}}
+}
+
+// needsRecords reports whether call cannot be computed from groups that are finer than its own.
+func needsRecords(call plan.Call) bool {
+	switch call.Aggregate.Function {
+	case plan.Count, plan.Min, plan.Max:
+		return false
+	case plan.Sum: // A sum of doubles would be rounded twice.
+		return call.Argument.Type.GetStorageType() == value.Double
+	case plan.Collect, plan.CountDistinct:
+		isOtherKey := func(key plan.SortKey) bool {
+			return !key.Expression.TrimRelabeling().Equal(call.Argument.TrimRelabeling())
+		}
+		return isCollect(call) && !call.IsDistinct || !hasOneKeyPerValue(call.Argument) || call.Argument.IsConstant() || slices.ContainsFunc(call.Order, isOtherKey)
+	}
+	return true
+}
+
+// getResultType returns the type of the cell of a call for which needsRecords is false.
+func getResultType(call plan.Call) value.Type {
+	switch function := call.Aggregate.Function; {
+	case function == plan.Count || function == plan.CountDistinct:
+		return value.Bigint
+	case function == plan.Collect:
+		return call.Argument.Type.GetArrayType()
+	case function == plan.Sum && call.Argument.Type != value.Numeric:
+		return value.WideInteger
+	}
+	return call.Argument.Type
+}
