@@ -89,9 +89,10 @@ func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer)
 	b.writeFrequentValues(column)
 	b.writeCounts(column)
 
-	rowCodes := append(c.RowBuffer[:0], column.distinctCount)
-	for len(rowCodes) < b.rowCount { // Copying is several times faster than a loop of stores.
-		rowCodes = append(rowCodes, rowCodes[:min(len(rowCodes), b.rowCount-len(rowCodes))]...)
+	rowCodes := c.RowBuffer[:b.rowCount]
+	rowCodes[0] = column.distinctCount
+	for filledCount := 1; filledCount < len(rowCodes); filledCount *= 2 { // Copying is faster than a loop of stores.
+		copy(rowCodes[filledCount:], rowCodes[:filledCount])
 	}
 	c.AssignCodes(rowCodes, resultCodes, column.distinctCount)
 	writeArray(output, newTag(column.id, codesSection), rowCodes)
