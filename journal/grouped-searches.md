@@ -31,6 +31,21 @@ One worker, 3 x 10^7 records of `wide`, 4 threads; CPU milliseconds per query:
 
 Both remain: a request that has all groups streams, and the columns of an exchange share a partition. The driver uses one column when a task's partition would not fit.
 
+## Many workers
+
+144 workers with 10^6 records of `cdn` each, 100 Mbit/s links and 5,000 customers:
+
+| Query | Rounds | CPU per worker, ms | Share of the raw bytes |
+|---|--:|--:|--:|
+| p95 per customer | 5 | 53 | 0.66% |
+| p95 for 576 buckets of 5 minutes | 3 | 27 | 0.25% |
+| Mode per customer | 4 | 75 | 0.93% |
+| Top 3 per customer | 4 | 141 | 1.94% |
+
+One second for 1,000 such workers on 32 cores allows 32 ms each, so the searches per customer would miss it. The profile is flat: decoding URLs is the largest item, at 11%.
+Most customers have so few records per worker that every key's hash must be listed, and each candidate's URL is sent by every worker that has it.
+The 15,000 rows of the top 3 also take 0.35 s to cross a coordinator's link of 10 Mbit/s.
+
 ## The keyed exchange
 
 The 95th percentile of each customer's sums per 10 seconds, on the same worker. Each row includes those above it.
@@ -54,7 +69,7 @@ DuckDB needs 4.7 CPU seconds for the same records in one process. About a fifth 
 
 - Slices were first sized by their bytes on the wire. An entry of 14 bytes takes 500 in a verifier, and a node of 128 MiB ran out of memory. A report now carries the memory of its largest merge.
 - A minimum of 131,072 samples a round made a percentile per customer send 4.4% of a table of 300,000 records. The history checker found it. A round now samples a fixed share of the values.
-- Reading a fresh hash table's slots ahead of the search, to overlap cache misses, doubled its page faults: a read maps the zero page, and the write faults again. Clearing the table first removed that.
+- Reading a fresh hash table's slots ahead of the search, to overlap cache misses, put a third of the profile in the kernel: a read maps the zero page, and the write faults again. Clearing the table first removed most of that.
 - A time bucket was assumed to be one range of timestamps, and so one group number. Where a zone sets its clocks back across the bucket's start it is two, and two numbers for one key would break the residual's bound.
 
 ## Not done
