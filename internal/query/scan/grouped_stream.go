@@ -22,11 +22,14 @@ type groupStream struct {
 	groups  *grouping
 }
 
-// newGroupStream returns nil if the rows are stored by group, so that reading them needs no pass.
+// minStreamedRows is the mean size of a group below which its brackets would hold most of its rows.
+const minStreamedRows = 64
+
+// newGroupStream returns nil if the groups are small, or are stored together so that reading them needs no pass.
 func newGroupStream(ctx context.Context, rows *selection, columns *GroupedColumns, allowance *memory.Allowance) (*groupStream, error) {
 	groups, err := newGrouping(rows, columns.GroupBy, segment.MaxRows)
 	counted := &groupPartition{rows: rows, column: rows.segment.GetColumn(columns.Column.ID)}
-	if err != nil || counted.maybeOpenRuns(groups, columns) != nil {
+	if err != nil || rows.rowCount < minStreamedRows*groups.groupLimit || counted.maybeOpenRuns(groups, columns) != nil {
 		return nil, err
 	}
 	const groupBytes = 48
