@@ -112,13 +112,10 @@ func (g leaderGoal) chooseResiduals(findResidual func(limit int) uint64) (ideal,
 		return ideal, max(ideal, g.maxResidual)
 	}
 	// The margins allow for keys that are popular on a few workers only: their totals grow less than the sum of all residuals.
-	const rankMargin, firstMargin, minMargin = 8, 64, 3
+	const rankMargin, firstMargin = 8, 64
 	last := findResidual(g.rank - 1)
 	ideal = max(ideal, min(last/rankMargin, findResidual(0)/firstMargin))
-	if g.isScanExpensive {
-		return ideal, max(ideal, last)
-	}
-	return ideal, max(ideal, last/minMargin)
+	return ideal, max(ideal, last/g.minMargin)
 }
 
 // Approximate costs in nanoseconds, which choose between a directory and a scan.

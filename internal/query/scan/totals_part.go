@@ -134,8 +134,8 @@ type leaderGoal struct {
 	limit, scanLimit int
 	// rank, if not 0, is the number of keys that the query returns. Keys far below those need not be listed.
 	rank int
-	// isScanExpensive accepts any residual that has a chance of proving the answer.
-	isScanExpensive bool
+	// minMargin is the ratio of the weight at rank to the largest residual that is better than a scan. findLeaders sets it.
+	minMargin uint64
 	// residual is low enough in any case, and maxResidual is if a lower one would take a scan.
 	residual, maxResidual uint64
 }
@@ -145,9 +145,7 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 	if p.head.isComplete || p.head.residual <= goal.residual {
 		return
 	}
-	// Summing a large share of all rows takes longer than the round that a poor residual may add.
-	const minExpensiveRows = 1 << 19
-	goal.isScanExpensive = p.weight != nil && p.rows.maxCount >= minExpensiveRows
+	goal.minMargin = p.chooseMinMargin()
 	leaders, isFound := p.searchDirectory(ctx, goal)
 	if !isFound {
 		leaders = p.scanLeaders(ctx, goal)
@@ -155,6 +153,18 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 	if leaders.residual <= p.head.residual {
 		p.head = leaders
 	}
+}
+
+// chooseMinMargin accepts a poor residual where a scan takes longer than the round that such a residual may add.
+func (p *totalsPart) chooseMinMargin() uint64 {
+	const minExpensiveRows = 1 << 19
+	switch {
+	case p.rows.maxCount < minExpensiveRows:
+		return 3
+	case p.weight == nil:
+		return 2
+	}
+	return 1
 }
 
 // findResidual returns the smallest residual of at least l.residual that at most limit keys exceed.

@@ -109,8 +109,10 @@ func newSearch(cluster Cluster, query Query, limits limits) *search {
 	limits.candidateLimit = max(limits.candidateLimit, 4*query.K)
 	s := &search{Query: query, limits: limits, cluster: cluster, bounds: Bounds{bitCount: bitCount}, verified: map[uint64]bool{}}
 	// A segment finds a whole hash among its frequent values, but has to search its dictionary for a prefix.
+	// And large tasks are on separate machines, between which a round costs as much as many more bytes.
 	if s.isLarge() {
-		s.bounds.bitCount = keyhash.Bits
+		const roundCostFactor = 4
+		s.bounds.bitCount, s.limits.tightenBytes = keyhash.Bits, roundCostFactor*limits.tightenBytes
 	}
 	return s
 }

@@ -16,8 +16,8 @@ const residualShare = 0.45
 // report's weight, so that the residuals add up to residualShare of the bound.
 func (s *search) pruneByThreshold(ctx context.Context) (bool, error) {
 	// An estimate far below the residual is too low, and would lengthen the reports.
-	// A large task may have to read all its rows for a lower threshold on sums, which is worth a round to avoid.
-	if s.estimateBound() < s.bounds.residual/4 || s.IsWeighted && s.isLarge() {
+	// A large task may have to read all its rows for a lower threshold, which is worth a round to avoid.
+	if s.estimateBound() < s.bounds.residual/4 || s.isLarge() {
 		if err := s.tighten(ctx, s.listLeaders()); err != nil {
 			return false, err
 		}
