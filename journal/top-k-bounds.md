@@ -59,16 +59,36 @@ On `analyst`, 48 workers of 10^6 records, with all processes' CPU per query:
 
 | Query | 0.1.0 | Now |
 |---|--:|--:|
-| Mode | 34 ms | 56 ms |
-| Top-100 | 65 ms | 86 ms |
-| Top-100, 12 hours | 96 ms | 194 ms |
-| Top-100, one customer | 66 ms | 175 ms |
-| Top-1,000 | 170 ms | 336 ms |
-| Top-100 by bytes | 1,413 ms | 163 ms |
+| Mode | 26 ms | 35 ms |
+| Top-100 | 51 ms | 68 ms |
+| Top-100, 12 hours | 83 ms | 163 ms |
+| Top-100, one customer | 67 ms | 130 ms |
+| Top-1,000 | 148 ms | 274 ms |
+| Top-100 by bytes | 1,119 ms | 128 ms |
 
-The time goes to scanning the key column for the visited keys, and to hashing texts. A Bloom filter in registers replaced the gathers of that scan for up to 800 keys, and lookups are kept between rounds.
+The time goes to scanning the key column for the visited keys, and to hashing texts. A Bloom filter in registers and a scalar test replaced the gathers of that scan, which gained about a tenth, and lookups are kept between rounds.
 
 ## Wrong guesses
 
 - That a lazy filter would read little. With shared paths, the heavy keys' runs touch most blocks of a segment.
 - That a window leaves most segments either whole or empty. With 1% of late records it cuts every one, so subtracting the late rows from the directory matters more than any kernel.
+
+## Pages touched
+
+On separate machines with 3 GiB per worker, the page cache thrashed, and a top-1,000 took seconds. Warm CPU time had hidden the cause: the heavy keys are spread over nearly every
+page of a dictionary, and the dictionaries of URLs are more than half of the data. Each segment now has a copy of the texts of its frequent and heavy keys, for about 0.2 bytes per record.
+
+Bytes read by the first query after a start, on `cdn` with 5 x 10^7 records in 13 segments:
+
+| Query | Before | With the copy |
+|---|--:|--:|
+| Top-1,000, 4 hours | 112 MB | 42 MB |
+| Top-1,000, 20 hours | 194 MB | 39 MB |
+| Top-100 with `%/css/%`, 16 hours | 241 MB | 74 MB |
+| Top-100 by bytes, 16 hours | 99 MB | 85 MB |
+| Mode, 2 hours | 28 MB | 26 MB |
+
+Most of the rest is probably the time columns of the two segments that the window cuts. The same change lets parts with few rows list only keys that occur more than once.
+
+Among many workers, about a third of the candidates are absent from a given segment, and with 2 fingerprint bits a quarter of those lookups read a page of texts in vain.
+The key column now has up to 5 bits if at most half of its rows are distinct, and a part with few matching rows skips the codes that none of them uses. These two were not measured by themselves.

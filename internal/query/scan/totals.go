@@ -94,6 +94,14 @@ func (t *Totals) forEach(count int, run func(index int)) {
 	}))
 }
 
+// forEachPart is forEach over the parts. A task may have thousands, so each settles its rows as soon as it is done.
+func (t *Totals) forEachPart(run func(index int)) {
+	t.forEach(len(t.parts), func(index int) {
+		run(index)
+		t.parts[index].settleRows()
+	})
+}
+
 // yield lets other queries run, and ends the current call if ctx has ended.
 func yield(ctx context.Context) { segment.RaiseReadError(cpu.Yield(ctx)) }
 

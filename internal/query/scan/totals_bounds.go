@@ -28,7 +28,7 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	}
 	scratch := t.reserveLeaders(2 * maxCount)
 	defer scratch.Release()
-	t.forEach(len(t.parts), func(index int) {
+	t.forEachPart(func(index int) {
 		part := t.parts[index]
 		limit := maxCount/len(t.parts) + maxCount*part.estimate.keyCount/max(keyCount, 1)
 		goal := leaderGoal{limit: limit, scanLimit: limit, residual: thresholds[index]}

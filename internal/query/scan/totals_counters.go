@@ -107,15 +107,15 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subs
 			reader.readPage(ctx, rows, pageIndex)
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
-		if subset != nil && subset.filter != nil {
-			keys := reader.keys[:reader.keyPage.ExtractFiltered(blockInPage, c.codes, subset.filter, &mask, reader.keys[:])]
-			// Sums also need the rows of the keys, which only the slower test tells.
-			if keys = subset.keepMembers(keys); c.kind == countCell || len(keys) == 0 {
-				c.addCounts(keys)
-				continue
-			}
+		if subset != nil && c.kind == countCell {
+			c.addListedCounts(subset.extractMembers(reader, blockInPage, c.codes, &mask))
+			continue
 		}
 		if subset != nil {
+			// Sums also need the rows of the keys, which only the slower test tells.
+			if subset.filter != nil && len(subset.extractMembers(reader, blockInPage, c.codes, &mask)) == 0 {
+				continue
+			}
 			reader.keyPage.MatchSet(blockInPage, subset.codes, &mask)
 		}
 		if !hasAllCodes {
@@ -123,6 +123,27 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subs
 		}
 		if !mask.IsEmpty() {
 			c.addBlock(reader, blockInPage, &mask, p.weight)
+		}
+	}
+	if subset != nil && c.kind == countCell {
+		c.markCountedKeys(subset.keys)
+	}
+}
+
+// addListedCounts is addCounts for the few keys of a subset, whose cells stay in the cache. markCountedKeys must follow.
+//
+//go:noinline
+func (c *counters) addListedCounts(keys []uint32) {
+	counts, first := c.counts, c.codes.Min
+	for _, code := range keys {
+		counts[code-first]++
+	}
+}
+
+func (c *counters) markCountedKeys(keys []keyTotal) {
+	for _, key := range clipTotals(keys, c.codes) {
+		if cell := key.getCode() - c.codes.Min; c.counts[cell] > 0 {
+			c.touched.Add(cell)
 		}
 	}
 }

@@ -21,10 +21,10 @@ type keyCursor struct {
 func (t *Totals) ScanFirstKeys(page topk.Page, visit func(key []byte, total topk.Total)) {
 	t.lock()
 	defer t.unlock()
-	scratch := t.reserveLeaders(page.Size * len(t.parts) / 2)
+	scratch := t.reserveLeaders(page.Size * len(t.parts) / 4)
 	defer scratch.Release()
 	byPart := make([][]keyTotal, len(t.parts))
-	t.forEach(len(t.parts), func(index int) { byPart[index] = t.parts[index].listFirstKeys(t.ctx, page) })
+	t.forEachPart(func(index int) { byPart[index] = t.parts[index].listFirstKeys(t.ctx, page) })
 
 	// queue has the cursor with the next key last.
 	var queue []*keyCursor

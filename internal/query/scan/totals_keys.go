@@ -121,41 +121,6 @@ func (s *runSummer) sumRuns(selected bitpack.Set, runs []segment.RowRange) value
 	return sum
 }
 
-// keySubset is some keys outside runs.
-type keySubset struct {
-	codes  bitpack.Set
-	bounds bitpack.Range
-	// filter, if not nil, is a faster test that lets a few other codes pass.
-	filter *bitpack.Filter
-}
-
-func (p *totalsPart) newKeySubset(keys []keyTotal) *keySubset {
-	subset := &keySubset{
-		codes:  getZeroedBuffer[uint64](bitpack.CountSetWords(p.key.DistinctCount + 1)),
-		bounds: bitpack.Range{Min: keys[0].getCode(), Max: keys[len(keys)-1].getCode()},
-	}
-	// With more keys than this, a filter lets a sixth of the others pass.
-	const maxFilterKeys = 800
-	if len(keys) <= maxFilterKeys && bitpack.HasVectorizedFilter() {
-		subset.filter = new(bitpack.Filter)
-	}
-	for index := range keys {
-		if subset.codes.Add(keys[index].getCode()); subset.filter != nil {
-			subset.filter.Add(keys[index].getCode())
-		}
-	}
-	return subset
-}
-
-func (s *keySubset) keepMembers(codes []uint32) []uint32 {
-	count := uint64(0)
-	for _, code := range codes {
-		codes[count] = code
-		count += s.codes.GetBit(code)
-	}
-	return codes[:count]
-}
-
 func (p *totalsPart) readStoredCounts(keys []keyTotal) []keyTotal {
 	for index := range keys {
 		keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}

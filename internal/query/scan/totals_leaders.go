@@ -40,10 +40,12 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	if t.maybeSkipLeaders(rowCount) {
 		return t.leaders.residual
 	}
+	// With very many parts, memory limits the lists. The residual is then higher, and later rounds may have to lower it.
+	depth = min(depth, max(int(min(t.layout.maxBytes/leaderBytes, segment.MaxRows))/max(len(t.parts), 1), 1))
 	maxDepth := max(depth, min(t.getMaxLeaderCount(), rowCount/rowsPerExtraLeader)/max(len(t.parts), 1))
 	scratch := t.reserveLeaders(maxDepth * len(t.parts))
 	defer scratch.Release()
-	t.forEach(len(t.parts), func(index int) {
+	t.forEachPart(func(index int) {
 		t.parts[index].findLeaders(t.ctx, leaderGoal{limit: depth, scanLimit: maxDepth, rank: rank})
 	})
 	for isFirst := true; ; isFirst, depth = false, min(4*depth, maxDepth) {
@@ -88,7 +90,7 @@ func (t *Totals) maybeSkipLeaders(rowCount int) bool {
 	if rowCount < t.minLargeRowCount || sampledRows > maxSampledRows || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
 		return false
 	}
-	t.forEach(len(t.parts), func(index int) { t.parts[index].sampleMatches(t.ctx) })
+	t.forEachPart(func(index int) { t.parts[index].sampleMatches(t.ctx) })
 	var sum matchSample
 	for _, part := range t.parts {
 		sum.rowCount, sum.repeatedRowCount = sum.rowCount+part.sample.rowCount, sum.repeatedRowCount+part.sample.repeatedRowCount
@@ -107,7 +109,7 @@ func (t *Totals) maybeSkipLeaders(rowCount int) bool {
 // unlock also settles what the call has left in the parts.
 func (t *Totals) unlock() {
 	for _, part := range t.parts {
-		part.settleMemory()
+		part.settleKeys()
 	}
 	t.mu.Unlock()
 }
@@ -142,7 +144,7 @@ func (l *boundList) findResidual(limit int) uint64 {
 
 // mergeHeads lists the keys that exceed their part's threshold, which is at least the residual of its head.
 func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
-	t.forEach(len(t.parts), func(index int) {
+	t.forEachPart(func(index int) {
 		t.parts[index].hashHead(saturating.Add(thresholds[index], 1))
 	})
 	keyCount := 0

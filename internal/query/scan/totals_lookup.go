@@ -56,7 +56,7 @@ func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
 	defer scratch.Release()
 	for chunk := range slices.Chunk(ranges, maxRangeCount) {
 		selected, byPart := keyhash.NewRangeSet(chunk), make([][]keyTotal, len(t.parts))
-		t.forEach(len(t.parts), func(index int) { byPart[index] = t.parts[index].lookUpKeys(t.ctx, chunk, &selected) })
+		t.forEachPart(func(index int) { byPart[index] = t.parts[index].lookUpKeys(t.ctx, chunk, &selected) })
 		var keys []partKey
 		for partIndex, totals := range byPart {
 			for _, total := range totals {

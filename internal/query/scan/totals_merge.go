@@ -55,7 +55,7 @@ func (t *Totals) maybeMergeByKey(residual uint64, maxCount int) *boundList {
 	}
 	segment.RaiseReadError(scratch.Cover(scratchBytes))
 	m := keyMerger{t, residual, make([]*selectedCounts, len(t.parts))}
-	t.forEach(len(t.parts), func(index int) { m.counts[index] = t.parts[index].maybeListCounts(t.ctx) })
+	t.forEachPart(func(index int) { m.counts[index] = t.parts[index].maybeListCounts(t.ctx) })
 
 	splitters := m.listSplitters()
 	byRange, entryCount := make([][]topk.Entry, len(splitters)+1), atomic.Int64{}

@@ -43,8 +43,8 @@ type totalsPart struct {
 	estimate   partEstimate
 	// sample is nil until it is needed.
 	sample *matchSample
-	// reservedBytes is the part's share of query.cacheMemory.
-	reservedBytes int
+	// These two are the part's share of query.cacheMemory.
+	reservedRowBytes, reservedKeyBytes int
 }
 
 // partEstimate describes the matching rows with a non-NULL key. It only guides plans.
@@ -179,16 +179,25 @@ func (l *keyList) findResidual(limit int) uint64 {
 	return max(l.residual, largest.GetResidual())
 }
 
-// settleMemory reserves what the part keeps for later rounds, or drops it if the node has no room for caches.
-func (p *totalsPart) settleMemory() {
-	if growth := p.rows.cacheBytes + countBytes(p.head.totals) + countBytes(p.lookedUp) + countBytes(p.usedGroups) - p.reservedBytes; growth <= 0 {
-		return
-	} else if p.query.cacheMemory.MaybeGrow(int64(growth)) {
-		p.reservedBytes += growth
-		return
+// settleRows reserves what the part keeps of its filter's results, or drops that if the node has no room for caches.
+func (p *totalsPart) settleRows() {
+	if !p.maybeReserve(&p.reservedRowBytes, p.rows.cacheBytes+countBytes(p.usedGroups)) {
+		p.rows.release()
+		p.usedGroups = nil
 	}
-	p.rows.release()
-	if p.lookedUp, p.usedGroups = nil, nil; countBytes(p.head.totals) > p.reservedBytes {
-		p.head = emptyKeyList
+}
+
+// settleKeys is settleRows for the lists of keys, which the round's memory covers until the end of a call.
+func (p *totalsPart) settleKeys() {
+	if !p.maybeReserve(&p.reservedKeyBytes, countBytes(p.head.totals)+countBytes(p.lookedUp)) {
+		p.head, p.lookedUp = emptyKeyList, nil
 	}
+}
+
+func (p *totalsPart) maybeReserve(reservedBytes *int, byteCount int) bool {
+	if byteCount > *reservedBytes && !p.query.cacheMemory.MaybeGrow(int64(byteCount-*reservedBytes)) {
+		return false
+	}
+	*reservedBytes = max(*reservedBytes, byteCount)
+	return true
 }

@@ -138,6 +138,10 @@ func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
 		}
 		task := tasks[index]
 		t.parts[task.partIndex].scanHashedKeys(t.ctx, task.codes, hashes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
+		// Only such a part has selected rows, and it is in one task.
+		if part := t.parts[task.partIndex]; !part.hasStoredCounts() {
+			part.settleRows()
+		}
 		idle <- writer
 	})
 	window.largeSums = map[uint64]value.Int128{}
