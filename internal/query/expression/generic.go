@@ -33,6 +33,8 @@ func findGenericBinder(name string, operandCount int) genericBinder {
 		bind = bindMembership
 	case "subscript", "array_length", "array_upper", "array_lower", "array_to_string":
 		bind = bindArrayFunction
+	case Slice:
+		bind, isValid = bindSlice, operandCount == 3
 	case "cardinality":
 		bind, isValid = bindArrayFunction, operandCount == 1
 	}
@@ -157,6 +159,13 @@ func bindConcatenation(b *Builder, name string, operands []*Node) *Node {
 		}
 	}
 	return b.newCall(name, value.Text, texts...)
+}
+
+func bindSlice(b *Builder, name string, operands []*Node) *Node {
+	if !operands[0].Type.IsArray() {
+		return nil
+	}
+	return b.newCall(name, operands[0].Type, operands[0], b.Cast(operands[1], value.Integer), b.Cast(operands[2], value.Integer))
 }
 
 // bindArrayConcatenation treats an operand that is no array as an array of one element.

@@ -44,10 +44,18 @@ func findGenericDefinition(call *Node) (definition, bool) {
 		return definition{traits: acceptsNull, instantiate: newTotalFactory(concatenate)}, true
 	case "subscript", "cardinality", "array_length", "array_upper", "array_lower":
 		return definition{traits: neverFails, instantiate: newArrayAccessor}, true
+	case Slice:
+		return definition{traits: neverFails, instantiate: newTotalFactory(sliceArray)}, true
 	case "array_to_string":
 		return definition{traits: getZoneTrait(call.Operands[0].Type), instantiate: newArrayJoiner}, true
 	}
 	return definition{}, false
+}
+
+func sliceArray(arguments []Datum) Datum {
+	elements := arguments[0].getKey().ListElements()
+	end := max(min(arguments[2].Number, int64(len(elements))), 0)
+	return newText(value.NewArrayKey(elements[min(max(arguments[1].Number-1, 0), end):end]))
 }
 
 func newTotalFactory(implement func([]Datum) Datum) func(callSite) implementation {

@@ -46,6 +46,8 @@ const (
 	// In tests whether its first operand equals an element of its second, an array.
 	In    = "in"
 	Array = "array"
+	// Slice has an array, and the positions of the first and the last element to keep.
+	Slice = "array slice"
 	// Like has a text and a pattern whose escape character is the backslash.
 	Like = "~~"
 

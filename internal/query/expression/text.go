@@ -96,9 +96,13 @@ func capitalizeWords(text string) string {
 }
 
 func reverseCharacters(text string) string {
-	characters := strings.Split(text, "")
-	slices.Reverse(characters)
-	return strings.Join(characters, "")
+	reversed := make([]byte, len(text))
+	for text != "" {
+		_, size := utf8.DecodeRuneInString(text)
+		copy(reversed[len(text)-size:], text[:size])
+		text = text[size:]
+	}
+	return string(reversed)
 }
 
 func computeMD5(text string) string {

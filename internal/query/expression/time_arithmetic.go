@@ -2,6 +2,7 @@ package expression
 
 import (
 	"math"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -50,6 +51,11 @@ func (l library) addTimeArithmetic() {
 	}
 	for _, timeType := range []value.Type{value.Timestamp, value.LocalTimestamp} {
 		l.addFactory("+", signature{interval, timeType, timeType}, getZoneTrait(timeType), newTimeShifter(1, 1))
+		l.addFactory("age", signature{timeType, timeType, interval}, neverFails|getZoneTrait(timeType), func(site callSite) implementation {
+			return func(arguments []Datum) (Datum, error) {
+				return newInterval(computeAge(site.zone, arguments[0].Number, arguments[1].Number)), nil
+			}
+		})
 		l.addTotalFunction("-", signature{timeType, timeType, interval}, func(arguments []Datum) Datum {
 			difference := arguments[0].Number - arguments[1].Number
 			return newInterval(calendar.Interval{Days: difference / calendar.Day, Microseconds: difference % calendar.Day})
@@ -63,6 +69,61 @@ func (l library) addTimeArithmetic() {
 		return newNumber((arguments[0].Number - arguments[1].Number) / calendar.Day)
 	})
 	l.addIntervalScaling()
+	l.addIntervalFields()
+}
+
+// IntervalField returns the months, the days or the microseconds of an interval, by their index. ComposeInterval is its inverse.
+const IntervalField, ComposeInterval = "interval_field", "compose_interval"
+
+func (l library) addIntervalFields() {
+	integer, bigint := value.Integer, value.Bigint
+	l.addTotalFunction(IntervalField, signature{value.Interval, integer, bigint}, func(arguments []Datum) Datum {
+		interval := arguments[0].getInterval()
+		return newNumber([]int64{interval.Months, interval.Days, interval.Microseconds}[min(uint64(arguments[1].Number), 2)])
+	})
+	composeInterval := func(terms ...calendar.Interval) (_ Datum, err error) {
+		var sum calendar.Interval
+		for _, term := range terms {
+			if sum, err = addScaledInterval(sum, term, 1); err != nil {
+				return Datum{}, err
+			}
+		}
+		return newInterval(sum), nil
+	}
+	l.addFunction(ComposeInterval, signature{bigint, bigint, bigint, value.Interval}, func(arguments []Datum) (Datum, error) {
+		return composeInterval(calendar.Interval{Months: arguments[0].Number, Days: arguments[1].Number, Microseconds: arguments[2].Number})
+	})
+	l.addFunction("make_interval", signature{integer, integer, integer, integer, integer, integer, value.Double, value.Interval}, func(arguments []Datum) (Datum, error) {
+		microseconds := math.RoundToEven(arguments[6].getDouble() * 1e6)
+		if !(math.Abs(microseconds) < 1<<62) {
+			return Datum{}, newInvalidError("%g seconds are out of range for an interval", arguments[6].getDouble())
+		}
+		return composeInterval(calendar.Interval{
+			Months: 12*arguments[0].Number + arguments[1].Number, Days: 7*arguments[2].Number + arguments[3].Number,
+			Microseconds: (60*arguments[4].Number + arguments[5].Number) * 60e6,
+		}, calendar.Interval{Microseconds: int64(microseconds)})
+	})
+}
+
+// computeAge subtracts the fields of two local times. As in PostgreSQL, a borrowed month has the days of the earlier time's month.
+func computeAge(zone calendar.Zone, end, start int64) calendar.Interval {
+	if end < start {
+		age := computeAge(zone, start, end)
+		return calendar.Interval{Months: -age.Months, Days: -age.Days, Microseconds: -age.Microseconds}
+	}
+	later, earlier := time.UnixMicro(zone.ToLocal(end)).UTC(), time.UnixMicro(zone.ToLocal(start)).UTC()
+	getTimeOfDay := func(local time.Time) int64 { return local.Sub(local.Truncate(24 * time.Hour)).Microseconds() }
+	age := calendar.Interval{
+		Months: int64(12*(later.Year()-earlier.Year()) + int(later.Month()-earlier.Month())),
+		Days:   int64(later.Day() - earlier.Day()), Microseconds: getTimeOfDay(later) - getTimeOfDay(earlier),
+	}
+	if age.Microseconds < 0 {
+		age.Days, age.Microseconds = age.Days-1, age.Microseconds+calendar.Day
+	}
+	for monthDays := int64(time.Date(earlier.Year(), earlier.Month()+1, 0, 0, 0, 0, 0, time.UTC).Day()); age.Days < 0; {
+		age.Months, age.Days = age.Months-1, age.Days+monthDays
+	}
+	return age
 }
 
 // newTimeShifter adds sign times an interval to the argument at timeIndex.

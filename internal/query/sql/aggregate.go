@@ -113,6 +113,10 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 			sum = a.Cast(sum, value.Numeric)
 		}
 		return a.Call("/", sum, a.Cast(a.bindCount(argument), sum.Type)) // Without values the sum is NULL, so nothing is divided by zero.
+	case name == "sum" && argument.Type == value.Interval:
+		return a.bindIntervalSum(argument)
+	case name == "avg" && argument.Type == value.Interval:
+		return a.Call("/", a.bindIntervalSum(argument), a.bindCount(argument))
 	case isVarianceFunction(name) && expression.IsNumberType(argument.Type):
 		return a.bindVariance(argument)
 	case name == "min" && argument.Type != value.Boolean, (name == "bool_and" || name == "every") && argument.Type == value.Boolean:
@@ -183,7 +187,7 @@ func (a aggregateBinder) bindStringAggregate() *expression.Node {
 // bindPercentiles binds percentile_disc or percentile_cont, for one fraction or an array of them.
 func (a aggregateBinder) bindPercentiles(argument *expression.Node) *expression.Node {
 	const role = "the fraction of a percentile"
-	if a.node.name == "percentile_cont" {
+	if a.node.name == "percentile_cont" && argument.Type != value.Interval {
 		argument = a.Coerce(argument, value.Double, "the argument of percentile_cont")
 	}
 	fractions := a.bindExpression(a.node.operands[0])
@@ -233,6 +237,9 @@ func (a aggregateBinder) bindPercentile(argument *expression.Node, fractionType 
 	}
 	lower, upper := percentile, percentile
 	lower.RankRule, upper.RankRule = plan.LowerContinuousRank, plan.UpperContinuousRank
-	return a.Call(expression.Interpolate, expression.NewInteger(value.Double, value.EncodeDouble(percentile.Fraction.ToDouble())),
-		a.bindCount(argument), a.bindSelection(lower, argument), a.bindSelection(upper, argument))
+	share, count := expression.NewInteger(value.Double, value.EncodeDouble(percentile.Fraction.ToDouble())), a.bindCount(argument)
+	if argument.Type == value.Interval {
+		return a.interpolateIntervals(share, count, a.bindSelection(lower, argument), a.bindSelection(upper, argument))
+	}
+	return a.Call(expression.Interpolate, share, count, a.bindSelection(lower, argument), a.bindSelection(upper, argument))
 }

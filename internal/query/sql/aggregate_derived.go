@@ -35,6 +35,19 @@ func (a aggregateBinder) bindVariance(argument *expression.Node) *expression.Nod
 	return result
 }
 
+// bindIntervalSum adds the months, the days and the microseconds separately.
+func (a aggregateBinder) bindIntervalSum(argument *expression.Node) *expression.Node {
+	return a.Call(expression.ComposeInterval, mapSlice([]int64{0, 1, 2}, func(field int64) *expression.Node {
+		return a.Cast(a.bindSum(a.Call(expression.IntervalField, argument, expression.NewInteger(value.Integer, field))), value.Bigint)
+	})...)
+}
+
+// interpolateIntervals is expression.Interpolate for intervals.
+func (a aggregateBinder) interpolateIntervals(fraction, count, lower, upper *expression.Node) *expression.Node {
+	position := a.Call("*", fraction, a.Call("-", count, expression.NewInteger(value.Bigint, 1)))
+	return a.Call("+", a.Call("*", a.Call("-", upper, lower), a.Call("-", position, a.Call("floor", position))), lower)
+}
+
 func isHypotheticalFunction(name string) bool {
 	return containsWord(" rank percent_rank cume_dist ", name)
 }
@@ -83,11 +96,11 @@ func (a aggregateBinder) bindRowKey(row *syntaxNode) *expression.Node {
 	})...)
 }
 
-// splitDistinctCollection returns steps with the rows of grouping, or nil if it has no such form. The first
-// groups by the arguments of the DISTINCT calls too, so that array_agg(DISTINCT x) needs no single record.
-func (b *binder) splitDistinctCollection(grouping *plan.Grouping) []plan.Step {
+// splitDistinctCollection returns two steps with the groups of grouping, and the result of each call in their rows, or nil if it has no
+// such form. The first groups by the arguments of the DISTINCT calls too, so that array_agg(DISTINCT x) needs no single record.
+func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step, cells []*expression.Node) {
 	if !slices.ContainsFunc(grouping.Calls, isCollect) || slices.ContainsFunc(grouping.Calls, needsRecords) {
-		return nil
+		return nil, nil
 	}
 	inner, outer := &plan.Grouping{Keys: slices.Clone(grouping.Keys)}, &plan.Grouping{Calls: slices.Clone(grouping.Calls)}
 	addKey := func(key *expression.Node) *expression.Node {
@@ -106,7 +119,6 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) []plan.Step {
 			}
 		}
 	}
-	cells := slices.Clone(outer.Keys)
 	for index, call := range grouping.Calls {
 		cell := expression.NewInput(getResultType(call), len(outer.Keys)+index+1)
 		if function := call.Aggregate.Function; function.IsMergeable() {
@@ -118,7 +130,7 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) []plan.Step {
 		}
 		cells = append(cells, cell)
 	}
-	return []plan.Step{{Group: inner}, {Group: outer}, {Project: cells}}
+	return []plan.Step{{Group: inner}, {Group: outer}}, cells
 }
 
 // needsRecords reports whether call cannot be computed from groups that are finer than its own.

@@ -53,9 +53,9 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 		condition = b.Call(">", rowCount, expression.NewInteger(value.Bigint, 0))
 	}
 	step.Calls = collected.calls
-	steps := []plan.Step{{Group: step}}
-	if split := b.splitDistinctCollection(step); split != nil && r.isRecords() {
-		steps = split
+	steps, callResults := b.splitDistinctCollection(step)
+	if steps == nil || !r.isRecords() {
+		steps, callResults = []plan.Step{{Group: step}}, nil
 	}
 	if !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
 		r.steps = slices.Clone(r.steps)
@@ -65,10 +65,13 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 	}
 	r.steps, r.width = append(r.steps, steps...), len(step.Keys)+len(step.Calls)
 	resolveSlot := func(input *expression.Node) *expression.Node {
-		if isSlot(input) && input.Input < firstWindowSlot {
-			return expression.NewInput(input.Type, len(step.Keys)+input.Input-firstAggregateSlot+1)
+		switch {
+		case !isSlot(input) || input.Input >= firstWindowSlot:
+			return input
+		case callResults != nil:
+			return callResults[input.Input-firstAggregateSlot]
 		}
-		return input
+		return expression.NewInput(input.Type, len(step.Keys)+input.Input-firstAggregateSlot+1)
 	}
 	r.addFilter(condition.ReplaceInputs(resolveSlot))
 	oldColumns := r.columns

@@ -13,7 +13,7 @@ import (
 func (b *binder) bindJoin(clause *joinClause) *relation {
 	left, right := b.bindFrom(clause.left), b.bindFrom(clause.right)
 	if left.isRecords() || right.isRecords() {
-		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT"))
+		b.Fail(newUnsupportedError("a JOIN of a table's records is not supported: join a subquery that has GROUP BY or LIMIT, or filter with IN (SELECT ...)"))
 	}
 	joined := newRowRelation(slices.Concat(left.listColumns(), right.listColumns()), nil)
 	for index, column := range slices.Concat(left.columns, right.columns) {

@@ -1,6 +1,9 @@
 package sql
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // newFunctionCall returns a call that gives its name to a result column.
 func (p *parser) newFunctionCall(start int, name string, arguments ...*syntaxNode) *syntaxNode {
@@ -23,13 +26,15 @@ func (p *parser) parseCall(start int, name string) *syntaxNode {
 		arguments = p.parseSubstringArguments()
 	case name == "trim":
 		name, arguments = p.parseTrimArguments()
+	case name == "make_interval":
+		arguments = p.parseIntervalArguments()
 	case name == "overlay" || name == "row":
 		p.failUnsupported(strings.ToUpper(name))
 	case p.accept("*"):
 		arguments = []*syntaxNode{p.newNode(start, star, "")}
 	case !p.isAt(")"):
 		modifiers.isDistinct = !p.accept("all") && p.accept("distinct")
-		arguments, modifiers.order = parseList(p, MaxListLength, p.parseExpression), p.parseOrderBy()
+		arguments, modifiers.order = parseList(p, MaxListLength, p.parseArgument), p.parseOrderBy()
 	}
 	p.expect(")")
 	if p.accept("within", "group") {
@@ -52,6 +57,40 @@ func (p *parser) parseCall(start int, name string) *syntaxNode {
 	node := p.newFunctionCall(start, name, arguments...)
 	node.modifiers = modifiers
 	return node
+}
+
+// acceptArgumentName consumes "name =>".
+func (p *parser) acceptArgumentName() (name string, found bool) {
+	if p.token.kind != wordToken {
+		return "", false
+	}
+	name = p.token.text
+	return name, p.accept(name, "=>")
+}
+
+func (p *parser) parseArgument() *syntaxNode {
+	if _, isNamed := p.acceptArgumentName(); isNamed {
+		p.failUnsupported("a named argument")
+	}
+	return p.parseExpression()
+}
+
+// parseIntervalArguments parses the arguments of make_interval, which may have names and default to 0.
+func (p *parser) parseIntervalArguments() []*syntaxNode {
+	names, zero := strings.Fields("years months weeks days hours mins secs"), p.newNode(p.token.start, stringLiteral, "0")
+	arguments := slices.Repeat([]*syntaxNode{zero}, len(names))
+	for position, hasMore := 0, !p.isAt(")"); hasMore; position, hasMore = position+1, p.accept(",") {
+		index := position
+		if name, isNamed := p.acceptArgumentName(); isNamed {
+			index = slices.Index(names, name)
+		}
+		if index < 0 || index >= len(names) || arguments[index] != zero {
+			p.fail(newInvalidError("make_interval takes each of these arguments at most once: %s", strings.Join(names, ", ")))
+			break
+		}
+		arguments[index] = p.parseExpression()
+	}
+	return arguments
 }
 
 func (p *parser) parseExtractArguments() []*syntaxNode {

@@ -244,17 +244,28 @@ func (p *parser) parseSuffixed() *syntaxNode {
 		case p.accept("::"):
 			node = p.newCast(start, node, p.parseTypeName())
 		case p.accept("["):
-			position := p.parseExpression()
-			if p.isAt(":") {
-				p.failUnsupported("an array slice")
-			}
-			p.expect("]")
-			node = p.newNode(start, call, "subscript", node, position)
+			node = p.parseSubscript(start, node)
 			node.label = label
 		default:
 			return node
 		}
 	}
+}
+
+// parseSubscript parses a position or a slice, after its opening bracket.
+func (p *parser) parseSubscript(start int, array *syntaxNode) *syntaxNode {
+	parseBound := func(end, fallback string) *syntaxNode {
+		if p.isAt(end) {
+			return p.newNode(start, stringLiteral, fallback)
+		}
+		return p.parseExpression()
+	}
+	function, operands := "subscript", []*syntaxNode{array, parseBound(":", "1")}
+	if p.accept(":") {
+		function, operands = expression.Slice, append(operands, parseBound("]", "2147483647"))
+	}
+	p.expect("]")
+	return p.newNode(start, call, function, operands...)
 }
 
 // newNode returns a node whose source runs from start to the last consumed token.

@@ -50,3 +50,9 @@ SELECT array_agg(DISTINCT status), count(*) FROM requests WHERE status < -9999 A
 SELECT object_id, object_id SIMILAR TO '/(a|b)%', object_id NOT SIMILAR TO '%[._]_*\?%', object_id SIMILAR TO '%.j%', regexp_split_to_array(object_id, '[/.]'), regexp_split_to_array(object_id, 'a*'), format('%s: 100%% %s', object_id, count(*)) FROM requests GROUP BY 1 ORDER BY 1
 SELECT n, f, to_char(n, f) FROM unnest(ARRAY[0, 0.004, -0.004, 0.5, -0.25, 7, -12.345, 100, 999.999, 1234.5, -1234567]) AS n, unnest(ARRAY['999', '000', '0999', 'FM999', 'FM00', '9,999.99', '9G990D00', 'FM999,999.99', 'FM9,999,990.00', 'fm990.09%', 'FM990.90', '990.9 %', '0,000']) AS f ORDER BY 1, 2
 SELECT to_char(count(*), 'FM999,999'), to_char(max(port)::float8 / 8, '999990.999') FROM requests
+SELECT ts, age(ts, '2021-01-31 13:00'), age(timestamp '2021-03-31 01:00', ts::timestamp), age(ts::date, date '2020-02-29') FROM requests ORDER BY 1
+SELECT ts::date FROM requests WHERE is_cached INTERSECT SELECT ts::date FROM requests WHERE status = 404 ORDER BY 1
+SELECT sum(span), avg(span), percentile_cont(ARRAY[0, 0.37, 0.5]) WITHIN GROUP (ORDER BY span), avg(span) FILTER (WHERE false) FROM (SELECT max(ts) - min(ts) AS span FROM requests GROUP BY port, customer) AS spans
+SELECT customer, sum(make_interval(1, mins => status::int, days => 2)), avg(status * interval '1.5 hours'), make_interval(), make_interval(weeks => -1, secs => 0.25) FROM requests WHERE status BETWEEN 0 AND 999 GROUP BY 1 ORDER BY 1
+SELECT parts[1:2], parts[2:], parts[:1], parts[-1:9], parts[3:2], parts[1:NULL] FROM (SELECT string_to_array(object_id, '/') AS parts FROM requests GROUP BY object_id ORDER BY object_id) AS split
+SELECT port, count(*), array_agg(DISTINCT is_cached) FROM requests GROUP BY 1 HAVING count(DISTINCT status) > 1 AND count(*) > 2 ORDER BY 2 DESC, 1 LIMIT 5
