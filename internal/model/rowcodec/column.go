@@ -59,7 +59,8 @@ func (c *Column) EncodeCell(writer *wire.Writer, cell value.Value) {
 		}
 		writer.PutCount(firstPrefixHeader + shared)
 		writer.PutString(string(cell.Key[shared:]))
-		c.bytes = append(c.bytes[:shared], cell.Key[shared:]...)
+		c.bytes = c.bytes[:shared] // Appending in place stores no pointer, and so needs no write barrier.
+		c.bytes = append(c.bytes, cell.Key[shared:]...)
 	case number-c.number == c.difference:
 		writer.PutUint(header + repeatOffset)
 		c.number = number
@@ -80,7 +81,8 @@ func (c *Column) DecodeCell(reader *wire.Reader, buffer []byte) (_ []byte, isVal
 		reader.Fail()
 		return buffer, false
 	case header >= firstPrefixHeader:
-		c.bytes = append(c.bytes[:header-firstPrefixHeader], reader.ReadBytes()...)
+		c.bytes = c.bytes[:header-firstPrefixHeader]
+		c.bytes = append(c.bytes, reader.ReadBytes()...)
 		return append(buffer, c.bytes...), true
 	case header < repeatedNarrowHeader:
 		c.difference = reader.ReadInt()

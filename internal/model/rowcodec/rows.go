@@ -1,6 +1,8 @@
 package rowcodec
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -15,11 +17,16 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 	if len(r) == 0 {
 		return nil, nil
 	}
+	const sampleRowCount, maxPredictedBytes = 256, 16 << 20
 	var writer wire.Writer
 	writer.PutCount(len(r))
 	writer.PutCount(len(r[0]))
 	columns := make([]Column, len(r[0]))
-	for _, row := range r {
+	for rowIndex, row := range r {
+		// The first rows predict the size, which spares most of the copies of a growing buffer.
+		if rowIndex == sampleRowCount {
+			writer.Buffer = slices.Grow(writer.Buffer, min(len(writer.Buffer)*len(r)/sampleRowCount*9/8, maxPredictedBytes))
+		}
 		for index, cell := range row {
 			columns[index].EncodeCell(&writer, cell)
 		}

@@ -111,6 +111,7 @@ func (s *columnStorage) storeColumn(ctx context.Context, computed *segment.Compu
 	s.reservedBytes += byteCount
 	buffer := bytes.NewBuffer(make([]byte, 0, fileBytes))
 	output := pagefile.NewWriter(buffer, nil)
+	output.SkipBuffering()
 	if err := encode(output); err != nil {
 		return nil, err
 	}

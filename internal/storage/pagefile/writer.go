@@ -20,6 +20,8 @@ const runBytes = 512 << 10
 type Writer struct {
 	header []byte
 	fileID uint64
+	// minRunBytes is runBytes, unless SkipBuffering was called.
+	minRunBytes int
 
 	mu       sync.Mutex
 	output   io.Writer
@@ -33,10 +35,13 @@ func NewWriter(output io.Writer, header []byte) *Writer {
 	if len(header)%alignment != 0 {
 		panic(fmt.Sprintf("pagefile: header length %d is not a multiple of %d", len(header), alignment))
 	}
-	w := &Writer{header: header, fileID: rand.Uint64(), output: output}
+	w := &Writer{header: header, fileID: rand.Uint64(), minRunBytes: runBytes, output: output}
 	w.writeLocked(header)
 	return w
 }
+
+// SkipBuffering makes w pass on each page at once, which saves a growing buffer per section if the output is memory. It must precede all pages.
+func (w *Writer) SkipBuffering() { w.minRunBytes = 0 }
 
 // Encode returns the file that fill writes.
 func Encode(header []byte, fill func(*Writer) error) ([]byte, error) {
@@ -85,7 +90,7 @@ func (s *SectionWriter) AddPage(data []byte) (pageIndex int) {
 	}
 	s.byteCount += len(data)
 	s.pages = append(s.pages, blockReference{size: uint32(len(data))})
-	if s.run = appendPadded(s.run, data); len(s.run) >= runBytes {
+	if s.run = appendPadded(s.run, data); len(s.run) >= s.writer.minRunBytes {
 		s.writeRun()
 	}
 	return len(s.pages) - 1

@@ -54,7 +54,7 @@ func (c *ComputedColumn) countResults() (resultCount, textBytes int) {
 func (c *ComputedColumn) EstimateFileSize() int {
 	const resultBytes, fixedBytes = 8, 1 << 10
 	resultCount, textBytes := c.countResults()
-	return fixedBytes + textBytes/2 + resultBytes*resultCount + c.RowCount*(1+bits.Len(uint(resultCount)))/8
+	return fixedBytes + textBytes/2 + resultBytes*resultCount + c.RowCount*(2+bits.Len(uint(resultCount)))/8
 }
 
 // WriteFile writes the file that WithComputedColumn reads. It frees the Values of the chunks.
