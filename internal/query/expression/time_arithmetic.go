@@ -72,8 +72,12 @@ func (l library) addTimeArithmetic() {
 	l.addIntervalFields()
 }
 
-// IntervalField returns the months, the days or the microseconds of an interval, by their index. ComposeInterval is its inverse.
-const IntervalField, ComposeInterval = "interval_field", "compose_interval"
+const (
+	// IntervalField returns the months, the days or the microseconds of an interval, by their index.
+	IntervalField = "interval_field"
+	// ComposeInterval returns the interval of these three fields.
+	ComposeInterval = "compose_interval"
+)
 
 func (l library) addIntervalFields() {
 	integer, bigint := value.Integer, value.Bigint
