@@ -26,3 +26,7 @@ DuckDB's `COPY` on four threads took 1.8 and 1.2 s. The records are encoded and 
 serving worker, which with the decoding is about half of the CPU time. A profile showed a third encoding: for a field tagged `omitempty`, the CBOR library
 marshals the value once more only to test it for emptiness. That affected the result of every query. Without it, 865,594 records (272 MB) took 5.6 to 7.3 s
 instead of 6.6 to 9.0 s.
+
+On the table of `bench/questions`, 1,009,446 records (364 MB) take 4.6 to 5.2 s and 15 to 17 s of the workers' CPU time on four cores, against DuckDB's 1.3 s and 4.2 s. Encoding and
+decoding rows, twice each, is 46% of the profile, compression included; the garbage collector 21%; reading the segments 12%; and formatting CSV 8%. Predicting the size of the encoder's buffer
+gained about 6%, which is within the noise. Closing the gap needs pages that stay columnar from the scan to the file, which is not built.

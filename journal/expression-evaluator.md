@@ -10,7 +10,7 @@ the result. Four evaluators would disagree on PostgreSQL's details, such as the 
 
 | Option | Outcome |
 |---|---|
-| Vectorized kernels | Not built. A scan evaluates once per distinct input, and errors must count only for selected rows, which needs a mask in every kernel. |
+| Vectorized kernels | Added later for numbers, see [derived columns](derived-columns.md). At first not built: a scan evaluates once per distinct input, and errors must count only for selected rows, which needs a mask in every kernel. |
 | A tree of closures over a tagged value (chosen) | One function definition serves all four places. |
 
 Time per evaluation, from `BenchmarkDerivedColumn` on a shared machine at a load of about 30 on 32 cores (single runs):
