@@ -67,5 +67,5 @@ in the same way. None gave a different answer, but many needed features that wer
 | Hypothetical ranks | Counts with `FILTER` |
 | Row comparisons, `SIMILAR TO`, `format` | Other expressions |
 
-Ten of the 60 are still refused, each as unsupported: two joins of records, `corr`, the type `time`, `make_timestamptz`, `to_date`, a row before `IN (SELECT ...)`, `RANGE` with an
+Ten of the 60 are still refused, each as unsupported: a join of records, a series of numerics, `corr`, the type `time`, `make_timestamptz`, `to_date`, a row before `IN (SELECT ...)`, `RANGE` with an
 offset, `sum(DISTINCT ...)` and `regexp_matches`.

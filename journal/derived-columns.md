@@ -59,3 +59,4 @@ The values stayed in memory for the query's rounds, so the URLs of several weeks
 
 Computing a column also needs memory. Segments run in parallel while memory is spare. Otherwise one runs at a time per worker, and its batches are halved until they fit.
 With 1 GiB workers, the mode of `host || reverse(url) || user_agent` over 10^7 records took 18 s and 60 scratch files, and the busy worker's resident memory peaked at 411 MiB.
+With 192 MiB workers, eight questions with derived columns still agreed with DuckDB, and took 1.6 to 4 times their usual CPU time (one run each).
