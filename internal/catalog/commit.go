@@ -38,8 +38,8 @@ const (
 // CommitReply answers a Group.
 type CommitReply struct {
 	Status CommitStatus `cbor:"1,keyasint,omitempty"`
-	// Verdicts has one element per batch if Status is Rejected.
-	Verdicts []Verdict `cbor:"2,keyasint,omitempty"`
+	// CheckResults has one element per batch if Status is Rejected.
+	CheckResults []IdentityCheckResult `cbor:"2,keyasint,omitempty"`
 	// StripeCount is nonzero while the writer is hot in this table. It should then send
 	// its batches round-robin to this many extents, opened with IsStripe.
 	StripeCount int `cbor:"3,keyasint,omitempty"`

@@ -88,8 +88,8 @@ const (
 	Gap
 )
 
-// Verdict is the catalog's decision on one batch.
-type Verdict struct {
+// IdentityCheckResult is the catalog's decision on one batch.
+type IdentityCheckResult struct {
 	Outcome Outcome `cbor:"1,keyasint,omitempty"`
 	// Original and RecordCount describe the first copy of a Duplicate.
 	Original    BatchID `cbor:"2,keyasint,omitzero"`
@@ -101,7 +101,7 @@ type Verdict struct {
 }
 
 // GetError returns the client's error for a Conflict or a Gap, and otherwise nil.
-func (v Verdict) GetError() error {
+func (v IdentityCheckResult) GetError() error {
 	switch v.Outcome {
 	case Conflict:
 		return errcode.New(errcode.Conflict, "%s", v.Reason)
@@ -112,7 +112,7 @@ func (v Verdict) GetError() error {
 }
 
 // CheckCutoff returns errcode.Expired if the table refuses a New batch whose oldest record is at minTime.
-func (v Verdict) CheckCutoff(minTime int64) error {
+func (v IdentityCheckResult) CheckCutoff(minTime int64) error {
 	if v.Cutoff == nil || minTime >= *v.Cutoff {
 		return nil
 	}

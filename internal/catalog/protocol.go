@@ -16,7 +16,7 @@ var (
 	OpenExtentProcedure      = leader.Procedure[OpenRequest, OpenReply]{Method: 20}
 	SealExtentProcedure      = leader.Procedure[snapshot.ExtentID, snapshot.Sequence]{Method: 21}
 	CommitProcedure          = leader.Procedure[Group, CommitReply]{Method: 22}
-	CheckBatchesProcedure    = leader.Procedure[CheckRequest, []Verdict]{Method: 23}
+	CheckBatchesProcedure    = leader.Procedure[CheckRequest, []IdentityCheckResult]{Method: 23}
 	CreateTableProcedure     = leader.Procedure[CreateTableRequest, Table]{Method: 24}
 	ListTablesProcedure      = leader.Procedure[ListTablesRequest, TableList]{Method: 25}
 	ListLoadsProcedure       = leader.Procedure[ListLoadsRequest, []Load]{Method: 26}
@@ -167,7 +167,7 @@ type OpenReply struct {
 	Replicas []Replica         `cbor:"2,keyasint"`
 }
 
-// CheckRequest asks for the verdicts that a commit of Group.Batches would get.
+// CheckRequest asks for the check results that a commit of Group.Batches would get.
 type CheckRequest struct {
 	Table schema.TableID `cbor:"1,keyasint"`
 	Group *Group         `cbor:"2,keyasint"`

@@ -106,14 +106,14 @@ func (s *Session) Commit(ctx context.Context, group *Group) (*CommitReply, error
 	return CommitProcedure.Call(ctx, s.client.leader, group)
 }
 
-// CheckBatches returns the verdicts that a commit of batches would get, without a write.
+// CheckBatches returns the check results that a commit of batches would get, without a write.
 // New is a prediction; Duplicate is final.
-func (s *Session) CheckBatches(ctx context.Context, table schema.TableID, batches []BatchSummary) ([]Verdict, error) {
-	verdicts, err := CheckBatchesProcedure.Call(ctx, s.client.leader, &CheckRequest{Table: table, Group: &Group{Batches: batches}})
+func (s *Session) CheckBatches(ctx context.Context, table schema.TableID, batches []BatchSummary) ([]IdentityCheckResult, error) {
+	results, err := CheckBatchesProcedure.Call(ctx, s.client.leader, &CheckRequest{Table: table, Group: &Group{Batches: batches}})
 	if err != nil {
 		return nil, err
 	}
-	return *verdicts, nil
+	return *results, nil
 }
 
 // ReportDamage starts the repair of the local copy of extent, which is corrupt or

@@ -108,17 +108,17 @@ func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*s
 
 // checkBatches confirms a refusal or a duplicate on the latest state, because a deposed leader would report committed
 // batches as a gap, and acknowledge a retracted one. The commit checks the new batches again.
-func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckRequest) (*[]catalog.Verdict, error) {
-	check := func(store kv.Reader) (*[]catalog.Verdict, error) {
+func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckRequest) (*[]catalog.IdentityCheckResult, error) {
+	check := func(store kv.Reader) (*[]catalog.IdentityCheckResult, error) {
 		now := s.GetTime()
-		verdicts := s.machine.CheckBatches(store, request.Table, request.Group.Batches, now)
-		return new(s.machine.AddCutoff(verdicts, request.Table, now.UnixMicro())), nil
+		results := s.machine.CheckBatches(store, request.Table, request.Group.Batches, now)
+		return new(s.machine.AddCutoff(results, request.Table, now.UnixMicro())), nil
 	}
-	verdicts, err := readLocal(s, check)
-	if err == nil && slices.ContainsFunc(*verdicts, func(verdict catalog.Verdict) bool { return verdict.Outcome != catalog.New }) {
+	results, err := readLocal(s, check)
+	if err == nil && slices.ContainsFunc(*results, func(result catalog.IdentityCheckResult) bool { return result.Outcome != catalog.New }) {
 		return readLatest(ctx, s, check)
 	}
-	return verdicts, err
+	return results, err
 }
 
 func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableRequest) (*catalog.Table, error) {

@@ -35,9 +35,9 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 	cutoff := tx.tables[e.Table].getCutoff(tx.now)
 	check := tx.newIdentityCheck(tx.store, e.Table, group, tx.now)
 	check.recordTime = tx.getIdentityTime()
-	if verdicts, areAllNew := check.classifyGroup(); !areAllNew || group.MinTime < cutoff {
+	if results, areAllNew := check.classifyGroup(); !areAllNew || group.MinTime < cutoff {
 		tx.sealExtent(e)
-		return &catalog.CommitReply{Status: catalog.Rejected, Verdicts: addCutoff(verdicts, cutoff)}
+		return &catalog.CommitReply{Status: catalog.Rejected, CheckResults: addCutoff(results, cutoff)}
 	}
 	check.storeIdentities(tx.store)
 	tx.appendGroup(e, group)

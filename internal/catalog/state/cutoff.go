@@ -120,19 +120,19 @@ func (tx *transaction) recordCommitTime(t *table, group *catalog.Group) {
 }
 
 // addCutoff tells the writer of New batches from which time the table accepts records.
-func addCutoff(verdicts []catalog.Verdict, cutoff int64) []catalog.Verdict {
-	for index := range verdicts {
-		if verdicts[index].Outcome == catalog.New && cutoff != noCutoff {
-			verdicts[index].Cutoff = &cutoff
+func addCutoff(results []catalog.IdentityCheckResult, cutoff int64) []catalog.IdentityCheckResult {
+	for index := range results {
+		if results[index].Outcome == catalog.New && cutoff != noCutoff {
+			results[index].Cutoff = &cutoff
 		}
 	}
-	return verdicts
+	return results
 }
 
-// AddCutoff completes the verdicts on batches of a table, as a commit at time now would.
-func (m *Machine) AddCutoff(verdicts []catalog.Verdict, id schema.TableID, now int64) []catalog.Verdict {
+// AddCutoff completes the check results of batches of a table, as a commit at time now would.
+func (m *Machine) AddCutoff(results []catalog.IdentityCheckResult, id schema.TableID, now int64) []catalog.IdentityCheckResult {
 	if t := m.tables[id]; t != nil {
-		return addCutoff(verdicts, t.getCutoff(now))
+		return addCutoff(results, t.getCutoff(now))
 	}
-	return verdicts
+	return results
 }

@@ -43,13 +43,13 @@ func (r *loadRecord) acceptsEarlyRange(next *catalog.LoadRange) bool {
 		r.Load.Attributes.Replaces == "" && len(r.EarlyRanges) < maxEarlyRangeCount
 }
 
-func (c *identityCheck) addEarlyRange(record *loadRecord, batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
+func (c *identityCheck) addEarlyRange(record *loadRecord, batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	next := batch.Identity.Load
 	for _, early := range record.EarlyRanges {
 		switch {
 		case early.Range.Pipeline != next.Pipeline || early.Range.StartOffset != next.StartOffset:
 		case c.isInGroup(early.Batch):
-			return catalog.Verdict{Outcome: catalog.Deferred}
+			return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 		default:
 			return c.classifyDuplicate(early.Batch, early.Size.RecordCount)
 		}
@@ -59,7 +59,7 @@ func (c *identityCheck) addEarlyRange(record *loadRecord, batch *catalog.BatchSu
 	c.visibilityChanges = append(c.visibilityChanges, visibilityChange{early, batchHidden})
 	c.pending.Put(newLoadExtentKey(c.table, next.ID, id.Extent), nil)
 	c.pending.Put(newLoadKey(c.table, next.ID), wire.Marshal(record))
-	return catalog.Verdict{Outcome: catalog.New}
+	return catalog.IdentityCheckResult{Outcome: catalog.New}
 }
 
 // appendEarlyRanges follows a commit by pipeline that advanced the load. The ranges of other

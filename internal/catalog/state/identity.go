@@ -39,30 +39,30 @@ func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group 
 	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now, recordTime: now}
 }
 
-// CheckBatches returns the verdicts that a commit of batches would get at time now.
-func (m *Machine) CheckBatches(store kv.Reader, table schema.TableID, batches []catalog.BatchSummary, now time.Time) []catalog.Verdict {
-	verdicts, _ := m.newIdentityCheck(store, table, &catalog.Group{Batches: batches}, now.UnixMicro()).classifyGroup()
-	return verdicts
+// CheckBatches returns the check results that a commit of batches would get at time now.
+func (m *Machine) CheckBatches(store kv.Reader, table schema.TableID, batches []catalog.BatchSummary, now time.Time) []catalog.IdentityCheckResult {
+	results, _ := m.newIdentityCheck(store, table, &catalog.Group{Batches: batches}, now.UnixMicro()).classifyGroup()
+	return results
 }
 
-func (c *identityCheck) classifyGroup() (verdicts []catalog.Verdict, areAllNew bool) {
-	verdicts, areAllNew = make([]catalog.Verdict, len(c.group.Batches)), true
+func (c *identityCheck) classifyGroup() (results []catalog.IdentityCheckResult, areAllNew bool) {
+	results, areAllNew = make([]catalog.IdentityCheckResult, len(c.group.Batches)), true
 	for index := range c.group.Batches {
 		batch := &c.group.Batches[index]
 		id := catalog.BatchID{Extent: c.group.Extent, Sequence: c.group.Start + snapshot.Sequence(index)}
 		switch batch.Identity.Kind {
 		case catalog.ByKey, catalog.ByContent:
-			verdicts[index] = c.classifyByKey(batch, id)
+			results[index] = c.classifyByKey(batch, id)
 		case catalog.ByShardContent:
-			verdicts[index] = c.classifyByShardContent(batch, id)
+			results[index] = c.classifyByShardContent(batch, id)
 		case catalog.ByProducer:
-			verdicts[index] = c.classifyByProducer(batch, id)
+			results[index] = c.classifyByProducer(batch, id)
 		case catalog.ByLoad:
-			verdicts[index] = c.classifyByLoad(batch, id)
+			results[index] = c.classifyByLoad(batch, id)
 		}
-		areAllNew = areAllNew && verdicts[index].Outcome == catalog.New
+		areAllNew = areAllNew && results[index].Outcome == catalog.New
 	}
-	return verdicts, areAllNew
+	return results, areAllNew
 }
 
 func (c *identityCheck) storeIdentities(store kv.Writer) {
@@ -100,15 +100,15 @@ func (c *identityCheck) findOriginal(identity *catalog.Identity) *identityRecord
 	return original
 }
 
-// classifyRepeat returns the verdict on a batch whose identity is remembered, or New.
-func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description string) catalog.Verdict {
+// classifyRepeat returns the check result of a batch whose identity is remembered, or New.
+func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description string) catalog.IdentityCheckResult {
 	switch original := c.findOriginal(&batch.Identity); {
 	case original == nil:
-		return catalog.Verdict{Outcome: catalog.New}
+		return catalog.IdentityCheckResult{Outcome: catalog.New}
 	case c.isInGroup(original.batch):
-		return catalog.Verdict{Outcome: catalog.Deferred}
+		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case original.digest != batch.Identity.Digest:
-		return catalog.Verdict{
+		return catalog.IdentityCheckResult{
 			Outcome: catalog.Conflict,
 			Reason:  fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.batch),
 		}
@@ -117,18 +117,18 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 	}
 }
 
-// classifyDuplicate returns the verdict on a batch that equals the committed batch original. If that one
+// classifyDuplicate returns the check result of a batch that equals the committed batch original. If that one
 // is retracted, an acknowledgement would promise records that no query sees. Storing them again would be
 // wrong too, because the request may be a late retry of the very batch that was retracted.
-func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount uint64) catalog.Verdict {
+func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount uint64) catalog.IdentityCheckResult {
 	if e := c.extents[original.Extent]; e != nil {
 		if retracted := e.findRetraction(original.Sequence); retracted != nil {
 			reason := fmt.Sprintf("the request repeats batch %s, which was retracted from the snapshots after %d; "+
 				"to store its records again, send them with a new Idempotency-Key", original, retracted.Revision)
-			return catalog.Verdict{Outcome: catalog.Conflict, Reason: reason}
+			return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: reason}
 		}
 	}
-	return catalog.Verdict{Outcome: catalog.Duplicate, Original: original, RecordCount: recordCount}
+	return catalog.IdentityCheckResult{Outcome: catalog.Duplicate, Original: original, RecordCount: recordCount}
 }
 
 func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.BatchID) {
@@ -138,7 +138,7 @@ func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.Ba
 
 // classifyByShardContent remembers the first batch with some content without its shard, as release 0.1.0 did, so
 // a request that names no shard is a duplicate of it. Only the same content in further shards needs keys with a shard.
-func (c *identityCheck) classifyByShardContent(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
+func (c *identityCheck) classifyByShardContent(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	unscoped := *batch
 	unscoped.Identity = catalog.NewContentIdentity(batch.Identity.Hash, "")
 	var isFirstInOtherShard bool
@@ -152,20 +152,20 @@ func (c *identityCheck) classifyByShardContent(batch *catalog.BatchSummary, id c
 	return c.classifyByKey(&unscoped, id)
 }
 
-func (c *identityCheck) classifyByKey(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
-	verdict := c.classifyRepeat(batch, "the idempotency key")
-	if verdict.Outcome == catalog.New {
+func (c *identityCheck) classifyByKey(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
+	result := c.classifyRepeat(batch, "the idempotency key")
+	if result.Outcome == catalog.New {
 		c.storeIdentity(batch, id)
 	}
-	return verdict
+	return result
 }
 
-func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
+func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	key, sequence := append(newKey(producerPrefix, uint64(c.table)), batch.Identity.Hash[:]...), batch.Identity.Sequence
 	producer := getRecord[producerRecord](&c.pending, key)
 	switch {
 	case producer == nil && sequence > 1:
-		return catalog.Verdict{
+		return catalog.IdentityCheckResult{
 			Outcome: catalog.Gap,
 			Reason:  fmt.Sprintf("producer sequence is %d; expected 0 or 1 from a new producer", sequence),
 		}
@@ -176,17 +176,18 @@ func (c *identityCheck) classifyByProducer(batch *catalog.BatchSummary, id catal
 	case sequence == producer.Last+1:
 		producer.Last = sequence
 	case sequence > producer.Last:
-		return catalog.Verdict{Outcome: catalog.Gap, Reason: fmt.Sprintf("producer sequence is %d; expected %d", sequence, producer.Last+1)}
+		reason := fmt.Sprintf("producer sequence is %d; expected %d", sequence, producer.Last+1)
+		return catalog.IdentityCheckResult{Outcome: catalog.Gap, Reason: reason}
 	default:
-		if verdict := c.classifyRepeat(batch, fmt.Sprintf("producer sequence %d", sequence)); verdict.Outcome != catalog.New {
-			return verdict
+		if result := c.classifyRepeat(batch, fmt.Sprintf("producer sequence %d", sequence)); result.Outcome != catalog.New {
+			return result
 		}
 		// Calling it a duplicate would silently discard the batches of a producer that has restarted its numbering.
-		return catalog.Verdict{Outcome: catalog.Conflict, Reason: fmt.Sprintf(
+		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: fmt.Sprintf(
 			"producer sequence %d was committed too long ago to compare its records; the next is %d, or use another Producer-Id",
 			sequence, producer.Last+1)}
 	}
 	c.pending.Put(key, wire.Marshal(producer))
 	c.storeIdentity(batch, id)
-	return catalog.Verdict{Outcome: catalog.New}
+	return catalog.IdentityCheckResult{Outcome: catalog.New}
 }

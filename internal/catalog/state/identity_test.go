@@ -21,20 +21,20 @@ func newLoadIdentity(t testing.TB, id string, startOffset, endOffset uint64) cat
 }
 
 // writeIdentities commits one group to a new extent, checks that CheckBatches predicted
-// the verdicts, and returns their outcomes.
+// the check results, and returns their outcomes.
 func (f *fixture) writeIdentities(identities ...catalog.Identity) (outcomes []catalog.Outcome) {
 	var batches []catalog.BatchSummary
 	for _, identity := range identities {
 		batches = append(batches, catalog.BatchSummary{Identity: identity, RecordCount: 10})
 	}
 	predicted := f.machine.CheckBatches(f.store, f.table, batches, f.now)
-	actual := f.commit(f.openExtent(0).Extent, 0, batches...).Verdicts
+	actual := f.commit(f.openExtent(0).Extent, 0, batches...).CheckResults
 	if actual == nil {
-		actual = make([]catalog.Verdict, len(batches))
+		actual = make([]catalog.IdentityCheckResult, len(batches))
 	}
 	require.Equal(f.t, actual, predicted)
-	for _, verdict := range actual {
-		outcomes = append(outcomes, verdict.Outcome)
+	for _, result := range actual {
+		outcomes = append(outcomes, result.Outcome)
 	}
 	return outcomes
 }
@@ -111,9 +111,9 @@ func TestRetryOfRetractedBatchIsConflict(t *testing.T) {
 			f.commit(extent, 0, catalog.BatchSummary{}, batch, catalog.BatchSummary{})
 			run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: catalog.BatchID{Extent: extent, Sequence: 1}})
 			f.restart(t)
-			verdict := f.commit(extent, 3, batch).Verdicts[0]
-			require.Equal(t, catalog.Conflict, verdict.Outcome)
-			require.Contains(t, verdict.Reason, fmt.Sprintf("batch %d.1, which was retracted", extent))
+			result := f.commit(extent, 3, batch).CheckResults[0]
+			require.Equal(t, catalog.Conflict, result.Outcome)
+			require.Contains(t, result.Reason, fmt.Sprintf("batch %d.1, which was retracted", extent))
 		})
 	}
 }
@@ -127,7 +127,7 @@ func TestRejectedGroupSealsItsExtentAndStoresNoKey(t *testing.T) {
 
 	reply := f.commit(extent, 1, second, first)
 	require.Equal(t, catalog.Rejected, reply.Status)
-	require.Equal(t, catalog.Verdict{Outcome: catalog.Duplicate, Original: catalog.BatchID{Extent: extent}, RecordCount: 7}, reply.Verdicts[1])
+	require.Equal(t, catalog.IdentityCheckResult{Outcome: catalog.Duplicate, Original: catalog.BatchID{Extent: extent}, RecordCount: 7}, reply.CheckResults[1])
 	require.Equal(t, catalog.Sealed, f.commit(extent, 1, second).Status)
 	require.Equal(t, []snapshot.Sequence{1}, run[[]snapshot.Sequence](f, &SealExtents{Extents: []snapshot.ExtentID{extent}}))
 	require.Equal(t, []catalog.Outcome{catalog.New}, f.writeIdentities(second.Identity))

@@ -49,22 +49,22 @@ func listIndexedTags(attributes *catalog.LoadAttributes) []string {
 	return append(slices.Clip(attributes.Tags), incompleteTag)
 }
 
-func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.BatchID) catalog.Verdict {
+func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	next := batch.Identity.Load
 	record := getRecord[loadRecord](&c.pending, newLoadKey(c.table, next.ID))
 	isStored := record != nil
 	if !isStored {
 		record = &loadRecord{Load: catalog.Load{ID: next.ID, Name: next.Name}}
 	}
-	newConflict := func(format string, arguments ...any) catalog.Verdict {
-		return catalog.Verdict{Outcome: catalog.Conflict, Reason: fmt.Sprintf(format, arguments...)}
+	newConflict := func(format string, arguments ...any) catalog.IdentityCheckResult {
+		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: fmt.Sprintf(format, arguments...)}
 	}
 	switch load := &record.Load; {
 	case load.Offset == next.StartOffset && (!isStored || strings.HasPrefix(load.Digest, next.StartDigest)):
 	case isStored && record.acceptsEarlyRange(next):
 		return c.addEarlyRange(record, batch, id)
 	case isStored && c.isInGroup(record.LastBatch):
-		return catalog.Verdict{Outcome: catalog.Deferred}
+		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case load.Offset == next.EndOffset && load.Digest == next.EndDigest:
 		return c.classifyDuplicate(record.LastBatch, record.LastRecordCount)
 	default:
@@ -81,12 +81,12 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 		return newConflict("load %q has records, so the load that it replaces cannot change", next.ID)
 	case replaced != "" && len(c.replacements) > 0:
 		// The earlier batch may retract the same load, which this check could not see yet.
-		return catalog.Verdict{Outcome: catalog.Deferred}
+		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 	case replaced != "" && c.pending.Get(newLoadKey(c.table, replaced)) == nil:
 		return newConflict("load %q replaces load %q, which has been retracted or replaced meanwhile; retract the former", next.ID, replaced)
 	}
 	c.advanceLoad(record, attributes, batch, id)
-	return catalog.Verdict{Outcome: catalog.New}
+	return catalog.IdentityCheckResult{Outcome: catalog.New}
 }
 
 func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadAttributes, batch *catalog.BatchSummary, id catalog.BatchID) {

@@ -110,8 +110,8 @@ func (m *model) writeGroup() {
 		if reply.Status == catalog.Committed {
 			require.Equal(m.t, catalog.New, outcome)
 		} else {
-			require.Equal(m.t, outcome, reply.Verdicts[index].Outcome)
-			require.Equal(m.t, original, reply.Verdicts[index].Original)
+			require.Equal(m.t, outcome, reply.CheckResults[index].Outcome)
+			require.Equal(m.t, original, reply.CheckResults[index].Original)
 		}
 	}
 	if reply.Status == catalog.Committed {

@@ -56,7 +56,7 @@ func TestEverySnapshotHasOneVersionOfAReplacedLoad(t *testing.T) {
 	f.commit(second, 2, newLoadBatch("new", 110, 1000, &catalog.LoadAttributes{Replaces: "old"}))
 	expect(1112, 4)
 	refusal := f.commit(first, 3, newLoadBatch("rival", 5000, 1, &catalog.LoadAttributes{Replaces: "old"}))
-	require.Equal(t, catalog.Conflict, refusal.Verdicts[0].Outcome)
+	require.Equal(t, catalog.Conflict, refusal.CheckResults[0].Outcome)
 	run[catalog.Retraction](f, &RetractLoad{Table: testTable, Load: "rival"})
 	f.restart(t)
 	expect(1112, 4)

@@ -74,7 +74,7 @@ func (m *retentionModel) writeRecord() {
 	}
 	reply := m.commitAt(m.next, recordTime)
 	if reply.Status == catalog.Rejected {
-		require.Equal(m.t, errcode.Expired, errcode.Get(reply.Verdicts[0].CheckCutoff(recordTime)))
+		require.Equal(m.t, errcode.Expired, errcode.Get(reply.CheckResults[0].CheckCutoff(recordTime)))
 	}
 	if reply.Status != catalog.Committed {
 		m.next = catalog.BatchID{}
@@ -208,7 +208,7 @@ func TestRetryOfAnExpiredBatchIsStillADuplicate(t *testing.T) {
 	run[any](f, &SetRetention{Table: testTable, Retention: day})
 	group.Extent = f.openExtent(0).Extent
 	reply := run[[]*catalog.CommitReply](f, &CommitGroups{Groups: []*catalog.Group{group}})[0]
-	require.Equal(t, catalog.Duplicate, reply.Verdicts[0].Outcome)
+	require.Equal(t, catalog.Duplicate, reply.CheckResults[0].Outcome)
 }
 
 func TestDropCanBeUndoneUntilItIsPurged(t *testing.T) {

@@ -41,16 +41,16 @@ func detectEncoding(magic []byte) encoding {
 }
 
 // getEncoding reads no byte beyond view, so that its result does not change while the file grows.
-func (in *input) getEncoding(view view) encoding {
+func (in *input) getEncoding(view inputView) encoding {
 	var magic [magicLength]byte
 	length, _ := in.file.ReadAt(magic[:min(magicLength, view.size)], 0) // A read error recurs when the content is read.
 	return detectEncoding(magic[:length])
 }
 
-func (in *input) isPlainText(view view) bool { return in.getEncoding(view) == plainEncoding }
+func (in *input) isPlainText(view inputView) bool { return in.getEncoding(view) == plainEncoding }
 
 // openText returns the uncompressed UTF-8 content of view from offset on.
-func (in *input) openText(view view, offset uint64) (io.ReadCloser, error) {
+func (in *input) openText(view inputView, offset uint64) (io.ReadCloser, error) {
 	encoding := in.getEncoding(view)
 	if encoding == plainEncoding {
 		start := view.start + int64(offset)
@@ -96,7 +96,7 @@ func skipPadding(content *bufio.Reader) (length int64, err error) {
 }
 
 // findContentStart returns the value for view.start.
-func (in *input) findContentStart(view view) (int64, error) {
+func (in *input) findContentStart(view inputView) (int64, error) {
 	if !in.isPlainText(view) {
 		return 0, nil
 	}

@@ -14,7 +14,7 @@ const minChunkBytes = 256 << 10
 // chunkSource cuts a file into chunks, from the end of its stored prefix.
 type chunkSource interface {
 	// readChunks calls yield with each chunk in view that it has not yielded yet.
-	readChunks(view view, yield func(*chunk) error) error
+	readChunks(view inputView, yield func(*chunk) error) error
 }
 
 // fileLoad moves one file into the table. It is not safe for concurrent use.
@@ -51,7 +51,7 @@ func (l *Loader) newFileLoad(file *input) fileLoad {
 }
 
 // catchUp stores the records in view that are not stored yet.
-func (f *fileLoad) catchUp(ctx context.Context, view view) error {
+func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 	view.guarded = newGuardedFile(f.file, view.size)
 	if !f.file.isPlainText(view) {
 		// The guard covers this pass only, and the file may have been rewritten since the last.

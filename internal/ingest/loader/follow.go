@@ -53,7 +53,7 @@ type followedFile struct {
 	// description is nil for a file that was live, and for one without a readable record yet.
 	description *rotatedFile
 	// loadedView and loadedTime are the view and the modification time of the last attempt.
-	loadedView view
+	loadedView inputView
 	loadedTime time.Time
 	changedAt  time.Time
 	lastNotice string

@@ -34,7 +34,7 @@ type head struct {
 }
 
 // readHead returns errNoRecords if view has no complete record.
-func (l *Loader) readHead(ctx context.Context, file *input, view view) (head, error) {
+func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (head, error) {
 	var err error
 	if view.start, err = file.findContentStart(view); err != nil {
 		return head{}, err

@@ -124,7 +124,7 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
 	// An old file counts as finished, or one that consists of an unterminated line would never be known as history.
 	isFinal := time.Since(file.info.ModTime()) >= abandonedIdleTime
-	head, err := f.readHead(ctx, file.file, view{size: file.info.Size(), isFinal: isFinal})
+	head, err := f.readHead(ctx, file.file, inputView{size: file.info.Size(), isFinal: isFinal})
 	if err != nil {
 		return rotatedFile{}, err
 	}

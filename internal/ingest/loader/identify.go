@@ -16,7 +16,7 @@ import (
 type matcher func(loads []client.Load) (match, error)
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
-func (f *fileLoad) identify(ctx context.Context, view view) error {
+func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	f.stored, f.fingerprint = client.Load{}, ""
 	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
 		return f.identifyParquet(ctx, view)

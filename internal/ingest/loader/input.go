@@ -27,8 +27,8 @@ type input struct {
 	copyErr  error
 }
 
-// view is the part of an input that is read in one pass.
-type view struct {
+// inputView is the part of an input that is read in one pass.
+type inputView struct {
 	size int64
 	// start is the offset of the content of a plain file, after any leading NUL bytes.
 	start int64
@@ -88,19 +88,19 @@ func createTemporaryFile() (*os.File, error) {
 func (in *input) close() { _ = in.file.Close() }
 
 // getView returns the current content. It is final only for a pipe that has ended.
-func (in *input) getView() (view, os.FileInfo, error) {
-	var current view
+func (in *input) getView() (inputView, os.FileInfo, error) {
+	var current inputView
 	select {
 	case <-in.copyDone:
 		if in.copyErr != nil {
-			return view{}, nil, in.copyErr
+			return inputView{}, nil, in.copyErr
 		}
 		current.isFinal = true
 	default:
 	}
 	info, err := in.file.Stat()
 	if err != nil {
-		return view{}, nil, err
+		return inputView{}, nil, err
 	}
 	current.size = info.Size()
 	return current, info, nil
@@ -108,12 +108,12 @@ func (in *input) getView() (view, os.FileInfo, error) {
 
 // waitForView returns the content of an input that is not followed. It is final
 // unless the last line may be unterminated and the file is seen to grow.
-func (in *input) waitForView(ctx context.Context) (view, error) {
+func (in *input) waitForView(ctx context.Context) (inputView, error) {
 	if in.copyDone != nil {
 		select {
 		case <-in.copyDone:
 		case <-ctx.Done():
-			return view{}, ctx.Err()
+			return inputView{}, ctx.Err()
 		}
 	}
 	current, info, err := in.getView()
@@ -122,10 +122,10 @@ func (in *input) waitForView(ctx context.Context) (view, error) {
 	}
 	var lastByte [1]byte
 	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || (lastByte[0] == '\n' && in.isPlainText(current)) {
-		return view{size: current.size, isFinal: true}, nil
+		return inputView{size: current.size, isFinal: true}, nil
 	}
 	if err := clock.Sleep(ctx, min(settleTime, settleTime-time.Since(info.ModTime()))); err != nil {
-		return view{}, err
+		return inputView{}, err
 	}
 	later, _, err := in.getView()
 	current.isFinal = later.size == current.size

@@ -20,9 +20,9 @@ func TestViewIgnoresMagicBytesBeyondItsSize(t *testing.T) {
 	cluster := newFakeCluster()
 	load := cluster.newLoader(Config{}).newFileLoad(file)
 	for _, size := range []int64{0, 1} {
-		require.NoError(t, load.catchUp(t.Context(), view{size: size}), "size %d", size)
+		require.NoError(t, load.catchUp(t.Context(), inputView{size: size}), "size %d", size)
 		require.Zero(t, load.summary, "size %d", size)
 	}
-	require.NoError(t, load.catchUp(t.Context(), view{size: int64(len(content)), isFinal: true}))
+	require.NoError(t, load.catchUp(t.Context(), inputView{size: int64(len(content)), isFinal: true}))
 	require.Equal(t, listRange(0, 10), cluster.listNumbers("requests"))
 }

@@ -22,7 +22,7 @@ type parquetSource struct {
 
 const parquetMagic = "PAR1"
 
-func (f *fileLoad) identifyParquet(ctx context.Context, view view) error {
+func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	if view.size <= 2*magicLength || !f.file.hasBytesAt([]byte(parquetMagic), view.size-magicLength) {
 		return &decodeError{errors.New("the Parquet footer is missing")}
 	}
@@ -63,7 +63,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view view) error {
 	return err
 }
 
-func (s *parquetSource) readChunks(_ view, yield func(*chunk) error) error {
+func (s *parquetSource) readChunks(_ inputView, yield func(*chunk) error) error {
 	for s.nextRow < s.reader.CountRows() {
 		rows, err := s.reader.ReadChunk(s.nextRow, s.chunkBytes)
 		if err != nil {

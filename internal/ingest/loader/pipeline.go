@@ -45,7 +45,7 @@ func (c *chunk) encode() {
 }
 
 // transfer stores the rest of view. It holds one chunk back, because the commit of the last one says that the load is complete.
-func (f *fileLoad) transfer(ctx context.Context, view view) error {
+func (f *fileLoad) transfer(ctx context.Context, view inputView) error {
 	var held *chunk
 	uploads := newUploadPipeline(f)
 	err := f.produceChunks(ctx, view, func(next *chunk) (err error) {
@@ -66,7 +66,7 @@ func (f *fileLoad) transfer(ctx context.Context, view view) error {
 	return f.storeChunk(ctx, held, client.LoadComplete)
 }
 
-func (f *fileLoad) produceChunks(ctx context.Context, view view, consume func(*chunk) error) error {
+func (f *fileLoad) produceChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
 	if !f.isStaged {
 		return f.encodeChunks(ctx, view, consume)
 	}
@@ -79,7 +79,7 @@ func (f *fileLoad) produceChunks(ctx context.Context, view view, consume func(*c
 }
 
 // encodeChunks reads on one goroutine, parses on several, and calls consume with the chunks in order.
-func (f *fileLoad) encodeChunks(ctx context.Context, view view, consume func(*chunk) error) error {
+func (f *fileLoad) encodeChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	queue := make(chan *chunk, min(runtime.GOMAXPROCS(0), maxParallelChunks))

@@ -43,7 +43,7 @@ func (f *fileLoad) newTextSource(head head, stored *prefix) *textSource {
 	return source
 }
 
-func (s *textSource) readChunks(view view, yield func(*chunk) error) error {
+func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error {
 	if view.start = s.start; s.length == 0 {
 		s.skip(s.head[:s.parser.GetHeaderLength()])
 	}
@@ -84,7 +84,7 @@ func (s *textSource) readChunks(view view, yield func(*chunk) error) error {
 }
 
 // readMore returns a new buffer with pending and up to count more bytes. Earlier chunks still use the old one.
-func (s *textSource) readMore(content io.Reader, pending []byte, count int, view view) (_ []byte, isAtEnd bool, err error) {
+func (s *textSource) readMore(content io.Reader, pending []byte, count int, view inputView) (_ []byte, isAtEnd bool, err error) {
 	section, isPlain := content.(plainReader)
 	if isPlain {
 		count = int(min(int64(count), section.Size()+1))
@@ -136,7 +136,7 @@ func (s *textSource) noteConsumed(data []byte) {
 }
 
 // cutChunk consumes data, whose records end at recordEnds.
-func (s *textSource) cutChunk(data []byte, recordEnds []int, view view) *chunk {
+func (s *textSource) cutChunk(data []byte, recordEnds []int, view inputView) *chunk {
 	startOffset, firstLine := s.length, s.lineCount+1
 	checkpointCount := maxCheckpointCount
 	if !view.isFinal {

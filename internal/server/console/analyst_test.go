@@ -21,8 +21,8 @@ import (
 
 var screenshotPath = flag.String("screenshot", "", "write a PNG of the console to this file")
 
-// session is a browser that is signed in to the console of a cluster with TLS and tokens.
-type session struct {
+// consoleSession is a browser that is signed in to the console of a cluster with TLS and tokens.
+type consoleSession struct {
 	*browser
 	cluster *localcluster.Cluster
 	api     *client.Client
@@ -32,8 +32,8 @@ type session struct {
 }
 
 // startSession loads 2,500 records with distinct URLs, 100 in each hour from 2015-05-17 15:00 UTC on, apart from two hours.
-func startSession(t *testing.T) *session {
-	s, directory := &session{browser: startBrowser(t)}, t.TempDir()
+func startSession(t *testing.T) *consoleSession {
+	s, directory := &consoleSession{browser: startBrowser(t)}, t.TempDir()
 	require.NoError(t, pki.Create(directory, []string{"127.0.0.1"}, time.Hour))
 	tokensPath := filepath.Join(directory, "tokens")
 	var err error
@@ -59,18 +59,18 @@ func startSession(t *testing.T) *session {
 	return s
 }
 
-func (s *session) execute(sql string) {
+func (s *consoleSession) execute(sql string) {
 	_, err := s.api.Query(s.t.Context(), client.QueryRequest{SQL: sql})
 	require.NoError(s.t, err)
 }
 
-func (s *session) signIn() {
+func (s *consoleSession) signIn() {
 	s.waitUntilVisible("#token")
 	s.perform(chromedp.SendKeys(chromedp.CSS("#token"), s.token+"\t"))
 	s.waitUntilVisible("#tables td")
 }
 
-func (s *session) listCells() []string {
+func (s *consoleSession) listCells() []string {
 	return s.listProperty("#result-table td:not(.chart)", "textContent")
 }
 
@@ -131,7 +131,7 @@ func TestAnswerCanBeReadWholeAndHandedOn(t *testing.T) {
 	s.waitForText("#history", query)
 	require.Equal(t, []string{query}, s.listProperty("#sql", "value"))
 
-	colleague := &session{browser: startBrowser(t), token: s.token}
+	colleague := &consoleSession{browser: startBrowser(t), token: s.token}
 	colleague.perform(chromedp.Navigate(links[0]))
 	colleague.waitForText("#query-error", "token")
 	colleague.signIn()

@@ -31,20 +31,20 @@ func (s *stream) maybeCheckIdentities(group []*pendingBatch) (batches, deferred 
 	node := s.writer.node
 	ctx, cancel := node.newCatalogContext()
 	defer cancel()
-	verdicts, err := node.session.Load().CheckBatches(ctx, s.writer.key.table, summarizeGroup(group).Batches)
+	results, err := node.session.Load().CheckBatches(ctx, s.writer.key.table, summarizeGroup(group).Batches)
 	if err != nil {
 		return group, nil, err
 	}
-	batches, deferred = node.applyVerdicts(group, verdicts)
+	batches, deferred = node.applyCheckResults(group, results)
 	return batches, deferred, nil
 }
 
-// applyVerdicts answers every batch that is neither New nor Deferred, or has a record before the table's cutoff.
-func (n *Node) applyVerdicts(group []*pendingBatch, verdicts []catalog.Verdict) (batches, deferred []*pendingBatch) {
+// applyCheckResults answers every batch that is neither New nor Deferred, or has a record before the table's cutoff.
+func (n *Node) applyCheckResults(group []*pendingBatch, results []catalog.IdentityCheckResult) (batches, deferred []*pendingBatch) {
 	for index, pending := range group {
-		switch verdict := verdicts[index]; verdict.Outcome {
+		switch result := results[index]; result.Outcome {
 		case catalog.New:
-			if err := verdict.CheckCutoff(pending.minTime); err != nil {
+			if err := result.CheckCutoff(pending.minTime); err != nil {
 				n.finishBatch(pending, AppendResult{}, err)
 			} else {
 				batches = append(batches, pending)
@@ -52,9 +52,9 @@ func (n *Node) applyVerdicts(group []*pendingBatch, verdicts []catalog.Verdict) 
 		case catalog.Deferred:
 			deferred = append(deferred, pending)
 		case catalog.Duplicate:
-			n.finishBatch(pending, AppendResult{Batch: verdict.Original, RecordCount: verdict.RecordCount, Duplicate: true}, nil)
+			n.finishBatch(pending, AppendResult{Batch: result.Original, RecordCount: result.RecordCount, Duplicate: true}, nil)
 		default:
-			n.finishBatch(pending, AppendResult{}, verdict.GetError())
+			n.finishBatch(pending, AppendResult{}, result.GetError())
 		}
 	}
 	return batches, deferred

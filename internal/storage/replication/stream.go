@@ -107,7 +107,7 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 		return group, true, errcode.New(errcode.ShardUnavailable, "the catalog sealed extent %d of shard %q", extent.id, s.writer.key.shard)
 	case reply.Status == catalog.Rejected:
 		s.writer.startChecking()
-		batches, newlyDeferred := node.applyVerdicts(batches, reply.Verdicts)
+		batches, newlyDeferred := node.applyCheckResults(batches, reply.CheckResults)
 		return slices.Concat(batches, newlyDeferred, deferred), false, nil
 	}
 	s.acknowledgeGroup(commit, batches, reply.StripeCount)
