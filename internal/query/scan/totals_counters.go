@@ -107,6 +107,9 @@ func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subs
 			reader.readPage(ctx, rows, pageIndex)
 		}
 		mask, blockInPage := *selected, block%segment.PageBlocks
+		if subset == nil && len(p.patterns) > 0 && p.isExcluded(reader.keyPage.Blocks[blockInPage]) {
+			continue
+		}
 		if subset != nil && c.kind == countCell {
 			c.addListedCounts(subset.extractMembers(reader, blockInPage, c.codes, &mask))
 			continue

@@ -51,12 +51,9 @@ func (h *keyHasher) hasUndecidedGroup(totals []keyTotal) bool {
 	if len(h.patterns) == 0 {
 		return false
 	}
-	// Any test lets the pattern consult the index of the code's group.
-	pattern, code := h.patterns[0], totals[len(totals)/2].getCode()
-	if pattern.allocateGroups(); pattern.groups[code/segment.TextGroupSize].singleTestCount.Load() == 0 {
-		pattern.matchCode(&h.texts, code)
-	}
-	return !pattern.groups[code/segment.TextGroupSize].isEvaluated.Load()
+	pattern, group := h.patterns[0], totals[len(totals)/2].getCode()/segment.TextGroupSize
+	pattern.consultIndex(group)
+	return !pattern.groups[group].isEvaluated.Load()
 }
 
 // matchAndHashTexts is hashMatches with one decoding for both steps.

@@ -1,6 +1,10 @@
 package scan
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/saturating"
@@ -79,23 +83,24 @@ func (t *Totals) chooseThresholds(depth, rank int) []uint64 {
 	return thresholds
 }
 
-// maybeSkipLeaders lists no key if a sample shows that the patterns select few keys of a large task, none of which is
+// maybeSkipLeaders lists no key if a sample shows that the patterns select a small share of a large task's keys, none of which is
 // frequent. The next round will then ask for all of them, and a search for leaders would only read their texts twice.
 func (t *Totals) maybeSkipLeaders(rowCount int) bool {
-	const maxSampledRows, maxMatchingRows, minSampledMatches, maxRepeatedShare = 1 << 23, 1 << 17, 1 << 13, 16
-	sampledRows := 0
-	for _, part := range t.parts {
-		sampledRows += part.rows.maxCount
-	}
-	if rowCount < t.minLargeRowCount || sampledRows > maxSampledRows || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
+	if rowCount < t.minLargeRowCount || len(t.parts[0].patterns) == 0 || t.parts[0].weight != nil {
 		return false
 	}
+	largest := slices.MaxFunc(t.parts, func(a, b *totalsPart) int { return cmp.Compare(a.rows.maxCount, b.rows.maxCount) })
+	// A sample reads pages of texts at random, which a few hot keys usually show to be needless.
+	if largest.hasFrequentMatch() {
+		return false
+	}
+	const minSampledMatches, minMatchLimit, maxMatchShare, maxRepeatedShare = 1 << 13, 1 << 17, 64, 16
 	t.forEachPart(func(index int) { t.parts[index].sampleMatches(t.ctx) })
 	var sum matchSample
 	for _, part := range t.parts {
 		sum.rowCount, sum.repeatedRowCount = sum.rowCount+part.sample.rowCount, sum.repeatedRowCount+part.sample.repeatedRowCount
 	}
-	if sum.rowCount < minSampledMatches || sum.rowCount > maxMatchingRows || sum.repeatedRowCount > sum.rowCount/maxRepeatedShare {
+	if sum.rowCount < minSampledMatches || sum.rowCount > max(minMatchLimit, rowCount/maxMatchShare) || sum.repeatedRowCount > sum.rowCount/maxRepeatedShare {
 		return false
 	}
 	t.leaders = &boundList{}
@@ -104,6 +109,14 @@ func (t *Totals) maybeSkipLeaders(rowCount int) bool {
 		t.leaders.residual += uint64(min(part.key.GetMaxCount(), part.rows.maxCount))
 	}
 	return true
+}
+
+// hasFrequentMatch reports whether one of the part's most frequent keys matches the patterns.
+func (p *totalsPart) hasFrequentMatch() bool {
+	const keyCount = 256
+	keys, _ := p.openDirectory()
+	tester := p.newKeyTester()
+	return len(tester.keepMatches(keys.listKeys(max(keys.findResidual(keyCount), maxFlatCount), math.MaxUint64))) > 0
 }
 
 // unlock also settles what the call has left in the parts.

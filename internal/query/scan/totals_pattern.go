@@ -3,6 +3,7 @@ package scan
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -110,4 +111,30 @@ func areAllHot(totals []keyTotal, hotCodes []uint32) bool {
 		}
 	}
 	return true
+}
+
+// isExcluded reports whether the index of a pattern shows that no key of a block of rows matches it.
+func (p *totalsPart) isExcluded(block bitpack.Block) bool {
+	first, last := block.Min/segment.TextGroupSize, block.Max/segment.TextGroupSize
+	if last-first > 1 {
+		return false
+	}
+	for _, pattern := range p.patterns {
+		if pattern.excludesGroup(first) && pattern.excludesGroup(last) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *patternMatcher) excludesGroup(group uint32) bool {
+	m.consultIndex(group)
+	return m.groups[group].isEvaluated.Load() && m.groups[group].outcome == matchesNone
+}
+
+// consultIndex decides a group by its trigram filter if that is possible, and reads no text.
+func (m *patternMatcher) consultIndex(group uint32) {
+	if m.allocateGroups(); m.groups[group].singleTestCount.Load() == 0 {
+		m.maybeEvaluateGroup(group, 1)
+	}
 }

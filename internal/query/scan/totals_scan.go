@@ -13,8 +13,8 @@ import (
 
 func (p *totalsPart) getAllCodes() bitpack.Range { return bitpack.Range{Max: p.key.GetNullCode() - 1} }
 
-// scanTotals passes the keys in codes that reach *minWeight to visit, as counters.drain does. It tests no key pattern.
-// If the part hasStoredCounts, it changes nothing in p.
+// scanTotals passes the keys in codes that reach *minWeight to visit, as counters.drain does. It tests no key pattern, and a key
+// that fails one may be missing or have any total. If the part hasStoredCounts, it changes nothing in p.
 func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWeight *uint64, visit func([]keyTotal)) {
 	if p.hasStoredCounts() {
 		p.scanStoredCounts(ctx, codes, nil, minWeight, visit)
@@ -124,14 +124,14 @@ type matchSample struct {
 	repeatedRowCount int
 }
 
-const maxFlatCount = 2
+const maxFlatCount = 3
 
 // sampleMatches tests the patterns on evenly spaced rows among those that satisfy the row filter.
 func (p *totalsPart) sampleMatches(ctx context.Context) matchSample {
 	if p.sample != nil {
 		return *p.sample
 	}
-	const minStride, maxSampleSize = 1024, 512
+	const minStride, maxSampleSize = 1024, 256
 	rows, tester, sample := p.listMatchingRows(ctx), p.newKeyTester(), matchSample{}
 	stride := max(rows.maxCount/maxSampleSize, minStride)
 	next := stride / 2

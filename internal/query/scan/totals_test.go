@@ -239,6 +239,12 @@ var (
 	logTime              = plan.Column{ID: 5, Type: value.Timestamp}
 )
 
+// formatURL returns a text that is long enough for trigram filters. Those of one directory are neighbors in a dictionary.
+func formatURL(url int64) []byte {
+	digits := fmt.Sprint(url)
+	return fmt.Appendf(nil, "%c/%s/of/this/test/%s", digits[0], map[bool]string{true: "videos", false: "pictures"}[digits[0] >= '7'], digits)
+}
+
 // generateRequestLog returns skewed URLs, some of which customers share, and times of which some are late.
 // Each size is drawn by drawSize, and is NULL if that returns false.
 func generateRequestLog(random *rand.Rand, rowCount, startTime int, drawSize func(url int64) (int64, bool)) *batch.Batch {
@@ -255,7 +261,7 @@ func generateRequestLog(random *rand.Rand, rowCount, startTime int, drawSize fun
 		if random.IntN(100) == 0 {
 			time = random.Int64N(time + 1)
 		}
-		source.Vectors[0].AppendText(fmt.Append(nil, url))
+		source.Vectors[0].AppendText(formatURL(url))
 		source.Vectors[1].AppendNumber(int64(keyhash.Mix(int64(math.Pow(50_000, random.Float64())))))
 		if size, isValid := drawSize(url); isValid {
 			source.Vectors[2].AppendNumber(size)
@@ -296,6 +302,7 @@ func drawRequestFilter(random *rand.Rand) *plan.Predicate {
 		{Operator: plan.InIntervals, Column: logURL, Intervals: []plan.Interval{{Start: "2", End: "5"}}},
 		{Operator: plan.Like, Column: logURL, Pattern: "%1%"},
 		{Operator: plan.NotLike, Column: logURL, Pattern: "%0"},
+		{Operator: plan.Like, Column: logURL, Pattern: "%/videos/%"},
 		newInterval(logSize, random.Int64N(30), math.MaxInt64),
 		newInterval(logCustomer, 0, 1+random.Int64N(12)),
 		newInterval(logTime, random.Int64N(5000), 5000+random.Int64N(60_000)),
