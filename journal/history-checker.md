@@ -540,6 +540,51 @@ In the 12 cases of finding 19, `ingest` exited with 1 and "truncated or rewritte
 When a gzip or zstd file was replaced by a longer one after 0.3 s, the first `ingest` reported "the compressed data is truncated or corrupt" instead (4 of 4); the second completed the load.
 No assertion became less strict: the change only adds two tests, and both fail at ad6de60.
 
+## Fifteenth review
+
+By a model that had not written the code. It covers the rewrite for 0.2.0: verified pages, the new catalog, catalog time, expiry, scheduling and the loader.
+The machine had 32 shared cores and a load average of 80 to 190.
+
+### Changes to the checks since 0.1.0
+
+| Change | Verdict |
+|---|---|
+| A 409 is allowed after a retraction | As strict: only once the retraction has been sent, and an acknowledgement after it is now a violation. |
+| Batches expire during the run | Weaker: one could be absent or refused from the moment it was sent. It must now stay until its time, and the new rule `cutoff` checks the exact second. |
+| Workers scrub every second | Weaker: the scrubber hides a read that reports no damage. The new read faults turn it off. |
+| The simulation's thresholds, disk faults and audit | As strict. All 9 mutations were detected, with 30 random schedules each. |
+
+Damage at a random offset no longer tests much: of 300 bit flips under a running worker, none was read, because its pages were cached. With a restart after
+each, 100 of 100 were reported and repaired. So `build.sh` hooks the standard library's reads, and damages the bytes that are about to be read.
+
+### Runs
+
+| Seed | Commit | Faults | Damaged reads | Acknowledged batches | Answers checked | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 301 | 65602fd | every fault | 870 | 56,469 | 6,411 | 2.4 s | finding 22; 318 answers unchecked |
+| 302 | 65602fd | every fault | 362 | 50,808 | 6,024 | 2.0 s | finding 22 |
+| 311 | 65602fd | 14 `damage-reads-worker` | 16,813 | 86,040 | 10,594 | 1.1 s | finding 24; 76 answers unchecked |
+| 313 | 65602fd | 14 `damage-reads-worker` | 13,180 | 83,717 | 10,072 | 1.1 s | 80 answers unchecked |
+| 303 | with the fixes | 8, with 2 `damage-reads-leader` | 865 | 22,934 | 2,136 | 1.3 s | none |
+
+No checked answer was wrong, and no acknowledged batch was lost. No Zipfian query sent over 0.13% of the raw bytes. The unchecked answers count as
+`replay` violations: the recorder's 180 s for reading the contents of their snapshots ran out. In seed 301 it read 718 at a median of 0.18 s, with no other error.
+The limit was left as it is. Seed 312 had not finished when this was written.
+
+| Other check | Result |
+|---|---|
+| Upgrade from 0.1.0 under writes, with 40 kills and a damaged worker; once also a damaged `state.db` | 2 of 2: all 60 old answers and receipts, the pins, keys, retractions and loads were unchanged |
+| Random queries against SQLite, with summaries, retractions and a cutoff inside an extent | 340 of 340 |
+| Read damage on a worker with summaries | 106 summaries and 428 other files replaced; 390 of 390 answers right |
+| Restores of one cold copy, twice with clocks an hour behind | 5 of 5 issued new IDs |
+
+| # | Symptom | Cause | State |
+|---|---|---|---|
+| 21 | A follower that is down for two rotations **loses the second file silently**, if it is named by a weekday or month, or compressed with xz or bzip2. | Only numbers could differ between the names of one scheme. | Fixed: it is loaded, or reported as a gap. |
+| 22 | A starting coordinator exits if its directory is corrupt and the new one reads back corrupt too. | Only a running member retried after corruption. | Fixed. |
+| 23 | Six queries that pad 100,000 rows kill workers of 1 GiB. Twelve selects of 40 columns from `generate_series` kill a coordinator. | The steps after a scan had limits per query, but reserved no memory. | Fixed: they get 413 or 429. |
+| 24 | In one round, a damaged segment was still there 90 s after the damage had ended. | The start had found about 960 small copies damaged, and this was one of the oldest, which are repaired last. All were repaired after about 108 s. What limits that to 9 copies a second was not found. | **Open.** |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
@@ -556,6 +601,6 @@ Its unit tests alter a correct history in 30 ways, and each must violate exactly
 
 ## Not covered
 
-Files that change during a query or under a running coordinator, clock skew, TLS, the extended PostgreSQL protocol, quarantine, the retraction of
+A majority of clocks that agree on a wrong time, TLS, the extended PostgreSQL protocol, quarantine, the retraction of
 loads, schema changes, and more than 12 workers. With five or six workers, no query uses an aggregator.
 Only a few answers came from a driver's cache. Between one answer in 200 and one in 85 stays unchecked, because its snapshot expired before the contents were read.
