@@ -18,8 +18,9 @@ Times are from a shared 32-core machine with a load average of 20 to 140.
 The second design is the cheapest proof: a range of 32,768 keys fits the cache, and two bitmaps drop the keys that occur once. A few of 10^8 hashes collide even within
 such ranges. The pass compares those keys itself, because a verification would hash a column without a hash index once more.
 
-The signed URLs miss the goal of 1 s at 10^8 records, by about 2 times. Decoding the dictionary is 40% of the profile, at about 35 ns per text, and the pattern 15%. A quarter of the time
-is the first round, which tests the repeated keys. Skipping that round on the evidence of a sample is safe only for small selections: otherwise a few heavy keys that the sample missed would cost a sweep of the cluster.
+At 10^8 records, `mode(request_id)` takes 0.84 s, and the signed URLs 1.6 s, which misses the goal of 1 s. Decoding the dictionary is 40% of their profile, at about 35 ns per text, and the pattern 15%.
+The first round, which tests the repeated keys, takes 0.5 s. It is skipped only if a sample shows a small flat selection: otherwise a few heavy keys that the sample missed would cost a sweep of the cluster.
+For `%/archive/%` in a window of the production mix, skipping it took the query from about 190 ms to 110 ms.
 
 ## A small flat selection of large tasks
 
@@ -40,5 +41,7 @@ One pass hashes the selected keys into partitions of 12-byte entries, which late
 
 4 workers with 2.5 x 10^7 near-uniform keys each, 1 GiB and one thread took 4.2 s for a mode, and 9.2 s for a top-10 by bytes. Workers grew by at most 171 MB, cached pages included.
 
-**Time is linear only while the keys fit a few windows.** A pass costs about 20 ns per number, and 10^8 keys need 4 windows with 4 GiB and 16 with 1 GiB. So the goal of 10 s for 10^8 flat keys per core is probably missed;
-it was not measured at that size. Two things would help, and are not built: entries of 4 bytes for rounds that need no key, and a stored order by hash for columns of numbers.
+2 workers with 10^8 such keys each, 4 GiB and one thread took 8.4 s for a mode, and 11.7 s cold.
+
+**Time is linear only while the keys fit a few windows.** A pass costs about 15 ns per number, and 10^8 keys need 4 windows with 4 GiB and 16 with 1 GiB. So the goal of 10 s is probably missed
+with 1 GiB, for texts and for sums, none of which was measured at that size. Two things would help, and are not built: entries of 4 bytes for rounds that need no key, and a stored order by hash for columns of numbers.

@@ -30,29 +30,30 @@ They are the best of 2 to 12 warm runs through a running cluster.
 
 ## Results
 
-`wide`, 5 x 10^7 records, 4 threads, 8 GiB. The flat keys are in [flat-keys.md](flat-keys.md).
+`wide`, 10^8 records, 4 threads, 8 GiB, at a load average of 20. The flat keys are in [flat-keys.md](flat-keys.md).
 
 | Ranking | ms |
 |---|--:|
-| Modes, and top-10 or top-100 without a filter, by count or by bytes of `url` | 4 to 17 |
-| `url` with status 200, three countries, a size, `%.mp4`, 5 minutes or one customer | 3 to 16 |
-| `url` with `MISS` or status >= 500, and `client_ip` with status 404 | 13 to 21 |
-| Top-1,000 of `url` and of `client_ip` | 37 to 64 |
-| Top-10 `client_ip` by bytes | 42 to 67 |
-| Top-100 `url` by bytes with `MISS` | 157 |
+| Modes, and top-10 or top-100 without a filter, by count or by bytes of `url` | 2 to 10 |
+| With status 200, three countries, a size, `%.mp4`, 5 minutes or one customer | 3 to 14 |
+| `url` with `MISS` or status >= 500, and `client_ip` with status 404 | 20 to 30 |
+| Top-1,000 of `url` and of `client_ip` | 23, 36 |
+| Top-10 `client_ip` by bytes | 39 |
+| Top-100 `url` by bytes with `MISS` | 260 |
 
 120 rankings of the production mix on `cdn`, with the windows of 1,000 workers, on one worker with 5 x 10^7 records and one thread:
 p50 9 ms, p90 52 ms, slowest 102 ms. At 10^8 records, before the last three changes and without a copy of the late rows' keys, they were 39, 145 and 568 ms.
 
 ## Misses
 
-**The worst case is 2 to 4 times the 50 ms that we aimed at.** The profile is flat: decoding texts at random, testing the filter, and counting take about a fifth each.
+**The tail is 2 to 4 times the 50 ms that we aimed at, and the last class below far more.** Otherwise the profile is flat: decoding texts at random, testing the filter, and counting take about a fifth each.
 
 | Class | Cause | Tried |
 |---|---|---|
 | Top-1,000 | Verification compares 1,300 texts in every segment, about 1.5 us each. | They are read per segment, in order and with prefetching. Comparing longer hashes instead would break the rule that answers come from full keys. |
 | A filter that keeps 3 to 10% of the rows | The directory ends above the filtered k-th total, so all selected rows are counted. | A table of counters and sorting, of which the faster is chosen. A longer directory would cost more than the scan, because paths that customers share have thousands of runs. |
-| By bytes with a pattern or status that excludes the large objects | The heaviest keys by sum all fail the filter. | Accepting any residual below the k-th sum avoids the scan for some. Otherwise every row is summed: 0.9 to 1.6 s for `%/img/%` over nine hours at 10^8 records. |
+| By bytes with a status that excludes the large objects | The heaviest keys by sum all fail the filter. | Accepting any residual below the k-th sum avoids the scan for some. Otherwise every selected row is summed. |
+| By bytes with a pattern that excludes them, such as `%/css/%`: 0.4 to 0.5 s for 3 x 10^7 selected rows | The proof must show that no larger object matches, and a fifth of all keys are larger. Decoding and testing their texts is 60% of the profile, and summing 30%. | Testing neighboring keys singly instead of by groups, with a cutoff at a quarter of the k-th sum, gained 20% for a top-10 and lost 20% for a top-100, and was removed. Skipping the blocks that the trigram filters exclude gained about 15%. |
 
 **Small segments in time order cost more CPU than in release 0.1.0,** which stored each key's hash and gave frequent keys dense codes.
 On `analyst`, 48 workers of 10^6 records, with all processes' CPU per query:

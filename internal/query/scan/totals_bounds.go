@@ -23,7 +23,10 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	}
 	// A hashWindow holds a key at a small part of the cost.
 	maxCount := min(t.getMaxLeaderCount(), keyCount/4+chunkCodes*len(t.parts))
-	if minCount > maxCount {
+	// If the thresholds leave nothing of the residual, every key of a part without one passes, whatever its total. A large
+	// task is asked for so low a residual only to rule out repeated keys, and such entries would hide those.
+	isUseless := minCount > 0 && sumWeights(thresholds) == maxResidual && maxResidual > 0 && t.countSegmentRows() >= t.minLargeRowCount
+	if minCount > maxCount || isUseless {
 		return nil
 	}
 	scratch := t.reserveLeaders(2 * maxCount)

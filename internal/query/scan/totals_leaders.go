@@ -37,10 +37,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	defer t.unlock()
 	// A part lists more keys than the task, because chance reorders them. That matters less for a long list.
 	const maxExtraKeys = 512
-	depth, rowCount := limit+min(limit/2, maxExtraKeys), 0
-	for _, part := range t.parts {
-		rowCount += part.rows.segment.CountRows()
-	}
+	depth, rowCount := limit+min(limit/2, maxExtraKeys), t.countSegmentRows()
 	if t.maybeSkipLeaders(rowCount) {
 		return t.leaders.residual
 	}
@@ -64,6 +61,14 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 			return residual
 		}
 	}
+}
+
+// countSegmentRows returns the size of the task, whatever its filter selects.
+func (t *Totals) countSegmentRows() (rowCount int) {
+	for _, part := range t.parts {
+		rowCount += part.rows.segment.CountRows()
+	}
+	return rowCount
 }
 
 // chooseThresholds lets each part list depth keys. A part with few matching rows lists fewer, as far as that hardly raises the residual.

@@ -158,6 +158,15 @@ func (r *referenceTotals) checkPage(t *testing.T, totals *Totals, page topk.Page
 	}
 }
 
+func (r *referenceTotals) countRepeatedKeys() (count int) {
+	for _, total := range r.totals {
+		if total.Sum.Clamp() > 1 {
+			count++
+		}
+	}
+	return count
+}
+
 func (r *referenceTotals) drawPage(c scanCase) topk.Page {
 	page := topk.Page{Size: 1 + c.random.IntN(1<<c.random.IntN(9)), IsDescending: c.random.IntN(2) == 0, OnlyNullSums: c.random.IntN(4) == 0}
 	if keys := slices.Sorted(maps.Keys(r.totals)); len(keys) > 0 && c.random.IntN(2) == 0 {
@@ -333,7 +342,7 @@ func TestFlatKeysEqualNaiveGrouping(t *testing.T) {
 			t.Parallel()
 			c := scanCase{random: rand.New(rand.NewPCG(seed, 2)), input: Input{Parallelism: int(seed % 3)}}
 			for index := range 3 {
-				source := generateRequestLog(c.random, 15_000, 15_000*index, func(int64) (int64, bool) { return 1, true })
+				source := generateRequestLog(c.random, []int{25_000, 20_000, 300}[index], 25_000*index, func(int64) (int64, bool) { return 1, true })
 				source.Vectors[0] = batch.Vector{Column: logURL.ID, Type: logURL.Type}
 				for range source.RowCount {
 					source.Vectors[0].AppendText(fmt.Appendf(nil, "/objects/%d", c.random.IntN(2_000_000)))
@@ -355,7 +364,7 @@ func TestFlatKeysEqualNaiveGrouping(t *testing.T) {
 			totals.mergeRangeCodes, totals.minLargeRowCount = 1000, 1
 			require.LessOrEqual(t, reference.checkBounds(t, totals, allHashes, totals.FindResidual(5, 1)), 5)
 			require.Equal(t, seed%2 == 0, totals.parts[0].head.residual == math.MaxUint64, "only a pattern skips the leaders")
-			require.Positive(t, reference.checkBounds(t, totals, allHashes, 1))
+			require.Equal(t, reference.countRepeatedKeys(), reference.checkBounds(t, totals, allHashes, 1))
 			require.Nil(t, totals.window)
 			reference.checkBounds(t, totals, allHashes, 0)
 			reference.checkKeys(t, totals, reference.drawRanges(c))
