@@ -564,12 +564,13 @@ each, 100 of 100 were reported and repaired. So `build.sh` hooks the standard li
 | 301 | 65602fd | every fault | 870 | 56,469 | 6,411 | 2.4 s | finding 22; 318 answers unchecked |
 | 302 | 65602fd | every fault | 362 | 50,808 | 6,024 | 2.0 s | finding 22 |
 | 311 | 65602fd | 14 `damage-reads-worker` | 16,813 | 86,040 | 10,594 | 1.1 s | finding 24; 76 answers unchecked |
+| 312 | 65602fd | 14 `damage-reads-worker` | 16,959 | 97,664 | 11,901 | 1.1 s | finding 24; 36 answers unchecked |
 | 313 | 65602fd | 14 `damage-reads-worker` | 13,180 | 83,717 | 10,072 | 1.1 s | 80 answers unchecked |
 | 303 | with the fixes | 8, with 2 `damage-reads-leader` | 865 | 22,934 | 2,136 | 1.3 s | none |
 
 No checked answer was wrong, and no acknowledged batch was lost. No Zipfian query sent over 0.13% of the raw bytes. The unchecked answers count as
 `replay` violations: the recorder's 180 s for reading the contents of their snapshots ran out. In seed 301 it read 718 at a median of 0.18 s, with no other error.
-The limit was left as it is. Seed 312 had not finished when this was written.
+The limit was left as it is.
 
 | Other check | Result |
 |---|---|
@@ -583,7 +584,7 @@ The limit was left as it is. Seed 312 had not finished when this was written.
 | 21 | A follower that is down for two rotations **loses the second file silently**, if it is named by a weekday or month, or compressed with xz or bzip2. | Only numbers could differ between the names of one scheme. | Fixed: it is loaded, or reported as a gap. |
 | 22 | A starting coordinator exits if its directory is corrupt and the new one reads back corrupt too. | Only a running member retried after corruption. | Fixed. |
 | 23 | Six queries that pad 100,000 rows kill workers of 1 GiB. Twelve selects of 40 columns from `generate_series` kill a coordinator. | The steps after a scan had limits per query, but reserved no memory. | Fixed: they get 413 or 429. |
-| 24 | In one round, a damaged segment was still there 90 s after the damage had ended. | The start had found about 960 small copies damaged, and this was one of the oldest, which are repaired last. All were repaired after about 108 s. What limits that to 9 copies a second was not found. | **Open.** |
+| 24 | In one round each of seeds 311 and 312, a damaged segment was still there 90 s after the damage had ended. | In seed 311, the start had found about 960 small copies damaged, and this was one of the oldest, which are repaired last. All were repaired after about 108 s. What limits that to 9 copies a second was not found. The logs of seed 312 were deleted unread, so its cause may differ. | **Open.** |
 
 ## Whether the checker can fail
 
