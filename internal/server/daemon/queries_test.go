@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -46,4 +47,45 @@ func TestQueryIsListedAndCanceledThroughAnotherCoordinator(t *testing.T) {
 	log, err := os.ReadFile(filepath.Join(filepath.Dir(coordinators[0].DataDir), "logs", coordinators[0].ID+".log"))
 	require.NoError(t, err)
 	require.Contains(t, string(log), `msg="slow query" node=c0 id=`+id)
+}
+
+func TestOnlyItsOwnerOrAnAdminListsAndCancelsAQuery(t *testing.T) {
+	t.Parallel()
+	const sql = "SELECT count(*) FROM requests"
+	cluster := startSecuredCluster(t, "--slow-query-threshold", "1ms")
+	writeSample(t, cluster.connect(t, "write"), "w0")
+	for _, worker := range cluster.ListWorkers() {
+		cluster.PauseNode(worker.ID)
+		defer cluster.ResumeNode(worker.ID)
+	}
+	reader, outcome := cluster.connect(t, "read"), make(chan error, 1)
+	go func() {
+		_, err := reader.Query(t.Context(), client.QueryRequest{SQL: sql, TimeoutMS: 600_000})
+		outcome <- err
+	}()
+	var list *client.QueryList
+	require.Eventually(t, func() bool {
+		var err error
+		list, err = reader.ListQueries(t.Context())
+		return err == nil && len(list.Queries) == 1
+	}, convergenceTimeout, pollInterval)
+	query := list.Queries[0]
+
+	listing, err := cluster.runCommand(t, "write", "queries")
+	require.NoError(t, err)
+	require.NotContains(t, listing, query.ID)
+	_, err = cluster.runCommand(t, "write", "queries", "cancel", query.ID)
+	require.ErrorContains(t, err, "no query in progress")
+
+	listing, err = cluster.runCommand(t, "admin", "queries")
+	require.NoError(t, err)
+	require.Regexp(t, query.ID+` .* read-user +`+regexp.QuoteMeta(sql), listing)
+	_, err = cluster.runCommand(t, "admin", "queries", "cancel", query.ID)
+	require.NoError(t, err)
+	require.Equal(t, "aborted", client.GetErrorCode(<-outcome))
+
+	log, err := os.ReadFile(cluster.GetLogPath(query.Coordinator))
+	require.NoError(t, err)
+	require.Contains(t, string(log), "id="+query.ID+" token=admin-user owner=read-user")
+	require.Contains(t, string(log), `msg="slow query" node=`+query.Coordinator+" id="+query.ID+" token=read-user")
 }

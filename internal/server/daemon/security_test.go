@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,7 +25,7 @@ type securedCluster struct {
 	tokenByRole              map[string]string
 }
 
-func startSecuredCluster(t *testing.T) *securedCluster {
+func startSecuredCluster(t *testing.T, coordinatorArguments ...string) *securedCluster {
 	cluster := &securedCluster{
 		tlsDirectory: t.TempDir(),
 		tokensFile:   filepath.Join(t.TempDir(), "tokens"),
@@ -34,14 +35,14 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 	require.NoError(t, err)
 	require.NoError(t, os.Remove(filepath.Join(cluster.tlsDirectory, pki.AuthorityKeyFile)), "nodes do not need the authority's key")
 	for _, role := range []string{"read", "write", "admin"} {
-		cluster.tokenByRole[role], err = runCommand(t, "token", "create", "--tokens-file", cluster.tokensFile, "--role", role)
+		cluster.tokenByRole[role], err = runCommand(t, "token", "create", "--tokens-file", cluster.tokensFile, "--role", role, "--description", role+"-user")
 		require.NoError(t, err)
 	}
 	arguments := []string{"--tokens-file", cluster.tokensFile, "--pprof"}
 	cluster.Cluster = clustertest.Start(t, localcluster.Config{
 		TLSDirectory:         cluster.tlsDirectory,
 		WorkerArguments:      arguments,
-		CoordinatorArguments: arguments,
+		CoordinatorArguments: slices.Concat(arguments, coordinatorArguments),
 	})
 	runQuery(t, cluster.connect(t, "write"), createTableSQL)
 	return cluster
@@ -50,6 +51,15 @@ func startSecuredCluster(t *testing.T) *securedCluster {
 func (c *securedCluster) connect(t *testing.T, role string) *client.Client {
 	config := client.Config{Token: c.tokenByRole[role], CAFile: filepath.Join(c.tlsDirectory, pki.AuthorityFile)}
 	return clustertest.NewClient(t, config, c.ListCoordinators()...)
+}
+
+// runCommand runs a client command with the token of role.
+func (c *securedCluster) runCommand(t *testing.T, role string, arguments ...string) (string, error) {
+	return runCommand(t, slices.Concat(arguments, []string{
+		"--server", strings.Join(localcluster.ListURLs(c.ListCoordinators()), ","),
+		"--ca-file", filepath.Join(c.tlsDirectory, pki.AuthorityFile),
+		"--token", c.tokenByRole[role],
+	})...)
 }
 
 func TestRolesOverTLS(t *testing.T) {
@@ -73,6 +83,11 @@ func TestRolesOverTLS(t *testing.T) {
 		{"read", "GET", coordinatorURL + "/v1/status", ""},
 		{"read", "GET", coordinatorURL + "/v1/pins", ""},
 		{"read", "GET", coordinatorURL + "/v1/receipts/1", ""},
+		{"read", "GET", coordinatorURL + "/v1/queries", ""},
+		{"read", "DELETE", coordinatorURL + "/v1/queries/missing", ""},
+		{"read", "GET", coordinatorURL + "/v1/dropped-tables", ""},
+		{"read", "POST", coordinatorURL + "/v1/export", ""},
+		{"read", "POST", workerURL + "/v1/export", ""},
 		{"read", "POST", coordinatorURL + "/v1/query", `{"sql": "SELECT 1"}`},
 		{"write", "POST", coordinatorURL + "/v1/query", `{"sql": "CREATE TABLE other (a text)"}`},
 		{"write", "POST", coordinatorURL + batchesPath, ""},
@@ -83,6 +98,12 @@ func TestRolesOverTLS(t *testing.T) {
 		{"admin", "POST", coordinatorURL + "/v1/query", `{"sql": "DROP TABLE other"}`},
 		{"admin", "POST", coordinatorURL + "/v1/tables/requests/retractions", ""},
 		{"admin", "PUT", coordinatorURL + "/v1/tables/requests/retention", ""},
+		{"admin", "POST", coordinatorURL + "/v1/tables/requests/purge", ""},
+		{"admin", "POST", coordinatorURL + "/v1/dropped-tables/missing/undrop", ""},
+		{"admin", "POST", coordinatorURL + "/v1/dropped-tables/missing/purge", ""},
+		{"admin", "POST", coordinatorURL + "/v1/time/reset", ""},
+		{"admin", "POST", coordinatorURL + "/v1/backup", ""},
+		{"admin", "POST", coordinatorURL + "/v1/restore", ""},
 		{"admin", "PUT", coordinatorURL + "/v1/workers/missing/drain", ""},
 		{"admin", "DELETE", coordinatorURL + "/v1/workers/missing", ""},
 		{"admin", "GET", workerURL + "/debug/pprof/goroutine", ""},
@@ -169,11 +190,17 @@ func TestDestructiveCallsAreLoggedWithTheTokenName(t *testing.T) {
 	runQuery(t, api, createTableSQL)
 	_, err = api.Retract(t.Context(), "requests", client.RetractRequest{Batch: writeSample(t, api, "w0").Batch})
 	require.NoError(t, err)
+	_, err = api.PinSnapshot(t.Context(), "invoice", "")
+	require.NoError(t, err)
+	require.NoError(t, api.UnpinSnapshot(t.Context(), "invoice"))
+	require.NoError(t, api.SetRetention(t.Context(), "requests", time.Hour))
 	runQuery(t, api, "DROP TABLE requests")
 
 	log, err := os.ReadFile(cluster.GetLogPath("c0"))
 	require.NoError(t, err)
 	require.Contains(t, string(log), `action=retract token="billing team" table=requests`)
+	require.Contains(t, string(log), `action=unpin token="billing team" pin=invoice`)
+	require.Contains(t, string(log), `action="set retention" token="billing team" table=requests`)
 	require.Contains(t, string(log), `action="drop table" token="billing team" table=requests`)
 	require.NotContains(t, string(log), token)
 }
