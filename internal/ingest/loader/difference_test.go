@@ -132,3 +132,20 @@ func TestFileIsNotLoadedAgainUnderANewHostName(t *testing.T) {
 	requireLoad(t, after, formatLog(0, 1)+formatLog(20, 40), 21)
 	requireLoad(t, cluster.newLoader(Config{Source: "c"}), formatLog(0, 12), 12)
 }
+
+func TestFileThatRelease010LoadedWithItsPaddingIsRefusedUntilItIsReplaced(t *testing.T) {
+	cluster, padding := newClusterWithTable(), strings.Repeat("\x00", 5000)
+	files, content := cluster.newLoader(Config{}), padding+formatLog(0, 10)
+	oldID := files.computeFingerprint([]byte(padding+strings.TrimSpace(formatLog(0, 1)))) + "0"
+	cluster.tables["requests"].loads[oldID] = client.Load{ID: oldID, Offset: uint64(len(content)), Records: 10}
+
+	requireLoadError(t, files, content, oldID)
+	requireLoadError(t, files, compressGzip(t, content), oldID)
+	require.ErrorContains(t, files.Follow(t.Context(), writeFinishedFile(t, content)), oldID)
+	require.Empty(t, cluster.listNumbers("requests"))
+
+	requireLoad(t, cluster.newLoader(Config{OnDifference: Replace}), content, 10)
+	require.NotContains(t, cluster.tables["requests"].loads, oldID)
+	requireLoad(t, files, content+formatLog(10, 12), 2)
+	require.Equal(t, listRange(0, 12), cluster.listNumbers("requests"))
+}

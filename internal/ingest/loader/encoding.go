@@ -51,10 +51,16 @@ func (in *input) isPlainText(view inputView) bool { return in.getEncoding(view) 
 
 // openText returns the uncompressed UTF-8 content of view from offset on.
 func (in *input) openText(view inputView, offset uint64) (io.ReadCloser, error) {
+	content, _, err := in.openTextAfterPadding(view, offset)
+	return content, err
+}
+
+// openTextAfterPadding is openText that also returns the number of leading NUL bytes, which are not content.
+func (in *input) openTextAfterPadding(view inputView, offset uint64) (_ io.ReadCloser, paddingBytes int64, err error) {
 	encoding := in.getEncoding(view)
 	if encoding == plainEncoding {
 		start := view.start + int64(offset)
-		return plainReader{io.NewSectionReader(in.file, start, max(0, view.size-start))}, nil
+		return plainReader{io.NewSectionReader(in.file, start, max(0, view.size-start))}, view.start, nil
 	}
 	var file io.ReaderAt = in.file
 	if view.guarded != nil {
@@ -62,19 +68,19 @@ func (in *input) openText(view inputView, offset uint64) (io.ReadCloser, error) 
 	}
 	reader, err := newDecoder(bufio.NewReaderSize(io.NewSectionReader(file, 0, view.size), 256<<10), encoding)
 	if err != nil {
-		return nil, wrapDecodeError(err)
+		return nil, 0, wrapDecodeError(err)
 	}
 	text := bufio.NewReaderSize(&decodingReader{reader}, paddingBufferBytes)
-	if _, err = skipPadding(text); err == nil {
+	if paddingBytes, err = skipPadding(text); err == nil {
 		_, err = io.CopyN(io.Discard, text, int64(offset))
 	}
 	if err != nil {
-		return nil, errors.Join(err, reader.Close())
+		return nil, 0, errors.Join(err, reader.Close())
 	}
 	return struct {
 		io.Reader
 		io.Closer
-	}{text, reader}, nil
+	}{text, reader}, paddingBytes, nil
 }
 
 const paddingBufferBytes = 256 << 10

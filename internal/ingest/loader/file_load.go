@@ -36,9 +36,9 @@ type fileLoad struct {
 	summary         Summary
 
 	// source is nil until the file has been identified, and again after an error. identify also sets the fields below.
-	source      chunkSource
-	fingerprint string
-	anchors     anchors
+	source                         chunkSource
+	fingerprint, paddedFingerprint string
+	anchors                        anchors
 	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
 	stored     client.Load
 	replacedID string

@@ -28,6 +28,8 @@ type head struct {
 	data []byte
 	// fingerprint is the ID prefix of the loads whose files have this source and this first record.
 	fingerprint string
+	// paddedFingerprint is the fingerprint that release 0.1.0 gave a file with leading NUL bytes. It is empty for other files.
+	paddedFingerprint string
 	// start is view.start, and anchors identify the file if its first record is edited.
 	start   int64
 	anchors anchors
@@ -39,7 +41,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	if view.start, err = file.findContentStart(view); err != nil {
 		return head{}, err
 	}
-	content, err := file.openText(view, 0)
+	content, paddingBytes, err := file.openTextAfterPadding(view, 0)
 	if err != nil {
 		return head{}, err
 	}
@@ -62,8 +64,10 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	switch {
 	case end > 0:
 		data = slices.Clone(data[:len(header)+end])
+		firstRecord := bytes.TrimRight(data, "\r\n")
 		return head{
-			parser: parser, data: data, fingerprint: l.computeFingerprint(bytes.TrimRight(data, "\r\n")), start: view.start,
+			parser: parser, data: data, start: view.start,
+			fingerprint: l.computeFingerprint(firstRecord), paddedFingerprint: l.computePaddedFingerprint(paddingBytes, firstRecord),
 			anchors: l.computeAnchors(file.name, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
 		}, nil
 	case !isAtEnd:
@@ -113,6 +117,15 @@ func isPartialMagic(data []byte) bool {
 // computeFingerprint returns the ID prefix of the loads of this source whose files begin with firstRecord.
 func (l *Loader) computeFingerprint(firstRecord []byte) string {
 	return l.hashWithSource(firstRecord) + "-"
+}
+
+// computePaddedFingerprint returns the value for head.paddedFingerprint. Release 0.1.0
+// read the NUL bytes as part of the first record, and refused a record longer than headBytes.
+func (l *Loader) computePaddedFingerprint(paddingBytes int64, firstRecord []byte) string {
+	if paddingBytes == 0 || paddingBytes > headBytes {
+		return ""
+	}
+	return l.computeFingerprint(append(make([]byte, paddingBytes), firstRecord...))
 }
 
 func (l *Loader) hashWithSource(data []byte) string {

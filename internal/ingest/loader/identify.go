@@ -17,7 +17,7 @@ type matcher func(loads []client.Load) (match, error)
 
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
 func (f *fileLoad) identify(ctx context.Context, view inputView) error {
-	f.stored, f.fingerprint = client.Load{}, ""
+	f.stored, f.fingerprint, f.paddedFingerprint = client.Load{}, "", ""
 	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
 		return f.identifyParquet(ctx, view)
 	}
@@ -25,7 +25,7 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if err != nil {
 		return err
 	}
-	view.start, f.fingerprint, f.anchors = head.start, head.fingerprint, head.anchors
+	view.start, f.fingerprint, f.paddedFingerprint, f.anchors = head.start, head.fingerprint, head.paddedFingerprint, head.anchors
 	match, err := f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
 		content, err := f.file.openText(view, 0)
 		if err != nil {
@@ -103,7 +103,10 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID string, loads []
 		}
 		loads = append(loads, slices.DeleteFunc(anchored, func(load client.Load) bool { return strings.HasPrefix(load.ID, f.fingerprint) })...)
 	}
-	var similar []client.Load
+	similar, err := f.findPaddedLoads(ctx)
+	if err != nil {
+		return "", err
+	}
 	for _, load := range loads {
 		if load.Offset > 0 && load.Replaces == "" {
 			similar = append(similar, load)
@@ -121,6 +124,20 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID string, loads []
 		return f.chooseReplacedLoad(similar)
 	}
 	return "", f.newDifferenceError(similar[0])
+}
+
+// findPaddedLoads returns the loads that release 0.1.0 stored from this file together with its leading NUL bytes. Their offsets
+// and digests include those bytes, so they cannot be continued. A new load would count their records twice, so even a follower stops.
+func (f *fileLoad) findPaddedLoads(ctx context.Context) ([]client.Load, error) {
+	if f.paddedFingerprint == "" {
+		return nil, nil
+	}
+	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, f.paddedFingerprint)
+	if len(loads) > 0 && f.config.OnDifference == Refuse {
+		return nil, fmt.Errorf("release 0.1.0 stored the file with its leading NUL bytes as load %s (%s), which cannot be continued; "+
+			"load the file once with --replace and without --follow", loads[0].ID, loads[0].Name)
+	}
+	return loads, err
 }
 
 // checkOtherSources refuses a new file whose content was loaded under another source, if this source is only the
