@@ -19,7 +19,7 @@ func newQueryCommand() *cobra.Command {
 		Short: "Run one SQL statement",
 		Long:  "Run one SQL statement. The result goes to standard output; the snapshot ID, the receipt and the bytes go to standard error.",
 		Example: `  shardstat query "SELECT mode(object_id), median(response_bytes) FROM requests"
-  shardstat query --format csv --snapshot 1842 "SELECT customer, sum(response_bytes) FROM requests GROUP BY customer"`,
+  shardstat query --format csv --snapshot invoice-2026-01 "SELECT customer, sum(response_bytes) FROM requests GROUP BY customer"`,
 		Args: cobra.ExactArgs(1),
 	}
 	var request client.QueryRequest
