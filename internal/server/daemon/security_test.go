@@ -204,3 +204,15 @@ func TestDestructiveCallsAreLoggedWithTheTokenName(t *testing.T) {
 	require.Contains(t, string(log), `action="drop table" token="billing team" table=requests`)
 	require.NotContains(t, string(log), token)
 }
+
+func TestExportFollowsTheRedirectWithTLSAndAToken(t *testing.T) {
+	t.Parallel()
+	cluster := startSecuredCluster(t)
+	writeSample(t, cluster.connect(t, "write"), "w0")
+	const sql = "SELECT object_id, response_bytes FROM requests ORDER BY ts"
+	output, err := cluster.runCommand(t, "read", "export", sql)
+	require.NoError(t, err)
+	require.Equal(t, []string{"object_id,response_bytes", "/a,10", "/b,9007199254740993", "/b,"}, strings.Fields(output))
+	_, err = cluster.runCommand(t, "invalid", "export", sql)
+	require.ErrorContains(t, err, "token")
+}
