@@ -3,7 +3,7 @@
 ## Problem
 
 Every query takes a snapshot, 40 a second, while 1,000 commits a second change different extents. A snapshot must be
-replayable for as long as its data exists, with today's replicas. The table can have 60,000 extents, and memory must not
+replayable for as long as its data exists, with the current replicas. The table can have 60,000 extents, and memory must not
 grow with batches or with queries.
 
 ## Options
