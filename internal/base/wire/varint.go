@@ -46,21 +46,30 @@ func (w *Writer) PutString(text string) {
 // Reader decodes a payload built by Writer. After the first failure every read
 // returns zero, so a caller checks once, with Finish.
 type Reader struct {
-	remaining []byte
-	failed    bool
+	// Advancing an offset, unlike a slice, needs no write barrier.
+	payload []byte
+	offset  int
+	failed  bool
 }
 
 // NewReader returns a Reader of payload.
-func NewReader(payload []byte) *Reader { return &Reader{remaining: payload} }
+func NewReader(payload []byte) *Reader { return &Reader{payload: payload} }
+
+// continuationBit is set in every byte of a varint but the last.
+const continuationBit = 0x80
 
 // ReadUint reads an unsigned varint.
 func (r *Reader) ReadUint() uint64 {
-	number, size := binary.Uvarint(r.remaining)
+	if offset := r.offset; uint(offset) < uint(len(r.payload)) && r.payload[offset] < continuationBit {
+		r.offset++
+		return uint64(r.payload[offset])
+	}
+	number, size := binary.Uvarint(r.payload[r.offset:])
 	if size <= 0 {
 		r.Fail()
 		return 0
 	}
-	r.remaining = r.remaining[size:]
+	r.offset += size
 	return number
 }
 
@@ -74,7 +83,7 @@ func (r *Reader) ReadInt() int64 {
 // the result is safe to allocate.
 func (r *Reader) ReadCount() int {
 	count := r.ReadUint()
-	if count > uint64(len(r.remaining)) {
+	if count > uint64(r.CountRemainingBytes()) {
 		r.Fail()
 		return 0
 	}
@@ -92,34 +101,33 @@ func (r *Reader) ReadString() string { return string(r.ReadBytes()) }
 
 // ReadFixed reads size bytes without copying them. It returns nil on failure.
 func (r *Reader) ReadFixed(size int) []byte {
-	if size < 0 || size > len(r.remaining) {
+	if size < 0 || size > r.CountRemainingBytes() {
 		r.Fail()
 		return nil
 	}
-	data := r.remaining[:size:size]
-	r.remaining = r.remaining[size:]
-	return data
+	r.offset += size
+	return r.payload[r.offset-size : r.offset : r.offset]
 }
 
 // ReadRest reads all remaining bytes without copying them.
-func (r *Reader) ReadRest() []byte { return r.ReadFixed(len(r.remaining)) }
+func (r *Reader) ReadRest() []byte { return r.ReadFixed(r.CountRemainingBytes()) }
 
 // CountRemainingBytes returns the number of bytes that are left to read.
-func (r *Reader) CountRemainingBytes() int { return len(r.remaining) }
+func (r *Reader) CountRemainingBytes() int { return len(r.payload) - r.offset }
 
 // Fail marks the payload as malformed.
-func (r *Reader) Fail() { r.remaining, r.failed = nil, true }
+func (r *Reader) Fail() { r.payload, r.offset, r.failed = nil, 0, true }
 
 // Finish returns ErrMalformed unless the payload was read completely and without failure.
 func (r *Reader) Finish() error {
-	if r.failed || len(r.remaining) > 0 {
+	if r.failed || r.HasMore() {
 		return ErrMalformed
 	}
 	return nil
 }
 
 // HasMore reports whether any byte is left to read.
-func (r *Reader) HasMore() bool { return len(r.remaining) > 0 }
+func (r *Reader) HasMore() bool { return r.offset < len(r.payload) }
 
 // PutList appends a count and that many unsigned varints.
 func PutList[T ~uint32 | ~uint64](writer *Writer, numbers []T) {

@@ -76,6 +76,7 @@ func TestOnlyTheResultIsLimitedInRows(t *testing.T) {
 	}))
 	for _, text := range []string{
 		"SELECT object, percentile_disc(0.95) WITHIN GROUP (ORDER BY b) FROM (SELECT object, ts, sum(size) AS b FROM t GROUP BY 1, 2) s GROUP BY 1",
+		"SELECT object, median(b) FROM (SELECT object, date_bin('2 microseconds', ts, '2000-01-01'), sum(size) AS b FROM t GROUP BY 1, 2) s GROUP BY 1",
 		"SELECT median(b), count(*) FROM (SELECT count(*) AS b FROM t GROUP BY object, ts) s",
 		"SELECT size, count(DISTINCT object), median(ts) FROM t GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
 	} {

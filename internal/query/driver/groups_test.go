@@ -42,13 +42,28 @@ func (g queryGenerator) drawAggregate() string {
 	)
 }
 
+// drawRollup returns a grouping of totals, which are mostly per time bucket as in a bill.
+func (g queryGenerator) drawRollup(total string) string {
+	keys := g.drawKeys(3)
+	keys[2] = g.choose(keys[2], "date_trunc('second', ts)", "date_bin('7 milliseconds', ts, '2000-01-01')", "date_bin('2 seconds', ts, '2000-01-01')")
+	inner, outer := "SELECT "+keys[0]+" AS a, "+keys[1]+" AS b, "+keys[2]+" AS c", g.choose("a, b", "a, b", "a", "b", "b, a")
+	groupBy := "1, 2, 3"
+	if g.IntN(2) == 0 {
+		inner, outer, groupBy = "SELECT "+keys[0]+" AS a, "+keys[2]+" AS c", "a", "1, 2"
+	}
+	inner += ", " + total + " AS n, count(size) AS m, max(url) AS u FROM t" + g.choose("", " WHERE size > 400") + " GROUP BY " + groupBy
+	calls := g.choose("percentile_disc(0.95) WITHIN GROUP (ORDER BY n)", "percentile_disc(0.3) WITHIN GROUP (ORDER BY n DESC), count(n)",
+		"percentile_cont(0.5) WITHIN GROUP (ORDER BY m)", "min(n), max(n), max(m), count(*)")
+	return "SELECT " + outer + ", " + calls + " FROM (" + inner + ") s GROUP BY " + outer + g.choose("", "", " HAVING count(*) > 1")
+}
+
 func (g queryGenerator) drawQuery() string {
 	keys := g.drawKeys(1 + g.IntN(3))
 	from := " FROM t" + g.choose("", "", " WHERE size > 400", " WHERE customer < 'c3'", " WHERE size > 100000") + " GROUP BY " + strings.Join(keys, ", ")
 	selected := "SELECT " + keys[0] + " AS k, " + strings.Join(append(keys[1:len(keys):len(keys)], ""), ", ")
 	total, k := g.choose("count(*)", "count(*)", "sum(size)", "sum(extreme)", "sum(size - 500)"), g.choose("1", "3", "20")
 	order, extra := total+" DESC"+g.choose("", "", " NULLS LAST", ", min(size)"), g.choose("", "", ", "+g.drawAggregate())
-	switch g.IntN(6) {
+	switch g.IntN(7) {
 	case 0:
 		return selected + total + extra + from + " ORDER BY " + order + " LIMIT " + k
 	case 1:
@@ -62,6 +77,8 @@ func (g queryGenerator) drawQuery() string {
 		return g.choose("SELECT"+inner, "SELECT k,"+inner+" GROUP BY 1", "SELECT n % 3,"+inner+" GROUP BY 1")
 	case 4:
 		return "SELECT " + g.drawAggregate() + ", count(DISTINCT url) FROM t"
+	case 5:
+		return g.drawRollup(total)
 	}
 	return selected + g.drawAggregate() + ", " + g.drawAggregate() + from
 }

@@ -38,9 +38,11 @@ const (
 // is rowcodec.Rows, unless Reduction.Outer is set. Every group is in exactly one output.
 func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output []byte) error) error {
 	bytesPerHash, skipsMerges := e.WorstNodeBytes/HashLimit, false
+	hasSeries := maybeNewRollup(&e.Table, &e.Reduction).hasSeries()
 	for start, failureCount := uint64(0), 0; start < HashLimit; {
 		width := uint64(max(1, min(e.MaxNodeBytes/max(bytesPerHash, 1.0/HashLimit), float64(HashLimit-start))))
-		request := Request{Slice: Slice{Start: start, End: start + width, ColumnCount: 1}, Reduction: e.Reduction, SkipsMerges: skipsMerges}
+		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries}
+		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges}
 		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
 		if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && failureCount < maxFailureCount {
 			bytesPerHash, failureCount = sliceDivisor*e.MaxNodeBytes/float64(width), failureCount+1

@@ -3,6 +3,7 @@
 package keyed
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -28,6 +29,8 @@ type Slice struct {
 	_           struct{} `cbor:",toarray"`
 	Start, End  uint64
 	ColumnCount int
+	// HasSeries states that each entry is a series of groups, as a SeriesWriter writes it.
+	HasSeries bool
 }
 
 // HashLimit is above every hash of a group.
@@ -77,17 +80,23 @@ func (t *Table) HashGroup(key aggregate.GroupKey) (hash uint32) {
 type Entries struct {
 	Count int
 	wire.Writer
-	// encodedStates is scratch space.
-	encodedStates wire.Writer
 }
 
 // Add appends one group.
 func (e *Entries) Add(key aggregate.GroupKey, aggregates []plan.Aggregate, states []aggregate.State) {
-	e.encodedStates.Buffer = e.encodedStates.Buffer[:0]
+	// The states are encoded in place, after a length of one byte. Longer ones are moved.
+	const maxShortLength = 127
+	e.addEncoded(key, nil)
+	start := len(e.Buffer)
 	for index := range aggregates {
-		states[index].Encode(&e.encodedStates, &aggregates[index])
+		states[index].Encode(&e.Writer, &aggregates[index])
 	}
-	e.addEncoded(key, e.encodedStates.Buffer)
+	if length := len(e.Buffer) - start; length <= maxShortLength {
+		e.Buffer[start-1] = byte(length)
+	} else {
+		var encoded [binary.MaxVarintLen64]byte
+		e.Buffer = slices.Replace(e.Buffer, start-1, start, binary.AppendUvarint(encoded[:0], uint64(length))...)
+	}
 }
 
 func (e *Entries) addEncoded(key, states []byte) {

@@ -81,7 +81,11 @@ type Operator struct {
 // Report answers the request for one task, given the entries that each of its
 // segments has in the column, and the size of those of the whole slice.
 func (o *Operator) Report(lists []Entries, sliceBytes int) ([]byte, error) {
-	pieces, err := o.splitReport(report{peakBytes: sliceBytes, scannedCount: countEntries(lists), lists: lists}, 1)
+	all := report{peakBytes: sliceBytes, scannedCount: countEntries(lists), lists: lists}
+	if o.Slice.HasSeries {
+		all.scannedCount = countSeriesGroups(lists)
+	}
+	pieces, err := o.splitReport(all, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -115,9 +119,12 @@ func (o *Operator) splitReport(all report, count int) (pieces [][]byte, err erro
 	}
 	var lists []Entries
 	findList := func(key aggregate.GroupKey) int { return findPiece(o.Table.HashGroup(key), count) }
-	if o.SkipsMerges {
+	switch {
+	case o.SkipsMerges:
 		lists, err = distributeEntries(all.lists, count, findList)
-	} else {
+	case o.Slice.HasSeries:
+		lists, err = o.mergeAndSplitSeries(&all, count, findList)
+	default:
 		lists, err = o.mergeAndSplit(&all, count, findList)
 	}
 	for _, entries := range lists {
@@ -182,6 +189,9 @@ func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 	all, err := decodeReports(reports)
 	if err != nil || len(all.lists) == 0 {
 		return all.encode(), err
+	}
+	if o.Slice.HasSeries {
+		return o.finalizeSeries(all)
 	}
 	allowance := memory.NewAllowance(o.Context)
 	defer allowance.Release()

@@ -44,7 +44,9 @@ func (r *Reduction) estimateRowBytes(table *Table) int {
 // reduceGroups returns encoded rows, or with Outer an encoded OuterResult.
 func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *groupSet) (_ []byte, err error) {
 	var rows [][]value.Value
-	switch {
+	switch rollup := maybeNewRollup(table, r); {
+	case rollup != nil:
+		return r.reduceRows(ctx, r.Steps[1:], rollup.listRows(groups))
 	case r.Selection != nil:
 		rows, err = groups.listRows(r.Selection.selectGroups(groups), len(table.GroupBy))
 	case r.Fold != nil:
@@ -52,14 +54,21 @@ func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *grou
 	default:
 		rows, err = groups.listRows(groups.listGroups(), len(table.GroupBy))
 	}
-	if err == nil && len(r.Steps) > 0 {
+	if err != nil {
+		return nil, err
+	}
+	return r.reduceRows(ctx, r.Steps, rows)
+}
+
+// reduceRows applies the remaining steps, and then Outer.
+func (r *Reduction) reduceRows(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ []byte, err error) {
+	if len(steps) > 0 {
 		// A query reduces many sets of groups, and keeps the computed texts of none.
 		texts := memory.GetReservation(ctx).NewSibling("the text that the query computes")
 		defer texts.Release()
-		rows, err = postprocess.ApplyToSourceRows(memory.WithReservation(ctx, texts), r.Steps, rows)
-	}
-	if err != nil {
-		return nil, err
+		if rows, err = postprocess.ApplyToSourceRows(memory.WithReservation(ctx, texts), steps, rows); err != nil {
+			return nil, err
+		}
 	}
 	if r.Outer == nil {
 		return rowcodec.Rows(rows).MarshalBinary()

@@ -103,12 +103,17 @@ func aggregateSelection(
 	return aggregateGroups(ctx, rows, groups, aggregates)
 }
 
-func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, aggregates []plan.Aggregate) (*aggregation, error) {
+func newAggregation(rows *selection, groups *grouping, aggregates []plan.Aggregate) *aggregation {
 	a := &aggregation{grouping: groups, rowCounts: newCountAccumulator(nil, groups.groupLimit)}
 	a.accumulators = []accumulator{a.rowCounts}
 	for _, call := range aggregates {
 		a.outputs = append(a.outputs, a.addAccumulator(rows, call))
 	}
+	return a
+}
+
+func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, aggregates []plan.Aggregate) (*aggregation, error) {
+	a := newAggregation(rows, groups, aggregates)
 	pending := slices.Clone(a.accumulators)
 	if key, step, isOnly := groups.findOnlyVaryingKey(); rows.isComplete() && isOnly {
 		pending = slices.DeleteFunc(pending, func(each accumulator) bool {
@@ -195,9 +200,10 @@ func (a *aggregation) addToTable(updateTable tableUpdater) error {
 	defer putBuffer(groups)
 	var keys aggregate.GroupKey
 	var keyEnds []int
+	reader := newGroupKeyReader(a.grouping.keys)
 	for remaining := groups; len(remaining) > 0; remaining = remaining[len(keyEnds)-1:] {
 		for keys, keyEnds = keys[:0], append(keyEnds[:0], 0); len(keyEnds) <= len(remaining) && len(keys) < chunkBytes; {
-			keys = a.grouping.appendKey(keys, len(a.grouping.keys), remaining[len(keyEnds)-1])
+			keys = reader.AppendKey(keys, remaining[len(keyEnds)-1])
 			keyEnds = append(keyEnds, len(keys))
 		}
 		if err := updateTable(func(table *aggregate.Table) error {

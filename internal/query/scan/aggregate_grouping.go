@@ -2,7 +2,6 @@ package scan
 
 import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -160,25 +159,4 @@ func (g *grouping) listGroups(rowCounts []uint32) (groups []uint32) {
 		}
 	}
 	return groups
-}
-
-// appendKey appends the cells of the first keyCount keys, which together have the number group.
-func (g *grouping) appendKey(cells aggregate.GroupKey, keyCount int, group uint32) aggregate.GroupKey {
-	if keyCount == 0 {
-		return cells
-	}
-	key := &g.keys[keyCount-1]
-	earlier, digit := key.splitGroup(group)
-	return key.appendCell(g.appendKey(cells, keyCount-1, earlier), digit)
-}
-
-func (k *groupingKey) appendCell(cells aggregate.GroupKey, digit uint32) aggregate.GroupKey {
-	switch {
-	case digit == k.radix-1:
-		return cells.AppendNull()
-	case k.buckets != nil:
-		return cells.AppendInt(k.buckets.starts[digit])
-	}
-	var buffer [256]byte
-	return cells.AppendText(k.column.AppendKey(buffer[:0], digit))
 }

@@ -22,9 +22,12 @@ type keyReader struct {
 	numbered *grouping
 	texts    segment.TextReader
 
-	// earlierCells caches the cells of the other keys, by their number modulo its length.
-	earlierCells []numberedCells
+	// earlier reads the other keys, if there are any. earlierCells caches their cells, by their number modulo its length.
+	earlier      *keyReader
+	earlierCells *[cachedCellCount]numberedCells
 }
+
+const cachedCellCount = 1024
 
 type numberedCells struct {
 	number uint32
@@ -32,37 +35,59 @@ type numberedCells struct {
 }
 
 func newKeyReader(column *segment.Column, tuples *grouping, hasher keyhash.Hasher) keyReader {
-	r := keyReader{hasher: hasher, numbered: tuples}
-	if tuples != nil {
-		const cachedCellCount = 1024
-		r.last, r.earlierCells = &tuples.keys[len(tuples.keys)-1], make([]numberedCells, cachedCellCount)
-	} else {
-		r.last = &groupingKey{column: column, radix: column.GetNullCode() + 1}
+	if tuples == nil {
+		return keyReader{hasher: hasher, last: &groupingKey{column: column, radix: column.GetNullCode() + 1}, texts: column.NewTextReader()}
 	}
-	r.texts = r.last.column.NewTextReader()
+	r := newGroupKeyReader(tuples.keys)
+	r.hasher, r.numbered = hasher, tuples
+	return *r
+}
+
+// newGroupKeyReader returns a reader for AppendKey, or nil if there are no keys. It is fastest if the group numbers ascend.
+func newGroupKeyReader(keys []groupingKey) *keyReader {
+	if len(keys) == 0 {
+		return nil
+	}
+	r := &keyReader{last: &keys[len(keys)-1], earlier: newGroupKeyReader(keys[:len(keys)-1])}
+	if r.texts = r.last.column.NewTextReader(); r.earlier != nil {
+		r.earlierCells = new([cachedCellCount]numberedCells)
+	}
 	return r
 }
 
 // splitCode returns the cells of all keys but the last, and the digit of that one.
 func (r *keyReader) splitCode(code uint32) (_ aggregate.GroupKey, digit uint32) {
-	if r.numbered == nil {
+	if r.earlier == nil && !r.last.isSparse {
 		return nil, code
 	}
 	earlier, digit := r.last.splitGroup(code)
-	cached := &r.earlierCells[earlier%uint32(len(r.earlierCells))]
+	if r.earlier == nil {
+		return nil, digit
+	}
+	cached := &r.earlierCells[earlier%cachedCellCount]
 	if cached.number != earlier || cached.cells == nil {
-		cached.number, cached.cells = earlier, r.numbered.appendKey(cached.cells[:0], len(r.numbered.keys)-1, earlier)
+		cached.number, cached.cells = earlier, r.earlier.AppendKey(cached.cells[:0], earlier)
 	}
 	return cached.cells, digit
 }
 
+// AppendKey appends the cells of a code. A nil reader appends none.
 func (r *keyReader) AppendKey(key aggregate.GroupKey, code uint32) aggregate.GroupKey {
+	if r == nil {
+		return key
+	}
 	earlierCells, digit := r.splitCode(code)
 	key = append(key, earlierCells...)
-	if r.last.column.IsText() && digit != r.last.radix-1 {
+	switch last := r.last; {
+	case digit == last.radix-1:
+		return key.AppendNull()
+	case last.buckets != nil:
+		return key.AppendInt(last.buckets.starts[digit])
+	case last.column.IsText():
 		return key.AppendText(r.texts.ReadText(digit))
 	}
-	return r.last.appendCell(key, digit)
+	var buffer [16]byte
+	return key.AppendText(r.last.column.AppendKey(buffer[:0], digit))
 }
 
 func (r *keyReader) HashCode(code uint32) uint64 {

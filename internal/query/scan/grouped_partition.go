@@ -202,9 +202,15 @@ func (p *groupPartition) sortGroups(ctx context.Context) {
 // indexGroups indexes the key of each group that may have rows.
 func (p *groupPartition) indexGroups(groups *grouping, allowance *memory.Allowance) error {
 	var key aggregate.GroupKey
+	reader, groupCount := newGroupKeyReader(groups.keys), groups.groupLimit
+	if p.runs == nil {
+		groupCount = countNonEmptyRanges(p.starts[:groups.groupLimit+1])
+	}
+	p.keys.Reset(groupCount)
+	p.groups = make([]uint32, 0, groupCount)
 	for group := range uint32(groups.groupLimit) {
 		if p.runs != nil || p.starts[group] < p.starts[group+1] {
-			key = groups.appendKey(key[:0], len(groups.keys), group)
+			key = reader.AppendKey(key[:0], group)
 			p.keys.Add(key)
 			p.groups, p.maxGroupRows = append(p.groups, group), max(p.maxGroupRows, int(p.starts[group+1]-p.starts[group]))
 		}
@@ -213,6 +219,13 @@ func (p *groupPartition) indexGroups(groups *grouping, allowance *memory.Allowan
 		p.maxGroupRows = min(p.rows.rowCount, max(p.runs.Cluster.GetMaxCount(), p.runs.Cluster.NullCount))
 	}
 	return allowance.Cover(p.countBytes())
+}
+
+func countNonEmptyRanges(bounds []uint32) (rangeCount int) {
+	for index := 1; index < len(bounds); index++ {
+		rangeCount += int(min(bounds[index]-bounds[index-1], 1))
+	}
+	return rangeCount
 }
 
 func (p *groupPartition) countBytes() int64 {

@@ -1,15 +1,11 @@
 package scan
 
 import (
-	"cmp"
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/base/radix"
-	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -112,69 +108,13 @@ func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.
 	if err := allowance.Cover(int64(rows.rowCount * (pairBytes + accumulatorBytes*len(k.table.Aggregates)))); err != nil || rows.rowCount == 0 {
 		return nil, err
 	}
+	if slice.HasSeries {
+		return k.encodeSeries(ctx, rows, slice)
+	}
 	partial, err := aggregateSelection(ctx, rows, k.table.GroupBy, k.table.Aggregates, segment.MaxRows)
 	if err != nil {
 		return nil, err
 	}
 	defer partial.release()
 	return k.encodeGroups(ctx, partial, slice)
-}
-
-func (k *Keyed) encodeGroups(ctx context.Context, partial *aggregation, slice keyed.Slice) ([]keyed.Entries, error) {
-	groups := partial.grouping.listGroups(partial.rowCounts.counts)
-	defer putBuffer(groups)
-	sortByLastText(groups, partial.grouping)
-	columns, states := make([]keyed.Entries, slice.ColumnCount), make([]aggregate.State, len(k.table.Aggregates))
-	reader, reservedBytes := newKeyReader(nil, partial.grouping, k.input.Hasher), 0
-	var key aggregate.GroupKey
-	const groupsPerYield = 2048
-	for chunk := range slices.Chunk(groups, groupsPerYield) {
-		partial.warmCache(chunk)
-		for _, group := range chunk {
-			key = reader.AppendKey(key[:0], group)
-			clear(states)
-			for index, output := range partial.outputs {
-				output.addToState(int(group), &states[index])
-			}
-			columns[slice.FindColumn(k.table.HashGroup(key))].Add(key, k.table.Aggregates, states)
-		}
-		growthBytes := -reservedBytes
-		for index := range columns {
-			growthBytes += cap(columns[index].Buffer)
-		}
-		if err := cmp.Or(cpu.Yield(ctx), k.columnsMemory.Grow(ctx, int64(growthBytes))); err != nil {
-			return nil, err
-		}
-		reservedBytes += growthBytes
-	}
-	return columns, nil
-}
-
-// sortByLastText orders groups so that the texts of their last key are decoded in ascending order, which is several times faster.
-func sortByLastText(groups []uint32, numbered *grouping) {
-	last := &numbered.keys[len(numbered.keys)-1]
-	if !last.isSparse || !last.column.IsText() {
-		return
-	}
-	items := getBuffer[radix.Item](2 * len(groups))[:2*len(groups)]
-	defer putBuffer(items)
-	for index, group := range groups {
-		_, digit := last.splitGroup(group)
-		items[index] = radix.Item{Key: uint64(digit), Index: group}
-	}
-	radix.Sort(items[:len(groups)], items[len(groups):])
-	for index := range groups {
-		groups[index] = items[index].Index
-	}
-}
-
-// warmCache reads the pairs and the counts of groups in a tight loop, in which their cache misses overlap.
-func (a *aggregation) warmCache(groups []uint32) {
-	if last := &a.grouping.keys[len(a.grouping.keys)-1]; last.isSparse {
-		touchedBits := uint32(0)
-		for _, group := range groups {
-			touchedBits |= uint32(last.pairs[group]) | a.rowCounts.counts[group]
-		}
-		last.touchedBits = touchedBits
-	}
 }

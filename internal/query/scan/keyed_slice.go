@@ -44,7 +44,7 @@ func newHashedKey(ctx context.Context, rows *selection, definition plan.GroupKey
 		}
 	}
 	var cell aggregate.GroupKey
-	reader := keyReader{last: key.groupingKey, texts: key.column.NewTextReader()}
+	reader := newGroupKeyReader(single.keys)
 	for digit := range used.ScanValues() {
 		cell = reader.AppendKey(cell[:0], uint32(digit))
 		key.hashes[digit] = keyed.HashCell(cell, keyIndex)

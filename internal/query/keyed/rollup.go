@@ -1,0 +1,159 @@
+package keyed
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/quickselect"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// rollup is a GROUP BY over a verifier's groups, such as a percentile of each customer's sums per 5 minutes.
+// It reads the groups' keys and totals in place, because making a row of each costs several times more than merging it.
+type rollup struct {
+	table *Table
+	// keys are ascending indexes in table.GroupBy.
+	keys  []int
+	calls []plan.Aggregate
+	// totals has the index in table.Aggregates of each call's argument, or noArgument.
+	totals []int
+
+	// numbers has the arguments of one call that fit in an int64, and wideNumbers the others.
+	numbers     []int64
+	wideNumbers []value.Int128
+}
+
+const noArgument = -1
+
+// maybeNewRollup returns nil unless the reduction begins with a step that groups by keys of table, and counts or ranks its integer totals.
+func maybeNewRollup(table *Table, reduction *Reduction) *rollup {
+	steps := reduction.Steps
+	if reduction.Selection != nil || reduction.Fold != nil || len(steps) == 0 || steps[0].Group == nil || len(steps[0].Group.Keys) == 0 {
+		return nil
+	}
+	r := &rollup{table: table}
+	for _, node := range steps[0].Group.Keys {
+		key := node.TrimRelabeling().Input - 1
+		if key < 0 || key >= len(table.GroupBy) || len(r.keys) > 0 && key <= r.keys[len(r.keys)-1] {
+			return nil
+		}
+		r.keys = append(r.keys, key)
+	}
+	for _, call := range steps[0].Group.Calls {
+		total := noArgument
+		if call.Argument != nil {
+			if total = call.Argument.TrimRelabeling().Input - 1 - len(table.GroupBy); total < 0 || !isIntegerTotal(table.Aggregates[total]) {
+				return nil
+			}
+		}
+		if call.Filter != nil || !slices.Contains([]plan.Function{plan.Count, plan.Min, plan.Max, plan.Percentile}, call.Aggregate.Function) {
+			return nil
+		}
+		r.calls, r.totals = append(r.calls, call.Aggregate), append(r.totals, total)
+	}
+	return r
+}
+
+func isIntegerTotal(call plan.Aggregate) bool {
+	return call.Function == plan.Count || call.Function == plan.Sum && call.GetResultType() == value.WideInteger
+}
+
+// hasSeries reports whether the groups of each outer group differ only in a last key that is a time bucket. A nil rollup has none.
+func (r *rollup) hasSeries() bool {
+	if r == nil {
+		return false
+	}
+	last := len(r.table.GroupBy) - 1
+	return len(r.keys) == last && r.keys[last-1] == last-1 && r.table.GroupBy[last].Bucket != nil && !slices.Contains(r.table.HashKeys, last)
+}
+
+// listRows returns the rows of the grouping, in no particular order.
+func (r *rollup) listRows(groups *groupSet) (rows [][]value.Value) {
+	outerKeys, outerGroups, ends := r.numberOuterGroups(groups)
+	members := make([]uint32, len(outerGroups))
+	for group, outer := range outerGroups {
+		members[ends[outer]] = uint32(group)
+		ends[outer]++
+	}
+	start := 0
+	for outer, end := range ends {
+		rows, start = append(rows, r.computeRow(outerKeys.GetKey(outer), groups.states, members[start:end])), end
+	}
+	return rows
+}
+
+// numberOuterGroups returns the outer group of each of groups, and the number of groups in all earlier outer groups.
+func (r *rollup) numberOuterGroups(groups *groupSet) (outerKeys *keyindex.Index, outerGroups []uint32, starts []int) {
+	outerKeys, outerGroups = new(keyindex.Index), make([]uint32, groups.countGroups())
+	var outerKey, prefix aggregate.GroupKey
+	outer := 0
+	for group := range outerGroups {
+		// Cells delimit themselves, so a key that begins with the cells of its predecessor up to the last outer key is in the same outer group.
+		if key := groups.getKey(group); group == 0 || !bytes.HasPrefix(key, prefix) {
+			var isNew bool
+			outerKey, prefix = outerKey[:0].AppendProjection(key, r.keys), key[:len(key)-len(skipCells(key, r.keys[len(r.keys)-1]+1))]
+			if outer, isNew = outerKeys.Add(outerKey); isNew {
+				starts = append(starts, 0)
+			}
+		}
+		outerGroups[group] = uint32(outer)
+		starts[outer]++
+	}
+	start := 0
+	for outer, size := range starts {
+		starts[outer], start = start, start+size
+	}
+	return outerKeys, outerGroups, starts
+}
+
+// computeRow returns the row of the outer group that has the groups with the numbers members. states has those of all groups.
+func (r *rollup) computeRow(key aggregate.GroupKey, states []aggregate.State, members []uint32) []value.Value {
+	row := key.AppendCells(make([]value.Value, 0, len(r.keys)+len(r.calls)))
+	for index, total := range r.totals {
+		if total == noArgument {
+			row = append(row, value.NewInt(int64(len(members))))
+			continue
+		}
+		function := r.table.Aggregates[total].Function
+		r.numbers, r.wideNumbers = r.numbers[:0], r.wideNumbers[:0]
+		for _, group := range members {
+			sum, isValid := states[int(group)*len(r.table.Aggregates)+total].GetTotal(function)
+			if isValid && sum == value.NewInt128(int64(sum.Low)) {
+				r.numbers = append(r.numbers, int64(sum.Low))
+			} else if isValid {
+				r.wideNumbers = append(r.wideNumbers, sum)
+			}
+		}
+		row = append(row, r.computeCall(r.calls[index], function))
+	}
+	return row
+}
+
+// computeCall applies call to r.numbers and r.wideNumbers, which are results of the function inner.
+func (r *rollup) computeCall(call plan.Aggregate, inner plan.Function) value.Value {
+	count, index := len(r.numbers)+len(r.wideNumbers), 0
+	switch {
+	case call.Function == plan.Count:
+		return value.NewInt(int64(count))
+	case count == 0:
+		return value.Value{}
+	case call.Function == plan.Max:
+		index = count - 1
+	case call.Function == plan.Percentile:
+		index = int(call.GetRank(uint64(count))) - 1
+	}
+	if inner == plan.Count {
+		return value.NewInt(quickselect.Select(r.numbers, index))
+	}
+	if len(r.wideNumbers) == 0 {
+		return value.New(value.NewInt128(quickselect.Select(r.numbers, index)).Key())
+	}
+	for _, number := range r.numbers {
+		r.wideNumbers = append(r.wideNumbers, value.NewInt128(number))
+	}
+	slices.SortFunc(r.wideNumbers, value.Int128.Compare)
+	return value.New(r.wideNumbers[index].Key())
+}

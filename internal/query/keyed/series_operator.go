@@ -1,0 +1,103 @@
+package keyed
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+)
+
+var seriesPool = sync.Pool{New: func() any { return new(series) }}
+
+// indexSeries returns the distinct keys of lists, and the encoded series with each.
+func indexSeries(lists []Entries) (keys keyindex.Index, encoded [][][]byte, _ error) {
+	for index := range lists {
+		reader := wire.NewReader(lists[index].Buffer)
+		for range lists[index].Count {
+			number, isNew := keys.Add(reader.ReadBytes())
+			if isNew {
+				encoded = append(encoded, nil)
+			}
+			encoded[number] = append(encoded[number], reader.ReadBytes())
+		}
+		if err := reader.Finish(); err != nil {
+			return keys, nil, err
+		}
+	}
+	return keys, encoded, nil
+}
+
+// mergeSeries calls visit with each merged series of all. It holds one at a time, which thus stays in the processor's cache.
+// It makes allowance cover that, and extraBytes for each entry, and raises all.peakBytes accordingly.
+func (o *Operator) mergeSeries(all *report, allowance *memory.Allowance, extraBytes int, visit func(aggregate.GroupKey, *series)) error {
+	const indexBytes = 96
+	entryBytes, groupBytes := countEntries(all.lists)*(indexBytes+extraBytes), seriesGroupBytes+len(o.Table.Aggregates)*stateBytes
+	all.peakBytes = max(all.peakBytes, entryBytes/mergeMemoryFactor)
+	if err := allowance.Cover(int64(entryBytes)); err != nil {
+		return err
+	}
+	keys, encoded, err := indexSeries(all.lists)
+	merged := seriesPool.Get().(*series)
+	defer seriesPool.Put(merged)
+	merged.aggregates = o.Table.Aggregates
+	for number := 0; number < len(encoded) && err == nil; number++ {
+		merged.reset()
+		for _, each := range encoded[number] {
+			reader := wire.NewReader(each)
+			groupCount := reader.ReadCount()
+			if err := allowance.Cover(int64(entryBytes + (len(merged.buckets)+groupCount)*groupBytes)); err != nil {
+				return err
+			}
+			merged.reserveGroups(groupCount)
+			if err := merged.mergeGroups(reader, groupCount); err != nil {
+				return err
+			}
+		}
+		visit(keys.GetKey(number), merged)
+		err = cpu.Yield(o.Context)
+	}
+	return err
+}
+
+func (o *Operator) mergeAndSplitSeries(all *report, count int, findList func(aggregate.GroupKey) int) ([]Entries, error) {
+	allowance := memory.NewAllowance(o.Context)
+	defer allowance.Release()
+	var writer SeriesWriter
+	lists := newEntryLists(count, countEntryBytes(all.lists))
+	return lists, o.mergeSeries(all, allowance, 0, func(key aggregate.GroupKey, merged *series) {
+		writer.StartSeries(len(merged.buckets))
+		for group, bucket := range merged.buckets {
+			writer.AddGroup(bucket, merged.aggregates, merged.getStates(group))
+		}
+		writer.FinishSeries(&lists[findList(key)], key)
+	})
+}
+
+// finalizeSeries reduces each series to one row.
+func (o *Operator) finalizeSeries(all report) ([]byte, error) {
+	rollup := maybeNewRollup(&o.Table, &o.Reduction)
+	if !rollup.hasSeries() {
+		return nil, fmt.Errorf("keyed request has series, but its reduction does not group by their key: %w", wire.ErrMalformed)
+	}
+	allowance := memory.NewAllowance(o.Context)
+	defer allowance.Release()
+	var rows [][]value.Value
+	var members []uint32
+	err := o.mergeSeries(&all, allowance, o.Reduction.estimateRowBytes(&o.Table), func(key aggregate.GroupKey, merged *series) {
+		for len(members) < len(merged.buckets) {
+			members = append(members, uint32(len(members)))
+		}
+		rows, all.groupCount = append(rows, rollup.computeRow(key, merged.states, members[:len(merged.buckets)])), all.groupCount+len(merged.buckets)
+	})
+	if err != nil {
+		return nil, err
+	}
+	output, err := o.Reduction.reduceRows(o.Context, o.Reduction.Steps[1:], rows)
+	all.lists, all.outputs = nil, [][]byte{output}
+	return all.encode(), err
+}
