@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	_ "embed"
 	"fmt"
@@ -106,6 +107,10 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 	if err != nil {
 		return nil, err
 	}
+	createTable := fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet'", parquetDirectory)
+	if bed.sortKey != "" {
+		createTable += " ORDER BY " + bed.sortKey
+	}
 	return bed.startEmbedded(embeddedEngine{
 		name: "DuckDB", dialect: &duckDB,
 		newCommand: func() *exec.Cmd {
@@ -114,7 +119,7 @@ func startDuckDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 			command.Dir = bed.directory
 			return command
 		},
-		loadStatements: []string{fmt.Sprintf("CREATE TABLE requests AS FROM '%s/*.parquet' ORDER BY %s", parquetDirectory, bed.sortKey), "CHECKPOINT"},
+		loadStatements: []string{createTable, "CHECKPOINT"},
 		setting:        fmt.Sprintf("SET threads = %d", bed.threadCount),
 	})
 }
@@ -133,7 +138,7 @@ func startChDB(ctx context.Context, bed *testBed) ([]*variant, error) {
 		},
 		loadStatements: []string{
 			fmt.Sprintf("CREATE TABLE requests (%s) ENGINE = MergeTree ORDER BY (%s) SETTINGS old_parts_lifetime = 0",
-				bed.dataset.JoinColumns(", ", formatClickHouseColumn), bed.sortKey),
+				bed.dataset.JoinColumns(", ", formatClickHouseColumn), cmp.Or(bed.sortKey, "ts")),
 			fmt.Sprintf("INSERT INTO requests SELECT %s FROM file('%s/*.parquet') SETTINGS max_insert_threads = 8",
 				bed.dataset.JoinColumns(", ", func(column *workload.Column) string { return column.Name }), parquetDirectory),
 			"OPTIMIZE TABLE requests FINAL",

@@ -65,7 +65,7 @@ func run(ctx context.Context) error {
 	flag.StringVar(&bed.shardstatBinary, "shardstat", "", "shardstat executable")
 	flag.StringVar(&bed.method, "method", "", "shardstat baseline to use instead of the planner")
 	flag.StringVar(&bed.workerMemory, "worker-memory", "", "--memory of each shardstat worker")
-	flag.StringVar(&bed.sortKey, "sort-key", "ts", "columns by which DuckDB and embedded ClickHouse sort their tables")
+	flag.StringVar(&bed.sortKey, "sort-key", "ts", "columns by which DuckDB and embedded ClickHouse sort their tables; if empty, DuckDB keeps the order of arrival")
 	flag.IntVar(&bed.workerMegabits, "worker-mbit", 100, "link rate of each worker; 0 is unlimited")
 	flag.IntVar(&bed.coordinatorMegabits, "coordinator-mbit", 10, "link rate of each shardstat coordinator; 0 is unlimited")
 	flag.IntVar(&bed.initiatorMegabits, "initiator-mbit", 100,

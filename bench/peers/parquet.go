@@ -27,7 +27,7 @@ func (b *testBed) writeParquetOnce() (string, error) {
 		return b.parquetDirectory, nil
 	}
 	b.parquetDirectory = filepath.Join(b.directory, "parquet")
-	if err := os.Mkdir(b.parquetDirectory, 0o700); err != nil {
+	if err := os.MkdirAll(b.parquetDirectory, 0o700); err != nil {
 		return "", err
 	}
 	var group errgroup.Group
