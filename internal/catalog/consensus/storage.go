@@ -24,8 +24,9 @@ type storage struct {
 	applied    position
 	// state is checkpoint plus the writes of the entries up to applied.
 	state *kv.Overlay
-	// transfers holds the copy in progress for each requesting member.
-	transfers map[string]*transfer
+	// transfers holds the copies in progress by ID. A member may have several, because a request that it has
+	// abandoned can arrive after its next one, and must not end that.
+	transfers map[uint64]*transfer
 	exports   map[*Export]struct{}
 }
 
@@ -42,7 +43,7 @@ func wrapDiskError(err error) error {
 func (n *Node) openStorage() (*storage, error) {
 	config := &n.config
 	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: drawNonce()}
-	s.transfers, s.exports = map[string]*transfer{}, map[*Export]struct{}{}
+	s.transfers, s.exports = map[uint64]*transfer{}, map[*Export]struct{}{}
 	loadAndRestore := func() error {
 		err := s.load(config)
 		if err == nil {

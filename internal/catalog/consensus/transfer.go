@@ -111,17 +111,17 @@ func (s *storage) openTransferLocked(request *openTransferRequest) (*transferOff
 		}
 		offer.Start = opened.checkpoint.Applied
 	}
-	if previous := s.transfers[request.Requester]; previous != nil {
+	if previous := s.transfers[request.TransferID]; previous != nil {
 		previous.close()
 	}
-	s.transfers[request.Requester] = opened
+	s.transfers[request.TransferID] = opened
 	return offer, nil
 }
 
 func (n *Node) serveReadTransfer(_ context.Context, request *readTransferRequest) (*transferChunk, error) {
 	return withStorage(n, request.Recipient, func(s *storage) (*transferChunk, error) {
-		opened := s.transfers[request.Requester]
-		if opened == nil || opened.id != request.TransferID {
+		opened := s.transfers[request.TransferID]
+		if opened == nil {
 			return nil, errcode.New(errcode.Expired, "transfer %x to member %s has ended", request.TransferID, request.Requester)
 		}
 		opened.lastUse = time.Now()
@@ -145,10 +145,10 @@ func (t *transfer) readChunk(request *readTransferRequest) (*transferChunk, erro
 
 // expireTransfersLocked ends the transfers that have been idle for transferLifetime.
 func (s *storage) expireTransfersLocked() {
-	for requester, opened := range s.transfers {
+	for id, opened := range s.transfers {
 		if time.Since(opened.lastUse) >= transferLifetime {
 			opened.close()
-			delete(s.transfers, requester)
+			delete(s.transfers, id)
 		}
 	}
 }
