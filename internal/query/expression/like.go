@@ -2,9 +2,12 @@ package expression
 
 import (
 	"encoding/binary"
+	"slices"
 	"strings"
 	"unicode/utf8"
 	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/base/substring"
 )
 
 // LikePattern is a LIKE pattern, split at its percent signs.
@@ -42,10 +45,28 @@ func CompileLikePattern(pattern string) (LikePattern, error) {
 func (p LikePattern) GetPrefix() (prefix string, isExact, isComplete bool) {
 	isComplete = len(p) > 1 && len(p[0]) == 1
 	for _, part := range p[1:] {
-		isComplete = isComplete && len(part) == 1 && part[0] == ""
+		isComplete = isComplete && part.isEmpty()
 	}
 	return p[0][0], len(p) == 1 && len(p[0]) == 1, isComplete
 }
+
+// ListLiterals returns the non-empty texts that every match contains.
+func (p LikePattern) ListLiterals() []string {
+	return slices.DeleteFunc(slices.Concat(p...), func(literal string) bool { return literal == "" })
+}
+
+// IsInfix reports whether the pattern is one literal between two percent signs.
+func (p LikePattern) IsInfix() bool {
+	return len(p) == 3 && p[0].isEmpty() && len(p[1]) == 1 && p[2].isEmpty()
+}
+
+// EndsWithPercent reports whether every extension of a match is a match.
+func (p LikePattern) EndsWithPercent() bool { return len(p) > 1 && p[len(p)-1].isEmpty() }
+
+func (p likePart) isEmpty() bool { return len(p) == 1 && p[0] == "" }
+
+// viewBytes returns the bytes of text, which must not be modified.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
 // MatchText needs no backtracking: every part has a fixed number of characters,
 // so the leftmost match of a middle part leaves the most text for the rest.
@@ -80,7 +101,7 @@ func (p likePart) cutPrefix(text string) (remaining string, ok bool) {
 
 func (p likePart) cutFirstMatch(text string) (remaining string, ok bool) {
 	for {
-		start := strings.Index(text, p[0])
+		start := substring.FindIndex(viewBytes(text), viewBytes(p[0]))
 		if start < 0 {
 			return "", false
 		}
