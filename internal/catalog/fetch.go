@@ -65,7 +65,8 @@ func (q *fetchQueue) removeAll() {
 }
 
 // startDue starts attempts up to the limit. The newest extents come first, because most queries read them.
-func (q *fetchQueue) startDue(ctx context.Context) {
+// It reports whether the limit has kept a due attempt from starting.
+func (q *fetchQueue) startDue(ctx context.Context) (hasBacklog bool) {
 	now, runningCount := time.Now(), 0
 	for _, f := range q.fetches {
 		if f.result != nil {
@@ -73,11 +74,15 @@ func (q *fetchQueue) startDue(ctx context.Context) {
 		}
 	}
 	for _, extent := range slices.Backward(q.listExtents()) {
-		if f := q.fetches[extent]; runningCount < maxRunningFetchCount && f.result == nil && !f.notBefore.After(now) {
+		if f := q.fetches[extent]; f.result == nil && !f.notBefore.After(now) {
+			if runningCount >= maxRunningFetchCount {
+				return true
+			}
 			runningCount++
 			q.startAttempt(ctx, f, f.Sources)
 		}
 	}
+	return false
 }
 
 func (q *fetchQueue) startAttempt(ctx context.Context, f *fetch, sources []rpc.Peer) {

@@ -18,6 +18,9 @@ const (
 	fullListInterval = time.Hour
 	// maxReportCount keeps one request within the size limit of a log entry.
 	maxReportCount = 4_000
+	// reportInterval is how long a series of fetches runs between two reports. No fetch starts
+	// during a report, so one for each would limit repair to a few copies per catalog commit.
+	reportInterval = time.Second
 )
 
 // reconciler makes a worker's extents match its assignments.
@@ -68,11 +71,16 @@ func (r *reconciler) run(ctx context.Context) error {
 	fullListTicker := time.NewTicker(fullListInterval)
 	defer fullListTicker.Stop()
 	defer r.fetches.removeAll()
+	var nextReportTime time.Time
 	for {
-		r.reports = append(r.reports, r.fetches.collectFinished()...)
-		r.fetches.startDue(ctx) // The next copy need not wait for the report of the last.
-		r.synchronize(ctx)
-		r.fetches.startDue(ctx)
+		finished := r.fetches.collectFinished()
+		r.reports = append(r.reports, finished...)
+		hasBacklog := r.fetches.startDue(ctx)
+		if !hasBacklog || len(finished) == 0 || !time.Now().Before(nextReportTime) {
+			r.synchronize(ctx)
+			r.fetches.startDue(ctx)
+			nextReportTime = time.Now().Add(reportInterval)
+		}
 		select {
 		case <-r.wakeups:
 		case <-fullListTicker.C:

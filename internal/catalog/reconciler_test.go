@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +21,8 @@ type fakeEnvironment struct {
 	lists        chan *AssignmentList
 	fetchResults chan error
 	events       chan string
+	// commitTime is how long the leader takes to accept a report.
+	commitTime atomic.Int64
 }
 
 func (f *fakeEnvironment) ListExtents() []snapshot.ExtentID { return []snapshot.ExtentID{1, 5, 6, 9} }
@@ -64,6 +67,7 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		return <-f.lists, nil
 	})
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
+		time.Sleep(time.Duration(f.commitTime.Load()))
 		for _, report := range request.Copies {
 			f.events <- fmt.Sprintf("report %d complete=%t generation=%d", report.Extent, report.IsComplete, report.Generation)
 		}
@@ -131,6 +135,25 @@ func TestFetchesAreLimitedAndEndBeforeDelete(t *testing.T) {
 		require.Empty(t, fake.sendList(AssignmentList{Revision: 11, Assignments: assignments}))
 		events = fake.sendList(AssignmentList{Revision: 12, Assignments: []Assignment{{Extent: 13, State: CopyRemoved}}})
 		require.Equal(t, []string{"cancel 13", "delete 13", "fetch 11"}, events)
+	})
+}
+
+func TestSlowCatalogDoesNotLimitTheRateOfFetches(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		const copyCount, commitTime = 48, 400 * time.Millisecond
+		var assignments []Assignment
+		for extent := range snapshot.ExtentID(copyCount) {
+			assignments = append(assignments, Assignment{Extent: 11 + extent, State: CopyIncomplete, Generation: 9})
+		}
+		events := fake.sendList(AssignmentList{Revision: 10, Assignments: assignments})
+		fake.commitTime.Store(int64(commitTime))
+		startTime := time.Now()
+		for range copyCount {
+			fake.fetchResults <- nil
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, time.Since(startTime), 3*commitTime)
+		require.Len(t, append(events, fake.collectEvents()...), 2*copyCount, "expected one fetch and one report for each copy")
 	})
 }
 

@@ -128,7 +128,7 @@ func (s *remoteSource) ListFiles(ctx context.Context, request *store.FileListReq
 }
 
 func (s *remoteSource) ReadChunk(ctx context.Context, request *store.ChunkRequest) (data []byte, err error) {
-	err = s.throttle.Run(ctx, func() (competitorCount int, err error) {
+	err = s.throttle.Run(ctx, request.Size, func() (competitorCount int, err error) {
 		reply, err := callSource(ctx, s, readChunkProcedure, &chunkRequest{Chunk: *request, Target: s.node.config.Self.Name})
 		if err != nil {
 			return 0, err

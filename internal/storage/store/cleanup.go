@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 )
 
 // planCleanupLocked returns a task that removes the files that the copy no longer needs, or nil.
@@ -47,10 +46,9 @@ func (r *replica) removeFilesInBackground(ctx context.Context, closesLog bool) e
 
 // removeUnusedFiles removes the extent's files that its contents do not refer to.
 // The caller holds nameLock, or runs exclusively.
-func (r *replica) removeUnusedFiles() error {
+func (r *replica) removeUnusedFiles() (err error) {
 	// Listing comes first, because an append registers a log before it creates the file.
-	files, err := r.listFiles()
-	for _, id := range files {
+	for _, id := range r.listFiles() {
 		if !r.usesFile(id) {
 			err = errors.Join(err, r.store.config.FS.Remove(r.store.getPath(id)))
 		}
@@ -58,19 +56,14 @@ func (r *replica) removeUnusedFiles() error {
 	return err
 }
 
-// listFiles returns the logs and segment files of the extent that are in the directory now.
-func (r *replica) listFiles() (files []fileID, err error) {
-	names, err := r.store.config.FS.List(r.store.config.Directory)
-	prefix := formatExtentPrefix(r.extent)
-	for _, name := range names {
-		if !strings.HasPrefix(name, prefix) {
-			continue
-		}
+// listFiles returns the logs and segment files of the extent that are in the directory now, and perhaps some that are not.
+func (r *replica) listFiles() (files []fileID) {
+	for _, name := range r.store.files.listExtentFiles(r.extent) {
 		if id, ok := parseFileName(name); ok {
 			files = append(files, id)
 		}
 	}
-	return files, err
+	return files
 }
 
 func (r *replica) usesFile(id fileID) bool {

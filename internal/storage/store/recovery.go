@@ -17,7 +17,7 @@ import (
 
 // recoverReplicas rebuilds each replica from its files. It fails only for a file of an unknown version.
 func (s *Store) recoverReplicas() error {
-	names, err := s.config.FS.List(s.config.Directory)
+	names, err := s.files.loadDirectory(s.config.Directory)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,9 @@ import (
 
 // Store is the copies of extents in one directory.
 type Store struct {
-	config        Config
+	config Config
+	// files is config.FS.
+	files         *indexedFS
 	directoryLock io.Closer
 	cache         *sharedCache
 	prebuilder    *prebuilder
@@ -60,6 +62,8 @@ type Store struct {
 // their segments. Recovered copies refuse appends, because a restart seals their extents.
 func Open(config Config) (*Store, error) {
 	config = config.applyDefaults()
+	files := newIndexedFS(config.FS)
+	config.FS = files
 	if err := config.FS.MakeDirectory(config.Directory); err != nil {
 		return nil, err
 	}
@@ -71,7 +75,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		config: config, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
+		config: config, files: files, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory),
 		replicas:   map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
 	}

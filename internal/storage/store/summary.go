@@ -2,9 +2,7 @@ package store
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"sync/atomic"
 
@@ -169,10 +167,7 @@ func (s *Store) recoverSummaries(names []string) {
 
 // removeSummary must run exclusively.
 func (r *replica) removeSummary() error {
-	if err := r.store.config.FS.Remove(r.getSummaryPath()); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return r.store.files.Remove(r.getSummaryPath())
 }
 
 // scrubSummary verifies the summary by its name, which also detects its removal.

@@ -69,10 +69,7 @@ func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files 
 	const maxAttemptCount = 4
 	var summarized []fileID
 	for range maxAttemptCount {
-		ids, err := r.listFiles()
-		if err != nil {
-			return nil, errcode.New(errcode.ShardUnavailable, "list the files of extent %d: %w", r.extent, err)
-		}
+		ids := r.listFiles()
 		if slices.Equal(ids, summarized) {
 			break
 		}

@@ -39,11 +39,10 @@ func parseStagedName(name string) (extent snapshot.ExtentID, isStaged bool) {
 	return extent, err == nil && strings.HasSuffix(name, stagedSuffix)
 }
 
-func (r *replica) removeStagedFiles() error {
+func (r *replica) removeStagedFiles() (err error) {
 	config := &r.store.config
-	names, err := config.FS.List(config.Directory)
-	for _, name := range names {
-		if extent, isStaged := parseStagedName(name); isStaged && extent == r.extent {
+	for _, name := range r.store.files.listExtentFiles(r.extent) {
+		if strings.HasSuffix(name, stagedSuffix) {
 			err = errors.Join(err, config.FS.Remove(path.Join(config.Directory, name)))
 		}
 	}

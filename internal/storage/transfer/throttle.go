@@ -32,9 +32,9 @@ type Throttle struct {
 	waiters []chan struct{}
 }
 
-// Run calls read when the window has room. read returns 0 if no query runs on either side, and
+// Run calls read, which fetches byteCount bytes, when the window has room. read returns 0 if no query runs on either side, and
 // otherwise the number of workers that repair from the source, which divide its share among them.
-func (t *Throttle) Run(ctx context.Context, read func() (competitorCount int, err error)) error {
+func (t *Throttle) Run(ctx context.Context, byteCount int, read func() (competitorCount int, err error)) error {
 	if err := t.acquireSlot(ctx); err != nil {
 		return err
 	}
@@ -49,7 +49,9 @@ func (t *Throttle) Run(ctx context.Context, read func() (competitorCount int, er
 	if competitorCount == 0 {
 		return nil
 	}
-	return clock.Sleep(ctx, min(latency*time.Duration(yieldFactor*competitorCount-1), maxPause))
+	// The latency of a small file is the round trip, which takes nothing from a query.
+	busyTime := latency * time.Duration(byteCount) / ChunkBytes
+	return clock.Sleep(ctx, min(busyTime*time.Duration(yieldFactor*competitorCount-1), maxPause))
 }
 
 func (t *Throttle) adjustWindow(latency time.Duration, isYielding bool) {

@@ -97,7 +97,7 @@ func simulateLink(t *testing.T, chunkTime, roundTrip time.Duration, targetCount 
 		for index := range targetCount * maxWindow {
 			readers.Go(func() {
 				for range chunksPerReader {
-					_ = throttles[index%targetCount].Run(t.Context(), read) // Neither read nor the context fails.
+					_ = throttles[index%targetCount].Run(t.Context(), ChunkBytes, read) // Neither read nor the context fails.
 				}
 			})
 		}
@@ -117,6 +117,20 @@ func TestThrottleFillsAnIdleLinkAndYieldsToQueries(t *testing.T) {
 			require.Less(t, utilization, 1.1/yieldFactor, "%d targets, %s per chunk", targetCount, chunkTime)
 		}
 	}
+}
+
+func TestSmallFilesPauseInProportionToTheirSize(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		const fileCount, roundTrip = 100, 20 * time.Millisecond
+		startTime, throttle := time.Now(), new(Throttle)
+		for range fileCount {
+			require.NoError(t, throttle.Run(t.Context(), ChunkBytes/64, func() (competitorCount int, err error) {
+				time.Sleep(roundTrip)
+				return 1, t.Context().Err()
+			}))
+		}
+		require.Less(t, time.Since(startTime), fileCount*roundTrip*11/10)
+	})
 }
 
 // findCheapestCost is the naive twin of FindCheapestCover. It tries every cut at a boundary of some piece.

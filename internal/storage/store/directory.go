@@ -1,0 +1,85 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/vfs"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// indexedFS is a vfs.FS of one directory that remembers its files by extent. Every repair, cleanup and
+// delete needs the files of one extent, and listing the directory for each takes quadratic time in all.
+//
+// The index has every file that the store has listed or made. It may also have names that do
+// not exist, because an operation that fails may still have had its effect.
+type indexedFS struct {
+	vfs.FS
+
+	mu sync.Mutex
+	// namesByPrefix has sorted base names, by their formatExtentPrefix.
+	namesByPrefix map[string][]string
+}
+
+func newIndexedFS(inner vfs.FS) *indexedFS {
+	return &indexedFS{FS: inner, namesByPrefix: map[string][]string{}}
+}
+
+func (f *indexedFS) Create(name string) (vfs.File, error) {
+	defer f.setPresence(name, true)
+	return f.FS.Create(name)
+}
+
+func (f *indexedFS) Rename(oldName, newName string) error {
+	err := f.FS.Rename(oldName, newName)
+	if f.setPresence(newName, true); err == nil {
+		f.setPresence(oldName, false)
+	}
+	return err
+}
+
+// Remove succeeds if name does not exist.
+func (f *indexedFS) Remove(name string) error {
+	if err := f.FS.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	f.setPresence(name, false)
+	return nil
+}
+
+// loadDirectory lists directory and indexes its files. It must precede all other calls.
+func (f *indexedFS) loadDirectory(directory string) ([]string, error) {
+	names, err := f.List(directory)
+	for _, name := range names {
+		f.setPresence(name, true)
+	}
+	return names, err
+}
+
+// listExtentFiles returns the sorted base names of the files of extent.
+func (f *indexedFS) listExtentFiles(extent snapshot.ExtentID) []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.namesByPrefix[formatExtentPrefix(extent)])
+}
+
+func (f *indexedFS) setPresence(name string, isPresent bool) {
+	name = path.Base(name)
+	prefix := name[:strings.IndexByte(name, '-')+1]
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	names := f.namesByPrefix[prefix]
+	switch index, isFound := slices.BinarySearch(names, name); {
+	case isPresent == isFound:
+	case isPresent:
+		f.namesByPrefix[prefix] = slices.Insert(names, index, name)
+	case len(names) == 1:
+		delete(f.namesByPrefix, prefix)
+	default:
+		f.namesByPrefix[prefix] = slices.Delete(names, index, index+1)
+	}
+}
