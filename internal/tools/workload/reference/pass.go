@@ -45,8 +45,9 @@ func (c *chunk) generate(dataset *workload.Dataset) {
 // NewLocalCounter returns the Counter that regenerates, on all cores, the shards whose index is partIndex modulo partCount.
 func NewLocalCounter(dataset *workload.Dataset, partIndex, partCount int) Counter {
 	return func(ctx context.Context, requests []*Request) ([]*Tally, error) {
-		accumulators := make([]*accumulator, len(requests))
-		runParallel(len(requests), func(index int) { accumulators[index] = newAccumulator(requests[index]) })
+		laneCount := chooseLaneCount(requests)
+		accumulators := make([]*accumulator, len(requests)*laneCount)
+		runParallel(len(accumulators), func(index int) { accumulators[index] = newAccumulator(requests[index/laneCount]) })
 		block := make([]chunk, 0, chunksPerThread*runtime.GOMAXPROCS(0))
 		for shard := partIndex; shard < dataset.Spec.ShardCount; shard += partCount {
 			rowCount := 0
@@ -58,26 +59,43 @@ func NewLocalCounter(dataset *workload.Dataset, partIndex, partCount int) Counte
 				next := &block[len(block)-1]
 				next.shard, next.startRow, next.endRow = shard, startRow, min(startRow+chunkRows, rowCount)
 				if len(block) == cap(block) {
-					countBlock(dataset, block, accumulators)
+					countBlock(dataset, block, accumulators, laneCount)
 					block = block[:0]
 				}
 			}
 		}
-		countBlock(dataset, block, accumulators)
+		countBlock(dataset, block, accumulators, laneCount)
 		tallies := make([]*Tally, len(requests))
-		for index, accumulator := range accumulators {
-			tallies[index] = accumulator.tally
-		}
+		runParallel(len(requests), func(index int) {
+			tallies[index] = accumulators[index*laneCount].tally
+			for _, other := range accumulators[index*laneCount+1:][:laneCount-1] {
+				tallies[index].add(other.tally)
+			}
+		})
 		return tallies, ctx.Err()
 	}
 }
 
-func countBlock(dataset *workload.Dataset, block []chunk, accumulators []*accumulator) {
+// chooseLaneCount returns the number of accumulators per request, which is above 1 if cores would be idle and memory allows.
+func chooseLaneCount(requests []*Request) int {
+	counterCount := 1
+	for _, request := range requests {
+		for _, search := range request.Searches {
+			for _, bucket := range search.Buckets {
+				counterCount += 1 << bucket.SplitBits
+			}
+		}
+	}
+	return max(1, min(runtime.GOMAXPROCS(0)/max(1, len(requests)), 4*passBudget/counterCount))
+}
+
+// countBlock gives each of a request's laneCount adjacent accumulators every laneCount-th chunk.
+func countBlock(dataset *workload.Dataset, block []chunk, accumulators []*accumulator, laneCount int) {
 	runParallel(len(block), func(index int) { block[index].generate(dataset) })
 	runParallel(len(accumulators), func(index int) {
 		var buffer [chunkRows]int32
 		accumulator := accumulators[index]
-		for chunkIndex := range block {
+		for chunkIndex := index % laneCount; chunkIndex < len(block); chunkIndex += laneCount {
 			chunk := &block[chunkIndex]
 			if rowCount := min(chunk.endRow, accumulator.request.RowCounts[chunk.shard]) - chunk.startRow; rowCount > 0 {
 				accumulator.addChunk(chunk, selectRows(&accumulator.request.Query.Filter, chunk, rowCount, &buffer))
