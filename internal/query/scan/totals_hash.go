@@ -28,7 +28,7 @@ func (h *keyHasher) hashMatches(totals []keyTotal) []keyTotal {
 	if isDense(totals) && h.hasUndecidedGroup(totals) {
 		return h.matchAndHashTexts(totals)
 	}
-	if totals = h.keepMatches(totals); !isDense(totals) {
+	if totals = h.keepMatches(totals); !isDense(totals) || h.key.IsText() && h.key.HasCheapHashes() {
 		h.hashScatteredKeys(totals, 0)
 		return totals
 	}
@@ -79,16 +79,15 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 // hashScatteredKeys hashes those of the ascending totals that reach minWeight and are not hashed yet.
 func (h *keyHasher) hashScatteredKeys(totals []keyTotal, minWeight uint64) {
 	h.codes, h.indexes = h.codes[:0], h.indexes[:0]
+	isCheap := h.key.HasCheapHashes()
 	for index := range totals {
-		if total := &totals[index]; total.digest.GetHash() == 0 && total.getWeight() >= minWeight {
+		switch total := &totals[index]; {
+		case total.digest.GetHash() != 0 || total.getWeight() < minWeight:
+		case isCheap:
+			total.digest = h.reader.ReadDigest(total.getCode())
+		default:
 			h.codes, h.indexes = append(h.codes, total.getCode()), append(h.indexes, index)
 		}
-	}
-	if !h.key.IsText() {
-		for position, code := range h.codes {
-			totals[h.indexes[position]].digest = h.reader.ReadDigest(code)
-		}
-		return
 	}
 	for position, text := range h.key.ScanKeys(h.codes) {
 		totals[h.indexes[position]].digest = segment.NewDigest(keyhash.Hasher{}.HashText(text), h.codes[position])
@@ -99,7 +98,7 @@ func (h *keyHasher) hashScatteredKeys(totals []keyTotal, minWeight uint64) {
 func (p *totalsPart) hashHead(minWeight uint64) {
 	// A text costs as much to read as this many frequent values do to pass over.
 	const frequentValuesPerText = 256
-	if count := p.head.countUnhashed(minWeight); p.key.IsText() && count > 0 {
+	if count := p.head.countUnhashed(minWeight); !p.key.HasCheapHashes() && count > 0 {
 		if frequent := p.key.ReadFrequentValues().Digests; count*frequentValuesPerText > len(frequent) {
 			p.head.copyHashes(frequent)
 		}

@@ -71,6 +71,7 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 		limit = goal.limit
 	}
 	leaders, largest := keyList{residual: goal.residual, isComplete: goal.residual == 0}, cutoff.New(limit)
+	leaders.totals = make([]keyTotal, 0, min(limit+limit/2+chunkCodes, p.estimate.keyCount))
 	minWeight := uint64(0)
 	dropLightKeys := func() {
 		leaders.totals = slices.DeleteFunc(leaders.totals, func(total keyTotal) bool { return total.getWeight() < minWeight })

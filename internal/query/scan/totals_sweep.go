@@ -95,8 +95,8 @@ func (w *hashWindow) readPartition(start keyhash.Hash, ranges []keyhash.Range) p
 	end, index := start+1<<w.layout.partitionShift, (start-w.hashes.Start)>>w.layout.partitionShift
 	ranges = ranges[sort.Search(len(ranges), func(index int) bool { return ranges[index].End > start }):]
 	ranges = ranges[:sort.Search(len(ranges), func(index int) bool { return ranges[index].Start >= end })]
-	var blocks [][]windowEntry
-	count := 0
+	const typicalBlockCount = 32
+	blocks, count := make([][]windowEntry, 0, typicalBlockCount), 0
 	for _, writer := range w.writers {
 		blocks = append(append(blocks, writer.full[index]...), writer.open[index])
 		count += len(writer.full[index])*w.layout.blockSize + len(writer.open[index])

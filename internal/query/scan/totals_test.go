@@ -341,13 +341,14 @@ func TestFlatKeysEqualNaiveGrouping(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			c := scanCase{random: rand.New(rand.NewPCG(seed, 2)), input: Input{Parallelism: int(seed % 3)}}
+			layout := schema.Layout{Order: []schema.RowOrder{schema.TimeOrder, schema.KeyOrder, schema.HybridOrder}[seed%3], KeyColumn: logURL.ID}
 			for index := range 3 {
-				source := generateRequestLog(c.random, []int{25_000, 20_000, 300}[index], 25_000*index, func(int64) (int64, bool) { return 1, true })
+				source := generateRequestLog(c.random, []int{25_000 + 45_000*int(seed%2), 20_000, 300}[index], 25_000*index, func(int64) (int64, bool) { return 1, true })
 				source.Vectors[0] = batch.Vector{Column: logURL.ID, Type: logURL.Type}
 				for range source.RowCount {
 					source.Vectors[0].AppendText(fmt.Appendf(nil, "/objects/%d", c.random.IntN(2_000_000)))
 				}
-				c.input.Slices = append(c.input.Slices, segmenttest.BuildSegment(t, c.random, []*batch.Batch{source}).SliceAll())
+				c.input.Slices = append(c.input.Slices, segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: layout}).SliceAll())
 				c.rows = append(c.rows, segmenttest.ListRows([]*batch.Batch{source})...)
 			}
 			operands := []plan.Predicate{

@@ -67,9 +67,9 @@ func (l *windowLayout) plan(keyCount, partCount, parallelism int, isText bool) {
 	}
 	l.partitionShift, l.windowShift = uint8(keyhash.Bits-partitionBits), uint8(keyhash.Bits-windowBits)
 	l.sumShift = uint8(codeBits + bits.Len(uint(partCount)))
-	l.blockSize = min(max(keyCount>>partitionBits/16, 8), 256)
+	l.blockSize = min(max(keyCount>>partitionBits/6/parallelism, 8), 512)
 	const minSlabBlocks, maxSlabBytes, slabsPerWriter = 64, 8 << 20, 2
-	l.slabSize = max(min((keyCount+keyCount/16)>>windowBits/parallelism/slabsPerWriter, maxSlabBytes/windowEntryBytes), minSlabBlocks*l.blockSize)
+	l.slabSize = max(min((keyCount+keyCount/8)>>windowBits/parallelism/slabsPerWriter, maxSlabBytes/windowEntryBytes), minSlabBlocks*l.blockSize)
 }
 
 // hashWindow is the matching keys of all parts whose hashes lie in one range. It does not change once it is built.
@@ -198,7 +198,6 @@ func (w *windowWriter) addBlock(ctx context.Context, partition int) {
 	if len(w.free) < size {
 		segment.RaiseReadError(w.window.memory.Grow(ctx, int64(getBufferBytes(slabSize*windowEntryBytes))))
 		slab := getBuffer[windowEntry](slabSize)
-		memory.PreferHugePages(slab[:cap(slab)])
 		w.slabs, w.free = append(w.slabs, slab), slab[:cap(slab)]
 	}
 	if block := w.open[partition]; len(block) > 0 {

@@ -152,6 +152,17 @@ func (e *bucketEncoder) add(run bucketRun) {
 	}
 }
 
+// addBuckets is add for another layout. It overwrites pending.
+func (e *bucketEncoder) addBuckets(buckets []bucket) {
+	for chunk := range slices.Chunk(buckets, bucketBlockSize) {
+		e.pending = e.pending.resize(len(chunk))
+		for index, bucket := range chunk {
+			e.pending.prefixes[index], e.pending.excesses[index] = bucket.prefix, bucket.excess
+		}
+		e.add(e.pending)
+	}
+}
+
 func (e *bucketEncoder) flushBlock() {
 	if count := e.block.countBuckets(); count > 0 {
 		e.coder.writeBlock(&e.writer, e.block, e.nextPrefix)
@@ -171,7 +182,7 @@ func (e *bucketEncoder) finish() []byte {
 func encodeBuckets(buckets []bucket) []byte {
 	encoder := newBucketEncoder()
 	defer encoder.release()
-	encoder.add(newBucketRun(buckets))
+	encoder.addBuckets(buckets)
 	return slices.Clone(encoder.finish())
 }
 

@@ -51,7 +51,7 @@ func TestMergedBucketListsEqualNaiveSums(t *testing.T) {
 func TestRecycledEncoderDropsAnUnfinishedList(t *testing.T) {
 	for range 10 { // The pool may drop an encoder.
 		encoder := newBucketEncoder()
-		encoder.add(newBucketRun([]bucket{{1, 7}}))
+		encoder.addBuckets([]bucket{{1, 7}})
 		encoder.release()
 		decoded, err := decodeBuckets(encodeBuckets([]bucket{{5, 1}}))
 		require.NoError(t, err)

@@ -7,14 +7,6 @@ type bucketRun struct {
 	prefixes, excesses []uint64
 }
 
-func newBucketRun(buckets []bucket) bucketRun {
-	run := bucketRun{}.resize(len(buckets))
-	for index, bucket := range buckets {
-		run.prefixes[index], run.excesses[index] = bucket.prefix, bucket.excess
-	}
-	return run
-}
-
 func (r bucketRun) appendTo(buckets []bucket) []bucket {
 	for index, prefix := range r.prefixes {
 		buckets = append(buckets, bucket{prefix, r.excesses[index]})

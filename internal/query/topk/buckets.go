@@ -2,6 +2,7 @@ package topk
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 )
@@ -12,6 +13,7 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
 	run, largest := encoder.pending.resize(0), newBucketLimiter(o.MergeLimit)
+	defer largest.release()
 	source.ScanBounds(ranges, head.residual, func(entries []Entry) {
 		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
 		if completeCount := run.countBuckets() - 1; completeCount >= bucketBlockSize {
@@ -27,10 +29,13 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	})
 	if encoder.pending = run; o.MergeLimit > 0 {
 		largest.addBuckets(run, 1)
-		run = newBucketRun(largest.deductDropped(&head, 0))
+		kept := largest.deductDropped(&head, 0)
+		encoder.addBuckets(kept)
+		head.taskEntryCount += uint64(len(kept))
+	} else {
+		encoder.add(run)
+		head.taskEntryCount += uint64(run.countBuckets())
 	}
-	encoder.add(run)
-	head.taskEntryCount += uint64(run.countBuckets())
 	return head.encodeReport(encoder.finish())
 }
 
@@ -73,13 +78,14 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 		limit = o.FinalLimit
 	}
 	largest := newBucketLimiter(limit)
+	defer largest.release()
 	err = mergeBucketLists(lists, minExcess, func(chunk bucketRun) { largest.addBuckets(chunk, minExcess) })
 	if o.MergeLimit == 0 && limit > 0 {
 		largest.compact()
 		head.maxDroppedExcess = max(head.maxDroppedExcess, largest.maxDroppedExcess)
-		return head, largest.buckets, err
+		return head, slices.Clone(largest.buckets), err
 	}
-	buckets := largest.deductDropped(&head, deduction)
+	buckets := slices.Clone(largest.deductDropped(&head, deduction))
 	return head, buckets, err
 }
 

@@ -29,6 +29,7 @@ type candidate struct {
 
 // appendCandidates adds the buckets of a report with the given residual.
 func (b *Bounds) appendCandidates(buckets []bucket, residual uint64) {
+	b.candidates = slices.Grow(b.candidates, len(buckets))
 	for _, bucket := range buckets {
 		b.candidates = append(b.candidates, candidate{bucket.prefix, saturating.Add(bucket.excess, residual), bucket.excess})
 	}
@@ -60,23 +61,29 @@ func (s *search) replaceBounds(head header, buckets []bucket) {
 func (s *search) listSurvivors(bound uint64) []candidate {
 	var survivors []candidate
 	for _, candidate := range s.bounds.candidates {
-		if candidate.upperBound >= bound && !s.verified[candidate.prefix] {
+		if s.isSurvivor(candidate, bound) {
 			survivors = append(survivors, candidate)
 		}
 	}
 	return survivors
 }
 
+func (s *search) isSurvivor(c candidate, bound uint64) bool {
+	return c.upperBound >= bound && !s.verified[c.prefix]
+}
+
 // estimateBound predicts the proven bound after all candidates are verified.
 // Pruning with it saves the round that would prove it first; if it is too high,
 // isProven says so afterwards.
 func (s *search) estimateBound() uint64 {
-	var weights []uint64
+	weights, provenBound := make([]uint64, 0, len(s.best)+len(s.bounds.candidates)), s.getProvenBound()
 	for _, group := range s.best {
 		weights = append(weights, s.Order.getWeight(group.Total))
 	}
-	for _, candidate := range s.listSurvivors(s.getProvenBound()) {
-		weights = append(weights, candidate.estimate)
+	for _, candidate := range s.bounds.candidates {
+		if s.isSurvivor(candidate, provenBound) {
+			weights = append(weights, candidate.estimate)
+		}
 	}
 	return max(findKthLargest(weights, s.K), s.thresholdBound)
 }

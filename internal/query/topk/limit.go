@@ -3,6 +3,7 @@ package topk
 import (
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
@@ -16,10 +17,22 @@ type bucketLimiter struct {
 	maxDroppedExcess uint64
 }
 
-func newBucketLimiter(limit int) *bucketLimiter { return &bucketLimiter{limit: limit} }
+var bucketLimiterPool = sync.Pool{New: func() any { return new(bucketLimiter) }}
+
+// newBucketLimiter returns a limiter that is valid, with its buckets, until release.
+func newBucketLimiter(limit int) *bucketLimiter {
+	limiter := bucketLimiterPool.Get().(*bucketLimiter)
+	*limiter = bucketLimiter{limit: limit, buckets: limiter.buckets[:0]}
+	return limiter
+}
+
+func (l *bucketLimiter) release() { bucketLimiterPool.Put(l) }
 
 // addBuckets ignores the buckets below minExcess.
 func (l *bucketLimiter) addBuckets(run bucketRun, minExcess uint64) {
+	if cap(l.buckets)-len(l.buckets) < run.countBuckets() {
+		l.buckets = slices.Grow(l.buckets, len(l.buckets)+run.countBuckets()) // append would grow by only a quarter.
+	}
 	for index, excess := range run.excesses {
 		if excess < minExcess || excess <= l.maxDroppedExcess {
 			continue

@@ -33,6 +33,7 @@ type Column struct {
 	scale          numberScale
 	decodedNumbers *pagecache.Slot[[]int64]
 	texts          textDictionary
+	hashes         section
 }
 
 func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slot[[]int64]) *Column {
@@ -44,6 +45,7 @@ func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slo
 	c.duplicatesBelow = s.openArray(newTag(stored.id, duplicatesSection), c.DistinctCount+1)
 	if c.IsText() {
 		c.texts = textDictionary{c.openSection(textChunksSection), c.openSection(textTablesSection), c.openSection(textPagesSection)}
+		c.hashes = c.openSection(hashesSection)
 		return c
 	}
 	c.numbers, c.scale = s.openCompressible(newTag(stored.id, numbersSection)), stored.getScale()

@@ -24,15 +24,24 @@ func (d Digest) GetCode() uint32 { return uint32(d) % (1 << codeBits) }
 
 // DigestReader hashes the values of one column. Like a TextReader, it is fastest
 // for ascending codes, and must not outlive a round.
-type DigestReader struct{ texts TextReader }
+type DigestReader struct {
+	texts TextReader
+	// hashPage is the last page of stored hashes that was read, or nil.
+	hashPage      []byte
+	hashPageIndex int
+}
 
 // NewDigestReader returns a reader of the column.
-func (c *Column) NewDigestReader() DigestReader { return DigestReader{c.NewTextReader()} }
+func (c *Column) NewDigestReader() DigestReader { return DigestReader{texts: c.NewTextReader()} }
 
 // ReadDigest returns the digest of a non-NULL code.
 func (r *DigestReader) ReadDigest(code uint32) Digest {
-	if column := r.texts.column; !column.IsText() {
+	column := r.texts.column
+	if !column.IsText() {
 		return NewDigest(keyhash.Hasher{}.HashInt(column.GetNumber(code)), code)
+	}
+	if column.HasCheapHashes() {
+		return r.readStoredDigest(code)
 	}
 	return NewDigest(keyhash.Hasher{}.HashText(r.texts.ReadText(code)), code)
 }
@@ -40,8 +49,15 @@ func (r *DigestReader) ReadDigest(code uint32) Digest {
 // AppendDigests appends the digests of the non-NULL codes in [startCode, endCode), in that order.
 func (r *DigestReader) AppendDigests(digests []Digest, startCode, endCode int) []Digest {
 	digests = slices.Grow(digests, endCode-startCode)
-	if column := r.texts.column; !column.IsText() {
+	column := r.texts.column
+	if !column.IsText() {
 		return column.appendNumberDigests(digests, startCode, endCode)
+	}
+	if column.HasCheapHashes() {
+		for code := startCode; code < endCode; code++ {
+			digests = append(digests, r.readStoredDigest(uint32(code)))
+		}
+		return digests
 	}
 	for code, text := range r.texts.column.ScanTexts(startCode, endCode) {
 		digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(text), uint32(code)))

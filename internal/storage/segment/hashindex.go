@@ -76,7 +76,11 @@ func (c *Column) scanCandidateCodes(ranges []keyhash.Range, isNeeded CodeTest) i
 				return !isNeeded(bitpack.Range{Min: start, Max: min(start+1<<c.header.hashGroupBits, c.GetNullCode()) - 1})
 			})
 		}
-		for _, start := range c.ScanPrefetched(groups) {
+		starts := slices.All(groups)
+		if !c.HasCheapHashes() {
+			starts = c.ScanPrefetched(groups)
+		}
+		for _, start := range starts {
 			if !yield(int(start), min(int(start)+1<<c.header.hashGroupBits, c.DistinctCount)) {
 				return
 			}

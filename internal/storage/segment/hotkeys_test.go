@@ -44,6 +44,22 @@ func TestDirectoriesAndHotKeysDescribeTheRows(t *testing.T) {
 	checkHotKeys(t, segmenttest.Merge(t, inputs, options), batches[1:])
 }
 
+func TestStoredHashesEqualThoseOfTheTexts(t *testing.T) {
+	batches := []*batch.Batch{generateDownloads(rand.New(rand.NewPCG(2, 1)), 70_000)}
+	key := segmenttest.Build(t, batches, segment.Options{Layout: schema.Layout{Order: schema.TimeOrder, KeyColumn: 1}}).GetColumn(1)
+	require.True(t, key.HasCheapHashes())
+	reader := key.NewDigestReader()
+	digests := reader.AppendDigests(nil, 0, key.DistinctCount)
+	for code, text := range key.ScanTexts(0, key.DistinctCount) {
+		if expected := segment.NewDigest(keyhash.Hasher{}.HashText(text), uint32(code)); code%97 == 0 {
+			require.Equal(t, expected, reader.ReadDigest(uint32(code)))
+			require.Contains(t, key.AppendDigestsInRanges(nil, []keyhash.Range{{Start: expected.GetHash(), End: expected.GetHash() + 1}}), expected)
+		} else if digests[code] != expected {
+			t.Fatalf("code %d has the digest %x, expected %x", code, digests[code], expected)
+		}
+	}
+}
+
 func checkHotKeys(t *testing.T, built *segment.Segment, batches []*batch.Batch) {
 	positiveSums := map[value.Key]uint64{}
 	for _, row := range segmenttest.ListRows(batches) {

@@ -12,6 +12,7 @@ import (
 var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
+	(*builder).writeHashes,
 	(*builder).chooseLateCodes,
 	(*builder).writeSumsBelow,
 	(*builder).writeTrigramFilters,

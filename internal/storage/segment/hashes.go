@@ -1,0 +1,50 @@
+package segment
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+// hashesSection has the hash of each text of the key column, in the order of codes.
+const hashesSection sectionKind = 67
+
+const (
+	hashBytes     = keyhash.Bits / 8
+	hashesPerPage = 4096
+	// A worker with few records sees even the heaviest keys of a large cluster only a few times, so a search asks it
+	// for all keys. Only segments of such a size store their hashes, which cost 2 to 3 bytes per record.
+	minHashedRows, maxHashedRows = 1 << 16, 1 << 21
+)
+
+// HasCheapHashes reports whether a DigestReader reads no text.
+func (c *Column) HasCheapHashes() bool { return !c.IsText() || !c.hashes.isAbsent() }
+
+// readStoredDigest is ReadDigest for a column with stored hashes.
+func (r *DigestReader) readStoredDigest(code uint32) Digest {
+	if pageIndex := int(code / hashesPerPage); r.hashPage == nil || pageIndex != r.hashPageIndex {
+		r.hashPage, r.hashPageIndex = r.texts.column.hashes.readPage(pageIndex), pageIndex
+	}
+	return Digest(binary.LittleEndian.Uint64(r.hashPage[code%hashesPerPage*hashBytes:]))<<codeBits | Digest(code)
+}
+
+func (b *builder) writeHashes(column *draftColumn) {
+	hasHashedSize := b.rowCount >= minHashedRows && b.rowCount < maxHashedRows
+	// In key order, a customer's texts are neighbors and cheap to hash.
+	if !column.isKey || column.valueType != value.Text || !hasHashedSize || b.order != schema.TimeOrder || column.maxInfrequentCount == 0 {
+		return
+	}
+	pages := b.output.AddSection(newTag(column.id, hashesSection))
+	var page []byte
+	for hashes := range slices.Chunk(column.hashes, hashesPerPage) {
+		// Each hash overwrites the padding of the last, so that a reader can load 8 bytes at any of them.
+		for index, hash := range hashes {
+			page = binary.LittleEndian.AppendUint64(page[:index*hashBytes], uint64(hash))
+		}
+		pages.AddPage(page)
+	}
+	pages.Flush()
+}
