@@ -2,7 +2,7 @@
 
 ## Problem
 
-Where no key stands out, no directory helps: every selected key has to be counted. Segments store no order by hash, and a worker's keys may not fit its memory.
+Where no key stands out, no directory helps: every selected key has to be counted. Large segments store no order by hash, and a worker's keys may not fit its memory.
 Times are from a shared 32-core machine with a load average of 20 to 140.
 
 ## All keys tie
@@ -38,10 +38,12 @@ One pass hashes the selected keys into partitions of 12-byte entries, which late
 | Two windows of half the memory each, so that a slice may straddle them | Twice the passes. |
 | One window, with slices of any number | 48 workers of 10^6 keys with 256 MiB took 3.2 s and 288 ms of CPU each. The concurrent requests of one slice rebuilt two windows in turn. |
 | One window of twice the fair share, and a power of two of slices that each fit one | 0.51 s and 100 ms of CPU each. Release 0.1.0 took 0.42 s and 42 ms, because it stored its keys in hash order. |
+| Four times as many digits in each partition's counting sort | No gain. Building the window was 26% of the profile, sorting 15%, and filtering it for the refinement 14%. |
+| A stored order by hash, for near-uniform numbers in segments of under 2^21 rows | 200 workers of 10^6 keys took 35 ms of CPU each, against 85 ms with a window. It costs 4.3 bytes per record on that data, which is then as large as in release 0.1.0. |
 
 4 workers with 2.5 x 10^7 near-uniform keys each, 1 GiB and one thread took 4.2 s for a mode, and 9.2 s for a top-10 by bytes. Workers grew by at most 171 MB, cached pages included.
 
 2 workers with 10^8 such keys each, 4 GiB and one thread took 8.4 s for a mode, and 11.7 s cold.
 
 **Time is linear only while the keys fit a few windows.** A pass costs about 15 ns per number, and 10^8 keys need 4 windows with 4 GiB and 16 with 1 GiB. So the goal of 10 s is probably missed
-with 1 GiB, for texts and for sums, none of which was measured at that size. Two things would help, and are not built: entries of 4 bytes for rounds that need no key, and a stored order by hash for columns of numbers.
+with 1 GiB, for texts and for sums, none of which was measured at that size. Two things would help, and are not built: entries of 4 bytes for rounds that need no key, and the stored order by hash for large segments too.

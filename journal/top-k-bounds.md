@@ -69,6 +69,15 @@ On `analyst`, 48 workers of 10^6 records, with all processes' CPU per query:
 
 The time goes to scanning the key column for the visited keys, and to hashing texts. A Bloom filter in registers and a scalar test replaced the gathers of that scan, which gained about a tenth, and lookups are kept between rounds.
 
+A top-1,000 is the worst case: with so few records per worker, its threshold is 0 or 1, and every selected key is hashed. CPU per query over 20 windows and filters, on 32 workers of 500,000 records:
+
+| Design | CPU |
+|---|--:|
+| Release 0.1.0 | 132 ms |
+| Hashing the texts | about 320 ms |
+| The hash of each code stored, in segments of under 2^21 rows in time order, for 3 bytes per record | 273 ms |
+| The same, with pooled lists of buckets, whose growth was 8% of the profile | 233 ms |
+
 ## Wrong guesses
 
 - That a lazy filter would read little. With shared paths, the heavy keys' runs touch most blocks of a segment.

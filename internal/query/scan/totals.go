@@ -42,7 +42,9 @@ type totalsState struct {
 	leaders *boundList
 	// window is the last one that a call has needed.
 	window *hashWindow
-	layout windowLayout
+	// ordered is nil until a sweep has used it in place of a window.
+	ordered *orderedCounts
+	layout  windowLayout
 }
 
 var _ topk.Source = (*Totals)(nil)

@@ -93,6 +93,10 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 	if residual > 0 || t.leaders != nil && t.leaders.residual == 0 {
 		leaders = t.maybeListAbove(residual)
 	}
+	if leaders == nil && (t.ordered != nil || t.prefersWindows(ranges)) && t.maybeLoadOrderedCounts() != nil {
+		t.scanOrderedBounds(ranges, residual, emit)
+		return
+	}
 	// A slice of the hash space is usually followed by the others, for which a window is better.
 	if leaders == nil && residual > 0 && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All {
 		leaders = t.maybeMergeByKey(residual, t.getMaxLeaderCount()/4)

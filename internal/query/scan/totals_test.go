@@ -373,6 +373,39 @@ func TestFlatKeysEqualNaiveGrouping(t *testing.T) {
 	}
 }
 
+func TestStoredHashOrderEqualsNaiveGrouping(t *testing.T) {
+	const digest = 0xdeadbeef12 << 24
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			c := scanCase{random: rand.New(rand.NewPCG(seed, 3))}
+			c.input.Hasher.DroppedBits = []uint8{0, 0, 0, 20}[seed]
+			key := plan.Column{ID: 1, Type: value.Bigint}
+			for _, rowCount := range []int{66_000, 900, 66_000, 40}[:1+seed] {
+				// The first two keys have one hash.
+				numbers := []int64{keyhash.Unmix(digest), keyhash.Unmix(digest + 1)}
+				for len(numbers) < rowCount {
+					numbers = append(numbers, int64(keyhash.Mix(c.random.Int64N(150_000))))
+				}
+				batches := []*batch.Batch{{RowCount: rowCount, Vectors: []batch.Vector{{Column: key.ID, Type: key.Type, Numbers: numbers}}}}
+				c.input.Slices = append(c.input.Slices, segmenttest.BuildSegment(t, c.random, batches).SliceAll())
+				c.rows = append(c.rows, segmenttest.ListRows(batches)...)
+			}
+			reference := newReferenceTotals(c, key, plan.Column{})
+			totals, err := NewTotals(t.Context(), c.input, key, plan.Column{})
+			require.NoError(t, err)
+			defer totals.Close()
+			reference.checkBounds(t, totals, allHashes, 0)
+			require.NotNil(t, totals.ordered)
+			for residual := range uint64(4) {
+				reference.checkBounds(t, totals, reference.drawRanges(c), residual/2)
+			}
+			reference.checkBounds(t, totals, []keyhash.Range{{Start: digest >> 24, End: digest>>24 + 1}}, 0)
+			require.Nil(t, totals.window)
+		})
+	}
+}
+
 // The heavy keys of a skewed column come from the directories, and their totals from their runs.
 func TestLeadersAreFoundWithoutAScan(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))

@@ -13,6 +13,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
 	(*builder).writeHashes,
+	(*builder).writeHashOrder,
 	(*builder).chooseLateCodes,
 	(*builder).writeSumsBelow,
 	(*builder).writeTrigramFilters,

@@ -1,0 +1,123 @@
+package scan
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// orderedCounts is the counts of a task in hash order, where its segments store that order for nearly all of its keys.
+type orderedCounts struct {
+	columns []*segment.Column
+	// others has the keys of all other parts, such as the small segments of recent batches, in ascending order.
+	others []topk.Entry
+}
+
+// maybeLoadOrderedCounts returns nil if too many keys would have to be hashed.
+func (t *Totals) maybeLoadOrderedCounts() *orderedCounts {
+	if t.ordered != nil {
+		return t.ordered
+	}
+	const maxOrderedParts, maxOtherKeys, otherKeyBytes = 4, 1 << 18, 16
+	ordered, otherKeyCount := &orderedCounts{}, 0
+	var otherParts []*totalsPart
+	for _, part := range t.parts {
+		if part.hasStoredCounts() && part.key.HasHashOrder() {
+			ordered.columns = append(ordered.columns, part.key)
+		} else {
+			otherParts, otherKeyCount = append(otherParts, part), otherKeyCount+min(part.key.DistinctCount, part.rows.maxCount)
+		}
+	}
+	if len(ordered.columns) == 0 || len(ordered.columns) > maxOrderedParts || otherKeyCount > maxOtherKeys ||
+		!t.cacheMemory.MaybeGrow(int64(otherKeyCount)*otherKeyBytes) {
+		return nil
+	}
+	scratch := t.reserveLeaders(otherKeyCount)
+	defer scratch.Release()
+	table := newExcessTable(otherKeyCount)
+	for _, part := range otherParts {
+		part.scanHashedKeys(t.ctx, part.getAllCodes(), keyhash.All, func(totals []keyTotal) {
+			for index := range totals {
+				table.addExcess(totals[index].digest.GetHash(), totals[index].getWeight())
+			}
+		})
+		part.settleRows()
+	}
+	ordered.others, t.ordered = table.listBounds(0), ordered
+	return ordered
+}
+
+// scanOrderedBounds is ScanBounds over t.ordered, a partition at a time.
+func (t *Totals) scanOrderedBounds(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
+	const size = 1 << segment.HashPartitionShift
+	var sum, added, spare []topk.Entry
+	for next := keyhash.Hash(0); len(ranges) > 0; {
+		yield(t.ctx)
+		start := max(next, ranges[0].Start) &^ (size - 1)
+		next, sum = start+size, sum[:0]
+		others := t.ordered.others
+		first := sort.Search(len(others), func(index int) bool { return others[index].Hash >= max(start, ranges[0].Start) })
+		for index, remaining := first, ranges; index < len(others) && others[index].Hash < next && len(remaining) > 0; {
+			if hash := others[index].Hash; hash >= remaining[0].End {
+				remaining = remaining[1:]
+			} else if index++; hash >= remaining[0].Start {
+				sum = append(sum, others[index-1])
+			}
+		}
+		for _, column := range t.ordered.columns {
+			added = appendPartition(added[:0], column.ReadHashPartition(int(start/size)), start, ranges)
+			if len(sum) == 0 {
+				sum, added = added, sum
+			} else {
+				sum, spare = mergeEntries(spare[:0], sum, added), sum
+			}
+		}
+		if residual > 0 {
+			sum = slices.DeleteFunc(sum, func(entry topk.Entry) bool { return entry.Weight <= residual })
+		}
+		visit(sum)
+		ranges = ranges[sort.Search(len(ranges), func(index int) bool { return min(ranges[index].End, keyhash.All.End) > next }):]
+	}
+}
+
+// appendPartition appends the values in ranges of the partition whose first hash is start. Equal hashes share an entry.
+func appendPartition(entries []topk.Entry, stored segment.HashPartition, start keyhash.Hash, ranges []keyhash.Range) []topk.Entry {
+	entries = slices.Grow(entries, len(stored.LowHashes))
+	lowHashes, counts, index := stored.LowHashes, stored.Counts[:len(stored.LowHashes)], 0
+	for _, hashes := range ranges {
+		for index < len(lowHashes) && start|keyhash.Hash(lowHashes[index]) < hashes.Start {
+			index++
+		}
+		if index == len(lowHashes) {
+			break
+		}
+		for first := index; index < len(lowHashes) && start|keyhash.Hash(lowHashes[index]) < hashes.End; index++ {
+			if index > first && lowHashes[index] == lowHashes[index-1] {
+				entries[len(entries)-1].Weight += uint64(counts[index])
+			} else {
+				entries = append(entries, topk.Entry{Hash: start | keyhash.Hash(lowHashes[index]), Weight: uint64(counts[index])})
+			}
+		}
+	}
+	return entries
+}
+
+// mergeEntries appends the union of two ascending lists of counts to output, and adds those of equal hashes.
+func mergeEntries(output, first, second []topk.Entry) []topk.Entry {
+	output = slices.Grow(output, len(first)+len(second))
+	for len(first) > 0 && len(second) > 0 {
+		switch {
+		case first[0].Hash < second[0].Hash:
+			output, first = append(output, first[0]), first[1:]
+		case first[0].Hash > second[0].Hash:
+			output, second = append(output, second[0]), second[1:]
+		default:
+			output = append(output, topk.Entry{Hash: first[0].Hash, Weight: first[0].Weight + second[0].Weight})
+			first, second = first[1:], second[1:]
+		}
+	}
+	return append(append(output, first...), second...)
+}
