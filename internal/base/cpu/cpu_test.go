@@ -67,6 +67,20 @@ func TestCheapJobPassesHeavyOnes(t *testing.T) {
 	})
 }
 
+func TestWorkYieldsThroughAContextThatWasBoundBeforeRun(t *testing.T) {
+	runOnNode(t, 1, func(t *testing.T, n *testNode) {
+		job := n.NewJob()
+		boundCtx := job.BindContext(t.Context())
+		n.jobs.Go(func() {
+			assert.NoError(t, job.Run(t.Context(), func(context.Context) error { return ForEach(boundCtx, 1000, 1, n.runMorsel) }))
+		})
+		time.Sleep(100 * time.Millisecond)
+		require.LessOrEqual(t, n.runJob(n.NewJob(), 8*time.Millisecond), 8*time.Millisecond+morselTime)
+		n.jobs.Wait()
+		require.EqualValues(t, 1, n.peakCount.Load())
+	})
+}
+
 func TestBackgroundJobGetsIdleCoresAndASmallShareOfBusyOnes(t *testing.T) {
 	runOnNode(t, 2, func(t *testing.T, n *testNode) {
 		require.Equal(t, 50*time.Millisecond, n.runJob(n.NewBackgroundJob(), 100*time.Millisecond))

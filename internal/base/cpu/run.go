@@ -27,7 +27,16 @@ func (j *Job) Run(ctx context.Context, work func(context.Context) error) error {
 	}
 	defer j.release()
 	j.reportIfHeavy()
-	return work(context.WithValue(ctx, contextKey{}, j))
+	return work(j.BindContext(ctx))
+}
+
+// BindContext returns the context that Run would pass to its work, for an object that is built
+// before Run and keeps a context. ForEach, Yield and Block may get that context only inside Run.
+func (j *Job) BindContext(ctx context.Context) context.Context {
+	if j == nil || getJob(ctx) != nil {
+		return ctx
+	}
+	return context.WithValue(ctx, contextKey{}, j)
 }
 
 // Yield lets a job with less service run first, and returns the error of ctx. It costs a context lookup unless a job waits.

@@ -67,7 +67,20 @@ type sectionHandler interface {
 }
 
 // Operator produces and merges the reports that answer one Request.
-type Operator struct{ Request }
+type Operator struct {
+	Request
+	// Context ends a merge early, and lets it yield.
+	Context context.Context
+}
+
+// maybeYield yields after a probe whose sections had byteCount bytes. One large group can take milliseconds, and a small one nanoseconds.
+func maybeYield(ctx context.Context, probeIndex, byteCount int) error {
+	const probesPerYield, largeSectionBytes = 16, 512
+	if probeIndex%probesPerYield != 0 && byteCount < largeSectionBytes {
+		return nil
+	}
+	return cpu.Yield(ctx)
+}
 
 func (o *Operator) newHandler() (sectionHandler, error) {
 	switch o.Kind {
@@ -114,9 +127,8 @@ func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, se
 		section.Buffer, *body = section.Buffer[:0], *wire.NewReader(probes[index].body)
 		handler.reportSection(section, body, seed+uint64(o.FirstIndex+index))
 		report.putSection(o.FirstIndex+index, section.Buffer)
-		const probesPerYield = 16
-		if err = body.Finish(); err == nil && index%probesPerYield == 0 {
-			err = cpu.Yield(ctx)
+		if err = body.Finish(); err == nil {
+			err = maybeYield(ctx, index, len(section.Buffer))
 		}
 	}
 	return report.Buffer, err
@@ -186,6 +198,9 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 		if sections = appendSections(sections[:0], readers, o.FirstIndex+offset); len(sections) == 0 {
 			continue
 		}
+		if err := maybeYield(o.Context, offset, countSectionBytes(sections)); err != nil {
+			return nil, err
+		}
 		combined.Buffer, *body = combined.Buffer[:0], *wire.NewReader(probes[offset].body)
 		combine(combined, body, sections)
 		if slices.ContainsFunc(sections, func(section wire.Reader) bool { return section.Finish() != nil }) {
@@ -201,6 +216,13 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 		pieces[piece] = writer.Buffer
 	}
 	return pieces, nil
+}
+
+func countSectionBytes(sections []wire.Reader) (byteCount int) {
+	for index := range sections {
+		byteCount += sections[index].CountRemainingBytes()
+	}
+	return byteCount
 }
 
 // appendSections takes the section for one probe from each reader that has it.

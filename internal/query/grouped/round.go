@@ -85,7 +85,7 @@ func (r *Round) run(ctx context.Context, cluster Cluster) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	finalized, err := (&Operator{r.Divide(1)[0]}).Finalize(reports)
+	finalized, err := (&Operator{Request: r.Divide(1)[0], Context: ctx}).Finalize(reports)
 	if err != nil {
 		return nil, err
 	}

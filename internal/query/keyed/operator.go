@@ -1,8 +1,10 @@
 package keyed
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -177,7 +179,7 @@ func (o *Operator) mergeLists(all *report, allowance *memory.Allowance, extraByt
 	groups := newGroupSet(o.Table.Aggregates, entryCount)
 	groups.keys.ReserveBytes(countEntryBytes(lists))
 	for _, list := range lists {
-		if err := groups.mergeEntries(list); err != nil {
+		if err := cmp.Or(groups.mergeEntries(list), cpu.Yield(o.Context)); err != nil {
 			return nil, err
 		}
 	}
