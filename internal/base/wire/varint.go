@@ -14,10 +14,16 @@ type Writer struct {
 }
 
 // PutUint appends number as an unsigned varint.
-func (w *Writer) PutUint(number uint64) { w.Buffer = binary.AppendUvarint(w.Buffer, number) }
+// Unlike binary.AppendUvarint, it stores no pointer unless the buffer grows, and so needs no write barrier.
+func (w *Writer) PutUint(number uint64) {
+	for ; number >= continuationBit; number >>= 7 {
+		w.Buffer = append(w.Buffer, byte(number)|continuationBit)
+	}
+	w.Buffer = append(w.Buffer, byte(number))
+}
 
 // PutInt appends number as a zigzag varint.
-func (w *Writer) PutInt(number int64) { w.Buffer = binary.AppendVarint(w.Buffer, number) }
+func (w *Writer) PutInt(number int64) { w.PutUint(uint64(number<<1 ^ number>>63)) }
 
 // PutCount appends a length or an element count.
 func (w *Writer) PutCount(count int) { w.PutUint(uint64(count)) }

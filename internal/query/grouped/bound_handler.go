@@ -13,8 +13,11 @@ import (
 type boundHandler struct {
 	*Request
 	part Part
+	// skippedCode is that of NULL if SkipsNullKey is set, and otherwise above every code.
+	skippedCode uint32
 
 	list    boundList
+	hashed  []HashedCode
 	slots   []uint32
 	scratch []uint64
 }
@@ -22,7 +25,11 @@ type boundHandler struct {
 // countHeavyEntries returns the number of entries that a part may always list for k leaders.
 func countHeavyEntries(k int) int { return k + k/2 + 3 }
 
-func (h *boundHandler) preparePart(part Part, _ []probe) { h.part = part }
+func (h *boundHandler) preparePart(part Part, _ []probe) {
+	if h.part, h.skippedCode = part, math.MaxUint32; h.SkipsNullKey {
+		h.skippedCode = part.GetNullCode()
+	}
+}
 
 func (h *boundHandler) reportSection(output *wire.Writer, body *wire.Reader, _ uint64) {
 	probe := readBoundProbe(body)
@@ -41,15 +48,28 @@ func (h *boundHandler) reportSection(output *wire.Writer, body *wire.Reader, _ u
 		h.listSums(codes, weightCodes, maxResidual, maxCount)
 	}
 	list.shorten(0, maxCount, &h.scratch)
-	for index := range list.entries {
-		list.entries[index].hash = h.part.HashCode(uint32(list.entries[index].hash))
-	}
+	h.hashEntries()
 	list.write(output, h.HashBytes)
+}
+
+// hashEntries replaces the code of each entry by its hash. A list without a residual has all the group's
+// keys, so its hashes spare the verification a search of the part's hash index for every candidate.
+func (h *boundHandler) hashEntries() {
+	h.hashed = h.hashed[:0]
+	for index := range h.list.entries {
+		entry := &h.list.entries[index]
+		code := uint32(entry.hash)
+		entry.hash = h.part.HashCode(code)
+		h.hashed = append(h.hashed, HashedCode{entry.hash, code})
+	}
+	if h.list.residual == 0 {
+		h.part.KeepHashes(h.hashed)
+	}
 }
 
 // addCode lists a code whose total exceeds the residual. It raises the residual if the list has grown far beyond maxCount.
 func (h *boundHandler) addCode(code uint32, total, estimate uint64, maxCount int) {
-	if list := &h.list; !h.SkipsNullKey || code != h.part.GetNullCode() {
+	if list := &h.list; code != h.skippedCode {
 		const slackCount = 32
 		if list.entries = append(list.entries, boundEntry{uint64(code), total - list.residual, estimate}); len(list.entries)/2 > maxCount+slackCount {
 			list.shorten(0, maxCount, &h.scratch)

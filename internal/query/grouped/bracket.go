@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -171,7 +172,7 @@ func (h *bracketHandler[V]) countCodes() (counts bracketCounts, inside []uint32)
 		return counts, nil
 	}
 	if inside = codes; hasLowCode || hasHighCode {
-		h.inside = h.inside[:0]
+		inside = slices.Grow(h.inside[:0], len(codes))
 		for _, code := range codes {
 			switch {
 			case int(code) == start && hasLowCode:
@@ -179,10 +180,10 @@ func (h *bracketHandler[V]) countCodes() (counts bracketCounts, inside []uint32)
 			case int(code) == end-1 && hasHighCode:
 				counts.atHigh++
 			default:
-				h.inside = append(h.inside, code)
+				inside = append(inside, code)
 			}
 		}
-		inside = h.inside
+		h.inside = inside
 	}
 	counts.inside = uint64(len(inside))
 	return counts, inside

@@ -48,8 +48,18 @@ type Part interface {
 	AppendKey(key aggregate.GroupKey, code uint32) aggregate.GroupKey
 	// HashCode returns a hash of those cells that is the same in every part.
 	HashCode(code uint32) uint64
-	// MatchHashes returns at least the codes with any of hashes. It may be called once, and the set is valid until the visit ends.
+	// MatchHashes returns at least the codes with any of hashes, and that of NULL. It may be called once, and the set is valid until the visit ends.
 	MatchHashes(hashes []uint64) bitpack.Set
+	// KeepHashes offers the hashes of all the group's codes, which need not include that of NULL, for later rounds. The part may keep a copy.
+	KeepHashes(keys []HashedCode)
+	// MaybeGetHashes returns what KeepHashes has kept of the group in any round, or nil.
+	MaybeGetHashes() []HashedCode
+}
+
+// HashedCode is a code with its Part.HashCode.
+type HashedCode struct {
+	Hash uint64
+	Code uint32
 }
 
 // Read is the arguments of a later SelectGroup and ReadCodes.

@@ -2,6 +2,7 @@ package grouped
 
 import (
 	"context"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -19,14 +20,18 @@ type reportWriter struct {
 	previousIndex int
 }
 
-func newReportWriter(isFinal bool) *reportWriter {
-	writer := new(reportWriter)
+func newReportWriter(isFinal bool, expectedBytes int) *reportWriter {
+	writer := &reportWriter{Writer: wire.Writer{Buffer: make([]byte, 0, expectedBytes)}}
 	writer.PutBool(isFinal)
 	return writer
 }
 
 func (w *reportWriter) putSection(index int, section []byte) {
 	if len(section) > 0 {
+		// append grows a large buffer by only a quarter, and would copy each byte four times.
+		if size := len(section) + 2*binary.MaxVarintLen32; cap(w.Buffer)-len(w.Buffer) < size {
+			w.Buffer = slices.Grow(w.Buffer, len(w.Buffer)+size)
+		}
 		w.PutInt(int64(index - w.previousIndex))
 		w.PutBytes(section)
 		w.previousIndex = index
@@ -119,7 +124,7 @@ func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, se
 		return nil, err
 	}
 	handler.preparePart(part, probes)
-	report, section, body := newReportWriter(false), new(wire.Writer), new(wire.Reader)
+	report, section, body := newReportWriter(false, len(probes)*sectionBytes), new(wire.Writer), new(wire.Reader)
 	for index := 0; index < len(probes) && err == nil; index++ {
 		if !part.SelectGroup(probes[index].group) {
 			continue
@@ -160,7 +165,7 @@ func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
 		}
 		return pieces[0], nil
 	}
-	all := newReportWriter(true)
+	all := newReportWriter(true, countReportBytes(reports))
 	for _, report := range reports {
 		reader := newReportReader(report)
 		for ; reader.section != nil; reader.advance() {
@@ -183,14 +188,17 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 		return nil, err
 	}
 	combine, readers, writers := handler.mergeSections, make([]reportReader, len(reports)), make([]*reportWriter, pieceCount)
+	expectedBytes := countReportBytes(reports)
 	if isFinal {
-		combine = handler.finalizeSections
+		combine, expectedBytes = handler.finalizeSections, len(probes)*sectionBytes
+	} else if o.Kind == kindBound || o.Kind == kindVerify { // Equal keys merge, whereas samples are concatenated.
+		expectedBytes /= max(len(reports), 1)
 	}
 	for index, report := range reports {
 		readers[index] = newReportReader(report)
 	}
 	for piece := range writers {
-		writers[piece] = newReportWriter(isFinal)
+		writers[piece] = newReportWriter(isFinal, expectedBytes/pieceCount)
 	}
 	var sections []wire.Reader
 	combined, body := new(wire.Writer), new(wire.Reader)
@@ -221,6 +229,13 @@ func (o *Operator) combineReports(reports [][]byte, pieceCount int, isFinal bool
 func countSectionBytes(sections []wire.Reader) (byteCount int) {
 	for index := range sections {
 		byteCount += sections[index].CountRemainingBytes()
+	}
+	return byteCount
+}
+
+func countReportBytes(reports [][]byte) (byteCount int) {
+	for _, report := range reports {
+		byteCount += len(report)
 	}
 	return byteCount
 }

@@ -36,10 +36,34 @@ func (h *verifyHandler) appendHashes(hashes []uint64, body *wire.Reader) (_ []ui
 }
 
 func (h *verifyHandler) preparePart(part Part, probes []probe) {
+	var searchedHashes []uint64
+	var knownCodes []uint32
 	for index := range probes {
-		h.hashes, _ = h.appendHashes(h.hashes, wire.NewReader(probes[index].body))
+		if !part.SelectGroup(probes[index].group) {
+			continue
+		}
+		h.hashes, _ = h.appendHashes(h.hashes[:0], wire.NewReader(probes[index].body))
+		if keys := part.MaybeGetHashes(); keys != nil {
+			knownCodes = appendMatchedCodes(knownCodes, keys, h.hashes)
+		} else {
+			searchedHashes = append(searchedHashes, h.hashes...)
+		}
 	}
-	h.part, h.matchedCodes = part, part.MatchHashes(h.hashes)
+	h.part, h.matchedCodes = part, part.MatchHashes(searchedHashes)
+	for _, code := range knownCodes {
+		h.matchedCodes.Add(code)
+	}
+}
+
+// appendMatchedCodes appends the code of each of keys whose hash is in hashes, which it sorts.
+func appendMatchedCodes(codes []uint32, keys []HashedCode, hashes []uint64) []uint32 {
+	slices.Sort(hashes)
+	for _, key := range keys {
+		if _, found := slices.BinarySearch(hashes, key.Hash); found {
+			codes = append(codes, key.Code)
+		}
+	}
+	return codes
 }
 
 func (h *verifyHandler) reportSection(output *wire.Writer, body *wire.Reader, _ uint64) {

@@ -159,6 +159,10 @@ func (s groupedSource) loadPartition(part *groupedPart, allowance *memory.Allowa
 		return nil, false, err
 	}
 	if isKept = s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
+		const pointerBytes = 8
+		if groupCount := built.keys.CountKeys(); len(s.columns.Keys) > 0 && s.input.CacheMemory.MaybeGrow(int64(groupCount*pointerBytes)) {
+			built.hashes, built.hashMemory = make([]atomic.Pointer[[]grouped.HashedCode], groupCount), s.input.CacheMemory
+		}
 		part.partition = built
 		part.isPartitioned.Store(true)
 		allowance.Release()

@@ -119,14 +119,13 @@ func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
 	segment.RaiseReadError(err)
 }
 
-func (r *bracketReader) SelectGroup(key aggregate.GroupKey) (found bool) {
+func (r *bracketReader) SelectGroup(key aggregate.GroupKey) bool {
 	keys := r.maybeGetKeys()
 	if keys == nil {
 		r.loadPartition()
 		keys = &r.keys
 	}
-	r.selected, found = keys.Find(key)
-	return found
+	return r.selectGroupIn(keys, key)
 }
 
 func (r *bracketReader) MaybeReadThinned() (codes []uint32, codeCount int, isThinned bool) {

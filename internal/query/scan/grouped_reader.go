@@ -1,11 +1,13 @@
 package scan
 
 import (
+	"bytes"
 	"slices"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/grouped"
@@ -43,8 +45,19 @@ func (r *partitionReader) release() {
 	putBuffer(r.matchedCodes)
 }
 
-func (r *partitionReader) SelectGroup(key aggregate.GroupKey) (found bool) {
-	r.selected, found = r.keys.Find(key)
+func (r *partitionReader) SelectGroup(key aggregate.GroupKey) bool {
+	return r.selectGroupIn(&r.keys, key)
+}
+
+// selectGroupIn tries the successor of the selected group first, because both probes and keys usually ascend.
+func (r *partitionReader) selectGroupIn(keys *keyindex.Index, key aggregate.GroupKey) bool {
+	number, found := r.selected+1, true
+	if number >= keys.CountKeys() || !bytes.Equal(keys.GetKey(number), key) {
+		number, found = keys.Find(key)
+	}
+	if found {
+		r.selected = number
+	}
 	return found
 }
 
@@ -95,6 +108,26 @@ func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
 	}
 	r.matchedCodes = r.matchHashes(hashes, codeLimit)
 	return r.matchedCodes
+}
+
+// maxKeptHashes is the most hashes of one group that are kept. Searching for a group's few candidates costs less than comparing more.
+const maxKeptHashes = 1024
+
+func (r *partitionReader) KeepHashes(keys []grouped.HashedCode) {
+	const sliceBytes, keyBytes = 24, 16
+	if r.hashes != nil && len(keys) <= maxKeptHashes && r.MaybeGetHashes() == nil && r.hashMemory.MaybeGrow(int64(sliceBytes+keyBytes*len(keys))) {
+		kept := slices.Clone(keys)
+		r.hashes[r.selected].Store(&kept)
+	}
+}
+
+func (r *partitionReader) MaybeGetHashes() []grouped.HashedCode {
+	if r.hashes != nil {
+		if kept := r.hashes[r.selected].Load(); kept != nil {
+			return *kept
+		}
+	}
+	return nil
 }
 
 // A partition serves reads in any order, so it needs no announcement, and it thins nothing.

@@ -86,9 +86,6 @@ func (n *seriesNumbering) sortRows() []seriesRow {
 
 func (n *seriesNumbering) getBucket(group uint32) keyed.Bucket {
 	key, digit := &n.times.keys[0], n.digits[group]
-	if key.isSparse {
-		_, digit = key.splitGroup(digit)
-	}
 	if digit == key.radix-1 {
 		return keyed.Bucket{}
 	}
@@ -109,6 +106,7 @@ func (k *Keyed) encodeSeries(ctx context.Context, rows *selection, slice keyed.S
 	if err := cmp.Or(seriesErr, timesErr); err != nil {
 		return nil, err
 	}
+	times.keys[0].isSparse, times.groupLimit = false, int(times.keys[0].radix) // Its groups are then its digits.
 	numbering := &seriesNumbering{series: series, times: times}
 	defer numbering.release()
 	if err := numbering.numberRows(ctx, rows); err != nil {
