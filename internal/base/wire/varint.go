@@ -1,9 +1,6 @@
 package wire
 
-import (
-	"encoding/binary"
-	"errors"
-)
+import "errors"
 
 // ErrMalformed reports a payload that is truncated or has trailing bytes.
 var ErrMalformed = errors.New("malformed payload")
@@ -65,18 +62,20 @@ func NewReader(payload []byte) *Reader { return &Reader{payload: payload} }
 const continuationBit = 0x80
 
 // ReadUint reads an unsigned varint.
-func (r *Reader) ReadUint() uint64 {
-	if offset := r.offset; uint(offset) < uint(len(r.payload)) && r.payload[offset] < continuationBit {
-		r.offset++
-		return uint64(r.payload[offset])
+func (r *Reader) ReadUint() (number uint64) {
+	const lastShift = 63 // The tenth byte has only the highest bit.
+	for shift, offset := uint(0), r.offset; uint(offset) < uint(len(r.payload)); shift, offset = shift+7, offset+1 {
+		digit := uint64(r.payload[offset])
+		if shift == lastShift && digit > 1 {
+			break
+		}
+		if number |= digit &^ continuationBit << (shift & 63); digit < continuationBit {
+			r.offset = offset + 1
+			return number
+		}
 	}
-	number, size := binary.Uvarint(r.payload[r.offset:])
-	if size <= 0 {
-		r.Fail()
-		return 0
-	}
-	r.offset += size
-	return number
+	r.Fail()
+	return 0
 }
 
 // ReadInt reads a zigzag varint.

@@ -134,9 +134,6 @@ func (s *series) findSlot(bucket Bucket) *uint32 {
 
 // mergeGroups adds groupCount encoded groups, for which there must be room.
 func (s *series) mergeGroups(reader *wire.Reader, groupCount int) error {
-	oldLength, extraLength := len(s.states), groupCount*len(s.aggregates)
-	s.states = slices.Grow(s.states, extraLength)[:oldLength+extraLength]
-	clear(s.states[oldLength:])
 	var bucket Bucket
 	for range groupCount {
 		bucket = readBucket(reader, bucket)
@@ -144,11 +141,13 @@ func (s *series) mergeGroups(reader *wire.Reader, groupCount int) error {
 		if *slot == 0 {
 			s.buckets = append(s.buckets, bucket)
 			*slot = uint32(len(s.buckets))
+			for range s.aggregates {
+				s.states = append(s.states, aggregate.State{})
+			}
 		}
 		for index, states := 0, s.getStates(int(*slot-1)); index < len(states); index++ {
 			states[index].MergeEncoded(reader, &s.aggregates[index])
 		}
 	}
-	s.states = s.states[:len(s.buckets)*len(s.aggregates)]
 	return reader.Finish()
 }
