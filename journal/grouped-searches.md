@@ -63,7 +63,42 @@ Monthly billing on 16 workers with 10^6 records each, where nearly every record 
 | Recycled tables, with 1 GiB per node | 34.7 | 397 MB |
 | Merges only on the verifiers, once a slice has shown that few entries share a group | 25.9 | 457 MB |
 
-DuckDB needs 4.7 CPU seconds for the same records in one process. About a fifth of what remains is garbage collection, because a verifier turns its groups into rows of values for the general steps.
+DuckDB needs 4.7 CPU seconds for the same records in one process. About a fifth of what remained was garbage collection, because a verifier turned its groups into rows of values for the general steps.
+
+## Series
+
+The 95th percentile of each customer's sums per 5 minutes, on 10^7 records of 3,000 customers and 4 cores (`bench/questions`, `customer_billed_rates`). Each row includes those above it.
+The second is from a profile, and the others are the benchmark's medians. In four runs the last took 0.93 to 1.15 times the CPU of DuckDB, and 0.97 to 1.24 times its wall time.
+
+| Change | CPU, ms |
+|---|--:|
+| A row of values per group | 3,540 |
+| The verifier ranks totals in place, and a task sorts its groups so that it decodes and hashes each customer once | 2,640 |
+| A customer's buckets are one entry. A task numbers its groups by a counting sort, and a verifier merges one customer at a time | 1,123 to 1,238 |
+
+Removing the rows was not enough: each group still went through two large hash tables, with its customer's name. On 36 workers with 10^6 records of `cdn` and 1 GiB each,
+the query fell from 379 to 160 ms of CPU per worker and from 381 to 112 MB.
+
+The remaining profile is flat: merging series 20%, encoding them 18%, numbering rows 12%, selecting each slice's rows 8%, garbage collection 5%, and the failed tree round 4%.
+
+## The cost per group
+
+36 workers with 10^6 records of `cdn` each and no bandwidth limits, CPU milliseconds per worker. These are two alternating runs; the figures for 144 workers above were taken under a higher load, and are not comparable.
+
+| Change | p95 | Mode | Top 3 |
+|---|--:|--:|--:|
+| Before | 29, 30 | 52, 53 | 85, 88 |
+| Group keys decoded in sequence; a payload's reader advances an offset, which needs no write barrier | 27, 28 | 50, 51 | 86, 87 |
+| A part keeps the hashes of the groups that it has listed whole, so their candidates need no search of the hash index; reports are allocated at their expected size; ascending probes skip the hash lookup | 26, 28 | 47, 47 | 76, 77 |
+
+The mode and the top 3 still exceed 32 ms. Decoding and hashing the listed URLs is 17% and 23% of them, searching the hash index 13% and 9%, reading each group's codes in every round 11% and 7%, and finding their runs 9% and 7%.
+Hashing a whole dictionary once in sequence was estimated at 13 ms per worker, and was not tried: it could help the top 3, but not the mode.
+
+The median per customer of `bench/questions` fell from 402 ms of CPU to between 294 and 349, mostly because its segments no longer decode 3,000 names at random.
+That is 0.99 to 1.14 times the CPU of DuckDB in four runs, but about 1.5 times its wall time.
+What remains is the partition (17%), reading and decoding samples (12%), the verifier (12%), and finding the codes of the brackets' bounds (7%).
+
+With 100,000 groups, 750,000 records and four workers of 1 GiB, the p95 takes 3 rounds, and the mode and the top 3 take 4. Such small groups are sent nearly whole: 0.6 to 1.7 times the raw bytes.
 
 ## Wrong guesses
 
@@ -76,4 +111,5 @@ DuckDB needs 4.7 CPU seconds for the same records in one process. About a fifth 
 
 - All-tied groups send every key, although each task's first k keys would do.
 - A ranking of several keys numbers every distinct tuple of a segment in a hash table, which is 60% of its time. The stored counts of the last key bound the tuples' and could skip most rows.
+- Only a last key that is a time bucket forms series. An outer aggregate of an expression, such as a percentile of `sum(bytes) * 8`, and an outer sum, mode or `FILTER` still make a row of each group.
 - The keyed exchange reads segments even where day summaries have its groups.

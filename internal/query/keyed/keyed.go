@@ -100,13 +100,20 @@ func (e *Entries) Add(key aggregate.GroupKey, aggregates []plan.Aggregate, state
 }
 
 func (e *Entries) addEncoded(key, states []byte) {
-	// append grows a large buffer by only a quarter, and would copy each byte four times.
-	if size := 2 * (len(key) + len(states)); cap(e.Buffer)-len(e.Buffer) < size {
-		e.Buffer = slices.Grow(e.Buffer, len(e.Buffer)+size)
+	if size := len(key) + len(states) + 2*binary.MaxVarintLen32; cap(e.Buffer)-len(e.Buffer) < size {
+		e.Buffer = growByDoubling(e.Buffer, size)
 	}
 	e.Count++
 	e.PutBytes(key)
 	e.PutBytes(states)
+}
+
+// growByDoubling is slices.Grow, which like append grows a large slice by only a quarter, and would copy each element four times.
+func growByDoubling[T any](elements []T, extraCount int) []T {
+	if cap(elements)-len(elements) >= extraCount {
+		return elements
+	}
+	return slices.Grow(elements, len(elements)+extraCount)
 }
 
 // newEntryLists returns count lists, with room for about byteCount bytes between them.

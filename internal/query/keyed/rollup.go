@@ -118,7 +118,7 @@ func (r *rollup) computeRow(key aggregate.GroupKey, states []aggregate.State, me
 			continue
 		}
 		function := r.table.Aggregates[total].Function
-		r.numbers, r.wideNumbers = r.numbers[:0], r.wideNumbers[:0]
+		r.numbers, r.wideNumbers = slices.Grow(r.numbers[:0], len(members)), r.wideNumbers[:0]
 		for _, group := range members {
 			sum, isValid := states[int(group)*len(r.table.Aggregates)+total].GetTotal(function)
 			if isValid && sum == value.NewInt128(int64(sum.Low)) {

@@ -109,6 +109,7 @@ func (s *series) getStates(group int) []aggregate.State {
 // reserveGroups makes room for extraCount more groups.
 func (s *series) reserveGroups(extraCount int) {
 	const slotsPerGroup, growthFactor = 4, 2
+	s.buckets, s.states = growByDoubling(s.buckets, extraCount), growByDoubling(s.states, extraCount*len(s.aggregates))
 	minSlotCount := slotsPerGroup * (len(s.buckets) + extraCount)
 	if minSlotCount < len(s.slots) {
 		return

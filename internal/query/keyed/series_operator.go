@@ -2,6 +2,7 @@ package keyed
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -89,6 +90,7 @@ func (o *Operator) finalizeSeries(all report) ([]byte, error) {
 	var rows [][]value.Value
 	var members []uint32
 	err := o.mergeSeries(&all, allowance, o.Reduction.estimateRowBytes(&o.Table), func(key aggregate.GroupKey, merged *series) {
+		members = slices.Grow(members, max(len(merged.buckets)-len(members), 0))
 		for len(members) < len(merged.buckets) {
 			members = append(members, uint32(len(members)))
 		}
