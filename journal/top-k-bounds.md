@@ -77,6 +77,7 @@ A top-1,000 is the worst case: with so few records per worker, its threshold is 
 | Hashing the texts | about 320 ms |
 | The hash of each code stored, in segments of under 2^21 rows in time order, for 3 bytes per record | 273 ms |
 | The same, with pooled lists of buckets, whose growth was 8% of the profile | 233 ms |
+| The same, keeping the list of a threshold's sample for the next round (another run, in which release 0.1.0 took 125 ms) | 203 ms, from 210 |
 
 ## Wrong guesses
 

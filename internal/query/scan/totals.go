@@ -38,7 +38,7 @@ type totalsState struct {
 	// mu admits one call at a time, which then uses all of the query's cores. It guards the rest, and the parts.
 	mu    sync.Mutex
 	parts []*totalsPart
-	// leaders is the result of the last FindResidual, which the next scan usually asks for.
+	// leaders is the last list that a call has merged, which the next scan usually asks for.
 	leaders *boundList
 	// window is the last one that a call has needed.
 	window *hashWindow

@@ -14,6 +14,10 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	if t.leaders != nil && t.leaders.residual <= maxResidual {
 		return t.leaders
 	}
+	// An earlier round has found the list too long, and a failed attempt costs a scan.
+	if t.window != nil && t.window.hashes == keyhash.All {
+		return nil
+	}
 	thresholds, keyCount, minCount := t.divideResidual(maxResidual), 0, 0
 	for index, part := range t.parts {
 		keyCount += part.estimate.keyCount
@@ -47,7 +51,13 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	if sumWeights(thresholds) > maxResidual {
 		return nil
 	}
-	return t.mergeHeads(thresholds)
+	// A threshold is often tried on a slice of the hash space first. The next round then asks for the same list.
+	const maxKeptEntries = 1 << 16
+	leaders := t.mergeHeads(thresholds)
+	if len(leaders.entries) <= maxKeptEntries {
+		t.leaders = leaders
+	}
+	return leaders
 }
 
 // divideResidual returns a threshold per part. They add up to about two thirds of maxResidual, and never to more than all of it.
