@@ -57,7 +57,7 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 			return err
 		})
 	}
-	filter := compileFilter(slice, input.Filter)
+	filter := compileFilter(ctx, slice, input.Filter)
 	defer reserveScratch(ctx, filter.estimateScratchBytes())()
 	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
 	defer rows.release()

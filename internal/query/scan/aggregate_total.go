@@ -36,7 +36,7 @@ type superset struct {
 
 // computeTotals returns the state of each of aggregates, which are subtractable.
 func computeTotals(ctx context.Context, input *Input, slice segment.Slice, aggregates []plan.Aggregate) []aggregate.State {
-	s := totalScanner{ctx: ctx, filter: compileFilter(slice, input.Filter), parallelism: input.Parallelism}
+	s := totalScanner{ctx: ctx, filter: compileFilter(ctx, slice, input.Filter), parallelism: input.Parallelism}
 	defer func() { s.rows.release() }()
 	states := make([]aggregate.State, len(aggregates))
 	if s.filter.maxRows == 0 {
@@ -76,7 +76,7 @@ func (s *totalScanner) findSupersets(slice segment.Slice, whole, part *plan.Pred
 	case part.Operator == plan.InIntervals && len(part.Intervals) == 1 && part.Column.ID != slice.Segment.GetTimeColumn():
 		column := slice.Segment.GetColumn(part.Column.ID)
 		codes, others := splitInterval(whole, column)
-		if rejected := compileFilter(slice, others).invert(); codes.start < codes.end && rejected.maxRows <= countSparseRows(slice.Segment) {
+		if rejected := compileFilter(s.ctx, slice, others).invert(); codes.start < codes.end && rejected.maxRows <= countSparseRows(slice.Segment) {
 			s.supersets = append(s.supersets, superset{column, codes, rejected.restrict(column, codes)})
 		}
 	}

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -45,13 +46,13 @@ type condition struct {
 	minRows, maxRows int
 }
 
-func compilePredicate(source *segment.Segment, predicate *plan.Predicate) condition {
+func compilePredicate(ctx context.Context, source *segment.Segment, predicate *plan.Predicate) condition {
 	if predicate.Operator != plan.And && predicate.Operator != plan.Or {
-		return compileLeaf(source, predicate)
+		return compileLeaf(ctx, source, predicate)
 	}
 	children := make([]condition, 0, len(predicate.Children))
 	for index := range predicate.Children {
-		child := compilePredicate(source, &predicate.Children[index])
+		child := compilePredicate(ctx, source, &predicate.Children[index])
 		if predicate.Operator == plan.And && child.maxRows == 0 {
 			return child
 		}

@@ -112,7 +112,7 @@ func (d *deriver) appendDerivedSlice(ctx context.Context, results *[]derivedSlic
 			derived.storage.release()
 		}
 	}()
-	rows := compileFilter(slice, &d.stages[0]).selectRows(ctx)
+	rows := compileFilter(ctx, slice, &d.stages[0]).selectRows(ctx)
 	for index := range d.columns {
 		if index > 0 && len(d.stages[index].Children) > 0 {
 			rows = derived.refineRows(ctx, rows, &d.stages[index])
@@ -131,7 +131,7 @@ func (d *deriver) appendDerivedSlice(ctx context.Context, results *[]derivedSlic
 
 func (d *derivedSlice) refineRows(ctx context.Context, rows *selection, predicate *plan.Predicate) *selection {
 	rows.segment = d.Segment
-	return compileFilter(d.Segment.SliceAll(), predicate).refine(ctx, rows)
+	return compileFilter(ctx, d.Segment.SliceAll(), predicate).refine(ctx, rows)
 }
 
 func (d *derivedSlice) addColumn(ctx context.Context, evaluation *columnEvaluation) error {

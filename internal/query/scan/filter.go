@@ -18,11 +18,11 @@ type rowFilter struct {
 }
 
 // compileFilter searches dictionaries and stored counts, and reads no row. predicate may be nil.
-func compileFilter(slice segment.Slice, predicate *plan.Predicate) *rowFilter {
+func compileFilter(ctx context.Context, slice segment.Slice, predicate *plan.Predicate) *rowFilter {
 	recordCount := int(slice.CountRecords())
 	conditions := []condition{{matcher: batchMatcher{slice}, cost: lookupCost, minRows: recordCount, maxRows: recordCount}}
 	if predicate != nil && recordCount > 0 {
-		conditions = append(conditions, compilePredicate(slice.Segment, predicate))
+		conditions = append(conditions, compilePredicate(ctx, slice.Segment, predicate))
 	}
 	return &rowFilter{slice.Segment, newConjunction(conditions, slice.Segment.CountRows())}
 }

@@ -1,11 +1,13 @@
 package scan
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -14,7 +16,7 @@ import (
 const maxMatchRanges = 4
 
 // compileLeaf turns a predicate on one column into a condition on its codes.
-func compileLeaf(source *segment.Segment, predicate *plan.Predicate) condition {
+func compileLeaf(ctx context.Context, source *segment.Segment, predicate *plan.Predicate) condition {
 	column := source.GetColumn(predicate.Column.ID)
 	switch predicate.Operator {
 	case plan.IsNull:
@@ -22,7 +24,7 @@ func compileLeaf(source *segment.Segment, predicate *plan.Predicate) condition {
 	case plan.Like, plan.NotLike:
 		return condition{matcher: newPatternMatcher(column, predicate), cost: patternCost, maxRows: source.CountRows() - column.NullCount}
 	}
-	ranges, rowCount := listCodeRanges(column, predicate.Intervals), 0
+	ranges, rowCount := listCodeRanges(ctx, column, predicate.Intervals), 0
 	for _, bounds := range ranges {
 		rowCount += column.CountRowsBelow(int(bounds.Max)+1) - column.CountRowsBelow(int(bounds.Min))
 	}
@@ -32,8 +34,12 @@ func compileLeaf(source *segment.Segment, predicate *plan.Predicate) condition {
 // codeRanges is a set of codes, as ascending ranges that are neither adjacent nor overlapping.
 type codeRanges []bitpack.Range
 
-func listCodeRanges(column *segment.Column, intervals []plan.Interval) (ranges codeRanges) {
-	for _, interval := range intervals {
+func listCodeRanges(ctx context.Context, column *segment.Column, intervals []plan.Interval) (ranges codeRanges) {
+	const intervalsPerYield = 512
+	for index, interval := range intervals {
+		if (index+1)%intervalsPerYield == 0 {
+			_ = cpu.Yield(ctx) // A filter may outlive ctx, so it is always compiled whole.
+		}
 		switch codes, last := findInterval(column, interval), len(ranges)-1; {
 		case codes.start >= codes.end:
 		case last >= 0 && int(ranges[last].Max)+1 == codes.start:

@@ -42,7 +42,7 @@ func selectRows(ctx context.Context, input Input) ([]*selection, error) {
 	selections := make([]*selection, len(input.Slices))
 	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
 		if ctx.Err() == nil {
-			selections[index] = compileFilter(input.Slices[index], input.Filter).selectRowsInParallel(ctx, input.Parallelism)
+			selections[index] = compileFilter(ctx, input.Slices[index], input.Filter).selectRowsInParallel(ctx, input.Parallelism)
 		}
 	})
 	if err := ctx.Err(); err != nil {

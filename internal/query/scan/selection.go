@@ -126,8 +126,8 @@ func (s *span) clipToPage(pageIndex int) (startBlock, endBlock int) {
 	return max(int(s.startBlock), pageIndex*segment.PageBlocks), min(int(s.endBlock), (pageIndex+1)*segment.PageBlocks)
 }
 
-// blocksPerCancellationCheck blocks take at most about a millisecond.
-const blocksPerCancellationCheck = 256
+// blocksPerCancellationCheck blocks take about a millisecond if each row adds a group to a hash table.
+const blocksPerCancellationCheck = 16
 
 // scanBlocksUntilDone is scanBlocks, but stops soon after ctx ends.
 func (s *selection) scanBlocksUntilDone(ctx context.Context) iter.Seq2[int, *bitpack.Mask] {

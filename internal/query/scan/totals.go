@@ -67,7 +67,7 @@ func newTotals(ctx context.Context, input Input, key, weight plan.Column, shareB
 	t.parts = make([]*totalsPart, len(input.Slices))
 	summaries := make([]topk.Summary, len(t.parts))
 	t.forEach(len(t.parts), func(index int) {
-		t.parts[index] = newTotalsPart(input.Slices[index], query)
+		t.parts[index] = newTotalsPart(ctx, input.Slices[index], query)
 		summaries[index] = t.parts[index].summarizeNulls(ctx)
 	})
 	for _, summary := range summaries {

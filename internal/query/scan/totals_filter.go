@@ -22,8 +22,8 @@ type lazyRows struct {
 	cacheBytes int
 }
 
-func newLazyRows(slice segment.Slice, predicate *plan.Predicate) lazyRows {
-	filter := compileFilter(slice, predicate)
+func newLazyRows(ctx context.Context, slice segment.Slice, predicate *plan.Predicate) lazyRows {
+	filter := compileFilter(ctx, slice, predicate)
 	return lazyRows{segment: slice.Segment, filter: filter, minCount: filter.minRows, maxCount: filter.maxRows}
 }
 

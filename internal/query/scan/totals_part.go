@@ -64,9 +64,9 @@ type keyList struct {
 
 var emptyKeyList = keyList{residual: math.MaxUint64}
 
-func newTotalsPart(slice segment.Slice, query *totalsQuery) *totalsPart {
+func newTotalsPart(ctx context.Context, slice segment.Slice, query *totalsQuery) *totalsPart {
 	source := slice.Segment
-	p := &totalsPart{query: query, rows: newLazyRows(slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
+	p := &totalsPart{query: query, rows: newLazyRows(ctx, slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
 	if query.weight.ID != 0 {
 		p.weight = source.GetColumn(query.weight.ID)
 	}

@@ -37,7 +37,7 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 	if allowed.start >= allowed.end {
 		return valuePart{}
 	}
-	filter := compileFilter(slice, others)
+	filter := compileFilter(ctx, slice, others)
 	if rejectedCount := source.CountRows() - filter.minRows; rejectedCount <= countSparseRows(source) {
 		var rejected sortedCodes
 		if rejectedCount > 0 {
@@ -64,7 +64,7 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 		part.index = newSortedCodes(extractCodes(&column.Codes, rows.scanMasks(ctx, column), rows.rowCount), column)
 		rows.release()
 	default:
-		compileAgain := func() *rowFilter { return compileFilter(slice, others).restrict(column, allowed) }
+		compileAgain := func() *rowFilter { return compileFilter(ctx, slice, others).restrict(column, allowed) }
 		part.scanned = newScannedValues(column, compileAgain, rows, input.CacheMemory)
 	}
 	return part
