@@ -37,7 +37,14 @@ func (w *Writer) PutBool(flag bool) {
 // PutBytes appends the length of data, then data.
 func (w *Writer) PutBytes(data []byte) {
 	w.PutCount(len(data))
-	w.Buffer = append(w.Buffer, data...)
+	if len(data) <= copyChunkBytes {
+		w.Buffer = append(w.Buffer, data...)
+		return
+	}
+	if cap(w.Buffer)-len(w.Buffer) < len(data) {
+		w.Grow(len(data) + copyChunkBytes) // The margin is for the fields that follow.
+	}
+	w.Buffer = appendInChunks(w.Buffer, data)
 }
 
 // PutString appends text as PutBytes does.

@@ -28,10 +28,7 @@ func newReportWriter(isFinal bool, expectedBytes int) *reportWriter {
 
 func (w *reportWriter) putSection(index int, section []byte) {
 	if len(section) > 0 {
-		// append grows a large buffer by only a quarter, and would copy each byte four times.
-		if size := len(section) + 2*binary.MaxVarintLen32; cap(w.Buffer)-len(w.Buffer) < size {
-			w.Buffer = slices.Grow(w.Buffer, len(w.Buffer)+size)
-		}
+		w.Grow(len(section) + 2*binary.MaxVarintLen32)
 		w.PutInt(int64(index - w.previousIndex))
 		w.PutBytes(section)
 		w.previousIndex = index

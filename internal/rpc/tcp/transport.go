@@ -3,7 +3,6 @@
 package tcp
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/link"
 )
@@ -110,7 +110,7 @@ func (t *Transport) callSelf(ctx context.Context, method rpc.Method, request []b
 		if err := memory.GetReservation(ctx).TryGrow(int64(len(reply))); err != nil {
 			return nil, err
 		}
-		return bytes.Clone(reply), err
+		return wire.Clone(reply), err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
