@@ -34,3 +34,36 @@ Such a worker now gets a second thread while a query with 0.2 s of service is ru
 | A second thread during heavy queries (kept) | 39, 46 | 156, 166 |
 
 On 64 such workers and 32 cores that others also used, the same eight queries saturate the machine, and a count took 578 ms before this change. The kernel shares cores among processes, not queries, which no scheduler inside a worker can change.
+
+## Work that did not yield
+
+Beside eight modes per group, a one-row count still took up to 250 ms. A temporary build logged each stretch of over 8 ms of a thread's CPU time between two yields.
+
+| Stretch | Longest | Change |
+|---|--:|---|
+| Merges of a grouped search | 611 ms | An operator kept its request's context, which had no job, so no merge could yield. The context is now bound to the job. |
+| A leaf's report on 16 large groups | 127 ms | It yields after each large group. |
+| Grouping 256 blocks into a hash table | 115 ms | It yields every 16 blocks. |
+| Compiling an `IN` list of 100,000 values | 99 ms | It yields every 512 values. |
+
+That left the count's maximum at 232 ms, so the yields were not its cause. The runtime cannot preempt a copy of a large report into new pages, and the
+garbage collector spun on the spare thread until the copy ended. Such messages are now copied in chunks of 256 KiB.
+
+| One-row count, 4 workers with 2 cores, about 95 requests each | Median, ms | Maximum, ms | Load average |
+|---|--:|--:|--:|
+| Idle | 2, 3, 3 | 8, 9, 7 | 10 to 28 |
+| Beside eight heavy queries, with the yields | 4, 5, 10 | 232, 250, 218 | 27 |
+| With chunked copies too | 4, 3, 4 | 26, 14, 18 | 9 to 27 |
+
+The analyst mix on 8 workers with one core, 1 GiB and 3 million records each, without ingest: 1,000 queries a run, at load average 24 to 31, with the yields but before the chunked copies.
+No query of the mix failed or was wrong. The goal is a p99 of twice the healthy one plus 50 ms, about 90 ms here.
+
+| Beside | p50, ms | p99, ms |
+|---|--:|--:|
+| Nothing | 5.8, 5.6, 5.4 | 21.0, 19.8, 19.1 |
+| 8 clients of another token with grouped queries | 12.2, 10.7 | 55.7, 49.9 |
+| 32 clients of another token with `IN` lists of 100,000 values | 10.9, 10.5 | 70.9, 77.8 |
+| One worker that is killed, wiped of 132 MiB and repaired, again and again | 11.5, 6.6 | 29.9, 24.6 |
+
+Before the yields, the p99 was 435 ms beside the grouped queries and 766 ms beside the lists, but at load averages of 210 and 119, so the gain of the yields is not separated from the load.
+In each run, 3 or 4 of the other token's 318 grouped queries timed out. Whether they would finish alone was not measured.

@@ -45,6 +45,17 @@ leaves, could be combined page by page; that is not implemented.
 10,080 bit flips, zeroed pages, misplaced pages and read errors (6,720 in segments, 3,360 in logs) in the simulation gave no failed query, no wrong
 answer among 16,524, and a replaced file each time. Each fault is applied to the bytes of a read just before it happens, after the page cache is emptied, so none goes unread.
 
+## Many small copies
+
+The history checker found 960 small copies that took 108 s to repair. The first suspect was the limit of 4 fetches at a time. A profile showed instead that
+46% of the target's CPU time and 59% of the source's went to listing the directory: each repair, and each cleanup after a build, listed and sorted all files to find those of one extent.
+
+| Change | Gain |
+|---|---|
+| The store indexes its file names by extent, and a small file pauses in proportion to its size | 2,000 damaged copies under queries: 34.5 s at load average 250, and 3.1 s at 83. The loads differ, and the two changes were not measured apart. |
+| Fetches are reported once a second during a backlog. No fetch starts during a report, so it was 4 copies per catalog commit. | In virtual time with commits of 400 ms, 48 copies take under 1.2 s. Not measured alone on a cluster. |
+| All three, in two alternated runs at load average 10 to 15 | 11.4 and 13.1 s before; 1.4 and 1.9 s after |
+
 ## When to replace a down worker
 
 | Option | Why not, or why |
