@@ -28,8 +28,13 @@ func (c *Cluster) KillNode(id string) { c.getProcess(id).kill() }
 // StopNode shuts node id down gracefully and waits until it has exited.
 func (c *Cluster) StopNode(id string) { c.getProcess(id).stop() }
 
-// PauseNode sends SIGSTOP to node id.
-func (c *Cluster) PauseNode(id string) { c.getProcess(id).sendSignal(syscall.SIGSTOP) }
+// PauseNode sends SIGSTOP to node id. On Linux it waits until all threads have stopped, which on a busy machine takes milliseconds.
+func (c *Cluster) PauseNode(id string) {
+	paused := c.getProcess(id)
+	if paused.command.Process.Signal(syscall.SIGSTOP) == nil {
+		waitUntilStopped(paused.command.Process.Pid)
+	}
+}
 
 // ResumeNode sends SIGCONT to node id.
 func (c *Cluster) ResumeNode(id string) { c.getProcess(id).sendSignal(syscall.SIGCONT) }

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"errors"
 	"syscall"
 	"time"
 
@@ -22,4 +23,11 @@ func setCoarseTimers(isCoarse bool) {
 		slack = 500 * time.Microsecond
 	}
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) // a refusal costs only time
+}
+
+// waitUntilStopped returns once a child process has stopped or exited, and leaves it to be waited for again.
+func waitUntilStopped(processID int) {
+	for errors.Is(unix.Waitid(unix.P_PID, processID, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+		continue
+	}
 }

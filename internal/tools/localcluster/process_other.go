@@ -10,3 +10,5 @@ func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
 // setCoarseTimers does nothing, because only Linux has timer slack.
 func setCoarseTimers(bool) {}
+
+func waitUntilStopped(int) {}
