@@ -16,11 +16,11 @@ func (r *Recorder) runReceiptReader(ctx context.Context, random *rand.Rand) {
 	chooseURL := func() string { return ChooseElement(random, r.config.Coordinators...) }
 	for r.sleepThinkTime(ctx, random, 6) {
 		read := r.sendQuery(ctx, chooseURL(), chooseQuery(random, history.Events), "", queryTimeout)
-		if read.IsSuccess() { // Listing the snapshot's batches now keeps that work out of the limited time at the end.
-			r.sendQuery(ctx, chooseURL(), history.Query{Table: history.Events, Kind: history.ListBatches}, read.Snapshot, queryTimeout)
-		}
 		if read.Receipt != "" && r.lookUpReceipt(ctx, chooseURL(), read.Receipt).IsSuccess() {
 			r.shownReceipts = append(r.shownReceipts, read.Receipt)
+		}
+		if read.IsSuccess() { // Listing the snapshot's batches now keeps that work out of the limited time at the end.
+			r.sendQuery(ctx, chooseURL(), history.Query{Table: history.Events, Kind: history.ListBatches}, read.Snapshot, queryTimeout)
 		}
 		if len(r.shownReceipts) > 0 {
 			r.lookUpReceipt(ctx, chooseURL(), ChooseElement(random, r.shownReceipts...))
