@@ -66,4 +66,5 @@ No query of the mix failed or was wrong. The goal is a p99 of twice the healthy 
 | One worker that is killed, wiped of 132 MiB and repaired, again and again | 11.5, 6.6 | 29.9, 24.6 |
 
 Before the yields, the p99 was 435 ms beside the grouped queries and 766 ms beside the lists, but at load averages of 210 and 119, so the gain of the yields is not separated from the load.
-In each run, 3 or 4 of the other token's 318 grouped queries timed out. Whether they would finish alone was not measured.
+One more run with the chunked copies, at load average 5 to 17, had a p99 of 22.9, 60.3, 67.0 and 34.3 ms, in the table's order.
+In each run, 3 or 4 of the other token's about 320 grouped queries timed out. Four of its clients sent queries that take 5 or 9 s alone.

@@ -584,7 +584,36 @@ The limit was left as it is.
 | 21 | A follower that is down for two rotations **loses the second file silently**, if it is named by a weekday or month, or compressed with xz or bzip2. | Only numbers could differ between the names of one scheme. | Fixed: it is loaded, or reported as a gap. |
 | 22 | A starting coordinator exits if its directory is corrupt and the new one reads back corrupt too. | Only a running member retried after corruption. | Fixed. |
 | 23 | Six queries that pad 100,000 rows kill workers of 1 GiB. Twelve selects of 40 columns from `generate_series` kill a coordinator. | The steps after a scan had limits per query, but reserved no memory. | Fixed: they get 413 or 429. |
-| 24 | In one round each of seeds 311 and 312, a damaged segment was still there 90 s after the damage had ended. | In seed 311, the start had found about 960 small copies damaged, and this was one of the oldest, which are repaired last. All were repaired after about 108 s. What limits that to 9 copies a second was not found. The logs of seed 312 were deleted unread, so its cause may differ. | **Open.** |
+| 24 | In one round each of seeds 311 and 312, a damaged segment was still there 90 s after the damage had ended. | In seed 311, the start had found about 960 small copies damaged, and this was one of the oldest, which are repaired last. All were repaired after about 108 s. What limits that to 9 copies a second was not found. The logs of seed 312 were deleted unread, so its cause may differ. | See the next review. |
+
+## Sixteenth review
+
+By a model that had not written the code, on 32 shared cores. It wrote the fixes for 24 and 25 itself, so those had no second reader.
+
+| # | Symptom | Cause | State |
+|---|---|---|---|
+| 24 | Slow repair of many small copies | Each repair [listed the whole directory](repair.md#many-small-copies). | Fixed. The miss of 90 s itself did not recur before the fix: the slowest round took 35.7 s, and 9.9 s after it. |
+| 25 | A one-row count took up to 250 ms beside eight heavy queries. | [Copies that cannot be preempted](core-sharing.md#work-that-did-not-yield). Some loops did not yield either. | Fixed: at most 35 ms in four runs. |
+| 26 | Answers counted as `replay` violations | The recorder's fault. Its receipt reader left about 2 snapshots a second to be listed at the end, one at a time, each in time proportional to the run's length. | Fixed by another author: it lists them during the run. No limit or rule changed. |
+
+Replay has not become slower. Listing 80,000 batches of an old snapshot took 158 ms at the median, and 172 ms on 0.1.0 at the same time; a count took 6.1 and 9.5 ms.
+
+| Seed | Commit | Faults | Damaged reads | Acknowledged batches | Answers checked | Slowest replacement of damaged files | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 312 | 5046780, before the fixes | 14 `damage-reads-worker` | not counted | 82,830 | 13,273 | 35.7 s | 0.7 s | none |
+| 311 | with the fix for 24 | 14 `damage-reads-worker` | 40,643 | 73,131 | 12,279 | 9.9 s | 0.6 s | none |
+| 311 | 69253f3 | 8 `damage-reads-worker`, 4 clock faults | 16,153 | 47,921 | 8,426 | 9.8 s | 0.4 s | none |
+| 312 | 69253f3 | the same | 6,859 | 45,088 | 7,902 | 9.8 s | 0.4 s | none |
+| 314 | 69253f3 | 20: reads, clocks, disks, processes, overload and a split | 3,140 | 47,506 | 7,133 | 7.3 s | 1.3 s | none |
+
+The last three ran side by side with the checks below, for 8 minutes, at load averages of up to about 100. In them, 24 more answers stayed unchecked because their snapshots
+had expired, and no Zipfian query sent over 0.22% of the raw bytes.
+
+| Other check at 69253f3 | Result |
+|---|---|
+| Simulation seeds 700,001 to 701,000 | 10,672 faults, 1,602 lost disks, 58,631 acknowledged batches, 20,584 answers; no violation |
+| Ten reproductions of the faults of 0.1.0: bit flips, a read error, clocks, a full disk, memory, starvation and a flood of writes | All pass. The two with bit flips prove nothing as they are, because the worker has the pages cached. |
+| Those two with a restart of the worker around each flip | 105 of 105 flips reported and repaired; no wrong answer and no failed query |
 
 ## Whether the checker can fail
 
