@@ -605,8 +605,9 @@ Replay has not become slower. Listing 80,000 batches of an old snapshot took 158
 | 311 | 69253f3 | 8 `damage-reads-worker`, 4 clock faults | 16,153 | 47,921 | 8,426 | 9.8 s | 0.4 s | none |
 | 312 | 69253f3 | the same | 6,859 | 45,088 | 7,902 | 9.8 s | 0.4 s | none |
 | 314 | 69253f3 | 20: reads, clocks, disks, processes, overload and a split | 3,140 | 47,506 | 7,133 | 7.3 s | 1.3 s | none |
+| 315 | 69253f3 | 20 that the seed chose, with partitions | 817 | 26,414 | 4,238 | not computed | 1.9 s | none |
 
-The last three ran side by side with the checks below, for 8 minutes, at load averages of up to about 100. In them, 24 more answers stayed unchecked because their snapshots
+Seeds 311 to 314 at 69253f3 ran side by side with the checks below, for 8 minutes, at load averages of up to about 100. In them, 24 more answers stayed unchecked because their snapshots
 had expired, and no Zipfian query sent over 0.22% of the raw bytes.
 
 | Other check at 69253f3 | Result |
