@@ -33,7 +33,7 @@ func Initialize(ctx context.Context, transport rpc.Transport, peers []rpc.Peer) 
 	} else if err != nil {
 		return fmt.Errorf("every member must be running: %w", err)
 	}
-	return startGroup(ctx, transport, members, identity{ClusterID: drawNonce(), Names: members.listNames()}, reports)
+	return startGroup(ctx, transport, members, identity{ClusterID: DrawNonce(), Names: members.listNames()}, reports)
 }
 
 // Recover restarts a cluster that has lost its quorum from the freshest log among

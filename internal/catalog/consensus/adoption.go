@@ -85,7 +85,7 @@ func (n *Node) adoptIdentity(ctx context.Context, request *adoptRequest) (bool, 
 	}
 	if err == nil {
 		// A delayed request that was made with the same probe must not undo this one.
-		n.withLock(func() { n.storage.nonce = drawNonce() })
+		n.withLock(func() { n.storage.nonce = DrawNonce() })
 	}
 	return err == nil, err
 }

@@ -36,7 +36,7 @@ type copyPlan struct {
 // By Raft's leader completeness such a log has every committed entry of the old one.
 func (n *Node) copyMember(ctx context.Context, plan copyPlan) error {
 	log := n.storage.log
-	download := download{node: n, source: plan.source, id: drawNonce()}
+	download := download{node: n, source: plan.source, id: DrawNonce()}
 	request := &openTransferRequest{
 		Recipient: plan.source.Name, Requester: n.config.Name, TransferID: download.id,
 		Identity: plan.identity, NeedsBarrier: plan.needsBarrier,

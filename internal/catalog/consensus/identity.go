@@ -86,9 +86,9 @@ func (m membership) findPeer(name string) rpc.Peer { return m.getPeer(m.findID(n
 
 func (m membership) getQuorumSize() int { return len(m)/2 + 1 }
 
-// drawNonce returns a random number that is not 0. It takes no seed from Config,
+// DrawNonce returns a random number that is not 0. It takes no seed from Config,
 // because a process restarted with the same arguments must not repeat it.
-func drawNonce() uint64 {
+func DrawNonce() uint64 {
 	var random [8]byte
 	rand.Read(random[:])
 	return binary.LittleEndian.Uint64(random[:]) | 1

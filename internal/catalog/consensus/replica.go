@@ -95,7 +95,7 @@ func newReplica(n *Node) (*replica, error) {
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	r := &replica{
-		node: n, storage: s, raft: rawNode, nonce: drawNonce(), voteRequests: map[uint64]*raftpb.Message{},
+		node: n, storage: s, raft: rawNode, nonce: DrawNonce(), voteRequests: map[uint64]*raftpb.Message{},
 		sequencer: newSequencer(), logWriter: logWriter{wakeups: wakeup.NewSignal()}, senders: map[uint64]*sender{},
 	}
 	for index, peer := range n.members {

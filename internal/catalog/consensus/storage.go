@@ -42,7 +42,7 @@ func wrapDiskError(err error) error {
 // A corrupt directory is discarded, and loads as an empty one.
 func (n *Node) openStorage() (*storage, error) {
 	config := &n.config
-	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: drawNonce()}
+	s := &storage{file: logFile{fs: config.FS, directory: config.Directory}, nonce: DrawNonce()}
 	s.transfers, s.exports = map[uint64]*transfer{}, map[*Export]struct{}{}
 	loadAndRestore := func() error {
 		err := s.load(config)

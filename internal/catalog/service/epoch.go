@@ -2,10 +2,10 @@ package service
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 )
 
@@ -55,7 +55,7 @@ func (s *Service) planEpoch(ctx context.Context) (*state.StartEpoch, error) {
 		majorityTime, isConfirmed := s.timeSource.AddReadings(readings, witnessCount)
 		if isConfirmed || len(s.config.Consensus.Members) >= minWitnessCount || time.Since(s.startedAt) >= witnessWait {
 			// The earliest clock is the safe guess, because the catalog time can be corrected only forwards.
-			command := &state.StartEpoch{MajorityTime: majorityTime, EarliestWallTime: s.config.ReadWallClock().UnixMicro(), Nonce: rand.Uint64()}
+			command := &state.StartEpoch{MajorityTime: majorityTime, EarliestWallTime: s.config.ReadWallClock().UnixMicro(), Nonce: consensus.DrawNonce()}
 			for _, reading := range readings {
 				command.EarliestWallTime = min(command.EarliestWallTime, reading.WallTime)
 			}
