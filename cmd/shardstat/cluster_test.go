@@ -2,6 +2,7 @@ package main
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -32,6 +33,7 @@ func TestClusterUpEndsItsNodes(t *testing.T) {
 	}
 	startLauncher := func(arguments ...string) (launcher *exec.Cmd, nodes []localcluster.Node) {
 		launcher = newLauncher(arguments...)
+		launcher.Stderr = t.Output()
 		require.NoError(t, launcher.Start())
 		require.Eventually(t, func() bool {
 			description, err := localcluster.ReadDescription(directory)
@@ -53,6 +55,11 @@ func TestClusterUpEndsItsNodes(t *testing.T) {
 	require.NoError(t, syscall.Kill(nodes[5].PID, syscall.SIGSTOP))
 	require.NoError(t, launcher.Process.Signal(syscall.SIGTERM))
 	require.NoError(t, launcher.Wait())
+	// A stopped cluster gives up its block of 64 ports. Holding the first keeps other tests' clusters off it until the reopening.
+	address := netip.MustParseAddrPort(nodes[0].RPC)
+	reservation, err := net.Listen("tcp", netip.AddrPortFrom(address.Addr(), address.Port()&^63).String())
+	require.NoError(t, err)
+	defer reservation.Close()
 	require.NoFileExists(t, filepath.Join(directory, localcluster.DescriptionFile))
 	require.False(t, slices.ContainsFunc(nodes, isListening))
 	requireRefusal("below the 3 workers", "--workers", "2")
