@@ -132,11 +132,3 @@ func (d *Dataset) FillRecords(records *Records, shard, startRow, endRow int) {
 func (d *Dataset) getRowInterval(shard int) float64 {
 	return float64(d.GetEndTime()-StartTime) / float64(d.rowCounts[shard])
 }
-
-// GetCustomerCount returns the number of customers, whose codes are counted from 0 by descending traffic.
-func (d *Dataset) GetCustomerCount() int {
-	if d.requestLog != nil {
-		return logCustomerCount
-	}
-	return narrowCustomerCount
-}
