@@ -17,12 +17,18 @@ const (
 // hedgeBudget limits the hedges of one query over all its rounds. It lives on the root, which every parent asks:
 // shares that were handed down the tree would round up to one hedge for each of hundreds of parents.
 //
-// A worker is charged once, because it is late in all its roles at once, such as a relay for each of its verifiers.
+// A worker is charged only for its largest hedge, because it is late in all its roles at once, such as a relay for each of its verifiers.
 type hedgeBudget struct {
 	mu sync.Mutex
 	// taskCount is that of the query's largest round.
 	taskCount, spentCount int
-	charged               map[snapshot.WorkerID]bool
+	charged               map[snapshot.WorkerID]hedgeCharge
+}
+
+// hedgeCharge is the largest hedge of one late worker. isExempt marks the first minHedgedWorkers.
+type hedgeCharge struct {
+	taskCount int
+	isExempt  bool
 }
 
 func (b *hedgeBudget) recordRound(taskCount int) {
@@ -35,17 +41,23 @@ func (b *hedgeBudget) recordRound(taskCount int) {
 func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.charged[worker] {
+	previous, isCharged := b.charged[worker]
+	isExempt := previous.isExempt || !isCharged && len(b.charged) < minHedgedWorkers
+	limit, addedCount := b.taskCount/hedgeDivisor, taskCount-previous.taskCount
+	if isCharged && addedCount <= 0 {
 		return true
 	}
-	if len(b.charged) >= minHedgedWorkers && b.spentCount+taskCount > b.taskCount/hedgeDivisor {
-		return false
+	if b.spentCount+addedCount > limit {
+		if !isExempt {
+			return false
+		}
+		// One subtree that exceeds the budget must leave some of it for leaves.
+		addedCount = min(addedCount, limit/(minHedgedWorkers+1)+1)
 	}
 	if b.charged == nil {
-		b.charged = map[snapshot.WorkerID]bool{}
+		b.charged = map[snapshot.WorkerID]hedgeCharge{}
 	}
-	// One large subtree must leave some budget for leaves.
-	b.charged[worker], b.spentCount = true, b.spentCount+min(taskCount, b.taskCount/hedgeDivisor/(minHedgedWorkers+1)+1)
+	b.charged[worker], b.spentCount = hedgeCharge{taskCount, isExempt}, b.spentCount+addedCount
 	return true
 }
 
