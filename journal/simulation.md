@@ -115,3 +115,13 @@ At cba5b69 all eight were detected, by the same scenarios. The counts of random 
 The same holds at 3986aee.
 
 Two more mutants were not detected, as expected: removing only the comparison of record counts, or only the leaf's error. Each covers for the other.
+
+## Failures of the full suite after the catalog's rewrite
+
+| Failure | Cause | Change |
+|---|---|---|
+| 7 of 50 seeds did not reproduce their trace | The random jump of an epoch's IDs came from `math/rand`, which the simulation does not seed. | It comes from the seeded source. 300 of 300 seeds then reproduced. |
+| `init` failed once with "transfer has ended" | A source kept one transfer per member, so an abandoned request that arrived late replaced the next one. | Transfers are kept by ID. A test shows the fault without the change. |
+| A paused worker answered a query, correctly | `SIGSTOP` is asynchronous, and the machine was busy. | A local cluster waits until the process has stopped. |
+| A reopened local cluster did not start, once | Not proven. It started in 288 of 288 runs with a network namespace each, so we suspect that another test's cluster took its ports. | The test holds the ports, and prints the launcher's errors. |
+| A query exceeded its hedge budget (442 scans for 400 tasks) in 26 of 360 runs | A subtree was charged at most a third of the budget, and a worker's larger hedges after its first were free. | Every hedge is charged in full, unless one of the first two late workers exceeds the budget by itself. 750 of 750 runs then passed. |
