@@ -16,9 +16,10 @@ const (
 	prefixTestCount = 16
 	// maxSingleTests texts at random codes take as long to test as a whole group in sequence.
 	maxSingleTests = 96
+	groupWords     = segment.TextGroupSize / 64
 )
 
-// patternMatcher evaluates LIKE or NOT LIKE on the texts that rows use. Most groups of texts are decided by their
+// patternMatcher evaluates LIKE or NOT LIKE on the texts that rows use. Most groups of texts are decided by the term index, by their
 // trigram filter or by their common prefix. In the others it tests single texts until that has cost as much
 // as the whole group would, and then evaluates the group. So it needs no estimate of the rows to come.
 type patternMatcher struct {
@@ -31,6 +32,8 @@ type patternMatcher struct {
 	// matches has the matching codes of the evaluated groups, of which there are evaluatedCount.
 	matches        bitpack.Set
 	evaluatedCount atomic.Int32
+	// candidates is nil, or has every code that the pattern matches before any negation.
+	candidates bitpack.Set
 }
 
 // textGroup is the state of segment.TextGroupSize consecutive codes.
@@ -50,7 +53,14 @@ func (m *patternMatcher) allocateGroups() {
 	m.allocation.Do(func() {
 		m.matches = make(bitpack.Set, bitpack.CountSetWords(m.column.DistinctCount+1))
 		m.groups = make([]textGroup, m.column.DistinctCount/segment.TextGroupSize+1)
+		m.consultTermIndex()
 	})
+}
+
+// isDecided reports whether matches is final for every code, so that a test reads no text.
+func (m *patternMatcher) isDecided() bool {
+	m.allocateGroups()
+	return int(m.evaluatedCount.Load()) == len(m.groups)
 }
 
 // matchCode reports whether the value of code, which may be that of NULL, satisfies the condition.
@@ -62,7 +72,7 @@ func (m *patternMatcher) matchCode(reader *segment.TextReader, code uint32) bool
 }
 
 func (m *patternMatcher) testText(reader *segment.TextReader, code uint32) bool {
-	return m.pattern.matchText(reader.ReadText(code)) != m.isNegated
+	return (m.isCandidate(code) && m.pattern.matchText(reader.ReadText(code))) != m.isNegated
 }
 
 // maybeEvaluateGroup is told that testCount texts of a group are about to be tested. It reports whether matches has the whole group.
@@ -106,15 +116,22 @@ func (m *patternMatcher) evaluateGroup(index int, known coverage) {
 	if group.isEvaluated.Load() {
 		return
 	}
-	var found [segment.TextGroupSize / 64]uint64
+	var found [groupWords]uint64
 	if known == matchesSome {
-		for block := range m.column.ScanTextBlocks(codes.start, codes.end) {
+		tested := m.clipToCandidates(codes)
+		for block := range m.column.ScanTextBlocks(tested.start, tested.end) {
 			m.pattern.matchBlock(block, func(code int) { bitpack.Set(found[:]).Add(uint32(code - codes.start)) })
 		}
 	}
-	matchCount := 0
+	m.finishGroup(index, found[:], (known == matchesAll) != m.isNegated)
+	m.evaluatedCount.Add(1)
+}
+
+// finishGroup stores the result of a group. found has a bit for each of its texts, which is set for those that fail if isInverted.
+func (m *patternMatcher) finishGroup(index int, found []uint64, isInverted bool) {
+	group, codes, matchCount := &m.groups[index], m.getGroupCodes(index), 0
 	for word, matches := range found[:(codes.end-codes.start+63)/64] {
-		if (known == matchesAll) != m.isNegated {
+		if isInverted {
 			matches = ^matches & (1<<min(codes.end-codes.start-64*word, 64) - 1)
 		}
 		m.matches[codes.start/64+word], matchCount = matches, matchCount+bits.OnesCount64(matches)
@@ -125,5 +142,4 @@ func (m *patternMatcher) evaluateGroup(index int, known coverage) {
 		group.outcome = matchesAll
 	}
 	group.isEvaluated.Store(true)
-	m.evaluatedCount.Add(1)
 }

@@ -43,7 +43,7 @@ func (m *patternMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
 func (m *patternMatcher) classifyBlock(block bitpack.Block, rowCount int) (outcome coverage, isEvaluated bool) {
 	first, last := block.Min/segment.TextGroupSize, block.Max/segment.TextGroupSize
 	if last-first > 1 {
-		return matchesSome, int(m.evaluatedCount.Load()) == len(m.groups)
+		return matchesSome, m.isDecided()
 	}
 	// A block that is mostly selected needs most codes within its bounds. The rows of any other are counted one by one.
 	testCount := min(rowCount, int(block.Max-block.Min)+1)

@@ -53,6 +53,10 @@ func (t *keyTester) matchKey(code uint32) bool {
 // keepMatches removes the keys that fail a pattern. Their codes ascend.
 func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
 	for _, pattern := range t.patterns {
+		if pattern.isDecided() {
+			totals = keepMembers(totals, pattern.matches)
+			continue
+		}
 		rejected, count := t.testSingleTexts(pattern, totals), 0
 		for _, total := range totals {
 			code := total.getCode()
@@ -70,9 +74,18 @@ func (t *keyTester) keepMatches(totals []keyTotal) []keyTotal {
 	return totals
 }
 
+// keepMembers removes the keys that are not in codes.
+func keepMembers(totals []keyTotal, codes bitpack.Set) []keyTotal {
+	count := 0
+	for _, total := range totals {
+		totals[count] = total
+		count += int(codes.GetBit(total.getCode()))
+	}
+	return totals[:count]
+}
+
 // testSingleTexts lets pattern evaluate the groups for which that pays, and returns the codes in other groups that fail it.
 func (t *keyTester) testSingleTexts(pattern *patternMatcher, totals []keyTotal) (rejected []uint32) {
-	pattern.allocateGroups()
 	hotCodes := pattern.column.ReadHotCodes()
 	t.codes = t.codes[:0]
 	for start, end := 0, 0; start < len(totals); start = end {
@@ -88,12 +101,17 @@ func (t *keyTester) testSingleTexts(pattern *patternMatcher, totals []keyTotal) 
 			t.codes = append(t.codes, totals[start+index].getCode())
 		}
 	}
-	isRejected := make([]bool, len(t.codes))
-	for index, text := range pattern.column.ScanKeys(t.codes) {
-		isRejected[index] = pattern.pattern.matchText(text) == pattern.isNegated
+	candidates := slices.DeleteFunc(slices.Clone(t.codes), func(code uint32) bool { return !pattern.isCandidate(code) })
+	isFound := make([]bool, len(candidates))
+	for index, text := range pattern.column.ScanKeys(candidates) {
+		isFound[index] = pattern.pattern.matchText(text)
 	}
-	for index, code := range t.codes {
-		if isRejected[index] {
+	for _, code := range t.codes {
+		isMatch := false
+		if len(candidates) > 0 && candidates[0] == code {
+			isMatch, candidates, isFound = isFound[0], candidates[1:], isFound[1:]
+		}
+		if isMatch == pattern.isNegated {
 			rejected = append(rejected, code)
 		}
 	}

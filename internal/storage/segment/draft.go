@@ -20,6 +20,7 @@ type draftColumn struct {
 	texts    *textWriter
 	hashes   []keyhash.Hash
 	trigrams *trigramCollector
+	terms    *termCollector
 	// scanTexts reads the texts of ascending codes from the source again. Only the key column has it.
 	scanTexts func(codes []uint32, visit func(text []byte))
 	isKey     bool
@@ -38,12 +39,16 @@ func (d *draftColumn) beginTexts(maxCount int) {
 	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize {
 		d.trigrams = new(trigramCollector)
 	}
+	if d.trigrams != nil && d.isKey && len(d.codes) >= minTermIndexRows {
+		d.terms = newTermCollector()
+	}
 }
 
 // addText gives the next code to text.
 func (d *draftColumn) addText(text []byte, hash keyhash.Hash) {
 	d.texts.AddText(text)
 	d.trigrams.addText(text)
+	d.terms.addText(text)
 	d.hashes, d.distinctCount, d.textBytes = append(d.hashes, hash), d.distinctCount+1, d.textBytes+int64(len(text))
 }
 

@@ -16,7 +16,7 @@ const (
 	hashBytes     = keyhash.Bits / 8
 	hashesPerPage = 4096
 	// A worker with few records sees even the heaviest keys of a large cluster only a few times, so a search asks it
-	// for all keys. Only segments of such a size store their hashes, which cost 2 to 3 bytes per record.
+	// for all keys. In time order, only segments of such a size store their hashes, which cost 2 to 3 bytes per record.
 	minHashedRows, maxHashedRows = 1 << 16, 1 << 21
 )
 
@@ -32,9 +32,13 @@ func (r *DigestReader) readStoredDigest(code uint32) Digest {
 }
 
 func (b *builder) writeHashes(column *draftColumn) {
-	hasHashedSize := b.rowCount >= minHashedRows && b.rowCount < maxHashedRows
-	// In key order, a customer's texts are neighbors and cheap to hash.
-	if !column.isKey || column.valueType != value.Text || !hasHashedSize || b.order != schema.TimeOrder || column.maxInfrequentCount == 0 {
+	isWorthStoring := b.rowCount < maxHashedRows
+	if b.order != schema.TimeOrder {
+		// A short window selects keys all over the dictionary, and each would take half a bucket of texts to decode.
+		// Their hashes are affordable unless most rows have a key of their own.
+		isWorthStoring = int(column.distinctCount) <= b.rowCount/2
+	}
+	if !column.isKey || column.valueType != value.Text || b.rowCount < minHashedRows || !isWorthStoring || column.maxInfrequentCount == 0 {
 		return
 	}
 	pages := b.output.AddSection(newTag(column.id, hashesSection))

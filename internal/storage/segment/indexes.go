@@ -17,6 +17,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).chooseLateCodes,
 	(*builder).writeSumsBelow,
 	(*builder).writeTrigramFilters,
+	(*builder).writeTermIndex,
 	(*builder).writeHeavyValues,
 	(*builder).writeHotKeys,
 }

@@ -1,0 +1,96 @@
+package scan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+// generateTermLog returns URLs whose terms lie on both sides of every limit of the term index.
+// wordCount different words occur in their last directories, so a large count forces evictions.
+func generateTermLog(random *rand.Rand, rowCount, wordCount int) *batch.Batch {
+	directories := []string{"api", "apis", "é", "v22", "v222", "fourteenletter", "fifteen1letters", "a\x00", "a", "", "a/a"}
+	source := &batch.Batch{RowCount: rowCount, Vectors: []batch.Vector{{Column: 1, Type: value.Text}}}
+	for range rowCount {
+		object := rand.New(rand.NewPCG(random.Uint64N(uint64(rowCount/2)), 0))
+		word := object.IntN(wordCount)
+		url := fmt.Appendf(nil, "/customer%03d/%s/%c%c%c/%06x%s", object.IntN(300), directories[object.IntN(len(directories))],
+			'a'+word%26, 'a'+word/26%26, 'a'+word/676, object.IntN(1<<24), []string{"", "", "?s=1", "?s", "&t=?s=", "/api/"}[object.IntN(5+object.IntN(50)/49)])
+		if random.IntN(1000) == 0 {
+			source.Vectors[0].AppendNull()
+		} else {
+			source.Vectors[0].AppendText(url)
+		}
+	}
+	return source
+}
+
+func TestIndexedPatternsEqualRegexp(t *testing.T) {
+	patterns := []string{
+		"%/api/%", "%?s=%", "%&t=%", "%/é/%", "%/a/%", "%/v22/%", "%/v222/%", "%/fourteenletter/%", "%/fifteen1letters/%", "%/a\x00/%", "%//%",
+		"%/api/", "/api/%", "%?s=", "%/api/a%", "%/api/%?s=%", "%_/a/%", "%/a/a/%", "%1/apis/_a%", "%/baa/%", "%/zzz/%", "%/api%", "%/bab/1%",
+	}
+	key := plan.Column{ID: 1, Type: value.Text}
+	for seed, wordCount := range []int{3, 700, 17_000} {
+		t.Run(fmt.Sprintf("words=%d", wordCount), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(uint64(seed), 3))
+			batches := []*batch.Batch{generateTermLog(random, 70_000, wordCount)}
+			slice := segmenttest.Build(t, batches, segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: 1}}).SliceAll()
+			column, rows := slice.Segment.GetColumn(1), segmenttest.ListRows(batches)
+			require.True(t, column.HasCheapHashes())
+			for index, pattern := range patterns {
+				predicate := &plan.Predicate{Operator: plan.Like + plan.Operator(random.IntN(2)), Column: key, Pattern: pattern}
+				matcher, expected, reader := newPatternMatcher(column, predicate), convertLikeToRegexp(pattern), column.NewTextReader()
+				require.True(t, index >= 3 || wordCount > 700 || matcher.isDecided(), "pattern %q", pattern)
+				for code, text := range column.ScanTexts(0, column.DistinctCount) {
+					if expected.Match(text) != matcher.isNegated != matcher.matchCode(&reader, uint32(code)) {
+						t.Fatalf("pattern %q is wrong for text %q", pattern, text)
+					}
+				}
+				require.False(t, matcher.matchCode(&reader, column.GetNullCode()))
+				if random.IntN(6) == 0 {
+					matches := compileReference(*predicate)
+					c := scanCase{random: random, input: Input{Slices: []segment.Slice{slice}, Filter: predicate, Parallelism: 2}}
+					c.rows = slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool { return !matches(row) })
+					require.Equal(t, len(c.rows), compileFilter(t.Context(), slice, predicate).countRows(t.Context()))
+					checkTotals(t, c, key, plan.Column{})
+				}
+			}
+		})
+	}
+}
+
+// A term that first occurs after an eviction may have occurred before it too, unrecorded.
+func TestEvictedTermStillMatchesItsFirstTexts(t *testing.T) {
+	t.Parallel()
+	const rowCount = 70_000
+	source := &batch.Batch{RowCount: rowCount, Vectors: []batch.Vector{{Column: 1, Type: value.Text}}}
+	for row := range rowCount {
+		word := fmt.Sprintf("%c%c%c", 'a'+row%26, 'a'+row/26%26, 'a'+row/676%26)
+		if row == 7 || row > rowCount/2 && row%10 == 0 {
+			word = "late"
+		}
+		source.Vectors[0].AppendText(fmt.Appendf(nil, "/objects/%08d/%s/name", row, word))
+	}
+	column := segmenttest.Build(t, []*batch.Batch{source}, segment.Options{Layout: schema.Layout{KeyColumn: 1}}).GetColumn(1)
+	term, isFound := column.FindTerm([]byte("/late/"))
+	require.True(t, isFound)
+	require.Positive(t, term.FirstGroup)
+	for _, pattern := range []string{"%/late/%", "%/late/n%"} {
+		matcher, reader := newPatternMatcher(column, &plan.Predicate{Operator: plan.Like, Pattern: pattern}), column.NewTextReader()
+		for code := range uint32(rowCount) {
+			require.Equal(t, code == 7 || code > rowCount/2 && code%10 == 0, matcher.matchCode(&reader, code), "pattern %q, code %d", pattern, code)
+		}
+	}
+}
