@@ -90,15 +90,15 @@ func newHistory(t *testing.T, random *rand.Rand, isTidy bool) *history {
 			options.LongListKeys, options.MemoryBytes = draw(random, 2, 16, 64, 1024), draw[int64](random, 1<<30, 1<<30, 1<<18)
 			options.RecordsPerCluster, options.HistogramBytesPerRecord = draw(random, 1, 1, 1, 1000), draw(random, 16.0, 16, 16, 0.1)
 		}
-		h.extents = append(h.extents, h.newExtent(model, options))
+		h.extents = append(h.extents, h.newExtent(model, options, 1100))
 	}
 	return h
 }
 
-func (h *history) newExtent(model recordModel, options summary.Options) *extent {
+func (h *history) newExtent(model recordModel, options summary.Options, minRowCount int) *extent {
 	e := &extent{}
 	for range segmentCount {
-		records := model.drawBatch(1100 + h.random.IntN(2000))
+		records := model.drawBatch(minRowCount + h.random.IntN(2000))
 		if !h.isTidy && h.random.IntN(6) == 0 { // The column was added later.
 			index := 1 + h.random.IntN(len(records.Vectors)-1)
 			records.Vectors = slices.Delete(records.Vectors, index, index+1)

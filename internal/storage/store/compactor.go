@@ -84,12 +84,14 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 		r.maybeStartLocked(r.planCleanupLocked(isActive))
 	}
 	isCleanupBlocked := !r.store.hasIdleSlot(cleanupTask) && (r.hasUnusedFiles || r.hasActiveLog)
-	isSummaryBlocked := !isMergeBlocked && r.startSummaryLocked(getFreeBytes)
+	isSummaryBlocked := !isMergeBlocked && r.startSummaryLocked(now, getFreeBytes)
 	switch {
 	case !indexTime.IsZero():
 		return indexTime
 	case isActive:
 		return r.lastAppend.Add(r.store.config.Policy.IdleDelay)
+	case isSummaryBlocked && now.Before(r.store.summaryStartTime):
+		return r.store.summaryStartTime
 	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || isSummaryBlocked || len(r.tasks) > 0:
 		return now.Add(retryDelay)
 	}

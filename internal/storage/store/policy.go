@@ -32,6 +32,9 @@ type Policy struct {
 	// SummaryRows is the size from which a sealed copy gets a summary. 0 means never.
 	SummaryRows int
 	Summary     summary.Options
+	// SummaryDelay is the time after Open in which no summary is built. A restart seals every extent,
+	// and workers that share a machine would otherwise take its cores from those that are still starting.
+	SummaryDelay time.Duration
 
 	// maxMergeMemory bounds the memory of a merge to the disk, and maxHeapMergeMemory that of a merge to the heap.
 	maxMergeMemory, maxHeapMergeMemory int64
@@ -50,6 +53,7 @@ var DefaultPolicy = Policy{
 	ScrubInterval: 24 * time.Hour,
 	SummaryRows:   1 << 18,
 	Summary:       summary.DefaultOptions,
+	SummaryDelay:  10 * time.Second,
 }
 
 // applyBudget lets every core have a build at once, and leaves the heap room for several extents.

@@ -49,6 +49,8 @@ type Store struct {
 	counters      counters
 	// scratchFileCount numbers the scratch files.
 	scratchFileCount atomic.Int64
+	// summaryStartTime is when Policy.SummaryDelay ends.
+	summaryStartTime time.Time
 
 	mu       sync.RWMutex // Never held together with a replica's mutex.
 	replicas map[snapshot.ExtentID]*replica
@@ -76,8 +78,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		config: config, files: files, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
-		prebuilder: newPrebuilder(config.Resources.Memory),
-		replicas:   map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
+		prebuilder: newPrebuilder(config.Resources.Memory), summaryStartTime: time.Now().Add(config.Policy.SummaryDelay),
+		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -21,8 +22,8 @@ const (
 )
 
 // startSummaryLocked starts to build the summary of a sealed copy whose compaction has
-// ended. It reports whether one is due, but lacks a slot or disk space.
-func (r *replica) startSummaryLocked(getFreeBytes func() int64) (isBlocked bool) {
+// ended. It reports whether one is due, but must wait for SummaryDelay, a slot or disk space.
+func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (isBlocked bool) {
 	span, size := snapshot.Span{End: r.committedEnd}, partSize{}
 	if !r.sealed || r.damaged || r.isExclusive || len(r.tasks) > 0 || r.summary != nil && r.summary.Span == span {
 		return false
@@ -35,7 +36,7 @@ func (r *replica) startSummaryLocked(getFreeBytes func() int64) (isBlocked bool)
 		slices.ContainsFunc(r.parts, (*part).isOnHeap) {
 		return false
 	}
-	if !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
+	if now.Before(r.store.summaryStartTime) || !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
 		return true
 	}
 	parts := r.parts

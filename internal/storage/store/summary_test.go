@@ -16,14 +16,17 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
-const summarizedBatchCount = 60
+const (
+	summarizedBatchCount = 60
+	summaryDelay         = 25 * time.Second
+)
 
 var summaryPath = path.Join(directory, "7.summary")
 
 func openSummaryFixture(t *testing.T, fs *vfstest.Memory) *fixture {
 	t.Helper()
 	f, policy := &fixture{t: t, fs: fs}, storetest.SmallPolicy
-	policy.SummaryRows, policy.Summary = 10, summary.DefaultOptions
+	policy.SummaryRows, policy.Summary, policy.SummaryDelay = 10, summary.DefaultOptions, summaryDelay
 	policy.Summary.Columns = summary.Columns{Time: 1, Measure: 2}
 	var err error
 	f.Store, err = store.Open(store.Config{
@@ -88,6 +91,22 @@ func TestSummaryServesOnlyTheWholeExtentAndOutlivesARestart(t *testing.T) {
 		require.NoError(t, f.Delete(t.Context(), testExtent))
 		require.Empty(t, f.listFiles())
 		require.Zero(t, f.fs.CountOpenReaders())
+	})
+}
+
+func TestRestartDelaysTheBuildOfASummary(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		f := newSummarizedFixture(t, random)
+		f.Close()
+		require.NoError(t, f.fs.Remove(summaryPath))
+		f = openSummaryFixture(t, f.fs)
+		require.NoError(t, f.Seal(testExtent, summarizedBatchCount))
+		advanceTime(summaryDelay - time.Second)
+		require.False(t, f.hasSummary(0, summarizedBatchCount))
+		require.Equal(t, 1, f.GetStats().PendingCompactionCount)
+		advanceTime(2 * time.Second)
+		require.True(t, f.hasSummary(0, summarizedBatchCount))
+		require.Zero(t, f.GetStats().PendingCompactionCount)
 	})
 }
 

@@ -51,8 +51,8 @@ const (
 	measureValueRatio = 8
 )
 
-// builder makes one pass over the segments for the totals, two for the keys and one per histogram.
-// It holds one segment's dictionaries at a time.
+// builder makes two passes over the segments, and decodes one at a time. The first computes the totals
+// and the histograms, and chooses the keys to list. The second counts those keys exactly.
 type builder struct {
 	Header
 	ctx     context.Context
@@ -62,13 +62,14 @@ type builder struct {
 	// segments holds those with a row. largest, which is one of them, chooses the columns.
 	segments []*segment.Segment
 	largest  *segment.Segment
-	// tableBytes is the memory for whatever one pass accumulates.
+	// tableBytes is the memory for each of the totals, the histograms and the keys. Only the last come near it, in the second pass.
 	tableBytes int64
 
 	clusters []value.Value
 	// groupSizes holds the number of records of each group.
 	groupSizes  []int
 	firstGroups map[pagefile.Tag][]Group
+	rows        segmentRows
 }
 
 // EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
@@ -98,14 +99,34 @@ func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Seg
 		b.chooseColumns()
 		b.choosePeriods()
 		b.collectClusters()
-		for _, writePart := range []func() error{b.writeTotals, b.writeKeyLists, b.writeHistograms} {
-			if err := writePart(); err != nil {
-				return err
-			}
-		}
+		b.writeParts()
 	}
 	output.WriteSection(newTag(metadataSection, 0, 0), wire.Marshal(metadata{Version: Version, Header: b.Header, FirstGroups: b.firstGroups}))
 	return output.Err()
+}
+
+func (b *builder) writeParts() {
+	totals, histograms, keys := b.newTotalsTable(), b.newHistogramTable(), b.newKeyTable()
+	for _, source := range b.segments {
+		b.loadRows(source, keys != nil)
+		totals.addSegment()
+		histograms.addSegment()
+		if keys != nil {
+			keys.sketchSegment()
+		}
+	}
+	totals.writeSections()
+	histograms.writeSections()
+	if keys == nil {
+		return
+	}
+	keys.chooseBuckets(totals)
+	for _, source := range b.segments {
+		if b.loadRows(source, true); !keys.countSegment() {
+			return // Keys that are too long for the memory get no lists.
+		}
+	}
+	keys.writeSections()
 }
 
 // chooseColumns follows the layout of the largest segment. A wrong guess only leaves the summary unused.
@@ -155,7 +176,7 @@ func (b *builder) hasSmallSums(id schema.ColumnID) bool {
 // collectClusters sets the groups from the dictionaries. It drops a cluster column with too many values.
 func (b *builder) collectClusters() {
 	// entryBytes covers a group's state in every pass.
-	const entryBytes = 512
+	entryBytes := 256 + 8*len(b.newPeriodTotals())
 	b.groupSizes = []int{AllRecords: int(b.RecordCount)}
 	if b.ClusterColumn == 0 {
 		return
@@ -163,7 +184,7 @@ func (b *builder) collectClusters() {
 	sizes, memoryBytes := map[value.Value]int{}, int64(0)
 	for _, each := range b.segments {
 		for cluster, rowCount := range scanValues(each.GetColumn(b.ClusterColumn)) {
-			if sizes[cluster] == 0 {
+			if b.yield(); sizes[cluster] == 0 {
 				memoryBytes += int64(entryBytes + len(cluster.Key))
 			}
 			sizes[cluster] += rowCount

@@ -3,11 +3,10 @@ package summary
 import (
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 const (
@@ -20,143 +19,155 @@ const (
 	minHistogramPageRecords = 1024
 )
 
-// valueCounts is ascending values with their counts, as varints: (gap | count)...
-type valueCounts struct {
-	encoded wire.Writer
-	last    int64
-	// valueCount is the sum of the counts.
-	valueCount uint64
-}
-
-func (c *valueCounts) appendValue(number int64, count uint64) {
-	c.encoded.PutUint(uint64(number - c.last))
-	c.encoded.PutUint(count)
-	c.last, c.valueCount = number, c.valueCount+count
-}
-
-// merge returns c with counts[code] more of numbers[code], for each of the ascending codes.
-func (c *valueCounts) merge(codes, counts []uint32, numbers []int64) (merged valueCounts) {
-	merged.encoded.Buffer = make([]byte, 0, len(c.encoded.Buffer)+len(c.encoded.Buffer)/4)
-	number := int64(0)
-	for reader := wire.NewReader(c.encoded.Buffer); reader.HasMore(); {
-		number += int64(reader.ReadUint())
-		count := reader.ReadUint()
-		for ; len(codes) > 0 && numbers[codes[0]] <= number; codes = codes[1:] {
-			if numbers[codes[0]] == number {
-				count += uint64(counts[codes[0]])
-			} else {
-				merged.appendValue(numbers[codes[0]], uint64(counts[codes[0]]))
-			}
-		}
-		merged.appendValue(number, count)
-	}
-	for _, code := range codes {
-		merged.appendValue(numbers[code], uint64(counts[code]))
-	}
-	return merged
-}
-
-// histogramSet is the histograms of one column, by period and then by the index of their group in groups.
+// histogramSet is the histograms of one column, by the index of their group in histogramTable.groups and then by period.
 type histogramSet struct {
 	column     schema.ColumnID
-	groups     []Group
-	histograms []valueCounts
-	byteCount  int
+	histograms [][]valueCounts
 }
 
-// writeHistograms writes those that fit the limit. Segments answer for a column whose values rarely repeat.
-func (b *builder) writeHistograms() error {
-	// Buffers have spare capacity, and a merge holds two.
-	const memoryFactor = 2
-	remainingBytes := min(int(b.options.HistogramBytesPerRecord*float64(b.RecordCount)), int(b.tableBytes/memoryFactor))
-	groups := []Group{AllRecords}
+func (s *histogramSet) countBytes() (byteCount int) {
+	for _, periods := range s.histograms {
+		for _, histogram := range periods {
+			byteCount += len(histogram.encoded)
+		}
+	}
+	return byteCount
+}
+
+// histogramTable collects the histograms that fit the limit. Segments answer for a column whose values rarely repeat.
+type histogramTable struct {
+	*builder
+	// groups is AllRecords and the large groups, in ascending order. A set has all of them or only the first.
+	groups []Group
+	sets   []*histogramSet
+
+	// otherColumn holds a column that is not a measure.
+	otherColumn numberRows
+	// codesByPeriod has the codes of one group outside its largest period.
+	codesByPeriod [][]uint32
+	// counts is indexed by code, and countedCodes has those with a count. mergeCounts clears both.
+	counts       []uint32
+	countedCodes bitpack.Set
+	merged       []byte
+}
+
+func (b *builder) newHistogramTable() *histogramTable {
+	t := &histogramTable{builder: b, groups: []Group{AllRecords}, codesByPeriod: make([][]uint32, len(b.Periods))}
 	for group := AllRecords + 1; int(group) < len(b.groupSizes); group++ {
 		if b.isLarge(group) {
-			groups = append(groups, group)
+			t.groups = append(t.groups, group)
 		}
 	}
 	columns := b.listMeasurementColumns()
-	for columns = columns[:min(len(columns), maxHistograms)]; len(columns) > 0; {
-		set := &histogramSet{column: columns[0].GetID(), groups: groups, histograms: make([]valueCounts, len(b.Periods)*len(groups))}
-		for index := 0; index < len(b.segments) && set.byteCount <= remainingBytes; index++ {
-			if err := b.addToHistograms(set, b.segments[index]); err != nil {
-				return err
-			}
+	for _, column := range columns[:min(len(columns), maxHistograms)] {
+		set := &histogramSet{column: column.GetID()}
+		for range t.groups {
+			set.histograms = append(set.histograms, make([]valueCounts, len(b.Periods)))
 		}
-		if set.byteCount <= remainingBytes {
-			if err := b.writeHistogramSet(set); err != nil {
-				return err
-			}
-			remainingBytes -= set.byteCount
-		} else if len(groups) > 1 {
-			groups = groups[:1]
-			continue // The column may still fit without its groups.
-		}
-		columns = columns[1:]
+		t.sets = append(t.sets, set)
 	}
-	return nil
+	return t
 }
 
-// addToHistograms adds the values of one segment.
-func (b *builder) addToHistograms(set *histogramSet, source *segment.Segment) error {
-	column, codeLists := &codeReader{Column: source.GetColumn(set.column)}, make([][]uint32, len(set.histograms))
-	groupIndexes := make([]int, len(b.groupSizes))
-	for index, group := range set.groups {
-		groupIndexes[group] = index
-	}
-	err := b.scanPages(source, column, func(rows *rowReader, _ int) {
-		for row, code := range column.codes {
-			if code == column.GetNullCode() {
-				continue
-			}
-			lists := codeLists[rows.getSlot(row).getPeriodIndex()*len(set.groups):]
-			if lists[0] = append(lists[0], code); groupIndexes[rows.getGroup(row)] > 0 {
-				index := groupIndexes[rows.getGroup(row)]
-				lists[index] = append(lists[index], code)
-			}
+// addSegment adds the loaded rows, and drops the histograms that exceed the limit.
+func (t *histogramTable) addSegment() {
+	// Buffers have spare capacity, and a merge holds two.
+	const memoryFactor = 2
+	remainingBytes := min(int(t.options.HistogramBytesPerRecord*float64(t.RecordCount)), int(t.tableBytes/memoryFactor))
+	t.sets = slices.DeleteFunc(t.sets, func(set *histogramSet) bool {
+		if t.addToSet(set); set.countBytes() > remainingBytes {
+			set.histograms = slices.Clone(set.histograms[:1]) // The column may still fit without its groups.
 		}
+		if set.countBytes() > remainingBytes {
+			return true
+		}
+		remainingBytes -= set.countBytes()
+		return false
 	})
-	numbers, counts := column.LoadNumbers(), make([]uint32, column.DistinctCount)
-	for index := 0; index < len(codeLists) && err == nil; index++ {
-		distinct, histogram := codeLists[index][:0], &set.histograms[index]
-		for _, code := range codeLists[index] {
-			if counts[code]++; counts[code] == 1 {
-				distinct = append(distinct, code)
-			}
-		}
-		slices.Sort(distinct)
-		set.byteCount -= len(histogram.encoded.Buffer)
-		*histogram = histogram.merge(distinct, counts, numbers)
-		set.byteCount += len(histogram.encoded.Buffer)
-		for _, code := range distinct {
-			counts[code] = 0
-		}
-		err = cpu.Yield(b.ctx)
-	}
-	return err
 }
 
-// writeHistogramSet adds an element to HistogramColumns.
-func (b *builder) writeHistogramSet(set *histogramSet) error {
-	for periodIndex := range b.Periods {
-		values := b.output.AddSection(newTag(histogramValuesSection, periodIndex, len(b.HistogramColumns)))
-		indexes, pageCount := b.addGroupSection(newTag(histogramIndexSection, periodIndex, len(b.HistogramColumns))), 0
-		for groupIndex, group := range set.groups {
-			pages, err := b.writeHistogramPages(values, &set.histograms[periodIndex*len(set.groups)+groupIndex])
-			if err != nil {
-				return err
-			}
-			indexes.addPage(group, encodeHistogramIndex(pageCount, pages))
-			pageCount += len(pages)
-		}
-		values.Flush()
-		indexes.pages.Flush()
+func (t *histogramTable) addToSet(set *histogramSet) {
+	column := &t.otherColumn
+	if index := slices.Index(t.Measures, set.column); index >= 0 {
+		column = &t.rows.measures[index]
+	} else {
+		t.loadNumbers(column, t.rows.source.GetColumn(set.column))
 	}
-	b.HistogramColumns = append(b.HistogramColumns, set.column)
-	return nil
+	t.counts, t.countedCodes = resize(t.counts, len(column.numbers)), resize(t.countedCodes, len(column.numbers)/64+1)
+	for _, rows := range t.rows.groups {
+		if index, isFound := slices.BinarySearch(t.groups[:len(set.histograms)], rows.group); isFound {
+			t.addGroup(set.histograms[index], column, rows)
+		}
+	}
 }
 
-func (b *builder) writeHistogramPages(section *pagefile.SectionWriter, histogram *valueCounts) (pages []HistogramPage, _ error) {
+// addGroup counts the period of the middle row at once, since that usually has nearly all rows, and the others afterwards.
+func (t *histogramTable) addGroup(histograms []valueCounts, column *numberRows, rows groupRows) {
+	firstPeriod := t.rows.slots[(rows.start+rows.end)/2].getPeriodIndex()
+	for start, end := range t.scanChunks(rows.start, rows.end) {
+		slots := t.rows.slots[start:end]
+		for row, code := range column.codes[start:end] {
+			if periodIndex := slots[row].getPeriodIndex(); periodIndex == firstPeriod {
+				t.countCode(code)
+			} else {
+				t.codesByPeriod[periodIndex] = append(t.codesByPeriod[periodIndex], code)
+			}
+		}
+	}
+	t.mergeCounts(&histograms[firstPeriod], column)
+	for periodIndex, codes := range t.codesByPeriod {
+		for start, end := range t.scanChunks(0, len(codes)) {
+			for _, code := range codes[start:end] {
+				t.countCode(code)
+			}
+		}
+		if t.codesByPeriod[periodIndex] = nil; len(codes) > 0 {
+			t.mergeCounts(&histograms[periodIndex], column)
+		}
+	}
+}
+
+func (t *histogramTable) countCode(code uint32) {
+	t.counts[code]++
+	t.countedCodes.Add(code)
+}
+
+// mergeCounts moves the counts of the non-NULL codes to histogram.
+func (t *histogramTable) mergeCounts(histogram *valueCounts, column *numberRows) {
+	merger := countMerger{old: histogram.encoded, merged: t.merged[:0]}
+	merger.readOld()
+	t.counts[column.getNullCode()] = 0
+	for index := range t.countedCodes.ScanValues() {
+		if count := uint64(t.counts[index]); count > 0 {
+			merger.copyBelow(t.builder, column.numbers[index])
+			merger.appendAdded(column.numbers[index], count)
+			t.counts[index], histogram.valueCount = 0, histogram.valueCount+count
+		}
+	}
+	clear(t.countedCodes)
+	t.merged = merger.finish()
+	histogram.encoded = append(histogram.encoded[:0], t.merged...)
+}
+
+// writeSections sets HistogramColumns.
+func (t *histogramTable) writeSections() {
+	for variant, set := range t.sets {
+		for periodIndex := range t.Periods {
+			values := t.output.AddSection(newTag(histogramValuesSection, periodIndex, variant))
+			indexes, pageCount := t.addGroupSection(newTag(histogramIndexSection, periodIndex, variant)), 0
+			for groupIndex, histograms := range set.histograms {
+				pages := t.writeHistogramPages(values, &histograms[periodIndex])
+				indexes.addPage(t.groups[groupIndex], encodeHistogramIndex(pageCount, pages))
+				pageCount += len(pages)
+			}
+			values.Flush()
+			indexes.pages.Flush()
+		}
+		t.HistogramColumns = append(t.HistogramColumns, set.column)
+	}
+}
+
+func (b *builder) writeHistogramPages(section *pagefile.SectionWriter, histogram *valueCounts) (pages []HistogramPage) {
 	maxPageRecords := max(histogram.valueCount/minHistogramPages, minHistogramPageRecords)
 	var values []RankedValue
 	var next RankedValue
@@ -167,19 +178,16 @@ func (b *builder) writeHistogramPages(section *pagefile.SectionWriter, histogram
 		section.AddPage(b.compressPage(encodeHistogramPage(page, values)))
 		pages, values, startRank = append(pages, page), values[:0], last.EndRank
 	}
-	for reader := wire.NewReader(histogram.encoded.Buffer); reader.HasMore(); {
+	for reader := wire.NewReader(histogram.encoded); reader.HasMore(); {
 		next.Value += int64(reader.ReadUint())
 		next.EndRank += reader.ReadUint()
 		if len(values) == histogramPageValues || len(values) > 0 && next.EndRank-startRank > maxPageRecords {
 			flushPage()
-			if err := cpu.Yield(b.ctx); err != nil {
-				return nil, err
-			}
 		}
 		values = append(values, next)
 	}
 	if len(values) > 0 {
 		flushPage()
 	}
-	return pages, nil
+	return pages
 }

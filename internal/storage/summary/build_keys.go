@@ -2,13 +2,13 @@ package summary
 
 import (
 	"cmp"
-	"maps"
+	"iter"
 	"math/bits"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 const (
@@ -24,7 +24,9 @@ type groupKeys struct {
 	// sketches has an element per metric. The first pass leaves the buckets to list in them.
 	sketches []*sketch
 	// buckets holds the keys of the buckets of all sketches, which the second pass counts exactly.
-	buckets                    map[keyhash.Hash][]*listedKey
+	buckets map[keyhash.Hash][]*listedKey
+	// filter has the low bits of each of those buckets. It spares most keys the lookup in the map.
+	filter                     bitpack.Set
 	groupTotals, nullKeyTotals []int64
 }
 
@@ -51,7 +53,7 @@ func (b *builder) getListLength(group Group) int {
 // planKeyLists returns an element per group, which is nil for a group without lists.
 func (b *builder) planKeyLists() []*groupKeys {
 	metricCount := 1 + len(b.Measures)
-	keyBytes := metricCount * max(sketchGrowth*sketchEntryBytes, 2*(listedKeyBytes+8*len(b.newPeriodTotals())))
+	keyBytes := metricCount * 2 * (listedKeyBytes + 8*len(b.newPeriodTotals()))
 	// With too little memory, the largest groups come first.
 	order := make([]Group, len(b.groupSizes))
 	for index := range order {
@@ -60,119 +62,155 @@ func (b *builder) planKeyLists() []*groupKeys {
 	slices.SortStableFunc(order, func(x, y Group) int { return cmp.Compare(b.groupSizes[y], b.groupSizes[x]) })
 	groups, remainingKeys := make([]*groupKeys, len(order)), int(b.tableBytes)/keyBytes
 	for _, group := range order {
-		// Every cut of a sketch raises its residual, and that of all records is cut most often.
-		length, sizeFactor := b.getListLength(group), 1
-		if group == AllRecords {
-			sizeFactor = allRecordsFactor
-		}
-		if length = min(length, remainingKeys/sizeFactor); length == 0 {
+		length := min(b.getListLength(group), remainingKeys)
+		if length == 0 {
 			continue
 		}
-		remainingKeys -= length * sizeFactor
+		remainingKeys -= length
 		// A search has prefixes with two bits more than its record count, so each of them lies within one bucket.
 		keys := &groupKeys{bucketShift: uint8(max(keyhash.Bits-2-bits.Len(uint(b.groupSizes[group])), 0))}
 		for range metricCount {
-			keys.sketches = append(keys.sketches, newSketch(length, length*sizeFactor))
+			keys.sketches = append(keys.sketches, newSketch(length))
 		}
-		groups[group], keys.groupTotals, keys.nullKeyTotals = keys, b.newPeriodTotals(), b.newPeriodTotals()
+		groups[group], keys.nullKeyTotals = keys, b.newPeriodTotals()
 	}
 	return groups
 }
 
-func (b *builder) writeKeyLists() error {
+// keyTable collects the lists of all groups.
+type keyTable struct {
+	*builder
+	// groups is the result of planKeyLists.
+	groups []*groupKeys
+	// remainingBytes is the memory for more listed keys.
+	remainingBytes int64
+
+	// byCode has an element per code of the loaded keys, NULL included. Each method leaves all of them 0.
+	byCode []uint64
+	// codes is the result of listCodes.
+	codes  []uint32
+	buffer sketchBuffer
+}
+
+// newKeyTable returns nil if the summary gets no lists.
+func (b *builder) newKeyTable() *keyTable {
 	groups := b.planKeyLists()
 	if b.KeyColumn == 0 || groups[AllRecords] == nil {
 		return nil
 	}
-	for _, source := range b.segments {
-		if err := b.scanRuns(source, groups, (*groupKeys).sketchRun); err != nil {
-			return err
-		}
-	}
-	for _, keys := range groups {
-		if keys != nil {
-			keys.chooseBuckets()
-		}
-	}
-	counter := keyCounter{Header: &b.Header, remainingBytes: b.tableBytes}
-	for _, source := range b.segments {
-		counter.known = map[groupCode]*listedKey{}
-		if err := b.scanRuns(source, groups, counter.countRun); err != nil || counter.remainingBytes < 0 {
-			return err // Keys that are too long for the memory get no lists.
-		}
-	}
-	for metric := range Metric(1 + len(b.Measures)) {
-		section := b.addGroupSection(newTag(keyListsSection, 0, int(metric)))
-		for group, keys := range groups {
-			if keys != nil {
-				section.addPage(Group(group), b.encodeKeyList(keys.newDraft(metric), metric))
+	return &keyTable{builder: b, groups: groups, remainingBytes: b.tableBytes}
+}
+
+// scanListedGroups yields the loaded rows of each group that has lists.
+func (t *keyTable) scanListedGroups() iter.Seq2[groupRows, *groupKeys] {
+	return func(visit func(groupRows, *groupKeys) bool) {
+		t.byCode = resize(t.byCode, len(t.rows.digests)+1)
+		for _, rows := range t.rows.groups {
+			if keys := t.groups[rows.group]; keys != nil && !visit(rows, keys) {
+				return
 			}
-			if err := cpu.Yield(b.ctx); err != nil {
-				return err
+		}
+	}
+}
+
+// listCodes returns the distinct non-NULL keys of rows. The caller must clear byCode, which has the row count of each.
+func (t *keyTable) listCodes(rows groupRows) []uint32 {
+	nullCode := len(t.rows.digests)
+	codes, counts, codeCount := resize(t.codes, nullCode+1), t.byCode, 0
+	counts[nullCode] = 1
+	for start, end := range t.scanChunks(rows.start, rows.end) {
+		for _, code := range t.rows.keys[start:end] {
+			count := counts[code]
+			if codes[codeCount], counts[code] = code, count+1; count == 0 {
+				codeCount++
+			}
+		}
+	}
+	t.codes, counts[nullCode] = codes, 0
+	return codes[:codeCount]
+}
+
+// sketchSegment adds the loaded rows to the sketches. It leaves out negative values, so that a residual bounds every subset of the records.
+func (t *keyTable) sketchSegment() {
+	for rows, keys := range t.scanListedGroups() {
+		codes := t.listCodes(rows)
+		t.drainWeights(keys, RecordMetric, codes)
+		for index := range t.Measures {
+			measure := &t.rows.measures[index]
+			for start, end := range t.scanChunks(rows.start, rows.end) {
+				keyCodes, weights, numbers := t.rows.keys[start:end], t.byCode, measure.numbers
+				for row, code := range measure.codes[start:end] {
+					weights[keyCodes[row]] += uint64(max(numbers[code], 0))
+				}
+			}
+			t.byCode[len(t.rows.digests)] = 0
+			t.drainWeights(keys, Metric(index+1), codes)
+		}
+	}
+}
+
+// drainWeights moves the weights of codes from byCode to the sketch of metric. Only the heaviest get that far.
+func (t *keyTable) drainWeights(keys *groupKeys, metric Metric, codes []uint32) {
+	target, weights := keys.sketches[metric], t.byCode
+	// Without a cut, keys of weight 0 are added too, so that the list can be complete.
+	minWeight, threshold := uint64(0), uint64(0)
+	if len(codes) > target.capacity {
+		largest := cutoff.New(target.capacity)
+		for start, end := range t.scanChunks(0, len(codes)) {
+			for _, code := range codes[start:end] {
+				largest.AddWeight(weights[code])
+			}
+		}
+		threshold = largest.GetResidual()
+		minWeight = threshold + 1
+		target.raiseResidual(threshold)
+	}
+	for start, end := range t.scanChunks(0, len(codes)) {
+		for _, code := range codes[start:end] {
+			if weights[code] >= minWeight {
+				t.buffer.addWeight(t.rows.digests[code].GetHash()>>keys.bucketShift, weights[code]-threshold)
+			}
+			weights[code] = 0
+		}
+	}
+	target.drainBuffer(&t.buffer)
+}
+
+// chooseBuckets ends the first pass.
+func (t *keyTable) chooseBuckets(totals *totalsTable) {
+	const filterBitsPerBucket = 32
+	for group, keys := range t.groups {
+		if t.yield(); keys == nil {
+			continue
+		}
+		keys.groupTotals, keys.buckets = totals.sumPeriods(Group(group)), map[keyhash.Hash][]*listedKey{}
+		for _, each := range keys.sketches {
+			each.keepHeaviest(each.resultLength)
+			each.entries = slices.Clone(each.entries) // The second pass needs the memory of its capacity.
+			for _, entry := range each.entries {
+				keys.buckets[entry.bucket] = nil
+			}
+		}
+		keys.filter = make(bitpack.Set, 1<<bits.Len(uint(len(keys.buckets)*filterBitsPerBucket/64)))
+		for bucket := range keys.buckets {
+			keys.filter.Add(keys.getFilterBit(bucket))
+		}
+	}
+}
+
+func (g *groupKeys) getFilterBit(bucket keyhash.Hash) uint32 {
+	return uint32(bucket) & uint32(64*len(g.filter)-1)
+}
+
+func (t *keyTable) writeSections() {
+	for metric := range Metric(1 + len(t.Measures)) {
+		section := t.addGroupSection(newTag(keyListsSection, 0, int(metric)))
+		for group, keys := range t.groups {
+			if keys != nil {
+				section.addPage(Group(group), t.encodeKeyList(keys.newDraft(metric), metric))
 			}
 		}
 		section.pages.Flush()
-	}
-	return nil
-}
-
-// keyRun is adjacent rows of a page with one key and one cluster.
-type keyRun struct {
-	rows       *rowReader
-	start, end int
-	column     *segment.Column
-	code       uint32
-	// hash is not set if the key is NULL.
-	hash keyhash.Hash
-}
-
-func (r *keyRun) isNull() bool { return r.code == r.column.GetNullCode() }
-
-// scanRuns calls visit for each run of source, once for each of its groups that has lists.
-func (b *builder) scanRuns(source *segment.Segment, groups []*groupKeys, visit func(*groupKeys, *keyRun)) error {
-	keys := &codeReader{Column: source.GetColumn(b.KeyColumn)}
-	digests, reader := make([]segment.Digest, 0, keys.DistinctCount+1), keys.NewDigestReader()
-	for start := 0; start < keys.DistinctCount; start += segment.PageValues {
-		if err := cpu.Yield(b.ctx); err != nil {
-			return err
-		}
-		digests = reader.AppendDigests(digests, start, min(start+segment.PageValues, keys.DistinctCount))
-	}
-	digests = append(digests, 0)
-	return b.scanPages(source, keys, func(rows *rowReader, rowCount int) {
-		for run := (&keyRun{rows: rows, column: keys.Column}); run.end < rowCount; {
-			run.start, run.code = run.end, keys.codes[run.end]
-			group := rows.getGroup(run.start)
-			for run.end++; run.end < rowCount && keys.codes[run.end] == run.code && rows.getGroup(run.end) == group; {
-				run.end++
-			}
-			run.hash = digests[run.code].GetHash()
-			visit(groups[AllRecords], run)
-			if group != AllRecords && groups[group] != nil {
-				visit(groups[group], run)
-			}
-		}
-	})
-}
-
-// sketchRun leaves out negative values, so that the residual bounds every subset of the records.
-func (g *groupKeys) sketchRun(run *keyRun) {
-	if run.isNull() {
-		return
-	}
-	for metric, each := range g.sketches {
-		each.addWeight(run.hash>>g.bucketShift, run.rows.sumPositiveParts(Metric(metric), run.start, run.end))
-	}
-}
-
-func (g *groupKeys) chooseBuckets() {
-	g.buckets = map[keyhash.Hash][]*listedKey{}
-	for _, each := range g.sketches {
-		each.keepHeaviest(each.resultLength)
-		each.excesses = maps.Collect(maps.All(each.excesses)) // The second pass needs the memory of its capacity.
-		for bucket := range each.excesses {
-			g.buckets[bucket] = nil
-		}
 	}
 }
 
@@ -182,51 +220,8 @@ func (g *groupKeys) newDraft(metric Metric) *listDraft {
 		residual: chosen.residual, isComplete: !chosen.isTruncated, bucketShift: g.bucketShift,
 		groupTotals: g.groupTotals, nullKeyTotals: g.nullKeyTotals,
 	}
-	for bucket := range chosen.excesses {
-		draft.keys = append(draft.keys, g.buckets[bucket]...)
+	for _, entry := range chosen.entries {
+		draft.keys = append(draft.keys, g.buckets[entry.bucket]...)
 	}
 	return draft
-}
-
-// keyCounter adds up the exact totals of the chosen buckets.
-type keyCounter struct {
-	*Header
-	// known spares decoding a key of the current segment again.
-	known          map[groupCode]*listedKey
-	remainingBytes int64
-}
-
-type groupCode struct {
-	group *groupKeys
-	code  uint32
-}
-
-func (c *keyCounter) countRun(group *groupKeys, run *keyRun) {
-	c.addRun(group.groupTotals, run)
-	if run.isNull() {
-		c.addRun(group.nullKeyTotals, run)
-	} else if _, isChosen := group.buckets[run.hash>>group.bucketShift]; isChosen && c.remainingBytes >= 0 {
-		c.addRun(c.findOrAddKey(group, run).totals, run)
-	}
-}
-
-func (c *keyCounter) addRun(periodTotals []int64, run *keyRun) {
-	for row := run.start; row < run.end; row++ {
-		run.rows.addToTotals(c.getTotals(periodTotals, run.rows.getSlot(row).getPeriodIndex()), row)
-	}
-}
-
-func (c *keyCounter) findOrAddKey(group *groupKeys, run *keyRun) *listedKey {
-	if listed := c.known[groupCode{group, run.code}]; listed != nil {
-		return listed
-	}
-	key, bucket := run.column.GetKey(run.code), run.hash>>group.bucketShift
-	index := slices.IndexFunc(group.buckets[bucket], func(listed *listedKey) bool { return listed.key == key })
-	if index < 0 {
-		added := &listedKey{key: key, hash: run.hash, totals: c.newPeriodTotals()}
-		index, group.buckets[bucket] = len(group.buckets[bucket]), append(group.buckets[bucket], added)
-		c.remainingBytes -= int64(listedKeyBytes + len(key) + 8*len(added.totals))
-	}
-	c.known[groupCode{group, run.code}] = group.buckets[bucket][index]
-	return group.buckets[bucket][index]
 }

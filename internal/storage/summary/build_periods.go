@@ -28,6 +28,7 @@ func (b *builder) choosePeriods() {
 	}
 	days, nullCount := map[int64]Period{}, 0
 	for _, each := range b.segments {
+		b.yield()
 		times := each.GetColumn(b.TimeColumn)
 		addDays(days, times, medianDay)
 		nullCount += times.NullCount
@@ -80,23 +81,78 @@ type timeSlot uint16
 
 func (s timeSlot) getPeriodIndex() int { return int(s / slotsPerDay) }
 
-// listTimeSlots returns the slot of each code of a time column, NULL included.
-func (b *builder) listTimeSlots(times *segment.Column) []timeSlot {
-	slots, code := make([]timeSlot, times.DistinctCount+1), 0
+// slotTable maps the codes of a time column to slots. A table with an element per code would miss the processor's cache at each row.
+type slotTable struct {
+	// slots[i] is the slot of the codes from endCodes[i-1] up to endCodes[i].
+	slots    []timeSlot
+	endCodes []uint32
+	// firstIndexes[code>>slotTableShift] is at most the index of the slot of code.
+	firstIndexes []uint16
+}
+
+const slotTableShift = 8
+
+func (b *builder) newSlotTable(times *segment.Column) *slotTable {
+	t := &slotTable{}
+	addSlot := func(slot, endCode int) {
+		for len(t.firstIndexes)<<slotTableShift < endCode {
+			t.firstIndexes = append(t.firstIndexes, uint16(len(t.slots)))
+		}
+		t.slots, t.endCodes = append(t.slots, timeSlot(slot)), append(t.endCodes, uint32(endCode))
+	}
 	for periodIndex, period := range b.Periods {
 		if period.Times.IsNull {
-			slots[times.DistinctCount] = timeSlot(periodIndex * slotsPerDay)
+			addSlot(periodIndex*slotsPerDay, times.DistinctCount+1)
 			break
 		}
 		for cellIndex, cell := range period.ListCells(period.FinestLevel) {
-			end, isFound := times.FindCode(value.NewIntKey(cell.Last))
+			if b.yield(); cell.First > cell.Last {
+				continue
+			}
+			endCode, isFound := times.FindCode(value.NewIntKey(cell.Last))
 			if isFound {
-				end++
+				endCode++
 			}
-			for ; code < end && cell.First <= cell.Last; code++ {
-				slots[code] = timeSlot(periodIndex*slotsPerDay + cellIndex)
-			}
+			addSlot(periodIndex*slotsPerDay+cellIndex, endCode)
 		}
 	}
-	return slots
+	return t
+}
+
+func (t *slotTable) translateCodes(slots []timeSlot, codes []uint32) {
+	for row, code := range codes {
+		index := t.firstIndexes[code>>slotTableShift]
+		for t.endCodes[index] <= code {
+			index++
+		}
+		slots[row] = t.slots[index]
+	}
+}
+
+// cellLayout locates the Totals of some cells of all periods, which are back to back in one slice.
+type cellLayout struct {
+	// offsets has the start of the cell of each timeSlot. periodOffsets has that of each period's cells, and then their end.
+	offsets       []uint32
+	periodOffsets []int
+}
+
+func (b *builder) newCellLayout(getLevel func(*Period) Level) (layout cellLayout) {
+	start := 0
+	for index := range b.Periods {
+		cellCount := cellsPerDay[getLevel(&b.Periods[index])]
+		for slot := range slotsPerDay {
+			layout.offsets = append(layout.offsets, uint32(start+slot*cellCount/slotsPerDay*b.getTotalsWidth()))
+		}
+		layout.periodOffsets, start = append(layout.periodOffsets, start), start+cellCount*b.getTotalsWidth()
+	}
+	layout.periodOffsets = append(layout.periodOffsets, start)
+	return layout
+}
+
+func (l *cellLayout) newCells() []int64 {
+	return make([]int64, l.periodOffsets[len(l.periodOffsets)-1])
+}
+
+func (l *cellLayout) getPeriodCells(cells []int64, periodIndex int) []int64 {
+	return cells[l.periodOffsets[periodIndex]:l.periodOffsets[periodIndex+1]]
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
@@ -29,61 +28,80 @@ func (b *builder) chooseClusterLevels() {
 	}
 }
 
-// writeTotals counts at the finest level of each period and group, and adds up the coarser ones.
-func (b *builder) writeTotals() error {
+// totalsTable counts at the finest level of each period and group. The coarser levels are sums of those cells.
+type totalsTable struct {
+	*builder
+	allRecordsLayout, clusterLayout cellLayout
+	// cells is indexed by group.
+	cells [][]int64
+}
+
+func (b *builder) newTotalsTable() *totalsTable {
 	b.chooseClusterLevels()
-	// cells[periodIndex][group] holds the Totals of each cell back to back, or is nil without a record.
-	cells := make([][][]int64, len(b.Periods))
-	for periodIndex := range cells {
-		cells[periodIndex] = make([][]int64, len(b.groupSizes))
+	return &totalsTable{
+		builder: b, cells: make([][]int64, len(b.groupSizes)),
+		allRecordsLayout: b.newCellLayout(func(period *Period) Level { return period.FinestLevel }),
+		clusterLayout:    b.newCellLayout(func(period *Period) Level { return period.FinestClusterLevel }),
 	}
-	findTotals := func(slot timeSlot, group Group) Totals {
-		period, groupCells := &b.Periods[slot.getPeriodIndex()], &cells[slot.getPeriodIndex()][group]
-		cellCount := cellsPerDay[period.GetFinestLevel(group)]
-		if *groupCells == nil {
-			*groupCells = make([]int64, cellCount*b.getTotalsWidth())
+}
+
+func (t *totalsTable) getLayout(group Group) *cellLayout {
+	if group == AllRecords {
+		return &t.allRecordsLayout
+	}
+	return &t.clusterLayout
+}
+
+// addSegment adds the loaded rows.
+func (t *totalsTable) addSegment() {
+	for _, rows := range t.rows.groups {
+		layout := t.getLayout(rows.group)
+		if t.cells[rows.group] == nil {
+			t.cells[rows.group] = layout.newCells()
 		}
-		return b.getTotals(*groupCells, int(slot%slotsPerDay)*cellCount/slotsPerDay)
-	}
-	for _, source := range b.segments {
-		err := b.scanPages(source, nil, func(rows *rowReader, rowCount int) {
-			for row := range rowCount {
-				slot := rows.getSlot(row)
-				rows.addToTotals(findTotals(slot, AllRecords), row)
-				if group := rows.getGroup(row); group != AllRecords {
-					rows.addToTotals(findTotals(slot, group), row)
-				}
-			}
-		})
-		if err != nil {
-			return err
+		for start, end := range t.scanChunks(rows.start, rows.end) {
+			t.addRows(t.cells[rows.group], layout.offsets, start, end)
 		}
 	}
-	for periodIndex, period := range b.Periods {
+}
+
+// sumPeriods returns the Totals of group in each period, back to back.
+func (t *totalsTable) sumPeriods(group Group) []int64 {
+	sums := t.newPeriodTotals()
+	for periodIndex := range t.Periods {
+		for cell := range slices.Chunk(t.getLayout(group).getPeriodCells(t.cells[group], periodIndex), t.getTotalsWidth()) {
+			t.getTotals(sums, periodIndex).Add(cell)
+		}
+	}
+	return sums
+}
+
+func (t *totalsTable) writeSections() {
+	for periodIndex, period := range t.Periods {
 		for level := range period.FinestLevel + 1 {
-			if err := b.writeLevel(periodIndex, level, cells[periodIndex]); err != nil {
-				return err
-			}
+			t.writeLevel(periodIndex, level)
 		}
 	}
-	return nil
 }
 
 // writeLevel gives AllRecords a page of its own, so that a query without a cluster reads no more.
-func (b *builder) writeLevel(periodIndex int, level Level, cellsByGroup [][]int64) error {
-	if level > b.Periods[periodIndex].FinestClusterLevel {
+func (t *totalsTable) writeLevel(periodIndex int, level Level) {
+	cellsByGroup := t.cells
+	if level > t.Periods[periodIndex].FinestClusterLevel {
 		cellsByGroup = cellsByGroup[:1]
 	}
-	section := b.addGroupSection(newTag(totalsSection, periodIndex, int(level)))
+	section := t.addGroupSection(newTag(totalsSection, periodIndex, int(level)))
 	var page wire.Writer
 	var first, previous Group
 	for index, cells := range cellsByGroup {
-		if group := Group(index); cells != nil {
+		t.yield()
+		group := Group(index)
+		if encoded := t.encodeCells(t.getLayout(group).getPeriodCells(cells, periodIndex), level); len(encoded) > 0 {
 			if len(page.Buffer) == 0 {
 				first, previous = group, group
 			}
 			page.PutUint(uint64(group - previous))
-			page.PutBytes(b.encodeCells(cells, level))
+			page.PutBytes(encoded)
 			previous = group
 		}
 		if len(page.Buffer) >= totalsPageBytes || len(page.Buffer) > 0 && (index == 0 || index == len(cellsByGroup)-1) {
@@ -91,13 +109,9 @@ func (b *builder) writeLevel(periodIndex int, level Level, cellsByGroup [][]int6
 			payload.PutBytes(page.Buffer)
 			section.addPage(first, payload.Buffer)
 			page.Buffer = page.Buffer[:0]
-			if err := cpu.Yield(b.ctx); err != nil {
-				return err
-			}
 		}
 	}
 	section.pages.Flush()
-	return nil
 }
 
 // encodeCells adds up the cells of one group to those of level, which is not finer than they are.

@@ -40,7 +40,10 @@ func newEncoder() (*zstd.Encoder, error) {
 	return zstd.NewWriter(nil, zstd.WithEncoderCRC(false), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(256<<10))
 }
 
-func (b *builder) compressPage(payload []byte) []byte { return b.encoder.EncodeAll(payload, nil) }
+func (b *builder) compressPage(payload []byte) []byte {
+	b.yield()
+	return b.encoder.EncodeAll(payload, nil)
+}
 
 // readPage returns the cached result of decode, which also gives the heap bytes that its result keeps alive.
 func readPage[T any](s *Summary, tag pagefile.Tag, pageIndex int, decode func(*wire.Reader) (T, int)) (T, error) {
