@@ -78,7 +78,7 @@ func (c *topKCluster) RunRound(ctx context.Context, round topk.Round) ([][]byte,
 	if chosen.columnCount == 0 {
 		return c.reduce(ctx, c.data, stats, operation.EncodeTopK(&c.scope, &round.Request), chosen.messageBytes)
 	}
-	round.Request.ShareFinalLimit(chosen.columnCount * chosen.verifierCount)
+	round.Request.ShareFinalLimit(chosen.columnCount)
 	columns, err := round.Request.Divide(chosen.columnCount)
 	if err != nil {
 		return nil, err

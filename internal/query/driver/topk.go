@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/operation"
@@ -48,7 +49,7 @@ func (e *execution) findTopGroups(ctx context.Context, scope operation.Scope, qu
 	key := string(wire.Marshal([]any{e.request.Query.Table, scope}))
 	result, isUpdated, err := e.maybeUpdate(ctx, whole, query, e.service.sweeps.Find(key))
 	if !isUpdated {
-		result, err = topk.Search(ctx, whole, whole.completeQuery(query))
+		result, err = topk.Search(ctx, whole, whole.completeQuery(ctx, query))
 	}
 	if result.Bounds != nil {
 		e.service.sweeps.Put(key, &priorSweep{e.extents, result.Bounds})
@@ -75,7 +76,7 @@ func (e *execution) maybeUpdate(
 	e.mu.Unlock()
 	increase := uint64(0)
 	if len(addedParts) > 0 {
-		heaviest, err := topk.Search(ctx, added, added.completeQuery(topk.Query{K: 1}))
+		heaviest, err := topk.Search(ctx, added, added.completeQuery(ctx, topk.Query{K: 1}))
 		if err != nil {
 			return topk.Result{}, true, err
 		}
@@ -83,7 +84,7 @@ func (e *execution) maybeUpdate(
 			increase = group.Total.Sum.Clamp()
 		}
 	}
-	result, err := topk.Update(ctx, whole, whole.completeQuery(query), prior.bounds, increase)
+	result, err := topk.Update(ctx, whole, whole.completeQuery(ctx, query), prior.bounds, increase)
 	return result, true, err
 }
 
@@ -104,12 +105,13 @@ type topKCluster struct {
 }
 
 // completeQuery adds to query what the planner needs to know of the data.
-func (c *topKCluster) completeQuery(query topk.Query) topk.Query {
+func (c *topKCluster) completeQuery(ctx context.Context, query topk.Query) topk.Query {
 	query.Format = topk.KeyFormat{Hasher: c.service.config.Hasher, IsText: c.scope.Column.Type == value.Text}
 	query.IsWeighted = c.scope.Weight.ID != 0
 	query.TaskCount, query.RecordCount = c.data.taskCount, c.data.recordCount
 	query.Parallelism = max(1, float64(c.data.recordCount)/float64(c.data.largestTask))
 	query.KeyBytes = c.estimateKeyBytes(c.scope.Column)
+	query.MemoryBytes = float64(memory.GetReservation(ctx).GetMaxBytes())
 	switch c.request.Method {
 	case MethodShuffle:
 		query.Method = topk.Shuffle

@@ -13,6 +13,7 @@ import (
 type Cluster interface {
 	// RunRound returns reports that together cover every task exactly once for
 	// each hash of the round's range. They may have passed through Merge, Split and Finalize.
+	// Two rounds may run at once.
 	RunRound(ctx context.Context, round Round) ([][]byte, error)
 }
 

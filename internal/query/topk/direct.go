@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
@@ -70,10 +72,32 @@ func (s *search) sweepDirectly(ctx context.Context) (bool, error) {
 	}
 	s.bounds.limitCandidates(request.FinalLimit)
 	s.isReusable = !s.isSweepSmall()
+	// Keys with equal hashes look like one that repeats. If hardly more do, the answer needs keys that occur once.
+	const collisionMargin = 2
+	if maxCount := float64(s.K) + collisionMargin*s.estimateCollisions(float64(s.summary.RecordCount)); !s.IsWeighted &&
+		s.bounds.residual == 1 && float64(len(s.bounds.candidates)) < maxCount {
+		return true, s.verifyAndListFirstKeys(ctx)
+	}
 	if isProven, err := s.verifySurvivors(ctx); err != nil || isProven || s.bounds.residual == 0 {
 		return isProven, err
 	}
 	// More keys than the limit weigh about as much as the residual. If they tie, the first of them decide.
 	const pageGrowth = 4
 	return s.resolveTies(ctx, pageGrowth*s.K+s.limits.keyLimit)
+}
+
+// verifyAndListFirstKeys finishes a search by count in which every key outside the candidates occurs
+// once. Only the first K of all keys can then enter best beside those. The two rounds are independent, so they overlap.
+func (s *search) verifyAndListFirstKeys(ctx context.Context) error {
+	pager := &search{Query: s.Query, limits: s.limits, cluster: s.cluster}
+	rounds, ctx := errgroup.WithContext(ctx)
+	var page []keyEntry
+	rounds.Go(func() (err error) {
+		page, err = pager.requestPage(ctx, "ties", Request{MergeLimit: s.K})
+		return err
+	})
+	rounds.Go(func() error { return s.verify(ctx, s.listSurvivors(s.getProvenBound())) })
+	err := rounds.Wait()
+	s.addVerified(page)
+	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -77,4 +78,44 @@ func TestZeroSumsAreResolvedByOnePage(t *testing.T) {
 	require.NoError(t, err)
 	requireGroups(t, findExpectedGroups(records, query), result.Groups, 1, cluster)
 	require.Equal(t, []string{"heavy hitters", "verify", "ties"}, cluster.methods)
+}
+
+// The hashes are as short, relative to the number of keys, as those of a cluster with 10^8 to 10^9 keys.
+func TestLargeFlatSelectionsSurviveCollisions(t *testing.T) {
+	const taskCount = 32
+	for _, test := range []struct {
+		name                       string
+		k, keyCount, recordCount   int
+		hashBits, selectivityShift uint8
+		expectedMethods            []string
+	}{
+		{"distinct keys", 10, math.MaxInt32, 40_000, 24, 12, []string{"-bit buckets", "heavy hitters", "ties", "verify"}},
+		{"rarely repeated keys", 10, 100_000, 40_000, 28, 12, []string{"-bit buckets", "heavy hitters", "verify"}},
+		{"near-uniform keys", 3, 10_000, 400_000, 17, 0, []string{"-bit buckets", "heavy hitters", "pilot", "tighten", "verify", "verify slice"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			random, tasks := rand.New(rand.NewPCG(1, 1)), make([][]record, taskCount)
+			for index := range test.recordCount {
+				next := record{Key: value.NewInt(random.Int64N(int64(test.keyCount))), Total: Total{Sum: value.NewInt128(1), Valid: true}}
+				tasks[index%taskCount] = append(tasks[index%taskCount], next)
+			}
+			query := Query{K: test.k, TaskCount: taskCount, Parallelism: taskCount, RecordCount: uint64(test.recordCount) << test.selectivityShift, KeyBytes: 8}
+			query.Format.Hasher.DroppedBits, query.MemoryBytes = keyhash.Bits-test.hashBits, 1<<16
+			limits := defaultLimits
+			limits.keyLimit, limits.candidateLimit, limits.pilotRecordCount, limits.largeTaskRecordCount = 8, 512, 1<<15, 1<<13
+			limits.nodeMemoryBytes = float64(int(4<<10) << test.selectivityShift)
+			if test.selectivityShift > 0 {
+				limits.largeTaskRecordCount = defaultLimits.largeTaskRecordCount
+			}
+			cluster := newMemoryCluster(t, random, tasks, query.Format)
+			result, err := newSearch(cluster, query, limits).run(t.Context())
+			require.NoError(t, err)
+			requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, 1, cluster)
+			methods := slices.Sorted(slices.Values(cluster.methods))
+			if test.selectivityShift == 0 {
+				methods = slices.Compact(methods)
+			}
+			require.Equal(t, test.expectedMethods, methods)
+		})
+	}
 }

@@ -89,7 +89,7 @@ func (r *Request) Divide(count int) ([]Request, error) {
 	return pieces, nil
 }
 
-// ShareFinalLimit prepares for pieceCount reports on equal ranges, each of which is finalized by itself.
+// ShareFinalLimit prepares for Divide(pieceCount). The limit applies to every Finalize of a piece, also to one that joins its parts.
 func (r *Request) ShareFinalLimit(pieceCount int) {
 	// Hashes are uniform, so the margins cover all but a rare piece, which then only raises the residual.
 	const factor, margin = 2, 32

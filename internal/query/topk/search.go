@@ -40,6 +40,8 @@ type Query struct {
 	RecordCount uint64
 	// KeyBytes estimates the size of a key.
 	KeyBytes float64
+	// MemoryBytes is the most that a query may reserve on one node, or 0 if that is unknown.
+	MemoryBytes float64
 }
 
 // Result is the outcome of a search.

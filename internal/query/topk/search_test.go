@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -139,6 +140,7 @@ type memoryCluster struct {
 	random  *rand.Rand
 	format  KeyFormat
 	sources []*memorySource
+	mu      sync.Mutex
 	methods []string
 }
 
@@ -166,6 +168,8 @@ func (c *memoryCluster) reportRows(request Request) (*Operator, [][][]byte) {
 }
 
 func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.methods = append(c.methods, strings.TrimLeft(round.Method, "0123456789"))
 	var results [][]byte
 	if !round.Request.IsDivisible() || c.random.IntN(2) == 0 {
@@ -175,7 +179,9 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 		}
 		return results, nil
 	}
-	columns, err := round.Request.Divide(1 + c.random.IntN(3))
+	columnCount := 1 + c.random.IntN(3)
+	round.Request.ShareFinalLimit(columnCount)
+	columns, err := round.Request.Divide(columnCount)
 	require.NoError(c.t, err)
 	for _, column := range columns {
 		operator, rows := c.reportRows(column)
@@ -187,9 +193,11 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 				inputs[verifier] = append(inputs[verifier], piece)
 			}
 		}
+		var finalized [][]byte
 		for _, input := range inputs {
-			results = append(results, c.requireReport(operator.Finalize(input)))
+			finalized = append(finalized, c.requireReport(operator.Finalize(input)))
 		}
+		results = append(results, c.requireReport(operator.Finalize(finalized)))
 	}
 	return results, nil
 }
@@ -285,8 +293,9 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		search := newSearch(cluster, query, limits)
 		result, err := search.run(t.Context())
 		require.NoError(t, err)
-		// A first round of keys moves exact totals to best, so only bucket rounds bound every key.
-		if query.Method == Planned && slices.ContainsFunc(cluster.methods, func(m string) bool { return m == "threshold" || m == "-bit buckets" }) {
+		// A first round of keys moves exact totals to best, so only bucket rounds bound every key. So does a verified slice.
+		if query.Method == Planned && !slices.Contains(cluster.methods, "verify slice") &&
+			slices.ContainsFunc(cluster.methods, func(m string) bool { return m == "threshold" || m == "-bit buckets" }) {
 			requireValidBounds(t, search, slices.Concat(tasks...), seed)
 		}
 		if sweepIndex := slices.Index(cluster.methods, "-bit buckets"); sweepIndex >= 0 && !search.hasSweptDirectly && slices.Contains(cluster.methods[:sweepIndex], "verify") {
@@ -314,7 +323,7 @@ func TestSearchMatchesNaiveTwin(t *testing.T) {
 		requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, seed, cluster)
 	}
 	for _, method := range []string{
-		"verify", "tighten", "threshold", "threshold sample", "pilot", "-bit buckets", "refine", "ties", "NULL sums", "shuffle",
+		"verify", "tighten", "threshold", "threshold sample", "pilot", "-bit buckets", "refine", "verify slice", "ties", "NULL sums", "shuffle",
 	} {
 		require.Positive(t, lastMethods[method], "no seed reached %s", method)
 	}

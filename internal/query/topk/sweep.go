@@ -63,9 +63,15 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 	if float64(tieCount)*pilot.getScale() > float64(s.limits.candidateLimit/2) {
 		s.bounds.residual = bound
 	}
-	if pilot.sliceBits == 0 {
+	switch s.isReusable = true; {
+	case pilot.sliceBits == 0:
 		s.keepCandidates(pilot.keys)
-	} else if err := s.sweepSlices(ctx, pilot); err != nil {
+	case s.hasManyHeavyCollisions(pilot):
+		s.isReusable, err = false, s.sweepAndVerify(ctx, pilot)
+	default:
+		err = s.sweepSlices(ctx, pilot)
+	}
+	if err != nil {
 		return false, err
 	}
 	// An estimate would count a verified leader twice: in best and as a candidate.
@@ -74,7 +80,6 @@ func (s *search) sweep(ctx context.Context) (bool, error) {
 			s.verified[candidate.prefix] = true
 		}
 	}
-	s.isReusable = true
 	if isProven, err := s.verifySurvivors(ctx); err != nil || isProven {
 		return true, err
 	}
@@ -89,12 +94,8 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	if err != nil {
 		return err
 	}
-	// The driver holds the survivors of a slice.
-	survivorLimit := float64(8 * s.limits.candidateLimit)
-	memoryBytes := max(copiesPerNode*(plan.bucketVolume.TaskBytes+plan.refineVolume.TaskBytes), pilot.pairCount*pilot.getScale()*hashedKeyBytes)
-	sliceCount := max(s.countSlices(memoryBytes), int(math.Ceil(plan.survivorCount/survivorLimit)))
 	request := Request{Range: keyhash.All, BucketBits: plan.bitCount}
-	return s.forEachSlice(request, plan.bucketVolume, sliceCount, func(slice Request, volume Volume) error {
+	return s.forEachSlice(request, plan.bucketVolume, s.countSweepSlices(pilot, plan), func(slice Request, volume Volume) error {
 		slice.MinUpperBound = saturating.Add(s.bounds.residual, 1)
 		_, survivors, err := s.requestBuckets(ctx, fmt.Sprintf("%d-bit buckets", plan.bitCount), slice, volume)
 		if err == nil && len(survivors) > 0 && plan.bitCount < keyhash.Bits {
@@ -105,12 +106,33 @@ func (s *search) sweepSlices(ctx context.Context, pilot *pilot) error {
 	})
 }
 
+// countSweepSlices returns the number of slices that the memory of the tasks and of the driver needs.
+func (s *search) countSweepSlices(pilot *pilot, plan sweepPlan) int {
+	reportBytes := copiesPerNode * (plan.bucketVolume.TaskBytes + plan.refineVolume.TaskBytes)
+	sliceCount := s.countSlices(max(reportBytes, pilot.pairCount*pilot.getScale()*hashedKeyBytes))
+	if s.isLarge() && s.MemoryBytes > 0 {
+		// Each slice costs rounds, so a large task fills more of its memory. It has an entry per segment and key, which only
+		// its records bound. And it hashes numbers in up to minLargeSlices passes even if all would fit.
+		const memoryShare, minLargeSlices = 4, 4
+		taskBytes := max(reportBytes, float64(s.summary.RecordCount)*hashedKeyBytes) / s.Parallelism
+		sliceCount = min(sliceCount, max(int(math.Ceil(taskBytes*memoryShare/s.MemoryBytes)), minLargeSlices))
+	}
+	// The driver holds the survivors of a slice.
+	survivorLimit := float64(8 * s.limits.candidateLimit)
+	return max(sliceCount, int(math.Ceil(plan.survivorCount/survivorLimit)))
+}
+
+// encodeSelection returns the Request.Selection of buckets, whose excesses it overwrites.
+func encodeSelection(buckets []bucket) []byte {
+	for index := range buckets {
+		buckets[index].excess = 1
+	}
+	return encodeBuckets(buckets)
+}
+
 // refine separates the keys of the buckets that survived request.
 func (s *search) refine(ctx context.Context, request Request, survivors []bucket, meanBucket Volume) ([]bucket, error) {
-	for index := range survivors {
-		survivors[index].excess = 1
-	}
-	request.Selection, request.SelectionBits, request.BucketBits = encodeBuckets(survivors), request.BucketBits, keyhash.Bits
+	request.Selection, request.SelectionBits, request.BucketBits = encodeSelection(survivors), request.BucketBits, keyhash.Bits
 	// A survivor has a heavy key, which most tasks list, besides those of any bucket.
 	count, heavyPairCount := float64(len(survivors)), float64(min(request.MinUpperBound, uint64(s.TaskCount)))
 	volume := Volume{
