@@ -16,7 +16,7 @@ const (
 	hashBytes     = keyhash.Bits / 8
 	hashesPerPage = 4096
 	// A worker with few records sees even the heaviest keys of a large cluster only a few times, so a search asks it
-	// for all keys. In time order, only segments of such a size store their hashes, which cost 2 to 3 bytes per record.
+	// for all keys. Segments of such a size always store their hashes, which cost 2 to 4 bytes per record.
 	minHashedRows, maxHashedRows = 1 << 16, 1 << 21
 )
 
@@ -31,13 +31,14 @@ func (r *DigestReader) readStoredDigest(code uint32) Digest {
 	return Digest(binary.LittleEndian.Uint64(r.hashPage[code%hashesPerPage*hashBytes:]))<<codeBits | Digest(code)
 }
 
+// hasSharedKeys reports whether enough rows of column share a value to afford a few more bytes for each value.
+func (b *builder) hasSharedKeys(column *draftColumn) bool {
+	return int(column.distinctCount) <= b.rowCount/3*2
+}
+
 func (b *builder) writeHashes(column *draftColumn) {
-	isWorthStoring := b.rowCount < maxHashedRows
-	if b.order != schema.TimeOrder {
-		// A short window selects keys all over the dictionary, and each would take half a bucket of texts to decode.
-		// Their hashes are affordable unless most rows have a key of their own.
-		isWorthStoring = int(column.distinctCount) <= b.rowCount/2
-	}
+	// In key order, a short window selects keys all over the dictionary, and each would take half a bucket of texts to decode.
+	isWorthStoring := b.rowCount < maxHashedRows || b.order != schema.TimeOrder && b.hasSharedKeys(column)
 	if !column.isKey || column.valueType != value.Text || b.rowCount < minHashedRows || !isWorthStoring || column.maxInfrequentCount == 0 {
 		return
 	}

@@ -182,7 +182,7 @@ func (b *builder) writeHashIndex(column *draftColumn) {
 	}
 	// Among many workers, most candidates are absent from a given segment, and each wrong guess reads a page of texts.
 	// The bits that avoid it are affordable unless most rows have a key of their own.
-	if isKey && column.valueType == value.Text && int(column.distinctCount) <= b.rowCount/2 {
+	if isKey && column.valueType == value.Text && b.hasSharedKeys(column) {
 		freeBits := 32 - bits.Len(slotsPerPage-1) - int(column.getHashIndexShape().groupWidth)
 		column.extraFingerprintBits = uint8(min(freeBits, maxFingerprintBits) - minFingerprintBits)
 	}
