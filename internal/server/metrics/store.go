@@ -39,6 +39,7 @@ func listStoreMetrics(stats store.Stats) []prometheus.Metric {
 		newMetric(gauge, "store_heap_bytes", "Size of the segments that are not on the disk yet.", stats.HeapBytes),
 		newMetric(counter, "store_log_written_bytes_total", "Batches written to logs.", stats.WrittenLogBytes),
 		newMetric(counter, "store_segment_written_bytes_total", "Bytes written to segment files.", stats.WrittenSegmentBytes),
+		newMetric(counter, "store_segment_fetched_bytes_total", "Bytes of segment files that the other copy merged.", stats.FetchedBytes),
 		newMetric(counter, "store_scrubbed_bytes_total", "Bytes that the scrubber has verified.", stats.ScrubbedBytes),
 		newMetric(counter, "store_damaged_copies_total", "Copies that were found to be damaged.", stats.DamageCount),
 		newMetric(counter, "store_throttled_seconds_total", "Time for which appends have waited for indexing.", stats.ThrottledSeconds),

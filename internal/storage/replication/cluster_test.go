@@ -27,15 +27,17 @@ import (
 
 // cluster is three coordinators with the real catalog, and workers whose index is their ID.
 type cluster struct {
-	t            *testing.T
-	random       *rand.Rand
-	network      *simnet.Network
-	members      []rpc.Peer
-	coordinators []*service.Service
-	workers      []*Node
-	disks        []*vfstest.Memory
-	limits       Limits
-	table        *schema.Table
+	// prebuildBytes is store.Policy.PrebuildBytes for the workers that start later.
+	prebuildBytes int
+	t             *testing.T
+	random        *rand.Rand
+	network       *simnet.Network
+	members       []rpc.Peer
+	coordinators  []*service.Service
+	workers       []*Node
+	disks         []*vfstest.Memory
+	limits        Limits
+	table         *schema.Table
 }
 
 func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }
@@ -92,9 +94,11 @@ func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
 	transport := c.network.Listen(name, mux)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
+	policy := storetest.SmallPolicy
+	policy.PrebuildBytes = c.prebuildBytes
 	node, err := Open(ctx, Config{
 		FS: disk, Directory: "data", Self: newPeer(name), Zone: name, Transport: transport,
-		Catalog: catalog.NewClient(transport, c.members), Policy: storetest.SmallPolicy, Limits: c.limits, Seed: c.random.Uint64(),
+		Catalog: catalog.NewClient(transport, c.members), Policy: policy, Limits: c.limits, Seed: c.random.Uint64(),
 	})
 	if err == nil {
 		node.Register(mux)
@@ -106,6 +110,15 @@ func (c *cluster) startWorker(index int) {
 	node, err := c.openNode(formatWorkerName(index), c.disks[index])
 	require.NoError(c.t, err)
 	c.workers[index] = node
+}
+
+// enablePrebuilding restarts the workers, so that they treat every batch as one of a backfill.
+func (c *cluster) enablePrebuilding() {
+	c.prebuildBytes = 1
+	for index := range c.workers {
+		c.crashWorker(index)
+		c.startWorker(index)
+	}
 }
 
 // crashWorker cuts the power of a worker, unless it is down.

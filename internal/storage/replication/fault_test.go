@@ -221,10 +221,19 @@ func TestSurplusCopyIsDeletedWhenAWorkerReturns(t *testing.T) {
 // workers lose power and messages are lost, delayed and duplicated. At most one
 // disk is lost at a time, because two copies tolerate no more.
 func TestRandomFaultsKeepEveryBatchOnceOnTwoWorkers(t *testing.T) {
-	for seed := range *seedCount {
+	runRandomFaults(t, *seedCount, func(*cluster) {})
+}
+
+func TestRandomFaultsKeepEveryPrebuiltBatchOnceOnTwoWorkers(t *testing.T) {
+	runRandomFaults(t, (*seedCount+1)/2, (*cluster).enablePrebuilding)
+}
+
+func runRandomFaults(t *testing.T, seedCount uint64, prepare func(*cluster)) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runCluster(t, seed, 4, DefaultLimits, func(_ *testing.T, c *cluster) {
+				prepare(c)
 				c.network.SetFaults(simnet.Faults{
 					MinDelay: time.Millisecond, MaxDelay: 20 * time.Millisecond,
 					LossRate: 0.01, DuplicateRate: 0.05, StallRate: 0.005, StallDelay: 3 * time.Second,

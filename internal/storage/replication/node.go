@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
 	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/transfer"
 )
 
 // Config configures a Node.
@@ -68,6 +69,8 @@ type Node struct {
 	failures         failureTracker
 	detector         *liveness.Detector
 	repairs          repairTraffic
+	// fetchThrottle paces the downloads from all merge sources.
+	fetchThrottle transfer.Throttle
 	// diskSpace is the last measurement, and heartbeats asks for the next.
 	diskSpace  atomic.Pointer[catalog.DiskSpace]
 	heartbeats wakeup.Signal

@@ -108,19 +108,19 @@ type remoteSource struct {
 }
 
 func callSource[Request, Reply any](
-	ctx context.Context, source *remoteSource, procedure rpc.Procedure[Request, Reply], request *Request,
+	ctx context.Context, node *Node, peer rpc.Peer, procedure rpc.Procedure[Request, Reply], request *Request,
 ) (reply *Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, repairCallTimeout)
 	defer cancel()
-	err = source.node.runWhileAlive(ctx, source.peer, func(ctx context.Context) (err error) {
-		reply, err = procedure.Call(ctx, source.node.config.Transport, source.peer, request)
+	err = node.runWhileAlive(ctx, peer, func(ctx context.Context) (err error) {
+		reply, err = procedure.Call(ctx, node.config.Transport, peer, request)
 		return err
 	})
 	return reply, err
 }
 
 func (s *remoteSource) ListFiles(ctx context.Context, request *store.FileListRequest) ([]store.FileSummary, error) {
-	files, err := callSource(ctx, s, listFilesProcedure, request)
+	files, err := callSource(ctx, s.node, s.peer, listFilesProcedure, request)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (s *remoteSource) ListFiles(ctx context.Context, request *store.FileListReq
 
 func (s *remoteSource) ReadChunk(ctx context.Context, request *store.ChunkRequest) (data []byte, err error) {
 	err = s.throttle.Run(ctx, request.Size, func() (competitorCount int, err error) {
-		reply, err := callSource(ctx, s, readChunkProcedure, &chunkRequest{Chunk: *request, Target: s.node.config.Self.Name})
+		reply, err := callSource(ctx, s.node, s.peer, readChunkProcedure, &chunkRequest{Chunk: *request, Target: s.node.config.Self.Name})
 		if err != nil {
 			return 0, err
 		}

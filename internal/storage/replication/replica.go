@@ -9,6 +9,13 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/store"
 )
 
+// appendMessage is the same for all replicas of an extent.
+type appendMessage struct {
+	store.Group
+	// MergeSource, if set, is the replica from which the others fetch their merged segments.
+	MergeSource *rpc.Peer `cbor:"4,keyasint,omitempty"`
+}
+
 // commitNotice tells a replica what it may index. It is only a hint.
 type commitNotice struct {
 	_      struct{} `cbor:",toarray"`
@@ -18,17 +25,21 @@ type commitNotice struct {
 
 // The procedures of a replica. The lane of an append depends on its size.
 var (
-	appendProcedure = rpc.Procedure[store.Group, struct{}]{Method: 64}
+	appendProcedure = rpc.Procedure[appendMessage, struct{}]{Method: 64}
 	commitProcedure = rpc.Procedure[commitNotice, struct{}]{Method: 66}
 )
 
 // Register adds the replica's procedures to mux.
 func (n *Node) Register(mux *rpc.Mux) {
-	appendProcedure.Handle(mux, func(ctx context.Context, group *store.Group) (*struct{}, error) {
+	appendProcedure.Handle(mux, func(ctx context.Context, message *appendMessage) (*struct{}, error) {
 		if space := n.diskSpace.Load(); space.IsBelowReserve() {
 			return nil, errcode.New(errcode.DiskUnavailable, "disk is full: %d of %d bytes are free", space.FreeBytes, space.TotalBytes)
 		}
-		return nil, n.store.Append(ctx, group)
+		err := n.store.Append(ctx, &message.Group)
+		if source := message.MergeSource; err == nil && source != nil && source.Name != n.config.Self.Name {
+			n.store.SetMergeSource(message.Extent, remoteMergeSource{node: n, peer: *source})
+		}
+		return nil, err
 	})
 	n.detector.Register(mux, nil)
 	commitProcedure.Handle(mux, func(_ context.Context, notice *commitNotice) (*struct{}, error) {
@@ -36,6 +47,7 @@ func (n *Node) Register(mux *rpc.Mux) {
 		return nil, nil
 	})
 	n.registerRepairSource(mux)
+	n.registerMergeSource(mux)
 }
 
 // replicaStorage implements catalog.Storage.

@@ -34,7 +34,7 @@ type appendOutcome struct {
 // replicateGroup makes group durable on every replica, in parallel. The timeouts double
 // with failureCount. isRetryable means that another extent may succeed.
 func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, failureCount int) (isRetryable bool, err error) {
-	request, lane := wire.Marshal(group), rpc.Interactive
+	request, lane := wire.Marshal(&appendMessage{Group: *group, MergeSource: n.chooseMergeSource(replicas, group)}), rpc.Interactive
 	if len(request) > maxInteractiveBytes {
 		lane = rpc.Bulk
 	}

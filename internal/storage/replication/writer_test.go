@@ -197,3 +197,16 @@ func TestDirectoryOfAnotherWorkerOrClusterIsRefused(t *testing.T) {
 		require.Equal(t, errcode.Conflict, errcode.Get(err))
 	})
 }
+
+func TestWriterFetchesTheMergesOfABackfill(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.enablePrebuilding()
+		c.appendLabels(0, 0, 80)
+		time.Sleep(5 * time.Second)
+		writer, secondary := c.workers[0].GetStore().GetStats(), c.workers[c.findSecondary()].GetStore().GetStats()
+		require.Positive(t, writer.FetchedBytes)
+		require.Equal(t, writer.WrittenSegmentBytes, writer.FetchedBytes)
+		require.Zero(t, secondary.FetchedBytes)
+		c.requireTwoCopies(80)
+	})
+}

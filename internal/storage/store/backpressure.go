@@ -39,7 +39,9 @@ func (r *replica) isThrottledLocked(now time.Time) bool {
 
 // hasMergeDebtLocked reports whether so many parts queue behind a merge that queries, a restart and the disk would suffer.
 func (r *replica) hasMergeDebtLocked(now time.Time) bool {
-	if r.countTasksLocked(diskMergeTask) == 0 {
+	// The running merge may be another copy's, if this one lacks a slot.
+	isFetching := r.countTasksLocked(fetchTask) > 0
+	if !isFetching && r.store.taskCounts[diskMergeTask].Load() == 0 {
 		return false
 	}
 	waitingCount, waitingRows := 0, 0
@@ -48,7 +50,15 @@ func (r *replica) hasMergeDebtLocked(now time.Time) bool {
 			waitingCount, waitingRows = waitingCount+1, waitingRows+p.size.rowCount
 		}
 	}
-	return r.isReadLocked(now) && waitingCount > maxReadWaitingParts || waitingRows > r.store.config.Policy.MergeRows
+	switch config := &r.store.config; {
+	case isFetching:
+		// The source delays the writer for its own merges, so this only bounds the downloads that are due.
+		return waitingRows > (config.Resources.CoreCount+2)*config.Policy.MergeRows
+	case r.isReadLocked(now) && waitingCount > maxReadWaitingParts && r.countTasksLocked(diskMergeTask) > 0:
+		return true
+	default:
+		return waitingRows > config.Policy.MergeRows
+	}
 }
 
 // throttleAppend waits until the backlog is short. The group is durable already, so the wait cannot fail.

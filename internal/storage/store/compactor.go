@@ -89,7 +89,7 @@ func (r *replica) startTasksLocked(now time.Time, getFreeBytes func() int64) tim
 	case !indexTime.IsZero():
 		return indexTime
 	case isActive:
-		return r.lastAppend.Add(r.store.config.Policy.IdleDelay)
+		return r.getIdleTimeLocked()
 	case isSummaryBlocked && now.Before(r.store.summaryStartTime):
 		return r.store.summaryStartTime
 	case isIndexBlocked || isMergeBlocked || isCleanupBlocked || isSummaryBlocked || len(r.tasks) > 0:
@@ -126,5 +126,21 @@ func (r *replica) isReadLocked(now time.Time) bool { return now.Sub(r.lastRead) 
 
 // isActiveLocked reports whether the copy is receiving appends.
 func (r *replica) isActiveLocked(now time.Time) bool {
-	return !r.sealed && now.Sub(r.lastAppend) < r.store.config.Policy.IdleDelay
+	return !r.sealed && now.Before(r.getIdleTimeLocked())
+}
+
+// getIdleTimeLocked allows for the seconds that the writer of a backfill takes to build each batch. A copy that took
+// those for the end of the load would merge what it has, and later merge the same rows again.
+func (r *replica) getIdleTimeLocked() time.Time {
+	return r.lastAppend.Add(max(r.store.config.Policy.IdleDelay, 2*r.prebuiltInterval))
+}
+
+// updatePrebuiltIntervalLocked precedes the update of lastAppend. It ignores a pause that is too long to be part of one load.
+func (r *replica) updatePrebuiltIntervalLocked(isPrebuilt bool) {
+	const maxIdleDelayCount = 6
+	if interval := time.Since(r.lastAppend); isPrebuilt && interval < maxIdleDelayCount*r.store.config.Policy.IdleDelay {
+		r.prebuiltInterval = max(interval, r.prebuiltInterval*7/8)
+	} else {
+		r.prebuiltInterval = 0
+	}
 }

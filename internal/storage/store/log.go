@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -72,6 +73,7 @@ func (r *replica) appendGroup(group *Group, summaries []payloadSummary) error {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.updatePrebuiltIntervalLocked(slices.ContainsFunc(summaries, payloadSummary.isPrebuilt))
 	r.end, r.lastAppend, r.committedEnd = groupEnd, time.Now(), max(r.committedEnd, group.Start)
 	for index, record := range written {
 		r.records = append(r.records, logRecord{Record: record, logStart: r.activeLog, payloadSummary: summaries[index], appendTime: r.lastAppend})

@@ -81,8 +81,14 @@ func (r *replica) planMergeLocked(now time.Time, getFreeBytes func() int64) (_ *
 		if plan.persist {
 			kind = diskMergeTask
 		}
-		if s.hasIdleSlot(kind) && !r.isExclusive {
-			return r.newMergeTaskLocked(kind, run[plan.start:plan.end]), isBlocked
+		switch inputs := run[plan.start:plan.end]; {
+		case r.isExclusive:
+		case plan.persist && r.expectsFetchLocked(inputs, goal):
+			if r.countTasksLocked(fetchTask) == 0 {
+				return r.newFetchTaskLocked(), isBlocked
+			}
+		case s.hasIdleSlot(kind):
+			return r.newMergeTaskLocked(kind, inputs), isBlocked
 		}
 		isBlocked = true
 	}

@@ -71,11 +71,13 @@ func (p *part) isOnHeap() bool {
 	return isOnHeap
 }
 
-// isDurable reports whether the part has a segment file, and so needs no log.
-func (p *part) isDurable() bool {
+func (p *part) isLogged() bool {
 	_, isLogged := p.file.(loggedFile)
-	return !isLogged && !p.isOnHeap()
+	return isLogged
 }
+
+// isDurable reports whether the part has a segment file, and so needs no log.
+func (p *part) isDurable() bool { return !p.isLogged() && !p.isOnHeap() }
 
 func (p *part) getID() fileID { return p.replica.getSegmentID(p.Span) }
 

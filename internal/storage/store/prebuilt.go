@@ -43,9 +43,14 @@ func (s payloadSummary) encodePrebuiltHeader() []byte {
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint32([]byte(prebuiltMagic), uint32(s.size.RowCount)), s.prebuiltID)
 }
 
+// IsPrebuilt reports whether a result of EncodeBatch is a segment.
+func IsPrebuilt(encoded []byte) bool {
+	return len(encoded) >= prebuiltHeaderBytes && bytes.HasPrefix(encoded, []byte(prebuiltMagic))
+}
+
 // summarizePayload checks every byte of a result of EncodeBatch.
 func summarizePayload(encoded []byte) (summary payloadSummary, err error) {
-	if len(encoded) < prebuiltHeaderBytes || !bytes.HasPrefix(encoded, []byte(prebuiltMagic)) {
+	if !IsPrebuilt(encoded) {
 		summary.size, err = batch.Measure(encoded)
 		return summary, err
 	}

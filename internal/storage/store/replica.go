@@ -40,6 +40,10 @@ type replica struct {
 	// backlogBytes is the last result of measureBacklog.
 	backlogBytes int64
 	appendRate   rateMeter
+	// prebuiltInterval is a decaying maximum of the time before the appends of prebuilt batches. It is 0 after any other append.
+	prebuiltInterval time.Duration
+	// mergeSource is nil if the copy does its own merges.
+	mergeSource MergeSource
 	// retryTime delays background tasks after one has failed.
 	retryTime            time.Time
 	lastAppend, lastRead time.Time

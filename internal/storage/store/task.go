@@ -28,6 +28,8 @@ const (
 	heapMergeTask
 	// diskMergeTask writes one or more parts to a file.
 	diskMergeTask
+	// fetchTask waits for a merge of the other copy, and downloads its result.
+	fetchTask
 	// conversionTask builds files from a legacy file.
 	conversionTask
 	// cleanupTask removes files.
@@ -42,7 +44,7 @@ func (k taskKind) changesFiles() bool { return k >= diskMergeTask }
 // task is one goroutine's work on a replica. Nothing else changes the parts in its span while it runs.
 type task struct {
 	kind taskKind
-	// The replica's mutex guards span, which a conversion shortens as it proceeds, and isAwaited.
+	// The replica's mutex guards span, which a conversion shortens as it proceeds and a fetch sets late, and isAwaited.
 	span snapshot.Span
 	// isAwaited means that a query waits for the task.
 	isAwaited bool

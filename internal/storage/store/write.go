@@ -58,15 +58,19 @@ func (r *replica) persistFile(ctx context.Context, t *task, span snapshot.Span, 
 	if err != nil {
 		return err
 	}
-	cpu.Block(ctx, func() {
-		r.nameLock.acquire()
-		defer r.nameLock.release()
-		var written *part
-		if written, err = r.publishFile(staged, span); err == nil {
-			err = r.installPart(t, written)
-		}
-	})
+	cpu.Block(ctx, func() { err = r.installStagedFile(t, staged, span) })
 	return err
+}
+
+// installStagedFile puts a verified and synced file into the copy on behalf of t.
+func (r *replica) installStagedFile(t *task, stagedName string, span snapshot.Span) error {
+	r.nameLock.acquire()
+	defer r.nameLock.release()
+	written, err := r.publishFile(stagedName, span)
+	if err != nil {
+		return err
+	}
+	return r.installPart(t, written)
 }
 
 // stageFile writes the segment file of id under a temporary name, which it returns. It verifies
