@@ -16,7 +16,7 @@ const (
 	hashBytes     = keyhash.Bits / 8
 	hashesPerPage = 4096
 	// A worker with few records sees even the heaviest keys of a large cluster only a few times, so a search asks it
-	// for all keys. Segments of such a size always store their hashes, which cost 2 to 4 bytes per record.
+	// for all keys. In time order, only segments of such a size store their hashes, which cost 2 to 4 bytes per record.
 	minHashedRows, maxHashedRows = 1 << 16, 1 << 21
 )
 
@@ -37,8 +37,11 @@ func (b *builder) hasSharedKeys(column *draftColumn) bool {
 }
 
 func (b *builder) writeHashes(column *draftColumn) {
-	// In key order, a short window selects keys all over the dictionary, and each would take half a bucket of texts to decode.
-	isWorthStoring := b.rowCount < maxHashedRows || b.order != schema.TimeOrder && b.hasSharedKeys(column)
+	isWorthStoring := b.rowCount < maxHashedRows
+	if b.order != schema.TimeOrder {
+		// A short window selects keys all over the dictionary, and each would take half a bucket of texts to decode.
+		isWorthStoring = b.hasSharedKeys(column)
+	}
 	if !column.isKey || column.valueType != value.Text || b.rowCount < minHashedRows || !isWorthStoring || column.maxInfrequentCount == 0 {
 		return
 	}
