@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -107,6 +108,25 @@ func TestBenchLoadsAnExistingClusterAndDetectsWrongAnswers(t *testing.T) {
 	_, stderr, err = runCommand(t, t.TempDir(), "bench --load-only --table "+table.name+" "+arguments)
 	require.Error(t, err)
 	require.Contains(t, stderr, "exists with other columns")
+}
+
+func TestRecordedRunsAreCheckedTogether(t *testing.T) {
+	t.Parallel()
+	cluster, directory := startCluster(t, 3), t.TempDir()
+	arguments := "bench --skip-compaction-wait --workload cdn --shards 3 --records 5000 --queries production --count 10 --server " +
+		strings.Join(localcluster.ListURLs(cluster.ListCoordinators()), ",")
+	first, second := filepath.Join(directory, "first.json"), filepath.Join(directory, "second.json")
+	for index, path := range []string{first, second} {
+		_, stderr, err := runCommand(t, directory, fmt.Sprintf("%s --ingest-rate 300 --query-seed %d --record %s", arguments, index, path))
+		require.NoError(t, err, stderr)
+	}
+	stdout, stderr, err := runCommand(t, directory, "bench-verify "+first+" "+second)
+	require.NoError(t, err, stderr)
+	require.Equal(t, 2, strings.Count(stdout, "13 answers found correct"), stdout)
+
+	_, stderr, err = runCommand(t, directory, arguments+" --record "+first)
+	require.Error(t, err)
+	require.Contains(t, stderr, "exists already")
 }
 
 func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -44,8 +45,8 @@ the engine; a wrong answer or an error gives a non-zero exit status.
 	options.addQueryFlags(flags)
 	flags.StringVar(&options.jsonPath, "json", "", "also write the report, with every query, as JSON to `FILE`")
 	flags.IntVar(&options.slowestCount, "show-rounds", 0, "print the rounds of each set's median query and of its `N` slowest")
-	flags.StringSliceVar(&options.config.CheckerURLs, "checkers", nil,
-		"comma-separated `URLS` of bench-checker processes that share the check of the answers (default: check in this process)")
+	flags.StringVar(&options.config.RecordingPath, "record", "", "store the answers in the new `FILE` for bench-verify, instead of checking them")
+	addCheckFlags(flags, &options.config.Check)
 	options.server = addClientFlags(command, client.DefaultRetryTimeout)
 	command.PersistentFlags().Lookup("server").Usage = "comma-separated coordinator `URLS` of an existing cluster (default: start a local one)"
 	return command
@@ -102,6 +103,7 @@ func (o *benchOptions) addQueryFlags(flags *pflag.FlagSet) {
 		"allow caches, and repeat each set after appending this percentage of records")
 	flags.StringVar(&queries.Method, "method", "", "baseline to use instead of the planner: shuffle, tput or bisection")
 	flags.DurationVar(&queries.Timeout, "timeout", defaults.Timeout, "timeout of each query")
+	flags.DurationVar(&queries.MaxDuration, "max-duration", 0, "start no further timed query of a set after this time (default: no limit)")
 	flags.DurationVar(&queries.IdleDuration, "idle-duration", defaults.IdleDuration, "length of the query set idle")
 	flags.StringVar((*string)(&o.config.Fault.Kind), "fault", "", "fault to inject after a tenth of each set: kill, pause or slow (20x)")
 	flags.StringVar(&o.config.Fault.Target, "fault-target", "leaf", "a node ID, or the role driver, aggregator, leaf, leader or follower")
@@ -127,14 +129,17 @@ func (o *benchOptions) run(command *cobra.Command) (err error) {
 		return err
 	}
 	report.WriteTable(command.OutOrStdout())
-	if o.jsonPath != "" {
-		encoded, err := json.MarshalIndent(report, "", " ")
-		if err != nil {
-			return err
-		}
-		if err := os.WriteFile(o.jsonPath, encoded, 0o644); err != nil {
-			return err
-		}
+	return errors.Join(writeJSONFile(o.jsonPath, report), report.GetFailure())
+}
+
+// writeJSONFile does nothing if path is empty.
+func writeJSONFile(path string, content any) error {
+	if path == "" {
+		return nil
 	}
-	return report.GetFailure()
+	encoded, err := json.MarshalIndent(content, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
 }

@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newBackupCommand(), newRestoreCommand(),
-		newBenchCommand(), newCheckerCommand(),
+		newBenchCommand(), newCheckerCommand(), newVerifyCommand(),
 		newCertCommand(),
 		newClusterCommand(),
 		newCoordinatorCommand(),

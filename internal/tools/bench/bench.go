@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -60,14 +61,20 @@ func Run(ctx context.Context, config Config) (*Report, error) {
 	if config.BeforeCheck != nil {
 		config.BeforeCheck(&s.report)
 	}
-	if err := s.checkAnswers(ctx); err != nil {
-		return nil, err
+	if config.RecordingPath == "" {
+		if err := CheckReports(ctx, config.Check, []*Report{&s.report}, config.Progress); err != nil {
+			return nil, err
+		}
 	}
 	return &s.report, nil
 }
 
 func (s *session) logProgress(format string, arguments ...any) {
-	fmt.Fprintf(s.config.Progress, "%s %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, arguments...))
+	logProgress(s.config.Progress, format, arguments...)
+}
+
+func logProgress(output io.Writer, format string, arguments ...any) {
+	fmt.Fprintf(output, "%s %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, arguments...))
 }
 
 // prepareCluster leaves s.cluster loaded, compacted and under its bandwidth limits.
@@ -108,7 +115,10 @@ func (s *session) prepareCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.measureFootprint()
+	if err := s.measureFootprint(); err != nil {
+		return err
+	}
+	return s.saveRecording() // An unwritable path must fail before the queries run.
 }
 
 func (s *session) closeCluster() {

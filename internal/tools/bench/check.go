@@ -3,62 +3,96 @@ package bench
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/workload"
 	"github.com/shardstat/shardstat/internal/tools/workload/reference"
 )
 
-// checkAnswers checks the answer of every execution, warm-ups included, with package reference.
-func (s *session) checkAnswers(ctx context.Context) error {
-	var tasks []reference.Task
-	taskIndexByDigest, taskIndexes := map[[sha256.Size]byte]int{}, map[*execution]int{}
-	for _, set := range s.report.Sets {
-		for _, execution := range set.executions {
-			if execution.rowCounts == nil {
-				continue
-			}
-			answer := ConvertRows(execution.response)
-			digest := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", execution.sql, execution.rowCounts, answer))
-			if _, isKnown := taskIndexByDigest[digest]; !isKnown {
-				taskIndexByDigest[digest] = len(tasks)
-				tasks = append(tasks, reference.Task{Query: execution.query, RowCounts: execution.rowCounts, Answer: answer})
-			}
-			taskIndexes[execution] = taskIndexByDigest[digest]
+// CheckConfig describes the check of answers.
+type CheckConfig struct {
+	// CheckerURLs, if set, are the `bench-checker` processes that regenerate the records, instead of this one.
+	CheckerURLs []string
+}
+
+// CheckReports checks the answers of reports, warm-ups included, in shared passes over their
+// common dataset, and adds the results to the reports.
+func CheckReports(ctx context.Context, config CheckConfig, reports []*Report, progress io.Writer) error {
+	var sets []*SetReport
+	for _, report := range reports {
+		if report.Spec != reports[0].Spec {
+			return fmt.Errorf("the reports have different datasets: %+v and %+v", reports[0].Spec, report.Spec)
 		}
+		sets = append(sets, report.Sets...)
 	}
-	differences, err := reference.CheckAnswers(ctx, s.dataset, tasks, s.countRecords)
+	dataset, err := workload.NewDataset(reports[0].Spec)
+	if err != nil {
+		return err
+	}
+	tasks, taskIndexes := listDistinctTasks(sets)
+	differences, err := reference.CheckAnswers(ctx, dataset, tasks, config.newCounter(dataset, progress))
 	if err != nil {
 		return fmt.Errorf("check the answers: %w", err)
 	}
-	for _, set := range s.report.Sets {
-		for _, execution := range set.executions {
+	for _, set := range sets {
+		for _, answer := range set.answers {
 			switch {
-			case execution.err != nil:
-				set.Errors = append(set.Errors, fmt.Sprintf("%s: %v", execution.sql, execution.err))
-			case execution.snapshotError != nil:
-				set.addWrongAnswer(execution, execution.snapshotError)
-			case differences[taskIndexes[execution]] != nil:
-				set.addWrongAnswer(execution, differences[taskIndexes[execution]])
+			case answer.SnapshotViolation != "":
+				set.addWrongAnswer(answer, errors.New(answer.SnapshotViolation))
+			case answer.RowCounts == nil:
+				set.Errors = append(set.Errors, fmt.Sprintf("%s: snapshot %s is unresolved: %s", answer.SQL, answer.Snapshot, answer.ReplayError))
+			case differences[taskIndexes[answer]] != nil:
+				set.addWrongAnswer(answer, differences[taskIndexes[answer]])
 			default:
 				set.CorrectCount++
 			}
 		}
 	}
+	for _, report := range reports {
+		report.IsChecked = true
+	}
 	return nil
 }
 
-// countRecords is the reference.Counter of the run.
-func (s *session) countRecords(ctx context.Context, requests []*reference.Request) ([]*reference.Tally, error) {
-	s.logProgress("checking %d answers in a pass over the records", len(requests))
-	if len(s.config.CheckerURLs) > 0 {
-		return reference.NewRemoteCounter(s.config.Spec, s.config.CheckerURLs)(ctx, requests)
+// listDistinctTasks returns one task for all answers that have the same query, snapshot and rows.
+func listDistinctTasks(sets []*SetReport) (tasks []reference.Task, taskIndexes map[*recordedAnswer]int) {
+	taskIndexByDigest, taskIndexes := map[[sha256.Size]byte]int{}, map[*recordedAnswer]int{}
+	for _, set := range sets {
+		for _, answer := range set.answers {
+			if answer.RowCounts == nil {
+				continue
+			}
+			digest := sha256.Sum256(fmt.Appendf(nil, "%q %v %q", answer.SQL, answer.RowCounts, answer.Answer))
+			if _, isKnown := taskIndexByDigest[digest]; !isKnown {
+				taskIndexByDigest[digest] = len(tasks)
+				tasks = append(tasks, answer.Task)
+			}
+			taskIndexes[answer] = taskIndexByDigest[digest]
+		}
 	}
-	return reference.NewLocalCounter(s.dataset, 0, 1)(ctx, requests)
+	return tasks, taskIndexes
 }
 
-func (r *SetReport) addWrongAnswer(execution *execution, cause error) {
-	r.WrongAnswers = append(r.WrongAnswers, fmt.Sprintf("%s (snapshot %s): %v", execution.sql, execution.response.Snapshot, cause))
+func (c *CheckConfig) newCounter(dataset *workload.Dataset, progress io.Writer) reference.Counter {
+	count := reference.NewLocalCounter(dataset, 0, 1)
+	if len(c.CheckerURLs) > 0 {
+		count = reference.NewRemoteCounter(dataset.Spec, c.CheckerURLs)
+	}
+	return func(ctx context.Context, requests []*reference.Request) ([]*reference.Tally, error) {
+		logProgress(progress, "checking %d answers in a pass over the records", len(requests))
+		start := time.Now()
+		tallies, err := count(ctx, requests)
+		logProgress(progress, "the pass took %.1f s", time.Since(start).Seconds())
+		return tallies, err
+	}
+}
+
+func (r *SetReport) addWrongAnswer(answer *recordedAnswer, cause error) {
+	r.WrongAnswers = append(r.WrongAnswers, fmt.Sprintf("%s (snapshot %s): %v", answer.SQL, answer.Snapshot, cause))
 }
 
 // ConvertRows returns the rows of response in the form of a reference answer.

@@ -2,33 +2,40 @@ package bench
 
 import (
 	"errors"
+	"io"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/tools/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload/reference"
 )
 
-func TestCheckAnswersClassifiesEveryExecution(t *testing.T) {
-	dataset, _ := newTestHistory(t)
-	newCount := func(firstShardRows int, rows ...[]*string) *execution {
-		return &execution{
-			query: workload.NewScalarQuery(workload.RecordCount), sql: "count", rowCounts: []int{firstShardRows, 1, 1, 1, 1},
-			response: &client.QueryResponse{Rows: rows, Snapshot: "7"},
-		}
+func TestRecordedAnswersAreClassified(t *testing.T) {
+	dataset, history := newTestHistory(t)
+	newCount := func(firstShardRows int, rows ...[]string) *execution {
+		task := reference.Task{Query: workload.NewScalarQuery(workload.RecordCount), RowCounts: []int{firstShardRows, 1, 1, 1, 1}, Answer: rows}
+		return &execution{answer: &recordedAnswer{Task: task, SQL: "count", Snapshot: "7"}}
 	}
-	set := &SetReport{executions: []*execution{
-		newCount(1, []*string{new("5")}),
-		newCount(2, []*string{new("6")}),
-		newCount(2, []*string{new("5")}),
-		newCount(1, []*string{nil}),
+	recorded := &SetReport{}
+	recorded.addOutcomes([]*execution{
+		newCount(1, []string{"5"}),
+		newCount(2, []string{"6"}),
+		newCount(2, []string{"5"}),
+		newCount(1, []string{reference.Null}),
 		newCount(1),
-		{sql: "count", response: &client.QueryResponse{Snapshot: "8"}, snapshotError: errors.New("batch missing")},
+		{answer: &recordedAnswer{SQL: "count", Snapshot: "8", SnapshotViolation: "batch missing"}},
+		{answer: &recordedAnswer{SQL: "count", Snapshot: "9", ReplayError: "timeout"}},
 		{sql: "count", err: errors.New("timeout")},
-	}}
-	s := &session{config: new(NewConfig()), dataset: dataset, report: Report{Sets: []*SetReport{set}}}
-	require.NoError(t, s.checkAnswers(t.Context()))
+	}, history)
+	path := filepath.Join(t.TempDir(), "recording.json")
+	s := &session{config: &Config{RecordingPath: path}, report: Report{Spec: dataset.Spec, Sets: []*SetReport{recorded}}}
+	require.NoError(t, s.saveRecording())
+	report, err := ReadRecording(path)
+	require.NoError(t, err)
+	require.NoError(t, CheckReports(t.Context(), CheckConfig{}, []*Report{report}, io.Discard))
+	set := report.Sets[0]
 	require.Equal(t, 2, set.CorrectCount)
 	require.Equal(t, []string{
 		`count (snapshot 7): row 0, ["5"]: the count is 5, expected 6`,
@@ -36,7 +43,7 @@ func TestCheckAnswersClassifiesEveryExecution(t *testing.T) {
 		"count (snapshot 7): the result has 0 rows, expected 1",
 		"count (snapshot 8): batch missing",
 	}, set.WrongAnswers)
-	require.ErrorContains(t, s.report.GetFailure(), "4 wrong answers and 1 errors")
+	require.ErrorContains(t, report.GetFailure(), "4 wrong answers and 2 errors")
 }
 
 func TestSummarizeSamples(t *testing.T) {

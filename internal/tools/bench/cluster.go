@@ -18,7 +18,8 @@ import (
 )
 
 // failoverWorkerCount is the number of workers that a shard's writer tries, its own first.
-const failoverWorkerCount = 3
+// They are far apart in the order of IDs, because the workers of one machine fail together.
+const failoverWorkerCount = 7
 
 // cluster is the clients of a running cluster.
 type cluster struct {
@@ -67,11 +68,11 @@ func (s *session) openCluster(ctx context.Context, local localcluster.Config) (e
 	return nil
 }
 
-// newRotatedClient returns a client of count servers, starting at config.Servers[first].
+// newRotatedClient returns a client of count evenly spaced servers, starting at config.Servers[first].
 func newRotatedClient(config client.Config, first, count int) (*client.Client, error) {
 	servers := make([]string, min(count, len(config.Servers)))
 	for index := range servers {
-		servers[index] = config.Servers[(first+index)%len(config.Servers)]
+		servers[index] = config.Servers[(first+index*len(config.Servers)/len(servers))%len(config.Servers)]
 	}
 	config.Servers = servers
 	return client.New(config)

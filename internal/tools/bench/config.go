@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -29,8 +30,9 @@ type Config struct {
 	Ingest  IngestConfig
 	Fault   FaultConfig
 
-	// CheckerURLs, if set, are the `bench-checker` processes that regenerate the records, instead of this one.
-	CheckerURLs []string
+	Check CheckConfig
+	// RecordingPath, if set, is a new file that receives the answers for a later CheckReports. Run then checks none.
+	RecordingPath string
 
 	// BeforeCheck, if set, receives the timings before the answers are checked, which can take minutes.
 	BeforeCheck func(*Report)
@@ -77,6 +79,8 @@ type QueryConfig struct {
 	// Method selects a baseline instead of the planner.
 	Method  string
 	Timeout time.Duration
+	// MaxDuration, if positive, is the time after which a set starts no further timed query or burst.
+	MaxDuration time.Duration
 	// IdleDuration is the length of the set "idle".
 	IdleDuration time.Duration
 }
@@ -118,6 +122,9 @@ func (c *Config) validate() error {
 		if parameter.value < 1 {
 			return fmt.Errorf("%s %d is less than 1", parameter.name, parameter.value)
 		}
+	}
+	if _, err := os.Stat(c.RecordingPath); err == nil {
+		return fmt.Errorf("the recording %s exists already", c.RecordingPath)
 	}
 	switch {
 	case c.Queries.WarmupCount < 0:

@@ -12,23 +12,28 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/tools/workload"
+	"github.com/shardstat/shardstat/internal/tools/workload/reference"
 )
 
-// A fault begins after 1/faultDelayDivisor of its query set.
-const faultDelayDivisor = 10
+const (
+	// A fault begins after 1/faultDelayDivisor of its query set.
+	faultDelayDivisor = 10
+	// The client cancels a query clientTimeoutMargin after the coordinator should have reported its timeout.
+	clientTimeoutMargin = 5 * time.Second
+)
 
 // execution is one run of one query.
 type execution struct {
 	query      workload.Query
 	sql        string
 	start, end time.Time
-	// Exactly one of response and err is set.
-	response *client.QueryResponse
-	err      error
-	// If response is set, so is one of rowCounts, which is its snapshot, and snapshotError.
-	rowCounts     []int
-	snapshotError error
+	// Exactly one of answer and err is set once the query has run.
+	answer *recordedAnswer
+	stats  client.QueryStats
+	err    error
 }
+
+func (e *execution) isSkipped() bool { return e.start.IsZero() }
 
 // runSet measures set, and again after an append if Config.Queries asks for one.
 func (s *session) runSet(ctx context.Context, set querySet) error {
@@ -68,11 +73,12 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	if err != nil {
 		return err
 	}
-	report := &SetReport{Name: set.name, Fault: fault.description, executions: slices.Concat(probes, warmups, timed)}
+	report := &SetReport{Name: set.name, Fault: fault.description}
 
 	stopIngest := s.startIngest(ctx)
 	s.executeQueries(ctx, warmups, 1, nil)
 	before := s.readCounters(ctx)
+	s.logProgress("%s: the timed part starts", set.name)
 	start := time.Now()
 	var restartError error
 	if s.config.Queries.Cold {
@@ -83,23 +89,34 @@ func (s *session) measureSet(ctx context.Context, set querySet) error {
 	end := time.Now()
 	faultError := fault.end(ctx)
 	report.setCounters(before, s.readCounters(ctx))
-	history, ingestError := stopIngest()
-	if err := cmp.Or(ctx.Err(), restartError, faultError, ingestError); err != nil {
+	history := stopIngest()
+	if err := cmp.Or(ctx.Err(), restartError, faultError); err != nil {
 		return err
 	}
 
 	report.PeakMemoryGrowthBytes = stopMemorySampler()
-	report.setQueries(timed, end.Sub(start))
+	timed = slices.DeleteFunc(timed, (*execution).isSkipped)
+	report.setQueries(s.dataset, timed, end.Sub(start))
 	report.Ingest = history.summarizeWrites(start, end)
-	if report.BurstMS != nil {
-		s.logProgress("%s: bursts take %.0f ms at p50 and %.0f ms at most", set.name, report.BurstMS.P50, report.BurstMS.Max)
-	}
-	if len(timed) > 0 {
-		s.logProgress("%s: p50 %.1f ms, p99 %.1f ms, not yet checked", set.name, report.LatencyMS.P50, report.LatencyMS.P99)
-	}
-	s.resolveSnapshots(ctx, history, report.executions)
+	return s.finishSet(ctx, report, slices.Concat(probes, warmups, timed), history)
+}
+
+// finishSet adds report to the run, and resolves its snapshots. The timings are saved first, because that takes further queries.
+func (s *session) finishSet(ctx context.Context, report *SetReport, executions []*execution, history *writeHistory) error {
+	report.addOutcomes(executions, history)
 	s.report.Sets = append(s.report.Sets, report)
-	return ctx.Err()
+	if report.BurstMS != nil {
+		s.logProgress("%s: bursts take %.0f ms at p50 and %.0f ms at most", report.Name, report.BurstMS.P50, report.BurstMS.Max)
+	}
+	if latency := report.LatencyMS; report.QueryCount > 0 {
+		s.logProgress("%s: the timed part has ended: p50 %.1f ms, p99 %.1f ms, max %.1f ms, %d errors, not yet checked",
+			report.Name, latency.P50, latency.P99, latency.Max, len(report.Errors))
+	}
+	if err := s.saveRecording(); err != nil {
+		return err
+	}
+	s.resolveSnapshots(ctx, history, executions)
+	return cmp.Or(s.saveRecording(), ctx.Err())
 }
 
 // runTimedPart runs executions, or idles if there is none, and begins fault on the way. It
@@ -128,22 +145,39 @@ func (s *session) executeQueries(ctx context.Context, executions []*execution, c
 		burstSize = concurrency
 	}
 	var burstDurations []time.Duration
-	for first := 0; first < len(executions); first += burstSize {
+	start, progress := time.Now(), s.newProgressCounter("queries", len(executions))
+	isOverdue := func() bool { return config.MaxDuration > 0 && time.Since(start) > config.MaxDuration }
+	for first := 0; first < len(executions) && !isOverdue(); first += burstSize {
 		burstStart := time.Now()
 		runConcurrently(min(burstSize, len(executions)-first), concurrency, func(offset int) {
-			execution := executions[first+offset]
+			if !config.Burst && isOverdue() {
+				return
+			}
 			if fault != nil && first+offset == len(executions)/faultDelayDivisor {
 				fault.begin()
 			}
-			execution.start = time.Now()
-			execution.response, execution.err = s.cluster.getCoordinator(first+offset).Query(ctx, client.QueryRequest{
-				SQL: execution.sql, NoCache: config.AppendPercent <= 0, Method: config.Method, TimeoutMS: config.Timeout.Milliseconds(),
-			})
-			execution.end = time.Now()
+			s.executeQuery(ctx, executions[first+offset], s.cluster.getCoordinator(first+offset))
+			progress.increment()
 		})
 		burstDurations = append(burstDurations, time.Since(burstStart))
 	}
 	return burstDurations
+}
+
+func (s *session) executeQuery(ctx context.Context, execution *execution, coordinator *client.Client) {
+	config := &s.config.Queries
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(config.Timeout, time.Hour)+clientTimeoutMargin)
+	defer cancel()
+	execution.start = time.Now()
+	response, err := coordinator.Query(ctx, client.QueryRequest{
+		SQL: execution.sql, NoCache: config.AppendPercent <= 0, Method: config.Method, TimeoutMS: config.Timeout.Milliseconds(),
+	})
+	if execution.end, execution.err = time.Now(), err; err != nil {
+		s.logProgress("%s: %v", execution.sql, err)
+		return
+	}
+	execution.stats = response.Stats
+	execution.answer = &recordedAnswer{Task: reference.Task{Query: execution.query, Answer: ConvertRows(response)}, SQL: execution.sql, Snapshot: response.Snapshot}
 }
 
 // runConcurrently calls process for each index in [0, count), at most concurrency at a time.

@@ -14,8 +14,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 )
 
-const progressInterval = 5 * time.Second
-
 // rowRange is rows [startRow, endRow) of a shard.
 type rowRange struct{ shard, startRow, endRow int }
 

@@ -17,6 +17,8 @@ type Report struct {
 	// Load is nil if the cluster already had the dataset.
 	Load *WriteReport `json:"load"`
 	Sets []*SetReport `json:"sets"`
+	// IsChecked is false until CheckReports has judged the answers.
+	IsChecked bool `json:"is_checked"`
 }
 
 // ClusterReport describes the cluster after the load and before the first query.
@@ -52,7 +54,7 @@ type SetReport struct {
 	QueryCount int     `json:"query_count"`
 	Seconds    float64 `json:"seconds"`
 
-	// Every query, warm-ups included, is in exactly one of these three.
+	// After the check, every query, warm-ups included, is in exactly one of these three. Errors also has the failed writes.
 	CorrectCount int      `json:"correct_count"`
 	WrongAnswers []string `json:"wrong_answers"`
 	Errors       []string `json:"errors"`
@@ -78,13 +80,19 @@ type SetReport struct {
 
 	// Queries is sorted by latency.
 	Queries []QueryReport `json:"queries"`
+	// FailedQueries has the timed queries that Queries lacks.
+	FailedQueries []QueryReport `json:"failed_queries,omitempty"`
 
-	executions []*execution
+	answers []*recordedAnswer
 }
 
-// QueryReport describes one timed query that succeeded.
+// QueryReport describes one timed query.
 type QueryReport struct {
 	SQL string `json:"sql"`
+	// Class and Filter are workload.Dataset's GetQueryClass and GetFilterClass.
+	Class  string `json:"class"`
+	Filter string `json:"filter"`
+	Error  string `json:"error,omitempty"`
 	// FirstRow is empty if the result has no rows.
 	FirstRow  []string          `json:"first_row"`
 	StartTime time.Time         `json:"start_time"`
@@ -133,18 +141,21 @@ func newWriteReport(recordCount int, latencies []time.Duration, elapsed time.Dur
 	}
 }
 
-func (r *SetReport) setQueries(timed []*execution, elapsed time.Duration) {
+func (r *SetReport) setQueries(dataset *workload.Dataset, timed []*execution, elapsed time.Duration) {
 	r.QueryCount, r.Seconds = len(timed), elapsed.Seconds()
 	byLatency := slices.SortedFunc(slices.Values(timed), func(a, b *execution) int { return int(a.end.Sub(a.start) - b.end.Sub(b.start)) })
 	for _, execution := range byLatency {
+		query := QueryReport{
+			SQL: execution.sql, Class: dataset.GetQueryClass(execution.query), Filter: dataset.GetFilterClass(execution.query.Filter),
+			StartTime: execution.start, LatencyMS: convertToMilliseconds(execution.end.Sub(execution.start)),
+		}
 		if execution.err != nil {
+			query.Error = execution.err.Error()
+			r.FailedQueries = append(r.FailedQueries, query)
 			continue
 		}
-		query := QueryReport{
-			SQL: execution.sql, StartTime: execution.start,
-			LatencyMS: convertToMilliseconds(execution.end.Sub(execution.start)), Stats: execution.response.Stats,
-		}
-		if rows := ConvertRows(execution.response); len(rows) > 0 {
+		query.Stats = execution.stats
+		if rows := execution.answer.Answer; len(rows) > 0 {
 			query.FirstRow = rows[0]
 		}
 		r.Queries = append(r.Queries, query)
@@ -158,6 +169,19 @@ func (r *SetReport) setQueries(timed []*execution, elapsed time.Duration) {
 	r.RawBytesPercent = summarizeSamples(r.Queries, func(q QueryReport) float64 {
 		return 100 * float64(q.Stats.NetworkBytes) / float64(max(1, q.Stats.RawBytes))
 	})
+}
+
+func (r *SetReport) addOutcomes(executions []*execution, history *writeHistory) {
+	for _, execution := range executions {
+		if execution.err != nil {
+			r.Errors = append(r.Errors, fmt.Sprintf("%s: %v", execution.sql, execution.err))
+		} else {
+			r.answers = append(r.answers, execution.answer)
+		}
+	}
+	for _, err := range slices.Concat(history.errs...) {
+		r.Errors = append(r.Errors, err.Error())
+	}
 }
 
 // GetFailure returns an error if any query failed or had a wrong answer.

@@ -13,24 +13,34 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// maxMarkersPerReplay bounds the size of a replayed statement.
-const maxMarkersPerReplay = 500
+const (
+	// maxMarkersPerReplay bounds the size of a replayed statement.
+	maxMarkersPerReplay = 500
+	replayConcurrency   = 16
+	replayAttemptCount  = 2
+)
 
 // replayFunc runs sql on the snapshot that is being resolved.
 type replayFunc func(sql string) ([][]string, error)
 
 // classifyWrites returns the rows that a query running from start to end must have in its
-// snapshot, and the writes that it may have too, in row order within each shard.
+// snapshot, and the writes that it may have too, in the order in which they were sent.
+// A snapshot is taken early in its query, so the later ones of a slow query rarely need a replay.
 func (h *writeHistory) classifyWrites(start, end time.Time) (requiredCounts []int, optional []rowRange) {
 	requiredCounts = slices.Clone(h.initialCounts)
+	var optionalWrites []write
 	for shard, writes := range h.writes {
 		index := sort.Search(len(writes), func(index int) bool { return !writes[index].acknowledgedAt.Before(start) })
 		if index > 0 {
 			requiredCounts[shard] = writes[index-1].endRow
 		}
 		for ; index < len(writes) && !writes[index].sentAt.After(end); index++ {
-			optional = append(optional, writes[index].rowRange)
+			optionalWrites = append(optionalWrites, writes[index])
 		}
+	}
+	slices.SortStableFunc(optionalWrites, func(a, b write) int { return a.sentAt.Compare(b.sentAt) })
+	for _, write := range optionalWrites {
+		optional = append(optional, write.rowRange)
 	}
 	return requiredCounts, optional
 }
@@ -46,6 +56,9 @@ func (h *writeHistory) resolveSnapshot(dataset *workload.Dataset, start, end tim
 		return rowCounts, nil
 	}
 	for candidates := range slices.Chunk(optional, maxMarkersPerReplay) {
+		if sumCounts(rowCounts) == recordCount {
+			break
+		}
 		included, err := findIncludedBatches(dataset, candidates, replay)
 		if err != nil {
 			return nil, fmt.Errorf("replay the snapshot: %w", err)
@@ -82,6 +95,10 @@ func findIncludedBatches(dataset *workload.Dataset, candidates []rowRange, repla
 	for _, id := range markerColumns {
 		names, conditions = append(names, dataset.GetColumn(id).Name), append(conditions, dataset.NewMembership(id, markerRecords[id]...).SQL)
 	}
+	// The bounds let the workers skip all segments but the newest.
+	times := dataset.GetColumn(workload.TimeColumn)
+	conditions = append(conditions, fmt.Sprintf("%s BETWEEN %s AND %s", times.Name,
+		times.FormatLiteral(slices.Min(markerRecords[times.ID])), times.FormatLiteral(slices.Max(markerRecords[times.ID]))))
 	resultRows, err := replay(fmt.Sprintf("SELECT %s, count(*) FROM %s WHERE %s GROUP BY %[1]s",
 		strings.Join(names, ", "), dataset.TableName, strings.Join(conditions, " AND ")))
 	if err != nil {
@@ -100,24 +117,38 @@ func findIncludedBatches(dataset *workload.Dataset, candidates []rowRange, repla
 	return included, nil
 }
 
-// resolveSnapshots sets the rowCounts or the snapshotError of each successful execution.
+// resolveSnapshots sets the RowCounts, the SnapshotViolation or the ReplayError of each successful execution.
 func (s *session) resolveSnapshots(ctx context.Context, history *writeHistory, executions []*execution) {
-	runConcurrently(len(executions), 4, func(index int) {
-		execution := executions[index]
-		if execution.err != nil {
+	progress := s.newProgressCounter("snapshots resolved", len(executions))
+	runConcurrently(len(executions), replayConcurrency, func(index int) {
+		defer progress.increment()
+		execution, answer := executions[index], executions[index].answer
+		if answer == nil {
 			return
 		}
-		replay := func(sql string) ([][]string, error) {
-			response, err := s.cluster.getCoordinator(index).Query(ctx, client.QueryRequest{
-				SQL:      sql,
-				Snapshot: execution.response.Snapshot,
-			})
-			if err != nil {
-				return nil, err
-			}
+		var replayError, err error
+		replay := func(sql string) (rows [][]string, _ error) {
+			rows, replayError = s.replayQuery(ctx, client.QueryRequest{SQL: sql, Snapshot: answer.Snapshot}, index)
+			return rows, replayError
+		}
+		answer.RowCounts, err = history.resolveSnapshot(s.dataset, execution.start, execution.end, int(execution.stats.SnapshotRecords), replay)
+		if replayError != nil {
+			answer.ReplayError = replayError.Error()
+		} else if err != nil {
+			answer.SnapshotViolation = err.Error()
+		}
+		if err != nil {
+			s.logProgress("snapshot %s: %v", answer.Snapshot, err)
+		}
+	})
+}
+
+func (s *session) replayQuery(ctx context.Context, request client.QueryRequest, sequence int) (_ [][]string, err error) {
+	for attempt := range replayAttemptCount {
+		var response *client.QueryResponse
+		if response, err = s.cluster.getCoordinator(sequence+attempt).Query(ctx, request); err == nil {
 			return ConvertRows(response), nil
 		}
-		recordCount := int(execution.response.Stats.SnapshotRecords)
-		execution.rowCounts, execution.snapshotError = history.resolveSnapshot(s.dataset, execution.start, execution.end, recordCount, replay)
-	})
+	}
+	return nil, err
 }

@@ -20,6 +20,9 @@ func (r *Report) WriteTable(output io.Writer) {
 	for _, set := range r.Sets {
 		set.writeConditions(output)
 	}
+	if !r.IsChecked && len(r.Sets) > 0 {
+		fmt.Fprintln(output, "the answers are recorded, and not checked yet")
+	}
 }
 
 func (r *Report) writeLatencies(output io.Writer) {
@@ -76,8 +79,8 @@ func (r *Report) writeCluster(output io.Writer) {
 
 // writeConditions prints what happened around the queries.
 func (r *SetReport) writeConditions(output io.Writer) {
-	fmt.Fprintf(output, "%s: %.1f s; coordinator link %.2f Mbit/s; worker memory +%s; %d retries", r.Name, r.Seconds,
-		r.CoordinatorBitsPerSecond/1e6, FormatBytes(float64(r.PeakMemoryGrowthBytes)), r.RetryCount)
+	fmt.Fprintf(output, "%s: %.1f s; coordinator link %.2f Mbit/s; worker memory +%s; %d retries; %d answers found correct", r.Name, r.Seconds,
+		r.CoordinatorBitsPerSecond/1e6, FormatBytes(float64(r.PeakMemoryGrowthBytes)), r.RetryCount, r.CorrectCount)
 	if r.Fault != "" {
 		fmt.Fprintf(output, "; fault: %s", r.Fault)
 	}

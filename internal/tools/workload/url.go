@@ -1,6 +1,9 @@
 package workload
 
-import "strings"
+import (
+	"slices"
+	"strings"
+)
 
 // The code of a request log's URL has 60 bits, so that conditions on the text are conditions on bits:
 //
@@ -73,11 +76,14 @@ func parseURL(text string) int64 {
 }
 
 // FindRarestKey returns a row of records that no record of another batch is likely to equal. A NarrowTable's
-// times are fine enough for that. Otherwise it is the row with the largest object ID, which is the least popular.
+// times are fine enough for that. Otherwise it is the row with the largest object ID, which is the least popular,
+// among those that are not late.
 func (d *Dataset) FindRarestKey(records *Records) (rarestRow int) {
+	times := records[TimeColumn]
+	minTime, largestID := slices.Max(times[:min(len(times), 2)])-Minute, int64(-1)
 	for row, code := range records[KeyColumn] {
-		if d.requestLog != nil && code&objectIDMask > records[KeyColumn][rarestRow]&objectIDMask {
-			rarestRow = row
+		if d.requestLog != nil && code&objectIDMask > largestID && times[row] >= minTime {
+			rarestRow, largestID = row, code&objectIDMask
 		}
 	}
 	return rarestRow
