@@ -46,6 +46,8 @@ It needs no cluster. A wrong answer or a recorded error gives a non-zero exit st
 		},
 	}
 	addCheckFlags(command.Flags(), &config)
+	command.Flags().StringVar(&config.CheckpointDirectory, "checkpoint-dir", "",
+		"store the result of each pass in `DIR`, so that the same command resumes after an interruption")
 	command.Flags().StringVar(&jsonPath, "json", "", "also write the checked reports as a JSON array to `FILE`")
 	return command
 }

@@ -17,6 +17,8 @@ import (
 type CheckConfig struct {
 	// CheckerURLs, if set, are the `bench-checker` processes that regenerate the records, instead of this one.
 	CheckerURLs []string
+	// CheckpointDirectory, if set, stores the result of each pass, so that an interrupted check resumes.
+	CheckpointDirectory string
 }
 
 // CheckReports checks the answers of reports, warm-ups included, in shared passes over their
@@ -78,16 +80,22 @@ func listDistinctTasks(sets []*SetReport) (tasks []reference.Task, taskIndexes m
 }
 
 func (c *CheckConfig) newCounter(dataset *workload.Dataset, progress io.Writer) reference.Counter {
-	count := reference.NewLocalCounter(dataset, 0, 1)
+	log := func(format string, arguments ...any) { logProgress(progress, format, arguments...) }
+	count := reference.NewLocalCounter(dataset)
 	if len(c.CheckerURLs) > 0 {
-		count = reference.NewRemoteCounter(dataset.Spec, c.CheckerURLs)
+		count = reference.NewRemoteCounter(dataset.Spec, c.CheckerURLs, log)
 	}
-	return func(ctx context.Context, requests []*reference.Request) ([]*reference.Tally, error) {
-		logProgress(progress, "checking %d answers in a pass over the records", len(requests))
-		start := time.Now()
-		tallies, err := count(ctx, requests)
-		logProgress(progress, "the pass took %.1f s", time.Since(start).Seconds())
-		return tallies, err
+	if c.CheckpointDirectory != "" {
+		count = reference.NewCheckpointCounter(dataset.Spec, c.CheckpointDirectory, count)
+	}
+	return func(ctx context.Context, pass *reference.Pass) (*reference.PassResult, error) {
+		if pass.ListsKeys {
+			log("listing the possible rivals of %d answers, from slice %d of the keys", len(pass.Requests), pass.FirstSlice)
+		} else {
+			log("counting the records of %d answers", len(pass.Requests))
+		}
+		defer func(start time.Time) { log("the pass took %.1f s", time.Since(start).Seconds()) }(time.Now())
+		return count(ctx, pass)
 	}
 }
 

@@ -128,6 +128,11 @@ func (d *Dataset) FillRecords(records *Records, shard, startRow, endRow int) {
 	}
 }
 
+// GetArrivalTime returns the time at which a row of shard is logged, in Unix microseconds. The record's own time is about that, or earlier.
+func (d *Dataset) GetArrivalTime(shard, row int) int64 {
+	return StartTime + int64(float64(row)*d.getRowInterval(shard))
+}
+
 // getRowInterval returns the microseconds between two rows of shard.
 func (d *Dataset) getRowInterval(shard int) float64 {
 	return float64(d.GetEndTime()-StartTime) / float64(d.rowCounts[shard])

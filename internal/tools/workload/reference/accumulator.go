@@ -1,29 +1,25 @@
 package reference
 
 import (
+	"cmp"
+	"math"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// accumulator computes the Tally of one Request. One goroutine at a time uses it.
+// accumulator processes the rows of one Request. All threads of a pass share it.
 type accumulator struct {
 	request            *Request
-	tally              *Tally
+	window             workload.CodeRange
 	groups, partitions *groupIndex
-	searches           []searchAccumulator
-	// notableHashes is nil unless the query ranks KeyColumn and does nothing else.
-	notableHashes *hashSet
-	// claimedRows holds, for each row being added, the index of its group or -1.
-	claimedRows []int
-}
+	// firstRankings holds, for each search, the keyEntry.ranking of its first partition.
+	firstRankings []int
 
-type searchAccumulator struct {
-	*Search
-	tally   *SearchTally
-	buckets *bucketIndex
-	// firstParts holds, for each bucket, the index of its first part in tally.PartTotals.
-	firstParts []int
+	// mutex guards tally, which is nil in a listing pass.
+	mutex sync.Mutex
+	tally *Tally
 }
 
 // getPartition returns the partition of a Limit that group belongs to: its keys without the last.
@@ -41,64 +37,107 @@ func listPartitions(query *workload.Query, groups []Group) (partitions []Group) 
 }
 
 func newAccumulator(request *Request) *accumulator {
-	a := &accumulator{request: request, groups: newGroupIndex(request.Groups), tally: &Tally{Searches: make([]SearchTally, len(request.Searches))}}
+	filter := &request.Query.Filter
+	a := &accumulator{request: request, groups: newGroupIndex(request.Groups)}
+	a.window = workload.CodeRange{Min: filter.StartTime, Max: cmp.Or(filter.EndTime, math.MaxInt64) - 1}
 	if request.Query.Limit > 0 {
 		a.partitions = newGroupIndex(listPartitions(&request.Query, request.Groups))
 	}
-	if request.CountsGroups {
-		for range request.Groups {
-			a.tally.Groups = append(a.tally.Groups, GroupTally{Cells: make([]Cell, len(request.Query.Aggregates))})
-		}
-	}
-	for index := range request.Searches {
-		search := searchAccumulator{Search: &request.Searches[index], tally: &a.tally.Searches[index]}
-		partCount := 0
-		for _, bucket := range search.Buckets {
-			if search.firstParts = append(search.firstParts, partCount); !bucket.IsListed {
-				partCount += 1 << bucket.SplitBits
-			}
-		}
-		search.buckets = newBucketIndex(search.Buckets)
-		*search.tally = SearchTally{make([]uint64, search.PartitionCount), make([]uint64, partCount), map[PartitionKey]uint64{}}
-		a.searches = append(a.searches, search)
-	}
-	a.notableHashes = listNotableHashes(request)
 	return a
 }
 
-func (a *accumulator) getGroup(records *workload.Records, row int32) (group Group) {
-	for index := range a.request.Query.GroupBy {
-		key := &a.request.Query.GroupBy[index]
-		if group[index] = records[key.Column][row]; key.BucketWidth > 0 {
-			group[index] -= (group[index] - key.BucketOffset) % key.BucketWidth
-		}
-	}
-	return group
+func (a *accumulator) overlapsTimelyRows(rows *span) bool {
+	return a.window.Min <= rows.timelyRange.Max && rows.timelyRange.Min <= a.window.Max
 }
 
-func (a *accumulator) addRows(records *workload.Records, rows []int32) {
-	query := &a.request.Query
-	a.claimedRows = slices.Grow(a.claimedRows[:0], len(rows))[:len(rows)]
-	if len(query.GroupBy) > 0 { // Otherwise all stay 0.
-		for index, row := range rows {
-			a.claimedRows[index] = a.groups.findGroup(a.getGroup(records, row))
+// coversTimelyRows reports whether all timely rows of the span are in the window and in the snapshot.
+func (a *accumulator) coversTimelyRows(rows *span) bool {
+	return a.window.Min <= rows.timelyRange.Min && rows.timelyRange.Max <= a.window.Max && rows.endRow <= a.request.RowCounts[rows.shard]
+}
+
+// keepVisibleRows returns the rows that are in the window and in the snapshot. The result uses buffer.
+func (a *accumulator) keepVisibleRows(chunk *chunk, rows []int32, buffer *rowBuffer) []int32 {
+	rows = keepRowsInRange(rows, chunk.records[workload.TimeColumn], -1, a.window, buffer)
+	if len(rows) == 0 || chunk.endRow <= a.request.RowCounts[chunk.shard] {
+		return rows
+	}
+	return slices.DeleteFunc(rows, func(row int32) bool { return chunk.startRow+int(row) >= a.request.RowCounts[chunk.shard] })
+}
+
+// findGroups sets indexes[i] to the index in groups of the first keyCount group keys of rows[i], or to -1.
+func (a *accumulator) findGroups(groups *groupIndex, keyCount int, records *workload.Records, rows, indexes []int32) {
+	keys := a.request.Query.GroupBy[:keyCount]
+	if keyCount == 0 {
+		found := int32(groups.findGroup(Group{}))
+		for index := range rows {
+			indexes[index] = found
 		}
+		return
 	}
-	if a.request.CountsGroups {
-		a.addToGroups(records, rows)
+	first, last := records[keys[0].Column], records[keys[keyCount-1].Column]
+	for index, row := range rows {
+		group := Group{getGroupKey(&keys[0], first[row])}
+		if keyCount == 2 {
+			group[1] = getGroupKey(&keys[1], last[row])
+		}
+		indexes[index] = int32(groups.findGroup(group))
 	}
-	for index := range a.searches {
-		if search := &a.searches[index]; query.Aggregates[search.Aggregate].Function == workload.Mode {
-			a.addModeRivals(search, records, rows)
-		} else {
-			a.addLimitRivals(search, records, rows)
+}
+
+func getGroupKey(key *workload.GroupKey, code int64) int64 {
+	if key.BucketWidth > 0 {
+		return code - (code-key.BucketOffset)%key.BucketWidth
+	}
+	return code
+}
+
+// findPartitions sets partitions[i] to the partition of rows[i] in search, or to -1. It returns the
+// column by which the search weighs the rows, or nil if it counts them.
+func (a *accumulator) findPartitions(search *Search, records *workload.Records, rows, partitions []int32) (weights []int64) {
+	query := &a.request.Query
+	if query.Aggregates[search.Aggregate].Function == workload.Mode {
+		a.findGroups(a.groups, len(query.GroupBy), records, rows, partitions)
+		return nil
+	}
+	a.findGroups(a.partitions, len(query.GroupBy)-1, records, rows, partitions)
+	return records[query.Aggregates[0].Column]
+}
+
+func getWeight(weights []int64, row int32) uint64 {
+	if weights == nil {
+		return 1
+	}
+	return uint64(weights[row])
+}
+
+// countRows adds rows to the tally.
+func (a *accumulator) countRows(records *workload.Records, rows []int32, scratch *rowBuffer) {
+	query, indexes := &a.request.Query, scratch[:len(rows)]
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(query.GroupBy) == 0 && len(a.request.Searches) == 0 {
+		a.addToOnlyGroup(records, rows)
+		return
+	}
+	a.findGroups(a.groups, len(query.GroupBy), records, rows, indexes)
+	a.addToGroups(records, rows, indexes)
+	for searchIndex := range a.request.Searches {
+		search, totals := &a.request.Searches[searchIndex], &a.tally.Searches[searchIndex]
+		codes, weights := records[search.Column], a.findPartitions(search, records, rows, indexes)
+		for index, partition := range indexes {
+			if partition >= 0 {
+				totals.RecordCounts[partition]++
+				totals.BucketTotals[search.getBucket(int(partition), codes[rows[index]])] += getWeight(weights, rows[index])
+			} else if query.Limit > 0 && search.Aggregate == 0 {
+				a.tally.UnclaimedCount++
+			}
 		}
 	}
 }
 
-func (a *accumulator) addToGroups(records *workload.Records, rows []int32) {
+func (a *accumulator) addToGroups(records *workload.Records, rows, claimedRows []int32) {
 	query := &a.request.Query
-	for index, claimedRow := range a.claimedRows {
+	for index, claimedRow := range claimedRows {
 		if claimedRow < 0 {
 			if query.Limit == 0 {
 				a.tally.UnclaimedCount++
@@ -115,59 +154,63 @@ func (a *accumulator) addToGroups(records *workload.Records, rows []int32) {
 	}
 }
 
-func (c *Cell) addValue(code, claim int64) {
-	var below, equal uint64
-	if code < claim {
-		below = 1
-	}
-	if code == claim {
-		equal = 1
-	}
-	c.Below, c.Equal, c.Max = c.Below+below, c.Equal+equal, max(c.Max, code)
-	c.addToSum(0, uint64(code))
-}
-
-func (a *accumulator) addModeRivals(search *searchAccumulator, records *workload.Records, rows []int32) {
-	codes := records[a.request.Query.Aggregates[search.Aggregate].Column]
-	for index, claimedRow := range a.claimedRows {
-		if code := codes[rows[index]]; claimedRow >= 0 && code != a.request.Claims[claimedRow][search.Aggregate] {
-			search.addRival(PartitionKey{claimedRow, code}, 1)
+// addToOnlyGroup is addToGroups for a query without groups. It updates only the fields that each function needs.
+func (a *accumulator) addToOnlyGroup(records *workload.Records, rows []int32) {
+	group := &a.tally.Groups[0]
+	group.RecordCount += uint64(len(rows))
+	for index, aggregate := range a.request.Query.Aggregates {
+		if codes := records[aggregate.Column]; aggregate.Function == workload.Percentile {
+			group.Cells[index].add(compareWithClaim(codes, rows, a.request.Claims[0][index]))
+		} else if aggregate.Function != workload.Count {
+			group.Cells[index].add(sumValues(codes, rows))
 		}
 	}
 }
 
-func (a *accumulator) addLimitRivals(search *searchAccumulator, records *workload.Records, rows []int32) {
+//go:noinline
+func compareWithClaim(codes []int64, rows []int32, claim int64) Cell {
+	var below, above uint64
+	for _, row := range rows { // Neither a code nor a claim is negative, so the differences do not overflow.
+		below += uint64(codes[row]-claim) >> 63
+		above += uint64(claim-codes[row]) >> 63
+	}
+	return Cell{Below: below, Equal: uint64(len(rows)) - below - above}
+}
+
+//go:noinline
+func sumValues(codes []int64, rows []int32) Cell {
+	var lowHalves, highHalves uint64
+	var largest int64
+	for _, row := range rows {
+		code := codes[row]
+		lowHalves, highHalves, largest = lowHalves+uint64(uint32(code)), highHalves+uint64(code)>>32, max(largest, code)
+	}
+	sum := Cell{SumLow: lowHalves, Max: largest}
+	sum.addToSum(highHalves>>32, highHalves<<32)
+	return sum
+}
+
+// listRows sends the unclaimed keys of rows that lie in suspects to sender.
+func (a *accumulator) listRows(records *workload.Records, rows []int32, scratch *rowBuffer, sender *keySender) {
+	partitions := scratch[:len(rows)]
+	for searchIndex := range a.request.Searches {
+		search := &a.request.Searches[searchIndex]
+		codes, weights := records[search.Column], a.findPartitions(search, records, rows, partitions)
+		for index, partition := range partitions {
+			row := rows[index]
+			if partition >= 0 && search.Suspects.getBit(uint64(search.getBucket(int(partition), codes[row]))) > 0 && !a.isClaimed(search, partition, codes[row]) {
+				sender.addKey(keyEntry{KeyTotal{codes[row], getWeight(weights, row)}, uint32(a.firstRankings[searchIndex]) + uint32(partition)})
+			}
+		}
+	}
+}
+
+func (a *accumulator) isClaimed(search *Search, partition int32, code int64) bool {
 	query := &a.request.Query
-	codes, weights := records[query.GroupBy[len(query.GroupBy)-1].Column], records[query.Aggregates[0].Column]
-	for index, claimedRow := range a.claimedRows {
-		if claimedRow >= 0 {
-			continue
-		}
-		row, partition, weight := rows[index], 0, uint64(1)
-		if len(query.GroupBy) > 1 || search.PartitionCount == 0 {
-			partition = a.partitions.findGroup(getPartition(query, a.getGroup(records, row)))
-		}
-		if weights != nil {
-			weight = uint64(weights[row])
-		}
-		if partition < 0 {
-			a.tally.UnclaimedCount++
-		} else {
-			search.addRival(PartitionKey{partition, codes[row]}, weight)
-		}
+	if query.Aggregates[search.Aggregate].Function == workload.Mode {
+		return code == a.request.Claims[partition][search.Aggregate]
 	}
-}
-
-func (s *searchAccumulator) addRival(key PartitionKey, weight uint64) {
-	s.tally.RecordCounts[key.Partition]++
-	position := uint64(key.Partition)<<(64-s.PartitionBits) | hashCode(key.Code)>>s.PartitionBits
-	index := s.buckets.findBucket(position)
-	if index < 0 {
-		return
-	}
-	if bucket := &s.Buckets[index]; bucket.IsListed {
-		s.tally.KeyTotals[key] += weight
-	} else {
-		s.tally.PartTotals[s.firstParts[index]+int((position-bucket.Start)>>(bucket.SizeBits-bucket.SplitBits))] += weight
-	}
+	group := a.partitions.groups[partition]
+	group[len(query.GroupBy)-1] = code
+	return a.groups.findGroup(group) >= 0
 }

@@ -1,35 +1,102 @@
 package reference
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// selectRows returns the matches among the first rowCount rows of chunk. The result uses buffer.
-func selectRows(filter *workload.Filter, chunk *chunk, rowCount int, buffer *[chunkRows]int32) []int32 {
-	window := workload.CodeRange{Min: filter.StartTime, Max: cmp.Or(filter.EndTime, math.MaxInt64) - 1}
-	times, rows := chunk.records[workload.TimeColumn], buffer[:0]
-	if timely := chunk.timelyRange; window.Min <= timely.Min && timely.Max <= window.Max {
-		rows = append(rows, chunk.timelyRows...)
-	} else if window.Min <= timely.Max && timely.Min <= window.Max {
-		rows = keepRowsInRange(chunk.timelyRows, times, -1, window, buffer)
+// conditionFamily is the equality conditions on the same bits of one column. One look-up per row serves them all.
+type conditionFamily struct {
+	column schema.ColumnID
+	mask   int64
+	codes  []Group
+	index  *groupIndex
+}
+
+// compiledCondition is a condition that may belong to a family.
+type compiledCondition struct {
+	workload.Condition
+	// codeIndexes is nil unless the condition accepts just these elements of the codes of family familyIndex.
+	familyIndex int
+	codeIndexes []int
+}
+
+// compileConditions adds the equalities among conditions to families.
+func compileConditions(conditions []workload.Condition, families *[]*conditionFamily) (compiled []compiledCondition) {
+	for _, condition := range conditions {
+		next := compiledCondition{Condition: condition}
+		if !slices.ContainsFunc(condition.Ranges, func(accepted workload.CodeRange) bool { return accepted.Min != accepted.Max }) {
+			next.familyIndex = slices.IndexFunc(*families, func(f *conditionFamily) bool { return f.column == condition.Column && f.mask == condition.Mask })
+			if next.familyIndex < 0 {
+				next.familyIndex, *families = len(*families), append(*families, &conditionFamily{column: condition.Column, mask: condition.Mask})
+			}
+			next.codeIndexes = (*families)[next.familyIndex].addCodes(condition.Ranges)
+		}
+		compiled = append(compiled, next)
 	}
-	for _, row := range chunk.lateRows {
-		if countInRange(times[row], window) > 0 {
-			rows = append(rows, row)
+	return compiled
+}
+
+// addCodes returns the distinct indexes of the codes in equalities.
+func (f *conditionFamily) addCodes(equalities []workload.CodeRange) (codeIndexes []int) {
+	for _, equality := range equalities {
+		codeIndex := slices.Index(f.codes, Group{equality.Min})
+		if codeIndex < 0 {
+			codeIndex, f.codes = len(f.codes), append(f.codes, Group{equality.Min})
+		}
+		codeIndexes = append(codeIndexes, codeIndex)
+	}
+	f.index = newGroupIndex(f.codes)
+	return slices.Compact(slices.Sorted(slices.Values(codeIndexes)))
+}
+
+// rowSet is some rows of a chunk.
+type rowSet struct {
+	rows []int32
+	// rowsByCode[familyIndex][1+codeIndex] has the rows with that code, and element 0 the rest.
+	rowsByCode [][][]int32
+}
+
+func (s *rowSet) setRows(rows []int32, records *workload.Records, families []*conditionFamily) {
+	s.rows = rows
+	for familyIndex, family := range families {
+		if familyIndex == len(s.rowsByCode) {
+			s.rowsByCode = append(s.rowsByCode, make([][]int32, 1+len(family.codes)))
+		}
+		lists, codes := s.rowsByCode[familyIndex], records[family.column]
+		for index := range lists {
+			lists[index] = lists[index][:0]
+		}
+		for _, row := range rows {
+			index := 1 + family.index.findGroup(Group{codes[row] & family.mask})
+			lists[index] = append(lists[index], row)
 		}
 	}
-	if rowCount < len(times) {
-		rows = slices.DeleteFunc(rows, func(row int32) bool { return int(row) >= rowCount })
+}
+
+// selectRows returns the rows that meet all conditions, in any order. The result may use buffer.
+func (s *rowSet) selectRows(conditions []compiledCondition, records *workload.Records, buffer *rowBuffer) []int32 {
+	rows, firstIndex, minRowCount := s.rows, -1, len(s.rows)
+	for index := range conditions {
+		condition, rowCount := &conditions[index], 0
+		for _, codeIndex := range condition.codeIndexes {
+			rowCount += len(s.rowsByCode[condition.familyIndex][1+codeIndex])
+		}
+		if condition.codeIndexes != nil && rowCount <= minRowCount {
+			firstIndex, minRowCount = index, rowCount
+		}
 	}
-	for _, condition := range filter.Conditions {
-		if codes := chunk.records[condition.Column]; len(condition.Ranges) == 1 {
-			rows = keepRowsInRange(rows, codes, condition.Mask, condition.Ranges[0], buffer)
-		} else {
-			rows = keepRowsInRanges(rows, codes, condition.Mask, condition.Ranges, buffer)
+	if firstIndex >= 0 {
+		rows = buffer[:0]
+		for _, codeIndex := range conditions[firstIndex].codeIndexes {
+			rows = append(rows, s.rowsByCode[conditions[firstIndex].familyIndex][1+codeIndex]...)
+		}
+	}
+	for index := range conditions {
+		if condition := &conditions[index]; index != firstIndex {
+			rows = keepRowsInRanges(rows, records[condition.Column], condition.Mask, condition.Ranges, buffer)
 		}
 	}
 	return rows
@@ -46,16 +113,19 @@ func countInRange(code int64, accepted workload.CodeRange) int {
 // Inlined, the loop keeps its variables on the stack, and is much slower.
 //
 //go:noinline
-func keepRowsInRange(rows []int32, codes []int64, mask int64, accepted workload.CodeRange, buffer *[chunkRows]int32) []int32 {
+func keepRowsInRange(rows []int32, codes []int64, mask int64, accepted workload.CodeRange, buffer *rowBuffer) []int32 {
 	keptCount := 0
 	for _, row := range rows {
-		buffer[uint(keptCount)%chunkRows] = row
+		buffer[uint(keptCount)%maxChunkRows] = row
 		keptCount += countInRange(codes[row]&mask, accepted)
 	}
 	return buffer[:keptCount]
 }
 
-func keepRowsInRanges(rows []int32, codes []int64, mask int64, ranges []workload.CodeRange, buffer *[chunkRows]int32) []int32 {
+func keepRowsInRanges(rows []int32, codes []int64, mask int64, ranges []workload.CodeRange, buffer *rowBuffer) []int32 {
+	if len(ranges) == 1 {
+		return keepRowsInRange(rows, codes, mask, ranges[0], buffer)
+	}
 	keptCount := 0
 	for _, row := range rows {
 		matchCount := 0

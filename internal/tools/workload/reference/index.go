@@ -1,9 +1,6 @@
 package reference
 
-import (
-	"math/bits"
-	"sort"
-)
+import "math/bits"
 
 func hashCode(code int64) uint64 {
 	high, low := bits.Mul64(uint64(code)^0x2d358dccaa6c78a5, 0x8bb84b93962eacc9)
@@ -39,38 +36,24 @@ func (x *groupIndex) findSlot(group Group) *int32 {
 // findGroup returns -1 for an unknown group.
 func (x *groupIndex) findGroup(group Group) int { return int(*x.findSlot(group)) - 1 }
 
-// bucketIndex finds the bucket of a position.
-type bucketIndex struct {
-	buckets []Bucket
-	// firstBuckets[prefix] is the first bucket that does not end before the positions with the prefix.
-	firstBuckets []int32
-	shift        int
-}
+// bitmap is a set of small integers.
+type bitmap []uint64
 
-func (b *Bucket) getLastPosition() uint64 { return b.Start + (1<<b.SizeBits - 1) }
+func newBitmap(size int) bitmap { return make(bitmap, (size+63)/64) }
 
-func newBucketIndex(buckets []Bucket) *bucketIndex {
-	prefixBits := min(bits.Len(uint(len(buckets)))+4, 24)
-	index := &bucketIndex{buckets: buckets, firstBuckets: make([]int32, 1<<prefixBits+1), shift: 64 - prefixBits}
-	first := 0
-	for prefix := range uint64(1) << prefixBits {
-		for first < len(buckets) && buckets[first].getLastPosition() < prefix<<index.shift {
-			first++
-		}
-		index.firstBuckets[prefix] = int32(first)
-	}
-	index.firstBuckets[1<<prefixBits] = int32(len(buckets))
-	return index
-}
+func (b bitmap) add(member int) { b[member/64] |= 1 << (member % 64) }
 
-// findBucket returns -1 if no bucket has position.
-func (x *bucketIndex) findBucket(position uint64) int {
-	found, end := int(x.firstBuckets[position>>x.shift]), int(x.firstBuckets[position>>x.shift+1])
-	if found < end {
-		found += sort.Search(end-found, func(offset int) bool { return x.buckets[found+offset].getLastPosition() >= position })
+// getBit returns 1 for a member, and otherwise 0.
+func (b bitmap) getBit(member uint64) int { return int(b[member/64] >> (member % 64) & 1) }
+
+// keepRowsByHash returns the rows whose hash has its top prefixBits bits in prefixes. The result uses buffer.
+//
+//go:noinline
+func keepRowsByHash(rows []int32, hashes []uint64, prefixes bitmap, prefixBits int, buffer *rowBuffer) []int32 {
+	keptCount, shift := 0, uint(64-prefixBits)%64
+	for _, row := range rows {
+		buffer[uint(keptCount)%maxChunkRows] = row
+		keptCount += prefixes.getBit(hashes[row] >> shift)
 	}
-	if found == len(x.buckets) || x.buckets[found].Start > position {
-		return -1
-	}
-	return found
+	return buffer[:keptCount]
 }

@@ -3,105 +3,151 @@ package reference
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-const (
-	chunkRows = 4096
-	// chunksPerThread chunks per thread are generated together, and then read by every request of the pass.
-	chunksPerThread = 4
-)
-
-// chunk is a row range of one shard.
-type chunk struct {
-	shard, startRow, endRow int
-	records                 workload.Records
-	// keyHashes holds hashCode of each row's KeyColumn.
-	keyHashes []uint64
-	// A few records are hours late, so the range of all times would overlap most windows. The rows
-	// are therefore divided into lateRows, and timelyRows, whose times lie in timelyRange.
-	timelyRows, lateRows []int32
-	timelyRange          workload.CodeRange
+// NewLocalCounter returns the Counter that regenerates all records in this process.
+func NewLocalCounter(dataset *workload.Dataset) Counter {
+	return newLocalCounter(dataset, getDefaultLimits())
 }
 
-func (c *chunk) generate(dataset *workload.Dataset) {
-	dataset.FillRecords(&c.records, c.shard, c.startRow, c.endRow)
-	times := c.records[workload.TimeColumn]
-	c.timelyRange = workload.CodeRange{Min: slices.Max(times[:min(len(times), 8)]) - workload.Minute, Max: slices.Max(times)}
-	c.keyHashes, c.timelyRows, c.lateRows = c.keyHashes[:0], c.timelyRows[:0], c.lateRows[:0]
-	for row, key := range c.records[workload.KeyColumn] {
-		if c.keyHashes = append(c.keyHashes, hashCode(key)); times[row] < c.timelyRange.Min {
-			c.lateRows = append(c.lateRows, int32(row))
-		} else {
-			c.timelyRows = append(c.timelyRows, int32(row))
+func newLocalCounter(dataset *workload.Dataset, limits limits) Counter {
+	return func(ctx context.Context, pass *Pass) (*PassResult, error) {
+		p, table := newPlan(dataset, pass, limits, 0, 1), newKeyTable(pass.FirstSlice, limits.maxSlotCount)
+		p.processSpans(ctx, 1, func(_ int, entries []keyEntry) { table.addEntries(entries) })
+		result := table.findRivals(dataset, pass.Requests)
+		for index, a := range p.accumulators {
+			if a.tally != nil {
+				result.Tallies[index] = a.tally
+			}
 		}
+		return result, ctx.Err()
 	}
 }
 
-// NewLocalCounter returns the Counter that regenerates, on all cores, the shards whose index is partIndex modulo partCount.
-func NewLocalCounter(dataset *workload.Dataset, partIndex, partCount int) Counter {
-	return func(ctx context.Context, requests []*Request) ([]*Tally, error) {
-		laneCount := chooseLaneCount(requests)
-		accumulators := make([]*accumulator, len(requests)*laneCount)
-		runParallel(len(accumulators), func(index int) { accumulators[index] = newAccumulator(requests[index/laneCount]) })
-		block := make([]chunk, 0, chunksPerThread*runtime.GOMAXPROCS(0))
-		for shard := partIndex; shard < dataset.Spec.ShardCount; shard += partCount {
-			rowCount := 0
-			for _, request := range requests {
-				rowCount = max(rowCount, request.RowCounts[shard])
-			}
-			for startRow := 0; startRow < rowCount && ctx.Err() == nil; startRow += chunkRows {
-				block = block[:len(block)+1] // The chunk's records are reused.
-				next := &block[len(block)-1]
-				next.shard, next.startRow, next.endRow = shard, startRow, min(startRow+chunkRows, rowCount)
-				if len(block) == cap(block) {
-					countBlock(dataset, block, accumulators, laneCount)
-					block = block[:0]
-				}
+// processSpans runs the plan on all cores. A listing pass divides its keys among ownerCount owners, and passes them to send.
+func (p *plan) processSpans(ctx context.Context, ownerCount int, send sendFunc) {
+	var nextIndex atomic.Int64
+	runParallel(runtime.GOMAXPROCS(0), func(int) {
+		t := &thread{plan: p, states: make([]selectionState, len(p.selections))}
+		if p.pass.ListsKeys {
+			t.sender = newKeySender(p.pass.FirstSlice, ownerCount, send)
+			defer t.sender.flush()
+		}
+		for index := int(nextIndex.Add(1) - 1); index < len(p.spans) && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
+			t.chunk.generate(p.dataset, p.spans[index], p.families)
+			for selectionIndex, s := range p.selections {
+				t.states[selectionIndex].advanceToSpan(s, index)
+				t.processSelection(s, &t.states[selectionIndex])
 			}
 		}
-		countBlock(dataset, block, accumulators, laneCount)
-		tallies := make([]*Tally, len(requests))
-		runParallel(len(requests), func(index int) {
-			tallies[index] = accumulators[index*laneCount].tally
-			for _, other := range accumulators[index*laneCount+1:][:laneCount-1] {
-				tallies[index].add(other.tally)
-			}
-		})
-		return tallies, ctx.Err()
-	}
-}
-
-// chooseLaneCount returns the number of accumulators per request, which is above 1 if cores would be idle and memory allows.
-func chooseLaneCount(requests []*Request) int {
-	counterCount := 1
-	for _, request := range requests {
-		for _, search := range request.Searches {
-			for _, bucket := range search.Buckets {
-				counterCount += 1 << bucket.SplitBits
-			}
-		}
-	}
-	return max(1, min(runtime.GOMAXPROCS(0)/max(1, len(requests)), 4*passBudget/counterCount))
-}
-
-// countBlock gives each of a request's laneCount adjacent accumulators every laneCount-th chunk.
-func countBlock(dataset *workload.Dataset, block []chunk, accumulators []*accumulator, laneCount int) {
-	runParallel(len(block), func(index int) { block[index].generate(dataset) })
-	runParallel(len(accumulators), func(index int) {
-		var buffer [chunkRows]int32
-		accumulator := accumulators[index]
-		for chunkIndex := index % laneCount; chunkIndex < len(block); chunkIndex += laneCount {
-			chunk := &block[chunkIndex]
-			if rowCount := min(chunk.endRow, accumulator.request.RowCounts[chunk.shard]) - chunk.startRow; rowCount > 0 {
-				accumulator.addChunk(chunk, selectRows(&accumulator.request.Query.Filter, chunk, rowCount, &buffer))
-			}
+		for selectionIndex, s := range p.selections {
+			t.states[selectionIndex].advanceToSpan(s, len(p.spans))
 		}
 	})
+}
+
+// thread is the private state of one goroutine of a pass. It sees its spans in ascending order.
+type thread struct {
+	plan  *plan
+	chunk chunk
+	// states[i] belongs to plan.selections[i].
+	states []selectionState
+	// sender is nil in a counting pass.
+	sender                             *keySender
+	selectedRows, visibleRows, scratch rowBuffer
+}
+
+// selectionState is one thread's running totals of a selection.
+type selectionState struct {
+	// totals is indexed like selection.rankings, and isShared like selection.members.
+	totals   []*runningTotals
+	isShared []bool
+}
+
+// advanceToSpan settles the tallies of the members whose shared spans have begun or ended.
+func (state *selectionState) advanceToSpan(s *selection, spanIndex int) {
+	if state.isShared == nil {
+		state.totals, state.isShared = make([]*runningTotals, len(s.rankings)), make([]bool, len(s.members))
+	}
+	for index := range s.members {
+		m := &s.members[index]
+		isShared := m.firstSharedSpan <= spanIndex && spanIndex < m.endSharedSpan
+		if isShared == state.isShared[index] {
+			continue
+		}
+		state.isShared[index] = isShared
+		switch totals := &state.totals[m.rankingIndex]; {
+		case *totals == nil:
+			*totals = newRunningTotals(s.rankings[m.rankingIndex])
+			(*totals).memberCount++
+		case isShared:
+			(*totals).addToTally(m.accumulator, -1)
+			(*totals).memberCount++
+		default:
+			(*totals).addToTally(m.accumulator, 1)
+			if (*totals).memberCount--; (*totals).memberCount == 0 {
+				*totals = nil
+			}
+		}
+	}
+}
+
+func (t *thread) processSelection(s *selection, state *selectionState) {
+	chunk, overlapsTimelyRows := &t.chunk, false
+	rows := t.selectRows(s, &chunk.late)
+	for index := range s.members {
+		a := s.members[index].accumulator
+		overlapsTimelyRows = overlapsTimelyRows || a.overlapsTimelyRows(&chunk.span)
+		if len(rows) > 0 {
+			t.processRows(s, a, a.keepVisibleRows(chunk, rows, &t.visibleRows))
+		}
+	}
+	if !overlapsTimelyRows {
+		return
+	}
+	if rows = t.selectRows(s, &chunk.timely); len(rows) == 0 {
+		return
+	}
+	for _, totals := range state.totals {
+		if totals != nil {
+			totals.addRows(chunk, rows, &t.scratch)
+		}
+	}
+	for index := range s.members {
+		switch a := s.members[index].accumulator; {
+		case state.isShared[index]:
+		case a.coversTimelyRows(&chunk.span):
+			t.processRows(s, a, rows)
+		case a.overlapsTimelyRows(&chunk.span):
+			t.processRows(s, a, a.keepVisibleRows(chunk, rows, &t.visibleRows))
+		}
+	}
+}
+
+func (t *thread) selectRows(s *selection, candidates *rowSet) []int32 {
+	rows := candidates.selectRows(s.conditions, &t.chunk.records, &t.selectedRows)
+	if s.suspects != nil {
+		return keepRowsByHash(rows, t.chunk.keyHashes, s.suspects, maxRankingBits, &t.selectedRows)
+	}
+	return rows
+}
+
+func (t *thread) processRows(s *selection, a *accumulator, rows []int32) {
+	switch {
+	case len(rows) == 0:
+	case t.sender == nil:
+		a.countRows(&t.chunk.records, rows, &t.scratch)
+	case s.suspects != nil:
+		search := &a.request.Searches[0]
+		rows = keepRowsByHash(rows, t.chunk.keyHashes, search.Suspects, search.BucketBits, &t.visibleRows)
+		fallthrough
+	default:
+		a.listRows(&t.chunk.records, rows, &t.scratch, t.sender)
+	}
 }
 
 // runParallel calls process for each index in [0, count), on all cores.

@@ -2,18 +2,17 @@
 // it regenerates the records, tests each against the filter, and counts.
 //
 // It checks a claimed answer instead of computing one, so that any number of machines can each
-// count their own shards and return little:
+// process a share of the records:
 //
-//  1. For each claimed row, they return its exact count, sums and maxima, and the numbers of values
-//     below and equal to each claimed percentile.
-//  2. Where the answer claims that some keys lead, they return the totals of all other keys per
-//     hash bucket. A bucket that reaches the last leader's total is split in a further pass, and in
-//     the end its keys are listed.
+//  1. A counting pass returns, for each claimed row, its exact count, sums and maxima, and the numbers of
+//     values below and equal to each claimed percentile. Where the answer claims that some keys lead,
+//     it also returns the totals of all keys per hash bucket.
+//  2. A bucket whose unclaimed keys together reach the last leader's total is a suspect. A listing pass
+//     sends each key of a suspect to one machine, which compares its exact total with that leader's.
 package reference
 
 import (
 	"context"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
@@ -21,8 +20,8 @@ import (
 // Null stands for SQL NULL in an Answer. No generated key has this text.
 const Null = "NULL"
 
-// passBudget bounds the counters and listed keys of one pass over the records.
-const passBudget = 1 << 27
+// maxPassCounterCount bounds the counters of one counting pass.
+const maxPassCounterCount = 1 << 26
 
 // Answer is the rows of a result, with each value as clients receive it.
 type Answer [][]string
@@ -35,36 +34,65 @@ type Task struct {
 	Answer    Answer
 }
 
-// Counter returns the tally of each request over all shards of a dataset.
-type Counter func(ctx context.Context, requests []*Request) ([]*Tally, error)
+// Counter runs a pass over all shards of a dataset.
+type Counter func(ctx context.Context, pass *Pass) (*PassResult, error)
 
 // CheckAnswers returns, for each task, nil if its answer is right, and otherwise the first difference found.
 func CheckAnswers(ctx context.Context, dataset *workload.Dataset, tasks []Task, count Counter) (differences []error, _ error) {
-	differences = make([]error, len(tasks))
-	var pending []*verification
-	for index, task := range tasks {
-		var claimed *verification
-		if claimed, differences[index] = newVerification(dataset, task); differences[index] == nil {
-			claimed.taskIndex, pending = index, append(pending, claimed)
-		}
+	verifications := make([]*verification, len(tasks))
+	runParallel(len(tasks), func(index int) { verifications[index] = newVerification(dataset, tasks[index]) })
+	if err := runCountingPasses(ctx, verifications, count); err != nil {
+		return nil, err
 	}
-	for len(pending) > 0 {
-		var requests []*Request
-		for cost := 0; len(requests) < len(pending) && cost < passBudget; {
-			next := pending[len(requests)]
-			requests, cost = append(requests, &next.request), cost+next.estimateCost()
-		}
-		tallies, err := count(ctx, requests)
-		if err != nil {
-			return nil, err
-		}
-		runParallel(len(tallies), func(index int) {
-			current := pending[index]
-			if differences[current.taskIndex] = current.applyTally(tallies[index]); differences[current.taskIndex] != nil || current.isProven() {
-				pending[index] = nil
-			}
-		})
-		pending = slices.DeleteFunc(pending, func(v *verification) bool { return v == nil })
+	if err := runListingPasses(ctx, verifications, count); err != nil {
+		return nil, err
+	}
+	for _, v := range verifications {
+		differences = append(differences, v.difference)
 	}
 	return differences, nil
+}
+
+func runCountingPasses(ctx context.Context, verifications []*verification, count Counter) error {
+	for len(verifications) > 0 {
+		var pass Pass
+		var members []*verification
+		for counterCount := 0; len(verifications) > 0 && counterCount < maxPassCounterCount; verifications = verifications[1:] {
+			if v := verifications[0]; v.difference == nil {
+				members, pass.Requests = append(members, v), append(pass.Requests, &v.request)
+				counterCount += v.request.countCounters()
+			}
+		}
+		if len(members) == 0 {
+			break
+		}
+		result, err := count(ctx, &pass)
+		if err != nil {
+			return err
+		}
+		runParallel(len(members), func(index int) { members[index].difference = members[index].applyTally(result.Tallies[index]) })
+	}
+	return nil
+}
+
+// runListingPasses keeps a refuted request in the later passes, because a key's slice depends on the index of its request.
+func runListingPasses(ctx context.Context, verifications []*verification, count Counter) error {
+	var requests []*Request
+	var members []*verification
+	for _, v := range verifications {
+		if v.difference == nil && len(v.request.Searches) > 0 {
+			members, requests = append(members, v), append(requests, &v.request)
+		}
+	}
+	for firstSlice := 0; firstSlice < sliceCount && len(members) > 0; {
+		result, err := count(ctx, &Pass{Requests: requests, ListsKeys: true, FirstSlice: firstSlice})
+		if err != nil {
+			return err
+		}
+		for index, rival := range result.Rivals {
+			members[index].difference = members[index].describeRival(rival)
+		}
+		firstSlice = result.EndSlice
+	}
+	return nil
 }

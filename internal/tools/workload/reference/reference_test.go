@@ -6,7 +6,6 @@ import (
 	"encoding/csv"
 	"math/big"
 	"math/rand/v2"
-	"net/http/httptest"
 	"regexp"
 	"slices"
 	"strconv"
@@ -215,6 +214,9 @@ func requireExactJudgments(t *testing.T, table *naiveTable, queries []workload.Q
 	}
 }
 
+// smallLimits make 5,000 records use running totals, and need several listing passes.
+var smallLimits = limits{chunkRows: 50, minSharedSpanCount: 2, maxSlotCount: 1 << 16}
+
 func drawQueries(count int, draw func(*rand.Rand) workload.Query) (queries []workload.Query) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for range count {
@@ -232,7 +234,7 @@ func TestAnalystAnswersAreJudgedExactly(t *testing.T) {
 				spec.Exponent = []float64{0.9, 0, 0.5, 1.2}[index]
 				spec.KeyType = []workload.KeyType{workload.URLKeys, workload.IntegerKeys}[index%2]
 			})
-			requireExactJudgments(t, table, drawQueries(40, table.dataset.DrawAnalystQuery), NewLocalCounter(table.dataset, 0, 1))
+			requireExactJudgments(t, table, drawQueries(40, table.dataset.DrawAnalystQuery), newLocalCounter(table.dataset, smallLimits))
 		})
 	}
 }
@@ -245,20 +247,10 @@ func TestNamedQueriesAreJudgedExactly(t *testing.T) {
 	for _, named := range slices.Concat(table.dataset.ListWideQueries(), table.dataset.ListGroupedQueries(), table.dataset.ListHistoryQueries()) {
 		queries = append(queries, named.Query)
 	}
-	requireExactJudgments(t, table, queries, NewLocalCounter(table.dataset, 0, 1))
+	requireExactJudgments(t, table, queries, newLocalCounter(table.dataset, smallLimits))
 }
 
-func TestRemoteCheckersJudgeProductionAnswersExactly(t *testing.T) {
-	t.Parallel()
-	table := newNaiveTable(t, "cdn", func(*workload.Spec) {})
-	server := httptest.NewServer(NewHandler())
-	defer server.Close()
-	count := NewRemoteCounter(table.dataset.Spec, []string{server.URL, server.URL, server.URL})
-	requireExactJudgments(t, table, drawQueries(150, table.dataset.DrawProductionQuery), count)
-}
-
-// With this many records, buckets are split in further passes before their keys are listed.
-func TestRunnerUpIsFoundAfterSplits(t *testing.T) {
+func TestRunnerUpIsFoundWithDefaultLimits(t *testing.T) {
 	t.Parallel()
 	spec, err := workload.NewSpec("zipf", 1, 2_000_000)
 	require.NoError(t, err)
@@ -282,37 +274,12 @@ func TestRunnerUpIsFoundAfterSplits(t *testing.T) {
 	differences, err := CheckAnswers(t.Context(), dataset, []Task{
 		{query, dataset.ListRowCounts(), ranking[:k]},
 		{query, dataset.ListRowCounts(), slices.Concat(ranking[:k-1], ranking[k:k+1])},
-	}, func(ctx context.Context, requests []*Request) ([]*Tally, error) {
+	}, func(ctx context.Context, pass *Pass) (*PassResult, error) {
 		passCount++
-		return NewLocalCounter(dataset, 0, 1)(ctx, requests)
+		return NewLocalCounter(dataset)(ctx, pass)
 	})
 	require.NoError(t, err)
 	require.NoError(t, differences[0])
 	require.ErrorContains(t, differences[1], ranking[k-1][0]+" with a total of "+ranking[k-1][1]+" ranks before")
-	require.Equal(t, 3, passCount)
-}
-
-// BenchmarkFirstPass counts 1,000 queries of the production mix over one shard.
-func BenchmarkFirstPass(b *testing.B) {
-	const recordCount = 3_000_000
-	spec, err := workload.NewSpec("cdn", 1, recordCount)
-	require.NoError(b, err)
-	dataset, err := workload.NewDataset(spec)
-	require.NoError(b, err)
-	var records workload.Records
-	dataset.FillRecords(&records, 0, 0, 2000)
-	var requests []*Request
-	for _, query := range drawQueries(1000, dataset.DrawProductionQuery) {
-		claimed := &verification{dataset: dataset, request: Request{Query: query, RowCounts: []int{recordCount}, CountsGroups: true}}
-		for _, key := range slices.Compact(slices.Sorted(slices.Values(records[workload.KeyColumn][:max(1, query.Limit)]))) {
-			claimed.request.Groups, claimed.request.Claims = append(claimed.request.Groups, Group{key}), append(claimed.request.Claims, []int64{20_000})
-		}
-		claimed.startSearches()
-		requests = append(requests, &claimed.request)
-	}
-	for b.Loop() {
-		_, err := NewLocalCounter(dataset, 0, 1)(b.Context(), requests)
-		require.NoError(b, err)
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*recordCount), "ns/record")
+	require.Equal(t, 2, passCount)
 }

@@ -1,132 +1,138 @@
 package reference
 
 import (
-	"bytes"
 	"context"
-	"encoding/gob"
+	"crypto/rand"
+	"errors"
 	"fmt"
-	"io"
 	"net/http"
+	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const (
-	// tallyPath names the version of the messages.
-	tallyPath = "/v1/tally"
-	// maxDecodingCount bounds the replies that are in memory at once.
-	maxDecodingCount = 8
-	maxRequestBytes  = 1 << 30
+	// A checker takes part in a pass if it answers within idleProbeTimeout, and aborts it if it later takes over busyProbeTimeout.
+	idleProbeTimeout = 4 * time.Second
+	busyProbeTimeout = 30 * time.Second
+	probeInterval    = 2 * time.Second
+	maxAttemptCount  = 3
 )
 
-// remoteHeader starts the body of a request. The []*Request follow it as a second gob stream, which is the same for all checkers.
-type remoteHeader struct {
-	Spec                 workload.Spec
-	PartIndex, PartCount int
+type remoteCounter struct {
+	spec        workload.Spec
+	urls        []string
+	client      *http.Client
+	logProgress func(format string, arguments ...any)
 }
 
-// NewHandler returns the HTTP handler of a checker, which counts the shards that NewRemoteCounter assigns to it.
-func NewHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+tallyPath, func(writer http.ResponseWriter, request *http.Request) {
-		tallies, err := countRequestedPart(request.Context(), http.MaxBytesReader(writer, request.Body, maxRequestBytes))
-		if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-			return
+// NewRemoteCounter returns the Counter that divides the records of spec evenly among the checkers at urls that answer.
+// If one fails during a pass, the others repeat the pass.
+func NewRemoteCounter(spec workload.Spec, urls []string, logProgress func(format string, arguments ...any)) Counter {
+	c := &remoteCounter{spec, slices.Compact(slices.Sorted(slices.Values(urls))), newHTTPClient(), logProgress}
+	return c.runPass
+}
+
+func (c *remoteCounter) runPass(ctx context.Context, pass *Pass) (*PassResult, error) {
+	body, err := marshalCompressed(openMessage{c.spec, *pass})
+	if err != nil {
+		return nil, err
+	}
+	for attemptCount := 1; ; attemptCount++ {
+		result, err := c.attemptPass(ctx, body)
+		if err == nil || ctx.Err() != nil || attemptCount == maxAttemptCount {
+			return result, err
 		}
-		encoder := gob.NewEncoder(writer)
-		for _, tally := range tallies {
-			_ = encoder.Encode(tally) // The caller detects a truncated reply.
-		}
+		c.logProgress("repeating the pass: %v", err)
+	}
+}
+
+func (c *remoteCounter) probeChecker(ctx context.Context, url string, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return postMessage(ctx, c.client, url+healthPath, nil, nil)
+}
+
+func (c *remoteCounter) listLiveURLs(ctx context.Context) (liveURLs []string) {
+	errs := make([]error, len(c.urls))
+	_ = callCheckers(ctx, c.urls, func(ctx context.Context, index int, url string) error {
+		errs[index] = c.probeChecker(ctx, url, idleProbeTimeout)
+		return nil
 	})
-	return mux
-}
-
-func countRequestedPart(ctx context.Context, body io.Reader) ([]*Tally, error) {
-	encoded, err := io.ReadAll(body)
-	if err != nil {
-		return nil, err
-	}
-	var header remoteHeader
-	var requests []*Request
-	reader := bytes.NewReader(encoded)
-	for _, message := range []any{&header, &requests} {
-		if err := gob.NewDecoder(reader).Decode(message); err != nil {
-			return nil, err
-		}
-	}
-	dataset, err := workload.NewDataset(header.Spec)
-	if err != nil {
-		return nil, err
-	}
-	return NewLocalCounter(dataset, header.PartIndex, header.PartCount)(ctx, requests)
-}
-
-// NewRemoteCounter returns the Counter that divides the shards of spec among the checkers at urls.
-func NewRemoteCounter(spec workload.Spec, urls []string) Counter {
-	return func(ctx context.Context, requests []*Request) ([]*Tally, error) {
-		var encodedRequests bytes.Buffer
-		if err := gob.NewEncoder(&encodedRequests).Encode(requests); err != nil {
-			return nil, err
-		}
-		sum := &tallySum{tallies: make([]*Tally, len(requests)), locks: make([]sync.Mutex, len(requests)), slots: make(chan struct{}, maxDecodingCount)}
-		group, ctx := errgroup.WithContext(ctx)
-		for index, url := range urls {
-			group.Go(func() error {
-				var header bytes.Buffer
-				err := gob.NewEncoder(&header).Encode(remoteHeader{spec, index, len(urls)})
-				if err == nil {
-					err = sum.fetchTallies(ctx, url, io.MultiReader(&header, bytes.NewReader(encodedRequests.Bytes())))
-				}
-				if err != nil {
-					return fmt.Errorf("checker %s: %w", url, err)
-				}
-				return nil
-			})
-		}
-		return sum.tallies, group.Wait()
-	}
-}
-
-// tallySum adds up the replies of all checkers. locks[i] guards tallies[i].
-type tallySum struct {
-	tallies []*Tally
-	locks   []sync.Mutex
-	slots   chan struct{}
-}
-
-func (s *tallySum) fetchTallies(ctx context.Context, url string, body io.Reader) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+tallyPath, body)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
-		return fmt.Errorf("%s: %s", response.Status, message)
-	}
-	s.slots <- struct{}{}
-	defer func() { <-s.slots }()
-	decoder := gob.NewDecoder(response.Body)
-	for index := range s.tallies {
-		tally := &Tally{}
-		if err := decoder.Decode(tally); err != nil {
-			return err
-		}
-		s.locks[index].Lock()
-		if s.tallies[index] == nil {
-			s.tallies[index] = tally
+	for index, url := range c.urls {
+		if errs[index] == nil {
+			liveURLs = append(liveURLs, url)
 		} else {
-			s.tallies[index].add(tally)
+			c.logProgress("leaving out a checker: %v", errs[index])
 		}
-		s.locks[index].Unlock()
 	}
-	return nil
+	return liveURLs
+}
+
+// monitorCheckers returns when ctx ends, or when a checker stops answering.
+func (c *remoteCounter) monitorCheckers(ctx context.Context, urls []string) error {
+	return callCheckers(ctx, urls, func(ctx context.Context, _ int, url string) (err error) {
+		for err == nil {
+			if err = clock.Sleep(ctx, probeInterval); err == nil {
+				err = c.probeChecker(ctx, url, busyProbeTimeout)
+			}
+		}
+		return err
+	})
+}
+
+func (c *remoteCounter) attemptPass(ctx context.Context, openBody []byte) (*PassResult, error) {
+	urls, passID := c.listLiveURLs(ctx), rand.Text()
+	if len(urls) == 0 {
+		return nil, errors.New("no checker answers")
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() { cancel(c.monitorCheckers(ctx, urls)) }()
+
+	result, start := newPassResult(), time.Now()
+	var mutex sync.Mutex
+	for _, step := range []string{openStep, runStep, collectStep} {
+		err := callCheckers(ctx, urls, func(ctx context.Context, index int, url string) error {
+			switch url += formatStepPath(passID, step); step {
+			case openStep:
+				return postMessage(ctx, c.client, url, openBody, nil)
+			case runStep:
+				return c.runPart(ctx, url, runMessage{urls, index})
+			}
+			var part PassResult
+			err := postMessage(ctx, c.client, url, nil, &part)
+			mutex.Lock()
+			defer mutex.Unlock()
+			result.merge(&part)
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("step %s: %w", step, err)
+		}
+		c.logProgress("%d checkers have completed the step %s after %.1f s", len(urls), step, time.Since(start).Seconds())
+	}
+	return result, nil
+}
+
+func (c *remoteCounter) runPart(ctx context.Context, url string, message runMessage) error {
+	body, err := marshalCompressed(message)
+	if err != nil {
+		return err
+	}
+	return postMessage(ctx, c.client, url, body, nil)
+}
+
+// callCheckers runs call for all urls at once. The first error cancels the other calls.
+func callCheckers(ctx context.Context, urls []string, call func(ctx context.Context, index int, url string) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for index, url := range urls {
+		group.Go(func() error { return call(ctx, index, url) })
+	}
+	return group.Wait()
 }

@@ -2,145 +2,107 @@ package reference
 
 import (
 	"fmt"
-	"math"
 	"math/bits"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
+// Few buckets are suspects if the mean bucket has a fraction of the last leader's total. Under a Zipf
+// distribution, that takes 2^minBucketBits buckets for a mode and 2^maxRankingBits for the top 1,000.
 const (
-	// firstSplitBits splits a search's positions in the first pass, when no total is known.
-	firstSplitBits = 12
-	// A later pass spreads at least 2^spareSplitBits parts over its buckets, since more parts save passes.
-	spareSplitBits = 14
-	// maxSplitBits bounds the parts of one search and pass.
-	maxSplitBits = 26
-	// A bucket is listed once the keys that merely share it with a heavy one have at most listedRecordCount records.
-	listedRecordCount = 256
+	minBucketBits  = 12
+	maxRankingBits = 17
+	// The searches of other shapes are rare, and their keys are flatter. They get 2^maxBucketBits
+	// buckets per partition, but at most 2^maxSearchBits in all.
+	maxBucketBits = 20
+	maxSearchBits = 22
 )
 
-// rivalSearch decides which buckets of a Search need another pass.
-type rivalSearch struct {
-	column *workload.Column
-	// leaders holds the last claimed key of each partition, which every other key must rank after.
-	leaders []leader
-	// totals holds the total of all other keys in each partition, from the first pass.
-	totals []uint64
-	// cost estimates the counters and keys of the next pass.
-	cost int
-}
-
-type leader struct {
-	code  int64
-	total uint64
+// isKeyRanking reports whether query has the shape of most timed queries: a mode or a top-k of KeyColumn, and nothing else.
+func isKeyRanking(query *workload.Query) bool {
+	isMode := len(query.GroupBy) == 0 && query.Aggregates[0] == workload.NewMode(workload.KeyColumn)
+	isTopK := len(query.GroupBy) == 1 && query.Limit > 0 && query.GroupBy[0].Column == workload.KeyColumn
+	return (isMode || isTopK) && len(query.Aggregates) == 1
 }
 
 func (v *verification) startSearches() {
 	query := &v.request.Query
 	for index, aggregate := range query.Aggregates {
 		if aggregate.Function == workload.Mode {
-			v.startSearch(index, v.dataset.GetColumn(aggregate.Column), len(v.request.Groups))
+			v.startSearch(index, aggregate.Column, len(v.request.Groups))
 		} else if index == 0 && query.Limit > 0 {
-			v.startSearch(index, v.dataset.GetColumn(query.GroupBy[len(query.GroupBy)-1].Column), len(listPartitions(query, v.request.Groups)))
+			v.startSearch(index, query.GroupBy[len(query.GroupBy)-1].Column, len(listPartitions(query, v.request.Groups)))
 		}
 	}
 }
 
-func (v *verification) startSearch(aggregate int, column *workload.Column, partitionCount int) {
-	partitionBits := bits.Len(uint(max(partitionCount, 1) - 1))
-	everything := Bucket{SizeBits: 64, SplitBits: uint8(max(firstSplitBits, partitionBits))}
-	v.request.Searches = append(v.request.Searches, Search{aggregate, partitionCount, partitionBits, []Bucket{everything}})
-	v.searches = append(v.searches, &rivalSearch{column: column, cost: 1 << everything.SplitBits})
+func (v *verification) startSearch(aggregate int, column schema.ColumnID, partitionCount int) {
+	bucketBits := max(1, min(maxBucketBits, maxSearchBits-bits.Len(uint(partitionCount))))
+	if query := &v.request.Query; isKeyRanking(query) {
+		bucketBits = min(maxRankingBits, minBucketBits+bits.Len(uint(query.Limit))/2)
+	}
+	v.request.Searches = append(v.request.Searches, Search{Aggregate: aggregate, Column: column, PartitionCount: partitionCount, BucketBits: bucketBits})
 }
 
-// setLeaders takes the first tally, whose groups are known to match the claims.
-func (v *verification) setLeaders(tally *Tally) error {
-	for index, search := range v.searches {
-		aggregate := v.request.Searches[index].Aggregate
-		if v.request.Query.Aggregates[aggregate].Function != workload.Mode {
-			if err := v.setLimitLeaders(search, tally.Searches[index].RecordCounts); err != nil {
-				return err
+// findSuspects takes a tally whose groups are known to match the claims, and keeps the searches that need a listing pass.
+func (v *verification) findSuspects(tally *Tally) error {
+	var remaining []Search
+	for index, search := range v.request.Searches {
+		totals := &tally.Searches[index]
+		if v.request.Query.Aggregates[search.Aggregate].Function == workload.Mode {
+			for row, group := range tally.Groups {
+				mode := KeyTotal{v.request.Claims[row][search.Aggregate], group.Cells[search.Aggregate].Equal}
+				totals.subtractKey(&search, row, mode, mode.Total)
+				search.Leaders = append(search.Leaders, mode)
 			}
-			continue
+		} else if err := v.setLimitLeaders(&search, tally.Groups, totals); err != nil {
+			return err
 		}
-		for row, group := range tally.Groups {
-			search.leaders = append(search.leaders, leader{v.request.Claims[row][aggregate], group.Cells[aggregate].Equal})
+		if search.Suspects = totals.listSuspects(&search); search.Suspects != nil {
+			remaining = append(remaining, search)
 		}
 	}
+	v.request.Searches = remaining
 	return nil
 }
 
-func (v *verification) setLimitLeaders(search *rivalSearch, otherRecordCounts []uint64) error {
+func (v *verification) setLimitLeaders(search *Search, groupTallies []GroupTally, totals *SearchTally) error {
 	query, groups, rowCount := &v.request.Query, v.request.Groups, 0
 	for row, group := range groups {
+		partition, key := len(search.Leaders), KeyTotal{group[len(query.GroupBy)-1], uint64(v.request.Claims[row][0])}
+		totals.subtractKey(search, partition, key, groupTallies[row].RecordCount)
 		if rowCount++; row+1 < len(groups) && getPartition(query, groups[row+1]) == getPartition(query, group) {
 			continue
 		}
-		if rowCount > query.Limit || rowCount < query.Limit && otherRecordCounts[len(search.leaders)] > 0 {
+		if rowCount > query.Limit || rowCount < query.Limit && totals.RecordCounts[partition] > 0 {
 			return fmt.Errorf("row %d is number %d of its ranking and the last, expected %d rows", row, rowCount, query.Limit)
 		}
-		search.leaders, rowCount = append(search.leaders, leader{group[len(query.GroupBy)-1], uint64(v.request.Claims[row][0])}), 0
+		search.Leaders, rowCount = append(search.Leaders, key), 0
 	}
 	return nil
 }
 
-// applyTally fails if a listed key is a rival, and replaces search.Buckets by the parts that could hold one.
-func (s *rivalSearch) applyTally(search *Search, tally *SearchTally) error {
-	for key, total := range tally.KeyTotals {
-		if last := s.leaders[key.Partition]; total > last.total || total == last.total && compareValues(s.column, key.Code, last.code) < 0 {
-			return fmt.Errorf("%s with a total of %d ranks before %s with %d",
-				s.column.FormatValue(key.Code), total, s.column.FormatValue(last.code), last.total)
-		}
-	}
-	isFirstPass := s.totals == nil
-	if isFirstPass {
-		s.totals = make([]uint64, search.PartitionCount)
-	}
-	var suspects []Bucket
-	var suspectTotals []uint64
-	partTotals := tally.PartTotals
-	for _, bucket := range search.Buckets {
-		if bucket.IsListed {
-			continue
-		}
-		for index, total := range partTotals[:1<<bucket.SplitBits] {
-			part := Bucket{SizeBits: bucket.SizeBits - bucket.SplitBits}
-			part.Start = bucket.Start + uint64(index)<<part.SizeBits
-			partition := search.getPartition(part)
-			if partition >= search.PartitionCount || tally.RecordCounts[partition] == 0 {
-				continue
-			}
-			if isFirstPass {
-				s.totals[partition] += total
-			}
-			if total >= s.leaders[partition].total {
-				suspects, suspectTotals = append(suspects, part), append(suspectTotals, total)
-			}
-		}
-		partTotals = partTotals[1<<bucket.SplitBits:]
-	}
-	search.Buckets, s.cost = suspects, 0
-	for index, total := range suspectTotals {
-		s.planBucket(search, &suspects[index], total, tally.RecordCounts)
-	}
-	return nil
+func (t *SearchTally) subtractKey(search *Search, partition int, key KeyTotal, recordCount uint64) {
+	t.RecordCounts[partition] -= recordCount
+	t.BucketTotals[search.getBucket(partition, key.Code)] -= key.Total
 }
 
-func (s *Search) getPartition(bucket Bucket) int { return int(bucket.Start >> (64 - s.PartitionBits)) }
-
-// planBucket splits bucket so that its parts have about a quarter of the leader's total, or lists it if that is no larger.
-func (s *rivalSearch) planBucket(search *Search, bucket *Bucket, total uint64, recordCounts []uint64) {
-	partition := search.getPartition(*bucket)
-	partitionRecords := float64(recordCounts[partition])
-	typicalRecords := math.Ldexp(partitionRecords, int(bucket.SizeBits)+search.PartitionBits-64)
-	bucketRecords := partitionRecords * float64(total) / float64(max(1, s.totals[partition]))
-	partCount := 4 * float64(total) / float64(max(1, s.leaders[partition].total))
-	if bucket.IsListed = typicalRecords <= listedRecordCount || partCount >= bucketRecords/4; bucket.IsListed {
-		s.cost += 1 + 4*int(typicalRecords) // A listed key takes the memory of several counters.
-		return
+// listSuspects returns the buckets that reach their leader's total, or nil. The claimed keys are subtracted from t.
+func (t *SearchTally) listSuspects(search *Search) (suspects bitmap) {
+	for bucket, total := range t.BucketTotals {
+		if partition := bucket >> search.BucketBits; t.RecordCounts[partition] > 0 && total >= search.Leaders[partition].Total {
+			if suspects == nil {
+				suspects = newBitmap(len(t.BucketTotals))
+			}
+			suspects.add(bucket)
+		}
 	}
-	bucketCountBits := bits.Len(uint(len(search.Buckets) - 1))
-	splitBits := max(bits.Len64(uint64(partCount)), spareSplitBits-bucketCountBits, 4)
-	bucket.SplitBits = uint8(min(splitBits, max(1, maxSplitBits-bucketCountBits), int(bucket.SizeBits)))
-	s.cost += 1 << bucket.SplitBits
+	return suspects
+}
+
+func (v *verification) describeRival(rival Rival) error {
+	column := v.dataset.GetColumn(rival.Column)
+	return fmt.Errorf("%s with a total of %d ranks before %s with %d",
+		column.FormatValue(rival.Key.Code), rival.Key.Total, column.FormatValue(rival.Leader.Code), rival.Leader.Total)
 }

@@ -1,54 +1,59 @@
 package reference
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// verification is the check of one Task: it issues the next request, and judges each tally.
+// verification is the check of one Task.
 type verification struct {
-	dataset   *workload.Dataset
-	taskIndex int
-	answer    Answer
-	request   Request
-	// searches[i] belongs to request.Searches[i].
-	searches []*rivalSearch
+	dataset *workload.Dataset
+	answer  Answer
+	// After applyTally, request has only the searches with suspects.
+	request Request
+	// difference is set once the answer is known to be wrong.
+	difference error
 }
 
-// newVerification fails if the answer is wrong by its form alone.
-func newVerification(dataset *workload.Dataset, task Task) (*verification, error) {
-	v := &verification{dataset: dataset, answer: task.Answer, request: Request{Query: task.Query, RowCounts: task.RowCounts, CountsGroups: true}}
+func newVerification(dataset *workload.Dataset, task Task) *verification {
+	v := &verification{dataset: dataset, answer: task.Answer, request: Request{Query: task.Query, RowCounts: task.RowCounts}}
+	v.difference = v.parseAnswer()
+	return v
+}
+
+// parseAnswer completes v.request. It fails if the answer is wrong by its form alone.
+func (v *verification) parseAnswer() error {
 	query := &v.request.Query
-	if (len(query.GroupBy) == 0 || query.OuterPermille > 0) && len(task.Answer) != 1 {
-		return nil, fmt.Errorf("the result has %d rows, expected 1", len(task.Answer))
+	if (len(query.GroupBy) == 0 || query.OuterPermille > 0) && len(v.answer) != 1 {
+		return fmt.Errorf("the result has %d rows, expected 1", len(v.answer))
 	}
 	if query.OuterPermille > 0 {
 		for start := query.Filter.StartTime; start < query.Filter.EndTime; start += query.GroupBy[0].BucketWidth {
 			v.request.Groups, v.request.Claims = append(v.request.Groups, Group{start}), append(v.request.Claims, []int64{0})
 		}
-		return v, nil
+		return nil
 	}
 	isClaimed := map[Group]bool{}
-	for rowIndex, row := range task.Answer {
+	for rowIndex, row := range v.answer {
 		group, claims, err := v.parseRow(row)
 		if err != nil {
-			return nil, fmt.Errorf("row %d: %w", rowIndex, err)
+			return fmt.Errorf("row %d: %w", rowIndex, err)
 		}
 		v.request.Groups, v.request.Claims = append(v.request.Groups, group), append(v.request.Claims, claims)
 		if isClaimed[group] || rowIndex > 0 && v.compareRows(rowIndex-1, rowIndex) >= 0 {
-			return nil, fmt.Errorf("row %d, %q, is repeated or out of order", rowIndex, row)
+			return fmt.Errorf("row %d, %q, is repeated or out of order", rowIndex, row)
 		}
 		isClaimed[group] = true
 	}
 	v.startSearches()
-	return v, nil
+	return nil
 }
 
 func (v *verification) parseRow(row []string) (group Group, claims []int64, _ error) {
@@ -74,10 +79,14 @@ func (v *verification) parseRow(row []string) (group Group, claims []int64, _ er
 	return group, claims, nil
 }
 
-// compareValues orders two codes of column by their values.
-func compareValues(column *workload.Column, a, b int64) int {
+// valueOrder holds the buffers in which texts are compared.
+type valueOrder struct{ textA, textB []byte }
+
+// compareCodes orders two codes of column by their values.
+func (o *valueOrder) compareCodes(column *workload.Column, a, b int64) int {
 	if column.Type == value.Text && a != b {
-		return strings.Compare(column.FormatValue(a), column.FormatValue(b))
+		o.textA, o.textB = column.AppendValue(o.textA[:0], a), column.AppendValue(o.textB[:0], b)
+		return bytes.Compare(o.textA, o.textB)
 	}
 	return cmp.Compare(a, b)
 }
@@ -89,52 +98,27 @@ func (v *verification) compareRows(a, b int) int {
 		if query.Limit > 0 && index == len(query.GroupBy)-1 && claims[a][0] != claims[b][0] {
 			return cmp.Compare(claims[b][0], claims[a][0])
 		}
-		if order := compareValues(v.dataset.GetColumn(key.Column), groups[a][index], groups[b][index]); order != 0 {
+		if order := new(valueOrder).compareCodes(v.dataset.GetColumn(key.Column), groups[a][index], groups[b][index]); order != 0 {
 			return order
 		}
 	}
 	return 0
 }
 
-// applyTally checks the reply to v.request, and prepares the next request.
+// applyTally checks the claimed rows, and prepares v.request for the listing passes.
 func (v *verification) applyTally(tally *Tally) error {
 	if tally.UnclaimedCount > 0 {
 		return fmt.Errorf("the result lacks the groups of %d records", tally.UnclaimedCount)
 	}
 	if v.request.Query.OuterPermille > 0 {
-		v.request.CountsGroups = false
 		return v.checkOuterPercentile(tally.Groups)
 	}
-	if v.request.CountsGroups {
-		v.request.CountsGroups = false
-		for rowIndex := range tally.Groups {
-			if err := v.checkRow(rowIndex, &tally.Groups[rowIndex]); err != nil {
-				return fmt.Errorf("row %d, %q: %w", rowIndex, v.answer[rowIndex], err)
-			}
-		}
-		if err := v.setLeaders(tally); err != nil {
-			return err
+	for rowIndex := range tally.Groups {
+		if err := v.checkRow(rowIndex, &tally.Groups[rowIndex]); err != nil {
+			return fmt.Errorf("row %d, %q: %w", rowIndex, v.answer[rowIndex], err)
 		}
 	}
-	for index, search := range v.searches {
-		if err := search.applyTally(&v.request.Searches[index], &tally.Searches[index]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (v *verification) isProven() bool {
-	return !v.request.CountsGroups && !slices.ContainsFunc(v.request.Searches, func(search Search) bool { return len(search.Buckets) > 0 })
-}
-
-// estimateCost returns about how many counters and keys the tally of v.request has.
-func (v *verification) estimateCost() int {
-	cost := len(v.request.Groups)
-	for _, search := range v.searches {
-		cost += search.cost
-	}
-	return cost
+	return v.findSuspects(tally)
 }
 
 func getRank(valueCount uint64, permille int) uint64 {

@@ -1,0 +1,208 @@
+package reference
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/tools/workload"
+)
+
+// maxSendCount bounds the messages that a checker has in flight to the others.
+const maxSendCount = 32
+
+// checker serves one pass at a time. The client opens it on all checkers, runs it on all, and then collects from all.
+// While it runs, each checker sends every tally and key to the checker that owns it, so no machine receives everything.
+type checker struct {
+	limits limits
+	client *http.Client
+	// decoderSlots bounds the messages that are in memory at once.
+	decoderSlots chan struct{}
+
+	mutex   sync.Mutex
+	current *openPass
+}
+
+// openPass is a checker's state of a pass.
+type openPass struct {
+	id      string
+	dataset *workload.Dataset
+	pass    *Pass
+	table   *keyTable
+	// tallies[i] is the sum of the received tallies of pass.Requests[i], and locks[i] guards it.
+	tallies []*Tally
+	locks   []sync.Mutex
+}
+
+// NewHandler returns the HTTP handler of a checker, which serves NewRemoteCounter.
+func NewHandler() http.Handler { return newHandler(getDefaultLimits()) }
+
+func newHandler(limits limits) http.Handler {
+	c := &checker{limits: limits, client: newHTTPClient(), decoderSlots: make(chan struct{}, 2*runtime.GOMAXPROCS(0))}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST "+healthPath, func(http.ResponseWriter, *http.Request) {})
+	for step, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
+		openStep: c.handleOpen, runStep: c.handleRun, talliesStep: c.handleTallies, keysStep: c.handleKeys, collectStep: c.handleCollect,
+	} {
+		mux.HandleFunc("POST "+formatStepPath("{id}", step), func(writer http.ResponseWriter, request *http.Request) {
+			request.Body = http.MaxBytesReader(writer, request.Body, maxMessageBytes)
+			if err := handle(writer, request); err != nil {
+				http.Error(writer, err.Error(), http.StatusBadRequest)
+			}
+		})
+	}
+	return mux
+}
+
+func (c *checker) getPass(request *http.Request) (*openPass, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.current == nil || c.current.id != request.PathValue("id") {
+		return nil, fmt.Errorf("pass %s is not open: the checker has restarted, or serves another client", request.PathValue("id"))
+	}
+	return c.current, nil
+}
+
+func (c *checker) setPass(pass *openPass) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current = pass
+}
+
+func (c *checker) handleOpen(_ http.ResponseWriter, request *http.Request) error {
+	var message openMessage
+	if err := decodeCompressed(request.Body, &message); err != nil {
+		return err
+	}
+	dataset, err := workload.NewDataset(message.Spec)
+	if err != nil {
+		return err
+	}
+	requestCount := len(message.Pass.Requests)
+	c.setPass(&openPass{
+		id: request.PathValue("id"), dataset: dataset, pass: &message.Pass, table: newKeyTable(message.Pass.FirstSlice, c.limits.maxSlotCount),
+		tallies: make([]*Tally, requestCount), locks: make([]sync.Mutex, requestCount),
+	})
+	return nil
+}
+
+// handleRun replies once all owners have acknowledged this checker's tallies or keys.
+func (c *checker) handleRun(_ http.ResponseWriter, request *http.Request) error {
+	open, err := c.getPass(request)
+	if err != nil {
+		return err
+	}
+	var message runMessage
+	if err := decodeCompressed(request.Body, &message); err != nil {
+		return err
+	}
+	ownerCount := len(message.URLs)
+	group, ctx := errgroup.WithContext(request.Context())
+	group.SetLimit(maxSendCount)
+	send := func(owner int, step string, body []byte) error {
+		return postMessage(ctx, c.client, message.URLs[owner]+formatStepPath(open.id, step), body, nil)
+	}
+	p := newPlan(open.dataset, open.pass, c.limits, message.PartIndex, ownerCount)
+	p.processSpans(ctx, ownerCount, func(owner int, entries []keyEntry) {
+		body := encodeEntries(entries)
+		group.Go(func() error { return send(owner, keysStep, body) })
+	})
+	for offset := 0; offset < ownerCount && !open.pass.ListsKeys && ctx.Err() == nil; offset++ {
+		owner := (message.PartIndex + offset) % ownerCount
+		group.Go(func() error {
+			body, err := p.encodeTallies(owner, ownerCount)
+			if err != nil {
+				return err
+			}
+			return send(owner, talliesStep, body)
+		})
+	}
+	return errors.Join(group.Wait(), request.Context().Err())
+}
+
+// encodeTallies releases the tallies that it encodes.
+func (p *plan) encodeTallies(owner, ownerCount int) ([]byte, error) {
+	var encoded bytes.Buffer
+	encoder := gob.NewEncoder(&encoded)
+	for index := owner; index < len(p.accumulators); index += ownerCount {
+		if err := encoder.Encode(tallyMessage{index, *p.accumulators[index].tally}); err != nil {
+			return nil, err
+		}
+		p.accumulators[index].tally = nil
+	}
+	return encoded.Bytes(), nil
+}
+
+func (c *checker) handleTallies(_ http.ResponseWriter, request *http.Request) error {
+	open, err := c.getPass(request)
+	if err != nil {
+		return err
+	}
+	c.decoderSlots <- struct{}{}
+	defer func() { <-c.decoderSlots }()
+	for decoder := gob.NewDecoder(request.Body); ; {
+		var message tallyMessage
+		if err := decoder.Decode(&message); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		open.addTally(message.RequestIndex, &message.Tally)
+	}
+}
+
+func (p *openPass) addTally(index int, tally *Tally) {
+	p.locks[index].Lock()
+	defer p.locks[index].Unlock()
+	if p.tallies[index] == nil {
+		p.tallies[index] = tally
+	} else {
+		p.tallies[index].add(tally)
+	}
+}
+
+var entryBuffers = sync.Pool{New: func() any { return new([batchEntryCount]keyEntry) }}
+
+func (c *checker) handleKeys(_ http.ResponseWriter, request *http.Request) error {
+	open, err := c.getPass(request)
+	if err != nil {
+		return err
+	}
+	c.decoderSlots <- struct{}{}
+	defer func() { <-c.decoderSlots }()
+	var encoded bytes.Buffer
+	encoded.Grow(int(min(max(0, request.ContentLength), 1<<20)) + bytes.MinRead)
+	if _, err := encoded.ReadFrom(request.Body); err != nil {
+		return err
+	}
+	buffer, _ := entryBuffers.Get().(*[batchEntryCount]keyEntry)
+	defer entryBuffers.Put(buffer)
+	entries, err := decodeEntries(encoded.Bytes(), buffer[:0])
+	open.table.addEntries(entries)
+	return err
+}
+
+// handleCollect closes the pass.
+func (c *checker) handleCollect(writer http.ResponseWriter, request *http.Request) error {
+	open, err := c.getPass(request)
+	if err != nil {
+		return err
+	}
+	c.setPass(nil)
+	defer func() { go debug.FreeOSMemory() }() // A checker shares its machine with workers.
+	result := open.table.findRivals(open.dataset, open.pass.Requests)
+	for index, tally := range open.tallies {
+		if tally != nil {
+			result.Tallies[index] = tally
+		}
+	}
+	return encodeCompressed(writer, result)
+}

@@ -1,0 +1,70 @@
+package reference
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/tools/workload"
+)
+
+// maxChunkRows rows of all columns fit into a core's second-level cache.
+const maxChunkRows = 8192
+
+// rowBuffer holds indexes of rows in a chunk.
+type rowBuffer [maxChunkRows]int32
+
+// span is a row range of one shard.
+type span struct {
+	shard, startRow, endRow int
+	// timelyRange is where the times of nearly all rows are expected. A few records are hours late, so the
+	// range of all times would overlap most windows.
+	timelyRange workload.CodeRange
+}
+
+// listSpans returns the spans of part partIndex of partCount, in time order. Together, the parts cover every snapshot of requests.
+func listSpans(dataset *workload.Dataset, requests []*Request, chunkRows, partIndex, partCount int) (spans []span) {
+	firstIndex := 0
+	for shard := range dataset.Spec.ShardCount {
+		rowCount := 0
+		for _, request := range requests {
+			rowCount = max(rowCount, request.RowCounts[shard])
+		}
+		// The chunks of all shards are numbered consecutively, and dealt to the parts in turn.
+		chunkCount := (rowCount + chunkRows - 1) / chunkRows
+		for index := (partIndex + partCount - firstIndex%partCount) % partCount; index < chunkCount; index += partCount {
+			startRow, endRow := index*chunkRows, min((index+1)*chunkRows, rowCount)
+			timelyRange := workload.CodeRange{Min: dataset.GetArrivalTime(shard, startRow) - workload.Minute, Max: dataset.GetArrivalTime(shard, endRow)}
+			spans = append(spans, span{shard, startRow, endRow, timelyRange})
+		}
+		firstIndex += chunkCount
+	}
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.timelyRange.Min, b.timelyRange.Min) })
+	return spans
+}
+
+// chunk is the records of a span.
+type chunk struct {
+	span
+	records workload.Records
+	// keyHashes holds hashCode of each row's KeyColumn.
+	keyHashes []uint64
+	// timely has the rows whose times lie in timelyRange, and late all others.
+	timely, late rowSet
+}
+
+func (c *chunk) generate(dataset *workload.Dataset, rows span, families []*conditionFamily) {
+	c.span = rows
+	dataset.FillRecords(&c.records, c.shard, c.startRow, c.endRow)
+	times := c.records[workload.TimeColumn]
+	keyHashes, timelyRows, lateRows := c.keyHashes[:0], c.timely.rows[:0], c.late.rows[:0]
+	for row, key := range c.records[workload.KeyColumn] {
+		if keyHashes = append(keyHashes, hashCode(key)); countInRange(times[row], rows.timelyRange) > 0 {
+			timelyRows = append(timelyRows, int32(row))
+		} else {
+			lateRows = append(lateRows, int32(row))
+		}
+	}
+	c.keyHashes = keyHashes
+	c.timely.setRows(timelyRows, &c.records, families)
+	c.late.setRows(lateRows, &c.records, families)
+}
