@@ -12,7 +12,7 @@ func (o *Operator) reportBuckets(source Source, ranges []keyhash.Range, head hea
 	encoder := newBucketEncoder()
 	defer encoder.release()
 	// The last bucket is incomplete, because the next chunk may continue it.
-	run, largest := encoder.pending.resize(0), newBucketLimiter(o.MergeLimit)
+	run, largest := encoder.pending.resize(0), newBucketLimiter(o.getMergeLimit(head.residual))
 	defer largest.release()
 	source.ScanBounds(ranges, head.residual, func(entries []Entry) {
 		run = appendBucketMaxima(run, entries, o.BucketBits, head.residual)
@@ -73,7 +73,7 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 		deduction = max(o.getAllowedResidual(head), head.residual) - head.residual
 		head.residual, minExcess = head.residual+deduction, deduction+1
 	}
-	limit := o.MergeLimit
+	limit := o.getMergeLimit(head.residual)
 	if isFinal && limit == 0 {
 		limit = o.FinalLimit
 	}

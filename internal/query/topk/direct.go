@@ -29,8 +29,8 @@ func (s *search) canSweepDirectly() bool {
 // sweepIfFlat skips the threshold where that would cost more rounds than it saves time: for
 // few records, or if the tasks have seen hardly any key more often than their typical one.
 func (s *search) sweepIfFlat(ctx context.Context) (bool, error) {
-	const fewRecordsShare, minBoundRatio = 16, 8
-	hasFewRecords := s.summary.RecordCount/uint64(s.TaskCount) <= s.limits.largeTaskRecordCount/fewRecordsShare
+	const minBoundRatio = 8
+	hasFewRecords := s.hasFewRecords() && !s.isThresholdPromising(s.chooseResidualRate())
 	// Keys that are popular on some tasks only, or sums with a long tail, leave a large residual. A threshold then prunes well.
 	const maxResidualPerTask = 4
 	hasSmallResidual := s.bounds.residual <= maxResidualPerTask*uint64(s.TaskCount) || s.TaskCount == 1

@@ -35,7 +35,7 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 	}
 	var head header
 	if o.TaskLimit > 0 {
-		head.residual = source.FindResidual(o.TaskLimit, o.Rank)
+		head.residual = o.findTaskResidual(source)
 	}
 	head.summary = source.GetSummary()
 	head.residual = max(head.residual, o.MinResidual, o.getAllowedResidual(head))
@@ -47,6 +47,18 @@ func (o *Operator) Report(source Source) ([]byte, error) {
 	default:
 		return o.reportFirstKeys(source, head)
 	}
+}
+
+// findTaskResidual applies TaskLimit and ExactLimit.
+func (o *Operator) findTaskResidual(source Source) uint64 {
+	isExact := func() bool { return o.ExactLimit > 0 && source.GetSummary().RecordCount <= uint64(o.ExactLimit) }
+	// The search for a residual may show that the filter keeps fewer records than the source had estimated.
+	if !isExact() {
+		if residual := source.FindResidual(o.TaskLimit, o.Rank); !isExact() {
+			return residual
+		}
+	}
+	return 0
 }
 
 // Merge combines the reports of disjoint sets of tasks.

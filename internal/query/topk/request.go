@@ -60,12 +60,23 @@ type Request struct {
 	MinResidual uint64 `cbor:"15,keyasint,omitempty"`
 	// FinalLimit, if not 0, keeps at most that many of the largest buckets of a report that covers every task.
 	FinalLimit int `cbor:"16,keyasint,omitempty"`
+	// ExactLimit overrides TaskLimit for a task with at most that many matching
+	// records, which lists all of its keys, and MergeLimit for a report without a residual.
+	ExactLimit int `cbor:"20,keyasint,omitempty"`
 }
 
 // IsDivisible reports whether the request may be split by hash range, which
 // requires that its reports have no residual.
 func (r *Request) IsDivisible() bool {
 	return r.TaskLimit == 0 && r.MergeLimit == 0 && r.ResidualRate == 0
+}
+
+// getMergeLimit returns the maximum length of a report that has the given residual so far, or 0 if there is none.
+func (r *Request) getMergeLimit(residual uint64) int {
+	if residual == 0 {
+		return max(r.MergeLimit, r.ExactLimit)
+	}
+	return r.MergeLimit
 }
 
 // Divide returns count requests whose ranges partition r.Range.

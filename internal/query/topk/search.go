@@ -123,6 +123,12 @@ func (s *search) isLarge() bool {
 	return s.RecordCount/uint64(s.TaskCount) >= s.limits.largeTaskRecordCount
 }
 
+// hasFewRecords reports whether the filter leaves a large task so few records that it reads them all in less time than a round takes.
+func (s *search) hasFewRecords() bool {
+	const maxShare = 16
+	return s.isLarge() && s.summary.RecordCount/uint64(s.TaskCount) <= s.limits.largeTaskRecordCount/maxShare
+}
+
 // Search returns the exact best K groups. K must be at least 1.
 func Search(ctx context.Context, cluster Cluster, query Query) (Result, error) {
 	return newSearch(cluster, query, defaultLimits).run(ctx)
@@ -140,7 +146,7 @@ func (s *search) run(ctx context.Context) (Result, error) {
 		return s.runSteps(ctx, s.runTPUT, s.shuffle)
 	default:
 		return s.runSteps(ctx, s.findHeavyHitters, s.findNullSums, s.verifySurvivors, s.shuffleIfSmall,
-			s.sweepIfFlat, s.pruneByThreshold, s.sweepDirectly, s.sweepIfSmall, s.sweep, s.shuffle)
+			s.verifyLeadersIfClose, s.sweepIfFlat, s.pruneByThreshold, s.sweepDirectly, s.sweepIfSmall, s.sweep, s.shuffle)
 	}
 }
 

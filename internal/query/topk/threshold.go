@@ -15,20 +15,10 @@ const residualShare = 0.45
 // pruneByThreshold asks for the keys above a threshold proportional to each
 // report's weight, so that the residuals add up to residualShare of the bound.
 func (s *search) pruneByThreshold(ctx context.Context) (bool, error) {
-	// An estimate far below the residual is too low, and would lengthen the reports.
-	// A large task may have to read all its rows for a lower threshold, which is worth a round to avoid.
-	if s.estimateBound() < s.bounds.residual/4 || s.isLarge() {
-		if err := s.tighten(ctx, s.listLeaders()); err != nil {
-			return false, err
-		}
-		if s.canPruneUnlisted(s.estimateBound()) {
-			if isProven, err := s.verifySurvivors(ctx); err != nil || isProven {
-				return isProven, err
-			}
-		}
+	if isProven, err := s.improveEstimate(ctx); err != nil || isProven {
+		return isProven, err
 	}
-	bound := s.estimateBound()
-	rate := residualShare * float64(max(bound, 1)) / float64(max(s.summary.Weight, 1))
+	bound, rate := s.estimateBound(), s.chooseResidualRate()
 	// A bucket may hold a few records of other keys, as long as they weigh little against the bound.
 	const noiseBits = 7
 	bitCount := max(bits.Len64(s.summary.RecordCount)-1, bits.Len64(uint64(min(1/rate, 1<<keyhash.Bits)))+noiseBits)
@@ -46,6 +36,42 @@ func (s *search) pruneByThreshold(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	s.bounds.residual, s.thresholdBound = max(s.bounds.residual, request.MinUpperBound-1), bound
+	return s.verifySurvivors(ctx)
+}
+
+func (s *search) chooseResidualRate() float64 {
+	return residualShare * float64(max(s.estimateBound(), 1)) / float64(max(s.summary.Weight, 1))
+}
+
+// improveEstimate spends a round on the bound where too low a threshold would cost more.
+func (s *search) improveEstimate(ctx context.Context) (bool, error) {
+	switch {
+	case s.isLarge() && len(s.verified) == 0 && !s.hasFewRecords():
+		// The tasks may have to read all their rows for a lower threshold.
+		return s.verifyLeaders(ctx)
+	case !s.isLarge() && s.estimateBound() < s.bounds.residual/4:
+		if err := s.tighten(ctx, s.listLeaders()); err != nil || !s.canPruneUnlisted(s.estimateBound()) {
+			return false, err
+		}
+		return s.verifySurvivors(ctx)
+	}
+	return false, nil
+}
+
+// verifyLeadersIfClose allows for the residual that an estimate lacks. A count that most tasks
+// list exceeds its estimate by nearly all of the residual, while a sum often comes from a few tasks.
+func (s *search) verifyLeadersIfClose(ctx context.Context) (bool, error) {
+	if !s.isLarge() || s.IsWeighted || len(s.verified) > 0 || s.estimateBound() <= s.bounds.residual/2 {
+		return false, nil
+	}
+	return s.verifyLeaders(ctx)
+}
+
+// verifyLeaders proves a bound. Unlike tighten, it usually leaves no key to verify once that bound prunes.
+func (s *search) verifyLeaders(ctx context.Context) (bool, error) {
+	if err := s.verify(ctx, s.listLeaders()); err != nil || !s.canPruneUnlisted(s.estimateBound()) {
+		return false, err
+	}
 	return s.verifySurvivors(ctx)
 }
 
