@@ -44,5 +44,6 @@ func (b *Budget) LimitRuntime() {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
+		(&pacer{budget: b, percent: gcPercent}).waitForCycle()
 	}
 }

@@ -1,0 +1,57 @@
+package memory
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+// A build or a merge allocates several times its reservation in large, short-lived buffers. If the heap could grow by only
+// gcPercent, it would be collected a dozen times per task, and the runtime would return the freed pages to the kernel and
+// fault them in again, which took a fifth of a backfill's time. So while such work runs, the heap may also hold as much
+// garbage as the work has reserved. The memory limit still applies. See journal/backfill.md.
+
+// allowanceLifetime keeps the heap's size steady across the gaps between tasks.
+const allowanceLifetime = 2 * time.Second
+
+// garbageAllowance is the recent maximum of the bytes that the write path has reserved.
+type garbageAllowance struct {
+	byteCount int64
+	endTime   time.Time
+}
+
+// chooseGCPercent returns the collector's setting after a cycle that has left liveBytes.
+func (a *garbageAllowance) chooseGCPercent(now time.Time, reservedBytes, liveBytes int64) int {
+	if reservedBytes >= a.byteCount || now.After(a.endTime) {
+		a.byteCount, a.endTime = reservedBytes, now.Add(allowanceLifetime)
+	}
+	return int(max(gcPercent, 100*a.byteCount/max(liveBytes, 1)))
+}
+
+// pacer adjusts the collector after each of its cycles. One goroutine uses it at a time.
+type pacer struct {
+	budget    *Budget
+	allowance garbageAllowance
+	percent   int
+}
+
+// waitForCycle returns at once, and has adjustPercent called after the next cycle, which frees the sentinel.
+func (p *pacer) waitForCycle() {
+	// A pointer keeps the sentinel from sharing its allocation with objects that stay alive.
+	runtime.AddCleanup(new(*byte), (*pacer).adjustPercent, p)
+}
+
+func (p *pacer) adjustPercent() {
+	defer p.waitForCycle()
+	reservedBytes := p.budget.GetReservedBytes(Ingest) + p.budget.GetReservedBytes(Index) + p.budget.GetReservedBytes(Merge)
+	if p.percent == gcPercent && reservedBytes < ballastBytes*gcPercent/100 {
+		return
+	}
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	if percent := p.allowance.chooseGCPercent(time.Now(), reservedBytes, int64(live[0].Value.Uint64())); percent != p.percent {
+		p.percent = percent
+		debug.SetGCPercent(percent)
+	}
+}
