@@ -126,12 +126,12 @@ func (s batchSource) readTexts(ctx context.Context, column *draftColumn) {
 		set.addRows(run.vector, run.start, column.codes[run.firstRow:][:run.end-run.start])
 	}
 	var texts []hashedText
-	if column.isKey {
+	if column.isKey && !column.options.IsTransient {
 		texts = set.texts
 	}
 	if codes := set.writeSorted(ctx, column); len(codes) > 0 {
 		translate(column.codes, codes)
-		if column.isKey {
+		if texts != nil {
 			column.scanTexts = func(hotCodes []uint32, visit func([]byte)) { scanBuiltTexts(texts, codes, hotCodes, visit) }
 		}
 	}

@@ -21,6 +21,9 @@ type Options struct {
 	Parallelism int
 	// IsStored says that the segment goes to a disk or over the network, where compressing texts pays off even if it has few rows.
 	IsStored bool
+	// IsTransient says that a merge or a delete will replace the segment within seconds. It then has
+	// no Huffman coding, and none of the optional indexes that only repay their cost over many queries.
+	IsTransient bool
 }
 
 // source is the rows of a new segment, in any fixed order: the source order.
@@ -56,8 +59,6 @@ type builder struct {
 	order schema.RowOrder
 	// sourceRows holds the source row of each stored row. It is nil if they are equal.
 	sourceRows []uint32
-	// isTemporary marks the segment of a ComputedColumn, which is read too briefly to be worth compressing.
-	isTemporary bool
 	// lateCodeCount becomes LateRows.EndCode.
 	lateCodeCount uint32
 	// lateRows holds the stored rows that LateRows lists.
@@ -79,7 +80,7 @@ func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, opt
 	}
 	slices.SortFunc(b.columnHeaders, func(a, b columnHeader) int { return cmp.Compare(a.id, b.id) })
 	for index := range b.columnHeaders {
-		b.columns = append(b.columns, &draftColumn{columnHeader: &b.columnHeaders[index], output: output, isStored: options.IsStored})
+		b.columns = append(b.columns, &draftColumn{columnHeader: &b.columnHeaders[index], output: output, options: options})
 	}
 	if err := b.writeColumns(ctx); err != nil {
 		return err

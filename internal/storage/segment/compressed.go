@@ -97,7 +97,7 @@ func isWorthDecoding(packedBytes, compressedBytes, valueCount int) bool {
 
 // writeCompressibleArray is writeArray that compresses the pages if that saves enough.
 func (b *builder) writeCompressibleArray(tag pagefile.Tag, values []uint32) {
-	if b.isTemporary || b.rowCount < minCompressedRows || len(values) < PageValues {
+	if b.options.IsTransient || b.rowCount < minCompressedRows || len(values) < PageValues {
 		writeArray(b.output, tag, values)
 		return
 	}

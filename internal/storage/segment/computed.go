@@ -64,7 +64,7 @@ func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer)
 	if err := c.ReserveScratch(16 * resultCount); err != nil {
 		return err
 	}
-	b := &builder{output: output, rowCount: c.RowCount, isTemporary: true}
+	b := &builder{output: output, rowCount: c.RowCount, options: Options{IsTransient: true}}
 	b.batchStarts, b.columnHeaders = []uint32{0, uint32(b.rowCount)}, []columnHeader{{id: c.ID, valueType: c.Type}}
 	column := &draftColumn{columnHeader: &b.columnHeaders[0], output: output, profile: profile{isIdentifier: true}}
 	resultCodes, addValues := make([]uint32, resultCount), c.addNumbers

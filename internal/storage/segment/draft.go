@@ -10,9 +10,8 @@ import (
 // draftColumn is a column of a segment that is being built. Each field is freed as soon as it is written.
 type draftColumn struct {
 	*columnHeader
-	output *pagefile.Writer
-	// isStored is Options.IsStored.
-	isStored bool
+	output  *pagefile.Writer
+	options Options
 	profile
 
 	// numbers holds the value of each code. Texts go straight to the file, and only their hashes stay.
@@ -35,8 +34,8 @@ type draftColumn struct {
 
 // beginTexts prepares for at most maxCount calls of addText.
 func (d *draftColumn) beginTexts(maxCount int) {
-	d.texts, d.hashes = newTextWriter(d.output, d.id, 0, len(d.codes) < minCompressedRows && !d.isStored), make([]keyhash.Hash, 0, maxCount)
-	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize {
+	d.texts, d.hashes = newTextWriter(d.output, d.id, 0, len(d.codes) < minCompressedRows && !d.options.IsStored), make([]keyhash.Hash, 0, maxCount)
+	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize && !d.options.IsTransient {
 		d.trigrams = new(trigramCollector)
 	}
 	if d.trigrams != nil && d.isKey && len(d.codes) >= minTermIndexRows {

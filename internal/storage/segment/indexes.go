@@ -12,14 +12,22 @@ import (
 var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
-	(*builder).writeHashes,
-	(*builder).writeHashOrder,
+	skipIfTransient((*builder).writeHashes),
+	skipIfTransient((*builder).writeHashOrder),
 	(*builder).chooseLateCodes,
 	(*builder).writeSumsBelow,
 	(*builder).writeTrigramFilters,
 	(*builder).writeTermIndex,
 	(*builder).writeHeavyValues,
 	(*builder).writeHotKeys,
+}
+
+func skipIfTransient(write func(*builder, *draftColumn)) func(*builder, *draftColumn) {
+	return func(b *builder, column *draftColumn) {
+		if !b.options.IsTransient {
+			write(b, column)
+		}
+	}
 }
 
 // rowIndexWriters run in order for each column, on several columns at once, with its codes

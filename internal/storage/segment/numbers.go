@@ -82,7 +82,7 @@ func (b *builder) writeNumbers(column *draftColumn) {
 	}
 	column.chooseScale(numbers)
 	tag, scale, encodePage := newTag(column.id, numbersSection), column.getScale(), appendPackedNumbers
-	if !b.isTemporary && b.rowCount >= minCompressedRows && len(numbers) >= numberPageSize && hasSmallGaps(numbers, scale) {
+	if !b.options.IsTransient && b.rowCount >= minCompressedRows && len(numbers) >= numberPageSize && hasSmallGaps(numbers, scale) {
 		tag, encodePage = tag|compressedFlag, new(gapEncoder).appendPage
 	}
 	pages, scaled := b.output.AddSection(tag), make([]int64, min(len(numbers), numberPageSize))

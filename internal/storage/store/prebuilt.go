@@ -96,7 +96,8 @@ func (s *Store) prebuildBatch(ctx context.Context, records *batch.Batch) (encode
 	// Whole batches keep the cores busier than the columns of one, and need less memory per core.
 	activeCount := int(s.prebuilder.activeCount.Add(1))
 	defer s.prebuilder.activeCount.Add(-1)
-	batches, options := []*batch.Batch{records}, segment.Options{Parallelism: max(1, s.config.Resources.CoreCount/activeCount), IsStored: true}
+	batches := []*batch.Batch{records}
+	options := segment.Options{Parallelism: max(1, s.config.Resources.CoreCount/activeCount), IsStored: true, IsTransient: true}
 	memoryBytes := segment.EstimateBuildMemory(batches, options)
 	reservedBytes := min(memoryBytes, s.prebuilder.maxBytes)
 	if err := s.prebuilder.memory.Acquire(ctx, reservedBytes); err != nil {
