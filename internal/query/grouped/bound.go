@@ -19,22 +19,49 @@ type boundProbe struct {
 	// minTotal is a known estimate of the smallest leader's total.
 	minTotal          uint64
 	maxCandidateCount uint64
+	// isExploratory states that no total is known yet. Each node then derives its residual from its own k-th total.
+	isExploratory bool
 }
 
 func (p *boundProbe) write(writer *wire.Writer) {
 	for _, number := range []uint64{p.recordCount, p.maxResidual, p.maxEntryCount, p.minTotal, p.maxCandidateCount} {
 		writer.PutUint(number)
 	}
+	writer.PutBool(p.isExploratory)
 }
 
 func readBoundProbe(reader *wire.Reader) boundProbe {
-	return boundProbe{max(reader.ReadUint(), 1), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()}
+	return boundProbe{max(reader.ReadUint(), 1), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadBool()}
 }
 
 // computeShare returns the part of whole that belongs to recordCount records.
 func (p *boundProbe) computeShare(whole, recordCount uint64) uint64 {
 	return uint64(min(float64(whole)*float64(recordCount)/float64(p.recordCount), math.MaxInt64))
 }
+
+// listLimits is what a node may leave out of its list.
+type listLimits struct {
+	maxResidual uint64
+	maxCount    int
+	// leaderCount is k in an exploratory round, and otherwise 0.
+	leaderCount int
+}
+
+func (p *boundProbe) computeLimits(k int, recordCount uint64) listLimits {
+	limits := listLimits{maxResidual: p.computeShare(p.maxResidual, recordCount)}
+	if limits.maxCount = max(countAllowedEntries(k), int(p.computeShare(p.maxEntryCount, recordCount))); p.isExploratory {
+		limits.leaderCount = k
+	}
+	return limits
+}
+
+// countAllowedEntries returns the number of entries that a node may always list for k leaders.
+// That is all keys of a group that has too few records on the node for its leaders to stand out.
+func countAllowedEntries(k int) int { return 128 + 4*k }
+
+// exploratoryDivisor is the ratio of a node's k-th total to its residual in an exploratory round. Keys that are popular only
+// on some nodes make the sum of the nodes' k-th totals larger than that of the group, which the sum of the residuals must stay below.
+const exploratoryDivisor = 4
 
 // boundList bounds the totals of one group's keys in some of its records. Its guarantees survive merging and shortening:
 //
@@ -50,6 +77,32 @@ type boundEntry struct {
 	hash, excess uint64
 	// estimate adds up what has been seen of the total. It only chooses candidates, since keys may share a hash.
 	estimate uint64
+}
+
+// applyLimits leaves out what limits allow.
+func (l *boundList) applyLimits(limits listLimits, scratch *[]uint64) {
+	if k := limits.leaderCount; k > 0 {
+		// A smaller estimate would not raise the residual. That spares most entries the selection.
+		minEstimate := saturating.Add(min(l.residual, math.MaxInt64/exploratoryDivisor)*exploratoryDivisor, exploratoryDivisor-1)
+		if estimate := l.findEstimate(k, minEstimate, scratch); estimate > 0 {
+			limits.maxResidual = max(limits.maxResidual, saturating.Add(estimate, 1)/exploratoryDivisor)
+		}
+	}
+	l.shorten(limits.maxResidual-min(l.residual, limits.maxResidual), limits.maxCount, scratch)
+}
+
+// findEstimate returns the k-th largest estimate if that is at least minEstimate, and otherwise 0.
+func (l *boundList) findEstimate(k int, minEstimate uint64, scratch *[]uint64) uint64 {
+	estimates := (*scratch)[:0]
+	for index := range l.entries {
+		if estimate := l.entries[index].estimate; estimate >= minEstimate {
+			estimates = append(estimates, estimate)
+		}
+	}
+	if *scratch = estimates; len(estimates) < k {
+		return 0
+	}
+	return quickselect.Select(estimates, len(estimates)-k)
 }
 
 // shorten moves the largest excess that is at most maxExcess, or that maxCount others exceed, to the residual.
@@ -84,23 +137,35 @@ func (l *boundList) write(writer *wire.Writer, hashBytes int) {
 	writer.PutUint(l.recordCount)
 	writer.PutUint(l.residual)
 	writer.PutBool(hasEstimates)
-	for _, entry := range l.entries {
-		putHash(writer, entry.hash, hashBytes)
-		if writer.PutUint(entry.excess); hasEstimates {
+	for index := range l.entries {
+		entry := &l.entries[index]
+		// The usual entry is one store: its hash, and an excess of one byte.
+		if entry.excess < oneByteLimit && hashBytes < wordBytes {
+			putHash(writer, entry.hash|entry.excess<<(8*uint(hashBytes)&63), hashBytes+1)
+		} else {
+			putHash(writer, entry.hash, hashBytes)
+			writer.PutUint(entry.excess)
+		}
+		if hasEstimates {
 			writer.PutUint(entry.estimate)
 		}
 	}
 }
 
+const (
+	// oneByteLimit is the smallest number whose varint has two bytes.
+	oneByteLimit = 0x80
+	wordBytes    = 8
+)
+
 func putHash(writer *wire.Writer, hash uint64, hashBytes int) {
 	writer.Buffer = binary.LittleEndian.AppendUint64(writer.Buffer, hash)[:len(writer.Buffer)+hashBytes]
 }
 
-func readHash(reader *wire.Reader, hashBytes int) (hash uint64) {
-	for index, digit := range reader.ReadFixed(hashBytes) {
-		hash |= uint64(digit) << (8 * uint(index) & 63)
-	}
-	return hash
+func readHash(reader *wire.Reader, hashBytes int) uint64 {
+	var word [wordBytes]byte
+	copy(word[:], reader.ReadFixed(hashBytes))
+	return binary.LittleEndian.Uint64(word[:])
 }
 
 // boundOutcome is what a verifier concludes from the list of a whole group.

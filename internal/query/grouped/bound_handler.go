@@ -1,130 +1,20 @@
 package grouped
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
 type boundHandler struct {
 	*Request
-	part Part
-	// skippedCode is that of NULL if SkipsNullKey is set, and otherwise above every code.
-	skippedCode uint32
-
 	list    boundList
-	hashed  []HashedCode
 	slots   []uint32
 	scratch []uint64
-}
-
-// countHeavyEntries returns the number of entries that a part may always list for k leaders.
-func countHeavyEntries(k int) int { return k + k/2 + 3 }
-
-func (h *boundHandler) preparePart(part Part, _ []probe) {
-	if h.part, h.skippedCode = part, math.MaxUint32; h.SkipsNullKey {
-		h.skippedCode = part.GetNullCode()
-	}
-}
-
-func (h *boundHandler) reportSection(output *wire.Writer, body *wire.Reader, _ uint64) {
-	probe := readBoundProbe(body)
-	codes, weightCodes := h.part.ReadRuns()
-	if len(codes) == 0 {
-		return
-	}
-	list := &h.list
-	*list = boundList{recordCount: uint64(len(codes)), entries: list.entries[:0]}
-	maxResidual := probe.computeShare(probe.maxResidual, list.recordCount)
-	maxCount := max(countHeavyEntries(h.Ranking.K), int(probe.computeShare(probe.maxEntryCount, list.recordCount)))
-	// An entry has its code for a hash until it is certain to be listed, because hashing a text costs far more than counting it.
-	if weightCodes == nil {
-		h.listCounts(codes, maxResidual, maxCount)
-	} else {
-		h.listSums(codes, weightCodes, maxResidual, maxCount)
-	}
-	list.shorten(0, maxCount, &h.scratch)
-	h.hashEntries()
-	list.write(output, h.HashBytes)
-}
-
-// hashEntries replaces the code of each entry by its hash. A list without a residual has all the group's
-// keys, so its hashes spare the verification a search of the part's hash index for every candidate.
-func (h *boundHandler) hashEntries() {
-	h.hashed = h.hashed[:0]
-	for index := range h.list.entries {
-		entry := &h.list.entries[index]
-		code := uint32(entry.hash)
-		entry.hash = h.part.HashCode(code)
-		h.hashed = append(h.hashed, HashedCode{entry.hash, code})
-	}
-	if h.list.residual == 0 {
-		h.part.KeepHashes(h.hashed)
-	}
-}
-
-// addCode lists a code whose total exceeds the residual. It raises the residual if the list has grown far beyond maxCount.
-func (h *boundHandler) addCode(code uint32, total, estimate uint64, maxCount int) {
-	if list := &h.list; code != h.skippedCode {
-		const slackCount = 32
-		if list.entries = append(list.entries, boundEntry{uint64(code), total - list.residual, estimate}); len(list.entries)/2 > maxCount+slackCount {
-			list.shorten(0, maxCount, &h.scratch)
-		}
-	}
-}
-
-// listCounts reads only every residual-th code outside the runs that it lists: any longer run covers two such codes or more.
-func (h *boundHandler) listCounts(codes []uint32, maxResidual uint64, maxCount int) {
-	list := &h.list
-	list.residual = min(maxResidual, uint64(len(codes)))
-	for start := 0; ; {
-		step := int(list.residual+1) / 2
-		for start+step < len(codes) && codes[start] != codes[start+step] {
-			start += step
-		}
-		if start+step >= len(codes) {
-			return
-		}
-		code, end := codes[start], start+step+1
-		for start > 0 && codes[start-1] == code {
-			start--
-		}
-		for end < len(codes) && codes[end] == code {
-			end++
-		}
-		if count := uint64(end - start); count > list.residual {
-			h.addCode(code, count, count, maxCount)
-		}
-		start = end
-	}
-}
-
-func (h *boundHandler) listSums(codes, weightCodes []uint32, maxResidual uint64, maxCount int) {
-	h.list.residual = maxResidual
-	for start, end := 0, 0; start < len(codes); start = end {
-		end = findRunEnd(codes, start)
-		sum, isValid := h.part.SumWeights(weightCodes[start:end])
-		// A bound of at least 1 keeps the key's existence known.
-		bound := max(sum.Clamp(), 1)
-		if !isValid && h.Ranking.NullSumsFirst {
-			bound = math.MaxUint64
-		}
-		if bound > h.list.residual {
-			h.addCode(codes[start], bound, sum.Clamp(), maxCount)
-		}
-	}
-}
-
-func findRunEnd(codes []uint32, start int) int {
-	end := start + 1
-	for end < len(codes) && codes[end] == codes[start] {
-		end++
-	}
-	return end
 }
 
 // addSections sets h.list to the sum of sections.
@@ -134,35 +24,63 @@ func (h *boundHandler) addSections(sections []wire.Reader) {
 	for index := range sections {
 		byteCount += sections[index].CountRemainingBytes()
 	}
-	// slots is an open-addressing table of indexes in list.entries, plus one. It is at most half full.
-	slotBits := bits.Len(uint(2 * byteCount / (h.HashBytes + 1)))
-	h.slots = slices.Grow(h.slots[:0], 1<<slotBits)[:1<<slotBits]
+	// slots is an open-addressing table of indexes in list.entries, plus one. It is at most a quarter full.
+	slotBits := bits.Len(uint(4 * byteCount / (h.HashBytes + 1)))
+	h.slots, list.entries = resize(h.slots, 1<<slotBits), slices.Grow(list.entries, byteCount/(h.HashBytes+1))
 	clear(h.slots)
 	for index := range sections {
 		reader := &sections[index]
 		recordCount, residual, hasEstimates := reader.ReadUint(), reader.ReadUint(), reader.ReadBool()
 		list.recordCount, list.residual = list.recordCount+recordCount, saturating.Add(list.residual, residual)
 		for reader.CountRemainingBytes() > h.HashBytes {
-			entry, excess := h.findEntry(readHash(reader, h.HashBytes), slotBits), reader.ReadUint()
-			estimate := excess + residual
-			if hasEstimates {
-				estimate = reader.ReadUint()
+			if !hasEstimates && h.addShortEntries(reader, residual) > 0 {
+				continue
 			}
-			entry.excess, entry.estimate = saturating.Add(entry.excess, excess), saturating.Add(entry.estimate, estimate)
+			entry := boundEntry{hash: readHash(reader, h.HashBytes), excess: reader.ReadUint()}
+			if entry.estimate = entry.excess + residual; hasEstimates {
+				entry.estimate = reader.ReadUint()
+			}
+			h.addEntry(entry)
 		}
 	}
 }
 
-func (h *boundHandler) findEntry(hash uint64, slotBits int) *boundEntry {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	for position := hash * goldenRatio >> (64 - slotBits); ; position++ {
-		slot := &h.slots[position&uint64(len(h.slots)-1)]
-		if *slot == 0 {
-			h.list.entries = append(h.list.entries, boundEntry{hash: hash})
-			*slot = uint32(len(h.list.entries))
+// addShortEntries adds the reader's next entries as far as their excesses have one byte, and returns their size.
+func (h *boundHandler) addShortEntries(reader *wire.Reader, residual uint64) (byteCount int) {
+	lookahead, entryBytes, hashBits := *reader, h.HashBytes+1, 8*uint(h.HashBytes)&63
+	encoded := lookahead.ReadRest()
+	for ; entryBytes <= wordBytes && byteCount+entryBytes <= len(encoded); byteCount += entryBytes {
+		var word uint64
+		if byteCount+wordBytes <= len(encoded) {
+			word = binary.LittleEndian.Uint64(encoded[byteCount:])
+		} else if len(encoded) >= wordBytes {
+			word = binary.LittleEndian.Uint64(encoded[len(encoded)-wordBytes:]) >> (8 * uint(byteCount+wordBytes-len(encoded)) & 63)
+		} else {
+			break
 		}
-		if entry := &h.list.entries[*slot-1]; entry.hash == hash {
-			return entry
+		excess := word >> hashBits & math.MaxUint8
+		if excess >= oneByteLimit {
+			break
+		}
+		h.addEntry(boundEntry{word & (1<<hashBits - 1), excess, excess + residual})
+	}
+	reader.ReadFixed(byteCount)
+	return byteCount
+}
+
+func (h *boundHandler) addEntry(added boundEntry) {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	slots, entries := h.slots, h.list.entries
+	for position := added.hash * goldenRatio >> 32; ; position++ {
+		slot := &slots[position&uint64(len(slots)-1)]
+		if *slot == 0 {
+			h.list.entries, *slot = h.list.entries[:len(entries)+1], uint32(len(entries)+1)
+			h.list.entries[len(entries)] = added
+			return
+		}
+		if entry := &entries[*slot-1]; entry.hash == added.hash {
+			entry.excess, entry.estimate = saturating.Add(entry.excess, added.excess), saturating.Add(entry.estimate, added.estimate)
+			return
 		}
 	}
 }
@@ -170,12 +88,9 @@ func (h *boundHandler) findEntry(hash uint64, slotBits int) *boundEntry {
 // mergeSections spends what the sections have left of their share of the residual. A task with
 // few records of a group must list them all, but a row of such tasks can leave out most.
 func (h *boundHandler) mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
-	const mergedEntryFactor = 4
 	probe, list := readBoundProbe(body), &h.list
 	h.addSections(sections)
-	maxResidual := probe.computeShare(probe.maxResidual, list.recordCount)
-	maxCount := max(mergedEntryFactor*countHeavyEntries(h.Ranking.K), int(probe.computeShare(probe.maxEntryCount, list.recordCount)))
-	list.shorten(maxResidual-min(list.residual, maxResidual), maxCount, &h.scratch)
+	list.applyLimits(probe.computeLimits(h.Ranking.K, list.recordCount), &h.scratch)
 	list.write(output, h.HashBytes)
 }
 
@@ -183,12 +98,8 @@ func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, 
 	probe, list := readBoundProbe(body), &h.list
 	h.addSections(sections)
 	minTotal := probe.minTotal
-	if k := h.Ranking.K; k > 0 && len(list.entries) >= k {
-		h.scratch = h.scratch[:0]
-		for _, entry := range list.entries {
-			h.scratch = append(h.scratch, entry.estimate)
-		}
-		minTotal = max(minTotal, quickselect.Select(h.scratch, len(h.scratch)-k))
+	if k := h.Ranking.K; k > 0 {
+		minTotal = max(minTotal, list.findEstimate(k, minTotal, &h.scratch))
 	}
 	candidates, otherBound := list.entries[:0], list.residual
 	for _, entry := range list.entries {

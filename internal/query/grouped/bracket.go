@@ -3,11 +3,7 @@ package grouped
 import (
 	"cmp"
 	"math"
-	"math/bits"
-	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
@@ -34,10 +30,6 @@ func (p *bracketProbe[V]) read(reader *wire.Reader, values codec[V]) {
 	for range reader.ReadCount() {
 		p.ranks = append(p.ranks, reader.ReadUint())
 	}
-}
-
-func (p *bracketProbe[V]) isThinnable() bool {
-	return !p.hasLow && !p.hasHigh && p.stride%ThinningStride == 0
 }
 
 // bracketCounts are exact numbers of values, in ascending order of the values.
@@ -89,104 +81,8 @@ func readBracketOutcome[V cmp.Ordered](reader *wire.Reader, values codec[V]) bra
 type bracketHandler[V cmp.Ordered] struct {
 	codec codec[V]
 	*Request
-	part Part
-
-	probe           bracketProbe[V]
-	inside, sampled []uint32
-	samples         []V
-}
-
-func (h *bracketHandler[V]) preparePart(part Part, probes []probe) {
-	if h.part = part; !h.IsUndivided {
-		return
-	}
-	var reads []Read
-	for index := range probes {
-		if part.NeedsAnnouncement(probes[index].group) {
-			h.probe.read(wire.NewReader(probes[index].body), h.codec)
-			reads = append(reads, Read{probes[index].group, h.findCodes().getRange(), h.probe.isThinnable()})
-		}
-	}
-	part.AnnounceReads(reads)
-}
-
-func (h *bracketHandler[V]) reportSection(output *wire.Writer, body *wire.Reader, seed uint64) {
-	h.probe.read(body, h.codec)
-	if codes, codeCount, isThinned := h.part.MaybeReadThinned(); isThinned {
-		bracketCounts{inside: uint64(codeCount)}.write(output)
-		h.codec.putCodes(output, h.part, h.sampleCodes(codes, h.probe.stride/ThinningStride, seed), h.probe.low)
-		return
-	}
-	counts, inside := h.countCodes()
-	if counts == (bracketCounts{}) {
-		return
-	}
-	counts.write(output)
-	if h.probe.stride > 1 {
-		inside = h.sampleCodes(inside, h.probe.stride, seed)
-	}
-	h.codec.putCodes(output, h.part, inside, h.probe.low)
-}
-
-// sampleCodes returns a random one of each stride codes. A fixed offset would be biased on periodic data.
-func (h *bracketHandler[V]) sampleCodes(codes []uint32, stride, seed uint64) []uint32 {
-	h.sampled, seed = h.sampled[:0], keyhash.Mix(int64(seed))
-	for start := uint64(0); start < uint64(len(codes)); start += stride {
-		if offset, _ := bits.Mul64(keyhash.Mix(int64(seed+start)), stride); start+offset < uint64(len(codes)) {
-			h.sampled = append(h.sampled, codes[start+offset])
-		}
-	}
-	return h.sampled
-}
-
-// codeBracket is the codes in [start, end). The first and the last may be those of a bracket's bounds.
-type codeBracket struct {
-	start, end              int
-	hasLowCode, hasHighCode bool
-}
-
-// getRange turns an empty bracket into one code, which its reader ignores.
-func (b codeBracket) getRange() bitpack.Range {
-	return bitpack.Range{Min: uint32(b.start), Max: uint32(max(b.end-1, b.start))}
-}
-
-func (h *bracketHandler[V]) findCodes() codeBracket {
-	found := codeBracket{end: int(h.part.GetNullCode())}
-	if h.probe.hasLow {
-		found.start, found.hasLowCode = h.codec.findCode(h.part, h.probe.low)
-	}
-	if h.probe.hasHigh {
-		if found.end, found.hasHighCode = h.codec.findCode(h.part, h.probe.high); found.hasHighCode {
-			found.end++
-		}
-	}
-	return found
-}
-
-// countCodes returns the part's counts for the probe, and the codes inside its bracket.
-func (h *bracketHandler[V]) countCodes() (counts bracketCounts, inside []uint32) {
-	found := h.findCodes()
-	start, end, hasLowCode, hasHighCode := found.start, found.end, found.hasLowCode, found.hasHighCode
-	codes, belowCount := h.part.ReadCodes(found.getRange())
-	if counts.below = uint64(belowCount); start >= end {
-		return counts, nil
-	}
-	if inside = codes; hasLowCode || hasHighCode {
-		inside = slices.Grow(h.inside[:0], len(codes))
-		for _, code := range codes {
-			switch {
-			case int(code) == start && hasLowCode:
-				counts.atLow++
-			case int(code) == end-1 && hasHighCode:
-				counts.atHigh++
-			default:
-				inside = append(inside, code)
-			}
-		}
-		h.inside = inside
-	}
-	counts.inside = uint64(len(inside))
-	return counts, inside
+	probe   bracketProbe[V]
+	samples []V
 }
 
 func addCounts(sections []wire.Reader) (counts bracketCounts) {

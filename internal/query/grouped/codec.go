@@ -12,8 +12,10 @@ import (
 type codec[V cmp.Ordered] interface {
 	putValue(writer *wire.Writer, content, base V)
 	readValue(reader *wire.Reader, base V) V
-	putCodes(writer *wire.Writer, part Part, codes []uint32, base V)
-	findCode(part Part, content V) (code int, found bool)
+	findValues(part Part, contents []V, positions []Position)
+	// loadCodes precedes the calls of putLoaded, which writes the values of codes[start:end].
+	loadCodes(part Part, codes []uint32)
+	putLoaded(writer *wire.Writer, start, end int, base V)
 	toKey(content V) value.Key
 }
 
@@ -21,30 +23,47 @@ type numberCodec struct{ numbers []int64 }
 
 func (*numberCodec) putValue(writer *wire.Writer, number, base int64) { writer.PutInt(number - base) }
 func (*numberCodec) readValue(reader *wire.Reader, base int64) int64  { return base + reader.ReadInt() }
-func (*numberCodec) findCode(part Part, number int64) (int, bool)     { return part.FindNumber(number) }
 func (*numberCodec) toKey(number int64) value.Key                     { return value.NewIntKey(number) }
 
-// putCodes reads all numbers first, so that their cache misses overlap.
-func (c *numberCodec) putCodes(writer *wire.Writer, part Part, codes []uint32, base int64) {
-	c.numbers = slices.Grow(c.numbers[:0], len(codes))[:len(codes)]
+func (*numberCodec) findValues(part Part, numbers []int64, positions []Position) {
+	part.FindNumbers(numbers, positions)
+}
+
+func (c *numberCodec) loadCodes(part Part, codes []uint32) {
+	c.numbers = resize(c.numbers, len(codes))
 	part.ReadNumbers(codes, c.numbers)
-	for _, number := range c.numbers {
+}
+
+func (c *numberCodec) putLoaded(writer *wire.Writer, start, end int, base int64) {
+	for _, number := range c.numbers[start:end] {
 		writer.PutInt(number - base)
 	}
 }
 
-type textCodec struct{}
+type textCodec struct {
+	part  Part
+	codes []uint32
+}
 
-func (textCodec) putValue(writer *wire.Writer, text, _ string)   { writer.PutString(text) }
-func (textCodec) readValue(reader *wire.Reader, _ string) string { return reader.ReadString() }
-func (textCodec) findCode(part Part, text string) (int, bool)    { return part.FindText(text) }
-func (textCodec) toKey(text string) value.Key                    { return value.Key(text) }
+func (*textCodec) putValue(writer *wire.Writer, text, _ string)   { writer.PutString(text) }
+func (*textCodec) readValue(reader *wire.Reader, _ string) string { return reader.ReadString() }
+func (*textCodec) toKey(text string) value.Key                    { return value.Key(text) }
+func (c *textCodec) loadCodes(part Part, codes []uint32)          { c.part, c.codes = part, codes }
 
-func (textCodec) putCodes(writer *wire.Writer, part Part, codes []uint32, _ string) {
-	for _, code := range codes {
-		writer.PutBytes(part.ReadText(code))
+func (*textCodec) findValues(part Part, texts []string, positions []Position) {
+	for index, text := range texts {
+		positions[index] = part.FindText(text)
 	}
 }
+
+func (c *textCodec) putLoaded(writer *wire.Writer, start, end int, _ string) {
+	for _, code := range c.codes[start:end] {
+		writer.PutBytes(c.part.ReadText(code))
+	}
+}
+
+// resize returns length elements with arbitrary contents, in the memory of buffer if that is large enough.
+func resize[T any](buffer []T, length int) []T { return slices.Grow(buffer[:0], length)[:length] }
 
 // bracket is the values with low < value < high. A bound that is not set is zero, and excludes nothing.
 type bracket[V cmp.Ordered] struct {

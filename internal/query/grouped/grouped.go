@@ -15,56 +15,63 @@ import (
 type Source interface {
 	CountParts() int
 	// ScanParts calls visit once for each part, possibly concurrently. A Part is valid only during its call.
-	ScanParts(visit func(index int, part Part) error) error
+	// isUndivided states that the request has all the probes of its round, so that one pass over a part can serve them.
+	ScanParts(isUndivided bool, visit func(index int, part Part) error) error
 }
 
 // Part is some records by group. A code stands for a value of the searched column, or for a tuple of the
 // ranked keys. The codes of a single column ascend with its values. A returned slice is valid until the next call.
+//
+// Methods that read a dictionary take the codes of many groups at once, so that their cache misses overlap.
 type Part interface {
-	// SelectGroup chooses the group that the next reads refer to. It returns false if that is certain to have no record in the part.
-	SelectGroup(group aggregate.GroupKey) bool
-
-	// ReadCodes returns those codes of the group's records that lie in bounds, and the number of those below bounds.
-	ReadCodes(bounds bitpack.Range) (codes []uint32, belowCount int)
-	// AnnounceReads precedes the reads of a request that has all the probes of its round, so that one pass can serve them.
-	AnnounceReads(reads []Read)
-	// NeedsAnnouncement is false if announcing the reads of a group is of no use, as it is where the group has no record.
-	NeedsAnnouncement(group aggregate.GroupKey) bool
-	// MaybeReadThinned returns about one in ThinningStride of the group's codes, and the exact number of all, if the part has thinned them.
-	MaybeReadThinned() (codes []uint32, codeCount int, isThinned bool)
+	// FindGroup returns the part's number for a group, or false if the group is certain to have no record in the part.
+	FindGroup(key aggregate.GroupKey) (group int, found bool)
 	// GetNullCode returns the code of NULL, which is above all others, if there is a single column.
 	GetNullCode() uint32
-	// FindNumber and FindText return the number of codes with smaller values.
-	FindNumber(number int64) (code int, found bool)
-	FindText(text string) (code int, found bool)
+	ValueReader
+	KeyReader
+}
+
+// ValueReader is what a search for percentiles reads of a Part.
+type ValueReader interface {
+	// AnnounceReads precedes all calls of ReadCodes and MaybeReadThinned.
+	AnnounceReads(reads []Read)
+	// ReadCodes returns those codes of the group's records that lie in bounds, and the number of those below bounds.
+	ReadCodes(group int, bounds bitpack.Range) (codes []uint32, belowCount int)
+	// MaybeReadThinned returns about one in ThinningStride of the group's codes, and the exact number of all, if the part has thinned them.
+	MaybeReadThinned(group int) (codes []uint32, codeCount int, isThinned bool)
+	// FindNumbers sets positions[i] to the position of numbers[i].
+	FindNumbers(numbers []int64, positions []Position)
+	FindText(text string) Position
 	ReadNumbers(codes []uint32, numbers []int64)
 	ReadText(code uint32) []byte
+}
 
+// Position locates a value in a dictionary. Code is the number of codes with smaller values.
+type Position struct {
+	Code    uint32
+	IsFound bool
+}
+
+// KeyReader is what a search for leaders reads of a Part.
+type KeyReader interface {
 	// ReadRuns returns the codes of the group's records such that equal codes are adjacent, and their weights if there are any.
-	ReadRuns() (codes, weightCodes []uint32)
+	ReadRuns(group int) (codes, weightCodes []uint32)
 	// SumWeights returns the sum of the weights that are not NULL.
 	SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool)
-	// AppendKey appends the cells that code stands for.
-	AppendKey(key aggregate.GroupKey, code uint32) aggregate.GroupKey
-	// HashCode returns a hash of those cells that is the same in every part.
-	HashCode(code uint32) uint64
+	// ScanKeys calls visit with the index of each of codes and the cells that it stands for, in any order.
+	ScanKeys(codes []uint32, visit func(index int, key aggregate.GroupKey))
+	// HashCodes sets hashes[i] to a hash of the cells of codes[i], which is the same in every part.
+	HashCodes(codes []uint32, hashes []uint64)
+	// IsHashingCheaper reports whether hashing all codes of the group costs less than matching hashCount hashes.
+	IsHashingCheaper(group, hashCount int) bool
 	// MatchHashes returns at least the codes with any of hashes, and that of NULL. It may be called once, and the set is valid until the visit ends.
 	MatchHashes(hashes []uint64) bitpack.Set
-	// KeepHashes offers the hashes of all the group's codes, which need not include that of NULL, for later rounds. The part may keep a copy.
-	KeepHashes(keys []HashedCode)
-	// MaybeGetHashes returns what KeepHashes has kept of the group in any round, or nil.
-	MaybeGetHashes() []HashedCode
 }
 
-// HashedCode is a code with its Part.HashCode.
-type HashedCode struct {
-	Hash uint64
-	Code uint32
-}
-
-// Read is the arguments of a later SelectGroup and ReadCodes.
+// Read is the arguments of a later ReadCodes.
 type Read struct {
-	Group  aggregate.GroupKey
+	Group  int
 	Bounds bitpack.Range
 	// MayThin states that the read is for a sample of the whole group, whose stride is a multiple of ThinningStride.
 	MayThin bool

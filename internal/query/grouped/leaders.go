@@ -13,7 +13,7 @@ type LeaderQuery struct {
 	Ranking keyed.Ranking
 	// SkipsNullKey applies to a single column, as a mode has.
 	SkipsNullKey bool
-	// IsWeighted states that the totals are sums. HashBytes is the width of Part.HashCode.
+	// IsWeighted states that the totals are sums. HashBytes is the width of KeyReader.HashCodes.
 	IsWeighted bool
 	HashBytes  int
 	Groups     []Group
@@ -24,7 +24,7 @@ type LeaderQuery struct {
 type stage uint8
 
 const (
-	// stageHeavy lists each part's heaviest keys, which estimates the smallest leader's total.
+	// stageHeavy lists the keys that come near each node's own leaders. That estimates the smallest leader's total, and usually bounds all other keys well enough.
 	stageHeavy stage = iota
 	// stageThreshold lists enough keys that the residual stays well below that estimate.
 	stageThreshold
@@ -92,7 +92,7 @@ func (s *leaderSearch) startGroup(group int) {
 	switch {
 	case count == 0 || !s.IsWeighted && count < state.minTotal:
 		state.stage = stageDone
-	case count <= uint64(countHeavyEntries(s.Ranking.K)):
+	case count <= uint64(s.Ranking.K+minSpareCandidates):
 		state.stage = stageAllKeys
 	case s.Ranking.K == 0:
 		state.stage = stageThreshold

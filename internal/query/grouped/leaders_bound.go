@@ -2,6 +2,7 @@ package grouped
 
 import (
 	"context"
+	"math"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -11,7 +12,7 @@ const (
 	// The residual may reach 1/residualDivisor of the smallest leader's estimated total.
 	// A larger one shortens the lists, but leaves more candidates, whose full keys cost ten times as much.
 	residualDivisor = 2
-	// Beyond the leaders, a group may have spareCandidates times as many candidates, or one time after stageHeavy.
+	// Beyond the leaders, a group may have spareCandidates times as many candidates, or exploratoryDivisor times after stageHeavy.
 	spareCandidates, minSpareCandidates = 16, 4
 )
 
@@ -21,11 +22,14 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 	probes, method := make([]probe, len(groups)), "grouped threshold"
 	var bodies wire.Writer
 	for index, group := range groups {
-		question, entryCount := s.newBoundProbe(group)
+		question, taskEntries, mergedEntries := s.newBoundProbe(group)
 		start := len(bodies.Buffer)
 		question.write(&bodies)
-		probes[index] = probe{group: s.Groups[group].Key, body: bodies.Buffer[start:], mergedBytes: sectionBytes + entryCount*s.getEntryBytes()}
-		probes[index].taskBytes = probes[index].mergedBytes + sectionBytes*float64(min(uint64(s.TaskCount), question.recordCount))
+		probes[index] = probe{
+			group: s.Groups[group].Key, body: bodies.Buffer[start:],
+			taskBytes:   taskEntries*s.getEntryBytes() + sectionBytes*float64(min(uint64(s.TaskCount), question.recordCount)),
+			mergedBytes: mergedEntries*s.getEntryBytes() + sectionBytes,
+		}
 		if s.states[group].stage == stageHeavy {
 			method = "grouped heavy hitters"
 		}
@@ -39,13 +43,18 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 	return err
 }
 
-// newBoundProbe also estimates the number of entries that the tasks will list.
-func (s *leaderSearch) newBoundProbe(group int) (_ boundProbe, entryCount float64) {
+// newBoundProbe also estimates the number of entries that all tasks will list, and that a merge of many will keep.
+func (s *leaderSearch) newBoundProbe(group int) (_ boundProbe, entryCount, mergedCount float64) {
 	state, k, recordCount := &s.states[group], uint64(s.Ranking.K), s.Groups[group].Count
-	question := boundProbe{recordCount: recordCount, minTotal: state.minTotal}
+	question, prunedCount := boundProbe{recordCount: recordCount, minTotal: state.minTotal}, float64(2*exploratoryDivisor*(k+1))
 	if state.stage == stageHeavy {
-		question.maxCandidateCount = 2*k + minSpareCandidates
-		return question, float64(min(recordCount, uint64(s.TaskCount*countHeavyEntries(s.Ranking.K))))
+		question.isExploratory, question.maxCandidateCount = true, exploratoryDivisor*k+minSpareCandidates
+		// With about this many records of a skewed group, a task's k-th total is large enough for a residual of 1.
+		const prunedRecordsPerLeader = 32
+		if entryCount = float64(recordCount); recordCount > uint64(s.TaskCount)*prunedRecordsPerLeader*(k+1) {
+			entryCount = prunedCount * float64(s.TaskCount)
+		}
+		return question, entryCount, min(entryCount, prunedCount)
 	}
 	if question.maxCandidateCount = spareCandidates * (k + minSpareCandidates); k == 0 {
 		question.maxCandidateCount = 2 * plan.MaxResultRows
@@ -62,7 +71,12 @@ func (s *leaderSearch) newBoundProbe(group int) (_ boundProbe, entryCount float6
 			entryCount /= (1 + taskResidual) * (1 + taskResidual)
 		}
 	}
-	return question, min(entryCount, float64(question.maxEntryCount))
+	entryCount = min(entryCount, float64(question.maxEntryCount))
+	// A row of the grid has this share of the residual, which drops the many keys that it sees once or twice.
+	if rowResidual := float64(question.maxResidual) / math.Sqrt(float64(s.TaskCount)); k > 0 && !s.IsWeighted && rowResidual >= 2 {
+		return question, entryCount, min(entryCount, 2*prunedCount)
+	}
+	return question, entryCount, entryCount
 }
 
 func (s *leaderSearch) applyOutcome(group int, outcome boundOutcome) {

@@ -2,68 +2,17 @@ package grouped
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
-// A report is a flag that states whether verifiers have finalized it, followed by sections:
-//
-//	isFinal | (difference from the previous section's probe index | length | section)*
-//
-// Until then the indexes ascend, and a probe whose group has no record in the report's tasks has no section.
-type reportWriter struct {
-	wire.Writer
-	previousIndex int
-}
-
-func newReportWriter(isFinal bool, expectedBytes int) *reportWriter {
-	writer := &reportWriter{Writer: wire.Writer{Buffer: make([]byte, 0, expectedBytes)}}
-	writer.PutBool(isFinal)
-	return writer
-}
-
-func (w *reportWriter) putSection(index int, section []byte) {
-	if len(section) > 0 {
-		w.Grow(len(section) + 2*binary.MaxVarintLen32)
-		w.PutInt(int64(index - w.previousIndex))
-		w.PutBytes(section)
-		w.previousIndex = index
-	}
-}
-
-// reportReader is positioned at one section, which is nil after the last.
-type reportReader struct {
-	wire.Reader
-	isFinal bool
-	index   int
-	section []byte
-}
-
-func newReportReader(encoded []byte) reportReader {
-	reader := reportReader{Reader: *wire.NewReader(encoded)}
-	reader.isFinal = reader.ReadBool()
-	reader.advance()
-	return reader
-}
-
-func (r *reportReader) advance() {
-	if r.section = nil; r.HasMore() {
-		r.index += int(r.ReadInt())
-		r.section = r.ReadBytes()
-	}
-}
-
-// sectionHandler implements one Kind. It is not safe for concurrent use. Its methods
-// append one section to output, and fail a reader that is malformed.
+// sectionHandler implements one Kind. It is not safe for concurrent use.
 type sectionHandler interface {
-	// preparePart precedes the calls of reportSection for a part.
-	preparePart(part Part, probes []probe)
-	// reportSection appends nothing if the part has no record of its selected group.
-	reportSection(output *wire.Writer, body *wire.Reader, seed uint64)
+	// reportSections writes a section for each probe whose group has a record in the part.
+	reportSections(scan *partScan) error
+	// mergeSections and finalizeSections append one section to output, and fail a reader that is malformed.
 	mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
 	finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader)
 }
@@ -75,21 +24,12 @@ type Operator struct {
 	Context context.Context
 }
 
-// maybeYield yields after a probe whose sections had byteCount bytes. One large group can take milliseconds, and a small one nanoseconds.
-func maybeYield(ctx context.Context, probeIndex, byteCount int) error {
-	const probesPerYield, largeSectionBytes = 16, 512
-	if probeIndex%probesPerYield != 0 && byteCount < largeSectionBytes {
-		return nil
-	}
-	return cpu.Yield(ctx)
-}
-
 func (o *Operator) newHandler() (sectionHandler, error) {
 	switch o.Kind {
 	case kindNumberBracket:
 		return &bracketHandler[int64]{codec: new(numberCodec), Request: &o.Request}, nil
 	case kindTextBracket:
-		return &bracketHandler[string]{codec: textCodec{}, Request: &o.Request}, nil
+		return &bracketHandler[string]{codec: new(textCodec), Request: &o.Request}, nil
 	case kindBound:
 		return &boundHandler{Request: &o.Request}, nil
 	case kindVerify:
@@ -105,7 +45,7 @@ func (o *Operator) Report(ctx context.Context, source Source, taskSeed uint64) (
 		return nil, err
 	}
 	reports := make([][]byte, source.CountParts())
-	err = source.ScanParts(func(index int, part Part) (err error) {
+	err = source.ScanParts(o.IsUndivided, func(index int, part Part) (err error) {
 		reports[index], err = o.reportPart(ctx, part, probes, o.Seed^taskSeed+uint64(index)<<32)
 		return err
 	})
@@ -120,20 +60,15 @@ func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, se
 	if err != nil {
 		return nil, err
 	}
-	handler.preparePart(part, probes)
-	report, section, body := newReportWriter(false, len(probes)*sectionBytes), new(wire.Writer), new(wire.Reader)
-	for index := 0; index < len(probes) && err == nil; index++ {
-		if !part.SelectGroup(probes[index].group) {
-			continue
-		}
-		section.Buffer, *body = section.Buffer[:0], *wire.NewReader(probes[index].body)
-		handler.reportSection(section, body, seed+uint64(o.FirstIndex+index))
-		report.putSection(o.FirstIndex+index, section.Buffer)
-		if err = body.Finish(); err == nil {
-			err = maybeYield(ctx, index, len(section.Buffer))
+	scan := &partScan{ctx: ctx, part: part, probes: make([]partProbe, 0, len(probes)), seed: seed}
+	for offset := range probes {
+		if group, found := part.FindGroup(probes[offset].group); found {
+			scan.probes = append(scan.probes, partProbe{o.FirstIndex + offset, group, probes[offset].body})
 		}
 	}
-	return report.Buffer, err
+	scan.report = newReportWriter(false, len(scan.probes)*sectionBytes)
+	err = handler.reportSections(scan)
+	return scan.report.Buffer, err
 }
 
 // Merge combines the reports of disjoint sets of tasks.

@@ -22,7 +22,7 @@ type PercentileQuery struct {
 // FindPercentiles returns the value of percentile p in group g at index g*len(query.Percentiles)+p.
 func FindPercentiles(ctx context.Context, cluster Cluster, query PercentileQuery) ([]value.Value, error) {
 	if query.Percentiles[0].Column.Type == value.Text {
-		return (&percentileSearch[string]{PercentileQuery: query, codec: textCodec{}}).run(ctx, cluster, kindTextBracket)
+		return (&percentileSearch[string]{PercentileQuery: query, codec: new(textCodec)}).run(ctx, cluster, kindTextBracket)
 	}
 	return (&percentileSearch[int64]{PercentileQuery: query, codec: new(numberCodec)}).run(ctx, cluster, kindNumberBracket)
 }

@@ -3,7 +3,6 @@ package grouped
 import (
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -17,96 +16,9 @@ import (
 // A section is a zero byte and a list of totals with front-coded keys. A finalized section lists only the leaders.
 type verifyHandler struct {
 	*Request
-	part Part
-	// matchedCodes spares most codes from being hashed.
-	matchedCodes bitpack.Set
-
-	hashes           []uint64
 	key, previousKey aggregate.GroupKey
 	keys             keyindex.Index
 	totals           []keyed.Total
-}
-
-func (h *verifyHandler) appendHashes(hashes []uint64, body *wire.Reader) (_ []uint64, isWhole bool) {
-	isWhole = body.ReadBool()
-	for body.HasMore() {
-		hashes = append(hashes, readHash(body, h.HashBytes))
-	}
-	return hashes, isWhole
-}
-
-func (h *verifyHandler) preparePart(part Part, probes []probe) {
-	var searchedHashes []uint64
-	var knownCodes []uint32
-	for index := range probes {
-		if !part.SelectGroup(probes[index].group) {
-			continue
-		}
-		h.hashes, _ = h.appendHashes(h.hashes[:0], wire.NewReader(probes[index].body))
-		if keys := part.MaybeGetHashes(); keys != nil {
-			knownCodes = appendMatchedCodes(knownCodes, keys, h.hashes)
-		} else {
-			searchedHashes = append(searchedHashes, h.hashes...)
-		}
-	}
-	h.part, h.matchedCodes = part, part.MatchHashes(searchedHashes)
-	for _, code := range knownCodes {
-		h.matchedCodes.Add(code)
-	}
-}
-
-// appendMatchedCodes appends the code of each of keys whose hash is in hashes, which it sorts.
-func appendMatchedCodes(codes []uint32, keys []HashedCode, hashes []uint64) []uint32 {
-	slices.Sort(hashes)
-	for _, key := range keys {
-		if _, found := slices.BinarySearch(hashes, key.Hash); found {
-			codes = append(codes, key.Code)
-		}
-	}
-	return codes
-}
-
-func (h *verifyHandler) reportSection(output *wire.Writer, body *wire.Reader, _ uint64) {
-	var isWhole bool
-	h.hashes, isWhole = h.appendHashes(h.hashes[:0], body)
-	codes, weightCodes := h.part.ReadRuns()
-	if len(codes) == 0 {
-		return
-	}
-	slices.Sort(h.hashes)
-	h.startSection(output)
-	for start := 0; start < len(codes); start++ {
-		if !isWhole {
-			if start += countUnmatched(codes[start:], h.matchedCodes); start == len(codes) {
-				return
-			}
-		}
-		code, end := codes[start], findRunEnd(codes, start)
-		if (!h.SkipsNullKey || code != h.part.GetNullCode()) && (isWhole || h.isCandidate(code)) {
-			h.key = h.part.AppendKey(h.key[:0], code)
-			total := keyed.Total{Key: h.key, Sum: value.NewInt128(int64(end - start)), IsValid: true}
-			if weightCodes != nil {
-				total.Sum, total.IsValid = h.part.SumWeights(weightCodes[start:end])
-			}
-			h.putTotal(output, &total)
-		}
-		start = end - 1
-	}
-}
-
-// countUnmatched returns the number of leading codes that are not in matched.
-func countUnmatched(codes []uint32, matched bitpack.Set) int {
-	for index, code := range codes {
-		if matched.GetBit(code) != 0 {
-			return index
-		}
-	}
-	return len(codes)
-}
-
-func (h *verifyHandler) isCandidate(code uint32) bool {
-	_, found := slices.BinarySearch(h.hashes, h.part.HashCode(code))
-	return found
 }
 
 func (h *verifyHandler) startSection(output *wire.Writer) {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -35,12 +34,10 @@ func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.B
 		bounds := column.Codes.GetBlock(block)
 		index.firstCode, lastCode = min(index.firstCode, bounds.Min), max(lastCode, bounds.Max)
 	}
+	times := column.NewNumberCursor()
 	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
-		span := bucketer.FindSpan(column.GetNumber(code))
-		lastSpanCode, found := column.FindCode(value.NewIntKey(span.Last))
-		if code = uint32(lastSpanCode); found {
-			code++
-		}
+		span := bucketer.FindSpan(times.GetNumber(code))
+		code = times.FindFirstAbove(code, span.Last)
 		if last := len(index.starts) - 1; last >= 0 && index.starts[last] == span.Start {
 			index.endCodes[last] = code
 		} else {

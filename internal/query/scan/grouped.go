@@ -89,14 +89,14 @@ type groupedSource struct {
 
 func (s groupedSource) CountParts() int { return len(s.parts) }
 
-func (s groupedSource) ScanParts(visit func(index int, part grouped.Part) error) error {
+func (s groupedSource) ScanParts(isUndivided bool, visit func(index int, part grouped.Part) error) error {
 	return cpu.ForEach(s.ctx, len(s.parts), s.input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		return s.visitPart(&s.parts[index], func(part grouped.Part) error { return visit(index, part) })
+		return s.visitPart(&s.parts[index], isUndivided, func(part grouped.Part) error { return visit(index, part) })
 	})
 }
 
-func (s groupedSource) visitPart(part *groupedPart, visit func(grouped.Part) error) error {
+func (s groupedSource) visitPart(part *groupedPart, isUndivided bool, visit func(grouped.Part) error) error {
 	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
 	var temporary *groupPartition
 	defer func() { temporary.release(); allowance.Release(); scratch.Release() }()
@@ -113,7 +113,7 @@ func (s groupedSource) visitPart(part *groupedPart, visit func(grouped.Part) err
 		return loaded, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
 	}
 	if len(s.columns.Keys) == 0 {
-		return s.visitBrackets(part, load, visit)
+		return s.visitBrackets(part, isUndivided, load, visit)
 	}
 	loaded, err := load()
 	if err != nil {
@@ -125,12 +125,12 @@ func (s groupedSource) visitPart(part *groupedPart, visit func(grouped.Part) err
 	return err
 }
 
-func (s groupedSource) visitBrackets(part *groupedPart, load func() (*groupPartition, error), visit func(grouped.Part) error) error {
+func (s groupedSource) visitBrackets(part *groupedPart, isUndivided bool, load func() (*groupPartition, error), visit func(grouped.Part) error) error {
 	unloaded := &groupPartition{rows: part.rows, column: part.rows.segment.GetColumn(s.columns.Column.ID)}
 	reader := &bracketReader{partitionReader: newPartitionReader(unloaded, s.input.Hasher), kept: part.brackets.Load(), load: load}
 	streamMemory := memory.NewAllowance(s.ctx)
 	defer streamMemory.Release()
-	if !part.isPartitioned.Load() {
+	if isUndivided && !part.isPartitioned.Load() {
 		reader.openStream = func() (*groupStream, error) { return newGroupStream(s.ctx, part.rows, &s.columns, streamMemory) }
 	}
 	err := visit(reader)
@@ -159,10 +159,6 @@ func (s groupedSource) loadPartition(part *groupedPart, allowance *memory.Allowa
 		return nil, false, err
 	}
 	if isKept = s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
-		const pointerBytes = 8
-		if groupCount := built.keys.CountKeys(); len(s.columns.Keys) > 0 && s.input.CacheMemory.MaybeGrow(int64(groupCount*pointerBytes)) {
-			built.hashes, built.hashMemory = make([]atomic.Pointer[[]grouped.HashedCode], groupCount), s.input.CacheMemory
-		}
 		part.partition = built
 		part.isPartitioned.Store(true)
 		allowance.Release()

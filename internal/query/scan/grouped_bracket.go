@@ -81,30 +81,19 @@ func (r *bracketReader) maybeOpenStream() *groupStream {
 	return r.stream
 }
 
-// maybeGetKeys returns the index of the groups, if that is known without the partition.
-func (r *bracketReader) maybeGetKeys() *keyindex.Index {
+func (r *bracketReader) FindGroup(key aggregate.GroupKey) (group int, found bool) {
 	switch {
 	case r.kept != nil:
-		return &r.kept.keys
-	case r.stream != nil:
-		return &r.stream.counted.keys
+		return r.findGroupIn(&r.kept.keys, key)
+	case r.maybeOpenStream() != nil:
+		return r.findGroupIn(&r.stream.counted.keys, key)
 	}
-	return nil
-}
-
-func (r *bracketReader) NeedsAnnouncement(key aggregate.GroupKey) bool {
-	if r.kept == nil && r.maybeOpenStream() == nil {
-		return false
-	}
-	_, found := r.maybeGetKeys().Find(key)
-	return found
+	r.loadPartition()
+	return r.partitionReader.FindGroup(key)
 }
 
 func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
-	isMissing := func(read grouped.Read) bool {
-		number, _ := r.maybeGetKeys().Find(read.Group)
-		return r.kept == nil || !r.kept.contains(number, read.Bounds)
-	}
+	isMissing := func(read grouped.Read) bool { return r.kept == nil || !r.kept.contains(read.Group, read.Bounds) }
 	if !slices.ContainsFunc(reads, isMissing) || r.maybeOpenStream() == nil {
 		return
 	}
@@ -119,28 +108,19 @@ func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
 	segment.RaiseReadError(err)
 }
 
-func (r *bracketReader) SelectGroup(key aggregate.GroupKey) bool {
-	keys := r.maybeGetKeys()
-	if keys == nil {
-		r.loadPartition()
-		keys = &r.keys
-	}
-	return r.selectGroupIn(keys, key)
-}
-
-func (r *bracketReader) MaybeReadThinned() (codes []uint32, codeCount int, isThinned bool) {
+func (r *bracketReader) MaybeReadThinned(group int) (codes []uint32, codeCount int, isThinned bool) {
 	if r.thinned == nil {
 		return nil, 0, false
 	}
-	return r.thinned.brackets[r.selected].codes, r.stream.countGroupRows(r.selected), true
+	return r.thinned.brackets[group].codes, r.stream.countGroupRows(group), true
 }
 
-func (r *bracketReader) ReadCodes(bounds bitpack.Range) (_ []uint32, belowCount int) {
-	if r.kept == nil || !r.kept.contains(r.selected, bounds) {
+func (r *bracketReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32, belowCount int) {
+	if r.kept == nil || !r.kept.contains(group, bounds) {
 		r.loadPartition()
-		return r.partitionReader.ReadCodes(bounds)
+		return r.partitionReader.ReadCodes(group, bounds)
 	}
-	kept := &r.kept.brackets[r.selected]
+	kept := &r.kept.brackets[group]
 	r.codeBuffer = growBuffer(r.codeBuffer[:0], len(kept.codes))
 	count, belowCount := extractUnpacked(kept.codes, bounds, r.codeBuffer[:cap(r.codeBuffer)])
 	return r.codeBuffer[:count], kept.belowCount + belowCount

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -21,6 +22,12 @@ type keyReader struct {
 	last     *groupingKey
 	numbered *grouping
 	texts    segment.TextReader
+	// matchedHashes has the codes that matchHashes has found in a single column, whose texts need not be hashed again.
+	matchedHashes map[uint32]uint64
+	// order, sortedCodes and key are scratch space.
+	order       []radix.Item
+	sortedCodes []uint32
+	key         aggregate.GroupKey
 
 	// earlier reads the other keys, if there are any. earlierCells caches their cells, by their number modulo its length.
 	earlier      *keyReader
@@ -90,7 +97,66 @@ func (r *keyReader) AppendKey(key aggregate.GroupKey, code uint32) aggregate.Gro
 	return key.AppendText(r.last.column.AppendKey(buffer[:0], digit))
 }
 
-func (r *keyReader) HashCode(code uint32) uint64 {
+// isSingleText reports whether a code is that of a text column.
+func (r *keyReader) isSingleText() bool { return r.numbered == nil && r.last.column.IsText() }
+
+// scanTexts visits the texts of a single column, other than NULL, in an order in which they are cheap to read.
+func (r *keyReader) scanTexts(codes []uint32, visit func(index int, text []byte)) {
+	column := r.last.column
+	r.order, r.sortedCodes = r.order[:0], r.sortedCodes[:0]
+	for index, code := range codes {
+		if code != column.GetNullCode() {
+			r.order = append(r.order, radix.Item{Key: uint64(code), Index: uint32(index)})
+		}
+	}
+	r.order = slices.Grow(r.order, len(r.order))
+	radix.Sort(r.order, r.order[len(r.order):2*len(r.order)])
+	for _, item := range r.order {
+		r.sortedCodes = append(r.sortedCodes, uint32(item.Key))
+	}
+	for position, text := range column.ScanKeys(r.sortedCodes) {
+		visit(int(r.order[position].Index), text)
+	}
+}
+
+func (r *keyReader) ScanKeys(codes []uint32, visit func(index int, key aggregate.GroupKey)) {
+	for index, code := range codes {
+		if !r.isSingleText() || code == r.last.column.GetNullCode() {
+			r.key = r.AppendKey(r.key[:0], code)
+			visit(index, r.key)
+		}
+	}
+	if r.isSingleText() {
+		r.scanTexts(codes, func(index int, text []byte) {
+			r.key = r.key[:0].AppendText(text)
+			visit(index, r.key)
+		})
+	}
+}
+
+func (r *keyReader) HashCodes(codes []uint32, hashes []uint64) {
+	// Fewer texts than this are not worth their sorting and prefetching.
+	const minScannedTexts = 64
+	switch {
+	case r.isSingleText() && r.last.column.HasCheapHashes():
+		r.last.column.ReadStoredHashes(codes, hashes)
+		for index := 0; r.hasher.DroppedBits > 0 && index < len(codes); index++ {
+			hashes[index] = uint64(r.hasher.Truncate(hashes[index] << (64 - keyhash.Bits)))
+		}
+	case r.isSingleText() && len(codes) >= minScannedTexts:
+		clear(hashes[:len(codes)])
+		r.scanTexts(codes, func(index int, text []byte) { hashes[index] = uint64(r.hasher.HashText(text)) })
+	default:
+		for index, code := range codes {
+			hashes[index] = r.hashCode(code)
+		}
+	}
+}
+
+func (r *keyReader) hashCode(code uint32) uint64 {
+	if hash, isMatched := r.matchedHashes[code]; isMatched {
+		return hash
+	}
 	var hash keyhash.Hash
 	earlierCells, digit := r.splitCode(code)
 	switch {
@@ -143,8 +209,14 @@ func (r *keyReader) matchLastKey(hashes []uint64) bitpack.Set {
 		ranges = append(ranges, keyhash.Range{Start: keyhash.Hash(start), End: keyhash.Hash(start) + 1<<r.hasher.DroppedBits})
 	}
 	digits.Add(r.last.column.GetNullCode())
-	for _, digest := range r.last.column.AppendDigestsInRanges(nil, ranges) {
-		digits.Add(digest.GetCode())
+	digests := r.last.column.AppendDigestsInRanges(nil, ranges)
+	if r.isSingleText() && !r.last.column.HasCheapHashes() {
+		r.matchedHashes = make(map[uint32]uint64, len(digests))
+	}
+	for _, digest := range digests {
+		if digits.Add(digest.GetCode()); r.matchedHashes != nil {
+			r.matchedHashes[digest.GetCode()] = uint64(r.hasher.Truncate(uint64(digest)))
+		}
 	}
 	return digits
 }

@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -11,11 +10,10 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
-	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// groupPartition is the codes of one selection by group. Apart from hashes it is immutable, and it refers to no page.
+// groupPartition is the codes of one selection by group. It is immutable, and it refers to no page.
 type groupPartition struct {
 	rows *selection
 	// column is the searched column, or nil if tuples numbers the ranked keys. weight may be nil.
@@ -31,10 +29,6 @@ type groupPartition struct {
 	starts             []uint32
 	codes, weightCodes []uint32
 	maxGroupRows       int
-
-	// hashes has what grouped.Part.KeepHashes has kept of each group in keys, and hashMemory covers it. It is nil unless the partition is kept.
-	hashes     []atomic.Pointer[[]grouped.HashedCode]
-	hashMemory *memory.Reservation
 }
 
 func buildPartition(ctx context.Context, rows *selection, columns *GroupedColumns, allowance *memory.Allowance) (*groupPartition, error) {

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"bytes"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -18,10 +19,8 @@ import (
 type partitionReader struct {
 	*groupPartition
 	keyReader
-	// selected is the number of the selected group in keys.
-	selected int
-	// dictionary has the column's numbers, if that is worth their decoding.
-	dictionary []int64
+	// foundGroup is the latest result of FindGroup.
+	foundGroup int
 	weights    numberReader
 
 	matchedCodes             bitpack.Set
@@ -33,9 +32,6 @@ func newPartitionReader(p *groupPartition, hasher keyhash.Hasher) *partitionRead
 	if p.weight != nil {
 		r.weights = newNumberReader(p.weight, p.rows.rowCount)
 	}
-	if column := p.column; column != nil && !column.IsText() && column.DistinctCount <= min(segment.MaxLoadedNumbers, p.rows.rowCount) {
-		r.dictionary = column.LoadNumbers()[:column.DistinctCount]
-	}
 	return r
 }
 
@@ -45,33 +41,32 @@ func (r *partitionReader) release() {
 	putBuffer(r.matchedCodes)
 }
 
-func (r *partitionReader) SelectGroup(key aggregate.GroupKey) bool {
-	return r.selectGroupIn(&r.keys, key)
+func (r *partitionReader) FindGroup(key aggregate.GroupKey) (group int, found bool) {
+	return r.findGroupIn(&r.keys, key)
 }
 
-// selectGroupIn tries the successor of the selected group first, because both probes and keys usually ascend.
-func (r *partitionReader) selectGroupIn(keys *keyindex.Index, key aggregate.GroupKey) bool {
-	number, found := r.selected+1, true
-	if number >= keys.CountKeys() || !bytes.Equal(keys.GetKey(number), key) {
-		number, found = keys.Find(key)
+// findGroupIn tries the successor of the latest group first, because both probes and keys usually ascend.
+func (r *partitionReader) findGroupIn(keys *keyindex.Index, key aggregate.GroupKey) (group int, found bool) {
+	if group, found = r.foundGroup+1, true; group >= keys.CountKeys() || !bytes.Equal(keys.GetKey(group), key) {
+		group, found = keys.Find(key)
 	}
 	if found {
-		r.selected = number
+		r.foundGroup = group
 	}
-	return found
+	return group, found
 }
 
-// locateGroup returns the selected group's rows in runs, and its range of r.codes.
-func (r *partitionReader) locateGroup() (inRuns, copied segment.RowRange) {
-	group := r.groups[r.selected]
+// locateGroup returns the rows in runs and the range of r.codes of the group with the given number in r.keys.
+func (r *partitionReader) locateGroup(number int) (inRuns, copied segment.RowRange) {
+	group := r.groups[number]
 	if r.runs != nil {
 		inRuns = r.runs.FindClusterRows(group)
 	}
 	return inRuns, segment.RowRange{Start: r.starts[group], End: r.starts[group+1]}
 }
 
-func (r *partitionReader) ReadCodes(bounds bitpack.Range) (_ []uint32, belowCount int) {
-	inRuns, copied := r.locateGroup()
+func (r *partitionReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32, belowCount int) {
+	inRuns, copied := r.locateGroup(group)
 	codes := r.codes[copied.Start:copied.End]
 	if inRuns.Start == inRuns.End && bounds.Min == 0 && bounds.Max+1 >= r.column.GetNullCode() && r.column.NullCount == 0 {
 		return codes, 0
@@ -83,8 +78,8 @@ func (r *partitionReader) ReadCodes(bounds bitpack.Range) (_ []uint32, belowCoun
 	return output[:count+copiedCount], belowCount + copiedBelowCount
 }
 
-func (r *partitionReader) ReadRuns() (codes, weightCodes []uint32) {
-	inRuns, copied := r.locateGroup()
+func (r *partitionReader) ReadRuns(group int) (codes, weightCodes []uint32) {
+	inRuns, copied := r.locateGroup(group)
 	read := func(column *segment.Column, all []uint32, buffer *[]uint32) []uint32 {
 		rest := all[copied.Start:copied.End]
 		if inRuns.Start == inRuns.End {
@@ -110,31 +105,21 @@ func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
 	return r.matchedCodes
 }
 
-// maxKeptHashes is the most hashes of one group that are kept. Searching for a group's few candidates costs less than comparing more.
-const maxKeptHashes = 1024
-
-func (r *partitionReader) KeepHashes(keys []grouped.HashedCode) {
-	const sliceBytes, keyBytes = 24, 16
-	if r.hashes != nil && len(keys) <= maxKeptHashes && r.MaybeGetHashes() == nil && r.hashMemory.MaybeGrow(int64(sliceBytes+keyBytes*len(keys))) {
-		kept := slices.Clone(keys)
-		r.hashes[r.selected].Store(&kept)
+func (r *partitionReader) IsHashingCheaper(group, hashCount int) bool {
+	// A search of the hash index takes several cache misses, and hashes a bucket of values.
+	const cheapHashesPerSearch, textHashesPerSearch = 128, 8
+	inRuns, copied := r.locateGroup(group)
+	rowCount := int(inRuns.End - inRuns.Start + copied.End - copied.Start)
+	if r.tuples == nil && r.column.HasCheapHashes() {
+		return rowCount <= cheapHashesPerSearch*hashCount
 	}
-}
-
-func (r *partitionReader) MaybeGetHashes() []grouped.HashedCode {
-	if r.hashes != nil {
-		if kept := r.hashes[r.selected].Load(); kept != nil {
-			return *kept
-		}
-	}
-	return nil
+	return rowCount <= textHashesPerSearch*hashCount
 }
 
 // A partition serves reads in any order, so it needs no announcement, and it thins nothing.
 
-func (*partitionReader) AnnounceReads([]grouped.Read)                  {}
-func (*partitionReader) NeedsAnnouncement(aggregate.GroupKey) bool     { return false }
-func (*partitionReader) MaybeReadThinned() (_ []uint32, _ int, _ bool) { return nil, 0, false }
+func (*partitionReader) AnnounceReads([]grouped.Read)                     {}
+func (*partitionReader) MaybeReadThinned(int) (_ []uint32, _ int, _ bool) { return nil, 0, false }
 
 func (r *partitionReader) SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool) {
 	for codes := range slices.Chunk(weightCodes, bitpack.BlockSize) {
@@ -145,18 +130,60 @@ func (r *partitionReader) SumWeights(weightCodes []uint32) (sum value.Int128, is
 
 func (r *partitionReader) GetNullCode() uint32 { return r.column.GetNullCode() }
 
-func (r *partitionReader) FindNumber(number int64) (code int, found bool) {
-	if r.dictionary != nil {
-		return slices.BinarySearch(r.dictionary, number)
+// maybeLoadNumbers returns the column's dictionary, if that is worth its decoding. The page cache keeps it.
+func (r *partitionReader) maybeLoadNumbers() []int64 {
+	const maxNumbersPerRow = 8
+	if r.column.DistinctCount > min(segment.MaxLoadedNumbers, maxNumbersPerRow*r.rows.rowCount) {
+		return nil
 	}
-	return r.column.FindCode(value.NewIntKey(number))
+	return r.column.LoadNumbers()[:r.column.DistinctCount]
 }
 
-func (r *partitionReader) FindText(text string) (code int, found bool) {
-	return r.column.FindCode(value.Key(text))
+func (r *partitionReader) FindNumbers(numbers []int64, positions []grouped.Position) {
+	if len(numbers) == 0 {
+		return
+	}
+	if dictionary := r.maybeLoadNumbers(); len(dictionary) > 0 {
+		searchNumbers(dictionary, numbers, positions)
+		return
+	}
+	for index, number := range numbers {
+		code, found := r.column.FindCode(value.NewIntKey(number))
+		positions[index] = grouped.Position{Code: uint32(code), IsFound: found}
+	}
+}
+
+// searchNumbers advances many binary searches by one step each in turn, so that their cache misses overlap. dictionary is not empty.
+func searchNumbers(dictionary, numbers []int64, positions []grouped.Position) {
+	const batchSize = 64
+	for ; len(numbers) > 0; numbers, positions = numbers[min(batchSize, len(numbers)):], positions[min(batchSize, len(numbers)):] {
+		var starts [batchSize]int
+		batch := numbers[:min(batchSize, len(numbers))]
+		for size := len(dictionary); size > 1; size -= size / 2 {
+			half := size / 2
+			for index, number := range batch {
+				// A borrow selects the half, because the compiler would use a branch for a condition that decides an address.
+				_, isBelow := bits.Sub64(uint64(dictionary[starts[index]+half-1])^1<<63, uint64(number)^1<<63, 0)
+				starts[index] += half & -int(isBelow)
+			}
+		}
+		for index, number := range batch {
+			code := starts[index]
+			if positions[index].IsFound = dictionary[code] == number; dictionary[code] < number {
+				code++
+			}
+			positions[index].Code = uint32(code)
+		}
+	}
+}
+
+func (r *partitionReader) FindText(text string) grouped.Position {
+	code, found := r.column.FindCode(value.Key(text))
+	return grouped.Position{Code: uint32(code), IsFound: found}
 }
 
 func (r *partitionReader) ReadNumbers(codes []uint32, numbers []int64) {
+	r.maybeLoadNumbers() // The column reads a dictionary that is loaded.
 	r.column.ReadNumbers(codes, numbers)
 }
 

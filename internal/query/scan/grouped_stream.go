@@ -54,13 +54,11 @@ type groupBounds struct {
 func (s *groupStream) collectBrackets(reads []grouped.Read, isThinned bool) (*keptBrackets, error) {
 	keys, bounds := &s.counted.keys, make([]groupBounds, s.groups.groupLimit)
 	for _, read := range reads {
-		if number, found := keys.Find(read.Group); found {
-			hull, end := &bounds[s.counted.groups[number]], read.Bounds.Max+1
-			if hull.width > 0 {
-				read.Bounds.Min, end = min(read.Bounds.Min, hull.min), max(end, hull.min+hull.width)
-			}
-			hull.min, hull.width = read.Bounds.Min, end-read.Bounds.Min
+		hull, end := &bounds[s.counted.groups[read.Group]], read.Bounds.Max+1
+		if hull.width > 0 {
+			read.Bounds.Min, end = min(read.Bounds.Min, hull.min), max(end, hull.min+hull.width)
 		}
+		hull.min, hull.width = read.Bounds.Min, end-read.Bounds.Min
 	}
 	const collectedBytes = 8 + 4
 	maxCount := int(maxKeptShare * float64(s.counted.rows.rowCount))

@@ -31,6 +31,22 @@ func (r *DigestReader) readStoredDigest(code uint32) Digest {
 	return Digest(binary.LittleEndian.Uint64(r.hashPage[code%hashesPerPage*hashBytes:]))<<codeBits | Digest(code)
 }
 
+// ReadStoredHashes sets hashes[i] to the hash of codes[i], or to 0 for NULL, in a text column that HasCheapHashes.
+func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
+	var page []byte
+	pageIndex, nullCode := -1, c.GetNullCode()
+	for index, code := range codes {
+		if hashes[index] = 0; code == nullCode {
+			continue
+		}
+		if int(code/hashesPerPage) != pageIndex {
+			pageIndex = int(code / hashesPerPage)
+			page = c.hashes.readPage(pageIndex)
+		}
+		hashes[index] = binary.LittleEndian.Uint64(page[code%hashesPerPage*hashBytes:]) % (1 << keyhash.Bits)
+	}
+}
+
 // hasSharedKeys reports whether enough rows of column share a value to afford a few more bytes for each value.
 func (b *builder) hasSharedKeys(column *draftColumn) bool {
 	return int(column.distinctCount) <= b.rowCount/3*2

@@ -45,13 +45,15 @@ func newPercentileQuery(column schema.ColumnID, permille int) Query {
 	return NewScalarQuery(NewPercentile(column, permille))
 }
 
-// ListGroupedQueries returns a mode, a top-3 and a percentile for every customer, and a percentile for every 5 minutes.
+// ListGroupedQueries returns a mode, a top-3 and a percentile for every customer, and a percentile for every 5 minutes and for 8,640 time buckets.
 func (d *Dataset) ListGroupedQueries() []NamedQuery {
+	const bucketCount = 8640 // A month of 5 minutes, or a day of 10 seconds. Late records add earlier buckets.
 	return []NamedQuery{
 		{"customer_mode", NewScalarQuery(NewMode(KeyColumn)).withGroups(byCustomer)},
 		{"customer_top3", newTopCountQuery(KeyColumn, 3).withGroups(byCustomer, GroupKey{Column: KeyColumn})},
 		{"customer_p95", newPercentileQuery(ValueColumn, 950).withGroups(byCustomer)},
 		{"five_minute_p95", newPercentileQuery(ValueColumn, 950).withGroups(byFiveMinutes)},
+		{"many_buckets_p95", newPercentileQuery(ValueColumn, 950).withGroups(GroupKey{Column: TimeColumn, BucketWidth: (d.GetEndTime() - StartTime) / bucketCount})},
 	}
 }
 

@@ -1,0 +1,160 @@
+package grouped
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// boundScan answers bound probes on one part.
+// An entry has its code for a hash until it is certain to be listed, because hashing a text costs far more than counting it.
+type boundScan struct {
+	*partScan
+	*Request
+	// skippedCode is that of NULL if SkipsNullKey is set, and otherwise above every code.
+	skippedCode uint32
+	err         error
+
+	// list and limits belong to the current group. The list is shortened when it has maxGrownCount entries.
+	list          boundList
+	limits        listLimits
+	maxGrownCount int
+	runs          runList
+	scratch       []uint64
+
+	// pending are the sections whose entries wait for the dictionary.
+	pending []pendingList
+	entries []boundEntry
+	codes   []uint32
+}
+
+type pendingList struct {
+	probeIndex, endEntry  int
+	recordCount, residual uint64
+}
+
+func (h *boundHandler) reportSections(scan *partScan) error {
+	s := &boundScan{partScan: scan, Request: h.Request, skippedCode: h.getSkippedCode(scan.part)}
+	err := s.runBatches(s.addSection, s.writeSections)
+	return cmp.Or(err, s.err)
+}
+
+// getSkippedCode returns the code that is no key.
+func (r *Request) getSkippedCode(part Part) uint32 {
+	if r.SkipsNullKey {
+		return part.GetNullCode()
+	}
+	return math.MaxUint32
+}
+
+func (s *boundScan) addSection(position int) (codeCount int) {
+	body := wire.NewReader(s.probes[position].body)
+	question := readBoundProbe(body)
+	if body.Finish() != nil {
+		s.err = wire.ErrMalformed
+	}
+	codes, weightCodes := s.part.ReadRuns(s.probes[position].group)
+	if len(codes) == 0 {
+		return len(s.entries)
+	}
+	list := &s.list
+	list.recordCount, list.entries = uint64(len(codes)), list.entries[:0]
+	s.limits, s.maxGrownCount = question.computeLimits(s.Ranking.K, list.recordCount), minGrownCount
+	switch list.residual = s.limits.maxResidual; {
+	case weightCodes != nil:
+		s.listSums(codes, weightCodes)
+	case list.residual == 0 && len(codes) <= maxLoadedCodes/4:
+		s.listAllCounts(codes)
+	default:
+		s.listCounts(codes)
+	}
+	list.applyLimits(s.limits, &s.scratch)
+	s.entries = append(s.entries, list.entries...)
+	s.pending = append(s.pending, pendingList{s.probes[position].index, len(s.entries), list.recordCount, list.residual})
+	return len(s.entries)
+}
+
+// minGrownCount makes the cost of shortening a list small beside that of adding its entries.
+const minGrownCount = 64
+
+// addCode lists a code whose total exceeds the residual. Whenever the list has doubled, it raises the residual as far as the limits allow.
+// The k-th total of the codes so far is at most that of all, so an exploratory residual is never too large.
+func (s *boundScan) addCode(code uint32, total, estimate uint64) {
+	if list := &s.list; code != s.skippedCode {
+		if list.entries = append(list.entries, boundEntry{uint64(code), total - list.residual, estimate}); len(list.entries) >= s.maxGrownCount {
+			list.applyLimits(s.limits, &s.scratch)
+			s.maxGrownCount = 2*len(list.entries) + minGrownCount
+		}
+	}
+}
+
+// listAllCounts is listCounts for a few codes and a residual of 0.
+func (s *boundScan) listAllCounts(codes []uint32) {
+	s.runs.load(codes)
+	entries, entryCount, start := resize(s.list.entries, len(s.runs.codes)), 0, uint32(0)
+	for run, code := range s.runs.codes {
+		count := uint64(s.runs.ends[run] - start)
+		if entries[entryCount], start = (boundEntry{uint64(code), count, count}), s.runs.ends[run]; code != s.skippedCode {
+			entryCount++
+		}
+	}
+	s.list.entries = entries[:entryCount]
+}
+
+// listCounts reads only every residual-th code outside the runs that it lists: any longer run covers two such codes or more.
+func (s *boundScan) listCounts(codes []uint32) {
+	list := &s.list
+	list.residual = min(list.residual, uint64(len(codes)))
+	for start := 0; ; {
+		step := int(list.residual+1) / 2
+		for start+step < len(codes) && codes[start] != codes[start+step] {
+			start += step
+		}
+		if start+step >= len(codes) {
+			return
+		}
+		code, end := codes[start], findRunEnd(codes, start+step)
+		for start > 0 && codes[start-1] == code {
+			start--
+		}
+		if count := uint64(end - start); count > list.residual {
+			s.addCode(code, count, count)
+		}
+		start = end
+	}
+}
+
+func (s *boundScan) listSums(codes, weightCodes []uint32) {
+	for start, end := 0, 0; start < len(codes); start = end {
+		end = findRunEnd(codes, start)
+		sum, isValid := s.part.SumWeights(weightCodes[start:end])
+		// A bound of at least 1 keeps the key's existence known.
+		bound := max(sum.Clamp(), 1)
+		if !isValid && s.Ranking.NullSumsFirst {
+			bound = math.MaxUint64
+		}
+		if bound > s.list.residual {
+			s.addCode(codes[start], bound, sum.Clamp())
+		}
+	}
+}
+
+func (s *boundScan) writeSections() {
+	s.codes, s.scratch = resize(s.codes, len(s.entries)), resize(s.scratch, len(s.entries))
+	for index := range s.entries {
+		s.codes[index] = uint32(s.entries[index].hash)
+	}
+	s.part.HashCodes(s.codes, s.scratch)
+	for index, hash := range s.scratch {
+		s.entries[index].hash = hash
+	}
+	start := 0
+	for _, pending := range s.pending {
+		list := boundList{pending.recordCount, pending.residual, s.entries[start:pending.endEntry]}
+		list.write(&s.section, s.HashBytes)
+		s.finishSection(pending.probeIndex)
+		start = pending.endEntry
+	}
+	s.pending, s.entries = s.pending[:0], s.entries[:0]
+}

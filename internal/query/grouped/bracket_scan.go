@@ -1,0 +1,159 @@
+package grouped
+
+import (
+	"cmp"
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// bracketScan answers bracket probes on one part.
+type bracketScan[V cmp.Ordered] struct {
+	*partScan
+	codec codec[V]
+	// questions has an element for each probe.
+	questions []bracketQuestion[V]
+	// pending are the sections whose samples, in codes, wait for the dictionary.
+	pending       []pendingBracket
+	codes, inside []uint32
+}
+
+// bracketQuestion is a bracketProbe in terms of a part's codes.
+type bracketQuestion[V cmp.Ordered] struct {
+	base   V
+	stride uint64
+	// The bracket with its bounds is the codes in [start, end). The first and the last may be those of the bounds.
+	start, end                               uint32
+	hasLow, hasHigh, hasLowCode, hasHighCode bool
+}
+
+// getRange turns an empty bracket into one code, which its reader ignores.
+func (q *bracketQuestion[V]) getRange() bitpack.Range {
+	return bitpack.Range{Min: q.start, Max: max(q.end, q.start+1) - 1}
+}
+
+type pendingBracket struct {
+	position, endSample int
+	counts              bracketCounts
+}
+
+func (h *bracketHandler[V]) reportSections(scan *partScan) error {
+	s := &bracketScan[V]{partScan: scan, codec: h.codec}
+	if err := s.translateProbes(); err != nil {
+		return err
+	}
+	reads := make([]Read, len(s.probes))
+	for position := range reads {
+		question := &s.questions[position]
+		mayThin := !question.hasLow && !question.hasHigh && question.stride%ThinningStride == 0
+		reads[position] = Read{s.probes[position].group, question.getRange(), mayThin}
+	}
+	s.part.AnnounceReads(reads)
+	return s.runBatches(s.addSection, s.writeSections)
+}
+
+// translateProbes fills s.questions. It looks up the bounds of all brackets at once.
+func (s *bracketScan[V]) translateProbes() error {
+	var question bracketProbe[V]
+	var bounds []V
+	s.questions = make([]bracketQuestion[V], len(s.probes))
+	body, nullCode := new(wire.Reader), s.part.GetNullCode()
+	for position := range s.probes {
+		*body = *wire.NewReader(s.probes[position].body)
+		if question.read(body, s.codec); body.Finish() != nil {
+			return wire.ErrMalformed
+		}
+		s.questions[position] = bracketQuestion[V]{base: question.low, stride: question.stride, end: nullCode, hasLow: question.hasLow, hasHigh: question.hasHigh}
+		if bounds == nil && (question.hasLow || question.hasHigh) {
+			bounds = make([]V, 0, 2*(len(s.probes)-position))
+		}
+		if question.hasLow {
+			bounds = append(bounds, question.low)
+		}
+		if question.hasHigh {
+			bounds = append(bounds, question.high)
+		}
+	}
+	found := make([]Position, len(bounds))
+	s.codec.findValues(s.part, bounds, found)
+	for position := range s.questions {
+		translated := &s.questions[position]
+		if translated.hasLow {
+			translated.start, translated.hasLowCode, found = found[0].Code, found[0].IsFound, found[1:]
+		}
+		if translated.hasHigh {
+			if translated.end, translated.hasHighCode, found = found[0].Code, found[0].IsFound, found[1:]; translated.hasHighCode {
+				translated.end++
+			}
+		}
+	}
+	return nil
+}
+
+func (s *bracketScan[V]) addSection(position int) (codeCount int) {
+	question, asked := &s.questions[position], &s.probes[position]
+	inside, valueCount, isThinned := s.part.MaybeReadThinned(asked.group)
+	counts, stride := bracketCounts{inside: uint64(valueCount)}, question.stride/ThinningStride
+	if !isThinned {
+		counts, inside = s.countCodes(asked.group, question)
+		stride = question.stride
+	}
+	if counts != (bracketCounts{}) {
+		s.codes = appendSample(s.codes, inside, stride, s.seed+uint64(asked.index))
+		s.pending = append(s.pending, pendingBracket{position, len(s.codes), counts})
+	}
+	return len(s.codes) + len(s.pending)
+}
+
+// countCodes returns the counts of a group, and its codes inside the bracket.
+func (s *bracketScan[V]) countCodes(group int, question *bracketQuestion[V]) (counts bracketCounts, inside []uint32) {
+	codes, belowCount := s.part.ReadCodes(group, question.getRange())
+	if counts.below = uint64(belowCount); question.start >= question.end {
+		return counts, nil
+	}
+	if inside = codes; question.hasLowCode || question.hasHighCode {
+		inside = resize(s.inside, len(codes))[:0]
+		for _, code := range codes {
+			switch {
+			case code == question.start && question.hasLowCode:
+				counts.atLow++
+			case code == question.end-1 && question.hasHighCode:
+				counts.atHigh++
+			default:
+				inside = append(inside, code)
+			}
+		}
+		s.inside = inside
+	}
+	counts.inside = uint64(len(inside))
+	return counts, inside
+}
+
+// appendSample appends a random one of each stride codes. A fixed offset would be biased on periodic data.
+func appendSample(sample, codes []uint32, stride, seed uint64) []uint32 {
+	if stride == 1 {
+		return append(sample, codes...)
+	}
+	seed = keyhash.Mix(int64(seed))
+	for start := uint64(0); start < uint64(len(codes)); start += stride {
+		if offset, _ := bits.Mul64(keyhash.Mix(int64(seed+start)), stride); start+offset < uint64(len(codes)) {
+			sample = append(sample, codes[start+offset])
+		}
+	}
+	return sample
+}
+
+func (s *bracketScan[V]) writeSections() {
+	s.codec.loadCodes(s.part, s.codes)
+	start := 0
+	for index := range s.pending {
+		pending := &s.pending[index]
+		pending.counts.write(&s.section)
+		s.codec.putLoaded(&s.section, start, pending.endSample, s.questions[pending.position].base)
+		s.finishSection(s.probes[pending.position].index)
+		start = pending.endSample
+	}
+	s.pending, s.codes = s.pending[:0], s.codes[:0]
+}

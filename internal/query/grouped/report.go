@@ -1,0 +1,108 @@
+package grouped
+
+import (
+	"context"
+	"encoding/binary"
+
+	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/wire"
+)
+
+// A report is a flag that states whether verifiers have finalized it, followed by sections:
+//
+//	isFinal | (difference from the previous section's probe index | length | section)*
+//
+// Until then the indexes ascend, and a probe whose group has no record in the report's tasks has no section.
+type reportWriter struct {
+	wire.Writer
+	previousIndex int
+}
+
+func newReportWriter(isFinal bool, expectedBytes int) *reportWriter {
+	writer := &reportWriter{Writer: wire.Writer{Buffer: make([]byte, 0, expectedBytes)}}
+	writer.PutBool(isFinal)
+	return writer
+}
+
+func (w *reportWriter) putSection(index int, section []byte) {
+	if len(section) > 0 {
+		w.Grow(len(section) + 2*binary.MaxVarintLen32)
+		w.PutInt(int64(index - w.previousIndex))
+		w.PutBytes(section)
+		w.previousIndex = index
+	}
+}
+
+// reportReader is positioned at one section, which is nil after the last.
+type reportReader struct {
+	wire.Reader
+	isFinal bool
+	index   int
+	section []byte
+}
+
+func newReportReader(encoded []byte) reportReader {
+	reader := reportReader{Reader: *wire.NewReader(encoded)}
+	reader.isFinal = reader.ReadBool()
+	reader.advance()
+	return reader
+}
+
+func (r *reportReader) advance() {
+	if r.section = nil; r.HasMore() {
+		r.index += int(r.ReadInt())
+		r.section = r.ReadBytes()
+	}
+}
+
+// maybeYield yields after a probe whose sections had byteCount bytes. One large group can take milliseconds, and a small one nanoseconds.
+func maybeYield(ctx context.Context, probeIndex, byteCount int) error {
+	const probesPerYield, largeSectionBytes = 16, 512
+	if probeIndex%probesPerYield != 0 && byteCount < largeSectionBytes {
+		return nil
+	}
+	return cpu.Yield(ctx)
+}
+
+// partProbe is a probe whose group may have records in a part.
+type partProbe struct {
+	// index counts among the probes of the round, and group is from Part.FindGroup.
+	index, group int
+	body         []byte
+}
+
+// partScan is the work of one request on one part.
+type partScan struct {
+	ctx    context.Context
+	part   Part
+	probes []partProbe
+	// seed decorrelates the samples of parts.
+	seed    uint64
+	report  *reportWriter
+	section wire.Writer
+}
+
+// batchCodeCount is the number of codes from which a batch of sections reads the dictionary. Its buffers stay in the first cache level.
+const batchCodeCount = 512
+
+// runBatches calls addSection for each probe, which returns the number of codes that wait for the dictionary.
+// It calls writeSections whenever those are enough, and at the end.
+func (s *partScan) runBatches(addSection func(position int) (codeCount int), writeSections func()) error {
+	for position := range s.probes {
+		codeCount := addSection(position)
+		if codeCount >= batchCodeCount {
+			writeSections()
+		}
+		if err := maybeYield(s.ctx, position, codeCount); err != nil {
+			return err
+		}
+	}
+	writeSections()
+	return nil
+}
+
+// finishSection moves s.section to the report.
+func (s *partScan) finishSection(probeIndex int) {
+	s.report.putSection(probeIndex, s.section.Buffer)
+	s.section.Buffer = s.section.Buffer[:0]
+}

@@ -1,0 +1,171 @@
+package grouped
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+)
+
+// verifyScan answers the probes of a verification on one part.
+type verifyScan struct {
+	*partScan
+	handler     *verifyHandler
+	skippedCode uint32
+	// questions has an element for each probe. Their ascending hashes are back to back in candidates.
+	questions  []verifyQuestion
+	candidates []uint64
+	// matchedCodes has the codes that the questions with isMatched may ask for.
+	matchedCodes bitpack.Set
+	runs         runList
+	hashes       []uint64
+
+	// pending are the sections whose totals wait for the keys of their codes.
+	pending []pendingTotals
+	codes   []uint32
+	totals  []keyed.Total
+	keys    []byte
+}
+
+type verifyQuestion struct {
+	hashes []uint64
+	// isWhole asks for all keys. Otherwise the group's codes are either tested against matchedCodes, or all hashed.
+	isWhole, isMatched bool
+}
+
+type pendingTotals struct{ probeIndex, endTotal int }
+
+func (h *verifyHandler) reportSections(scan *partScan) error {
+	s := &verifyScan{partScan: scan, handler: h, skippedCode: h.getSkippedCode(scan.part)}
+	if err := s.translateProbes(); err != nil {
+		return err
+	}
+	return s.runBatches(s.addSection, s.writeSections)
+}
+
+// translateProbes fills s.questions. It matches the hashes of all large groups at once.
+func (s *verifyScan) translateProbes() error {
+	bodyBytes := 0
+	for position := range s.probes {
+		bodyBytes += len(s.probes[position].body)
+	}
+	s.questions, s.candidates = make([]verifyQuestion, len(s.probes)), make([]uint64, 0, bodyBytes/s.handler.HashBytes)
+	var matchedHashes []uint64
+	for position := range s.probes {
+		body, question, start := wire.NewReader(s.probes[position].body), &s.questions[position], len(s.candidates)
+		for question.isWhole = body.ReadBool(); body.HasMore(); {
+			s.candidates = append(s.candidates, readHash(body, s.handler.HashBytes))
+		}
+		if err := body.Finish(); err != nil {
+			return err
+		}
+		question.hashes = s.candidates[start:]
+		slices.Sort(question.hashes)
+		if question.isMatched = !question.isWhole && !s.part.IsHashingCheaper(s.probes[position].group, len(question.hashes)); question.isMatched {
+			matchedHashes = append(matchedHashes, question.hashes...)
+		}
+	}
+	if len(matchedHashes) > 0 {
+		s.matchedCodes = s.part.MatchHashes(matchedHashes)
+	}
+	return nil
+}
+
+func (s *verifyScan) addSection(position int) (codeCount int) {
+	question := &s.questions[position]
+	// A verifier needs a section for each probe, even if no key of the group is a candidate.
+	codes, weightCodes := s.part.ReadRuns(s.probes[position].group)
+	if len(codes) == 0 {
+		return len(s.codes)
+	}
+	if !question.isMatched {
+		s.addHashedRuns(question, codes, weightCodes)
+	} else if len(question.hashes) > 0 {
+		s.addMatchedRuns(question, codes, weightCodes)
+	}
+	s.pending = append(s.pending, pendingTotals{s.probes[position].index, len(s.codes)})
+	return len(s.codes)
+}
+
+func (s *verifyScan) addHashedRuns(question *verifyQuestion, codes, weightCodes []uint32) {
+	// A filter of one bit per candidate spares most hashes the search.
+	const wordBits, wordCount = 64, 8
+	var filter [wordCount]uint64
+	for _, hash := range question.hashes {
+		filter[getFilterBit(hash)/wordBits%wordCount] |= 1 << (getFilterBit(hash) % wordBits)
+	}
+	for start, end := 0, 0; start < len(codes); start = end {
+		end = findChunkEnd(codes, start)
+		s.runs.load(codes[start:end])
+		if s.hashes = resize(s.hashes, len(s.runs.codes)); !question.isWhole {
+			s.part.HashCodes(s.runs.codes, s.hashes)
+		}
+		for run, hash := range s.hashes {
+			if question.isWhole || filter[getFilterBit(hash)/wordBits%wordCount]>>(getFilterBit(hash)%wordBits)&1 != 0 && question.hasHash(hash) {
+				s.addTotal(codes, weightCodes, start+int(s.runs.getStart(run)), start+int(s.runs.ends[run]))
+			}
+		}
+	}
+}
+
+// getFilterBit skips the low bits of a hash, which are the first that a keyhash.Hasher drops.
+func getFilterBit(hash uint64) uint64 { return hash >> 24 }
+
+func (q *verifyQuestion) hasHash(hash uint64) bool {
+	_, found := slices.BinarySearch(q.hashes, hash)
+	return found
+}
+
+// addMatchedRuns hashes each matched code, because it may be a candidate of another group only.
+func (s *verifyScan) addMatchedRuns(question *verifyQuestion, codes, weightCodes []uint32) {
+	s.hashes = resize(s.hashes, 1)
+	for start, end := 0, 0; ; start = end {
+		if start += countUnmatched(codes[start:], s.matchedCodes); start == len(codes) {
+			return
+		}
+		end = findRunEnd(codes, start)
+		if s.part.HashCodes(codes[start:start+1], s.hashes); question.hasHash(s.hashes[0]) {
+			s.addTotal(codes, weightCodes, start, end)
+		}
+	}
+}
+
+// countUnmatched returns the number of leading codes that are not in matched.
+func countUnmatched(codes []uint32, matched bitpack.Set) int {
+	for index, code := range codes {
+		if matched.GetBit(code) != 0 {
+			return index
+		}
+	}
+	return len(codes)
+}
+
+// addTotal adds the run codes[start:end] to the current section.
+func (s *verifyScan) addTotal(codes, weightCodes []uint32, start, end int) {
+	if codes[start] == s.skippedCode {
+		return
+	}
+	total := keyed.Total{Sum: value.NewInt128(int64(end - start)), IsValid: true}
+	if weightCodes != nil {
+		total.Sum, total.IsValid = s.part.SumWeights(weightCodes[start:end])
+	}
+	s.codes, s.totals = append(s.codes, codes[start]), append(s.totals, total)
+}
+
+func (s *verifyScan) writeSections() {
+	s.keys = s.keys[:0]
+	s.part.ScanKeys(s.codes, func(index int, key aggregate.GroupKey) {
+		s.keys = append(s.keys, key...)
+		s.totals[index].Key = s.keys[len(s.keys)-len(key):]
+	})
+	start := 0
+	for _, pending := range s.pending {
+		s.handler.putSection(&s.section, s.totals[start:pending.endTotal])
+		s.finishSection(pending.probeIndex)
+		start = pending.endTotal
+	}
+	s.pending, s.codes, s.totals = s.pending[:0], s.codes[:0], s.totals[:0]
+}
