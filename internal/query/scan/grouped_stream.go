@@ -2,10 +2,8 @@ package scan
 
 import (
 	"context"
-	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/grouped"
@@ -44,11 +42,6 @@ func newGroupStream(ctx context.Context, rows *selection, columns *GroupedColumn
 	return &groupStream{ctx, allowance, counted, groups}, counted.indexGroups(groups, allowance)
 }
 
-// groupBounds is the state of one group in a pass. The codes with code-min < width are collected.
-type groupBounds struct {
-	min, width, belowCount uint32
-}
-
 // collectBrackets returns, for each group, the hull of its reads. With isThinned, it reads only one in grouped.ThinningStride rows.
 // It returns nil if the brackets hold too many of the codes.
 func (s *groupStream) collectBrackets(reads []grouped.Read, isThinned bool) (*keptBrackets, error) {
@@ -62,65 +55,28 @@ func (s *groupStream) collectBrackets(reads []grouped.Read, isThinned bool) (*ke
 	}
 	const collectedBytes = 8 + 4
 	maxCount := int(maxKeptShare * float64(s.counted.rows.rowCount))
+	if !isThinned && s.countWholeRows(bounds) > maxCount {
+		return nil, nil
+	}
 	if err := s.allowance.Cover(s.counted.countBytes() + int64(maxCount*collectedBytes+len(bounds)*collectedBytes)); err != nil {
 		return nil, err
 	}
-	collected := s.scanRows(bounds, getBuffer[uint64](maxCount+bitpack.BlockSize), maxCount, isThinned)
-	defer putBuffer(collected)
-	if len(collected) > maxCount || s.ctx.Err() != nil {
+	pass := &streamPass{groupStream: s, bounds: bounds, collected: getBuffer[uint64](maxCount + bitpack.BlockSize)}
+	defer putBuffer(pass.collected)
+	if pass.run(maxCount, isThinned); len(pass.collected) > maxCount || s.ctx.Err() != nil {
 		return nil, s.ctx.Err()
 	}
-	return newKeptBrackets(*keys, s.counted.groups, bounds, collected), nil
+	return newKeptBrackets(*keys, s.counted.groups, bounds, pass.collected), nil
 }
 
-// scanRows appends each collected code, below its group's number. It stops once it has more than maxCount.
-func (s *groupStream) scanRows(bounds []groupBounds, collected []uint64, maxCount int, isThinned bool) []uint64 {
-	rows := s.counted.rows
-	current := &blockRows{segmentRowCount: rows.segment.CountRows()}
-	var groupBuffer codeBuffer
-	var thinned bitpack.Mask
-	for current.block, current.mask = range rows.scanBlocksUntilDone(s.ctx) {
-		if isThinned {
-			if thinned = thinMask(current.mask, current.block); thinned.IsEmpty() {
-				continue
-			}
-			current.mask = &thinned
-		}
-		rowGroups, isUniform := s.groups.numberRows(current, &groupBuffer)
-		codes := current.readCodes(s.counted.column)
-		if isUniform {
-			rowGroups = groupBuffer[:len(codes)]
-			fillGroups(rowGroups, rowGroups[0])
-		}
-		count := collectCodes(collected[len(collected):cap(collected)], bounds, rowGroups, codes)
-		if collected = collected[:len(collected)+count]; len(collected) > maxCount {
-			break
+// countWholeRows returns the number of rows of the groups whose brackets have all values.
+func (s *groupStream) countWholeRows(bounds []groupBounds) (rowCount int) {
+	for group, hull := range bounds {
+		if hull.min == 0 && hull.width >= s.counted.column.GetNullCode() {
+			rowCount += int(s.counted.starts[group+1] - s.counted.starts[group])
 		}
 	}
-	return collected
-}
-
-// thinMask keeps every grouped.ThinningStride-th row of each word of mask, from offsets that differ between blocks.
-func thinMask(mask *bitpack.Mask, block int) (thinned bitpack.Mask) {
-	const pattern = (1<<64 - 1) / (1<<grouped.ThinningStride - 1)
-	offsets := keyhash.Mix(int64(block))
-	for word := range thinned {
-		thinned[word] = mask[word] & bits.RotateLeft64(pattern, int(offsets>>(8*word)))
-	}
-	return thinned
-}
-
-// collectCodes has no branch, for the same reason as extractUnpacked.
-func collectCodes(output []uint64, bounds []groupBounds, groups, codes []uint32) (count int) {
-	for index, code := range codes[:len(groups)] {
-		group := groups[index]
-		state := &bounds[group]
-		offset := code - state.min
-		output[count] = uint64(group)<<32 | uint64(code)
-		count += int((uint64(offset) - uint64(state.width)) >> 63)
-		state.belowCount += offset >> 31
-	}
-	return count
+	return rowCount
 }
 
 // newKeptBrackets sorts collected by group. groups has the group for each number in keys.
@@ -135,8 +91,7 @@ func newKeptBrackets(keys keyindex.Index, groups []uint32, bounds []groupBounds,
 	kept := &keptBrackets{keys: keys, brackets: make([]keptBracket, len(groups)), codeCount: len(codes)}
 	for number, group := range groups {
 		if hull := bounds[group]; hull.width > 0 {
-			codeRange := bitpack.Range{Min: hull.min, Max: hull.min + hull.width - 1}
-			kept.brackets[number] = keptBracket{true, codeRange, int(hull.belowCount), codes[ends[group]:ends[group+1]]}
+			kept.brackets[number] = keptBracket{true, hull.getRange(), int(hull.belowCount), codes[ends[group]:ends[group+1]]}
 		}
 	}
 	for _, entry := range collected {

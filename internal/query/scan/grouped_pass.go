@@ -1,0 +1,172 @@
+package scan
+
+import (
+	"math/bits"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+)
+
+// groupBounds is the state of one group in a pass. The codes with code-min < width are collected.
+type groupBounds struct {
+	min, width, belowCount uint32
+}
+
+func (b *groupBounds) getRange() bitpack.Range {
+	return bitpack.Range{Min: b.min, Max: b.min + b.width - 1}
+}
+
+// streamPass is one pass of a groupStream. Numbering a row's group takes several times as
+// long as a vector comparison of its packed code, so the pass numbers as few rows as it can:
+//
+//   - A group with a large share of the rows is selected by a comparison of its key.
+//   - Of the other rows, those on one side of all brackets are skipped. The sizes of the groups tell how many lie below.
+type streamPass struct {
+	*groupStream
+	bounds []groupBounds
+	// collected has each collected code, below its group's number.
+	collected []uint64
+
+	largeGroups []largeGroup
+	// numberedCodes has the codes that are not skipped. If it has no smaller ones, belowCount is first the negated number of larger ones.
+	numberedCodes bitpack.Range
+
+	current     blockRows
+	groupBuffer codeBuffer
+}
+
+// largeGroup is a group whose rows are those with some codes of the only key.
+type largeGroup struct {
+	group    uint32
+	keyCodes bitpack.Range
+}
+
+// minLargeGroupDivisor bounds the number of large groups, each of which costs a comparison of all rows.
+const minLargeGroupDivisor = 8
+
+func (p *streamPass) chooseLargeGroups() {
+	if len(p.groups.keys) != 1 {
+		return
+	}
+	key, starts := &p.groups.keys[0], p.counted.starts
+	if key.isSparse || key.buckets != nil && key.buckets.firstDigits != nil {
+		return
+	}
+	// The last digit is NULL, whose range of codes an index of buckets does not delimit.
+	for digit := range key.radix - 1 {
+		if int(starts[digit+1]-starts[digit])*minLargeGroupDivisor < p.counted.rows.rowCount || p.bounds[digit].width == 0 {
+			continue
+		}
+		keyCodes := bitpack.Range{Min: digit, Max: digit}
+		if key.buckets != nil {
+			if keyCodes = (bitpack.Range{Max: key.buckets.endCodes[digit] - 1}); digit > 0 {
+				keyCodes.Min = key.buckets.endCodes[digit-1]
+			}
+		}
+		p.largeGroups = append(p.largeGroups, largeGroup{digit, keyCodes})
+	}
+}
+
+// chooseNumberedCodes skips the larger side, judging by the whole segment.
+func (p *streamPass) chooseNumberedCodes() {
+	column, hull := p.counted.column, bitpack.Range{Min: bitpack.MaxValue}
+	for index := range p.bounds {
+		if state := &p.bounds[index]; state.width > 0 {
+			hull.Min, hull.Max = min(hull.Min, state.min), max(hull.Max, state.getRange().Max)
+		}
+	}
+	countRowsBelow := func(code uint32) int { return column.CountRowsBelow(min(int(code), column.DistinctCount)) }
+	if p.numberedCodes = (bitpack.Range{Max: hull.Max}); countRowsBelow(hull.Min) > p.counted.rows.segment.CountRows()-countRowsBelow(hull.Max+1) {
+		p.numberedCodes = bitpack.Range{Min: hull.Min, Max: bitpack.MaxValue}
+	}
+}
+
+// run stops once it has collected more than maxCount codes. With isThinned, it reads one in grouped.ThinningStride rows, and counts nothing.
+func (p *streamPass) run(maxCount int, isThinned bool) {
+	rows := p.counted.rows
+	if p.numberedCodes = bitpack.AllValues; !isThinned {
+		p.chooseLargeGroups()
+		p.chooseNumberedCodes()
+	}
+	var remaining bitpack.Mask
+	p.current = blockRows{segmentRowCount: rows.segment.CountRows(), mask: &remaining}
+	for block, mask := range rows.scanBlocksUntilDone(p.ctx) {
+		if p.current.block, remaining = block, *mask; isThinned {
+			remaining = thinMask(mask, block)
+		}
+		p.collectLargeGroups()
+		p.collectNumberedRows()
+		if len(p.collected) > maxCount {
+			return
+		}
+	}
+	if p.numberedCodes.Min > 0 {
+		p.addSkippedRows()
+	}
+}
+
+// collectLargeGroups removes the rows of the large groups from the current mask.
+func (p *streamPass) collectLargeGroups() {
+	for _, large := range p.largeGroups {
+		mask, state := *p.current.mask, &p.bounds[large.group]
+		if p.groups.keys[0].column.Codes.Match(p.current.block, large.keyCodes, &mask); mask.IsEmpty() {
+			continue
+		}
+		count, belowCount := p.counted.column.Codes.Extract(p.current.block, state.getRange(), &mask, p.groupBuffer[:])
+		for _, code := range p.groupBuffer[:count] {
+			p.collected = append(p.collected, uint64(large.group)<<32|uint64(code))
+		}
+		if state.belowCount += uint32(belowCount); p.numberedCodes.Min > 0 {
+			state.belowCount -= uint32(mask.Count())
+		}
+		p.current.mask.Remove(&mask)
+	}
+}
+
+func (p *streamPass) collectNumberedRows() {
+	if !p.current.mask.IsEmpty() {
+		p.counted.column.Codes.Match(p.current.block, p.numberedCodes, p.current.mask)
+	}
+	if p.current.mask.IsEmpty() {
+		return
+	}
+	rowGroups, isUniform := p.groups.numberRows(&p.current, &p.groupBuffer)
+	codes := p.current.readCodes(p.counted.column)
+	if isUniform {
+		rowGroups = p.groupBuffer[:len(codes)]
+		fillGroups(rowGroups, rowGroups[0])
+	}
+	count := collectCodes(p.collected[len(p.collected):cap(p.collected)], p.bounds, rowGroups, codes, min(p.numberedCodes.Min, 1))
+	p.collected = p.collected[:len(p.collected)+count]
+}
+
+// addSkippedRows adds the size of each group to its belowCount, from which the pass has subtracted the rows that it saw and that are not below.
+func (p *streamPass) addSkippedRows() {
+	for group := range p.bounds {
+		p.bounds[group].belowCount += p.counted.starts[group+1] - p.counted.starts[group]
+	}
+}
+
+// thinMask keeps every grouped.ThinningStride-th row of each word of mask, from offsets that differ between blocks.
+func thinMask(mask *bitpack.Mask, block int) (thinned bitpack.Mask) {
+	const pattern = (1<<64 - 1) / (1<<grouped.ThinningStride - 1)
+	offsets := keyhash.Mix(int64(block))
+	for word := range thinned {
+		thinned[word] = mask[word] & bits.RotateLeft64(pattern, int(offsets>>(8*word)))
+	}
+	return thinned
+}
+
+// collectCodes subtracts rowDecrement from belowCount for each row. It has no branch, for the same reason as extractUnpacked.
+func collectCodes(output []uint64, bounds []groupBounds, groups, codes []uint32, rowDecrement uint32) (count int) {
+	for index, code := range codes[:len(groups)] {
+		group := groups[index]
+		state := &bounds[group]
+		offset := code - state.min
+		output[count] = uint64(group)<<32 | uint64(code)
+		count += int((uint64(offset) - uint64(state.width)) >> 63)
+		state.belowCount += offset>>31 - rowDecrement
+	}
+	return count
+}
