@@ -49,15 +49,13 @@ func (h *boundHandler) addSections(sections []wire.Reader) {
 func (h *boundHandler) addShortEntries(reader *wire.Reader, residual uint64) (byteCount int) {
 	lookahead, entryBytes, hashBits := *reader, h.HashBytes+1, 8*uint(h.HashBytes)&63
 	encoded := lookahead.ReadRest()
-	for ; entryBytes <= wordBytes && byteCount+entryBytes <= len(encoded); byteCount += entryBytes {
-		var word uint64
-		if byteCount+wordBytes <= len(encoded) {
-			word = binary.LittleEndian.Uint64(encoded[byteCount:])
-		} else if len(encoded) >= wordBytes {
-			word = binary.LittleEndian.Uint64(encoded[len(encoded)-wordBytes:]) >> (8 * uint(byteCount+wordBytes-len(encoded)) & 63)
-		} else {
-			break
-		}
+	if entryBytes > wordBytes || len(encoded) < wordBytes {
+		return 0
+	}
+	for ; byteCount+entryBytes <= len(encoded); byteCount += entryBytes {
+		// The word of the last entry starts before it.
+		offset := min(byteCount, len(encoded)-wordBytes)
+		word := binary.LittleEndian.Uint64(encoded[offset:]) >> (8 * uint(byteCount-offset) & 63)
 		excess := word >> hashBits & math.MaxUint8
 		if excess >= oneByteLimit {
 			break
