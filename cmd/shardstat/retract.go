@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -34,12 +36,22 @@ func newRetractCommand() *cobra.Command {
 			return err
 		}
 		// The rejects go first, so that repeating a failed command completes it.
-		if retraction.Load != "" {
-			if err := retractFrom(logformat.GetRejectsTableName(*table)); err != nil && client.GetErrorCode(err) != string(errcode.NotFound) {
+		if rejectsTable := logformat.GetRejectsTableName(*table); retraction.Load != "" {
+			hasRejects, err := hasLoad(command.Context(), cluster, rejectsTable, retraction.Load)
+			if hasRejects {
+				err = retractFrom(rejectsTable)
+			}
+			if err != nil && client.GetErrorCode(err) != string(errcode.NotFound) {
 				return err
 			}
 		}
 		return retractFrom(*table)
 	})
 	return command
+}
+
+// hasLoad reports whether table has the load loadID. Attempting the retraction instead would add a failure to the audit log.
+func hasLoad(ctx context.Context, cluster *client.Client, table, loadID string) (bool, error) {
+	loads, err := cluster.ListLoads(ctx, table, loadID)
+	return slices.ContainsFunc(loads, func(load client.Load) bool { return load.ID == loadID }), err
 }

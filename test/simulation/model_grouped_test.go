@@ -25,6 +25,36 @@ var groupedQueries = []*query{
 			return [][]string{{strconv.Itoa(len(amounts))}}
 		})
 	}},
+	{"SELECT object, count(*) FROM events GROUP BY 1 HAVING count(*) > 2 ORDER BY 2 DESC, 1", func(records []record) [][]string {
+		return slices.DeleteFunc(rankObjects(records, len(records), func(record) int { return 1 }), func(row []string) bool { return row[1] == "1" || row[1] == "2" })
+	}},
+	// With the method "shuffle", the next three are a keyed exchange of series, one with a rollup, and one with an outer aggregation.
+	{"SELECT part, count(*), median(total), max(total) FROM (SELECT batch % 3 AS part, date_bin('4 seconds', ts, '2000-01-01'), " +
+		"sum(amount) AS total FROM events GROUP BY 1, 2) traffic GROUP BY 1 ORDER BY 1", func(records []record) [][]string {
+		return answerGroups(records, func(group []record) [][]string {
+			return summarizeSums(group, func(r record) int { return r.getSecond() / 4 })
+		})
+	}},
+	{"SELECT part, count(*), median(total), max(total) FROM (SELECT batch % 3 AS part, object, sum(amount) AS total " +
+		"FROM events GROUP BY 1, 2) traffic GROUP BY 1 ORDER BY 1", func(records []record) [][]string {
+		return answerGroups(records, func(group []record) [][]string { return summarizeSums(group, record.getObject) })
+	}},
+	{"SELECT count(*), median(total), max(total) FROM (SELECT sum(amount) AS total FROM events GROUP BY object) traffic", func(records []record) [][]string {
+		return summarizeSums(records, record.getObject)
+	}},
+}
+
+// summarizeSums adds up the amounts by getKey, and returns one row with the number of these sums, their median and their maximum.
+func summarizeSums[Key comparable](records []record, getKey func(record) Key) [][]string {
+	sumsByKey := map[Key]int{}
+	for _, r := range records {
+		sumsByKey[getKey(r)] += r.amount
+	}
+	sums := slices.Sorted(maps.Values(sumsByKey))
+	if len(sums) == 0 {
+		return [][]string{{"0", null, null}}
+	}
+	return [][]string{{strconv.Itoa(len(sums)), strconv.Itoa(sums[(len(sums)-1)/2]), strconv.Itoa(sums[len(sums)-1])}}
 }
 
 // answerGroups returns the rows that answer gives for each group, after the group's key.

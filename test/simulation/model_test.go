@@ -23,6 +23,11 @@ type record struct {
 	amount int
 }
 
+func (r record) getObject() string { return r.object }
+
+// getSecond returns the second of the record's timestamp. All records are in the same minute.
+func (r record) getSecond() int { return r.amount % 60 }
+
 // drawRecords returns the records of one batch. Batches favor objects "a" and "b" in
 // turn, so that one more or one fewer can change the mode. Amounts are distinct, so
 // that it moves the median, and it always changes the counts and the sums.
@@ -41,7 +46,7 @@ func drawRecords(random *rand.Rand, batch int) []record {
 func encodeCSV(records []record) []byte {
 	encoded := []byte("ts,batch,object,amount\n")
 	for _, r := range records {
-		encoded = fmt.Appendf(encoded, "2000-01-01T00:00:%02dZ,%d,%s,%d\n", r.amount%60, r.batch, r.object, r.amount)
+		encoded = fmt.Appendf(encoded, "2000-01-01T00:00:%02dZ,%d,%s,%d\n", r.getSecond(), r.batch, r.object, r.amount)
 	}
 	return encoded
 }

@@ -1,7 +1,7 @@
 package simulation
 
 import (
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,26 +65,43 @@ func TestScenarioLateAndDuplicatePartialsCountOnce(t *testing.T) {
 	})
 }
 
-// A worker crashes when it receives its nth message of a query, as driver, aggregator or leaf.
+// requireAnswerDespiteCrash crashes the worker that receives the nth message of a query, whether it is driver, aggregator, verifier or leaf.
+func (c *cluster) requireAnswerDespiteCrash(sent *query, method string, messageNumber int) {
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(messageNumber))
+	c.setFilter(func(message simnet.Message) simnet.Verdict {
+		if isQueryMethod(message.Method) && message.To[0] == 'w' && remainingCount.Add(-1) == 0 {
+			c.tasks.Go(c.findMachine(message.To).crash)
+		}
+		return simnet.Verdict{}
+	})
+	_, err := c.sendQuery(c.ctx, sent, 0, queryRequest{NoCache: true, Method: method}, c.coordinators[0])
+	require.NoError(c.t, err, "crash at message %d of %s", messageNumber, sent.sql)
+	c.heal()
+	c.waitUntilStarted(c.workers...)
+}
+
 func TestScenarioQuerySurvivesCrashInAnyRound(t *testing.T) {
 	runScenarioOnWorkers(t, 3, treeWorkerCount, func(c *cluster) {
 		for messageNumber := 1; messageNumber <= 60; messageNumber += 1 + messageNumber/6 {
-			var mu sync.Mutex
-			remainingCount := messageNumber
-			c.setFilter(func(message simnet.Message) simnet.Verdict {
-				mu.Lock()
-				defer mu.Unlock()
-				if isQueryMethod(message.Method) && message.To[0] == 'w' {
-					if remainingCount--; remainingCount == 0 {
-						c.tasks.Go(c.findMachine(message.To).crash)
-					}
-				}
-				return simnet.Verdict{}
-			})
-			_, err := c.sendQuery(c.ctx, queries[1+messageNumber%(len(queries)-1)], 0, queryRequest{NoCache: true}, c.coordinators[0])
-			require.NoError(c.t, err, "crash at message %d", messageNumber)
-			c.heal()
-			c.waitUntilStarted(c.workers...)
+			c.requireAnswerDespiteCrash(queries[1+messageNumber%(len(queries)-1)], "", messageNumber)
+		}
+	})
+}
+
+// The simulation has too few groups for the planner to choose the keyed exchange, so the method "shuffle" selects it.
+func TestScenarioKeyedExchangeSurvivesCrashesAndDuplicates(t *testing.T) {
+	runScenarioOnWorkers(t, 3, treeWorkerCount, func(c *cluster) {
+		for _, writer := range c.workers {
+			c.writeBatches(4, writer) // Several tasks then have records of the same group.
+		}
+		duplicating := healthyNetwork
+		duplicating.DuplicateRate, duplicating.StallDelay = 0.5, 50*time.Millisecond
+		for index, sent := range groupedQueries {
+			for messageNumber := 1 + index; messageNumber <= 100; messageNumber = 3*messageNumber + 2 {
+				c.network.SetFaults(duplicating)
+				c.requireAnswerDespiteCrash(sent, "shuffle", messageNumber)
+			}
 		}
 	})
 }

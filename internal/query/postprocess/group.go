@@ -2,9 +2,9 @@ package postprocess
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -92,7 +92,11 @@ func computeAggregate(call plan.Aggregate, arguments []value.Value) (value.Value
 		return state.GetResult(call.Function)
 	}
 	if call.Function == plan.Percentile && len(arguments) > 0 {
-		return selectRank(arguments, int(call.GetRank(uint64(len(arguments))))-1), nil
+		keys := make([]value.Key, len(arguments))
+		for index, argument := range arguments {
+			keys[index] = argument.Key
+		}
+		return value.New(quickselect.Select(keys, int(call.GetRank(uint64(len(keys))))-1)), nil
 	}
 	slices.SortFunc(arguments, value.Compare)
 	switch {
@@ -104,35 +108,6 @@ func computeAggregate(call plan.Aggregate, arguments []value.Value) (value.Value
 		slices.Reverse(arguments)
 	}
 	return findLongestRun(arguments), nil
-}
-
-// selectRank returns the cell that sorting would put at index, in expected linear time. It reorders cells.
-func selectRank(cells []value.Value, index int) value.Value {
-	for {
-		pivot := cells[rand.IntN(len(cells))]
-		// cells[:low] are below the pivot, and cells[high:] above it.
-		low, high := 0, len(cells)
-		for next := 0; next < high; {
-			switch value.Compare(cells[next], pivot) {
-			case -1:
-				cells[low], cells[next] = cells[next], cells[low]
-				low, next = low+1, next+1
-			case 1:
-				high--
-				cells[high], cells[next] = cells[next], cells[high]
-			default:
-				next++
-			}
-		}
-		switch {
-		case index < low:
-			cells = cells[:low]
-		case index >= high:
-			cells, index = cells[high:], index-high
-		default:
-			return pivot
-		}
-	}
 }
 
 // findLongestRun returns the value of the first longest run of equal values.

@@ -94,9 +94,9 @@ func copyResponse(read *history.Read, response queryResponse) error {
 func chooseQuery(random *rand.Rand, table history.Table) history.Query {
 	query := history.Query{Table: table, NoCache: random.IntN(2) == 0}
 	query.Kind = ChooseElement(random, history.Summary, history.Summary, history.Mode, history.Percentile, history.TopObjects, history.TopSums, history.TopAmounts,
-		history.CustomerSummaries, history.CustomerTopSums, history.DistinctObjects, history.CountPercentile)
+		history.CustomerSummaries, history.CustomerTopSums, history.DistinctObjects, history.CountPercentile, history.BilledRates)
 	switch query.Kind {
-	case history.CustomerSummaries, history.CustomerTopSums, history.CountPercentile:
+	case history.CustomerSummaries, history.CustomerTopSums, history.CountPercentile, history.BilledRates:
 		query.Percent, query.Limit = ChooseElement(random, 0, 50, 95), ChooseElement(random, 1, 3)
 		query.Method = ChooseElement(random, "", "", "shuffle")
 	case history.Percentile:
