@@ -221,6 +221,7 @@ func compareParameters(t *testing.T, postgres, shardstat *pgx.Conn) {
 			"avg(port), -avg(hops) / 1e7, 'NaN'::numeric, percentile_disc(ARRAY[0.5, NULL]) WITHIN GROUP (ORDER BY latency), ARRAY[min(host)] " +
 			"FROM requests WHERE client <<= $1 AND port > $2 AND hops < $3 AND ratio >= $4 AND is_cached = $5 AND host <> $6",
 			[]any{netip.MustParsePrefix("10.0.0.0/8"), 3, 7, 0.25, true, "a.example"}},
+		{"SELECT min(ts::time) FROM requests WHERE ts::time >= $1", []any{pgtype.Time{Microseconds: 3_600_000_001, Valid: true}}},
 		{"SELECT $1::int + $2, round($3, 1), lower($4) LIKE $5, $6::date + 1", []any{1, 2, 2.25, "AB", "a_", instant}},
 	} {
 		var results [2][]string

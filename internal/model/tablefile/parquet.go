@@ -61,6 +61,8 @@ func chooseParquetType(cellType value.Type) (parquet.Node, func(value.Key) parqu
 		return parquet.Leaf(parquet.BooleanType), func(key value.Key) parquet.Value { return parquet.BooleanValue(key.Int() != 0) }
 	case value.Timestamp, value.LocalTimestamp:
 		return parquet.TimestampAdjusted(parquet.Microsecond, cellType == value.Timestamp), toInt64
+	case value.TimeOfDay:
+		return parquet.TimeAdjusted(parquet.Microsecond, false), toInt64
 	case value.Date:
 		return parquet.Date(), func(key value.Key) parquet.Value { return parquet.Int32Value(int32(key.Int() / calendar.Day)) }
 	case value.WideInteger: // Its key is big-endian two's complement with the sign bit inverted.

@@ -47,6 +47,8 @@ func (t Type) FormatInZone(key Key, location *time.Location) string {
 		return formatInet(key.Inet(), t == Cidr)
 	case Interval:
 		return formatInterval(key.Interval())
+	case TimeOfDay:
+		return formatInterval(0, 0, key.Int())
 	}
 	if !t.IsArray() {
 		return string(key)

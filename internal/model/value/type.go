@@ -33,6 +33,8 @@ const (
 	Interval
 	// OID identifies an object in PostgreSQL's catalog.
 	OID
+	// TimeOfDay is encoded as the microseconds since midnight, of which there may be a whole day.
+	TimeOfDay
 )
 
 // arrayFlag marks the type of a one-dimensional array. The other bits are the type of its elements.
@@ -64,11 +66,12 @@ var typeDefinitions = [arrayFlag]typeDefinition{
 	LocalTimestamp: {"timestamp", "timestamp", Timestamp, false},
 	Interval:       {"interval", "interval", Text, false},
 	OID:            {"oid", "oid", Bigint, false},
+	TimeOfDay:      {"time", "time", Bigint, false},
 }
 
 // FindType returns the type whose String or GetCatalogName is name. It finds no array type.
 func FindType(name string) (Type, bool) {
-	for candidate := OID; candidate >= Bigint; candidate-- { // Descending, so that Numeric precedes WideInteger.
+	for candidate := TimeOfDay; candidate >= Bigint; candidate-- { // Descending, so that Numeric precedes WideInteger.
 		if definition := &typeDefinitions[candidate]; name == definition.name || name == definition.catalogName {
 			return candidate, true
 		}

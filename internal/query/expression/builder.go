@@ -143,6 +143,7 @@ var implicitCastChains = [][]value.Type{
 	{value.Smallint, value.Integer, value.Bigint, value.Numeric, value.Real, value.Double},
 	{value.Smallint, value.Integer, value.Bigint, value.OID},
 	{value.Date, value.LocalTimestamp, value.Timestamp},
+	{value.TimeOfDay, value.Interval},
 	{value.Varchar, value.Text},
 	{value.Cidr, value.Inet},
 }

@@ -53,6 +53,8 @@ func findCast(source, target value.Type) (definition, bool) {
 	case source.IsArray() && target.IsArray():
 		element, found := findCast(source.GetElementType(), target.GetElementType())
 		return definition{traits: element.traits, instantiate: func(site callSite) implementation { return newArrayCast(site, element) }}, found
+	case source == value.TimeOfDay || target == value.TimeOfDay:
+		return findTimeOfDayCast(source, target)
 	case IsTimeType(source) && IsTimeType(target):
 		return definition{traits: neverFails | getZoneTrait(source) | getZoneTrait(target), instantiate: newTimeCast}, true
 	case IsNumberType(source) && IsNumberType(target):

@@ -55,6 +55,8 @@ var getLibrary = sync.OnceValue(func() library {
 	functions.addTextSlicing()
 	functions.addPatternMatching()
 	functions.addTimeArithmetic()
+	functions.addTimeOfDayArithmetic()
+	functions.addTimeConstructors()
 	functions.addTimeFunctions()
 	functions.addTimeFields()
 	functions.addInetFunctions()

@@ -30,6 +30,8 @@ func (p textParser) parseText(target value.Type, text string) (Datum, error) {
 		return p.parseArray(target, text)
 	case IsTimeType(target):
 		return p.parseTime(target, strings.TrimSpace(text))
+	case target == value.TimeOfDay:
+		return parseTimeOfDay(strings.TrimSpace(text))
 	case target == value.Numeric:
 		return parseNumeric(strings.TrimSpace(text))
 	case target == value.Interval:

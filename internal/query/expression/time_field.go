@@ -11,7 +11,7 @@ import (
 )
 
 func (l library) addTimeFields() {
-	for _, operandType := range []value.Type{value.Timestamp, value.LocalTimestamp, value.Date, value.Interval} {
+	for _, operandType := range []value.Type{value.Timestamp, value.LocalTimestamp, value.Date, value.Interval, value.TimeOfDay} {
 		l.addFactory("extract", signature{value.Text, operandType, value.Numeric}, getZoneTrait(operandType), newExtractor)
 		l.addFactory("date_part", signature{value.Text, operandType, value.Double}, getZoneTrait(operandType), newExtractor)
 	}
@@ -38,6 +38,11 @@ func newExtractor(site callSite) implementation {
 		switch {
 		case operandType == value.Interval:
 			number, found = extractIntervalField(field, arguments[1].getInterval())
+		case operandType == value.TimeOfDay:
+			number, found = extractClockField(field, time.UnixMicro(arguments[1].Number).UTC(), false)
+			if field == "hour" { // It may be 24.
+				number = arguments[1].Number / calendar.Hour
+			}
 		case operandType == value.Date && site.Type == value.Numeric && field == "epoch":
 			return newNumeric(apd.New(arguments[1].Number/calendar.Second, 0))
 		default:

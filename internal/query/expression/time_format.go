@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -36,7 +37,7 @@ func newTimeFormatter(site callSite) implementation {
 	compile := memoize(func(format string) ([]timePrinter, error) { return compileTimeFormat(format, hasZone) })
 	return func(arguments []Datum) (Datum, error) {
 		printers, err := compile(arguments[1].Text)
-		if len(printers) == 0 {
+		if err != nil || arguments[1].Text == "" {
 			return Datum{}, err
 		}
 		var formatted strings.Builder
@@ -48,27 +49,50 @@ func newTimeFormatter(site callSite) implementation {
 	}
 }
 
-func compileTimeFormat(format string, hasZone bool) (printers []timePrinter, _ error) {
+// formatToken is a pattern of a format, or without one a literal.
+type formatToken struct {
+	timeTemplate
+	// text is the pattern as written, or the literal.
+	text               string
+	isPadded, isQuoted bool
+}
+
+func splitTimeFormat(format string) (tokens []formatToken) {
 	for rest := format; rest != ""; {
-		isPadded := !strings.HasPrefix(rest, "FM") && !strings.HasPrefix(rest, "fm")
-		if !isPadded {
+		token := formatToken{isPadded: !strings.HasPrefix(rest, "FM") && !strings.HasPrefix(rest, "fm")}
+		if !token.isPadded {
 			rest = rest[2:]
 		}
-		template, found := findTimeTemplate(rest)
+		_, size := utf8.DecodeRuneInString(rest)
+		if template, found := findTimeTemplate(rest); found {
+			token.timeTemplate, size = template, len(template.pattern)
+		}
+		if token.text, rest = rest[:size], rest[size:]; token.text == `"` {
+			token.text, rest, _ = strings.Cut(rest, `"`)
+			token.isQuoted = true
+		}
+		tokens = append(tokens, token)
+	}
+	return tokens
+}
+
+// startsWithDigit reports whether the token stands for a number, or is a literal that starts with a digit.
+func (t formatToken) startsWithDigit() bool {
+	if t.pattern != "" {
+		return !t.isName() && t.pattern != "TZH"
+	}
+	return strings.TrimLeft(t.text, "0123456789") != t.text
+}
+
+func compileTimeFormat(format string, hasZone bool) (printers []timePrinter, _ error) {
+	for _, token := range splitTimeFormat(format) {
 		switch {
-		case found && template.field+template.layout == "":
-			return nil, newUnsupportedError("the pattern %s in the to_char format %.80q is not supported", template.pattern, format)
-		case found && (hasZone || template.pattern != "TZ"):
-			printers = append(printers, template.newPrinter(rest[:len(template.pattern)], isPadded))
-			fallthrough
-		case found:
-			rest = rest[len(template.pattern):]
-		case rest != "":
-			literal := rest[:1]
-			if rest = rest[1:]; literal == `"` {
-				literal, rest, _ = strings.Cut(rest, `"`)
-			}
-			printers = append(printers, func(time.Time) string { return literal })
+		case token.pattern == "":
+			printers = append(printers, func(time.Time) string { return token.text })
+		case token.field+token.layout == "":
+			return nil, newUnsupportedError("the pattern %s in the to_char format %.80q is not supported", token.pattern, format)
+		case hasZone || token.pattern != "TZ":
+			printers = append(printers, token.newPrinter(token.text, token.isPadded))
 		}
 	}
 	return printers, nil

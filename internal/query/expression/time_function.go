@@ -1,10 +1,8 @@
 package expression
 
 import (
-	"strings"
-
 	"math"
-	"time"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -30,14 +28,8 @@ func (l library) addTimeFunctions() {
 		}
 		return newTime(int64(microseconds) + calendar.PostgresEpoch)
 	})
-	l.addFunction("make_date", signature{value.Integer, value.Integer, value.Integer, value.Date}, func(arguments []Datum) (Datum, error) {
-		year, month, day := int(arguments[0].Number), time.Month(arguments[1].Number), int(arguments[2].Number)
-		date := calendar.NewDate(year, month, day)
-		if moment := time.UnixMicro(date).UTC(); year < 1 || moment.Year() != year || moment.Month() != month {
-			return Datum{}, newInvalidError("date field value out of range: %d-%02d-%02d", year, month, day)
-		}
-		return newTime(date)
-	})
+	l.addFactory("to_timestamp", signature{text, text, instant}, usesZone, newTimeParser)
+	l.addFactory("to_date", signature{text, text, value.Date}, 0, newTimeParser)
 }
 
 // FindBucket returns the bucket of a call of date_trunc or date_bin whose other arguments are valid constants.

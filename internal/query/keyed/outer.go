@@ -22,7 +22,7 @@ type OuterResult struct {
 
 // CanMergeOuter reports whether an OuterResult can compute grouping.
 func CanMergeOuter(grouping *plan.Grouping) bool {
-	return grouping != nil && !slices.ContainsFunc(grouping.Calls, func(call plan.Call) bool { return call.Aggregate.Function == plan.Collect })
+	return grouping != nil && !slices.ContainsFunc(grouping.Calls, plan.Call.NeedsAllValues)
 }
 
 // NewOuterResult returns the result of no rows.

@@ -37,10 +37,13 @@ type Call struct {
 	// Argument is nil for count(*), and Filter is nil to include every row.
 	Argument *expression.Node `cbor:"2,keyasint,omitempty"`
 	Filter   *expression.Node `cbor:"3,keyasint,omitempty"`
-	// Order and IsDistinct apply to Collect.
+	// Order applies to Collect, and IsDistinct to Collect and Sum.
 	Order      []SortKey `cbor:"4,keyasint,omitempty"`
 	IsDistinct bool      `cbor:"5,keyasint,omitempty"`
 }
+
+// NeedsAllValues reports whether neither a scan nor a merge of partial results can compute the call, so that one node needs the rows of its group.
+func (c Call) NeedsAllValues() bool { return c.Aggregate.Function == Collect || c.IsDistinct }
 
 // GetFilteredArgument returns an expression that is the call's argument where Filter is true, and otherwise NULL.
 func (c Call) GetFilteredArgument() *expression.Node {
@@ -80,6 +83,9 @@ type WindowCall struct {
 	Partition []*expression.Node `cbor:"4,keyasint,omitempty"`
 	Order     []SortKey          `cbor:"5,keyasint,omitempty"`
 	Frame     Frame              `cbor:"6,keyasint"`
+	// Range, if set, is three expressions of one type: a key that sorts as the only key of Order does, and for each row the
+	// first and the last key of its frame. They replace those bounds of Frame that are not unlimited.
+	Range []*expression.Node `cbor:"7,keyasint,omitempty"`
 }
 
 // Frame is the rows of a partition from Start to End, inclusive. Both are distances from the current
@@ -120,6 +126,7 @@ func (s Step) MapExpressions(replace Mapper) Step {
 		window := *s.Window
 		window.Arguments, window.Call = replace.MapList(window.Arguments), replace.mapCall(window.Call)
 		window.Partition, window.Order = replace.MapList(window.Partition), replace.MapOrder(window.Order)
+		window.Range = replace.MapList(window.Range)
 		s.Window = &window
 	}
 	return s

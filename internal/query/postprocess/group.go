@@ -37,7 +37,7 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 			if call.Aggregate.Function == plan.Collect {
 				*result, err = collectValues(ctx, call, selectElements(rows, groups[index]))
 			} else {
-				*result, err = computeAggregate(call.Aggregate, selectElements(arguments, groups[index]))
+				*result, err = computeAggregate(call, selectElements(arguments, groups[index]))
 			}
 		}
 		if err != nil {
@@ -82,8 +82,13 @@ func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.
 }
 
 // computeAggregate reorders arguments.
-func computeAggregate(call plan.Aggregate, arguments []value.Value) (value.Value, error) {
-	arguments = slices.DeleteFunc(arguments, func(argument value.Value) bool { return !argument.Valid })
+func computeAggregate(whole plan.Call, arguments []value.Value) (value.Value, error) {
+	call, arguments := whole.Aggregate, slices.DeleteFunc(arguments, func(argument value.Value) bool { return !argument.Valid })
+	if whole.IsDistinct {
+		trimKey := whole.Argument.Type.TrimDisplaySuffix
+		slices.SortFunc(arguments, value.Compare)
+		arguments = slices.CompactFunc(arguments, func(a, b value.Value) bool { return trimKey(a.Key) == trimKey(b.Key) })
+	}
 	if call.Function.IsMergeable() {
 		var state aggregate.State
 		for _, argument := range arguments {

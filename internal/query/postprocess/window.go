@@ -17,6 +17,8 @@ type partition struct {
 	// peerStarts has the index of the first row of each group of peers, and then the number of rows.
 	// peerGroups has the group of each row.
 	peerStarts, peerGroups []int
+	// rangeStarts and rangeEnds have the bounds that call.Range gives each row, if that is set.
+	rangeStarts, rangeEnds []int
 }
 
 // appendWindow returns rows in the same order, each with the value of call appended.
@@ -31,12 +33,19 @@ func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row
 	if err == nil && call.Function == "" {
 		aggregated, err = computeArguments(ctx, call.Call, rows)
 	}
+	var limits []row
+	if err == nil && call.Range != nil {
+		limits, err = computeKeys(ctx, call.Range, rows)
+	}
 	if err != nil {
 		return nil, err
 	}
 	extended := make([]row, len(rows))
 	for _, members := range splitRuns(indexes, keys, len(call.Partition)) {
 		current := newPartition(call, selectElements(arguments, members), splitRuns(members, keys, len(order)))
+		if limits != nil {
+			current.findRanges(selectElements(limits, members))
+		}
 		compute := current.computeValue
 		if call.Function == "" {
 			compute = newFrameAggregator(current, selectElements(aggregated, members)).computeValue
@@ -61,6 +70,20 @@ func newPartition(call *plan.WindowCall, arguments []row, peers [][]int) *partit
 	return p
 }
 
+// findRanges sets rangeStarts and rangeEnds, given the values of call.Range for each row. As in PostgreSQL, a bound never moves back.
+func (p *partition) findRanges(limits []row) {
+	order, start, end := p.call.Order[0], 0, 0
+	for _, current := range limits {
+		for start < len(limits) && CompareCells(limits[start][0], current[1], order.Descending, order.NullsFirst) < 0 {
+			start++
+		}
+		for end < len(limits) && CompareCells(limits[end][0], current[2], order.Descending, order.NullsFirst) <= 0 {
+			end++
+		}
+		p.rangeStarts, p.rangeEnds = append(p.rangeStarts, start), append(p.rangeEnds, end)
+	}
+}
+
 // findFrame returns the frame [start, end) of a row. Neither bound decreases from one row to the next.
 func (p *partition) findFrame(index int) (start, end int) {
 	frame := p.call.Frame
@@ -71,6 +94,12 @@ func (p *partition) findFrame(index int) (start, end int) {
 		start, end = findStart(frame.Start), findStart(frame.End+1)
 	} else {
 		start, end = min(max(index+frame.Start, 0), len(p.arguments)), min(max(index+frame.End+1, 0), len(p.arguments))
+	}
+	if p.rangeStarts != nil && frame.Start == 0 {
+		start = p.rangeStarts[index]
+	}
+	if p.rangeEnds != nil && frame.End == 0 {
+		end = p.rangeEnds[index]
 	}
 	return start, max(start, end)
 }

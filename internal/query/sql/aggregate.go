@@ -11,7 +11,7 @@ import (
 
 func isAggregateFunction(name string) bool {
 	return containsWord(" count sum avg min max bool_and bool_or every mode median percentile_disc percentile_cont array_agg string_agg ", name) ||
-		isVarianceFunction(name)
+		isVarianceFunction(name) || isRegressionFunction(name)
 }
 
 // aggregateBinder expresses one SQL aggregate function in terms of the functions of a plan.
@@ -45,7 +45,7 @@ func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *ex
 	}
 	argumentCount := len(node.operands)
 	switch isPercentile := node.isCall("percentile_disc", "percentile_cont"); {
-	case modifiers.isDistinct && !node.isCall("count", "min", "max", "array_agg", "string_agg"):
+	case modifiers.isDistinct && !node.isCall("count", "sum", "avg", "min", "max", "array_agg", "string_agg"):
 		return s.Fail(newUnsupportedError("DISTINCT in %s is not supported", node.name))
 	case modifiers.withinGroup != nil && node.name == "mode" && argumentCount == 0:
 		return a.bindMode(s.bindValue(modifiers.withinGroup.node), modifiers.withinGroup.descending)
@@ -56,6 +56,10 @@ func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *ex
 	case modifiers.withinGroup != nil || isPercentile:
 	case node.name == "count" && argumentCount == 1 && node.operands[0].isCall(rowConstructor):
 		return a.bindCount(a.bindRowKey(node.operands[0]))
+	case isRegressionFunction(node.name) && argumentCount == 2:
+		return a.bindRegression()
+	case isRegressionFunction(node.name):
+		return s.Fail(newInvalidError("%s has the wrong arguments: expected %s(y, x)", node, node.name))
 	case node.name == "string_agg" && argumentCount == 2:
 		return a.bindStringAggregate()
 	case node.name == "count" && argumentCount == 1 && node.operands[0].kind == star:
@@ -85,10 +89,19 @@ func newAggregateCall(aggregate plan.Aggregate, argument *expression.Node) plan.
 // newResult returns the result of an aggregate of argument, which is nil for count(*).
 func (a aggregateBinder) newResult(aggregate plan.Aggregate, argument *expression.Node, resultType value.Type) *expression.Node {
 	call := newAggregateCall(aggregate, argument)
+	call.IsDistinct = a.node.modifiers.isDistinct && (aggregate.Function == plan.Collect || aggregate.Function == plan.Sum)
 	if call.Filter = a.filter; aggregate.Function == plan.Collect {
-		call.Order, call.IsDistinct = bindOrder(a.node.modifiers.order, a.bindValue), a.node.modifiers.isDistinct
+		call.Order = bindOrder(a.node.modifiers.order, a.bindValue)
 	}
 	return expression.NewInput(resultType, a.addCall(call))
+}
+
+// restrictRows adds condition to the filter of the calls that a binds from now on.
+func (a *aggregateBinder) restrictRows(condition *expression.Node) {
+	if a.filter != nil {
+		condition = a.Call(expression.And, a.filter, condition)
+	}
+	a.filter = condition
 }
 
 func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
@@ -113,6 +126,8 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 			sum = a.Cast(sum, value.Numeric)
 		}
 		return a.Call("/", sum, a.Cast(a.bindCount(argument), sum.Type)) // Without values the sum is NULL, so nothing is divided by zero.
+	case a.node.modifiers.isDistinct && (name == "sum" || name == "avg"):
+		return a.Fail(newUnsupportedError("function %s(DISTINCT %s) is not supported", name, argument.Type))
 	case name == "sum" && argument.Type == value.Interval:
 		return a.bindIntervalSum(argument)
 	case name == "avg" && argument.Type == value.Interval:
@@ -175,11 +190,7 @@ func (a aggregateBinder) bindStringAggregate() *expression.Node {
 	texts := a.Coerce(a.bindExpression(a.node.operands[0]), value.Text, "the argument of string_agg")
 	delimiter := a.Coerce(a.bindExpression(a.node.operands[1]), value.Text, "the delimiter of string_agg")
 	a.evaluateConstant(delimiter, "a delimiter of string_agg")
-	isPresent := a.Call(expression.Not, a.Call(expression.IsNull, texts))
-	if a.filter != nil {
-		isPresent = a.Call(expression.And, a.filter, isPresent)
-	}
-	a.filter = isPresent
+	a.restrictRows(a.Call(expression.Not, a.Call(expression.IsNull, texts)))
 	collected := a.newResult(plan.Aggregate{Function: plan.Collect}, texts, value.Text.GetArrayType())
 	return a.Call("array_to_string", collected, a.Call(expression.Coalesce, delimiter, expression.NewText("")))
 }

@@ -18,8 +18,8 @@ func isVarianceFunction(name string) bool {
 // bindVariance computes in numerics, in which the difference of two large sums loses no digit.
 func (a aggregateBinder) bindVariance(argument *expression.Node) *expression.Node {
 	number := a.Cast(argument, value.Numeric)
-	count, sum := a.Cast(a.bindCount(argument), value.Numeric), a.Cast(a.bindSum(number), value.Numeric)
-	numerator := a.Call("-", a.Call("*", count, a.bindSum(a.Call("*", number, number))), a.Call("*", sum, sum))
+	count := a.Cast(a.bindCount(argument), value.Numeric)
+	numerator := a.bindScaledComoment(count, number, number)
 	zero, degreesOfFreedom := a.Cast(expression.NewInteger(value.Integer, 0), value.Numeric), count
 	if !strings.HasSuffix(a.node.name, "_pop") {
 		degreesOfFreedom = a.Call("-", count, expression.NewInteger(value.Integer, 1))
@@ -33,6 +33,12 @@ func (a aggregateBinder) bindVariance(argument *expression.Node) *expression.Nod
 		return a.Cast(result, value.Double)
 	}
 	return result
+}
+
+// bindScaledComoment returns count times the sum of the products of the deviations of two numerics from their means.
+func (a aggregateBinder) bindScaledComoment(count, left, right *expression.Node) *expression.Node {
+	leftSum, rightSum := a.Cast(a.bindSum(left), value.Numeric), a.Cast(a.bindSum(right), value.Numeric)
+	return a.Call("-", a.Call("*", count, a.bindSum(a.Call("*", left, right))), a.Call("*", leftSum, rightSum))
 }
 
 // bindIntervalSum adds the months, the days and the microseconds separately.
@@ -71,10 +77,7 @@ func (a aggregateBinder) bindHypotheticalRank() *expression.Node {
 	}
 	always, one := expression.NewBoolean(true), expression.NewInteger(value.Bigint, 1)
 	count := a.bindCount(always)
-	if a.filter != nil {
-		precedes = a.Call(expression.And, a.filter, precedes)
-	}
-	a.filter = precedes
+	a.restrictRows(precedes)
 	switch precedingCount := a.bindCount(always); a.node.name {
 	case "rank":
 		return a.Call("+", precedingCount, one)
@@ -99,7 +102,7 @@ func (a aggregateBinder) bindRowKey(row *syntaxNode) *expression.Node {
 // splitDistinctCollection returns two steps with the groups of grouping, and the result of each call in their rows, or nil if it has no
 // such form. The first groups by the arguments of the DISTINCT calls too, so that array_agg(DISTINCT x) needs no single record.
 func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step, cells []*expression.Node) {
-	if !slices.ContainsFunc(grouping.Calls, isCollect) || slices.ContainsFunc(grouping.Calls, needsRecords) {
+	if !slices.ContainsFunc(grouping.Calls, plan.Call.NeedsAllValues) || slices.ContainsFunc(grouping.Calls, needsRecords) {
 		return nil, nil
 	}
 	inner, outer := &plan.Grouping{Keys: slices.Clone(grouping.Keys)}, &plan.Grouping{Calls: slices.Clone(grouping.Calls)}
@@ -111,7 +114,7 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step
 	}
 	outer.Keys = mapSlice(grouping.Keys, addKey)
 	for index, call := range grouping.Calls {
-		if merged := &outer.Calls[index]; !call.Aggregate.Function.IsMergeable() {
+		if merged := &outer.Calls[index]; call.IsDistinct || !call.Aggregate.Function.IsMergeable() {
 			argument := addKey(call.GetFilteredArgument())
 			merged.Argument, merged.Order = argument, plan.Mapper(func(*expression.Node) *expression.Node { return argument }).MapOrder(call.Order)
 			if call.Filter != nil {
@@ -121,7 +124,7 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step
 	}
 	for index, call := range grouping.Calls {
 		cell := expression.NewInput(getResultType(call), len(outer.Keys)+index+1)
-		if function := call.Aggregate.Function; function.IsMergeable() {
+		if function := call.Aggregate.Function; function.IsMergeable() && !call.IsDistinct {
 			if inner.Calls = append(inner.Calls, call); function == plan.Count {
 				total := b.Cast(expression.NewInput(value.WideInteger, cell.Input), value.Bigint)
 				function, cell = plan.Sum, b.Call(expression.Coalesce, total, expression.NewInteger(value.Bigint, 0))
@@ -135,16 +138,16 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step
 
 // needsRecords reports whether call cannot be computed from groups that are finer than its own.
 func needsRecords(call plan.Call) bool {
-	switch call.Aggregate.Function {
-	case plan.Count, plan.Min, plan.Max:
+	switch function := call.Aggregate.Function; {
+	case function == plan.Count || function == plan.Min || function == plan.Max:
 		return false
-	case plan.Sum: // A sum of doubles would be rounded twice.
+	case function == plan.Sum && !call.IsDistinct: // A sum of doubles would be rounded twice.
 		return call.Argument.Type.GetStorageType() == value.Double
-	case plan.Collect, plan.CountDistinct:
+	case call.IsDistinct || function == plan.CountDistinct:
 		isOtherKey := func(key plan.SortKey) bool {
 			return !key.Expression.TrimRelabeling().Equal(call.Argument.TrimRelabeling())
 		}
-		return isCollect(call) && !call.IsDistinct || !hasOneKeyPerValue(call.Argument) || call.Argument.IsConstant() || slices.ContainsFunc(call.Order, isOtherKey)
+		return !hasOneKeyPerValue(call.Argument) || call.Argument.IsConstant() || slices.ContainsFunc(call.Order, isOtherKey)
 	}
 	return true
 }
@@ -156,6 +159,8 @@ func getResultType(call plan.Call) value.Type {
 		return value.Bigint
 	case function == plan.Collect:
 		return call.Argument.Type.GetArrayType()
+	case function == plan.Sum && call.Argument.Type.GetStorageType() == value.Double:
+		return value.Double
 	case function == plan.Sum && call.Argument.Type != value.Numeric:
 		return value.WideInteger
 	}

@@ -25,6 +25,8 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.name))
 	case node.isCall(rowConstructor):
 		return s.Fail(newUnsupportedError("a row constructor is not supported outside a comparison, an IN list, GROUP BY and count"))
+	case node.isCall("regexp_matches"):
+		return s.bindRegexpMatches(node)
 	case node.isCall(groupingFunction) && s.grouping != nil && s.grouping.hasSets && len(node.operands) > 0:
 		return &expression.Node{Type: value.Integer, Function: groupingFunction, Operands: mapSlice(node.operands, s.bindValue)}
 	case node.isCall(expression.Array) && len(node.operands) == 0:
@@ -99,6 +101,8 @@ func (b *binder) bindSessionFunction(name string) *expression.Node {
 		return b.Cast(now, value.Date)
 	case "localtimestamp":
 		return b.Cast(now, value.LocalTimestamp)
+	case "localtime":
+		return b.Cast(now, value.TimeOfDay)
 	case "version":
 		return expression.NewText("PostgreSQL " + ServerVersion + " (shardstat)")
 	case "current_database", "current_catalog", "current_user", "session_user", "user":

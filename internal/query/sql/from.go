@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"math"
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -95,6 +96,8 @@ func (b *binder) bindFunctionItem(item *fromItem) *relation {
 	default:
 		if arguments = b.Unify("generate_series", append(arguments, expression.NewInteger(value.Integer, 1))...); arguments[0].Type.IsInteger() {
 			return b.bindIntegerSeries(item.alias, arguments[:3])
+		} else if arguments[0].Type == value.Numeric {
+			return b.bindNumericSeries(item.alias, arguments[0], arguments[1], arguments[2])
 		}
 	}
 	b.Fail(newUnsupportedError("%s is not supported with these arguments", item.call))
@@ -129,6 +132,25 @@ func (b *binder) bindIntegerSeries(name string, arguments []*expression.Node) *r
 		if b.Fail(postprocess.CheckSize(len(source.rows), 1)); (number+step > number) != (step > 0) {
 			break
 		}
+	}
+	return source
+}
+
+func (b *binder) bindNumericSeries(name string, start, stop, step *expression.Node) *relation {
+	source := newRowRelation([]Column{{name, value.Numeric}}, nil)
+	if b.evaluateSeriesArguments(start, stop, step) == nil {
+		return source
+	}
+	if sum := parseConstant(start) + parseConstant(stop) + parseConstant(step); math.IsNaN(sum) || math.IsInf(sum, 0) || parseConstant(step) == 0 {
+		b.Fail(newInvalidError("the arguments of generate_series must be finite, and its step must not be zero"))
+	}
+	operator := "<="
+	if parseConstant(step) < 0 {
+		operator = ">="
+	}
+	for number := start; b.Call(operator, number, stop).Equal(expression.NewBoolean(true)); number = b.Call("+", number, step) {
+		source.rows = append(source.rows, []value.Value{number.Constant})
+		b.Fail(postprocess.CheckSize(len(source.rows), 1))
 	}
 	return source
 }

@@ -31,7 +31,7 @@ type grouping struct {
 func (g *grouping) addCall(call plan.Call) int {
 	index := slices.IndexFunc(g.calls, func(other plan.Call) bool {
 		return call.Aggregate == other.Aggregate && call.Argument.Equal(other.Argument) && call.Filter.Equal(other.Filter) &&
-			call.Aggregate.Function != plan.Collect
+			call.IsDistinct == other.IsDistinct && call.Aggregate.Function != plan.Collect
 	})
 	if index < 0 {
 		index, g.calls = len(g.calls), append(g.calls, call)

@@ -30,6 +30,7 @@ const (
 var parameterTypes = []value.Type{
 	expression.Unknown, value.Boolean, value.Text, value.Interval, value.Bigint, value.Numeric, value.Double, value.Date,
 	value.LocalTimestamp, value.Timestamp, value.Integer, value.Smallint, value.Real, value.Varchar, value.Inet, value.Cidr, value.OID,
+	value.TimeOfDay,
 }
 
 // String returns the type's name in PostgreSQL's catalog.

@@ -19,7 +19,7 @@ func (p *parser) parsePrimary() *syntaxNode {
 		return p.newNode(start, booleanLiteral, p.advance().text)
 	case p.accept("null"):
 		return p.newNode(start, nullLiteral, "")
-	case p.isAt("current_date", "current_timestamp", "localtimestamp", "current_schema", "current_catalog", "current_user", "session_user", "user"):
+	case p.isAt("current_date", "current_timestamp", "localtimestamp", "localtime", "current_schema", "current_catalog", "current_user", "session_user", "user"):
 		name := p.advance().text
 		p.accept("(", ")")
 		return p.newFunctionCall(start, name)
@@ -199,8 +199,8 @@ func (p *parser) parseTypeName() (parsed typeName) {
 		parsed.modifiers = parseList(p, 2, p.parseInteger)
 		p.expect(")")
 	}
-	if parsed.name == "timestamp" && !p.accept("without", "time", "zone") && p.accept("with", "time", "zone") {
-		parsed.name = "timestamptz"
+	if (parsed.name == "timestamp" || parsed.name == "time") && !p.accept("without", "time", "zone") && p.accept("with", "time", "zone") {
+		parsed.name += "tz"
 	}
 	parsed.isArray = p.accept("[", "]")
 	return parsed

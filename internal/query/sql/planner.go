@@ -40,7 +40,7 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	filterCount := countLeadingFilters(steps)
 	conditions := mapSlice(steps[:filterCount], func(step plan.Step) *expression.Node { return step.Filter })
 	p.planFilter(conditions)
-	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
+	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
 		p.planGroups(steps[0].Group)
 		p.query.Steps = steps[1:]
 		p.query.TopK = findTopK(p.query)

@@ -17,6 +17,8 @@ type scope struct {
 	// grouping and windowing collect the aggregate and window function calls. They are nil where those are not allowed.
 	grouping  *grouping
 	windowing *windowing
+	// matches is nil where regexp_matches is not allowed.
+	matches *matchCalls
 }
 
 func (s *scope) bindCondition(node *syntaxNode) *expression.Node {
@@ -64,6 +66,9 @@ func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
 	case valueList:
 		return s.bindValueList(mapSlice(node.operands, s.bindExpression))
 	case quantified:
+		if node.name == "=" && node.operands[0].isCall(rowConstructor) && node.operands[1].kind == subquery && node.operands[1].name == "array" {
+			return s.bindRowMembership(node.operands[0], node.operands[1])
+		}
 		return s.bindQuantified(node.name, s.bindExpression(node.operands[0]), s.bindExpression(node.operands[1]))
 	case subquery:
 		return s.bindSubquery(node)

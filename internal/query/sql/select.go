@@ -30,8 +30,14 @@ func (b *binder) bindQuery(query *Select) *relation {
 		source.addFilter((&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
 	}
 	s := &selection{scope: scope{binder: b, source: source, grouping: &grouping{hasSets: query.groupingSets != nil}, windowing: &windowing{definitions: query.windows}}}
+	if s.clause = "a query with grouping sets"; query.groupingSets == nil {
+		s.matches = &matchCalls{}
+	}
 	s.bindOutputs(query.items)
 	keys := mapSlice(query.groupBy, s.bindGroupItem)
+	s.addMatchFilter(func(call *expression.Node) bool {
+		return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
+	})
 	if s.having = expression.NewBoolean(true); query.having != nil {
 		s.having = (&scope{binder: b, source: source, clause: "HAVING", grouping: s.grouping}).bindCondition(query.having)
 	}
@@ -48,6 +54,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 		return newSingleRow()
 	}
 	s.rewrite(b.addWindows(source, s.windowing.steps))
+	s.addMatchFilter(func(*expression.Node) bool { return true })
 	s.addDistinctAndOrder(query.isDistinct)
 	s.addLimit(query)
 	return source
@@ -60,6 +67,9 @@ func (s *selection) rewrite(replace plan.Mapper) {
 	}
 	for index, step := range s.windowing.steps {
 		s.windowing.steps[index] = step.MapExpressions(replace)
+	}
+	if s.matches != nil {
+		s.matches.calls = replace.MapList(s.matches.calls)
 	}
 	s.having, s.order, s.distinctOn = replace(s.having), replace.MapOrder(s.order), replace.MapList(s.distinctOn)
 }
@@ -120,7 +130,7 @@ func (s *selection) bindGroupItem(node *syntaxNode) *expression.Node {
 			return s.resolveUnknown(output)
 		}
 	}
-	return (&scope{binder: s.binder, source: s.source, clause: "GROUP BY"}).bindValue(node)
+	return (&scope{binder: s.binder, source: s.source, clause: "GROUP BY", matches: s.matches}).bindValue(node)
 }
 
 // bindSortItem prefers an output to an input column of the same name.

@@ -95,9 +95,12 @@ func (w *windowing) resolveClause(b *binder, clause *windowClause, depth int) wi
 func (s *scope) bindWindow(clause windowClause) plan.WindowCall {
 	window := plan.WindowCall{Partition: mapSlice(clause.partition, s.bindValue), Order: bindOrder(clause.order, s.bindValue)}
 	frame := cmp.Or(clause.frame, &frameClause{unit: "range", start: frameBound{direction: -1}})
+	if frame.unit == "range" && (frame.start.distance != nil || frame.end.distance != nil) {
+		window.Range = s.bindValueRange(window.Order, frame)
+	}
 	bindBound := func(bound frameBound) int {
 		if bound.distance != nil && frame.unit == "range" {
-			s.Fail(newUnsupportedError("RANGE with an offset is not supported: use ROWS or GROUPS"))
+			return 0
 		}
 		return bound.direction * s.evaluateRowCount(bound.distance, "the frame offset", plan.Unlimited)
 	}
@@ -151,7 +154,7 @@ func (b *binder) computeGrandTotal(groups relation, window *plan.WindowCall) *ex
 		return nil
 	}
 	call := step.Calls[window.Call.Argument.Input-len(step.Keys)-1]
-	if call.Aggregate.Function != plan.Count && (call.Aggregate.Function != plan.Sum || call.Aggregate.Column.Type != value.Bigint) {
+	if call.IsDistinct || call.Aggregate.Function != plan.Count && (call.Aggregate.Function != plan.Sum || call.Aggregate.Column.Type != value.Bigint) {
 		return nil
 	}
 	groups.steps = append(groups.steps[:filterCount:filterCount], plan.Step{Group: &plan.Grouping{Calls: []plan.Call{call}}})

@@ -14,7 +14,7 @@ import (
 // scalarTypes are the types that a result can have, apart from arrays of them.
 var scalarTypes = []value.Type{
 	value.Boolean, value.Smallint, value.Integer, value.Bigint, value.Real, value.Double, value.Numeric, value.Text, value.Varchar,
-	value.Date, value.LocalTimestamp, value.Timestamp, value.Interval, value.Inet, value.Cidr, value.OID,
+	value.Date, value.LocalTimestamp, value.Timestamp, value.Interval, value.Inet, value.Cidr, value.OID, value.TimeOfDay,
 }
 
 // getBuiltInTypes returns a map that is used only to look types up, which is safe for concurrent use.
@@ -35,7 +35,7 @@ func GetTypeSize(cellType value.Type) int16 {
 		return 2
 	case value.Integer, value.Real, value.Date, value.OID:
 		return 4
-	case value.Bigint, value.Double, value.Timestamp, value.LocalTimestamp:
+	case value.Bigint, value.Double, value.Timestamp, value.LocalTimestamp, value.TimeOfDay:
 		return 8
 	case value.Interval:
 		return 16
@@ -50,8 +50,8 @@ func getStandardName(cellType value.Type) string {
 		return getStandardName(cellType.GetElementType()) + "[]"
 	case cellType == value.Timestamp:
 		return "timestamp with time zone"
-	case cellType == value.LocalTimestamp:
-		return "timestamp without time zone"
+	case cellType == value.LocalTimestamp || cellType == value.TimeOfDay:
+		return cellType.String() + " without time zone"
 	}
 	return cellType.String()
 }

@@ -135,3 +135,30 @@ WITH RECURSIVE q(n) AS (VALUES (0), (0) UNION SELECT (n + 2) % 6 FROM q), r AS (
 SELECT ARRAY[1] || ARRAY[2.5], 0 || ARRAY[1], NULL::int[] || NULL::int[], ARRAY['a'] || '{b}', 5::oid = 5, '7'::oid::bigint
 SELECT host, unnest(ARRAY[0.5, 0.75]) AS fraction, unnest(percentile_disc(ARRAY[0.5, 0.75]) WITHIN GROUP (ORDER BY port)) FROM requests GROUP BY 1 ORDER BY 1, 2
 SELECT unnest(ARRAY['a']), generate_subscripts(ARRAY[7, 8, 9], 1), unnest(NULL::int[]) ORDER BY 2 DESC LIMIT 3
+SELECT time '24:00', '12:00 am'::time, '12:30 PM'::time, '1:02:03.4567891'::time, '23:59:60'::time, interval '-1 hour'::time, extract(hour FROM time '24:00'), '10:00'::time
+SELECT '24:00:01'::time
+SELECT '13:00 pm'::time
+SELECT extract(day FROM time '10:00')
+SELECT date '2021-01-01'::time
+SELECT make_time(10, 60, 0)
+SELECT make_timestamp(2021, 2, 29, 0, 0, 0)
+SELECT make_timestamptz(2021, 2, 1, 0, 0, 0, 'Nowhere/City')
+SELECT to_date('2021/3/4', 'YYYY-MM-DD'), to_date('  04 mar   69', 'DD MON YY'), to_date('2021-03', 'YYYY-MM-DD'), to_date('2021-03-04 rest', 'YYYY-MM-DD'), to_date('y2021m3', '"y"YYYY"m"MM'), to_date('3 4', 'MM DD'), to_date('1.2.995', 'DD.MM.YY'), to_date('2021 JUNE', 'YYYY///Month')
+SELECT to_timestamp('2021-09-05T00:30:00.5', 'YYYY-MM-DD"T"HH24:MI:SS.MS'), to_timestamp('2021 12:05 am', 'YYYY HH:MI PM'), to_timestamp('2000 -10', 'YYYY TZH'), to_timestamp('2000  -10', 'YYYY  TZH'), to_timestamp('2000 +02:30', 'YYYY TZH:TZM'), to_timestamp('Sun 20210905 7', 'Dy YYYYMMDD HH24')
+SELECT to_date('2021-02-29', 'YYYY-MM-DD')
+SELECT to_date('2021-13-01', 'YYYY-MM-DD')
+SELECT to_date('202113', 'YYYYMMDD')
+SELECT to_date('2021-xx', 'YYYY-MM')
+SELECT to_date('2021 3 Apr', 'YYYY MM Mon')
+SELECT to_timestamp('2021 13', 'YYYY HH12')
+SELECT to_timestamp('2021 24', 'YYYY HH24')
+SELECT * FROM generate_series(0.5, 1, 0)
+SELECT * FROM generate_series(0.5, 'NaN', 1)
+SELECT count(*) OVER (ORDER BY status RANGE -1 PRECEDING) FROM requests
+SELECT count(*) OVER (ORDER BY status RANGE 0.5 PRECEDING) FROM requests
+SELECT count(*) OVER (ORDER BY status, id RANGE 1 PRECEDING) FROM requests
+SELECT count(*) OVER (ORDER BY customer RANGE 1 PRECEDING) FROM requests
+SELECT count(*) FROM requests WHERE (status, id) IN (SELECT 1)
+SELECT count(*) FROM requests WHERE (status, id) IN (SELECT 1, customer FROM requests WHERE false)
+SELECT count(*) FROM requests WHERE regexp_matches(object_id, 'a') IS NULL
+SELECT corr(customer, id) FROM requests

@@ -1,0 +1,47 @@
+package sql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// matchCalls collects the calls of regexp_matches in one SELECT. Without the flag g, such a call returns one row or none.
+// So it is regexp_match, together with a filter that drops a row for which all calls are NULL.
+type matchCalls struct{ calls []*expression.Node }
+
+func (s *scope) bindRegexpMatches(node *syntaxNode) *expression.Node {
+	if s.matches == nil {
+		return s.Fail(newUnsupportedError("regexp_matches is not supported in %s: use regexp_match", s.clause))
+	}
+	inner := *s
+	inner.matches, inner.clause = nil, "an argument of regexp_matches"
+	arguments := mapSlice(node.operands, inner.bindExpression)
+	if len(arguments) == 3 {
+		const role = "the flags of regexp_matches"
+		if flags := s.evaluateConstant(s.Coerce(arguments[2], value.Text, role), role); strings.Contains(string(flags.Key), "g") {
+			return s.Fail(newUnsupportedError("the flag g of regexp_matches is not supported"))
+		}
+	}
+	call := s.Call("regexp_match", arguments...)
+	s.matches.calls = append(s.matches.calls, call)
+	return call
+}
+
+// addMatchFilter adds the filter of the calls for which isEvaluated is true, and removes those from the list.
+func (s *selection) addMatchFilter(isEvaluated func(call *expression.Node) bool) {
+	if s.matches == nil {
+		return
+	}
+	var conditions []*expression.Node
+	for _, call := range s.matches.calls {
+		if isEvaluated(call) {
+			conditions = append(conditions, s.Call(expression.Not, s.Call(expression.IsNull, call)))
+		}
+	}
+	if s.matches.calls = slices.DeleteFunc(s.matches.calls, isEvaluated); conditions != nil {
+		s.source.addFilter(s.Call(expression.Or, conditions...))
+	}
+}

@@ -1,0 +1,60 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// bindRowMembership binds "(a, b, ...) IN (SELECT ...)". The subquery runs now, and its rows become conditions that can use indexes.
+func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
+	s.UsesSession = true // Its value is that of one snapshot.
+	fields := mapSlice(row.operands, s.bindExpression)
+	inner := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
+		if s.findVisibleColumn(reference) == nil {
+			return nil
+		}
+		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", reference))
+	})
+	result := inner.bindQuery(subquery.query)
+	if inner.resolveUnknownColumns(result); s.Err == nil && len(result.columns) != len(fields) {
+		return s.Fail(newInvalidError("the subquery must return %d columns, not %d", len(fields), len(result.columns)))
+	}
+	s.readsTable = s.readsTable || inner.readsTable
+	rows, origins := inner.materialize(result)
+	if s.Err != nil {
+		return expression.NewNull(value.Boolean)
+	}
+	if slices.ContainsFunc(origins, func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
+		return s.failExpired()
+	}
+	// The comparison with placeholders checks the types, also of an empty result.
+	columns, equalities := result.listColumns(), make([]*expression.Node, len(fields))
+	for index, field := range fields {
+		equalities[index] = s.Call("=", field, expression.NewPlaceholder(subquery.location.getText(), new(columns[index].Type)))
+	}
+	if s.isDryRun {
+		return s.Call(expression.And, equalities...)
+	}
+	rows = slices.SortedFunc(slices.Values(rows), func(a, b []value.Value) int { return slices.CompareFunc(a, b, value.Compare) })
+	return s.newRowCondition(fields, columns, rows)
+}
+
+// newRowCondition returns the condition that fields equal the last cells of one of rows, which are sorted and equal in their other cells.
+// It tests each distinct value of a field once, and the last field with one IN list.
+func (b *binder) newRowCondition(fields []*expression.Node, columns []Column, rows [][]value.Value) *expression.Node {
+	index := len(columns) - len(fields)
+	if len(fields) == 1 {
+		cells := slices.Compact(mapSlice(rows, func(row []value.Value) value.Value { return row[index] }))
+		return b.Call(expression.In, fields[0], expression.NewConstant(columns[index].Type.GetArrayType(), value.New(value.NewArrayKey(cells))))
+	}
+	alternatives := []*expression.Node{expression.NewBoolean(false)}
+	for start, end := 0, 1; start < len(rows); end++ {
+		if end == len(rows) || rows[end][index] != rows[start][index] {
+			isEqual := b.Call("=", fields[0], expression.NewConstant(columns[index].Type, rows[start][index]))
+			alternatives, start = append(alternatives, b.Call(expression.And, isEqual, b.newRowCondition(fields[1:], columns, rows[start:end]))), end
+		}
+	}
+	return b.Call(expression.Or, alternatives...)
+}

@@ -1,0 +1,47 @@
+package sql
+
+import (
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// bindValueRange returns plan.WindowCall.Range for a frame "RANGE BETWEEN ..." that has an offset.
+func (b *binder) bindValueRange(order []plan.SortKey, frame *frameClause) []*expression.Node {
+	if len(order) != 1 {
+		b.Fail(newInvalidError("RANGE with an offset requires exactly one ORDER BY expression, not %d", len(order)))
+		return nil
+	}
+	// The types of the key and of the offset. An integer becomes a numeric, so that no limit overflows.
+	key, offsetType := order[0].Expression, value.Interval
+	switch {
+	case key.Type.IsInteger():
+		key, offsetType = b.Cast(key, value.Numeric), value.Bigint
+	case key.Type.GetStorageType() == value.Double:
+		key, offsetType = b.Cast(key, value.Double), value.Double
+	case expression.IsNumberType(key.Type):
+		key, offsetType = b.Cast(key, value.Numeric), value.Numeric
+	case key.Type == value.Date:
+		key = b.Cast(key, value.LocalTimestamp)
+	case !expression.IsTimeType(key.Type) && key.Type != value.Interval:
+		b.Fail(newUnsupportedError("RANGE with an offset is not supported for the type %s", key.Type))
+	}
+	limits := []*expression.Node{key, key, key}
+	for index, bound := range []frameBound{frame.start, frame.end} {
+		if bound.distance == nil {
+			continue
+		}
+		const role = "the frame offset"
+		offset := b.Coerce(b.bindConstant(bound.distance, role), offsetType, role)
+		isValid := b.evaluateConstant(b.Call(">=", offset, b.Call("-", offset, offset)), role)
+		if !offset.HasPlaceholder() && isValid != value.NewInt(1) {
+			b.Fail(newInvalidError("the frame offset %s must not be negative or NULL", bound.distance))
+		}
+		operator := "+"
+		if (bound.direction < 0) != order[0].Descending {
+			operator = "-"
+		}
+		limits[1+index] = b.Call(operator, key, offset)
+	}
+	return limits
+}
