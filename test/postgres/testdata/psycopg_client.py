@@ -28,7 +28,7 @@ def check_queries(connection):
     assert_equal(8, len(notices))
 
     try:
-        connection.execute("SELECT corr(latency, latency) FROM requests")
+        connection.execute("SELECT bit_or(status) FROM requests")
         raise AssertionError("expected FeatureNotSupported")
     except psycopg.errors.FeatureNotSupported:
         connection.rollback()
