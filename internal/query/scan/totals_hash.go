@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -138,7 +139,7 @@ func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, ha
 	case p.head.isComplete:
 		p.hashHead(0)
 		visit(p.head.totals)
-	case p.hasStoredCounts() && len(p.patterns) == 0:
+	case len(p.patterns) == 0 && (p.hasStoredCounts() || hashes != keyhash.All && p.maybeKeepCounts(ctx)):
 		p.scanHashedDictionary(ctx, codes, hashes, visit)
 	default:
 		hasher := p.newKeyHasher()
@@ -146,21 +147,47 @@ func (p *totalsPart) scanHashedKeys(ctx context.Context, codes bitpack.Range, ha
 	}
 }
 
-// scanHashedDictionary is scanHashedKeys for a part that has every key with its stored count. codes starts at a block.
+// maybeKeepCounts sets keptCounts if the filter selects many keys, so that further windows need not count the rows again.
+func (p *totalsPart) maybeKeepCounts(ctx context.Context) bool {
+	const maxCodesPerRow = 8
+	if p.keptCounts == nil && p.weight == nil && p.key.HasCheapHashes() && p.rows.maxCount > p.key.DistinctCount/maxCodesPerRow &&
+		p.query.cacheMemory.MaybeGrow(p.estimateCountsBytes()) {
+		p.keptCounts = p.maybeListCounts(ctx)
+	}
+	return p.keptCounts != nil
+}
+
+// scanHashedDictionary is scanHashedKeys for a part whose counts are stored or kept. codes starts at a block.
 func (p *totalsPart) scanHashedDictionary(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func([]keyTotal)) {
-	var countBuffer [bitpack.BlockSize]uint32
-	reader, digests, totals := p.key.NewDigestReader(), []segment.Digest(nil), make([]keyTotal, bitpack.BlockSize)
-	for start := int(codes.Min); start <= int(codes.Max); start += bitpack.BlockSize {
+	reader, digests, totals := p.key.NewDigestReader(), []segment.Digest(nil), getBuffer[keyTotal](segment.DigestChunkSize)
+	defer putBuffer(totals)
+	for start := int(codes.Min); start <= int(codes.Max); start += segment.DigestChunkSize {
 		if start%segment.PageValues == 0 {
 			yield(ctx)
 		}
-		digests = reader.AppendDigests(digests[:0], start, min(start+bitpack.BlockSize, int(codes.Max)+1))
-		counts, length := p.key.ReadCounts(start/bitpack.BlockSize, &countBuffer)[:len(digests)], 0
-		for index, digest := range digests {
-			totals[length] = keyTotal{value.Int128{Low: uint64(counts[index])}, digest}
-			_, isInside := bits.Sub64(uint64(digest.GetHash()-hashes.Start), uint64(hashes.End-hashes.Start), 0)
-			length += int(isInside)
+		digests = reader.AppendDigestsWithin(digests[:0], start, min(start+segment.DigestChunkSize, int(codes.Max)+1), hashes)
+		if p.keptCounts != nil {
+			visit(p.keptCounts.appendTotals(totals, digests))
+		} else {
+			visit(p.appendStoredCounts(totals, digests))
 		}
-		visit(totals[:length])
 	}
 }
+
+// appendStoredCounts appends a total for each of digests, whose codes ascend.
+func (p *totalsPart) appendStoredCounts(totals []keyTotal, digests []segment.Digest) []keyTotal {
+	var buffer [bitpack.BlockSize]uint32
+	counts, currentBlock := []uint32(nil), -1
+	for _, digest := range digests {
+		if block := int(digest.GetCode() / bitpack.BlockSize); block != currentBlock {
+			if counts, currentBlock = singleCounts, block; p.key.BoundCounts(block) > 1 {
+				counts = p.key.ReadCounts(block, &buffer)
+			}
+		}
+		totals = append(totals, keyTotal{value.Int128{Low: uint64(counts[digest.GetCode()%bitpack.BlockSize])}, digest})
+	}
+	return totals
+}
+
+// singleCounts is the counts of a block whose keys all occur once.
+var singleCounts = slices.Repeat([]uint32{1}, bitpack.BlockSize)

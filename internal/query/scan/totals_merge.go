@@ -2,7 +2,6 @@ package scan
 
 import (
 	"cmp"
-	"context"
 	"math/bits"
 	"slices"
 	"sync/atomic"
@@ -21,15 +20,6 @@ import (
 // defaultMergeRangeCodes is the mean number of codes, over all parts, in one range of keys.
 const defaultMergeRangeCodes = 1 << 15
 
-// selectedCounts is the counts of a part that has a filter, in a form that is small if most of them are 1.
-type selectedCounts struct {
-	codes bitpack.Set
-	// repeats has the counts above 1, in ascending order of code.
-	repeats []codeCount
-}
-
-type codeCount struct{ code, count uint32 }
-
 // keyMerger is the state of one pass.
 type keyMerger struct {
 	*Totals
@@ -40,15 +30,10 @@ type keyMerger struct {
 
 // maybeMergeByKey returns the exact counts above residual, or nil if there are more than maxCount, or if totals are sums.
 func (t *Totals) maybeMergeByKey(residual uint64, maxCount int) *boundList {
-	distinctCount, repeatCount := 0, 0
+	scratch, scratchBytes := memory.NewAllowance(t.ctx), int64(0)
 	for _, part := range t.parts {
-		if !part.hasStoredCounts() {
-			distinctCount += part.key.DistinctCount
-			repeatCount += min(part.estimate.rowCount/2, part.rows.segment.CountRows()-part.key.DistinctCount)
-		}
+		scratchBytes += part.estimateCountsBytes()
 	}
-	const repeatBytes = 8
-	scratch, scratchBytes := memory.NewAllowance(t.ctx), int64(distinctCount/8+repeatCount*repeatBytes)
 	defer scratch.Release()
 	if len(t.parts) == 0 || t.parts[0].weight != nil || scratchBytes > t.layout.maxBytes {
 		return nil
@@ -71,45 +56,6 @@ func (t *Totals) maybeMergeByKey(residual uint64, maxCount int) *boundList {
 	merged := &boundList{entries: slices.Concat(byRange...), residual: residual}
 	slices.SortFunc(merged.entries, func(a, b topk.Entry) int { return cmp.Compare(a.Hash, b.Hash) })
 	return merged
-}
-
-func (p *totalsPart) maybeListCounts(ctx context.Context) *selectedCounts {
-	if p.hasStoredCounts() {
-		return nil
-	}
-	counts := &selectedCounts{codes: make(bitpack.Set, bitpack.CountSetWords(p.key.DistinctCount))}
-	p.scanTotals(ctx, p.getAllCodes(), new(uint64), func(totals []keyTotal) {
-		for index := range totals {
-			code, count := totals[index].getCode(), uint32(totals[index].sum.Low)
-			if counts.codes.Add(code); count > 1 {
-				counts.repeats = append(counts.repeats, codeCount{code, count})
-			}
-		}
-	})
-	return counts
-}
-
-// scanTotals is totalsPart.scanTotals without a minimum.
-func (c *selectedCounts) scanTotals(codes bitpack.Range, visit func([]keyTotal)) {
-	totals := getBuffer[keyTotal](chunkCodes + 64)
-	defer putBuffer(totals)
-	next, _ := slices.BinarySearchFunc(c.repeats, codes.Min, func(repeat codeCount, code uint32) int { return cmp.Compare(repeat.code, code) })
-	for word := codes.Min / 64; word <= codes.Max/64; word++ {
-		for remaining := c.codes[word]; remaining != 0; remaining &= remaining - 1 {
-			code, count := word*64+uint32(bits.TrailingZeros64(remaining)), uint32(1)
-			if code < codes.Min || code > codes.Max {
-				continue
-			}
-			if next < len(c.repeats) && c.repeats[next].code == code {
-				count, next = c.repeats[next].count, next+1
-			}
-			totals = append(totals, keyTotal{value.Int128{Low: uint64(count)}, segment.Digest(code)})
-		}
-		if len(totals) >= chunkCodes || word == codes.Max/64 && len(totals) > 0 {
-			visit(totals)
-			totals = totals[:0]
-		}
-	}
 }
 
 // listSplitters returns ascending keys. Each part contributes its share, at staggered codes, because all may have like dictionaries.

@@ -40,6 +40,8 @@ type totalsPart struct {
 	lookedUp []keyTotal
 	// usedGroups has code/usedGroupSize of each matching row, once mayHaveRows has needed it.
 	usedGroups bitpack.Set
+	// keptCounts is nil until a sweep in several windows has needed it. The part then has no patterns.
+	keptCounts *selectedCounts
 	estimate   partEstimate
 	// sample is nil until it is needed.
 	sample *matchSample

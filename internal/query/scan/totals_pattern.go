@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -129,6 +130,33 @@ func areAllHot(totals []keyTotal, hotCodes []uint32) bool {
 		}
 	}
 	return true
+}
+
+// removeRejectedKeys returns rows without those whose keys fail a pattern that is decided for all codes, and without
+// the blocks that have no key in codes. Testing a row's code costs less than counting it. The result is valid until release.
+func (p *totalsPart) removeRejectedKeys(ctx context.Context, rows rowSet, codes bitpack.Range) (_ rowSet, release func()) {
+	decided := slices.DeleteFunc(slices.Clone(p.patterns), func(pattern *patternMatcher) bool { return !pattern.isDecided() })
+	if len(decided) == 0 {
+		return rows, func() {}
+	}
+	kept, page, pageIndex := &selection{segment: p.rows.segment}, bitpack.Array{}, -1
+	for block, selected := range rows.blocks {
+		if block/segment.PageBlocks != pageIndex {
+			yield(ctx)
+			pageIndex = block / segment.PageBlocks
+			page = rows.keys.ReadPage(pageIndex)
+		}
+		if bounds := page.Blocks[block%segment.PageBlocks]; bounds.Max < codes.Min || bounds.Min > codes.Max || p.isExcluded(bounds) {
+			continue
+		}
+		mask := *selected
+		for _, pattern := range decided {
+			page.MatchSet(block%segment.PageBlocks, pattern.matches, &mask)
+		}
+		kept.addBlocks(block, block+1, &mask)
+	}
+	rows.blocks, rows.maxCount = kept.scanBlocks(), kept.rowCount
+	return rows, kept.release
 }
 
 // isExcluded reports whether the index of a pattern shows that no key of a block of rows matches it.

@@ -21,7 +21,9 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		return
 	}
 	if !p.prefersSubtraction() {
-		if rows := p.listMatchingRows(ctx); p.prefersSorting(rows, codes) {
+		rows, release := p.removeRejectedKeys(ctx, p.listMatchingRows(ctx), codes)
+		defer release()
+		if p.prefersSorting(rows, codes) {
 			p.sumSortedRows(ctx, rows, codes, minWeight, visit)
 		} else {
 			p.countRows(ctx, rows, codes, nil, func(cells *counters) { cells.drain(minWeight, visit) })

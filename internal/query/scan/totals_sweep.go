@@ -16,13 +16,13 @@ func (t *Totals) prefersWindows(ranges []keyhash.Range) bool {
 	if len(ranges) == 0 || len(t.parts) == 0 {
 		return false
 	}
-	// One wide range is a pilot or a slice of a sweep, which other rounds of the kind will follow.
+	// One wide range is a pilot or a slice of a sweep, which other rounds of the kind will follow. So is a narrower one from 0 on.
 	const minSliceWidth, minShare = 1 << 25, 256
 	width := keyhash.Hash(0)
 	for _, hashes := range ranges {
 		width += hashes.End - hashes.Start
 	}
-	if width >= keyhash.All.End/minShare || len(ranges) == 1 && width >= minSliceWidth {
+	if width >= keyhash.All.End/minShare || len(ranges) == 1 && (width >= minSliceWidth || ranges[0].Start == 0 && width > 1) {
 		return true
 	}
 	return t.window != nil && t.window.hashes.Start <= ranges[0].Start && ranges[len(ranges)-1].End <= t.window.hashes.End

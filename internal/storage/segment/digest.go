@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -22,6 +23,9 @@ func (d Digest) GetHash() keyhash.Hash { return keyhash.Hash(d >> codeBits) }
 // GetCode returns the value's code.
 func (d Digest) GetCode() uint32 { return uint32(d) % (1 << codeBits) }
 
+// DigestChunkSize codes are worth hashing at a time.
+const DigestChunkSize = 1024
+
 // DigestReader hashes the values of one column. Like a TextReader, it is fastest
 // for ascending codes, and must not outlive a round.
 type DigestReader struct {
@@ -29,6 +33,7 @@ type DigestReader struct {
 	// hashPage is the last page of stored hashes that was read, or nil.
 	hashPage      []byte
 	hashPageIndex int
+	numbers       []int64
 }
 
 // NewDigestReader returns a reader of the column.
@@ -51,7 +56,7 @@ func (r *DigestReader) AppendDigests(digests []Digest, startCode, endCode int) [
 	digests = slices.Grow(digests, endCode-startCode)
 	column := r.texts.column
 	if !column.IsText() {
-		return column.appendNumberDigests(digests, startCode, endCode)
+		return r.appendNumberDigests(digests, startCode, endCode, keyhash.All)
 	}
 	if column.HasCheapHashes() {
 		for code := startCode; code < endCode; code++ {
@@ -65,15 +70,30 @@ func (r *DigestReader) AppendDigests(digests []Digest, startCode, endCode int) [
 	return digests
 }
 
-func (c *Column) appendNumberDigests(digests []Digest, startCode, endCode int) []Digest {
-	var buffer [bitpack.BlockSize]int64
-	for first := startCode &^ (bitpack.SortedBlockSize - 1); first < endCode; first += len(buffer) {
+// AppendDigestsWithin is AppendDigests for the values whose hashes lie in hashes.
+func (r *DigestReader) AppendDigestsWithin(digests []Digest, startCode, endCode int, hashes keyhash.Range) []Digest {
+	if column := r.texts.column; !column.IsText() {
+		return r.appendNumberDigests(digests, startCode, endCode, hashes)
+	}
+	count := len(digests)
+	digests = r.AppendDigests(digests, startCode, endCode)
+	for _, digest := range digests[count:] {
+		digests[count] = digest
+		_, isInside := bits.Sub64(uint64(digest.GetHash()-hashes.Start), uint64(hashes.End-hashes.Start), 0)
+		count += int(isInside)
+	}
+	return digests[:count]
+}
+
+func (r *DigestReader) appendNumberDigests(digests []Digest, startCode, endCode int, hashes keyhash.Range) []Digest {
+	column, digests := r.texts.column, slices.Grow(digests, endCode-startCode+keyhash.FilterPadding)
+	for first := startCode &^ (bitpack.SortedBlockSize - 1); first < endCode; first += DigestChunkSize {
 		// Whole blocks are decoded with vector instructions.
-		size := bitpack.CountSortedBlocks(endCode-first) * bitpack.SortedBlockSize
-		c.DecodeNumbers(first, buffer[:min(size, len(buffer), c.DistinctCount-first)])
-		for code := max(first, startCode); code < min(first+len(buffer), endCode); code++ {
-			digests = append(digests, NewDigest(keyhash.Hasher{}.HashInt(buffer[uint(code-first)%bitpack.BlockSize]), uint32(code)))
-		}
+		size := min(bitpack.CountSortedBlocks(endCode-first)*bitpack.SortedBlockSize, DigestChunkSize, column.DistinctCount-first)
+		r.numbers = slices.Grow(r.numbers[:0], size)[:size]
+		column.DecodeNumbers(first, r.numbers)
+		start, output := max(first, startCode), viewAs[uint64](viewBytes(digests[len(digests):cap(digests)]))
+		digests = digests[:len(digests)+keyhash.FilterInts(r.numbers[start-first:min(size, endCode-first)], uint64(start), hashes, output)]
 	}
 	return digests
 }
@@ -121,11 +141,12 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 		return digests
 	}
 	filter, reader := keyhash.NewRangeSet(remaining), c.NewDigestReader()
-	var buffer [bitpack.BlockSize]Digest
+	var chunk []Digest
 	for startCode, endCode := range c.scanCandidateCodes(remaining, isNeeded) {
-		for ; startCode < endCode; startCode += len(buffer) {
-			for _, digest := range reader.AppendDigests(buffer[:0], startCode, min(startCode+len(buffer), endCode)) {
-				if filter.Contains(digest.GetHash()) {
+		for ; startCode < endCode; startCode += DigestChunkSize {
+			chunk = reader.AppendDigests(chunk[:0], startCode, min(startCode+DigestChunkSize, endCode))
+			for _, digest := range chunk {
+				if filter.MayContain(digest.GetHash()) && keyhash.IsInRanges(remaining, digest.GetHash()) {
 					digests = append(digests, digest)
 				}
 			}

@@ -189,8 +189,10 @@ func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
 		page, offset := c.readNumberPage(firstCode/numberPageSize), firstCode%numberPageSize
 		chunk := numbers[:min(len(numbers), numberPageSize-offset)]
 		page.Decode(offset, chunk)
-		for index, stored := range chunk {
-			chunk[index] = scale.decode(stored)
+		if scale.step != 1 || scale.base != 0 {
+			for index, stored := range chunk {
+				chunk[index] = scale.decode(stored)
+			}
 		}
 		firstCode, numbers = firstCode+len(chunk), numbers[len(chunk):]
 	}
