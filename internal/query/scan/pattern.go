@@ -28,7 +28,9 @@ type patternMatcher struct {
 	isNegated bool
 
 	allocation sync.Once
-	groups     []textGroup
+	// isIndexed states that the term index has set all of matches. groups is then nil.
+	isIndexed bool
+	groups    []textGroup
 	// matches has the matching codes of the evaluated groups, of which there are evaluatedCount.
 	matches        bitpack.Set
 	evaluatedCount atomic.Int32
@@ -52,7 +54,6 @@ func newPatternMatcher(column *segment.Column, predicate *plan.Predicate) *patte
 func (m *patternMatcher) allocateGroups() {
 	m.allocation.Do(func() {
 		m.matches = make(bitpack.Set, bitpack.CountSetWords(m.column.DistinctCount+1))
-		m.groups = make([]textGroup, m.column.DistinctCount/segment.TextGroupSize+1)
 		m.consultTermIndex()
 	})
 }
@@ -77,10 +78,10 @@ func (m *patternMatcher) testText(reader *segment.TextReader, code uint32) bool 
 
 // maybeEvaluateGroup is told that testCount texts of a group are about to be tested. It reports whether matches has the whole group.
 func (m *patternMatcher) maybeEvaluateGroup(groupIndex uint32, testCount int) bool {
-	group, index := &m.groups[groupIndex], int(groupIndex)
-	if group.isEvaluated.Load() {
+	if m.isIndexed || m.groups[groupIndex].isEvaluated.Load() {
 		return true
 	}
+	group, index := &m.groups[groupIndex], int(groupIndex)
 	count, codes := int(group.singleTestCount.Add(int32(testCount))), m.getGroupCodes(index)
 	switch previous := count - testCount; {
 	case codes.start == codes.end || previous == 0 && !m.pattern.mayMatchGroup(m.column, index):

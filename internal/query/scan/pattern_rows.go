@@ -41,6 +41,9 @@ func (m *patternMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
 
 // classifyBlock also reports whether matches is final for all codes of block, of which rowCount rows are selected.
 func (m *patternMatcher) classifyBlock(block bitpack.Block, rowCount int) (outcome coverage, isEvaluated bool) {
+	if m.isIndexed {
+		return m.classifyCodes(block.Min, block.Max), true
+	}
 	first, last := block.Min/segment.TextGroupSize, block.Max/segment.TextGroupSize
 	if last-first > 1 {
 		return matchesSome, m.isDecided()

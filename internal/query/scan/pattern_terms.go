@@ -5,7 +5,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// consultTermIndex decides every group that the term index covers if the pattern is a term between percent
+// consultTermIndex sets either isIndexed or groups. It decides every group that the term index covers if the pattern is a term between percent
 // signs. If the pattern only contains a term, it decides the groups without that term, and sets candidates.
 func (m *patternMatcher) consultTermIndex() {
 	var term segment.TermMatches
@@ -14,10 +14,14 @@ func (m *patternMatcher) consultTermIndex() {
 			term = found
 		}
 	}
-	if term.Length == 0 {
+	codes, isExact := m.matches, term.Length > 0 && m.pattern.IsInfix() && term.Length == len(m.pattern.longest)
+	if m.isIndexed = isExact && term.FirstGroup == 0 && !m.isNegated; m.isIndexed {
+		term.ReadCodes(codes)
 		return
 	}
-	codes, isExact := m.matches, m.pattern.IsInfix() && term.Length == len(m.pattern.longest)
+	if m.groups = make([]textGroup, m.column.DistinctCount/segment.TextGroupSize+1); term.Length == 0 {
+		return
+	}
 	if !isExact {
 		m.candidates = make(bitpack.Set, len(m.matches))
 		codes = m.candidates
@@ -33,6 +37,26 @@ func (m *patternMatcher) consultTermIndex() {
 		}
 	}
 	m.evaluatedCount.Add(int32(decidedCount))
+}
+
+// classifyCodes reads the words of matches for a narrow range of decided codes.
+func (m *patternMatcher) classifyCodes(first, last uint32) coverage {
+	const maxWordCount = 8
+	if last/64-first/64 >= maxWordCount {
+		return matchesSome
+	}
+	var matching, failing uint64
+	for word := first / 64; word <= last/64; word++ {
+		inside := ^uint64(0) << (max(first, word*64) % 64) & (^uint64(0) >> (63 - min(last, word*64+63)%64))
+		matching, failing = matching|m.matches[word]&inside, failing|inside&^m.matches[word]
+	}
+	switch {
+	case matching == 0:
+		return matchesNone
+	case failing == 0:
+		return matchesAll
+	}
+	return matchesSome
 }
 
 func (m *patternMatcher) isCandidate(code uint32) bool {

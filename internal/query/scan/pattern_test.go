@@ -59,16 +59,32 @@ func TestIndexedPatternsEqualRegexp(t *testing.T) {
 					}
 				}
 				require.False(t, matcher.matchCode(&reader, column.GetNullCode()))
-				if random.IntN(6) == 0 {
+				if index < 2 || random.IntN(8) == 0 {
 					matches := compileReference(*predicate)
 					c := scanCase{random: random, input: Input{Slices: []segment.Slice{slice}, Filter: predicate, Parallelism: 2}}
 					c.rows = slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool { return !matches(row) })
 					require.Equal(t, len(c.rows), compileFilter(t.Context(), slice, predicate).countRows(t.Context()))
 					checkTotals(t, c, key, plan.Column{})
+					checkListedMatches(t, c, key)
 				}
 			}
 		})
 	}
+}
+
+// checkListedMatches runs the rounds of a direct sweep on a task that counts as large.
+func checkListedMatches(t *testing.T, c scanCase, key plan.Column) {
+	reference := newReferenceTotals(c, key, plan.Column{})
+	totals, err := NewTotals(t.Context(), c.input, key, plan.Column{})
+	require.NoError(t, err)
+	defer totals.Close()
+	totals.maybeListMatches()
+	require.Equal(t, totals.parts[0].patterns[0].isDecided(), totals.parts[0].head.isComplete)
+	totals.minLargeRowCount = 1
+	require.LessOrEqual(t, reference.checkBounds(t, totals, allHashes, totals.FindResidual(5, 1)), 5)
+	reference.checkBounds(t, totals, allHashes, 0)
+	reference.checkKeys(t, totals, reference.drawRanges(c))
+	reference.checkPage(t, totals, reference.drawPage(c))
 }
 
 // A term that first occurs after an eviction may have occurred before it too, unrecorded.

@@ -49,7 +49,7 @@ func isDense(totals []keyTotal) bool {
 
 // hasUndecidedGroup reports whether the first pattern has to read the texts of totals.
 func (h *keyHasher) hasUndecidedGroup(totals []keyTotal) bool {
-	if len(h.patterns) == 0 {
+	if len(h.patterns) == 0 || h.patterns[0].isDecided() {
 		return false
 	}
 	pattern, group := h.patterns[0], totals[len(totals)/2].getCode()/segment.TextGroupSize
@@ -80,15 +80,25 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 // hashScatteredKeys hashes those of the ascending totals that reach minWeight and are not hashed yet.
 func (h *keyHasher) hashScatteredKeys(totals []keyTotal, minWeight uint64) {
 	h.codes, h.indexes = h.codes[:0], h.indexes[:0]
-	isCheap := h.key.HasCheapHashes()
+	isNumber := !h.key.IsText()
 	for index := range totals {
 		switch total := &totals[index]; {
 		case total.digest.GetHash() != 0 || total.getWeight() < minWeight:
-		case isCheap:
+		case isNumber:
 			total.digest = h.reader.ReadDigest(total.getCode())
 		default:
 			h.codes, h.indexes = append(h.codes, total.getCode()), append(h.indexes, index)
 		}
+	}
+	if h.key.HasCheapHashes() {
+		// A loop of nothing but loads overlaps their cache misses.
+		hashes := getBuffer[uint64](len(h.codes))[:len(h.codes)]
+		defer putBuffer(hashes)
+		h.key.ReadStoredHashes(h.codes, hashes)
+		for position, hash := range hashes {
+			totals[h.indexes[position]].digest = segment.NewDigest(keyhash.Hash(hash), h.codes[position])
+		}
+		return
 	}
 	for position, text := range h.key.ScanKeys(h.codes) {
 		totals[h.indexes[position]].digest = segment.NewDigest(keyhash.Hasher{}.HashText(text), h.codes[position])

@@ -100,6 +100,7 @@ func (t *Totals) maybeSkipLeaders(rowCount int) bool {
 		return false
 	}
 	const minSampledMatches, minMatchLimit, maxMatchShare, maxRepeatedShare = 1 << 13, 1 << 17, 64, 16
+	t.maybeListMatches()
 	t.forEachPart(func(index int) { t.parts[index].sampleMatches(t.ctx) })
 	var sum matchSample
 	for _, part := range t.parts {
@@ -111,7 +112,7 @@ func (t *Totals) maybeSkipLeaders(rowCount int) bool {
 	t.leaders = &boundList{}
 	for _, part := range t.parts {
 		part.estimateRows(part.sample.rowCount)
-		t.leaders.residual += uint64(min(part.key.GetMaxCount(), part.rows.maxCount))
+		t.leaders.residual += part.boundCounts()
 	}
 	return true
 }

@@ -146,12 +146,15 @@ func (p *totalsPart) removeRejectedKeys(ctx context.Context, rows rowSet, codes 
 			pageIndex = block / segment.PageBlocks
 			page = rows.keys.ReadPage(pageIndex)
 		}
-		if bounds := page.Blocks[block%segment.PageBlocks]; bounds.Max < codes.Min || bounds.Min > codes.Max || p.isExcluded(bounds) {
+		bounds := page.Blocks[block%segment.PageBlocks]
+		if bounds.Max < codes.Min || bounds.Min > codes.Max || p.isExcluded(bounds) {
 			continue
 		}
 		mask := *selected
 		for _, pattern := range decided {
-			page.MatchSet(block%segment.PageBlocks, pattern.matches, &mask)
+			if pattern.classifyCodes(bounds.Min, bounds.Max) != matchesAll {
+				page.MatchSet(block%segment.PageBlocks, pattern.matches, &mask)
+			}
 		}
 		kept.addBlocks(block, block+1, &mask)
 	}
@@ -162,11 +165,12 @@ func (p *totalsPart) removeRejectedKeys(ctx context.Context, rows rowSet, codes 
 // isExcluded reports whether the index of a pattern shows that no key of a block of rows matches it.
 func (p *totalsPart) isExcluded(block bitpack.Block) bool {
 	first, last := block.Min/segment.TextGroupSize, block.Max/segment.TextGroupSize
-	if last-first > 1 {
-		return false
-	}
 	for _, pattern := range p.patterns {
-		if pattern.excludesGroup(first) && pattern.excludesGroup(last) {
+		if pattern.isDecided() {
+			if pattern.classifyCodes(block.Min, block.Max) == matchesNone {
+				return true
+			}
+		} else if last-first <= 1 && pattern.excludesGroup(first) && pattern.excludesGroup(last) {
 			return true
 		}
 	}
