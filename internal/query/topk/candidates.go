@@ -101,8 +101,12 @@ func (s *search) isProven() bool {
 
 // verifySurvivors finishes the search if the bounds are tight enough.
 func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
-	if s.bounds.residual == 1 && !s.IsWeighted && s.estimateBound() <= 1 {
-		return s.resolveTies(ctx, s.K)
+	// Of many keys that occur once, only the first matter.
+	hasManyTies := s.bounds.residual == 1 || s.bounds.residual == 0 && len(s.bounds.candidates) > 2*s.K+s.limits.keyLimit
+	if hasManyTies && !s.IsWeighted && s.estimateBound() <= 1 {
+		s.bounds.residual = 1
+		s.bounds.candidates = slices.DeleteFunc(s.bounds.candidates, func(c candidate) bool { return c.upperBound <= 1 })
+		return true, s.verifyAndListFirstKeys(ctx)
 	}
 	// No bound excludes a sum that is not positive.
 	if s.bounds.residual == 0 && s.IsWeighted && len(s.bounds.candidates) < s.K && s.estimateBound() == 0 {
