@@ -29,6 +29,7 @@ Lists of named queries, each of which is timed as a set, and can also be given b
   wide           46 queries on the workload wide
   grouped        a mode, a top-3 and percentiles for every customer or time bucket
   history        modes, rankings, percentiles and the invoice, over all days
+  history-edges  the same in another time zone, from an arbitrary second, and for a small customer
 
 Modifiers:
   customer       one customer, who has about 1% of the records
@@ -50,7 +51,9 @@ func newEmptyQuery(dataset *workload.Dataset) workload.Query {
 
 // listNamedQueries returns the lists of named queries that dataset has the columns for.
 func listNamedQueries(dataset *workload.Dataset) map[string][]workload.NamedQuery {
-	lists := map[string][]workload.NamedQuery{"grouped": dataset.ListGroupedQueries(), "history": dataset.ListHistoryQueries()}
+	lists := map[string][]workload.NamedQuery{
+		"grouped": dataset.ListGroupedQueries(), "history": dataset.ListHistoryQueries(), "history-edges": dataset.ListHistoryEdgeQueries(),
+	}
 	if dataset.Spec.Table == workload.WideTable {
 		lists["wide"] = dataset.ListWideQueries()
 	}

@@ -72,6 +72,22 @@ func (d *Dataset) ListHistoryQueries() (queries []NamedQuery) {
 	return append(queries, NamedQuery{"history_invoice", invoice})
 }
 
+// ListHistoryEdgeQueries returns ListHistoryQueries for what day summaries cover only in part: the days
+// of another time zone, a window that starts at an arbitrary second and ends at the present, and a small customer.
+func (d *Dataset) ListHistoryEdgeQueries() (queries []NamedQuery) {
+	const zoneOffset, arbitraryOffset, smallCustomer = 5 * Hour, 14*Hour + 23*Minute + 17*Minute/60, 500
+	span := d.GetEndTime() - StartTime
+	for _, query := range d.ListHistoryQueries() {
+		queries = append(queries,
+			NamedQuery{query.Name + "_zone", query.withWindow(zoneOffset, max(span-Day, Hour)+zoneOffset)},
+			NamedQuery{query.Name + "_recent", query.withWindow(arbitraryOffset, span)})
+		if len(query.Filter.Conditions) > 0 {
+			queries = append(queries, NamedQuery{query.Name + "_small", query.withConditions(d.NewMembership(CustomerColumn, smallCustomer))})
+		}
+	}
+	return queries
+}
+
 // ListWideQueries returns 46 queries on a WideTable, which cover what an analyst asks of one day.
 func (d *Dataset) ListWideQueries() []NamedQuery {
 	return slices.Concat(d.listWideRankings(), d.listWidePercentiles(), d.listWideGroupings())
