@@ -25,7 +25,9 @@ const (
 // ended. It reports whether one is due, but must wait for SummaryDelay, a slot or disk space.
 func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (isBlocked bool) {
 	span, size := snapshot.Span{End: r.committedEnd}, partSize{}
-	if !r.sealed || r.damaged || r.isExclusive || len(r.tasks) > 0 || r.summary != nil && r.summary.Span == span {
+	// A recovered copy is sealed soon after the worker is ready. Until then, its summary must count as pending work too.
+	isDelayed := now.Before(r.store.summaryStartTime)
+	if !r.sealed && (!isDelayed || !r.readOnly) || r.damaged || r.isExclusive || len(r.tasks) > 0 || r.summary != nil && r.summary.Span == span {
 		return false
 	}
 	for _, p := range r.parts {
@@ -36,7 +38,7 @@ func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (
 		slices.ContainsFunc(r.parts, (*part).isOnHeap) {
 		return false
 	}
-	if now.Before(r.store.summaryStartTime) || !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
+	if isDelayed || !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
 		return true
 	}
 	parts := r.parts

@@ -32,7 +32,10 @@ type groupKeys struct {
 
 // isLarge reports whether a group gets long lists and histograms.
 func (b *builder) isLarge(group Group) bool {
-	return b.groupSizes[group] >= b.options.RecordsPerKey*b.options.LongListKeys
+	// The largest groups of a small extent need fewer records per key. They are few, so they add little to the size of any summary.
+	const minShareDivisor, recordsPerKeyDivisor = 256, 5
+	size, minSize := b.groupSizes[group], b.options.RecordsPerKey*b.options.LongListKeys
+	return size >= minSize || size >= minSize/recordsPerKeyDivisor && size >= int(b.RecordCount)/minShareDivisor
 }
 
 // getListLength returns the number of buckets in each list of a group, or 0.
