@@ -17,7 +17,7 @@ import (
 const (
 	// summarySizeDivisor is the least ratio of a copy's size to that of its summary, for the check of free space.
 	summarySizeDivisor = 8
-	// summaryCacheBytes holds the pages that a build is reading.
+	// summaryCacheBytes holds the pages that a build is reading, and its readahead.
 	summaryCacheBytes = 4 << 20
 )
 
@@ -52,11 +52,17 @@ func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (
 
 func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error {
 	// The build reads single values, so it cannot bypass the cache. One of its own keeps its pages out of that of the queries.
-	owner, segments := pagecache.New(summaryCacheBytes).NewOwner(), make([]*segment.Segment, len(parts))
+	owner, segments := pagecache.New(summaryCacheBytes-readaheadWindowCount*readaheadBytes).NewOwner(), make([]*segment.Segment, len(parts))
 	defer owner.Close()
+	shared := &readahead{}
 	for index, p := range parts {
-		var err error
-		if segments[index], _, err = p.openSegment(owner, nil); err != nil {
+		config := newPageFileConfig(p.getID(), p.file)
+		config.Source, config.Owner, config.OnError = &readaheadFile{shared, p.file}, owner, p.reportDamage
+		reader, err := pagefile.Open(config, nil)
+		if err != nil {
+			return err
+		}
+		if segments[index], err = segment.Open(reader, nil); err != nil {
 			return err
 		}
 	}

@@ -91,7 +91,7 @@ func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Seg
 		return err
 	}
 	b.segments = slices.DeleteFunc(slices.Clone(segments), func(each *segment.Segment) bool { return each.CountRows() == 0 })
-	b.tableBytes = max(options.MemoryBytes-estimateReaderMemory(segments), options.MemoryBytes/4)
+	b.tableBytes = max(options.MemoryBytes-estimateReaderMemory(segments), options.MemoryBytes/2)
 	for _, each := range b.segments {
 		b.RecordCount += uint64(each.CountRows())
 	}

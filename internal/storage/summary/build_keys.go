@@ -53,10 +53,21 @@ func (b *builder) getListLength(group Group) int {
 	return 0
 }
 
+// estimateKeyLength returns the mean length of a sample of the distinct keys.
+func (b *builder) estimateKeyLength() int {
+	const sampleSize = 32
+	keys, totalLength := b.largest.GetColumn(b.KeyColumn), 0
+	for index := 0; index < sampleSize && keys.DistinctCount > 0; index++ {
+		totalLength += len(keys.GetKey(uint32(index * keys.DistinctCount / sampleSize)))
+	}
+	return totalLength / sampleSize
+}
+
 // planKeyLists returns an element per group, which is nil for a group without lists.
 func (b *builder) planKeyLists() []*groupKeys {
 	metricCount := 1 + len(b.Measures)
-	keyBytes := metricCount * 2 * (listedKeyBytes + 8*len(b.newPeriodTotals()))
+	// The margin is for keys that share a bucket, and for an error of the estimate.
+	keyBytes := metricCount * (listedKeyBytes + 8*len(b.newPeriodTotals()) + b.estimateKeyLength()) * 5 / 4
 	// With too little memory, the largest groups come first.
 	order := make([]Group, len(b.groupSizes))
 	for index := range order {
