@@ -13,7 +13,7 @@ import (
 )
 
 // checkerMemoryLimit is above what a pass retains. It keeps garbage from doubling that on a machine that workers fill.
-const checkerMemoryLimit = 2 << 30
+const checkerMemoryLimit = 2400 << 20
 
 func newCheckerCommand() *cobra.Command {
 	server := &http.Server{Handler: reference.NewHandler(), ReadHeaderTimeout: time.Minute}

@@ -23,6 +23,7 @@ Queries:
   analyst        the analyst mix
   production     the production mix, on the workloads cdn and wide
   empty          a count that no record matches: the cost of one round without work
+  production-C   the queries of the production mix in class C: mode, top-K, bytes-K, percentile, sum, count or flat
   idle           no query: the background traffic
 
 Lists of named queries, each of which is timed as a set, and can also be given by its name:
@@ -122,6 +123,16 @@ func DrawQuery(dataset *workload.Dataset, setName string, random *rand.Rand) (wo
 	return query, nil
 }
 
+func drawProductionClass(dataset *workload.Dataset, class string, random *rand.Rand) (workload.Query, error) {
+	const maxDrawCount = 10_000 // The rarest class has 3% of the mix.
+	for range maxDrawCount {
+		if query, err := drawBaseQuery(dataset, "production", random); err != nil || dataset.GetQueryClass(query) == class {
+			return query, err
+		}
+	}
+	return workload.Query{}, fmt.Errorf("the production mix has no query of class %q", class)
+}
+
 func drawBaseQuery(dataset *workload.Dataset, name string, random *rand.Rand) (workload.Query, error) {
 	switch name {
 	case "mode":
@@ -141,6 +152,9 @@ func drawBaseQuery(dataset *workload.Dataset, name string, random *rand.Rand) (w
 		return dataset.DrawProductionQuery(random), nil
 	case "empty":
 		return newEmptyQuery(dataset), nil
+	}
+	if class, isClass := strings.CutPrefix(name, "production-"); isClass {
+		return drawProductionClass(dataset, class, random)
 	}
 	for prefix, aggregate := range map[string]workload.Aggregate{"top-": workload.RecordCount, "bytes-": workload.TotalBytes} {
 		if k, err := strconv.Atoi(strings.TrimPrefix(name, prefix)); err == nil && k >= 1 && strings.HasPrefix(name, prefix) {

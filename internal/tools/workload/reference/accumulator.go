@@ -46,8 +46,9 @@ func newAccumulator(request *Request) *accumulator {
 	return a
 }
 
+// overlapsTimelyRows reports whether any timely row of the span can be in the window and in the snapshot.
 func (a *accumulator) overlapsTimelyRows(rows *span) bool {
-	return a.window.Min <= rows.timelyRange.Max && rows.timelyRange.Min <= a.window.Max
+	return a.window.Min <= rows.timelyRange.Max && rows.timelyRange.Min <= a.window.Max && rows.startRow < a.request.RowCounts[rows.shard]
 }
 
 // coversTimelyRows reports whether all timely rows of the span are in the window and in the snapshot.
@@ -72,6 +73,10 @@ func (a *accumulator) findGroups(groups *groupIndex, keyCount int, records *work
 		for index := range rows {
 			indexes[index] = found
 		}
+		return
+	}
+	if keyCount == 1 && keys[0].BucketWidth == 0 {
+		groups.findCodes(records[keys[0].Column], -1, rows, indexes)
 		return
 	}
 	first, last := records[keys[0].Column], records[keys[keyCount-1].Column]
@@ -188,29 +193,4 @@ func sumValues(codes []int64, rows []int32) Cell {
 	sum := Cell{SumLow: lowHalves, Max: largest}
 	sum.addToSum(highHalves>>32, highHalves<<32)
 	return sum
-}
-
-// listRows sends the unclaimed keys of rows that lie in suspects to sender.
-func (a *accumulator) listRows(records *workload.Records, rows []int32, scratch *rowBuffer, sender *keySender) {
-	partitions := scratch[:len(rows)]
-	for searchIndex := range a.request.Searches {
-		search := &a.request.Searches[searchIndex]
-		codes, weights := records[search.Column], a.findPartitions(search, records, rows, partitions)
-		for index, partition := range partitions {
-			row := rows[index]
-			if partition >= 0 && search.Suspects.getBit(uint64(search.getBucket(int(partition), codes[row]))) > 0 && !a.isClaimed(search, partition, codes[row]) {
-				sender.addKey(keyEntry{KeyTotal{codes[row], getWeight(weights, row)}, uint32(a.firstRankings[searchIndex]) + uint32(partition)})
-			}
-		}
-	}
-}
-
-func (a *accumulator) isClaimed(search *Search, partition int32, code int64) bool {
-	query := &a.request.Query
-	if query.Aggregates[search.Aggregate].Function == workload.Mode {
-		return code == a.request.Claims[partition][search.Aggregate]
-	}
-	group := a.partitions.groups[partition]
-	group[len(query.GroupBy)-1] = code
-	return a.groups.findGroup(group) >= 0
 }

@@ -22,8 +22,8 @@ const maxSendCount = 32
 // checker serves one pass at a time. The client opens it on all checkers, runs it on all, and then collects from all.
 // While it runs, each checker sends every tally and key to the checker that owns it, so no machine receives everything.
 type checker struct {
-	limits limits
-	client *http.Client
+	getLimits func(workload.Spec) limits
+	client    *http.Client
 	// decoderSlots bounds the messages that are in memory at once.
 	decoderSlots chan struct{}
 
@@ -43,10 +43,10 @@ type openPass struct {
 }
 
 // NewHandler returns the HTTP handler of a checker, which serves NewRemoteCounter.
-func NewHandler() http.Handler { return newHandler(getDefaultLimits()) }
+func NewHandler() http.Handler { return newHandler(getDefaultLimits) }
 
-func newHandler(limits limits) http.Handler {
-	c := &checker{limits: limits, client: newHTTPClient(), decoderSlots: make(chan struct{}, 2*runtime.GOMAXPROCS(0))}
+func newHandler(getLimits func(workload.Spec) limits) http.Handler {
+	c := &checker{getLimits: getLimits, client: newHTTPClient(), decoderSlots: make(chan struct{}, 2*runtime.GOMAXPROCS(0))}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+healthPath, func(http.ResponseWriter, *http.Request) {})
 	for step, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
@@ -88,7 +88,7 @@ func (c *checker) handleOpen(_ http.ResponseWriter, request *http.Request) error
 	}
 	requestCount := len(message.Pass.Requests)
 	c.setPass(&openPass{
-		id: request.PathValue("id"), dataset: dataset, pass: &message.Pass, table: newKeyTable(message.Pass.FirstSlice, c.limits.maxSlotCount),
+		id: request.PathValue("id"), dataset: dataset, pass: &message.Pass, table: newKeyTable(message.Pass.FirstSlice, c.getLimits(message.Spec).maxSlotCount),
 		tallies: make([]*Tally, requestCount), locks: make([]sync.Mutex, requestCount),
 	})
 	return nil
@@ -110,7 +110,7 @@ func (c *checker) handleRun(_ http.ResponseWriter, request *http.Request) error 
 	send := func(owner int, step string, body []byte) error {
 		return postMessage(ctx, c.client, message.URLs[owner]+formatStepPath(open.id, step), body, nil)
 	}
-	p := newPlan(open.dataset, open.pass, c.limits, message.PartIndex, ownerCount)
+	p := newPlan(open.dataset, open.pass, c.getLimits(open.dataset.Spec), message.PartIndex, ownerCount)
 	p.processSpans(ctx, ownerCount, func(owner int, entries []keyEntry) {
 		body := encodeEntries(entries)
 		group.Go(func() error { return send(owner, keysStep, body) })

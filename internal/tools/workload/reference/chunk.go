@@ -7,8 +7,9 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// maxChunkRows rows of all columns fit into a core's second-level cache.
-const maxChunkRows = 8192
+// maxChunkRows rows are read in order by every request. Fewer would fit into a core's cache, but a request
+// then misses the cache for nearly every access to its own tables.
+const maxChunkRows = 1 << 16
 
 // rowBuffer holds indexes of rows in a chunk.
 type rowBuffer [maxChunkRows]int32
@@ -52,7 +53,7 @@ type chunk struct {
 	timely, late rowSet
 }
 
-func (c *chunk) generate(dataset *workload.Dataset, rows span, families []*conditionFamily) {
+func (c *chunk) generate(dataset *workload.Dataset, rows span, families []*conditionFamily, scratch *rowBuffer) {
 	c.span = rows
 	dataset.FillRecords(&c.records, c.shard, c.startRow, c.endRow)
 	times := c.records[workload.TimeColumn]
@@ -65,6 +66,6 @@ func (c *chunk) generate(dataset *workload.Dataset, rows span, families []*condi
 		}
 	}
 	c.keyHashes = keyHashes
-	c.timely.setRows(timelyRows, &c.records, families)
-	c.late.setRows(lateRows, &c.records, families)
+	c.timely.setRows(timelyRows, &c.records, families, scratch)
+	c.late.setRows(lateRows, &c.records, families, scratch)
 }

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -11,8 +12,9 @@ import (
 type conditionFamily struct {
 	column schema.ColumnID
 	mask   int64
-	codes  []Group
-	index  *groupIndex
+	// codes are the accepted values of those bits, as groupIndex.findCodes extracts them.
+	codes []Group
+	index *groupIndex
 }
 
 // compiledCondition is a condition that may belong to a family.
@@ -42,13 +44,13 @@ func compileConditions(conditions []workload.Condition, families *[]*conditionFa
 // addCodes returns the distinct indexes of the codes in equalities.
 func (f *conditionFamily) addCodes(equalities []workload.CodeRange) (codeIndexes []int) {
 	for _, equality := range equalities {
-		codeIndex := slices.Index(f.codes, Group{equality.Min})
+		code := Group{equality.Min >> bits.TrailingZeros64(uint64(f.mask))}
+		codeIndex := slices.Index(f.codes, code)
 		if codeIndex < 0 {
-			codeIndex, f.codes = len(f.codes), append(f.codes, Group{equality.Min})
+			codeIndex, f.codes = len(f.codes), append(f.codes, code)
 		}
 		codeIndexes = append(codeIndexes, codeIndex)
 	}
-	f.index = newGroupIndex(f.codes)
 	return slices.Compact(slices.Sorted(slices.Values(codeIndexes)))
 }
 
@@ -59,18 +61,19 @@ type rowSet struct {
 	rowsByCode [][][]int32
 }
 
-func (s *rowSet) setRows(rows []int32, records *workload.Records, families []*conditionFamily) {
+func (s *rowSet) setRows(rows []int32, records *workload.Records, families []*conditionFamily, scratch *rowBuffer) {
 	s.rows = rows
 	for familyIndex, family := range families {
 		if familyIndex == len(s.rowsByCode) {
 			s.rowsByCode = append(s.rowsByCode, make([][]int32, 1+len(family.codes)))
 		}
-		lists, codes := s.rowsByCode[familyIndex], records[family.column]
+		lists := s.rowsByCode[familyIndex]
 		for index := range lists {
 			lists[index] = lists[index][:0]
 		}
-		for _, row := range rows {
-			index := 1 + family.index.findGroup(Group{codes[row] & family.mask})
+		family.index.findCodes(records[family.column], family.mask, rows, scratch[:])
+		for position, row := range rows {
+			index := 1 + scratch[position]
 			lists[index] = append(lists[index], row)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 // NewLocalCounter returns the Counter that regenerates all records in this process.
 func NewLocalCounter(dataset *workload.Dataset) Counter {
-	return newLocalCounter(dataset, getDefaultLimits())
+	return newLocalCounter(dataset, getDefaultLimits(dataset.Spec))
 }
 
 func newLocalCounter(dataset *workload.Dataset, limits limits) Counter {
@@ -38,7 +38,7 @@ func (p *plan) processSpans(ctx context.Context, ownerCount int, send sendFunc) 
 			defer t.sender.flush()
 		}
 		for index := int(nextIndex.Add(1) - 1); index < len(p.spans) && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
-			t.chunk.generate(p.dataset, p.spans[index], p.families)
+			t.chunk.generate(p.dataset, p.spans[index], p.families, &t.scratch)
 			for selectionIndex, s := range p.selections {
 				t.states[selectionIndex].advanceToSpan(s, index)
 				t.processSelection(s, &t.states[selectionIndex])
@@ -58,6 +58,7 @@ type thread struct {
 	states []selectionState
 	// sender is nil in a counting pass.
 	sender                             *keySender
+	order                              valueOrder
 	selectedRows, visibleRows, scratch rowBuffer
 }
 
@@ -146,7 +147,7 @@ func (t *thread) processRows(s *selection, a *accumulator, rows []int32) {
 		rows = keepRowsByHash(rows, t.chunk.keyHashes, search.Suspects, search.BucketBits, &t.visibleRows)
 		fallthrough
 	default:
-		a.listRows(&t.chunk.records, rows, &t.scratch, t.sender)
+		t.listRows(a, rows)
 	}
 }
 

@@ -17,8 +17,10 @@ type limits struct {
 	maxSlotCount int
 }
 
-func getDefaultLimits() limits {
-	return limits{chunkRows: maxChunkRows, minSharedSpanCount: 8 * runtime.GOMAXPROCS(0), maxSlotCount: 1 << 25}
+// getDefaultLimits keeps the chunks of a small shard short in time, because a window's ends are tested row by row.
+func getDefaultLimits(spec workload.Spec) limits {
+	const minChunkRows, minChunksPerShard = 4096, 256
+	return limits{chunkRows: min(maxChunkRows, max(minChunkRows, spec.RecordsPerShard/minChunksPerShard)), minSharedSpanCount: 2 * runtime.GOMAXPROCS(0), maxSlotCount: 1 << 26}
 }
 
 // plan is what all threads share of one checker's part of a Pass.
@@ -66,6 +68,9 @@ func newPlan(dataset *workload.Dataset, pass *Pass, limits limits, partIndex, pa
 			p.selections = append(p.selections, selectionByKey[key])
 		}
 		selectionByKey[key].members = append(selectionByKey[key].members, member{accumulator: a})
+	}
+	for _, family := range p.families {
+		family.index = newGroupIndex(family.codes)
 	}
 	runParallel(len(p.selections), func(index int) {
 		if s := p.selections[index]; !pass.ListsKeys {

@@ -250,6 +250,20 @@ func TestNamedQueriesAreJudgedExactly(t *testing.T) {
 	requireExactJudgments(t, table, queries, newLocalCounter(table.dataset, smallLimits))
 }
 
+func TestRankingsOfZeroSumsAreJudgedExactly(t *testing.T) {
+	t.Parallel()
+	table := newNaiveTable(t, "cdn", func(*workload.Spec) {})
+	var queries []workload.Query
+	for _, statuses := range [][]int64{{304}, {304, 503}} {
+		for _, k := range []int{1, 10, 100} {
+			query := workload.NewTopKQuery(workload.KeyColumn, k, workload.TotalBytes)
+			query.Filter.Conditions = []workload.Condition{table.dataset.NewMembership(workload.StatusColumn, statuses...)}
+			queries = append(queries, query)
+		}
+	}
+	requireExactJudgments(t, table, queries, newLocalCounter(table.dataset, smallLimits))
+}
+
 func TestRunnerUpIsFoundWithDefaultLimits(t *testing.T) {
 	t.Parallel()
 	spec, err := workload.NewSpec("zipf", 1, 2_000_000)

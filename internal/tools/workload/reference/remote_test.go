@@ -15,6 +15,8 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
+func getSmallLimits(workload.Spec) limits { return smallLimits }
+
 func startChecker(t *testing.T, handler http.Handler) (url string) {
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
@@ -23,7 +25,7 @@ func startChecker(t *testing.T, handler http.Handler) (url string) {
 
 // newFailingHandler returns a checker that fails for good at its first message of step.
 func newFailingHandler(step string, hasFailed *atomic.Bool) http.Handler {
-	handler := newHandler(smallLimits)
+	handler := newHandler(getSmallLimits)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if strings.HasSuffix(request.URL.Path, "/"+step) || hasFailed.Load() {
 			hasFailed.Store(true)
@@ -38,7 +40,7 @@ func TestRemoteCheckersJudgeProductionAnswersExactlyDespiteFailures(t *testing.T
 	table := newNaiveTable(t, "cdn", func(*workload.Spec) {})
 	var failedAtTallies, failedAtKeys, failedAtProbe atomic.Bool
 	count := NewRemoteCounter(table.dataset.Spec, []string{
-		startChecker(t, newHandler(smallLimits)), startChecker(t, newHandler(smallLimits)), startChecker(t, newHandler(smallLimits)),
+		startChecker(t, newHandler(getSmallLimits)), startChecker(t, newHandler(getSmallLimits)), startChecker(t, newHandler(getSmallLimits)),
 		startChecker(t, newFailingHandler(talliesStep, &failedAtTallies)),
 		startChecker(t, newFailingHandler(keysStep, &failedAtKeys)),
 		startChecker(t, newFailingHandler("health", &failedAtProbe)),

@@ -148,8 +148,7 @@ func (t *keyTable) findRivals(dataset *workload.Dataset, requests []*Request) *P
 	runParallel(result.EndSlice, func(index int) {
 		var order valueOrder
 		for _, slot := range slices.DeleteFunc(t.slices[index].slots, func(slot keySlot) bool { return !slot.isUsed }) {
-			r := &rankings[slot.ranking]
-			if slot.Total > r.leader.Total || slot.Total == r.leader.Total && order.compareCodes(r.column, slot.Code, r.leader.Code) < 0 {
+			if r := &rankings[slot.ranking]; order.ranksBefore(r.column, slot.KeyTotal, r.leader) {
 				mutex.Lock()
 				result.Rivals[r.requestIndex] = Rival{r.column.ID, slot.KeyTotal, r.leader}
 				mutex.Unlock()
