@@ -23,7 +23,7 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 		rows, err = e.selectRecords(ctx)
 	case len(query.GroupBy) == 0:
 		rows, err = e.computeOnlyRow(ctx)
-	case e.request.Method == MethodShuffle && !isRankedByOneKey(query):
+	case e.request.Method == MethodShuffle && !isRankedByOneKey(query), e.expectsLongSeries():
 		return e.exchangeAllGroups(ctx)
 	default:
 		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many for the limit or for its memory.

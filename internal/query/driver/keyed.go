@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -51,6 +52,10 @@ func (e *execution) exchangeGroups(ctx context.Context, filter *plan.Predicate, 
 	const stateBytes = 4
 	table := &exchange.Table
 	entryBytes := e.estimateTupleBytes(table.GroupBy) + float64(stateBytes*len(table.Aggregates))
+	if exchange.HasSeries() { // Many groups share a key. If that is wrong, a node refuses the slice, and it is divided.
+		const bucketBytes = 2
+		entryBytes = float64(bucketBytes + stateBytes*len(table.Aggregates))
+	}
 	exchange.MaxNodeBytes, exchange.WorstNodeBytes = e.getNodeBytes(ctx), float64(e.whole.largestTask)*entryBytes
 	scope := operation.Scope{Filter: filter, GroupBy: table.GroupBy, Aggregates: table.Aggregates, HashKeys: table.HashKeys}
 	return exchange.Run(ctx, &keyedCluster{e, scope.WithDerived(e.request.Query.Derived)}, consume)
@@ -86,6 +91,31 @@ func newGroupExchange(query *plan.Query, split plan.Split) keyed.Exchange {
 	}
 	exchange.Table.HashKeys = split.KeyIndexes
 	return exchange
+}
+
+// expectsLongSeries reports whether the query is a rollup of series that are so long that a few of them would exceed the groups of the tree.
+func (e *execution) expectsLongSeries() bool {
+	const minSeriesCount = 32
+	query := e.request.Query
+	exchange := newGroupExchange(query, query.SplitSteps())
+	if !exchange.HasSeries() || e.whole.recordCount <= plan.MaxResultRows ||
+		query.Filter != nil && slices.ContainsFunc(query.GroupBy, func(key plan.GroupKey) bool { return key.Bucket == nil && query.Filter.ReadsColumn(key.Column.ID) }) {
+		return false
+	}
+	stride := query.GroupBy[len(query.GroupBy)-1].Bucket.Stride
+	return stride > 0 && e.measureTimeSpan()/float64(stride)*minSeriesCount > plan.MaxResultRows
+}
+
+// measureTimeSpan returns the microseconds of the query's window in which its extents may have records.
+func (e *execution) measureTimeSpan() float64 {
+	first, last := math.Inf(1), math.Inf(-1)
+	for _, extent := range e.extents {
+		first, last = min(first, float64(extent.minTick)*(1<<tickShift)), max(last, float64(extent.maxTick)*(1<<tickShift))
+	}
+	if window := e.request.Query.Window; window != nil {
+		first, last = max(first, float64(window.Min)), min(last, float64(window.Max))
+	}
+	return last - first
 }
 
 // exchangeAllGroups is computeRows for any number of groups. The driver receives only what the verifiers cannot reduce.

@@ -34,11 +34,14 @@ const (
 	minEntriesPerGroup = 2
 )
 
+// HasSeries reports whether the groups travel as Series.
+func (e *Exchange) HasSeries() bool { return maybeNewRollup(&e.Table, &e.Reduction).hasSeries() }
+
 // Run passes the output of each verifier to consume, one slice after another. An output
 // is rowcodec.Rows, unless Reduction.Outer is set. Every group is in exactly one output.
 func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output []byte) error) error {
 	bytesPerHash, skipsMerges := e.WorstNodeBytes/HashLimit, false
-	hasSeries := maybeNewRollup(&e.Table, &e.Reduction).hasSeries()
+	hasSeries := e.HasSeries()
 	for start, failureCount := uint64(0), 0; start < HashLimit; {
 		width := uint64(max(1, min(e.MaxNodeBytes/max(bytesPerHash, 1.0/HashLimit), float64(HashLimit-start))))
 		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries}

@@ -61,13 +61,14 @@ func isIntegerTotal(call plan.Aggregate) bool {
 	return call.Function == plan.Count || call.Function == plan.Sum && call.GetResultType() == value.WideInteger
 }
 
-// hasSeries reports whether the groups of each outer group differ only in a last key that is a time bucket. A nil rollup has none.
+// hasSeries reports whether the groups of each outer group are a Series. A nil rollup has none.
 func (r *rollup) hasSeries() bool {
 	if r == nil {
 		return false
 	}
 	last := len(r.table.GroupBy) - 1
-	return len(r.keys) == last && r.keys[last-1] == last-1 && r.table.GroupBy[last].Bucket != nil && !slices.Contains(r.table.HashKeys, last)
+	return len(r.keys) == last && r.keys[last-1] == last-1 && r.table.GroupBy[last].Bucket != nil && !slices.Contains(r.table.HashKeys, last) &&
+		!slices.ContainsFunc(r.table.Aggregates, func(call plan.Aggregate) bool { return !isIntegerTotal(call) })
 }
 
 // listRows returns the rows of the grouping, in no particular order.
@@ -78,11 +79,26 @@ func (r *rollup) listRows(groups *groupSet) (rows [][]value.Value) {
 		members[ends[outer]] = uint32(group)
 		ends[outer]++
 	}
-	start := 0
+	start, totals := 0, make([]Totals, len(r.table.Aggregates))
 	for outer, end := range ends {
-		rows, start = append(rows, r.computeRow(outerKeys.GetKey(outer), groups.states, members[start:end])), end
+		for _, total := range r.totals {
+			if total != noArgument {
+				totals[total] = groups.readTotals(members[start:end], total, totals[total])
+			}
+		}
+		rows, start = append(rows, r.computeRow(outerKeys.GetKey(outer), end-start, totals)), end
 	}
 	return rows
+}
+
+// readTotals returns the aggregate with the given index for each of groups. It reuses the memory of buffer.
+func (s *groupSet) readTotals(groups []uint32, aggregateIndex int, buffer Totals) Totals {
+	totals := Totals{resize(buffer.Sums, len(groups)), resize(buffer.IsNull, len(groups))}
+	for index, group := range groups {
+		sum, isValid := s.getStates(int(group))[aggregateIndex].GetTotal(s.aggregates[aggregateIndex].Function)
+		totals.Sums[index], totals.IsNull[index] = sum, !isValid
+	}
+	return totals
 }
 
 // numberOuterGroups returns the outer group of each of groups, and the number of groups in all earlier outer groups.
@@ -109,25 +125,27 @@ func (r *rollup) numberOuterGroups(groups *groupSet) (outerKeys *keyindex.Index,
 	return outerKeys, outerGroups, starts
 }
 
-// computeRow returns the row of the outer group that has the groups with the numbers members. states has those of all groups.
-func (r *rollup) computeRow(key aggregate.GroupKey, states []aggregate.State, members []uint32) []value.Value {
+// computeRow returns the row of an outer group. totals has, by index in table.Aggregates, the totals of its groupCount groups.
+func (r *rollup) computeRow(key aggregate.GroupKey, groupCount int, totals []Totals) []value.Value {
 	row := key.AppendCells(make([]value.Value, 0, len(r.keys)+len(r.calls)))
 	for index, total := range r.totals {
 		if total == noArgument {
-			row = append(row, value.NewInt(int64(len(members))))
+			row = append(row, value.NewInt(int64(groupCount)))
 			continue
 		}
-		function := r.table.Aggregates[total].Function
-		r.numbers, r.wideNumbers = slices.Grow(r.numbers[:0], len(members)), r.wideNumbers[:0]
-		for _, group := range members {
-			sum, isValid := states[int(group)*len(r.table.Aggregates)+total].GetTotal(function)
-			if isValid && sum == value.NewInt128(int64(sum.Low)) {
-				r.numbers = append(r.numbers, int64(sum.Low))
-			} else if isValid {
+		numbers, isNull := slices.Grow(r.numbers[:0], groupCount), totals[total].IsNull
+		r.wideNumbers = r.wideNumbers[:0]
+		for group, sum := range totals[total].Sums {
+			switch {
+			case isNull[group]:
+			case sum == value.NewInt128(int64(sum.Low)):
+				numbers = append(numbers, int64(sum.Low))
+			default:
 				r.wideNumbers = append(r.wideNumbers, sum)
 			}
 		}
-		row = append(row, r.computeCall(r.calls[index], function))
+		r.numbers = numbers
+		row = append(row, r.computeCall(r.calls[index], r.table.Aggregates[total].Function))
 	}
 	return row
 }

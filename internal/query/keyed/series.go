@@ -1,80 +1,145 @@
 package keyed
 
 import (
+	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
-	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// A series is the groups that differ only in their last key, a time bucket. It is one entry, whose key
-// is the other keys, so those are sent and hashed once. In place of the entry's states it has:
+// Series is the groups that differ only in their last key, a time bucket, and whose aggregates are all counts or sums of integers.
+// It is one entry, whose key is the other keys, so those are sent and hashed once. In place of the entry's states it has:
 //
-//	group count | per group: bucket, then states
+//	group count | buckets | per aggregate: low halves, high halves, NULL flags
 //
-// A bucket is one of these headers, or headerSeconds plus its zigzag difference in seconds from the previous one.
-const (
-	headerNull = iota
-	// headerMicroseconds is followed by the difference in microseconds.
-	headerMicroseconds
-	headerSeconds
-
-	microsecondsPerSecond = 1e6
-)
-
-// Bucket is the start of a time bucket in microseconds. The zero Bucket is NULL.
-type Bucket struct {
-	Start   int64
-	IsValid bool
+// Each of these is a column of one number per group, so that no loop over the groups has a branch that depends on the data:
+//
+//	width + hasBase | base, if hasBase | per group: the difference from base, in width bytes
+type Series struct {
+	// Buckets has the result of NumberBucket for each group, or NullBucket. They may be in any order.
+	Buckets []uint64
+	// Totals has one element per aggregate.
+	Totals []Totals
 }
+
+// Totals is a count or a sum of integers for each of some groups. The sum of a group that IsNull is 0.
+type Totals struct {
+	Sums   []value.Int128
+	IsNull []bool
+}
+
+// NullBucket is the number of the bucket of a NULL time.
+const NullBucket = 0
+
+// NumberBucket returns a number that identifies the bucket with the given start. Adjacent buckets have close numbers.
+func NumberBucket(bucket *calendar.Bucket, start int64) uint64 {
+	// The starts of two buckets differ by at least minDistance. A zone's offset changes by whole seconds.
+	minDistance := bucket.Stride
+	if bucket.Months > 0 || bucket.Zone != (calendar.ZoneReference{}) && bucket.Stride > calendar.Second {
+		minDistance = calendar.Second
+	}
+	return uint64(start-math.MinInt64)/uint64(minDistance) + 1
+}
+
+// Slice returns the groups with start <= index < end. It reuses the memory of totals.
+func (s *Series) Slice(start, end int, totals []Totals) Series {
+	totals = totals[:0]
+	for _, all := range s.Totals {
+		totals = append(totals, Totals{all.Sums[start:end], all.IsNull[start:end]})
+	}
+	return Series{s.Buckets[start:end], totals}
+}
+
+// hasBase is added to the width of a column whose base is not 0.
+const hasBase = 16
 
 // SeriesWriter encodes one series at a time.
 type SeriesWriter struct {
-	writer        wire.Writer
-	previousStart int64
+	writer             wire.Writer
+	lows, highs, flags []uint64
 }
 
-// StartSeries must be followed by groupCount calls of AddGroup, and then by FinishSeries.
-func (w *SeriesWriter) StartSeries(groupCount int) {
-	w.writer.Buffer, w.previousStart = w.writer.Buffer[:0], 0
-	w.writer.PutCount(groupCount)
-}
-
-// AddGroup appends the group of one bucket. The buckets may be in any order.
-func (w *SeriesWriter) AddGroup(bucket Bucket, aggregates []plan.Aggregate, states []aggregate.State) {
-	difference := bucket.Start - w.previousStart
-	switch seconds := difference / microsecondsPerSecond; {
-	case !bucket.IsValid:
-		w.writer.PutUint(headerNull)
-	case seconds*microsecondsPerSecond == difference:
-		w.writer.PutUint(headerSeconds + uint64(seconds<<1^seconds>>63))
-	default:
-		w.writer.PutUint(headerMicroseconds)
-		w.writer.PutInt(difference)
+// AddSeries adds series to entries. key has the cells of all keys but the bucket.
+func (w *SeriesWriter) AddSeries(entries *Entries, key aggregate.GroupKey, series Series) {
+	count := len(series.Buckets)
+	w.writer.Buffer, w.lows, w.highs, w.flags = w.writer.Buffer[:0], resize(w.lows, count), resize(w.highs, count), resize(w.flags, count)
+	w.writer.PutUint(uint64(count))
+	w.putColumn(series.Buckets)
+	for _, totals := range series.Totals {
+		lows, highs, flags, isNull := w.lows[:count], w.highs[:count], w.flags[:count], totals.IsNull[:count]
+		for index, sum := range totals.Sums[:count] {
+			lows[index], highs[index], flags[index] = sum.Low, uint64(sum.High), uint64(value.EncodeBoolean(isNull[index]))
+		}
+		w.putColumn(lows)
+		w.putColumn(highs)
+		w.putColumn(flags)
 	}
-	w.previousStart = bucket.Start
-	for index := range aggregates {
-		states[index].Encode(&w.writer, &aggregates[index])
-	}
-}
-
-// FinishSeries adds the series to entries. key has the cells of all keys but the bucket.
-func (w *SeriesWriter) FinishSeries(entries *Entries, key aggregate.GroupKey) {
 	entries.addEncoded(key, w.writer.Buffer)
 }
 
-func readBucket(reader *wire.Reader, previous Bucket) Bucket {
-	switch header := reader.ReadUint(); header {
-	case headerNull:
-		return Bucket{}
-	case headerMicroseconds:
-		return Bucket{previous.Start + reader.ReadInt(), true}
-	default:
-		zigzag := header - headerSeconds
-		return Bucket{previous.Start + (int64(zigzag>>1)^-int64(zigzag&1))*microsecondsPerSecond, true}
+// resize returns elements with the given length, and arbitrary contents.
+func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
+
+func (w *SeriesWriter) putColumn(numbers []uint64) {
+	base, largest := numbers[0], numbers[0]
+	for _, number := range numbers {
+		base, largest = min(base, number), max(largest, number)
 	}
+	width := (bits.Len64(largest-base) + 7) / 8
+	if base == 0 {
+		w.writer.PutUint(uint64(width))
+	} else {
+		w.writer.PutUint(uint64(width + hasBase))
+		w.writer.PutUint(base)
+	}
+	if width == 0 {
+		return
+	}
+	// Each number is stored as a whole word, whose high bytes the next one overwrites.
+	offset := len(w.writer.Buffer)
+	buffer := slices.Grow(w.writer.Buffer, len(numbers)*width+8)[:offset+len(numbers)*width+8]
+	for _, number := range numbers {
+		binary.LittleEndian.PutUint64(buffer[offset:], number-base)
+		offset += width
+	}
+	w.writer.Buffer = buffer[:offset]
+}
+
+// readColumn fills numbers, unless they are all 0.
+func readColumn(reader *wire.Reader, numbers []uint64) (isZero bool) {
+	header, base := reader.ReadUint(), uint64(0)
+	if header == 0 {
+		return true
+	} else if header >= hasBase {
+		base = reader.ReadUint()
+	}
+	width := int(min(header%hasBase, 8))
+	data, mask := reader.ReadFixed(len(numbers)*width), uint64(math.MaxUint64)>>(64-8*width)
+	for index := range numbers {
+		if offset := index * width; offset+8 <= len(data) {
+			numbers[index] = base + binary.LittleEndian.Uint64(data[offset:])&mask
+			continue
+		}
+		var word [8]byte
+		copy(word[:], data[min(index*width, len(data)):])
+		numbers[index] = base + binary.LittleEndian.Uint64(word[:])&mask
+	}
+	return false
+}
+
+// readGroupCount fails reader unless it can hold that many distinct buckets.
+func readGroupCount(reader *wire.Reader) int {
+	count := reader.ReadUint()
+	if count > uint64(reader.CountRemainingBytes()) {
+		reader.Fail()
+		return 0
+	}
+	return int(count)
 }
 
 func countSeriesGroups(lists []Entries) (groupCount int) {
@@ -82,73 +147,8 @@ func countSeriesGroups(lists []Entries) (groupCount int) {
 		reader := wire.NewReader(lists[index].Buffer)
 		for range lists[index].Count {
 			reader.ReadBytes()
-			groupCount += wire.NewReader(reader.ReadBytes()).ReadCount()
+			groupCount += readGroupCount(wire.NewReader(reader.ReadBytes()))
 		}
 	}
 	return groupCount
-}
-
-// series is the merge of encoded series with the same key. Its groups are numbered by their first occurrence.
-type series struct {
-	aggregates []plan.Aggregate
-	buckets    []Bucket
-	states     []aggregate.State
-	// slots is an open-addressing table of group numbers plus one. It is at most a quarter full, which keeps its branches predictable.
-	slots []uint32
-}
-
-// seriesGroupBytes is the memory of a group apart from its states: its bucket, its slots, and what a rollup copies of it.
-const seriesGroupBytes = 80
-
-func (s *series) reset() { s.buckets, s.states, s.slots = s.buckets[:0], s.states[:0], s.slots[:0] }
-
-func (s *series) getStates(group int) []aggregate.State {
-	return s.states[group*len(s.aggregates):][:len(s.aggregates)]
-}
-
-// reserveGroups makes room for extraCount more groups.
-func (s *series) reserveGroups(extraCount int) {
-	const slotsPerGroup, growthFactor = 4, 2
-	s.buckets, s.states = growByDoubling(s.buckets, extraCount), growByDoubling(s.states, extraCount*len(s.aggregates))
-	minSlotCount := slotsPerGroup * (len(s.buckets) + extraCount)
-	if minSlotCount < len(s.slots) {
-		return
-	}
-	slotCount := growthFactor << bits.Len(uint(minSlotCount))
-	s.slots = slices.Grow(s.slots[:0], slotCount)[:slotCount]
-	clear(s.slots)
-	for group, bucket := range s.buckets {
-		*s.findSlot(bucket) = uint32(group + 1)
-	}
-}
-
-// findSlot returns the slot that refers to bucket, or the empty one that would.
-func (s *series) findSlot(bucket Bucket) *uint32 {
-	const goldenRatio = 0x9e3779b97f4a7c15
-	hash := uint64(bucket.Start) * goldenRatio
-	for position, _ := bits.Mul64((hash^hash>>32)*goldenRatio, uint64(len(s.slots))); ; position++ {
-		if slot := &s.slots[position&uint64(len(s.slots)-1)]; *slot == 0 || s.buckets[*slot-1] == bucket {
-			return slot
-		}
-	}
-}
-
-// mergeGroups adds groupCount encoded groups, for which there must be room.
-func (s *series) mergeGroups(reader *wire.Reader, groupCount int) error {
-	var bucket Bucket
-	for range groupCount {
-		bucket = readBucket(reader, bucket)
-		slot := s.findSlot(bucket)
-		if *slot == 0 {
-			s.buckets = append(s.buckets, bucket)
-			*slot = uint32(len(s.buckets))
-			for range s.aggregates {
-				s.states = append(s.states, aggregate.State{})
-			}
-		}
-		for index, states := 0, s.getStates(int(*slot-1)); index < len(states); index++ {
-			states[index].MergeEncoded(reader, &s.aggregates[index])
-		}
-	}
-	return reader.Finish()
 }

@@ -2,7 +2,6 @@ package keyed
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -13,7 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 )
 
-var seriesPool = sync.Pool{New: func() any { return new(series) }}
+var seriesPool = sync.Pool{New: func() any { return new(seriesMerger) }}
 
 // indexSeries returns the distinct keys of lists, and the encoded series with each.
 func indexSeries(lists []Entries) (keys keyindex.Index, encoded [][][]byte, _ error) {
@@ -35,31 +34,29 @@ func indexSeries(lists []Entries) (keys keyindex.Index, encoded [][][]byte, _ er
 
 // mergeSeries calls visit with each merged series of all. It holds one at a time, which thus stays in the processor's cache.
 // It makes allowance cover that, and extraBytes for each entry, and raises all.peakBytes accordingly.
-func (o *Operator) mergeSeries(all *report, allowance *memory.Allowance, extraBytes int, visit func(aggregate.GroupKey, *series)) error {
+func (o *Operator) mergeSeries(all *report, allowance *memory.Allowance, extraBytes int, visit func(aggregate.GroupKey, Series)) error {
 	const indexBytes = 96
-	entryBytes, groupBytes := countEntries(all.lists)*(indexBytes+extraBytes), seriesGroupBytes+len(o.Table.Aggregates)*stateBytes
+	entryBytes, groupBytes := countEntries(all.lists)*(indexBytes+extraBytes), seriesGroupBytes+len(o.Table.Aggregates)*seriesTotalBytes
 	all.peakBytes = max(all.peakBytes, entryBytes/mergeMemoryFactor)
 	if err := allowance.Cover(int64(entryBytes)); err != nil {
 		return err
 	}
 	keys, encoded, err := indexSeries(all.lists)
-	merged := seriesPool.Get().(*series)
+	merged := seriesPool.Get().(*seriesMerger)
 	defer seriesPool.Put(merged)
-	merged.aggregates = o.Table.Aggregates
 	for number := 0; number < len(encoded) && err == nil; number++ {
-		merged.reset()
+		merged.reset(len(o.Table.Aggregates))
 		for _, each := range encoded[number] {
 			reader := wire.NewReader(each)
-			groupCount := reader.ReadCount()
-			if err := allowance.Cover(int64(entryBytes + (len(merged.buckets)+groupCount)*groupBytes)); err != nil {
+			groupCount := readGroupCount(reader)
+			if err := allowance.Cover(int64(entryBytes + (len(merged.Buckets)+groupCount)*groupBytes)); err != nil {
 				return err
 			}
-			merged.reserveGroups(groupCount)
 			if err := merged.mergeGroups(reader, groupCount); err != nil {
 				return err
 			}
 		}
-		visit(keys.GetKey(number), merged)
+		visit(keys.GetKey(number), merged.Series)
 		err = cpu.Yield(o.Context)
 	}
 	return err
@@ -70,12 +67,8 @@ func (o *Operator) mergeAndSplitSeries(all *report, count int, findList func(agg
 	defer allowance.Release()
 	var writer SeriesWriter
 	lists := newEntryLists(count, countEntryBytes(all.lists))
-	return lists, o.mergeSeries(all, allowance, 0, func(key aggregate.GroupKey, merged *series) {
-		writer.StartSeries(len(merged.buckets))
-		for group, bucket := range merged.buckets {
-			writer.AddGroup(bucket, merged.aggregates, merged.getStates(group))
-		}
-		writer.FinishSeries(&lists[findList(key)], key)
+	return lists, o.mergeSeries(all, allowance, 0, func(key aggregate.GroupKey, merged Series) {
+		writer.AddSeries(&lists[findList(key)], key, merged)
 	})
 }
 
@@ -88,13 +81,8 @@ func (o *Operator) finalizeSeries(all report) ([]byte, error) {
 	allowance := memory.NewAllowance(o.Context)
 	defer allowance.Release()
 	var rows [][]value.Value
-	var members []uint32
-	err := o.mergeSeries(&all, allowance, o.Reduction.estimateRowBytes(&o.Table), func(key aggregate.GroupKey, merged *series) {
-		members = slices.Grow(members, max(len(merged.buckets)-len(members), 0))
-		for len(members) < len(merged.buckets) {
-			members = append(members, uint32(len(members)))
-		}
-		rows, all.groupCount = append(rows, rollup.computeRow(key, merged.states, members[:len(merged.buckets)])), all.groupCount+len(merged.buckets)
+	err := o.mergeSeries(&all, allowance, o.Reduction.estimateRowBytes(&o.Table), func(key aggregate.GroupKey, merged Series) {
+		rows, all.groupCount = append(rows, rollup.computeRow(key, len(merged.Buckets), merged.Totals)), all.groupCount+len(merged.Buckets)
 	})
 	if err != nil {
 		return nil, err

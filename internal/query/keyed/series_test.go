@@ -1,7 +1,8 @@
 package keyed
 
 import (
-	"math"
+	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -15,41 +16,52 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// drawBucket includes NULL, and starts whose differences overflow or are not whole seconds.
-func drawBucket(random *rand.Rand) Bucket {
-	starts := []int64{0, 1, math.MinInt64, math.MaxInt64, (random.Int64N(2000) - 1000) * 300e6, random.Int64N(100)}
-	if random.IntN(20) == 0 {
-		return Bucket{}
+// drawSeries has distinct buckets and NULL among them. Its totals have every width, and may be negative or NULL.
+func drawSeries(random *rand.Rand) (series Series) {
+	series.Totals = make([]Totals, 2)
+	firstBucket, stride, shift := random.Uint64N(3)*1000, uint64(1)<<(random.IntN(3)*20), random.IntN(65)
+	hasNulls, hasHighs := random.IntN(2) == 0, random.IntN(2) == 0
+	for _, offset := range random.Perm(1 + random.IntN(1000>>random.IntN(10))) {
+		series.Buckets = append(series.Buckets, firstBucket+stride*uint64(offset))
+		for index, totals := range series.Totals {
+			sum, isNull := value.Int128{Low: random.Uint64() >> shift}, hasNulls && random.IntN(4) > 0
+			if isNull {
+				sum = value.Int128{}
+			} else if hasHighs {
+				sum.High = random.Int64N(5) - 2
+			}
+			series.Totals[index] = Totals{append(totals.Sums, sum), append(totals.IsNull, isNull)}
+		}
 	}
-	return Bucket{starts[random.IntN(len(starts))], true}
+	return series
+}
+
+// seriesModel maps each total of each group to its sum, which is nil for NULL.
+type seriesModel map[string]*value.Int128
+
+func (m seriesModel) addSeries(key aggregate.GroupKey, series Series) {
+	for index, totals := range series.Totals {
+		for group, bucket := range series.Buckets {
+			name := fmt.Sprint(key, bucket, index)
+			sum := m[name]
+			if !totals.IsNull[group] {
+				sum = new(cmp.Or(sum, &value.Int128{}).Add(totals.Sums[group]))
+			}
+			m[name] = sum
+		}
+	}
 }
 
 func TestMergedSeriesEqualTheSumsOfTheirGroups(t *testing.T) {
-	random, aggregates := rand.New(rand.NewPCG(1, 0)), []plan.Aggregate{{Function: plan.Count}}
-	type groupKey struct {
-		series string
-		bucket Bucket
-	}
-	expected, actual, lists := map[groupKey]uint64{}, map[groupKey]uint64{}, make([]Entries, 3)
+	random, expected, actual, lists := rand.New(rand.NewPCG(1, 0)), seriesModel{}, seriesModel{}, make([]Entries, 3)
 	var writer SeriesWriter
 	for range 200 {
-		key, groupCount := aggregate.GroupKey{}.AppendInt(random.Int64N(20)), 1+random.IntN(1000>>random.IntN(10))
-		writer.StartSeries(groupCount)
-		for range groupCount {
-			bucket, count, states := drawBucket(random), random.Uint64N(1000), make([]aggregate.State, 1)
-			states[0].AddCount(count)
-			writer.AddGroup(bucket, aggregates, states)
-			expected[groupKey{string(key), bucket}] += count
-		}
-		writer.FinishSeries(&lists[random.IntN(len(lists))], key)
+		key, series := aggregate.GroupKey{}.AppendInt(random.Int64N(20)), drawSeries(random)
+		writer.AddSeries(&lists[random.IntN(len(lists))], key, series)
+		expected.addSeries(key, series)
 	}
-	operator := &Operator{Table: Table{Aggregates: aggregates}, Context: t.Context()}
-	require.NoError(t, operator.mergeSeries(&report{lists: lists}, memory.NewAllowance(t.Context()), 0, func(key aggregate.GroupKey, merged *series) {
-		for group, bucket := range merged.buckets {
-			total, _ := merged.getStates(group)[0].GetTotal(plan.Count)
-			actual[groupKey{string(key), bucket}] = total.Low
-		}
-	}))
+	operator := &Operator{Table: Table{Aggregates: make([]plan.Aggregate, 2)}, Context: t.Context()}
+	require.NoError(t, operator.mergeSeries(&report{lists: lists}, memory.NewAllowance(t.Context()), 0, actual.addSeries))
 	assert.Equal(t, expected, actual)
 }
 

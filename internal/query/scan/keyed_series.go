@@ -3,8 +3,11 @@ package scan
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -20,9 +23,6 @@ type seriesNumbering struct {
 	// The groups of series s end at ends[s], where those of the next one start.
 	ends []uint32
 }
-
-// seriesRow is the index of a row among the selected ones, and the digit of its bucket.
-type seriesRow struct{ index, digit uint32 }
 
 // appendRowGroups appends the group of each of rows to target.
 func appendRowGroups(ctx context.Context, target []uint32, rows *selection, groups *grouping) []uint32 {
@@ -45,30 +45,26 @@ func (n *seriesNumbering) numberRows(ctx context.Context, rows *selection) error
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	sorted := n.sortRows()
-	defer putBuffer(sorted)
-	// groupEnds[digit] is one above the latest group with that digit, which is of the current series if it is at least firstGroup.
-	groupEnds, start, groupCount := getZeroedBuffer[uint32](n.times.groupLimit), uint32(0), uint32(0)
-	defer putBuffer(groupEnds)
-	for series, end := range n.ends {
-		firstGroup := groupCount
-		for _, row := range sorted[start:end] {
-			if groupEnds[row.digit] <= firstGroup {
-				n.digits[groupCount] = row.digit
-				groupCount++
-				groupEnds[row.digit] = groupCount
-			}
-			n.rowGroups[row.index] = groupEnds[row.digit] - 1
+	n.ends = getZeroedBuffer[uint32](n.series.groupLimit)
+	if slices.IsSorted(n.rowGroups) { // The series are those of the cluster column.
+		for series := range n.ends {
+			end, _ := slices.BinarySearch(n.rowGroups, uint32(series+1))
+			n.ends[series] = uint32(end)
 		}
-		n.ends[series], start = groupCount, end
+		n.numberSortedRows(n.rowGroups)
+		return nil
 	}
-	n.digits = n.digits[:groupCount]
+	n.sortRows()
+	sortedGroups := getBuffer[uint32](rows.rowCount)[:rows.rowCount]
+	defer putBuffer(sortedGroups)
+	n.numberSortedRows(sortedGroups)
+	translateCodes(n.rowGroups, sortedGroups)
 	return nil
 }
 
-// sortRows takes the series and the digit of each row from rowGroups and digits, and sets ends to the ends of the series in its result.
-func (n *seriesNumbering) sortRows() []seriesRow {
-	ends, sorted := getZeroedBuffer[uint32](n.series.groupLimit), getBuffer[seriesRow](len(n.rowGroups))[:len(n.rowGroups)]
+// sortRows orders digits by the series in rowGroups, and replaces each of those by the position of its row. It sets ends to the ends of the series.
+func (n *seriesNumbering) sortRows() {
+	ends, sorted := n.ends, getBuffer[uint32](len(n.digits))[:len(n.digits)]
 	for _, series := range n.rowGroups {
 		ends[series]++
 	}
@@ -77,19 +73,46 @@ func (n *seriesNumbering) sortRows() []seriesRow {
 		ends[series], start = start, start+count
 	}
 	for index, series := range n.rowGroups {
-		sorted[ends[series]] = seriesRow{uint32(index), n.digits[index]}
+		sorted[ends[series]], n.rowGroups[index] = n.digits[index], ends[series]
 		ends[series]++
 	}
-	n.ends = ends
-	return sorted
+	putBuffer(n.digits)
+	n.digits = sorted
 }
 
-func (n *seriesNumbering) getBucket(group uint32) keyed.Bucket {
-	key, digit := &n.times.keys[0], n.digits[group]
-	if digit == key.radix-1 {
-		return keyed.Bucket{}
+// numberSortedRows is given the digits and the ends of the series by row, and leaves them by group. It sets the group of each row in groups.
+func (n *seriesNumbering) numberSortedRows(groups []uint32) {
+	// groupEnds[digit] is one above the latest group with that digit, which is of the current series if it is above firstGroup.
+	groupEnds, digits, start, groupCount := getZeroedBuffer[uint32](n.times.groupLimit), n.digits, uint32(0), uint32(0)
+	defer putBuffer(groupEnds)
+	for series, end := range n.ends {
+		firstGroup := groupCount
+		for index := start; index < end; index++ {
+			// About half of the rows may start a group, so a branch would be mispredicted.
+			digit := digits[index]
+			isNew := uint32(value.EncodeBoolean(groupEnds[digit] <= firstGroup))
+			digits[groupCount] = digit
+			groupCount += isNew
+			groupEnd := max(groupEnds[digit], groupCount&-isNew)
+			groupEnds[digit], groups[index] = groupEnd, groupEnd-1
+		}
+		n.ends[series], start = groupCount, end
 	}
-	return keyed.Bucket{Start: key.buckets.starts[digit], IsValid: true}
+	n.digits = digits[:groupCount]
+}
+
+// listBuckets returns a pooled buffer with the keyed.Series.Buckets of all groups.
+func (n *seriesNumbering) listBuckets(bucket *calendar.Bucket) []uint64 {
+	var bucketsByDigit []uint64
+	for _, start := range n.times.keys[0].buckets.starts {
+		bucketsByDigit = append(bucketsByDigit, keyed.NumberBucket(bucket, start))
+	}
+	bucketsByDigit = append(bucketsByDigit, keyed.NullBucket)
+	buckets := getBuffer[uint64](len(n.digits))[:len(n.digits)]
+	for group, digit := range n.digits {
+		buckets[group] = bucketsByDigit[digit]
+	}
+	return buckets
 }
 
 func (n *seriesNumbering) release() {
@@ -125,30 +148,51 @@ func (k *Keyed) encodeSeries(ctx context.Context, rows *selection, slice keyed.S
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	return k.writeSeries(ctx, numbering, partial, slice)
+	all := keyed.Series{Buckets: numbering.listBuckets(k.table.GroupBy[last].Bucket)}
+	defer putBuffer(all.Buckets)
+	for _, output := range partial.outputs {
+		totals := listTotals(output)
+		defer putBuffer(totals.IsNull)
+		all.Totals = append(all.Totals, totals)
+	}
+	return k.writeSeries(ctx, numbering, &all, slice)
 }
 
-func (k *Keyed) writeSeries(ctx context.Context, numbering *seriesNumbering, partial *aggregation, slice keyed.Slice) ([]keyed.Entries, error) {
-	columns, states := make([]keyed.Entries, slice.ColumnCount), make([]aggregate.State, len(k.table.Aggregates))
+// listTotals returns the results of a count or a sum of integers. IsNull is a pooled buffer.
+func listTotals(output accumulator) (totals keyed.Totals) {
+	if sum, isSum := output.(*sumAccumulator); isSum {
+		totals = keyed.Totals{Sums: sum.sums, IsNull: getBuffer[bool](len(sum.sums))[:len(sum.sums)]}
+		for group, count := range sum.valueCounts.counts {
+			totals.IsNull[group] = count == 0
+		}
+		return totals
+	}
+	counts := output.(*countAccumulator).counts
+	totals = keyed.Totals{Sums: make([]value.Int128, len(counts)), IsNull: getZeroedBuffer[bool](len(counts))}
+	for group, count := range counts {
+		totals.Sums[group].Low = uint64(count)
+	}
+	return totals
+}
+
+func (k *Keyed) writeSeries(ctx context.Context, numbering *seriesNumbering, all *keyed.Series, slice keyed.Slice) ([]keyed.Entries, error) {
+	columns := make([]keyed.Entries, slice.ColumnCount)
 	reader, growth := newGroupKeyReader(numbering.series.keys), columnGrowth{reservation: k.columnsMemory}
 	var writer keyed.SeriesWriter
+	var current keyed.Series
 	var key aggregate.GroupKey
-	group, reservedGroups := uint32(0), uint32(0)
+	start, reservedGroups := 0, 0
 	for series, end := range numbering.ends {
-		if group == end {
+		if start == int(end) {
 			continue
 		}
-		for writer.StartSeries(int(end - group)); group < end; group++ {
-			partial.readStates(group, states)
-			writer.AddGroup(numbering.getBucket(group), k.table.Aggregates, states)
-		}
-		key = reader.AppendKey(key[:0], uint32(series))
-		writer.FinishSeries(&columns[slice.FindColumn(k.table.HashGroup(key))], key)
-		if group-reservedGroups >= groupsPerYield || int(group) == len(numbering.digits) {
+		key, current, start = reader.AppendKey(key[:0], uint32(series)), all.Slice(start, int(end), current.Totals), int(end)
+		writer.AddSeries(&columns[slice.FindColumn(k.table.HashGroup(key))], key, current)
+		if start-reservedGroups >= 8*groupsPerYield || start == len(all.Buckets) {
 			if err := cmp.Or(cpu.Yield(ctx), growth.reserveColumns(ctx, columns)); err != nil {
 				return nil, err
 			}
-			reservedGroups = group
+			reservedGroups = start
 		}
 	}
 	return columns, nil
