@@ -114,21 +114,16 @@ func newAggregation(rows *selection, groups *grouping, aggregates []plan.Aggrega
 
 func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, aggregates []plan.Aggregate) (*aggregation, error) {
 	a := newAggregation(rows, groups, aggregates)
-	pending := slices.Clone(a.accumulators)
-	if key, step, isOnly := groups.findOnlyVaryingKey(); rows.isComplete() && isOnly {
-		pending = slices.DeleteFunc(pending, func(each accumulator) bool {
-			if key == nil {
-				return each.maybeAddSegment(rows.rowCount)
-			}
-			stored, isStored := each.(digitAccumulator)
-			return isStored && stored.maybeAddDigits(key, step, rows.rowCount)
-		})
+	pending, err := slices.Clone(a.accumulators), error(nil)
+	if rows.isComplete() {
+		pending, err = a.addStoredResults(ctx, rows.segment, pending)
 	}
-	if len(pending) > 0 {
-		if err := scanGroups(ctx, rows, groups, pending); err != nil {
-			a.release()
-			return nil, err
-		}
+	if err == nil && len(pending) > 0 {
+		err = scanGroups(ctx, rows, groups, pending)
+	}
+	if err != nil {
+		a.release()
+		return nil, err
 	}
 	return a, nil
 }

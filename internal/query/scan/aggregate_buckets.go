@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -29,11 +30,8 @@ type bucketHint struct{ digit, endCode uint32 }
 
 // newBucketIndex covers the codes of the blocks that have selected rows.
 func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.Bucketer) *bucketIndex {
-	index, lastCode := &bucketIndex{firstCode: column.GetNullCode()}, uint32(0)
-	for block := range rows.scanBlocks() {
-		bounds := column.Codes.GetBlock(block)
-		index.firstCode, lastCode = min(index.firstCode, bounds.Min), max(lastCode, bounds.Max)
-	}
+	firstCode, lastCode := findCodeBounds(rows, column)
+	index := &bucketIndex{firstCode: firstCode}
 	times := column.NewNumberCursor()
 	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
 		span := bucketer.FindSpan(times.GetNumber(code))
@@ -55,6 +53,19 @@ func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.B
 		index.hints[position] = bucketHint{digit, index.endCodes[digit]}
 	}
 	return index
+}
+
+// findCodeBounds returns the smallest and the largest code of column in the blocks that have selected rows.
+func findCodeBounds(rows *selection, column *segment.Column) (first, last uint32) {
+	if rows.isComplete() {
+		return 0, column.GetNullCode() - uint32(value.EncodeBoolean(column.NullCount == 0))
+	}
+	first = column.GetNullCode()
+	for block := range rows.scanBlocks() {
+		bounds := column.Codes.GetBlock(block)
+		first, last = min(first, bounds.Min), max(last, bounds.Max)
+	}
+	return first, last
 }
 
 func (b *bucketIndex) advanceDigit(digit, code uint32) uint32 {

@@ -1,45 +1,144 @@
 package scan
 
-import "github.com/shardstat/shardstat/internal/model/value"
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
 
 // digitAccumulator is an accumulator that may find the result of each digit of a key in a segment's indexes.
 type digitAccumulator interface {
-	// maybeAddDigits sets group digit*step to the result of that digit, in a whole segment of rowCount rows.
-	maybeAddDigits(key *groupingKey, step, rowCount int) bool
+	accumulator
+	// maybeAddDigits sets the usual group of each digit of split.key to the result of all rows with that digit.
+	maybeAddDigits(split *storedSplit) bool
+	// subtractGroup removes the result of the group source from that of target.
+	subtractGroup(target, source int)
 }
 
-// findOnlyVaryingKey reports whether all keys but one have the digit 0 in every row of a whole segment, as a day has in most segments.
-// It returns that key, or nil if there is none, and the difference between the groups of its adjacent digits.
-func (g *grouping) findOnlyVaryingKey() (varying *groupingKey, step int, isOnly bool) {
+// storedSplit describes the groups of a whole segment in which every key but one has the same digit in most rows,
+// as a day or an hour has in most segments. The result of a usual group, which has those digits, is the stored
+// result for its digit of the remaining key, less those of the exceptions. So only the exceptions are read.
+type storedSplit struct {
+	segment *segment.Segment
+	// key is the remaining key. The usual group of its digit d is firstGroup + d*step.
+	key              *groupingKey
+	firstGroup, step int
+	// exceptions selects the rows of the other groups.
+	exceptions *rowFilter
+}
+
+// maxExceptionShare is the share of a segment's rows up to which finding the exceptions costs less than it saves.
+const maxExceptionShare = 0.7
+
+// maybeSplitSegment returns nil unless the grouping of all rows of source has a storedSplit.
+func (g *grouping) maybeSplitSegment(ctx context.Context, source *segment.Segment) *storedSplit {
+	if len(g.keys) == 0 || slices.ContainsFunc(g.keys, func(key groupingKey) bool { return key.isSparse || key.buckets != nil && key.buckets.firstDigits != nil }) {
+		return nil
+	}
+	rowCount, exceptionCount, remainingIndex := source.CountRows(), 0, 0
+	usualCounts := make([]int, len(g.keys))
 	for index := range g.keys {
-		switch key := &g.keys[index]; {
-		case key.isSparse:
-			return nil, 0, false
-		case key.radix == 1 || key.radix == 2 && key.column.NullCount == 0:
-			step *= int(key.radix)
-		case varying != nil:
-			return nil, 0, false
-		default:
-			varying, step = key, 1
+		usualCounts[index] = g.keys[index].findLargestCount(rowCount)
+		if exceptionCount += rowCount - usualCounts[index]; usualCounts[index] < usualCounts[remainingIndex] {
+			remainingIndex = index
 		}
 	}
-	return varying, step, true
+	if exceptionCount -= rowCount - usualCounts[remainingIndex]; float64(exceptionCount) > maxExceptionShare*float64(rowCount) {
+		return nil
+	}
+	split, usual := &storedSplit{segment: source, key: &g.keys[remainingIndex]}, compileFilter(ctx, source.SliceAll(), nil)
+	for index := range g.keys {
+		key := &g.keys[index]
+		if split.firstGroup, split.step = split.firstGroup*int(key.radix), split.step*int(key.radix); index == remainingIndex {
+			split.step = 1
+		} else if key.radix > 1 {
+			counts := key.listRowCounts(rowCount)[:key.radix-1]
+			digit := slices.Index(counts, slices.Max(counts))
+			split.firstGroup, usual = split.firstGroup+digit, usual.restrict(key.column, key.findCodes(digit))
+		}
+	}
+	split.exceptions = usual.invert()
+	return split
 }
 
-func (a *countAccumulator) maybeAddDigits(key *groupingKey, step, rowCount int) bool {
+func (k *groupingKey) listRowCounts(rowCount int) []uint32 {
+	counts := make([]uint32, k.radix)
+	k.readRowCounts(rowCount, counts)
+	return counts
+}
+
+// findLargestCount returns the most rows that have one digit. That is not the digit of NULL, unless there is no other.
+func (k *groupingKey) findLargestCount(rowCount int) int {
+	switch {
+	case k.radix == 1:
+		return rowCount
+	case k.buckets == nil:
+		return k.column.GetMaxCount()
+	}
+	return int(slices.Max(k.listRowCounts(rowCount)[:k.radix-1]))
+}
+
+// findCodes returns the codes of a digit that is not NULL.
+func (k *groupingKey) findCodes(digit int) codeInterval {
+	switch {
+	case k.buckets == nil:
+		return codeInterval{digit, digit + 1}
+	case digit == 0:
+		return codeInterval{0, int(k.buckets.endCodes[0])}
+	}
+	return codeInterval{int(k.buckets.endCodes[digit-1]), int(k.buckets.endCodes[digit])}
+}
+
+// addStoredResults completes those of pending whose results follow from the indexes of the whole segment source, and returns the others.
+func (a *aggregation) addStoredResults(ctx context.Context, source *segment.Segment, pending []accumulator) ([]accumulator, error) {
+	rowCount := source.CountRows()
+	if !slices.ContainsFunc(a.grouping.keys, func(key groupingKey) bool { return key.isSparse || key.radix > 2 || key.radix == 2 && key.column.NullCount > 0 }) {
+		return slices.DeleteFunc(pending, func(each accumulator) bool { return each.maybeAddSegment(rowCount) }), nil
+	}
+	split := a.grouping.maybeSplitSegment(ctx, source)
+	var stored []accumulator
+	pending = slices.DeleteFunc(pending, func(each accumulator) bool {
+		if digits, hasDigits := each.(digitAccumulator); split != nil && hasDigits && digits.maybeAddDigits(split) {
+			stored = append(stored, each)
+		}
+		return slices.Contains(stored, each)
+	})
+	if len(stored) == 0 || split.exceptions.maxRows == 0 {
+		return pending, nil
+	}
+	defer reserveScratch(ctx, split.exceptions.estimateScratchBytes())()
+	exceptions := split.exceptions.selectRows(ctx)
+	defer exceptions.release()
+	if err := scanGroups(ctx, exceptions, a.grouping, stored); err != nil {
+		return nil, err
+	}
+	for group, count := range a.rowCounts.counts { // The row counts are always among stored.
+		if usual := split.firstGroup + group/split.step%int(split.key.radix)*split.step; count > 0 && usual != group {
+			for _, each := range stored {
+				each.(digitAccumulator).subtractGroup(usual, group)
+			}
+		}
+	}
+	return pending, nil
+}
+
+func (a *countAccumulator) maybeAddDigits(split *storedSplit) bool {
 	if a.column != nil {
 		return false
 	}
-	counts := make([]uint32, key.radix)
-	key.readRowCounts(rowCount, counts)
-	for digit, count := range counts {
-		a.counts[digit*step] = count
+	for digit, count := range split.key.listRowCounts(split.segment.CountRows()) {
+		a.counts[split.firstGroup+digit*split.step] = count
 	}
 	return true
 }
 
-func (a *sumAccumulator) maybeAddDigits(key *groupingKey, step, _ int) bool {
+func (a *countAccumulator) subtractGroup(target, source int) { a.counts[target] -= a.counts[source] }
+
+func (a *sumAccumulator) maybeAddDigits(split *storedSplit) bool {
 	// The sums of a column by itself are stored only for blocks of codes.
+	key := split.key
 	if key.buckets != nil || key.column == a.column {
 		return false
 	}
@@ -49,8 +148,12 @@ func (a *sumAccumulator) maybeAddDigits(key *groupingKey, step, _ int) bool {
 		if !isStored {
 			return false
 		}
-		a.sums[digit*step], nonNullSum = total.Sum, nonNullSum.Add(total.Sum)
+		a.sums[split.firstGroup+digit*split.step], nonNullSum = total.Sum, nonNullSum.Add(total.Sum)
 	}
-	a.sums[nullDigit*step] = a.column.Sum.Subtract(nonNullSum)
+	a.sums[split.firstGroup+nullDigit*split.step] = a.column.Sum.Subtract(nonNullSum)
 	return true
+}
+
+func (a *sumAccumulator) subtractGroup(target, source int) {
+	a.sums[target] = a.sums[target].Subtract(a.sums[source])
 }

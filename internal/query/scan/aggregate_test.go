@@ -15,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
@@ -93,6 +94,31 @@ func buildDaySlices(t testing.TB, rowCount int) []segment.Slice {
 		records.Vectors[5].AppendNumber(value.EncodeDouble(float64(random.IntN(5000)) / 1000))
 	}
 	return []segment.Slice{segmenttest.Build(t, []*batch.Batch{records}, segment.Options{}).SliceAll()}
+}
+
+// In a whole segment, the groups of a frequent status or of a long bucket are stored totals less those of the other rows.
+func TestStoredTotalsLessExceptionsEqualAScan(t *testing.T) {
+	inputSlices := buildDaySlices(t, 40_000)
+	for _, keys := range []string{
+		"customer, extreme", "extreme, customer", "customer, date_trunc('day', ts, 'America/New_York')", "date_trunc('hour', ts), extreme",
+		"extreme, customer, date_bin('23 hours', ts, '1970-01-01')", "url, extreme, customer", "extreme, date_bin('13 hours', ts, '1970-01-01 02:00')",
+	} {
+		query := bindAggregateQuery(t, "SELECT count(*), sum(size), sum(object), max(size) FROM t GROUP BY "+keys)
+		rows := selectAllRows(inputSlices[0].Segment)
+		groups, err := newGrouping(rows, query.GroupBy, plan.MaxResultRows)
+		require.NoError(t, err)
+		require.Positive(t, groups.maybeSplitSegment(t.Context(), rows.segment).exceptions.maxRows, keys)
+		expected := newAggregation(rows, groups, query.Aggregates)
+		require.NoError(t, scanGroups(t.Context(), rows, groups, expected.accumulators))
+		actual, err := aggregateGroups(t.Context(), rows, groups, query.Aggregates)
+		require.NoError(t, err)
+		expectedStates, actualStates := make([]aggregate.State, len(query.Aggregates)), make([]aggregate.State, len(query.Aggregates))
+		for group := range uint32(groups.groupLimit) {
+			expected.readStates(group, expectedStates)
+			actual.readStates(group, actualStates)
+			require.Equal(t, expectedStates, actualStates, "group %d of %s", group, keys)
+		}
+	}
 }
 
 func TestAggregateLimitsGroups(t *testing.T) {
