@@ -16,6 +16,23 @@ const microsecondsPerDay = int64(24 * time.Hour / time.Microsecond)
 // that a Timestamp is RFC 3339 in UTC.
 func (t Type) Format(key Key) string { return t.FormatInZone(key, nil) }
 
+// AppendFormat appends Format(key) to buffer. It allocates nothing for the common types of columns.
+func (t Type) AppendFormat(buffer []byte, key Key) []byte {
+	switch t {
+	case Bigint, Integer, Smallint:
+		return strconv.AppendInt(buffer, key.Int(), 10)
+	case Timestamp:
+		return time.UnixMicro(key.Int()).UTC().AppendFormat(buffer, time.RFC3339Nano)
+	case Double:
+		return appendFloat(buffer, DecodeDouble(key.Int()), 64, 1e15)
+	case WideInteger:
+		if sum := key.Int128(); sum == NewInt128(int64(sum.Low)) {
+			return strconv.AppendInt(buffer, int64(sum.Low), 10)
+		}
+	}
+	return append(buffer, t.Format(key)...)
+}
+
 // FormatInZone returns the text that PostgreSQL prints for key in a session whose
 // time zone is location. With a nil location it is Format.
 func (t Type) FormatInZone(key Key, location *time.Location) string {
@@ -32,9 +49,9 @@ func (t Type) FormatInZone(key Key, location *time.Location) string {
 	case Date, LocalTimestamp:
 		return formatTime(time.UnixMicro(key.Int()).UTC(), t)
 	case Double:
-		return formatFloat(DecodeDouble(key.Int()), 64, 1e15)
+		return string(t.AppendFormat(make([]byte, 0, 32), key))
 	case Real:
-		return formatFloat(DecodeDouble(key.Int()), 32, 1e6)
+		return string(appendFloat(nil, DecodeDouble(key.Int()), 32, 1e6))
 	case Boolean:
 		return "ft"[key.Int():][:1]
 	case WideInteger:
@@ -56,22 +73,22 @@ func (t Type) FormatInZone(key Key, location *time.Location) string {
 	return formatArray(key.ListElements(), func(element Key) string { return t.GetElementType().FormatInZone(element, location) })
 }
 
-// formatFloat follows PostgreSQL's float8out and float4out: the shortest digits that
+// appendFloat follows PostgreSQL's float8out and float4out: the shortest digits that
 // round-trip, with an exponent for a magnitude outside [1e-4, exponentThreshold).
-func formatFloat(number float64, bitSize int, exponentThreshold float64) string {
+func appendFloat(buffer []byte, number float64, bitSize int, exponentThreshold float64) []byte {
 	smallestPlain := 1e-4
 	if bitSize == 32 {
 		smallestPlain = float64(float32(smallestPlain))
 	}
 	switch magnitude := math.Abs(number); {
 	case math.IsInf(number, 1):
-		return "Infinity"
+		return append(buffer, "Infinity"...)
 	case math.IsInf(number, -1):
-		return "-Infinity"
+		return append(buffer, "-Infinity"...)
 	case magnitude != 0 && (magnitude < smallestPlain || magnitude >= exponentThreshold):
-		return strconv.FormatFloat(number, 'e', -1, bitSize)
+		return strconv.AppendFloat(buffer, number, 'e', -1, bitSize)
 	}
-	return strconv.FormatFloat(number, 'f', -1, bitSize)
+	return strconv.AppendFloat(buffer, number, 'f', -1, bitSize)
 }
 
 // formatTime returns PostgreSQL's ISO style, such as 2021-09-05 01:00:00.5-03.

@@ -42,7 +42,7 @@ type seriesModel map[string]*value.Int128
 func (m seriesModel) addSeries(key aggregate.GroupKey, series Series) {
 	for index, totals := range series.Totals {
 		for group, bucket := range series.Buckets {
-			name := fmt.Sprint(key, bucket, index)
+			name := fmt.Sprintf("%x %d %d", key, bucket, index)
 			sum := m[name]
 			if !totals.IsNull[group] {
 				sum = new(cmp.Or(sum, &value.Int128{}).Add(totals.Sums[group]))

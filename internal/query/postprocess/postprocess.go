@@ -44,8 +44,23 @@ func ApplyToSourceRows(ctx context.Context, steps []plan.Step, rows [][]value.Va
 	isCollect := func(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }
 	if len(steps) == 0 || steps[0].Group == nil || slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
 		rows = SortSourceRows(rows)
+		if len(steps) > 0 && isSourceOrder(steps[0].Sort) {
+			steps = steps[1:]
+		}
 	}
 	return ApplySteps(ctx, steps, rows)
+}
+
+// isSourceOrder reports whether order is not empty, and SortSourceRows has already established it.
+func isSourceOrder(order []plan.SortKey) bool {
+	for index, key := range order {
+		// Numerics and intervals that sort as equal can have different cells, so the next key would decide otherwise.
+		node := key.Expression.TrimRelabeling()
+		if node.Input != index+1 || key.Descending || key.NullsFirst || node.Type == value.Numeric || node.Type == value.Interval {
+			return false
+		}
+	}
+	return len(order) > 0
 }
 
 func compareRows(a, b row) int { return slices.CompareFunc(a, b, value.Compare) }
@@ -70,7 +85,7 @@ func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_
 		case step.Filter != nil:
 			rows, err = filterRows(ctx, step.Filter, rows)
 		case step.Project != nil:
-			if err = CheckSize(len(rows), len(step.Project)); err == nil {
+			if err = CheckSize(len(rows), len(step.Project)); err == nil && !isIdentity(step.Project, rows) {
 				rows, err = projectRows(ctx, step.Project, rows)
 			}
 		case step.Group != nil:
@@ -90,6 +105,16 @@ func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_
 		}
 	}
 	return rows, nil
+}
+
+// isIdentity reports whether projecting rows on nodes would only copy them.
+func isIdentity(nodes []*expression.Node, rows []row) bool {
+	for index, node := range nodes {
+		if node.TrimRelabeling().Input != index+1 {
+			return false
+		}
+	}
+	return len(rows) > 0 && len(rows[0]) == len(nodes)
 }
 
 // countNewCells returns the number of cells that a step which widens rows needs at once. Those of a Project that is too large count as none.
@@ -131,14 +156,17 @@ func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]
 	cells, computedBytes := make([]value.Value, len(rows)*len(nodes)), 0
 	allowance := memory.NewAllowance(ctx)
 	for column, node := range nodes {
-		node = node.TrimRelabeling()
+		if node = node.TrimRelabeling(); node.Input > 0 {
+			for index, source := range rows {
+				cells[index*len(nodes)+column] = source[node.Input-1]
+			}
+			continue
+		}
 		program, err := expression.Compile(node)
 		for index := 0; index < len(rows) && err == nil; index++ {
 			cell := &cells[index*len(nodes)+column]
-			if *cell, err = program.EvaluateRow(rows[index]); node.Input == 0 {
-				computedBytes += max(0, len(cell.Key)-fixedKeyBytes)
-			}
-			if computedBytes > maxComputedBytes {
+			*cell, err = program.EvaluateRow(rows[index])
+			if computedBytes += max(0, len(cell.Key)-fixedKeyBytes); computedBytes > maxComputedBytes {
 				err = errcode.New(errcode.TooLarge, "the query computes more than %d bytes of text", maxComputedBytes)
 			} else if err == nil {
 				err = allowance.Cover(int64(computedBytes))

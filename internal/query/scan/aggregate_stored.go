@@ -34,7 +34,9 @@ const maxExceptionShare = 0.7
 
 // maybeSplitSegment returns nil unless the grouping of all rows of source has a storedSplit.
 func (g *grouping) maybeSplitSegment(ctx context.Context, source *segment.Segment) *storedSplit {
-	if len(g.keys) == 0 || slices.ContainsFunc(g.keys, func(key groupingKey) bool { return key.isSparse || key.buckets != nil && key.buckets.firstDigits != nil }) {
+	if len(g.keys) == 0 || slices.ContainsFunc(g.keys, func(key groupingKey) bool {
+		return key.isSparse || key.buckets != nil && key.buckets.firstDigits != nil
+	}) {
 		return nil
 	}
 	rowCount, exceptionCount, remainingIndex := source.CountRows(), 0, 0
@@ -94,7 +96,9 @@ func (k *groupingKey) findCodes(digit int) codeInterval {
 // addStoredResults completes those of pending whose results follow from the indexes of the whole segment source, and returns the others.
 func (a *aggregation) addStoredResults(ctx context.Context, source *segment.Segment, pending []accumulator) ([]accumulator, error) {
 	rowCount := source.CountRows()
-	if !slices.ContainsFunc(a.grouping.keys, func(key groupingKey) bool { return key.isSparse || key.radix > 2 || key.radix == 2 && key.column.NullCount > 0 }) {
+	if !slices.ContainsFunc(a.grouping.keys, func(key groupingKey) bool {
+		return key.isSparse || key.radix > 2 || key.radix == 2 && key.column.NullCount > 0
+	}) {
 		return slices.DeleteFunc(pending, func(each accumulator) bool { return each.maybeAddSegment(rowCount) }), nil
 	}
 	split := a.grouping.maybeSplitSegment(ctx, source)

@@ -63,6 +63,9 @@ type Result struct {
 	RetainedSince *int64
 	Stats         dispatch.Stats
 	Elapsed       time.Duration
+
+	// texts is Rows as FormatResponse has formatted them, or nil.
+	texts [][]*string
 }
 
 // Execute runs a statement. Canceling ctx stops its work on every node.

@@ -10,10 +10,13 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
-// FormatResponse returns the result as HTTP clients receive it, and as receipts digest it.
+// FormatResponse returns the result as HTTP clients receive it, and as receipts digest it. Rows must not change afterwards.
 func (r *Result) FormatResponse() *client.QueryResponse {
+	if r.texts == nil {
+		r.texts = formatRows(r.Columns, r.Rows)
+	}
 	response := &client.QueryResponse{
-		Columns: make([]client.Column, len(r.Columns)), Rows: make([][]*string, len(r.Rows)),
+		Columns: make([]client.Column, len(r.Columns)), Rows: r.texts,
 		Command: r.Command, Receipt: r.Receipt, TimeBounds: formatWindow(r.Window), RetainedSince: maybeFormatTime(r.RetainedSince),
 		Stats: formatStats(&r.Stats, r.Elapsed),
 	}
@@ -22,14 +25,6 @@ func (r *Result) FormatResponse() *client.QueryResponse {
 	}
 	for index, column := range r.Columns {
 		response.Columns[index] = client.Column{Name: column.Name, Type: column.Type.String()}
-	}
-	for rowIndex, row := range r.Rows {
-		response.Rows[rowIndex] = make([]*string, len(row))
-		for index, cell := range row {
-			if cell.Valid {
-				response.Rows[rowIndex][index] = new(r.Columns[index].Type.Format(cell.Key))
-			}
-		}
 	}
 	return response
 }
