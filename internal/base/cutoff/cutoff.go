@@ -1,10 +1,10 @@
 // Package cutoff separates the largest weights of a stream from the others.
 package cutoff
 
-import "math/bits"
-
 // mantissaBits makes weights below 128 exact, and rounds a larger residual up by at most 1/64.
 const mantissaBits = 6
+
+const bucketCount = (65 - mantissaBits) << mantissaBits
 
 // Cutoff finds a residual that at most a given number of weights exceed. It takes constant
 // time per weight, with a histogram whose buckets are like floating-point numbers.
@@ -15,7 +15,7 @@ type Cutoff struct {
 	bucket   int
 	// count is the sum of counts[bucket:], and count <= limit.
 	count  int
-	counts [(65 - mantissaBits) << mantissaBits]uint32
+	counts [bucketCount]uint32
 }
 
 // New returns a Cutoff that lets at most limit weights exceed its residual.
@@ -33,15 +33,12 @@ func (c *Cutoff) AddWeight(weight uint64) {
 }
 
 func (c *Cutoff) addLargeWeight(weight uint64) {
-	exponent := max(bits.Len64(weight)-mantissaBits-1, 0)
-	c.counts[exponent<<mantissaBits+int(weight>>exponent)]++
+	c.counts[findBucket(weight)]++
 	if c.count++; c.count <= c.limit {
 		return
 	}
 	for ; c.count > c.limit; c.bucket++ {
 		c.count -= int(c.counts[c.bucket])
 	}
-	// Past the last bucket, the shift wraps to 0 and the residual to math.MaxUint64.
-	exponent = max(c.bucket>>mantissaBits-1, 0)
-	c.residual = uint64(c.bucket-exponent<<mantissaBits)<<exponent - 1
+	c.residual = getBucketStart(c.bucket) - 1
 }

@@ -122,7 +122,7 @@ func (t *Totals) GetSummary() topk.Summary {
 // Close recycles the memory. No other call may be in progress or follow.
 func (t *Totals) Close() {
 	for _, part := range t.parts {
-		part.rows.release()
+		part.releaseRows()
 	}
 	t.releaseWindow()
 	t.parts = nil

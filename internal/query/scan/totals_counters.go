@@ -57,7 +57,7 @@ func (p *totalsPart) getCellKind() cellKind {
 
 // countRows adds up the rows whose key is in codes, and in subset unless that is nil. It calls use with the counters
 // of consecutive ranges, which are as long as memory allows. use must zero them, by drain or clearCounts.
-func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.Range, subset *keySubset, use func(*counters)) {
+func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.Range, subset *keySet, use func(*counters)) {
 	kind, scratch := p.getCellKind(), memory.NewAllowance(ctx)
 	defer scratch.Release()
 	maxCodeCount := uint32(min(max(p.query.maxCounterBytes/int64(kind)/bitpack.BlockSize, 1)*bitpack.BlockSize, int64(codes.Max-codes.Min)+1))
@@ -95,7 +95,7 @@ func resizeZeros[T any](zeros []T, length int) []T {
 	return zeros[:length]
 }
 
-func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subset *keySubset) {
+func (c *counters) addRows(ctx context.Context, p *totalsPart, rows rowSet, subset *keySet) {
 	reader := p.newBlockReader(rows)
 	pageIndex, hasAllCodes := -1, p.key.NullCount == 0 && c.codes == p.getAllCodes() || subset != nil && c.codes == subset.bounds
 	for block, selected := range rows.blocks {

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -22,9 +21,8 @@ type lazyRows struct {
 	cacheBytes int
 }
 
-func newLazyRows(ctx context.Context, slice segment.Slice, predicate *plan.Predicate) lazyRows {
-	filter := compileFilter(ctx, slice, predicate)
-	return lazyRows{segment: slice.Segment, filter: filter, minCount: filter.minRows, maxCount: filter.maxRows}
+func newLazyRows(filter *rowFilter) lazyRows {
+	return lazyRows{segment: filter.segment, filter: filter, minCount: filter.minRows, maxCount: filter.maxRows}
 }
 
 // isComplete reports whether every row of the segment is known to match.

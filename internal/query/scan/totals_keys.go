@@ -2,13 +2,10 @@ package scan
 
 import (
 	"context"
-	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // computeTotals sets the sums of keys, whose codes ascend, and removes those without a selected row.
@@ -23,6 +20,17 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {
 		return p.sumSubset(ctx, rows, keys)
 	}
+	if p.hasFewRejectedRows() || p.subset != nil && p.subset.hasFewRejectedRows {
+		if listed, isStored := p.openDirectory(); isStored && listed.isExact {
+			totals, others := p.readListedTotals(ctx, &listed, keys)
+			return sortByCode(append(totals, p.sumKeyRows(ctx, others)...))
+		}
+	}
+	return p.sumKeyRows(ctx, keys)
+}
+
+// sumKeyRows is computeTotals from the rows of the keys.
+func (p *totalsPart) sumKeyRows(ctx context.Context, keys []keyTotal) []keyTotal {
 	inRuns, outside := keys[:0], []keyTotal(nil)
 	for _, key := range keys {
 		if p.runs != nil && (p.runs.MinKeyCount == 1 || p.key.CountRows(key.getCode()) >= p.runs.MinKeyCount) {
@@ -40,87 +48,6 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 	return sortByCode(append(inRuns, p.sumScatteredRows(ctx, outside)...))
 }
 
-var runBuffers = sync.Pool{New: func() any { return new(segment.KeyRuns) }}
-
-// sumRuns is computeTotals for keys in runs.
-func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
-	codes := make([]uint32, len(keys))
-	for index := range keys {
-		codes[index] = keys[index].getCode()
-	}
-	buffer := runBuffers.Get().(*segment.KeyRuns)
-	defer runBuffers.Put(buffer)
-	p.runs.ListRuns(codes, buffer)
-	runs, ends := buffer.Runs, buffer.Ends
-	selected, summer := p.rows.selectRanges(ctx, runs), runSummer{}
-	if p.weight != nil {
-		summer = runSummer{weight: p.weight, numbers: newNumberReader(p.weight, 0)}
-	}
-	totals, start := keys[:0], 0
-	for index, key := range keys {
-		if index%chunkCodes == 0 {
-			yield(ctx)
-		}
-		keyRuns, rowCount := runs[start:ends[index]], 0
-		for _, run := range keyRuns {
-			rowCount += countSelectedRows(selected, run)
-		}
-		if start, key.sum = ends[index], (value.Int128{Low: uint64(rowCount)}); rowCount == 0 {
-			continue
-		}
-		if p.weight != nil {
-			key.sum = summer.sumRuns(selected, keyRuns)
-		}
-		totals = append(totals, key)
-	}
-	return totals
-}
-
-// countSelectedRows returns the number of the rows of a non-empty run that are in selected.
-func countSelectedRows(selected bitpack.Set, run segment.RowRange) int {
-	first, last := run.Start/64, (run.End-1)/64
-	word, count := selected[first]>>(run.Start%64)<<(run.Start%64), 0
-	for _, next := range selected[first+1 : last+1] {
-		count, word = count+bits.OnesCount64(word), next
-	}
-	return count + bits.OnesCount64(word<<(-run.End%64))
-}
-
-// runSummer sums the selected rows of runs. It must not outlive a round.
-type runSummer struct {
-	weight  *segment.Column
-	numbers numberReader
-	codes   codeBuffer
-}
-
-// sumRuns returns nullSum if no selected row has a value.
-func (s *runSummer) sumRuns(selected bitpack.Set, runs []segment.RowRange) value.Int128 {
-	var sum value.Int128
-	hasValue := false
-	for _, run := range runs {
-		for block := int(run.Start / bitpack.BlockSize); block*bitpack.BlockSize < int(run.End); block++ {
-			mask, before := bitpack.NewMask(int(run.End)-block*bitpack.BlockSize), bitpack.NewMask(int(run.Start)-block*bitpack.BlockSize)
-			for word, rows := range getBlockMask(selected, block) {
-				mask[word] &= rows &^ before[word]
-			}
-			if mask.IsEmpty() {
-				continue
-			}
-			if mask.IsFull() && s.weight.NullCount == 0 {
-				sum, hasValue = sum.Add(s.weight.GetBlockSum(block)), true
-				continue
-			}
-			codes := s.codes.readCodes(s.weight, block, &mask)
-			hasValue = hasValue || slices.ContainsFunc(codes, func(code uint32) bool { return code != s.weight.GetNullCode() })
-			sum = sum.Add(sumNumbers(s.numbers.readNumbers(codes)))
-		}
-	}
-	if !hasValue {
-		return nullSum
-	}
-	return sum
-}
-
 func (p *totalsPart) readStoredCounts(keys []keyTotal) []keyTotal {
 	for index := range keys {
 		keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
@@ -134,9 +61,14 @@ func (p *totalsPart) subtractRejectedRows(ctx context.Context, keys []keyTotal) 
 	if len(keys) == 0 || p.rows.isComplete() {
 		return keys
 	}
-	subset := p.newKeySubset(keys)
+	return p.subtractRows(ctx, p.listRejectedRows(ctx), keys)
+}
+
+// subtractRows takes ascending keys, at least one, with totals that include rows. It returns those whose totals stay positive.
+func (p *totalsPart) subtractRows(ctx context.Context, rows rowSet, keys []keyTotal) []keyTotal {
+	subset := p.newKeySet(keys)
 	defer putBuffer(subset.codes)
-	p.countRows(ctx, p.listRejectedRows(ctx), subset.bounds, subset, func(cells *counters) {
+	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
 		covered := clipTotals(keys, cells.codes)
 		for index := range covered {
 			// Most keys have no rejected row, and the bitmap says so without a cache miss.
@@ -163,7 +95,7 @@ func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []ke
 
 // sumSubset is computeTotals by one scan of rows.
 func (p *totalsPart) sumSubset(ctx context.Context, rows rowSet, keys []keyTotal) (totals []keyTotal) {
-	subset := p.newKeySubset(keys)
+	subset := p.newKeySet(keys)
 	defer putBuffer(subset.codes)
 	p.countRows(ctx, rows, subset.bounds, subset, func(cells *counters) {
 		cells.drain(new(uint64), func(chunk []keyTotal) {

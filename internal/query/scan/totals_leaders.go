@@ -120,7 +120,7 @@ func (t *Totals) maybeSkipLeaders(rowCount int) bool {
 // hasFrequentMatch reports whether one of the part's most frequent keys matches the patterns.
 func (p *totalsPart) hasFrequentMatch() bool {
 	const keyCount = 256
-	keys, _ := p.openDirectory()
+	keys, _ := p.openWholeDirectory()
 	tester := p.newKeyTester()
 	return len(tester.keepMatches(keys.listKeys(max(keys.findResidual(keyCount), maxFlatCount), math.MaxUint64))) > 0
 }

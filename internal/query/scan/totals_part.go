@@ -34,6 +34,8 @@ type totalsPart struct {
 	patterns    []*patternMatcher
 	// runs is nil unless the rows are in the order of key.
 	runs *segment.Runs
+	// subset is nil unless the segment has directories for one of the filter's conditions.
+	subset *rowSubset
 	// head is the heaviest keys that any call has found so far.
 	head keyList
 	// lookedUp is the keys that the last lookup had to count, by ascending code. The next round usually asks for some of them.
@@ -68,7 +70,7 @@ var emptyKeyList = keyList{residual: math.MaxUint64}
 
 func newTotalsPart(ctx context.Context, slice segment.Slice, query *totalsQuery) *totalsPart {
 	source := slice.Segment
-	p := &totalsPart{query: query, rows: newLazyRows(ctx, slice, query.rowFilter), key: source.GetColumn(query.key.ID), head: emptyKeyList}
+	p := &totalsPart{query: query, rows: newLazyRows(compileFilter(ctx, slice, query.rowFilter)), key: source.GetColumn(query.key.ID), head: emptyKeyList}
 	if query.weight.ID != 0 {
 		p.weight = source.GetColumn(query.weight.ID)
 	}
@@ -78,6 +80,7 @@ func newTotalsPart(ctx context.Context, slice segment.Slice, query *totalsQuery)
 	if source.GetKeyColumn() == query.key.ID {
 		p.runs = source.OpenRuns()
 	}
+	p.subset = p.findSubset(ctx, slice)
 	p.estimateRows(min(p.rows.maxCount, source.CountRows()-p.key.NullCount))
 	return p
 }
@@ -183,9 +186,19 @@ func (l *keyList) findResidual(limit int) uint64 {
 
 // settleRows reserves what the part keeps of its filter's results, or drops that if the node has no room for caches.
 func (p *totalsPart) settleRows() {
-	if !p.maybeReserve(&p.reservedRowBytes, p.rows.cacheBytes+countBytes(p.usedGroups)) {
-		p.rows.release()
-		p.usedGroups = nil
+	byteCount := p.rows.cacheBytes + countBytes(p.usedGroups)
+	if p.subset != nil {
+		byteCount += p.subset.rejected.cacheBytes
+	}
+	if !p.maybeReserve(&p.reservedRowBytes, byteCount) {
+		p.releaseRows()
+	}
+}
+
+func (p *totalsPart) releaseRows() {
+	p.rows.release()
+	if p.usedGroups = nil; p.subset != nil {
+		p.subset.rejected.release()
 	}
 }
 

@@ -48,11 +48,13 @@ func (r *blockReader) readPage(ctx context.Context, rows rowSet, pageIndex int) 
 }
 
 // listMatchingRows returns the rows that satisfy the row filter.
-func (p *totalsPart) listMatchingRows(ctx context.Context) rowSet {
-	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {
-		return rows
+func (p *totalsPart) listMatchingRows(ctx context.Context) rowSet { return p.listRows(ctx, &p.rows) }
+
+func (p *totalsPart) listRows(ctx context.Context, rows *lazyRows) rowSet {
+	if copied, isCopied := p.maybeListLateRows(rows.filter); isCopied {
+		return copied
 	}
-	return p.newRowSet(p.rows.selectMatching(ctx))
+	return p.newRowSet(rows.selectMatching(ctx))
 }
 
 // listRejectedRows returns all other rows of the segment.
@@ -97,8 +99,12 @@ func (p *totalsPart) prefersSubtraction() bool {
 
 // hasFewRejectedRows reports whether even one run per key costs more to look up than all rejected rows do to count.
 func (p *totalsPart) hasFewRejectedRows() bool {
+	return areRejectedRowsFew(p.rows.segment, p.rows.minCount)
+}
+
+func areRejectedRowsFew(source *segment.Segment, matchingCount int) bool {
 	const maxRejectedShare = 64
-	return p.rows.segment.CountRows()-p.rows.minCount <= p.rows.segment.CountRows()/maxRejectedShare
+	return source.CountRows()-matchingCount <= source.CountRows()/maxRejectedShare
 }
 
 const usedGroupSize = 4
@@ -110,7 +116,8 @@ func (p *totalsPart) mayHaveRows(ctx context.Context, codes bitpack.Range) bool 
 	if p.head.isComplete {
 		return len(clipTotals(p.head.totals, codes)) > 0
 	}
-	if p.rows.maxCount > p.key.DistinctCount/minCodesPerRow {
+	// Stored hashes cost less to read than the rows do to select.
+	if p.rows.maxCount > p.key.DistinctCount/minCodesPerRow || p.key.HasCheapHashes() && p.rows.matching == nil {
 		return true
 	}
 	if p.usedGroups == nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -245,7 +246,7 @@ func checkTotals(t *testing.T, c scanCase, key, weight plan.Column) {
 var (
 	logURL, logClient    = plan.Column{ID: 1, Type: value.Text}, plan.Column{ID: 2, Type: value.Bigint}
 	logSize, logCustomer = plan.Column{ID: 3, Type: value.Bigint}, plan.Column{ID: 4, Type: value.Bigint}
-	logTime              = plan.Column{ID: 5, Type: value.Timestamp}
+	logTime, logStatus   = plan.Column{ID: 5, Type: value.Timestamp}, plan.Column{ID: 6, Type: value.Bigint}
 )
 
 // formatURL returns a text that is long enough for trigram filters. Those of one directory are neighbors in a dictionary.
@@ -258,7 +259,7 @@ func formatURL(url int64) []byte {
 // Each size is drawn by drawSize, and is NULL if that returns false.
 func generateRequestLog(random *rand.Rand, rowCount, startTime int, drawSize func(url int64) (int64, bool)) *batch.Batch {
 	source := &batch.Batch{RowCount: rowCount}
-	for _, column := range []plan.Column{logURL, logClient, logSize, logCustomer, logTime} {
+	for _, column := range []plan.Column{logURL, logClient, logSize, logCustomer, logTime, logStatus} {
 		source.Vectors = append(source.Vectors, batch.Vector{Column: column.ID, Type: column.Type})
 	}
 	for row := range rowCount {
@@ -279,6 +280,12 @@ func generateRequestLog(random *rand.Rand, rowCount, startTime int, drawSize fun
 		}
 		source.Vectors[3].AppendNumber(customer)
 		source.Vectors[4].AppendNumber(time)
+		// Each status is a quarter as frequent as the last, and the rarest are NULL.
+		if status := int64(bits.TrailingZeros32(random.Uint32()) / 2); status < 5 {
+			source.Vectors[5].AppendNumber(status)
+		} else {
+			source.Vectors[5].AppendNull()
+		}
 	}
 	return source
 }
@@ -288,7 +295,8 @@ func drawRequestLog(t *testing.T, random *rand.Rand) (c scanCase) {
 	c.random, c.input.Parallelism = random, random.IntN(3)
 	lowSize, nullShare := []int64{0, 0, 0, -300, math.MaxInt64 - 1e6}[random.IntN(5)], []float64{0, 0, 0.3}[random.IntN(3)]
 	drawSize := func(url int64) (int64, bool) {
-		return lowSize + int64(math.Pow(1e5, float64(keyhash.Mix(url)%100)/100)*random.Float64()), random.Float64() >= nullShare
+		// Only a column with a long tail is taken for a measure, and gets directories.
+		return lowSize + int64(math.Pow(1e5, math.Pow(float64(keyhash.Mix(url)%100)/100, 4))*random.Float64()), random.Float64() >= nullShare
 	}
 	for index := range 1 + random.IntN(3) {
 		batches := []*batch.Batch{
@@ -297,24 +305,22 @@ func drawRequestLog(t *testing.T, random *rand.Rand) (c scanCase) {
 		order := []schema.RowOrder{schema.KeyOrder, schema.KeyOrder, schema.HybridOrder, schema.TimeOrder}[random.IntN(4)]
 		layout := schema.Layout{Order: order, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}
 		endBatch := min(1+random.IntN(4), len(batches))
-		c.input.Slices = append(c.input.Slices, segment.Slice{Segment: segmenttest.Build(t, batches, segment.Options{Layout: layout}), EndBatch: endBatch})
+		built := segmenttest.Build(t, batches, segment.Options{Layout: layout, MinRankedRows: 1 << random.IntN(15)})
+		c.input.Slices = append(c.input.Slices, segment.Slice{Segment: built, EndBatch: endBatch})
 		c.rows = append(c.rows, segmenttest.ListRows(batches[:endBatch])...)
 	}
 	return c
 }
 
 func drawRequestFilter(random *rand.Rand) *plan.Predicate {
-	newInterval := func(column plan.Column, start, end int64) plan.Predicate {
-		return plan.Predicate{Operator: plan.InIntervals, Column: column, Intervals: []plan.Interval{{Start: value.NewIntKey(start), End: value.NewIntKey(end)}}}
-	}
 	operands := []plan.Predicate{
 		{Operator: plan.InIntervals, Column: logURL, Intervals: []plan.Interval{{Start: "2", End: "5"}}},
 		{Operator: plan.Like, Column: logURL, Pattern: "%1%"},
 		{Operator: plan.NotLike, Column: logURL, Pattern: "%0"},
 		{Operator: plan.Like, Column: logURL, Pattern: "%/videos/%"},
-		newInterval(logSize, random.Int64N(30), math.MaxInt64),
-		newInterval(logCustomer, 0, 1+random.Int64N(12)),
-		newInterval(logTime, random.Int64N(5000), 5000+random.Int64N(60_000)),
+		newIntInterval(logSize, random.Int64N(30), math.MaxInt64),
+		newIntInterval(logCustomer, 0, 1+random.Int64N(12)),
+		newIntInterval(logTime, random.Int64N(5000), 5000+random.Int64N(60_000)),
 	}
 	return &plan.Predicate{Operator: plan.And, Children: slices.DeleteFunc(operands, func(plan.Predicate) bool { return random.IntN(4) > 0 })}
 }

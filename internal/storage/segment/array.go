@@ -71,6 +71,20 @@ func (a *Array) Get(index int) uint32 {
 	return page.Get(int(uint(index) % PageValues))
 }
 
+// Gather replaces each of indexes, which may be in any order, with its value.
+func (a *Array) Gather(indexes []uint32) {
+	pages := make([]bitpack.Array, a.CountPages())
+	for _, index := range indexes {
+		if page := &pages[index/PageValues]; page.Data == nil {
+			*page = a.ReadPage(int(index / PageValues))
+		}
+	}
+	// This loop has no branch that depends on the data, so its cache misses overlap.
+	for position, index := range indexes {
+		indexes[position] = pages[index/PageValues].Get(int(index % PageValues))
+	}
+}
+
 // getPair returns the values at index and index+1, which are usually on one page.
 func (a *Array) getPair(index int) (first, second uint32) {
 	page, offset := a.ReadPage(int(uint(index)/PageValues)), int(uint(index)%PageValues)

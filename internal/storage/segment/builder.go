@@ -21,6 +21,8 @@ type Options struct {
 	Parallelism int
 	// IsStored says that the segment goes to a disk or over the network, where compressing texts pays off even if it has few rows.
 	IsStored bool
+	// MinRankedRows, unless it is 0, replaces the size from which a segment has subsets and levels. Tests lower it.
+	MinRankedRows int
 	// IsTransient says that a merge or a delete will replace the segment within seconds. It then has
 	// no Huffman coding, and none of the optional indexes that only repay their cost over many queries.
 	IsTransient bool
@@ -55,6 +57,8 @@ type builder struct {
 	columns []*draftColumn
 	// measures are the columns that are likely to be summed.
 	measures []*draftColumn
+	// filteredColumns are those for whose values the key column has directories.
+	filteredColumns []*draftColumn
 	// order is never schema.AutomaticOrder, if there is a key column.
 	order schema.RowOrder
 	// sourceRows holds the source row of each stored row. It is nil if they are equal.
@@ -89,15 +93,17 @@ func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, opt
 	return output.Err()
 }
 
-// writeColumns needs the measures before any key is indexed, and the columns that
+// writeColumns needs the measures and the filtered columns before any key is indexed, and the columns that
 // define the row order before any row is written. Those wait in packed form.
 func (b *builder) writeColumns(ctx context.Context) (err error) {
 	defer RecoverReadError(&err)
 	b.chooseLayout()
+	b.filteredColumns = b.chooseFilteredColumns()
 	orderColumns := slices.DeleteFunc(slices.Clone(b.columns), func(column *draftColumn) bool {
-		return !slices.Contains([]schema.ColumnID{b.header.timeColumn, b.header.keyColumn, b.header.clusterColumn}, column.id)
+		return !slices.Contains([]schema.ColumnID{b.header.timeColumn, b.header.keyColumn, b.header.clusterColumn}, column.id) ||
+			slices.Contains(b.filteredColumns, column)
 	})
-	for _, columns := range [][]*draftColumn{b.measures, orderColumns} {
+	for _, columns := range [][]*draftColumn{slices.Concat(b.measures, b.filteredColumns), orderColumns} {
 		if err := b.runTasks(ctx, len(columns), func(index int) {
 			if b.writeDictionary(ctx, columns[index]) {
 				columns[index].packCodes()

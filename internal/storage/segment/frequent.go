@@ -110,6 +110,7 @@ func (b *builder) writeFrequentValues(column *draftColumn) {
 			column.maxInfrequentCount = max(column.maxInfrequentCount, count)
 		}
 	}
+	writeLevels(b, column, 0, counts, uint64(column.maxInfrequentCount))
 	listedCounts := make([]uint32, len(digests))
 	for index, digest := range digests {
 		listedCounts[index], column.frequentCodes = counts[digest.GetCode()], append(column.frequentCodes, digest.GetCode())

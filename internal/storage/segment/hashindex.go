@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/prefetch"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -181,8 +182,8 @@ func (b *builder) writeHashIndex(column *draftColumn) {
 		column.hashGroupBits = keyHashGroupBits
 	}
 	// Among many workers, most candidates are absent from a given segment, and each wrong guess reads a page of texts.
-	// The bits that avoid it are affordable unless most rows have a key of their own.
-	if isKey && column.valueType == value.Text && b.hasSharedKeys(column) {
+	// The bits that avoid it are affordable unless most rows have a key of their own. In key order, stored hashes replace that read.
+	if isKey && column.valueType == value.Text && b.hasSharedKeys(column) && b.order == schema.TimeOrder {
 		freeBits := 32 - bits.Len(slotsPerPage-1) - int(column.getHashIndexShape().groupWidth)
 		column.extraFingerprintBits = uint8(min(freeBits, maxFingerprintBits) - minFingerprintBits)
 	}

@@ -28,7 +28,7 @@ type HeavyValues struct {
 	// Digests is in ascending order of code. Sums[i] is the positive sum of Digests[i], at most math.MaxUint64.
 	Digests []Digest
 	Sums    []uint64
-	// MaxOtherSum is the largest positive sum of an unlisted value. It is below every element of Sums.
+	// MaxOtherSum is at least the positive sum of every unlisted value. A listed key with many rows may have a smaller sum.
 	MaxOtherSum uint64
 }
 
@@ -58,25 +58,33 @@ func (b *builder) writeHeavyValues(column *draftColumn) {
 			limit = b.rowCount / rowsPerHeavyValue
 		}
 		sums := sumPositiveParts(column, measure)
-		largest := cutoff.New(min(max(limit, minHeavyValues), maxHeavyValues))
-		for _, sum := range sums {
-			largest.AddWeight(sum)
-		}
-		var digests, listedSums []uint64
-		maxOtherSum := uint64(0)
-		for code, sum := range sums {
-			if sum > largest.GetResidual() {
-				digests, listedSums = append(digests, uint64(NewDigest(column.getHash(code), uint32(code)))), append(listedSums, sum)
-			} else {
-				maxOtherSum = max(maxOtherSum, sum)
+		heavy := b.listHeavyValues(column, sums, min(max(limit, minHeavyValues), maxHeavyValues))
+		if index == 0 {
+			for _, digest := range heavy.Digests {
+				column.heavyCodes = append(column.heavyCodes, digest.GetCode())
 			}
-		}
-		for position := 0; index == 0 && position < len(digests); position++ {
-			column.heavyCodes = append(column.heavyCodes, Digest(digests[position]).GetCode())
+			writeLevels(b, column, measure.id, sums, heavy.MaxOtherSum)
 		}
 		tag := newVariantTag(column.id, heavyValuesSection, uint32(measure.id))
-		b.output.WriteSection(tag, viewBytes(slices.Concat(digests, listedSums, []uint64{maxOtherSum})))
+		b.output.WriteSection(tag, slices.Concat(viewBytes(heavy.Digests), viewBytes(heavy.Sums), viewBytes([]uint64{heavy.MaxOtherSum})))
 	}
+}
+
+// listHeavyValues lists the limit largest of sums. It adds the long keys, whose sums a ranking of lighter keys would take long to compute.
+func (b *builder) listHeavyValues(column *draftColumn, sums []uint64, limit int) (heavy HeavyValues) {
+	largest, hasLongKeys := cutoff.New(limit), column.isKey && b.hasRankedSize()
+	for _, sum := range sums {
+		largest.AddWeight(sum)
+	}
+	for code, sum := range sums {
+		if sum <= largest.GetResidual() {
+			heavy.MaxOtherSum = max(heavy.MaxOtherSum, sum)
+		}
+		if sum > largest.GetResidual() || hasLongKeys && column.counts[code] >= minLongKeyRows && sum > 0 {
+			heavy.Digests, heavy.Sums = append(heavy.Digests, NewDigest(column.getHash(code), uint32(code))), append(heavy.Sums, sum)
+		}
+	}
+	return heavy
 }
 
 // sumPositiveParts returns the positive sum of measure for each non-NULL code of column.

@@ -9,6 +9,7 @@ import (
 
 // dictionaryIndexWriters run in order for each column, on several columns at once. They may read the column's
 // codes (in source order), counts, numbers and getHash, and, unless it is one itself, the packedCodes and numbers of builder.measures.
+// Those of the key column may also read the packedCodes and subsets of builder.filteredColumns.
 var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeFrequentValues,
 	(*builder).writeHashIndex,
@@ -20,6 +21,8 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeTermIndex,
 	(*builder).writeHeavyValues,
 	(*builder).writeHotKeys,
+	(*builder).chooseSubsets,
+	(*builder).writeSubsets,
 }
 
 func skipIfTransient(write func(*builder, *draftColumn)) func(*builder, *draftColumn) {

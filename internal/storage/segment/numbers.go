@@ -226,7 +226,12 @@ func (c *Column) ReadNumbers(codes []uint32, numbers []int64) {
 		}
 	}
 	for index, code := range codes {
-		if numbers[index] = 0; code != c.GetNullCode() {
+		switch {
+		case index > 0 && code == codes[index-1]:
+			numbers[index] = numbers[index-1]
+		case code == c.GetNullCode():
+			numbers[index] = 0
+		default:
 			numbers[index] = c.GetNumber(code)
 		}
 	}

@@ -1,0 +1,97 @@
+package scan
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
+)
+
+func newIntInterval(column plan.Column, start, end int64) plan.Predicate {
+	return plan.Predicate{Operator: plan.InIntervals, Column: column, Intervals: []plan.Interval{{Start: value.NewIntKey(start), End: value.NewIntKey(end)}}}
+}
+
+func (c scanCase) withFilter(conjuncts ...plan.Predicate) scanCase {
+	c.input.Filter = &plan.Predicate{Operator: plan.And, Children: conjuncts}
+	matches := compileReference(*c.input.Filter)
+	c.rows = slices.DeleteFunc(slices.Clone(c.rows), func(row segmenttest.Row) bool { return !matches(row) })
+	return c
+}
+
+// The windows remove only late rows from some segments, cut others, and leave only late rows of the rest.
+func TestSubsetTotalsEqualNaiveGrouping(t *testing.T) {
+	for seed := range uint64(24) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			log := drawRequestLog(t, rand.New(rand.NewPCG(seed, 4)))
+			for index := range 6 {
+				column, code := []plan.Column{logStatus, logStatus, logCustomer}[index%3], log.random.Int64N(5)
+				start := []int64{0, 15_000, log.random.Int64N(40_000)}[log.random.IntN(3)]
+				conjuncts := []plan.Predicate{newIntInterval(column, code, code+1), newIntInterval(logTime, start, start+20_000+log.random.Int64N(80_000))}
+				if log.random.IntN(4) == 0 {
+					conjuncts = append(conjuncts, *drawRequestFilter(log.random))
+				}
+				checkTotals(t, log.withFilter(conjuncts...), logURL, []plan.Column{{}, logSize}[index%2])
+			}
+		})
+	}
+}
+
+// buildRankedLog returns a large segment in key order, in which the videos are too small for the directory of sums.
+func buildRankedLog(t *testing.T, random *rand.Rand) scanCase {
+	const rowCount = 80_000
+	source := generateRequestLog(random, rowCount, rowCount, func(url int64) (int64, bool) {
+		if formatURL(url)[0] < '7' {
+			return int64(1e7 / (1 + keyhash.Mix(url)%1000)), true
+		}
+		return random.Int64N(100), true
+	})
+	// The term index leaves out a directory whose keys are all neighbors.
+	urls := batch.Vector{Column: logURL.ID, Type: logURL.Type}
+	for row := range rowCount {
+		url := source.Vectors[0].GetText(row)
+		urls.AppendText(slices.Concat(url[len(url)-2:], url))
+	}
+	source.Vectors[0] = urls
+	options := segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}, MinRankedRows: 1}
+	built := segmenttest.Build(t, []*batch.Batch{source}, options)
+	return scanCase{random: random, input: Input{Slices: []segment.Slice{built.SliceAll()}}, rows: segmenttest.ListRows([]*batch.Batch{source})}
+}
+
+func TestRankingsBeyondTheDirectorySelectNoRows(t *testing.T) {
+	t.Parallel()
+	log := buildRankedLog(t, rand.New(rand.NewPCG(1, 5)))
+	for name, test := range map[string]struct {
+		condition plan.Predicate
+		weight    plan.Column
+		rank      int
+	}{
+		"levels of counts": {plan.Predicate{Operator: plan.Like, Column: logURL, Pattern: "%/pictures/%"}, plan.Column{}, 700},
+		"levels of sums":   {plan.Predicate{Operator: plan.Like, Column: logURL, Pattern: "%/videos/%"}, logSize, 50},
+		"subset of counts": {newIntInterval(logStatus, 2, 3), plan.Column{}, 30},
+		"subset of sums":   {newIntInterval(logStatus, 2, 3), logSize, 20},
+	} {
+		c := log.withFilter(test.condition, newIntInterval(logTime, 40_000, math.MaxInt64))
+		totals, err := NewTotals(t.Context(), c.input, logURL, test.weight)
+		require.NoError(t, err)
+		residual, part := totals.FindResidual(2*test.rank, test.rank), totals.parts[0]
+		require.True(t, len(part.patterns) == 0 || part.patterns[0].isDecided(), name)
+		whole, _ := part.openWholeDirectory()
+		require.Less(t, part.head.residual, whole.Residual, name)
+		require.True(t, part.rows.matching == nil, name)
+		newReferenceTotals(c, logURL, test.weight).checkBounds(t, totals, allHashes, residual)
+		totals.Close()
+		checkTotals(t, c, logURL, test.weight)
+	}
+}
