@@ -30,7 +30,7 @@ type Encoder struct {
 		count uint32
 	}
 	differences, exceptions []uint32
-	symbols                 []byte
+	symbols, tokens, sparse []byte
 	packed                  bitpack.Array
 }
 
@@ -54,21 +54,29 @@ func (e *Encoder) Append(output []byte, values []uint32, transform Transform) []
 	stored.symbolCount, stored.exceptionCount = uint8(len(dictionary)), uint32(len(e.exceptions))
 	stored.exceptionBytes = uint32(len(blocks) + len(e.packed.Data))
 
-	e.huffman.Reuse = huff0.ReusePolicyNone
-	symbols, _, err := huff0.Compress4X(e.symbols, &e.huffman)
-	switch {
-	case err == nil:
-		stored.coding = huffmanSymbols
-	case errors.Is(err, huff0.ErrUseRLE):
-		stored.coding, symbols = repeatedSymbol, e.symbols[:1]
-	default:
-		stored.coding, symbols = verbatimSymbols, e.symbols
-	}
+	var symbols []byte
+	stored.coding, symbols = e.encodeSymbols()
 	output = append(append(append(output, (*[headerBytes]byte)(unsafe.Pointer(&stored))[:]...), blocks...), e.packed.Data...)
 	for _, value := range dictionary {
 		output = binary.AppendUvarint(output, uint64(value))
 	}
 	return append(output, symbols...)
+}
+
+// encodeSymbols returns bytes that are valid until the next call.
+func (e *Encoder) encodeSymbols() (symbolCoding, []byte) {
+	e.huffman.Reuse = huff0.ReusePolicyNone
+	if sparse := e.maybeEncodeSparseSymbols(); sparse != nil {
+		return sparseSymbols, sparse
+	}
+	symbols, _, err := huff0.Compress4X(e.symbols, &e.huffman)
+	switch {
+	case err == nil:
+		return huffmanSymbols, symbols
+	case errors.Is(err, huff0.ErrUseRLE):
+		return repeatedSymbol, e.symbols[:1]
+	}
+	return verbatimSymbols, e.symbols
 }
 
 // chooseDictionary returns the value of each symbol, and leaves only those in slots.

@@ -45,6 +45,8 @@ const (
 	huffmanSymbols
 	// repeatedSymbol stores one symbol, which all values have.
 	repeatedSymbol
+	// sparseSymbols is described in sparse.go.
+	sparseSymbols
 )
 
 type header struct {
@@ -64,8 +66,10 @@ const (
 
 // decoder is the scratch space of Decode.
 type decoder struct {
-	huffman    huff0.Scratch
-	symbols    []byte
+	huffman huff0.Scratch
+	symbols []byte
+	// tokens is the decoded form of sparseSymbols.
+	tokens     []byte
 	exceptions []uint32
 }
 
@@ -124,10 +128,17 @@ func (d *decoder) decodeSymbols(coding symbolCoding, data []byte, count int) ([]
 			symbols[index] = data[0]
 		}
 		return symbols, nil
+	case sparseSymbols:
+		return symbols, d.decodeSparseSymbols(data, symbols)
 	}
+	return d.decodeHuffman(data, symbols)
+}
+
+// decodeHuffman fills output, whose capacity is its length.
+func (d *decoder) decodeHuffman(data, output []byte) ([]byte, error) {
 	table, data, err := huff0.ReadTable(data, &d.huffman)
 	if err != nil {
 		return nil, err
 	}
-	return table.Decoder().Decompress4X(symbols[:0], data)
+	return table.Decoder().Decompress4X(output[:0], data)
 }

@@ -23,6 +23,15 @@ var distributions = map[string]struct {
 	"zipf": {Identity, 12, func(random *rand.Rand, _ uint32) uint32 {
 		return uint32(math.Pow(30_000, random.Float64())) * 7919 % 30_000
 	}},
+	"mostly one value": {Identity, 0.6, func(random *rand.Rand, _ uint32) uint32 {
+		if random.IntN(20) == 0 {
+			return 8 + random.Uint32N(2)
+		}
+		return 7
+	}},
+	"rare outliers": {Identity, 0.2, func(random *rand.Rand, _ uint32) uint32 {
+		return random.Uint32N(1000) * (random.Uint32N(400) / 399)
+	}},
 	"ascending, with jumps that wrap around": {Delta, 2, func(random *rand.Rand, previous uint32) uint32 {
 		if random.IntN(100) == 0 {
 			return random.Uint32N(bitpack.MaxValue + 1)
