@@ -14,6 +14,9 @@ const frameRows = 256
 
 const wordBytes = 8
 
+// An integer of up to maxUnalignedWidth bits lies within one word that starts at a byte.
+const maxUnalignedWidth = 56
+
 // putIntegers appends integers in frame-of-reference form. Each frame is its
 // minimum as a varint, a bit width, and the differences packed into little-endian words.
 func putIntegers(writer *wire.Writer, integers []int64) {
@@ -77,6 +80,16 @@ func readFrame(reader *wire.Reader, count int) (base int64, width uint, packed [
 
 func unpackFrame(frame []int64, packed []byte, base int64, width uint) {
 	mask := uint64(1)<<width - 1
+	if width <= maxUnalignedWidth && len(frame) == frameRows {
+		// The copy is padded, so each integer is one load. The loop below mispredicts a branch for most words.
+		var padded [frameRows*maxUnalignedWidth/8 + wordBytes]byte
+		copy(padded[:], packed)
+		for index := range frame {
+			bit := uint(index) * width
+			frame[index] = base + int64(binary.LittleEndian.Uint64(padded[bit/8:bit/8+wordBytes])>>(bit%8)&mask)
+		}
+		return
+	}
 	word, availableBits := uint64(0), uint(0)
 	for index := range frame {
 		difference := word

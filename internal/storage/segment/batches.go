@@ -66,8 +66,12 @@ func (s Slice) MatchRows(pageIndex int, masks []bitpack.Mask) {
 }
 
 func (b *builder) writeBatchIndexes() {
-	indexes, timeColumn, batchCount := b.source.readBatchIndexes(), b.findColumn(b.header.timeColumn), uint32(len(b.batchStarts)-1)
-	if b.rowCount < minCompressedRows || timeColumn == nil || batchCount == 1 {
+	timeColumn, batchCount := b.findColumn(b.header.timeColumn), uint32(len(b.batchStarts)-1)
+	if batchCount == 1 {
+		return // An absent array is all zeros.
+	}
+	indexes := b.source.readBatchIndexes()
+	if b.rowCount < minCompressedRows || timeColumn == nil {
 		writeArray(b.output, newTag(0, batchIndexesSection), b.reorderRows(indexes))
 		return
 	}

@@ -36,7 +36,7 @@ const (
 var benchmarkDatasets = []struct {
 	preset  string
 	dayRows int
-}{{"zipf", testBedDayRows}, {"uniform", testBedDayRows}, {"analyst", testBedDayRows}, {"cdn", productionDayRows}, {"wide", productionDayRows}}
+}{{"zipf", testBedDayRows}, {"uniform", testBedDayRows}, {"analyst", testBedDayRows}, {"analyst", productionDayRows}, {"cdn", productionDayRows}, {"wide", productionDayRows}}
 
 // generateShard returns rowCount consecutive rows of a shard with dayRows rows a day, from its end.
 func generateShard(t testing.TB, preset string, dayRows, rowCount int) []*batch.Batch {
@@ -76,10 +76,11 @@ func measureWrites(b *testing.B, rowCount int, write func(*pagefile.Writer) erro
 
 func BenchmarkBuild(b *testing.B) {
 	for _, dataset := range benchmarkDatasets {
-		for _, rowCount := range []int{10, 1000, 20_000, 50_000} {
+		for _, rowCount := range []int{10, 1000, 20_000, 50_000, 400_000} {
 			b.Run(fmt.Sprintf("%s/%d", dataset.preset, rowCount), func(b *testing.B) {
 				batches, options := generateShard(b, dataset.preset, dataset.dayRows, rowCount), getBenchmarkOptions()
-				options.IsStored = rowCount >= 50_000 // A batch of a backfill is built once, and sent to both replicas.
+				// A batch of a backfill is built once, and sent to both replicas.
+				options.IsStored, options.IsTransient = rowCount >= 50_000, rowCount >= 50_000
 				measureWrites(b, rowCount, func(output *pagefile.Writer) error {
 					return segment.Build(b.Context(), output, batches, options)
 				})

@@ -9,7 +9,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -108,13 +107,13 @@ func (s batchSource) readColumn(ctx context.Context, column *draftColumn) {
 }
 
 func (s batchSource) readNumbers(column *draftColumn) {
-	items := make([]radix.Item, 0, len(column.codes))
+	var runs []numberRun
 	for run := range s.scanValueRuns(column.id) {
-		for offset, number := range run.vector.Numbers[run.start:run.end] {
-			items = appendNumber(items, number, run.firstRow+offset)
+		if run.start < run.end {
+			runs = append(runs, numberRun{run.vector.Numbers[run.start:run.end], run.firstRow})
 		}
 	}
-	column.setNumbers(sortNumbers(items, column.codes))
+	column.setNumbers(column.sorter.sortNumbers(runs, column.codes))
 }
 
 func (s batchSource) readTexts(ctx context.Context, column *draftColumn) {

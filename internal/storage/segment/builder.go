@@ -83,8 +83,9 @@ func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, opt
 		b.columnHeaders = append(b.columnHeaders, columnHeader{id: id, valueType: valueType})
 	}
 	slices.SortFunc(b.columnHeaders, func(a, b columnHeader) int { return cmp.Compare(a.id, b.id) })
+	sorter := new(numberSorter)
 	for index := range b.columnHeaders {
-		b.columns = append(b.columns, &draftColumn{columnHeader: &b.columnHeaders[index], output: output, options: options})
+		b.columns = append(b.columns, &draftColumn{columnHeader: &b.columnHeaders[index], output: output, options: options, sorter: sorter})
 	}
 	if err := b.writeColumns(ctx); err != nil {
 		return err
@@ -167,7 +168,10 @@ func (b *builder) writeDictionary(ctx context.Context, column *draftColumn) bool
 
 // writeRows writes the sections that depend on the row order, and frees the column.
 func (b *builder) writeRows(column *draftColumn) {
-	codes := b.reorderRows(column.unpackCodes(b.rowCount))
+	codes := column.unpackCodes(b.rowCount)
+	if column.distinctCount+min(column.nullCount, 1) > 1 { // Equal codes are in any order.
+		codes = b.reorderRows(codes)
+	}
 	column.codes = nil
 	b.writeCompressibleArray(newTag(column.id, codesSection), codes)
 	for _, write := range rowIndexWriters {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -109,13 +108,12 @@ func (c *ComputedColumn) addNumbers(_ context.Context, column *draftColumn, code
 	if err := c.ReserveScratch(sortBytes * len(codes)); err != nil {
 		return err
 	}
-	items := make([]radix.Item, 0, len(codes))
+	runs, count := make([]numberRun, len(c.Chunks)), 0
 	for index := range c.Chunks {
-		for _, number := range c.Chunks[index].Values.Numbers {
-			items = appendNumber(items, number, len(items))
-		}
+		runs[index] = numberRun{c.Chunks[index].Values.Numbers, count}
+		count += len(runs[index].numbers)
 	}
-	column.setNumbers(sortNumbers(items, codes))
+	column.setNumbers(new(numberSorter).sortNumbers(runs, codes))
 	return nil
 }
 

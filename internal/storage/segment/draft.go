@@ -12,6 +12,8 @@ type draftColumn struct {
 	*columnHeader
 	output  *pagefile.Writer
 	options Options
+	// sorter is shared by the columns of a segment.
+	sorter *numberSorter
 	profile
 
 	// numbers holds the value of each code. Texts go straight to the file, and only their hashes stay.

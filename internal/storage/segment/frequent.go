@@ -86,10 +86,16 @@ func (b *builder) writeFrequentValues(column *draftColumn) {
 		minCount = chooseMinFrequentCount(counts, b.rowCount, min(max(limit, maxCompleteDictionary/4), maxFrequentValues))
 	}
 	var items []radix.Item
+	maxCount := uint32(0)
 	for code, count := range counts {
-		if column.maxCount = max(column.maxCount, count); count >= minCount {
+		if maxCount = max(maxCount, count); count >= minCount {
 			items = append(items, radix.Item{Key: uint64(column.getHash(code)), Index: uint32(code)})
 		}
+	}
+	if column.maxCount = maxCount; len(items) == 0 {
+		column.maxInfrequentCount = maxCount
+		writeLevels(b, column, 0, counts, uint64(maxCount))
+		return
 	}
 	radix.Sort(items, make([]radix.Item, len(items)))
 	digests, hashes := make([]Digest, len(items)), make([]keyhash.Range, 0, len(items))
@@ -99,23 +105,26 @@ func (b *builder) writeFrequentValues(column *draftColumn) {
 			hashes = append(hashes, keyhash.Range{Start: keyhash.Hash(item.Key), End: keyhash.Hash(item.Key) + 1})
 		}
 	}
-	listed := keyhash.NewRangeSet(hashes)
+	listed, maxInfrequentCount := keyhash.NewRangeSet(hashes), uint32(0)
 	for code, count := range counts {
 		if count >= minCount {
 			continue
-		} else if hash := column.getHash(code); listed.Contains(hash) {
+		} else if hash := column.getHash(code); listed.MayContain(hash) && listed.Contains(hash) {
 			index, _ := slices.BinarySearch(digests, NewDigest(hash, uint32(code)))
 			digests = slices.Insert(digests, index, NewDigest(hash, uint32(code)))
 		} else {
-			column.maxInfrequentCount = max(column.maxInfrequentCount, count)
+			maxInfrequentCount = max(maxInfrequentCount, count)
 		}
 	}
-	writeLevels(b, column, 0, counts, uint64(column.maxInfrequentCount))
+	column.maxInfrequentCount = maxInfrequentCount
+	writeLevels(b, column, 0, counts, uint64(maxInfrequentCount))
+	b.writeFrequentDigests(column, digests)
+}
+
+func (b *builder) writeFrequentDigests(column *draftColumn, digests []Digest) {
 	listedCounts := make([]uint32, len(digests))
 	for index, digest := range digests {
-		listedCounts[index], column.frequentCodes = counts[digest.GetCode()], append(column.frequentCodes, digest.GetCode())
+		listedCounts[index], column.frequentCodes = column.counts[digest.GetCode()], append(column.frequentCodes, digest.GetCode())
 	}
-	if len(digests) > 0 {
-		b.output.WriteSection(newTag(column.id, frequentValuesSection), slices.Concat(viewBytes(digests), viewBytes(listedCounts)))
-	}
+	b.output.WriteSection(newTag(column.id, frequentValuesSection), slices.Concat(viewBytes(digests), viewBytes(listedCounts)))
 }

@@ -137,7 +137,7 @@ func (b *builder) writeHotDigests(column *draftColumn, frequent, heavy []uint32)
 	}
 	listed, valueCounts := keyhash.NewRangeSet(slices.Compact(hashes)), map[keyhash.Hash]int{}
 	for _, hash := range column.hashes {
-		if listed.Contains(hash) {
+		if listed.MayContain(hash) && listed.Contains(hash) {
 			valueCounts[hash]++
 		}
 	}

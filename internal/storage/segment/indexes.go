@@ -49,12 +49,7 @@ func (b *builder) writeBlockSums(column *draftColumn, codes []uint32) {
 	var total value.Int128
 	needsHighs, numbers := false, column.numbers
 	for block := range slices.Chunk(codes, bitpack.BlockSize) {
-		var sum value.Int128
-		for _, code := range block {
-			if int(code) < len(numbers) {
-				sum = sum.Add(value.NewInt128(numbers[code]))
-			}
-		}
+		sum := sumBlock(block, numbers)
 		lows, highs, total = append(lows, int64(sum.Low)), append(highs, sum.High), total.Add(sum)
 		needsHighs = needsHighs || sum.High != int64(sum.Low)>>63
 	}
@@ -62,4 +57,15 @@ func (b *builder) writeBlockSums(column *draftColumn, codes []uint32) {
 	if writeVector(b.output, newTag(column.id, blockSumLowsSection), lows); needsHighs {
 		writeVector(b.output, newTag(column.id, blockSumHighsSection), highs)
 	}
+}
+
+// sumBlock adds the halves of the numbers apart, which needs no carry. The code of NULL is len(numbers).
+func sumBlock(codes []uint32, numbers []int64) value.Int128 {
+	var high, low int64
+	for _, code := range codes {
+		if int(code) < len(numbers) {
+			high, low = high+numbers[code]>>32, low+int64(uint32(numbers[code]))
+		}
+	}
+	return value.JoinHalves(high, low)
 }

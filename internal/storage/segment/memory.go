@@ -18,7 +18,7 @@ const (
 	orderingRowBytes = 24
 	// A column in a merge has its codes, in two orders, and per value of an input a new code, a hash or number, and a count.
 	mergedRowBytes, mergedValueBytes = 8, 14
-	// A column in a build also has the memory for sorting all of its rows.
+	// A column in a build also has the memory for sorting all of its rows, and the spare buffer of the numberSorter.
 	builtRowBytes = 96
 	// columnBytes covers the buffers of a column's sections, and inputBytes the pages that it holds of one input.
 	columnBytes, inputBytes = 1 << 20, 64 << 10
