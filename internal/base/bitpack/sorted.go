@@ -66,11 +66,14 @@ func (a *SortedArray) getInBlock(block *SortedBlock, index int) int64 {
 }
 
 // Decode sets numbers to the values from index start on, which is a multiple of SortedBlockSize.
-func (a *SortedArray) Decode(start int, numbers []int64) {
+func (a *SortedArray) Decode(start int, numbers []int64) { a.DecodeAndAdd(start, 0, numbers) }
+
+// DecodeAndAdd is Decode that adds addend to each value.
+func (a *SortedArray) DecodeAndAdd(start int, addend int64, numbers []int64) {
 	data := getBytes(a.Words)
 	for blockIndex := start / SortedBlockSize; len(numbers) > 0; blockIndex++ {
 		block, chunk := a.Blocks[blockIndex], numbers[:min(len(numbers), SortedBlockSize)]
-		numbers = numbers[len(chunk):]
+		numbers, block.First = numbers[len(chunk):], block.First+addend
 		if maybeDecodeSorted(data[8*block.Offset:], block, chunk) {
 			continue
 		}

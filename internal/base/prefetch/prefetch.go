@@ -14,6 +14,13 @@ func LoadBytes(data []byte, start, size int) {
 	}
 }
 
+// LoadElement requests table[index], if that lies within the capacity of table.
+func LoadElement[T any](table []T, index int) {
+	if uint(index) < uint(cap(table)) {
+		loadLine((*byte)(unsafe.Pointer(&table[:cap(table)][index])))
+	}
+}
+
 // LoadElements requests table[index-first] for each of indexes. A request outside table is harmless.
 func LoadElements[T any](table []T, indexes []uint32, first uint32) {
 	var element T

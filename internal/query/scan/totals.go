@@ -52,7 +52,11 @@ var _ topk.Source = (*Totals)(nil)
 // NewTotals returns the total per key of the matching records of input: the sum of
 // weight, which is a bigint column, or the record count if weight is the zero Column.
 func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Totals, error) {
-	return newTotals(ctx, input, key, weight, input.CacheMemory.GetShareBytes())
+	totals, err := newTotals(ctx, input, key, weight, input.CacheMemory.GetShareBytes())
+	if err == nil {
+		totals.layout.sliceBytes = int64(topk.MaxSliceShare * float64(input.CacheMemory.GetMaxBytes()))
+	}
+	return totals, err
 }
 
 // newTotals sizes its tables for shareBytes in all.

@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"math/bits"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -171,6 +170,7 @@ func (p *totalsPart) maybeKeepCounts(ctx context.Context) bool {
 func (p *totalsPart) scanHashedDictionary(ctx context.Context, codes bitpack.Range, hashes keyhash.Range, visit func([]keyTotal)) {
 	reader, digests, totals := p.key.NewDigestReader(), []segment.Digest(nil), getBuffer[keyTotal](segment.DigestChunkSize)
 	defer putBuffer(totals)
+	var counts []uint32
 	for start := int(codes.Min); start <= int(codes.Max); start += segment.DigestChunkSize {
 		if start%segment.PageValues == 0 {
 			yield(ctx)
@@ -178,26 +178,13 @@ func (p *totalsPart) scanHashedDictionary(ctx context.Context, codes bitpack.Ran
 		digests = reader.AppendDigestsWithin(digests[:0], start, min(start+segment.DigestChunkSize, int(codes.Max)+1), hashes)
 		if p.keptCounts != nil {
 			visit(p.keptCounts.appendTotals(totals, digests))
-		} else {
-			visit(p.appendStoredCounts(totals, digests))
+			continue
 		}
+		counts = p.key.AppendCounts(counts[:0], digests)
+		chunk := totals[:len(digests)]
+		for index, digest := range digests {
+			chunk[index] = keyTotal{value.Int128{Low: uint64(counts[index])}, digest}
+		}
+		visit(chunk)
 	}
 }
-
-// appendStoredCounts appends a total for each of digests, whose codes ascend.
-func (p *totalsPart) appendStoredCounts(totals []keyTotal, digests []segment.Digest) []keyTotal {
-	var buffer [bitpack.BlockSize]uint32
-	counts, currentBlock := []uint32(nil), -1
-	for _, digest := range digests {
-		if block := int(digest.GetCode() / bitpack.BlockSize); block != currentBlock {
-			if counts, currentBlock = singleCounts, block; p.key.BoundCounts(block) > 1 {
-				counts = p.key.ReadCounts(block, &buffer)
-			}
-		}
-		totals = append(totals, keyTotal{value.Int128{Low: uint64(counts[digest.GetCode()%bitpack.BlockSize])}, digest})
-	}
-	return totals
-}
-
-// singleCounts is the counts of a block whose keys all occur once.
-var singleCounts = slices.Repeat([]uint32{1}, bitpack.BlockSize)

@@ -4,8 +4,10 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -106,7 +108,8 @@ func (w *hashWindow) readPartition(start keyhash.Hash, ranges []keyhash.Range) p
 	if len(ranges) > 1 || hull.End-hull.Start < end-start {
 		selected, kept := keyhash.NewRangeSet(ranges), getBuffer[windowEntry](count)
 		defer putBuffer(kept)
-		for _, block := range blocks {
+		for index, block := range blocks {
+			prefetchBlock(blocks, index+1)
 			for _, entry := range block {
 				if hash := result.getHash(entry); selected.MayContain(hash) && keyhash.IsInRanges(ranges, hash) {
 					kept = append(kept, entry)
@@ -120,13 +123,22 @@ func (w *hashWindow) readPartition(start keyhash.Hash, ranges []keyhash.Range) p
 	return result
 }
 
+// prefetchBlock requests blocks[index], if that exists. A block is too short for the processor to prefetch by itself.
+func prefetchBlock(blocks [][]windowEntry, index int) {
+	if index < len(blocks) {
+		size := len(blocks[index]) * windowEntryBytes
+		prefetch.LoadBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(blocks[index]))), size), 0, size)
+	}
+}
+
 // sortEntries fills sorted with the entries of blocks, whose lowHash is in [first, last]. Hashes
 // are uniform, so a counting sort with about two digits per entry leaves little for an insertion sort.
 func sortEntries(sorted []windowEntry, blocks [][]windowEntry, first, last uint32) {
 	shift := uint(max(bits.Len32(last-first)-bits.Len(uint(len(sorted)))-1, 0)) & 31
 	offsets := getZeroedBuffer[uint32](int((last-first)>>shift) + 1)
 	defer putBuffer(offsets)
-	for _, block := range blocks {
+	for index, block := range blocks {
+		prefetchBlock(blocks, index+1)
 		for _, entry := range block {
 			offsets[(entry.lowHash-first)>>shift]++
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -19,10 +20,13 @@ import (
 // If they do not all fit in memory, each pass keeps one window of adjacent partitions. A sweep
 // visits them in order, and its slices, like the windows, are a power of two in number.
 
-// windowLayout divides the hash space. The fields other than maxBytes are set by the first pass.
+// windowLayout divides the hash space. The fields other than maxBytes and sliceBytes are set by the first pass.
 type windowLayout struct {
 	// maxBytes limits a window, and any other list of keys.
 	maxBytes int64
+	// sliceBytes is what a window may take even if that exceeds maxBytes. The concurrent requests
+	// of a slice that needed two windows would build those in turn, again and again.
+	sliceBytes int64
 	// A partition is the hashes that agree above partitionShift, and a window those that agree above windowShift.
 	partitionShift, windowShift uint8
 	// sumShift is the position of the sum in an entry's payload.
@@ -34,7 +38,7 @@ type windowLayout struct {
 const (
 	windowEntryBytes = 12
 	// partitionKeys entries and their sorted copy fit the second-level cache.
-	partitionKeys = 1 << 14
+	partitionKeys = 1 << 15
 	codeBits      = 24
 )
 
@@ -56,7 +60,7 @@ func (l *windowLayout) plan(keyCount, partCount, parallelism int, isText bool) {
 	partitionBits := min(max(bits.Len(uint(keyCount/partitionKeys)), minPartitionBits), maxPartitionBits)
 	// The margin covers blocks that are not full.
 	windowBits, totalBytes := 0, int64(keyCount+keyCount/8)*windowEntryBytes
-	maxBytes := max(l.maxBytes, 1)
+	maxBytes := max(l.maxBytes, l.sliceBytes, 1)
 	if !isText {
 		// Hashing a number costs a fraction of storing and sorting it, so a few more passes are cheaper than the pages that they would evict.
 		const minBytes, minShare = 32 << 20, 4
@@ -174,6 +178,9 @@ func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyT
 		payload, length := uint64(sum)<<sumShift|reference, len(*block)
 		*block = (*block)[:length+1]
 		(*block)[length] = windowEntry{uint32(hash), uint32(payload), uint32(payload >> 32)}
+		// Stores retire in order, so each one that misses the cache would stall all others. The partition's next ones then hit it.
+		const prefetchDistance = 6
+		prefetch.LoadElement(*block, length+prefetchDistance)
 	}
 }
 

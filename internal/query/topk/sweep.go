@@ -16,6 +16,9 @@ const copiesPerNode = 3
 // hashedKeyBytes keeps a slice within the keys that a task with the least memory can hold in hash order.
 const hashedKeyBytes = 10
 
+// MaxSliceShare is the part of Query.MemoryBytes that a large task may need to hold the keys of one slice in hash order.
+const MaxSliceShare = 1.0 / 3
+
 func (s *search) isSweepSmall() bool { return s.summary.RecordCount <= s.limits.pilotRecordCount }
 
 // sweepIfSmall sums every bucket in one round, which for few records costs less than
@@ -113,9 +116,9 @@ func (s *search) countSweepSlices(pilot *pilot, plan sweepPlan) int {
 	if s.isLarge() && s.MemoryBytes > 0 {
 		// Each slice costs rounds, so a large task fills more of its memory. It has an entry per segment and key, which only
 		// its records bound. And it hashes numbers in up to minLargeSlices passes even if all would fit.
-		const memoryShare, minLargeSlices = 4, 4
-		taskBytes := max(reportBytes, float64(s.summary.RecordCount)*hashedKeyBytes) / s.Parallelism
-		sliceCount = min(sliceCount, max(int(math.Ceil(taskBytes*memoryShare/s.MemoryBytes)), minLargeSlices))
+		const entryBytes, minLargeSlices = 14, 4
+		taskBytes := max(reportBytes, float64(s.summary.RecordCount)*entryBytes) / s.Parallelism
+		sliceCount = min(sliceCount, max(int(math.Ceil(taskBytes/MaxSliceShare/s.MemoryBytes)), minLargeSlices))
 	}
 	// The driver holds the survivors of a slice.
 	survivorLimit := float64(8 * s.limits.candidateLimit)

@@ -98,6 +98,27 @@ func (r *DigestReader) appendNumberDigests(digests []Digest, startCode, endCode 
 	return digests
 }
 
+// AppendCounts appends CountRows of each of digests, whose codes ascend.
+func (c *Column) AppendCounts(counts []uint32, digests []Digest) []uint32 {
+	var page bitpack.Array
+	pageIndex := -1
+	for _, digest := range digests {
+		code := int(digest.GetCode())
+		if code/PageValues != pageIndex {
+			pageIndex = code / PageValues
+			page = c.duplicatesBelow.ReadPage(pageIndex)
+		}
+		offset, count := uint(code)%PageValues, uint32(1)
+		if block := &page.Blocks[offset/bitpack.BlockSize]; offset%bitpack.BlockSize == bitpack.BlockSize-1 {
+			count = uint32(c.CountRows(uint32(code)))
+		} else if block.Min != block.Max {
+			count += page.Get(int(offset)+1) - page.Get(int(offset))
+		}
+		counts = append(counts, count)
+	}
+	return counts
+}
+
 // AppendDigestsInRanges appends the digest of each value whose hash lies in ranges, once, in no particular
 // order. ranges is ascending and disjoint. The cost is that of a lookup per range if the ranges are narrow and
 // the column has a hash index, and otherwise that of hashing the whole dictionary.

@@ -188,8 +188,10 @@ func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
 	for scale := c.scale; len(numbers) > 0; {
 		page, offset := c.readNumberPage(firstCode/numberPageSize), firstCode%numberPageSize
 		chunk := numbers[:min(len(numbers), numberPageSize-offset)]
-		page.Decode(offset, chunk)
-		if scale.step != 1 || scale.base != 0 {
+		if scale.step == 1 {
+			page.DecodeAndAdd(offset, scale.base, chunk)
+		} else {
+			page.Decode(offset, chunk)
 			for index, stored := range chunk {
 				chunk[index] = scale.decode(stored)
 			}
