@@ -94,7 +94,7 @@ func writeSegment(ctx context.Context, output *pagefile.Writer, rows source, opt
 	return output.Err()
 }
 
-// writeColumns needs the measures and the filtered columns before any key is indexed, and the columns that
+// writeColumns needs the measures before any other column is indexed, the filtered columns before any key is, and the columns that
 // define the row order before any row is written. Those wait in packed form.
 func (b *builder) writeColumns(ctx context.Context) (err error) {
 	defer RecoverReadError(&err)
@@ -104,7 +104,7 @@ func (b *builder) writeColumns(ctx context.Context) (err error) {
 		return !slices.Contains([]schema.ColumnID{b.header.timeColumn, b.header.keyColumn, b.header.clusterColumn}, column.id) ||
 			slices.Contains(b.filteredColumns, column)
 	})
-	for _, columns := range [][]*draftColumn{slices.Concat(b.measures, b.filteredColumns), orderColumns} {
+	for _, columns := range [][]*draftColumn{b.measures, b.filteredColumns, orderColumns} {
 		if err := b.runTasks(ctx, len(columns), func(index int) {
 			if b.writeDictionary(ctx, columns[index]) {
 				columns[index].packCodes()
