@@ -40,7 +40,7 @@ func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope
 		c.maxColumnCount, receiverCount = 1, max(1, receiverCount/e.directory.GetWidth())
 	}
 	c.sizes = grouped.Sizes{
-		TaskCount: e.whole.taskCount, KeyBytes: e.estimateKeyBytes(scope.Column),
+		TaskCount: e.whole.taskCount, Parallelism: e.service.config.Parallelism, KeyBytes: e.estimateKeyBytes(scope.Column),
 		MaxGroupBytes: min(e.getNodeBytes(ctx), maxGroupBytes), MaxRoundBytes: e.getNodeBytes(ctx) * float64(receiverCount),
 	}
 	if len(scope.RankedKeys) > 0 {

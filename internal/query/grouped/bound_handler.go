@@ -15,6 +15,7 @@ type boundHandler struct {
 	list    boundList
 	slots   []uint32
 	scratch []uint64
+	scan    boundScan
 }
 
 // addSections sets h.list to the sum of sections.

@@ -35,7 +35,8 @@ type pendingList struct {
 }
 
 func (h *boundHandler) reportSections(scan *partScan) error {
-	s := &boundScan{partScan: scan, Request: h.Request, skippedCode: h.getSkippedCode(scan.part)}
+	s := &h.scan
+	s.partScan, s.Request, s.skippedCode = scan, h.Request, h.getSkippedCode(scan.part)
 	err := s.runBatches(s.addSection, s.writeSections)
 	return cmp.Or(err, s.err)
 }

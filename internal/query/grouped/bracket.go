@@ -83,6 +83,7 @@ type bracketHandler[V cmp.Ordered] struct {
 	*Request
 	probe   bracketProbe[V]
 	samples []V
+	scan    bracketScan[V]
 }
 
 func addCounts(sections []wire.Reader) (counts bracketCounts) {

@@ -18,6 +18,10 @@ type bracketScan[V cmp.Ordered] struct {
 	// pending are the sections whose samples, in codes, wait for the dictionary.
 	pending       []pendingBracket
 	codes, inside []uint32
+
+	bounds    []V
+	positions []Position
+	reads     []Read
 }
 
 // bracketQuestion is a bracketProbe in terms of a part's codes.
@@ -40,25 +44,26 @@ type pendingBracket struct {
 }
 
 func (h *bracketHandler[V]) reportSections(scan *partScan) error {
-	s := &bracketScan[V]{partScan: scan, codec: h.codec}
+	s := &h.scan
+	s.partScan, s.codec = scan, h.codec
 	if err := s.translateProbes(); err != nil {
 		return err
 	}
-	reads := make([]Read, len(s.probes))
-	for position := range reads {
+	s.reads = resize(s.reads, len(s.probes))
+	for position := range s.reads {
 		question := &s.questions[position]
 		mayThin := !question.hasLow && !question.hasHigh && question.stride%ThinningStride == 0
-		reads[position] = Read{s.probes[position].group, question.getRange(), mayThin}
+		s.reads[position] = Read{s.probes[position].group, question.getRange(), mayThin}
 	}
-	s.part.AnnounceReads(reads)
+	s.part.AnnounceReads(s.reads)
 	return s.runBatches(s.addSection, s.writeSections)
 }
 
 // translateProbes fills s.questions. It looks up the bounds of all brackets at once.
 func (s *bracketScan[V]) translateProbes() error {
 	var question bracketProbe[V]
-	var bounds []V
-	s.questions = make([]bracketQuestion[V], len(s.probes))
+	bounds := s.bounds[:0]
+	s.questions = resize(s.questions, len(s.probes))
 	body, nullCode := new(wire.Reader), s.part.GetNullCode()
 	for position := range s.probes {
 		*body = *wire.NewReader(s.probes[position].body)
@@ -66,9 +71,6 @@ func (s *bracketScan[V]) translateProbes() error {
 			return wire.ErrMalformed
 		}
 		s.questions[position] = bracketQuestion[V]{base: question.low, stride: question.stride, end: nullCode, hasLow: question.hasLow, hasHigh: question.hasHigh}
-		if bounds == nil && (question.hasLow || question.hasHigh) {
-			bounds = make([]V, 0, 2*(len(s.probes)-position))
-		}
 		if question.hasLow {
 			bounds = append(bounds, question.low)
 		}
@@ -76,7 +78,8 @@ func (s *bracketScan[V]) translateProbes() error {
 			bounds = append(bounds, question.high)
 		}
 	}
-	found := make([]Position, len(bounds))
+	found := resize(s.positions, len(bounds))
+	s.bounds, s.positions = bounds, found
 	s.codec.findValues(s.part, bounds, found)
 	for position := range s.questions {
 		translated := &s.questions[position]

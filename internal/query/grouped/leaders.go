@@ -121,7 +121,7 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 		}
 	}
 	request := s.newRequest(kindVerify)
-	sections, err := runProbes(ctx, s.cluster, s.MaxRoundBytes, "grouped verify", request, probes)
+	sections, err := runProbes(ctx, s.cluster, s.Sizes, "grouped verify", request, probes)
 	handler := &verifyHandler{Request: &request}
 	for index := 0; index < len(sections) && err == nil; index++ {
 		var leaders []keyed.Total

@@ -34,7 +34,7 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 			method = "grouped heavy hitters"
 		}
 	}
-	sections, err := runProbes(ctx, s.cluster, s.MaxRoundBytes, method, s.newRequest(kindBound), probes)
+	sections, err := runProbes(ctx, s.cluster, s.Sizes, method, s.newRequest(kindBound), probes)
 	for index := 0; index < len(sections) && err == nil; index++ {
 		reader := wire.NewReader(sections[index])
 		s.applyOutcome(groups[index], readBoundOutcome(reader))

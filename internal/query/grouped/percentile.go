@@ -74,7 +74,7 @@ func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kin
 		request := Request{Kind: kind, Seed: s.Seed + roundIndex<<48, Margin: max(minMargin, math.Sqrt(2*math.Log(targetFactor*float64(len(open)))))}
 		batches := batchTargets(open)
 		probes, method := s.listProbes(batches)
-		sections, err := runProbes(ctx, cluster, s.MaxRoundBytes, method, request, probes)
+		sections, err := runProbes(ctx, cluster, s.Sizes, method, request, probes)
 		for index := 0; index < len(sections) && err == nil; index++ {
 			err = s.applySection(batches[index], sections[index])
 		}

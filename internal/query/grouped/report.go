@@ -18,10 +18,10 @@ type reportWriter struct {
 	previousIndex int
 }
 
-func newReportWriter(isFinal bool, expectedBytes int) *reportWriter {
-	writer := &reportWriter{Writer: wire.Writer{Buffer: make([]byte, 0, expectedBytes)}}
-	writer.PutBool(isFinal)
-	return writer
+// reset starts a report, in the memory of the previous one.
+func (w *reportWriter) reset(isFinal bool) {
+	w.Buffer, w.previousIndex = w.Buffer[:0], 0
+	w.PutBool(isFinal)
 }
 
 func (w *reportWriter) putSection(index int, section []byte) {

@@ -57,9 +57,16 @@ func encodeProbes(probes []probe) []byte {
 	return writer.Buffer
 }
 
-func decodeProbes(encoded []byte) ([]probe, error) {
+// probeList is the memory of decoded probes. arena has their groups.
+type probeList struct {
+	probes []probe
+	arena  []byte
+}
+
+// decodeProbes returns probes that are valid until the next call.
+func (l *probeList) decodeProbes(encoded []byte) ([]probe, error) {
 	reader := wire.NewReader(encoded)
-	probes, arena := make([]probe, reader.ReadCount()), make([]byte, 0, len(encoded))
+	probes, arena := resize(l.probes, reader.ReadCount()), l.arena[:0]
 	var previous []byte
 	for index := range probes {
 		start := len(arena)
@@ -67,6 +74,7 @@ func decodeProbes(encoded []byte) ([]probe, error) {
 		previous = arena[start:]
 		probes[index] = probe{group: previous, body: reader.ReadBytes()}
 	}
+	l.probes, l.arena = probes, arena
 	return probes, reader.Finish()
 }
 

@@ -19,6 +19,8 @@ type Cluster interface {
 type Sizes struct {
 	// TaskCount is at least 1.
 	TaskCount int
+	// Parallelism limits the goroutines with which the driver finalizes reports.
+	Parallelism int
 	// KeyBytes estimates the size of a value or a ranked key.
 	KeyBytes float64
 	// MaxGroupBytes limits the sections of one probe, which meet on one verifier, and MaxRoundBytes those of all probes.
@@ -58,16 +60,16 @@ func (r *Round) Divide(count int) (requests []Request) {
 }
 
 // runProbes returns the finalized section for each probe. It takes more than one round only if they exceed the nodes' memory.
-func runProbes(ctx context.Context, cluster Cluster, maxBytes float64, method string, shared Request, probes []probe) (sections [][]byte, _ error) {
+func runProbes(ctx context.Context, cluster Cluster, sizes Sizes, method string, shared Request, probes []probe) (sections [][]byte, _ error) {
 	const maxFailureCount, divisor = 3, 4
-	for failureCount := 0; len(probes) > 0; {
+	for maxBytes, failureCount := sizes.MaxRoundBytes, 0; len(probes) > 0; {
 		round, count := &Round{Method: method, shared: shared}, 0
 		for ; count < len(probes) && (count == 0 || round.TaskBytes+probes[count].taskBytes <= maxBytes); count++ {
 			round.TaskBytes, round.MergedBytes = round.TaskBytes+probes[count].taskBytes, round.MergedBytes+probes[count].mergedBytes
 			round.ProbeBytes += len(probes[count].body) + len(probes[count].group)/2
 		}
 		round.probes = probes[:count]
-		results, err := round.run(ctx, cluster)
+		results, err := round.run(ctx, cluster, sizes.Parallelism)
 		if errcode.Get(err) == errcode.TooLarge && count > 1 && failureCount < maxFailureCount {
 			maxBytes, failureCount = round.TaskBytes/divisor, failureCount+1
 			continue
@@ -80,12 +82,12 @@ func runProbes(ctx context.Context, cluster Cluster, maxBytes float64, method st
 	return sections, nil
 }
 
-func (r *Round) run(ctx context.Context, cluster Cluster) ([][]byte, error) {
+func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]byte, error) {
 	reports, err := cluster.RunRound(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	finalized, err := (&Operator{Request: r.Divide(1)[0], Context: ctx}).Finalize(reports)
+	finalized, err := (&Operator{Request: r.Divide(1)[0], Context: ctx, Parallelism: parallelism}).Finalize(reports)
 	if err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ type verifyHandler struct {
 	key, previousKey aggregate.GroupKey
 	keys             keyindex.Index
 	totals           []keyed.Total
+	scan             verifyScan
 }
 
 func (h *verifyHandler) startSection(output *wire.Writer) {

@@ -39,7 +39,8 @@ type verifyQuestion struct {
 type pendingTotals struct{ probeIndex, endTotal int }
 
 func (h *verifyHandler) reportSections(scan *partScan) error {
-	s := &verifyScan{partScan: scan, handler: h, skippedCode: h.getSkippedCode(scan.part)}
+	s := &h.scan
+	s.partScan, s.handler, s.skippedCode = scan, h, h.getSkippedCode(scan.part)
 	if err := s.translateProbes(); err != nil {
 		return err
 	}
@@ -52,7 +53,7 @@ func (s *verifyScan) translateProbes() error {
 	for position := range s.probes {
 		bodyBytes += len(s.probes[position].body)
 	}
-	s.questions, s.candidates = make([]verifyQuestion, len(s.probes)), make([]uint64, 0, bodyBytes/s.handler.HashBytes)
+	s.questions, s.candidates = resize(s.questions, len(s.probes)), slices.Grow(s.candidates[:0], bodyBytes/s.handler.HashBytes)
 	var matchedHashes []uint64
 	for position := range s.probes {
 		body, question, start := wire.NewReader(s.probes[position].body), &s.questions[position], len(s.candidates)

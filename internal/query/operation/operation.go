@@ -108,7 +108,7 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)
 	case kindGrouped:
 		operator := &groupedOperator{scanner: scans}
-		operator.Context = ctx
+		operator.Context, operator.Parallelism = ctx, e.Parallelism
 		return operator, wire.UnmarshalStrictly(request, &operator.Request)
 	case kindKeyed:
 		return decodeKeyed(ctx, scans, request)

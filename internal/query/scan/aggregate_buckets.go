@@ -81,6 +81,17 @@ func (b *bucketIndex) findDigit(code uint32) uint32 {
 
 func (b *bucketIndex) convertToDigits(codes []uint32) {
 	hints, firstCode, shift := b.hints, b.firstCode, b.hintShift&31
+	// With many buckets, the codes of a hint often lie on both sides of a bound, and a branch on that would be unpredictable.
+	if endCodes := b.endCodes; len(hints) < hintsPerBucket/4*len(endCodes) {
+		for position, code := range codes {
+			hint := hints[(code-firstCode)>>shift]
+			digit := hint.digit + (hint.endCode-1-code)>>31
+			if codes[position] = digit; code >= endCodes[digit] {
+				codes[position] = b.advanceDigit(digit, code)
+			}
+		}
+		return
+	}
 	for position, code := range codes {
 		hint := hints[(code-firstCode)>>shift]
 		if codes[position] = hint.digit; code >= hint.endCode {

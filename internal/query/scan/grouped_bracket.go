@@ -121,7 +121,7 @@ func (r *bracketReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32, 
 		return r.partitionReader.ReadCodes(group, bounds)
 	}
 	kept := &r.kept.brackets[group]
-	r.codeBuffer = growBuffer(r.codeBuffer[:0], len(kept.codes))
-	count, belowCount := extractUnpacked(kept.codes, bounds, r.codeBuffer[:cap(r.codeBuffer)])
-	return r.codeBuffer[:count], kept.belowCount + belowCount
+	output, _ := r.codeRanges.extract(segment.RowRange{}, bounds, len(kept.codes))
+	count, belowCount := extractUnpacked(kept.codes, bounds, output[:cap(output)])
+	return output[:count], kept.belowCount + belowCount
 }

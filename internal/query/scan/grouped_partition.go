@@ -23,8 +23,9 @@ type groupPartition struct {
 	// The group with the number n in keys has the number groups[n] in the segment.
 	keys   keyindex.Index
 	groups []uint32
-	// runs is set if the segment's rows in runs are stored by group. They are then left out of codes.
-	runs *segment.Runs
+	// runs is set if the segment's rows in runs are stored by group. They are then left out of codes, and a group's start at runStarts[group].
+	runs      *segment.Runs
+	runStarts []uint32
 	// The codes of a group are codes[starts[group]:starts[group+1]]. They ascend if keys are ranked.
 	starts             []uint32
 	codes, weightCodes []uint32
@@ -42,6 +43,7 @@ func buildPartition(ctx context.Context, rows *selection, columns *GroupedColumn
 	}
 	copied := rows
 	if p.runs = p.maybeOpenRuns(groups, columns); p.runs != nil {
+		p.runStarts = p.runs.AppendClusterStarts(getBuffer[uint32](groups.groupLimit + 1 + bitpack.BlockSize))
 		copied = rows.selectFrom(p.runs.RowCount)
 		defer copied.release()
 	}
@@ -229,7 +231,7 @@ func countNonEmptyRanges(bounds []uint32) (rangeCount int) {
 }
 
 func (p *groupPartition) countBytes() int64 {
-	byteCount := p.keys.CountBytes() + countBytes(p.groups) + countBytes(p.starts) + countBytes(p.codes) + countBytes(p.weightCodes)
+	byteCount := p.keys.CountBytes() + countBytes(p.groups) + countBytes(p.runStarts) + countBytes(p.starts) + countBytes(p.codes) + countBytes(p.weightCodes)
 	for index := 0; p.tuples != nil && index < len(p.tuples.keys); index++ {
 		byteCount += countBytes(p.tuples.keys[index].pairs)
 	}
@@ -239,6 +241,7 @@ func (p *groupPartition) countBytes() int64 {
 // release recycles the partition's memory. A nil partition is allowed.
 func (p *groupPartition) release() {
 	if p != nil {
+		putBuffer(p.runStarts)
 		putBuffer(p.starts)
 		putBuffer(p.codes)
 		putBuffer(p.weightCodes)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math/bits"
 	"slices"
-	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -24,20 +23,23 @@ type partitionReader struct {
 	weights    numberReader
 
 	matchedCodes             bitpack.Set
-	codeBuffer, weightBuffer []uint32
+	codeRanges, weightRanges rangeReader
 }
 
 func newPartitionReader(p *groupPartition, hasher keyhash.Hasher) *partitionReader {
 	r := &partitionReader{groupPartition: p, keyReader: newKeyReader(p.column, p.tuples, hasher)}
+	if p.column != nil {
+		r.codeRanges = rangeReader{rows: p.rows, codes: &p.column.Codes}
+	}
 	if p.weight != nil {
-		r.weights = newNumberReader(p.weight, p.rows.rowCount)
+		r.weights, r.weightRanges = newNumberReader(p.weight, p.rows.rowCount), rangeReader{rows: p.rows, codes: &p.weight.Codes}
 	}
 	return r
 }
 
 func (r *partitionReader) release() {
-	putBuffer(r.codeBuffer)
-	putBuffer(r.weightBuffer)
+	putBuffer(r.codeRanges.output)
+	putBuffer(r.weightRanges.output)
 	putBuffer(r.matchedCodes)
 }
 
@@ -59,8 +61,8 @@ func (r *partitionReader) findGroupIn(keys *keyindex.Index, key aggregate.GroupK
 // locateGroup returns the rows in runs and the range of r.codes of the group with the given number in r.keys.
 func (r *partitionReader) locateGroup(number int) (inRuns, copied segment.RowRange) {
 	group := r.groups[number]
-	if r.runs != nil {
-		inRuns = r.runs.FindClusterRows(group)
+	if r.runStarts != nil {
+		inRuns = segment.RowRange{Start: r.runStarts[group], End: r.runStarts[group+1]}
 	}
 	return inRuns, segment.RowRange{Start: r.starts[group], End: r.starts[group+1]}
 }
@@ -71,29 +73,26 @@ func (r *partitionReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32
 	if inRuns.Start == inRuns.End && bounds.Min == 0 && bounds.Max+1 >= r.column.GetNullCode() && r.column.NullCount == 0 {
 		return codes, 0
 	}
-	r.codeBuffer = growBuffer(r.codeBuffer[:0], r.maxGroupRows+bitpack.BlockSize)
-	output := r.codeBuffer[:cap(r.codeBuffer)]
-	count, belowCount := r.rows.extractRange(r.column, inRuns, bounds, output)
-	copiedCount, copiedBelowCount := extractUnpacked(codes, bounds, output[count:])
-	return output[:count+copiedCount], belowCount + copiedBelowCount
+	output, belowCount := r.codeRanges.extract(inRuns, bounds, len(codes))
+	copiedCount, copiedBelowCount := extractUnpacked(codes, bounds, output[len(output):cap(output)])
+	return output[:len(output)+copiedCount], belowCount + copiedBelowCount
 }
 
 func (r *partitionReader) ReadRuns(group int) (codes, weightCodes []uint32) {
 	inRuns, copied := r.locateGroup(group)
-	read := func(column *segment.Column, all []uint32, buffer *[]uint32) []uint32 {
+	read := func(ranges *rangeReader, all []uint32) []uint32 {
 		rest := all[copied.Start:copied.End]
 		if inRuns.Start == inRuns.End {
 			return rest
 		}
 		// A key is either in runs or outside them, so equal codes stay adjacent.
-		*buffer = growBuffer((*buffer)[:0], r.maxGroupRows+bitpack.BlockSize)
-		count, _ := r.rows.extractRange(column, inRuns, bitpack.AllValues, (*buffer)[:cap(*buffer)])
-		return append((*buffer)[:count], rest...)
+		output, _ := ranges.extract(inRuns, bitpack.AllValues, len(rest))
+		return append(output, rest...)
 	}
 	if r.weight != nil {
-		weightCodes = read(r.weight, r.weightCodes, &r.weightBuffer)
+		weightCodes = read(&r.weightRanges, r.weightCodes)
 	}
-	return read(r.column, r.codes, &r.codeBuffer), weightCodes
+	return read(&r.codeRanges, r.codes), weightCodes
 }
 
 func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
@@ -188,45 +187,3 @@ func (r *partitionReader) ReadNumbers(codes []uint32, numbers []int64) {
 }
 
 func (r *partitionReader) ReadText(code uint32) []byte { return r.texts.ReadText(code) }
-
-// scanRange calls visit with each block that has selected rows within bounds, and with the mask of those.
-func (s *selection) scanRange(bounds segment.RowRange, visit func(block int, mask *bitpack.Mask)) {
-	if bounds.Start >= bounds.End {
-		return
-	}
-	first, last := int(bounds.Start/bitpack.BlockSize), int((bounds.End-1)/bitpack.BlockSize)
-	index := sort.Search(len(s.spans), func(index int) bool { return int(s.spans[index].endBlock) > first })
-	for ; index < len(s.spans) && int(s.spans[index].startBlock) <= last; index++ {
-		current := &s.spans[index]
-		for block := max(int(current.startBlock), first); block < min(int(current.endBlock), last+1); block++ {
-			if block != first && block != last {
-				visit(block, &current.mask)
-				continue
-			}
-			mask := bitpack.NewMask(int(bounds.End) - block*bitpack.BlockSize)
-			earlier := bitpack.NewMask(max(int(bounds.Start)-block*bitpack.BlockSize, 0))
-			for word := range mask {
-				mask[word] &= current.mask[word] &^ earlier[word]
-			}
-			visit(block, &mask)
-		}
-	}
-}
-
-// extractRange is bitpack.Array.Extract for the selected rows within rows.
-func (s *selection) extractRange(column *segment.Column, rows segment.RowRange, bounds bitpack.Range, output []uint32) (count, belowCount int) {
-	s.scanRange(rows, func(block int, mask *bitpack.Mask) {
-		blockCount, blockBelowCount := column.Codes.Extract(block, bounds, mask, output[count:])
-		count, belowCount = count+blockCount, belowCount+blockBelowCount
-	})
-	return count, belowCount
-}
-
-// selectFrom returns the selected rows from firstRow on, as a new selection.
-func (s *selection) selectFrom(firstRow int) *selection {
-	rest := &selection{segment: s.segment}
-	s.scanRange(segment.RowRange{Start: uint32(firstRow), End: uint32(s.segment.CountRows())}, func(block int, mask *bitpack.Mask) {
-		rest.addBlocks(block, block+1, mask)
-	})
-	return rest
-}

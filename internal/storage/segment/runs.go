@@ -60,11 +60,8 @@ func (s *Segment) OpenRuns() *Runs {
 // CountRuns returns the number of runs of all keys.
 func (r *Runs) CountRuns() int { return r.firstRows.valueCount }
 
-// FindClusterRows returns the rows in runs that have a code of Cluster, which may be that of NULL.
-func (r *Runs) FindClusterRows(code uint32) RowRange {
-	start, end := r.clusterStarts.getPair(int(code))
-	return RowRange{start, end}
-}
+// AppendClusterStarts appends the first row in runs of each code of Cluster and of NULL, and then RowCount.
+func (r *Runs) AppendClusterStarts(rows []uint32) []uint32 { return r.clusterStarts.AppendAll(rows) }
 
 // findRunIndexes returns the bounds of a key's elements of firstRows and lengths.
 func (r *Runs) findRunIndexes(code uint32) (start, end int) {

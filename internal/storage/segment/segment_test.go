@@ -142,7 +142,8 @@ func checkRuns(t *testing.T, built *segment.Segment) {
 		require.True(t, slices.Equal(expectedRuns[code], runs.AppendRuns(nil, code)), "key code %d", code)
 	}
 	for code := range runs.Cluster.GetNullCode() + 1 {
-		actual := runs.FindClusterRows(code)
+		starts := runs.AppendClusterStarts(nil)
+		actual := segment.RowRange{Start: starts[code], End: starts[code+1]}
 		require.True(t, actual == expectedClusters[code] || actual.Start == actual.End && expectedClusters[code].End == 0, "cluster code %d", code)
 	}
 }
