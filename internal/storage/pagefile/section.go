@@ -86,6 +86,15 @@ func (s *Section) ReadPage(access *pagecache.Access, pageIndex int) ([]byte, err
 	})
 }
 
+// IsPageCached reports whether ReadPage would read nothing from the disk.
+func (s *Section) IsPageCached(access *pagecache.Access, pageIndex int) bool {
+	pages, isCached := s.pages.Find(access)
+	if isCached {
+		_, isCached = pages[pageIndex].data.Find(access)
+	}
+	return isCached || s.reader.data != nil
+}
+
 func (r *Reader) findPage(access *pagecache.Access, p *page) (data []byte, isCached bool) {
 	if r.data != nil {
 		return r.getHeapBlock(p.blockReference), true

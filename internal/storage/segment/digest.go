@@ -131,7 +131,10 @@ type CodeTest func(codes bitpack.Range) bool
 
 // AppendNeededDigests is AppendDigestsInRanges, but may skip the values that fail isNeeded, and then does not read them.
 func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, isNeeded CodeTest) []Digest {
-	frequent := c.ReadFrequentValues()
+	frequent := FrequentValues{MaxOtherCount: int(c.header.maxInfrequentCount)}
+	if c.openSection(hashIndexSection).isAbsent() || c.openSection(frequentValuesSection).isWorthReading(len(ranges)) {
+		frequent = c.ReadFrequentValues()
+	}
 	var remaining []keyhash.Range
 	for rangeIndex, hashes := range ranges {
 		if hashes.End = min(hashes.End, keyhash.All.End); hashes.Start >= hashes.End {
@@ -147,7 +150,7 @@ func (c *Column) AppendNeededDigests(digests []Digest, ranges []keyhash.Range, i
 			remaining = append(remaining, hashes)
 		}
 	}
-	if len(remaining) > 0 {
+	if c.openSection(hotDigestsSection).isWorthReading(len(remaining)) {
 		hot := c.readHotDigests()
 		remaining = slices.DeleteFunc(remaining, func(hashes keyhash.Range) bool {
 			if hashes.End-hashes.Start > 1 {

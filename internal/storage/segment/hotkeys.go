@@ -36,8 +36,12 @@ func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 		if len(codes) == 0 {
 			return
 		}
-		hotCodes, position := c.ReadHotCodes(), 0
+		var hotCodes []uint32
+		if c.openSection(hotCodesSection).isWorthReading(len(codes)) {
+			hotCodes = c.ReadHotCodes()
+		}
 		var hot, cold keyBatch
+		position := 0
 		for index, code := range codes {
 			// The search doubles its steps, because codes may be few or many.
 			end := position + 1

@@ -72,7 +72,11 @@ type keyIndex struct {
 
 func (r *Runs) indexKeys(codes []uint32) (keys []keyIndex, runCount int) {
 	keys = make([]keyIndex, len(codes))
-	frequent, runsBelow, duplicatesBelow := r.ReadFrequentRuns(), pageCursor{array: &r.runsBelow}, pageCursor{array: &r.Key.duplicatesBelow}
+	var frequent FrequentRuns
+	if r.Key.openSection(frequentRunsSection).isWorthReading(len(codes)) {
+		frequent = r.ReadFrequentRuns()
+	}
+	runsBelow, duplicatesBelow := pageCursor{array: &r.runsBelow}, pageCursor{array: &r.Key.duplicatesBelow}
 	for index, code := range codes {
 		key := &keys[index]
 		if rows, isListed := frequent.SeekRun(code); isListed {

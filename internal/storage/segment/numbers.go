@@ -42,6 +42,14 @@ func (s numberScale) decode(stored int64) int64 {
 	return s.base + s.step*stored
 }
 
+func (s numberScale) decodeAll(numbers []int64) {
+	if s.step != 1 || s.base != 0 {
+		for index, stored := range numbers {
+			numbers[index] = s.decode(stored)
+		}
+	}
+}
+
 func (s numberScale) encode(number int64) int64 {
 	if s.step == 0 {
 		return int64(math.Round(value.DecodeDouble(number) * s.divisor))
@@ -128,19 +136,28 @@ func (e *gapEncoder) appendPage(page []byte, numbers []int64) []byte {
 	return e.encoder.Append(append(page, viewBytes(prefix)...), e.gaps[:len(numbers)], huffpack.Identity)
 }
 
-func decodeGapPage(data []byte, gaps []uint32) (*bitpack.SortedArray, int, error) {
+// decodeGaps sets the stored numbers of a compressed page. gaps is a buffer of the same length.
+func decodeGaps(data []byte, gaps []uint32, numbers []int64) error {
 	prefix := viewAs[int64](data)
 	largeGaps := prefix[1:][:prefix[0]]
 	if err := huffpack.Decode(data[8*(1+len(largeGaps)):], gaps); err != nil {
-		return nil, 0, err
+		return err
 	}
-	var buffer [numberPageSize]int64
-	numbers, number := buffer[:len(gaps)], int64(0)
+	number := int64(0)
 	for index, gap := range gaps {
 		if number += int64(gap); gap == 0 {
 			number, largeGaps = number+largeGaps[0], largeGaps[1:]
 		}
 		numbers[index] = number
+	}
+	return nil
+}
+
+func decodeGapPage(data []byte, gaps []uint32) (*bitpack.SortedArray, int, error) {
+	var buffer [numberPageSize]int64
+	numbers := buffer[:len(gaps)]
+	if err := decodeGaps(data, gaps, numbers); err != nil {
+		return nil, 0, err
 	}
 	packed := bitpack.PackSorted(numbers)
 	return &packed, len(viewBytes(packed.Blocks)) + len(viewBytes(packed.Words)), nil
@@ -192,9 +209,7 @@ func (c *Column) DecodeNumbers(firstCode int, numbers []int64) {
 			page.DecodeAndAdd(offset, scale.base, chunk)
 		} else {
 			page.Decode(offset, chunk)
-			for index, stored := range chunk {
-				chunk[index] = scale.decode(stored)
-			}
+			scale.decodeAll(chunk)
 		}
 		firstCode, numbers = firstCode+len(chunk), numbers[len(chunk):]
 	}
@@ -209,11 +224,30 @@ func (c *Column) LoadNumbers() []int64 {
 	numbers, err := c.decodedNumbers.Load(c.segment.file.GetOwner(), c.segment.access, func() (_ []int64, _ int, err error) {
 		defer RecoverReadError(&err)
 		numbers := make([]int64, c.DistinctCount+1)
-		c.DecodeNumbers(0, numbers[:c.DistinctCount])
+		c.decodeDictionary(numbers[:c.DistinctCount])
 		return numbers, 8 * cap(numbers), nil
 	})
 	RaiseReadError(err)
 	return numbers
+}
+
+// decodeDictionary is DecodeNumbers for all codes. It reads the pages together, and caches no decoded form of them.
+func (c *Column) decodeDictionary(numbers []int64) {
+	pageIndexes := make([]int, c.numbers.pages.CountPages())
+	for index := range pageIndexes {
+		pageIndexes[index] = index
+	}
+	pages, err := c.numbers.pages.ReadPages(c.numbers.access, pageIndexes)
+	if RaiseReadError(err); !c.numbers.isCompressed {
+		c.DecodeNumbers(0, numbers)
+		return
+	}
+	gaps := make([]uint32, numberPageSize)
+	for index, data := range pages {
+		chunk := numbers[index*numberPageSize : min((index+1)*numberPageSize, len(numbers))]
+		RaiseReadError(decodeGaps(data, gaps[:len(chunk)], chunk))
+		c.scale.decodeAll(chunk)
+	}
 }
 
 // ReadNumbers sets numbers[i] to the physical int64 of codes[i], or to 0 for NULL. It is for few

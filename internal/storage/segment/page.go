@@ -54,6 +54,14 @@ func (s section) readPage(pageIndex int) []byte {
 	return data
 }
 
+// isWorthReading reports whether a directory of one page costs less than the lookups that it may spare. A search
+// over many days asks each segment for a few keys, and the directories would then be most of what it reads.
+func (s section) isWorthReading(lookupCount int) bool {
+	// lookupBytes is the size of the pages that a lookup reads.
+	const lookupBytes = 8 << 10
+	return !s.isAbsent() && (lookupCount*lookupBytes >= s.pages.CountBytes() || s.pages.IsPageCached(s.access, 0))
+}
+
 // prefetchPages loads the ascending pageIndexes into the cache, in parallel.
 func (s section) prefetchPages(pageIndexes []int) {
 	// The cache keeps only the decoded form of a compressed page, which is small enough to be read on demand.
