@@ -74,8 +74,8 @@ func (o *topKOperator) RunTask(
 	defer segment.RecoverReadError(&err)
 	var pins pinList
 	defer pins.unpinAll()
-	source, recordCount, err := o.openTotals(ctx, ranges, &pins, func(ranges []snapshot.BatchRange) (topk.Source, uint64, error) {
-		totals, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
+	source, recordCount, err := o.openTotals(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (topk.Source, uint64, error) {
+		totals, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*scan.Totals, error) {
 			return scan.NewTotals(ctx, input, scope.Column, scope.Weight)
 		})
 		if pins = append(pins, unpin); err != nil {
@@ -101,8 +101,8 @@ func (o *rankOperator) RunTask(
 	defer segment.RecoverReadError(&err)
 	var pins pinList
 	defer pins.unpinAll()
-	report, recordCount, err := o.reportRanks(ctx, ranges, &pins, func(ranges []snapshot.BatchRange) (rank.Source, uint64, error) {
-		values, unpin, err := loadScan(ctx, o.scanner, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
+	report, recordCount, err := o.reportRanks(ctx, ranges, &pins, func(scans scanner, ranges []snapshot.BatchRange) (rank.Source, uint64, error) {
+		values, unpin, err := loadScan(ctx, scans, session, ranges, func(input scan.Input, scope *Scope) (*scan.Values, error) {
 			return scan.NewValues(ctx, input, scope.Column)
 		})
 		if pins = append(pins, unpin); err != nil {

@@ -74,27 +74,41 @@ func (e *Executor) aggregate(ctx context.Context, scope *Scope, ranges []snapsho
 	return e.aggregateSegments(ctx, scope, ranges)
 }
 
-// openTotals is openSegments(ranges), with summaries where they apply. Those have the hashes of the zero Hasher.
+// segmentOpener returns the source of the records in the segments of ranges, for the scope of scans, and their number before its filter.
+type segmentOpener[S any] func(scans scanner, ranges []snapshot.BatchRange) (S, uint64, error)
+
+// bindScope returns an opener for scope, which is that of scans. A narrower filter makes another scope, and so another scan of the session.
+func (open segmentOpener[S]) bindScope(scans scanner, scope *Scope) summaryscan.SourceOpener[S] {
+	return func(ranges []snapshot.BatchRange, filter *plan.Predicate) (S, uint64, error) {
+		narrowedScans, narrowed := scans, *scope
+		if narrowed.Filter = filter; filter != scope.Filter {
+			narrowedScans.encodedScope = wire.Marshal(&narrowed)
+		}
+		return open(narrowedScans, ranges)
+	}
+}
+
+// openTotals is openSegments, with summaries where they apply. Those have the hashes of the zero Hasher.
 func (o *topKOperator) openTotals(
-	ctx context.Context, ranges []snapshot.BatchRange, pins *pinList, openSegments summaryscan.SourceOpener[topk.Source],
+	ctx context.Context, ranges []snapshot.BatchRange, pins *pinList, openSegments segmentOpener[topk.Source],
 ) (topk.Source, uint64, error) {
 	if task, scope := o.prepareSummaries(ctx, ranges, pins); scope != nil && o.executor.Hasher == (keyhash.Hasher{}) {
-		totals, recordCount, err := summaryscan.NewTotals(ctx, task, scope.Column, scope.Weight, openSegments)
+		totals, recordCount, err := summaryscan.NewTotals(ctx, task, scope.Column, scope.Weight, openSegments.bindScope(o.scanner, scope))
 		if !errors.Is(err, summaryscan.ErrUnused) {
 			return totals, recordCount, err
 		}
 	}
-	return openSegments(ranges)
+	return openSegments(o.scanner, ranges)
 }
 
 // reportRanks answers the request with summaries where they apply, and from the segments alone if one of them fails.
 func (o *rankOperator) reportRanks(
-	ctx context.Context, ranges []snapshot.BatchRange, pins *pinList, openSegments summaryscan.SourceOpener[rank.Source],
+	ctx context.Context, ranges []snapshot.BatchRange, pins *pinList, openSegments segmentOpener[rank.Source],
 ) (report []byte, recordCount uint64, err error) {
 	seed := keyhash.Mix(int64(ranges[0].Extent))
 	if task, scope := o.prepareSummaries(ctx, ranges, pins); scope != nil {
 		var values *summaryscan.Values
-		if values, recordCount, err = summaryscan.NewValues(ctx, task, scope.Column, openSegments); err == nil {
+		if values, recordCount, err = summaryscan.NewValues(ctx, task, scope.Column, openSegments.bindScope(o.scanner, scope)); err == nil {
 			report = o.Report(values, seed)
 			err = values.Err()
 		}
@@ -102,7 +116,7 @@ func (o *rankOperator) reportRanks(
 			return report, recordCount, err
 		}
 	}
-	source, recordCount, err := openSegments(ranges)
+	source, recordCount, err := openSegments(o.scanner, ranges)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -43,7 +43,7 @@ func Aggregate(
 		if err := a.addCells(ctx, part); err != nil {
 			return nil, 0, err
 		}
-		if err := a.addRemainder(part, task.Filter, aggregateSegments); err != nil {
+		if err := a.addRemainder(part, aggregateSegments); err != nil {
 			return nil, 0, err
 		}
 		if err := tableMemory.Cover(int64(a.table.GetMemoryBytes())); err != nil {
@@ -70,7 +70,7 @@ type totalsPart struct {
 	clusters []value.Value
 	covers   []periodCover
 	// remainder is the times of the cells that the window or a bucket cuts. Their records are scanned.
-	remainder []plan.Interval
+	remainder []summary.TimeRange
 }
 
 // newPart returns nil unless the summary has the keys and the aggregates, and cells that spare scanning most records.
@@ -148,13 +148,11 @@ func (a *aggregation) addTotals(states []aggregate.State, metrics []summary.Metr
 	}
 }
 
-func (a *aggregation) addRemainder(part *totalsPart, filter *plan.Predicate, aggregateSegments SegmentAggregator) error {
+func (a *aggregation) addRemainder(part *totalsPart, aggregateSegments SegmentAggregator) error {
 	if len(part.remainder) == 0 {
 		return nil
 	}
-	inRemainder := plan.Predicate{Operator: plan.InIntervals, Column: plan.Column{ID: part.TimeColumn, Type: value.Timestamp}, Intervals: part.remainder}
-	narrowed := &plan.Predicate{Operator: plan.And, Children: append([]plan.Predicate{inRemainder}, listConjuncts(filter)...)}
-	table, _, err := aggregateSegments([]snapshot.BatchRange{part.batches}, narrowed)
+	table, _, err := aggregateSegments([]snapshot.BatchRange{part.batches}, part.newRemainderFilter(part.remainder))
 	if err != nil {
 		return err
 	}

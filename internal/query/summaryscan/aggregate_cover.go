@@ -1,10 +1,7 @@
 package summaryscan
 
 import (
-	"math"
-
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
@@ -41,7 +38,7 @@ func (a *aggregation) coverPeriods(part *totalsPart) bool {
 				wholeCount++
 			}
 			if each.match == matchesSome {
-				part.remainder = appendTimes(part.remainder, each.times)
+				part.remainder = append(part.remainder, each.times)
 			}
 		}
 		if wholeCount > 0 {
@@ -74,16 +71,4 @@ func (a *aggregation) matchCells(selected *selection, times []summary.TimeRange)
 		}
 	}
 	return cells, cutCount
-}
-
-// appendTimes appends times, which are not NULL and follow the ascending intervals.
-func appendTimes(intervals []plan.Interval, times summary.TimeRange) []plan.Interval {
-	added := plan.Interval{Start: value.NewIntKey(times.First)}
-	if times.Last < math.MaxInt64 {
-		added.End = value.NewIntKey(times.Last + 1)
-	}
-	if last := len(intervals) - 1; last >= 0 && intervals[last].End == added.Start {
-		added.Start, intervals = intervals[last].Start, intervals[:last]
-	}
-	return append(intervals, added)
 }

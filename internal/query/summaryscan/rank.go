@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
@@ -16,42 +17,60 @@ import (
 type Values struct {
 	ctx        context.Context
 	histograms []histogram
-	// rest has the ranges without histograms, and may be nil.
-	rest rank.Source
-	err  error
+	// segments has the records outside the histograms.
+	segments []rank.Source
+	err      error
 }
 
 var _ rank.Source = (*Values)(nil)
 
+// histogramPart is the whole periods of a selection.
+type histogramPart struct {
+	*selection
+	histograms []histogram
+}
+
 // NewValues returns the non-NULL values of column, and the number of the task's records.
 func NewValues(ctx context.Context, task Task, column plan.Column, open SourceOpener[rank.Source]) (_ *Values, recordCount uint64, _ error) {
-	divided, err := divideTask(ctx, task, func(selected *selection) (*[]histogram, error) {
-		if !selected.isOneGroupOfPeriods() {
-			return nil, nil
-		}
-		var histograms []histogram
-		for periodIndex := range selected.Periods {
-			if selected.periods.Contains(periodIndex) {
-				stored, isFound, err := selected.ReadHistogram(column.ID, selected.groups[0], periodIndex)
-				if !isFound || err != nil {
-					return nil, err
-				}
-				histograms = append(histograms, histogram{stored})
-			}
-		}
-		return &histograms, nil
-	})
+	divided, err := divideTask(ctx, task, func(selected *selection) (*histogramPart, error) { return readHistogramPart(selected, column) })
 	if err != nil {
 		return nil, 0, err
 	}
 	v := &Values{ctx: ctx}
 	for _, part := range divided.parts {
-		v.histograms = append(v.histograms, *part...)
+		if v.histograms = append(v.histograms, part.histograms...); part.cutPeriods == 0 {
+			continue
+		}
+		source, _, err := open([]snapshot.BatchRange{part.batches}, part.newCutFilter())
+		if err != nil {
+			return nil, 0, err
+		}
+		v.segments = append(v.segments, source)
 	}
-	if len(divided.rest) > 0 {
-		v.rest, recordCount, err = open(divided.rest)
+	if len(divided.rest) == 0 {
+		return v, divided.recordCount, nil
 	}
+	source, recordCount, err := open(divided.rest, task.Filter)
+	v.segments = append(v.segments, source)
 	return v, recordCount + divided.recordCount, err
+}
+
+// readHistogramPart returns nil unless histograms have most of the selection. What the window cuts is then usually a period of late records.
+func readHistogramPart(selected *selection, column plan.Column) (*histogramPart, error) {
+	if len(selected.groups) > 1 || selected.countRecords(selected.cutPeriods) > selected.countRecords(selected.periods) {
+		return nil, nil
+	}
+	part := &histogramPart{selection: selected}
+	for periodIndex := range selected.Periods {
+		if selected.periods.Contains(periodIndex) {
+			stored, isFound, err := selected.ReadHistogram(column.ID, selected.groups[0], periodIndex)
+			if !isFound || err != nil {
+				return nil, err
+			}
+			part.histograms = append(part.histograms, histogram{stored})
+		}
+	}
+	return part, nil
 }
 
 // Err returns the first failure to read a summary, which wraps ErrUnused.
@@ -69,8 +88,8 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 	section := v.probeHistograms(seed, func(each histogram) rank.Probe {
 		return rank.Probe{Stride: max(stride/oversampling, min(2*stride, each.CountValues()/maxSamplesPerHistogram), 1)}
 	})
-	if v.rest != nil {
-		section.Add(new(v.rest.SampleAll(sampleSize, seed)))
+	for _, source := range v.segments {
+		section.Add(new(source.SampleAll(sampleSize, seed)))
 	}
 	return section
 }
@@ -82,8 +101,8 @@ func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
 		sections[index].Buckets = make([]uint64, probe.CountBuckets())
 		sections[index].Add(new(v.probeHistograms(seed, func(histogram) rank.Probe { return probe })))
 	}
-	if v.rest != nil {
-		for index, section := range v.rest.ReadProbes(probes, seed) {
+	for _, source := range v.segments {
+		for index, section := range source.ReadProbes(probes, seed) {
 			sections[index].Add(&section)
 		}
 	}
@@ -114,8 +133,8 @@ func (v *Values) CountAround(pivots []value.Key) []rank.Position {
 		}
 		return err
 	})
-	if v.rest != nil {
-		byHistogram = append(byHistogram, v.rest.CountAround(pivots))
+	for _, source := range v.segments {
+		byHistogram = append(byHistogram, source.CountAround(pivots))
 	}
 	positions := make([]rank.Position, len(pivots))
 	for _, each := range byHistogram {

@@ -25,8 +25,8 @@ type rankTask struct {
 }
 
 func (c rankTask) RunRound(ctx context.Context, round rank.Round) ([][]byte, error) {
-	values, recordCount, err := summaryscan.NewValues(ctx, c.task, c.column, func(ranges []snapshot.BatchRange) (rank.Source, uint64, error) {
-		input, recordCount := c.newInput(ranges, c.task.Filter)
+	values, recordCount, err := summaryscan.NewValues(ctx, c.task, c.column, func(ranges []snapshot.BatchRange, filter *plan.Predicate) (rank.Source, uint64, error) {
+		input, recordCount := c.newInput(ranges, filter)
 		values, err := scan.NewValues(ctx, input, c.column)
 		return values, recordCount, err
 	})

@@ -25,29 +25,29 @@ const (
 type selection struct {
 	*summary.Summary
 	batches snapshot.BatchRange
-	// window is the conditions on the time column.
-	window plan.Predicate
+	// window is the conditions on the time column, and clusterFilter those on the cluster column.
+	window, clusterFilter plan.Predicate
 	// groups is ascending. It is only summary.AllRecords without a condition on the cluster column.
 	groups []summary.Group
 	// periods are wholly in the window, and cutPeriods partly.
 	periods, cutPeriods summary.PeriodSet
 }
 
-// newSelection returns nil unless the filter is a conjunction of conditions on the time column and on the cluster column.
-func newSelection(batches snapshot.BatchRange, source *summary.Summary, filter *plan.Predicate) (*selection, error) {
+// selectPeriods returns a selection without batches and groups, and reads no page. It returns
+// nil unless the filter is a conjunction of conditions on the time column and on the cluster column.
+func selectPeriods(source *summary.Summary, filter *plan.Predicate) *selection {
 	if source == nil {
-		return nil, nil
+		return nil
 	}
-	s := &selection{Summary: source, batches: batches, window: plan.Predicate{Operator: plan.And}}
-	clusterFilter := plan.Predicate{Operator: plan.And}
+	s := &selection{Summary: source, window: plan.Predicate{Operator: plan.And}, clusterFilter: plan.Predicate{Operator: plan.And}}
 	for _, condition := range listConjuncts(filter) {
 		switch {
 		case comparesOnly(&condition, source.TimeColumn):
 			s.window.Children = append(s.window.Children, condition)
 		case comparesOnly(&condition, source.ClusterColumn):
-			clusterFilter.Children = append(clusterFilter.Children, condition)
+			s.clusterFilter.Children = append(s.clusterFilter.Children, condition)
 		default:
-			return nil, nil
+			return nil
 		}
 	}
 	for index, period := range source.Periods {
@@ -59,7 +59,17 @@ func newSelection(batches snapshot.BatchRange, source *summary.Summary, filter *
 		case matchesNone:
 		}
 	}
-	if len(clusterFilter.Children) == 0 {
+	return s
+}
+
+// newSelection returns nil if selectPeriods does.
+func newSelection(batches snapshot.BatchRange, source *summary.Summary, filter *plan.Predicate) (*selection, error) {
+	s := selectPeriods(source, filter)
+	if s == nil {
+		return nil, nil
+	}
+	// Without a period the groups do not matter, and most extents of a long history have none.
+	if s.batches = batches; len(s.clusterFilter.Children) == 0 || s.periods|s.cutPeriods == 0 {
 		s.groups = []summary.Group{summary.AllRecords}
 		return s, nil
 	}
@@ -67,14 +77,21 @@ func newSelection(batches snapshot.BatchRange, source *summary.Summary, filter *
 	if err != nil {
 		return nil, err
 	}
-	s.groups = appendMatchingGroups(nil, &clusterFilter, clusters, 0, len(clusters))
+	s.groups = appendMatchingGroups(nil, &s.clusterFilter, clusters, 0, len(clusters))
 	return s, nil
 }
 
 func (s *selection) isEmpty() bool { return len(s.groups) == 0 || s.periods|s.cutPeriods == 0 }
 
-// isOneGroupOfPeriods reports whether the selection is exactly the whole periods of groups[0].
-func (s *selection) isOneGroupOfPeriods() bool { return len(s.groups) == 1 && s.cutPeriods == 0 }
+// countRecords returns the number of the records of all groups in periods.
+func (s *selection) countRecords(periods summary.PeriodSet) (recordCount uint64) {
+	for index, period := range s.Periods {
+		if periods.Contains(index) {
+			recordCount += period.RecordCount
+		}
+	}
+	return recordCount
+}
 
 func (s *selection) matchTimes(times summary.TimeRange) match {
 	if times.IsNull {

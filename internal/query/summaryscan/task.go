@@ -33,6 +33,10 @@ type Task struct {
 	Filter *plan.Predicate
 }
 
+// SourceOpener returns the source, valid for this round, of the records in the segments of ranges
+// that match filter, and their number before the filter. filter is that of the Task, or a narrower one.
+type SourceOpener[S any] func(ranges []snapshot.BatchRange, filter *plan.Predicate) (S, uint64, error)
+
 // division is a task's ranges, divided into those that parts of type P answer and the rest.
 type division[P any] struct {
 	parts []*P

@@ -10,15 +10,10 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
 	"github.com/shardstat/shardstat/internal/storage/segment"
-	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // maxLookedUpKeys is the expected number of keys in a scan's ranges above which one pass over all segments beats lookups.
 const maxLookedUpKeys = 1 << 15
-
-// SourceOpener returns the source, valid for this round, of the matching
-// records in the segments of ranges, and their number before the filter.
-type SourceOpener[S any] func(ranges []snapshot.BatchRange) (S, uint64, error)
 
 // Totals is a topk.Source, with the hashes of the zero keyhash.Hasher, for one round on one goroutine.
 // The key lists bound every key, and give the exact totals of those that they have. Other keys are looked up in the
@@ -34,6 +29,8 @@ type Totals struct {
 	// listResidual bounds the weight that a key has in the parts that do not list it.
 	listResidual uint64
 	listSummary  topk.Summary
+	// hasCuts means that the window cuts a period of some part, whose listed weights are then upper bounds.
+	hasCuts bool
 	// rest has the ranges without a part, and whole has all ranges once the lists have failed. Both may be nil.
 	rest, whole topk.Source
 	// leaders is set by FindResidual.
@@ -44,61 +41,27 @@ type Totals struct {
 
 var _ topk.Source = (*Totals)(nil)
 
-// listPart is some periods of one key list.
-type listPart struct {
-	*summary.KeyList
-	batches snapshot.BatchRange
-	periods summary.PeriodSet
-	metric  summary.Metric
-}
-
 // NewTotals returns the totals of key, by weight or by count if that is the zero Column, and the number of the task's records.
 func NewTotals(ctx context.Context, task Task, key, weight plan.Column, open SourceOpener[topk.Source]) (_ *Totals, recordCount uint64, _ error) {
+	allowsCuts := hasFewCutRecords(task)
 	divided, err := divideTask(ctx, task, func(selected *selection) (*listPart, error) {
-		metric, isFound := selected.FindMetric(weight.ID)
-		if !isFound || !selected.isOneGroupOfPeriods() {
+		if selected.cutPeriods != 0 && !allowsCuts {
 			return nil, nil
 		}
-		list, err := selected.ReadKeyList(key.ID, selected.groups[0], metric)
-		if list == nil {
-			return nil, err
-		}
-		return &listPart{KeyList: list, batches: selected.batches, periods: selected.periods, metric: metric}, nil
+		return readListPart(selected, key, weight)
 	})
 	if err != nil {
 		return nil, 0, err
 	}
 	t := &Totals{ctx: ctx, task: task, open: open, parts: divided.parts, lookupLimit: maxLookedUpKeys}
 	for _, part := range t.parts {
-		t.listResidual = saturating.Add(t.listResidual, part.Residual)
+		t.listResidual, t.hasCuts = saturating.Add(t.listResidual, part.Residual), t.hasCuts || part.cutPeriods != 0
 		t.listSummary.Add(part.getSummary())
 	}
 	if len(divided.rest) > 0 {
-		t.rest, recordCount, err = open(divided.rest)
+		t.rest, recordCount, err = open(divided.rest, task.Filter)
 	}
 	return t, recordCount + divided.recordCount, err
-}
-
-func (p *listPart) getSummary() (result topk.Summary) {
-	for periodIndex, all := range p.GroupTotals {
-		if !p.periods.Contains(periodIndex) {
-			continue
-		}
-		nullKey := p.NullKeyTotals[periodIndex]
-		recordCount := all.CountValues(summary.RecordMetric) - nullKey.CountValues(summary.RecordMetric)
-		result.Add(topk.Summary{
-			RecordCount:        uint64(recordCount),
-			Weight:             uint64(max(all.GetSum(p.metric)-nullKey.GetSum(p.metric), 0)),
-			NullKeyRecordCount: uint64(nullKey.CountValues(summary.RecordMetric)),
-			NullKeyTotal:       topk.Total{Sum: value.NewInt128(nullKey.GetSum(p.metric)), Valid: nullKey.CountValues(p.metric) > 0},
-			MayHaveNullSums:    all.CountValues(p.metric)-nullKey.CountValues(p.metric) < recordCount,
-		})
-	}
-	return result
-}
-
-func (p *listPart) getWeight(index int) uint64 {
-	return uint64(max(p.GetTotal(index, p.periods).Sum, 0))
 }
 
 // GetSummary implements topk.Source.
@@ -110,15 +73,15 @@ func (t *Totals) GetSummary() topk.Summary {
 	return result
 }
 
-func (t *Totals) openSegments(ranges ...snapshot.BatchRange) topk.Source {
-	source, _, err := t.open(ranges)
+func (t *Totals) openSegments(filter *plan.Predicate, ranges ...snapshot.BatchRange) topk.Source {
+	source, _, err := t.open(ranges, filter)
 	segment.RaiseReadError(err)
 	return source
 }
 
 func (t *Totals) openWhole() topk.Source {
 	if t.whole == nil {
-		t.whole = t.openSegments(t.task.Ranges...)
+		t.whole = t.openSegments(t.task.Filter, t.task.Ranges...)
 	}
 	return t.whole
 }
@@ -143,21 +106,29 @@ func (t *Totals) canLookUp(ranges []keyhash.Range) bool {
 	return t.whole == nil && float64(len(ranges))+keyCount*width/float64(keyhash.All.End) <= t.lookupLimit
 }
 
-// lookUp visits all keys in ranges, part by part: each listed one, and each source of segments with the ranges that it must answer.
+// lookUp visits all records with a key in ranges, part by part: the whole periods
+// of each listed key, and each source of segments with the ranges that it must answer.
 func (t *Totals) lookUp(ranges []keyhash.Range, visitListed func(*listPart, int), visitSegments func(topk.Source, []keyhash.Range)) {
 	for _, part := range t.parts {
-		var uncovered []keyhash.Range
+		var uncovered, cut []keyhash.Range
 		for _, hashes := range ranges {
 			start, end, isCovered := part.FindRange(hashes)
-			if !isCovered {
+			switch isCut := isCovered && part.hasCutRecords(start, end); {
+			case !isCovered || isCut && !part.isWorthSplitting:
 				uncovered = append(uncovered, hashes)
+				continue
+			case isCut:
+				cut = append(cut, hashes)
 			}
-			for index := start; index < end && isCovered; index++ {
+			for index := start; index < end; index++ {
 				visitListed(part, index)
 			}
 		}
 		if len(uncovered) > 0 && t.ctx.Err() == nil {
-			visitSegments(t.openSegments(part.batches), uncovered)
+			visitSegments(t.openSegments(t.task.Filter, part.batches), uncovered)
+		}
+		if len(cut) > 0 && t.ctx.Err() == nil {
+			visitSegments(t.openSegments(part.newCutFilter(), part.batches), cut)
 		}
 	}
 	if t.rest != nil {

@@ -49,7 +49,7 @@ func (t *Totals) listExcesses() (sums []topk.Entry) {
 		previous, sums = sums, previous[:0]
 		remaining := previous
 		for index, hash := range part.Hashes {
-			weight := part.getWeight(index)
+			weight := part.getWeight(index, part.periods|part.cutPeriods)
 			if weight <= part.Residual {
 				continue
 			}
@@ -97,6 +97,8 @@ func findWeightAtRank(entries []topk.Entry, rank int) uint64 {
 // ScanBounds implements topk.Source.
 func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
 	switch {
+	case t.hasCuts && residual == 0 && t.canLookUp(ranges): // The lists would be valid, but the caller expects exact weights.
+		t.lookUpBounds(ranges).visitBounds(ranges, residual, visit)
 	case t.leaders != nil && residual >= t.leaders.residual:
 		t.leaders.visitBounds(ranges, residual, visit)
 	case t.whole == nil && t.rest == nil && residual >= t.listResidual:
@@ -127,7 +129,7 @@ func (l *leaderList) visitBounds(ranges []keyhash.Range, residual uint64, visit 
 func (t *Totals) lookUpBounds(ranges []keyhash.Range) *leaderList {
 	var weights []topk.Entry
 	t.lookUp(ranges, func(part *listPart, index int) {
-		weights = append(weights, topk.Entry{Hash: part.Hashes[index], Weight: part.getWeight(index)})
+		weights = append(weights, topk.Entry{Hash: part.Hashes[index], Weight: part.getWeight(index, part.periods)})
 	}, func(source topk.Source, uncovered []keyhash.Range) {
 		source.ScanBounds(uncovered, 0, func(entries []topk.Entry) { weights = append(weights, entries...) })
 	})

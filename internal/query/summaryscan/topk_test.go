@@ -28,8 +28,8 @@ type topKTask struct {
 }
 
 func (c topKTask) openTotals() (*summaryscan.Totals, uint64, error) {
-	return summaryscan.NewTotals(c.t.Context(), c.task, c.key, c.weight, func(ranges []snapshot.BatchRange) (topk.Source, uint64, error) {
-		input, recordCount := c.newInput(ranges, c.task.Filter)
+	return summaryscan.NewTotals(c.t.Context(), c.task, c.key, c.weight, func(ranges []snapshot.BatchRange, filter *plan.Predicate) (topk.Source, uint64, error) {
+		input, recordCount := c.newInput(ranges, filter)
 		totals, err := scan.NewTotals(c.t.Context(), input, c.key, c.weight)
 		return totals, recordCount, err
 	})

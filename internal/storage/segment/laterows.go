@@ -1,10 +1,12 @@
 package segment
 
 import (
+	"math"
 	"slices"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/model/calendar"
 )
 
 const (
@@ -100,7 +102,8 @@ func (b *builder) chooseLateCodes(column *draftColumn) {
 		high--
 	}
 	first, last := float64(column.numbers[low]), float64(column.numbers[high])
-	start := first - (last-first)/(maxLateDivisor-2)
+	// An extent starts at midnight. If one row of the day before counted as punctual, a window of whole days would read all times.
+	start := max(first-(last-first)/(maxLateDivisor-2), math.Floor(first/float64(calendar.Day))*float64(calendar.Day))
 	b.lateCodeCount = uint32(min(sort.Search(low, func(code int) bool { return float64(column.numbers[code]) >= start }), maxLateCodes))
 }
 

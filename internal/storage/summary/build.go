@@ -146,6 +146,14 @@ func (b *builder) chooseColumns() {
 			b.Measures, minValueCount = append(b.Measures, column.GetID()), column.DistinctCount/measureValueRatio
 		}
 	}
+	b.NonNegativeMeasures = slices.DeleteFunc(slices.Clone(b.Measures), b.hasNegativeValues)
+}
+
+func (b *builder) hasNegativeValues(id schema.ColumnID) bool {
+	return slices.ContainsFunc(b.segments, func(each *segment.Segment) bool {
+		low, _ := each.GetColumn(id).GetNumberBounds()
+		return low < 0
+	})
 }
 
 // listMeasurementColumns returns the number columns that have many values and are not unique, those with the most values first.

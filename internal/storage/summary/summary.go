@@ -40,6 +40,8 @@ type Header struct {
 	Periods       []Period `cbor:"7,keyasint"`
 	IsTextKey     bool     `cbor:"8,keyasint"`
 	IsTextCluster bool     `cbor:"9,keyasint"`
+	// NonNegativeMeasures are Measures without a negative value.
+	NonNegativeMeasures []schema.ColumnID `cbor:"10,keyasint"`
 }
 
 // TimeRange is the times with First <= time <= Last, or the time NULL.
@@ -160,4 +162,9 @@ const RecordMetric Metric = 0
 func (h *Header) FindMetric(column schema.ColumnID) (_ Metric, isFound bool) {
 	metric := Metric(slices.Index(h.Measures, column) + 1)
 	return metric, metric != RecordMetric || column == 0
+}
+
+// IsMonotonic reports whether the total of metric in some records is at least that in any subset of them.
+func (h *Header) IsMonotonic(metric Metric) bool {
+	return metric == RecordMetric || slices.Contains(h.NonNegativeMeasures, h.Measures[metric-1])
 }
