@@ -50,18 +50,11 @@ const (
 	// maxSampleBytes reduces the sample of very long texts, down to minSampleCount or one value per task.
 	maxSampleBytes = 4 << 20
 	minSampleCount = 64
-	// fetchFactor is the multiple of the sample size below which a bracket is fetched whole.
-	fetchFactor = 4
-	// sampleNarrowing is the factor by which a sample almost always narrows its bracket. If a fetch can follow, buckets save no round.
-	sampleNarrowing = 24
-	// A probe of numbers has bucketCount buckets, or up to maxUnitBuckets if that gives each integer its own and so ends the search.
-	bucketCount    = 512
-	maxUnitBuckets = 1024
-	// With fewer than minBucketTasks tasks, a round costs less than counting buckets that do not end the search.
-	minBucketTasks = 4
-	// After sampledRounds rounds, probes of numbers ignore the samples. Buckets alone
-	// remove 9 bits of an integer's range a round, so every such search ends within 5 + 7 = 12 rounds.
-	sampledRounds = 5
+	// The first sample is refined, up to maxTailRefinement times, until it has values beyond every percentile.
+	// Otherwise the second round has no bound to divide. It normally reaches to a share of sampledTailShare from either end.
+	maxTailRefinement = 8
+	sampledTailShare  = 0.008
+	minRefinedTasks   = 256
 )
 
 // Search returns the value of each percentile, or NULLs if there is no value.
@@ -90,12 +83,17 @@ func Search(ctx context.Context, cluster Cluster, query Query) ([]value.Value, e
 type search struct {
 	Query
 	cluster Cluster
+	// valueCount is set by the first round.
+	valueCount uint64
 }
 
 func (s *search) runRound(ctx context.Context, round Round, roundIndex int) (report, error) {
 	round.Request.Seed = s.Seed + uint64(roundIndex)
 	// An aggregator's downsampling then adds at most half as much variance as its tasks' strides.
 	round.Request.MergeLimit = max(s.sampleCount/128, 8*minSamplesPerTask, 4*s.sampleCount/s.TaskCount)
+	if roundIndex == 0 {
+		round.Request.MergeLimit *= s.chooseTailRefinement()
+	}
 	reports, err := s.cluster.RunRound(ctx, round)
 	if err != nil {
 		return report{}, err
@@ -103,9 +101,22 @@ func (s *search) runRound(ctx context.Context, round Round, roundIndex int) (rep
 	return (&Operator{Request: round.Request, IsText: s.IsText}).merge(reports)
 }
 
+// chooseTailRefinement returns the factor by which the first sample grows. With few tasks, another round costs less.
+func (s *search) chooseTailRefinement() int {
+	factor := 1
+	for _, percentile := range s.Percentiles {
+		share := float64(percentile.Fraction.Numerator) / float64(percentile.Fraction.Denominator)
+		factor = max(factor, int(min(math.Round(sampledTailShare/min(share, 1-share)), maxTailRefinement)))
+	}
+	if s.IsText || s.TaskCount < minRefinedTasks {
+		return 1
+	}
+	return factor
+}
+
 // start counts and samples all values. It returns no target if there is no value.
 func (s *search) start(ctx context.Context) ([]*target, error) {
-	round := Round{Method: "sample", Request: Request{SampleSize: max(s.sampleCount/s.TaskCount, 1)}}
+	round := Round{Method: "sample", Request: Request{SampleSize: max(s.sampleCount/s.TaskCount, 1) * s.chooseTailRefinement()}}
 	if s.Bisection {
 		round.Request.SampleSize = 1
 	}
@@ -114,6 +125,7 @@ func (s *search) start(ctx context.Context) ([]*target, error) {
 		return nil, err
 	}
 	whole := result.sections[0]
+	s.valueCount = whole.High.Below
 	targets := make([]*target, len(s.Percentiles))
 	for index, percentile := range s.Percentiles {
 		targets[index] = &target{rank: percentile.GetRank(whole.High.Below), countBelowHigh: whole.High.Below}
@@ -155,34 +167,4 @@ func (s *search) probe(ctx context.Context, targets []*target, roundIndex int) e
 		}
 	}
 	return nil
-}
-
-// chooseProbe prefers what ends the search: a bucket for each integer, or all values. Otherwise it
-// asks for buckets, which narrow a smooth distribution most, and for a sample, which narrows any distribution.
-func (s *search) chooseProbe(t *target, roundIndex int) Probe {
-	probe, count := Probe{Bracket: t.guess, Stride: 1}, t.guessCount
-	isLate := roundIndex >= sampledRounds && !s.IsText
-	if isLate {
-		probe.Bracket, count = t.bracket, t.countBelowHigh-t.countAtLow
-	}
-	if count > fetchFactor*uint64(s.sampleCount) {
-		probe.Stride = count / uint64(s.sampleCount)
-	}
-	if s.IsText || !isLate && (!probe.Bracket.Low.Valid || !probe.Bracket.High.Valid) {
-		return probe
-	}
-	// A guess with no integer between its bounds asks only for their positions.
-	switch first, last := probe.Bracket.GetNumberBounds(); {
-	case first > last || probe.Bracket.Low.Valid && probe.Bracket.Low == probe.Bracket.High:
-	case uint64(last-first) < maxUnitBuckets:
-		probe.Stride, probe.BucketWidth = 0, 1
-	case s.TaskCount < minBucketTasks && !isLate:
-	case probe.Stride > 1 && uint64(last-first) < maxUnitBuckets*maxUnitBuckets:
-		// The next round can give each integer of a bucket its own, and both rounds have the fewest buckets at the square root.
-		probe.Stride, probe.BucketWidth = 0, uint64(math.Sqrt(float64(last-first)))+1
-	case probe.Stride > sampleNarrowing*fetchFactor || isLate && probe.Stride > 1:
-		// The sample is now only a safeguard, so it has the least useful size.
-		probe.BucketWidth, probe.Stride = uint64(last-first)/bucketCount+1, count/uint64(min(s.sampleCount, max(minSamplesPerTask*s.TaskCount, bucketCount/4)))
-	}
-	return probe
 }

@@ -72,7 +72,8 @@ func (s sortedSource) ReadProbes(probes []Probe, seed uint64) (sections []Sectio
 }
 
 type memoryCluster struct {
-	sources    []sortedSource
+	sources    []Source
+	fanOut     int
 	isText     bool
 	roundCount int
 }
@@ -85,7 +86,7 @@ func (c *memoryCluster) RunRound(_ context.Context, round Round) ([][]byte, erro
 	}
 	random := rand.New(rand.NewPCG(1, 1))
 	var rows [][]byte
-	for row := range slices.Chunk(c.sources, 8) {
+	for row := range slices.Chunk(c.sources, c.fanOut) {
 		var reports [][]byte
 		for _, source := range row {
 			reports = append(reports, operator.Report(source, random.Uint64()))
@@ -124,18 +125,19 @@ func generateCluster(random *rand.Rand, query Query, valueCount int, isMisleadin
 		func(int) int { return random.IntN(query.TaskCount) },
 		func(index int) int { return index * query.TaskCount / valueCount },
 		func(index int) int { return random.IntN(query.TaskCount) * (index % 10 / 9) })
-	cluster := &memoryCluster{sources: make([]sortedSource, query.TaskCount), isText: query.IsText}
+	cluster, sources := &memoryCluster{fanOut: 8, isText: query.IsText}, make([]sortedSource, query.TaskCount)
 	var all []value.Key
 	for index := range valueCount {
 		key := value.NewIntKey(generateNumber(index))
 		if query.IsText {
 			key = value.Key(fmt.Sprint(key.Int())[1:])
 		}
-		source := &cluster.sources[chooseTask(index)]
+		source := &sources[chooseTask(index)]
 		source.keys, source.isMisleading, all = append(source.keys, key), isMisleading, append(all, key)
 	}
-	for _, source := range cluster.sources {
+	for _, source := range sources {
 		slices.Sort(source.keys)
+		cluster.sources = append(cluster.sources, source)
 	}
 	slices.Sort(all)
 	return cluster, all
