@@ -24,7 +24,20 @@ func compileFilter(ctx context.Context, slice segment.Slice, predicate *plan.Pre
 	if predicate != nil && recordCount > 0 {
 		conditions = append(conditions, compilePredicate(ctx, slice.Segment, predicate))
 	}
-	return &rowFilter{slice.Segment, newConjunction(conditions, slice.Segment.CountRows())}
+	return newRowFilter(slice.Segment, conditions)
+}
+
+// newRowFilter returns the filter of the rows that meet all conditions.
+func newRowFilter(source *segment.Segment, conditions []condition) *rowFilter {
+	return &rowFilter{source, newConjunction(conditions, source.CountRows())}
+}
+
+// listOperands returns conditions whose conjunction is f. The caller must not modify them.
+func (f *rowFilter) listOperands() conjunction {
+	if operands, isConjunction := f.matcher.(conjunction); isConjunction {
+		return operands
+	}
+	return conjunction{f.condition}
 }
 
 // isComplete reports whether the stored counts prove that every row of the segment matches.
@@ -127,7 +140,7 @@ func (f *rowFilter) invert() *rowFilter {
 func (f *rowFilter) restrict(column *segment.Column, codes codeInterval) *rowFilter {
 	ranges := codeRanges{{Min: uint32(codes.start), Max: uint32(codes.end - 1)}}
 	added := newRangeCondition(f.segment, column, ranges, column.CountRowsBelow(codes.end)-column.CountRowsBelow(codes.start))
-	return &rowFilter{f.segment, newConjunction([]condition{f.condition, added}, f.segment.CountRows())}
+	return newRowFilter(f.segment, []condition{f.condition, added})
 }
 
 // refine returns the matching subset of rows, as a new selection. Its cost follows the number of blocks in rows.

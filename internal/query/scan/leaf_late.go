@@ -93,10 +93,7 @@ func extractCodes(codes *segment.Array, rows pageScan, maxRowCount int) []uint32
 // the copy has every column needed. It returns the copy of column and the matching positions in it, or a nil scan.
 // In the columns themselves each late row would cost a cache miss, or a read from the disk.
 func (f *rowFilter) maybeScanLateCopy(column *segment.Column) (*segment.Array, pageScan) {
-	operands, isConjunction := f.matcher.(conjunction)
-	if !isConjunction {
-		operands = conjunction{f.condition}
-	}
+	operands := f.listOperands()
 	late := findLateWindow(operands)
 	if late == nil {
 		return nil, nil

@@ -70,31 +70,43 @@ func (s sortedCodes) CountRowsBelow(code int) int {
 
 func (s sortedCodes) FindCodeAtRank(rank int) int { return int(s[rank]) }
 
-// storedIndex is the rankIndex of all rows with an allowed code, except for a few rejected ones.
+// storedIndex is the rankIndex of the rows of base that have an allowed code, except for a few rejected ones.
 type storedIndex struct {
-	column   *segment.Column
+	base     rankIndex
 	allowed  codeInterval
 	rejected sortedCodes
-	// skippedCount is the number of rows below allowed, whether rejected or not.
+	// skippedCount is the number of rows of base below allowed, whether rejected or not.
 	skippedCount int
 }
 
-func newStoredIndex(column *segment.Column, allowed codeInterval, rejected sortedCodes) *storedIndex {
+func newStoredIndex(base rankIndex, allowed codeInterval, rejected sortedCodes) *storedIndex {
 	rejected = rejected[rejected.CountRowsBelow(allowed.start):rejected.CountRowsBelow(allowed.end)]
-	return &storedIndex{column: column, allowed: allowed, rejected: rejected, skippedCount: column.CountRowsBelow(allowed.start)}
+	return &storedIndex{base: base, allowed: allowed, rejected: rejected, skippedCount: base.CountRowsBelow(allowed.start)}
 }
 
 func (s *storedIndex) CountRowsBelow(code int) int {
 	code = min(max(code, s.allowed.start), s.allowed.end)
-	return s.column.CountRowsBelow(code) - s.skippedCount - s.rejected.CountRowsBelow(code)
+	return s.base.CountRowsBelow(code) - s.skippedCount - s.rejected.CountRowsBelow(code)
 }
 
 // FindCodeAtRank orders the rejected rows of a code before its selected ones, and counts those that precede the answer.
+//
+// Each step skips the rejected rows up to the previous step's code, and never passes the answer. Rejected rows are
+// rare, so a few steps on neighbouring pages reach it. If they are concentrated there, a binary search takes over.
 func (s *storedIndex) FindCodeAtRank(rank int) int {
-	rejectedCount := sort.Search(len(s.rejected), func(index int) bool {
-		return s.CountRowsBelow(int(s.rejected[index])) > rank
-	})
-	return s.column.FindCodeAtRank(s.skippedCount + rank + rejectedCount)
+	const maxStepCount = 6
+	rejectedCount := 0
+	for range maxStepCount {
+		code := s.base.FindCodeAtRank(s.skippedCount + rank + rejectedCount)
+		addedCount := s.rejected[rejectedCount:].CountRowsBelow(code + 1)
+		if addedCount == 0 {
+			return code
+		}
+		rejectedCount += addedCount
+	}
+	remaining := s.rejected[rejectedCount:]
+	rejectedCount += sort.Search(len(remaining), func(index int) bool { return s.CountRowsBelow(int(remaining[index])) > rank })
+	return s.base.FindCodeAtRank(s.skippedCount + rank + rejectedCount)
 }
 
 // histogram is the rankIndex of any selection, for a range of codes. Nothing is sorted, because codes are dense.

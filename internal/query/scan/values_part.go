@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -38,15 +39,8 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 		return valuePart{}
 	}
 	filter := compileFilter(ctx, slice, others)
-	if rejectedCount := source.CountRows() - filter.minRows; rejectedCount <= countSparseRows(source) {
-		var rejected sortedCodes
-		if rejectedCount > 0 {
-			rejected = newSortedCodes(filter.invert().readCodes(ctx, column), column)
-		}
-		if len(rejected) == 0 || input.CacheMemory.MaybeGrow(int64(countBytes(rejected))) {
-			index := newStoredIndex(column, allowed, rejected)
-			return valuePart{column: column, valueCount: index.CountRowsBelow(allowed.end), index: index}
-		}
+	if part, isStored := maybeNewStoredPart(ctx, input.CacheMemory, filter, column, allowed); isStored {
+		return part
 	}
 	if filter = filter.restrict(column, allowed); filter.maxRows <= countSparseRows(source) {
 		codes := newSortedCodes(filter.readCodes(ctx, column), column)
@@ -68,6 +62,31 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 		part.scanned = newScannedValues(column, compileAgain, rows, input.CacheMemory)
 	}
 	return part
+}
+
+// maybeNewStoredPart succeeds if filter rejects few rows, apart from those of its conditions on ranked codes.
+func maybeNewStoredPart(ctx context.Context, cacheMemory *memory.Reservation, filter *rowFilter, column *segment.Column, allowed codeInterval) (_ valuePart, isStored bool) {
+	source, split := filter.segment, filter.splitByRankedCodes(column)
+	if source.CountRows()-split.rest.minRows > countSparseRows(source) {
+		return valuePart{}, false
+	}
+	var rejected sortedCodes
+	if !split.rest.isComplete() {
+		rejected = newSortedCodes(newRowFilter(source, append(split.inRowOrder, split.rest.invert().condition)).readCodes(ctx, column), column)
+	}
+	keptBytes := countBytes(rejected)
+	if split.inRankOrder != nil {
+		keptBytes += estimateRankBitmapBytes(source)
+	}
+	if keptBytes > 0 && !cacheMemory.MaybeGrow(int64(keptBytes)) {
+		return valuePart{}, false
+	}
+	base := rankIndex(column)
+	if split.inRankOrder != nil {
+		base = newRankBitmap(ctx, column, newRowFilter(source, split.inRankOrder))
+	}
+	index := newStoredIndex(base, allowed, rejected)
+	return valuePart{column: column, valueCount: index.CountRowsBelow(allowed.end), index: index}, true
 }
 
 // splitInterval divides predicate, which may be nil, into a range of the non-NULL codes of column and the other conjuncts.

@@ -17,6 +17,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	skipIfTransient((*builder).writeHashOrder),
 	(*builder).chooseLateCodes,
 	(*builder).writeSumsBelow,
+	skipIfTransient((*builder).writeRankedCodes),
 	(*builder).writeTrigramFilters,
 	(*builder).writeTermIndex,
 	(*builder).writeHeavyValues,

@@ -1,0 +1,117 @@
+package scan
+
+import (
+	"context"
+	"math/bits"
+	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// rankedSplit is a filter, divided by whether a condition can be evaluated in the order of a measure.
+type rankedSplit struct {
+	// inRowOrder and inRankOrder are the same conditions. The latter matches ranks instead of rows.
+	inRowOrder, inRankOrder []condition
+	rest                    *rowFilter
+}
+
+func (f *rowFilter) splitByRankedCodes(measure *segment.Column) (split rankedSplit) {
+	var rest []condition
+	for _, operand := range f.listOperands() {
+		if original, isRange := operand.matcher.(*rangeMatcher); isRange {
+			if codes := original.column.OpenRankedCodes(measure); codes != nil {
+				split.inRowOrder = append(split.inRowOrder, operand)
+				operand.matcher = &rangeMatcher{column: original.column, codes: &codes.Array, ranges: original.ranges}
+				split.inRankOrder = append(split.inRankOrder, operand)
+				continue
+			}
+		}
+		rest = append(rest, operand)
+	}
+	if split.rest = f; split.inRankOrder != nil {
+		split.rest = newRowFilter(f.segment, rest)
+	}
+	return split
+}
+
+// rankBitmap is the rankIndex of the rows that conditions in rank order select. It evaluates only the pages that it is asked about.
+type rankBitmap struct {
+	column *segment.Column
+	ranks  *rowFilter
+	// selectedBefore[i] counts the selected ranks before page i. Its last element counts all.
+	selectedBefore []int
+	pages          []atomic.Pointer[rankPage]
+}
+
+type rankPage struct {
+	masks [segment.PageBlocks]bitpack.Mask
+	// selectedBefore[i] counts the ranks that masks[:i] select.
+	selectedBefore [segment.PageBlocks]uint16
+}
+
+// estimateRankBitmapBytes assumes that every page is evaluated.
+func estimateRankBitmapBytes(source *segment.Segment) int {
+	return source.CountPages() * int(unsafe.Sizeof(rankPage{})+16)
+}
+
+// newRankBitmap reads stored counts for one condition, and scans the copies for several. Its result is incomplete if ctx ends.
+func newRankBitmap(ctx context.Context, column *segment.Column, ranks *rowFilter) *rankBitmap {
+	pageCount := ranks.segment.CountPages()
+	index := &rankBitmap{column, ranks, make([]int, pageCount+1), make([]atomic.Pointer[rankPage], pageCount)}
+	if only, isRange := ranks.matcher.(*rangeMatcher); isRange {
+		codes := only.column.OpenRankedCodes(column)
+		for pageIndex := range index.selectedBefore {
+			for _, bounds := range only.ranges {
+				index.selectedBefore[pageIndex] += codes.CountRowsBefore(pageIndex, bounds)
+			}
+		}
+		return index
+	}
+	for pageIndex, masks := range ranks.scanMasks(ctx) {
+		index.selectedBefore[pageIndex+1] = bitpack.CountSelected(masks)
+	}
+	for pageIndex := range pageCount {
+		index.selectedBefore[pageIndex+1] += index.selectedBefore[pageIndex]
+	}
+	return index
+}
+
+func (r *rankBitmap) getPage(pageIndex int) *rankPage {
+	page := r.pages[pageIndex].Load()
+	if page == nil {
+		page = new(rankPage)
+		r.ranks.matchBlocks(pageIndex*segment.PageBlocks, appendFullMasks(page.masks[:0], r.ranks.segment, pageIndex))
+		for block := 1; block < len(page.masks); block++ {
+			page.selectedBefore[block] = page.selectedBefore[block-1] + uint16(page.masks[block-1].Count())
+		}
+		r.pages[pageIndex].Store(page)
+	}
+	return page
+}
+
+func (r *rankBitmap) CountRowsBelow(code int) int {
+	rank := uint(r.column.CountRowsBelow(code))
+	pageIndex, block, word := int(rank/segment.PageValues), rank%segment.PageValues/bitpack.BlockSize, rank%bitpack.BlockSize/64
+	if rank%segment.PageValues == 0 || r.selectedBefore[pageIndex] == r.selectedBefore[pageIndex+1] {
+		return r.selectedBefore[pageIndex]
+	}
+	page := r.getPage(pageIndex)
+	count := r.selectedBefore[pageIndex] + int(page.selectedBefore[block]) + bits.OnesCount64(page.masks[block][word]&(1<<(rank%64)-1))
+	for _, selected := range page.masks[block][:word] {
+		count += bits.OnesCount64(selected)
+	}
+	return count
+}
+
+func (r *rankBitmap) FindCodeAtRank(rank int) int {
+	nextPage, _ := slices.BinarySearch(r.selectedBefore, rank+1)
+	pageIndex := nextPage - 1
+	page, rank := r.getPage(pageIndex), rank-r.selectedBefore[pageIndex]
+	nextBlock, _ := slices.BinarySearch(page.selectedBefore[:], uint16(rank+1))
+	block := nextBlock - 1
+	offset := block*bitpack.BlockSize + page.masks[block].FindSelected(rank-int(page.selectedBefore[block]))
+	return r.column.FindCodeAtRank(pageIndex*segment.PageValues + offset)
+}
