@@ -3,7 +3,6 @@ package scan
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -113,15 +112,27 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 	}
 	switch {
 	case leaders != nil:
-		selected := keyhash.NewRangeSet(ranges)
-		emit(slices.DeleteFunc(slices.Clone(leaders.entries), func(entry topk.Entry) bool {
-			return entry.Weight <= residual || !selected.Contains(entry.Hash)
-		}))
+		leaders.scanEntries(ranges, residual, emit)
 	case t.prefersWindows(ranges):
 		t.scanWindowBounds(ranges, residual, emit)
 	default:
 		t.lookUpKeys(ranges, func(keys []partKey) { emit(boundKeys(keys, residual)) })
 	}
+}
+
+// scanEntries passes a copy of the entries in ranges whose weights exceed residual to visit.
+func (l *boundList) scanEntries(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
+	selected := getBuffer[topk.Entry](len(l.entries))
+	defer putBuffer(selected)
+	for _, entry := range l.entries {
+		for len(ranges) > 0 && ranges[0].End <= entry.Hash {
+			ranges = ranges[1:]
+		}
+		if entry.Weight > residual && len(ranges) > 0 && ranges[0].Start <= entry.Hash {
+			selected = append(selected, entry)
+		}
+	}
+	visit(selected)
 }
 
 // widenRanges returns the full-width hashes that hasher truncates into ranges.

@@ -17,9 +17,9 @@ type excessTable struct {
 }
 
 func newExcessTable(expectedCount int) *excessTable {
-	const minBits, slotsPerKey = 6, 3
+	const minBits, slotsPerKey = 6, 2
 	slotBits := max(bits.Len(uint(slotsPerKey*expectedCount)), minBits)
-	return &excessTable{slots: make([]topk.Entry, 1<<slotBits+1), shift: uint8(keyhash.Bits - slotBits)}
+	return &excessTable{slots: getZeroedBuffer[topk.Entry](1<<slotBits + 1), shift: uint8(keyhash.Bits - slotBits)}
 }
 
 func (t *excessTable) addExcess(hash keyhash.Hash, excess uint64) {
@@ -32,7 +32,7 @@ func (t *excessTable) addExcess(hash keyhash.Hash, excess uint64) {
 		return
 	}
 	if t.slots[index], t.count = (topk.Entry{Hash: hash, Weight: excess}), t.count+1; int(index) == len(t.slots)-1 {
-		t.slots = append(t.slots, topk.Entry{})
+		t.slots = append(growBuffer(t.slots, 1), topk.Entry{})
 	}
 	if 2*t.count > len(t.slots) {
 		t.grow()
@@ -41,6 +41,7 @@ func (t *excessTable) addExcess(hash keyhash.Hash, excess uint64) {
 
 func (t *excessTable) grow() {
 	slots := t.slots
+	defer putBuffer(slots)
 	*t = *newExcessTable(t.count)
 	for _, slot := range slots {
 		if slot.Weight != 0 {
@@ -51,16 +52,19 @@ func (t *excessTable) grow() {
 
 // listBounds returns the ascending hashes, each with its weight plus residual.
 func (t *excessTable) listBounds(residual uint64) []topk.Entry {
-	entries := make([]topk.Entry, 0, t.count)
+	// Whether a slot is empty is unpredictable, so the first loop has no branch.
+	entries, count := make([]topk.Entry, t.count+1), 0
 	for _, slot := range t.slots {
-		if slot.Weight == 0 {
-			continue
-		}
-		index := len(entries)
-		for entries = entries[:index+1]; index > 0 && entries[index-1].Hash > slot.Hash; index-- {
+		entries[count] = slot
+		count += int((slot.Weight | -slot.Weight) >> 63)
+	}
+	for index, entry := range entries[:count] {
+		for ; index > 0 && entries[index-1].Hash > entry.Hash; index-- {
 			entries[index] = entries[index-1]
 		}
-		entries[index] = topk.Entry{Hash: slot.Hash, Weight: saturating.Add(slot.Weight, residual)}
+		entries[index] = topk.Entry{Hash: entry.Hash, Weight: saturating.Add(entry.Weight, residual)}
 	}
-	return entries
+	return entries[:count]
 }
+
+func (t *excessTable) release() { putBuffer(t.slots) }

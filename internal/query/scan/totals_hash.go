@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -78,7 +79,11 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 
 // hashScatteredKeys hashes those of the ascending totals that reach minWeight and are not hashed yet.
 func (h *keyHasher) hashScatteredKeys(totals []keyTotal, minWeight uint64) {
-	h.codes, h.indexes = h.codes[:0], h.indexes[:0]
+	// Chunks keep the lists in the cache, and small.
+	for ; len(totals) > segment.DigestChunkSize; totals = totals[segment.DigestChunkSize:] {
+		h.hashScatteredKeys(totals[:segment.DigestChunkSize], minWeight)
+	}
+	h.codes, h.indexes = slices.Grow(h.codes[:0], len(totals)), slices.Grow(h.indexes[:0], len(totals))
 	isNumber := !h.key.IsText()
 	for index := range totals {
 		switch total := &totals[index]; {

@@ -14,6 +14,11 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 	if len(keys) == 0 {
 		return nil
 	}
+	// A vector filter finds the rows of a few keys faster than a table counts all.
+	const minTableKeyCount = 200
+	if p.table != nil || len(keys) >= minTableKeyCount && p.maybeLoadCountTable(ctx) {
+		return p.readTableTotals(keys)
+	}
 	if p.weight == nil && p.hasFewRejectedRows() {
 		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
 	}

@@ -166,11 +166,13 @@ func (t *Totals) mergeHeads(thresholds []uint64) *boundList {
 	t.forEachPart(func(index int) {
 		t.parts[index].hashHead(saturating.Add(thresholds[index], 1))
 	})
-	keyCount := 0
+	keyCount, maxPartKeyCount := 0, 0
 	for _, part := range t.parts {
-		keyCount += len(part.head.totals)
+		keyCount, maxPartKeyCount = keyCount+len(part.head.totals), max(maxPartKeyCount, len(part.head.totals))
 	}
-	merged, table := &boundList{residual: sumWeights(thresholds)}, newExcessTable(keyCount/max(len(t.parts), 1))
+	// The parts list many of the same keys.
+	merged, table := &boundList{residual: sumWeights(thresholds)}, newExcessTable(min(keyCount, 2*maxPartKeyCount))
+	defer table.release()
 	for index, part := range t.parts {
 		for _, total := range part.head.totals {
 			if weight := total.getWeight(); weight > thresholds[index] {

@@ -36,6 +36,8 @@ type totalsPart struct {
 	runs *segment.Runs
 	// subset is nil unless the segment has directories for one of the filter's conditions.
 	subset *rowSubset
+	// table is nil unless maybeLoadCountTable has filled it.
+	table *countTable
 	// head is the heaviest keys that any call has found so far.
 	head keyList
 	// lookedUp is the keys that the last lookup had to count, by ascending code. The next round usually asks for some of them.
@@ -186,7 +188,7 @@ func (l *keyList) findResidual(limit int) uint64 {
 
 // settleRows reserves what the part keeps of its filter's results, or drops that if the node has no room for caches.
 func (p *totalsPart) settleRows() {
-	byteCount := p.rows.cacheBytes + countBytes(p.usedGroups)
+	byteCount := p.rows.cacheBytes + countBytes(p.usedGroups) + p.table.countBytes()
 	if p.subset != nil {
 		byteCount += p.subset.rejected.cacheBytes
 	}
@@ -197,7 +199,8 @@ func (p *totalsPart) settleRows() {
 
 func (p *totalsPart) releaseRows() {
 	p.rows.release()
-	if p.usedGroups = nil; p.subset != nil {
+	p.table.release()
+	if p.usedGroups, p.table = nil, nil; p.subset != nil {
 		p.subset.rejected.release()
 	}
 }

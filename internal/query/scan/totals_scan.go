@@ -20,6 +20,10 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		p.scanStoredCounts(ctx, codes, nil, minWeight, visit)
 		return
 	}
+	if p.maybeLoadCountTable(ctx) {
+		p.scanTableTotals(ctx, codes, minWeight, visit)
+		return
+	}
 	if !p.prefersSubtraction() {
 		rows, release := p.removeRejectedKeys(ctx, p.listMatchingRows(ctx), codes)
 		defer release()
@@ -31,13 +35,15 @@ func (p *totalsPart) scanTotals(ctx context.Context, codes bitpack.Range, minWei
 		return
 	}
 	p.countRows(ctx, p.listRejectedRows(ctx), codes, nil, func(cells *counters) {
-		p.scanStoredCounts(ctx, cells.codes, cells, minWeight, visit)
+		p.scanStoredCounts(ctx, cells.codes, cells.getWeight, minWeight, visit)
 		cells.clearCells()
 	})
 }
 
-// scanStoredCounts is scanTotals for the dictionary's counts, less those of unselected unless that is nil.
-func (p *totalsPart) scanStoredCounts(ctx context.Context, codes bitpack.Range, unselected *counters, minWeight *uint64, visit func([]keyTotal)) {
+// scanStoredCounts is scanTotals for the dictionary's counts, less countRejected unless that is nil.
+func (p *totalsPart) scanStoredCounts(
+	ctx context.Context, codes bitpack.Range, countRejected func(code uint32) uint64, minWeight *uint64, visit func([]keyTotal),
+) {
 	var buffer [bitpack.BlockSize]uint32
 	totals := getBuffer[keyTotal](bitpack.BlockSize)
 	defer putBuffer(totals)
@@ -53,8 +59,8 @@ func (p *totalsPart) scanStoredCounts(ctx context.Context, codes bitpack.Range, 
 		chunk := totals[:0]
 		for code := max(first, codes.Min); code <= min(first+bitpack.BlockSize-1, codes.Max); code++ {
 			count := uint64(counts[code-first])
-			if count >= minCount && unselected != nil {
-				count -= unselected.getWeight(code)
+			if count >= minCount && countRejected != nil {
+				count -= countRejected(code)
 			}
 			if count >= minCount {
 				chunk = append(chunk, keyTotal{value.Int128{Low: count}, segment.Digest(code)})
@@ -73,7 +79,7 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 		limit = goal.limit
 	}
 	leaders, largest := keyList{residual: goal.residual, isComplete: goal.residual == 0}, cutoff.New(limit)
-	leaders.totals = make([]keyTotal, 0, min(limit+limit/2+chunkCodes, p.estimate.keyCount))
+	leaders.totals = getBuffer[keyTotal](min(limit+chunkCodes, p.estimate.keyCount))
 	minWeight := uint64(0)
 	dropLightKeys := func() {
 		leaders.totals = slices.DeleteFunc(leaders.totals, func(total keyTotal) bool { return total.getWeight() < minWeight })
@@ -86,7 +92,7 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 		for index := range totals {
 			largest.AddWeight(totals[index].getWeight())
 		}
-		if leaders.totals = append(leaders.totals, totals...); len(leaders.totals) > limit {
+		if leaders.totals = append(growBuffer(leaders.totals, len(totals)), totals...); len(leaders.totals) > limit {
 			leaders.residual, leaders.isComplete = max(goal.residual, largest.GetResidual()), false
 			minWeight = saturating.Add(leaders.residual, 1)
 		}
@@ -95,6 +101,8 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 		}
 	})
 	dropLightKeys()
+	defer putBuffer(leaders.totals)
+	leaders.totals = slices.Clone(leaders.totals)
 	p.improveEstimate(ctx, &leaders)
 	return leaders
 }

@@ -2,9 +2,11 @@ package segment
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/prefetch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -44,6 +46,23 @@ func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 			page = c.hashes.readPage(pageIndex)
 		}
 		hashes[index] = binary.LittleEndian.Uint64(page[code%hashesPerPage*hashBytes:]) % (1 << keyhash.Bits)
+	}
+}
+
+// scanPrefetchedHashes is ScanPrefetched for the stored hashes of the groups of the hash index that begin at startCodes.
+func (c *Column) scanPrefetchedHashes(startCodes []uint32) iter.Seq2[int, uint32] {
+	return func(yield func(int, uint32) bool) {
+		const batchSize = 16
+		for index, code := range startCodes {
+			if index%batchSize == 0 {
+				for _, next := range startCodes[index:min(index+batchSize, len(startCodes))] {
+					prefetch.LoadBytes(c.hashes.readPage(int(next/hashesPerPage)), int(next%hashesPerPage*hashBytes), hashBytes<<c.header.hashGroupBits)
+				}
+			}
+			if !yield(index, code) {
+				return
+			}
+		}
 	}
 }
 

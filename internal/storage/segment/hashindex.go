@@ -77,9 +77,9 @@ func (c *Column) scanCandidateCodes(ranges []keyhash.Range, isNeeded CodeTest) i
 				return !isNeeded(bitpack.Range{Min: start, Max: min(start+1<<c.header.hashGroupBits, c.GetNullCode()) - 1})
 			})
 		}
-		starts := slices.All(groups)
-		if !c.HasCheapHashes() {
-			starts = c.ScanPrefetched(groups)
+		starts := c.ScanPrefetched(groups)
+		if c.IsText() && c.HasCheapHashes() {
+			starts = c.scanPrefetchedHashes(groups)
 		}
 		for _, start := range starts {
 			if !yield(int(start), min(int(start)+1<<c.header.hashGroupBits, c.DistinctCount)) {
