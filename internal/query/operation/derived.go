@@ -1,9 +1,16 @@
 package operation
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/scan"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // WithDerived returns s with those of a query's derived columns that it reads.
@@ -31,4 +38,59 @@ func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
 		s.Derived[index].IsOnlyTested = !slices.Contains(columns, s.Derived[index].Column)
 	}
 	return s
+}
+
+// sharedInput is the segments of a task with their derived columns. The last of its users releases it.
+type sharedInput struct {
+	scan.Input
+	lease          segment.Lease
+	releaseColumns func()
+	userCount      atomic.Int64
+}
+
+func (s *sharedInput) release() {
+	if s.userCount.Add(-1) == 0 {
+		s.releaseColumns()
+		s.lease.Release()
+	}
+}
+
+// openInput returns the segments of ranges with the scope's derived columns. They are readable until the caller releases the result.
+func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (*sharedInput, error) {
+	lease, err := e.Store.Acquire(ctx, ranges)
+	if err != nil {
+		return nil, err
+	}
+	shared := &sharedInput{lease: lease}
+	defer func() {
+		if shared.userCount.Load() == 0 { // Derive has failed or panicked.
+			lease.Release()
+		}
+	}()
+	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
+	if shared.Input, shared.releaseColumns, err = scan.Derive(ctx, input, scope.Derived, e.Spiller); err != nil {
+		return nil, err
+	}
+	shared.userCount.Store(1)
+	return shared, nil
+}
+
+// loadInput is openInput, but the session keeps the derived columns. The round that counts the groups and the search that follows compute them once.
+func (e *Executor) loadInput(ctx context.Context, session *collective.Session, scope *Scope, ranges []snapshot.BatchRange) (*sharedInput, error) {
+	if len(scope.Derived) == 0 || len(scope.GroupBy) == 0 {
+		return e.openInput(ctx, scope, ranges)
+	}
+	key := newCacheKey(kindAggregate, wire.Marshal(&Scope{Filter: scope.Filter, Derived: scope.Derived}), ranges)
+	shared, unpin, err := collective.Load(ctx, session, key, func() (*sharedInput, func(), error) {
+		opened, err := e.openInput(ctx, scope, ranges)
+		if err != nil {
+			return nil, nil, err
+		}
+		return opened, opened.release, nil
+	})
+	defer unpin()
+	if err == nil {
+		shared.userCount.Add(1)
+	}
+	return shared, err
 }

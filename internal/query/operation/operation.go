@@ -118,9 +118,3 @@ func (e *Executor) Decode(ctx context.Context, encoded []byte) (collective.Opera
 	}
 	return nil, fmt.Errorf("operation has unknown kind %d", kind)
 }
-
-// newScanInput computes the scope's derived columns, which are readable until release is called. release is never nil.
-func (e *Executor) newScanInput(ctx context.Context, scope *Scope, lease segment.Lease) (_ scan.Input, release func(), _ error) {
-	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
-	return scan.Derive(ctx, input, scope.Derived, e.Spiller)
-}

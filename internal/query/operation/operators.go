@@ -20,8 +20,8 @@ type aggregateOperator struct {
 	scope    Scope
 }
 
-func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	table, recordCount, err := o.executor.aggregate(ctx, &o.scope, ranges)
+func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
+	table, recordCount, err := o.executor.aggregate(ctx, session, &o.scope, ranges)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -29,19 +29,16 @@ func (o *aggregateOperator) RunTask(ctx context.Context, _ *collective.Session, 
 }
 
 // aggregateSegments also returns the number of records in ranges.
-func (e *Executor) aggregateSegments(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (*aggregate.Table, uint64, error) {
-	lease, err := e.Store.Acquire(ctx, ranges)
+func (e *Executor) aggregateSegments(
+	ctx context.Context, session *collective.Session, scope *Scope, ranges []snapshot.BatchRange,
+) (*aggregate.Table, uint64, error) {
+	input, err := e.loadInput(ctx, session, scope, ranges)
 	if err != nil {
 		return nil, 0, err
 	}
-	defer lease.Release()
-	input, releaseInput, err := e.newScanInput(ctx, scope, lease)
-	defer releaseInput()
-	if err != nil {
-		return nil, 0, err
-	}
-	table, err := scan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
-	return table, lease.CountRecords(), err
+	defer input.release()
+	table, err := scan.Aggregate(ctx, input.Input, scope.GroupBy, scope.Aggregates)
+	return table, input.lease.CountRecords(), err
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
@@ -125,44 +122,44 @@ type cachedScan[S any] struct {
 	lease  segment.Lease
 }
 
-// loadScan returns the session's scan of ranges, and starts it if this is its first round on the node.
-func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *collective.Session, ranges []snapshot.BatchRange,
-	start func(scan.Input, *Scope) (S, error),
-) (_ cachedScan[S], unpin func(), _ error) {
+func newCacheKey(kind uint64, encodedScope []byte, ranges []snapshot.BatchRange) string {
 	key := wire.Writer{Buffer: make([]byte, 0, 128)}
-	key.PutUint(s.kind)
-	key.PutBytes(s.encodedScope)
+	key.PutUint(kind)
+	key.PutBytes(encodedScope)
 	for _, batches := range ranges {
 		key.PutUint(uint64(batches.Extent))
 		key.PutUint(uint64(batches.Start))
 		key.PutUint(uint64(batches.End))
 	}
-	return collective.Load(ctx, session, string(key.Buffer), func() (cached cachedScan[S], release func(), err error) {
+	return string(key.Buffer)
+}
+
+// loadScan returns the session's scan of ranges, and starts it if this is its first round on the node.
+func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *collective.Session, ranges []snapshot.BatchRange,
+	start func(scan.Input, *Scope) (S, error),
+) (_ cachedScan[S], unpin func(), _ error) {
+	return collective.Load(ctx, session, newCacheKey(s.kind, s.encodedScope, ranges), func() (cached cachedScan[S], release func(), err error) {
 		var scope Scope
 		if err := wire.UnmarshalStrictly(s.encodedScope, &scope); err != nil {
 			return cached, nil, err
 		}
-		lease, err := s.executor.Store.Acquire(ctx, ranges)
+		shared, err := s.executor.loadInput(ctx, session, &scope, ranges)
 		if err != nil {
 			return cached, nil, err
 		}
 		cacheMemory := memory.GetReservation(ctx).NewSibling("the query's tables between rounds")
-		releaseInput := func() {}
-		releaseResources := func() { releaseInput(); cacheMemory.Release(); lease.Release() }
+		releaseResources := func() { cacheMemory.Release(); shared.release() }
 		defer func() {
 			if release == nil { // start has failed or panicked.
 				releaseResources()
 			}
 		}()
-		input, releaseInput, err := s.executor.newScanInput(ctx, &scope, lease)
-		if err != nil {
-			return cached, nil, err
-		}
+		input := shared.Input
 		input.CacheMemory = cacheMemory
 		source, err := start(input, &scope)
 		if err != nil {
 			return cached, nil, err
 		}
-		return cachedScan[S]{source, lease}, func() { source.Close(); releaseResources() }, nil
+		return cachedScan[S]{source, shared.lease}, func() { source.Close(); releaseResources() }, nil
 	})
 }

@@ -21,22 +21,17 @@ type recordsOperator struct {
 }
 
 func (o *recordsOperator) RunTask(ctx context.Context, _ *collective.Session, ranges []snapshot.BatchRange) ([]byte, uint64, error) {
-	lease, err := o.executor.Store.Acquire(ctx, ranges)
+	input, err := o.executor.openInput(ctx, &o.scope, ranges)
 	if err != nil {
 		return nil, 0, err
 	}
-	defer lease.Release()
-	input, releaseInput, err := o.executor.newScanInput(ctx, &o.scope, lease)
-	defer releaseInput()
-	if err != nil {
-		return nil, 0, err
-	}
-	list, err := scan.SelectRecords(ctx, input, o.scope.Records)
+	defer input.release()
+	list, err := scan.SelectRecords(ctx, input.Input, o.scope.Records)
 	if err != nil {
 		return nil, 0, err
 	}
 	encoded, err := list.Encode()
-	return encoded, lease.CountRecords(), err
+	return encoded, input.lease.CountRecords(), err
 }
 
 func (o *recordsOperator) Merge(partials [][]byte) ([]byte, error) {

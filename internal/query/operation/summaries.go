@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
@@ -56,7 +57,7 @@ func (s scanner) prepareSummaries(ctx context.Context, ranges []snapshot.BatchRa
 }
 
 // aggregate is aggregateSegments, with summaries where they apply.
-func (e *Executor) aggregate(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (*aggregate.Table, uint64, error) {
+func (e *Executor) aggregate(ctx context.Context, session *collective.Session, scope *Scope, ranges []snapshot.BatchRange) (*aggregate.Table, uint64, error) {
 	var pins pinList
 	defer pins.unpinAll()
 	if summaries := e.acquireSummaries(ctx, ranges, &pins); summaries != nil && len(scope.Derived) == 0 {
@@ -65,13 +66,13 @@ func (e *Executor) aggregate(ctx context.Context, scope *Scope, ranges []snapsho
 			func(ranges []snapshot.BatchRange, filter *plan.Predicate) (*aggregate.Table, uint64, error) {
 				narrowed := *scope
 				narrowed.Filter = filter
-				return e.aggregateSegments(ctx, &narrowed, ranges)
+				return e.aggregateSegments(ctx, session, &narrowed, ranges)
 			})
 		if !errors.Is(err, summaryscan.ErrUnused) {
 			return table, recordCount, err
 		}
 	}
-	return e.aggregateSegments(ctx, scope, ranges)
+	return e.aggregateSegments(ctx, session, scope, ranges)
 }
 
 // segmentOpener returns the source of the records in the segments of ranges, for the scope of scans, and their number before its filter.

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -21,6 +22,7 @@ type DerivedColumn struct {
 	Filter *Predicate `cbor:"4,keyasint,omitempty"`
 	// TimeStride, if positive, states that Expression depends on each timestamp t of
 	// Inputs only through floor(t / TimeStride), so that a scan may evaluate it less often.
+	// Before WholeMinuteOffsetsSince, it states that only for a stride of a second.
 	TimeStride int64 `cbor:"5,keyasint,omitempty"`
 	// Boundaries, if set, states that Expression only compares its one input with constants, as a histogram
 	// does. These ascending keys split the non-NULL inputs into intervals [start, end) in which it is constant.
@@ -30,3 +32,6 @@ type DerivedColumn struct {
 	// IsOnlyTested, in the scope of an operation, states that nothing but its filter reads the column.
 	IsOnlyTested bool `cbor:"8,keyasint,omitempty"`
 }
+
+// WholeMinuteOffsetsSince is the start of 1973. Every zone's offset has been whole minutes since then, and whole seconds before.
+const WholeMinuteOffsetsSince = 94_694_400 * calendar.Second

@@ -7,7 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/calendar"
-	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -110,14 +110,18 @@ func (e *columnEvaluation) newRunFinder() func(tuple int) int {
 		return func(tuple int) int { return tuple + 1 }
 	}
 	input, boundaries := e.inputs[0], e.Boundaries
+	times := input.NewNumberCursor()
 	return func(code int) (end int) {
 		if code == input.DistinctCount {
 			return code + 1
 		}
 		if boundaries == nil {
-			bucketer, _ := calendar.NewBucketer(calendar.NewBin(e.TimeStride, 0)) // The stride is positive.
-			end, _ = input.FindCode(value.NewIntKey(bucketer.FindSpan(input.GetNumber(uint32(code))).Last + 1))
-			return end
+			instant, stride := times.GetNumber(uint32(code)), e.TimeStride
+			if instant < plan.WholeMinuteOffsetsSince {
+				stride = calendar.Second
+			}
+			bucketer, _ := calendar.NewBucketer(calendar.NewBin(stride, 0)) // The stride is positive.
+			return int(times.FindFirstAbove(uint32(code), bucketer.FindSpan(instant).Last))
 		}
 		for ; len(boundaries) > 0; boundaries = boundaries[1:] {
 			if end, _ = input.FindCode(boundaries[0]); end > code {

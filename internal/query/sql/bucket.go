@@ -7,7 +7,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
-	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 func isInstantInput(node *expression.Node) bool {
@@ -94,16 +93,9 @@ func getField(node *expression.Node) string {
 
 func isEpoch(node *expression.Node) bool { return getField(node) == "epoch" }
 
-// wholeMinuteOffsetsSince is the start of 1973. Every zone's offset has been whole minutes since then, and whole seconds before.
-const wholeMinuteOffsetsSince = 94_694_400 * calendar.Second
-
-// findTimeStride returns the longest of a minute and a second within which no timestamptz input affects node, or 0.
-func findTimeStride(node *expression.Node, window *plan.Window) int64 {
-	isZoned := node.Contains(func(part *expression.Node) bool {
-		zone, err := expression.FindZone(part)
-		return err != nil || zone != calendar.Zone{}
-	})
-	if (!isZoned || window != nil && window.Min >= wholeMinuteOffsetsSince) && dependsOnWholeStrides(node, calendar.Minute) {
+// findTimeStride returns the plan.DerivedColumn.TimeStride of node: a minute, a second or 0.
+func findTimeStride(node *expression.Node) int64 {
+	if dependsOnWholeStrides(node, calendar.Minute) {
 		return calendar.Minute
 	}
 	return calendar.Second * value.EncodeBoolean(dependsOnWholeStrides(node, calendar.Second))

@@ -193,12 +193,7 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 		return expression.NewInput(input.Type, slices.IndexFunc(inputs, input.Equal)+1)
 	})
 	if slices.ContainsFunc(inputs, isInstantInput) {
-		// The window bounds only the time column.
-		window := p.query.Window
-		if timeColumn, _ := p.Table.FindTimeColumn(); len(inputs) > 1 || inputs[0].Input != int(timeColumn.ID) {
-			window = nil
-		}
-		derived.TimeStride = findTimeStride(node, window)
+		derived.TimeStride = findTimeStride(node)
 	}
 	if len(inputs) == 1 {
 		derived.Boundaries = p.findBoundaries(node)
