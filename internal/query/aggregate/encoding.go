@@ -22,6 +22,8 @@ func (t *Table) Encode() []byte {
 	writer.PutCount(t.keys.CountKeys())
 	columns := make([]rowcodec.Column, len(t.groupBy))
 	for group := range t.keys.CountKeys() {
+		const usualGroupBytes = 64
+		writer.Grow(usualGroupBytes) // It doubles the buffer, where append would add only a quarter.
 		key := t.getKey(group)
 		for index := range columns {
 			var cell value.Value

@@ -102,6 +102,9 @@ func (e *execution) computeMergeable(
 	ctx context.Context, filter *plan.Predicate, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
 ) ([][]value.Value, error) {
 	scope := operation.Scope{Filter: filter, GroupBy: groupBy, Aggregates: aggregates}.WithDerived(e.request.Query.Derived)
+	if slices.ContainsFunc(aggregates, isHolistic) {
+		scope.MaxCollectedCount = e.countCollectedLimit()
+	}
 	// The number of groups is unknown, and is often in the thousands.
 	replyBytes := float64(len(groupBy) * narrowTreeBytes)
 	partials, err := e.reduce(ctx, e.whole, RoundStats{Method: "aggregate"}, operation.EncodeAggregate(&scope), replyBytes)
@@ -168,6 +171,12 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 			mergeable[len(mergeable)-1].Column = query.Aggregates[search[0]].Column
 		}
 	}
+	collectedIndexes := make([]int, len(searches))
+	for index, search := range searches {
+		if call := query.Aggregates[search[0]]; e.isCollectable(call) {
+			collectedIndexes[index], mergeable = keyCount+len(mergeable), append(mergeable, plan.Aggregate{Function: plan.Collect, Column: call.Column})
+		}
+	}
 	counted, err := e.computeMergeable(ctx, filter, query.GroupBy, mergeable)
 	if selected != nil {
 		counted = slices.DeleteFunc(counted, func(row []value.Value) bool {
@@ -188,7 +197,11 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 	running.SetLimit(maxConcurrentSearches)
 	for index, search := range searches {
 		running.Go(func() error {
-			return e.searchGroups(ctx, list, listGroups(counted, list.keys, firstCountIndex+index), search)
+			groups := listGroups(counted, list.keys, firstCountIndex+index)
+			if collectedIndexes[index] > 0 {
+				defer e.selectCollected(counted, collectedIndexes[index], groups, search)(list)
+			}
+			return e.searchGroups(ctx, list, groups, search)
 		})
 	}
 	return list.rows, running.Wait()

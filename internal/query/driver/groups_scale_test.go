@@ -123,3 +123,21 @@ func TestPercentilesNeedNoMemoryForTheirPartitions(t *testing.T) {
 	}
 	cluster.checkQuery(t, "SELECT object, percentile_disc(0.3) WITHIN GROUP (ORDER BY size::text) FROM t GROUP BY 1")
 }
+
+func TestTheCountingRoundCollectsTheValuesOfSmallGroups(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster := newTestCluster(t, random, Config{}, generateBatches(3, 5000, func() (ts, object, size int64) {
+		return random.Int64N(1e4), random.Int64N(100), random.Int64N(1e6)
+	}))
+	const selection = "SELECT object, count(*), median(size * 8 / (object + 0.5::float8)), percentile_cont(0.9) WITHIN GROUP (ORDER BY nullif(size %% 3, 0) - object), " +
+		"sum(size - object), median(size - object) FROM t WHERE %s GROUP BY 1"
+	const arithmetic = "SELECT object, percentile_disc(ARRAY[0, 0.5]) WITHIN GROUP (ORDER BY size - object DESC), sum(size - object) FROM t WHERE %s GROUP BY 1"
+	cluster.request.RecordBytes = 1000 // A task may then collect about 1,500 values.
+	for _, condition := range []string{"size < 1e5", "size - object < 1e5", "size < 312500", "true"} {
+		cluster.checkQuery(t, fmt.Sprintf(selection, condition))
+		roundCount := cluster.checkQuery(t, fmt.Sprintf(arithmetic, condition)).RoundCount
+		// With the third condition only some tasks are within their limit, so most groups are incomplete.
+		assert.Equal(t, strings.HasSuffix(condition, "1e5"), roundCount == 1, condition)
+	}
+}

@@ -39,6 +39,7 @@ func (g queryGenerator) drawAggregate() string {
 		"mode() WITHIN GROUP (ORDER BY "+column+direction+")", "mode() WITHIN GROUP (ORDER BY url)",
 		"percentile_disc("+g.choose("0", "0.5", "0.95", "1")+") WITHIN GROUP (ORDER BY "+column+direction+")",
 		"percentile_disc(ARRAY[0.1, 0.5, 0.99]) WITHIN GROUP (ORDER BY size)", "percentile_cont(0.5) WITHIN GROUP (ORDER BY size)",
+		"sum(size - object), avg(latency * size)", "percentile_disc(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY size - object)", "count(size / (object % 500))",
 	)
 }
 
@@ -51,7 +52,7 @@ func (g queryGenerator) drawRollup(total string) string {
 	if g.IntN(2) == 0 {
 		inner, outer, groupBy = "SELECT "+keys[0]+" AS a, "+keys[2]+" AS c", "a", "1, 2"
 	}
-	inner += ", " + total + " AS n, count(size) AS m, max(url) AS u FROM t" + g.choose("", " WHERE size > 400") + " GROUP BY " + groupBy
+	inner += ", " + total + " AS n, count(size) AS m" + g.choose("", "", ", max(url)") + " FROM t" + g.choose("", " WHERE size > 400") + " GROUP BY " + groupBy
 	calls := g.choose("percentile_disc(0.95) WITHIN GROUP (ORDER BY n)", "percentile_disc(0.3) WITHIN GROUP (ORDER BY n DESC), count(n)",
 		"percentile_cont(0.5) WITHIN GROUP (ORDER BY m)", "min(n), max(n), max(m), count(*)")
 	return "SELECT " + outer + ", " + calls + " FROM (" + inner + ") s GROUP BY " + outer + g.choose("", "", " HAVING count(*) > 1")

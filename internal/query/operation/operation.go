@@ -36,6 +36,8 @@ type Scope struct {
 	// Derived defines the computed columns that the other fields read. See WithDerived.
 	Derived []plan.DerivedColumn `cbor:"20,keyasint,omitempty"`
 	Records *plan.Records        `cbor:"21,keyasint,omitempty"`
+	// MaxCollectedCount is that of a scan.Streaming.
+	MaxCollectedCount int `cbor:"22,keyasint,omitempty"`
 }
 
 // An operation is encoded as: kind | isText | scope | request. A node that only

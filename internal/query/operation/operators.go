@@ -32,13 +32,17 @@ func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Ses
 func (e *Executor) aggregateSegments(
 	ctx context.Context, session *collective.Session, scope *Scope, ranges []snapshot.BatchRange,
 ) (*aggregate.Table, uint64, error) {
-	input, err := e.loadInput(ctx, session, scope, ranges)
+	stored, streaming := *scope, scan.Streaming{MaxCollectedCount: scope.MaxCollectedCount}
+	stored.Derived, streaming.Columns = scan.SplitDerived(scope.Derived, scope.Filter, scope.GroupBy, scope.Aggregates)
+	shared, err := e.loadInput(ctx, session, &stored, ranges)
 	if err != nil {
 		return nil, 0, err
 	}
-	defer input.release()
-	table, err := scan.Aggregate(ctx, input.Input, scope.GroupBy, scope.Aggregates)
-	return table, input.lease.CountRecords(), err
+	defer shared.release()
+	input := shared.Input
+	input.Streaming = streaming
+	table, err := scan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
+	return table, shared.lease.CountRecords(), err
 }
 
 func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {

@@ -22,7 +22,8 @@ const (
 	Mode
 	Percentile
 	CountDistinct
-	// Collect returns the values as an array. It occurs only in Steps.
+	// Collect returns the values as an array. In a query it occurs only in Steps.
+	// A driver may also ask a scan for it; see package aggregate.
 	Collect
 )
 

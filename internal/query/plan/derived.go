@@ -35,3 +35,8 @@ type DerivedColumn struct {
 
 // WholeMinuteOffsetsSince is the start of 1973. Every zone's offset has been whole minutes since then, and whole seconds before.
 const WholeMinuteOffsetsSince = 94_694_400 * calendar.Second
+
+// IsRowArithmetic reports whether the column is a strict function of several numbers. Few rows have the same inputs, so it is evaluated for each.
+func (d *DerivedColumn) IsRowArithmetic() bool {
+	return len(d.Inputs) > 1 && d.Filter == nil && d.StoredID == 0 && expression.CompileVectorProgram(d.Expression) != nil
+}

@@ -21,6 +21,7 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	table, tableMemory := aggregate.NewTable(groupBy, aggregates), memory.NewAllowance(ctx)
+	streams := &streamer{Streaming: input.Streaming, ctx: ctx}
 	var tableMutex sync.Mutex
 	updateTable := func(update func(*aggregate.Table) error) error {
 		tableMutex.Lock()
@@ -28,12 +29,17 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 		return cmp.Or(update(table), tableMemory.Cover(int64(table.GetMemoryBytes())))
 	}
 	runParallel(ctx, len(input.Slices), input.Parallelism, func(index int) {
-		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, updateTable); err != nil {
+		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, streams, updateTable); err != nil {
 			cancel(err)
 		}
 	})
 	if err := context.Cause(ctx); err != nil {
 		return nil, err
+	}
+	// A search would sample larger groups, and so send less.
+	const maxCollectedPerGroup = 256
+	if !streams.isCollecting() || streams.matchedCount.Load() > int64(maxCollectedPerGroup*table.CountGroups()) {
+		table.DiscardCollected()
 	}
 	return table, nil
 }
@@ -42,12 +48,12 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 type tableUpdater func(update func(*aggregate.Table) error) error
 
 func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
-	updateTable tableUpdater,
+	streams *streamer, updateTable tableUpdater,
 ) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if len(groupBy) == 0 && !slices.ContainsFunc(aggregates, func(call plan.Aggregate) bool { return !isSubtractable(call) }) {
+	if len(groupBy) == 0 && !slices.ContainsFunc(aggregates, func(call plan.Aggregate) bool { return !isSubtractable(call) || streams.findColumn(call) != nil }) {
 		totals := computeTotals(ctx, input, slice, aggregates)
 		return updateTable(func(table *aggregate.Table) error {
 			states, err := table.FindStates(nil)
@@ -71,7 +77,8 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 	// A sum and its count are the usual aggregate. The result's table reserves the larger states of the others.
 	const accumulatorBytes = 20
 	defer reserveScratch(ctx, groups.groupLimit*accumulatorBytes*(len(aggregates)+1))()
-	partial, err := aggregateGroups(ctx, rows, groups, aggregates)
+	streams.matchedCount.Add(int64(rows.rowCount))
+	partial, err := aggregateGroups(ctx, rows, groups, aggregates, streams)
 	if err != nil {
 		return err
 	}
@@ -85,9 +92,11 @@ type aggregation struct {
 	// rowCounts tells which group numbers are in use.
 	rowCounts *countAccumulator
 	// outputs has one element per aggregate. Several can be the same accumulator.
-	outputs []accumulator
+	outputs []aggregateOutput
 	// accumulators holds each of them once, and those that they depend on.
 	accumulators []accumulator
+	// expressions are among accumulators.
+	expressions []*expressionAccumulator
 }
 
 func aggregateSelection(
@@ -100,26 +109,34 @@ func aggregateSelection(
 	if err != nil {
 		return nil, err
 	}
-	return aggregateGroups(ctx, rows, groups, aggregates)
+	return aggregateGroups(ctx, rows, groups, aggregates, nil)
 }
 
-func newAggregation(rows *selection, groups *grouping, aggregates []plan.Aggregate) *aggregation {
+// newAggregation returns the aggregation of no rows yet. streams may be nil.
+func newAggregation(rows *selection, groups *grouping, aggregates []plan.Aggregate, streams *streamer) *aggregation {
 	a := &aggregation{grouping: groups, rowCounts: newCountAccumulator(nil, groups.groupLimit)}
 	a.accumulators = []accumulator{a.rowCounts}
 	for _, call := range aggregates {
-		a.outputs = append(a.outputs, a.addAccumulator(rows, call))
+		if column := streams.findColumn(call); column != nil {
+			a.outputs = append(a.outputs, streams.addOutput(a, rows, column, call.Function))
+		} else {
+			a.outputs = append(a.outputs, a.addAccumulator(rows, call))
+		}
 	}
 	return a
 }
 
-func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, aggregates []plan.Aggregate) (*aggregation, error) {
-	a := newAggregation(rows, groups, aggregates)
+func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, aggregates []plan.Aggregate, streams *streamer) (*aggregation, error) {
+	a := newAggregation(rows, groups, aggregates, streams)
 	pending, err := slices.Clone(a.accumulators), error(nil)
 	if rows.isComplete() {
 		pending, err = a.addStoredResults(ctx, rows.segment, pending)
 	}
 	if err == nil && len(pending) > 0 {
 		err = scanGroups(ctx, rows, groups, pending)
+	}
+	for index := 0; index < len(a.expressions) && err == nil; index++ {
+		err = a.expressions[index].finish()
 	}
 	if err != nil {
 		a.release()
@@ -128,12 +145,15 @@ func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, agg
 	return a, nil
 }
 
-func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) accumulator {
+func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) aggregateOutput {
 	if call.Column.ID == 0 {
 		return a.rowCounts
 	}
 	column, groupLimit := rows.segment.GetColumn(call.Column.ID), a.grouping.groupLimit
-	var added accumulator
+	var added interface {
+		accumulator
+		aggregateOutput
+	}
 	switch {
 	case call.Function == plan.Count && column.NullCount == 0:
 		return a.rowCounts
@@ -180,7 +200,7 @@ type blockRows struct {
 	block           int
 	mask            *bitpack.Mask
 
-	codes codeBuffer
+	codes, groups codeBuffer
 }
 
 func (b *blockRows) readCodes(column *segment.Column) []uint32 {

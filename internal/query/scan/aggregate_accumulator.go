@@ -15,8 +15,19 @@ type accumulator interface {
 	addToGroup(rows *blockRows, group uint32)
 	// addToGroups adds the i-th of rows to groups[i].
 	addToGroups(rows *blockRows, groups []uint32)
-	addToState(group int, state *aggregate.State)
 	release()
+}
+
+// aggregateOutput is the results of one aggregate, once its accumulator has seen all rows.
+type aggregateOutput interface {
+	addToState(group int, state *aggregate.State)
+}
+
+// addToEachRow is addToGroup for an accumulator that gains nothing from a block with one group.
+func addToEachRow(target accumulator, rows *blockRows, group uint32) {
+	groups := rows.groups[:rows.mask.Count()]
+	fillGroups(groups, group)
+	target.addToGroups(rows, groups)
 }
 
 // countAccumulator counts the rows in which column is not NULL, or all rows if column is nil.
@@ -159,12 +170,7 @@ func newDoubleAccumulator(column *segment.Column, groupLimit int) *doubleAccumul
 
 func (a *doubleAccumulator) maybeAddSegment(int) bool { return false }
 
-func (a *doubleAccumulator) addToGroup(rows *blockRows, group uint32) {
-	var buffer codeBuffer
-	groups := buffer[:rows.mask.Count()]
-	fillGroups(groups, group)
-	a.addToGroups(rows, groups)
-}
+func (a *doubleAccumulator) addToGroup(rows *blockRows, group uint32) { addToEachRow(a, rows, group) }
 
 func (a *doubleAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 	for index, number := range a.readNumbers(rows.readCodes(a.column)) {

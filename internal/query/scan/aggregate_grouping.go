@@ -11,6 +11,8 @@ import (
 const (
 	minDenseGroups = 1 << 12
 	maxDenseGroups = 1 << 17
+	// Clearing and listing denseGroupsPerRow elements costs about as much as hashing one row.
+	denseGroupsPerRow = 4
 )
 
 // grouping numbers the groups of one selection. Each key maps a row to a digit: its
@@ -37,7 +39,7 @@ type groupingKey struct {
 
 func newGrouping(rows *selection, groupBy []plan.GroupKey, maxGroupCount int) (*grouping, error) {
 	g := &grouping{groupLimit: 1, maxGroupCount: maxGroupCount}
-	denseLimit := min(max(rows.rowCount, minDenseGroups), max(maxDenseGroups, maxGroupCount))
+	denseLimit := max(min(max(denseGroupsPerRow*rows.rowCount, minDenseGroups), maxDenseGroups), min(rows.rowCount, maxGroupCount))
 	for _, definition := range groupBy {
 		column := rows.segment.GetColumn(definition.Column.ID)
 		key := groupingKey{column: column, radix: column.GetNullCode() + 1}

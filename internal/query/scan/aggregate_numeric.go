@@ -30,12 +30,7 @@ func (a *numericAccumulator) maybeAddSegment(int) bool {
 	return true
 }
 
-func (a *numericAccumulator) addToGroup(rows *blockRows, group uint32) {
-	var buffer codeBuffer
-	groups := buffer[:rows.mask.Count()]
-	fillGroups(groups, group)
-	a.addToGroups(rows, groups)
-}
+func (a *numericAccumulator) addToGroup(rows *blockRows, group uint32) { addToEachRow(a, rows, group) }
 
 func (a *numericAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 	for index, code := range rows.readCodes(a.column) {

@@ -108,9 +108,9 @@ func TestStoredTotalsLessExceptionsEqualAScan(t *testing.T) {
 		groups, err := newGrouping(rows, query.GroupBy, plan.MaxResultRows)
 		require.NoError(t, err)
 		require.Positive(t, groups.maybeSplitSegment(t.Context(), rows.segment).exceptions.maxRows, keys)
-		expected := newAggregation(rows, groups, query.Aggregates)
+		expected := newAggregation(rows, groups, query.Aggregates, nil)
 		require.NoError(t, scanGroups(t.Context(), rows, groups, expected.accumulators))
-		actual, err := aggregateGroups(t.Context(), rows, groups, query.Aggregates)
+		actual, err := aggregateGroups(t.Context(), rows, groups, query.Aggregates, nil)
 		require.NoError(t, err)
 		expectedStates, actualStates := make([]aggregate.State, len(query.Aggregates)), make([]aggregate.State, len(query.Aggregates))
 		for group := range uint32(groups.groupLimit) {

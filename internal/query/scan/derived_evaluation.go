@@ -61,16 +61,24 @@ func (e *columnEvaluation) computeColumn(ctx context.Context) (*segment.Computed
 	return computed, e.evaluateTuples(ctx, computed, tupleCount)
 }
 
+// maybeLoadNumbers decodes the dictionaries of those inputs for which that costs less than evaluationCount reads.
+func (e *columnEvaluation) maybeLoadNumbers(evaluationCount int) {
+	// A read at a random code misses the cache twice, and the page cache keeps the decoded dictionary for later queries.
+	const numbersPerRead = 64
+	for _, input := range e.inputs {
+		if !input.IsText() && input.DistinctCount <= min(numbersPerRead*evaluationCount, segment.MaxLoadedNumbers) {
+			input.LoadNumbers()
+		}
+	}
+}
+
 // evaluateChunks sets the chunks of computed, and the result number of each evaluation in resultNumbers. readChunk
 // returns the input codes of a chunk's evaluations, and their row counts, or nil if each is 1.
 func (e *columnEvaluation) evaluateChunks(ctx context.Context, computed *segment.ComputedColumn, resultNumbers [][]uint32,
 	readChunk func(index int, buffers [][]uint32) (codes [][]uint32, rowCounts []uint32),
 ) error {
-	for _, input := range e.inputs {
-		// Decoding a number in sequence costs about an eighth of reading one at random.
-		if !input.IsText() && len(resultNumbers) > 0 && input.DistinctCount <= min(8*len(resultNumbers)*len(resultNumbers[0]), segment.MaxLoadedNumbers) {
-			input.LoadNumbers()
-		}
+	if len(resultNumbers) > 0 {
+		e.maybeLoadNumbers(len(resultNumbers) * len(resultNumbers[0]))
 	}
 	computed.Chunks = make([]segment.ComputedChunk, len(resultNumbers))
 	return cpu.ForEach(ctx, len(resultNumbers), e.parallelism, func(index int) (err error) {

@@ -23,6 +23,12 @@ type resultList struct {
 	smallResults [64]uint32
 }
 
+// reset removes all results, which are numbers.
+func (l *resultList) reset() {
+	l.values.Numbers = l.values.Numbers[:0]
+	clear(l.smallResults[:])
+}
+
 func (l *resultList) addNumber(number int64) uint32 {
 	isSmall, count := uint64(number) < uint64(len(l.smallResults)), len(l.values.Numbers)
 	if isSmall && l.smallResults[number] != nullResult {
@@ -66,19 +72,25 @@ type chunkEvaluator struct {
 	reservedTextBytes int
 }
 
-// evaluateChunk sets resultNumbers[n] to the number of the result for the inputs codes[0][n], codes[1][n] and so on.
-func (e *columnEvaluation) evaluateChunk(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (batch.Vector, error) {
+// newChunkEvaluator returns an evaluator for evaluationCount evaluations, also with an error.
+func (e *columnEvaluation) newChunkEvaluator(evaluationCount int) (*chunkEvaluator, error) {
 	program, err := expression.Compile(e.Expression)
 	evaluator := &chunkEvaluator{columnEvaluation: e, program: program, row: make([]expression.Datum, len(e.inputs))}
-	if len(resultNumbers) >= expression.VectorSize/4 { // Fewer rows do not pay for its vectors.
+	if evaluationCount >= expression.VectorSize/4 { // Fewer rows do not pay for its vectors.
 		evaluator.vectorProgram = expression.CompileVectorProgram(e.Expression)
 	}
 	for _, input := range e.inputs {
 		evaluator.texts = append(evaluator.texts, input.NewTextReader())
-		evaluator.numbers = append(evaluator.numbers, make([]int64, min(len(resultNumbers), expression.VectorSize)))
+		evaluator.numbers = append(evaluator.numbers, make([]int64, min(evaluationCount, expression.VectorSize)))
 	}
+	evaluator.results.values.Type = e.Column.Type
+	return evaluator, err
+}
+
+// evaluateChunk sets resultNumbers[n] to the number of the result for the inputs codes[0][n], codes[1][n] and so on.
+func (e *columnEvaluation) evaluateChunk(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (batch.Vector, error) {
+	evaluator, err := e.newChunkEvaluator(len(resultNumbers))
 	values, vectorCodes := &evaluator.results.values, make([][]uint32, len(codes))
-	values.Type = e.Column.Type
 	for start := 0; start < len(resultNumbers) && err == nil; start += expression.VectorSize {
 		end := min(start+expression.VectorSize, len(resultNumbers))
 		for index := range codes {

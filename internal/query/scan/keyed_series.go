@@ -135,7 +135,7 @@ func (k *Keyed) encodeSeries(ctx context.Context, rows *selection, slice keyed.S
 	if err := numbering.numberRows(ctx, rows); err != nil {
 		return nil, err
 	}
-	partial := newAggregation(rows, &grouping{groupLimit: len(numbering.digits)}, k.table.Aggregates)
+	partial := newAggregation(rows, &grouping{groupLimit: len(numbering.digits)}, k.table.Aggregates, nil)
 	defer partial.release()
 	current, remaining := &blockRows{segmentRowCount: rows.segment.CountRows()}, numbering.rowGroups
 	for current.block, current.mask = range rows.scanBlocksUntilDone(ctx) {
@@ -159,7 +159,7 @@ func (k *Keyed) encodeSeries(ctx context.Context, rows *selection, slice keyed.S
 }
 
 // listTotals returns the results of a count or a sum of integers. IsNull is a pooled buffer.
-func listTotals(output accumulator) (totals keyed.Totals) {
+func listTotals(output aggregateOutput) (totals keyed.Totals) {
 	if sum, isSum := output.(*sumAccumulator); isSum {
 		totals = keyed.Totals{Sums: sum.sums, IsNull: getBuffer[bool](len(sum.sums))[:len(sum.sums)]}
 		for group, count := range sum.valueCounts.counts {

@@ -35,6 +35,8 @@ type Input struct {
 	Parallelism int
 	// CacheMemory, if set, grows by what the operator keeps between calls. The caller releases it after closing the operator.
 	CacheMemory *memory.Reservation
+	// Streaming applies only to Aggregate.
+	Streaming Streaming
 }
 
 // selectRows returns the matching rows of each slice that has any. The caller releases them.

@@ -1,0 +1,55 @@
+package driver
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/quickselect"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// A search for percentiles needs its argument as a sorted column, which for an expression costs more than the search if the groups
+// are small. It would also fetch such groups whole. So the round that counts the groups collects their values, if those are few.
+
+// countCollectedLimit returns how many values each task may collect. In a large cluster that is none, because they would all cross one link.
+func (e *execution) countCollectedLimit() int {
+	// The limit also keeps the values well below 1% of the raw bytes.
+	const numberBytes, rawBytesDivisor = 8, 400
+	if e.whole.taskCount > collective.MaxDirectLeaves {
+		return 0
+	}
+	byteCount := min(uint64(e.service.config.RouteCosts.MaxTreeBytes), e.whole.recordCount*e.request.RecordBytes/rawBytesDivisor)
+	return int(byteCount / numberBytes * e.whole.largestTask / max(e.whole.recordCount, 1))
+}
+
+// isCollectable reports whether the round that counts the groups should try to collect the argument of call.
+func (e *execution) isCollectable(call plan.Aggregate) bool {
+	return call.Function == plan.Percentile && e.countCollectedLimit() > 0 && slices.ContainsFunc(e.request.Query.Derived, func(derived plan.DerivedColumn) bool {
+		return derived.Column == call.Column && derived.IsRowArithmetic()
+	})
+}
+
+// selectCollected returns a function that fills in the percentiles with the given indexes, for each group whose values are all in the cell of
+// counted at collectedIndex. It sets the counts of those groups to 0, so that a search skips them.
+func (e *execution) selectCollected(counted [][]value.Value, collectedIndex int, groups []grouped.Group, indexes []int) func(*groupList) {
+	query := e.request.Query
+	var completeGroups []int
+	var numbers, answers []int64
+	for group, row := range counted {
+		if numbers = aggregate.AppendCollected(numbers[:0], row[collectedIndex]); len(numbers) == 0 || uint64(len(numbers)) != groups[group].Count {
+			continue
+		}
+		for _, index := range indexes {
+			answers = append(answers, quickselect.Select(numbers, int(query.Aggregates[index].GetRank(groups[group].Count))-1))
+		}
+		completeGroups, groups[group].Count = append(completeGroups, group), 0
+	}
+	return func(list *groupList) {
+		for position, answer := range answers {
+			list.rows[completeGroups[position/len(indexes)]][len(query.GroupBy)+indexes[position%len(indexes)]] = value.NewInt(answer)
+		}
+	}
+}

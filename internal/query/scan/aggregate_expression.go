@@ -1,0 +1,200 @@
+package scan
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// Streaming describes the arguments that Aggregate evaluates while it scans. Unlike a derived column, they need no sorted dictionary.
+type Streaming struct {
+	// Columns are not in the segments. Only aggregates with the functions Count, Sum and Collect read them.
+	Columns []plan.DerivedColumn
+	// MaxCollectedCount limits the rows from which plan.Collect takes values. If more match, every such aggregate is empty.
+	MaxCollectedCount int
+}
+
+// SplitDerived returns the columns that Derive must compute before Aggregate runs, and those that it can stream.
+func SplitDerived(derived []plan.DerivedColumn, filter *plan.Predicate, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
+) (stored, streamed []plan.DerivedColumn) {
+	for _, candidate := range derived {
+		isKey := func(key plan.GroupKey) bool { return key.Column == candidate.Column }
+		needsCodes := func(call plan.Aggregate) bool {
+			return call.Column == candidate.Column && (call.Function == plan.Min || call.Function == plan.Max)
+		}
+		if candidate.IsRowArithmetic() && (filter == nil || !filter.ReadsColumn(candidate.Column.ID)) &&
+			!slices.ContainsFunc(groupBy, isKey) && !slices.ContainsFunc(aggregates, needsCodes) {
+			streamed = append(streamed, candidate)
+		} else {
+			stored = append(stored, candidate)
+		}
+	}
+	return stored, streamed
+}
+
+// streamer is the Streaming of one task.
+type streamer struct {
+	Streaming
+	ctx          context.Context
+	matchedCount atomic.Int64
+}
+
+// findColumn returns the definition of the values that call needs one by one, or nil. A nil streamer has none.
+func (s *streamer) findColumn(call plan.Aggregate) *plan.DerivedColumn {
+	if s == nil {
+		return nil
+	}
+	if index := slices.IndexFunc(s.Columns, func(column plan.DerivedColumn) bool { return column.Column == call.Column }); index >= 0 {
+		return &s.Columns[index]
+	}
+	if call.Function != plan.Collect {
+		return nil
+	}
+	return &plan.DerivedColumn{Column: call.Column, Inputs: []plan.Column{call.Column}, Expression: expression.NewInput(call.Column.Type, 1)}
+}
+
+func (s *streamer) isCollecting() bool { return s.matchedCount.Load() <= int64(s.MaxCollectedCount) }
+
+// expressionAccumulator evaluates an expression of numbers a vector of rows at a time, and counts, sums and collects the results.
+type expressionAccumulator struct {
+	ctx       context.Context
+	evaluator *chunkEvaluator
+	// codes has the inputs of the rows that wait for evaluation, and groups their groups.
+	codes                 [][]uint32
+	groups, resultNumbers []uint32
+	err                   error
+
+	counts []uint32
+	// sums is nil unless a sum is needed.
+	sums []aggregate.State
+	// With isCollecting, numbers has each result and numberGroups its group. After finish, runs[runIndexes[g]] has those of a group g that has any.
+	isCollecting             bool
+	numbers                  []int64
+	numberGroups, runIndexes []uint32
+	runs                     []aggregate.CollectedRun
+}
+
+func newExpressionAccumulator(ctx context.Context, rows *selection, column *plan.DerivedColumn, groupLimit int) *expressionAccumulator {
+	evaluation := &columnEvaluation{DerivedColumn: column, rows: rows}
+	for _, input := range column.Inputs {
+		evaluation.inputs = append(evaluation.inputs, rows.segment.GetColumn(input.ID))
+	}
+	evaluation.maybeLoadNumbers(rows.rowCount)
+	a := &expressionAccumulator{ctx: ctx, codes: make([][]uint32, len(column.Inputs)), counts: getZeroedBuffer[uint32](groupLimit)}
+	a.evaluator, a.err = evaluation.newChunkEvaluator(rows.rowCount)
+	return a
+}
+
+func (*expressionAccumulator) maybeAddSegment(int) bool { return false }
+
+func (a *expressionAccumulator) addToGroup(rows *blockRows, group uint32) {
+	addToEachRow(a, rows, group)
+}
+
+func (a *expressionAccumulator) addToGroups(rows *blockRows, groups []uint32) {
+	if len(a.groups)+len(groups) > expression.VectorSize {
+		a.evaluateRows()
+	}
+	a.groups = append(a.groups, groups...)
+	for index, input := range a.evaluator.inputs {
+		a.codes[index] = append(a.codes[index], rows.readCodes(input)...)
+	}
+}
+
+// evaluateRows adds the rows that are waiting to their groups.
+func (a *expressionAccumulator) evaluateRows() {
+	results := &a.evaluator.results
+	results.reset()
+	if a.resultNumbers = slices.Grow(a.resultNumbers[:0], len(a.groups))[:len(a.groups)]; a.err == nil {
+		a.err = a.evaluator.evaluateVector(a.ctx, a.codes, a.resultNumbers)
+	}
+	for index := 0; index < len(a.groups) && a.err == nil; index++ {
+		if number := a.resultNumbers[index]; number != nullResult {
+			a.addNumber(a.groups[index], results.values.Numbers[number-1])
+		}
+	}
+	a.groups = a.groups[:0]
+	for index := range a.codes {
+		a.codes[index] = a.codes[index][:0]
+	}
+}
+
+func (a *expressionAccumulator) addNumber(group uint32, number int64) {
+	a.counts[group]++
+	if a.sums != nil && a.evaluator.Column.Type == value.Double {
+		a.sums[group].AddDouble(value.DecodeDouble(number))
+	} else if a.sums != nil {
+		a.sums[group].AddSum(value.NewInt128(number))
+	}
+	if a.isCollecting {
+		a.numbers, a.numberGroups = append(a.numbers, number), append(a.numberGroups, group)
+	}
+}
+
+// finish must follow the last row. It returns the first error of the expression.
+func (a *expressionAccumulator) finish() error {
+	if a.evaluateRows(); !a.isCollecting {
+		return a.err
+	}
+	a.runIndexes = getBuffer[uint32](len(a.counts))[:len(a.counts)]
+	start, ends, sorted := uint32(0), getBuffer[uint32](len(a.numbers)), getBuffer[int64](len(a.numbers))[:len(a.numbers)]
+	defer putBuffer(ends)
+	defer putBuffer(sorted)
+	for group, count := range a.counts {
+		if a.runIndexes[group] = uint32(len(ends)); count > 0 {
+			ends, start = append(ends, start), start+count
+		}
+	}
+	for index, group := range a.numberGroups {
+		sorted[ends[a.runIndexes[group]]] = a.numbers[index]
+		ends[a.runIndexes[group]]++
+	}
+	a.runs = aggregate.NewCollectedRuns(sorted, ends)
+	return a.err
+}
+
+func (a *expressionAccumulator) release() {
+	putBuffer(a.counts)
+	putBuffer(a.runIndexes)
+	putBuffer(a.numbers)
+	putBuffer(a.numberGroups)
+}
+
+// expressionOutput is one aggregate of the results of an expressionAccumulator.
+type expressionOutput struct {
+	*expressionAccumulator
+	function plan.Function
+}
+
+// addOutput adds the expression of call to the accumulators, unless an earlier call has it too.
+func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.DerivedColumn, function plan.Function) expressionOutput {
+	index := slices.IndexFunc(a.expressions, func(other *expressionAccumulator) bool { return other.evaluator.Column == column.Column })
+	if index < 0 {
+		added := newExpressionAccumulator(s.ctx, rows, column, a.grouping.groupLimit)
+		index, a.expressions, a.accumulators = len(a.expressions), append(a.expressions, added), append(a.accumulators, added)
+	}
+	output := expressionOutput{a.expressions[index], function}
+	if function == plan.Sum {
+		output.sums = make([]aggregate.State, a.grouping.groupLimit)
+	}
+	if function == plan.Collect && s.isCollecting() {
+		output.isCollecting, output.numbers, output.numberGroups = true, getBuffer[int64](rows.rowCount), getBuffer[uint32](rows.rowCount)
+	}
+	return output
+}
+
+func (o expressionOutput) addToState(group int, state *aggregate.State) {
+	switch {
+	case o.function == plan.Count:
+		state.AddCount(uint64(o.counts[group]))
+	case o.function == plan.Sum:
+		state.Merge(plan.Sum, &o.sums[group])
+	case o.isCollecting && o.counts[group] > 0:
+		state.AddRun(&o.runs[o.runIndexes[group]])
+	}
+}
