@@ -120,6 +120,26 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 		}
 		require.Equal(t, expected, fmt.Sprint(hitCount, " ", size))
 	})
+	t.Run("listed and canceled", func(t *testing.T) {
+		reader := clustertest.NewClient(t, client.Config{Token: readToken}, coordinator)
+		// The export cannot end while its client does not read.
+		output := &interruptingWriter{interrupt: func() {
+			var list *client.QueryList
+			require.Eventually(t, func() bool {
+				list, err = reader.ListQueries(t.Context())
+				return err == nil && len(list.Queries) == 1
+			}, time.Minute, 10*time.Millisecond)
+			require.Equal(t, "analyst SELECT * FROM hits", list.Queries[0].Token+" "+list.Queries[0].SQL)
+			require.Error(t, writer.CancelQuery(t.Context(), list.Queries[0].ID))
+			require.NoError(t, reader.CancelQuery(t.Context(), list.Queries[0].ID))
+			require.Eventually(t, func() bool {
+				list, err = reader.ListQueries(t.Context())
+				return err == nil && len(list.Queries) == 0
+			}, time.Minute, 10*time.Millisecond)
+		}}
+		_, err := reader.Export(t.Context(), client.ExportRequest{SQL: "SELECT * FROM hits"}, output)
+		require.Equal(t, "aborted", client.GetErrorCode(err), err)
+	})
 	t.Run("an error after the first page ends the response abnormally", func(t *testing.T) {
 		body := fmt.Sprintf(`{"sql": "SELECT ts, url, 1 / (extract(epoch FROM ts)::int - %d) FROM hits"}`, exportedRecordCount-1)
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, workers[0].HTTP+"/v1/export", strings.NewReader(body))

@@ -1,4 +1,4 @@
-// Package activity tracks the statements in progress on the coordinators, so that users can list and cancel them.
+// Package activity tracks the statements in progress on the coordinators and the exports on the workers, so that users can list and cancel them.
 package activity
 
 import (
@@ -70,21 +70,38 @@ type Entry struct {
 	startTime time.Time
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
-	// The registry's mutex guards query.State.
-	query Query
+	// The registry's mutex guards query.State, and expiryTime, which is set only for a statement on a worker.
+	query      Query
+	expiryTime time.Time
+}
+
+func newQuery(user auth.User, sql string) Query {
+	if len(sql) > maxSQLBytes {
+		sql = strings.ToValidUTF8(sql[:maxSQLBytes], "") + "..."
+	}
+	return Query{ID: strings.ToLower(rand.Text()[:idLength]), User: user, SQL: sql, State: dispatch.Running}
+}
+
+func newCancellationError(id string) error {
+	return errcode.New(errcode.Aborted, "query %s was canceled on request", id)
+}
+
+// explainError returns the cancellation that has ended ctx instead of err, which it has caused.
+func explainError(ctx context.Context, err error) error {
+	if cause := context.Cause(ctx); err != nil && errcode.Get(cause) == errcode.Aborted {
+		return cause
+	}
+	return err
 }
 
 // Start registers a statement until Finish. Canceling it ends the returned context.
 func (r *Registry) Start(ctx context.Context, user auth.User, sql string) (context.Context, *Entry) {
-	if len(sql) > maxSQLBytes {
-		sql = strings.ToValidUTF8(sql[:maxSQLBytes], "") + "..."
-	}
-	id := strings.ToLower(rand.Text()[:idLength])
-	entry := &Entry{registry: r, startTime: time.Now(), query: Query{ID: id, Coordinator: r.config.Self, User: user, SQL: sql, State: dispatch.Running}}
+	entry := &Entry{registry: r, startTime: time.Now(), query: newQuery(user, sql)}
+	entry.query.Coordinator = r.config.Self
 	entry.ctx, entry.cancel = context.WithCancelCause(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.entries[id] = entry
+	r.entries[entry.query.ID] = entry
 	return entry.ctx, entry
 }
 
@@ -102,9 +119,7 @@ func (e *Entry) Finish(stats dispatch.Stats, err error) error {
 	r.mu.Lock()
 	delete(r.entries, e.query.ID)
 	r.mu.Unlock()
-	if cause := context.Cause(e.ctx); err != nil && errcode.Get(cause) == errcode.Aborted {
-		err = cause
-	}
+	err = explainError(e.ctx, err)
 	e.cancel(nil)
 	if elapsed := time.Since(e.startTime); elapsed >= r.config.SlowQueryThreshold {
 		attributes := []any{"id", e.query.ID, "token", e.query.User.Name, "elapsed", elapsed.Round(time.Millisecond)}

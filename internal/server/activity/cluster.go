@@ -40,6 +40,7 @@ var (
 func (r *Registry) serveList(_ context.Context, caller *Caller) (*[]Query, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.removeExpiredLocked()
 	queries := []Query{}
 	for _, entry := range r.entries {
 		if query := entry.query; caller.canAccess(&query) {
@@ -58,7 +59,7 @@ func (r *Registry) serveCancel(_ context.Context, request *cancelRequest) (*bool
 		return new(false), nil
 	}
 	r.config.Logger.Info("canceled a query", "id", request.ID, "token", request.Caller.User.Name, "owner", entry.query.User.Name)
-	entry.cancel(errcode.New(errcode.Aborted, "query %s was canceled on request", request.ID))
+	entry.cancel(newCancellationError(request.ID))
 	return new(true), nil
 }
 
@@ -87,7 +88,9 @@ func callMembers[Request, Reply any](
 // ListQueries returns the statements on all coordinators that caller may see, oldest first, and the coordinators that did not answer.
 func (r *Registry) ListQueries(ctx context.Context, caller Caller) (queries []Query, unreachable []string) {
 	lists, unreachable := callMembers(ctx, &r.config, listProcedure, &caller)
-	queries = slices.Concat(lists...)
+	// For a few seconds after an election, two coordinators may list the same export.
+	queries = slices.SortedFunc(slices.Values(slices.Concat(lists...)), func(a, b Query) int { return cmp.Compare(a.ID, b.ID) })
+	queries = slices.CompactFunc(queries, func(a, b Query) bool { return a.ID == b.ID })
 	slices.SortFunc(queries, func(a, b Query) int { return cmp.Or(cmp.Compare(b.Elapsed, a.Elapsed), cmp.Compare(a.ID, b.ID)) })
 	return queries, unreachable
 }

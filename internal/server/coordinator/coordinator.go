@@ -67,6 +67,7 @@ func Start(config Config) (*Coordinator, error) {
 		logger:  logger,
 		memory:  config.Memory,
 	}
+	c.activity.ServeReports(config.Mux, catalogService.LocateLeader)
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
 	return c, nil
 }

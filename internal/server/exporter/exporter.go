@@ -17,6 +17,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/export"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/server/activity"
 )
 
 // Exporter runs the exports of one worker. It is safe for concurrent use.
@@ -71,6 +72,8 @@ const (
 // Write writes the result as a file of the format "csv" or "parquet", and returns its number of rows.
 // It writes nothing to output before the first rows are known. After an error, the file is incomplete.
 func (e *Export) Write(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
+	ctx, finish := activity.StartRemote(ctx, e.exporter.leader, e.statement.User, e.statement.SQL)
+	defer func() { err = finish(err) }()
 	workingBytes := int(min(max(e.exporter.memory.GetMaxReservationBytes(memory.Query)/4, minWorkingBytes), maxWorkingBytes))
 	bufferBytes := workingBytes / (export.PagesInFlight + 1)
 	buffers := e.exporter.memory.NewReservation(memory.Query, "the export's output")

@@ -1,0 +1,91 @@
+package activity
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+// A statement that a worker runs, which is an export, reports to the leader at intervals. Each report is complete,
+// so a new leader needs no state, and the statement of a worker that has died disappears when its reports stop.
+const (
+	reportInterval = time.Second
+	reportLifetime = 5 * reportInterval
+)
+
+// report describes a statement on a worker.
+type report struct {
+	_          struct{} `cbor:",toarray"`
+	Query      Query
+	IsFinished bool
+}
+
+// reportProcedure replies whether the statement has been canceled.
+var reportProcedure = leader.Procedure[report, bool]{Method: 125}
+
+// ServeReports lists the statements of workers in r while its coordinator is the leader.
+func (r *Registry) ServeReports(mux *rpc.Mux, locateLeader leader.Locator) {
+	reportProcedure.Handle(mux, locateLeader, r.serveReport)
+}
+
+func (r *Registry) serveReport(_ context.Context, received *report) (*bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.removeExpiredLocked()
+	id := received.Query.ID
+	if received.IsFinished {
+		delete(r.entries, id)
+		return new(false), nil
+	}
+	if r.entries[id] == nil {
+		entry := &Entry{registry: r, startTime: time.Now().Add(-received.Query.Elapsed), query: received.Query}
+		entry.ctx, entry.cancel = context.WithCancelCause(context.Background())
+		entry.query.Coordinator, r.entries[id] = r.config.Self, entry
+	}
+	r.entries[id].expiryTime = time.Now().Add(reportLifetime)
+	return new(r.entries[id].ctx.Err() != nil), nil
+}
+
+func (r *Registry) removeExpiredLocked() {
+	maps.DeleteFunc(r.entries, func(_ string, entry *Entry) bool {
+		return !entry.expiryTime.IsZero() && time.Now().After(entry.expiryTime)
+	})
+}
+
+// StartRemote has the leader list a statement that runs on this worker, until finish is called. Canceling it ends the returned context.
+// finish returns the error for the client, which names the cancellation if that is the cause of err.
+func StartRemote(ctx context.Context, coordinators *leader.Client, user auth.User, sql string) (_ context.Context, finish func(err error) error) {
+	query, startTime := newQuery(user, sql), time.Now()
+	// The statement does not depend on the catalog, so a report that fails is only missing from the list.
+	sendReport := func(ctx context.Context, isFinished bool) (isCanceled bool) {
+		ctx, cancel := context.WithTimeout(ctx, reportInterval)
+		defer cancel()
+		query.Elapsed = time.Since(startTime)
+		reply, err := reportProcedure.Call(ctx, coordinators, &report{Query: query, IsFinished: isFinished})
+		return err == nil && *reply
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		// A report in flight is not abandoned, so that it cannot arrive after the last one.
+		for !sendReport(context.WithoutCancel(ctx), false) {
+			if clock.Sleep(ctx, reportInterval) != nil {
+				return
+			}
+		}
+		cancel(newCancellationError(query.ID))
+	})
+	return ctx, func(err error) error {
+		err = explainError(ctx, err)
+		cancel(nil)
+		reporter.Wait()
+		sendReport(context.WithoutCancel(ctx), true)
+		return err
+	}
+}
