@@ -140,4 +140,7 @@ func TestTheCountingRoundCollectsTheValuesOfSmallGroups(t *testing.T) {
 		// With the third condition only some tasks are within their limit, so most groups are incomplete.
 		assert.Equal(t, strings.HasSuffix(condition, "1e5"), roundCount == 1, condition)
 	}
+	cluster.checkQuery(t, "SELECT sum(size / object) FROM t WHERE object > 0")
+	_, err := cluster.runQuery(t, bindQuery(t, "SELECT sum(size / object) FROM t"), "")
+	assert.ErrorContains(t, err, "division by zero")
 }

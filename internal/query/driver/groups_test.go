@@ -39,7 +39,7 @@ func (g queryGenerator) drawAggregate() string {
 		"mode() WITHIN GROUP (ORDER BY "+column+direction+")", "mode() WITHIN GROUP (ORDER BY url)",
 		"percentile_disc("+g.choose("0", "0.5", "0.95", "1")+") WITHIN GROUP (ORDER BY "+column+direction+")",
 		"percentile_disc(ARRAY[0.1, 0.5, 0.99]) WITHIN GROUP (ORDER BY size)", "percentile_cont(0.5) WITHIN GROUP (ORDER BY size)",
-		"sum(size - object), avg(latency * size)", "percentile_disc(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY size - object)", "count(size / (object % 500))",
+		"sum(size - object), avg(latency * size)", "percentile_disc(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY size - object)", "count(size - object)",
 	)
 }
 
@@ -64,7 +64,7 @@ func (g queryGenerator) drawQuery() string {
 	selected := "SELECT " + keys[0] + " AS k, " + strings.Join(append(keys[1:len(keys):len(keys)], ""), ", ")
 	total, k := g.choose("count(*)", "count(*)", "sum(size)", "sum(extreme)", "sum(size - 500)"), g.choose("1", "3", "20")
 	order, extra := total+" DESC"+g.choose("", "", " NULLS LAST", ", min(size)"), g.choose("", "", ", "+g.drawAggregate())
-	switch g.IntN(7) {
+	switch g.IntN(8) {
 	case 0:
 		return selected + total + extra + from + " ORDER BY " + order + " LIMIT " + k
 	case 1:
@@ -78,6 +78,9 @@ func (g queryGenerator) drawQuery() string {
 		return g.choose("SELECT"+inner, "SELECT k,"+inner+" GROUP BY 1", "SELECT n % 3,"+inner+" GROUP BY 1")
 	case 4:
 		return "SELECT " + g.drawAggregate() + ", count(DISTINCT url) FROM t"
+	case 6:
+		window := "row_number() OVER (PARTITION BY " + strings.Join(keys, ", ") + g.choose("", " ORDER BY size DESC", " ORDER BY extreme NULLS FIRST, url DESC") + ") AS r"
+		return "SELECT * FROM (" + selected + g.choose("", "object, ") + window + " FROM t" + g.choose("", " WHERE size > 400") + ") s WHERE r <= " + k
 	case 5:
 		return g.drawRollup(total)
 	}

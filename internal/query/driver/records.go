@@ -13,7 +13,7 @@ func (e *execution) selectRecords(ctx context.Context) ([][]value.Value, error) 
 	query := e.request.Query
 	scope := operation.Scope{Filter: query.Filter, Records: query.Records}.WithDerived(query.Derived)
 	replyBytes := float64(narrowTreeBytes)
-	if query.Records.Limit > 0 {
+	if query.Records.Limit > 0 && query.Records.PartitionKeyCount == 0 {
 		replyBytes = float64(query.Records.Limit) * float64(e.request.RecordBytes)
 	}
 	partials, err := e.reduce(ctx, e.whole, RoundStats{Method: "records"}, operation.EncodeRecords(&scope), replyBytes)

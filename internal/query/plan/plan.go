@@ -94,6 +94,8 @@ type Records struct {
 	// by Order, and then by Columns, ascending with NULL last. The cluster may return more.
 	Limit int           `cbor:"2,keyasint,omitempty"`
 	Order []ColumnOrder `cbor:"3,keyasint,omitempty"`
+	// PartitionKeyCount, if positive, applies Limit to each set of records that are equal in that many leading keys of Order.
+	PartitionKeyCount int `cbor:"4,keyasint,omitempty"`
 }
 
 // ColumnOrder is one sort key of Records. Its Column need not be among Records.Columns.

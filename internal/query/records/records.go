@@ -15,7 +15,7 @@ import (
 // CellBytes is the memory of a cell apart from its key.
 const CellBytes = 24
 
-// List holds the first Limit of the records that were added to it.
+// List holds the first Limit of the records that were added to it, or of each partition of them.
 //
 // Order includes every requested column, so records that tie in it are identical. Any
 // choice among them gives the same list, whichever replicas and merges produced it.
@@ -23,11 +23,15 @@ type List struct {
 	// Order has a key for each cell of a row: those of the request's Order, and then its other Columns.
 	Order []plan.ColumnOrder
 	Limit int
+	// PartitionKeyCount is that of the request.
+	PartitionKeyCount int
 
 	request *plan.Records
 	// rows is sorted if isSorted.
-	rows      [][]value.Value
-	isSorted  bool
+	rows     [][]value.Value
+	isSorted bool
+	// keptCount is the number of rows after the last truncation.
+	keptCount int
 	byteCount int
 	allowance *memory.Allowance
 }
@@ -36,7 +40,7 @@ type List struct {
 func NewList(request *plan.Records, allowance *memory.Allowance) *List {
 	l := &List{Order: slices.Clone(request.Order), Limit: plan.MaxResultRows, request: request, allowance: allowance}
 	if l.isLimited() {
-		l.Limit = request.Limit
+		l.Limit, l.PartitionKeyCount = request.Limit, request.PartitionKeyCount
 	}
 	for _, column := range request.Columns {
 		if l.findCell(column) < 0 {
@@ -55,9 +59,14 @@ func (l *List) findCell(column plan.Column) int {
 // CheckCount returns an error if the query needs all of recordCount records, and those are too many.
 func (l *List) CheckCount(recordCount int) error {
 	if !l.isLimited() && recordCount > l.Limit {
-		return errcode.New(errcode.TooLarge, "the query selects more than %d records: add a LIMIT of at most that, or use shardstat export", l.Limit)
+		return NewTooManyRecordsError()
 	}
 	return nil
+}
+
+// NewTooManyRecordsError returns the error of a query that needs more than plan.MaxResultRows records.
+func NewTooManyRecordsError() error {
+	return errcode.New(errcode.TooLarge, "the query selects more than %d records: add a LIMIT of at most that, or use shardstat export", plan.MaxResultRows)
 }
 
 // Add adds rows, which have a cell for each key of Order.
@@ -67,7 +76,13 @@ func (l *List) Add(rows [][]value.Value) error {
 		return err
 	}
 	if l.byteCount += countBytes(rows); len(l.rows) >= l.Limit && !l.isSorted {
-		l.truncate()
+		// A sort of many partitions waits until the rows have doubled.
+		if l.PartitionKeyCount == 0 || len(l.rows) > min(2*l.keptCount, plan.MaxResultRows) {
+			l.truncate()
+		}
+	}
+	if len(l.rows) > plan.MaxResultRows {
+		return NewTooManyRecordsError()
 	}
 	return l.allowance.Cover(int64(l.byteCount))
 }
@@ -82,8 +97,14 @@ func (l *List) truncate() {
 		}
 		return 0
 	})
-	l.rows, l.isSorted = slices.Collect(slices.Chunk(slices.Concat(l.rows[:l.Limit]...), len(l.Order))), true
-	l.byteCount = countBytes(l.rows)
+	kept := l.rows[:0]
+	for _, row := range l.rows {
+		if len(kept) < l.Limit || !slices.Equal(kept[len(kept)-l.Limit][:l.PartitionKeyCount], row[:l.PartitionKeyCount]) {
+			kept = append(kept, row)
+		}
+	}
+	l.rows, l.isSorted = slices.Collect(slices.Chunk(slices.Concat(kept...), len(l.Order))), true
+	l.byteCount, l.keptCount = countBytes(l.rows), len(kept)
 }
 
 func countBytes(rows [][]value.Value) (byteCount int) {
@@ -97,14 +118,19 @@ func countBytes(rows [][]value.Value) (byteCount int) {
 
 // FindLast returns the row that another must precede to matter, or nil if the list is not full.
 func (l *List) FindLast() []value.Value {
-	if !l.isLimited() || len(l.rows) < l.Limit {
+	if !l.isLimited() || len(l.rows) < l.Limit || l.PartitionKeyCount > 0 {
 		return nil
 	}
 	return l.rows[l.Limit-1]
 }
 
 // Encode returns the list as a partial result.
-func (l *List) Encode() ([]byte, error) { return rowcodec.Rows(l.rows).MarshalBinary() }
+func (l *List) Encode() ([]byte, error) {
+	if l.PartitionKeyCount > 0 && !l.isSorted {
+		l.truncate()
+	}
+	return rowcodec.Rows(l.rows).MarshalBinary()
+}
 
 // AddEncoded adds a result of Encode for the same request.
 func (l *List) AddEncoded(encoded []byte) error {

@@ -89,6 +89,16 @@ func (g *grouping) numberRows(rows *blockRows, buffer *codeBuffer) (groups []uin
 	return groups, isUniform
 }
 
+// numberEachRow returns the group of each row, in rows.groups.
+func (g *grouping) numberEachRow(rows *blockRows) []uint32 {
+	groups, isUniform := g.numberRows(rows, &rows.groups)
+	if isUniform {
+		groups = rows.groups[:rows.mask.Count()]
+		fillGroups(groups, groups[0])
+	}
+	return groups
+}
+
 func fillGroups(groups []uint32, group uint32) {
 	for filled := copy(groups, []uint32{group}); filled < len(groups); {
 		filled += copy(groups[filled:], groups[:filled])

@@ -27,14 +27,8 @@ type seriesNumbering struct {
 // appendRowGroups appends the group of each of rows to target.
 func appendRowGroups(ctx context.Context, target []uint32, rows *selection, groups *grouping) []uint32 {
 	current := &blockRows{segmentRowCount: rows.segment.CountRows()}
-	var buffer codeBuffer
 	for current.block, current.mask = range rows.scanBlocksUntilDone(ctx) {
-		numbers, isUniform := groups.numberRows(current, &buffer)
-		if isUniform {
-			numbers = buffer[:current.mask.Count()]
-			fillGroups(numbers, numbers[0])
-		}
-		target = append(target, numbers...)
+		target = append(target, groups.numberEachRow(current)...)
 	}
 	return target
 }

@@ -52,7 +52,13 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 		sorter := newRecordSorter(selections[index], list.Order)
 		scratch := memory.NewAllowance(ctx)
 		defer scratch.Release()
-		rows, err := sorter.decodeRows(ctx, sorter.findFirstRows(ctx, list.Limit, last), scratch)
+		var indexes []uint32
+		if list.PartitionKeyCount == 0 {
+			indexes = sorter.findFirstRows(ctx, list.Limit, last)
+		} else if indexes, err = findPartitionRows(ctx, selections[index], list); err != nil {
+			return err
+		}
+		rows, err := sorter.decodeRows(ctx, indexes, scratch)
 		if err != nil {
 			return err
 		}

@@ -85,6 +85,9 @@ func (d planDescriber) describeRecords(records *plan.Records) string {
 	if records.Limit > 0 {
 		description += " LIMIT " + strconv.Itoa(records.Limit)
 	}
+	if records.PartitionKeyCount > 0 {
+		description += " PER " + joinDescriptions(records.Order[:records.PartitionKeyCount], func(key plan.ColumnOrder) string { return d.describeColumn(key.Column) }, ", ")
+	}
 	return description
 }
 

@@ -98,7 +98,7 @@ func (p *planner) planRecords(steps []plan.Step) {
 		positions = []int{int(p.Table.Columns[0].ID)}
 	}
 	p.query.Records = &plan.Records{Columns: mapSlice(positions, p.planStoredColumn)}
-	p.planRecordOrder(steps)
+	p.planRecordOrder(steps, width)
 	p.query.Steps = slices.Clone(steps)
 	for index, step := range steps[:lastIndex+1] {
 		p.query.Steps[index] = step.MapExpressions(func(node *expression.Node) *expression.Node {
@@ -112,16 +112,28 @@ func (p *planner) planRecords(steps []plan.Step) {
 	}
 }
 
-// planRecordOrder copies a leading ORDER BY and LIMIT into the scan.
-func (p *planner) planRecordOrder(steps []plan.Step) {
+// planRecordOrder copies a leading ORDER BY and LIMIT into the scan, or a leading row_number that a filter bounds. Its cell follows the first width cells.
+func (p *planner) planRecordOrder(steps []plan.Step, width int) {
 	records := p.query.Records
-	for _, key := range steps[0].Sort {
-		if len(key.Expression.ListInputs()) > 0 {
-			column := p.planColumn(p.normalizeKey(key.Expression), nil)
-			records.Order = append(records.Order, plan.ColumnOrder{Column: column, Descending: key.Descending, NullsFirst: key.NullsFirst})
+	addKeys := func(order []plan.SortKey) {
+		for _, key := range order {
+			if len(key.Expression.ListInputs()) > 0 {
+				column := p.planColumn(p.normalizeKey(key.Expression), nil)
+				records.Order = append(records.Order, plan.ColumnOrder{Column: column, Descending: key.Descending, NullsFirst: key.NullsFirst})
+			}
 		}
 	}
-	if steps[0].Sort != nil {
+	if window := steps[0].Window; window != nil && window.Function == "row_number" {
+		for _, step := range steps[1:][:countLeadingFilters(steps[1:])] {
+			if subject, bound := findIntegerBound(step.Filter, true); subject != nil && subject.Input == width+1 && bound.IsInt64() && bound.Int64() <= plan.MaxResultRows {
+				addKeys(mapSlice(window.Partition, func(key *expression.Node) plan.SortKey { return plan.SortKey{Expression: key} }))
+				records.PartitionKeyCount, records.Limit = len(records.Order), max(1, int(bound.Int64()))
+				addKeys(slices.DeleteFunc(slices.Clone(window.Order), func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) }))
+				return
+			}
+		}
+	}
+	if addKeys(steps[0].Sort); steps[0].Sort != nil {
 		steps = steps[1:]
 	}
 	if limit := steps[0].Limit; limit != nil && limit.Count < plan.Unlimited {

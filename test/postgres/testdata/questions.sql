@@ -76,3 +76,6 @@ SELECT day, latency, count(*) OVER (ORDER BY day RANGE BETWEEN UNBOUNDED PRECEDI
 SELECT (regexp_matches(object_id, '\.([a-z]+)'))[1] AS extension, count(*) FROM requests GROUP BY 1 ORDER BY 2 DESC, 1
 SELECT object_id, regexp_matches(object_id, '(A)(.)', 'i'), regexp_matches(object_id, '\?'), count(*), rank() OVER (ORDER BY object_id) FROM requests GROUP BY 1 ORDER BY 1
 SELECT parts[1], count(*) FROM (SELECT regexp_matches(object_id, '^/([a-z]*)') AS parts FROM requests) AS matched GROUP BY 1 ORDER BY 1
+SELECT DISTINCT ON (customer) customer, object_id, response_bytes FROM requests ORDER BY customer, response_bytes DESC, id
+SELECT * FROM (SELECT host, id, latency, row_number() OVER (PARTITION BY host, ts::date ORDER BY latency DESC NULLS LAST, id) AS position FROM requests WHERE is_cached) AS ranked WHERE position BETWEEN 2 AND 3 ORDER BY id
+SELECT count(*), max(id) FROM (SELECT id, row_number() OVER (ORDER BY status, id) AS position FROM requests) AS ranked WHERE position < 40

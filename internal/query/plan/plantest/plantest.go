@@ -62,6 +62,12 @@ func listSourceSteps(query *plan.Query, read func(plan.GroupKey) *expression.Nod
 		for _, key := range records.Order {
 			sort.Sort = append(sort.Sort, plan.SortKey{Expression: read(plan.GroupKey{Column: key.Column}), Descending: key.Descending, NullsFirst: key.NullsFirst})
 		}
+		if records.PartitionKeyCount > 0 {
+			window := &plan.WindowCall{Function: "row_number", Partition: sort.ListExpressions()[:records.PartitionKeyCount], Order: sort.Sort}
+			rowNumber := expression.NewInput(value.Bigint, len(project.Project)+len(sort.Sort)+1)
+			isKept := new(expression.Builder).Call("<=", rowNumber, expression.NewInteger(value.Bigint, int64(records.Limit)))
+			return []plan.Step{{Window: window}, {Filter: isKept}, project}
+		}
 		return []plan.Step{sort, {Limit: &plan.Limit{Count: cmp.Or(records.Limit, plan.Unlimited)}}, project}
 	}
 	grouping := &plan.Grouping{}
