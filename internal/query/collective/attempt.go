@@ -130,8 +130,7 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) {
 		g.err = result.err
 	case result.err != nil:
 		if !errors.Is(result.err, context.Canceled) {
-			g.addSuspect(call.worker)
-			g.stats.FailedWorkers = computeUnion(g.stats.FailedWorkers, []snapshot.WorkerID{call.worker})
+			g.recordFailure(result)
 		}
 		g.failAttempt(ctx, child, current, call.request.list.describeAsMissing())
 	case !result.reply.missing.isEmpty():
@@ -142,6 +141,16 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) {
 		}
 	}
 	g.maybeStopWatching(call.worker)
+}
+
+// recordFailure does not suspect a worker that lacks the data of a second copy, which it may still be
+// fetching for a repair. Avoiding it would move its own task to a partner with a cold cache.
+func (g *gathering) recordFailure(result outcome) {
+	worker := result.attempt.calls[result.callIndex].worker
+	g.stats.FailedWorkers = computeUnion(g.stats.FailedWorkers, []snapshot.WorkerID{worker})
+	if result.attempt == result.child.attempts[0] || errcode.Get(result.err) != errcode.ShardUnavailable {
+		g.addSuspect(worker)
+	}
 }
 
 func (g *gathering) addSuspect(worker snapshot.WorkerID) {

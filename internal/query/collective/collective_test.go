@@ -115,7 +115,7 @@ var topologies = []string{"wide", "narrow", "grid"}
 
 // runRound checks that a successful round returns every record exactly once.
 func (c *testCluster) runRound(topology string) (Stats, error) {
-	root := c.workers[0].node.StartQuery(c.directory, nil, time.Now().Add(2*time.Minute))
+	root := c.workers[0].node.StartQuery(c.directory, Health{}, time.Now().Add(2*time.Minute))
 	defer root.Close()
 	var partials [][]byte
 	var stats Stats

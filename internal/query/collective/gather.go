@@ -2,6 +2,7 @@ package collective
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -123,11 +124,10 @@ func (g *gathering) forEachRunning(visit func(*childState)) {
 }
 
 // maybeHedge starts the child's next attempt beside the running ones, if the query's budget allows that.
-// Below a hedge nothing is hedged: the first attempt is doing that already, and the levels would multiply.
 func (g *gathering) maybeHedge(ctx context.Context, child *childState) {
 	attemptCount := len(child.attempts)
 	late := child.attempts[attemptCount-1].listPendingWorkers()
-	if g.envelope.isHedged || attemptCount >= child.attemptCount || len(late) == 0 {
+	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
 		return
 	}
 	g.goroutines.Go(func() {
@@ -140,5 +140,14 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState) {
 				g.startAttempt(ctx, child, true)
 			}
 		})
+	})
+}
+
+// canHedgeBelowHedge admits only leaves. The levels would otherwise multiply, whereas a task that two parents hedge
+// is scanned once. The first parent cannot be left to do it, since it may be on the failed leaf's machine.
+// The task of that parent, which the hedge avoids, is not sent back to it.
+func (g *gathering) canHedgeBelowHedge(child *childState) bool {
+	return !slices.ContainsFunc(child.listCalls(len(child.attempts)), func(next call) bool {
+		return next.request.role != roleLeaf || slices.Contains(g.envelope.avoided, next.worker)
 	})
 }

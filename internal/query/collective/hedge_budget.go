@@ -12,6 +12,8 @@ const (
 	// A query may hedge 1/hedgeDivisor of its tasks, and at any cost the first minHedgedWorkers workers that are late.
 	hedgeDivisor     = 10
 	minHedgedWorkers = 2
+	// minHedgedTasks lets a small cluster hedge all the workers of one machine.
+	minHedgedTasks = 16
 )
 
 // hedgeBudget limits the hedges of one query over all its rounds. It lives on the root, which every parent asks:
@@ -43,7 +45,7 @@ func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int) bool 
 	defer b.mu.Unlock()
 	previous, isCharged := b.charged[worker]
 	isExempt := previous.isExempt || !isCharged && len(b.charged) < minHedgedWorkers
-	limit, addedCount := b.taskCount/hedgeDivisor, taskCount-previous.taskCount
+	limit, addedCount := max(minHedgedTasks, b.taskCount/hedgeDivisor), taskCount-previous.taskCount
 	if isCharged && addedCount <= 0 {
 		return true
 	}

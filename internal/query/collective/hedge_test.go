@@ -70,7 +70,7 @@ func runWithSlowCluster(t *testing.T, workerCount, dayCount int, workTime time.D
 			node.PutDirectory(directory)
 			t.Cleanup(node.Close)
 			if c.operators = append(c.operators, operator); index == 0 {
-				c.root = node.StartQuery(directory, nil, time.Now().Add(time.Hour))
+				c.root = node.StartQuery(directory, Health{}, time.Now().Add(time.Hour))
 				t.Cleanup(c.root.Close)
 			}
 		}

@@ -13,12 +13,19 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
+// Health is what a query knows of the workers when it starts. It selects replicas and roles, and cannot change an answer.
+type Health struct {
+	// Avoided lists the workers that are down or were recently slow. Down lists only the former.
+	Avoided, Down []snapshot.WorkerID
+}
+
 // Root runs the rounds of one query. It is safe for concurrent use.
 type Root struct {
 	node      *Node
 	directory *Directory
 	session   *Session
 	deadline  time.Time
+	down      []snapshot.WorkerID
 
 	mu struct {
 		sync.Mutex
@@ -34,13 +41,12 @@ type Root struct {
 	}
 }
 
-// StartQuery makes the node the root of a query until Root.Close. Rounds avoid
-// the given workers where they can, and fail at deadline unless it is zero.
+// StartQuery makes the node the root of a query until Root.Close. Rounds fail at deadline unless it is zero.
 // Other nodes fetch directory from this node's cache; see PutDirectory.
-func (n *Node) StartQuery(directory *Directory, avoided []snapshot.WorkerID, deadline time.Time) *Root {
+func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Time) *Root {
 	query := n.queries.start()
-	root := &Root{node: n, directory: directory, deadline: deadline, session: n.sessions.open(query, 0)}
-	root.mu.avoided, root.mu.isolated = computeUnion(nil, avoided), map[snapshot.ExtentID]bool{}
+	root := &Root{node: n, directory: directory, deadline: deadline, down: computeUnion(nil, health.Down), session: n.sessions.open(query, 0)}
+	root.mu.avoided, root.mu.isolated = computeUnion(nil, health.Avoided), map[snapshot.ExtentID]bool{}
 	return root
 }
 
@@ -127,14 +133,21 @@ func (r *Root) assignParts(parts []Part) ([]task, []snapshot.WorkerID) {
 	return r.mu.assignedTasks, r.mu.avoided
 }
 
-// computeTasksLocked gives each part to its first replica that is not avoided.
-func (r *Root) computeTasksLocked(parts []Part) []task {
-	chooseReplica := func(part *Part) snapshot.WorkerID {
-		return part.Replicas[max(0, slices.IndexFunc(part.Replicas, func(worker snapshot.WorkerID) bool {
-			_, isAvoided := slices.BinarySearch(r.mu.avoided, worker)
-			return !isAvoided
-		}))]
+// chooseReplicaLocked returns the part's first replica that is not avoided, or else the first that is not down.
+// The partner of a failed worker has twice the work and a cold cache, so it is often a suspect too.
+func (r *Root) chooseReplicaLocked(part *Part) snapshot.WorkerID {
+	for _, excluded := range [][]snapshot.WorkerID{r.mu.avoided, r.down} {
+		for _, worker := range part.Replicas {
+			if _, isExcluded := slices.BinarySearch(excluded, worker); !isExcluded {
+				return worker
+			}
+		}
 	}
+	return part.Replicas[0]
+}
+
+func (r *Root) computeTasksLocked(parts []Part) []task {
+	chooseReplica := r.chooseReplicaLocked
 	if len(r.mu.isolated) == 0 {
 		return assignTasks(parts, chooseReplica)
 	}

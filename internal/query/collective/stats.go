@@ -19,7 +19,7 @@ type Stats struct {
 	HedgeCount uint64
 	// Suspects lists the workers that failed, or that a hedge overtook.
 	Suspects []snapshot.WorkerID
-	// FailedWorkers lists the Suspects that failed.
+	// FailedWorkers lists the workers whose call returned an error.
 	FailedWorkers []snapshot.WorkerID
 	// SilentWorkers lists the workers that were awaited at a deadline, and did not answer pings.
 	SilentWorkers []snapshot.WorkerID

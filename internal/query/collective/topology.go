@@ -120,8 +120,9 @@ func (p *parent) newDelegate(workers []snapshot.WorkerID, delegated request) chi
 	}}
 }
 
-// rankWorkers returns those of candidates that should act for all, best first:
-// the node itself, else the one in column, then those after it that are not avoided.
+// rankWorkers returns the workers that should act for all of candidates, best first: the one in column, or the next that
+// is not avoided; then one half a row away, because the workers of one machine tend to have adjacent IDs and fail
+// together; and at last the node itself, so that no choice of failed workers leaves the role vacant.
 func (p *parent) rankWorkers(candidates []snapshot.WorkerID, column int) []snapshot.WorkerID {
 	width := p.directory.GetWidth()
 	start := slices.IndexFunc(candidates, func(worker snapshot.WorkerID) bool { return worker == p.self && int(worker)%width == column })
@@ -132,13 +133,13 @@ func (p *parent) rankWorkers(candidates []snapshot.WorkerID, column int) []snaps
 		start = column % len(candidates)
 	}
 	var workers []snapshot.WorkerID
-	for offset := 0; offset < len(candidates) && len(workers) < maxDelegateAttempts; offset++ {
-		worker := candidates[(start+offset)%len(candidates)]
-		if !slices.Contains(p.envelope.avoided, worker) && !slices.Contains(workers, worker) {
+	for step := 0; step < len(candidates) && len(workers) < maxDelegateAttempts-1; step++ {
+		offset := step%2*((len(candidates)+1)/2) + step/2
+		if worker := candidates[(start+offset)%len(candidates)]; !slices.Contains(p.envelope.avoided, worker) {
 			workers = append(workers, worker)
 		}
 	}
-	if len(workers) < maxDelegateAttempts && !slices.Contains(workers, p.self) {
+	if !slices.Contains(workers, p.self) {
 		workers = append(workers, p.self)
 	}
 	return workers

@@ -103,7 +103,7 @@ func (q *query) maybeRefreshManifest(ctx context.Context) {
 }
 
 func (q *query) recordCost(reply *driver.Reply) {
-	q.suspects.add(reply.Total.Suspects, firstAvoidance)
+	q.suspects.add(reply.Total.Suspects, 0)
 	q.stats.NetworkBytes += reply.Total.Bytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
 	q.stats.DiskBytes += reply.Total.DiskBytes

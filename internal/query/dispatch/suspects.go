@@ -7,9 +7,9 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// A single failure or delay of a worker may be transient, so it is avoided only
-// briefly. Each repetition soon after quadruples the time, so that a worker that
-// stays slow delays a few queries in all.
+// Among 1,000 workers some are late in every query, and the other copy of their data is not cached. So a
+// worker is avoided only after its second delay or failure, and then briefly. Each repetition soon after
+// quadruples the time, so that a worker that stays slow delays a few queries in all.
 const (
 	firstAvoidance = 250 * time.Millisecond
 	// driverAvoidance is longer, because a stalled driver takes longer to detect.
@@ -46,7 +46,7 @@ func (l *suspectList) add(workers []snapshot.WorkerID, minDuration time.Duration
 			continue
 		}
 		if now.Before(previous.endTime.Add(repetitionWindow + previous.duration)) {
-			duration = min(max(4*previous.duration, minDuration), maxAvoidance)
+			duration = min(max(4*previous.duration, minDuration, firstAvoidance), maxAvoidance)
 		}
 		l.suspects[worker] = suspicion{duration, now.Add(duration)}
 	}
@@ -64,4 +64,13 @@ func (l *suspectList) listAvoided(roster *snapshot.Roster, margin time.Duration)
 		}
 	}
 	return avoided
+}
+
+func listDownWorkers(roster *snapshot.Roster) (down []snapshot.WorkerID) {
+	for index, worker := range roster.Workers {
+		if worker.Down {
+			down = append(down, snapshot.WorkerID(index))
+		}
+	}
+	return down
 }

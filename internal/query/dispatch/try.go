@@ -127,7 +127,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 	call := &driverCall{
 		Dispatcher: q.Dispatcher, worker: next.worker, index: q.index, tried: tried,
 		request: driver.Request{
-			Query: q.request.Query, Avoided: avoided, Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
+			Query: q.request.Query, Avoided: avoided, Down: listDownWorkers(roster), Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
 			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
 		},
 		directory: q.drivers.getDirectory(roster), views: q.drivers.getViews(q.request.Query.Table),

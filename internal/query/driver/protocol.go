@@ -40,6 +40,8 @@ type Request struct {
 	Peers           collective.PeerList `cbor:"4,keyasint,omitempty"`
 	// Avoided lists the workers that are down or were recently slow.
 	Avoided []snapshot.WorkerID `cbor:"5,keyasint,omitempty"`
+	// Down lists those of Avoided that are down.
+	Down []snapshot.WorkerID `cbor:"12,keyasint,omitempty"`
 	// Timeout is unlimited if 0.
 	Timeout time.Duration `cbor:"6,keyasint,omitempty"`
 	// RecordBytes is the mean raw size of a record, which bounds that of a key.

@@ -103,7 +103,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{CacheMisses: CacheMisses{View: current == nil, Directory: directory == nil}}, err
 	}
 
-	root := s.node.StartQuery(directory, request.Avoided, deadline)
+	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down}, deadline)
 	defer root.Close()
 	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectExtents(request.Query.Window)}
 	if lost := listLostExtents(e.extents); len(lost) > 0 {

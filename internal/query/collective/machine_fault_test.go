@@ -1,0 +1,59 @@
+package collective
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// machineSize is the number of workers per machine. They register together, so their IDs are adjacent.
+const machineSize = 4
+
+// moveSecondariesToOtherMachines puts each part's second copy half the cluster away from its first.
+func (c *slowCluster) moveSecondariesToOtherMachines() {
+	workerCount := snapshot.WorkerID(len(c.operators))
+	for _, part := range c.parts {
+		part.Replicas[1] = (part.Replicas[0] + workerCount/2) % workerCount
+	}
+}
+
+func TestPausedMachineCostsHedgesAndNoFailureTimeout(t *testing.T) {
+	const workTime = 50 * time.Millisecond
+	// The first worker of the second row is an aggregator, and so is its neighbor's first replacement.
+	for workerCount, firstWorkers := range map[int][]int{36: {6, 8}, 1000: {32, 40}} {
+		for _, firstWorker := range firstWorkers {
+			t.Run(fmt.Sprint(workerCount, "/w", firstWorker), func(t *testing.T) {
+				runWithSlowCluster(t, workerCount, 1, workTime, func(t *testing.T, c *slowCluster) {
+					c.moveSecondariesToOtherMachines()
+					var paused []snapshot.WorkerID
+					for worker := firstWorker; worker < firstWorker+machineSize; worker++ {
+						c.network.Pause(fmt.Sprint("w", worker))
+						paused = append(paused, snapshot.WorkerID(worker))
+					}
+					stats, elapsed := c.runRound("wide")
+					require.Less(t, elapsed, 20*workTime)
+					require.Subset(t, stats.Suspects, paused)
+				})
+			})
+		}
+	}
+}
+
+func TestSuspectIsPreferredToWorkerThatIsDown(t *testing.T) {
+	const workTime = 50 * time.Millisecond
+	for _, topology := range topologies {
+		runWithSlowCluster(t, 36, 1, workTime, func(t *testing.T, c *slowCluster) {
+			c.network.Pause("w7")
+			health := Health{Avoided: []snapshot.WorkerID{7, 8}, Down: []snapshot.WorkerID{7}}
+			c.root = c.root.node.StartQuery(c.root.directory, health, time.Now().Add(time.Hour))
+			defer c.root.Close()
+			stats, elapsed := c.runRound(topology)
+			require.Zero(t, stats.HedgeCount, topology)
+			require.Less(t, elapsed, 2*workTime, topology)
+		})
+	}
+}
