@@ -1,6 +1,11 @@
 package main
 
 import (
+	"cmp"
+	"fmt"
+	"os"
+	"time"
+
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/internal/server/daemon"
@@ -16,7 +21,13 @@ func newWorkerCommand() *cobra.Command {
 		Long: `Run a worker. --join lists the --listen addresses of the coordinators, with or
 without their names. A new --name adds a worker to the cluster.`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return daemon.RunWorker(command.Context(), options) },
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			delay := cmp.Or(os.Getenv("SHARDSTAT_SUMMARY_DELAY"), "0s")
+			if options.SummaryDelay, err = time.ParseDuration(delay); err != nil || options.SummaryDelay < 0 {
+				return fmt.Errorf("SHARDSTAT_SUMMARY_DELAY is %q, expected a duration such as 30s", delay)
+			}
+			return daemon.RunWorker(command.Context(), options)
+		},
 	}
 	addNodeFlags(command, &options.Options)
 	command.Flags().StringVar(&options.Zone, "zone", getHostName(), "failure domain; the two copies of a batch go to different ones")

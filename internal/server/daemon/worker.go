@@ -31,6 +31,8 @@ type WorkerOptions struct {
 	AdvertisedHost string
 	// ScrubInterval is that of store.Policy, or 0 for its default.
 	ScrubInterval time.Duration
+	// SummaryDelay is added to that of store.Policy.
+	SummaryDelay time.Duration
 	// Version is the release that the worker reports.
 	Version string
 	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
@@ -127,6 +129,7 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	}
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
+	policy.SummaryDelay += options.SummaryDelay
 	return replication.Config{
 		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,

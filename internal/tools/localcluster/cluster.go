@@ -122,7 +122,7 @@ func (c *Cluster) initializeOnce(ctx context.Context, config *Config, layout *la
 	if layout.Initialized {
 		return nil
 	}
-	initProcess, err := startProcess(config.formatCommand("init", layout), 0, c.GetLogPath("init"))
+	initProcess, err := startProcess(config.formatCommand("init", layout), nil, c.GetLogPath("init"))
 	if err != nil {
 		return err
 	}
@@ -148,7 +148,7 @@ func (c *Cluster) spawnNodes(nodes []Node, onExit func(error)) error {
 }
 
 func (c *Cluster) spawnNode(node *Node) error {
-	running, err := startProcess(node.Argv, node.threadCount, c.GetLogPath(node.ID))
+	running, err := startProcess(node.Argv, node.environment, c.GetLogPath(node.ID))
 	if err != nil {
 		return fmt.Errorf("start node %s: %w", node.ID, err)
 	}

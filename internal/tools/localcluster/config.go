@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 )
@@ -21,6 +22,9 @@ const (
 	// A default budget is at least this large, even if the sum then exceeds the machine: most nodes use little of theirs.
 	minWorkerMemory      memory.Size = 256 << 20
 	minCoordinatorMemory memory.Size = 1 << 30
+	// Workers start their summaries in turns. A turn is about the time that those of 10^6 records each take.
+	summaryBuildersPerCore = 2
+	summaryTurnDuration    = 2 * time.Second
 )
 
 // Config describes a local cluster.
@@ -112,10 +116,15 @@ func (c *Config) describeCluster(layout *layout) Description {
 		node.Argv = append(node.Argv, "--memory", workerMemory.String())
 		if threadCount > 0 {
 			node.Argv = append(node.Argv, "--threads", strconv.Itoa(threadCount))
-			node.threadCount = threadCount
+			// Unlike the flag, the variable keeps the runtime from first allocating for every core.
+			node.environment = append(node.environment, "GOMAXPROCS="+strconv.Itoa(threadCount))
 		}
 		if threadCount == 1 {
 			node.Argv = append(node.Argv, "--shared-core")
+		}
+		// A restart seals every extent. If 1,000 workers built their summaries at once, they would need about 90 GB more memory.
+		if turn := index / (summaryBuildersPerCore * runtime.NumCPU()); turn > 0 {
+			node.environment = append(node.environment, "SHARDSTAT_SUMMARY_DELAY="+(time.Duration(turn)*summaryTurnDuration).String())
 		}
 		node.Argv = append(node.Argv, c.WorkerArguments...)
 		description.Workers = append(description.Workers, node)

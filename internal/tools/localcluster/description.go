@@ -29,7 +29,8 @@ type Node struct {
 	// Argv restarts the node at the same addresses, even if DataDir was deleted.
 	Argv []string `json:"argv"`
 
-	threadCount int
+	// environment has the variables that the node gets beyond those of the launcher.
+	environment []string
 }
 
 // ReadDescription reads the description of the cluster that runs in directory.

@@ -7,7 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"strconv"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -57,23 +57,20 @@ var getSpawner = sync.OnceValue(func() chan<- func() {
 	return requests
 })
 
-// startProcess runs argv with threadCount threads, or the default if 0, and appends its output to the file at logPath.
-func startProcess(argv []string, threadCount int, logPath string) (*process, error) {
+// startProcess runs argv with the additional variables of environment, and appends its output to the file at logPath.
+func startProcess(argv []string, environment []string, logPath string) (*process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
 	command := exec.Command(argv[0], argv[1:]...)
-	if threadCount > 0 {
-		// Unlike the flag, the variable keeps the runtime from first allocating for every core.
-		command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(threadCount))
-	}
+	command.Env = append(os.Environ(), environment...)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.SysProcAttr = newProcessAttributes()
 	started := make(chan error)
 	getSpawner() <- func() {
-		setCoarseTimers(threadCount == 1)
+		setCoarseTimers(slices.Contains(environment, "GOMAXPROCS=1"))
 		started <- command.Start()
 	}
 	if err := <-started; err != nil {
