@@ -3,6 +3,7 @@ package scan
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -59,6 +60,30 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	return leaders
 }
 
+// maybeListAllKeys returns a list without a residual if the keys are so few that the partitions of a hashWindow would be nearly empty.
+func (t *Totals) maybeListAllKeys() *boundList {
+	const maxKeyCount = 1 << 15
+	keyCount := 0
+	for _, part := range t.parts {
+		keyCount += part.estimate.keyCount
+	}
+	if keyCount > min(maxKeyCount, t.getMaxLeaderCount()/2) {
+		return nil
+	}
+	// The limits allow for estimates that are too low.
+	scratch := t.reserveLeaders(2 * keyCount)
+	defer scratch.Release()
+	t.forEachPart(func(index int) {
+		part := t.parts[index]
+		part.findLeaders(t.ctx, leaderGoal{limit: 2 * part.estimate.keyCount, scanLimit: 2 * part.estimate.keyCount})
+	})
+	if slices.ContainsFunc(t.parts, func(part *totalsPart) bool { return part.head.residual > 0 }) {
+		return nil
+	}
+	t.leaders = t.mergeHeads(make([]uint64, len(t.parts)))
+	return t.leaders
+}
+
 // divideResidual returns a threshold per part. They add up to about two thirds of maxResidual, and never to more than all of it.
 // The rest removes the keys that only one part lists.
 func (t *Totals) divideResidual(maxResidual uint64) []uint64 {
@@ -101,6 +126,9 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 	var leaders *boundList
 	if residual > 0 || t.leaders != nil && t.leaders.residual == 0 {
 		leaders = t.maybeListAbove(residual)
+	}
+	if leaders == nil && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All {
+		leaders = t.maybeListAllKeys()
 	}
 	if leaders == nil && (t.ordered != nil || t.prefersWindows(ranges)) && t.maybeLoadOrderedCounts() != nil {
 		t.scanOrderedBounds(ranges, residual, emit)

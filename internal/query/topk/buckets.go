@@ -85,8 +85,11 @@ func (o *Operator) mergeBuckets(reports [][]byte, isFinal bool) (header, []bucke
 		head.maxDroppedExcess = max(head.maxDroppedExcess, largest.maxDroppedExcess)
 		return head, slices.Clone(largest.buckets), err
 	}
-	buckets := slices.Clone(largest.deductDropped(&head, deduction))
-	return head, buckets, err
+	buckets := largest.deductDropped(&head, deduction)
+	if o.KeepsRankMargin && !isFinal {
+		buckets = deductRankMargin(buckets, o.Rank, &head)
+	}
+	return head, slices.Clone(buckets), err
 }
 
 // splitBuckets merges lists into one report per piece of the request's range.

@@ -40,6 +40,8 @@ const (
 	bucketBytes         = 4
 	selectedBucketBytes = 2
 	totalBytes          = 2
+	// otherColumnBytes is what a record has at least besides its key.
+	otherColumnBytes = 24
 	// decodedKeyBytes is the memory that merging needs per distinct key, besides the key.
 	decodedKeyBytes = 96
 )

@@ -20,29 +20,29 @@ func (s *search) findHeavyHitters(ctx context.Context) (bool, error) {
 		limit := s.limits.keyLimit + s.K
 		return false, s.findHeavyKeys(ctx, Request{Rank: s.K, TaskLimit: limit, MergeLimit: 4 * limit})
 	}
-	// Tasks may all list the same keys, but with many tasks the lists only have to give an estimate.
-	request := Request{Rank: s.K, TaskLimit: max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount), MergeLimit: max(4*s.limits.bucketLimit, 4*s.K)}
-	if s.isLarge() {
-		s.extendLimits(&request)
-	}
-	return false, s.findHeavyBuckets(ctx, "heavy hitters", request)
+	return false, s.findHeavyBuckets(ctx, "heavy hitters", s.newFirstRequest())
 }
 
-// extendLimits makes the first reports of large tasks long enough to prove most answers, which saves two rounds.
-func (s *search) extendLimits(request *Request) {
+// newFirstRequest asks for lists that are long enough to prove most answers, so that only a verification follows.
+func (s *search) newFirstRequest() Request {
 	// These lengths halve the K-th weight of a Zipf distribution, even if half of the keys are regional.
 	taskFactor, mergeFactor := 5, 16
 	if s.IsWeighted {
 		// One large value puts a key among the heaviest of its task, although it is light in the cluster.
 		taskFactor, mergeFactor = 16, 64
 	}
-	maxLength := s.limits.candidateLimit
-	request.TaskLimit = max(s.limits.bucketLimit, min(taskFactor*s.K, maxLength/4), request.TaskLimit)
-	request.MergeLimit = max(request.MergeLimit, request.TaskLimit, min(max(mergeFactor*s.K, 16*s.limits.bucketLimit), maxLength))
 	// Among this many records per rank, the K-th key of a Zipf distribution occurs about three
 	// times. With fewer, the residuals of tasks that leave out any key add up to more than the bound.
 	const exactFactor = 128
-	request.ExactLimit = min(exactFactor*s.K, maxLength)
+	taskBytes := float64(s.RecordCount) / float64(s.TaskCount) * (s.KeyBytes + otherColumnBytes)
+	maxLength, maxCheapLength := s.limits.candidateLimit, int(s.limits.firstListShare*taskBytes/bucketBytes)
+	// Small tasks share slower links, on which short lists save more time than the extra survivors cost.
+	request := Request{Rank: s.K, ExactLimit: min(exactFactor*s.K, maxLength, maxCheapLength), KeepsRankMargin: !s.isLarge()}
+	// Tasks may all list the same keys, so the lists must at least give an estimate.
+	minLength := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
+	request.TaskLimit = max(minLength, min(taskFactor*s.K, maxLength/4, maxCheapLength))
+	request.MergeLimit = max(4*s.K, request.TaskLimit, min(max(mergeFactor*s.K, 16*s.limits.bucketLimit), maxLength))
+	return request
 }
 
 func (s *search) findHeavyKeys(ctx context.Context, request Request) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
@@ -56,10 +57,37 @@ func (l *bucketLimiter) deductDropped(head *header, deduction uint64) []bucket {
 	if l.compact(); l.maxDroppedExcess > deduction {
 		head.residual, deduction = saturating.Add(head.residual, l.maxDroppedExcess-deduction), l.maxDroppedExcess
 	}
-	for index := range l.buckets {
-		l.buckets[index].excess -= deduction
+	return deductExcess(l.buckets, deduction)
+}
+
+// deductRankMargin moves as much of each excess to the residual as leaves the excess at rank a multiple of the residual.
+// It works like a threshold, but needs no earlier round to estimate the bound. Chance and regional keys
+// inflate the excess at rank most in the reports of few tasks, so those keep the largest multiple.
+func deductRankMargin(buckets []bucket, rank int, head *header) []bucket {
+	if len(buckets) <= rank {
+		return buckets
 	}
-	return l.buckets
+	largest := cutoff.New(rank - 1)
+	for _, bucket := range buckets {
+		largest.AddWeight(bucket.excess)
+	}
+	const minRatio = 1.5
+	ratio := minRatio + minRatio/float64(head.depth)
+	deduction := uint64(max(float64(largest.GetResidual())-ratio*float64(head.residual), 0) / (1 + ratio))
+	head.residual = saturating.Add(head.residual, deduction)
+	return deductExcess(buckets, deduction)
+}
+
+// deductExcess subtracts deduction from each of buckets, and removes those that have no more than that.
+func deductExcess(buckets []bucket, deduction uint64) []bucket {
+	count := 0
+	for _, current := range buckets {
+		// Which buckets stay is unpredictable, so the loop has no branch.
+		_, isKept := bits.Sub64(deduction, current.excess, 0)
+		buckets[count] = bucket{current.prefix, current.excess - deduction}
+		count += int(isKept)
+	}
+	return buckets[:count]
 }
 
 // findFirstDropped returns the largest excess after the limit largest. entries has more than limit elements.

@@ -45,6 +45,7 @@ func TestPlannerChoosesRounds(t *testing.T) {
 			query := Query{K: test.k, TaskCount: taskCount, Parallelism: taskCount, RecordCount: uint64(test.recordCount), KeyBytes: 8}
 			limits := defaultLimits
 			limits.bucketLimit, limits.candidateLimit, limits.pilotRecordCount = 8, 4096, test.pilotRecordCount
+			limits.firstListShare = 0
 			cluster := newMemoryCluster(t, random, tasks, query.Format)
 			result, err := newSearch(cluster, query, limits).run(t.Context())
 			require.NoError(t, err)

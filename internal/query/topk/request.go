@@ -63,6 +63,8 @@ type Request struct {
 	// ExactLimit overrides TaskLimit for a task with at most that many matching
 	// records, which lists all of its keys, and MergeLimit for a report without a residual.
 	ExactLimit int `cbor:"20,keyasint,omitempty"`
+	// KeepsRankMargin makes an aggregator shorten its report as far as the excess at Rank stays well above the residual.
+	KeepsRankMargin bool `cbor:"21,keyasint,omitempty"`
 }
 
 // IsDivisible reports whether the request may be split by hash range, which

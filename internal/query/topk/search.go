@@ -56,6 +56,8 @@ type Result struct {
 type limits struct {
 	// keyLimit and bucketLimit are a task's list length in the first round, with keys and without.
 	keyLimit, bucketLimit int
+	// firstListShare is the part of a task's raw size up to which its first list may be longer than that.
+	firstListShare float64
 	// candidateLimit bounds the buckets that one node lists or keeps between rounds.
 	candidateLimit int
 	// shuffleBytes is the volume below which one exact round beats any pruning.
@@ -73,6 +75,7 @@ type limits struct {
 var defaultLimits = limits{
 	keyLimit:         32,
 	bucketLimit:      256,
+	firstListShare:   0.004,
 	candidateLimit:   1 << 16,
 	shuffleBytes:     128 << 10,
 	tightenBytes:     24 << 10,

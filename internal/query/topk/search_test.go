@@ -266,6 +266,7 @@ func generateLimits(random *rand.Rand) limits {
 	return limits{
 		keyLimit:         drawElement(random, 1, 8),
 		bucketLimit:      drawElement(random, 2, 16),
+		firstListShare:   drawElement(random, 0, 0.004, 1),
 		candidateLimit:   drawElement(random, 8, 64, 4096),
 		tightenBytes:     40,
 		shuffleBytes:     100,

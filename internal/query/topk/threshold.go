@@ -61,7 +61,7 @@ func (s *search) improveEstimate(ctx context.Context) (bool, error) {
 // verifyLeadersIfClose allows for the residual that an estimate lacks. A count that most tasks
 // list exceeds its estimate by nearly all of the residual, while a sum often comes from a few tasks.
 func (s *search) verifyLeadersIfClose(ctx context.Context) (bool, error) {
-	if !s.isLarge() || s.IsWeighted || len(s.verified) > 0 || s.estimateBound() <= s.bounds.residual/2 {
+	if s.IsWeighted || len(s.verified) > 0 || s.estimateBound() <= s.bounds.residual/2 {
 		return false, nil
 	}
 	return s.verifyLeaders(ctx)

@@ -12,18 +12,20 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-// A filter has left each of many large tasks a few records of a Zipf distribution.
-func TestLargeTasksAvoidSweepsOfSkewedKeys(t *testing.T) {
+// A filter has left each of many tasks a few records of a Zipf distribution.
+func TestFirstReportsProveSkewedRankings(t *testing.T) {
 	const taskCount, k = 100, 20
 	for _, test := range []struct {
 		name            string
 		taskRecordCount int
 		sizeSigma       float64
-		expectedMethods string
+		taskSize        uint64
 	}{
-		{"counts below the task count", 300, 0, "heavy hitters, verify"},
-		{"counts above the task count", 4000, 0, "heavy hitters, verify"},
-		{"sums with a long tail", 4000, 2, "heavy hitters, verify"},
+		{"large tasks, counts below the task count", 300, 0, 1e8},
+		{"large tasks, counts above the task count", 4000, 0, 1e8},
+		{"large tasks, sums with a long tail", 4000, 2, 1e8},
+		{"small tasks, counts below the task count", 300, 0, 1e6},
+		{"small tasks, counts above the task count", 4000, 0, 1e6},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			random, tasks := rand.New(rand.NewPCG(1, 1)), make([][]record, taskCount)
@@ -33,14 +35,14 @@ func TestLargeTasksAvoidSweepsOfSkewedKeys(t *testing.T) {
 				next := record{Key: value.NewInt(int64(key)), Total: Total{Sum: value.NewInt128(int64(size)), Valid: true}}
 				tasks[index%taskCount] = append(tasks[index%taskCount], next)
 			}
-			query := Query{K: k, IsWeighted: test.sizeSigma > 0, TaskCount: taskCount, Parallelism: taskCount, RecordCount: taskCount << 27, KeyBytes: 8}
+			query := Query{K: k, IsWeighted: test.sizeSigma > 0, TaskCount: taskCount, Parallelism: taskCount, RecordCount: taskCount * test.taskSize, KeyBytes: 8}
 			limits := defaultLimits
 			limits.bucketLimit = 8
 			cluster := newMemoryCluster(t, random, tasks, query.Format)
 			result, err := newSearch(cluster, query, limits).run(t.Context())
 			require.NoError(t, err)
 			requireGroups(t, findExpectedGroups(slices.Concat(tasks...), query), result.Groups, 1, cluster)
-			require.Equal(t, test.expectedMethods, strings.Join(cluster.methods, ", "))
+			require.Equal(t, "heavy hitters, verify", strings.Join(cluster.methods, ", "))
 		})
 	}
 }
