@@ -54,6 +54,7 @@ func (t *Totals) maybeLoadOrderedCounts() *orderedCounts {
 func (t *Totals) scanOrderedBounds(ranges []keyhash.Range, residual uint64, visit func([]topk.Entry)) {
 	const size = 1 << segment.HashPartitionShift
 	var sum, added, spare []topk.Entry
+	defer func() { putBuffer(sum); putBuffer(added); putBuffer(spare) }()
 	for next := keyhash.Hash(0); len(ranges) > 0; {
 		yield(t.ctx)
 		start := max(next, ranges[0].Start) &^ (size - 1)
@@ -64,15 +65,16 @@ func (t *Totals) scanOrderedBounds(ranges []keyhash.Range, residual uint64, visi
 			if hash := others[index].Hash; hash >= remaining[0].End {
 				remaining = remaining[1:]
 			} else if index++; hash >= remaining[0].Start {
-				sum = append(sum, others[index-1])
+				sum = append(growBuffer(sum, 1), others[index-1])
 			}
 		}
 		for _, column := range t.ordered.columns {
-			added = appendPartition(added[:0], column.ReadHashPartition(int(start/size)), start, ranges)
+			stored := column.ReadHashPartition(int(start / size))
+			added = appendPartition(growBuffer(added[:0], len(stored.LowHashes)), stored, start, ranges)
 			if len(sum) == 0 {
 				sum, added = added, sum
 			} else {
-				sum, spare = mergeEntries(spare[:0], sum, added), sum
+				sum, spare = mergeEntries(growBuffer(spare[:0], len(sum)+len(added)), sum, added), sum
 			}
 		}
 		if residual > 0 {
@@ -83,23 +85,36 @@ func (t *Totals) scanOrderedBounds(ranges []keyhash.Range, residual uint64, visi
 	}
 }
 
-// appendPartition appends the values in ranges of the partition whose first hash is start. Equal hashes share an entry.
+// appendPartition appends the values in ranges of the partition whose first hash is start. Equal hashes
+// share an entry. entries is empty, and has capacity for the whole partition. The first range ends after start.
 func appendPartition(entries []topk.Entry, stored segment.HashPartition, start keyhash.Hash, ranges []keyhash.Range) []topk.Entry {
-	entries = slices.Grow(entries, len(stored.LowHashes))
-	lowHashes, counts, index := stored.LowHashes, stored.Counts[:len(stored.LowHashes)], 0
-	for _, hashes := range ranges {
-		for index < len(lowHashes) && start|keyhash.Hash(lowHashes[index]) < hashes.Start {
-			index++
+	lowHashes, counts := stored.LowHashes, stored.Counts[:len(stored.LowHashes)]
+	entries = entries[:len(lowHashes)]
+	count := 0
+	if ranges[0].Start <= start && ranges[0].End >= start+1<<segment.HashPartitionShift {
+		for index, lowHash := range lowHashes {
+			entries[index] = topk.Entry{Hash: start | keyhash.Hash(lowHash), Weight: uint64(counts[index])}
 		}
-		if index == len(lowHashes) {
-			break
+		count = len(lowHashes)
+	} else {
+		// Each step passes a value or a range. Which one is unpredictable, so the loop takes no branch on it.
+		for index, rangeIndex := 0, 0; index < len(lowHashes) && rangeIndex < len(ranges); {
+			hash, hashes := start|keyhash.Hash(lowHashes[index]), &ranges[rangeIndex]
+			entries[count] = topk.Entry{Hash: hash, Weight: uint64(counts[index])}
+			isBefore, isBeforeEnd := int(uint64(hash-hashes.Start)>>63), int(uint64(hash-hashes.End)>>63)
+			count, index, rangeIndex = count+isBeforeEnd-isBefore, index+isBeforeEnd, rangeIndex+1-isBeforeEnd
 		}
-		for first := index; index < len(lowHashes) && start|keyhash.Hash(lowHashes[index]) < hashes.End; index++ {
-			if index > first && lowHashes[index] == lowHashes[index-1] {
-				entries[len(entries)-1].Weight += uint64(counts[index])
-			} else {
-				entries = append(entries, topk.Entry{Hash: start | keyhash.Hash(lowHashes[index]), Weight: uint64(counts[index])})
-			}
+	}
+	return addEqualEntries(entries[:count])
+}
+
+// addEqualEntries joins the ascending entries that have equal hashes, of which there are usually none.
+func addEqualEntries(entries []topk.Entry) []topk.Entry {
+	for index := 1; index < len(entries); index++ {
+		if entries[index].Hash == entries[index-1].Hash {
+			entries[index].Weight += entries[index-1].Weight
+			entries = slices.Delete(entries, index-1, index)
+			index--
 		}
 	}
 	return entries
@@ -107,7 +122,6 @@ func appendPartition(entries []topk.Entry, stored segment.HashPartition, start k
 
 // mergeEntries appends the union of two ascending lists of counts to output, and adds those of equal hashes.
 func mergeEntries(output, first, second []topk.Entry) []topk.Entry {
-	output = slices.Grow(output, len(first)+len(second))
 	for len(first) > 0 && len(second) > 0 {
 		switch {
 		case first[0].Hash < second[0].Hash:

@@ -1,6 +1,8 @@
 package topk
 
 import (
+	"sync"
+
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -27,10 +29,15 @@ type Operator struct {
 	Memory *memory.Allowance
 }
 
+// rangeBufferPool spares each column of a refinement an allocation of 16 bytes per survivor.
+var rangeBufferPool = sync.Pool{New: func() any { return new([]keyhash.Range) }}
+
 // Report answers the request for one task.
 func (o *Operator) Report(source Source) ([]byte, error) {
-	ranges, err := o.listRanges()
-	if err != nil {
+	buffer := rangeBufferPool.Get().(*[]keyhash.Range)
+	defer rangeBufferPool.Put(buffer)
+	ranges, err := o.appendRanges((*buffer)[:0])
+	if *buffer = ranges; err != nil {
 		return nil, err
 	}
 	var head header

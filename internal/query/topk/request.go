@@ -3,6 +3,7 @@ package topk
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -130,16 +131,18 @@ func clipSelection(selection []bucket, bitCount uint8, hashes keyhash.Range) []b
 	return selection[:end]
 }
 
-// listRanges returns the hash ranges that the request reads.
-func (r *Request) listRanges() ([]keyhash.Range, error) {
+// appendRanges appends the hash ranges that the request reads.
+func (r *Request) appendRanges(ranges []keyhash.Range) ([]keyhash.Range, error) {
 	if r.Range.Start == r.Range.End {
-		return nil, nil
+		return ranges, nil
 	}
 	if len(r.Selection) == 0 {
-		return []keyhash.Range{r.Range}, nil
+		return append(ranges, r.Range), nil
 	}
-	ranges := make([]keyhash.Range, 0, len(r.Selection)*3/2/selectedBucketBytes)
 	err := mergeBucketLists([][]byte{r.Selection}, 0, func(selection bucketRun) {
+		if cap(ranges)-len(ranges) < selection.countBuckets() {
+			ranges = slices.Grow(ranges, max(len(ranges)+selection.countBuckets(), len(r.Selection)/selectedBucketBytes))
+		}
 		for _, prefix := range selection.prefixes {
 			start, end := max(r.Range.Start, getPrefixStart(prefix, r.SelectionBits)), min(r.Range.End, getPrefixStart(prefix+1, r.SelectionBits))
 			if start < end {

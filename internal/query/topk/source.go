@@ -10,7 +10,7 @@ import (
 
 // Source is the totals per non-NULL key of one task's matching records. A total
 // is a record count, or the sum of a bigint column. A Source is safe for
-// concurrent use.
+// concurrent use, and keeps no argument beyond a call.
 type Source interface {
 	// GetSummary returns the task's scalar totals. Its estimates may improve with each other call.
 	GetSummary() Summary
