@@ -74,10 +74,7 @@ func (p *totalsPart) scanStoredCounts(
 
 // scanLeaders counts every key, and keeps the heaviest. It tests patterns only on keys that are among the heaviest so far.
 func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
-	limit, tester := goal.scanLimit, p.newKeyTester()
-	if len(tester.patterns) > 0 {
-		limit = goal.limit
-	}
+	limit, tester := p.chooseScanLimit(goal), p.newKeyTester()
 	leaders, largest := keyList{residual: goal.residual, isComplete: goal.residual == 0}, cutoff.New(limit)
 	leaders.totals = getBuffer[keyTotal](min(limit+chunkCodes, p.estimate.keyCount))
 	minWeight := uint64(0)
@@ -87,7 +84,7 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 	if !leaders.isComplete {
 		minWeight = saturating.Add(goal.residual, 1)
 	}
-	p.scanTotals(ctx, p.getAllCodes(), &minWeight, func(totals []keyTotal) {
+	addKeys := func(totals []keyTotal) {
 		totals = tester.keepMatches(totals)
 		for index := range totals {
 			largest.AddWeight(totals[index].getWeight())
@@ -99,12 +96,30 @@ func (p *totalsPart) scanLeaders(ctx context.Context, goal leaderGoal) keyList {
 		if len(leaders.totals) > 2*limit+chunkCodes {
 			dropLightKeys()
 		}
-	})
+	}
+	if p.canStreamRuns() {
+		p.streamRuns(ctx, &minWeight, addKeys)
+	} else {
+		p.scanTotals(ctx, p.getAllCodes(), &minWeight, addKeys)
+	}
 	dropLightKeys()
 	defer putBuffer(leaders.totals)
-	leaders.totals = slices.Clone(leaders.totals)
+	leaders.totals = sortByCode(slices.Clone(leaders.totals))
 	p.improveEstimate(ctx, &leaders)
 	return leaders
+}
+
+// chooseScanLimit returns the number of keys that a scan keeps.
+func (p *totalsPart) chooseScanLimit(goal leaderGoal) int {
+	// A list that is a large share of the keys rarely proves the answer. With all of them, later rounds read no row.
+	const maxRowsPerLeader, maxKeysPerLeader = 16, 4
+	switch {
+	case slices.ContainsFunc(p.patterns, func(pattern *patternMatcher) bool { return !pattern.isDecided() }):
+		return goal.limit
+	case goal.rank > 0 && p.rows.maxCount <= maxRowsPerLeader*goal.limit:
+		return max(goal.scanLimit, maxKeysPerLeader*goal.limit)
+	}
+	return goal.scanLimit
 }
 
 // improveEstimate follows a scan.

@@ -14,6 +14,7 @@ import (
 const (
 	scannedBlockCost = 20
 	scannedRowCost   = 4
+	streamedRowCost  = 3
 	visitedKeyCost   = 120
 )
 
@@ -58,6 +59,17 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	if !isStored {
 		return keyList{}, false
 	}
+	if leaders, isFound := p.searchKeys(ctx, keys, goal); isFound || keys.subset == nil {
+		return leaders, isFound
+	}
+	// The directory of the whole segment may be longer than that of a subset that has most of the heavy rows.
+	if whole, isStored := p.openWholeDirectory(); isStored && whole.Residual < keys.Residual {
+		return p.searchKeys(ctx, whole, goal)
+	}
+	return keyList{}, false
+}
+
+func (p *totalsPart) searchKeys(ctx context.Context, keys directory, goal leaderGoal) (keyList, bool) {
 	s := &keySearch{totalsPart: p, keys: keys, goal: goal, tester: p.newKeyTester(), leaders: emptyKeyList, needsCorrection: keys.isExact}
 	if keys.subset == nil {
 		s.levels = p.key.OpenLevels(p.query.weight.ID)
@@ -113,7 +125,7 @@ func (s *keySearch) addLeaders(batch []keyTotal, residual uint64) {
 // descendLevels continues beyond the end of the directory, for as long as that costs less than a scan.
 func (s *keySearch) descendLevels(ctx context.Context) {
 	budget := s.estimateScanCost()
-	for level := uint32(1); s.levels != nil && level <= s.levels.MaxLevel && s.leaders.residual > s.ideal; level++ {
+	for level := uint32(1); s.levels != nil && level <= s.levels.MaxLevel && s.needsNextLevel(); level++ {
 		maxKeyCount := budget / visitedKeyCost
 		// A lower residual than a tolerable one only makes a further round less likely.
 		if s.leaders.residual <= s.tolerable {
@@ -132,6 +144,12 @@ func (s *keySearch) descendLevels(ctx context.Context) {
 		}
 		s.addLeaders(batch, s.keys.Residual>>level)
 	}
+}
+
+// needsNextLevel stops short of the ideal residual, because each level has more keys than all before it.
+func (s *keySearch) needsNextLevel() bool {
+	const rankMargin = 4
+	return s.leaders.residual > s.ideal && (s.goal.rank == 0 || s.leaders.residual > s.weights.FindResidual(s.goal.rank-1)/rankMargin)
 }
 
 // listLevel returns the ascending keys of one level, without those that the index of a pattern excludes, unless there are more than maxCount.
@@ -190,7 +208,11 @@ func (s *keySearch) isTolerable() bool {
 }
 
 func (p *totalsPart) estimateScanCost() int {
-	return bitpack.CountBlocks(p.rows.segment.CountRows())*scannedBlockCost + p.rows.maxCount*scannedRowCost
+	rowCost := scannedRowCost
+	if p.canStreamRuns() {
+		rowCost = streamedRowCost
+	}
+	return bitpack.CountBlocks(p.rows.segment.CountRows())*scannedBlockCost + p.rows.maxCount*rowCost
 }
 
 // planSearch returns the residual of the first batch. It assumes that the filter keeps an equal share of each key.

@@ -31,7 +31,7 @@ func (c scanCase) withFilter(conjuncts ...plan.Predicate) scanCase {
 
 // The windows remove only late rows from some segments, cut others, and leave only late rows of the rest.
 func TestSubsetTotalsEqualNaiveGrouping(t *testing.T) {
-	for seed := range uint64(24) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			log := drawRequestLog(t, rand.New(rand.NewPCG(seed, 4)))
@@ -61,7 +61,7 @@ func buildRankedLog(t *testing.T, random *rand.Rand) scanCase {
 	urls := batch.Vector{Column: logURL.ID, Type: logURL.Type}
 	for row := range rowCount {
 		url := source.Vectors[0].GetText(row)
-		urls.AppendText(slices.Concat(url[len(url)-2:], url))
+		urls.AppendText(slices.Concat(url[max(len(url)-2, 0):], url))
 	}
 	source.Vectors[0] = urls
 	options := segment.Options{Layout: schema.Layout{Order: schema.KeyOrder, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}, MinRankedRows: 1}

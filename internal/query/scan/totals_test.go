@@ -271,7 +271,11 @@ func generateRequestLog(random *rand.Rand, rowCount, startTime int, drawSize fun
 		if random.IntN(100) == 0 {
 			time = random.Int64N(time + 1)
 		}
-		source.Vectors[0].AppendText(formatURL(url))
+		if url == 50 {
+			source.Vectors[0].AppendNull()
+		} else {
+			source.Vectors[0].AppendText(formatURL(url))
+		}
 		source.Vectors[1].AppendNumber(int64(keyhash.Mix(int64(math.Pow(50_000, random.Float64())))))
 		if size, isValid := drawSize(url); isValid {
 			source.Vectors[2].AppendNumber(size)
@@ -305,7 +309,11 @@ func drawRequestLog(t *testing.T, random *rand.Rand) (c scanCase) {
 		order := []schema.RowOrder{schema.KeyOrder, schema.KeyOrder, schema.HybridOrder, schema.TimeOrder}[random.IntN(4)]
 		layout := schema.Layout{Order: order, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}
 		endBatch := min(1+random.IntN(4), len(batches))
-		built := segmenttest.Build(t, batches, segment.Options{Layout: layout, MinRankedRows: 1 << random.IntN(15)})
+		options := segment.Options{Layout: layout, Parallelism: random.IntN(5), MinRankedRows: 1 << random.IntN(15)}
+		built := segmenttest.Build(t, batches, options)
+		if random.IntN(2) == 0 {
+			built = segmenttest.Merge(t, []segment.Slice{built.SliceAll()}, options)
+		}
 		c.input.Slices = append(c.input.Slices, segment.Slice{Segment: built, EndBatch: endBatch})
 		c.rows = append(c.rows, segmenttest.ListRows(batches[:endBatch])...)
 	}

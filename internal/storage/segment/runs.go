@@ -63,6 +63,38 @@ func (r *Runs) CountRuns() int { return r.firstRows.valueCount }
 // AppendClusterStarts appends the first row in runs of each code of Cluster and of NULL, and then RowCount.
 func (r *Runs) AppendClusterStarts(rows []uint32) []uint32 { return r.clusterStarts.AppendAll(rows) }
 
+// AddSharedKeys adds to codes the keys that have several runs. MinKeyCount must be 1.
+func (r *Runs) AddSharedKeys(codes bitpack.Set) {
+	// runsBelow then counts only the further runs of keys, so it rises after each shared one.
+	var counts [bitpack.BlockSize]uint32
+	previous := uint32(0)
+	for pageIndex := range r.runsBelow.CountPages() {
+		if r.runsBelow.GetPageBounds(pageIndex).Max == previous {
+			continue
+		}
+		page := r.runsBelow.ReadPage(pageIndex)
+		for block := range page.Blocks {
+			if page.Blocks[block].Max == previous {
+				continue
+			}
+			page.Unpack(block, counts[:])
+			first := pageIndex*PageValues + block*bitpack.BlockSize
+			for offset, count := range counts[:min(len(counts), r.runsBelow.valueCount-first)] {
+				if count != previous {
+					codes.Add(uint32(first + offset - 1))
+				}
+				previous = count
+			}
+		}
+	}
+}
+
+// FindClusterRows returns the rows in runs that have a code of Cluster, which may be that of NULL.
+func (r *Runs) FindClusterRows(code uint32) RowRange {
+	start, end := r.clusterStarts.getPair(int(code))
+	return RowRange{start, end}
+}
+
 // findRunIndexes returns the bounds of a key's elements of firstRows and lengths.
 func (r *Runs) findRunIndexes(code uint32) (start, end int) {
 	below, through := r.runsBelow.getPair(int(code))
