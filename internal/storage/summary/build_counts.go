@@ -3,25 +3,27 @@ package summary
 import (
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // keyMatch is a code of the loaded keys that lies in a chosen bucket of group.
 type keyMatch struct {
-	group *groupKeys
-	code  uint32
+	group  *groupKeys
+	bucket *keyBucket
+	code   uint32
+	// nextNumber is 1 plus the index of another match of code, or 0.
+	nextNumber uint32
 	// totals is that of the listedKey. resolveMatches sets it.
 	totals []int64
 }
 
 // countSegment adds the loaded rows to the exact totals of the chosen buckets. It reports whether their keys fit the memory.
 func (t *keyTable) countSegment() bool {
-	var matches []keyMatch
+	matches := t.matches[:0]
 	for rows, keys := range t.scanListedGroups() {
 		matches = t.appendMatches(matches, rows, keys)
 	}
-	if !t.resolveMatches(matches) {
+	if t.matches = matches; !t.resolveMatches(matches) {
 		return false
 	}
 	layout := t.newCellLayout(func(*Period) Level { return PeriodLevel })
@@ -45,8 +47,8 @@ func (t *keyTable) appendMatches(matches []keyMatch, rows groupRows, keys *group
 			if t.byCode[code] = 0; keys.filter.GetBit(keys.getFilterBit(bucket)) == 0 {
 				continue
 			}
-			if _, isChosen := keys.buckets[bucket]; isChosen {
-				matches = append(matches, keyMatch{group: keys, code: code})
+			if chosen := keys.buckets[bucket]; chosen != nil {
+				matches = append(matches, keyMatch{group: keys, bucket: chosen, code: code})
 			}
 		}
 	}
@@ -56,39 +58,47 @@ func (t *keyTable) appendMatches(matches []keyMatch, rows groupRows, keys *group
 // resolveMatches compares the keys themselves, since equal hashes prove nothing. It reads
 // them in the order of their codes, so that it needs each page of the dictionary once.
 func (t *keyTable) resolveMatches(matches []keyMatch) bool {
-	order, codes := make([]radix.Item, len(matches)), make([]uint32, len(matches))
-	for index, match := range matches {
-		order[index] = radix.Item{Key: uint64(match.code), Index: uint32(index)}
+	for start, end := range t.scanChunks(0, len(matches)) {
+		for index := start; index < end; index++ {
+			match := &matches[index]
+			match.nextNumber, t.byCode[match.code] = uint32(t.byCode[match.code]), uint64(index+1)
+		}
 	}
-	radix.Sort(order, make([]radix.Item, len(order)))
-	for index, item := range order {
-		codes[index] = uint32(item.Key)
+	codes := t.codes[:0]
+	for start, end := range t.scanChunks(0, len(t.rows.digests)) {
+		for code := start; code < end; code++ {
+			if t.byCode[code] != 0 {
+				codes = append(codes, uint32(code))
+			}
+		}
 	}
 	// A key costs a cache miss or two, and may cost a page.
-	const keysPerYield = 128
-	for index, key := range t.rows.source.GetColumn(t.KeyColumn).ScanKeys(codes) {
-		if index%keysPerYield == 0 {
-			t.yield()
+	const keysPerYield = 256
+	column := t.rows.source.GetColumn(t.KeyColumn)
+	for chunk := range slices.Chunk(codes, keysPerYield) {
+		for index, key := range column.ScanKeys(chunk) {
+			for number := uint32(t.byCode[chunk[index]]); number != 0; number = matches[number-1].nextNumber {
+				matches[number-1].totals = t.findOrAddKey(&matches[number-1], key)
+			}
+			t.byCode[chunk[index]] = 0
 		}
-		match := &matches[order[index].Index]
-		if match.totals = t.findOrAddKey(match, key).totals; t.remainingBytes < 0 {
+		if t.yield(); t.remainingBytes < 0 {
 			return false
 		}
 	}
 	return true
 }
 
-func (t *keyTable) findOrAddKey(match *keyMatch, key []byte) *listedKey {
-	hash, buckets := t.rows.digests[match.code].GetHash(), match.group.buckets
-	bucket := hash >> match.group.bucketShift
-	listed := buckets[bucket]
-	if index := slices.IndexFunc(listed, func(each *listedKey) bool { return string(each.key) == string(key) }); index >= 0 {
-		return listed[index]
+// findOrAddKey returns the totals of key.
+func (t *keyTable) findOrAddKey(match *keyMatch, key []byte) []int64 {
+	bucket := match.bucket
+	if index := slices.IndexFunc(bucket.keys, func(listed listedKey) bool { return string(listed.key) == string(key) }); index >= 0 {
+		return bucket.keys[index].totals
 	}
-	added := &listedKey{key: value.Key(key), hash: hash, totals: t.newPeriodTotals()}
-	buckets[bucket] = append(listed, added)
+	added := listedKey{key: value.Key(key), hash: t.rows.digests[match.code].GetHash(), totals: t.newPeriodTotals()}
+	bucket.keys = append(bucket.keys, added)
 	t.remainingBytes -= int64(listedKeyBytes + len(key) + 8*len(added.totals))
-	return added
+	return added.totals
 }
 
 // countMatches adds each of rows whose key is among matches to its totals. offsets is that of a layout with one cell per period.

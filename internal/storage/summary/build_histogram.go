@@ -134,17 +134,27 @@ func (t *histogramTable) countCode(code uint32) {
 
 // mergeCounts moves the counts of the non-NULL codes to histogram.
 func (t *histogramTable) mergeCounts(histogram *valueCounts, column *numberRows) {
+	const chunkWords = 32
 	merger := countMerger{old: histogram.encoded, merged: t.merged[:0]}
-	merger.readOld()
-	t.counts[column.getNullCode()] = 0
-	for index := range t.countedCodes.ScanValues() {
-		if count := uint64(t.counts[index]); count > 0 {
-			merger.copyBelow(t.builder, column.numbers[index])
-			merger.appendAdded(column.numbers[index], count)
-			t.counts[index], histogram.valueCount = 0, histogram.valueCount+count
+	var numbers [64 * chunkWords]int64
+	var counts [64 * chunkWords]uint32
+	for firstWord := 0; firstWord < len(t.countedCodes); firstWord += chunkWords {
+		// Gathering in a loop of its own lets the cache misses overlap.
+		words, size := t.countedCodes[firstWord:min(firstWord+chunkWords, len(t.countedCodes))], 0
+		for offset := range words.ScanValues() {
+			code := 64*firstWord + offset
+			if numbers[size], counts[size], t.counts[code] = column.numbers[code], t.counts[code], 0; code != int(column.getNullCode()) {
+				size++
+			}
+		}
+		for index, number := range numbers[:size] {
+			merger.addValue(number, uint64(counts[index]))
+			histogram.valueCount += uint64(counts[index])
+		}
+		if clear(words); size > 0 {
+			t.yield()
 		}
 	}
-	clear(t.countedCodes)
 	t.merged = merger.finish()
 	histogram.encoded = append(histogram.encoded[:0], t.merged...)
 }

@@ -24,10 +24,16 @@ type groupKeys struct {
 	// sketches has an element per metric. The first pass leaves the buckets to list in them.
 	sketches []*sketch
 	// buckets holds the keys of the buckets of all sketches, which the second pass counts exactly.
-	buckets map[keyhash.Hash][]*listedKey
+	buckets map[keyhash.Hash]*keyBucket
 	// filter has the low bits of each of those buckets. It spares most keys the lookup in the map.
 	filter                     bitpack.Set
 	groupTotals, nullKeyTotals []int64
+}
+
+// keyBucket is the keys of one bucket. Nearly all have one, and holding that inline spares two cache misses per segment.
+type keyBucket struct {
+	keys     []listedKey
+	firstKey [1]listedKey
 }
 
 // isLarge reports whether a group gets long lists and histograms.
@@ -102,8 +108,9 @@ type keyTable struct {
 	// byCode has an element per code of the loaded keys, NULL included. Each method leaves all of them 0.
 	byCode []uint64
 	// codes is the result of listCodes.
-	codes  []uint32
-	buffer sketchBuffer
+	codes   []uint32
+	buffer  sketchBuffer
+	matches []keyMatch
 }
 
 // newKeyTable returns nil if the summary gets no lists.
@@ -197,12 +204,13 @@ func (t *keyTable) chooseBuckets(totals *totalsTable) {
 		if t.yield(); keys == nil {
 			continue
 		}
-		keys.groupTotals, keys.buckets = totals.sumPeriods(Group(group)), map[keyhash.Hash][]*listedKey{}
+		keys.groupTotals, keys.buckets = totals.sumPeriods(Group(group)), map[keyhash.Hash]*keyBucket{}
 		for _, each := range keys.sketches {
 			each.keepHeaviest(each.resultLength)
 			each.entries = slices.Clone(each.entries) // The second pass needs the memory of its capacity.
 			for _, entry := range each.entries {
-				keys.buckets[entry.bucket] = nil
+				bucket := &keyBucket{}
+				bucket.keys, keys.buckets[entry.bucket] = bucket.firstKey[:0], bucket
 			}
 		}
 		keys.filter = make(bitpack.Set, 1<<bits.Len(uint(len(keys.buckets)*filterBitsPerBucket/64)))
@@ -235,7 +243,9 @@ func (g *groupKeys) newDraft(metric Metric) *listDraft {
 		groupTotals: g.groupTotals, nullKeyTotals: g.nullKeyTotals,
 	}
 	for _, entry := range chosen.entries {
-		draft.keys = append(draft.keys, g.buckets[entry.bucket]...)
+		for keys, index := g.buckets[entry.bucket].keys, 0; index < len(keys); index++ {
+			draft.keys = append(draft.keys, &keys[index])
+		}
 	}
 	return draft
 }

@@ -10,7 +10,7 @@ import (
 
 // sketchGrowth is the ratio of a sketch's capacity to the length of its result. Each cut
 // to the capacity raises the residual by a weight that far down the ranking.
-const sketchGrowth = 8
+const sketchGrowth = 4
 
 // sketch finds the heaviest buckets of several segments in bounded memory, as Misra and Gries do.
 // The weight of a key is at most the excess of its bucket plus the residual, and an absent bucket's excess is 0.
