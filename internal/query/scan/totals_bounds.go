@@ -60,9 +60,8 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	return leaders
 }
 
-// maybeListAllKeys returns a list without a residual if the keys are so few that the partitions of a hashWindow would be nearly empty.
-func (t *Totals) maybeListAllKeys() *boundList {
-	const maxKeyCount = 1 << 15
+// maybeListAllKeys returns a list without a residual if the parts have about maxKeyCount matching keys or fewer, and otherwise nil.
+func (t *Totals) maybeListAllKeys(maxKeyCount int) *boundList {
 	keyCount := 0
 	for _, part := range t.parts {
 		keyCount += part.estimate.keyCount
@@ -82,6 +81,17 @@ func (t *Totals) maybeListAllKeys() *boundList {
 	}
 	t.leaders = t.mergeHeads(make([]uint64, len(t.parts)))
 	return t.leaders
+}
+
+// sharpenLeaders merges all keys of a large task if the thresholds of its parts hide the key at rank. Each part of a sparse
+// selection needs a threshold of one row to list few keys, and many parts then add up to more than most keys have.
+func (t *Totals) sharpenLeaders(rank int) {
+	// A listed weight includes the residual, and a search prunes only if the rest exceeds that.
+	const minRankRatio, maxKeyCount = 2, 1 << 19
+	residual := t.leaders.residual
+	if rank > 0 && len(t.parts) > 1 && residual > 0 && t.countSegmentRows() >= t.minLargeRowCount && t.leaders.findResidual(rank-1)/minRankRatio < residual {
+		t.maybeListAllKeys(maxKeyCount)
+	}
 }
 
 // divideResidual returns a threshold per part. They add up to about two thirds of maxResidual, and never to more than all of it.
@@ -128,7 +138,9 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 		leaders = t.maybeListAbove(residual)
 	}
 	if leaders == nil && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All {
-		leaders = t.maybeListAllKeys()
+		// The partitions of a hashWindow would be nearly empty with so few keys.
+		const maxKeyCount = 1 << 15
+		leaders = t.maybeListAllKeys(maxKeyCount)
 	}
 	if leaders == nil && (t.ordered != nil || t.prefersWindows(ranges)) && t.maybeLoadOrderedCounts() != nil {
 		t.scanOrderedBounds(ranges, residual, emit)

@@ -52,15 +52,17 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 	for isFirst := true; ; isFirst, depth = false, min(4*depth, maxDepth) {
 		thresholds := t.chooseThresholds(depth, rank)
 		if !isFirst && sumWeights(thresholds) >= t.leaders.residual-t.leaders.residual/8 {
-			return t.leaders.findResidual(limit)
+			break
 		}
 		t.leaders = t.mergeHeads(thresholds)
 		// Longer lists help only if the thresholds, not the limit, set the residual, and if that is close to the answer.
 		residual := t.leaders.findResidual(limit)
 		if depth == maxDepth || t.leaders.residual <= residual-residual/4 || rank > 0 && residual <= t.leaders.findResidual(rank-1)/4 {
-			return residual
+			break
 		}
 	}
+	t.sharpenLeaders(rank)
+	return t.leaders.findResidual(limit)
 }
 
 // countSegmentRows returns the size of the task, whatever its filter selects.

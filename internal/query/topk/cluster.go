@@ -40,6 +40,8 @@ const (
 	bucketBytes         = 4
 	selectedBucketBytes = 2
 	totalBytes          = 2
+	// textCompressionRatio is what wire.Compress achieves on a list of URLs.
+	textCompressionRatio = 2.5
 	// otherColumnBytes is what a record has at least besides its key.
 	otherColumnBytes = 24
 	// decodedKeyBytes is the memory that merging needs per distinct key, besides the key.
@@ -98,6 +100,9 @@ func (s *search) countExactly(ctx context.Context, method string, request Reques
 	entryBytes := s.KeyBytes + totalBytes
 	volume := Volume{TaskBytes: pairCount * entryBytes, MergedBytes: keyCount * entryBytes}
 	memoryBytes := volume.TaskBytes + min(pairCount, keyCount*s.Parallelism)*(s.KeyBytes+decodedKeyBytes)
+	if s.Format.IsText {
+		volume = Volume{TaskBytes: volume.TaskBytes / textCompressionRatio, MergedBytes: volume.MergedBytes / textCompressionRatio}
+	}
 	return s.forEachSlice(request, volume, s.countSlices(memoryBytes), func(slice Request, volume Volume) error {
 		_, entries, err := s.requestKeys(ctx, method, slice, volume)
 		s.addVerified(entries)

@@ -9,14 +9,14 @@ import (
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
-// maxKWithIntKeys is the largest K whose first round sends integer keys.
-const maxKWithIntKeys = 16
+// maxSmallK is the largest K for which a multiple of K keys costs next to nothing to send or to look up.
+const maxSmallK = 16
 
 // findHeavyHitters asks each task for its heaviest keys. For a small K it asks
 // for the keys themselves, which can prove the answer in this one round.
 // Otherwise it asks for hashes, which allow a much longer list for the same bytes.
 func (s *search) findHeavyHitters(ctx context.Context) (bool, error) {
-	if !s.IsWeighted && (s.K == 1 || !s.Format.IsText && s.K <= maxKWithIntKeys) {
+	if !s.IsWeighted && (s.K == 1 || !s.Format.IsText && s.K <= maxSmallK) {
 		limit := s.limits.keyLimit + s.K
 		return false, s.findHeavyKeys(ctx, Request{Rank: s.K, TaskLimit: limit, MergeLimit: 4 * limit})
 	}
@@ -36,8 +36,10 @@ func (s *search) newFirstRequest() Request {
 	const exactFactor = 128
 	taskBytes := float64(s.RecordCount) / float64(s.TaskCount) * (s.KeyBytes + otherColumnBytes)
 	maxLength, maxCheapLength := s.limits.candidateLimit, int(s.limits.firstListShare*taskBytes/bucketBytes)
-	// Small tasks share slower links, on which short lists save more time than the extra survivors cost.
-	request := Request{Rank: s.K, ExactLimit: min(exactFactor*s.K, maxLength, maxCheapLength), KeepsRankMargin: !s.isLarge()}
+	request := Request{Rank: s.K, ExactLimit: min(exactFactor*s.K, maxLength, maxCheapLength)}
+	// Shorter lists leave more survivors, each of which a large task has to look up in many segments.
+	// And the K-th sum of a few tasks says little about the bound.
+	request.KeepsRankMargin = !s.IsWeighted && (!s.isLarge() || s.K <= maxSmallK)
 	// Tasks may all list the same keys, so the lists must at least give an estimate.
 	minLength := max(s.limits.bucketLimit, s.K/2+4*s.K/s.TaskCount)
 	request.TaskLimit = max(minLength, min(taskFactor*s.K, maxLength/4, maxCheapLength))
@@ -74,7 +76,10 @@ func (s *search) findHeavyKeys(ctx context.Context, request Request) error {
 // findHeavyBuckets replaces the bounds by those of a request with limits.
 func (s *search) findHeavyBuckets(ctx context.Context, method string, request Request) error {
 	request.Range, request.BucketBits = keyhash.All, s.bounds.bitCount
-	taskLength, mergedLength := float64(request.TaskLimit), float64(request.MergeLimit)
+	taskLength, mergedLength := float64(max(request.TaskLimit, request.ExactLimit/2)), float64(request.MergeLimit)
+	if request.KeepsRankMargin {
+		mergedLength = min(mergedLength, taskLength)
+	}
 	if request.ResidualRate > 0 {
 		// At most 1/ResidualRate keys exceed a report's residual; skewed data has a small share of that.
 		taskLength = min(mergedLength, 1/float64(request.ResidualRate)/8, float64(s.summary.RecordCount)/float64(s.TaskCount))
