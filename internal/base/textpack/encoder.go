@@ -128,11 +128,8 @@ func (e *encoder) findDigits(start, end int) (runStart, runEnd int) {
 		// A run that the window may have cut is left to the next one.
 		if offset := bits.TrailingZeros64(runs); offset < windowSize-maxDigitCount {
 			runStart, runEnd = start+offset, start+offset+min(bits.TrailingZeros64(^(digits>>(offset&63))), maxDigitCount)
-			// An odd digit would waste half a byte. If the run is all that remains, as in an ID, it joins the symbol instead.
-			if offset == 0 && runEnd == end {
-				runStart += (runEnd - runStart) % 2
-			}
-			return runStart, runEnd
+			// An odd digit would take a whole byte. As a literal it rarely takes more, and nothing if it joins a symbol.
+			return runStart + (runEnd-runStart)%2, runEnd
 		}
 	}
 	return end, end

@@ -6,7 +6,9 @@ import (
 )
 
 const (
-	sampleBytes = 24 << 10
+	// A sample is one byte in sampleDivisor of a chunk's suffixes, within these bounds.
+	// The largest makes URLs 2% smaller than the smallest does, at four times the cost of training.
+	sampleDivisor, minSampleBytes, maxSampleBytes = 32, 12 << 10, 48 << 10
 	// maxSampleTextBytes keeps a few long texts from being the whole sample.
 	maxSampleTextBytes = 512
 	// roundCount rounds let a literal double from 1 byte to 8, and then settle.
@@ -63,7 +65,7 @@ type span struct {
 }
 
 // drawSample returns suffixes in a scattered order, so that each prefix of the result is a sample too.
-func drawSample(input []byte, entries []entry) (sample []span) {
+func drawSample(input []byte, entries []entry, sampleBytes int) (sample []span) {
 	const goldenRatio = 0x9e3779b9
 	for size, step := 0, uint32(1); size < min(sampleBytes, len(input)); step++ {
 		source := entries[uint64(step*goldenRatio)*uint64(len(entries))>>32]

@@ -44,6 +44,8 @@ type Writer struct {
 	emit func(Chunk)
 	// plainBytes more bytes of suffixes are left uncompressed.
 	plainBytes int
+	// sampleLimit is the size of the largest sample.
+	sampleLimit int
 
 	previous []byte
 	// entries locates the suffixes of the current chunk in suffixes.
@@ -60,12 +62,15 @@ var writers = sync.Pool{New: func() any { return new(Writer) }}
 // NewWriter returns a Writer that passes each chunk to emit. The chunk's bytes are valid only during the call.
 func NewWriter(emit func(Chunk)) *Writer {
 	w := writers.Get().(*Writer)
-	w.emit, w.plainBytes, w.previous = emit, 0, w.previous[:0]
+	w.emit, w.plainBytes, w.sampleLimit, w.previous = emit, 0, maxSampleBytes, w.previous[:0]
 	return w
 }
 
 // SkipCompression only front-codes the first chunks, as long as their suffixes have at most byteCount bytes in all.
 func (w *Writer) SkipCompression(byteCount int) { w.plainBytes = byteCount }
+
+// LimitTraining saves time at the cost of slightly larger chunks.
+func (w *Writer) LimitTraining() { w.sampleLimit = minSampleBytes }
 
 // Close emits the last chunk. No other call may follow.
 func (w *Writer) Close() {
@@ -132,7 +137,8 @@ func (w *Writer) maybeCompressSuffixes() bool {
 	}
 	w.suffixes = append(w.suffixes, make([]byte, encoderPaddingBytes)...)
 	w.encoder.markInput(w.suffixes)
-	if w.encoder.train(w.suffixes, drawSample(w.suffixes, w.entries)) >= 1 {
+	sampleBytes := min(max(len(w.suffixes)/sampleDivisor, minSampleBytes), w.sampleLimit)
+	if w.encoder.train(w.suffixes, drawSample(w.suffixes, w.entries, sampleBytes)) >= 1 {
 		return false
 	}
 	encoded := w.spare[:0]

@@ -39,6 +39,9 @@ type draftColumn struct {
 // beginTexts prepares for at most maxCount calls of addText.
 func (d *draftColumn) beginTexts(maxCount int) {
 	d.texts, d.hashes = newTextWriter(d.output, d.id, 0, len(d.codes) < minCompressedRows && !d.options.IsStored), make([]keyhash.Hash, 0, maxCount)
+	if d.options.IsTransient {
+		d.texts.LimitTraining()
+	}
 	if d.meanLength >= minFilteredLength && maxCount > TextGroupSize && !d.options.IsTransient {
 		d.trigrams = new(trigramCollector)
 	}
