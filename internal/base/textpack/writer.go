@@ -79,9 +79,9 @@ func (w *Writer) Close() {
 	writers.Put(w)
 }
 
-// AddText adds a text that is greater than the previous one.
-func (w *Writer) AddText(text []byte) {
-	prefixLength := 0
+// AddText adds a text that is greater than the previous one. It returns the length of the prefix
+// that it omits, which the two have in common. That is 0 for the first text of a bucket.
+func (w *Writer) AddText(text []byte) (prefixLength int) {
 	if len(w.entries)%BucketSize != 0 {
 		prefixLength = CountCommonPrefix(w.previous, text)
 	} else if len(w.entries) >= maxChunkTexts || len(w.suffixes) >= maxChunkSuffixBytes {
@@ -91,6 +91,7 @@ func (w *Writer) AddText(text []byte) {
 	w.suffixes, w.previous = append(w.suffixes, text[prefixLength:]...), append(w.previous[:prefixLength], text[prefixLength:]...)
 	end := int32(len(w.suffixes))
 	w.entries = append(w.entries, entry{prefixLength: int32(prefixLength), start: start, end: end, length: end - start})
+	return prefixLength
 }
 
 // CountCommonPrefix returns the number of leading bytes in which a and b are equal.

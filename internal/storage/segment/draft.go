@@ -52,9 +52,9 @@ func (d *draftColumn) beginTexts(maxCount int) {
 
 // addText gives the next code to text.
 func (d *draftColumn) addText(text []byte, hash keyhash.Hash) {
-	d.texts.AddText(text)
-	d.trigrams.addText(text)
-	d.terms.addText(text)
+	prefixLength := d.texts.AddText(text)
+	d.trigrams.addText(text, prefixLength)
+	d.terms.addText(text, prefixLength)
 	d.hashes, d.distinctCount, d.textBytes = append(d.hashes, hash), d.distinctCount+1, d.textBytes+int64(len(text))
 }
 

@@ -118,7 +118,7 @@ func (b *builder) writeHotKeys(column *draftColumn) {
 	}
 	b.output.WriteSection(newTag(column.id, hotCodesSection), viewBytes(codes))
 	writer := newTextWriter(b.output, column.id, hotTextsVariant, false)
-	scanTexts(codes, writer.AddText)
+	scanTexts(codes, func(text []byte) { writer.AddText(text) })
 	writer.finish()
 	b.writeHotDigests(column, frequent, heavy)
 }

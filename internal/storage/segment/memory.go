@@ -49,8 +49,8 @@ func EstimateMergeMemory(inputs []Slice, options Options) int64 {
 		}
 	}
 	for id, size := range textBytes {
-		// A page has at least one bucket of texts, however long they are.
-		pageBytes := min(int64(len(inputs))*(inputBytes+2*textpack.BucketSize*size/max(valueCounts[id], 1)), 8*valueCounts[id]+2*size)
+		// A page has at least one bucket of texts, however long they are, and a cursor holds one decoded.
+		pageBytes := min(int64(len(inputs))*(inputBytes+3*textpack.BucketSize*size/max(valueCounts[id], 1)), 8*valueCounts[id]+3*size)
 		textBytes[id] = mergedRowBytes*rowCount + mergedValueBytes*valueCounts[id] + pageBytes + estimateWriterMemory(size, valueCounts[id])
 	}
 	return sumMemory(rowCount, textBytes, options)

@@ -2,10 +2,12 @@ package segment
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -18,7 +20,10 @@ type dictionaryCursor struct {
 	isText bool
 
 	column *Column
-	texts  TextReader
+	// texts reads at random, after the merge. page and block hold the current text, and block has the texts of one bucket.
+	texts TextReader
+	page  textPage
+	block TextBlock
 	// numbers holds the page of the dictionary with index numberPage.
 	numbers    []int64
 	numberPage int
@@ -53,7 +58,7 @@ func (c *dictionaryCursor) advance() {
 	case c.isFinished():
 		return
 	case c.isText:
-		c.text = c.texts.ReadText(uint32(c.code))
+		c.text = c.readText()
 		return
 	case c.code/numberPageSize != c.numberPage:
 		c.numberPage = c.code / numberPageSize
@@ -64,6 +69,24 @@ func (c *dictionaryCursor) advance() {
 		c.column.DecodeNumbers(c.numberPage*numberPageSize, c.numbers[:size])
 	}
 	c.number = c.numbers[c.code%numberPageSize]
+}
+
+// readText decodes a bucket at a time. A text that is compared right after it was written would wait for those stores.
+func (c *dictionaryCursor) readText() []byte {
+	block := &c.block
+	if c.code >= block.FirstCode+len(block.Ends) {
+		if c.code >= c.page.endCode {
+			c.page = c.column.readTextPage(c.code)
+		}
+		block.FirstCode = c.code &^ (textpack.BucketSize - 1)
+		block.Ends = slices.Grow(block.Ends[:0], textpack.BucketSize)[:min(textpack.BucketSize, c.page.endCode-block.FirstCode)]
+		block.Bytes = c.page.AppendTexts(block.Bytes[:0], (block.FirstCode-c.page.firstCode)/textpack.BucketSize, block.Ends)
+	}
+	index, start := c.code-block.FirstCode, uint32(0)
+	if index > 0 {
+		start = block.Ends[index-1]
+	}
+	return block.Bytes[start:block.Ends[index]]
 }
 
 // mergeDictionaries gives merged the union of the cursors' values, and fills their newCodes.

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/textpack"
 )
 
 const (
@@ -16,6 +15,7 @@ const (
 	minTermIndexRows = 1 << 16
 	// maxTrackedTerms limits the memory for a vocabulary that never ends.
 	maxTrackedTerms = 1 << 12
+	recentTermBits  = 10
 	// The index has termIndexSlackBytes, and a byte for every textsPerIndexByte texts.
 	termIndexSlackBytes, textsPerIndexByte = 32 << 10, 3
 	// A term that is no parameter name may have termSlackBytes, and a byte for every textsPerTermByte texts.
@@ -46,16 +46,18 @@ type termOccurrence struct {
 // termCollector finds the runs of the terms of ascending texts. A nil collector ignores them.
 type termCollector struct {
 	terms map[term]*termRuns
+	// recentTerms is a direct-mapped cache of terms, which is several times faster than the map.
+	recentTerms [1 << recentTermBits]*termRuns
 	// A term outside terms may have occurred before evictionCode, but not since, unless terms is full.
 	evictionCode            uint32
-	previous                []byte
 	occurrences             []termOccurrence
 	textCount, trackedBytes int
 }
 
 func newTermCollector() *termCollector { return &termCollector{terms: map[term]*termRuns{}} }
 
-func (c *termCollector) addText(text []byte) {
+// addText takes the result of textpack.Writer.AddText. A group starts with a bucket, so that is 0 for its first text.
+func (c *termCollector) addText(text []byte, prefixLength int) {
 	if c == nil {
 		return
 	}
@@ -64,7 +66,6 @@ func (c *termCollector) addText(text []byte) {
 		c.evictTerms()
 	}
 	// The terms within the prefix that text shares with its predecessor need no lookup.
-	prefixLength := textpack.CountCommonPrefix(text, c.previous)
 	for len(c.occurrences) > 0 && c.occurrences[len(c.occurrences)-1].end > prefixLength {
 		c.occurrences = c.occurrences[:len(c.occurrences)-1]
 	}
@@ -85,18 +86,35 @@ func (c *termCollector) addText(text []byte) {
 		}
 		occurrence.runs.end = code + 1
 	}
-	c.previous, c.textCount = append(c.previous[:0], text...), c.textCount+1
+	c.textCount++
 }
 
 // trackTerm returns nil if the term is new and there is no room for it.
 func (c *termCollector) trackTerm(text []byte) *termRuns {
+	low, high := loadTermWords(text)
+	recent := &c.recentTerms[(low+high)*0x9e3779b97f4a7c15>>(64-recentTermBits)]
+	if runs := *recent; runs != nil && binary.LittleEndian.Uint64(runs.term[:]) == low && binary.LittleEndian.Uint64(runs.term[8:]) == high {
+		return runs
+	}
 	key := newTerm(text)
 	runs := c.terms[key]
 	if runs == nil && len(c.terms) < maxTrackedTerms {
 		runs = &termRuns{termEntry: termEntry{term: key, firstCode: c.evictionCode}, isParameter: text[len(text)-1] == '='}
 		c.terms[key] = runs
 	}
+	*recent = runs
 	return runs
+}
+
+// loadTermWords returns the two words of newTerm(text). It avoids the copy if the capacity of text allows that.
+func loadTermWords(text []byte) (low, high uint64) {
+	bitCount := 8 * uint(len(text))
+	if cap(text) < maxTermLength {
+		padded := newTerm(text)
+		return binary.LittleEndian.Uint64(padded[:]), binary.LittleEndian.Uint64(padded[8:])
+	}
+	text = text[:maxTermLength]
+	return binary.LittleEndian.Uint64(text) & (1<<bitCount - 1), binary.LittleEndian.Uint64(text[8:]) & (1<<(max(bitCount, 64)-64) - 1)
 }
 
 func (c *termCollector) finishRun(runs *termRuns) {
@@ -127,7 +145,8 @@ func (c *termCollector) evictTerms() {
 		}
 		return isEvicted
 	})
-	c.evictionCode, c.previous, c.occurrences = uint32(c.textCount), c.previous[:0], c.occurrences[:0]
+	c.evictionCode, c.occurrences = uint32(c.textCount), c.occurrences[:0]
+	clear(c.recentTerms[:])
 }
 
 // chooseTerms returns the terms that fit the index, in ascending order. Those with more runs leave more groups undecided

@@ -1,7 +1,5 @@
 package segment
 
-import "github.com/shardstat/shardstat/internal/base/textpack"
-
 const trigramFiltersSection sectionKind = 97
 
 const (
@@ -62,24 +60,23 @@ type trigramCollector struct {
 	filters []trigramFilter
 	// isPresent has a byte for each bit of the current filter, because a store is faster than setting a bit.
 	isPresent [1 << trigramHashBits]uint8
-	previous  []byte
 	textCount int
 }
 
-func (c *trigramCollector) addText(text []byte) {
+// addText takes the result of textpack.Writer.AddText. A group starts with a bucket, so that is 0 for its first text.
+func (c *trigramCollector) addText(text []byte, prefixLength int) {
 	if c == nil {
 		return
 	}
 	// The trigrams within the prefix that text shares with its predecessor are present already.
 	trigram, multiplier := uint32(0), getTrigramMultiplier(len(c.filters))
-	if start := max(textpack.CountCommonPrefix(text, c.previous), 2); start < len(text) {
+	if start := max(prefixLength, 2); start < len(text) {
 		trigram = shiftTrigram(shiftTrigram(0, text[start-2]), text[start-1])
 		for _, next := range text[start:] {
 			trigram = shiftTrigram(trigram, next)
 			c.isPresent[hashTrigram(trigram, multiplier)] = 1
 		}
 	}
-	c.previous = append(c.previous[:0], text...)
 	if c.textCount++; c.textCount%TextGroupSize == 0 {
 		c.finishGroup()
 	}
@@ -90,7 +87,7 @@ func (c *trigramCollector) finishGroup() {
 	for bit, flag := range c.isPresent {
 		filter[bit/64] |= uint64(flag) << (bit % 64)
 	}
-	c.filters, c.previous = append(c.filters, filter), c.previous[:0]
+	c.filters = append(c.filters, filter)
 	clear(c.isPresent[:])
 }
 
