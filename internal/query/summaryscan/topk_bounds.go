@@ -1,6 +1,8 @@
 package summaryscan
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/base/cutoff"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
@@ -46,7 +48,7 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 func (t *Totals) listExcesses() (sums []topk.Entry) {
 	var previous []topk.Entry
 	for _, part := range t.parts {
-		previous, sums = sums, previous[:0]
+		previous, sums = sums, slices.Grow(previous[:0], max(len(sums), len(part.Hashes)))
 		remaining := previous
 		for index, hash := range part.Hashes {
 			weight := part.getWeight(index, part.periods|part.cutPeriods)
