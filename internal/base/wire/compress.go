@@ -7,17 +7,19 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/s2"
 )
 
 // minCompressedBytes is the size below which a cold compressor costs more time than it saves on a link.
 const minCompressedBytes = 4 << 10
 
-// A compressed payload ends with a byte that names its form. In a deflated one, the original size precedes that in sizeBytes.
+// A compressed payload ends with a byte that names its form. Unless it is plain, the original size precedes that in sizeBytes.
 const sizeBytes = 4
 
 const (
 	formPlain = iota
 	formDeflated
+	formS2
 )
 
 var deflaterPool = sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.BestSpeed)) }}
@@ -37,9 +39,17 @@ func Compress(payload []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(output.Bytes(), uint32(len(payload))), formDeflated)
 }
 
+// CompressQuickly is Compress with S2, which is several times faster and saves less. See journal/export.md.
+func CompressQuickly(payload []byte) []byte {
+	if len(payload) < minCompressedBytes {
+		return append(payload, formPlain)
+	}
+	return append(binary.LittleEndian.AppendUint32(s2.Encode(nil, payload), uint32(len(payload))), formS2)
+}
+
 // GetDecompressedSize returns the size of the result of Decompress, which for repetitive text is a thousand times its input.
 func GetDecompressedSize(compressed []byte) int {
-	if len(compressed) > sizeBytes && compressed[len(compressed)-1] == formDeflated {
+	if len(compressed) > sizeBytes && compressed[len(compressed)-1] != formPlain {
 		return int(binary.LittleEndian.Uint32(compressed[len(compressed)-1-sizeBytes:]))
 	}
 	return max(0, len(compressed)-1)
@@ -47,7 +57,7 @@ func GetDecompressedSize(compressed []byte) int {
 
 var inflaterPool = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
-// Decompress is the inverse of Compress. The result may share memory with compressed.
+// Decompress is the inverse of Compress and CompressQuickly. The result may share memory with compressed.
 func Decompress(compressed []byte) ([]byte, error) {
 	if len(compressed) == 0 {
 		return nil, ErrMalformed
@@ -55,6 +65,9 @@ func Decompress(compressed []byte) ([]byte, error) {
 	body, form := compressed[:len(compressed)-1], compressed[len(compressed)-1]
 	if form == formPlain {
 		return body, nil
+	}
+	if form == formS2 && len(body) >= sizeBytes {
+		return decodeS2(body[:len(body)-sizeBytes], GetDecompressedSize(compressed))
 	}
 	// Deflate expands at most maxRatio times, so a damaged size cannot exhaust the memory.
 	const maxRatio = 1032
@@ -70,4 +83,16 @@ func Decompress(compressed []byte) ([]byte, error) {
 		return nil, ErrMalformed
 	}
 	return output.Bytes(), nil
+}
+
+// decodeS2 allocates only if the block's own header states the same size, so a damaged one cannot exhaust the memory.
+func decodeS2(block []byte, size int) ([]byte, error) {
+	if blockSize, err := s2.DecodedLen(block); err != nil || blockSize != size {
+		return nil, ErrMalformed
+	}
+	payload, err := s2.Decode(nil, block)
+	if err != nil {
+		return nil, ErrMalformed
+	}
+	return payload, nil
 }

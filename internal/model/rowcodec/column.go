@@ -54,6 +54,9 @@ func (c *Column) EncodeCell(writer *wire.Writer, cell value.Value) {
 		writer.PutUint(nullHeader)
 	case header == firstPrefixHeader:
 		shared := 0
+		for shared+8 <= min(len(c.bytes), len(cell.Key)) && string(c.bytes[shared:shared+8]) == string(cell.Key[shared:shared+8]) {
+			shared += 8
+		}
 		for shared < min(len(c.bytes), len(cell.Key)) && c.bytes[shared] == cell.Key[shared] {
 			shared++
 		}

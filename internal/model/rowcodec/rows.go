@@ -17,6 +17,16 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 	if len(r) == 0 {
 		return nil, nil
 	}
+	// Only many wide rows, such as a page of an export, are this large. Deflating them would take longer than sending them.
+	const minQuickBytes, minQuickRowBytes = 256 << 10, 96
+	encoded := r.encodeCells()
+	if len(encoded) >= max(minQuickBytes, minQuickRowBytes*len(r)) {
+		return wire.CompressQuickly(encoded), nil
+	}
+	return wire.Compress(encoded), nil
+}
+
+func (r Rows) encodeCells() []byte {
 	const sampleRowCount, maxPredictedBytes = 256, 16 << 20
 	var writer wire.Writer
 	writer.PutCount(len(r))
@@ -31,7 +41,7 @@ func (r Rows) MarshalBinary() ([]byte, error) {
 			columns[index].EncodeCell(&writer, cell)
 		}
 	}
-	return wire.Compress(writer.Buffer), nil
+	return writer.Buffer
 }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler. The keys of a row share one allocation.

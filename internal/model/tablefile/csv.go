@@ -15,11 +15,22 @@ func AppendCSVField(buffer []byte, text string, isGuarded bool) []byte {
 	if trimmed := strings.TrimLeft(text, " "); isGuarded && trimmed != "" && strings.IndexByte("=+-@\t\r\n", trimmed[0]) >= 0 {
 		text = "'" + text
 	}
-	// Spreadsheets also split at semicolons and tabs, depending on the locale.
-	if text != "" && !strings.ContainsAny(text, "\",;\t\r\n") {
+	if !needsQuotes(text) {
 		return append(buffer, text...)
 	}
 	return append(append(append(buffer, '"'), strings.ReplaceAll(text, `"`, `""`)...), '"')
+}
+
+// isSpecialByte includes semicolons and tabs, at which spreadsheets also split, depending on the locale.
+var isSpecialByte = [256]bool{'"': true, ',': true, ';': true, '\t': true, '\r': true, '\n': true}
+
+func needsQuotes(text string) bool {
+	for index := range len(text) {
+		if isSpecialByte[text[index]] {
+			return true
+		}
+	}
+	return text == ""
 }
 
 // IsGuardedType reports whether the values of a type are users' text, which a spreadsheet must not evaluate.
@@ -65,7 +76,11 @@ func (w *csvWriter) WriteRows(rows [][]value.Value) error {
 func (w *csvWriter) appendRows(buffer []byte, rows [][]value.Value) []byte {
 	for _, row := range rows {
 		for index, cell := range row {
-			if cellType := w.columns[index].Type; cell.Valid {
+			switch cellType := w.columns[index].Type; {
+			case !cell.Valid:
+			case cellType.GetStorageType() != value.Text: // No number and no time has a special byte.
+				buffer = cellType.AppendFormat(buffer, cell.Key)
+			default:
 				buffer = AppendCSVField(buffer, cellType.Format(cell.Key), !w.isRaw && IsGuardedType(cellType))
 			}
 			buffer = append(buffer, ',')

@@ -143,12 +143,17 @@ func (l *List) AddEncoded(encoded []byte) error {
 
 // ListSourceRows returns the request's Columns of each record, in no particular order.
 func (l *List) ListSourceRows() [][]value.Value {
-	width := len(l.request.Columns)
-	cells := make([]value.Value, len(l.rows)*width)
-	for position, column := range l.request.Columns {
-		cellIndex := l.findCell(column)
-		for index, row := range l.rows {
-			cells[index*width+position] = row[cellIndex]
+	width, cellIndexes := len(l.request.Columns), []int(nil)
+	for _, column := range l.request.Columns {
+		cellIndexes = append(cellIndexes, l.findCell(column))
+	}
+	if width == len(l.Order) && slices.IsSorted(cellIndexes) {
+		return l.rows
+	}
+	cells := make([]value.Value, 0, len(l.rows)*width)
+	for _, row := range l.rows {
+		for _, cellIndex := range cellIndexes {
+			cells = append(cells, row[cellIndex])
 		}
 	}
 	return slices.Collect(slices.Chunk(cells, width))
