@@ -11,8 +11,14 @@ import (
 func (s *State) AddNumeric(key value.Key, count uint64) {
 	var number apd.Decimal
 	key.ReadNumeric(&number)
-	number.Coeff.Mul(&number.Coeff, new(apd.BigInt).SetUint64(count))
-	s.addDecimal(&number)
+	s.AddMultiple(&number, count)
+}
+
+// AddMultiple adds count times number to a Sum.
+func (s *State) AddMultiple(number *apd.Decimal, count uint64) {
+	product := apd.Decimal{Form: number.Form, Negative: number.Negative, Exponent: number.Exponent}
+	product.Coeff.Mul(&number.Coeff, new(apd.BigInt).SetUint64(count))
+	s.addDecimal(&product)
 }
 
 // addDecimal is exact, and keeps the larger scale. Without traps, opposite infinities add up to NaN instead of failing.

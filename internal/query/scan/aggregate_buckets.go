@@ -32,10 +32,16 @@ type bucketHint struct{ digit, endCode uint32 }
 func newBucketIndex(rows *selection, column *segment.Column, bucketer calendar.Bucketer) *bucketIndex {
 	firstCode, lastCode := findCodeBounds(rows, column)
 	index := &bucketIndex{firstCode: firstCode}
-	times := column.NewNumberCursor()
+	times, previousWidth := column.NewNumberCursor(), uint32(0)
 	for code := index.firstCode; code <= lastCode && code != column.GetNullCode(); {
 		span := bucketer.FindSpan(times.GetNumber(code))
+		// A bucket usually has about as many times as the one before it, and each step of a search from its start would miss the cache.
+		start := code
+		if guess := code + previousWidth - previousWidth/16; guess < column.GetNullCode() && times.GetNumber(guess) <= span.Last {
+			code = guess
+		}
 		code = times.FindFirstAbove(code, span.Last)
+		previousWidth = code - start
 		if last := len(index.starts) - 1; last >= 0 && index.starts[last] == span.Start {
 			index.endCodes[last] = code
 		} else {

@@ -1,6 +1,10 @@
 package scan
 
 import (
+	"github.com/cockroachdb/apd/v3"
+
+	"github.com/shardstat/shardstat/internal/base/radix"
+	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -9,18 +13,18 @@ import (
 // numericAccumulator sums a derived column of type numeric. Adding a numeric is slow,
 // so it counts the rows of each pair of a group and a value, and adds each pair once.
 type numericAccumulator struct {
-	column    *segment.Column
-	states    []aggregate.State
-	rowCounts map[groupedCode]uint64
+	column *segment.Column
+	states []aggregate.State
+	// rowCounts has an element for each pair of the table.
+	pairTable
+	rowCounts []uint32
 }
 
-type groupedCode struct{ group, code uint32 }
-
 // maxCountedPairs bounds the memory of a numericAccumulator.
-const maxCountedPairs = 1 << 14
+const maxCountedPairs = 1 << 16
 
 func newNumericAccumulator(column *segment.Column, groupLimit int) *numericAccumulator {
-	return &numericAccumulator{column: column, states: make([]aggregate.State, groupLimit), rowCounts: map[groupedCode]uint64{}}
+	return &numericAccumulator{column: column, states: make([]aggregate.State, groupLimit)}
 }
 
 func (a *numericAccumulator) maybeAddSegment(int) bool {
@@ -33,21 +37,38 @@ func (a *numericAccumulator) maybeAddSegment(int) bool {
 func (a *numericAccumulator) addToGroup(rows *blockRows, group uint32) { addToEachRow(a, rows, group) }
 
 func (a *numericAccumulator) addToGroups(rows *blockRows, groups []uint32) {
-	for index, code := range rows.readCodes(a.column) {
-		if code != a.column.GetNullCode() {
-			a.rowCounts[groupedCode{groups[index], code}]++
-		}
+	codes := rows.readCodes(a.column)
+	a.numberPairs(codes, groups)
+	a.rowCounts = append(a.rowCounts, make([]uint32, len(a.pairs)-len(a.rowCounts))...)
+	for _, pair := range codes {
+		a.rowCounts[pair]++
 	}
-	if len(a.rowCounts) >= maxCountedPairs {
+	if len(a.pairs) >= maxCountedPairs {
 		a.addCountedPairs()
 	}
 }
 
+// addCountedPairs sorts the pairs by their codes, so that it decodes each numeric once.
 func (a *numericAccumulator) addCountedPairs() {
-	for pair, rowCount := range a.rowCounts {
-		a.states[pair.group].AddNumeric(a.column.GetKey(pair.code), rowCount)
+	items := make([]radix.Item, 2*len(a.pairs))
+	for index, pair := range a.pairs {
+		items[index] = radix.Item{Key: pair >> 32, Index: uint32(index)}
 	}
-	clear(a.rowCounts)
+	radix.Sort(items[:len(a.pairs)], items[len(a.pairs):])
+	reader, previousCode := a.column.NewTextReader(), a.column.GetNullCode()
+	var number apd.Decimal
+	for _, item := range items[:len(a.pairs)] {
+		code, group := uint32(item.Key), uint32(a.pairs[item.Index])
+		if code == a.column.GetNullCode() {
+			break
+		}
+		if code != previousCode {
+			previousCode = code
+			value.Key(reader.ReadText(code)).ReadNumeric(&number)
+		}
+		a.states[group].AddMultiple(&number, uint64(a.rowCounts[item.Index]))
+	}
+	a.pairTable, a.rowCounts = pairTable{}, a.rowCounts[:0]
 }
 
 func (a *numericAccumulator) addToState(group int, state *aggregate.State) {
