@@ -158,11 +158,15 @@ func (c *Client) roundTrip(ctx context.Context, server string, request *request)
 	case request.result == nil:
 		return nil
 	}
-	if rawResult, isRaw := request.result.(*[]byte); isRaw {
-		*rawResult = body
-		return nil
+	switch result := request.result.(type) {
+	case *[]byte:
+		*result = body
+	case *QueryResponse:
+		err = decodeQueryResponse(body, result)
+	default:
+		err = json.Unmarshal(body, result)
 	}
-	if err := json.Unmarshal(body, request.result); err != nil {
+	if err != nil {
 		return fmt.Errorf("decode the response of %s: %w", server, err)
 	}
 	return nil
