@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/s2"
+	"github.com/pierrec/lz4/v4"
 )
 
 // minCompressedBytes is the size below which a cold compressor costs more time than it saves on a link.
@@ -19,7 +19,7 @@ const sizeBytes = 4
 const (
 	formPlain = iota
 	formDeflated
-	formS2
+	formLZ4
 )
 
 var deflaterPool = sync.Pool{New: func() any { return must(flate.NewWriter(nil, flate.BestSpeed)) }}
@@ -39,12 +39,14 @@ func Compress(payload []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(output.Bytes(), uint32(len(payload))), formDeflated)
 }
 
-// CompressQuickly is Compress with S2, which is several times faster and saves less. See journal/export.md.
+// CompressQuickly is Compress with LZ4, which is several times faster and saves less. See journal/export.md.
 func CompressQuickly(payload []byte) []byte {
 	if len(payload) < minCompressedBytes {
 		return append(payload, formPlain)
 	}
-	return append(binary.LittleEndian.AppendUint32(s2.Encode(nil, payload), uint32(len(payload))), formS2)
+	block := make([]byte, lz4.CompressBlockBound(len(payload)))
+	block = block[:must(lz4.CompressBlock(payload, block, nil))] // It cannot fail with a block of that size.
+	return append(binary.LittleEndian.AppendUint32(block, uint32(len(payload))), formLZ4)
 }
 
 // GetDecompressedSize returns the size of the result of Decompress, which for repetitive text is a thousand times its input.
@@ -66,14 +68,18 @@ func Decompress(compressed []byte) ([]byte, error) {
 	if form == formPlain {
 		return body, nil
 	}
-	if form == formS2 && len(body) >= sizeBytes {
-		return decodeS2(body[:len(body)-sizeBytes], GetDecompressedSize(compressed))
-	}
-	// Deflate expands at most maxRatio times, so a damaged size cannot exhaust the memory.
+	// Either form expands at most maxRatio times, so a damaged size cannot exhaust the memory.
 	const maxRatio = 1032
 	size := GetDecompressedSize(compressed)
-	if form != formDeflated || len(body) < sizeBytes || size > maxRatio*len(body) {
+	if form > formLZ4 || len(body) < sizeBytes || size > maxRatio*len(body) {
 		return nil, ErrMalformed
+	}
+	if form == formLZ4 {
+		payload := make([]byte, size)
+		if count, err := lz4.UncompressBlock(body[:len(body)-sizeBytes], payload); err != nil || count != size {
+			return nil, ErrMalformed
+		}
+		return payload, nil
 	}
 	inflater := inflaterPool.Get().(io.Reader)
 	defer inflaterPool.Put(inflater)
@@ -83,16 +89,4 @@ func Decompress(compressed []byte) ([]byte, error) {
 		return nil, ErrMalformed
 	}
 	return output.Bytes(), nil
-}
-
-// decodeS2 allocates only if the block's own header states the same size, so a damaged one cannot exhaust the memory.
-func decodeS2(block []byte, size int) ([]byte, error) {
-	if blockSize, err := s2.DecodedLen(block); err != nil || blockSize != size {
-		return nil, ErrMalformed
-	}
-	payload, err := s2.Decode(nil, block)
-	if err != nil {
-		return nil, ErrMalformed
-	}
-	return payload, nil
 }
