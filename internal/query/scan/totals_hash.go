@@ -64,11 +64,8 @@ func (h *keyHasher) matchAndHashTexts(totals []keyTotal) []keyTotal {
 		var isFound [segment.TextBlockSize]bool
 		pattern.pattern.matchBlock(block, func(code int) { isFound[code-block.FirstCode] = true })
 		for ; len(totals) > 0 && int(totals[0].getCode()) < block.FirstCode+len(block.Ends); totals = totals[1:] {
-			if index, start := int(totals[0].getCode())-block.FirstCode, uint32(0); isFound[index] != pattern.isNegated {
-				if index > 0 {
-					start = block.Ends[index-1]
-				}
-				hash := keyhash.Hasher{}.HashText(block.Bytes[start:block.Ends[index]])
+			if index := int(totals[0].getCode()) - block.FirstCode; isFound[index] != pattern.isNegated {
+				hash := keyhash.Hasher{}.HashText(block.GetText(index))
 				matches = append(matches, keyTotal{totals[0].sum, segment.NewDigest(hash, totals[0].getCode())})
 			}
 		}

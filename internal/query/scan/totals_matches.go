@@ -2,7 +2,6 @@ package scan
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -38,7 +37,7 @@ func (t *Totals) maybeListMatches() {
 		if listedCount.Load() > maxListedRows {
 			return
 		}
-		if !part.head.isComplete && !slices.ContainsFunc(part.patterns, func(pattern *patternMatcher) bool { return !pattern.isDecided() }) {
+		if !part.head.isComplete && part.areAllPatternsDecided() {
 			part.maybeListMatches(t.ctx)
 			listedCount.Add(int64(len(part.head.totals)))
 		}

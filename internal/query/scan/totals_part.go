@@ -152,6 +152,11 @@ func (p *totalsPart) findLeaders(ctx context.Context, goal leaderGoal) {
 	if p.head.isComplete || p.head.residual <= goal.residual {
 		return
 	}
+	// Among many keys that all occur once, no scan finds a leader.
+	if p.weight == nil && p.key.GetMaxCount() == 1 && goal.rank > 0 && p.rows.minCount > goal.scanLimit+p.key.NullCount && len(p.patterns) == 0 {
+		p.head.residual = min(p.head.residual, 1)
+		return
+	}
 	goal.minMargin = p.chooseMinMargin()
 	leaders, isFound := p.searchDirectory(ctx, goal)
 	if !isFound {

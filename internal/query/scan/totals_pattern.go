@@ -41,6 +41,10 @@ func (p *totalsPart) newKeyTester() keyTester {
 	return keyTester{patterns: p.patterns, texts: p.key.NewTextReader()}
 }
 
+func (p *totalsPart) areAllPatternsDecided() bool {
+	return !slices.ContainsFunc(p.patterns, func(pattern *patternMatcher) bool { return !pattern.isDecided() })
+}
+
 // matchKey is fastest for ascending codes.
 func (t *keyTester) matchKey(code uint32) bool {
 	for _, pattern := range t.patterns {

@@ -34,7 +34,11 @@ func (p *totalsPart) maybeListCounts(ctx context.Context) *selectedCounts {
 	if p.hasStoredCounts() {
 		return nil
 	}
-	counts := &selectedCounts{codes: make(bitpack.Set, bitpack.CountSetWords(p.key.DistinctCount))}
+	counts := &selectedCounts{codes: make(bitpack.Set, bitpack.CountSetWords(p.key.DistinctCount+1))}
+	if p.key.GetMaxCount() == 1 {
+		p.addSelectedCodes(ctx, counts.codes)
+		return counts
+	}
 	p.scanTotals(ctx, p.getAllCodes(), new(uint64), func(totals []keyTotal) {
 		for index := range totals {
 			code, count := totals[index].getCode(), uint32(totals[index].sum.Low)
@@ -44,6 +48,22 @@ func (p *totalsPart) maybeListCounts(ctx context.Context) *selectedCounts {
 		}
 	})
 	return counts
+}
+
+// addSelectedCodes adds the code of each row that satisfies the row filter, which may be that of NULL.
+func (p *totalsPart) addSelectedCodes(ctx context.Context, codes bitpack.Set) {
+	rows := p.listMatchingRows(ctx)
+	reader, pageIndex := p.newBlockReader(rows), -1
+	for block, mask := range rows.blocks {
+		if block/segment.PageBlocks != pageIndex {
+			pageIndex = block / segment.PageBlocks
+			reader.readPage(ctx, rows, pageIndex)
+		}
+		count, _ := reader.keyPage.Extract(block%segment.PageBlocks, bitpack.AllValues, mask, reader.keys[:])
+		for _, code := range reader.keys[:count] {
+			codes.Add(code)
+		}
+	}
 }
 
 // scanTotals is totalsPart.scanTotals without a minimum.

@@ -70,6 +70,27 @@ func (r *DigestReader) AppendDigests(digests []Digest, startCode, endCode int) [
 	return digests
 }
 
+// AppendSelectedDigests appends the digests of the non-NULL codes that mask selects in one block of codes. It must select some.
+func (r *DigestReader) AppendSelectedDigests(digests []Digest, block int, mask *bitpack.Mask) []Digest {
+	// Decoding one text by itself takes as long as this many do in sequence.
+	const sequenceSpeedup = 6
+	column, first := r.texts.column, block*bitpack.BlockSize
+	if column.HasCheapHashes() || mask.Count() < bitpack.BlockSize/sequenceSpeedup {
+		for offset := range bitpack.Set(mask[:]).ScanValues() {
+			digests = append(digests, r.ReadDigest(uint32(first+offset)))
+		}
+		return digests
+	}
+	for texts := range column.ScanTextBlocks(first, min(first+bitpack.BlockSize, column.DistinctCount)) {
+		for offset := range bitpack.Set(mask[:]).ScanValues() {
+			if index := first + offset - texts.FirstCode; uint(index) < uint(len(texts.Ends)) {
+				digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(texts.GetText(index)), uint32(first+offset)))
+			}
+		}
+	}
+	return digests
+}
+
 // AppendDigestsWithin is AppendDigests for the values whose hashes lie in hashes.
 func (r *DigestReader) AppendDigestsWithin(digests []Digest, startCode, endCode int, hashes keyhash.Range) []Digest {
 	if column := r.texts.column; !column.IsText() {

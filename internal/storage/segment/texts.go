@@ -163,6 +163,14 @@ type TextBlock struct {
 	Ends  []uint32
 }
 
+// GetText returns the text of FirstCode+index.
+func (b *TextBlock) GetText(index int) []byte {
+	if index == 0 {
+		return b.Bytes[:b.Ends[0]]
+	}
+	return b.Bytes[b.Ends[index-1]:b.Ends[index]]
+}
+
 // textBlockBuffer is the memory of a TextBlock.
 type textBlockBuffer struct {
 	bytes []byte
