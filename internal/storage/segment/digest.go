@@ -34,6 +34,7 @@ type DigestReader struct {
 	hashPage      []byte
 	hashPageIndex int
 	numbers       []int64
+	offsets       []uint16
 }
 
 // NewDigestReader returns a reader of the column.
@@ -75,17 +76,19 @@ func (r *DigestReader) AppendSelectedDigests(digests []Digest, block int, mask *
 	// Decoding one text by itself takes as long as this many do in sequence.
 	const sequenceSpeedup = 6
 	column, first := r.texts.column, block*bitpack.BlockSize
-	if column.HasCheapHashes() || mask.Count() < bitpack.BlockSize/sequenceSpeedup {
-		for offset := range bitpack.Set(mask[:]).ScanValues() {
-			digests = append(digests, r.ReadDigest(uint32(first+offset)))
+	r.offsets = bitpack.Set(mask[:]).AppendValues(r.offsets[:0])
+	offsets := r.offsets
+	start, end := first+int(offsets[0]), first+int(offsets[len(offsets)-1])+1
+	if column.HasCheapHashes() || len(offsets)*sequenceSpeedup < end-start {
+		for _, offset := range offsets {
+			digests = append(digests, r.ReadDigest(uint32(first)+uint32(offset)))
 		}
 		return digests
 	}
-	for texts := range column.ScanTextBlocks(first, min(first+bitpack.BlockSize, column.DistinctCount)) {
-		for offset := range bitpack.Set(mask[:]).ScanValues() {
-			if index := first + offset - texts.FirstCode; uint(index) < uint(len(texts.Ends)) {
-				digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(texts.GetText(index)), uint32(first+offset)))
-			}
+	for texts := range column.ScanTextBlocks(start, end) {
+		for ; len(offsets) > 0 && first+int(offsets[0]) < texts.FirstCode+len(texts.Ends); offsets = offsets[1:] {
+			code := first + int(offsets[0])
+			digests = append(digests, NewDigest(keyhash.Hasher{}.HashText(texts.GetText(code-texts.FirstCode)), uint32(code)))
 		}
 	}
 	return digests
