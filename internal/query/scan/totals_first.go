@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/query/topk"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
 // keyCursor is the remaining first keys of one part, with the text of the next.
@@ -106,6 +107,14 @@ func (p *totalsPart) findPageCodes(page topk.Page) (start, end int) {
 func (p *totalsPart) listKeysInRange(ctx context.Context, codes bitpack.Range) (totals []keyTotal) {
 	if p.head.isComplete {
 		return slices.Clone(clipTotals(p.head.totals, codes))
+	}
+	// A scan would read the keys of all selected rows, because shared keys widen the bounds of every page.
+	if count := int(codes.Max-codes.Min) + 1; p.runs != nil && p.runs.MinKeyCount == 1 && count*neighborKeyCost < p.estimateScanCost() {
+		totals = make([]keyTotal, count)
+		for index := range totals {
+			totals[index].digest = segment.Digest(codes.Min + uint32(index))
+		}
+		return p.computeTotals(ctx, totals)
 	}
 	p.scanTotals(ctx, codes, new(uint64), func(chunk []keyTotal) { totals = append(totals, chunk...) })
 	return totals

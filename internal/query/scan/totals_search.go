@@ -16,6 +16,8 @@ const (
 	scannedRowCost   = 4
 	streamedRowCost  = 3
 	visitedKeyCost   = 120
+	// neighborKeyCost replaces visitedKeyCost for consecutive codes.
+	neighborKeyCost = 16
 )
 
 // chooseResiduals returns the residual that meets the goal, and the largest one that is still likely to prove the answer.

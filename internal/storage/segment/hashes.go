@@ -71,13 +71,18 @@ func (b *builder) hasSharedKeys(column *draftColumn) bool {
 	return int(column.distinctCount) <= b.rowCount/3*2
 }
 
-func (b *builder) writeHashes(column *draftColumn) {
+// storesHashes follows writeFrequentValues.
+func (b *builder) storesHashes(column *draftColumn) bool {
 	isWorthStoring := b.rowCount < maxHashedRows
 	if b.order != schema.TimeOrder {
 		// A short window selects keys all over the dictionary, and each would take half a bucket of texts to decode.
 		isWorthStoring = b.hasSharedKeys(column)
 	}
-	if !column.isKey || column.valueType != value.Text || b.rowCount < minHashedRows || !isWorthStoring || column.maxInfrequentCount == 0 {
+	return column.isKey && column.valueType == value.Text && b.rowCount >= minHashedRows && isWorthStoring && column.maxInfrequentCount > 0
+}
+
+func (b *builder) writeHashes(column *draftColumn) {
+	if !b.storesHashes(column) {
 		return
 	}
 	pages := b.output.AddSection(newTag(column.id, hashesSection))

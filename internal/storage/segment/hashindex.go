@@ -178,7 +178,8 @@ func (b *builder) writeHashIndex(column *draftColumn) {
 	if column.maxInfrequentCount == 0 || !isKey && (!column.isIdentifier || int(column.distinctCount) > valueCount-valueCount/256) {
 		return
 	}
-	if column.hashGroupBits = otherHashGroupBits; isKey {
+	// A large segment that stores its hashes has less space, and reads a group of them in a few cache lines.
+	if column.hashGroupBits = otherHashGroupBits; isKey && (b.rowCount < maxHashedRows || !b.storesHashes(column)) {
 		column.hashGroupBits = keyHashGroupBits
 	}
 	// Among many workers, most candidates are absent from a given segment, and each wrong guess reads a page of texts.

@@ -18,11 +18,11 @@ const (
 	maxFilteredColumns, maxFilteredValues = 4, 32
 	maxSubsetsPerColumn                   = 8
 	// A subset has at least one of this many rows. The rows of a cluster are adjacent, so only a large one is slow to scan.
-	minSubsetShare, minClusterShare = 512, 32
+	minSubsetShare, minClusterShare = 512, 16
 
 	// A directory has one entry per this many rows of the segment. That by count lists all keys of a rare value, and
 	// those that repeat in a value with a few percent of the rows, which is the depth of a top-1,000 on many workers.
-	rowsPerSubsetCount, rowsPerSubsetSum = 192, 768
+	rowsPerSubsetCount, rowsPerSubsetSum = 192, 1024
 	// rowsPerClusterEntry counts the rows of the cluster instead.
 	rowsPerClusterEntry = 24
 	// distinctKeysDivisor shortens the directories of a segment that is large because most of its rows have a key of their own.
