@@ -3,13 +3,39 @@ package scan
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
+
+func TestKeyRangesMatchTheirRows(t *testing.T) {
+	for seed, order := range []schema.RowOrder{schema.KeyOrder, schema.KeyOrder, schema.HybridOrder} {
+		random := rand.New(rand.NewPCG(uint64(seed), 7))
+		// NULL customers give some keys a second run.
+		batches := generateAccessLog(random, 0, 20_000, 0, 0.0003*float64(seed))
+		slice, rows, adjacentCount := segmenttest.Build(t, batches, getAccessLogOptions(order)).SliceAll(), segmenttest.ListRows(batches), 0
+		for range 60 {
+			url := rows[random.IntN(len(rows))][urlColumn.ID-1].Key
+			prefix := url[:min(len(url), []int{2, 4, 6, 22, 99}[random.IntN(5)])]
+			c := scanCase{random: random, input: Input{Slices: []segment.Slice{slice}, Filter: new(newRangePredicate(urlColumn, prefix, prefix+"\xff"))}}
+			matches := compileReference(*c.input.Filter)
+			c.rows = slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool { return !matches(row) })
+			if _, isAdjacent := compileFilter(t.Context(), slice, c.input.Filter).matcher.(rowRangeMatcher); isAdjacent {
+				adjacentCount++
+			}
+			checkSums(t, c, []plan.GroupKey{{Column: statusColumn}})
+			checkValues(t, c, sizeColumn)
+		}
+		require.Positive(t, adjacentCount)
+		require.Less(t, adjacentCount, 60)
+	}
+}
 
 func TestLikePatternEqualsRegexp(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))

@@ -88,6 +88,11 @@ func newRangeCondition(source *segment.Segment, column *segment.Column, ranges c
 			result.matcher, result.cost = late, indexCost
 			return result
 		}
+	case column.GetID() == source.GetKeyColumn():
+		if rows := newRowRangeMatcher(source, column, ranges, rowCount); rows != nil {
+			result.matcher, result.cost = rows, indexCost
+			return result
+		}
 	case column.GetID() == source.GetClusterColumn():
 		// Rows are sorted by this column, so bounds decide nearly all of its blocks.
 		result.cost = indexCost

@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"sort"
+
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
@@ -134,6 +136,17 @@ func (r *Runs) AppendRuns(runs []RowRange, code uint32) []RowRange {
 		}
 	}
 	return runs
+}
+
+// FindRowsBetween returns the rows from the run of keys.Min to that of keys.Max, which are
+// non-NULL codes of Key. It returns false unless each has exactly one run, and both are in one cluster.
+func (r *Runs) FindRowsBetween(keys bitpack.Range) (_ RowRange, isInOneCluster bool) {
+	if r.CountKeyRuns(keys.Min) != 1 || r.CountKeyRuns(keys.Max) != 1 {
+		return RowRange{}, false
+	}
+	first, last := r.AppendRuns(nil, keys.Min)[0], r.AppendRuns(nil, keys.Max)[0]
+	cluster := sort.Search(r.Cluster.DistinctCount, func(code int) bool { return r.FindClusterRows(uint32(code)).End > first.Start })
+	return RowRange{first.Start, last.End}, first.Start <= last.Start && last.End <= r.FindClusterRows(uint32(cluster)).End
 }
 
 // writeRuns indexes the rows in key order, given their codes, and overwrites clusters. keyCounts has the number of rows of each key code.
