@@ -20,6 +20,8 @@ const (
 
 	scrapeConcurrency      = 16
 	compactionPollInterval = 200 * time.Millisecond
+	// scrapeSpacing limits the rate of polls. On a shared machine they took a quarter of the processor time from the compactions.
+	scrapeSpacing = 3 * time.Millisecond
 )
 
 // sumSamples adds the samples of metric, whatever their labels, in the Prometheus text format.
@@ -39,7 +41,7 @@ func (s *session) waitForCompaction(ctx context.Context) error {
 		return nil
 	}
 	lastLog := time.Now()
-	for busy := slices.Clone(s.cluster.workers); ; _ = clock.Sleep(ctx, compactionPollInterval) {
+	for busy := slices.Clone(s.cluster.workers); ; _ = clock.Sleep(ctx, max(compactionPollInterval, time.Duration(len(busy))*scrapeSpacing)) {
 		errs := make([]error, len(busy))
 		runConcurrently(len(busy), scrapeConcurrency, func(index int) {
 			exposition, scrapeError := busy[index].client.GetMetrics(ctx)
