@@ -27,6 +27,8 @@ type Writer struct {
 	output   io.Writer
 	offset   int64
 	sections []*SectionWriter
+	// spareRun is the largest buffer that a section has released, which saves the next one from growing its own.
+	spareRun []byte
 	err      error
 }
 
@@ -72,7 +74,7 @@ func (w *Writer) AddSection(tag Tag) *SectionWriter {
 	section := &SectionWriter{writer: w, tag: tag}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.sections = append(w.sections, section)
+	w.sections, section.run, w.spareRun = append(w.sections, section), w.spareRun, nil
 	return section
 }
 
@@ -96,9 +98,15 @@ func (s *SectionWriter) AddPage(data []byte) (pageIndex int) {
 	return len(s.pages) - 1
 }
 
-// Flush writes the buffered pages and frees the buffer. Finish calls it for every section.
+// Flush writes the buffered pages and releases the buffer. Finish calls it for every section.
 func (s *SectionWriter) Flush() {
 	s.writeRun()
+	w := s.writer
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if cap(s.run) > cap(w.spareRun) {
+		w.spareRun = s.run
+	}
 	s.run = nil
 }
 

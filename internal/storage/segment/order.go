@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
-	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
@@ -17,6 +16,8 @@ const (
 	// partitionRows is the number of rows outside runs, consecutive in time, that are clustered together.
 	// A time window scans two partitions, and a filter on the cluster column reads one range of rows in each.
 	partitionRows = 32768
+	// Each partition that is sorted by counting visits all codes, which only a declared cluster column has more of than this.
+	maxCountedClusters = 64 * partitionRows
 )
 
 // orderRows sets sourceRows to the order that Runs describes, and writes the index of the runs.
@@ -92,22 +93,24 @@ func (b *builder) sortByKey(target, rows, keys, keyCounts []uint32) (runRowCount
 // sortByCluster writes rows to target. It sorts the first runRowCount as a whole, and the others within partitions.
 func sortByCluster(target, rows, clusters []uint32, codeCount, runRowCount int) {
 	counts := make([]uint32, codeCount)
-	for _, row := range rows[:runRowCount] {
-		counts[clusters[row]]++
-	}
-	sortByCounting(target, rows[:runRowCount], clusters, counts)
-	size := min(len(rows)-runRowCount, partitionRows)
-	items, buffer := make([]radix.Item, size), make([]radix.Item, size)
+	sortRange(target, rows[:runRowCount], clusters, counts)
 	for start := runRowCount; start < len(rows); start += partitionRows {
-		partition := rows[start:min(start+partitionRows, len(rows))]
-		for index, row := range partition {
-			items[index] = radix.Item{Key: uint64(clusters[row]), Index: row}
-		}
-		radix.Sort(items[:len(partition)], buffer[:len(partition)])
-		for index := range partition {
-			target[start+index] = items[index].Index
+		if partition := rows[start:min(start+partitionRows, len(rows))]; codeCount <= maxCountedClusters {
+			sortRange(target[start:], partition, clusters, counts)
+		} else {
+			copy(target[start:], partition)
+			slices.SortStableFunc(target[start:][:len(partition)], func(a, b uint32) int { return cmp.Compare(clusters[a], clusters[b]) })
 		}
 	}
+}
+
+// sortRange is sortByCounting for some of the rows. counts is scratch space with an element per code.
+func sortRange(target, rows, codes, counts []uint32) {
+	clear(counts)
+	for _, row := range rows {
+		counts[codes[row]]++
+	}
+	sortByCounting(target, rows, codes, counts)
 }
 
 // sortByCounting writes rows to target in the stable order of codes[row]. counts
