@@ -74,11 +74,20 @@ func (r *replica) planIndexLocked(now time.Time) (_ *task, dueTime time.Time) {
 	if len(records) == 0 {
 		return nil, time.Time{}
 	}
-	dueTime = records[0].appendTime.Add(r.store.config.Policy.IdleDelay)
+	if dueTime = records[0].appendTime.Add(r.store.config.Policy.IdleDelay); isShortLoad(records) {
+		dueTime = records[len(records)-1].appendTime.Add(r.store.config.Policy.IdleDelay)
+	}
 	if canGrow && now.Before(dueTime) && !isThrottled && !r.sealed && !r.isReadLocked(now) {
 		return nil, dueTime
 	}
 	return r.newIndexTask(records), time.Time{}
+}
+
+// isShortLoad reports whether records are batches of a load, and so few that a query could wait for their build. They are
+// indexed once the load pauses. Doing so while it runs would slow it, and the result would have to be merged with the rest.
+func isShortLoad(records []logRecord) bool {
+	const minLoadBatchRows = 4096
+	return records[len(records)-1].size.RowCount >= minLoadBatchRows && sumDecodedBytes(records) <= readBacklogBytes
 }
 
 // newIndexTask returns nil if there are no records.

@@ -182,3 +182,22 @@ func TestPrebuiltBatchesAreVerifiedAndReadFromTheLog(t *testing.T) {
 		restarted.requireBatches(0, batchCount)
 	})
 }
+
+func TestShortLoadIsIndexedOnceItPauses(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
+		const batchCount, rowCount = 8, 5000
+		s := &loadedStore{t: t}
+		var err error
+		s.Store, err = store.Open(store.Config{FS: vfstest.NewMemory(), Directory: directory})
+		require.NoError(t, err)
+		defer s.Close()
+		for sequence := range batchCount {
+			s.appendUniqueRows(random, sequence, rowCount)
+			advanceTime(store.DefaultPolicy.IdleDelay / 4)
+			require.Zero(t, s.GetStats().SegmentCount)
+		}
+		advanceTime(store.DefaultPolicy.IdleDelay)
+		require.Equal(t, 1, s.GetStats().SegmentCount)
+		s.requireRecordCount(batchCount, batchCount*rowCount)
+	})
+}

@@ -16,9 +16,9 @@ import (
 type Policy struct {
 	// BuildRows and BuildBytes bound the decoded batches that become one segment.
 	BuildRows, BuildBytes int
-	// PrebuildBytes is the decoded size from which a batch is built by its writer. 0 means never.
-	PrebuildBytes int
-	// IdleDelay is the longest that a committed batch stays unindexed, and the
+	// A batch whose decoded size reaches PrebuildBytes, or whose rows reach PrebuildRows, is built by its writer. 0 means never.
+	PrebuildBytes, PrebuildRows int
+	// IdleDelay is the longest that a committed batch of live traffic stays unindexed, and the
 	// time without appends after which an extent is idle.
 	IdleDelay time.Duration
 	// PersistBytes is the size from which the result of a merge is written to the disk.
@@ -45,6 +45,7 @@ var DefaultPolicy = Policy{
 	BuildRows:     1 << 20,
 	BuildBytes:    32 << 20,
 	PrebuildBytes: 2 << 20,
+	PrebuildRows:  1 << 15,
 	IdleDelay:     5 * time.Second,
 	PersistBytes:  32 << 20,
 	LogBytes:      32 << 20,
@@ -80,6 +81,10 @@ func (p Policy) applyJitter(seed uint64) Policy {
 	factor := 1 - rand.New(rand.NewPCG(seed, 0)).Float64()/2
 	p.IdleDelay, p.PersistBytes = time.Duration(factor*float64(p.IdleDelay)), int(factor*float64(p.PersistBytes))
 	return p
+}
+
+func (p Policy) shouldPrebuild(records *batch.Batch) bool {
+	return p.PrebuildBytes > 0 && records.GetMemoryBytes() >= p.PrebuildBytes || p.PrebuildRows > 0 && records.RowCount >= p.PrebuildRows
 }
 
 // fitsBuild reports whether a batch of size added may join batchCount batches of the given size.

@@ -82,9 +82,8 @@ func newPrebuilder(budget *memory.Budget) *prebuilder {
 
 // EncodeBatch returns the form in which a valid batch goes into a Group. plain is nil, or else the result of batch.Encode.
 func (s *Store) EncodeBatch(ctx context.Context, records *batch.Batch, plain []byte) ([]byte, error) {
-	minBytes := s.config.Policy.PrebuildBytes
 	switch {
-	case minBytes > 0 && records.GetMemoryBytes() >= minBytes:
+	case s.config.Policy.shouldPrebuild(records):
 		return s.prebuildBatch(ctx, records)
 	case plain == nil:
 		return batch.Encode(records), nil
