@@ -45,5 +45,86 @@ One pass hashes the selected keys into partitions of 12-byte entries, which late
 
 2 workers with 10^8 such keys each, 4 GiB and one thread took 8.4 s for a mode, and 11.7 s cold.
 
-**Time is linear only while the keys fit a few windows.** A pass costs about 15 ns per number, and 10^8 keys need 4 windows with 4 GiB and 16 with 1 GiB. So the goal of 10 s is probably missed
-with 1 GiB, for texts and for sums, none of which was measured at that size. Two things would help, and are not built: entries of 4 bytes for rounds that need no key, and the stored order by hash for large segments too.
+### More keys than the memory holds
+
+A pass cost about 15 ns per number, and 10^8 keys need 4 windows with 3 GiB and 16 with 1 GiB. I had planned entries of 4 bytes, or the stored order by hash for large segments.
+Neither was built: entries without a code cannot serve a verification, and the profile showed that the pass itself was slow for no good reason.
+
+2 workers with 10^8 records over 10^9 keys each, one thread, 3 GiB, warm. Other jobs used the machine, and equal runs differed by up to 40%.
+
+| Change | Mode | With a filter that keeps 82% |
+|---|--:|--:|
+| One kernel hashes and filters numbers; a filter's counts are kept as a bitmap | 8.3 s | 18.5 s |
+| Numbers whose differences have more than 25 bits are decoded with vector instructions. The scalar decoder had been half of the profile. | 6.2 s | 12.1 s |
+| Blocks are prefetched before they are sorted; huge pages for the slabs (no gain, removed) | 5.9 s | 10.6 s |
+| Stores into partitions are prefetched | 5.2 s | |
+| Half as many partitions, and blocks of 128 entries (not kept) | 4.4 s, and 7.1 s without that prefetch | |
+| The final code with 1 GiB, cold | 7.9 s | 22.4 s |
+
+Storing a key in its partition and sorting the partition now take about 10 ns each, and a further pass about 3 ns. The last two steps are within the noise.
+**The filtered query misses 10 s.** Its columns and the window together exceed the page cache, so pages are read again: 0.5 GB per worker with 3 GiB, and 12 GB with 1 GiB.
+Spilling the other windows to the disk in the first pass would bound that, and is not built. Sums were not measured at this size.
+
+### 10^9 keys have equal hashes
+
+Among 10^9 keys, 455,000 pairs share a 40-bit hash. With 100 records per key, such a pair weighs about 200, and the mode about 165. The search kept 65,536 candidates, so its residual would have stayed
+above the mode, and it would have ended in a shuffle of 10^11 records, after 128 slices. No run had that many keys; I found it by working through the plan.
+
+Wider hashes would change the segment format. Keeping all survivors for one last verification would make each of the grid's 32 columns hash every dictionary again, because such a column has no hash index.
+So each slice's survivors are counted by their keys while the tasks still hold that window, and slices are sized by the workers' memory.
+
+I ran the planner with its real constants on 1,000 simulated tasks, whose keys had the density of 10^11 records but filled only 1/1,024 of the hash space. It chose 38 bits and 8 slices, and found the right mode.
+Scaled up, a worker sends 210 MB, and spends 1.4 s as a relay and 0.2 s as a verifier.
+
+## A pattern in a short window
+
+The flat selections of the production mix are `%?s=%` and `%/archive/%` in windows of 5 to 72 minutes. They select up to 10^5 keys of a worker, all over a dictionary of 2 million, so the pattern
+decoded nearly all of it. Trigram filters cannot help where every group has a match.
+
+| Option | Why, or why not |
+|---|---|
+| Search the compressed symbols | Still reads every text page, and walking the entries is most of the decoding. Not built. |
+| Trigram filters of 64 texts | 2 bytes per text, and they decide nothing for `?s=`. Not built. |
+| A bitmap per punctuation byte | Serves `?s=` only. Not built. |
+| **A term index** | Exact for both. It adds 0.16 bytes per record to `cdn`. |
+| **Stored hashes in key order** | 2.8 bytes per record of `cdn`. `wide` has no room for them. |
+
+One shard of 1,000 with 10^8 `cdn` records, one thread, warm; medians in ms, on a shared machine. Merges or summary builds ran beside the first two columns.
+
+| Selection | Before | Term index | Also stored hashes, and one listing for all rounds |
+|---|--:|--:|--:|
+| `%?s=%`, 5 minutes, k = 1 | 163 | 32 | 20 |
+| 12 minutes, k = 10 | 189 | 37 | 21 |
+| 28 minutes, k = 100 | 193 | 58 | 27 |
+| `%/archive/%`, 5 minutes, k = 1 | 123 | 23 | 18 |
+| 19 minutes, k = 10 | 98 | 16 | 16 |
+| 72 minutes, k = 100 | 255 | 67 | 28 |
+
+The last column was planned as for several tasks. What remains is mostly the scan of the time column and of the late rows, and cache misses on the hashes.
+
+With 1,000 simulated tasks of 7,000 to 100,000 keys, every search took the first round, one exchange, and a verification with the ties beside it. For 10^8 keys the exchange moves 605 MB, and
+a leaf, a relay and a verifier compute for about 2.5, 3.7 and 6.3 ms. A probe of the driver's own task could replace the first round; one task may misjudge the size of the selection, so I did not try it.
+
+Wrong guesses:
+
+- **"A segment of `cdn` has 30% distinct URLs."** It has 55%, and the first rule for stored hashes missed it.
+- **"Verifiers share the final limit."** A column's head applied a verifier's share again, which left 3,360 candidates. 10^8 distinct keys have 4,500 equal hashes, so the direct sweep would have failed at its largest size.
+
+## `wide` at 10^8 records
+
+One worker, 4 threads, 8 GiB, on the shared machine; medians of 5 checked runs. The figures before are from [quiet machines](full-size-workers.md), on which `mode(request_id)` took twice as long as here.
+
+| Query | Before, ms | Now | What changed |
+|---|--:|--:|---|
+| top10_url_signed | 3,136 | 905 | The term index. Only selected texts are hashed, and the first round's list names the repeated keys. |
+| mode_request_id | 1,618 to 2,249 | 926 | Digests go straight to the range's table. Here that gained little: it took 0.84 s before, and 0.69 to 0.93 s now. |
+| top10_request_id_one_hour | 171 | 64 | A bitmap instead of counters, and no search for leaders |
+| p95_ttfb_like_api | 506 | 38 | The term index |
+| p95_ttfb_like_api_5min | 33 to 40 | 7.1 | The term index |
+
+The first two are bound by decoding, at about 7 ns per ID and 18 ns per URL, and by hashing. On the slower machines they probably still take over 1 s.
+
+## The test bed's near-uniform mode
+
+100 workers of 10^6 records on 4 cores, two alternated runs of 7 queries. The CPU time per worker was 59 and 64 ms for release 0.1.0, and 55 and 60 ms for the new format.
+Pooled buffers and a selection without branches made that 47 and 55 ms. So the work per key does not explain why 1,000 workers took 3.7 s, which I did not measure again.
