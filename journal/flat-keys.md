@@ -52,7 +52,7 @@ Neither was built: entries without a code cannot serve a verification, and the p
 
 2 workers with 10^8 records over 10^9 keys each, one thread, 3 GiB, warm. Other jobs used the machine, and equal runs differed by up to 40%.
 
-| Change | Mode | With a filter that keeps 82% |
+| Change | Mode | With `response_bytes > 5000` |
 |---|--:|--:|
 | One kernel hashes and filters numbers; a filter's counts are kept as a bitmap | 8.3 s | 18.5 s |
 | Numbers whose differences have more than 25 bits are decoded with vector instructions. The scalar decoder had been half of the profile. | 6.2 s | 12.1 s |
@@ -62,7 +62,7 @@ Neither was built: entries without a code cannot serve a verification, and the p
 | The final code with 1 GiB, cold | 7.9 s | 22.4 s |
 
 Storing a key in its partition and sorting the partition now take about 10 ns each, and a further pass about 3 ns. The last two steps are within the noise.
-**The filtered query misses 10 s.** Its columns and the window together exceed the page cache, so pages are read again: 0.5 GB per worker with 3 GiB, and 12 GB with 1 GiB.
+**The filtered query misses 10 s.** It took 8 windows with 3 GiB, probably because the query before it still held memory. It also read pages again: 0.5 GB per worker with 3 GiB, and 12 GB with 1 GiB.
 Spilling the other windows to the disk in the first pass would bound that, and is not built. Sums were not measured at this size.
 
 ### 10^9 keys have equal hashes
