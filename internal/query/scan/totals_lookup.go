@@ -57,7 +57,11 @@ func (t *Totals) lookUpKeys(ranges []keyhash.Range, visit func([]partKey)) {
 	for chunk := range slices.Chunk(ranges, maxRangeCount) {
 		selected, byPart := keyhash.NewRangeSet(chunk), make([][]keyTotal, len(t.parts))
 		t.forEachPart(func(index int) { byPart[index] = t.parts[index].lookUpKeys(t.ctx, chunk, &selected) })
-		var keys []partKey
+		keyCount := 0
+		for _, totals := range byPart {
+			keyCount += len(totals)
+		}
+		keys := make([]partKey, 0, keyCount)
 		for partIndex, totals := range byPart {
 			for _, total := range totals {
 				keys = append(keys, partKey{total, partIndex})
@@ -85,7 +89,13 @@ func sortByHash(keys []partKey) []partKey {
 // lookUpKeys returns the matching keys whose hashes lie in ranges, which selected also describes.
 func (p *totalsPart) lookUpKeys(ctx context.Context, ranges []keyhash.Range, selected *keyhash.RangeSet) (totals []keyTotal) {
 	// A range costs less than a key, because most are found among the frequent values.
-	if p.head.isComplete && p.head.countUnhashed(0) <= len(ranges)/2 {
+	maxUnhashedCount := len(ranges) / 2
+	if p.key.HasCheapHashes() {
+		// Any other takes a search of the hash index, which is as slow as reading this many hashes.
+		const hashesPerLookup = 16
+		maxUnhashedCount = hashesPerLookup * len(ranges)
+	}
+	if p.head.isComplete && p.head.countUnhashed(0) <= maxUnhashedCount {
 		p.hashHead(0)
 		for _, total := range p.head.totals {
 			if selected.Contains(total.digest.GetHash()) {

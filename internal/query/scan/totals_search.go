@@ -124,11 +124,10 @@ func (s *keySearch) addLeaders(batch []keyTotal, residual uint64) {
 	s.ideal, s.tolerable = s.goal.chooseResiduals(s.weights.FindResidual)
 }
 
-// descendLevels continues beyond the end of the directory, for as long as that costs less than a scan.
+// descendLevels continues beyond the end of the directory, for as long as the next level costs less than a scan.
 func (s *keySearch) descendLevels(ctx context.Context) {
-	budget := s.estimateScanCost()
 	for level := uint32(1); s.levels != nil && level <= s.levels.MaxLevel && s.needsNextLevel(); level++ {
-		maxKeyCount := budget / visitedKeyCost
+		maxKeyCount := s.estimateScanCost() / visitedKeyCost
 		// A lower residual than a tolerable one only makes a further round less likely.
 		if s.leaders.residual <= s.tolerable {
 			maxKeyCount = min(maxKeyCount/2, s.goal.limit)
@@ -137,7 +136,6 @@ func (s *keySearch) descendLevels(ctx context.Context) {
 		if !isListed {
 			return
 		}
-		budget -= len(batch) * visitedKeyCost
 		if batch = s.tester.keepMatches(batch); s.needsCorrection && s.weight == nil {
 			batch = s.readStoredCounts(batch)
 		} else {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -33,16 +34,27 @@ type runStream struct {
 	// sharedKeys is the codes that have several runs. matches is nil, or has all codes that satisfy the patterns.
 	sharedKeys, matches bitpack.Set
 	reader              *blockReader
-	// keys and weightCodes have the codes of rowCount rows, and room for another block.
-	keys, weightCodes []uint32
-	rowCount          int
-	groups            []rowGroup
-	// minCodes[n-1] is a code in the summed column that a group of n rows needs to reach limitedWeight <= *minWeight.
-	minCodes      [maxDroppedRows + 1]uint32
+	*rowChunk
+	// limitedWeight is the value of *minWeight from which minCodes were computed.
 	limitedWeight uint64
 	// partials has the totals of the groups that may not be all rows of their keys.
 	totals, partials []keyTotal
 }
+
+// chunkCapacity has room for a block beyond streamChunkRows. It is a power of two, so that a remainder replaces a bounds check.
+const chunkCapacity = 2 * streamChunkRows
+
+// rowChunk is consecutive selected rows. Its arrays are in one allocation, which leaves the registers to the loop over them.
+type rowChunk struct {
+	rowCount int
+	// weightCodes are all 0 if totals are counts.
+	keys, weightCodes [chunkCapacity]uint32
+	groups            [chunkCapacity]rowGroup
+	// minCodes[n-1] is the weight code that a group of n rows needs in one of them.
+	minCodes [maxDroppedRows + 1]uint32
+}
+
+var rowChunks = sync.Pool{New: func() any { return new(rowChunk) }}
 
 // rowGroup is neighboring rows of a chunk with one key.
 type rowGroup struct{ start, end uint32 }
@@ -63,13 +75,12 @@ func (p *totalsPart) streamRuns(ctx context.Context, minWeight *uint64, visit fu
 	rows, scratch := p.listMatchingRows(ctx), memory.NewAllowance(ctx)
 	defer scratch.Release()
 	segment.RaiseReadError(scratch.Cover(int64(min(rows.maxCount, 2*p.countExtraRuns())*partialBytes + p.key.DistinctCount/8)))
-	const capacity = streamChunkRows + bitpack.BlockSize
 	s := &runStream{
-		totalsPart: p, minWeight: minWeight, visit: visit, reader: p.newBlockReader(rowSet{}),
-		sharedKeys: getZeroedBuffer[uint64](bitpack.CountSetWords(p.key.DistinctCount + 1)),
-		keys:       getBuffer[uint32](capacity)[:capacity], weightCodes: getZeroedBuffer[uint32](capacity),
-		groups: getBuffer[rowGroup](capacity)[:capacity], totals: getBuffer[keyTotal](capacity),
+		totalsPart: p, minWeight: minWeight, visit: visit, reader: p.newBlockReader(rowSet{}), rowChunk: rowChunks.Get().(*rowChunk),
+		sharedKeys: getZeroedBuffer[uint64](bitpack.CountSetWords(p.key.DistinctCount + 1)), totals: getBuffer[keyTotal](chunkCapacity),
 	}
+	clear(s.weightCodes[:])
+	clear(s.minCodes[:])
 	p.runs.AddSharedKeys(s.sharedKeys)
 	if len(p.patterns) > 0 && p.patterns[0].isDecided() {
 		s.matches = p.patterns[0].matches
@@ -77,9 +88,7 @@ func (p *totalsPart) streamRuns(ctx context.Context, minWeight *uint64, visit fu
 	s.addRows(ctx, rows)
 	s.visitPartials()
 	putBuffer(s.sharedKeys)
-	putBuffer(s.keys)
-	putBuffer(s.weightCodes)
-	putBuffer(s.groups)
+	rowChunks.Put(s.rowChunk) // This is not deferred: after a failure, it may still have rows.
 	putBuffer(s.totals)
 	putBuffer(s.partials)
 }
@@ -111,7 +120,7 @@ func (s *runStream) flushChunk() {
 		return
 	}
 	s.raiseMinCodes()
-	groups := s.findHeavyGroups()
+	groups := s.findHeavyGroups(s.sharedKeys)
 	if s.matches != nil {
 		groups = slices.DeleteFunc(groups, func(group rowGroup) bool { return s.matches.GetBit(s.keys[group.start]) == 0 })
 	}
@@ -133,25 +142,24 @@ func (s *runStream) flushChunk() {
 
 // findHeavyGroups returns the groups of the chunk, without those that are all rows of a key that is too light.
 // Its loop has no branch that depends on the data: it writes each group, and then either keeps or overwrites it.
-func (s *runStream) findHeavyGroups() []rowGroup {
-	keys, weightCodes, groups, sharedKeys := s.keys[:s.rowCount], s.weightCodes[:s.rowCount], s.groups, s.sharedKeys
-	// The first and the last group may continue in other chunks.
-	start := uint32(1)
-	for int(start) < len(keys) && keys[start] == keys[0] {
-		start++
+func (c *rowChunk) findHeavyGroups(sharedKeys bitpack.Set) []rowGroup {
+	// The first and the last group are kept in any case, because they may continue in other chunks.
+	row := uint32(1)
+	for int(row) < c.rowCount && c.keys[row] == c.keys[0] {
+		row++
 	}
-	groups[0] = rowGroup{0, start}
-	var count, maxCode uint32
-	previous, isKept := keys[0], uint32(1)
-	for row := start; int(row) < len(keys); row++ {
-		key := keys[row]
-		isNew := convertToBit(key != previous)
-		count, previous = count+isNew&isKept, key
-		start, maxCode = max(start, row&-isNew), max(maxCode&(isNew-1), weightCodes[row])
-		isKept = convertToBit(maxCode >= s.minCodes[min(row-start, maxDroppedRows)]) | uint32(sharedKeys.GetBit(key))
-		groups[count] = rowGroup{start, row + 1}
+	c.groups[0] = rowGroup{0, row}
+	var count, earlierRowCount, maxCode uint32
+	for isKept := uint32(1); int(row) < c.rowCount; row++ {
+		key := c.keys[row%chunkCapacity]
+		// continues has all bits set if the row belongs to the last group.
+		continues := -convertToBit(key == c.keys[(row-1)%chunkCapacity])
+		count += isKept &^ continues
+		earlierRowCount, maxCode = (earlierRowCount+1)&continues, max(maxCode&continues, c.weightCodes[row%chunkCapacity])
+		c.groups[count%chunkCapacity] = rowGroup{row - earlierRowCount, row + 1}
+		isKept = convertToBit(maxCode >= c.minCodes[min(earlierRowCount, maxDroppedRows)]) | uint32(sharedKeys.GetBit(key))
 	}
-	return groups[:count+1]
+	return c.groups[:count+1]
 }
 
 func convertToBit(flag bool) uint32 {
@@ -168,7 +176,6 @@ func (s *runStream) raiseMinCodes() {
 		return
 	}
 	if s.limitedWeight = *s.minWeight; s.weight == nil {
-		// All weightCodes are then 0.
 		for index := range min(s.limitedWeight-1, maxDroppedRows) {
 			s.minCodes[index] = 1
 		}
