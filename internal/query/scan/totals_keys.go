@@ -88,6 +88,9 @@ func (p *totalsPart) subtractRows(ctx context.Context, rows rowSet, keys []keyTo
 
 // sumScatteredRows is computeTotals for keys outside runs.
 func (p *totalsPart) sumScatteredRows(ctx context.Context, keys []keyTotal) []keyTotal {
+	if totals, isCounted := p.maybeCountByStrides(ctx, keys); isCounted {
+		return totals
+	}
 	if p.prefersSubtraction() {
 		return p.subtractRejectedRows(ctx, p.readStoredCounts(keys))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -93,5 +94,36 @@ func TestRankingsBeyondTheDirectorySelectNoRows(t *testing.T) {
 		newReferenceTotals(c, logURL, test.weight).checkBounds(t, totals, allHashes, residual)
 		totals.Close()
 		checkTotals(t, c, logURL, test.weight)
+	}
+}
+
+func TestStrideCountsEqualNaiveGrouping(t *testing.T) {
+	t.Parallel()
+	const rowCount = 5 * segment.StrideBlocks * bitpack.BlockSize
+	random := rand.New(rand.NewPCG(1, 6))
+	drawSize := func(int64) (int64, bool) { return 1, true }
+	batches := []*batch.Batch{generateRequestLog(random, rowCount, 0, drawSize), generateRequestLog(random, 300, rowCount*3/4, drawSize)}
+	options := segment.Options{Layout: schema.Layout{Order: schema.TimeOrder, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}, MinRankedRows: 1}
+	built, rows := segmenttest.Build(t, batches, options), segmenttest.ListRows(batches)
+	for index, window := range [][2]int64{{0, 200_000}, {20_000, 150_000}, {100_000, math.MaxInt64}, {50_000, 300_000}} {
+		// An older snapshot lacks a few rows of one stride.
+		slice := segment.Slice{Segment: built, EndBatch: 2 - index/3}
+		c := scanCase{random: random, input: Input{Slices: []segment.Slice{slice}}, rows: rows[:slice.CountRecords()]}
+		c = c.withFilter(newIntInterval(logTime, window[0], window[1]))
+		totals, err := NewTotals(t.Context(), c.input, logURL, plan.Column{})
+		require.NoError(t, err)
+		reference, part := newReferenceTotals(c, logURL, plan.Column{}), totals.parts[0]
+		var keys []keyTotal
+		for _, code := range part.key.OpenStrideCounts().Codes {
+			keys = append(keys, keyTotal{digest: segment.Digest(code)})
+		}
+		counted, isCounted := part.maybeCountByStrides(t.Context(), keys)
+		require.True(t, isCounted || index == 3, "window %d", index)
+		for _, total := range counted {
+			require.Equal(t, reference.totals[part.key.GetKey(total.getCode())], total.getTotal(), "window %d", index)
+		}
+		reference.checkBounds(t, totals, allHashes, totals.FindResidual(33, 1))
+		reference.checkKeys(t, totals, listLeaderRanges(totals, 200))
+		totals.Close()
 	}
 }

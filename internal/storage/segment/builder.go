@@ -21,7 +21,7 @@ type Options struct {
 	Parallelism int
 	// IsStored says that the segment goes to a disk or over the network, where compressing texts pays off even if it has few rows.
 	IsStored bool
-	// MinRankedRows, unless it is 0, replaces the size from which a segment has subsets and levels. Tests lower it.
+	// MinRankedRows, unless it is 0, replaces the size from which a segment has subsets, levels and stride counts. Tests lower it.
 	MinRankedRows int
 	// IsTransient says that a merge or a delete will replace the segment within seconds. It then has
 	// no Huffman coding, and none of the optional indexes that only repay their cost over many queries.

@@ -27,6 +27,8 @@ type draftColumn struct {
 	isKey     bool
 	// frequentCodes and heavyCodes are those of the column's directories, in any order.
 	frequentCodes, heavyCodes []uint32
+	// strideCodes becomes StrideCounts.Codes.
+	strideCodes []uint32
 	// subsets are those of a filtered column, until the key column has written their directories.
 	subsets []*subsetDraft
 	// codes holds the code of each row in source order, or distinctCount for NULL. packCodes moves them to packedCodes.

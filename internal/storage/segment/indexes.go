@@ -22,6 +22,7 @@ var dictionaryIndexWriters = []func(*builder, *draftColumn){
 	(*builder).writeTermIndex,
 	(*builder).writeHeavyValues,
 	(*builder).writeHotKeys,
+	(*builder).chooseStrideCodes,
 	(*builder).chooseSubsets,
 	(*builder).writeSubsets,
 }
@@ -39,6 +40,7 @@ func skipIfTransient(write func(*builder, *draftColumn)) func(*builder, *draftCo
 var rowIndexWriters = []func(b *builder, column *draftColumn, codes []uint32){
 	(*builder).writeBlockSums,
 	(*builder).writeLateCodes,
+	(*builder).writeStrideCounts,
 }
 
 // writeBlockSums also sets the header's sum.

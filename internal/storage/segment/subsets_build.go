@@ -31,7 +31,7 @@ const (
 	minLongKeyRows = 64
 )
 
-// hasRankedSize reports whether the segment is large enough for subsets and levels.
+// hasRankedSize reports whether the segment is large enough for subsets, levels and stride counts.
 func (b *builder) hasRankedSize() bool {
 	return b.rowCount >= cmp.Or(b.options.MinRankedRows, minRankedRows)
 }

@@ -1,0 +1,60 @@
+package scan
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+)
+
+// maybeCountByStrides is computeTotals for counts in time order. It reads only the rows outside
+// the strides that match completely, and fails if there are none of those, or if a key has no stride counts.
+func (p *totalsPart) maybeCountByStrides(ctx context.Context, keys []keyTotal) ([]keyTotal, bool) {
+	stored := p.key.OpenStrideCounts()
+	if stored == nil || p.weight != nil {
+		return nil, false
+	}
+	indexes := make([]int, len(keys))
+	for position := range keys {
+		var isListed bool
+		if indexes[position], isListed = slices.BinarySearch(stored.Codes, keys[position].getCode()); !isListed {
+			return nil, false
+		}
+	}
+	counts, rows := make([]uint32, len(stored.Codes)), p.rows.selectMatching(ctx)
+	rest := removeStrides(rows, func(start, end int) { stored.AddCounts(start, end, counts) })
+	defer rest.release()
+	// The rejected rows may be fewer than the rest.
+	if rest.rowCount >= min(rows.rowCount, p.rows.segment.CountRows()-rows.rowCount) {
+		return nil, false
+	}
+	restTotals, totals := p.sumSubset(ctx, p.newRowSet(rest), keys), keys[:0]
+	for position, key := range keys {
+		count := uint64(counts[indexes[position]])
+		if len(restTotals) > 0 && restTotals[0].getCode() == key.getCode() {
+			count, restTotals = count+restTotals[0].sum.Low, restTotals[1:]
+		}
+		if count > 0 {
+			totals = append(totals, keyTotal{value.Int128{Low: count}, key.digest})
+		}
+	}
+	return totals, true
+}
+
+// removeStrides calls visit with each range of strides that rows has completely, and returns the other rows.
+func removeStrides(rows *selection, visit func(start, end int)) *selection {
+	rest := &selection{segment: rows.segment}
+	for index := range rows.spans {
+		current := &rows.spans[index]
+		startBlock, endBlock := int(current.startBlock), int(current.endBlock)
+		// A span of several blocks has all their rows.
+		if start, end := (startBlock+segment.StrideBlocks-1)/segment.StrideBlocks, endBlock/segment.StrideBlocks; start < end {
+			visit(start, end)
+			rest.addBlocks(startBlock, start*segment.StrideBlocks, &current.mask)
+			startBlock = end * segment.StrideBlocks
+		}
+		rest.addBlocks(startBlock, endBlock, &current.mask)
+	}
+	return rest
+}
