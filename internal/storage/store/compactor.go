@@ -132,7 +132,7 @@ func (r *replica) isActiveLocked(now time.Time) bool {
 // getIdleTimeLocked allows for the seconds that the writer of a backfill takes to build each batch. A copy that took
 // those for the end of the load would merge what it has, and later merge the same rows again.
 func (r *replica) getIdleTimeLocked() time.Time {
-	return r.lastAppend.Add(max(r.store.config.Policy.IdleDelay, 2*r.prebuiltInterval))
+	return r.lastAppend.Add(max(r.store.config.Policy.IdleDelay, 3*r.prebuiltInterval))
 }
 
 // updatePrebuiltIntervalLocked precedes the update of lastAppend. It ignores a pause that is too long to be part of one load.
