@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // groupedQueries search all groups in shared rounds, or use the keyed exchange. Their groups are the batches' remainders.
@@ -23,6 +24,18 @@ var groupedQueries = []*query{
 				amounts[r.amount] = true
 			}
 			return [][]string{{strconv.Itoa(len(amounts))}}
+		})
+	}},
+	{"SELECT batch % 3, median(object), median(amount - batch) FROM events GROUP BY 1 ORDER BY 1", func(records []record) [][]string {
+		return answerGroups(records, func(group []record) [][]string {
+			slices.SortFunc(group, func(a, b record) int { return strings.Compare(a.object, b.object) })
+			differences := mapRecords(group, func(r record) record { return record{amount: r.amount - r.batch} })
+			return [][]string{{group[(len(group)-1)/2].object, findMedian(differences)}}
+		})
+	}},
+	{"SELECT DISTINCT ON (batch % 3) batch % 3, amount FROM events ORDER BY 1, amount DESC", func(records []record) [][]string {
+		return answerGroups(records, func(group []record) [][]string {
+			return [][]string{{strconv.Itoa(slices.MaxFunc(group, func(a, b record) int { return a.amount - b.amount }).amount)}}
 		})
 	}},
 	{"SELECT object, count(*) FROM events GROUP BY 1 HAVING count(*) > 2 ORDER BY 2 DESC, 1", func(records []record) [][]string {

@@ -27,6 +27,9 @@ type DerivedColumn struct {
 	// Boundaries, if set, states that Expression only compares its one input with constants, as a histogram
 	// does. These ascending keys split the non-NULL inputs into intervals [start, end) in which it is constant.
 	Boundaries []value.Key `cbor:"6,keyasint,omitempty"`
+	// IsStepFunction states that Expression rounds a monotonic function of its one input, which is a number. So if
+	// two inputs have the same result, a scan may assume it for those between them.
+	IsStepFunction bool `cbor:"9,keyasint,omitempty"`
 	// StoredID, if set, is a generated column that has the same values, except that it is NULL in older records.
 	StoredID schema.ColumnID `cbor:"7,keyasint,omitempty"`
 	// IsOnlyTested, in the scope of an operation, states that nothing but its filter reads the column.

@@ -24,11 +24,15 @@ func generateDerivedQuery(random *rand.Rand) string {
 	key := func() string {
 		return pick("left(url, 3)", "customer || '/' || size % 3", "coalesce(url, customer)", "size / 10", "object % 7 + size", "extract(minute FROM ts)",
 			"CASE WHEN latency < 0.5 THEN 'a' WHEN latency IS NULL THEN 'b' END", "round(size / 7.0, 1)", "size > object", "size * 8 / (latency + 1)", "latency > size", "split_part(url, '1', 1)", "reverse(url)",
+			"floor(log(size + 1))", "width_bucket(latency, 2, 0.1, 5)", "(7 - object) / 40 * 3", "ceil(log(2, size + 1))", "round(latency::numeric, 1)",
 			"customer", "ts", "latency")
 	}
 	// The last conditions fail unless they are evaluated only for the rows that the one before has left.
 	source := " FROM t WHERE " + pick("true", "true", "size > 20", "customer = 'c1'", "url IS NULL", "url ILIKE '%1%' OR size = 3", "size < 0",
 		"size <> 5 AND 100 / (size - 5) < 9", "size % 4 <> 0 AND object / (size % 4) > 1 AND customer ~ '[12]'")
+	if random.IntN(20) == 0 { // The search for the steps also meets sizes that are not selected, for which the expression fails.
+		return "SELECT floor(sqrt(600 - size) / 9), floor(ln(size - 30)), count(*) FROM t WHERE size BETWEEN 31 AND 600 GROUP BY 1, 2"
+	}
 	if random.IntN(2) == 0 {
 		aggregate := pick("sum(size % 5)", "sum(size / 8.0)", "max(reverse(url))", "count(*) FILTER (WHERE size < 9)", "sum(object) FILTER (WHERE customer > 'c2')")
 		return "SELECT " + key() + ", count(*), " + aggregate + source + " GROUP BY 1"

@@ -104,8 +104,11 @@ func (e *columnEvaluation) readTuples(block int, mask *bitpack.Mask, buffers *[2
 }
 
 // newRunFinder returns a function that returns the first tuple after the given one whose result may differ.
-// The dictionary is sorted, so the plan's Boundaries and TimeStride delimit runs of codes. Tuples must ascend.
+// The dictionary is sorted, so the plan's IsStepFunction, Boundaries and TimeStride delimit runs of codes. Tuples must ascend.
 func (e *columnEvaluation) newRunFinder() func(tuple int) int {
+	if e.IsStepFunction {
+		return newStepFinder(e.Expression, e.inputs[0]).findRunEnd
+	}
 	if len(e.inputs) != 1 || e.Boundaries == nil && e.TimeStride == 0 {
 		return func(tuple int) int { return tuple + 1 }
 	}

@@ -1,7 +1,9 @@
 package sql
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
@@ -59,6 +61,31 @@ func splitMonotonic(node *expression.Node) (inner *expression.Node, apply func(*
 			return nil
 		})
 	}
+}
+
+// isStepFunction reports whether node is a plan.DerivedColumn.IsStepFunction, as the key of a histogram usually is.
+func isStepFunction(node *expression.Node) (isRounded bool) {
+	for node != nil && node.Input == 0 {
+		isRounded = isRounded || node.IsCall("round", "trunc", "floor", "ceil", "ceiling", "width_bucket") || node.IsCall("/") && node.Type.IsInteger()
+		node = cmp.Or(findMonotonicOperand(node), findPartiallyMonotonicOperand(node))
+	}
+	return isRounded && node != nil && expression.IsNumber(node.Type)
+}
+
+// findPartiallyMonotonicOperand returns the operand of which node is a monotonic function, on an interval outside which it fails, or nil.
+func findPartiallyMonotonicOperand(node *expression.Node) *expression.Node {
+	isVariable := func(operand *expression.Node) bool { return math.IsNaN(parseConstant(operand) * 0) } // Infinity is no constant here.
+	index := slices.IndexFunc(node.Operands, isVariable)
+	if index < 0 || slices.ContainsFunc(node.Operands[index+1:], isVariable) || !expression.IsNumberType(node.Type) {
+		return nil
+	}
+	// The scale of a numeric logarithm follows that of its argument, and a varying scale could reverse the order of two results.
+	switch operand := node.Operands[index]; {
+	case node.IsCall("+", "-", "*"), node.IsCall("width_bucket") && index == 0, node.IsCall(expression.Cast) && expression.IsNumberType(operand.Type),
+		node.IsCall("ln", "log", "log10", "sqrt") && index == len(node.Operands)-1 && (node.Type == value.Double || hasFixedScale(operand)):
+		return operand
+	}
+	return nil
 }
 
 // invertible is a function of one int64 input that never fails, and that is NULL only for NULL.

@@ -209,6 +209,7 @@ func (p *planner) addDerivedColumn(derived plan.DerivedColumn, node *expression.
 	}
 	if len(inputs) == 1 {
 		derived.Boundaries = p.findBoundaries(node)
+		derived.IsStepFunction = derived.Boundaries == nil && derived.TimeStride == 0 && isStepFunction(node)
 	}
 	for _, other := range p.query.Derived {
 		if other.StoredID == derived.StoredID && slices.Equal(other.Inputs, derived.Inputs) &&

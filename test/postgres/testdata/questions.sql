@@ -79,3 +79,4 @@ SELECT parts[1], count(*) FROM (SELECT regexp_matches(object_id, '^/([a-z]*)') A
 SELECT DISTINCT ON (customer) customer, object_id, response_bytes FROM requests ORDER BY customer, response_bytes DESC, id
 SELECT * FROM (SELECT host, id, latency, row_number() OVER (PARTITION BY host, ts::date ORDER BY latency DESC NULLS LAST, id) AS position FROM requests WHERE is_cached) AS ranked WHERE position BETWEEN 2 AND 3 ORDER BY id
 SELECT count(*), max(id) FROM (SELECT id, row_number() OVER (ORDER BY status, id) AS position FROM requests) AS ranked WHERE position < 40
+SELECT floor(log(2, port)), floor(ln(response_bytes) / ln(2)), width_bucket(latency, 0, 10, 4), (1000 - id) / 300, count(*) FROM requests WHERE port > 0 AND response_bytes > 0 AND latency BETWEEN -100 AND 100 GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4
