@@ -109,7 +109,8 @@ func chooseQuery(random *rand.Rand, table history.Table) history.Query {
 	if random.IntN(3) == 0 {
 		query.Customer = 1 + random.Int32N(history.CustomerCount)
 	}
-	if random.IntN(3) == 0 {
+	// Once records have expired, a query that groups by time must be refused unless it has a later lower bound.
+	if random.IntN(3) == 0 || table == history.Expiring && query.Kind == history.BilledRates {
 		query.WindowStart = history.PastTime + random.Int64N(2*history.TimeSpread)
 		query.WindowEnd = query.WindowStart + 1 + random.Int64N(history.TimeSpread)
 		if table == history.Expiring {
