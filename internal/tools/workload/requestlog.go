@@ -91,28 +91,21 @@ func (l *requestLog) listColumns(kind TableKind) []Column {
 // convertToFraction maps 32 random bits to [0, 1).
 func convertToFraction(random uint32) float64 { return float64(random) / (1 << 32) }
 
-// fillRequestLog has a loop per step. In one loop, each mispredicted branch would stall the long chain of a row's draws.
 func (d *Dataset) fillRequestLog(records *Records, shard, startRow int) {
-	times, urls, sizes, customers := records[TimeColumn], records[KeyColumn], records[ValueColumn], records[CustomerColumn]
-	d.fillLogTimes(times, shard, startRow)
-	seed, pop := d.getColumnSeed(shard, keyStream), int64(shard%len(pops))
-	randoms := records[StatusColumn] // Each is replaced in the last loop.
-	for index := range randoms {
-		randoms[index], records[PopColumn][index] = int64(drawBits(seed, uint64(startRow+index))), pop
-	}
-	for index, random := range randoms {
-		urls[index] = int64(d.drawObjectID(uint64(random), shard, uint64(startRow+index), times[index]))
-	}
-	for index, objectID := range urls {
-		urls[index], sizes[index] = d.describeObject(uint64(objectID), times[index])
-	}
-	for index, url := range urls {
-		random := uint64(randoms[index])
-		if customers[index] = url >> ownerShift; customers[index] == commonOwner {
-			customers[index] = int64(d.customerSampler.drawRank(drawBits(random, 2)))
+	d.fillLogTimes(records[TimeColumn], shard, startRow)
+	seed := d.getColumnSeed(shard, keyStream)
+	for index, timestamp := range records[TimeColumn] {
+		row := uint64(startRow + index)
+		random := drawBits(seed, row)
+		objectID := d.drawObjectID(random, shard, row, timestamp)
+		url, size := d.describeObject(objectID, timestamp)
+		customer := url >> ownerShift
+		if customer == commonOwner {
+			customer = int64(d.customerSampler.drawRank(drawBits(random, 2)))
 		}
-		records[StatusColumn][index], sizes[index] = drawStatus(drawBits(random, 3), sizes[index])
-		records[CacheStatusColumn][index] = drawCacheStatus(uint32(random>>32), url&objectIDMask >= archiveObject)
+		records[KeyColumn][index], records[CustomerColumn][index], records[PopColumn][index] = url, customer, int64(shard%len(pops))
+		records[StatusColumn][index], records[ValueColumn][index] = drawStatus(drawBits(random, 3), size)
+		records[CacheStatusColumn][index] = drawCacheStatus(uint32(random>>32), objectID >= archiveObject)
 	}
 	if d.requestLog.clients != nil {
 		d.fillClientColumns(records, shard, startRow)
