@@ -23,11 +23,39 @@ A text column maps its values to integer codes and back: a URL shows its code as
 claimed keys once, and handles no text per record. A pattern is a test on the code's bits. The test's naive twin matches the same patterns against CSV text, so a
 wrong bit test fails there.
 
-Modes per group, top-k and top-k per partition are one search: no unclaimed key may rank before the last claimed one of its partition. The first pass uses 4,096
-buckets. Each later pass splits the buckets that reach that total into parts of a quarter of it, and lists a bucket's keys once it has few others, or once its keys are flat.
+Modes per group, top-k and top-k per partition are one search: no unclaimed key may rank before the last claimed one of its partition. The first pass totals
+4,096 to 131,072 buckets, by k. The second lists the keys of the buckets that reach the last leader's total.
 
-For 303 queries of the production mix on 2 x 10^6 records, the passes had 303, 102 and 7 queries. The tests alter each right answer in up to six ways (a cell, a
-missing or repeated row, a row too many, the runner-up, another snapshot), and require that every altered answer is refused.
+The tests alter each right answer in up to six ways (a cell, a missing or repeated row, a row too many, the runner-up, another snapshot), and require that every altered answer is refused.
+
+## From minutes per query to two passes
+
+The first design split suspect buckets in further passes, and returned all totals and listed keys to the client. It took about 25 s plus 0.25 s per query for its first pass on
+a shard of 10^8 records and one core, and 400 queries took 5 minutes. At 1,000 shards it also had two limits, which we estimated and did not run:
+
+- A top-1,000 needs about 10^5 buckets. For 100 such queries, 250 checkers would send the client over 10 GB.
+- No number of buckets proves that 10^8 tied keys are distinct, or that none of 10^9 near-uniform keys has a higher count. Those keys must meet somewhere.
+
+| Change | Why |
+|---|---|
+| Each tally and each listed key has an owner among the checkers | The client receives each sum once. Listing is then cheap enough to replace all splitting. |
+| The table of listed keys discards its last hash slice when it is full, and a further pass lists the rest | Memory is bounded without an estimate of the number of keys, which would have to trust the generator. |
+| Rankings with the same conditions take differences of running totals | A record is counted once per distinct filter, instead of once per window that contains it. |
+| Equality conditions on one column share one look-up per record | 700 of 2,000 queries select a customer. |
+| Chunks are dealt to the checkers that answer, regardless of shards | A dead checker costs the others 0.4% more, instead of doubling one machine's time. |
+
+CPU seconds for 2,000 queries of the production mix and 4 grouped ones on 10^8 `cdn` records, on 4 cores of a machine that other work kept at a load of 30 to 40. One run each.
+
+| Version | Counting | Listing | Total |
+|---|--:|--:|--:|
+| Chunks of 8,192 rows, which fit the second-level cache | about 200 | two passes, about 80 for the first | 314 |
+| Chunks of 65,536 rows, arrays instead of hash tables for small codes, and a key table of twice the size | about 105 | about 43 | 147 |
+
+The wrong guess was that the records should stay in the cache. They are read in order; it is each query's own tables that miss, once per chunk. The checker's peak was 2.4 GiB, because one shard's flat
+selections cover the whole day. Of the counting pass, about half is the four grouped queries and the late rows, 19% the running totals, 12% percentiles and 5% the generator.
+A loop per step of the generator did not change its 50 to 60 ns per record. A batch for the load takes 550 ns per record, of which S2 compression is 200.
+
+A near-uniform mode over 10^9 records in 1,000 shards took 7 s to count and 64 s to list, with 23 checker processes on those 4 cores. No check has run on separate machines yet.
 
 ## What went wrong
 
@@ -38,3 +66,6 @@ another shard. The marker is now the batch's least popular URL.
 The first version took 6.3 µs per record for 1,000 queries of the production mix, or ten minutes per pass on a full-size shard (one core of a loaded machine).
 Late records made every chunk overlap every window, and each matching row went through the general code for groups. Keeping a chunk's late rows apart, and
 tight loops for single aggregates and plain rankings, gave 1.8 µs together; they were not timed apart.
+
+A key's slice depends on the index of its request. The first listing loop dropped refuted answers between passes, which moved the other answers' keys into slices that were
+already done. A test with altered answers and a tiny table accepted one of them.

@@ -119,7 +119,7 @@ The figures of 0.1.0 are from the peers' quieter run. Whether the first four row
 
 **A percentile under a status filter over most of a day takes 60 to 100 ms of CPU, not 50.** In one profile of 63 ms, the scan of the values was 24, the filter 10, building and reading
 the selection 8, the random draw 7 and the cut segments 2. Tried: a list of block spans as the selection, then a bitmap with a kernel per page; under this load neither was clearly faster.
-Only reading less can beat 33 ms. Storing the status codes again in the order of the sizes would make this a rank query, for an estimated 0.25 bytes per record, and for one measure only. It was not built.
+Only reading less can beat 33 ms. Storing the status codes again in the order of the sizes would make this a rank query, for an estimated 0.25 bytes per record, and for one measure only. It has [since been built](ranked-codes.md).
 
 **`p95_ttfb_like_api_5min` takes 44 ms of CPU, and would have to take under 23.** Half of it decodes single texts, each of which follows up to 15 others in its bucket. Groups in which
 small customers' directories alternate cannot be decided by a filter. Tried: texts one by one (34 to 39 ms on half the records), and each page's texts prefetched in a batch (36 ms). The batch stays because it reads cold pages in parallel.
