@@ -11,6 +11,9 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
+// A runSummer reads the rows of runs with up to maxShortRows together, about maxPendingRows at a time.
+const maxShortRows, maxPendingRows = 16, 1 << 13
+
 var runBuffers = sync.Pool{New: func() any { return new(segment.KeyRuns) }}
 
 // sumRuns is computeTotals for keys in runs.
@@ -26,6 +29,9 @@ func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
 	var summer *runSummer
 	if p.weight != nil {
 		summer = &runSummer{weight: p.weight, numbers: newNumberReader(p.weight, 0), selected: selected, totals: keys}
+		summer.pendingRows, summer.pendingOwners = getBuffer[uint32](maxPendingRows+maxShortRows), getBuffer[uint32](maxPendingRows+maxShortRows)
+		defer putBuffer(summer.pendingRows)
+		defer putBuffer(summer.pendingOwners)
 	}
 	count, start := 0, 0
 	for index, key := range keys {
@@ -73,7 +79,6 @@ type runSummer struct {
 
 // sumRuns sets totals[index] to the sum of runs, which is complete after the next call of addPendingRows.
 func (s *runSummer) sumRuns(index int, runs []segment.RowRange) {
-	const maxShortRows, maxPendingRows = 16, 1 << 13
 	s.totals[index].sum = nullSum
 	for _, run := range runs {
 		if run.End-run.Start > maxShortRows {

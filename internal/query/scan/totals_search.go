@@ -148,8 +148,9 @@ func (s *keySearch) descendLevels(ctx context.Context) {
 
 // needsNextLevel stops short of the ideal residual, because each level has more keys than all before it.
 func (s *keySearch) needsNextLevel() bool {
-	const rankMargin = 4
-	return s.leaders.residual > s.ideal && (s.goal.rank == 0 || s.leaders.residual > s.weights.FindResidual(s.goal.rank-1)/rankMargin)
+	// At a small rank, the weight in one part says too little about that in the cluster.
+	const rankMargin, minRank = 4, 64
+	return s.leaders.residual > s.ideal && (s.goal.rank < minRank || s.leaders.residual > s.weights.FindResidual(s.goal.rank-1)/rankMargin)
 }
 
 // listLevel returns the ascending keys of one level, without those that the index of a pattern excludes, unless there are more than maxCount.
