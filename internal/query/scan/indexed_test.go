@@ -73,6 +73,11 @@ func drawAccessLogFilter(random *rand.Rand, rows []segmenttest.Row) *plan.Predic
 	start := (random.Int64N(3*int64(len(rows))) - 2*int64(len(rows))) * calendar.Second
 	end := start + random.Int64N(4*int64(len(rows)))*calendar.Second
 	filter := &plan.Predicate{Operator: plan.And, Children: []plan.Predicate{newRangePredicate(timeColumn, value.NewIntKey(start), value.NewIntKey(end))}}
+	if third := (end - start) / 3; third > 0 && random.IntN(4) == 0 { // A query reads the two ends of its window beside a summary.
+		filter.Children[0].Intervals = []plan.Interval{
+			{Start: value.NewIntKey(start), End: value.NewIntKey(start + third)}, {Start: value.NewIntKey(end - third), End: value.NewIntKey(end)},
+		}
+	}
 	for range []int{0, 1, 1, 1, 2}[random.IntN(5)] {
 		customer, status := drawKey(customerColumn), []int64{200, 304, 404}[random.IntN(3)]
 		patterns := []string{"%/api/%", "%/img/%", "%.mp4", "%/js/_/a%", "%/img/__%s/1%", "%ab%c%", "%/video/%", "%jpg/c%", "/c1%", "%/img/_/%"}

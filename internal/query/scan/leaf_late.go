@@ -13,23 +13,25 @@ import (
 type lateRowMatcher struct {
 	rows *segment.LateRows
 	// exceptions are the codes of the late rows whose outcome differs from that of the punctual rows.
-	exceptions      bitpack.Range
+	exceptions      codeRanges
 	matchesPunctual bool
 }
 
-// newLateRowMatcher returns nil if the window divides the punctual rows, or has several ranges.
+// newLateRowMatcher returns nil if the window divides the punctual rows, or has many ranges.
 func newLateRowMatcher(source *segment.Segment, column *segment.Column, window codeRanges) matcher {
 	rows := source.OpenLateRows()
-	if rows == nil || len(window) > 1 {
+	// The two ends of a window are what a query reads beside a summary. Each range takes a pass over the late rows.
+	const maxRangeCount = 4
+	if rows == nil || len(window) > maxRangeCount {
 		return nil
 	}
 	punctual := bitpack.Range{Min: rows.EndCode, Max: uint32(column.DistinctCount - 1 + min(column.NullCount, 1))}
-	switch window.classifyCodes(punctual) {
-	case matchesNone:
-		return &lateRowMatcher{rows: rows, exceptions: window[0]}
-	case matchesAll:
+	switch match := window.classifyCodes(punctual); {
+	case match == matchesNone:
+		return &lateRowMatcher{rows: rows, exceptions: window}
+	case match == matchesAll && len(window) == 1:
 		// The window does not contain all rows, so it starts above code 0.
-		return &lateRowMatcher{rows: rows, exceptions: bitpack.Range{Max: window[0].Min - 1}, matchesPunctual: true}
+		return &lateRowMatcher{rows: rows, exceptions: codeRanges{{Max: window[0].Min - 1}}, matchesPunctual: true}
 	}
 	return nil
 }
@@ -58,14 +60,16 @@ func (m *lateRowMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
 
 // removeExceptions takes the masks from block offset of a page on, and the late rows within them.
 func (m *lateRowMatcher) removeExceptions(rows []segment.LateRow, offset int, masks []bitpack.Mask) {
-	first, span, selected := m.exceptions.Min, m.exceptions.Max-m.exceptions.Min, bitpack.ViewSet(masks)
-	for _, row := range rows {
-		var bit uint64
-		if row.GetCode()-first <= span {
-			bit = 1
+	selected := bitpack.ViewSet(masks)
+	for _, codes := range m.exceptions {
+		for _, row := range rows {
+			var bit uint64
+			if row.GetCode()-codes.Min <= codes.Max-codes.Min {
+				bit = 1
+			}
+			position := row.GetOffset() - uint32(offset*bitpack.BlockSize)
+			selected[position/64] &^= bit << (position % 64)
 		}
-		position := row.GetOffset() - uint32(offset*bitpack.BlockSize)
-		selected[position/64] &^= bit << (position % 64)
 	}
 }
 
@@ -102,7 +106,7 @@ func (f *rowFilter) maybeScanLateCopy(column *segment.Column) (*segment.Array, p
 	for _, operand := range operands {
 		original, isRange := operand.matcher.(*rangeMatcher)
 		if operand.matcher == matcher(late) {
-			original = &rangeMatcher{column: f.segment.GetColumn(f.segment.GetTimeColumn()), ranges: codeRanges{late.exceptions}}
+			original = &rangeMatcher{column: f.segment.GetColumn(f.segment.GetTimeColumn()), ranges: late.exceptions}
 		} else if !isRange {
 			return nil, nil
 		}
