@@ -20,16 +20,24 @@ const (
 )
 
 // histogramSet is the histograms of one column, by the index of their group in histogramTable.groups and then by period.
+// It may lack the last of those groups.
 type histogramSet struct {
 	column     schema.ColumnID
 	histograms [][]valueCounts
 }
 
-func (s *histogramSet) countBytes() (byteCount int) {
-	for _, periods := range s.histograms {
+// truncate keeps the first groups that fit maxBytes, and returns their size.
+func (s *histogramSet) truncate(maxBytes int) (byteCount int) {
+	for index, periods := range s.histograms {
+		groupBytes := 0
 		for _, histogram := range periods {
-			byteCount += len(histogram.encoded)
+			groupBytes += len(histogram.encoded)
 		}
+		if byteCount+groupBytes > maxBytes {
+			s.histograms = slices.Delete(s.histograms, index, len(s.histograms))
+			break
+		}
+		byteCount += groupBytes
 	}
 	return byteCount
 }
@@ -37,9 +45,10 @@ func (s *histogramSet) countBytes() (byteCount int) {
 // histogramTable collects the histograms that fit the limit. Segments answer for a column whose values rarely repeat.
 type histogramTable struct {
 	*builder
-	// groups is AllRecords and the large groups, in ascending order. A set has all of them or only the first.
-	groups []Group
-	sets   []*histogramSet
+	// groups is AllRecords and the large groups, the largest first. groupIndexes is its inverse.
+	groups       []Group
+	groupIndexes map[Group]int
+	sets         []*histogramSet
 
 	// otherColumn holds a column that is not a measure.
 	otherColumn numberRows
@@ -52,10 +61,10 @@ type histogramTable struct {
 }
 
 func (b *builder) newHistogramTable() *histogramTable {
-	t := &histogramTable{builder: b, groups: []Group{AllRecords}, codesByPeriod: make([][]uint32, len(b.Periods))}
-	for group := AllRecords + 1; int(group) < len(b.groupSizes); group++ {
-		if b.isLarge(group) {
-			t.groups = append(t.groups, group)
+	t := &histogramTable{builder: b, groupIndexes: map[Group]int{}, codesByPeriod: make([][]uint32, len(b.Periods))}
+	for _, group := range b.listGroupsBySize() {
+		if group == AllRecords || b.isLarge(group) {
+			t.groupIndexes[group], t.groups = len(t.groups), append(t.groups, group)
 		}
 	}
 	columns := b.listMeasurementColumns()
@@ -75,14 +84,9 @@ func (t *histogramTable) addSegment() {
 	const memoryFactor = 2
 	remainingBytes := min(int(t.options.HistogramBytesPerRecord*float64(t.RecordCount)), int(t.tableBytes/memoryFactor))
 	t.sets = slices.DeleteFunc(t.sets, func(set *histogramSet) bool {
-		if t.addToSet(set); set.countBytes() > remainingBytes {
-			set.histograms = slices.Clone(set.histograms[:1]) // The column may still fit without its groups.
-		}
-		if set.countBytes() > remainingBytes {
-			return true
-		}
-		remainingBytes -= set.countBytes()
-		return false
+		t.addToSet(set)
+		remainingBytes -= set.truncate(remainingBytes)
+		return len(set.histograms) == 0
 	})
 }
 
@@ -95,7 +99,7 @@ func (t *histogramTable) addToSet(set *histogramSet) {
 	}
 	t.counts, t.countedCodes = resize(t.counts, len(column.numbers)), resize(t.countedCodes, len(column.numbers)/64+1)
 	for _, rows := range t.rows.groups {
-		if index, isFound := slices.BinarySearch(t.groups[:len(set.histograms)], rows.group); isFound {
+		if index, isFound := t.groupIndexes[rows.group]; isFound && index < len(set.histograms) {
 			t.addGroup(set.histograms[index], column, rows)
 		}
 	}
@@ -165,9 +169,9 @@ func (t *histogramTable) writeSections() {
 		for periodIndex := range t.Periods {
 			values := t.output.AddSection(newTag(histogramValuesSection, periodIndex, variant))
 			indexes, pageCount := t.addGroupSection(newTag(histogramIndexSection, periodIndex, variant)), 0
-			for groupIndex, histograms := range set.histograms {
-				pages := t.writeHistogramPages(values, &histograms[periodIndex])
-				indexes.addPage(t.groups[groupIndex], encodeHistogramIndex(pageCount, pages))
+			for _, group := range slices.Sorted(slices.Values(t.groups[:len(set.histograms)])) {
+				pages := t.writeHistogramPages(values, &set.histograms[t.groupIndexes[group]][periodIndex])
+				indexes.addPage(group, encodeHistogramIndex(pageCount, pages))
 				pageCount += len(pages)
 			}
 			values.Flush()

@@ -69,17 +69,22 @@ func (b *builder) estimateKeyLength() int {
 	return totalLength / sampleSize
 }
 
-// planKeyLists returns an element per group, which is nil for a group without lists.
-func (b *builder) planKeyLists() []*groupKeys {
-	metricCount := 1 + len(b.Measures)
-	// The margin is for keys that share a bucket, and for an error of the estimate.
-	keyBytes := metricCount * (listedKeyBytes + 8*len(b.newPeriodTotals()) + b.estimateKeyLength()) * 5 / 4
-	// With too little memory, the largest groups come first.
+// listGroupsBySize returns AllRecords, and then the largest group first. That is their priority if memory or space is short.
+func (b *builder) listGroupsBySize() []Group {
 	order := make([]Group, len(b.groupSizes))
 	for index := range order {
 		order[index] = Group(index)
 	}
 	slices.SortStableFunc(order, func(x, y Group) int { return cmp.Compare(b.groupSizes[y], b.groupSizes[x]) })
+	return order
+}
+
+// planKeyLists returns an element per group, which is nil for a group without lists.
+func (b *builder) planKeyLists() []*groupKeys {
+	metricCount := 1 + len(b.Measures)
+	// The margin is for keys that share a bucket, and for an error of the estimate.
+	keyBytes := metricCount * (listedKeyBytes + 8*len(b.newPeriodTotals()) + b.estimateKeyLength()) * 5 / 4
+	order := b.listGroupsBySize()
 	groups, remainingKeys := make([]*groupKeys, len(order)), int(b.tableBytes)/keyBytes
 	for _, group := range order {
 		length := min(b.getListLength(group), remainingKeys)

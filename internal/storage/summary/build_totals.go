@@ -12,19 +12,25 @@ const totalsPageBytes = 32 << 10
 
 // chooseClusterLevels gives the largest periods the finest levels whose cells fit the limits.
 func (b *builder) chooseClusterLevels() {
-	cellBytes := int64(8 * b.getTotalsWidth())
-	remainingCells := min(int(b.RecordCount)/b.options.RecordsPerCell, int(b.tableBytes/cellBytes))
+	// The build holds every cell, but the file only those with a record, of which a period of late records has few.
+	remainingHeldCells, remainingStoredCells := int(b.tableBytes)/(8*b.getTotalsWidth()), int(b.RecordCount)/b.options.RecordsPerCell
 	var periods []*Period
 	for index := range b.Periods {
 		periods = append(periods, &b.Periods[index])
 	}
 	slices.SortStableFunc(periods, func(x, y *Period) int { return cmp.Compare(y.RecordCount, x.RecordCount) })
+	maxLevel := FiveMinuteLevel
 	for _, period := range periods {
-		level := period.FinestLevel
-		for level > PeriodLevel && len(b.clusters)*cellsPerDay[level] > remainingCells {
+		level := min(period.FinestLevel, maxLevel)
+		countHeldCells := func() int { return len(b.clusters) * cellsPerDay[level] }
+		countStoredCells := func() int { return min(countHeldCells(), int(period.RecordCount)) }
+		for level > PeriodLevel && (countHeldCells() > remainingHeldCells || countStoredCells() > remainingStoredCells) {
 			level--
 		}
-		period.FinestClusterLevel, remainingCells = level, remainingCells-len(b.clusters)*cellsPerDay[level]
+		remainingHeldCells, remainingStoredCells = remainingHeldCells-countHeldCells(), remainingStoredCells-countStoredCells()
+		if period.FinestClusterLevel = level; period.FinestLevel > PeriodLevel {
+			maxLevel = level
+		}
 	}
 }
 
