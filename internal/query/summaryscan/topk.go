@@ -124,7 +124,7 @@ func (t *Totals) lookUp(ranges []keyhash.Range, visitListed func(*listPart, int)
 				visitListed(part, index)
 			}
 		}
-		if len(uncovered) > 0 && t.ctx.Err() == nil {
+		if uncovered = part.removeAbsentRanges(uncovered); len(uncovered) > 0 && t.ctx.Err() == nil {
 			visitSegments(t.openSegments(t.task.Filter, part.batches), uncovered)
 		}
 		if len(cut) > 0 && t.ctx.Err() == nil {

@@ -1,6 +1,9 @@
 package summaryscan
 
 import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -80,4 +83,14 @@ func (p *listPart) hasCutRecords(start, end int) bool {
 		}
 	}
 	return false
+}
+
+// removeAbsentRanges removes ranges in which the part has no key.
+func (p *listPart) removeAbsentRanges(ranges []keyhash.Range) []keyhash.Range {
+	// A complete list leaves no such range, and it may be of another column.
+	if len(ranges) == 0 || p.IsComplete {
+		return ranges
+	}
+	used, _ := p.ReadBucketSet(p.groups[0]) // After a failure the set excludes nothing, and the store replaces the summary.
+	return slices.DeleteFunc(ranges, used.ExcludesRange)
 }

@@ -186,3 +186,16 @@ func TestTopKOfWholeDaysOpensNoSegment(t *testing.T) {
 	}
 	require.Zero(t, h.openCount)
 }
+
+func TestMostAbsentKeysOfACustomerOpenNoSegment(t *testing.T) {
+	const lookupCount = 50
+	h := newHistory(t, rand.New(rand.NewPCG(3, 2)), true)
+	h.extents = h.extents[:1]
+	totals, _, err := topKTask{history: h, task: h.newTask(new(newCustomerFilter(1))), key: h.key, weight: sizeColumn}.openTotals()
+	require.NoError(t, err)
+	for range lookupCount {
+		hash := keyhash.Hash(h.random.Uint64N(uint64(keyhash.All.End)))
+		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, topk.Total) { t.Errorf("hash %d has a key", hash) })
+	}
+	require.Less(t, h.openCount, lookupCount/5)
+}

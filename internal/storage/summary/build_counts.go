@@ -44,6 +44,9 @@ func (t *keyTable) appendMatches(matches []keyMatch, rows groupRows, keys *group
 	for start, end := range t.scanChunks(0, len(codes)) {
 		for _, code := range codes[start:end] {
 			bucket := t.rows.digests[code].GetHash() >> keys.bucketShift
+			if keys.usedBuckets.bits != nil {
+				keys.usedBuckets.addBucket(bucket)
+			}
 			if t.byCode[code] = 0; keys.filter.GetBit(keys.getFilterBit(bucket)) == 0 {
 				continue
 			}

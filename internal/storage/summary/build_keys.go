@@ -25,6 +25,8 @@ type groupKeys struct {
 	sketches []*sketch
 	// buckets holds the keys of the buckets of all sketches, which the second pass counts exactly.
 	buckets map[keyhash.Hash]*keyBucket
+	// usedBuckets is zero if the group gets none.
+	usedBuckets BucketSet
 	// filter has the low bits of each of those buckets. It spares most keys the lookup in the map.
 	filter                     bitpack.Set
 	groupTotals, nullKeyTotals []int64
@@ -223,6 +225,7 @@ func (t *keyTable) chooseBuckets(totals *totalsTable) {
 			keys.filter.Add(keys.getFilterBit(bucket))
 		}
 	}
+	t.planBucketSets()
 }
 
 func (g *groupKeys) getFilterBit(bucket keyhash.Hash) uint32 {
@@ -239,6 +242,7 @@ func (t *keyTable) writeSections() {
 		}
 		section.pages.Flush()
 	}
+	t.writeBucketSets()
 }
 
 func (g *groupKeys) newDraft(metric Metric) *listDraft {

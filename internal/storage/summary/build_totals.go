@@ -20,7 +20,12 @@ func (b *builder) chooseClusterLevels() {
 	}
 	slices.SortStableFunc(periods, func(x, y *Period) int { return cmp.Compare(y.RecordCount, x.RecordCount) })
 	maxLevel := FiveMinuteLevel
-	for _, period := range periods {
+	for index, period := range periods {
+		if index == 1 {
+			// A window that cuts a day needs the cells of its late records too, so the first period cannot take this share.
+			const reserveDivisor = 4
+			remainingStoredCells += int(b.RecordCount) / b.options.RecordsPerCell / reserveDivisor
+		}
 		level := min(period.FinestLevel, maxLevel)
 		countHeldCells := func() int { return len(b.clusters) * cellsPerDay[level] }
 		countStoredCells := func() int { return min(countHeldCells(), int(period.RecordCount)) }

@@ -24,6 +24,8 @@ const (
 	// The sections of histograms exist per period and column. The index has one page for each group with a histogram.
 	histogramIndexSection
 	histogramValuesSection
+	// usedBucketsSection has one page for each group with a BucketSet.
+	usedBucketsSection
 )
 
 func newTag(kind sectionKind, periodIndex, variant int) pagefile.Tag {
