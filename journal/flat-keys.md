@@ -128,3 +128,6 @@ The first two are bound by decoding, at about 7 ns per ID and 18 ns per URL, and
 
 100 workers of 10^6 records on 4 cores, two alternated runs of 7 queries. The CPU time per worker was 59 and 64 ms for release 0.1.0, and 55 and 60 ms for the new format.
 Pooled buffers and a selection without branches made that 47 and 55 ms. So the work per key does not explain why 1,000 workers took 3.7 s, which I did not measure again.
+
+With 256 MiB, which each of 1,000 local workers gets, a worker keeps its records in two segments. Merging their hash orders is then a tenth of its time, and a merge without branches gained nothing.
+144 such workers took 1.98 s against 1.84 s for release 0.1.0, in one checked run of 5 queries each. They grew by 33 MB, cached pages included, against 22 MB with mapped files.
