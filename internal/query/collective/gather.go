@@ -111,7 +111,7 @@ func (g *gathering) handleTimer(ctx context.Context, wakeTime time.Time) {
 		g.forEachRunning(func(child *childState) { g.watchChild(ctx, child) })
 	default:
 		g.lateCount++
-		g.forEachRunning(func(child *childState) { g.maybeHedge(ctx, child) })
+		g.forEachRunning(func(child *childState) { g.maybeHedge(ctx, child, causeLateReply) })
 	}
 }
 
@@ -124,14 +124,14 @@ func (g *gathering) forEachRunning(visit func(*childState)) {
 }
 
 // maybeHedge starts the child's next attempt beside the running ones, if the query's budget allows that.
-func (g *gathering) maybeHedge(ctx context.Context, child *childState) {
+func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hedgeCause) {
 	attemptCount := len(child.attempts)
 	late := child.attempts[attemptCount-1].listPendingWorkers()
 	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
 		return
 	}
 	g.goroutines.Go(func() {
-		if !g.isHedgeAllowed(ctx, late[0], child.list.taskCount) {
+		if !g.isHedgeAllowed(ctx, late[0], child.list.taskCount, cause) {
 			return
 		}
 		g.post(ctx, func() {

@@ -76,7 +76,7 @@ func (g *gathering) replaceIfUnresponsive(ctx context.Context, child *childState
 	case state == liveness.Failed && len(child.attempts) < child.attemptCount:
 		g.startAttempt(ctx, child, false)
 	case state == liveness.Silent && len(child.attempts) < child.attemptCount:
-		g.maybeHedge(ctx, child)
+		g.maybeHedge(ctx, child, causeSilence)
 		// Even without a hedge, the deadline must know whether the other copies would have answered.
 		for _, next := range child.listCalls(len(child.attempts)) {
 			g.watchWorker(ctx, next.worker)

@@ -2,6 +2,7 @@ package collective
 
 import (
 	"context"
+	"fmt"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -16,7 +17,17 @@ const (
 	minHedgedTasks = 16
 )
 
-// hedgeBudget limits the hedges of one query over all its rounds. It lives on the root, which every parent asks:
+// hedgeCause is the reason for a hedge. Each has its own budget: some of 1,000 workers are late
+// in every round, and a silent one that found the budget spent would cost the query a failure timeout.
+type hedgeCause uint8
+
+const (
+	causeLateReply hedgeCause = iota
+	causeSilence
+	hedgeCauseCount
+)
+
+// hedgeBudget limits the hedges of one query and cause over all its rounds. It lives on the root, which every parent asks:
 // shares that were handed down the tree would round up to one hedge for each of hundreds of parents.
 //
 // A worker is charged only for its largest hedge, because it is late in all its roles at once, such as a relay for each of its verifiers.
@@ -68,22 +79,26 @@ type hedgeRequest struct {
 	Query     queryID
 	Worker    snapshot.WorkerID
 	TaskCount int
+	Cause     hedgeCause
 }
 
 var requestHedge = rpc.Procedure[hedgeRequest, bool]{Method: methodHedge}
 
 func (n *Node) serveHedge(_ context.Context, request *hedgeRequest) (*bool, error) {
+	if request.Cause >= hedgeCauseCount {
+		return nil, fmt.Errorf("hedge cause is %d, expected less than %d", request.Cause, hedgeCauseCount)
+	}
 	session := n.sessions.open(request.Query, 0)
 	defer n.sessions.release(session)
-	return new(session.hedges.maybeCharge(request.Worker, request.TaskCount)), nil
+	return new(session.hedges[request.Cause].maybeCharge(request.Worker, request.TaskCount)), nil
 }
 
 // isHedgeAllowed asks the query's root for a hedge of the taskCount tasks for which worker is late.
-func (p *parent) isHedgeAllowed(ctx context.Context, worker snapshot.WorkerID, taskCount int) bool {
+func (p *parent) isHedgeAllowed(ctx context.Context, worker snapshot.WorkerID, taskCount int, cause hedgeCause) bool {
 	root, err := p.directory.getPeer(p.envelope.root)
 	if err != nil {
 		return false
 	}
-	isAllowed, err := requestHedge.Call(ctx, p.node.config.Transport, root, &hedgeRequest{Query: p.envelope.query, Worker: worker, TaskCount: taskCount})
+	isAllowed, err := requestHedge.Call(ctx, p.node.config.Transport, root, &hedgeRequest{Query: p.envelope.query, Worker: worker, TaskCount: taskCount, Cause: cause})
 	return err == nil && *isAllowed
 }

@@ -57,3 +57,20 @@ func TestSuspectIsPreferredToWorkerThatIsDown(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowWorkersLeaveHedgesForPausedOnes(t *testing.T) {
+	const workTime = 50 * time.Millisecond
+	runWithSlowCluster(t, 400, 1, workTime, func(t *testing.T, c *slowCluster) {
+		// Two slow leaves in each row are late first, and use up the hedges for late workers.
+		for worker := 3; worker < len(c.operators); worker += 10 {
+			c.operators[worker].workTime *= 10
+		}
+		for _, worker := range []int{25, 125, 225} {
+			time.AfterFunc(8*workTime, func() { c.network.Pause(fmt.Sprint("w", worker)) })
+			c.operators[worker].workTime *= 10
+			c.operators[worker+2].workTime *= 10
+		}
+		_, elapsed := c.runRound("wide")
+		require.Less(t, elapsed, 60*workTime)
+	})
+}

@@ -91,7 +91,9 @@ func (r *Root) runRound(
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
 		p.deadline, p.envelope.root = r.deadline, p.self
-		r.session.hedges.recordRound(len(tasks))
+		for cause := range hedgeCauseCount {
+			r.session.hedges[cause].recordRound(len(tasks))
+		}
 		gathered, err := p.gather(callContext, plan(p, tasks))
 		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)

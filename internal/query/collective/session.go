@@ -32,7 +32,7 @@ type Session struct {
 	values, leafResults, relayResults valueCache
 	lists                             listCache
 	// hedges is used on the root only.
-	hedges hedgeBudget
+	hedges [hedgeCauseCount]hedgeBudget
 
 	// The sessionTable's mutex guards these.
 	userCount int
