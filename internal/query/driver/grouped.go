@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -57,10 +58,19 @@ func (e *execution) estimateTupleBytes(keys []plan.GroupKey) (byteCount float64)
 	return byteCount + float64(len(keys)-1)*e.estimateKeyBytes(plan.Column{})
 }
 
+// limitColumns returns the most columns that are worth a message to every task. Only the relays' links
+// need more columns, since more verifiers divide the rest of a column's volume at a much lower cost.
+func (c *groupedCluster) limitColumns(round *grouped.Round) int {
+	width, taskCount := float64(c.directory.GetWidth()), float64(c.whole.taskCount)
+	rowBytes := round.TaskBytes / max(1, taskCount/width)
+	fastest := math.Sqrt((rowBytes + float64(round.ProbeBytes)*width) / (taskCount * float64(c.service.config.RouteCosts.MessageBytes)))
+	return int(min(math.Ceil(max(fastest, rowBytes/c.sizes.MaxGroupBytes, 1)), float64(c.maxColumnCount)))
+}
+
 // RunRound implements grouped.Cluster.
 func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([][]byte, error) {
 	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CountProbes())}
-	volume := roundVolume{topk.Volume{TaskBytes: round.TaskBytes, MergedBytes: round.MergedBytes}, round.ProbeBytes, c.maxColumnCount}
+	volume := roundVolume{topk.Volume{TaskBytes: round.TaskBytes, MergedBytes: round.MergedBytes}, round.ProbeBytes, c.limitColumns(round)}
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.whole.taskCount, c.directory.GetWidth())
 	var operations [][]byte
 	for _, request := range round.Divide(max(chosen.columnCount, 1)) {

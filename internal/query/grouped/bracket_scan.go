@@ -2,10 +2,8 @@ package grouped
 
 import (
 	"cmp"
-	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
@@ -97,14 +95,17 @@ func (s *bracketScan[V]) translateProbes() error {
 
 func (s *bracketScan[V]) addSection(position int) (codeCount int) {
 	question, asked := &s.questions[position], &s.probes[position]
-	inside, valueCount, isThinned := s.part.MaybeReadThinned(asked.group)
-	counts, stride := bracketCounts{inside: uint64(valueCount)}, question.stride/ThinningStride
-	if !isThinned {
+	sampler, valueCount, isSampled := Sampler{question.stride, s.seed + uint64(asked.index)}, 0, false
+	if !question.hasLow && !question.hasHigh {
+		s.codes, valueCount, isSampled = s.part.MaybeSample(s.codes, asked.group, sampler)
+	}
+	counts := bracketCounts{inside: uint64(valueCount)}
+	if !isSampled {
+		var inside []uint32
 		counts, inside = s.countCodes(asked.group, question)
-		stride = question.stride
+		s.codes = sampler.AppendSample(s.codes, inside)
 	}
 	if counts != (bracketCounts{}) {
-		s.codes = appendSample(s.codes, inside, stride, s.seed+uint64(asked.index))
 		s.pending = append(s.pending, pendingBracket{position, len(s.codes), counts})
 	}
 	return len(s.codes) + len(s.pending)
@@ -132,20 +133,6 @@ func (s *bracketScan[V]) countCodes(group int, question *bracketQuestion[V]) (co
 	}
 	counts.inside = uint64(len(inside))
 	return counts, inside
-}
-
-// appendSample appends a random one of each stride codes. A fixed offset would be biased on periodic data.
-func appendSample(sample, codes []uint32, stride, seed uint64) []uint32 {
-	if stride == 1 {
-		return append(sample, codes...)
-	}
-	seed = keyhash.Mix(int64(seed))
-	for start := uint64(0); start < uint64(len(codes)); start += stride {
-		if offset, _ := bits.Mul64(keyhash.Mix(int64(seed+start)), stride); start+offset < uint64(len(codes)) {
-			sample = append(sample, codes[start+offset])
-		}
-	}
-	return sample
 }
 
 func (s *bracketScan[V]) writeSections() {

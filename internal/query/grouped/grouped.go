@@ -34,12 +34,12 @@ type Part interface {
 
 // ValueReader is what a search for percentiles reads of a Part.
 type ValueReader interface {
-	// AnnounceReads precedes all calls of ReadCodes and MaybeReadThinned.
+	// AnnounceReads precedes all calls of ReadCodes and MaybeSample.
 	AnnounceReads(reads []Read)
 	// ReadCodes returns those codes of the group's records that lie in bounds, and the number of those below bounds.
 	ReadCodes(group int, bounds bitpack.Range) (codes []uint32, belowCount int)
-	// MaybeReadThinned returns about one in ThinningStride of the group's codes, and the exact number of all, if the part has thinned them.
-	MaybeReadThinned(group int) (codes []uint32, codeCount int, isThinned bool)
+	// MaybeSample appends a Sampler's sample of a whole group, and returns the exact number of its values, if the part need not read them all for that.
+	MaybeSample(sample []uint32, group int, sampler Sampler) (_ []uint32, valueCount int, isSampled bool)
 	// FindNumbers sets positions[i] to the position of numbers[i].
 	FindNumbers(numbers []int64, positions []Position)
 	FindText(text string) Position
@@ -57,6 +57,8 @@ type Position struct {
 type KeyReader interface {
 	// ReadRuns returns the codes of the group's records such that equal codes are adjacent, and their weights if there are any.
 	ReadRuns(group int) (codes, weightCodes []uint32)
+	// ReadMatchedRuns is ReadRuns, but may leave out records whose codes are not in the result of MatchHashes.
+	ReadMatchedRuns(group int) (codes, weightCodes []uint32)
 	// SumWeights returns the sum of the weights that are not NULL.
 	SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool)
 	// ScanKeys calls visit with the index of each of codes and the cells that it stands for, in any order.

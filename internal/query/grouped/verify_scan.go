@@ -77,16 +77,14 @@ func (s *verifyScan) translateProbes() error {
 
 func (s *verifyScan) addSection(position int) (codeCount int) {
 	question := &s.questions[position]
-	// A verifier needs a section for each probe, even if no key of the group is a candidate.
-	codes, weightCodes := s.part.ReadRuns(s.probes[position].group)
-	if len(codes) == 0 {
-		return len(s.codes)
-	}
-	if !question.isMatched {
+	if group := s.probes[position].group; !question.isMatched {
+		codes, weightCodes := s.part.ReadRuns(group)
 		s.addHashedRuns(question, codes, weightCodes)
 	} else if len(question.hashes) > 0 {
+		codes, weightCodes := s.part.ReadMatchedRuns(group)
 		s.addMatchedRuns(question, codes, weightCodes)
 	}
+	// A verifier needs a section for each probe, even if no key of the group is a candidate.
 	s.pending = append(s.pending, pendingTotals{s.probes[position].index, len(s.codes)})
 	return len(s.codes)
 }

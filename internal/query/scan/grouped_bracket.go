@@ -108,11 +108,15 @@ func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
 	segment.RaiseReadError(err)
 }
 
-func (r *bracketReader) MaybeReadThinned(group int) (codes []uint32, codeCount int, isThinned bool) {
-	if r.thinned == nil {
-		return nil, 0, false
+func (r *bracketReader) MaybeSample(sample []uint32, group int, sampler grouped.Sampler) (_ []uint32, valueCount int, isSampled bool) {
+	if r.thinned != nil {
+		sampler.Stride /= grouped.ThinningStride
+		return sampler.AppendSample(sample, r.thinned.brackets[group].codes), r.stream.countGroupRows(group), true
 	}
-	return r.thinned.brackets[group].codes, r.stream.countGroupRows(group), true
+	if r.load != nil { // The kept brackets may have the group.
+		return sample, 0, false
+	}
+	return r.partitionReader.MaybeSample(sample, group, sampler)
 }
 
 func (r *bracketReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32, belowCount int) {

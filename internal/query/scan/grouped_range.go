@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -15,6 +16,8 @@ type rangeReader struct {
 	page                  bitpack.Array
 	firstBlock, spanIndex int
 	mask                  bitpack.Mask
+	// A block that has none of neededCodes is skipped, unless that is nil.
+	neededCodes bitpack.Set
 	// output is a pooled buffer.
 	output []uint32
 }
@@ -36,6 +39,37 @@ func clipMask(clipped, mask *bitpack.Mask, block int, rows segment.RowRange) {
 	}
 }
 
+func (r *rangeReader) seekBlock(block int) {
+	if uint(block-r.firstBlock) >= uint(len(r.page.Blocks)) {
+		r.page, r.firstBlock = r.codes.ReadPage(block/segment.PageBlocks), block-block%segment.PageBlocks
+	}
+}
+
+// mayHaveAny reports whether a block's bounds may contain any of codes. It does not test wide bounds.
+func mayHaveAny(block bitpack.Block, codes bitpack.Set) bool {
+	const wordBits, maxWordCount = 64, 16
+	words := codes[block.Min/wordBits : block.Max/wordBits+1]
+	return len(words) > maxWordCount || slices.ContainsFunc(words, func(word uint64) bool { return word != 0 })
+}
+
+func (r *rangeReader) getCode(row int) uint32 {
+	r.seekBlock(row / bitpack.BlockSize)
+	return r.page.Get(row - r.firstBlock*bitpack.BlockSize)
+}
+
+// areAllSelected reports whether the selection has every row of rows, as far as one span shows that.
+func (r *rangeReader) areAllSelected(rows segment.RowRange) bool {
+	if r.rows.isComplete() {
+		return true
+	}
+	first := int(rows.Start / bitpack.BlockSize)
+	if r.spanIndex = r.rows.findSpan(first, r.spanIndex); r.spanIndex == len(r.rows.spans) {
+		return false
+	}
+	found := &r.rows.spans[r.spanIndex]
+	return int(found.startBlock) <= first && int(rows.End) <= int(found.endBlock)*bitpack.BlockSize && found.mask.IsFull()
+}
+
 // extract is bitpack.Array.Extract for the selected rows within rows. The result has room for spareCount more codes.
 func (r *rangeReader) extract(rows segment.RowRange, bounds bitpack.Range, spareCount int) (_ []uint32, belowCount int) {
 	r.output = growBuffer(r.output[:0], min(int(rows.End-rows.Start), r.rows.rowCount)+spareCount+bitpack.BlockSize)
@@ -47,8 +81,8 @@ func (r *rangeReader) extract(rows segment.RowRange, bounds bitpack.Range, spare
 	for index := r.rows.findSpan(first, r.spanIndex); index < len(spans) && int(spans[index].startBlock) <= last; index++ {
 		r.spanIndex = index
 		for block := max(int(spans[index].startBlock), first); block < min(int(spans[index].endBlock), last+1); block++ {
-			if uint(block-r.firstBlock) >= uint(len(r.page.Blocks)) {
-				r.page, r.firstBlock = r.codes.ReadPage(block/segment.PageBlocks), block-block%segment.PageBlocks
+			if r.seekBlock(block); r.neededCodes != nil && !mayHaveAny(r.page.Blocks[block-r.firstBlock], r.neededCodes) {
+				continue
 			}
 			mask := &spans[index].mask
 			if block == first || block == last {

@@ -79,6 +79,19 @@ func (r *partitionReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32
 }
 
 func (r *partitionReader) ReadRuns(group int) (codes, weightCodes []uint32) {
+	return r.readRuns(group, nil)
+}
+
+func (r *partitionReader) ReadMatchedRuns(group int) (codes, weightCodes []uint32) {
+	if r.weight != nil { // The weights of a skipped block would have to be skipped too.
+		return r.readRuns(group, nil)
+	}
+	return r.readRuns(group, r.matchedCodes)
+}
+
+// readRuns skips the blocks of runs that have none of neededCodes, unless that is nil.
+func (r *partitionReader) readRuns(group int, neededCodes bitpack.Set) (codes, weightCodes []uint32) {
+	r.codeRanges.neededCodes = neededCodes
 	inRuns, copied := r.locateGroup(group)
 	read := func(ranges *rangeReader, all []uint32) []uint32 {
 		rest := all[copied.Start:copied.End]
@@ -115,10 +128,23 @@ func (r *partitionReader) IsHashingCheaper(group, hashCount int) bool {
 	return rowCount <= textHashesPerSearch*hashCount
 }
 
-// A partition serves reads in any order, so it needs no announcement, and it thins nothing.
+// AnnounceReads does nothing, because a partition serves reads in any order.
+func (*partitionReader) AnnounceReads([]grouped.Read) {}
 
-func (*partitionReader) AnnounceReads([]grouped.Read)                     {}
-func (*partitionReader) MaybeReadThinned(int) (_ []uint32, _ int, _ bool) { return nil, 0, false }
+// MaybeSample reads single rows of a group whose rows are all in runs, selected and not NULL.
+func (r *partitionReader) MaybeSample(sample []uint32, group int, sampler grouped.Sampler) (_ []uint32, valueCount int, isSampled bool) {
+	// Reading a row by itself costs about as much as unpacking this many.
+	const minStride = 16
+	inRuns, copied := r.locateGroup(group)
+	if sampler.Stride < minStride || copied.Start < copied.End || r.column.NullCount > 0 || !r.codeRanges.areAllSelected(inRuns) {
+		return sample, 0, false
+	}
+	valueCount = int(inRuns.End - inRuns.Start)
+	for index := range sampler.ScanIndexes(valueCount) {
+		sample = append(sample, r.codeRanges.getCode(int(inRuns.Start)+index))
+	}
+	return sample, valueCount, true
+}
 
 func (r *partitionReader) SumWeights(weightCodes []uint32) (sum value.Int128, isValid bool) {
 	for codes := range slices.Chunk(weightCodes, bitpack.BlockSize) {
