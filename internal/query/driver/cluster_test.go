@@ -42,15 +42,19 @@ type testCluster struct {
 }
 
 // newTestCluster starts a worker with config for each element of batches. Each gets a copy of config.Memory, and then one core.
-func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]*batch.Batch) *testCluster {
+// With orders, each worker has one segment in one of them.
+func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]*batch.Batch, orders ...schema.RowOrder) *testCluster {
 	c, store, network := new(testCluster), extentStore{}, simnet.New(random.Uint64())
 	t.Cleanup(network.Close)
 	var extents []*snapshot.Extent
 	for worker, workerBatches := range batches {
 		extent := &snapshot.Extent{ID: snapshot.ExtentID(worker + 1), Replicas: []snapshot.WorkerID{snapshot.WorkerID(worker)}, BatchCount: 1}
 		slices, rows := segmenttest.BuildSlices(t, random, workerBatches)
-		if random.IntN(2) == 0 { // Searches have a path of their own for the usual layout.
+		if len(orders) > 0 || random.IntN(2) == 0 { // Searches have a path of their own for the usual layout.
 			layout := schema.Layout{Order: []schema.RowOrder{schema.KeyOrder, schema.HybridOrder}[random.IntN(2)], KeyColumn: 3, ClusterColumn: 5}
+			if len(orders) > 0 {
+				layout.Order = orders[worker%len(orders)]
+			}
 			slices = []segment.Slice{segmenttest.Build(t, workerBatches, segment.Options{Layout: layout}).SliceAll()}
 			rows = segmenttest.ListRows(workerBatches)
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/operation"
@@ -74,6 +75,10 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.whole.taskCount, c.directory.GetWidth())
 	var operations [][]byte
 	for _, request := range round.Divide(max(chosen.columnCount, 1)) {
+		// A part without records could become a second task, whose report a finalized one cannot be merged with.
+		if chosen.columnCount == 0 && !slices.ContainsFunc(c.whole.parts, func(part collective.Part) bool { return part.RecordCount == 0 }) {
+			request.WholeRecordCount = c.whole.recordCount
+		}
 		operations = append(operations, operation.EncodeGrouped(&c.scope, &request))
 	}
 	if chosen.columnCount == 0 {

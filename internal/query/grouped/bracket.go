@@ -83,6 +83,7 @@ type bracketHandler[V cmp.Ordered] struct {
 	*Request
 	probe   bracketProbe[V]
 	samples []V
+	encoded wire.Writer
 	scan    bracketScan[V]
 }
 
@@ -96,6 +97,10 @@ func addCounts(sections []wire.Reader) (counts bracketCounts) {
 // mergeSections concatenates the samples without decoding them, since all have the same stride and base.
 func (*bracketHandler[V]) mergeSections(output *wire.Writer, _ *wire.Reader, sections []wire.Reader) {
 	addCounts(sections).write(output)
+	appendSamples(output, sections)
+}
+
+func appendSamples(output *wire.Writer, sections []wire.Reader) {
 	for index := range sections {
 		output.Buffer = append(output.Buffer, sections[index].ReadRest()...)
 	}
@@ -104,11 +109,12 @@ func (*bracketHandler[V]) mergeSections(output *wire.Writer, _ *wire.Reader, sec
 func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
 	h.probe.read(body, h.codec)
 	counts := addCounts(sections)
-	h.samples = h.samples[:0]
-	for index := range sections {
-		for sections[index].HasMore() {
-			h.samples = append(h.samples, h.codec.readValue(&sections[index], h.probe.low))
-		}
+	// A section often has only a few samples, and one long list is faster to decode.
+	h.encoded.Buffer = h.encoded.Buffer[:0]
+	appendSamples(&h.encoded, sections)
+	reader := wire.NewReader(h.encoded.Buffer)
+	if h.samples = h.codec.appendValues(h.samples[:0], reader, h.probe.low); reader.Finish() != nil {
+		sections[0].Fail()
 	}
 	counts.write(output)
 	for _, rank := range h.probe.ranks {

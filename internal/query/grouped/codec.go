@@ -12,6 +12,8 @@ import (
 type codec[V cmp.Ordered] interface {
 	putValue(writer *wire.Writer, content, base V)
 	readValue(reader *wire.Reader, base V) V
+	// appendValues reads all remaining bytes of reader.
+	appendValues(contents []V, reader *wire.Reader, base V) []V
 	findValues(part Part, contents []V, positions []Position)
 	// loadCodes precedes the calls of putLoaded, which writes the values of codes[start:end].
 	loadCodes(part Part, codes []uint32)
@@ -35,9 +37,11 @@ func (c *numberCodec) loadCodes(part Part, codes []uint32) {
 }
 
 func (c *numberCodec) putLoaded(writer *wire.Writer, start, end int, base int64) {
-	for _, number := range c.numbers[start:end] {
-		writer.PutInt(number - base)
-	}
+	writer.PutInts(c.numbers[start:end], base)
+}
+
+func (*numberCodec) appendValues(numbers []int64, reader *wire.Reader, base int64) []int64 {
+	return reader.AppendInts(numbers, base)
 }
 
 type textCodec struct {
@@ -49,6 +53,13 @@ func (*textCodec) putValue(writer *wire.Writer, text, _ string)   { writer.PutSt
 func (*textCodec) readValue(reader *wire.Reader, _ string) string { return reader.ReadString() }
 func (*textCodec) toKey(text string) value.Key                    { return value.Key(text) }
 func (c *textCodec) loadCodes(part Part, codes []uint32)          { c.part, c.codes = part, codes }
+
+func (*textCodec) appendValues(texts []string, reader *wire.Reader, _ string) []string {
+	for reader.HasMore() {
+		texts = append(texts, reader.ReadString())
+	}
+	return texts
+}
 
 func (*textCodec) findValues(part Part, texts []string, positions []Position) {
 	for index, text := range texts {

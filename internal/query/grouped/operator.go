@@ -15,8 +15,8 @@ type Operator struct {
 	Parallelism int
 }
 
-// Report answers the request for one task. taskSeed decorrelates the tasks' samples.
-func (o *Operator) Report(ctx context.Context, source Source, taskSeed uint64) ([]byte, error) {
+// Report answers the request for a task of recordCount records before any filter. taskSeed decorrelates the tasks' samples.
+func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskSeed uint64) ([]byte, error) {
 	buffers := acquireWorkspace()
 	probes, err := buffers.decodeProbes(o.Probes)
 	if err != nil {
@@ -30,7 +30,9 @@ func (o *Operator) Report(ctx context.Context, source Source, taskSeed uint64) (
 	if err != nil {
 		return nil, err
 	}
-	buffers.release()
+	if buffers.release(); recordCount > 0 && recordCount == o.WholeRecordCount {
+		return o.Finalize(reports)
+	}
 	return o.Merge(reports)
 }
 

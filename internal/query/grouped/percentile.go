@@ -134,16 +134,32 @@ const (
 	sectionBytes = 6
 )
 
-// listProbes divides the round's samples in proportion to the square roots of the brackets' sizes.
-func (s *percentileSearch[V]) listProbes(batches [][]target[V]) (probes []probe, method string) {
-	taskCount, valueCount, rootSum := float64(s.TaskCount), 0.0, 0.0
+// computeSampleBudget returns the samples of a round, and the sum of the square roots of the sizes of the brackets that share them.
+func (s *percentileSearch[V]) computeSampleBudget(batches [][]target[V]) (sampleCount, rootSum float64) {
+	valueCount, fetchedCount := 0.0, 0.0
 	for _, group := range s.Groups {
 		valueCount += float64(group.Count)
 	}
 	for _, batch := range batches {
-		rootSum += math.Sqrt(float64(batch[0].guessCount + 1))
+		if guessCount := float64(batch[0].guessCount + 1); guessCount > fetchFactor*minProbeSamples {
+			rootSum += math.Sqrt(guessCount)
+		} else {
+			fetchedCount += guessCount
+		}
 	}
-	roundSamples := min(valueCount/valuesPerSample, max(taskCount*maxTaskSamples, minSampleLimit))
+	sampleCount = min(valueCount/valuesPerSample, max(float64(s.TaskCount)*maxTaskSamples, minSampleLimit))
+	if s.TaskCount == 1 {
+		// The samples of an only task cross no link. Beside the brackets that are fetched anyway, more cost little and spare the others a round.
+		const fetchedPerSample = 3
+		sampleCount = max(sampleCount, fetchedCount/fetchedPerSample)
+	}
+	return sampleCount, max(rootSum, 1)
+}
+
+// listProbes divides the round's samples in proportion to the square roots of the brackets' sizes.
+func (s *percentileSearch[V]) listProbes(batches [][]target[V]) (probes []probe, method string) {
+	taskCount := float64(s.TaskCount)
+	roundSamples, rootSum := s.computeSampleBudget(batches)
 	sampleLimit := max(1, min(maxProbeSamples, s.MaxGroupBytes/fetchFactor/s.KeyBytes))
 	var bodies wire.Writer
 	question, method := bracketProbe[V]{}, "grouped fetch"

@@ -27,6 +27,9 @@ type Request struct {
 	// IsUndivided states that the request has all the probes of its round.
 	IsUndivided bool `cbor:"9,keyasint,omitempty"`
 
+	// WholeRecordCount is the number of records of all tasks, or 0. A task that has so many is the only one, and finalizes its own report.
+	WholeRecordCount uint64 `cbor:"10,keyasint,omitempty"`
+
 	// Seed and Margin apply to brackets. Margin is the half-width of a guess, in standard deviations.
 	Seed   uint64  `cbor:"4,keyasint,omitempty"`
 	Margin float64 `cbor:"5,keyasint,omitempty"`

@@ -36,7 +36,7 @@ func (o *groupedOperator) RunTask(ctx context.Context, session *collective.Sessi
 	if err != nil {
 		return nil, 0, err
 	}
-	report, err := o.Report(ctx, groups.source.WithContext(ctx), keyhash.Mix(int64(ranges[0].Extent)))
+	report, err := o.Report(ctx, groups.source.WithContext(ctx), groups.lease.CountRecords(), keyhash.Mix(int64(ranges[0].Extent)))
 	return report, groups.lease.CountRecords(), err
 }
 

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -143,11 +144,12 @@ func (k *groupingKey) appendDigits(groups, digits []uint32) {
 // readRowCounts sets counts[digit] from the indexes of a segment of rowCount rows.
 func (k *groupingKey) readRowCounts(rowCount int, counts []uint32) {
 	nullDigit, rowsBelow := k.radix-1, 0
+	var blockCounts [bitpack.BlockSize]uint32
 	for digit := range nullDigit {
-		if k.buckets == nil {
-			counts[digit] = uint32(k.column.CountRows(digit))
-		} else {
+		if k.buckets != nil {
 			counts[digit] = uint32(k.column.CountRowsBelow(int(k.buckets.endCodes[digit])) - rowsBelow)
+		} else if digit%bitpack.BlockSize == 0 {
+			copy(counts[digit:], k.column.ReadCounts(int(digit/bitpack.BlockSize), &blockCounts))
 		}
 		rowsBelow += int(counts[digit])
 	}

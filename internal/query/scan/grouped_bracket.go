@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -17,14 +18,16 @@ type keptBrackets struct {
 	keys      keyindex.Index
 	brackets  []keptBracket
 	codeCount int
+	// hasThinned states that some brackets are samples, which are of no use to a later round.
+	hasThinned bool
 }
 
-// keptBracket is a result of ReadCodes.
+// keptBracket is a result of ReadCodes if isCollected, and one in grouped.ThinningStride of its group's codes if isThinned.
 type keptBracket struct {
-	isCollected bool
-	bounds      bitpack.Range
-	belowCount  int
-	codes       []uint32
+	isCollected, isThinned bool
+	bounds                 bitpack.Range
+	belowCount             int
+	codes                  []uint32
 }
 
 // maxKeptShare is the share of a partition's codes beyond which its brackets are not worth keeping.
@@ -41,8 +44,24 @@ func (k *keptBrackets) contains(number int, bounds bitpack.Range) bool {
 	return kept.isCollected && kept.bounds.Min <= bounds.Min && bounds.Max <= kept.bounds.Max
 }
 
-// extractUnpacked is bitpack.Array.Extract for unpacked codes. It has no branch, because whether a code is below bounds is unpredictable.
+// extractUnpacked is bitpack.Array.Extract for unpacked codes. It is fastest if bounds contain few of them.
 func extractUnpacked(codes []uint32, bounds bitpack.Range, output []uint32) (count, belowCount int) {
+	const wordBits, chunkWords = 64, 16
+	for len(codes) >= wordBits {
+		var notBelow, above [chunkWords]uint64
+		wordCount := min(len(codes)/wordBits, chunkWords)
+		bitpack.MatchAtLeast(codes, bounds.Min, notBelow[:wordCount])
+		bitpack.MatchAtLeast(codes, bounds.Max+1, above[:wordCount])
+		for word := range wordCount {
+			belowCount += wordBits - bits.OnesCount64(notBelow[word])
+			for inside := notBelow[word] &^ above[word]; inside != 0; inside &= inside - 1 {
+				output[count] = codes[word*wordBits+bits.TrailingZeros64(inside)]
+				count++
+			}
+		}
+		codes = codes[wordCount*wordBits:]
+	}
+	// This loop has no branch, because whether a code is below bounds is unpredictable.
 	for _, code := range codes {
 		output[count] = code
 		count += int((uint64(code-bounds.Min) - uint64(bounds.Max-bounds.Min) - 1) >> 63)
@@ -58,9 +77,9 @@ type bracketReader struct {
 	load       func() (*groupPartition, error)
 	openStream func() (*groupStream, error)
 	stream     *groupStream
-	// kept and thinned may be nil. isCollected states that kept is from this round.
-	kept, thinned *keptBrackets
-	isCollected   bool
+	// kept may be nil. isCollected states that it is from this round, and worth keeping for the next.
+	kept        *keptBrackets
+	isCollected bool
 }
 
 func (r *bracketReader) loadPartition() {
@@ -98,20 +117,15 @@ func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
 		return
 	}
 	var err error
-	// Thinning needs a pass of its own, and the sizes of the groups are their numbers of values only without NULLs.
-	if r.column.NullCount == 0 && !slices.ContainsFunc(reads, func(read grouped.Read) bool { return !read.MayThin }) {
-		r.thinned, err = r.stream.collectBrackets(reads, true)
-	} else {
-		r.kept, err = r.stream.collectBrackets(reads, false)
-		r.isCollected = r.kept != nil
-	}
+	r.kept, err = r.stream.collectBrackets(reads)
+	r.isCollected = r.kept != nil && !r.kept.hasThinned
 	segment.RaiseReadError(err)
 }
 
 func (r *bracketReader) MaybeSample(sample []uint32, group int, sampler grouped.Sampler) (_ []uint32, valueCount int, isSampled bool) {
-	if r.thinned != nil {
+	if r.kept != nil && r.kept.brackets[group].isThinned {
 		sampler.Stride /= grouped.ThinningStride
-		return sampler.AppendSample(sample, r.thinned.brackets[group].codes), r.stream.countGroupRows(group), true
+		return sampler.AppendSample(sample, r.kept.brackets[group].codes), r.stream.countGroupRows(group), true
 	}
 	if r.load != nil { // The kept brackets may have the group.
 		return sample, 0, false

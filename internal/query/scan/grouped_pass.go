@@ -11,6 +11,8 @@ import (
 // groupBounds is the state of one group in a pass. The codes with code-min < width are collected.
 type groupBounds struct {
 	min, width, belowCount uint32
+	// isThinned states that the pass sees only one in grouped.ThinningStride of the rows.
+	isThinned bool
 }
 
 func (b *groupBounds) getRange() bitpack.Range {
@@ -27,6 +29,10 @@ type streamPass struct {
 	bounds []groupBounds
 	// collected has each collected code, below its group's number.
 	collected []uint64
+
+	// If the pass thins any group, it keeps all rows whose key has a code in unthinnedCodes.
+	isThinning     bool
+	unthinnedCodes []bitpack.Range
 
 	largeGroups []largeGroup
 	// numberedCodes has the codes that are not skipped. If it has no smaller ones, belowCount is first the negated number of larger ones.
@@ -45,26 +51,68 @@ type largeGroup struct {
 // minLargeGroupDivisor bounds the number of large groups, each of which costs a comparison of all rows.
 const minLargeGroupDivisor = 8
 
+// maybeGetRangeKey returns the only key, if each group is one range of its codes.
+func (p *streamPass) maybeGetRangeKey() *groupingKey {
+	if keys := p.groups.keys; len(keys) == 1 && !keys[0].isSparse && (keys[0].buckets == nil || keys[0].buckets.firstDigits == nil) {
+		return &keys[0]
+	}
+	return nil
+}
+
+// getDigitCodes returns a range that has the digit's codes, and no other code of a selected row.
+func (k *groupingKey) getDigitCodes(digit uint32) (codes bitpack.Range) {
+	if k.buckets == nil {
+		return bitpack.Range{Min: digit, Max: digit}
+	}
+	if codes.Max = k.buckets.endCodes[digit] - 1; digit > 0 {
+		codes.Min = k.buckets.endCodes[digit-1]
+	}
+	return codes
+}
+
+func (p *streamPass) countRows(group uint32) int {
+	return int(p.counted.starts[group+1] - p.counted.starts[group])
+}
+
+// chooseThinning thins no group unless a few ranges of the key have all the groups that must be read whole, as the buckets of late records are.
+func (p *streamPass) chooseThinning() {
+	const maxRangeCount = 4
+	key, isPossible, isInRange := p.maybeGetRangeKey(), true, false
+	for group := range uint32(len(p.bounds)) {
+		switch state := &p.bounds[group]; {
+		case state.isThinned:
+			p.isThinning, isInRange = true, false
+		case state.width == 0:
+		case key == nil:
+			isPossible = false
+		case isInRange:
+			p.unthinnedCodes[len(p.unthinnedCodes)-1].Max = key.getDigitCodes(group).Max
+		default:
+			p.unthinnedCodes, isInRange = append(p.unthinnedCodes, key.getDigitCodes(group)), true
+		}
+	}
+	if p.isThinning = p.isThinning && isPossible && len(p.unthinnedCodes) <= maxRangeCount; !p.isThinning {
+		for group := range p.bounds {
+			p.bounds[group].isThinned = false
+		}
+	}
+}
+
+// countWholeRows returns the number of rows of the groups that the pass would collect whole.
+func (p *streamPass) countWholeRows() (rowCount int) {
+	for group, hull := range p.bounds {
+		if hull.min == 0 && hull.width >= p.counted.column.GetNullCode() && !hull.isThinned {
+			rowCount += p.countRows(uint32(group))
+		}
+	}
+	return rowCount
+}
+
 func (p *streamPass) chooseLargeGroups() {
-	if len(p.groups.keys) != 1 {
-		return
-	}
-	key, starts := &p.groups.keys[0], p.counted.starts
-	if key.isSparse || key.buckets != nil && key.buckets.firstDigits != nil {
-		return
-	}
-	// The last digit is NULL, whose range of codes an index of buckets does not delimit.
-	for digit := range key.radix - 1 {
-		if int(starts[digit+1]-starts[digit])*minLargeGroupDivisor < p.counted.rows.rowCount || p.bounds[digit].width == 0 {
-			continue
+	for group := range uint32(len(p.bounds)) {
+		if key := p.maybeGetRangeKey(); key != nil && p.bounds[group].width > 0 && p.countRows(group)*minLargeGroupDivisor >= p.counted.rows.rowCount {
+			p.largeGroups = append(p.largeGroups, largeGroup{group, key.getDigitCodes(group)})
 		}
-		keyCodes := bitpack.Range{Min: digit, Max: digit}
-		if key.buckets != nil {
-			if keyCodes = (bitpack.Range{Max: key.buckets.endCodes[digit] - 1}); digit > 0 {
-				keyCodes.Min = key.buckets.endCodes[digit-1]
-			}
-		}
-		p.largeGroups = append(p.largeGroups, largeGroup{digit, keyCodes})
 	}
 }
 
@@ -82,18 +130,23 @@ func (p *streamPass) chooseNumberedCodes() {
 	}
 }
 
-// run stops once it has collected more than maxCount codes. With isThinned, it reads one in grouped.ThinningStride rows, and counts nothing.
-func (p *streamPass) run(maxCount int, isThinned bool) {
+// run stops once it has collected more than maxCount codes.
+func (p *streamPass) run(maxCount int) {
 	rows := p.counted.rows
-	if p.numberedCodes = bitpack.AllValues; !isThinned {
+	if p.numberedCodes = bitpack.AllValues; !p.isThinning {
 		p.chooseLargeGroups()
 		p.chooseNumberedCodes()
 	}
 	var remaining bitpack.Mask
 	p.current = blockRows{segmentRowCount: rows.segment.CountRows(), mask: &remaining}
 	for block, mask := range rows.scanBlocksUntilDone(p.ctx) {
-		if p.current.block, remaining = block, *mask; isThinned {
+		if p.current.block, remaining = block, *mask; p.isThinning {
 			remaining = thinMask(mask, block)
+			for _, codes := range p.unthinnedCodes {
+				unthinned := *mask
+				p.groups.keys[0].column.Codes.Match(block, codes, &unthinned)
+				remaining.Add(&unthinned)
+			}
 		}
 		p.collectLargeGroups()
 		p.collectNumberedRows()
@@ -144,7 +197,7 @@ func (p *streamPass) collectNumberedRows() {
 // addSkippedRows adds the size of each group to its belowCount, from which the pass has subtracted the rows that it saw and that are not below.
 func (p *streamPass) addSkippedRows() {
 	for group := range p.bounds {
-		p.bounds[group].belowCount += p.counted.starts[group+1] - p.counted.starts[group]
+		p.bounds[group].belowCount += uint32(p.countRows(uint32(group)))
 	}
 }
 
@@ -158,7 +211,7 @@ func thinMask(mask *bitpack.Mask, block int) (thinned bitpack.Mask) {
 	return thinned
 }
 
-// collectCodes subtracts rowDecrement from belowCount for each row. It has no branch, for the same reason as extractUnpacked.
+// collectCodes subtracts rowDecrement from belowCount for each row. It has no branch, because whether a code is below a bracket is unpredictable.
 func collectCodes(output []uint64, bounds []groupBounds, groups, codes []uint32, rowDecrement uint32) (count int) {
 	for index, code := range codes[:len(groups)] {
 		group := groups[index]

@@ -42,41 +42,33 @@ func newGroupStream(ctx context.Context, rows *selection, columns *GroupedColumn
 	return &groupStream{ctx, allowance, counted, groups}, counted.indexGroups(groups, allowance)
 }
 
-// collectBrackets returns, for each group, the hull of its reads. With isThinned, it reads only one in grouped.ThinningStride rows.
-// It returns nil if the brackets hold too many of the codes.
-func (s *groupStream) collectBrackets(reads []grouped.Read, isThinned bool) (*keptBrackets, error) {
-	keys, bounds := &s.counted.keys, make([]groupBounds, s.groups.groupLimit)
+// collectBrackets returns, for each group, the hull of its reads. It returns nil if the brackets hold too many of the codes.
+func (s *groupStream) collectBrackets(reads []grouped.Read) (*keptBrackets, error) {
+	pass := &streamPass{groupStream: s, bounds: make([]groupBounds, s.groups.groupLimit)}
 	for _, read := range reads {
-		hull, end := &bounds[s.counted.groups[read.Group]], read.Bounds.Max+1
-		if hull.width > 0 {
+		hull, end := &pass.bounds[s.counted.groups[read.Group]], read.Bounds.Max+1
+		// The size of a group is its number of values only without NULLs.
+		if hull.isThinned = read.MayThin && hull.width == 0 && s.counted.column.NullCount == 0; hull.width > 0 {
 			read.Bounds.Min, end = min(read.Bounds.Min, hull.min), max(end, hull.min+hull.width)
 		}
 		hull.min, hull.width = read.Bounds.Min, end-read.Bounds.Min
 	}
-	const collectedBytes = 8 + 4
+	const collectedBytes, groupBytes = 8 + 4, 16
 	maxCount := int(maxKeptShare * float64(s.counted.rows.rowCount))
-	if !isThinned && s.countWholeRows(bounds) > maxCount {
+	if pass.chooseThinning(); pass.countWholeRows() > maxCount {
 		return nil, nil
 	}
-	if err := s.allowance.Cover(s.counted.countBytes() + int64(maxCount*collectedBytes+len(bounds)*collectedBytes)); err != nil {
+	if err := s.allowance.Cover(s.counted.countBytes() + int64(maxCount*collectedBytes+len(pass.bounds)*groupBytes)); err != nil {
 		return nil, err
 	}
-	pass := &streamPass{groupStream: s, bounds: bounds, collected: getBuffer[uint64](maxCount + bitpack.BlockSize)}
+	pass.collected = getBuffer[uint64](maxCount + bitpack.BlockSize)
 	defer putBuffer(pass.collected)
-	if pass.run(maxCount, isThinned); len(pass.collected) > maxCount || s.ctx.Err() != nil {
+	if pass.run(maxCount); len(pass.collected) > maxCount || s.ctx.Err() != nil {
 		return nil, s.ctx.Err()
 	}
-	return newKeptBrackets(*keys, s.counted.groups, bounds, pass.collected), nil
-}
-
-// countWholeRows returns the number of rows of the groups whose brackets have all values.
-func (s *groupStream) countWholeRows(bounds []groupBounds) (rowCount int) {
-	for group, hull := range bounds {
-		if hull.min == 0 && hull.width >= s.counted.column.GetNullCode() {
-			rowCount += int(s.counted.starts[group+1] - s.counted.starts[group])
-		}
-	}
-	return rowCount
+	kept := newKeptBrackets(s.counted.keys, s.counted.groups, pass.bounds, pass.collected)
+	kept.hasThinned = pass.isThinning
+	return kept, nil
 }
 
 // newKeptBrackets sorts collected by group. groups has the group for each number in keys.
@@ -91,7 +83,7 @@ func newKeptBrackets(keys keyindex.Index, groups []uint32, bounds []groupBounds,
 	kept := &keptBrackets{keys: keys, brackets: make([]keptBracket, len(groups)), codeCount: len(codes)}
 	for number, group := range groups {
 		if hull := bounds[group]; hull.width > 0 {
-			kept.brackets[number] = keptBracket{true, hull.getRange(), int(hull.belowCount), codes[ends[group]:ends[group+1]]}
+			kept.brackets[number] = keptBracket{!hull.isThinned, hull.isThinned, hull.getRange(), int(hull.belowCount), codes[ends[group]:ends[group+1]]}
 		}
 	}
 	for _, entry := range collected {
