@@ -29,6 +29,10 @@ Time in the engine for 500 percentiles of the production mix, one thread, warm p
 
 What remains is the two segments that the window cuts, whose time column and measure are scanned, and about 5 ms a day for sorting the codes of the late rows. The first queries after a restart take up to 220 ms, while they read and decode pages.
 
+On 32 workers on separate machines, the first version's sample took up to 183 ms. Each sample lay on a random page of the copy, which was rarely cached, and a worker read hundreds one after another.
+A sample is only a pivot, so it is now interpolated from the stored counts, unless the filter's share changes near its page. For the first 250 percentiles after a restart, the mean first round under
+a cache status fell from 40 to 15 ms on this machine, whose kernel had the files cached, and the mean number of rounds stayed the same. The pages of a bracket are still read one after another.
+
 ## A URL prefix
 
 Paths that all customers share are in every page of the key column, so page bounds excluded only half of the pages for one customer's prefix. Such a range of keys is adjacent rows, which the runs of its

@@ -13,6 +13,7 @@ import (
 type Source interface {
 	// SampleAll returns the section of the unbounded bracket, with at least about
 	// sampleSize samples. It is exact if there are at most sampleSize values.
+	// Otherwise a sample of numbers may lie between the values, since the search uses it only as a pivot.
 	SampleAll(sampleSize int, seed uint64) Section
 	// ReadProbes returns the section of each probe. Successive probes of one
 	// search are usually nested, and the first hold about one percent of the values.

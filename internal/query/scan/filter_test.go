@@ -26,7 +26,7 @@ func TestKeyRangesMatchTheirRows(t *testing.T) {
 			c := scanCase{random: random, input: Input{Slices: []segment.Slice{slice}, Filter: new(newRangePredicate(urlColumn, prefix, prefix+"\xff"))}}
 			matches := compileReference(*c.input.Filter)
 			c.rows = slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool { return !matches(row) })
-			if _, isAdjacent := compileFilter(t.Context(), slice, c.input.Filter).matcher.(rowRangeMatcher); isAdjacent {
+			if keys, isKeyRange := compileFilter(t.Context(), slice, c.input.Filter).matcher.(*keyRangeMatcher); isKeyRange && keys.chooseMatcher() != keys.byCodes {
 				adjacentCount++
 			}
 			checkSums(t, c, []plan.GroupKey{{Column: statusColumn}})

@@ -75,7 +75,7 @@ func (r codeRanges) classifyCodes(bounds bitpack.Range) coverage {
 
 // newRangeCondition returns the condition of ranges, which rowCount rows satisfy.
 func newRangeCondition(source *segment.Segment, column *segment.Column, ranges codeRanges, rowCount int) condition {
-	result := condition{cost: rangeCost, minRows: rowCount, maxRows: rowCount}
+	result, byCodes := condition{cost: rangeCost, minRows: rowCount, maxRows: rowCount}, &rangeMatcher{column: column, codes: &column.Codes, ranges: ranges}
 	switch {
 	case rowCount == 0:
 		return condition{matcher: disjunction{}}
@@ -89,15 +89,15 @@ func newRangeCondition(source *segment.Segment, column *segment.Column, ranges c
 			return result
 		}
 	case column.GetID() == source.GetKeyColumn():
-		if rows := newRowRangeMatcher(source, column, ranges, rowCount); rows != nil {
-			result.matcher, result.cost = rows, indexCost
+		if runs := source.OpenRuns(); runs != nil && len(ranges) == 1 && ranges[0].Max < column.GetNullCode() {
+			result.matcher = &keyRangeMatcher{byCodes: byCodes, runs: runs, rowCount: rowCount}
 			return result
 		}
 	case column.GetID() == source.GetClusterColumn():
 		// Rows are sorted by this column, so bounds decide nearly all of its blocks.
 		result.cost = indexCost
 	}
-	result.matcher = &rangeMatcher{column: column, codes: &column.Codes, ranges: ranges}
+	result.matcher = byCodes
 	return result
 }
 

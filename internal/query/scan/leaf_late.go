@@ -105,7 +105,9 @@ func (f *rowFilter) maybeScanLateCopy(column *segment.Column) (*segment.Array, p
 	var copied conjunction
 	for _, operand := range operands {
 		original, isRange := operand.matcher.(*rangeMatcher)
-		if operand.matcher == matcher(late) {
+		if keys, isKeyRange := operand.matcher.(*keyRangeMatcher); isKeyRange {
+			original = keys.byCodes
+		} else if operand.matcher == matcher(late) {
 			original = &rangeMatcher{column: f.segment.GetColumn(f.segment.GetTimeColumn()), ranges: late.exceptions}
 		} else if !isRange {
 			return nil, nil

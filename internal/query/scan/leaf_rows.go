@@ -1,28 +1,49 @@
 package scan
 
 import (
+	"sync/atomic"
+
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// rowRangeMatcher matches adjacent rows, and reads no page.
-//
-// It replaces a range of keys, such as the prefix of one customer's URLs. The bounds of the key's pages would
-// exclude few of them, because a key that all customers share is in every page.
-type rowRangeMatcher struct{ startRow, endRow int }
-
-// newRowRangeMatcher returns nil unless the rowCount rows of column with a code in ranges are known to be adjacent.
-func newRowRangeMatcher(source *segment.Segment, column *segment.Column, ranges codeRanges, rowCount int) matcher {
-	runs := source.OpenRuns()
-	if runs == nil || len(ranges) > 1 || ranges[0].Max == column.GetNullCode() {
-		return nil
-	}
-	// The rows between two runs of one cluster have the keys in between. If they are rowCount many, no other row has.
-	if rows, isInOneCluster := runs.FindRowsBetween(ranges[0]); isInOneCluster && int(rows.End-rows.Start) == rowCount {
-		return rowRangeMatcher{int(rows.Start), int(rows.End)}
-	}
-	return nil
+// keyRangeMatcher matches one range of non-NULL keys, such as the prefix of one customer's URLs, by its rows if they are adjacent.
+// The bounds of the key's pages would exclude few of them, because a key that all customers share is in every page.
+type keyRangeMatcher struct {
+	byCodes  *rangeMatcher
+	runs     *segment.Runs
+	rowCount int
+	// chosen is set when the first row is tested, because the choice reads pages that a scan of the late rows does not need.
+	chosen atomic.Pointer[matcher]
 }
+
+func (m *keyRangeMatcher) chooseMatcher() matcher {
+	if chosen := m.chosen.Load(); chosen != nil {
+		return *chosen
+	}
+	chosen := matcher(m.byCodes)
+	// The rows between two runs of one cluster have the keys in between. If they are rowCount many, no other row has.
+	if rows, isInOneCluster := m.runs.FindRowsBetween(m.byCodes.ranges[0]); isInOneCluster && int(rows.End-rows.Start) == m.rowCount {
+		chosen = rowRangeMatcher{int(rows.Start), int(rows.End)}
+	}
+	m.chosen.Store(&chosen)
+	return chosen
+}
+
+func (m *keyRangeMatcher) classifyPage(pageIndex int) coverage {
+	return m.chooseMatcher().classifyPage(pageIndex)
+}
+
+func (m *keyRangeMatcher) matchBlocks(firstBlock int, masks []bitpack.Mask) {
+	m.chooseMatcher().matchBlocks(firstBlock, masks)
+}
+
+func (m *keyRangeMatcher) prefetchPages(pageIndexes []int) {
+	m.chooseMatcher().prefetchPages(pageIndexes)
+}
+
+// rowRangeMatcher matches adjacent rows, and reads no page.
+type rowRangeMatcher struct{ startRow, endRow int }
 
 func (m rowRangeMatcher) classifyRows(startRow, endRow int) coverage {
 	switch {

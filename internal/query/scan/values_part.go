@@ -81,11 +81,13 @@ func maybeNewStoredPart(ctx context.Context, cacheMemory *memory.Reservation, fi
 	if keptBytes > 0 && !cacheMemory.MaybeGrow(int64(keptBytes)) {
 		return valuePart{}, false
 	}
-	base := rankIndex(column)
-	if split.inRankOrder != nil {
-		base = newRankBitmap(ctx, column, newRowFilter(source, split.inRankOrder))
+	var index rankIndex
+	if split.inRankOrder == nil {
+		index = newStoredIndex(column, allowed, rejected)
+	} else {
+		bitmap := newRankBitmap(ctx, column, newRowFilter(source, split.inRankOrder))
+		index = &rankedValues{newStoredIndex(bitmap, allowed, rejected), bitmap}
 	}
-	index := newStoredIndex(base, allowed, rejected)
 	return valuePart{column: column, valueCount: index.CountRowsBelow(allowed.end), index: index}, true
 }
 
@@ -111,6 +113,10 @@ func splitInterval(predicate *plan.Predicate, column *segment.Column) (codes cod
 }
 
 func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.Rand) rank.Section {
+	// A column with few values is listed exactly, which can end the search.
+	if ranked, isRanked := p.index.(*rankedValues); isRanked && stride > 1 && p.column.DistinctCount > maxListedCodes {
+		return ranked.estimateSample(ctx, uint64(p.valueCount), stride, random)
+	}
 	if p.scanned == nil {
 		return p.readProbes(ctx, []sharedProbe{{Probe: rank.Probe{Stride: stride}}}, random)[0]
 	}

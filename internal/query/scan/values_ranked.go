@@ -3,11 +3,13 @@ package scan
 import (
 	"context"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -95,6 +97,9 @@ func (r *rankBitmap) getPage(pageIndex int) *rankPage {
 func (r *rankBitmap) CountRowsBelow(code int) int {
 	rank := uint(r.column.CountRowsBelow(code))
 	pageIndex, block, word := int(rank/segment.PageValues), rank%segment.PageValues/bitpack.BlockSize, rank%bitpack.BlockSize/64
+	if int(rank) == r.ranks.segment.CountRows() {
+		return r.selectedBefore[len(r.pages)]
+	}
 	if rank%segment.PageValues == 0 || r.selectedBefore[pageIndex] == r.selectedBefore[pageIndex+1] {
 		return r.selectedBefore[pageIndex]
 	}
@@ -106,12 +111,51 @@ func (r *rankBitmap) CountRowsBelow(code int) int {
 	return count
 }
 
-func (r *rankBitmap) FindCodeAtRank(rank int) int {
+func (r *rankBitmap) findPage(rank int) int {
 	nextPage, _ := slices.BinarySearch(r.selectedBefore, rank+1)
-	pageIndex := nextPage - 1
+	return nextPage - 1
+}
+
+func (r *rankBitmap) FindCodeAtRank(rank int) int {
+	pageIndex := r.findPage(rank)
 	page, rank := r.getPage(pageIndex), rank-r.selectedBefore[pageIndex]
 	nextBlock, _ := slices.BinarySearch(page.selectedBefore[:], uint16(rank+1))
 	block := nextBlock - 1
 	offset := block*bitpack.BlockSize + page.masks[block].FindSelected(rank-int(page.selectedBefore[block]))
 	return r.column.FindCodeAtRank(pageIndex*segment.PageValues + offset)
+}
+
+// estimateCodeAtRank interpolates within a page that has about as many selected ranks as its neighbours. A sample then reads
+// only the pages where the filter's share changes, which are the same for every query. Any other page is rarely cached.
+func (r *rankBitmap) estimateCodeAtRank(rank int) int {
+	const maxDensityRatio = 2
+	pageIndex := r.findPage(rank)
+	// The last page may be short, and NULLs follow the last value.
+	if pageIndex == 0 || (pageIndex+2)*segment.PageValues > r.column.CountRowsBelow(r.column.DistinctCount) {
+		return r.FindCodeAtRank(rank)
+	}
+	bounds := r.selectedBefore[pageIndex-1:]
+	before, count, after := bounds[1]-bounds[0], bounds[2]-bounds[1], bounds[3]-bounds[2]
+	if max(before, count, after) > maxDensityRatio*min(before, count, after) {
+		return r.FindCodeAtRank(rank)
+	}
+	return r.column.FindCodeAtRank(pageIndex*segment.PageValues + (rank-bounds[1])*segment.PageValues/count)
+}
+
+// rankedValues is a storedIndex whose base is a rankBitmap.
+type rankedValues struct {
+	*storedIndex
+	bitmap *rankBitmap
+}
+
+// estimateSample returns a section with about every stride-th of the valueCount values. stride is above 1.
+// It spreads the samples over the rejected rows too, which are few.
+func (v *rankedValues) estimateSample(ctx context.Context, valueCount, stride uint64, random *rand.Rand) rank.Section {
+	section := rank.Section{High: rank.Position{Below: valueCount}, Variance: rank.GetStrideVariance(stride, valueCount)}
+	baseCount := valueCount + uint64(len(v.rejected))
+	for next := random.Uint64N(stride); next < valueCount; next += stride {
+		code := v.bitmap.estimateCodeAtRank(v.skippedCount + int(next*baseCount/valueCount))
+		section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, v.bitmap.column, uint32(code)), Weight: stride})
+	}
+	return section
 }

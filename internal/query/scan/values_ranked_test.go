@@ -61,7 +61,7 @@ func drawRankedFilter(random *rand.Rand) *plan.Predicate {
 
 func TestRankedCodesEqualNaiveEvaluation(t *testing.T) {
 	// The first size ends at a page boundary, and the last is compressed.
-	for seed, size := range []struct{ rowCount, filterCount int }{{2 * segment.PageValues, 25}, {20_000, 25}, {1<<18 + 300, 3}} {
+	for seed, size := range []struct{ rowCount, filterCount int }{{2 * segment.PageValues, 25}, {20_000, 25}, {1<<18 + 300, 6}} {
 		t.Run(fmt.Sprintf("rows=%d", size.rowCount), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(uint64(seed), 4))
@@ -73,10 +73,8 @@ func TestRankedCodesEqualNaiveEvaluation(t *testing.T) {
 				c := scanCase{random: random, input: Input{Slices: []segment.Slice{slice}, Filter: drawRankedFilter(random)}}
 				matches := compileReference(*c.input.Filter)
 				c.rows = slices.DeleteFunc(slices.Clone(rows), func(row segmenttest.Row) bool { return !matches(row) })
-				if stored, isStored := newValuePart(t.Context(), &c.input, slice, sizeColumn).index.(*storedIndex); isStored {
-					if _, isRanked := stored.base.(*rankBitmap); isRanked {
-						usedCount++
-					}
+				if _, isRanked := newValuePart(t.Context(), &c.input, slice, sizeColumn).index.(*rankedValues); isRanked {
+					usedCount++
 				}
 				checkValues(t, c, sizeColumn)
 			}

@@ -70,6 +70,9 @@ func checkBracket(t *testing.T, c scanCase, values *Values, sorted []value.Key, 
 		require.Equal(t, []rank.Position{expectedLow, expectedHigh}, []rank.Position{section.Low, section.High})
 		estimate := expandSamples(section.Samples)
 		checkRanks(t, between, estimate, int(probes[index].Stride-1)*len(c.input.Slices))
+		for _, sample := range section.Samples {
+			require.Positive(t, findPosition(between, sample.Key).Equal)
+		}
 		if probes[index].Stride == 1 || section.Variance == 0 {
 			require.True(t, slices.Equal(between, estimate))
 		}
@@ -99,12 +102,11 @@ func drawCacheMemory(random *rand.Rand) *memory.Reservation {
 	return memory.NewBudget(1).NewReservation(memory.Query, "the test")
 }
 
-// checkRanks checks that estimate has only values of expected, at ranks that are off by at most maxError.
+// checkRanks checks that the ranks of estimate differ from those in expected by at most maxError.
 func checkRanks(t *testing.T, expected, estimate []value.Key, maxError int) {
 	require.InDelta(t, len(expected), len(estimate), float64(maxError))
 	for index := 0; index < len(estimate); index += 1 + len(estimate)/20 {
 		position := findPosition(expected, estimate[index])
-		require.Positive(t, position.Equal)
 		require.InDelta(t, position.Below, findPosition(estimate, estimate[index]).Below, float64(maxError))
 	}
 }
