@@ -74,7 +74,7 @@ func (s *groupSet) mergeEntries(entries Entries) error {
 
 // splitEntries returns the groups in count lists, of which findList chooses one for each key.
 func (s *groupSet) splitEntries(count int, findList func(aggregate.GroupKey) int) []Entries {
-	lists := newEntryLists(count, s.entryBytes)
+	lists := NewEntryLists(count, s.entryBytes)
 	for group := range s.countGroups() {
 		list, key := 0, s.getKey(group)
 		if count > 1 {

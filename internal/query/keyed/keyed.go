@@ -116,8 +116,8 @@ func growByDoubling[T any](elements []T, extraCount int) []T {
 	return slices.Grow(elements, len(elements)+extraCount)
 }
 
-// newEntryLists returns count lists, with room for about byteCount bytes between them.
-func newEntryLists(count, byteCount int) []Entries {
+// NewEntryLists returns count lists, with room for about byteCount bytes between them.
+func NewEntryLists(count, byteCount int) []Entries {
 	const slackDivisor = 8
 	lists := make([]Entries, count)
 	for index := range lists {

@@ -150,7 +150,7 @@ func (o *Operator) mergeAndSplit(all *report, count int, findList func(aggregate
 
 // distributeEntries copies the entries of sources to count lists, without decoding their states.
 func distributeEntries(sources []Entries, count int, findList func(aggregate.GroupKey) int) ([]Entries, error) {
-	lists := newEntryLists(count, countEntryBytes(sources))
+	lists := NewEntryLists(count, countEntryBytes(sources))
 	for _, source := range sources {
 		reader := wire.NewReader(source.Buffer)
 		for range source.Count {

@@ -60,30 +60,42 @@ const hasBase = 16
 
 // SeriesWriter encodes one series at a time.
 type SeriesWriter struct {
-	writer             wire.Writer
-	lows, highs, flags []uint64
+	writer wire.Writer
+	column []uint64
 }
 
 // AddSeries adds series to entries. key has the cells of all keys but the bucket.
 func (w *SeriesWriter) AddSeries(entries *Entries, key aggregate.GroupKey, series Series) {
 	count := len(series.Buckets)
-	w.writer.Buffer, w.lows, w.highs, w.flags = w.writer.Buffer[:0], resize(w.lows, count), resize(w.highs, count), resize(w.flags, count)
+	w.writer.Buffer, w.column = w.writer.Buffer[:0], resize(w.column, count)
 	w.writer.PutUint(uint64(count))
 	w.putColumn(series.Buckets)
 	for _, totals := range series.Totals {
-		lows, highs, flags, isNull := w.lows[:count], w.highs[:count], w.flags[:count], totals.IsNull[:count]
+		lows, highBits := w.column[:count], int64(0)
 		for index, sum := range totals.Sums[:count] {
-			lows[index], highs[index], flags[index] = sum.Low, uint64(sum.High), uint64(value.EncodeBoolean(isNull[index]))
+			lows[index], highBits = sum.Low, highBits|sum.High
 		}
 		w.putColumn(lows)
-		w.putColumn(highs)
-		w.putColumn(flags)
+		w.putRareColumn(highBits != 0, func(group int) int64 { return totals.Sums[group].High })
+		w.putRareColumn(slices.Contains(totals.IsNull, true), func(group int) int64 { return value.EncodeBoolean(totals.IsNull[group]) })
 	}
 	entries.addEncoded(key, w.writer.Buffer)
 }
 
 // resize returns elements with the given length, and arbitrary contents.
 func resize[T any](elements []T, length int) []T { return slices.Grow(elements[:0], length)[:length] }
+
+// putRareColumn is putColumn for numbers that are usually all 0, which !isUsed states.
+func (w *SeriesWriter) putRareColumn(isUsed bool, getNumber func(group int) int64) {
+	if !isUsed {
+		w.writer.PutUint(0)
+		return
+	}
+	for group := range w.column {
+		w.column[group] = uint64(getNumber(group))
+	}
+	w.putColumn(w.column)
+}
 
 func (w *SeriesWriter) putColumn(numbers []uint64) {
 	base, largest := numbers[0], numbers[0]

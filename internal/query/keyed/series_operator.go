@@ -66,7 +66,7 @@ func (o *Operator) mergeAndSplitSeries(all *report, count int, findList func(agg
 	allowance := memory.NewAllowance(o.Context)
 	defer allowance.Release()
 	var writer SeriesWriter
-	lists := newEntryLists(count, countEntryBytes(all.lists))
+	lists := NewEntryLists(count, countEntryBytes(all.lists))
 	return lists, o.mergeSeries(all, allowance, 0, func(key aggregate.GroupKey, merged Series) {
 		writer.AddSeries(&lists[findList(key)], key, merged)
 	})

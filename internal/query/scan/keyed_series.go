@@ -170,7 +170,9 @@ func listTotals(output aggregateOutput) (totals keyed.Totals) {
 }
 
 func (k *Keyed) writeSeries(ctx context.Context, numbering *seriesNumbering, all *keyed.Series, slice keyed.Slice) ([]keyed.Entries, error) {
-	columns := make([]keyed.Entries, slice.ColumnCount)
+	// A column that grows by doubling would be cleared and copied several times.
+	const usualTotalBytes = 6
+	columns := keyed.NewEntryLists(slice.ColumnCount, usualTotalBytes*len(all.Buckets)*len(all.Totals))
 	reader, growth := newGroupKeyReader(numbering.series.keys), columnGrowth{reservation: k.columnsMemory}
 	var writer keyed.SeriesWriter
 	var current keyed.Series
