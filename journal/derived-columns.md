@@ -60,3 +60,12 @@ The values stayed in memory for the query's rounds, so the URLs of several weeks
 Computing a column also needs memory. Segments run in parallel while memory is spare. Otherwise one runs at a time per worker, and its batches are halved until they fit.
 With 1 GiB workers, the mode of `host || reverse(url) || user_agent` over 10^7 records took 18 s and 60 scratch files, and the busy worker's resident memory peaked at 411 MiB.
 With 192 MiB workers, eight questions with derived columns still agreed with DuckDB, and took 1.6 to 4 times their usual CPU time (one run each).
+
+## Arguments without a column
+
+A count or a sum needs no sorted dictionary, which for arithmetic on two columns is most of the work. Such an argument is now evaluated a vector at a time while the rows are scanned.
+`avg(time_taken - ttfb)` per PoP went from 638 to 318 ms of CPU; DuckDB takes 108. The counting round and the search of a grouped query also share the columns that they do need.
+
+The key of a histogram, such as `floor(log(bytes))`, is a step function of a sorted dictionary. A galloping search finds each step, and gives up when the steps are too short to pay for it.
+
+The stride of a minute for zoned expressions had needed a window after 1973, so counts by local weekday and hour over a whole table evaluated every second: 7,111 ms of CPU. The scan now decides by each time, and takes 250 ms.

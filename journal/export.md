@@ -30,3 +30,18 @@ instead of 6.6 to 9.0 s.
 On the table of `bench/questions`, 1,009,446 records (364 MB) take 4.6 to 5.2 s and 15 to 17 s of the workers' CPU time on four cores, against DuckDB's 1.3 s and 4.2 s. Encoding and
 decoding rows, twice each, is 46% of the profile, compression included; the garbage collector 21%; reading the segments 12%; and formatting CSV 8%. Predicting the size of the encoder's buffer
 gained about 6%, which is within the noise. Closing the gap needs pages that stay columnar from the scan to the file, which is not built.
+
+## Second version
+
+469,253 records (169 MB) of that table, two alternated runs of two exports each on a shared machine. DuckDB's `COPY` took 1.1 to 1.3 s, including its start.
+
+| Pages are compressed with | Seconds |
+|---|---|
+| Deflate, as before | 2.4 to 2.8 |
+| Snappy, with the changes below | 2.0 to 2.2 |
+| LZ4, with the changes below (chosen) | 1.5 to 2.0 |
+
+S2 took 1.7 s in separate runs, but its package is deprecated. Deflate stays for narrow rows and small results, which cross a coordinator's link. CSV is now formatted without an allocation per cell, and a page is copied twice less.
+A first rule, S2 from 2 MiB on, gained nothing, because half of the pages were smaller. The two encodings and decodings are still half of the profile. Removing one needs the serving worker to drive its pages itself, which is not built.
+
+An export reports to the leader every second, so `shardstat queries` lists it. Asking all workers instead would cost a message per worker for each listing, and one long call would not survive an election.

@@ -54,3 +54,32 @@ groups, and results use the same cell encoding. Together they give 1.07 MB and 0
 apart. Three alternating runs on an overloaded machine gave 0.62, 0.46 and 0.32 s for the new code, and 0.69, 30.9 and 0.63 s
 for the old; the outlier came with a load average near 1,000. `SELECT 1` takes 0.07 to 0.09 ms, and a one-row query on a table 4 ms
 (`go test ./test/postgres -run '^$' -bench .`, three workers, TLS).
+
+## Large results, and stored totals less exceptions
+
+On `wide`, `customer_hour_sum` (60,000 rows) was only 1.5 times faster than DuckDB. We had assumed that its scan was the cost. At 5 x 10^7 records the scan took 100 of 254 ms,
+and the rest was the result: the driver sorted it twice and copied it three times, the coordinator formatted it twice (for the receipt and for the reply), and the Go client spent 53 ms in `encoding/json`.
+
+| Change | Effect, on a shared machine |
+|---|---|
+| Format once, into shared buffers; skip a sort or a projection that changes nothing | The coordinator's CPU time went from 120 to 73 ms, and the driver's from 101 to 71. |
+| Another JSON library in the client | Rejected: 46 ms with `go-json-experiment`, 31 ms with `segmentio/encoding`, and the client has no dependency today. |
+| A reader for the rows alone, which falls back to `encoding/json` | The query went from 231-256 to 143-166 ms. |
+| gzip at level 1 | Rejected: it saves 10 ms, and adds 6% to the bytes on the slowest link. |
+| If all keys but one have the same digit in most rows, take those groups from the stored totals and subtract the other rows | Without a summary, the scanning worker's CPU time went from 392 to 267 ms, and for `billing_customer_day` from 100 to 64. |
+
+`shardstat bench` on 5 x 10^7 records of `wide` with a summary, 4 threads: medians of 7 queries in ms, in three alternated runs on a shared machine. The answers of the last runs were checked.
+Two copies of 10^8 records exceeded the disk that was available, so that size was not measured.
+
+| Query | daa7ddb | b6c2815 |
+|---|---|---|
+| `customer_hour_sum` | 219, 214, 222 | 166, 143, 149 |
+| `status_cache_count` | 44, 43, 34 | 28, 31, 25 |
+| `billing_customer_day` | 60, 47, 53 | 38, 39, 28 |
+| `customer_count_sum` | 19, 18, 19 | 16, 17, 14 |
+
+## Sums and counts of the production mix
+
+One thread, 10^8 records of `cdn` with summaries, two seeds of 100 queries per class, all checked. The medians were 8 to 12 ms for sums and 3 ms for counts.
+A sum over a plain window took up to 45 ms when warm. Its summary leaves the two ends of the window to the segments, and a filter with two ranges did not use the lists of late rows, so it scanned the times of every later segment.
+With that corrected, one such query went from 41 to 24 ms. Of the 400 queries, at least five still took 59 to 67 ms. Four of them read 20 to 38 MB of pages that were not cached, and one tested an infix pattern on the largest customer's day.

@@ -125,3 +125,14 @@ Two more mutants were not detected, as expected: removing only the comparison of
 | A paused worker answered a query, correctly | `SIGSTOP` is asynchronous, and the machine was busy. | A local cluster waits until the process has stopped. |
 | A reopened local cluster did not start, once | Not proven. It started in 288 of 288 runs with a network namespace each, so we suspect that another test's cluster took its ports. | The test holds the ports, and prints the launcher's errors. |
 | A query exceeded its hedge budget (442 scans for 400 tasks) in 26 of 360 runs | A subtree was charged at most a third of the budget, and a worker's larger hedges after its first were free. | Every hedge is charged in full, unless one of the first two late workers exceeds the budget by itself. 750 of 750 runs then passed. |
+
+## The keyed exchange under faults
+
+No query of the simulation or of the history checker grouped by a time bucket, so neither ran the series of the keyed exchange. The simulation also had no rollup, no outer aggregation and no `HAVING` threshold. It has them now, and a scenario that
+crashes a worker at several messages of each, with duplicated requests. By `go test -coverpkg`, it then entered every function of `keyed` and of the keyed scans, except `Slice.Contains` and the merge in a tree.
+
+The mutation `series-merge` keeps only the last total of a bucket. 35 of 200 random schedules and that scenario report `answer`. The history checker reported two wrong answers in one run with two faults.
+
+The first version of the checker's query had no time bound on the table that expires. The cluster rightly refused it, which the checker reported as a violation.
+
+The simulation's tasks are too small for the streaming percentile search and for collecting values in the counting round. Only the property tests of `driver` and `scan` run those, without faults.
