@@ -57,6 +57,10 @@ func (p *totalsPart) searchDirectory(ctx context.Context, goal leaderGoal) (keyL
 	if p.subset != nil && p.subset.share < minShare {
 		return keyList{}, false
 	}
+	// planSearch would choose a scan too, but only after reading a directory that is larger than the rows.
+	if p.subset == nil && goal.residual == 0 && p.rows.maxCount <= min(goal.scanLimit, int(minShare*float64(p.rows.segment.CountRows()))) {
+		return keyList{}, false
+	}
 	keys, isStored := p.openDirectory()
 	if !isStored {
 		return keyList{}, false
