@@ -310,6 +310,7 @@ func drawRequestLog(t *testing.T, random *rand.Rand) (c scanCase) {
 		layout := schema.Layout{Order: order, KeyColumn: logURL.ID, ClusterColumn: logCustomer.ID}
 		endBatch := min(1+random.IntN(4), len(batches))
 		options := segment.Options{Layout: layout, Parallelism: random.IntN(5), MinRankedRows: 1 << random.IntN(15)}
+		options.IsTransient = options.Parallelism == 1
 		built := segmenttest.Build(t, batches, options)
 		if random.IntN(2) == 0 {
 			built = segmenttest.Merge(t, []segment.Slice{built.SliceAll()}, options)
