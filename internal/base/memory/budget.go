@@ -56,6 +56,8 @@ type Budget struct {
 	reservedBytes atomic.Int64
 	// cacheBytes is the capacity that resizeCache has received last.
 	cacheBytes atomic.Int64
+	// pacer is nil unless LimitRuntime has set the collector's pace.
+	pacer *pacer
 
 	// resizeMu orders the calls of resizeCache. It is never acquired under the mutex of a pool.
 	resizeMu    sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -29,9 +30,11 @@ func (a *garbageAllowance) chooseGCPercent(now time.Time, reservedBytes, liveByt
 	return int(max(gcPercent, 100*a.byteCount/max(liveBytes, 1)))
 }
 
-// pacer adjusts the collector after each of its cycles. One goroutine uses it at a time.
+// pacer adjusts the collector after each of its cycles.
 type pacer struct {
-	budget    *Budget
+	budget *Budget
+
+	mu        sync.Mutex
 	allowance garbageAllowance
 	percent   int
 }
@@ -44,6 +47,8 @@ func (p *pacer) waitForCycle() {
 
 func (p *pacer) adjustPercent() {
 	defer p.waitForCycle()
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	reservedBytes := p.budget.GetReservedBytes(Ingest) + p.budget.GetReservedBytes(Index) + p.budget.GetReservedBytes(Merge)
 	if p.percent == gcPercent && reservedBytes < ballastBytes*gcPercent/100 {
 		return
@@ -54,4 +59,16 @@ func (p *pacer) adjustPercent() {
 		p.percent = percent
 		debug.SetGCPercent(percent)
 	}
+}
+
+// ReleaseIdleMemory returns the garbage of finished work to the operating system.
+func (b *Budget) ReleaseIdleMemory() {
+	if b != nil && b.pacer != nil {
+		b.pacer.mu.Lock()
+		b.pacer.allowance = garbageAllowance{}
+		b.pacer.mu.Unlock()
+	}
+	// The first cycle restores gcPercent, and only the second frees the contents of each sync.Pool.
+	runtime.GC()
+	debug.FreeOSMemory()
 }

@@ -44,6 +44,7 @@ func (b *Budget) LimitRuntime() {
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
-		(&pacer{budget: b, percent: gcPercent}).waitForCycle()
+		b.pacer = &pacer{budget: b, percent: gcPercent}
+		b.pacer.waitForCycle()
 	}
 }

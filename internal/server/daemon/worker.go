@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"runtime/debug"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -134,6 +133,6 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,
 		Transport: p.transport, Catalog: catalog.NewClient(p.transport, coordinators),
-		Seed: rand.Uint64(), Logger: p.logger, OnIdle: debug.FreeOSMemory,
+		Seed: rand.Uint64(), Logger: p.logger, OnIdle: p.memory.ReleaseIdleMemory,
 	}, err
 }
