@@ -63,7 +63,7 @@ func (p *totalsPart) countRows(ctx context.Context, rows rowSet, codes bitpack.R
 	maxCodeCount := uint32(min(max(p.query.maxCounterBytes/int64(kind)/bitpack.BlockSize, 1)*bitpack.BlockSize, int64(codes.Max-codes.Min)+1))
 	segment.RaiseReadError(scratch.Cover(int64(maxCodeCount) * int64(kind)))
 	cells := counterPool.Get().(*counters)
-	cells.isInKeyOrder = p.runs != nil && p.runs.MinKeyCount == 1
+	cells.isInKeyOrder = p.isInKeyOrder()
 	for start := codes.Min; start <= codes.Max; start += maxCodeCount {
 		cells.setRange(bitpack.Range{Min: start, Max: min(start+maxCodeCount-1, codes.Max)}, kind)
 		cells.addRows(ctx, p, rows, subset)

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sort"
 
@@ -28,13 +29,7 @@ func (p *totalsPart) openDirectory() (directory, bool) {
 	if p.subset == nil {
 		return p.openWholeDirectory()
 	}
-	keys := directory{isInCodeOrder: true, subset: p.subset, isExact: p.subset.hasFewRejectedRows && p.getCellKind() != wideCell}
-	if p.weight == nil {
-		keys.Directory = p.subset.ReadCounts()
-	} else {
-		keys.Directory = p.subset.ReadSums()
-	}
-	return keys, true
+	return p.subset.readDirectory(p.weight != nil), true
 }
 
 func (p *totalsPart) openWholeDirectory() (directory, bool) {
@@ -66,7 +61,7 @@ func (p *totalsPart) readListedTotals(ctx context.Context, listed *directory, ke
 	index := 0
 	for _, key := range keys {
 		switch index = listed.seekCode(index, key.getCode()); {
-		case index == len(listed.Digests) || listed.Digests[index].GetCode() != key.getCode():
+		case listed.getCode(index) != key.getCode():
 			if listed.Residual > 0 || p.weight != nil {
 				others = append(others, key)
 			}
@@ -91,6 +86,14 @@ func (d *directory) seekCode(start int, code uint32) int {
 	}
 	window := d.Digests[start:min(end, len(d.Digests))]
 	return start + sort.Search(len(window), func(offset int) bool { return window[offset].GetCode() >= code })
+}
+
+// getCode returns math.MaxUint32 past the last key.
+func (d *directory) getCode(index int) uint32 {
+	if index == len(d.Digests) {
+		return math.MaxUint32
+	}
+	return d.Digests[index].GetCode()
 }
 
 func (d *directory) getWeight(index int) uint64 {

@@ -67,7 +67,12 @@ func (p *totalsPart) listFirstKeys(ctx context.Context, page topk.Page) (first [
 	const maxRangeKeys = 1 << 16
 	start, end := p.findPageCodes(page)
 	codesPerKey, tester := p.key.DistinctCount/max(p.rows.maxCount, 1)+1, p.newKeyTester()
-	for keyCount := 4*page.Size + chunkCodes; start < end && len(first) < page.Size; keyCount = max(keyCount, min(8*keyCount, maxRangeKeys)) {
+	// Each range takes a scan of all selected rows, unless runs lead to its own.
+	keyCount := 4*page.Size + chunkCodes
+	if p.isInKeyOrder() {
+		keyCount = 2 * page.Size
+	}
+	for ; start < end && len(first) < page.Size; keyCount = max(keyCount, min(8*keyCount, maxRangeKeys)) {
 		size := min(keyCount*codesPerKey, end-start)
 		codes := bitpack.Range{Min: uint32(start), Max: uint32(start + size - 1)}
 		if page.IsDescending {
@@ -109,7 +114,7 @@ func (p *totalsPart) listKeysInRange(ctx context.Context, codes bitpack.Range) (
 		return slices.Clone(clipTotals(p.head.totals, codes))
 	}
 	// A scan would read the keys of all selected rows, because shared keys widen the bounds of every page.
-	if count := int(codes.Max-codes.Min) + 1; p.runs != nil && p.runs.MinKeyCount == 1 && count*neighborKeyCost < p.estimateScanCost() {
+	if count := int(codes.Max-codes.Min) + 1; p.isInKeyOrder() && count*neighborKeyCost < p.estimateScanCost() {
 		totals = make([]keyTotal, count)
 		for index := range totals {
 			totals[index].digest = segment.Digest(codes.Min + uint32(index))

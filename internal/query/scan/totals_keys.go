@@ -25,7 +25,7 @@ func (p *totalsPart) computeTotals(ctx context.Context, keys []keyTotal) []keyTo
 	if rows, isCopied := p.maybeListLateRows(p.rows.filter); isCopied {
 		return p.sumSubset(ctx, rows, keys)
 	}
-	if p.hasFewRejectedRows() || p.subset != nil && p.subset.hasFewRejectedRows {
+	if p.subset == nil && p.hasFewRejectedRows() || p.subset != nil && p.subset.hasExactTotals {
 		if listed, isStored := p.openDirectory(); isStored && listed.isExact {
 			totals, others := p.readListedTotals(ctx, &listed, keys)
 			return sortByCode(append(totals, p.sumKeyRows(ctx, others)...))

@@ -99,6 +99,9 @@ func (p *totalsPart) estimateRows(rowCount int) {
 	p.estimate = partEstimate{rowCount, min(rowCount, p.key.DistinctCount), saturating.Multiply(uint64(rowCount), meanWeight)}
 }
 
+// isInKeyOrder reports whether every key has runs.
+func (p *totalsPart) isInKeyOrder() bool { return p.runs != nil && p.runs.MinKeyCount == 1 }
+
 // hasStoredCounts reports whether the dictionary's counts are the totals.
 func (p *totalsPart) hasStoredCounts() bool { return p.weight == nil && p.rows.isComplete() }
 

@@ -90,6 +90,10 @@ func (p *totalsPart) searchKeys(ctx context.Context, keys directory, goal leader
 	} else {
 		return keyList{}, false
 	}
+	// The leaders so far predict the weight at the rank better than the plan has, unless patterns select lighter keys.
+	if len(p.patterns) == 0 && len(s.leaders.totals) > goal.rank && s.tolerable < min(s.leaders.residual, s.estimateReachableResidual()) && !keys.isExact {
+		return keyList{}, false
+	}
 	if s.descendLevels(ctx); !s.isTolerable() {
 		return keyList{}, false
 	}
@@ -236,19 +240,23 @@ func (s *keySearch) planSearch() (residual uint64, isPromising bool) {
 	if s.keys.isExact {
 		return ideal, true
 	}
-	// Beyond the directory, the number of keys above a weight is about inversely proportional to that.
-	maxKeyCount := s.estimateScanCost() / visitedKeyCost
-	reachable := max(s.keys.Residual, s.keys.findResidual(maxKeyCount))
-	if s.levels != nil && maxKeyCount > len(s.keys.Digests) {
-		reachable = max(scaleWeight(s.keys.Residual, float64(len(s.keys.Digests))/float64(maxKeyCount)), s.keys.Residual>>s.levels.MaxLevel)
-	}
-	if tolerable < reachable || s.keys.findResidual(maxKeyCount) > ideal {
+	if tolerable < s.estimateReachableResidual() || s.keys.findResidual(s.estimateScanCost()/visitedKeyCost) > ideal {
 		return 0, false
 	}
 	if s.runs == nil {
 		return ideal - ideal/4, true
 	}
 	return ideal, true
+}
+
+// estimateReachableResidual returns the residual at which visiting all heavier keys costs as much as a scan.
+func (s *keySearch) estimateReachableResidual() uint64 {
+	maxKeyCount := s.estimateScanCost() / visitedKeyCost
+	if s.levels == nil || maxKeyCount <= len(s.keys.Digests) {
+		return max(s.keys.Residual, s.keys.findResidual(maxKeyCount))
+	}
+	// Beyond the directory, the number of keys above a weight is about inversely proportional to that.
+	return max(scaleWeight(s.keys.Residual, float64(len(s.keys.Digests))/float64(maxKeyCount)), s.keys.Residual>>s.levels.MaxLevel)
 }
 
 // compareWeights returns the mean weight of the rows that the conditions on the summed column keep, over that of all rows.

@@ -39,7 +39,7 @@ func TestSubsetTotalsEqualNaiveGrouping(t *testing.T) {
 			for index := range 6 {
 				column, code := []plan.Column{logStatus, logStatus, logCustomer}[index%3], log.random.Int64N(5)
 				start := []int64{0, 15_000, log.random.Int64N(40_000)}[log.random.IntN(3)]
-				conjuncts := []plan.Predicate{newIntInterval(column, code, code+1), newIntInterval(logTime, start, start+20_000+log.random.Int64N(80_000))}
+				conjuncts := []plan.Predicate{newIntInterval(column, code, code+1+log.random.Int64N(5)/2*log.random.Int64N(2)), newIntInterval(logTime, start, start+20_000+log.random.Int64N(80_000))}
 				if log.random.IntN(4) == 0 {
 					conjuncts = append(conjuncts, *drawRequestFilter(log.random))
 				}
@@ -81,6 +81,7 @@ func TestRankingsBeyondTheDirectorySelectNoRows(t *testing.T) {
 		"levels of counts": {plan.Predicate{Operator: plan.Like, Column: logURL, Pattern: "%/pictures/%"}, plan.Column{}, 700},
 		"levels of sums":   {plan.Predicate{Operator: plan.Like, Column: logURL, Pattern: "%/videos/%"}, logSize, 50},
 		"subset of counts": {newIntInterval(logStatus, 2, 3), plan.Column{}, 30},
+		"two subsets":      {newIntInterval(logStatus, 2, 4), plan.Column{}, 30},
 		"subset of sums":   {newIntInterval(logStatus, 2, 3), logSize, 20},
 	} {
 		c := log.withFilter(test.condition, newIntInterval(logTime, 40_000, math.MaxInt64))

@@ -63,7 +63,7 @@ func (p *totalsPart) countExtraRuns() int { return p.runs.CountRuns() - p.key.Di
 
 // canStreamRuns reports whether streamRuns is possible, and faster than scanTotals.
 func (p *totalsPart) canStreamRuns() bool {
-	if p.runs == nil || p.runs.MinKeyCount > 1 || p.prefersSubtraction() {
+	if !p.isInKeyOrder() || p.prefersSubtraction() {
 		return false
 	}
 	return p.rows.maxCount >= minRunStreamRows && p.countExtraRuns() <= p.rows.segment.CountRows()/minRowsPerExtraRun
