@@ -136,8 +136,8 @@ func (s *keySearch) addLeaders(batch []keyTotal, residual uint64) {
 func (s *keySearch) descendLevels(ctx context.Context) {
 	for level := uint32(1); s.levels != nil && level <= s.levels.MaxLevel && s.needsNextLevel(); level++ {
 		maxKeyCount := s.estimateScanCost() / visitedKeyCost
-		// A lower residual than a tolerable one only makes a further round less likely.
-		if s.leaders.residual <= s.tolerable {
+		// A barely tolerable residual leaves thousands of candidates to a later round. Below that, a lower one gains little.
+		if s.leaders.residual <= s.tolerable-s.tolerable/3 || s.goal.rank == 0 && s.leaders.residual <= s.tolerable {
 			maxKeyCount = min(maxKeyCount/2, s.goal.limit)
 		}
 		batch, isListed := s.listLevel(ctx, level, maxKeyCount)
