@@ -74,7 +74,7 @@ func (b *testBed) compareVariants(ctx context.Context, variants []*variant, sets
 		logRatioSum += math.Log(bestPeerRatio)
 	}
 	fmt.Printf("\nGeometric mean of the fastest other engine's time ratio: %.1f\n", math.Exp(logRatioSum/float64(len(sets))))
-	differences, err := reference.CheckAnswers(ctx, dataset, tasks, reference.NewLocalCounter(dataset))
+	differences, err := reference.CheckAnswers(ctx, dataset, tasks, reference.NewLocalCounter(dataset, reference.MinMemoryBytes))
 	for index, difference := range differences {
 		if difference != nil {
 			err = errors.Join(err, fmt.Errorf("wrong answer to %s: %w", taskNames[index], difference))

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/tools/bench"
 )
 
@@ -18,6 +19,7 @@ func addCheckFlags(flags *pflag.FlagSet, config *bench.CheckConfig) {
 func newVerifyCommand() *cobra.Command {
 	var config bench.CheckConfig
 	var jsonPath string
+	var budget memory.Size
 	command := &cobra.Command{
 		Use:   "bench-verify RECORDING...",
 		Short: "Check the answers that bench --record has stored",
@@ -25,6 +27,9 @@ func newVerifyCommand() *cobra.Command {
 It needs no cluster. A wrong answer or a recorded error gives a non-zero exit status.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if config.MemoryBytes, err = applyCheckMemory(budget); err != nil {
+				return err
+			}
 			reports := make([]*bench.Report, len(paths))
 			for index, path := range paths {
 				if reports[index], err = bench.ReadRecording(path); err != nil {
@@ -49,5 +54,6 @@ It needs no cluster. A wrong answer or a recorded error gives a non-zero exit st
 	command.Flags().StringVar(&config.CheckpointDirectory, "checkpoint-dir", "",
 		"store the result of each pass in `DIR`, so that the same command resumes after an interruption")
 	command.Flags().StringVar(&jsonPath, "json", "", "also write the checked reports as a JSON array to `FILE`")
+	command.Flags().Var(&budget, "memory", checkMemoryUsage)
 	return command
 }

@@ -19,6 +19,8 @@ type CheckConfig struct {
 	CheckerURLs []string
 	// CheckpointDirectory, if set, stores the result of each pass, so that an interrupted check resumes.
 	CheckpointDirectory string
+	// MemoryBytes is the budget of a check in this process. A value below reference.MinMemoryBytes means that minimum.
+	MemoryBytes int64
 }
 
 // CheckReports checks the answers of reports, warm-ups included, in shared passes over their
@@ -81,7 +83,7 @@ func listDistinctTasks(sets []*SetReport) (tasks []reference.Task, taskIndexes m
 
 func (c *CheckConfig) newCounter(dataset *workload.Dataset, progress io.Writer) reference.Counter {
 	log := func(format string, arguments ...any) { logProgress(progress, format, arguments...) }
-	count := reference.NewLocalCounter(dataset)
+	count := reference.NewLocalCounter(dataset, c.MemoryBytes)
 	if len(c.CheckerURLs) > 0 {
 		count = reference.NewRemoteCounter(dataset.Spec, c.CheckerURLs, log)
 	}
@@ -94,8 +96,13 @@ func (c *CheckConfig) newCounter(dataset *workload.Dataset, progress io.Writer) 
 		} else {
 			log("counting the records of %d answers", len(pass.Requests))
 		}
-		defer func(start time.Time) { log("the pass took %.1f s", time.Since(start).Seconds()) }(time.Now())
-		return count(ctx, pass)
+		start := time.Now()
+		result, err := count(ctx, pass)
+		if err == nil && pass.ListsKeys {
+			log("listed %d keys, up to slice %d", result.KeyCount, result.EndSlice)
+		}
+		log("the pass took %.1f s", time.Since(start).Seconds())
+		return result, err
 	}
 }
 

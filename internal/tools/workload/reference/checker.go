@@ -2,7 +2,9 @@ package reference
 
 import (
 	"bytes"
+	"context"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +12,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,7 +27,7 @@ const maxSendCount = 32
 type checker struct {
 	getLimits func(workload.Spec) limits
 	client    *http.Client
-	// decoderSlots bounds the messages that are in memory at once.
+	// decoderSlots bounds the messages that are decoded at once.
 	decoderSlots chan struct{}
 
 	mutex   sync.Mutex
@@ -37,20 +40,25 @@ type openPass struct {
 	dataset *workload.Dataset
 	pass    *Pass
 	table   *keyTable
+	// claimCount is the number of claimed units. Only the first checker of the pass uses it.
+	claimCount atomic.Int64
 	// tallies[i] is the sum of the received tallies of pass.Requests[i], and locks[i] guards it.
 	tallies []*Tally
 	locks   []sync.Mutex
 }
 
-// NewHandler returns the HTTP handler of a checker, which serves NewRemoteCounter.
-func NewHandler() http.Handler { return newHandler(getDefaultLimits) }
+// NewHandler returns the HTTP handler of a checker, which serves NewRemoteCounter within about memoryBytes.
+func NewHandler(memoryBytes int64) http.Handler {
+	return newHandler(func(spec workload.Spec) limits { return computeLimits(spec, memoryBytes) })
+}
 
 func newHandler(getLimits func(workload.Spec) limits) http.Handler {
 	c := &checker{getLimits: getLimits, client: newHTTPClient(), decoderSlots: make(chan struct{}, 2*runtime.GOMAXPROCS(0))}
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST "+healthPath, func(http.ResponseWriter, *http.Request) {})
 	for step, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
-		openStep: c.handleOpen, runStep: c.handleRun, talliesStep: c.handleTallies, keysStep: c.handleKeys, collectStep: c.handleCollect,
+		openStep: c.handleOpen, runStep: c.handleRun, collectStep: c.handleCollect,
+		claimStep: c.handleClaim, talliesStep: c.handleTallies, keysStep: c.handleKeys,
 	} {
 		mux.HandleFunc("POST "+formatStepPath("{id}", step), func(writer http.ResponseWriter, request *http.Request) {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxMessageBytes)
@@ -94,8 +102,8 @@ func (c *checker) handleOpen(_ http.ResponseWriter, request *http.Request) error
 	return nil
 }
 
-// handleRun replies once all owners have acknowledged this checker's tallies or keys.
-func (c *checker) handleRun(_ http.ResponseWriter, request *http.Request) error {
+// handleRun replies with its coverage, once all owners have acknowledged this checker's tallies or keys.
+func (c *checker) handleRun(writer http.ResponseWriter, request *http.Request) error {
 	open, err := c.getPass(request)
 	if err != nil {
 		return err
@@ -110,13 +118,19 @@ func (c *checker) handleRun(_ http.ResponseWriter, request *http.Request) error 
 	send := func(owner int, step string, body []byte) error {
 		return postMessage(ctx, c.client, message.URLs[owner]+formatStepPath(open.id, step), body, nil)
 	}
-	p := newPlan(open.dataset, open.pass, c.getLimits(open.dataset.Spec), message.PartIndex, ownerCount)
-	p.processSpans(ctx, ownerCount, func(owner int, entries []keyEntry) {
+	claim := func(ctx context.Context) (unitIndex int, err error) {
+		err = postMessage(ctx, c.client, message.URLs[0]+formatStepPath(open.id, claimStep), nil, func(body io.Reader) error {
+			return json.NewDecoder(body).Decode(&unitIndex)
+		})
+		return unitIndex, err
+	}
+	p := newPlan(open.dataset, open.pass, c.getLimits(open.dataset.Spec), ownerCount)
+	processed, err := p.processUnits(ctx, ownerCount, claim, func(owner int, entries []keyEntry) {
 		body := encodeEntries(entries)
 		group.Go(func() error { return send(owner, keysStep, body) })
 	})
-	for offset := 0; offset < ownerCount && !open.pass.ListsKeys && ctx.Err() == nil; offset++ {
-		owner := (message.PartIndex + offset) % ownerCount
+	for offset := 0; offset < ownerCount && !open.pass.ListsKeys && err == nil; offset++ {
+		owner := (message.CheckerIndex + offset) % ownerCount
 		group.Go(func() error {
 			body, err := p.encodeTallies(owner, ownerCount)
 			if err != nil {
@@ -125,7 +139,18 @@ func (c *checker) handleRun(_ http.ResponseWriter, request *http.Request) error 
 			return send(owner, talliesStep, body)
 		})
 	}
-	return errors.Join(group.Wait(), request.Context().Err())
+	if err := errors.Join(group.Wait(), err); err != nil {
+		return err
+	}
+	return encodeCompressed(writer, processed)
+}
+
+func (c *checker) handleClaim(writer http.ResponseWriter, request *http.Request) error {
+	open, err := c.getPass(request)
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(writer).Encode(open.claimCount.Add(1) - 1)
 }
 
 // encodeTallies releases the tallies that it encodes.
@@ -176,13 +201,13 @@ func (c *checker) handleKeys(_ http.ResponseWriter, request *http.Request) error
 	if err != nil {
 		return err
 	}
-	c.decoderSlots <- struct{}{}
-	defer func() { <-c.decoderSlots }()
 	var encoded bytes.Buffer
 	encoded.Grow(int(min(max(0, request.ContentLength), 1<<20)) + bytes.MinRead)
 	if _, err := encoded.ReadFrom(request.Body); err != nil {
 		return err
 	}
+	c.decoderSlots <- struct{}{} // A message is read first, so that a slow sender does not hold a slot.
+	defer func() { <-c.decoderSlots }()
 	buffer, _ := entryBuffers.Get().(*[batchEntryCount]keyEntry)
 	defer entryBuffers.Put(buffer)
 	entries, err := decodeEntries(encoded.Bytes(), buffer[:0])

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
@@ -36,6 +35,6 @@ func NewCheckpointCounter(spec workload.Spec, directory string, count Counter) C
 		if err != nil {
 			return nil, err
 		}
-		return result, vfs.WriteFile(vfs.OS, path, encoded)
+		return result, os.WriteFile(path, encoded, 0o600) // A torn file fails its checksum, and the pass is repeated.
 	}
 }

@@ -22,24 +22,22 @@ type span struct {
 	timelyRange workload.CodeRange
 }
 
-// listSpans returns the spans of part partIndex of partCount, in time order. Together, the parts cover every snapshot of requests.
-func listSpans(dataset *workload.Dataset, requests []*Request, chunkRows, partIndex, partCount int) (spans []span) {
-	firstIndex := 0
+// listSpans returns the spans that cover every snapshot of requests, in time order. All checkers compute the same list.
+func listSpans(dataset *workload.Dataset, requests []*Request, chunkRows int) (spans []span) {
 	for shard := range dataset.Spec.ShardCount {
 		rowCount := 0
 		for _, request := range requests {
 			rowCount = max(rowCount, request.RowCounts[shard])
 		}
-		// The chunks of all shards are numbered consecutively, and dealt to the parts in turn.
-		chunkCount := (rowCount + chunkRows - 1) / chunkRows
-		for index := (partIndex + partCount - firstIndex%partCount) % partCount; index < chunkCount; index += partCount {
-			startRow, endRow := index*chunkRows, min((index+1)*chunkRows, rowCount)
+		for startRow := 0; startRow < rowCount; startRow += chunkRows {
+			endRow := min(startRow+chunkRows, rowCount)
 			timelyRange := workload.CodeRange{Min: dataset.GetArrivalTime(shard, startRow) - workload.Minute, Max: dataset.GetArrivalTime(shard, endRow)}
 			spans = append(spans, span{shard, startRow, endRow, timelyRange})
 		}
-		firstIndex += chunkCount
 	}
-	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.timelyRange.Min, b.timelyRange.Min) })
+	slices.SortFunc(spans, func(a, b span) int {
+		return cmp.Or(cmp.Compare(a.timelyRange.Min, b.timelyRange.Min), a.shard-b.shard, a.startRow-b.startRow)
+	})
 	return spans
 }
 

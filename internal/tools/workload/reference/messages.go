@@ -22,12 +22,15 @@ type PassResult struct {
 	Rivals  map[int]Rival
 	// EndSlice is the first slice of the key table that did not fit into memory, or sliceCount.
 	EndSlice int
+	// KeyCount is the number of distinct keys of all requests in the completed slices.
+	KeyCount int
 }
 
 // merge includes the result of another checker, which owns other tallies and keys.
 func (r *PassResult) merge(other *PassResult) {
 	maps.Copy(r.Tallies, other.Tallies)
 	maps.Copy(r.Rivals, other.Rivals)
+	r.KeyCount += other.KeyCount
 	r.EndSlice = min(r.EndSlice, other.EndSlice)
 }
 

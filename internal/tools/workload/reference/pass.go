@@ -9,45 +9,61 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// NewLocalCounter returns the Counter that regenerates all records in this process.
-func NewLocalCounter(dataset *workload.Dataset) Counter {
-	return newLocalCounter(dataset, getDefaultLimits(dataset.Spec))
+// NewLocalCounter returns the Counter that regenerates all records in this process, within about memoryBytes.
+func NewLocalCounter(dataset *workload.Dataset, memoryBytes int64) Counter {
+	return newLocalCounter(dataset, computeLimits(dataset.Spec, memoryBytes))
 }
 
 func newLocalCounter(dataset *workload.Dataset, limits limits) Counter {
 	return func(ctx context.Context, pass *Pass) (*PassResult, error) {
-		p, table := newPlan(dataset, pass, limits, 0, 1), newKeyTable(pass.FirstSlice, limits.maxSlotCount)
-		p.processSpans(ctx, 1, func(_ int, entries []keyEntry) { table.addEntries(entries) })
+		p, table, claimCount := newPlan(dataset, pass, limits, 1), newKeyTable(pass.FirstSlice, limits.maxSlotCount), 0
+		claim := func(context.Context) (int, error) {
+			claimCount++
+			return claimCount - 1, nil
+		}
+		if _, err := p.processUnits(ctx, 1, claim, func(_ int, entries []keyEntry) { table.addEntries(entries) }); err != nil {
+			return nil, err
+		}
 		result := table.findRivals(dataset, pass.Requests)
 		for index, a := range p.accumulators {
 			if a.tally != nil {
 				result.Tallies[index] = a.tally
 			}
 		}
-		return result, ctx.Err()
+		return result, nil
 	}
 }
 
-// processSpans runs the plan on all cores. A listing pass divides its keys among ownerCount owners, and passes them to send.
-func (p *plan) processSpans(ctx context.Context, ownerCount int, send sendFunc) {
-	var nextIndex atomic.Int64
+// processUnits runs the plan on all cores, for the units that claim returns. A listing pass divides its keys
+// among checkerCount owners, and passes them to send.
+func (p *plan) processUnits(ctx context.Context, checkerCount int, claim claimFunc, send sendFunc) (processed coverage, err error) {
+	unitSpanCount := p.getUnitSpanCount(checkerCount)
+	queue := make(chan int, unitSpanCount)
+	go func() {
+		defer close(queue)
+		err = p.claimSpans(ctx, unitSpanCount, claim, queue)
+	}()
+	var mutex sync.Mutex
 	runParallel(runtime.GOMAXPROCS(0), func(int) {
 		t := &thread{plan: p, states: make([]selectionState, len(p.selections))}
 		if p.pass.ListsKeys {
-			t.sender = newKeySender(p.pass.FirstSlice, ownerCount, send)
+			t.sender = newKeySender(p.pass.FirstSlice, checkerCount, send)
 			defer t.sender.flush()
 		}
-		for index := int(nextIndex.Add(1) - 1); index < len(p.spans) && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
-			t.chunk.generate(p.dataset, p.spans[index], p.families, &t.scratch)
-			for selectionIndex, s := range p.selections {
-				t.states[selectionIndex].advanceToSpan(s, index)
-				t.processSelection(s, &t.states[selectionIndex])
-			}
+		for index := range queue {
+			t.processSpan(index)
+			mutex.Lock()
+			processed.SpanCount, processed.Checksum = processed.SpanCount+1, processed.Checksum+t.chunk.computeChecksum()
+			mutex.Unlock()
 		}
 		for selectionIndex, s := range p.selections {
 			t.states[selectionIndex].advanceToSpan(s, len(p.spans))
 		}
 	})
+	for index := range p.spans {
+		processed.PlanChecksum += p.spans[index].computeChecksum()
+	}
+	return processed, err
 }
 
 // thread is the private state of one goroutine of a pass. It sees its spans in ascending order.
@@ -94,6 +110,14 @@ func (state *selectionState) advanceToSpan(s *selection, spanIndex int) {
 				*totals = nil
 			}
 		}
+	}
+}
+
+func (t *thread) processSpan(index int) {
+	t.chunk.generate(t.plan.dataset, t.plan.spans[index], t.plan.families, &t.scratch)
+	for selectionIndex, s := range t.plan.selections {
+		t.states[selectionIndex].advanceToSpan(s, index)
+		t.processSelection(s, &t.states[selectionIndex])
 	}
 }
 

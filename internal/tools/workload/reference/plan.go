@@ -2,28 +2,13 @@ package reference
 
 import (
 	"fmt"
-	"runtime"
+	"sort"
 
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
-// limits are the sizes that tests reduce, to reach every path with few records.
-type limits struct {
-	chunkRows int
-	// A key ranking uses running totals if it covers minSharedSpanCount consecutive spans, which pays for two copies of them per thread.
-	minSharedSpanCount int
-	// maxSlotCount bounds the key table.
-	maxSlotCount int
-}
-
-// getDefaultLimits keeps the chunks of a small shard short in time, because a window's ends are tested row by row.
-func getDefaultLimits(spec workload.Spec) limits {
-	const minChunkRows, minChunksPerShard = 4096, 256
-	return limits{chunkRows: min(maxChunkRows, max(minChunkRows, spec.RecordsPerShard/minChunksPerShard)), minSharedSpanCount: 2 * runtime.GOMAXPROCS(0), maxSlotCount: 1 << 26}
-}
-
-// plan is what all threads share of one checker's part of a Pass.
+// plan is what all threads share of a Pass on one checker.
 type plan struct {
 	dataset *workload.Dataset
 	pass    *Pass
@@ -50,8 +35,8 @@ type member struct {
 	firstSharedSpan, endSharedSpan, rankingIndex int
 }
 
-func newPlan(dataset *workload.Dataset, pass *Pass, limits limits, partIndex, partCount int) *plan {
-	p := &plan{dataset: dataset, pass: pass, spans: listSpans(dataset, pass.Requests, limits.chunkRows, partIndex, partCount)}
+func newPlan(dataset *workload.Dataset, pass *Pass, limits limits, checkerCount int) *plan {
+	p := &plan{dataset: dataset, pass: pass, spans: listSpans(dataset, pass.Requests, limits.chunkRows)}
 	selectionByKey, rankingCount := map[string]*selection{}, 0
 	for _, request := range pass.Requests {
 		a := newAccumulator(request)
@@ -74,7 +59,7 @@ func newPlan(dataset *workload.Dataset, pass *Pass, limits limits, partIndex, pa
 	}
 	runParallel(len(p.selections), func(index int) {
 		if s := p.selections[index]; !pass.ListsKeys {
-			s.shareRankings(p.spans, limits.minSharedSpanCount)
+			s.shareRankings(p.spans, limits.minSharedSpanCount*checkerCount)
 		} else if isKeyRanking(&s.members[0].request.Query) {
 			s.uniteSuspects()
 		}
@@ -105,8 +90,8 @@ func (s *selection) shareRankings(spans []span, minSpanCount int) {
 }
 
 func (a *accumulator) findLongestCoveredRun(spans []span) (first, end int) {
-	runStart := 0
-	for index := range spans {
+	runStart := sort.Search(len(spans), func(index int) bool { return spans[index].timelyRange.Min >= a.window.Min })
+	for index := runStart; index < len(spans) && spans[index].timelyRange.Min <= a.window.Max; index++ {
 		if !a.coversTimelyRows(&spans[index]) {
 			runStart = index + 1
 		} else if index+1-runStart > end-first {

@@ -20,8 +20,8 @@ import (
 // Null stands for SQL NULL in an Answer. No generated key has this text.
 const Null = "NULL"
 
-// maxPassCounterCount bounds the counters of one counting pass.
-const maxPassCounterCount = 1 << 26
+// maxPassCounterCount bounds the counters of one counting pass. That is about 7,000 answers of the production mix.
+const maxPassCounterCount = 1 << 27
 
 // Answer is the rows of a result, with each value as clients receive it.
 type Answer [][]string

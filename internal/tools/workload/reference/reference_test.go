@@ -290,7 +290,7 @@ func TestRunnerUpIsFoundWithDefaultLimits(t *testing.T) {
 		{query, dataset.ListRowCounts(), slices.Concat(ranking[:k-1], ranking[k:k+1])},
 	}, func(ctx context.Context, pass *Pass) (*PassResult, error) {
 		passCount++
-		return NewLocalCounter(dataset)(ctx, pass)
+		return NewLocalCounter(dataset, MinMemoryBytes)(ctx, pass)
 	})
 	require.NoError(t, err)
 	require.NoError(t, differences[0])

@@ -1,25 +1,25 @@
 package reference
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
 
 const (
 	// A checker takes part in a pass if it answers within idleProbeTimeout, and aborts it if it later takes over busyProbeTimeout.
-	idleProbeTimeout = 4 * time.Second
-	busyProbeTimeout = 30 * time.Second
+	idleProbeTimeout = 10 * time.Second
+	busyProbeTimeout = 60 * time.Second
 	probeInterval    = 2 * time.Second
 	maxAttemptCount  = 3
 )
@@ -31,7 +31,7 @@ type remoteCounter struct {
 	logProgress func(format string, arguments ...any)
 }
 
-// NewRemoteCounter returns the Counter that divides the records of spec evenly among the checkers at urls that answer.
+// NewRemoteCounter returns the Counter that divides the records of spec among the checkers at urls that answer, by their speeds.
 // If one fails during a pass, the others repeat the pass.
 func NewRemoteCounter(spec workload.Spec, urls []string, logProgress func(format string, arguments ...any)) Counter {
 	c := &remoteCounter{spec, slices.Compact(slices.Sorted(slices.Values(urls))), newHTTPClient(), logProgress}
@@ -77,9 +77,12 @@ func (c *remoteCounter) listLiveURLs(ctx context.Context) (liveURLs []string) {
 // monitorCheckers returns when ctx ends, or when a checker stops answering.
 func (c *remoteCounter) monitorCheckers(ctx context.Context, urls []string) error {
 	return callCheckers(ctx, urls, func(ctx context.Context, _ int, url string) (err error) {
-		for err == nil {
-			if err = clock.Sleep(ctx, probeInterval); err == nil {
+		for ticks := time.Tick(probeInterval); err == nil; {
+			select {
+			case <-ticks:
 				err = c.probeChecker(ctx, url, busyProbeTimeout)
+			case <-ctx.Done():
+				err = ctx.Err()
 			}
 		}
 		return err
@@ -95,37 +98,48 @@ func (c *remoteCounter) attemptPass(ctx context.Context, openBody []byte) (*Pass
 	defer cancel(nil)
 	go func() { cancel(c.monitorCheckers(ctx, urls)) }()
 
-	result, start := newPassResult(), time.Now()
-	var mutex sync.Mutex
-	for _, step := range []string{openStep, runStep, collectStep} {
-		err := callCheckers(ctx, urls, func(ctx context.Context, index int, url string) error {
-			switch url += formatStepPath(passID, step); step {
-			case openStep:
-				return postMessage(ctx, c.client, url, openBody, nil)
-			case runStep:
-				return c.runPart(ctx, url, runMessage{urls, index})
-			}
-			var part PassResult
-			err := postMessage(ctx, c.client, url, nil, &part)
-			mutex.Lock()
-			defer mutex.Unlock()
-			result.merge(&part)
-			return err
-		})
-		if err != nil {
-			return nil, fmt.Errorf("step %s: %w", step, err)
+	start := time.Now()
+	runOnAll := func(step string, call func(ctx context.Context, index int, url string) error) error {
+		if err := callCheckers(ctx, urls, func(ctx context.Context, index int, url string) error {
+			return call(ctx, index, url+formatStepPath(passID, step))
+		}); err != nil {
+			return fmt.Errorf("step %s: %w", step, err)
 		}
 		c.logProgress("%d checkers have completed the step %s after %.1f s", len(urls), step, time.Since(start).Seconds())
+		return nil
 	}
-	return result, nil
+	if err := runOnAll(openStep, func(ctx context.Context, _ int, url string) error {
+		return postMessage(ctx, c.client, url, openBody, nil)
+	}); err != nil {
+		return nil, err
+	}
+	coverages := make([]coverage, len(urls))
+	if err := runOnAll(runStep, func(ctx context.Context, index int, url string) error {
+		body, err := marshalCompressed(runMessage{urls, index})
+		if err != nil {
+			return err
+		}
+		return c.callChecker(ctx, url, body, &coverages[index])
+	}); err != nil {
+		return nil, err
+	}
+	if err := checkCoverage(coverages); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(coverages, func(a, b coverage) int { return cmp.Compare(a.SpanCount, b.SpanCount) })
+	c.logProgress("the checkers have processed %d to %d chunks each", coverages[0].SpanCount, coverages[len(urls)-1].SpanCount)
+	result, parts := newPassResult(), make([]PassResult, len(urls))
+	err := runOnAll(collectStep, func(ctx context.Context, index int, url string) error {
+		return c.callChecker(ctx, url, nil, &parts[index])
+	})
+	for index := range parts {
+		result.merge(&parts[index])
+	}
+	return result, err
 }
 
-func (c *remoteCounter) runPart(ctx context.Context, url string, message runMessage) error {
-	body, err := marshalCompressed(message)
-	if err != nil {
-		return err
-	}
-	return postMessage(ctx, c.client, url, body, nil)
+func (c *remoteCounter) callChecker(ctx context.Context, url string, body []byte, reply any) error {
+	return postMessage(ctx, c.client, url, body, func(body io.Reader) error { return decodeCompressed(body, reply) })
 }
 
 // callCheckers runs call for all urls at once. The first error cancels the other calls.

@@ -3,10 +3,12 @@ package reference
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -47,6 +49,58 @@ func TestRemoteCheckersJudgeProductionAnswersExactlyDespiteFailures(t *testing.T
 	}, t.Logf)
 	requireExactJudgments(t, table, drawQueries(150, table.dataset.DrawProductionQuery), count)
 	require.True(t, failedAtTallies.Load() && failedAtKeys.Load() && failedAtProbe.Load())
+}
+
+func TestOtherCheckersProcessTheUnitsOfAStalledChecker(t *testing.T) {
+	t.Parallel()
+	table := newNaiveTable(t, "cdn", func(*workload.Spec) {})
+	// The first run step of the stalled checker starts only when that of the other checker has ended.
+	fast, stalled, runEnded := newHandler(getSmallLimits), newHandler(getSmallLimits), make(chan struct{})
+	signalRunEnd := sync.OnceFunc(func() { close(runEnded) })
+	var log []string
+	count := NewRemoteCounter(table.dataset.Spec, []string{
+		startChecker(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if fast.ServeHTTP(writer, request); strings.HasSuffix(request.URL.Path, "/"+runStep) {
+				signalRunEnd()
+			}
+		})),
+		startChecker(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if strings.HasSuffix(request.URL.Path, "/"+runStep) {
+				<-runEnded
+			}
+			stalled.ServeHTTP(writer, request)
+		})),
+	}, func(format string, arguments ...any) { log = append(log, fmt.Sprintf(format, arguments...)) })
+	requireExactJudgments(t, table, drawQueries(20, table.dataset.DrawProductionQuery), count)
+	require.Contains(t, strings.Join(log, "\n"), "have processed 0 to ")
+}
+
+func TestPassIsRepeatedAfterALostOrRepeatedUnit(t *testing.T) {
+	t.Parallel()
+	table := newNaiveTable(t, "cdn", func(*workload.Spec) {})
+	for name, corruptClaim := range map[string]func(http.Handler, http.ResponseWriter, *http.Request){
+		"lost": func(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
+			handler.ServeHTTP(httptest.NewRecorder(), request)
+			handler.ServeHTTP(writer, request)
+		},
+		"repeated": func(_ http.Handler, writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, 3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			handler := newHandler(getSmallLimits)
+			var claimCount atomic.Int64
+			url := startChecker(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if strings.HasSuffix(request.URL.Path, "/"+claimStep) && claimCount.Add(1) == 10 {
+					corruptClaim(handler, writer, request)
+				} else {
+					handler.ServeHTTP(writer, request)
+				}
+			}))
+			var log []string
+			count := NewRemoteCounter(table.dataset.Spec, []string{url}, func(format string, arguments ...any) { log = append(log, fmt.Sprintf(format, arguments...)) })
+			requireExactJudgments(t, table, drawQueries(20, table.dataset.DrawProductionQuery), count)
+			require.Contains(t, strings.Join(log, "\n"), "repeating the pass: the processed spans have the checksum")
+		})
+	}
 }
 
 func TestCheckResumesAfterEachPassOfAFullKeyTable(t *testing.T) {

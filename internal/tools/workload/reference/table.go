@@ -144,6 +144,9 @@ func (t *keyTable) findRivals(dataset *workload.Dataset, requests []*Request) *P
 	}
 	result := newPassResult()
 	result.EndSlice = int(t.endSlice.Load())
+	for index := range result.EndSlice {
+		result.KeyCount += t.slices[index].keyCount
+	}
 	var mutex sync.Mutex
 	runParallel(result.EndSlice, func(index int) {
 		var order valueOrder

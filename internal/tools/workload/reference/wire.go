@@ -17,16 +17,17 @@ import (
 
 const (
 	// pathPrefix names the version of the messages.
-	pathPrefix      = "/v2"
+	pathPrefix      = "/v3"
 	healthPath      = pathPrefix + "/health"
 	maxMessageBytes = 1 << 30
 )
 
-// The client sends the first three steps of a pass, and the checkers send each other the last two.
+// The client sends the first three steps of a pass, and the checkers send each other the last three.
 const (
 	openStep    = "open"
 	runStep     = "run"
 	collectStep = "collect"
+	claimStep   = "claim"
 	talliesStep = "tallies"
 	keysStep    = "keys"
 )
@@ -38,10 +39,10 @@ type openMessage struct {
 	Pass Pass
 }
 
-// runMessage assigns part PartIndex of len(URLs) to the checker at URLs[PartIndex].
+// runMessage lists the checkers of a pass. Its receiver is URLs[CheckerIndex], and URLs[0] assigns the units.
 type runMessage struct {
-	URLs      []string
-	PartIndex int
+	URLs         []string
+	CheckerIndex int
 }
 
 type tallyMessage struct {
@@ -81,8 +82,8 @@ func newHTTPClient() *http.Client {
 	return &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxSendCount, IdleConnTimeout: time.Minute}}
 }
 
-// postMessage decodes the response into reply, unless that is nil. The transport never repeats a POST that it has sent.
-func postMessage(ctx context.Context, client *http.Client, url string, body []byte, reply any) error {
+// postMessage passes the response body to readReply, unless that is nil. The transport never repeats a POST that it has sent.
+func postMessage(ctx context.Context, client *http.Client, url string, body []byte, readReply func(io.Reader) error) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -96,8 +97,8 @@ func postMessage(ctx context.Context, client *http.Client, url string, body []by
 		message, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
 		return fmt.Errorf("POST %s: %s: %s", url, response.Status, bytes.TrimSpace(message))
 	}
-	if reply == nil {
+	if readReply == nil {
 		return nil
 	}
-	return decodeCompressed(response.Body, reply)
+	return readReply(response.Body)
 }
