@@ -15,11 +15,13 @@ import (
 type leaderList struct {
 	excesses []topk.Entry
 	residual uint64
+	// maxOmittedExcess bounds the entries that excesses leaves out. The list bounds no key below that.
+	maxOmittedExcess uint64
 }
 
 // FindResidual implements topk.Source.
 func (t *Totals) FindResidual(limit, rank int) uint64 {
-	leaders := &leaderList{excesses: t.listExcesses(), residual: t.listResidual}
+	leaders := t.listLeaders(max(limit, rank))
 	// A search needs the weight at its rank to exceed the residual. Otherwise it would spend rounds to find that out.
 	if t.listResidual > 0 && findWeightAtRank(leaders.excesses, max(rank, 1)) <= t.listResidual {
 		return t.openWhole().FindResidual(limit, rank)
@@ -41,6 +43,24 @@ func (t *Totals) FindResidual(limit, rank int) uint64 {
 		excess = max(excess, listedRatio*min(t.listResidual, findWeightAtRank(leaders.excesses, 1)/leaderRatio/listedRatio))
 	}
 	return saturating.Add(leaders.residual, excess)
+}
+
+// listLeaders returns a list that has at least the count largest excesses. A single key list is not
+// copied as a whole, which would be most of what a mode allocates.
+func (t *Totals) listLeaders(count int) *leaderList {
+	if len(t.parts) != 1 || t.rest != nil {
+		return &leaderList{excesses: t.listExcesses(), residual: t.listResidual}
+	}
+	part, largest := t.parts[0], cutoff.New(count)
+	var excesses []topk.Entry
+	for index, hash := range part.Hashes {
+		weight := part.getWeight(index, part.periods|part.cutPeriods)
+		if excess := weight - min(weight, part.Residual); excess > largest.GetResidual() {
+			largest.AddWeight(excess)
+			excesses = addEntry(excesses, topk.Entry{Hash: hash, Weight: excess})
+		}
+	}
+	return &leaderList{excesses: excesses, residual: t.listResidual, maxOmittedExcess: largest.GetResidual()}
 }
 
 // listExcesses returns, in ascending order of hash, by how much the listed keys exceed the residuals of their lists.
@@ -101,7 +121,7 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 	switch {
 	case t.hasCuts && residual == 0 && t.canLookUp(ranges): // The lists would be valid, but the caller expects exact weights.
 		t.lookUpBounds(ranges).visitBounds(ranges, residual, visit)
-	case t.leaders != nil && residual >= t.leaders.residual:
+	case t.leaders != nil && residual >= saturating.Add(t.leaders.residual, t.leaders.maxOmittedExcess):
 		t.leaders.visitBounds(ranges, residual, visit)
 	case t.whole == nil && t.rest == nil && residual >= t.listResidual:
 		(&leaderList{excesses: t.listExcesses(), residual: t.listResidual}).visitBounds(ranges, residual, visit)
