@@ -66,7 +66,7 @@ func (t *Totals) maybeListAllKeys(maxKeyCount int) *boundList {
 	for _, part := range t.parts {
 		keyCount += part.estimate.keyCount
 	}
-	if keyCount > min(maxKeyCount, t.getMaxLeaderCount()/2) {
+	if keyCount > min(maxKeyCount, t.getMaxLeaderCount()) {
 		return nil
 	}
 	// The limits allow for estimates that are too low.

@@ -43,10 +43,34 @@ func (c *Column) ReadStoredHashes(codes []uint32, hashes []uint64) {
 		}
 		if int(code/hashesPerPage) != pageIndex {
 			pageIndex = int(code / hashesPerPage)
-			page = c.hashes.readPage(pageIndex)
+			page = c.readHashPage(codes[index:])
 		}
 		hashes[index] = binary.LittleEndian.Uint64(page[code%hashesPerPage*hashBytes:]) % (1 << keyhash.Bits)
 	}
+}
+
+// readHashPage returns the page of codes[0]. If that is not cached, it loads the pages of
+// all codes at once: a sparse selection needs hundreds, which would take seconds one by one.
+func (c *Column) readHashPage(codes []uint32) []byte {
+	first := int(codes[0] / hashesPerPage)
+	if !c.hashes.pages.IsPageCached(c.hashes.access, first) {
+		var pageIndexes []int
+		for _, code := range codes {
+			if code != c.GetNullCode() {
+				pageIndexes = append(pageIndexes, int(code/hashesPerPage))
+			}
+		}
+		// A caller with several codes per page is likely to continue with the next pages.
+		const minCodesPerPage, readAheadPages = 4, 64
+		if last := slices.Max(pageIndexes); len(pageIndexes) >= minCodesPerPage*(last-first+1) && len(pageIndexes) >= readAheadPages {
+			for pageIndex := last + 1; pageIndex <= min(first+readAheadPages, (c.DistinctCount-1)/hashesPerPage); pageIndex++ {
+				pageIndexes = append(pageIndexes, pageIndex)
+			}
+		}
+		slices.Sort(pageIndexes)
+		c.hashes.prefetchPages(slices.Compact(pageIndexes))
+	}
+	return c.hashes.readPage(first)
 }
 
 // scanPrefetchedHashes is ScanPrefetched for the stored hashes of the groups of the hash index that begin at startCodes.
@@ -54,10 +78,8 @@ func (c *Column) scanPrefetchedHashes(startCodes []uint32) iter.Seq2[int, uint32
 	return func(yield func(int, uint32) bool) {
 		const batchSize = 16
 		for index, code := range startCodes {
-			if index%batchSize == 0 {
-				for _, next := range startCodes[index:min(index+batchSize, len(startCodes))] {
-					prefetch.LoadBytes(c.hashes.readPage(int(next/hashesPerPage)), int(next%hashesPerPage*hashBytes), hashBytes<<c.header.hashGroupBits)
-				}
+			for ahead := index; index%batchSize == 0 && ahead < min(index+batchSize, len(startCodes)); ahead++ {
+				prefetch.LoadBytes(c.readHashPage(startCodes[ahead:]), int(startCodes[ahead]%hashesPerPage*hashBytes), hashBytes<<c.header.hashGroupBits)
 			}
 			if !yield(index, code) {
 				return
