@@ -18,9 +18,8 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 	if t.window != nil && t.window.hashes == keyhash.All {
 		return nil
 	}
-	thresholds, keyCount, minCount := t.divideResidual(maxResidual), 0, 0
+	thresholds, keyCount, minCount := t.divideResidual(maxResidual), t.estimateKeyCount(), 0
 	for index, part := range t.parts {
-		keyCount += part.estimate.keyCount
 		if thresholds[index] == 0 {
 			minCount += part.estimate.keyCount
 		}
@@ -62,10 +61,7 @@ func (t *Totals) maybeListAbove(maxResidual uint64) *boundList {
 
 // maybeListAllKeys returns a list without a residual if the parts have about maxKeyCount matching keys or fewer, and otherwise nil.
 func (t *Totals) maybeListAllKeys(maxKeyCount int) *boundList {
-	keyCount := 0
-	for _, part := range t.parts {
-		keyCount += part.estimate.keyCount
-	}
+	keyCount := t.estimateKeyCount()
 	if keyCount > min(maxKeyCount, t.getMaxLeaderCount()) {
 		return nil
 	}
@@ -81,6 +77,25 @@ func (t *Totals) maybeListAllKeys(maxKeyCount int) *boundList {
 	}
 	t.leaders = t.mergeHeads(make([]uint64, len(t.parts)))
 	return t.leaders
+}
+
+// hasSparseKeys reports whether the matching keys are a small share of the dictionaries, and fit one hashWindow.
+// A merge by key would then spend its time on searching the dictionaries for its ranges, one page at a time.
+func (t *Totals) hasSparseKeys() bool {
+	const maxKeyCount, minCodesPerKey = 1 << 21, 16
+	keyCount, codeCount := t.estimateKeyCount(), 0
+	for _, part := range t.parts {
+		codeCount += part.key.DistinctCount
+	}
+	return keyCount <= min(maxKeyCount, codeCount/minCodesPerKey) && int64(keyCount)*windowEntryBytes <= t.layout.maxBytes/2
+}
+
+// estimateKeyCount returns about the number of matching keys, with each counted once per part that has it.
+func (t *Totals) estimateKeyCount() (keyCount int) {
+	for _, part := range t.parts {
+		keyCount += part.estimate.keyCount
+	}
+	return keyCount
 }
 
 // sharpenLeaders merges all keys of a large task if the thresholds of its parts hide the key at rank. Each part of a sparse
@@ -147,7 +162,7 @@ func (t *Totals) ScanBounds(ranges []keyhash.Range, residual uint64, visit func(
 		return
 	}
 	// A slice of the hash space is usually followed by the others, for which a window is better.
-	if leaders == nil && residual > 0 && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All {
+	if leaders == nil && residual > 0 && t.window == nil && len(ranges) == 1 && ranges[0] == keyhash.All && !t.hasSparseKeys() {
 		leaders = t.maybeMergeByKey(residual, t.getMaxLeaderCount()/4)
 	}
 	switch {

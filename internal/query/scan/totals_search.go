@@ -171,6 +171,7 @@ func (s *keySearch) listLevel(ctx context.Context, level uint32, maxCount int) (
 	}
 	buffer, listed := make([]bitpack.Mask, 0, segment.PageBlocks), getBuffer[uint32](min(maxCount, s.key.DistinctCount)+segment.PageValues)
 	defer putBuffer(listed)
+	s.levels.PrefetchAllPages()
 	for pageIndex := range s.levels.CountPages() {
 		yield(ctx)
 		firstCode := pageIndex * segment.PageValues

@@ -33,11 +33,7 @@ func (t *Totals) prefersWindows(ranges []keyhash.Range) bool {
 // loadWindow returns the window that contains hash.
 func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
 	if t.layout.blockSize == 0 {
-		keyCount := 0
-		for _, part := range t.parts {
-			keyCount += part.estimate.keyCount
-		}
-		t.layout.plan(keyCount, len(t.parts), t.parallelism, t.parts[0].key.IsText())
+		t.layout.plan(t.estimateKeyCount(), len(t.parts), t.parallelism, t.parts[0].key.IsText())
 	}
 	start := hash >> t.layout.windowShift << t.layout.windowShift
 	if t.window == nil || t.window.hashes.Start != start {
