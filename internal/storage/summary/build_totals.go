@@ -19,24 +19,28 @@ func (b *builder) chooseClusterLevels() {
 		periods = append(periods, &b.Periods[index])
 	}
 	slices.SortStableFunc(periods, func(x, y *Period) int { return cmp.Compare(y.RecordCount, x.RecordCount) })
-	maxLevel := FiveMinuteLevel
 	for index, period := range periods {
-		if index == 1 {
+		level := period.FinestLevel
+		if index > 0 && periods[0].FinestLevel > PeriodLevel {
+			level = min(level, periods[0].FinestClusterLevel)
+		}
+		for level > PeriodLevel && (len(b.clusters)*cellsPerDay[level] > remainingHeldCells || b.boundStoredCells(period, level) > remainingStoredCells) {
+			level--
+		}
+		remainingHeldCells -= len(b.clusters) * cellsPerDay[level]
+		remainingStoredCells -= b.boundStoredCells(period, level)
+		if period.FinestClusterLevel = level; index == 0 {
 			// A window that cuts a day needs the cells of its late records too, so the first period cannot take this share.
 			const reserveDivisor = 4
 			remainingStoredCells += int(b.RecordCount) / b.options.RecordsPerCell / reserveDivisor
 		}
-		level := min(period.FinestLevel, maxLevel)
-		countHeldCells := func() int { return len(b.clusters) * cellsPerDay[level] }
-		countStoredCells := func() int { return min(countHeldCells(), int(period.RecordCount)) }
-		for level > PeriodLevel && (countHeldCells() > remainingHeldCells || countStoredCells() > remainingStoredCells) {
-			level--
-		}
-		remainingHeldCells, remainingStoredCells = remainingHeldCells-countHeldCells(), remainingStoredCells-countStoredCells()
-		if period.FinestClusterLevel = level; period.FinestLevel > PeriodLevel {
-			maxLevel = level
-		}
 	}
+}
+
+// boundStoredCells returns an upper bound on the cells of all clusters that have a record.
+func (b *builder) boundStoredCells(period *Period, level Level) int {
+	cells := slices.DeleteFunc(period.ListCells(level), func(cell TimeRange) bool { return cell.First > cell.Last })
+	return min(len(b.clusters)*len(cells), int(period.RecordCount))
 }
 
 // totalsTable counts at the finest level of each period and group. The coarser levels are sums of those cells.
