@@ -49,12 +49,87 @@ share, and a backfill runs dozens. They now have one share in common. The filter
 
 Tiers cut the segments from about 250 to 85 and 169, but made no query faster: most of its time goes to pages that are new, and so not cached. They were not kept.
 
-## What remains
+## What remained after that
 
-The goal for throughput is missed by about half. Of roughly 8.5 µs per record, the one build takes 3, each of the two merges 1.5, and decoding,
-logging and the network the rest. Two designs were not built:
+The goal for throughput was missed by about half. Of roughly 8.5 µs per record, the one build takes 3, each of the two merges 1.5, and decoding,
+logging and the network the rest. Two designs were not built then:
 
 - One replica merges and the other fetches the file. That would save about 1.5 µs, and send every record over the network once more.
 - Writing the final segment straight from the batches. It needs gigabytes for 2^22 rows, and leaves queries a backlog of seconds.
 
 With 1 GiB only one merge fits, on one core, which limits two workers to about 460,000 records/s whatever their cores.
+
+# Merging once
+
+All figures below are from four cores of a shared machine at load averages of 30 to 70, where the same binary varies by a factor of 1.35. The loader and the coordinator ran on the same cores.
+
+## Who merges
+
+The replica that is not the writer merges, since the writer already builds the batches. The other copy polls for its files, and takes any whose span matches its own parts.
+
+Two protocols were rejected on paper. If the fetching copy plans the merge and asks the other to run it, one early merge on either side leaves their boundaries apart for the rest of the extent.
+If the merging copy pushes notices, a lost notice or a merge that it never plans costs a whole timeout. With polling, one policy decides, and the reply says when to stop waiting.
+
+The price is that a backfill crosses the network twice (63 + 49 bytes per `wide` record), and that a bit flipped in memory during a merge reaches both copies, as it already could during the build.
+
+Two faults of the policy showed up on the way. A copy took the seconds between two large batches for the end of the load, merged, and later merged the same rows again.
+And a copy that waited for the worker's only merge slot did not delay its writer, so its logs could grow without bound. That is the probable cause of a peak of 24 GB for 13.5 GB of final data.
+Four workers with 2.4 x 10^7 `cdn` records each now peaked at 1.09 times their final size, and had merged everything 10 s after the load.
+
+## Steps
+
+Processor seconds of all processes for 2.4 x 10^7 `cdn` records in batches of 400,000, on two one-thread workers. They are single runs, and each row adds to the previous one.
+
+| Design | Seconds |
+|---|--:|
+| Each copy merges | 92 |
+| One copy merges | 74 |
+| That with `GOGC=400`, as an experiment | 59 |
+| Instead a garbage allowance equal to the reservations, and prebuilt batches without optional indexes. New indexes for patterns had meanwhile made merges slower. | 55, later 64 and 65 |
+| Transparent huge pages for the whole heap, alternated with those later runs. Not kept. | 64 and 69 |
+
+With 30% of headroom, the runtime returned each task's buffers to the kernel and faulted them in again. A fixed higher `GOGC` would multiply the memory of 1,000 workers on one machine, so the allowance is additive.
+Its first version outlived the last merge, and an idle worker kept 300 MB. Going idle now resets it: 16 MB.
+
+| Kernel | Effect |
+|---|---|
+| Dense and ascending numbers ranked without a copy, sort buffers reused | Build of 400,000 `zipf` rows: 291 and 305 to 262 and 234 ns per record |
+| Merge inputs decoded by the bucket, one prefix comparison per text, a cache of terms | Merge of `cdn`: 770 to 690 ns; of `wide`: 1,490 to 1,470 |
+
+## Result
+
+1.66 x 10^7 `wide` records, two workers with two threads, in records per second of the workers' processor time. The runs with 8 GiB alternated.
+
+| | Before | Now |
+|---|---|---|
+| 8 GiB | 147,000; 106,000 | 235,000; 177,000; 175,000 |
+| 1 GiB | not run | 211,000 |
+| During queries, whose time is included | 123,000 | 168,000; 166,000 with 1 GiB |
+| Peak memory with 8 GiB, MiB | 540 to 650 | 900 to 1,070 |
+
+The goal of 200,000 is met when the machine is quieter, and missed by an eighth when it is not. The profile is flat. The build has 40% of the workers' time, the merge about as much, and decoding, the log, the network and the collector the rest.
+The largest parts are compressing texts (13%), merging dictionaries (9%), system calls (8%), sorting texts (6%) and finding the distinct ones (6%).
+
+| Milliseconds during the load, 35 queries each | Idle | p50 | p90 | Slowest | Slowest before |
+|---|--:|--:|--:|--:|--:|
+| Mode | 4 | 31 | 71 | 82 | 92 |
+| Median with a status | 8 | 48 | 101 | 240 | 149 |
+| Top-10 with a cache status | 5 | 67 | 128 | 162 | 136 |
+
+Typical queries are within 3 times their idle time plus 100 ms, and the slowest tenth of the filtered ones is not. The two designs under "Queries during the load" remain the ones tried.
+
+## Narrow tables against release 0.1.0
+
+Processor seconds of all processes, with one-thread workers:
+
+| Load | 0.1.0 | Before | Now |
+|---|---|---|---|
+| 100 x 10^5 records as CSV in batches of 10,000: first series | 25, 21, 27 | 36, 33, 37 | |
+| The same: second series | 31, 30 | | 32, 29 |
+| Seconds until the last acknowledgement, second series | 5.1, 5.0 | | 4.4, 4.1 |
+| 64 x 10^6 `zipf` records in batches of 50,000 | 52, 56, 60, 67 | 58, 61 | 70 |
+| The same with `--memory 256MiB`, the test bed's budget | | 90 | 71 |
+
+The two figures for "Now" of `zipf` were measured next to the 67. Parsing had not become slower. A CSV load that outlasted the idle delay was indexed in two pieces and merged, which slowed the load further; it now waits for a pause.
+With 256 MiB, each copy built `zipf` in four pieces and merged them, because its batches were just below the size for prebuilding. A limit in rows now applies too.
+That budget still merges at most 900,000 rows, so a shard of 10^6 ends as two segments. Neither load was repeated with 1,000 workers.

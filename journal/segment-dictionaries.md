@@ -138,3 +138,27 @@ A merge's profile is flat: a third encodes texts, a third merges dictionaries, a
 The goal of 200,000 `wide` records per second and core allows 5 µs for both copies. A backfill of 2 x 10^7 records cost the two workers 8.7 µs per record, or 115,000 per second,
 at a load average of 22 to 38 on 32 cores: about 2.5 µs for the one build, up to 2 for each copy's merge, and the rest for decoding, the log and the collector. No function has over 7% of that.
 Reaching the goal takes a merge that is not repeated on the second copy, which would then have to be sent the merged file.
+
+That merge is now shipped; see [backfill.md](backfill.md#merging-once).
+
+## Paying for later indexes
+
+Stored hashes, terms, subsets and ranked codes added about 4 bytes per record to `cdn` and 0.5 to `wide`. These changes took some of it back, in bytes per record of 2^22 rows:
+
+| Change | `wide` | `cdn` |
+|---|--:|--:|
+| Nearly constant pages as gaps and exceptions. A Huffman code takes a whole bit for each count of 1 and each punctual row's batch. They decode in 1.3 ns per value. | -0.31 | -0.14 |
+| An odd hexadecimal digit always as a literal, which often joins a symbol | -0.32 | -0.21 |
+| A training sample of up to 48 KB instead of 24 | -0.07 | -0.09 |
+
+Other weights for single bytes and for symbols with digits, more training rounds, and chunks of 2^15 or 2^18 texts gained at most 0.1 bytes per text. Compressing the status and the method would save an estimated 0.5 bytes on `wide`, but slow every cold filter on them, so it was not built.
+
+| Bytes per record, without summaries | Key texts | Key codes | Key hashes and their index | Times | Sizes | Rest | Total |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `analyst`, 10^8 a day, 2^22 rows | 4.7 | 2.8 | 1.3 | 3.2 | 2.6 | 0.7 | 15.3 |
+| `analyst`, 10^6 a day | 6.3 | 2.6 | 4.2 | 4.2 | 2.5 | 1.0 | 20.8 |
+| `cdn`, 10^8 a day | 8.3 | 0.3 | 4.0 | 3.0 | 2.6 | 2.9 | 21.1 |
+| `wide`, 10^8 a day | 14.3 | 0.1 | 2.3 | 3.1 | 2.6 | 26.4 | 48.8 |
+
+`analyst` meets its goal of 16 at production size. At 10^6 records a day, its times are further apart, fewer rows share a key, and 2.6 bytes go to the hashes that a top-k over small workers needs; without those it would still take 18.1.
+The rest of `wide` is mostly the request ID (9.4) and the client address (8.7). With the 3.2 million rows that 1 GiB can merge, `wide` takes 49.3 and `cdn` 21.4.
