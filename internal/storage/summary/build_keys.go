@@ -40,10 +40,11 @@ type keyBucket struct {
 
 // isLarge reports whether a group gets long lists and histograms.
 func (b *builder) isLarge(group Group) bool {
-	// The largest groups of a small extent need fewer records per key. They are few, so they add little to the size of any summary.
-	const minShareDivisor, recordsPerKeyDivisor = 256, 5
-	size, minSize := b.groupSizes[group], b.options.RecordsPerKey*b.options.LongListKeys
-	return size >= minSize || size >= minSize/recordsPerKeyDivisor && size >= int(b.RecordCount)/minShareDivisor
+	size, minSize, recordCount := b.groupSizes[group], b.options.RecordsPerKey*b.options.LongListKeys, int(b.RecordCount)
+	// In an extent of medium size, a group with a large share may have fewer records per key.
+	// A smaller extent would grow too much by that, and its segments are cheap to read.
+	const minExtentFactor, minShareDivisor, minSizeDivisor = 25, 256, 5
+	return size >= minSize || recordCount >= minExtentFactor*minSize && size >= max(minSize/minSizeDivisor, recordCount/minShareDivisor)
 }
 
 // getListLength returns the number of buckets in each list of a group, or 0.
