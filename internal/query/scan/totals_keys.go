@@ -53,7 +53,16 @@ func (p *totalsPart) sumKeyRows(ctx context.Context, keys []keyTotal) []keyTotal
 	return sortByCode(append(inRuns, p.sumScatteredRows(ctx, outside)...))
 }
 
+func listCodes(keys []keyTotal) []uint32 {
+	codes := make([]uint32, len(keys))
+	for index := range keys {
+		codes[index] = keys[index].getCode()
+	}
+	return codes
+}
+
 func (p *totalsPart) readStoredCounts(keys []keyTotal) []keyTotal {
+	p.key.PrefetchCounts(listCodes(keys))
 	for index := range keys {
 		keys[index].sum = value.Int128{Low: uint64(p.key.CountRows(keys[index].getCode()))}
 	}

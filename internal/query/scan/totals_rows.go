@@ -25,6 +25,19 @@ func (p *totalsPart) newRowSet(rows *selection) rowSet {
 	return set
 }
 
+// prefetchPages reads the pages of the keys and weights in parallel.
+func (s rowSet) prefetchPages() {
+	var pageIndexes []int
+	for block := range s.blocks {
+		if pageIndex := block / segment.PageBlocks; len(pageIndexes) == 0 || pageIndex != pageIndexes[len(pageIndexes)-1] {
+			pageIndexes = append(pageIndexes, pageIndex)
+		}
+	}
+	if s.keys.PrefetchPages(pageIndexes); s.weights != nil {
+		s.weights.PrefetchPages(pageIndexes)
+	}
+}
+
 // blockReader decodes the keys and weights of a rowSet.
 type blockReader struct {
 	keyPage, weightPage bitpack.Array

@@ -18,16 +18,13 @@ var runBuffers = sync.Pool{New: func() any { return new(segment.KeyRuns) }}
 
 // sumRuns is computeTotals for keys in runs.
 func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
-	codes := make([]uint32, len(keys))
-	for index := range keys {
-		codes[index] = keys[index].getCode()
-	}
 	buffer := runBuffers.Get().(*segment.KeyRuns)
 	defer runBuffers.Put(buffer)
-	p.runs.ListRuns(codes, buffer)
+	p.runs.ListRuns(listCodes(keys), buffer)
 	selected := p.rows.selectRanges(ctx, buffer.Runs)
 	var summer *runSummer
 	if p.weight != nil {
+		p.prefetchWeights(buffer.Runs)
 		summer = &runSummer{weight: p.weight, numbers: newNumberReader(p.weight, 0), selected: selected, totals: keys}
 		summer.pendingRows, summer.pendingOwners = getBuffer[uint32](maxPendingRows+maxShortRows), getBuffer[uint32](maxPendingRows+maxShortRows)
 		defer putBuffer(summer.pendingRows)
@@ -54,6 +51,18 @@ func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
 		summer.addPendingRows()
 	}
 	return keys[:count]
+}
+
+// prefetchWeights reads in parallel the pages in which runs begin, and the dictionary if they are likely to need most of it.
+func (p *totalsPart) prefetchWeights(runs []segment.RowRange) {
+	const maxCodesPerRun = 2048
+	pages := make(bitpack.Set, bitpack.CountSetWords(p.rows.segment.CountPages()))
+	for _, run := range runs {
+		pages.Add(run.Start / segment.PageValues)
+	}
+	if p.weight.Codes.PrefetchPages(slices.Collect(pages.ScanValues())); len(runs)*maxCodesPerRun >= p.weight.DistinctCount {
+		p.weight.PrefetchNumbers()
+	}
 }
 
 // countSelectedRows returns the number of the rows of a non-empty run that are in selected.

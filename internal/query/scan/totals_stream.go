@@ -94,6 +94,7 @@ func (p *totalsPart) streamRuns(ctx context.Context, minWeight *uint64, visit fu
 }
 
 func (s *runStream) addRows(ctx context.Context, rows rowSet) {
+	rows.prefetchPages()
 	pageIndex := -1
 	for block, mask := range rows.blocks {
 		if block/segment.PageBlocks != pageIndex {

@@ -129,6 +129,24 @@ func (s *Section) ReadPages(access *pagecache.Access, pageIndexes []int) ([][]by
 	return contents, nil
 }
 
+// PrefetchUndecoded is ReadPages for the pages whose decoded form is not cached, so that ReadDecoded need not read them one by one.
+func (s *Section) PrefetchUndecoded(access *pagecache.Access, pageIndexes []int) error {
+	pages, err := s.loadPages(access)
+	if err != nil {
+		return err
+	}
+	var missing []int
+	for _, pageIndex := range pageIndexes {
+		if _, isCached := pages[pageIndex].decoded.Find(access); !isCached {
+			missing = append(missing, pageIndex)
+		}
+	}
+	if len(missing) > 1 {
+		_, err = s.ReadPages(access, missing)
+	}
+	return err
+}
+
 // ReadAll returns the concatenation of all pages in a new buffer, and does not cache
 // them. It is for a caller that caches the whole in a pagecache.Slot, or needs it once.
 func (s *Section) ReadAll(access *pagecache.Access) ([]byte, error) {

@@ -65,6 +65,17 @@ func (a *Array) GetPageBounds(pageIndex int) bitpack.Range {
 // PrefetchPages reads those of the ascending pageIndexes that are not cached, in parallel.
 func (a *Array) PrefetchPages(pageIndexes []int) { a.pages.prefetchPages(pageIndexes) }
 
+// prefetchValues is PrefetchPages for the pages of the ascending indexes of values.
+func (a *Array) prefetchValues(indexes []uint32) {
+	var pageIndexes []int
+	for _, index := range indexes {
+		if pageIndex := int(index / PageValues); len(pageIndexes) == 0 || pageIndex != pageIndexes[len(pageIndexes)-1] {
+			pageIndexes = append(pageIndexes, pageIndex)
+		}
+	}
+	a.PrefetchPages(pageIndexes)
+}
+
 // Get returns the value at index.
 func (a *Array) Get(index int) uint32 {
 	page := a.ReadPage(int(uint(index) / PageValues))

@@ -34,6 +34,8 @@ type Column struct {
 	decodedNumbers *pagecache.Slot[[]int64]
 	texts          textDictionary
 	hashes         section
+	// isHotCopy marks the result of openHotTexts.
+	isHotCopy bool
 }
 
 func (s *Segment) openColumn(stored *columnHeader, decodedNumbers *pagecache.Slot[[]int64]) *Column {
@@ -115,6 +117,9 @@ func (c *Column) CountRows(code uint32) int {
 	below, through := c.duplicatesBelow.getPair(int(code))
 	return 1 + int(through-below)
 }
+
+// PrefetchCounts reads in parallel what CountRows needs for the ascending codes.
+func (c *Column) PrefetchCounts(codes []uint32) { c.duplicatesBelow.prefetchValues(codes) }
 
 // GetMaxCount returns the largest result of CountRows, and reads no page.
 func (c *Column) GetMaxCount() int { return int(c.header.maxCount) }

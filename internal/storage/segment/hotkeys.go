@@ -61,6 +61,23 @@ func (c *Column) ScanKeys(codes []uint32) iter.Seq2[int, []byte] {
 	}
 }
 
+// narrowByHotKeys returns two codes between which target lies, unless it is outside all texts. Each step of a search
+// in the dictionary is a read from the disk, while rankings keep the hot keys in the cache.
+func (c *Column) narrowByHotKeys(target string) (low, high int) {
+	if high = c.DistinctCount - 1; c.isHotCopy || !c.openSection(hotCodesSection).isWorthReading(1) {
+		return 0, high
+	}
+	hotCodes := c.ReadHotCodes()
+	index, _ := c.openHotTexts(len(hotCodes)).findText(target)
+	if index > 0 {
+		low = int(hotCodes[index-1])
+	}
+	if index < len(hotCodes) {
+		high = int(hotCodes[index])
+	}
+	return low, high
+}
+
 // keyBatch is codes of one dictionary, each with its index in a caller's list.
 type keyBatch struct {
 	indexes []int
@@ -94,7 +111,7 @@ func (c *Column) openHotTexts(count int) *Column {
 		return c.segment.openSection(newVariantTag(c.header.id, kind, hotTextsVariant))
 	}
 	return &Column{
-		DistinctCount: count, segment: c.segment, header: c.header,
+		DistinctCount: count, segment: c.segment, header: c.header, isHotCopy: true,
 		texts: textDictionary{open(textChunksSection), open(textTablesSection), open(textPagesSection)},
 	}
 }

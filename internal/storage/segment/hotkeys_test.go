@@ -66,6 +66,16 @@ func checkHotKeys(t *testing.T, built *segment.Segment, batches []*batch.Batch) 
 		positiveSums[row[0].Key] += uint64(max(row[1].Key.Int(), 0))
 	}
 	key := built.GetColumn(1)
+	// A search for a text starts among the hot keys.
+	keys := slices.Sorted(maps.Keys(positiveSums))
+	for _, text := range keys {
+		for _, target := range []value.Key{text, text + "\x00", text[:len(text)-1]} {
+			expectedCode, isExpected := slices.BinarySearch(keys, target)
+			if code, isFound := key.FindCode(target); code != expectedCode || isFound != isExpected {
+				t.Fatalf("FindCode(%q) = %d, %t, expected %d, %t", target, code, isFound, expectedCode, isExpected)
+			}
+		}
+	}
 	heavy, isStored := key.ReadHeavyValues(2)
 	require.True(t, isStored)
 	for index, digest := range heavy.Digests {

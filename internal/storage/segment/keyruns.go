@@ -76,11 +76,21 @@ func (r *Runs) indexKeys(codes []uint32) (keys []keyIndex, runCount int) {
 	if r.Key.openSection(frequentRunsSection).isWorthReading(len(codes)) {
 		frequent = r.ReadFrequentRuns()
 	}
+	var unlisted []uint32
+	for index, code := range codes {
+		var isListed bool
+		if keys[index].listedRun, isListed = frequent.SeekRun(code); !isListed {
+			unlisted = append(unlisted, code)
+		}
+	}
+	r.runsBelow.prefetchValues(unlisted)
+	r.Key.PrefetchCounts(unlisted)
 	runsBelow, duplicatesBelow := pageCursor{array: &r.runsBelow}, pageCursor{array: &r.Key.duplicatesBelow}
+	startRuns := unlisted[:0]
 	for index, code := range codes {
 		key := &keys[index]
-		if rows, isListed := frequent.SeekRun(code); isListed {
-			key.listedRun, runCount = rows, runCount+1
+		if key.listedRun.End > 0 {
+			runCount++
 			continue
 		}
 		below := duplicatesBelow.get(int(code))
@@ -88,7 +98,10 @@ func (r *Runs) indexKeys(codes []uint32) (keys []keyIndex, runCount int) {
 		if r.MinKeyCount == 1 {
 			key.startRun, key.endRun, key.prediction = key.startRun+code, key.endRun+code+1, code+below-uint32(r.RowCount)
 		}
-		runCount += int(key.endRun - key.startRun)
+		if runCount += int(key.endRun - key.startRun); key.startRun < key.endRun {
+			startRuns = append(startRuns, key.startRun)
+		}
 	}
+	r.firstRows.prefetchValues(startRuns)
 	return keys, runCount
 }

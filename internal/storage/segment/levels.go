@@ -20,13 +20,7 @@ type Levels struct {
 }
 
 // PrefetchAllPages spares a pass over the levels one read after another. Their pages are many and small.
-func (l *Levels) PrefetchAllPages() {
-	pageIndexes := make([]int, l.CountPages())
-	for index := range pageIndexes {
-		pageIndexes[index] = index
-	}
-	l.PrefetchPages(pageIndexes)
-}
+func (l *Levels) PrefetchAllPages() { l.pages.prefetchAllPages() }
 
 // OpenLevels returns the level of each code by the positive sums of measure, or by counts if that is 0. It returns nil if the segment has none.
 func (c *Column) OpenLevels(measure schema.ColumnID) *Levels {

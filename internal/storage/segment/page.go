@@ -64,11 +64,22 @@ func (s section) isWorthReading(lookupCount int) bool {
 
 // prefetchPages loads the ascending pageIndexes into the cache, in parallel.
 func (s section) prefetchPages(pageIndexes []int) {
-	// The cache keeps only the decoded form of a compressed page, which is small enough to be read on demand.
-	if !s.isAbsent() && !s.isCompressed && len(pageIndexes) > 1 {
+	switch {
+	case s.isAbsent() || len(pageIndexes) <= 1:
+	case s.isCompressed:
+		RaiseReadError(s.pages.PrefetchUndecoded(s.access, pageIndexes))
+	default:
 		_, err := s.pages.ReadPages(s.access, pageIndexes)
 		RaiseReadError(err)
 	}
+}
+
+func (s section) prefetchAllPages() {
+	pageIndexes := make([]int, s.pages.CountPages())
+	for index := range pageIndexes {
+		pageIndexes[index] = index
+	}
+	s.prefetchPages(pageIndexes)
 }
 
 // VectorPageSize is the number of elements in every page of a Vector but the last.

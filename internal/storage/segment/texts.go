@@ -111,8 +111,10 @@ func (c *Column) appendText(buffer []byte, code int) []byte {
 func (c *Column) findText(target string) (code int, found bool) {
 	var buffer [256]byte
 	reader := TextReader{column: c, text: buffer[:0]}
-	bucket := sort.Search((c.DistinctCount-1)/textpack.BucketSize, func(bucket int) bool {
-		return string(reader.ReadText(uint32(bucket+1)*textpack.BucketSize)) > target
+	low, high := c.narrowByHotKeys(target)
+	first := low / textpack.BucketSize
+	bucket := first + sort.Search(high/textpack.BucketSize-first, func(offset int) bool {
+		return string(reader.ReadText(uint32(first+offset+1)*textpack.BucketSize)) > target
 	})
 	end := min((bucket+1)*textpack.BucketSize, c.DistinctCount)
 	for code = bucket * textpack.BucketSize; code < end; code++ {
