@@ -223,7 +223,6 @@ func (c *Column) LoadNumbers() []int64 {
 	}
 	numbers, err := c.decodedNumbers.Load(c.segment.file.GetOwner(), c.segment.access, func() (_ []int64, _ int, err error) {
 		defer RecoverReadError(&err)
-		c.PrefetchNumbers()
 		numbers := make([]int64, c.DistinctCount+1)
 		c.decodeDictionary(numbers[:c.DistinctCount])
 		return numbers, 8 * cap(numbers), nil
@@ -251,8 +250,15 @@ func (c *Column) decodeDictionary(numbers []int64) {
 	}
 }
 
-// PrefetchNumbers reads the whole dictionary of a number column in parallel.
-func (c *Column) PrefetchNumbers() { c.numbers.prefetchAllPages() }
+// PrefetchNumbers reads the whole dictionary of a number column in parallel, unless the result of LoadNumbers is cached.
+func (c *Column) PrefetchNumbers() {
+	if c.DistinctCount == 0 {
+		return
+	}
+	if _, isLoaded := c.decodedNumbers.Find(c.segment.access); !isLoaded {
+		c.numbers.prefetchAllPages()
+	}
+}
 
 // ReadNumbers sets numbers[i] to the physical int64 of codes[i], or to 0 for NULL. It is for few
 // codes: reading a share of a dictionary at random costs more than LoadNumbers.
