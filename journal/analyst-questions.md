@@ -7,51 +7,73 @@ Ordinary questions should run unchanged, equal PostgreSQL, and be no slower than
 ## Speed
 
 `bench/questions` has DuckDB generate a month of 10^7 requests of 3,000 customers, copies them into a cluster of two workers, and confines all processes to four cores.
-Where DuckDB's own form is faster or its `mode` breaks ties otherwise, it gets other SQL. All answers agreed. Medians of five alternating runs on a shared machine, so
+Where DuckDB's own form is faster or its `mode` breaks ties otherwise, it gets other SQL. All answers agreed. These are medians of five alternating runs at a7e6f6f on a shared machine, so
 CPU time is the steadier figure.
 
-| Question | Rows | shardstat, ms (range) | DuckDB, ms (range) | shardstat CPU, ms | DuckDB CPU, ms |
-|---|--:|--:|--:|--:|--:|
-| daily_mode | 1 | 3 (3 to 5) | 30 (28 to 59) | 3 | 80 |
-| top_paths | 20 | 7 (7 to 8) | 351 (307 to 393) | 10 | 1348 |
-| top_url_prefixes | 20 | 393 (380 to 398) | 522 (454 to 572) | 1417 | 2054 |
-| top_host_path_pairs | 20 | 54 (53 to 62) | 372 (371 to 384) | 192 | 1467 |
-| customer_mode | 3000 | 248 (242 to 309) | 420 (392 to 431) | 792 | 1650 |
-| customer_top3 | 9000 | 446 (444 to 505) | 767 (709 to 947) | 1274 | 2957 |
-| top_paths_by_bytes | 20 | 6 (5 to 8) | 367 (332 to 444) | 9 | 1446 |
-| hourly_top_clients | 10 | 2 (2 to 3) | 3 (3 to 6) | 3 | 6 |
-| top_denied_networks | 10 | 47 (44 to 52) | 58 (55 to 64) | 174 | 222 |
-| customer_missing_paths | 10 | 9 (8 to 16) | 22 (22 to 27) | 21 | 84 |
-| top_bots | 10 | 37 (24 to 43) | 617 (584 to 775) | 105 | 2398 |
-| asn_distinct_clients | 10 | 299 (273 to 417) | 444 (428 to 609) | 996 | 1676 |
-| hourly_status_classes | 96 | 6 (6 to 15) | 23 (22 to 25) | 12 | 57 |
-| clients_over_threshold | 94 | 7 (6 to 12) | 19 (18 to 28) | 11 | 47 |
-| continuous_median | 1 | 8 (6 to 12) | 234 (228 to 247) | 12 | 403 |
-| percentile_array | 1 | 5 (5 to 9) | 17 (16 to 20) | 7 | 31 |
-| pop_p95 | 16 | 49 (39 to 55) | 177 (141 to 216) | 86 | 457 |
-| customer_median | 3000 | 198 (187 to 214) | 83 (80 to 86) | 551 | 288 |
-| country_cache_median | 80 | 72 (68 to 82) | 225 (205 to 265) | 206 | 598 |
-| mean_and_median | 8 | 33 (28 to 42) | 84 (73 to 109) | 79 | 237 |
-| asn_throughput | 8106 | 111 (102 to 131) | 41 (34 to 47) | 271 | 122 |
-| billed_rate | 1 | 21 (17 to 34) | 26 (24 to 28) | 59 | 94 |
-| customer_billed_rates | 3000 | 1001 (940 to 1244) | 336 (325 to 498) | 3683 | 1295 |
-| latency_histogram | 4 | 23 (18 to 48) | 165 (153 to 221) | 36 | 370 |
-| top_paths_above_p99 | 10 | 24 (19 to 34) | 473 (389 to 578) | 23 | 854 |
-| interval_records | 27 | 6 (5 to 10) | 9 (7 to 16) | 6 | 9 |
-| regexp_count | 1 | 283 (218 to 351) | 458 (430 to 502) | 816 | 1572 |
-| column_comparison | 1 | 43 (31 to 55) | 48 (36 to 60) | 73 | 92 |
-| median_throughput | 1 | 513 (301 to 571) | 646 (514 to 881) | 955 | 831 |
+The same records were loaded into PostgreSQL 15 (no index, four processes, one run). The 26 questions, in their original wording and with other dates and customers than in the benchmark,
+gave the same `psql` output on both, byte for byte. The last three rows are not among them.
+
+| Question | Rows | shardstat, ms (range) | DuckDB, ms (range) | shardstat CPU, ms | DuckDB CPU, ms | PostgreSQL, ms |
+|---|--:|--:|--:|--:|--:|--:|
+| daily_mode | 1 | 4 (3 to 7) | 31 (20 to 41) | 5 | 85 | 1228 |
+| top_paths | 20 | 8 (7 to 10) | 349 (344 to 419) | 16 | 1366 | 4841 |
+| top_url_prefixes | 20 | 387 (358 to 457) | 486 (466 to 634) | 1371 | 1912 | 5273 |
+| top_host_path_pairs | 20 | 62 (61 to 80) | 464 (440 to 486) | 221 | 1805 | 9496 |
+| customer_mode | 3000 | 230 (212 to 276) | 554 (521 to 595) | 801 | 2173 | 9148 |
+| customer_top3 | 9000 | 426 (362 to 455) | 910 (779 to 1023) | 1436 | 3560 | 13347 |
+| top_paths_by_bytes | 20 | 7 (6 to 7) | 420 (399 to 521) | 12 | 1638 | 5043 |
+| hourly_top_clients | 10 | 4 (3 to 4) | 4 (4 to 4) | 4 | 8 | 487 |
+| top_denied_networks | 10 | 57 (54 to 75) | 65 (57 to 76) | 203 | 245 | 632 |
+| customer_missing_paths | 10 | 9 (9 to 10) | 28 (27 to 28) | 20 | 103 | 580 |
+| top_bots | 10 | 36 (31 to 38) | 808 (723 to 1125) | 117 | 3132 | 1873 |
+| asn_distinct_clients | 10 | 228 (210 to 311) | 393 (367 to 425) | 800 | 1466 | 9866 |
+| hourly_status_classes | 96 | 6 (5 to 6) | 20 (19 to 24) | 11 | 59 | 690 |
+| clients_over_threshold | 94 | 5 (5 to 6) | 14 (14 to 17) | 9 | 39 | 729 |
+| continuous_median | 1 | 5 (4 to 6) | 217 (208 to 236) | 9 | 388 | 3268 |
+| percentile_array | 1 | 4 (3 to 5) | 14 (14 to 16) | 5 | 27 | 700 |
+| pop_p95 | 16 | 17 (14 to 17) | 174 (136 to 178) | 46 | 442 | 8779 |
+| customer_median | 3000 | 77 (62 to 78) | 78 (71 to 82) | 220 | 278 | 9367 |
+| country_cache_median | 80 | 50 (49 to 62) | 229 (206 to 277) | 170 | 683 | 12966 |
+| mean_and_median | 8 | 21 (20 to 23) | 92 (76 to 117) | 69 | 269 | 11157 |
+| asn_throughput | 8106 | 46 (46 to 64) | 37 (35 to 41) | 74 | 127 | 956 |
+| billed_rate | 1 | 16 (15 to 17) | 29 (27 to 30) | 42 | 104 | 903 |
+| customer_billed_rates | 3000 | 148 (145 to 186) | 293 (247 to 316) | 543 | 1124 | 10440 |
+| latency_histogram | 4 | 13 (12 to 19) | 113 (105 to 124) | 44 | 417 | 1241 |
+| top_paths_above_p99 | 10 | 12 (11 to 13) | 436 (382 to 438) | 26 | 918 | 4182 |
+| interval_records | 27 | 4 (4 to 5) | 5 (5 to 6) | 5 | 7 | 698 |
+| regexp_count | 1 | 181 (160 to 194) | 347 (305 to 356) | 672 | 1369 | |
+| column_comparison | 1 | 21 (20 to 27) | 26 (22 to 29) | 72 | 97 | |
+| median_throughput | 1 | 273 (243 to 291) | 447 (396 to 478) | 945 | 731 | |
 
 A wrong guess: the first runs gave each worker two threads, and used only two cores. A profile showed one worker idle. It held only second copies, which queries
 read only after a failure. Each worker may now use all four cores.
 
-## Misses
+### Billing every customer
 
-| Question | Profile of the workers |
-|---|---|
-| `customer_median` | About 93,000 pairs of a daily segment and a customer, with 100 rows each. Reporting their sections takes 31%, partitioning the rows 23%, decoding the customers' names in each segment 17%, and the round that counts 14%. |
-| `asn_throughput` | 8,106 groups, mostly of a few rows. The derived column takes 39%, and is computed twice: for the counts and for the search. Half of that is packing codes for all rows, of which few are selected. The search takes 24%. |
-| `customer_billed_rates` | Millions of groups are encoded as keys (22%), merged (21%), decoded into rows (10%) and grouped again (13%). |
+| Design | ms | CPU, ms |
+|---|--:|--:|
+| Each group is an entry with its whole key | 1,001 | 3,683 |
+| Series, with a varint and a generic state per group | 271 | 925 |
+| Series as columns of fixed width, without the first round through the tree, which could only fail | 170 | 617 |
+| Also one slice instead of two, and no pass over unused columns | 148 | 543 |
+
+The rows are from different runs, in which DuckDB took 233 to 336 ms.
+
+### The miss: `asn_throughput`
+
+It selects 118,920 records in 8,106 groups, about two per group and segment, and ranks an expression. We estimate its roofline at 10 ms on four cores: two filters of 10^7 codes, and a few nanoseconds per selected value.
+
+| Design | Rounds | ms | CPU, ms |
+|---|--:|--:|--:|
+| A derived column for the counts, and again for the search | 4 | 92 | 234 |
+| One derived column for both | 4 | 75 | 193 |
+| No derived column: the counting round evaluates the expression and returns the values | 1 | 46 | 74 |
+
+DuckDB takes 31 to 41 ms and more CPU time. The remaining loss is serial work per group. Of 36 ms within the servers, the scan takes 14, and encoding its table 3.7. The driver takes 2.3 to merge it, 1.6 to list the rows,
+4.1 to sort and index them, and 2.6 to select the ranks. Sending, formatting and writing the result take 5.3. No step dominates, and each would have to be halved.
+The values are collected only with at most 8 tasks, because in a larger cluster they would all cross one link.
+
+`customer_median` and `hourly_top_clients` only equal DuckDB. `top_url_prefixes` and `top_denied_networks` are close to it: they spend most of their time on evaluating the expression for each distinct text of each segment, and on the result's dictionary.
 
 ## SQL
 
@@ -67,5 +89,61 @@ in the same way. None gave a different answer, but many needed features that wer
 | Hypothetical ranks | Counts with `FILTER` |
 | Row comparisons, `SIMILAR TO`, `format` | Other expressions |
 
-Ten of the 60 are still refused, each as unsupported: a join of records, a series of numerics, `corr`, the type `time`, `make_timestamptz`, `to_date`, a row before `IN (SELECT ...)`, `RANGE` with an
-offset, `sum(DISTINCT ...)` and `regexp_matches`.
+Ten of the 60 were still refused. Nine now equal PostgreSQL in the differential test; the tenth joins records.
+
+| Feature | Built from |
+|---|---|
+| `corr`, `covar_` and `regr_` functions | Exact sums of numerics, as `variance` is |
+| `sum(DISTINCT x)` | The two groupings of `array_agg(DISTINCT x)` |
+| A row before `IN (SELECT ...)` | One `IN` list for each distinct value of the other fields, which keeps SQL's rules for NULL and uses the indexes |
+| `regexp_matches` without the flag `g` | `regexp_match` and a filter |
+| `RANGE` with an offset | Expressions for each row's first and last key |
+| The type `time`, `to_date`, `make_timestamptz`, a series of numerics | New functions |
+
+## Thirty more questions
+
+These model-written questions are the last 30 of `bench/questions`. Two were refused, because they need the first records of each partition; the scan now selects those. Four were
+[made faster](derived-columns.md#arguments-without-a-column): `pop_transfer_time`, `size_histogram`, `weekday_hour_counts`, and `pop_latency_deviation`, by counting its pairs in a table of the scan instead of a map.
+All agree with DuckDB. Medians of three alternating runs at 7cde82c, on a shared machine:
+
+| Question | Rows | shardstat, ms (range) | DuckDB, ms (range) | shardstat CPU, ms | DuckDB CPU, ms |
+|---|--:|--:|--:|--:|--:|
+| customer_hit_ratio | 20 | 68 (50 to 80) | 61 (59 to 86) | 168 | 166 |
+| pop_transfer_time | 16 | 124 (114 to 147) | 43 (38 to 69) | 318 | 123 |
+| top_referring_sites | 10 | 709 (549 to 753) | 1157 (1026 to 1264) | 2113 | 4481 |
+| extension_bytes | 7 | 1715 (1571 to 1723) | 1454 (1401 to 1505) | 6014 | 5508 |
+| error_rate_series | 2016 | 30 (26 to 37) | 114 (102 to 119) | 47 | 380 |
+| pop_error_mode | 16 | 21 (21 to 24) | 72 (67 to 75) | 59 | 202 |
+| daily_visitors | 31 | 1474 (1075 to 1557) | 27314 (27127 to 27706) | 4378 | 106955 |
+| hourly_p99 | 168 | 24 (23 to 39) | 153 (128 to 168) | 37 | 414 |
+| office_hours_p95 | 1 | 356 (301 to 371) | 1062 (950 to 1708) | 903 | 3358 |
+| moving_average | 744 | 12 (10 to 14) | 375 (326 to 423) | 13 | 938 |
+| size_latency_correlation | 1 | 367 (340 to 537) | 42 (41 to 55) | 938 | 72 |
+| pop_top_countries | 80 | 115 (96 to 122) | 65 (63 to 74) | 327 | 226 |
+| one_hit_share | 1 | 1182 (1078 to 1271) | 627 (493 to 655) | 3419 | 1904 |
+| client_request_percentiles | 1 | 1014 (847 to 1207) | 497 (441 to 780) | 3177 | 1642 |
+| size_histogram | 9 | 57 (51 to 94) | 154 (110 to 160) | 151 | 398 |
+| weekly_growth | 10 | 55 (37 to 55) | 37 (28 to 46) | 64 | 69 |
+| slowest_requests | 20 | 21 (17 to 25) | 78 (64 to 82) | 17 | 204 |
+| customer_largest_response | 2998 | 61 (49 to 78) | 45 (43 to 57) | 77 | 92 |
+| pop_slowest_requests | 48 | 8 (6 to 11) | 68 (56 to 87) | 8 | 182 |
+| customer_peak_minute | 20 | 204 (189 to 206) | 355 (343 to 383) | 692 | 1341 |
+| top_paths_by_day | 155 | 27 (24 to 31) | 3103 (2793 to 3201) | 29 | 10999 |
+| top_pair_latency | 10 | 199 (157 to 237) | 870 (723 to 934) | 385 | 2820 |
+| pop_latency_deviation | 16 | 334 (260 to 360) | 45 (40 to 47) | 1002 | 148 |
+| network_top_paths | 10 | 404 (342 to 447) | 126 (122 to 157) | 1260 | 439 |
+| customers_above_global_p95 | 20 | 222 (176 to 232) | 575 (562 to 660) | 546 | 1320 |
+| customers_with_most_bytes | 1 | 33 (31 to 40) | 34 (32 to 41) | 89 | 109 |
+| missing_paths_first_seen | 20 | 80 (66 to 82) | 172 (171 to 178) | 211 | 643 |
+| browser_shares | 4 | 44 (36 to 50) | 917 (907 to 1038) | 158 | 3607 |
+| weekday_hour_counts | 168 | 115 (97 to 132) | 1040 (856 to 1041) | 340 | 3362 |
+| new_popular_paths | 10 | 272 (253 to 272) | 57 (54 to 62) | 678 | 145 |
+
+Twelve are still slower than DuckDB. The larger losses have these causes:
+
+| Questions | Cause |
+|---|---|
+| `size_latency_correlation`, `pop_latency_deviation` | Exact sums of numerics, where DuckDB adds doubles |
+| `one_hit_share`, `client_request_percentiles`, probably `new_popular_paths` | The keyed exchange sizes its first slice as if each record were a group with a key as long as the record. So it needs several slices, and decodes each text twice. |
+| `pop_transfer_time` | Exact sums of doubles, a row at a time |
+| `network_top_paths` | It parses every distinct address. DuckDB's SQL tests a prefix of the text instead. |
