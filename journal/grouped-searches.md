@@ -1,5 +1,7 @@
 # One search for all groups, and the keyed exchange
 
+[grouped-searches-at-scale.md](grouped-searches-at-scale.md) continues this entry with 1,000 workers.
+
 ## Problem
 
 A mode or percentile with `GROUP BY` was one search per group, each with a scan of its own: 500 groups took 1,259 rounds and 6.2 s on one worker, and more than 1,000 were refused.

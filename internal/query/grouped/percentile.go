@@ -126,8 +126,6 @@ const (
 	minProbeSamples, maxProbeSamples = 256, 32 << 10
 	// fetchFactor is the multiple of the sample size up to which a bracket is fetched whole.
 	fetchFactor = 5
-	// A bracket is also fetched if it has at most this many values per task, which cost less than their sections in another round.
-	fetchedTaskValues = 12
 	// A stride of at least minThinnedStride is rounded to a multiple of ThinningStride.
 	minThinnedStride = 2 * ThinningStride
 	// sectionBytes is the size of a section without its samples.
@@ -167,7 +165,7 @@ func (s *percentileSearch[V]) listProbes(batches [][]target[V]) (probes []probe,
 		guessCount, group := float64(batch[0].guessCount+1), s.Groups[batch[0].group]
 		sampleCount := min(max(roundSamples*math.Sqrt(guessCount)/rootSum, minProbeSamples), sampleLimit)
 		question.bracket, question.stride, question.ranks = batch[0].guess, 1, question.ranks[:0]
-		if guessCount > max(fetchFactor*sampleCount, min(fetchedTaskValues*taskCount, fetchFactor*sampleLimit)) {
+		if guessCount > fetchFactor*sampleCount {
 			question.stride, method = uint64(guessCount/sampleCount), "grouped pivots"
 		}
 		if question.stride >= minThinnedStride {
