@@ -5,7 +5,7 @@
 A query over 30 days should take at most 1 s and read at most 1% of the stored bytes, with nothing cached. All runs below shared a 32-core
 machine with other jobs, at load averages of 20 to 170, so times vary by a factor of 2 to 3 between runs. Bytes do not vary.
 
-Unless stated otherwise, the data is `cdn` with 3 x 10^8 records over 30 days: 90 segments and 5.6 GB per copy. A worker has one thread and 512 MiB, and
+In this section and the next, the data is `cdn` with 3 x 10^8 records over 30 days: 90 segments and 5.6 GB per copy. A worker has one thread and 512 MiB, and
 is restarted, with its files evicted, before each query. "One customer" has 1% of the records.
 
 | Query | Segments alone, ms | MB | With summaries, ms | MB | Share of a copy | Median of 3 in `bench --cold`, under more load |
@@ -54,19 +54,20 @@ The first sketch of all records was cut so often that its residual was 397, and 
 
 **Nothing is kept between rounds.** Each round reads its summaries from the page cache again, so a failed read only means that this round runs on segments.
 
-## Size and build time
+## Size
 
 | Extent | Bytes per record | Totals | Key lists | Histograms |
 |---|--:|--:|--:|--:|
-| `cdn`, 10^8 records | 0.37 | 0.12 | 0.10 | 0.15 |
-| `cdn`, 10^7 | 0.43 | | | |
-| `wide`, 1.2 x 10^7 | 0.44 | | | |
-| `zipf`, 10^6 | 0.52 | | | |
+| `cdn`, 10^8 records, before bucket sets | 0.36 | 0.12 | 0.10 | 0.14 |
+| `cdn`, 4.2 x 10^6 | 0.96 | | | |
+| `analyst`, 10^6 | 0.66 | | | |
+| `zipf`, 10^6 | 0.56 | | | |
 
-The plan was 0.1. That is the size of the totals alone; the rest buys exact verification and exact ranks. On `cdn` it is 2% of the stored bytes.
-A build took 0.75 µs of CPU per record on `cdn`, and 1.5 µs on `analyst`, whose rows are in time order. Nearly half is the sketches' maps.
+The plan was 0.1. That is the size of the totals alone; the rest buys exact verification and exact ranks. Bucket sets add an estimated 0.02 at 10^8 records.
 
-## Beside other engines
+[summary-build.md](summary-build.md) has the time of a build, and [history-queries.md](history-queries.md) the later work on customers, cut days and the open extent.
+
+## Beside other engines, first version
 
 `bench/peers.sh history -records 45000000 -repeats 1 -worker-memory 256MiB`: one core, one cold run each, every answer checked. The disk did not hold more for three engines.
 At 1.5 x 10^6 records a day, the customer is too small for lists or a histogram of its own.
@@ -80,18 +81,5 @@ At 1.5 x 10^6 records a day, the customer is too small for lists or a histogram 
 | Invoice | 152 | 2,677 | 3,005 | 18 | |
 
 The invoice's cost follows the number of days and customers, not of records: it took as long on 3 x 10^8.
-
-## Misses
-
-**One customer's top-100 by bytes.** Its leaders include large objects with few requests, which are missing from the lists of some days, so most extents are searched for them.
-In the profile, `pread` is 39% of the CPU time, and the hash indexes and the runs take about 18% each, their reads included. We tried segments alone (253 MB) and lists with lookups (74 MB).
-Proving a key's absence needs the set of all the customer's buckets, an estimated 0.08 bytes more per record, and was not built. On a single day of 10^8 records no lookup is needed.
-
-**Customers without a list or a histogram** cost what segments cost. The 501st took 300 to 520 ms and 17 to 24 MB, and by bytes 1,235 ms and 59 MB. On one day of 10^8 records
-its top-100 and p95 took 63 and 97 ms, so we estimate 2 to 3 s for 30 such days. Each segment costs 0.3 MB, in reads that one thread issues one after the other.
-
-**Windows that cut days** scan up to four extents. From 05:00 to 05:00, a mode took 600 ms and 49 MB, a top-100 710 ms and 66 MB, one by bytes 1,325 ms and 129 MB, and a p95 332 ms and 48 MB.
-The invoice took 112 ms and 3.9 MB, because it has cells of an hour; with bounds at arbitrary seconds, 1,112 ms and 80 MB.
-Totals per hour for each listed key would cover whole-hour zones, at an estimated five times the size of a list.
 
 **NULL sums** are not listed. If they rank first and the column has a NULL, segments answer that round.

@@ -4,7 +4,7 @@ const (
 	// maxBucketSetGroupSize keeps a BucketSet small enough for one page. The leaders of a larger group are rarely absent.
 	maxBucketSetGroupSize = 1 << 19
 	// maxBucketSetRecords limits the groups with a set, which takes about 0.3 bytes per record. It is not
-	// a share of the extent, because a large extent has no bytes to spare. See journal/day-summaries.md.
+	// a share of the extent, because a large extent has no bytes to spare. See journal/history-queries.md.
 	maxBucketSetRecords = 1 << 23
 )
 
