@@ -6,7 +6,7 @@ func (d *Dataset) fillNarrowRecords(records *Records, shard, startRow int) {
 	d.fillTimes(records[TimeColumn], shard, startRow)
 	d.fillKeyIDs(records[KeyColumn], shard, startRow)
 	for index, keyID := range records[KeyColumn] {
-		records[KeyColumn][index] = d.getNarrowKey(uint64(keyID))
+		records[KeyColumn][index] = d.GetNarrowKey(uint64(keyID))
 	}
 	d.fillValues(records[ValueColumn], shard, startRow)
 	seed := d.getColumnSeed(shard, customerStream)
@@ -15,8 +15,11 @@ func (d *Dataset) fillNarrowRecords(records *Records, shard, startRow int) {
 	}
 }
 
-// getNarrowKey returns the code of a key. Distinct IDs have distinct codes.
-func (d *Dataset) getNarrowKey(keyID uint64) int64 { return int64(drawBits(d.Spec.Seed, keyID)) }
+// GetNarrowKey returns the code of a key of a NarrowTable. Distinct IDs have distinct codes.
+func (d *Dataset) GetNarrowKey(keyID uint64) int64 { return int64(drawBits(d.Spec.Seed, keyID)) }
+
+// GetNarrowKeyID is the inverse of GetNarrowKey for all 2^64 codes. Most keys have an ID below Spec.KeyCount.
+func (d *Dataset) GetNarrowKeyID(code int64) uint64 { return invertDrawBits(d.Spec.Seed, uint64(code)) }
 
 func (d *Dataset) fillTimes(times []int64, shard, startRow int) {
 	seed := d.getColumnSeed(shard, timeStream)

@@ -98,3 +98,10 @@ func scramble(number uint64) uint64 {
 
 // drawBits returns element index of the SplitMix64 sequence with the given seed.
 func drawBits(seed, index uint64) uint64 { return scramble(seed + index*0x9e3779b97f4a7c15) }
+
+// invertDrawBits returns the index for which drawBits returns number. Its factors are the inverses modulo 2^64 of those above.
+func invertDrawBits(seed, number uint64) uint64 {
+	number = (number ^ number>>31 ^ number>>62) * 0x319642b2d24d8ec3
+	number = (number ^ number>>27 ^ number>>54) * 0x96de1b173f119089
+	return ((number ^ number>>30 ^ number>>60) - seed) * 0xf1de83e19937733d
+}

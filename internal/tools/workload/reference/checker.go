@@ -2,7 +2,6 @@ package reference
 
 import (
 	"bytes"
-	"context"
 	"encoding/gob"
 	"encoding/json"
 	"errors"
@@ -14,13 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
-
-// maxSendCount bounds the messages that a checker has in flight to the others.
-const maxSendCount = 32
 
 // checker serves one pass at a time. The client opens it on all checkers, runs it on all, and then collects from all.
 // While it runs, each checker sends every tally and key to the checker that owns it, so no machine receives everything.
@@ -58,7 +52,7 @@ func newHandler(getLimits func(workload.Spec) limits) http.Handler {
 	mux.HandleFunc("POST "+healthPath, func(http.ResponseWriter, *http.Request) {})
 	for step, handle := range map[string]func(http.ResponseWriter, *http.Request) error{
 		openStep: c.handleOpen, runStep: c.handleRun, collectStep: c.handleCollect,
-		claimStep: c.handleClaim, talliesStep: c.handleTallies, keysStep: c.handleKeys,
+		claimStep: c.handleClaim, talliesStep: c.handleTallies, keysStep: c.handleKeys, blockStep: c.handleBlock,
 	} {
 		mux.HandleFunc("POST "+formatStepPath("{id}", step), func(writer http.ResponseWriter, request *http.Request) {
 			request.Body = http.MaxBytesReader(writer, request.Body, maxMessageBytes)
@@ -96,53 +90,10 @@ func (c *checker) handleOpen(_ http.ResponseWriter, request *http.Request) error
 	}
 	requestCount := len(message.Pass.Requests)
 	c.setPass(&openPass{
-		id: request.PathValue("id"), dataset: dataset, pass: &message.Pass, table: newKeyTable(message.Pass.FirstSlice, c.getLimits(message.Spec).maxSlotCount),
+		id: request.PathValue("id"), dataset: dataset, pass: &message.Pass, table: newKeyTable(dataset, &message.Pass, c.getLimits(message.Spec)),
 		tallies: make([]*Tally, requestCount), locks: make([]sync.Mutex, requestCount),
 	})
 	return nil
-}
-
-// handleRun replies with its coverage, once all owners have acknowledged this checker's tallies or keys.
-func (c *checker) handleRun(writer http.ResponseWriter, request *http.Request) error {
-	open, err := c.getPass(request)
-	if err != nil {
-		return err
-	}
-	var message runMessage
-	if err := decodeCompressed(request.Body, &message); err != nil {
-		return err
-	}
-	ownerCount := len(message.URLs)
-	group, ctx := errgroup.WithContext(request.Context())
-	group.SetLimit(maxSendCount)
-	send := func(owner int, step string, body []byte) error {
-		return postMessage(ctx, c.client, message.URLs[owner]+formatStepPath(open.id, step), body, nil)
-	}
-	claim := func(ctx context.Context) (unitIndex int, err error) {
-		err = postMessage(ctx, c.client, message.URLs[0]+formatStepPath(open.id, claimStep), nil, func(body io.Reader) error {
-			return json.NewDecoder(body).Decode(&unitIndex)
-		})
-		return unitIndex, err
-	}
-	p := newPlan(open.dataset, open.pass, c.getLimits(open.dataset.Spec), ownerCount)
-	processed, err := p.processUnits(ctx, ownerCount, claim, func(owner int, entries []keyEntry) {
-		body := encodeEntries(entries)
-		group.Go(func() error { return send(owner, keysStep, body) })
-	})
-	for offset := 0; offset < ownerCount && !open.pass.ListsKeys && err == nil; offset++ {
-		owner := (message.CheckerIndex + offset) % ownerCount
-		group.Go(func() error {
-			body, err := p.encodeTallies(owner, ownerCount)
-			if err != nil {
-				return err
-			}
-			return send(owner, talliesStep, body)
-		})
-	}
-	if err := errors.Join(group.Wait(), err); err != nil {
-		return err
-	}
-	return encodeCompressed(writer, processed)
 }
 
 func (c *checker) handleClaim(writer http.ResponseWriter, request *http.Request) error {
@@ -151,19 +102,6 @@ func (c *checker) handleClaim(writer http.ResponseWriter, request *http.Request)
 		return err
 	}
 	return json.NewEncoder(writer).Encode(open.claimCount.Add(1) - 1)
-}
-
-// encodeTallies releases the tallies that it encodes.
-func (p *plan) encodeTallies(owner, ownerCount int) ([]byte, error) {
-	var encoded bytes.Buffer
-	encoder := gob.NewEncoder(&encoded)
-	for index := owner; index < len(p.accumulators); index += ownerCount {
-		if err := encoder.Encode(tallyMessage{index, *p.accumulators[index].tally}); err != nil {
-			return nil, err
-		}
-		p.accumulators[index].tally = nil
-	}
-	return encoded.Bytes(), nil
 }
 
 func (c *checker) handleTallies(_ http.ResponseWriter, request *http.Request) error {
@@ -213,6 +151,20 @@ func (c *checker) handleKeys(_ http.ResponseWriter, request *http.Request) error
 	entries, err := decodeEntries(encoded.Bytes(), buffer[:0])
 	open.table.addEntries(entries)
 	return err
+}
+
+func (c *checker) handleBlock(_ http.ResponseWriter, request *http.Request) error {
+	open, err := c.getPass(request)
+	if err != nil {
+		return err
+	}
+	c.decoderSlots <- struct{}{}
+	defer func() { <-c.decoderSlots }()
+	var message blockMessage
+	if err := decodeCompressed(request.Body, &message); err != nil {
+		return err
+	}
+	return open.table.dense.addMessage(&message)
 }
 
 // handleCollect closes the pass.

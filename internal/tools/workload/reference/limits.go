@@ -2,7 +2,6 @@ package reference
 
 import (
 	"runtime"
-	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
@@ -15,8 +14,10 @@ type limits struct {
 	chunkRows int
 	// A key ranking uses running totals if it covers minSharedSpanCount consecutive spans per checker, which pays for two copies of them per thread.
 	minSharedSpanCount int
-	// maxSlotCount bounds the key table.
+	// maxSlotCount bounds the key table, with its dense blocks counted as the slots of the same size.
 	maxSlotCount int
+	// A dense block has 2^denseBlockBits keys.
+	denseBlockBits int
 }
 
 // computeLimits keeps the chunks of a small shard short in time, because a window's ends are tested row by row.
@@ -26,6 +27,7 @@ func computeLimits(spec workload.Spec, memoryBytes int64) limits {
 	return limits{
 		chunkRows:          min(maxChunkRows, max(minChunkRows, spec.RecordsPerShard/minChunksPerShard)),
 		minSharedSpanCount: 2 * runtime.GOMAXPROCS(0),
-		maxSlotCount:       int(max(memoryBytes, MinMemoryBytes) * 2 / 3 / int64(unsafe.Sizeof(keySlot{}))),
+		maxSlotCount:       int(max(memoryBytes, MinMemoryBytes) * 2 / 3 / int64(slotBytes)),
+		denseBlockBits:     20,
 	}
 }

@@ -13,10 +13,16 @@ func (t *thread) listRows(a *accumulator, rows []int32) {
 			if partition < 0 || search.Suspects.getBit(uint64(search.getBucket(int(partition), key.Code))) == 0 || a.isClaimed(search, partition, key.Code) {
 				continue
 			}
+			if search.IsDense && t.dense.addKey(key.Code) {
+				continue
+			}
 			// A record of weight 0 only shows that its key exists. If all weights are 0, this spares sending every key.
 			if key.Total > 0 || t.order.ranksBefore(column, key, search.Leaders[partition]) {
 				t.sender.addKey(keyEntry{key, uint32(a.firstRankings[searchIndex]) + uint32(partition)})
 			}
+		}
+		if search.IsDense {
+			t.dense.flush(a.request)
 		}
 	}
 }

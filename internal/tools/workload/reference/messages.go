@@ -22,7 +22,7 @@ type PassResult struct {
 	Rivals  map[int]Rival
 	// EndSlice is the first slice of the key table that did not fit into memory, or sliceCount.
 	EndSlice int
-	// KeyCount is the number of distinct keys of all requests in the completed slices.
+	// KeyCount is the number of distinct keys of all requests in the completed slices, without those of dense searches.
 	KeyCount int
 }
 
@@ -75,6 +75,8 @@ type Search struct {
 	// a rival. Both are derived from the Tally, for the listing passes.
 	Leaders  []KeyTotal
 	Suspects bitmap
+	// IsDense counts the keys of a key ranking in a denseTable.
+	IsDense bool
 }
 
 func (s *Search) getBucket(partition int, code int64) int {

@@ -16,12 +16,12 @@ func NewLocalCounter(dataset *workload.Dataset, memoryBytes int64) Counter {
 
 func newLocalCounter(dataset *workload.Dataset, limits limits) Counter {
 	return func(ctx context.Context, pass *Pass) (*PassResult, error) {
-		p, table, claimCount := newPlan(dataset, pass, limits, 1), newKeyTable(pass.FirstSlice, limits.maxSlotCount), 0
+		p, table, claimCount := newPlan(dataset, pass, limits, 1), newKeyTable(dataset, pass, limits), 0
 		claim := func(context.Context) (int, error) {
 			claimCount++
 			return claimCount - 1, nil
 		}
-		if _, err := p.processUnits(ctx, 1, claim, func(_ int, entries []keyEntry) { table.addEntries(entries) }); err != nil {
+		if _, err := p.processUnits(ctx, 1, claim, table.dense, func(_ int, entries []keyEntry) { table.addEntries(entries) }); err != nil {
 			return nil, err
 		}
 		result := table.findRivals(dataset, pass.Requests)
@@ -35,8 +35,8 @@ func newLocalCounter(dataset *workload.Dataset, limits limits) Counter {
 }
 
 // processUnits runs the plan on all cores, for the units that claim returns. A listing pass divides its keys
-// among checkerCount owners, and passes them to send.
-func (p *plan) processUnits(ctx context.Context, checkerCount int, claim claimFunc, send sendFunc) (processed coverage, err error) {
+// among checkerCount owners, and passes them to send, except those that it counts in dense.
+func (p *plan) processUnits(ctx context.Context, checkerCount int, claim claimFunc, dense *denseTable, send sendFunc) (processed coverage, err error) {
 	unitSpanCount := p.getUnitSpanCount(checkerCount)
 	queue := make(chan int, unitSpanCount)
 	go func() {
@@ -48,6 +48,7 @@ func (p *plan) processUnits(ctx context.Context, checkerCount int, claim claimFu
 		t := &thread{plan: p, states: make([]selectionState, len(p.selections))}
 		if p.pass.ListsKeys {
 			t.sender = newKeySender(p.pass.FirstSlice, checkerCount, send)
+			t.dense = denseBuffer{dense, make([][]uint32, dense.blockCount)}
 			defer t.sender.flush()
 		}
 		for index := range queue {
@@ -72,7 +73,8 @@ type thread struct {
 	chunk chunk
 	// states[i] belongs to plan.selections[i].
 	states []selectionState
-	// sender is nil in a counting pass.
+	// sender and dense are unset in a counting pass.
+	dense                              denseBuffer
 	sender                             *keySender
 	order                              valueOrder
 	selectedRows, visibleRows, scratch rowBuffer

@@ -215,7 +215,7 @@ func requireExactJudgments(t *testing.T, table *naiveTable, queries []workload.Q
 }
 
 // smallLimits make 5,000 records use running totals, and need several listing passes.
-var smallLimits = limits{chunkRows: 50, minSharedSpanCount: 2, maxSlotCount: 1 << 16}
+var smallLimits = limits{chunkRows: 50, minSharedSpanCount: 2, maxSlotCount: 1 << 16, denseBlockBits: 6}
 
 func drawQueries(count int, draw func(*rand.Rand) workload.Query) (queries []workload.Query) {
 	random := rand.New(rand.NewPCG(3, 4))

@@ -113,7 +113,7 @@ func TestCheckResumesAfterEachPassOfAFullKeyTable(t *testing.T) {
 		tasks = append(tasks, slices.Repeat([]Task{{query, rowCounts, Answer{row}}}, 20)...)
 	}
 	tinyTable, errInterrupted := smallLimits, errors.New("interrupted")
-	tinyTable.maxSlotCount = 1 << 15
+	tinyTable.maxSlotCount, tinyTable.denseBlockBits = 1<<15, 20
 	directory := t.TempDir()
 	for attemptCount := 1; ; attemptCount++ {
 		passCount := 0

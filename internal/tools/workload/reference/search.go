@@ -60,6 +60,7 @@ func (v *verification) findSuspects(tally *Tally) error {
 			return err
 		}
 		if search.Suspects = totals.listSuspects(&search); search.Suspects != nil {
+			search.IsDense = isDenseSearch(&v.dataset.Spec, &v.request.Query, &search, totals)
 			remaining = append(remaining, search)
 		}
 	}

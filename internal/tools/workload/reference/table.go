@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/tools/workload"
 )
@@ -12,6 +13,7 @@ const (
 	sliceBits    = 8
 	sliceCount   = 1 << sliceBits
 	minSlotCount = 16
+	slotBytes    = int(unsafe.Sizeof(keySlot{}))
 )
 
 // keyTable holds the exact totals of the listed keys that one checker owns.
@@ -19,6 +21,7 @@ const (
 // It is divided by hash into slices. When it outgrows its limit, it discards its last slice, which a further pass
 // then lists. Its memory is therefore bounded without an estimate of the number of keys.
 type keyTable struct {
+	dense                    *denseTable
 	firstSlice, maxSlotCount int
 	slices                   [sliceCount]keySlice
 	slotCount                atomic.Int64
@@ -46,9 +49,11 @@ func (s *keySlot) hasKey(entry *keyEntry) bool {
 	return s.Code == entry.Code && s.ranking == entry.ranking && s.isUsed
 }
 
-func newKeyTable(firstSlice, maxSlotCount int) *keyTable {
-	table := &keyTable{firstSlice: firstSlice, maxSlotCount: maxSlotCount}
-	table.endSlice.Store(sliceCount)
+// newKeyTable leaves at least an eighth of its memory to the keys that are not dense.
+func newKeyTable(dataset *workload.Dataset, pass *Pass, limits limits) *keyTable {
+	dense := newDenseTable(dataset, pass, limits.denseBlockBits, limits.maxSlotCount*slotBytes/8*7)
+	table := &keyTable{dense: dense, firstSlice: pass.FirstSlice, maxSlotCount: limits.maxSlotCount - dense.byteCount/slotBytes}
+	table.endSlice.Store(int64(dense.endSlice))
 	table.partitionedBatches.New = func() any { return new([sliceCount][]keyEntry) }
 	return table
 }
@@ -158,5 +163,6 @@ func (t *keyTable) findRivals(dataset *workload.Dataset, requests []*Request) *P
 			}
 		}
 	})
+	t.dense.addRivals(result)
 	return result
 }

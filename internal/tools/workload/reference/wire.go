@@ -17,18 +17,19 @@ import (
 
 const (
 	// pathPrefix names the version of the messages.
-	pathPrefix      = "/v3"
+	pathPrefix      = "/v4"
 	healthPath      = pathPrefix + "/health"
 	maxMessageBytes = 1 << 30
 )
 
-// The client sends the first three steps of a pass, and the checkers send each other the last three.
+// The client sends the first three steps of a pass, and the checkers send each other the others.
 const (
 	openStep    = "open"
 	runStep     = "run"
 	collectStep = "collect"
 	claimStep   = "claim"
 	talliesStep = "tallies"
+	blockStep   = "block"
 	keysStep    = "keys"
 )
 
@@ -43,6 +44,11 @@ type openMessage struct {
 type runMessage struct {
 	URLs         []string
 	CheckerIndex int
+}
+
+type blockMessage struct {
+	BlockIndex int
+	Block      denseBlock
 }
 
 type tallyMessage struct {
