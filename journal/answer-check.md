@@ -42,7 +42,7 @@ a shard of 10^8 records and one core, and 400 queries took 5 minutes. At 1,000 s
 | The table of listed keys discards its last hash slice when it is full, and a further pass lists the rest | Memory is bounded without an estimate of the number of keys, which would have to trust the generator. |
 | Rankings with the same conditions take differences of running totals | A record is counted once per distinct filter, instead of once per window that contains it. |
 | Equality conditions on one column share one look-up per record | 700 of 2,000 queries select a customer. |
-| Chunks are dealt to the checkers that answer, regardless of shards | A dead checker costs the others 0.4% more, instead of doubling one machine's time. |
+| The checkers that answer share the chunks, regardless of shards | A dead checker costs the others 0.4% more, instead of doubling one machine's time. |
 
 CPU seconds for 2,000 queries of the production mix and 4 grouped ones on 10^8 `cdn` records, on 4 cores of a machine that other work kept at a load of 30 to 40. One run each.
 
@@ -55,7 +55,38 @@ The wrong guess was that the records should stay in the cache. They are read in 
 selections cover the whole day. Of the counting pass, about half is the four grouped queries and the late rows, 19% the running totals, 12% percentiles and 5% the generator.
 A loop per step of the generator did not change its 50 to 60 ns per record. A batch for the load takes 550 ns per record, of which S2 compression is 200.
 
-A near-uniform mode over 10^9 records in 1,000 shards took 7 s to count and 64 s to list, with 23 checker processes on those 4 cores. No check has run on separate machines yet.
+## Machines of different speeds
+
+On 8 four-core machines whose speeds differed by a factor of 2, 1,059 answers on 32 shards of 10^8 records took 275 s to count, and several listing passes of 78 s each.
+Chunks were dealt evenly, so the slowest machine set the time, and the key table had a fixed size of 5 x 10^7 keys.
+
+Now a checker claims the next 32 chunks from a counter on the first checker. The units ascend in time, so running totals work as before. A checker's tallies exist only in its
+memory, so its failure still repeats the pass; sending them per unit would cost 71 MB each time. The client requires that the hashes of all processed chunks add up to those of the plan.
+The key table takes two thirds of `--memory`.
+
+The small cluster was the harder case for the table: a flat selection has up to 10^8 records whatever the number of shards, and 8 checkers shared them.
+For 2,208 answers on 1,000 shards and 250 checkers:
+
+| Quantity | Value | Source |
+|---|--:|---|
+| Keys of 66 flat selections | 2.7 x 10^9 | computed from the mix |
+| Keys of all other answers | 4.5 x 10^9 | 735,000 on 1.6 x 10^7 records, scaled linearly |
+| Listed keys per checker; capacity at 12 GiB | 2.9 x 10^7; 2 x 10^8 | computed |
+| Message that opens a pass, per checker | 2.3 MB | measured |
+| Planning 1.53 million chunks, per checker | 4 CPU s | measured |
+| Counting 10^8 records | 109 CPU s | measured on every 1,000th unit |
+| Tallies that a checker sends; the most to one owner | 71 MB; 3.3 MB | measured on the same units |
+
+These were measured on a shared machine. 250 checker processes have run together only on that machine, with 60 answers.
+
+## Near-uniform keys
+
+Every bucket of a near-uniform mode is a suspect, and each repetition of `mode:window` has its own window. On 2 shards of 10^8 records with 10^9 keys, one mode and three windows list about
+4.7 x 10^8 keys, which is ten or more passes of the old table. At 1,000 shards the keys would fit, but every record would cross the network: 10 GB per checker for these four queries.
+
+The code of a narrow table's key is a bijection of its ID, so such a search now counts in an array with a byte per ID and a map of carries. The checkers add their arrays once, compressed.
+An ID beyond the array goes to the key table, so the check still assumes nothing about the distribution. The four queries on 2 shards take one listing pass, and 10 s in all on 8 shared cores.
+A first version took 15 s: each fresh page was read before it was written, and so faulted twice (39 s of system time instead of 4).
 
 ## What went wrong
 

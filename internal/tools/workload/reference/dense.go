@@ -111,7 +111,7 @@ func (t *denseTable) updateBlock(blockIndex int, update func(*denseBlock)) {
 	block.mutex.Lock()
 	defer block.mutex.Unlock()
 	if block.LowBytes == nil {
-		block.denseBlock = denseBlock{make([]uint8, 1<<t.blockBits), map[uint32]uint64{}}
+		block.denseBlock = denseBlock{allocateTouched[uint8](1 << t.blockBits), map[uint32]uint64{}}
 	}
 	update(&block.denseBlock)
 }

@@ -95,6 +95,13 @@ func (t *keyTable) discardSlices() {
 	}
 }
 
+// allocateTouched writes to the new slice. A page that is first read and then written faults twice, and interrupts all cores.
+func allocateTouched[T any](length int) []T {
+	elements := make([]T, length)
+	clear(elements)
+	return elements
+}
+
 // reserveSlots keeps s at most three quarters full after keyCount more keys, and returns the number of added slots.
 func (s *keySlice) reserveSlots(keyCount int) (addedCount int) {
 	previous, slotCount := s.slots, max(minSlotCount, len(s.slots))
@@ -102,7 +109,7 @@ func (s *keySlice) reserveSlots(keyCount int) (addedCount int) {
 		slotCount *= 2
 	}
 	if slotCount > len(previous) {
-		s.slots = make([]keySlot, slotCount)
+		s.slots = allocateTouched[keySlot](slotCount)
 		for _, slot := range previous {
 			if slot.isUsed {
 				*s.findSlot(&keyEntry{slot.KeyTotal, slot.ranking}) = slot
