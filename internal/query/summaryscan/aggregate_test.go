@@ -78,7 +78,7 @@ func TestInvoiceOfWholeHoursOpensNoSegment(t *testing.T) {
 	window := newWindow(firstDay*calendar.Day+5*calendar.Hour, (firstDay+2)*calendar.Day+5*calendar.Hour)
 	require.True(t, h.checkAggregate(h.newTask(&window), invoice))
 	require.True(t, h.checkAggregate(h.newTask(combine(plan.And, window, newCustomerFilter(3))), invoice))
-	require.Zero(t, h.openCount)
+	require.Zero(t, h.openCount.Load())
 }
 
 // Each check compares with the naive result unless it gets ErrUnused.

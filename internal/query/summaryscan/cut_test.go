@@ -78,5 +78,5 @@ func TestListsBoundTheDaysThatAWindowCuts(t *testing.T) {
 	entryCount := 0
 	totals.ScanBounds([]keyhash.Range{keyhash.All}, totals.FindResidual(16, 3), func(entries []topk.Entry) { entryCount += len(entries) })
 	require.GreaterOrEqual(t, entryCount, 3)
-	require.Zero(t, h.openCount)
+	require.Zero(t, h.openCount.Load())
 }

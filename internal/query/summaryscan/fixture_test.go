@@ -54,7 +54,7 @@ type history struct {
 	// isTidy means that there are no NULLs, no negative sizes, no stray times and no limits that leave out a part.
 	isTidy bool
 	// openCount counts the calls that reached segments.
-	openCount int
+	openCount atomic.Int64
 	// remainingReads is the number of reads of summaries before one fails, or negative.
 	remainingReads atomic.Int64
 }
@@ -202,7 +202,7 @@ func (h *history) newTask(filter *plan.Predicate) summaryscan.Task {
 }
 
 func (h *history) newInput(ranges []snapshot.BatchRange, filter *plan.Predicate) (_ scan.Input, recordCount uint64) {
-	h.openCount++
+	h.openCount.Add(1)
 	input := scan.Input{Filter: filter}
 	for _, batches := range ranges {
 		for _, each := range h.extents[batches.Extent].segments[batches.Start:batches.End] {

@@ -76,5 +76,5 @@ func TestPercentilesOfWholeDaysOpenNoSegment(t *testing.T) {
 	require.True(t, h.checkPercentiles(h.newTask(&window), sizeColumn))
 	require.True(t, h.checkPercentiles(h.newTask(&window), latencyColumn))
 	require.True(t, h.checkPercentiles(h.newTask(combine(plan.And, window, newCustomerFilter(1))), sizeColumn))
-	require.Zero(t, h.openCount)
+	require.Zero(t, h.openCount.Load())
 }

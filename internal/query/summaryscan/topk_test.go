@@ -184,7 +184,7 @@ func TestTopKOfWholeDaysOpensNoSegment(t *testing.T) {
 		require.True(t, h.checkTopK(h.newTask(&window), customerColumn, weight, 3))
 		require.True(t, h.checkTopK(h.newTask(combine(plan.And, window, newCustomerFilter(1))), h.key, weight, 1))
 	}
-	require.Zero(t, h.openCount)
+	require.Zero(t, h.openCount.Load())
 }
 
 func TestMostAbsentKeysOfACustomerOpenNoSegment(t *testing.T) {
@@ -197,5 +197,5 @@ func TestMostAbsentKeysOfACustomerOpenNoSegment(t *testing.T) {
 		hash := keyhash.Hash(h.random.Uint64N(uint64(keyhash.All.End)))
 		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, topk.Total) { t.Errorf("hash %d has a key", hash) })
 	}
-	require.Less(t, h.openCount, lookupCount/5)
+	require.Less(t, h.openCount.Load(), int64(lookupCount/5))
 }

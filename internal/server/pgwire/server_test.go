@@ -163,14 +163,14 @@ func TestSettingsFollowTransactionBlocks(t *testing.T) {
 func TestErrorsHaveStatesAndKeepTheSession(t *testing.T) {
 	connection := startServer(t, Config{}).connect(t, "")
 	for text, state := range map[string]string{
-		"SELEC":                          "42601",
-		"SELECT 1; SELECT 2":             "42601",
-		"SELECT corr(size, size) FROM t": "0A000",
-		"SELECT min(uri) FROM t":         "42703",
-		"SELECT count(*) FROM missing":   "42P01",
-		"SET TIME ZONE 'Mars/Olympus'":   "22023",
-		"SET client_encoding = LATIN1":   "22023",
-		"SHOW work_mem":                  "42704",
+		"SELEC":                        "42601",
+		"SELECT 1; SELECT 2":           "42601",
+		"SELECT bit_or(size) FROM t":   "0A000",
+		"SELECT min(uri) FROM t":       "42703",
+		"SELECT count(*) FROM missing": "42P01",
+		"SET TIME ZONE 'Mars/Olympus'": "22023",
+		"SET client_encoding = LATIN1": "22023",
+		"SHOW work_mem":                "42704",
 	} {
 		rows, _ := connection.Query(t.Context(), text)
 		rows.Close()
