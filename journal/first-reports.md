@@ -77,12 +77,14 @@ Listing up to 32,768 keys without hash partitions gained 5 to 15% in the in-proc
 | Zipf mode, 150 queries | 11 / 15, 11 / 16, 11 / 17 | 14 / 31, 14 / 31, 13 / 30 |
 | Load in million records/s: `analyst`; `zipf` | 7.5; 20.5 | 9.1; 19.1 |
 
+At `21b4578`, the regional top-100 of 10^6 records per worker took 2 rounds and 5.5 MB, in three checked queries.
+
 ## Misses
 
 **The test bed is still slower than with release 0.1.0.** The profile of a top-1,000 is flat: no function has 5%. Finding candidates through the hash index takes 11%, because a prefix cannot use the frequent values;
 listing and hashing keys takes about 25%, allocation 10% and merging 10%. Release 0.1.0 stored its dictionaries in hash order and gave frequent keys dense codes, so it did none of the first two. On 1,000 workers the survivors of a top-1,000 often need a round that tightens them.
 
-The Zipf mode copied a summary's whole list of keys, which probably made all workers collect garbage in the same few queries. It now copies only the leaders, which took the CPU per worker from 0.33 to 0.30 ms (0.21 in release 0.1.0). Its p99 was not measured again.
+The Zipf mode copied a summary's whole list of keys, which probably made all workers collect garbage in the same few queries. It now copies only the leaders, which took the CPU per worker from 0.33 to 0.30 ms (0.21 in release 0.1.0). On the test bed at `21b4578`, three alternated runs of 300 queries then took 14 / 23 ms each, against 11 / 14 to 16.
 
 ## Wrong guesses
 
