@@ -46,6 +46,8 @@ p50 9 ms, p90 52 ms, slowest 102 ms. At 10^8 records, before the last three chan
 
 ## Misses
 
+[filtered-rankings.md](filtered-rankings.md) continues from these.
+
 **The tail is 2 to 4 times the 50 ms that we aimed at, and the last class below far more.** Otherwise the profile is flat: decoding texts at random, testing the filter, and counting take about a fifth each.
 
 | Class | Cause | Tried |
