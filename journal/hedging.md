@@ -129,3 +129,34 @@ to other peers. It keeps waiting for a late ping, because that answer is the onl
 The coordinator no longer pings after a timeout. It reached only 64 workers, within 100 ms, which busy ones missed. Each parent already knows which of its children are silent, and reports them at the deadline.
 
 A hedged driver repeats every task, because it is another query to the workers.
+
+## A whole machine, with workers of full size
+
+The rules above were tuned with one faulty process and 10^6 records per worker. On 8 machines with 4 workers of 10^8 `cdn` records each, a paused or killed machine gave
+timeouts, and waits of 4 to 6 s. Two things differ. A machine's workers register together, so they are neighbours in one row of the grid. And the other copy is not cached:
+its first scans read 100 to 300 MB each.
+
+| Cause | Change | Virtual clock, 50 ms tasks: before; after |
+|---|---|---|
+| The three candidates for an aggregator were neighbours, and all on the failed machine | The second is half a row away, and the third is the parent itself | the round failed; under 1 s |
+| The failed aggregator's neighbours were leaves below a hedge, where nothing was hedged | Leaves are hedged there. A task that two parents hedge is still scanned once | not timed apart from the row above |
+| A small cluster's budget of 3 tasks did not cover one machine | At least 16 tasks | 6.0 s; under 1 s |
+| Workers that were merely late spent the budget, and a silent one then waited for the failure timeout | A budget for each cause | 6.7 s; under 3 s |
+| The overloaded partner became a suspect. With both copies avoided, the task went to the first, which was down | A worker that is down ranks last | no hedge, and no delay |
+
+Two more changes rest on reasoning, not on a measurement. One delay no longer makes later queries avoid a worker, since among 1,000 workers some are always late and their
+other copies are cold. And a copy that a repair is still fetching does not make its worker a suspect.
+
+My first version hedged every leaf below a hedge. That sent the avoided aggregator's task back to it, both attempts then ended together, and innocent workers became suspects.
+The existing tests caught it. My first choice of candidates, a third of a row apart, failed when every fourth worker was paused; no choice of other workers is safe, so the last is the parent.
+
+On the machines, runs of 35 to 40 s with the same queries gave these p50 and maxima in ms. The second column has newer scans too, and lacks the separate budgets, whose absence caused one wait of 7.4 s in it.
+
+| Fault | Before | After |
+|---|---|---|
+| None | 66; 4,262 | 69; 1,863 |
+| Paused | 138; a timeout at 15 s | 140; 8,929 |
+| Killed | 117; a timeout | 113; a timeout, of a flat selection over 9 hours on the cold copy |
+| 20 times slower | 306; 5,063 | 330; 2,345 |
+
+A slow machine is not solved there: it holds four of a row's six leaves, so they are not late against their siblings.
