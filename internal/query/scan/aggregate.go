@@ -53,7 +53,7 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if len(groupBy) == 0 && !slices.ContainsFunc(aggregates, func(call plan.Aggregate) bool { return !isSubtractable(call) || streams.findColumn(call) != nil }) {
+	if len(groupBy) == 0 && areSubtractable(aggregates, streams) {
 		totals := computeTotals(ctx, input, slice, aggregates)
 		return updateTable(func(table *aggregate.Table) error {
 			states, err := table.FindStates(nil)
@@ -65,6 +65,12 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 	}
 	filter := compileFilter(ctx, slice, input.Filter)
 	defer reserveScratch(ctx, filter.estimateScratchBytes())()
+	if partial, err := maybeAggregateLateRows(ctx, filter, groupBy, aggregates, streams); err != nil {
+		return err
+	} else if partial != nil {
+		defer partial.release()
+		return partial.addToTable(updateTable)
+	}
 	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
 	defer rows.release()
 	if rows.rowCount == 0 {
@@ -74,8 +80,6 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 	if err != nil {
 		return err
 	}
-	// A sum and its count are the usual aggregate. The result's table reserves the larger states of the others.
-	const accumulatorBytes = 20
 	defer reserveScratch(ctx, groups.groupLimit*accumulatorBytes*(len(aggregates)+1))()
 	streams.matchedCount.Add(int64(rows.rowCount))
 	partial, err := aggregateGroups(ctx, rows, groups, aggregates, streams)
@@ -85,6 +89,9 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 	defer partial.release()
 	return partial.addToTable(updateTable)
 }
+
+// accumulatorBytes is the memory per group of a sum and its count, the usual aggregate. The result's table reserves the larger states of the others.
+const accumulatorBytes = 20
 
 // aggregation holds the aggregates of one selection, in arrays indexed by group number.
 type aggregation struct {
@@ -138,11 +145,7 @@ func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, agg
 	for index := 0; index < len(a.expressions) && err == nil; index++ {
 		err = a.expressions[index].finish()
 	}
-	if err != nil {
-		a.release()
-		return nil, err
-	}
-	return a, nil
+	return a.keepUnlessFailed(err)
 }
 
 func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) aggregateOutput {

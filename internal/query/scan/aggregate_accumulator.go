@@ -69,10 +69,7 @@ func (a *countAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 		}
 		return
 	}
-	nullCode := a.column.GetNullCode()
-	for index, code := range rows.readCodes(a.column) {
-		counts[groups[index]] += (code - nullCode) >> 31 // 1 for every code below nullCode.
-	}
+	a.addCodes(rows.readCodes(a.column), groups)
 }
 
 const maxLaneGroups = 32

@@ -16,6 +16,11 @@ func isSubtractable(call plan.Aggregate) bool {
 	return call.Function == plan.Count || call.Function == plan.Sum && call.Column.Type == value.Bigint
 }
 
+// areSubtractable reports whether each of aggregates is subtractable, and reads a stored column or none.
+func areSubtractable(aggregates []plan.Aggregate, streams *streamer) bool {
+	return !slices.ContainsFunc(aggregates, func(call plan.Aggregate) bool { return !isSubtractable(call) || streams.findColumn(call) != nil })
+}
+
 // totalScanner computes the subtractable aggregates of one slice, without groups. Where the filter
 // rejects few rows of a set whose total is stored, it reads only those and subtracts them.
 type totalScanner struct {

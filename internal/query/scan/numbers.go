@@ -53,3 +53,15 @@ func (r *numberReader) sumCodes(codes []uint32) (sum value.Int128) {
 	}
 	return sum
 }
+
+// gatherNumbers sets numbers to those of codes, which are all that a scan needs of column.
+func gatherNumbers(column *segment.Column, codes []uint32, numbers []int64) {
+	if len(codes) < column.DistinctCount/decodingSpeedup || column.DistinctCount > segment.MaxLoadedNumbers {
+		column.GatherNumbers(codes, numbers)
+		return
+	}
+	dictionary := column.LoadNumbers()
+	for index, code := range codes {
+		numbers[index] = dictionary[code]
+	}
+}

@@ -2,7 +2,7 @@
 //
 //  1. A result describes exactly the rows that lie in a slice's batch range and satisfy the filter. Bounds, samples
 //     and optional indexes choose how those rows are found. A segment without an index gives the same result.
-//  2. Only samples depend on a seed. Nothing depends on the row order, on Input.Parallelism or on the free memory.
+//  2. Only samples depend on a seed, or on which pages are cached. Nothing depends on the row order, on Input.Parallelism or on the free memory.
 //  3. A failed page read fails the call that needed the page. A function that returns an error returns it.
 //     The methods of Totals and Values return none, so their caller must defer segment.RecoverReadError.
 //  4. A failed or canceled call leaves no partial state, so the next call on the same operator is exact.

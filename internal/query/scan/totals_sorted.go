@@ -16,7 +16,7 @@ import (
 const (
 	// minCodesPerSortedRow is the ratio of codes to selected rows from which sorting is faster.
 	minCodesPerSortedRow = 4
-	sortedRowBytes       = 24
+	sortedRowBytes       = 28
 )
 
 // codePair is a row's key code above the index of its weight, or nullWeightIndex.
@@ -38,12 +38,18 @@ func (p *totalsPart) sumSortedRows(ctx context.Context, rows rowSet, codes bitpa
 	buffer, totals := getBuffer[codePair](2*rows.maxCount), getBuffer[keyTotal](chunkCodes)
 	defer putBuffer(buffer)
 	defer putBuffer(totals)
+	var weightCodes []uint32
 	var weights []int64
 	if p.weight != nil {
-		weights = getBuffer[int64](rows.maxCount)
+		weightCodes, weights = getBuffer[uint32](rows.maxCount), getBuffer[int64](rows.maxCount)
+		defer putBuffer(weightCodes)
 		defer putBuffer(weights)
 	}
-	pairs, weights := p.appendCodePairs(ctx, buffer, weights, rows, codes)
+	pairs, weightCodes := p.appendCodePairs(ctx, buffer, weightCodes, rows, codes)
+	if p.weight != nil {
+		weights = weights[:len(weightCodes)]
+		gatherNumbers(p.weight, weightCodes, weights)
+	}
 	sortByKey(pairs, buffer[len(pairs):2*len(pairs)])
 	chunk := totals
 	for start, end := 0, 0; start < len(pairs); start = end {
@@ -67,7 +73,7 @@ func (p *totalsPart) sumSortedRows(ctx context.Context, rows rowSet, codes bitpa
 	}
 }
 
-func (p *totalsPart) appendCodePairs(ctx context.Context, pairs []codePair, weights []int64, rows rowSet, codes bitpack.Range) ([]codePair, []int64) {
+func (p *totalsPart) appendCodePairs(ctx context.Context, pairs []codePair, weightCodes []uint32, rows rowSet, codes bitpack.Range) ([]codePair, []uint32) {
 	reader, pageIndex := p.newBlockReader(rows), -1
 	for block, selected := range rows.blocks {
 		if block/segment.PageBlocks != pageIndex {
@@ -88,10 +94,10 @@ func (p *totalsPart) appendCodePairs(ctx context.Context, pairs []codePair, weig
 			pairs = append(pairs, codePair(key)<<32|weightIndex)
 		}
 		if p.weight != nil {
-			weights = append(weights, reader.weights.readNumbers(reader.weightCodes[:count])...)
+			weightCodes = append(weightCodes, reader.weightCodes[:count]...)
 		}
 	}
-	return pairs, weights
+	return pairs, weightCodes
 }
 
 // sortByKey is a radix sort with two passes. It overwrites buffer, which has the length of pairs.

@@ -72,7 +72,7 @@ func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
 func (v *Values) ReadProbes(probes []rank.Probe, seed uint64) []rank.Section {
 	shared := make([]sharedProbe, len(probes))
 	for index, probe := range probes {
-		shared[index] = sharedProbe{probe, make([]uint64, probe.CountBuckets())}
+		shared[index] = sharedProbe{Probe: probe, buckets: make([]uint64, probe.CountBuckets())}
 	}
 	sections := v.addSections(len(probes), seed, func(part *valuePart, random *rand.Rand) []rank.Section {
 		return part.readProbes(v.ctx, shared, random)

@@ -118,7 +118,7 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 		return ranked.estimateSample(ctx, uint64(p.valueCount), stride, random)
 	}
 	if p.scanned == nil {
-		return p.readProbes(ctx, []sharedProbe{{Probe: rank.Probe{Stride: stride}}}, random)[0]
+		return p.readProbes(ctx, []sharedProbe{{Probe: rank.Probe{Stride: stride}, allowsEstimates: true}}, random)[0]
 	}
 	// The samples are evenly spaced in a larger random draw, whose binomial error adds to that of their stride.
 	const oversampling = 8
@@ -127,7 +127,7 @@ func (p *valuePart) sampleAll(ctx context.Context, stride uint64, random *rand.R
 	section := rank.Section{High: rank.Position{Below: uint64(p.valueCount)}, Variance: rank.GetStrideVariance(stride, uint64(p.valueCount))}
 	section.Variance += float64(p.valueCount) * float64(rowStride-1) / 4
 	for index := random.IntN(step); index < len(codes); index += step {
-		section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, p.column, codes[index]), Weight: uint64(step * rowStride)})
+		section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, p.column, codes[index], stride > 1), Weight: uint64(step * rowStride)})
 	}
 	return section
 }

@@ -17,6 +17,8 @@ import (
 type sharedProbe struct {
 	rank.Probe
 	buckets []uint64
+	// allowsEstimates marks the probe of SampleAll, whose samples may lie between the values.
+	allowsEstimates bool
 }
 
 // probeReader answers one probe for one segment.
@@ -69,7 +71,7 @@ func (r *probeReader) readSection(ctx context.Context, index rankIndex, random *
 			code := index.FindCodeAtRank(int(next))
 			// One sample stands for all the strides that fall on equal values.
 			weight := ((uint64(index.CountRowsBelow(code+1))-next-1)/stride + 1) * stride
-			section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, r.column, uint32(code)), Weight: weight})
+			section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, r.column, uint32(code), r.allowsEstimates && stride > 1), Weight: weight})
 			next += weight
 		}
 	}
@@ -109,7 +111,10 @@ func (r *probeReader) addToBuckets(index rankIndex, start, end int) {
 }
 
 // readSampleKey reserves the memory for a long key and its copies in the report. The number of samples bounds that of short keys.
-func readSampleKey(ctx context.Context, column *segment.Column, code uint32) value.Key {
+func readSampleKey(ctx context.Context, column *segment.Column, code uint32, allowsEstimate bool) value.Key {
+	if allowsEstimate && !column.IsText() {
+		return value.NewIntKey(column.EstimateNumber(code))
+	}
 	const minReservedBytes, copyCount = 256, 3
 	key := column.GetKey(code)
 	if len(key) >= minReservedBytes {

@@ -155,7 +155,7 @@ func (v *rankedValues) estimateSample(ctx context.Context, valueCount, stride ui
 	baseCount := valueCount + uint64(len(v.rejected))
 	for next := random.Uint64N(stride); next < valueCount; next += stride {
 		code := v.bitmap.estimateCodeAtRank(v.skippedCount + int(next*baseCount/valueCount))
-		section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, v.bitmap.column, uint32(code)), Weight: stride})
+		section.Samples = append(section.Samples, rank.Sample{Key: readSampleKey(ctx, v.bitmap.column, uint32(code), true), Weight: stride})
 	}
 	return section
 }

@@ -95,6 +95,15 @@ func (s *Section) IsPageCached(access *pagecache.Access, pageIndex int) bool {
 	return isCached || s.reader.data != nil
 }
 
+// IsAnyFormCached reports whether ReadDecoded would read nothing from the disk.
+func (s *Section) IsAnyFormCached(access *pagecache.Access, pageIndex int) bool {
+	pages, isCached := s.pages.Find(access)
+	if isCached {
+		_, isCached = pages[pageIndex].decoded.Find(access)
+	}
+	return isCached || s.IsPageCached(access, pageIndex)
+}
+
 func (r *Reader) findPage(access *pagecache.Access, p *page) (data []byte, isCached bool) {
 	if r.data != nil {
 		return r.getHeapBlock(p.blockReference), true

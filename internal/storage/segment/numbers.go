@@ -103,6 +103,7 @@ func (b *builder) writeNumbers(column *draftColumn) {
 		pages.AddPage(page)
 	}
 	pages.Flush()
+	b.writeNumberFences(column)
 }
 
 func appendPackedNumbers(page []byte, numbers []int64) []byte {
@@ -190,9 +191,7 @@ func (c *Column) findNumber(number int64) (code int, found bool) {
 	case number > c.header.maxNumber:
 		return c.DistinctCount, false
 	}
-	pageIndex := sort.Search((c.DistinctCount-1)/numberPageSize, func(index int) bool {
-		return c.GetNumber(uint32(index+1)*numberPageSize) > number
-	})
+	pageIndex := c.findNumberPage(number)
 	page, first := c.readNumberPage(pageIndex), pageIndex*numberPageSize
 	size := min(c.DistinctCount-first, numberPageSize)
 	offset := sort.Search(size, func(offset int) bool { return c.scale.decode(page.Get(offset)) >= number })
@@ -252,10 +251,7 @@ func (c *Column) decodeDictionary(numbers []int64) {
 
 // PrefetchNumbers reads the whole dictionary of a number column in parallel, unless the result of LoadNumbers is cached.
 func (c *Column) PrefetchNumbers() {
-	if c.DistinctCount == 0 {
-		return
-	}
-	if _, isLoaded := c.decodedNumbers.Find(c.segment.access); !isLoaded {
+	if c.DistinctCount > 0 && !c.areNumbersLoaded() {
 		c.numbers.prefetchAllPages()
 	}
 }
