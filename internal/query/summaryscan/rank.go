@@ -78,15 +78,21 @@ func (v *Values) Err() error { return v.err }
 
 // SampleAll implements rank.Source.
 func (v *Values) SampleAll(sampleSize int, seed uint64) rank.Section {
-	valueCount := uint64(0)
+	valueCount, pageCount := uint64(0), 0
 	for _, each := range v.histograms {
-		valueCount += each.CountValues()
+		valueCount, pageCount = valueCount+each.CountValues(), pageCount+len(each.Pages)
 	}
+	// A sample that is finer than the pages reads all of them. If they are many, a wider bracket in the next round costs less.
+	const maxSampledPages, minInterpolatedPages = 128, 8
 	// The errors of the histograms add up, so the sample is finer than asked, as far as their page indexes alone allow.
 	const oversampling, maxSamplesPerHistogram = 4, 512
 	stride := (max(valueCount, 1) - 1) / uint64(max(sampleSize, 1))
 	section := v.probeHistograms(seed, func(each histogram) rank.Probe {
-		return rank.Probe{Stride: max(stride/oversampling, min(2*stride, each.CountValues()/maxSamplesPerHistogram), 1)}
+		probe := rank.Probe{Stride: max(stride/oversampling, min(2*stride, each.CountValues()/maxSamplesPerHistogram), 1)}
+		if stride > 0 && pageCount > maxSampledPages && len(each.Pages) >= minInterpolatedPages {
+			probe.Stride = max(probe.Stride, each.CountValues()/uint64(len(each.Pages)))
+		}
+		return probe
 	})
 	for _, source := range v.segments {
 		section.Add(new(source.SampleAll(sampleSize, seed)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/rank"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/query/summaryscan"
+	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // rankTask runs the rounds of a search on one task.
@@ -76,5 +78,16 @@ func TestPercentilesOfWholeDaysOpenNoSegment(t *testing.T) {
 	require.True(t, h.checkPercentiles(h.newTask(&window), sizeColumn))
 	require.True(t, h.checkPercentiles(h.newTask(&window), latencyColumn))
 	require.True(t, h.checkPercentiles(h.newTask(combine(plan.And, window, newCustomerFilter(1))), sizeColumn))
+	require.Zero(t, h.openCount.Load())
+}
+
+func TestPercentilesOfManyHistogramPagesEqualNaiveSorting(t *testing.T) {
+	t.Parallel()
+	h := newHistory(t, rand.New(rand.NewPCG(5, 2)), true)
+	options := summary.DefaultOptions
+	options.MemoryBytes, options.HistogramBytesPerRecord = 1<<30, 16
+	// The sample of so many pages is interpolated from their index.
+	h.extents = slices.Repeat([]*extent{h.newExtent(recordModel{random: h.random, keyCount: 3000}, options, 6000)}, 16)
+	require.True(t, h.checkPercentiles(h.newTask(nil), sizeColumn))
 	require.Zero(t, h.openCount.Load())
 }
