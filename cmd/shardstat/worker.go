@@ -36,5 +36,7 @@ without their names. A new --name adds a worker to the cluster.`,
 	command.Flags().BoolVar(&options.SharesCore, "shared-core", false, "run on one thread, tuned for more workers than cores on one machine")
 	command.Flags().DurationVar(&options.ScrubInterval, "scrub-interval", store.DefaultPolicy.ScrubInterval,
 		"time between two verifications of each file, which find damage that no query reads")
+	command.Flags().BoolVar(&options.HasKeyFilter, "key-filter", false,
+		"add a filter of all keys to new day summaries, at 1.5 bytes per distinct key; speeds up top-k over many days if regions share few keys")
 	return command
 }

@@ -81,7 +81,7 @@ func newHistory(t *testing.T, random *rand.Rand, isTidy bool) *history {
 	h.remainingReads.Store(-1)
 	model := recordModel{random: random, keyCount: 3000}
 	options := summary.Options{MemoryBytes: 1 << 30, RecordsPerCluster: 1, RecordsPerCell: 1, RecordsPerKey: 1, ShortListKeys: 8, LongListKeys: 64}
-	options.HistogramBytesPerRecord = 16
+	options.HistogramBytesPerRecord, options.HasKeyFilter = 16, true
 	for day := range 4 {
 		if model.day = int64(firstDay + day); !isTidy {
 			model.keyCount, model.nullShare = draw(random, 20.0, 3000, 3000, 1e6), draw(random, 0, 0, 0.002, 0.3)
@@ -89,6 +89,7 @@ func newHistory(t *testing.T, random *rand.Rand, isTidy bool) *history {
 			model.negativeShare, model.strayShare = draw(random, 0, 0, 0.3), draw(random, 0, 0, 0.03)
 			options.LongListKeys, options.MemoryBytes = draw(random, 2, 16, 64, 1024), draw[int64](random, 1<<30, 1<<30, 1<<18)
 			options.RecordsPerCluster, options.HistogramBytesPerRecord = draw(random, 1, 1, 1, 1000), draw(random, 16.0, 16, 16, 0.1)
+			options.HasKeyFilter = day > 0
 		}
 		h.extents = append(h.extents, h.newExtent(model, options, 1100))
 	}

@@ -91,6 +91,8 @@ func (p *listPart) removeAbsentRanges(ranges []keyhash.Range) []keyhash.Range {
 	if len(ranges) == 0 || p.IsComplete {
 		return ranges
 	}
-	used, _ := p.ReadBucketSet(p.groups[0]) // After a failure the set excludes nothing, and the store replaces the summary.
-	return slices.DeleteFunc(ranges, used.ExcludesRange)
+	// After a failure neither excludes anything, and the store replaces the summary.
+	used, _ := p.ReadBucketSet(p.groups[0])
+	ranges, _ = p.RemoveAbsentRanges(slices.DeleteFunc(ranges, used.ExcludesRange))
+	return ranges
 }

@@ -199,3 +199,15 @@ func TestMostAbsentKeysOfACustomerOpenNoSegment(t *testing.T) {
 	}
 	require.Less(t, h.openCount.Load(), int64(lookupCount/5))
 }
+
+func TestKeysOfOtherWorkersRarelyOpenASegment(t *testing.T) {
+	const lookupCount = 1000
+	h := newHistory(t, rand.New(rand.NewPCG(3, 2)), true)
+	totals, _, err := topKTask{history: h, task: h.newTask(nil), key: h.key}.openTotals()
+	require.NoError(t, err)
+	for range lookupCount {
+		hash := keyhash.Hash(h.random.Uint64N(uint64(keyhash.All.End)))
+		totals.ScanKeys([]keyhash.Range{{Start: hash, End: hash + 1}}, func([]byte, topk.Total) { t.Errorf("hash %d has a key", hash) })
+	}
+	require.Less(t, h.openCount.Load(), int64(len(h.extents)*lookupCount/50))
+}

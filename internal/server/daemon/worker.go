@@ -32,6 +32,8 @@ type WorkerOptions struct {
 	ScrubInterval time.Duration
 	// SummaryDelay is added to that of store.Policy.
 	SummaryDelay time.Duration
+	// HasKeyFilter is that of summary.Options.
+	HasKeyFilter bool
 	// Version is the release that the worker reports.
 	Version string
 	// SharesCore runs the worker on one thread, with the tuning of package sharedcore.
@@ -129,6 +131,7 @@ func (p *process) newStorageConfig(options *WorkerOptions, coordinators []rpc.Pe
 	policy := store.DefaultPolicy
 	policy.ScrubInterval = cmp.Or(options.ScrubInterval, policy.ScrubInterval)
 	policy.SummaryDelay += options.SummaryDelay
+	policy.Summary.HasKeyFilter = options.HasKeyFilter
 	return replication.Config{
 		FS: vfs.OS, Policy: policy, Directory: options.DataDirectory,
 		Self: rpc.Peer{Name: options.Name, Address: rpcAddress}, HTTPURL: scheme + httpAddress, Zone: options.Zone, Version: options.Version,

@@ -29,6 +29,9 @@ type Options struct {
 	RecordsPerKey, ShortListKeys, LongListKeys int
 	// HistogramBytesPerRecord limits all histograms together, before compression.
 	HistogramBytesPerRecord float64
+	// HasKeyFilter spares a top-k over many days most lookups of keys that only other workers have. Set it if the regions of a cluster
+	// share few keys. It is off because it takes 1.5 bytes per distinct key, which exceeds the goal for storage. See journal/history-queries.md.
+	HasKeyFilter bool
 	// Columns, unless it is zero, replaces the choice from the data, which needs segments of some size.
 	Columns Columns
 }
@@ -73,14 +76,15 @@ type builder struct {
 }
 
 // EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
-func EstimateMemory(segments []*segment.Segment) int64 {
+func EstimateMemory(segments []*segment.Segment, options Options) int64 {
 	// The lists of all records have a fixed maximum length, which extents of 10^6 records reach.
 	const fixedBytes, tableBytesPerRecord, maxSmallBytes, smallBytesPerRecord = 4 << 20, 3, 16 << 20, 16
 	recordCount := int64(0)
 	for _, each := range segments {
 		recordCount += int64(each.CountRows())
 	}
-	return fixedBytes + estimateReaderMemory(segments) + tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
+	tableBytes := tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
+	return fixedBytes + estimateReaderMemory(segments) + tableBytes + options.boundFilterBytes(recordCount)
 }
 
 // Build writes the summary of all records of segments.
@@ -106,6 +110,7 @@ func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Seg
 }
 
 func (b *builder) writeParts() {
+	filter := b.newFilterBuilder()
 	totals, histograms, keys := b.newTotalsTable(), b.newHistogramTable(), b.newKeyTable()
 	for _, source := range b.segments {
 		b.loadRows(source, keys != nil)
@@ -113,6 +118,7 @@ func (b *builder) writeParts() {
 		histograms.addSegment()
 		if keys != nil {
 			keys.sketchSegment()
+			filter.sampleSegment()
 		}
 	}
 	totals.writeSections()
@@ -121,12 +127,15 @@ func (b *builder) writeParts() {
 		return
 	}
 	keys.chooseBuckets(totals)
+	filter.allocateBlocks()
 	for _, source := range b.segments {
 		if b.loadRows(source, true); !keys.countSegment() {
 			return // Keys that are too long for the memory get no lists.
 		}
+		filter.addSegment()
 	}
 	keys.writeSections()
+	filter.writeSection()
 }
 
 // chooseColumns follows the layout of the largest segment. A wrong guess only leaves the summary unused.

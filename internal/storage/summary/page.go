@@ -11,7 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// sectionKind says what a section holds. Every page but that of the metadata is varints in one zstd frame.
+// sectionKind says what a section holds. Every page but those of the metadata and the key filter is varints in one zstd frame.
 type sectionKind uint8
 
 const (
@@ -26,6 +26,8 @@ const (
 	histogramValuesSection
 	// usedBucketsSection has one page for each group with a BucketSet.
 	usedBucketsSection
+	// keyFilterSection is optional.
+	keyFilterSection
 )
 
 func newTag(kind sectionKind, periodIndex, variant int) pagefile.Tag {

@@ -8,6 +8,7 @@
 //   - the count and the sums of each group per period, and per hour and 5 minutes where that is small;
 //   - the heaviest keys of the large groups with their exact totals per period, and a bound on all other keys;
 //   - for some of those groups, the hash prefixes that have a key;
+//   - optionally, a filter of all keys;
 //   - the count of every value of some number columns per period, for all records and the large groups.
 //
 // It depends on the extent's records only, so it stays valid when segments are merged or repaired.
