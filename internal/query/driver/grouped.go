@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/grouped"
@@ -27,6 +28,8 @@ type groupedCluster struct {
 	scope          operation.Scope
 	maxColumnCount int
 	sizes          grouped.Sizes
+	// pilot is the tasks of a pilot round, if sizes.PilotShare is set.
+	pilot dataset
 }
 
 func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope, groups []grouped.Group) *groupedCluster {
@@ -45,10 +48,25 @@ func (e *execution) newGroupedCluster(ctx context.Context, scope operation.Scope
 		TaskCount: e.whole.taskCount, Parallelism: e.service.config.Parallelism, KeyBytes: e.estimateKeyBytes(scope.Column),
 		MaxGroupBytes: min(e.getNodeBytes(ctx), maxGroupBytes), MaxRoundBytes: e.getNodeBytes(ctx) * float64(receiverCount),
 	}
+	if c.whole.taskCount >= pilotStride*minPilotTasks {
+		c.pilot = samplePilotTasks(c.whole, e.request.View.Result)
+		c.sizes.PilotShare = float64(c.pilot.recordCount) / float64(c.whole.recordCount)
+	}
 	if len(scope.RankedKeys) > 0 {
 		c.sizes.KeyBytes = e.estimateTupleBytes(scope.RankedKeys)
 	}
 	return c
+}
+
+// A pilot round reads one in pilotStride of the tasks. With fewer than minPilotTasks, their differences could not be estimated.
+const pilotStride, minPilotTasks = 8, 16
+
+// samplePilotTasks chooses a random one of each pilotStride consecutive workers, which tend to share a region.
+func samplePilotTasks(whole dataset, seed uint64) dataset {
+	return newDataset(slices.DeleteFunc(slices.Clone(whole.parts), func(part collective.Part) bool {
+		worker := uint64(part.Replicas[0])
+		return keyhash.Mix(int64(seed+worker/pilotStride))%pilotStride != worker%pilotStride
+	}))
 }
 
 // estimateTupleBytes counts only one text, since estimateKeyBytes takes each for most of its record.
@@ -70,7 +88,10 @@ func (c *groupedCluster) limitColumns(round *grouped.Round) int {
 
 // RunRound implements grouped.Cluster.
 func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([][]byte, error) {
-	stats := RoundStats{Method: round.Method, Candidates: uint64(round.CountProbes())}
+	stats, data := RoundStats{Method: round.Method, Candidates: uint64(round.CountProbes())}, c.whole
+	if round.IsPilot() {
+		data = c.pilot
+	}
 	volume := roundVolume{topk.Volume{TaskBytes: round.TaskBytes, MergedBytes: round.MergedBytes}, round.ProbeBytes, c.limitColumns(round)}
 	chosen := c.service.config.RouteCosts.chooseRoute(volume, c.whole.taskCount, c.directory.GetWidth())
 	var operations [][]byte
@@ -82,9 +103,9 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 		operations = append(operations, operation.EncodeGrouped(&c.scope, &request))
 	}
 	if chosen.columnCount == 0 {
-		return c.reduce(ctx, c.whole, stats, operations[0], chosen.messageBytes)
+		return c.reduce(ctx, data, stats, operations[0], chosen.messageBytes)
 	}
-	return c.exchange(ctx, c.whole, stats, operations, min(chosen.verifierCount, round.CountProbes()))
+	return c.exchange(ctx, data, stats, operations, min(chosen.verifierCount, round.CountProbes()))
 }
 
 // findGroupPercentiles fills in the percentiles of one column, which are the aggregates with the given indexes.

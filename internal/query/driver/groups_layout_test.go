@@ -50,11 +50,14 @@ func TestSearchesOfLargeSegmentsEqualTheReference(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			random := rand.New(rand.NewPCG(seed, 1))
-			batches, config := make([][]*batch.Batch, 1+seed/2%2), drawConfig(random)
+			batches, config := make([][]*batch.Batch, []int{1, 2, 1, 4}[seed/2%4]), drawConfig(random)
 			for worker := range batches {
 				batches[worker] = generateRequests(random, 70_000, 0.01*float64(seed%2))
 			}
 			config.RouteCosts.MaxNodeBytes, config.Parallelism = 1<<20, 1+int(seed%3)
+			if len(batches) > 2 { // Every round has several columns, which share the pass of a stream.
+				config.RouteCosts.MaxTreeBytes, config.RouteCosts.MessageBytes = 1, 1
+			}
 			cluster, g := newTestCluster(t, random, config, batches, schema.KeyOrder, schema.HybridOrder), queryGenerator{random}
 			for _, key := range []string{"customer", "date_bin('2 seconds', ts, '2000-01-01')", "date_bin('20 milliseconds', ts, '2000-01-01')"} {
 				from := " FROM t" + g.choose("", "", " WHERE size > 400", " WHERE customer < 'c3'", " WHERE ts > '1970-01-01 00:00:01'")

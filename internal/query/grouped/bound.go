@@ -1,13 +1,13 @@
 package grouped
 
 import (
-	"encoding/binary"
 	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // boundProbe asks for a boundList of a group. Any node may leave out entries, within the share
@@ -17,21 +17,62 @@ import (
 type boundProbe struct {
 	recordCount, maxResidual, maxEntryCount uint64
 	// minTotal is a known estimate of the smallest leader's total.
-	minTotal          uint64
-	maxCandidateCount uint64
-	// isExploratory states that no total is known yet. Each node then derives its residual from its own k-th total.
+	minTotal uint64
+	// isExploratory states that no total is known yet. Each node then derives its residual from its own k-th total, and has no share of anything.
 	isExploratory bool
+	// hasShortHashes states that the lists have only the first ShortHashBits of each hash.
+	hasShortHashes bool
 }
 
-func (p *boundProbe) write(writer *wire.Writer) {
-	for _, number := range []uint64{p.recordCount, p.maxResidual, p.maxEntryCount, p.minTotal, p.maxCandidateCount} {
-		writer.PutUint(number)
+const (
+	flagExploratory = 1 << iota
+	flagShortHashes
+	flagHasMinTotal
+)
+
+func getFlag(isSet bool, flag uint64) uint64 {
+	if isSet {
+		return flag
 	}
-	writer.PutBool(p.isExploratory)
+	return 0
+}
+
+// write needs one byte for the usual first probe of a group.
+func (p *boundProbe) write(writer *wire.Writer) {
+	writer.PutUint(getFlag(p.isExploratory, flagExploratory) | getFlag(p.hasShortHashes, flagShortHashes) | getFlag(p.minTotal > 0, flagHasMinTotal))
+	if p.minTotal > 0 {
+		writer.PutUint(p.minTotal)
+	}
+	if !p.isExploratory {
+		writer.PutUint(p.recordCount)
+		writer.PutUint(p.maxResidual)
+		writer.PutUint(p.maxEntryCount)
+	}
 }
 
 func readBoundProbe(reader *wire.Reader) boundProbe {
-	return boundProbe{max(reader.ReadUint(), 1), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadBool()}
+	flags := reader.ReadUint()
+	p := boundProbe{isExploratory: flags&flagExploratory != 0, hasShortHashes: flags&flagShortHashes != 0}
+	if flags&flagHasMinTotal != 0 {
+		p.minTotal = reader.ReadUint()
+	}
+	if !p.isExploratory {
+		p.recordCount, p.maxResidual, p.maxEntryCount = max(reader.ReadUint(), 1), reader.ReadUint(), reader.ReadUint()
+	}
+	return p
+}
+
+// Beyond k leaders, a group may have spareCandidates times as many candidates, or exploratoryDivisor times after an exploratory round.
+const spareCandidates, minSpareCandidates = 16, 4
+
+func (p *boundProbe) countAllowedCandidates(k int) int {
+	switch {
+	case k == 0:
+		return 2 * plan.MaxResultRows
+	case p.isExploratory:
+		return exploratoryDivisor*k + minSpareCandidates
+	}
+	return spareCandidates * (k + minSpareCandidates)
 }
 
 // computeShare returns the part of whole that belongs to recordCount records.
@@ -48,11 +89,10 @@ type listLimits struct {
 }
 
 func (p *boundProbe) computeLimits(k int, recordCount uint64) listLimits {
-	limits := listLimits{maxResidual: p.computeShare(p.maxResidual, recordCount)}
-	if limits.maxCount = max(countAllowedEntries(k), int(p.computeShare(p.maxEntryCount, recordCount))); p.isExploratory {
-		limits.leaderCount = k
+	if p.isExploratory {
+		return listLimits{maxCount: countAllowedEntries(k), leaderCount: k}
 	}
-	return limits
+	return listLimits{maxResidual: p.computeShare(p.maxResidual, recordCount), maxCount: max(countAllowedEntries(k), int(p.computeShare(p.maxEntryCount, recordCount)))}
 }
 
 // countAllowedEntries returns the number of entries that a node may always list for k leaders.
@@ -132,40 +172,16 @@ func (l *boundList) shorten(maxExcess uint64, maxCount int, scratch *[]uint64) {
 }
 
 // write stores an estimate only if it differs from the excess plus the residual, which it equals in a part's own list.
-func (l *boundList) write(writer *wire.Writer, hashBytes int) {
+func (l *boundList) write(writer *wire.Writer, format hashFormat) {
 	hasEstimates := slices.ContainsFunc(l.entries, func(entry boundEntry) bool { return entry.estimate != entry.excess+l.residual })
-	writer.PutUint(l.recordCount)
+	writer.PutUint(l.recordCount<<1 | getFlag(hasEstimates, 1))
 	writer.PutUint(l.residual)
-	writer.PutBool(hasEstimates)
 	for index := range l.entries {
 		entry := &l.entries[index]
-		// The usual entry is one store: its hash, and an excess of one byte.
-		if entry.excess < oneByteLimit && hashBytes < wordBytes {
-			putHash(writer, entry.hash|entry.excess<<(8*uint(hashBytes)&63), hashBytes+1)
-		} else {
-			putHash(writer, entry.hash, hashBytes)
-			writer.PutUint(entry.excess)
-		}
-		if hasEstimates {
+		if format.putEntry(writer, entry.hash, entry.excess); hasEstimates {
 			writer.PutUint(entry.estimate)
 		}
 	}
-}
-
-const (
-	// oneByteLimit is the smallest number whose varint has two bytes.
-	oneByteLimit = 0x80
-	wordBytes    = 8
-)
-
-func putHash(writer *wire.Writer, hash uint64, hashBytes int) {
-	writer.Buffer = binary.LittleEndian.AppendUint64(writer.Buffer, hash)[:len(writer.Buffer)+hashBytes]
-}
-
-func readHash(reader *wire.Reader, hashBytes int) uint64 {
-	var word [wordBytes]byte
-	copy(word[:], reader.ReadFixed(hashBytes))
-	return binary.LittleEndian.Uint64(word[:])
 }
 
 // boundOutcome is what a verifier concludes from the list of a whole group.

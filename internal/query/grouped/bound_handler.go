@@ -2,7 +2,6 @@ package grouped
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"slices"
 
@@ -19,25 +18,22 @@ type boundHandler struct {
 }
 
 // addSections sets h.list to the sum of sections.
-func (h *boundHandler) addSections(sections []wire.Reader) {
-	list, byteCount := &h.list, 0
-	*list = boundList{entries: list.entries[:0]}
-	for index := range sections {
-		byteCount += sections[index].CountRemainingBytes()
-	}
+func (h *boundHandler) addSections(sections []wire.Reader, format hashFormat) {
+	list, maxEntryCount := &h.list, countSectionBytes(sections)/format.entryBytes
+	*list = boundList{entries: slices.Grow(list.entries[:0], maxEntryCount)}
 	// slots is an open-addressing table of indexes in list.entries, plus one. It is at most a quarter full.
-	slotBits := bits.Len(uint(4 * byteCount / (h.HashBytes + 1)))
-	h.slots, list.entries = resize(h.slots, 1<<slotBits), slices.Grow(list.entries, byteCount/(h.HashBytes+1))
+	h.slots = resize(h.slots, 1<<bits.Len(uint(4*maxEntryCount)))
 	clear(h.slots)
 	for index := range sections {
 		reader := &sections[index]
-		recordCount, residual, hasEstimates := reader.ReadUint(), reader.ReadUint(), reader.ReadBool()
-		list.recordCount, list.residual = list.recordCount+recordCount, saturating.Add(list.residual, residual)
-		for reader.CountRemainingBytes() > h.HashBytes {
-			if !hasEstimates && h.addShortEntries(reader, residual) > 0 {
+		header, residual := reader.ReadUint(), reader.ReadUint()
+		list.recordCount, list.residual = list.recordCount+header>>1, saturating.Add(list.residual, residual)
+		for hasEstimates := header&1 != 0; reader.CountRemainingBytes() >= format.entryBytes; {
+			if !hasEstimates && h.addPackedEntries(reader, format, residual) > 0 {
 				continue
 			}
-			entry := boundEntry{hash: readHash(reader, h.HashBytes), excess: reader.ReadUint()}
+			var entry boundEntry
+			entry.hash, entry.excess = format.readEntry(reader)
 			if entry.estimate = entry.excess + residual; hasEstimates {
 				entry.estimate = reader.ReadUint()
 			}
@@ -46,22 +42,21 @@ func (h *boundHandler) addSections(sections []wire.Reader) {
 	}
 }
 
-// addShortEntries adds the reader's next entries as far as their excesses have one byte, and returns their size.
-func (h *boundHandler) addShortEntries(reader *wire.Reader, residual uint64) (byteCount int) {
-	lookahead, entryBytes, hashBits := *reader, h.HashBytes+1, 8*uint(h.HashBytes)&63
+// addPackedEntries adds the reader's next entries as far as each is one word, and returns their size.
+func (h *boundHandler) addPackedEntries(reader *wire.Reader, format hashFormat, residual uint64) (byteCount int) {
+	lookahead := *reader
 	encoded := lookahead.ReadRest()
-	if entryBytes > wordBytes || len(encoded) < wordBytes {
+	if len(encoded) < wordBytes {
 		return 0
 	}
-	for ; byteCount+entryBytes <= len(encoded); byteCount += entryBytes {
+	for ; byteCount+format.entryBytes <= len(encoded); byteCount += format.entryBytes {
 		// The word of the last entry starts before it.
 		offset := min(byteCount, len(encoded)-wordBytes)
-		word := binary.LittleEndian.Uint64(encoded[offset:]) >> (8 * uint(byteCount-offset) & 63)
-		excess := word >> hashBits & math.MaxUint8
-		if excess >= oneByteLimit {
+		hash, excess := format.splitWord(binary.LittleEndian.Uint64(encoded[offset:]) >> (8 * uint(byteCount-offset) & 63))
+		if excess == 0 {
 			break
 		}
-		h.addEntry(boundEntry{word & (1<<hashBits - 1), excess, excess + residual})
+		h.addEntry(boundEntry{hash, excess, excess + residual})
 	}
 	reader.ReadFixed(byteCount)
 	return byteCount
@@ -88,17 +83,24 @@ func (h *boundHandler) addEntry(added boundEntry) {
 // few records of a group must list them all, but a row of such tasks can leave out most.
 func (h *boundHandler) mergeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
 	probe, list := readBoundProbe(body), &h.list
-	h.addSections(sections)
+	format := h.getHashFormat(probe.hasShortHashes)
+	h.addSections(sections, format)
 	list.applyLimits(probe.computeLimits(h.Ranking.K, list.recordCount), &h.scratch)
-	list.write(output, h.HashBytes)
+	list.write(output, format)
 }
 
 func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
 	probe, list := readBoundProbe(body), &h.list
-	h.addSections(sections)
+	format := h.getHashFormat(probe.hasShortHashes)
+	h.addSections(sections, format)
 	minTotal := probe.minTotal
 	if k := h.Ranking.K; k > 0 {
 		minTotal = max(minTotal, list.findEstimate(k, minTotal, &h.scratch))
+	}
+	if probe.hasShortHashes {
+		// A rare key that shares a leader's hash inflates its estimate a little, and the proof needs the bounds to stay below the exact total.
+		const slackDivisor = 64
+		minTotal -= minTotal / slackDivisor
 	}
 	candidates, otherBound := list.entries[:0], list.residual
 	for _, entry := range list.entries {
@@ -108,12 +110,12 @@ func (h *boundHandler) finalizeSections(output *wire.Writer, body *wire.Reader, 
 			otherBound = max(otherBound, bound)
 		}
 	}
-	isConclusive := (list.residual == 0 || list.residual < minTotal) && uint64(len(candidates)) <= probe.maxCandidateCount
+	isConclusive := (list.residual == 0 || list.residual < minTotal) && len(candidates) <= probe.countAllowedCandidates(h.Ranking.K)
 	output.PutUint(list.residual)
 	output.PutUint(minTotal)
 	output.PutBool(isConclusive)
 	output.PutUint(otherBound)
 	for index := 0; index < len(candidates) && isConclusive; index++ {
-		putHash(output, candidates[index].hash, h.HashBytes)
+		format.putHash(output, candidates[index].hash)
 	}
 }

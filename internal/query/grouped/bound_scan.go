@@ -32,6 +32,7 @@ type boundScan struct {
 type pendingList struct {
 	probeIndex, endEntry  int
 	recordCount, residual uint64
+	hasShortHashes        bool
 }
 
 func (h *boundHandler) reportSections(scan *partScan) error {
@@ -72,7 +73,7 @@ func (s *boundScan) addSection(position int) (codeCount int) {
 	}
 	list.applyLimits(s.limits, &s.scratch)
 	s.entries = append(s.entries, list.entries...)
-	s.pending = append(s.pending, pendingList{s.probes[position].index, len(s.entries), list.recordCount, list.residual})
+	s.pending = append(s.pending, pendingList{s.probes[position].index, len(s.entries), list.recordCount, list.residual, question.hasShortHashes})
 	return len(s.entries)
 }
 
@@ -147,13 +148,14 @@ func (s *boundScan) writeSections() {
 		s.codes[index] = uint32(s.entries[index].hash)
 	}
 	s.part.HashCodes(s.codes, s.scratch)
-	for index, hash := range s.scratch {
-		s.entries[index].hash = hash
-	}
 	start := 0
 	for _, pending := range s.pending {
+		format := s.getHashFormat(pending.hasShortHashes)
+		for index := start; index < pending.endEntry; index++ {
+			s.entries[index].hash = format.shortenHash(s.scratch[index])
+		}
 		list := boundList{pending.recordCount, pending.residual, s.entries[start:pending.endEntry]}
-		list.write(&s.section, s.HashBytes)
+		list.write(&s.section, format)
 		s.finishSection(pending.probeIndex)
 		start = pending.endEntry
 	}

@@ -20,14 +20,21 @@ type bracketProbe[V cmp.Ordered] struct {
 }
 
 func (p *bracketProbe[V]) write(writer *wire.Writer, values codec[V]) {
-	p.bracket.write(writer, values)
-	writer.PutUint(p.stride)
-	wire.PutList(writer, p.ranks)
+	if p.bracket.write(writer, values, p.stride > 1); p.stride > 1 {
+		writer.PutUint(p.stride)
+	}
+	for _, rank := range p.ranks {
+		writer.PutUint(rank)
+	}
 }
 
 func (p *bracketProbe[V]) read(reader *wire.Reader, values codec[V]) {
-	p.bracket, p.stride, p.ranks = readBracket(reader, values), max(reader.ReadUint(), 1), p.ranks[:0]
-	for range reader.ReadCount() {
+	var hasStride bool
+	p.stride, p.ranks = 1, p.ranks[:0]
+	if p.bracket, hasStride = readBracket(reader, values); hasStride {
+		p.stride = max(reader.ReadUint(), 1)
+	}
+	for reader.HasMore() {
 		p.ranks = append(p.ranks, reader.ReadUint())
 	}
 }
@@ -69,13 +76,13 @@ type bracketOutcome[V cmp.Ordered] struct {
 }
 
 func (o *bracketOutcome[V]) write(writer *wire.Writer, values codec[V]) {
-	writer.PutBool(o.isAnswer)
-	o.guess.write(writer, values)
+	o.guess.write(writer, values, o.isAnswer)
 	writer.PutUint(o.guessCount)
 }
 
 func readBracketOutcome[V cmp.Ordered](reader *wire.Reader, values codec[V]) bracketOutcome[V] {
-	return bracketOutcome[V]{isAnswer: reader.ReadBool(), guess: readBracket(reader, values), guessCount: reader.ReadUint()}
+	guess, isAnswer := readBracket(reader, values)
+	return bracketOutcome[V]{isAnswer: isAnswer, guess: guess, guessCount: reader.ReadUint()}
 }
 
 type bracketHandler[V cmp.Ordered] struct {
@@ -85,6 +92,7 @@ type bracketHandler[V cmp.Ordered] struct {
 	samples []V
 	encoded wire.Writer
 	scan    bracketScan[V]
+	pilot   pilotSample[V]
 }
 
 func addCounts(sections []wire.Reader) (counts bracketCounts) {
@@ -109,6 +117,10 @@ func appendSamples(output *wire.Writer, sections []wire.Reader) {
 func (h *bracketHandler[V]) finalizeSections(output *wire.Writer, body *wire.Reader, sections []wire.Reader) {
 	h.probe.read(body, h.codec)
 	counts := addCounts(sections)
+	if h.IsPilot {
+		h.finalizePilot(output, counts, sections)
+		return
+	}
 	// A section often has only a few samples, and one long list is faster to decode.
 	h.encoded.Buffer = h.encoded.Buffer[:0]
 	appendSamples(&h.encoded, sections)
@@ -130,13 +142,18 @@ func (h *bracketHandler[V]) computeOutcome(rank, valueCount uint64) bracketOutco
 	if uint64(len(h.samples)) == valueCount { // No value is sampled twice, so these are all.
 		return bracketOutcome[V]{isAnswer: true, guess: bracket[V]{low: quickselect.Select(h.samples, int(rank-1)), hasLow: true}}
 	}
-	outcome := bracketOutcome[V]{guess: h.probe.bracket, guessCount: valueCount}
+	return h.computeGuess(float64(rank)/float64(valueCount+1), valueCount, 0)
+}
+
+// computeGuess brackets a fraction of the valueCount values that h.samples stand for. The
+// variance of the number of samples below it is taken to be binomial, or minVariance if that is larger.
+func (h *bracketHandler[V]) computeGuess(fraction float64, valueCount uint64, minVariance float64) bracketOutcome[V] {
+	outcome, sampleCount := bracketOutcome[V]{guess: h.probe.bracket, guessCount: valueCount}, float64(len(h.samples))
 	if len(h.samples) == 0 {
 		return outcome
 	}
-	sampleCount, fraction := float64(len(h.samples)), float64(rank)/float64(valueCount+1)
 	// The second term covers the skew of the binomial distribution near either end.
-	margin := h.Margin*math.Sqrt(sampleCount*fraction*(1-fraction)) + h.Margin*h.Margin/6
+	margin := h.Margin*math.Sqrt(max(sampleCount*fraction*(1-fraction), minVariance)) + h.Margin*h.Margin/6
 	low, high := int(math.Floor(fraction*sampleCount-margin)), int(math.Ceil(fraction*sampleCount+margin))
 	if low < 0 && high >= len(h.samples) {
 		low = int(fraction * sampleCount)

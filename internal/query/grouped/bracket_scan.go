@@ -41,30 +41,40 @@ type pendingBracket struct {
 	counts              bracketCounts
 }
 
+// toRead returns what the part must read of a group to answer q.
+func (q *bracketQuestion[V]) toRead(group int) Read {
+	return Read{group, q.getRange(), !q.hasLow && !q.hasHigh && q.stride%ThinningStride == 0}
+}
+
 func (h *bracketHandler[V]) reportSections(scan *partScan) error {
-	s := &h.scan
+	s, plan := &h.scan, ReadPlan{IsUndivided: h.IsUndivided}
 	s.partScan, s.codec = scan, h.codec
-	if err := s.translateProbes(); err != nil {
+	if len(h.CommonProbe) > 0 && !h.IsUndivided {
+		if err := s.translateProbes([]partProbe{{body: h.CommonProbe}}); err != nil {
+			return err
+		}
+		plan.Common = new(s.questions[0].toRead(0))
+	}
+	if err := s.translateProbes(s.probes); err != nil {
 		return err
 	}
 	s.reads = resize(s.reads, len(s.probes))
 	for position := range s.reads {
-		question := &s.questions[position]
-		mayThin := !question.hasLow && !question.hasHigh && question.stride%ThinningStride == 0
-		s.reads[position] = Read{s.probes[position].group, question.getRange(), mayThin}
+		s.reads[position] = s.questions[position].toRead(s.probes[position].group)
 	}
-	s.part.AnnounceReads(s.reads)
+	plan.Reads = s.reads
+	s.part.AnnounceReads(plan)
 	return s.runBatches(s.addSection, s.writeSections)
 }
 
 // translateProbes fills s.questions. It looks up the bounds of all brackets at once.
-func (s *bracketScan[V]) translateProbes() error {
+func (s *bracketScan[V]) translateProbes(probes []partProbe) error {
 	var question bracketProbe[V]
 	bounds := s.bounds[:0]
-	s.questions = resize(s.questions, len(s.probes))
+	s.questions = resize(s.questions, len(probes))
 	body, nullCode := new(wire.Reader), s.part.GetNullCode()
-	for position := range s.probes {
-		*body = *wire.NewReader(s.probes[position].body)
+	for position := range probes {
+		*body = *wire.NewReader(probes[position].body)
 		if question.read(body, s.codec); body.Finish() != nil {
 			return wire.ErrMalformed
 		}

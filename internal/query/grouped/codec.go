@@ -19,6 +19,8 @@ type codec[V cmp.Ordered] interface {
 	loadCodes(part Part, codes []uint32)
 	putLoaded(writer *wire.Writer, start, end int, base V)
 	toKey(content V) value.Key
+	// estimateSampleBytes returns the size in a report of a value with keyBytes.
+	estimateSampleBytes(keyBytes float64) float64
 }
 
 type numberCodec struct{ numbers []int64 }
@@ -26,6 +28,8 @@ type numberCodec struct{ numbers []int64 }
 func (*numberCodec) putValue(writer *wire.Writer, number, base int64) { writer.PutInt(number - base) }
 func (*numberCodec) readValue(reader *wire.Reader, base int64) int64  { return base + reader.ReadInt() }
 func (*numberCodec) toKey(number int64) value.Key                     { return value.NewIntKey(number) }
+
+func (*numberCodec) estimateSampleBytes(keyBytes float64) float64 { return keyBytes / 2 }
 
 func (*numberCodec) findValues(part Part, numbers []int64, positions []Position) {
 	part.FindNumbers(numbers, positions)
@@ -53,6 +57,8 @@ func (*textCodec) putValue(writer *wire.Writer, text, _ string)   { writer.PutSt
 func (*textCodec) readValue(reader *wire.Reader, _ string) string { return reader.ReadString() }
 func (*textCodec) toKey(text string) value.Key                    { return value.Key(text) }
 func (c *textCodec) loadCodes(part Part, codes []uint32)          { c.part, c.codes = part, codes }
+
+func (*textCodec) estimateSampleBytes(keyBytes float64) float64 { return keyBytes }
 
 func (*textCodec) appendValues(texts []string, reader *wire.Reader, _ string) []string {
 	for reader.HasMore() {
@@ -85,17 +91,13 @@ type bracket[V cmp.Ordered] struct {
 const (
 	flagHasLow = 1 << iota
 	flagHasHigh
+	flagExtra
 )
 
-func (b bracket[V]) write(writer *wire.Writer, values codec[V]) {
+// write also stores a flag of the caller, for which its first byte has room.
+func (b bracket[V]) write(writer *wire.Writer, values codec[V], extraFlag bool) {
 	var zero V
-	flags := uint64(0)
-	if b.hasLow {
-		flags |= flagHasLow
-	}
-	if b.hasHigh {
-		flags |= flagHasHigh
-	}
+	flags := getFlag(b.hasLow, flagHasLow) | getFlag(b.hasHigh, flagHasHigh) | getFlag(extraFlag, flagExtra)
 	if writer.PutUint(flags); b.hasLow {
 		values.putValue(writer, b.low, zero)
 	}
@@ -104,7 +106,7 @@ func (b bracket[V]) write(writer *wire.Writer, values codec[V]) {
 	}
 }
 
-func readBracket[V cmp.Ordered](reader *wire.Reader, values codec[V]) (b bracket[V]) {
+func readBracket[V cmp.Ordered](reader *wire.Reader, values codec[V]) (b bracket[V], extraFlag bool) {
 	flags := reader.ReadUint()
 	if b.hasLow = flags&flagHasLow != 0; b.hasLow {
 		b.low = values.readValue(reader, b.low)
@@ -112,5 +114,17 @@ func readBracket[V cmp.Ordered](reader *wire.Reader, values codec[V]) (b bracket
 	if b.hasHigh = flags&flagHasHigh != 0; b.hasHigh {
 		b.high = values.readValue(reader, b.low)
 	}
-	return b
+	return b, flags&flagExtra != 0
+}
+
+// extend makes b contain other too.
+func (b *bracket[V]) extend(other bracket[V]) {
+	var zero V
+	b.low, b.high = min(b.low, other.low), max(b.high, other.high)
+	if b.hasLow = b.hasLow && other.hasLow; !b.hasLow {
+		b.low = zero
+	}
+	if b.hasHigh = b.hasHigh && other.hasHigh; !b.hasHigh {
+		b.high = zero
+	}
 }

@@ -15,8 +15,8 @@ import (
 type Source interface {
 	CountParts() int
 	// ScanParts calls visit once for each part, possibly concurrently. A Part is valid only during its call.
-	// isUndivided states that the request has all the probes of its round, so that one pass over a part can serve them.
-	ScanParts(isUndivided bool, visit func(index int, part Part) error) error
+	// mayStream states that the request's ReadPlan describes its whole round, so that one pass over a part can serve that.
+	ScanParts(mayStream bool, visit func(index int, part Part) error) error
 }
 
 // Part is some records by group. A code stands for a value of the searched column, or for a tuple of the
@@ -35,7 +35,7 @@ type Part interface {
 // ValueReader is what a search for percentiles reads of a Part.
 type ValueReader interface {
 	// AnnounceReads precedes all calls of ReadCodes and MaybeSample.
-	AnnounceReads(reads []Read)
+	AnnounceReads(reads ReadPlan)
 	// ReadCodes returns those codes of the group's records that lie in bounds, and the number of those below bounds.
 	ReadCodes(group int, bounds bitpack.Range) (codes []uint32, belowCount int)
 	// MaybeSample appends a Sampler's sample of a whole group, and returns the exact number of its values, if the part need not read them all for that.
@@ -66,9 +66,14 @@ type KeyReader interface {
 	// HashCodes sets hashes[i] to a hash of the cells of codes[i], which is the same in every part.
 	HashCodes(codes []uint32, hashes []uint64)
 	// IsHashingCheaper reports whether hashing all codes of the group costs less than matching hashCount hashes.
-	IsHashingCheaper(group, hashCount int) bool
+	IsHashingCheaper(group, hashCount int, isShort bool) bool
 	// MatchHashes returns at least the codes with any of hashes, and that of NULL. It may be called once, and the set is valid until the visit ends.
-	MatchHashes(hashes []uint64) bitpack.Set
+	MatchHashes(hashes HashList) bitpack.Set
+}
+
+// HashList is some results of HashCodes, and the first ShortHashBits of others. Only a single column has short hashes.
+type HashList struct {
+	Full, Short []uint64
 }
 
 // Read is the arguments of a later ReadCodes.
@@ -77,6 +82,15 @@ type Read struct {
 	Bounds bitpack.Range
 	// MayThin states that the read is for a sample of the whole group, whose stride is a multiple of ThinningStride.
 	MayThin bool
+}
+
+// ReadPlan is the reads of one request, and what it knows of those of the round's other requests.
+type ReadPlan struct {
+	Reads []Read
+	// IsUndivided states that there are no other requests.
+	IsUndivided bool
+	// Common, unless it is nil, covers the reads of the groups that have most of the records. Its Group is unused.
+	Common *Read
 }
 
 // ThinningStride is the factor by which a part may reduce a group before it is sampled. It divides 64.

@@ -20,7 +20,7 @@ type LeaderQuery struct {
 	Sizes
 }
 
-// stage is the next question about a group. A group only moves to later stages.
+// stage is the next question about a group. A group only moves to later stages, except that it returns to stageThreshold once if short hashes have failed it.
 type stage uint8
 
 const (
@@ -39,7 +39,8 @@ const (
 )
 
 type groupState struct {
-	stage stage
+	stage          stage
+	hasShortHashes bool
 	boundOutcome
 }
 
@@ -50,7 +51,7 @@ type leaderSearch struct {
 	leaders [][]keyed.Total
 }
 
-// FindLeaders returns the leaders of each group, best first, in at most five rounds if they fit in memory.
+// FindLeaders returns the leaders of each group, best first, in at most five rounds, or seven after a collision of short hashes, if they fit in memory.
 // It also returns the groups that bounds cannot prune and that are too large for one verifier. Those need a keyed exchange.
 func FindLeaders(ctx context.Context, cluster Cluster, query LeaderQuery) (leaders [][]keyed.Total, unresolved []int, err error) {
 	s := &leaderSearch{LeaderQuery: query, cluster: cluster, states: make([]groupState, len(query.Groups))}
@@ -86,7 +87,7 @@ func (s *leaderSearch) newRequest(kind Kind) Request {
 
 func (s *leaderSearch) startGroup(group int) {
 	state, count := &s.states[group], s.Groups[group].Count
-	if s.Ranking.MinTotal != nil {
+	if state.hasShortHashes = s.allowsShortHashes(group); s.Ranking.MinTotal != nil {
 		state.minTotal = s.Ranking.MinTotal.Clamp()
 	}
 	switch {
@@ -112,8 +113,9 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 		state, recordCount := &s.states[group], float64(s.Groups[group].Count)
 		var body wire.Writer
 		keyCount := recordCount
-		if body.PutBool(state.stage == stageAllKeys); state.stage == stageCandidates {
-			body.Buffer, keyCount = append(body.Buffer, state.candidates...), float64(len(state.candidates)/s.HashBytes)
+		body.PutUint(getFlag(state.stage == stageAllKeys, flagAllKeys) | getFlag(state.hasShortHashes, flagShortHashes))
+		if state.stage == stageCandidates {
+			body.Buffer, keyCount = append(body.Buffer, state.candidates...), float64(len(state.candidates)/s.getFormat(group).hashBytes)
 		}
 		probes[index] = probe{
 			group: s.Groups[group].Key, body: body.Buffer,
@@ -129,10 +131,25 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 		if leaders, err = handler.decodeLeaders(sections[index]); s.states[group].stage == stageAllKeys || s.areProven(leaders, s.states[group].otherBound) {
 			s.leaders[group], s.states[group].stage = leaders, stageDone
 		} else {
-			s.sendWhole(group)
+			s.retryGroup(group, leaders)
 		}
 	}
 	return err
+}
+
+// retryGroup follows a failed proof. With short hashes its likely cause is a collision, which full hashes avoid at less cost than the whole group.
+func (s *leaderSearch) retryGroup(group int, leaders []keyed.Total) {
+	state, k := &s.states[group], s.Ranking.K
+	if !state.hasShortHashes {
+		s.sendWhole(group)
+		return
+	}
+	if *state = (groupState{stage: stageThreshold}); s.Ranking.MinTotal != nil {
+		state.minTotal = s.Ranking.MinTotal.Clamp()
+	}
+	if k > 0 && len(leaders) >= k {
+		state.minTotal = max(state.minTotal, leaders[k-1].Sum.Clamp())
+	}
 }
 
 // areProven reports whether the leaders among the candidates are those of their group, given a bound on all other keys.

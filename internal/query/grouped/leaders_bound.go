@@ -4,19 +4,35 @@ import (
 	"context"
 	"math"
 
+	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/wire"
-	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 const (
 	// The residual may reach 1/residualDivisor of the smallest leader's estimated total.
 	// A larger one shortens the lists, but leaves more candidates, whose full keys cost ten times as much.
 	residualDivisor = 2
-	// Beyond the leaders, a group may have spareCandidates times as many candidates, or exploratoryDivisor times after stageHeavy.
-	spareCandidates, minSpareCandidates = 16, 4
+	// Short hashes are for the groups of which many tasks list nearly every key, and whose listed keys rarely share one.
+	minShortHashTasks, maxShortHashTaskRecords, maxShortHashRecords = 8, 1024, 1 << (ShortHashBits - 1)
 )
 
-func (s *leaderSearch) getEntryBytes() float64 { return float64(s.HashBytes + 2) }
+// allowsShortHashes excludes tuples, since the first bits of their hashes depend only on the last key.
+func (s *leaderSearch) allowsShortHashes(group int) bool {
+	return s.HashBytes == keyhash.Bits/8 && s.TaskCount >= minShortHashTasks &&
+		s.Groups[group].Count <= uint64(min(maxShortHashTaskRecords*s.TaskCount, maxShortHashRecords))
+}
+
+func (s *leaderSearch) getFormat(group int) hashFormat {
+	return newHashFormat(s.HashBytes, s.states[group].hasShortHashes)
+}
+
+func (s *leaderSearch) estimateEntryBytes(group int) float64 {
+	if s.IsWeighted {
+		const sumBytes = 3
+		return float64(s.getFormat(group).entryBytes + sumBytes)
+	}
+	return float64(s.getFormat(group).entryBytes)
+}
 
 func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 	probes, method := make([]probe, len(groups)), "grouped threshold"
@@ -27,8 +43,8 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 		question.write(&bodies)
 		probes[index] = probe{
 			group: s.Groups[group].Key, body: bodies.Buffer[start:],
-			taskBytes:   taskEntries*s.getEntryBytes() + sectionBytes*float64(min(uint64(s.TaskCount), question.recordCount)),
-			mergedBytes: mergedEntries*s.getEntryBytes() + sectionBytes,
+			taskBytes:   taskEntries*s.estimateEntryBytes(group) + sectionBytes*float64(min(uint64(s.TaskCount), question.recordCount)),
+			mergedBytes: mergedEntries*s.estimateEntryBytes(group) + sectionBytes,
 		}
 		if s.states[group].stage == stageHeavy {
 			method = "grouped heavy hitters"
@@ -46,9 +62,9 @@ func (s *leaderSearch) boundGroups(ctx context.Context, groups []int) error {
 // newBoundProbe also estimates the number of entries that all tasks will list, and that a merge of many will keep.
 func (s *leaderSearch) newBoundProbe(group int) (_ boundProbe, entryCount, mergedCount float64) {
 	state, k, recordCount := &s.states[group], uint64(s.Ranking.K), s.Groups[group].Count
-	question, prunedCount := boundProbe{recordCount: recordCount, minTotal: state.minTotal}, float64(2*exploratoryDivisor*(k+1))
+	question, prunedCount := boundProbe{recordCount: recordCount, minTotal: state.minTotal, hasShortHashes: state.hasShortHashes}, float64(2*exploratoryDivisor*(k+1))
 	if state.stage == stageHeavy {
-		question.isExploratory, question.maxCandidateCount = true, exploratoryDivisor*k+minSpareCandidates
+		question.isExploratory = true
 		// With about this many records of a skewed group, a task's k-th total is large enough for a residual of 1.
 		const prunedRecordsPerLeader = 32
 		if entryCount = float64(recordCount); recordCount > uint64(s.TaskCount)*prunedRecordsPerLeader*(k+1) {
@@ -56,11 +72,8 @@ func (s *leaderSearch) newBoundProbe(group int) (_ boundProbe, entryCount, merge
 		}
 		return question, entryCount, min(entryCount, prunedCount)
 	}
-	if question.maxCandidateCount = spareCandidates * (k + minSpareCandidates); k == 0 {
-		question.maxCandidateCount = 2 * plan.MaxResultRows
-	}
 	// Twice the record count leaves room for every key, however a part's share is rounded.
-	question.maxEntryCount, entryCount = min(2*recordCount, uint64(s.MaxGroupBytes/s.getEntryBytes())), float64(recordCount)
+	question.maxEntryCount, entryCount = min(2*recordCount, uint64(s.MaxGroupBytes/s.estimateEntryBytes(group))), float64(recordCount)
 	if state.stage == stageThreshold {
 		question.maxResidual = state.minTotal / residualDivisor
 		// The keys above a task's residual have that many records each, and on skewed data few records in all.
@@ -87,8 +100,8 @@ func (s *leaderSearch) applyOutcome(group int, outcome boundOutcome) {
 		state.stage = stageCandidates
 	case state.stage == stageHeavy:
 		state.stage = stageThreshold
-	case state.stage == stageThreshold && outcome.residual > 0 && float64(s.Groups[group].Count)*s.getEntryBytes() <= s.MaxGroupBytes:
-		state.stage = stageAllHashes
+	case state.stage == stageThreshold && outcome.residual > 0 && float64(s.Groups[group].Count)*s.estimateEntryBytes(group) <= s.MaxGroupBytes:
+		state.stage, state.hasShortHashes = stageAllHashes, false
 	default:
 		s.sendWhole(group)
 	}

@@ -23,7 +23,7 @@ func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskS
 		return nil, err
 	}
 	reports := make([][]byte, source.CountParts())
-	err = source.ScanParts(o.IsUndivided, func(index int, part Part) (err error) {
+	err = source.ScanParts(o.IsUndivided || len(o.CommonProbe) > 0, func(index int, part Part) (err error) {
 		reports[index], err = o.reportPart(ctx, part, probes, o.Seed^taskSeed+uint64(index)<<32)
 		return err
 	})

@@ -63,18 +63,30 @@ func (t *target[V]) applyCounts(counts bracketCounts) (isInside bool) {
 
 type percentileSearch[V cmp.Ordered] struct {
 	PercentileQuery
-	codec codec[V]
+	codec      codec[V]
+	roundCount uint64
+}
+
+func (s *percentileSearch[V]) newRequest(kind Kind, targetCount int) Request {
+	// With this margin, about one round in fifty has a target that its guess misses, which costs further rounds.
+	const minMargin, targetFactor = 3, 10
+	s.roundCount++
+	return Request{Kind: kind, Seed: s.Seed + s.roundCount<<48, Margin: max(minMargin, math.Sqrt(2*math.Log(targetFactor*float64(targetCount))))}
 }
 
 func (s *percentileSearch[V]) run(ctx context.Context, cluster Cluster, kind Kind) ([]value.Value, error) {
 	answers, open := make([]value.Value, len(s.Groups)*len(s.Percentiles)), s.listTargets()
-	for roundIndex := uint64(0); len(open) > 0; roundIndex++ {
-		// With this margin, about one round in fifty has a target that its guess misses, which costs further rounds.
-		const minMargin, targetFactor = 3, 10
-		request := Request{Kind: kind, Seed: s.Seed + roundIndex<<48, Margin: max(minMargin, math.Sqrt(2*math.Log(targetFactor*float64(len(open)))))}
-		batches := batchTargets(open)
-		probes, method := s.listProbes(batches)
-		sections, err := runProbes(ctx, cluster, s.Sizes, method, request, probes)
+	if err := s.maybeRunPilot(ctx, cluster, kind, open); err != nil {
+		return nil, err
+	}
+	for len(open) > 0 {
+		request, batches := s.newRequest(kind, len(open)), batchTargets(open)
+		strides, method := s.chooseStrides(batches, request.Margin), "grouped fetch"
+		if slices.Max(strides) > 1 {
+			method = "grouped pivots"
+		}
+		request.CommonProbe = s.maybeEncodeCommonProbe(batches, strides)
+		sections, err := runProbes(ctx, cluster, s.Sizes, method, request, s.listProbes(batches, strides, false))
 		for index := 0; index < len(sections) && err == nil; index++ {
 			err = s.applySection(batches[index], sections[index])
 		}
@@ -115,73 +127,6 @@ func batchTargets[V cmp.Ordered](targets []target[V]) (batches [][]target[V]) {
 		}
 	}
 	return batches
-}
-
-const (
-	// A round samples one in valuesPerSample values, which keeps a search below 1% of the raw bytes.
-	// The limit is maxTaskSamples per task, but at least minSampleLimit, below which a round costs more than its samples.
-	valuesPerSample                = 128
-	maxTaskSamples, minSampleLimit = 48 << 10, 192 << 10
-	// A smaller sample than minProbeSamples barely narrows a bracket, and a larger one than maxProbeSamples delays its verifier.
-	minProbeSamples, maxProbeSamples = 256, 32 << 10
-	// fetchFactor is the multiple of the sample size up to which a bracket is fetched whole.
-	fetchFactor = 5
-	// A stride of at least minThinnedStride is rounded to a multiple of ThinningStride.
-	minThinnedStride = 2 * ThinningStride
-	// sectionBytes is the size of a section without its samples.
-	sectionBytes = 6
-)
-
-// computeSampleBudget returns the samples of a round, and the sum of the square roots of the sizes of the brackets that share them.
-func (s *percentileSearch[V]) computeSampleBudget(batches [][]target[V]) (sampleCount, rootSum float64) {
-	valueCount, fetchedCount := 0.0, 0.0
-	for _, group := range s.Groups {
-		valueCount += float64(group.Count)
-	}
-	for _, batch := range batches {
-		if guessCount := float64(batch[0].guessCount + 1); guessCount > fetchFactor*minProbeSamples {
-			rootSum += math.Sqrt(guessCount)
-		} else {
-			fetchedCount += guessCount
-		}
-	}
-	sampleCount = min(valueCount/valuesPerSample, max(float64(s.TaskCount)*maxTaskSamples, minSampleLimit))
-	if s.TaskCount == 1 {
-		// The samples of an only task cross no link. Beside the brackets that are fetched anyway, more cost little and spare the others a round.
-		const fetchedPerSample = 3
-		sampleCount = max(sampleCount, fetchedCount/fetchedPerSample)
-	}
-	return sampleCount, max(rootSum, 1)
-}
-
-// listProbes divides the round's samples in proportion to the square roots of the brackets' sizes.
-func (s *percentileSearch[V]) listProbes(batches [][]target[V]) (probes []probe, method string) {
-	taskCount := float64(s.TaskCount)
-	roundSamples, rootSum := s.computeSampleBudget(batches)
-	sampleLimit := max(1, min(maxProbeSamples, s.MaxGroupBytes/fetchFactor/s.KeyBytes))
-	var bodies wire.Writer
-	question, method := bracketProbe[V]{}, "grouped fetch"
-	for _, batch := range batches {
-		guessCount, group := float64(batch[0].guessCount+1), s.Groups[batch[0].group]
-		sampleCount := min(max(roundSamples*math.Sqrt(guessCount)/rootSum, minProbeSamples), sampleLimit)
-		question.bracket, question.stride, question.ranks = batch[0].guess, 1, question.ranks[:0]
-		if guessCount > fetchFactor*sampleCount {
-			question.stride, method = uint64(guessCount/sampleCount), "grouped pivots"
-		}
-		if question.stride >= minThinnedStride {
-			question.stride -= question.stride % ThinningStride
-		}
-		for index := range batch {
-			question.ranks = append(question.ranks, batch[index].rank)
-		}
-		start, sampleBytes := len(bodies.Buffer), guessCount/float64(question.stride)*s.KeyBytes
-		question.write(&bodies, s.codec)
-		probes = append(probes, probe{
-			group: group.Key, body: bodies.Buffer[start:],
-			taskBytes: sampleBytes + sectionBytes*min(taskCount, float64(group.Count)), mergedBytes: sampleBytes + sectionBytes,
-		})
-	}
-	return probes, method
 }
 
 func (s *percentileSearch[V]) applySection(batch []target[V], section []byte) error {

@@ -1,6 +1,9 @@
 package grouped
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/keyed"
@@ -21,7 +24,8 @@ type Request struct {
 	Kind Kind `cbor:"1,keyasint"`
 	// FirstIndex is the index of the first probe among those of all the round's requests.
 	FirstIndex int `cbor:"2,keyasint,omitempty"`
-	// Probes is a count, and for each probe its front-coded group and its length-prefixed body.
+	// Probes is a count, and for each probe: twice the length of its body, plus 1 if
+	// a groupSequence predicts its group | otherwise the front-coded group | the body.
 	Probes []byte `cbor:"3,keyasint"`
 
 	// IsUndivided states that the request has all the probes of its round.
@@ -33,6 +37,11 @@ type Request struct {
 	// Seed and Margin apply to brackets. Margin is the half-width of a guess, in standard deviations.
 	Seed   uint64  `cbor:"4,keyasint,omitempty"`
 	Margin float64 `cbor:"5,keyasint,omitempty"`
+
+	// CommonProbe, unless it is empty, is the body of a probe that covers those of the large groups in all the round's requests.
+	CommonProbe []byte `cbor:"11,keyasint,omitempty"`
+	// IsPilot states that the round reads only a random sample of the tasks. Its ranks count among pilotRankScale values.
+	IsPilot bool `cbor:"12,keyasint,omitempty"`
 
 	// The other fields apply to leaders.
 	Ranking      keyed.Ranking `cbor:"6,keyasint,omitzero"`
@@ -48,14 +57,42 @@ type probe struct {
 	taskBytes, mergedBytes float64
 }
 
+// groupSequence predicts that the last word of a key advances by the same step as before, as in consecutive time buckets.
+type groupSequence struct {
+	previous       []byte
+	lastWord, step uint64
+}
+
+func (s *groupSequence) advance(key []byte) {
+	if s.previous = key; len(key) >= wordBytes {
+		word := binary.BigEndian.Uint64(key[len(key)-wordBytes:])
+		s.lastWord, s.step = word, word-s.lastWord
+	}
+}
+
+func (s *groupSequence) isNext(key []byte) bool {
+	start := len(key) - wordBytes
+	return start >= 0 && len(key) == len(s.previous) && binary.BigEndian.Uint64(key[start:]) == s.lastWord+s.step && bytes.Equal(key[:start], s.previous[:start])
+}
+
+func (s *groupSequence) appendNext(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, s.previous[:max(0, len(s.previous)-wordBytes)]...), s.lastWord+s.step)
+}
+
 func encodeProbes(probes []probe) []byte {
 	var writer wire.Writer
 	writer.PutCount(len(probes))
-	var previous []byte
+	var groups groupSequence
 	for index := range probes {
-		putFrontCoded(&writer, previous, probes[index].group)
-		writer.PutBytes(probes[index].body)
-		previous = probes[index].group
+		group, body := probes[index].group, probes[index].body
+		if groups.isNext(group) {
+			writer.PutCount(len(body)<<1 | 1)
+		} else {
+			writer.PutCount(len(body) << 1)
+			putFrontCoded(&writer, groups.previous, group)
+		}
+		writer.Buffer = append(writer.Buffer, body...)
+		groups.advance(group)
 	}
 	return writer.Buffer
 }
@@ -70,12 +107,16 @@ type probeList struct {
 func (l *probeList) decodeProbes(encoded []byte) ([]probe, error) {
 	reader := wire.NewReader(encoded)
 	probes, arena := resize(l.probes, reader.ReadCount()), l.arena[:0]
-	var previous []byte
+	var groups groupSequence
 	for index := range probes {
-		start := len(arena)
-		arena = appendFrontCoded(arena, reader, previous)
-		previous = arena[start:]
-		probes[index] = probe{group: previous, body: reader.ReadBytes()}
+		start, header := len(arena), reader.ReadUint()
+		if header&1 != 0 {
+			arena = groups.appendNext(arena)
+		} else {
+			arena = appendFrontCoded(arena, reader, groups.previous)
+		}
+		groups.advance(arena[start:])
+		probes[index] = probe{group: groups.previous, body: reader.ReadFixed(int(header >> 1))}
 	}
 	l.probes, l.arena = probes, arena
 	return probes, reader.Finish()

@@ -11,7 +11,7 @@ import (
 // Cluster runs the rounds of a search.
 type Cluster interface {
 	// RunRound divides round into requests, and returns either the finalized result of
-	// each, or reports for a single request that together cover every task exactly once.
+	// each, or reports for a single request that together cover each of the round's tasks exactly once.
 	RunRound(ctx context.Context, round *Round) ([][]byte, error)
 }
 
@@ -19,6 +19,8 @@ type Cluster interface {
 type Sizes struct {
 	// TaskCount is at least 1.
 	TaskCount int
+	// PilotShare is the share of the records that a pilot round reads, or 0 if there are too few tasks for one.
+	PilotShare float64
 	// Parallelism limits the goroutines with which the driver finalizes reports.
 	Parallelism int
 	// KeyBytes estimates the size of a value or a ranked key.
@@ -32,7 +34,7 @@ type Round struct {
 	Method string
 	// TaskBytes estimates the size of all tasks' reports together, and MergedBytes that of their merge.
 	TaskBytes, MergedBytes float64
-	// ProbeBytes is about the size of the requests.
+	// ProbeBytes is the size of the requests.
 	ProbeBytes int
 
 	shared Request
@@ -41,6 +43,9 @@ type Round struct {
 
 // CountProbes returns the number of probes.
 func (r *Round) CountProbes() int { return len(r.probes) }
+
+// IsPilot reports whether the round is for the tasks of the pilot sample only.
+func (r *Round) IsPilot() bool { return r.shared.IsPilot }
 
 // Divide returns up to count requests with about equal volumes. Each has consecutive
 // probes, because groups with adjacent keys are adjacent in a segment too.
@@ -66,7 +71,6 @@ func runProbes(ctx context.Context, cluster Cluster, sizes Sizes, method string,
 		round, count := &Round{Method: method, shared: shared}, 0
 		for ; count < len(probes) && (count == 0 || round.TaskBytes+probes[count].taskBytes <= maxBytes); count++ {
 			round.TaskBytes, round.MergedBytes = round.TaskBytes+probes[count].taskBytes, round.MergedBytes+probes[count].mergedBytes
-			round.ProbeBytes += len(probes[count].body) + len(probes[count].group)/2
 		}
 		round.probes = probes[:count]
 		results, err := round.run(ctx, cluster, sizes.Parallelism)
@@ -83,20 +87,22 @@ func runProbes(ctx context.Context, cluster Cluster, sizes Sizes, method string,
 }
 
 func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]byte, error) {
+	whole := r.Divide(1)[0]
+	r.ProbeBytes = len(whole.Probes)
 	reports, err := cluster.RunRound(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	finalized, err := (&Operator{Request: r.Divide(1)[0], Context: ctx, Parallelism: parallelism}).Finalize(reports)
+	finalized, err := (&Operator{Request: whole, Context: ctx, Parallelism: parallelism}).Finalize(reports)
 	if err != nil {
 		return nil, err
 	}
-	// Every group has a record, so exactly one verifier has a section for each probe.
+	// Every group has a record, so exactly one verifier has a section for each probe, unless the round leaves out tasks.
 	sections, reader, sectionCount := make([][]byte, len(r.probes)), newReportReader(finalized), 0
 	for ; reader.section != nil && uint(reader.index) < uint(len(sections)) && sections[reader.index] == nil; reader.advance() {
 		sections[reader.index], sectionCount = reader.section, sectionCount+1
 	}
-	if reader.section != nil || sectionCount < len(sections) {
+	if reader.section != nil || sectionCount < len(sections) && !r.IsPilot() {
 		return nil, fmt.Errorf("round %q has results for %d of %d probes: %w", r.Method, sectionCount, len(sections), wire.ErrMalformed)
 	}
 	return sections, nil

@@ -10,8 +10,8 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 )
 
-// verifyHandler computes exact totals by full keys. A probe is a flag that asks for all
-// of the group's keys, or else is followed by the hashes of those that it asks for.
+// verifyHandler computes exact totals by full keys. A probe is flags. Unless they
+// ask for all of the group's keys, the hashes of those that it asks for follow.
 //
 // A section is a zero byte and a list of totals with front-coded keys. A finalized section lists only the leaders.
 type verifyHandler struct {
@@ -21,6 +21,8 @@ type verifyHandler struct {
 	totals           []keyed.Total
 	scan             verifyScan
 }
+
+const flagAllKeys = 1
 
 func (h *verifyHandler) startSection(output *wire.Writer) {
 	output.PutUint(0)

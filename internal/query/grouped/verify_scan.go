@@ -31,6 +31,7 @@ type verifyScan struct {
 }
 
 type verifyQuestion struct {
+	format hashFormat
 	hashes []uint64
 	// isWhole asks for all keys. Otherwise the group's codes are either tested against matchedCodes, or all hashed.
 	isWhole, isMatched bool
@@ -53,26 +54,36 @@ func (s *verifyScan) translateProbes() error {
 	for position := range s.probes {
 		bodyBytes += len(s.probes[position].body)
 	}
-	s.questions, s.candidates = resize(s.questions, len(s.probes)), slices.Grow(s.candidates[:0], bodyBytes/s.handler.HashBytes)
-	var matchedHashes []uint64
+	s.questions, s.candidates = resize(s.questions, len(s.probes)), slices.Grow(s.candidates[:0], bodyBytes/(ShortHashBits/8))
+	var matched HashList
 	for position := range s.probes {
-		body, question, start := wire.NewReader(s.probes[position].body), &s.questions[position], len(s.candidates)
-		for question.isWhole = body.ReadBool(); body.HasMore(); {
-			s.candidates = append(s.candidates, readHash(body, s.handler.HashBytes))
-		}
-		if err := body.Finish(); err != nil {
+		question := &s.questions[position]
+		isShort, err := s.readQuestion(question, wire.NewReader(s.probes[position].body))
+		if err != nil {
 			return err
 		}
-		question.hashes = s.candidates[start:]
-		slices.Sort(question.hashes)
-		if question.isMatched = !question.isWhole && !s.part.IsHashingCheaper(s.probes[position].group, len(question.hashes)); question.isMatched {
-			matchedHashes = append(matchedHashes, question.hashes...)
+		switch question.isMatched = !question.isWhole && !s.part.IsHashingCheaper(s.probes[position].group, len(question.hashes), isShort); {
+		case question.isMatched && isShort:
+			matched.Short = append(matched.Short, question.hashes...)
+		case question.isMatched:
+			matched.Full = append(matched.Full, question.hashes...)
 		}
 	}
-	if len(matchedHashes) > 0 {
-		s.matchedCodes = s.part.MatchHashes(matchedHashes)
+	if len(matched.Full)+len(matched.Short) > 0 {
+		s.matchedCodes = s.part.MatchHashes(matched)
 	}
 	return nil
+}
+
+func (s *verifyScan) readQuestion(question *verifyQuestion, body *wire.Reader) (isShort bool, _ error) {
+	flags, start := body.ReadUint(), len(s.candidates)
+	question.isWhole, isShort = flags&flagAllKeys != 0, flags&flagShortHashes != 0
+	for question.format = s.handler.getHashFormat(isShort); body.HasMore(); {
+		s.candidates = append(s.candidates, question.format.readHash(body))
+	}
+	question.hashes = s.candidates[start:]
+	slices.Sort(question.hashes)
+	return isShort, body.Finish()
 }
 
 func (s *verifyScan) addSection(position int) (codeCount int) {
@@ -103,6 +114,7 @@ func (s *verifyScan) addHashedRuns(question *verifyQuestion, codes, weightCodes 
 			s.part.HashCodes(s.runs.codes, s.hashes)
 		}
 		for run, hash := range s.hashes {
+			hash = question.format.shortenHash(hash)
 			if question.isWhole || filter[getFilterBit(hash)/wordBits%wordCount]>>(getFilterBit(hash)%wordBits)&1 != 0 && question.hasHash(hash) {
 				s.addTotal(codes, weightCodes, start+int(s.runs.getStart(run)), start+int(s.runs.ends[run]))
 			}
@@ -110,8 +122,8 @@ func (s *verifyScan) addHashedRuns(question *verifyQuestion, codes, weightCodes 
 	}
 }
 
-// getFilterBit skips the low bits of a hash, which are the first that a keyhash.Hasher drops.
-func getFilterBit(hash uint64) uint64 { return hash >> 24 }
+// getFilterBit takes bits of a short hash and of a full one. It skips the low bits, which are the first that a keyhash.Hasher drops.
+func getFilterBit(hash uint64) uint64 { return hash>>8 ^ hash>>24 }
 
 func (q *verifyQuestion) hasHash(hash uint64) bool {
 	_, found := slices.BinarySearch(q.hashes, hash)
@@ -126,7 +138,7 @@ func (s *verifyScan) addMatchedRuns(question *verifyQuestion, codes, weightCodes
 			return
 		}
 		end = findRunEnd(codes, start)
-		if s.part.HashCodes(codes[start:start+1], s.hashes); question.hasHash(s.hashes[0]) {
+		if s.part.HashCodes(codes[start:start+1], s.hashes); question.hasHash(question.format.shortenHash(s.hashes[0])) {
 			s.addTotal(codes, weightCodes, start, end)
 		}
 	}

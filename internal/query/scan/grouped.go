@@ -3,7 +3,6 @@ package scan
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -39,8 +38,8 @@ func (c *GroupedColumns) CountHashBytes() int {
 
 // Grouped is the matching records of one task by group. It is safe for concurrent use.
 //
-// Each column of an exchange asks for other groups, so a segment's rows are partitioned by group
-// once, and the partition is kept if memory allows. Rows that are stored by group need none.
+// Each column of an exchange asks for other groups, so a segment's rows are partitioned by group once, and the partition is
+// kept if memory allows. Rows that are stored by group need none, and neither do percentiles that a groupStream can serve.
 type Grouped struct {
 	input   Input
 	columns GroupedColumns
@@ -49,12 +48,16 @@ type Grouped struct {
 
 type groupedPart struct {
 	rows *selection
-	// mutex is held while the partition is built. partition is nil unless it is kept.
-	mutex         sync.Mutex
-	partition     *groupPartition
-	isPartitioned atomic.Bool
-	// brackets is from the latest stream.
-	brackets atomic.Pointer[keptBrackets]
+	// mutex is held while the partition or the stream is built, and during a pass of the stream. Each is nil unless it is kept.
+	mutex     sync.Mutex
+	partition *groupPartition
+	stream    *groupStream
+}
+
+func (p *groupedPart) lock(ctx context.Context) {
+	if !p.mutex.TryLock() {
+		cpu.Block(ctx, p.mutex.Lock)
+	}
 }
 
 // NewGrouped selects the matching records.
@@ -76,6 +79,7 @@ func (g *Grouped) Close() {
 	for index := range g.parts {
 		g.parts[index].rows.release()
 		g.parts[index].partition.release()
+		g.parts[index].stream.release()
 	}
 }
 
@@ -89,14 +93,14 @@ type groupedSource struct {
 
 func (s groupedSource) CountParts() int { return len(s.parts) }
 
-func (s groupedSource) ScanParts(isUndivided bool, visit func(index int, part grouped.Part) error) error {
+func (s groupedSource) ScanParts(mayStream bool, visit func(index int, part grouped.Part) error) error {
 	return cpu.ForEach(s.ctx, len(s.parts), s.input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		return s.visitPart(&s.parts[index], isUndivided, func(part grouped.Part) error { return visit(index, part) })
+		return s.visitPart(&s.parts[index], mayStream, func(part grouped.Part) error { return visit(index, part) })
 	})
 }
 
-func (s groupedSource) visitPart(part *groupedPart, isUndivided bool, visit func(grouped.Part) error) error {
+func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(grouped.Part) error) error {
 	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
 	var temporary *groupPartition
 	defer func() { temporary.release(); allowance.Release(); scratch.Release() }()
@@ -113,7 +117,7 @@ func (s groupedSource) visitPart(part *groupedPart, isUndivided bool, visit func
 		return loaded, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
 	}
 	if len(s.columns.Keys) == 0 {
-		return s.visitBrackets(part, isUndivided, load, visit)
+		return s.visitBrackets(part, mayStream, load, visit)
 	}
 	loaded, err := load()
 	if err != nil {
@@ -125,31 +129,51 @@ func (s groupedSource) visitPart(part *groupedPart, isUndivided bool, visit func
 	return err
 }
 
-func (s groupedSource) visitBrackets(part *groupedPart, isUndivided bool, load func() (*groupPartition, error), visit func(grouped.Part) error) error {
-	unloaded := &groupPartition{rows: part.rows, column: part.rows.segment.GetColumn(s.columns.Column.ID)}
-	reader := &bracketReader{partitionReader: newPartitionReader(unloaded, s.input.Hasher), kept: part.brackets.Load(), load: load}
+func (s groupedSource) visitBrackets(part *groupedPart, mayStream bool, load func() (*groupPartition, error), visit func(grouped.Part) error) error {
 	streamMemory := memory.NewAllowance(s.ctx)
 	defer streamMemory.Release()
-	if isUndivided && !part.isPartitioned.Load() {
-		reader.openStream = func() (*groupStream, error) { return newGroupStream(s.ctx, part.rows, &s.columns, streamMemory) }
+	stream, isKept, err := s.maybeLoadStream(part, mayStream, streamMemory)
+	if err != nil {
+		return err
 	}
-	err := visit(reader)
-	if reader.release(); reader.stream != nil {
-		reader.stream.counted.release()
+	if !isKept {
+		defer stream.release()
 	}
-	if err == nil && reader.isCollected && s.input.CacheMemory.MaybeGrow(reader.kept.countBytes()) {
-		if replaced := part.brackets.Swap(reader.kept); replaced != nil {
-			s.input.CacheMemory.Shrink(replaced.countBytes())
-		}
+	unloaded := &groupPartition{rows: part.rows, column: part.rows.segment.GetColumn(s.columns.Column.ID)}
+	reader := &bracketReader{partitionReader: newPartitionReader(unloaded, s.input.Hasher), load: load, stream: stream}
+	reader.collect = func(reads grouped.ReadPlan) (keptList, error) {
+		part.lock(s.ctx)
+		defer part.mutex.Unlock()
+		return stream.loadBrackets(&streamRound{s.ctx, streamMemory, func(byteCount int64) bool {
+			return isKept && s.input.CacheMemory.MaybeGrow(byteCount)
+		}}, reads)
 	}
+	err = visit(reader)
+	reader.release()
 	return err
+}
+
+// maybeLoadStream returns the kept stream of part, or builds one if mayStream is set. It returns nil if a partition serves the reads better.
+func (s groupedSource) maybeLoadStream(part *groupedPart, mayStream bool, allowance *memory.Allowance) (_ *groupStream, isKept bool, _ error) {
+	part.lock(s.ctx)
+	defer part.mutex.Unlock()
+	switch {
+	case part.partition != nil:
+		return nil, false, nil
+	case part.stream != nil || !mayStream:
+		return part.stream, true, nil
+	}
+	built, err := newGroupStream(s.ctx, part.rows, &s.columns, allowance)
+	if isKept = built != nil && err == nil && s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
+		part.stream = built
+		allowance.Release()
+	}
+	return built, isKept, err
 }
 
 // loadPartition returns the kept partition of part, or builds one. allowance covers one that is not kept.
 func (s groupedSource) loadPartition(part *groupedPart, allowance *memory.Allowance) (_ *groupPartition, isKept bool, _ error) {
-	if !part.mutex.TryLock() {
-		cpu.Block(s.ctx, part.mutex.Lock)
-	}
+	part.lock(s.ctx)
 	defer part.mutex.Unlock()
 	if part.partition != nil {
 		return part.partition, true, nil
@@ -160,7 +184,6 @@ func (s groupedSource) loadPartition(part *groupedPart, allowance *memory.Allowa
 	}
 	if isKept = s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
 		part.partition = built
-		part.isPartitioned.Store(true)
 		allowance.Release()
 	}
 	return built, isKept, nil

@@ -2,46 +2,49 @@ package scan
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/keyindex"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// keptBrackets is what a groupStream has collected for one round. The brackets of
-// a percentile search are nearly always nested, so the later rounds need only these few codes. It is immutable once shared.
+// keptBrackets is what one pass of a groupStream has collected. The brackets of a percentile
+// search are nearly always nested, so the later rounds need only these few codes. It is immutable once shared.
 type keptBrackets struct {
-	// keys is that of a partition of the same rows, which numbers its groups alike each time that it is built. brackets is indexed by those numbers.
-	keys      keyindex.Index
-	brackets  []keptBracket
-	codeCount int
-	// hasThinned states that some brackets are samples, which are of no use to a later round.
-	hasThinned bool
+	// brackets[i] belongs to the group with the number firstNumber+i in the stream's keys.
+	firstNumber int
+	brackets    []keptBracket
+	codes       []uint32
+	hasThinned  bool
 }
 
 // keptBracket is a result of ReadCodes if isCollected, and one in grouped.ThinningStride of its group's codes if isThinned.
 type keptBracket struct {
 	isCollected, isThinned bool
 	bounds                 bitpack.Range
-	belowCount             int
-	codes                  []uint32
+	belowCount, start, end uint32
 }
-
-// maxKeptShare is the share of a partition's codes beyond which its brackets are not worth keeping.
-const maxKeptShare = 0.25
 
 func (k *keptBrackets) countBytes() int64 {
-	const codeBytes, groupBytes = 4, 64
-	return int64(k.keys.CountBytes() + groupBytes*len(k.brackets) + codeBytes*k.codeCount)
+	const bracketBytes = 24
+	return int64(bracketBytes*len(k.brackets) + countBytes(k.codes))
 }
 
-// contains reports whether the bracket of the group with the given number contains bounds.
-func (k *keptBrackets) contains(number int, bounds bitpack.Range) bool {
-	kept := &k.brackets[number]
-	return kept.isCollected && kept.bounds.Min <= bounds.Min && bounds.Max <= kept.bounds.Max
+// keptList is the results of several passes, of which the latest comes first.
+type keptList []*keptBrackets
+
+// findBracket returns a bracket that can serve read, and its codes, or else nil.
+func (l keptList) findBracket(read grouped.Read) (_ *keptBracket, codes []uint32) {
+	for _, kept := range l {
+		if offset := read.Group - kept.firstNumber; uint(offset) < uint(len(kept.brackets)) {
+			found := &kept.brackets[offset]
+			if found.isThinned && read.MayThin || found.isCollected && found.bounds.Min <= read.Bounds.Min && read.Bounds.Max <= found.bounds.Max {
+				return found, kept.codes[found.start:found.end]
+			}
+		}
+	}
+	return nil, nil
 }
 
 // extractUnpacked is bitpack.Array.Extract for unpacked codes. It is fastest if bounds contain few of them.
@@ -70,62 +73,47 @@ func extractUnpacked(codes []uint32, bounds bitpack.Range, output []uint32) (cou
 	return count, belowCount
 }
 
-// bracketReader is a partitionReader for percentiles. It builds the partition only if neither kept brackets nor a stream can serve its reads.
+// bracketReader is a partitionReader for percentiles. It builds the partition only for reads that its stream does not serve.
+// A partition and a stream of the same rows number their groups alike.
 type bracketReader struct {
 	*partitionReader
-	// load and openStream are nil once they have been called.
-	load       func() (*groupPartition, error)
-	openStream func() (*groupStream, error)
-	stream     *groupStream
-	// kept may be nil. isCollected states that it is from this round, and worth keeping for the next.
-	kept        *keptBrackets
-	isCollected bool
+	// load is nil once it has been called.
+	load func() (*groupPartition, error)
+	// stream may be nil. Otherwise collect returns its brackets for some reads, which become kept.
+	stream  *groupStream
+	collect func(grouped.ReadPlan) (keptList, error)
+	kept    keptList
 }
 
 func (r *bracketReader) loadPartition() {
 	if r.load != nil {
 		loaded, err := r.load()
 		segment.RaiseReadError(err)
-		r.groupPartition, r.load, r.openStream = loaded, nil, nil
+		r.groupPartition, r.load = loaded, nil
 	}
-}
-
-// maybeOpenStream returns nil if the partition serves the reads better.
-func (r *bracketReader) maybeOpenStream() *groupStream {
-	if r.openStream != nil {
-		stream, err := r.openStream()
-		segment.RaiseReadError(err)
-		r.stream, r.openStream = stream, nil
-	}
-	return r.stream
 }
 
 func (r *bracketReader) FindGroup(key aggregate.GroupKey) (group int, found bool) {
-	switch {
-	case r.kept != nil:
-		return r.findGroupIn(&r.kept.keys, key)
-	case r.maybeOpenStream() != nil:
+	if r.stream != nil {
 		return r.findGroupIn(&r.stream.counted.keys, key)
 	}
 	r.loadPartition()
 	return r.partitionReader.FindGroup(key)
 }
 
-func (r *bracketReader) AnnounceReads(reads []grouped.Read) {
-	isMissing := func(read grouped.Read) bool { return r.kept == nil || !r.kept.contains(read.Group, read.Bounds) }
-	if !slices.ContainsFunc(reads, isMissing) || r.maybeOpenStream() == nil {
-		return
+func (r *bracketReader) AnnounceReads(reads grouped.ReadPlan) {
+	if r.stream != nil {
+		var err error
+		r.kept, err = r.collect(reads)
+		segment.RaiseReadError(err)
 	}
-	var err error
-	r.kept, err = r.stream.collectBrackets(reads)
-	r.isCollected = r.kept != nil && !r.kept.hasThinned
-	segment.RaiseReadError(err)
 }
 
 func (r *bracketReader) MaybeSample(sample []uint32, group int, sampler grouped.Sampler) (_ []uint32, valueCount int, isSampled bool) {
-	if r.kept != nil && r.kept.brackets[group].isThinned {
+	kept, codes := r.kept.findBracket(grouped.Read{Group: group, Bounds: bitpack.AllValues, MayThin: sampler.Stride%grouped.ThinningStride == 0})
+	if kept != nil && kept.isThinned {
 		sampler.Stride /= grouped.ThinningStride
-		return sampler.AppendSample(sample, r.kept.brackets[group].codes), r.stream.countGroupRows(group), true
+		return sampler.AppendSample(sample, codes), r.stream.countGroupRows(group), true
 	}
 	if r.load != nil { // The kept brackets may have the group.
 		return sample, 0, false
@@ -134,12 +122,12 @@ func (r *bracketReader) MaybeSample(sample []uint32, group int, sampler grouped.
 }
 
 func (r *bracketReader) ReadCodes(group int, bounds bitpack.Range) (_ []uint32, belowCount int) {
-	if r.kept == nil || !r.kept.contains(group, bounds) {
+	kept, codes := r.kept.findBracket(grouped.Read{Group: group, Bounds: bounds})
+	if kept == nil {
 		r.loadPartition()
 		return r.partitionReader.ReadCodes(group, bounds)
 	}
-	kept := &r.kept.brackets[group]
-	output, _ := r.codeRanges.extract(segment.RowRange{}, bounds, len(kept.codes))
-	count, belowCount := extractUnpacked(kept.codes, bounds, output[:cap(output)])
-	return output[:count], kept.belowCount + belowCount
+	output, _ := r.codeRanges.extract(segment.RowRange{}, bounds, len(codes))
+	count, belowCount := extractUnpacked(codes, bounds, output[:cap(output)])
+	return output[:count], int(kept.belowCount) + belowCount
 }

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -9,6 +10,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -175,7 +177,7 @@ func (r *keyReader) hashCode(code uint32) uint64 {
 }
 
 // matchHashes returns a pooled set of at least the codes with any of hashes, among those below codeLimit.
-func (r *keyReader) matchHashes(hashes []uint64, codeLimit int) bitpack.Set {
+func (r *keyReader) matchHashes(hashes grouped.HashList, codeLimit int) bitpack.Set {
 	digits := r.matchLastKey(hashes)
 	if r.numbered == nil {
 		return digits
@@ -193,23 +195,40 @@ func (r *keyReader) matchHashes(hashes []uint64, codeLimit int) bitpack.Set {
 	return codes
 }
 
-func (r *keyReader) matchLastKey(hashes []uint64) bitpack.Set {
+// listHashRanges returns the ascending, disjoint ranges that the hashes of the last key may lie in.
+func (r *keyReader) listHashRanges(hashes grouped.HashList) (disjoint []keyhash.Range) {
+	const shortShift = keyhash.Bits - grouped.ShortHashBits
+	ranges := make([]keyhash.Range, 0, len(hashes.Full)+len(hashes.Short))
+	for _, hash := range hashes.Full {
+		if r.numbered != nil {
+			hash >>= tupleHashBits
+		}
+		ranges = append(ranges, keyhash.Range{Start: keyhash.Hash(hash), End: keyhash.Hash(hash) + 1<<r.hasher.DroppedBits})
+	}
+	for _, hash := range hashes.Short {
+		start := keyhash.Hash(hash << shortShift)
+		ranges = append(ranges, keyhash.Range{Start: start, End: start + 1<<max(shortShift, r.hasher.DroppedBits)})
+	}
+	slices.SortFunc(ranges, func(a, b keyhash.Range) int { return cmp.Compare(a.Start, b.Start) })
+	disjoint = ranges[:0]
+	for _, next := range ranges {
+		if last := len(disjoint) - 1; last >= 0 && next.Start < disjoint[last].End {
+			disjoint[last].End = max(disjoint[last].End, next.End)
+		} else {
+			disjoint = append(disjoint, next)
+		}
+	}
+	return disjoint
+}
+
+func (r *keyReader) matchLastKey(hashes grouped.HashList) bitpack.Set {
 	digits := bitpack.Set(getZeroedBuffer[uint64](bitpack.CountSetWords(int(r.last.radix))))
 	if r.last.buckets != nil {
 		digits.AddRange(bitpack.Range{Max: r.last.radix - 1})
 		return digits
 	}
-	starts := slices.Clone(hashes)
-	for index := 0; r.numbered != nil && index < len(starts); index++ {
-		starts[index] >>= tupleHashBits
-	}
-	slices.Sort(starts)
-	var ranges []keyhash.Range
-	for _, start := range slices.Compact(starts) {
-		ranges = append(ranges, keyhash.Range{Start: keyhash.Hash(start), End: keyhash.Hash(start) + 1<<r.hasher.DroppedBits})
-	}
 	digits.Add(r.last.column.GetNullCode())
-	digests := r.last.column.AppendDigestsInRanges(nil, ranges)
+	digests := r.last.column.AppendDigestsInRanges(nil, r.listHashRanges(hashes))
 	if r.isSingleText() && !r.last.column.HasCheapHashes() {
 		r.matchedHashes = make(map[uint32]uint64, len(digests))
 	}

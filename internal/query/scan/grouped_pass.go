@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"math/bits"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
@@ -22,11 +23,15 @@ func (b *groupBounds) getRange() bitpack.Range {
 // streamPass is one pass of a groupStream. Numbering a row's group takes several times as
 // long as a vector comparison of its packed code, so the pass numbers as few rows as it can:
 //
+//   - The rows outside the range of the groups that are read are skipped by a comparison of their key.
 //   - A group with a large share of the rows is selected by a comparison of its key.
 //   - Of the other rows, those on one side of all brackets are skipped. The sizes of the groups tell how many lie below.
 type streamPass struct {
 	*groupStream
+	ctx    context.Context
 	bounds []groupBounds
+	// readGroups has the groups with a bracket.
+	readGroups bitpack.Range
 	// collected has each collected code, below its group's number.
 	collected []uint64
 
@@ -124,10 +129,18 @@ func (p *streamPass) chooseNumberedCodes() {
 			hull.Min, hull.Max = min(hull.Min, state.min), max(hull.Max, state.getRange().Max)
 		}
 	}
-	countRowsBelow := func(code uint32) int { return column.CountRowsBelow(min(int(code), column.DistinctCount)) }
-	if p.numberedCodes = (bitpack.Range{Max: hull.Max}); countRowsBelow(hull.Min) > p.counted.rows.segment.CountRows()-countRowsBelow(hull.Max+1) {
+	if p.numberedCodes = (bitpack.Range{Max: hull.Max}); countRowsBelow(column, hull.Min) > p.counted.rows.segment.CountRows()-countRowsBelow(column, hull.Max+1) {
 		p.numberedCodes = bitpack.Range{Min: hull.Min, Max: bitpack.MaxValue}
 	}
+}
+
+// findReadKeyCodes returns the codes of the only key that cover readGroups, if they leave out most rows.
+func (p *streamPass) findReadKeyCodes() (_ bitpack.Range, isRestricted bool) {
+	key, rowCount := p.maybeGetRangeKey(), int(p.counted.starts[p.readGroups.Max+1]-p.counted.starts[p.readGroups.Min])
+	if key == nil || 2*rowCount > p.counted.rows.rowCount {
+		return bitpack.Range{}, false
+	}
+	return bitpack.Range{Min: key.getDigitCodes(p.readGroups.Min).Min, Max: key.getDigitCodes(p.readGroups.Max).Max}, true
 }
 
 // run stops once it has collected more than maxCount codes.
@@ -138,6 +151,7 @@ func (p *streamPass) run(maxCount int) {
 		p.chooseNumberedCodes()
 	}
 	var remaining bitpack.Mask
+	keyCodes, isRestricted := p.findReadKeyCodes()
 	p.current = blockRows{segmentRowCount: rows.segment.CountRows(), mask: &remaining}
 	for block, mask := range rows.scanBlocksUntilDone(p.ctx) {
 		if p.current.block, remaining = block, *mask; p.isThinning {
@@ -147,6 +161,9 @@ func (p *streamPass) run(maxCount int) {
 				p.groups.keys[0].column.Codes.Match(block, codes, &unthinned)
 				remaining.Add(&unthinned)
 			}
+		}
+		if isRestricted {
+			p.groups.keys[0].column.Codes.Match(block, keyCodes, &remaining)
 		}
 		p.collectLargeGroups()
 		p.collectNumberedRows()

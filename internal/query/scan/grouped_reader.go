@@ -108,7 +108,7 @@ func (r *partitionReader) readRuns(group int, neededCodes bitpack.Set) (codes, w
 	return read(&r.codeRanges, r.codes), weightCodes
 }
 
-func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
+func (r *partitionReader) MatchHashes(hashes grouped.HashList) bitpack.Set {
 	codeLimit := 0
 	if r.tuples != nil {
 		codeLimit = r.tuples.groupLimit
@@ -117,11 +117,14 @@ func (r *partitionReader) MatchHashes(hashes []uint64) bitpack.Set {
 	return r.matchedCodes
 }
 
-func (r *partitionReader) IsHashingCheaper(group, hashCount int) bool {
+func (r *partitionReader) IsHashingCheaper(group, hashCount int, isShort bool) bool {
 	// A search of the hash index takes several cache misses, and hashes a bucket of values.
 	const cheapHashesPerSearch, textHashesPerSearch = 128, 8
 	inRuns, copied := r.locateGroup(group)
 	rowCount := int(inRuns.End - inRuns.Start + copied.End - copied.Start)
+	if isShort { // Its search finds this many other values.
+		hashCount *= 1 + r.column.DistinctCount>>grouped.ShortHashBits
+	}
 	if r.tuples == nil && r.column.HasCheapHashes() {
 		return rowCount <= cheapHashesPerSearch*hashCount
 	}
@@ -129,7 +132,7 @@ func (r *partitionReader) IsHashingCheaper(group, hashCount int) bool {
 }
 
 // AnnounceReads does nothing, because a partition serves reads in any order.
-func (*partitionReader) AnnounceReads([]grouped.Read) {}
+func (*partitionReader) AnnounceReads(grouped.ReadPlan) {}
 
 // MaybeSample reads single rows of a group whose rows are all in runs, selected and not NULL.
 func (r *partitionReader) MaybeSample(sample []uint32, group int, sampler grouped.Sampler) (_ []uint32, valueCount int, isSampled bool) {
