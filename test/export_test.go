@@ -67,6 +67,18 @@ func summarizeCSV(t *testing.T, data []byte) string {
 	return fmt.Sprint(len(rows)-1, " ", sum)
 }
 
+func readMetrics(t *testing.T, node localcluster.Node, token string) string {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTP+"/metrics", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	metrics, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return string(metrics)
+}
+
 func TestExportAddsUpToTheInvoice(t *testing.T) {
 	t.Parallel()
 	tokensPath := filepath.Join(t.TempDir(), "tokens")
@@ -122,6 +134,9 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 	})
 	t.Run("listed and canceled", func(t *testing.T) {
 		reader := clustertest.NewClient(t, client.Config{Token: readToken}, coordinator)
+		hasQueryMemory := func(worker localcluster.Node) bool {
+			return !strings.Contains(readMetrics(t, worker, readToken), "\nshardstat_memory_reserved_bytes{class=\"queries\"} 0\n")
+		}
 		// The export cannot end while its client does not read.
 		output := &interruptingWriter{interrupt: func() {
 			var list *client.QueryList
@@ -134,7 +149,7 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 			require.NoError(t, reader.CancelQuery(t.Context(), list.Queries[0].ID))
 			require.Eventually(t, func() bool {
 				list, err = reader.ListQueries(t.Context())
-				return err == nil && len(list.Queries) == 0
+				return err == nil && len(list.Queries) == 0 && !slices.ContainsFunc(workers, hasQueryMemory)
 			}, time.Minute, 10*time.Millisecond)
 		}}
 		_, err := reader.Export(t.Context(), client.ExportRequest{SQL: "SELECT * FROM hits"}, output)

@@ -1,6 +1,7 @@
 package exporter
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"strconv"
@@ -69,11 +70,32 @@ const (
 	bytesPerCell = 128
 )
 
+// copyBufferBytes is all the memory that a canceled export holds while a write to its client is blocked.
+const copyBufferBytes = 256 << 10
+
 // Write writes the result as a file of the format "csv" or "parquet", and returns its number of rows.
 // It writes nothing to output before the first rows are known. After an error, the file is incomplete.
 func (e *Export) Write(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
+	// A blocked write to output cannot be interrupted without losing the error message, but a write to a pipe can.
+	reader, writer := io.Pipe()
+	copyResult := make(chan error)
+	go func() {
+		_, err := io.CopyBuffer(output, reader, make([]byte, copyBufferBytes))
+		reader.CloseWithError(err)
+		copyResult <- err
+	}()
+	defer func() {
+		writer.Close()
+		err = cmp.Or(err, <-copyResult)
+	}()
 	ctx, finish := activity.StartRemote(ctx, e.exporter.leader, e.statement.User, e.statement.SQL)
 	defer func() { err = finish(err) }()
+	stopWatching := context.AfterFunc(ctx, func() { reader.CloseWithError(ctx.Err()) })
+	defer stopWatching()
+	return e.writeFile(ctx, writer, format, isRaw)
+}
+
+func (e *Export) writeFile(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
 	workingBytes := int(min(max(e.exporter.memory.GetMaxReservationBytes(memory.Query)/4, minWorkingBytes), maxWorkingBytes))
 	bufferBytes := workingBytes / (export.PagesInFlight + 1)
 	buffers := e.exporter.memory.NewReservation(memory.Query, "the export's output")
