@@ -69,7 +69,7 @@ func startDuckDB(ctx context.Context, o *options) (*engine, error) {
 	path, setup := filepath.Join(o.directory, "data.duckdb"), "SET TimeZone = 'UTC';\n"
 	if isAbsent(path) {
 		log.Print("generating the table")
-		setup += fmt.Sprintf("SET VARIABLE record_count = %d;\n%s\nCHECKPOINT;\n", o.recordCount, tableScript)
+		setup += fmt.Sprintf("SET VARIABLE record_count = %d;\nSET VARIABLE seed = %d;\n%s\nCHECKPOINT;\n", o.recordCount, o.seed, tableScript)
 	}
 	shell := exec.CommandContext(ctx, o.duckDBBinary, "-bail", "-noheader", "-list", "-separator", "\t", "-nullvalue", reference.Null, path)
 	shell.Stderr = os.Stderr

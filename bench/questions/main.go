@@ -27,9 +27,9 @@ var questionFile string
 type options struct {
 	directory, shardstatBinary, duckDBBinary string
 	// cores is a list for taskset, of threadCount cores.
-	cores                                 string
-	recordCount, threadCount, repeatCount int
-	workerMemory                          memory.Size
+	cores                                       string
+	recordCount, seed, threadCount, repeatCount int
+	workerMemory                                memory.Size
 }
 
 func main() {
@@ -49,6 +49,7 @@ func compareEngines(ctx context.Context) error {
 	flag.StringVar(&o.shardstatBinary, "shardstat", "shardstat", "shardstat executable")
 	flag.StringVar(&o.duckDBBinary, "duckdb", filepath.Join(home, ".cache/shardstat-peers/duckdb/bin/duckdb"), "DuckDB executable")
 	flag.IntVar(&o.recordCount, "records", 10_000_000, "records in the month")
+	flag.IntVar(&o.seed, "seed", 0, "seed of a new table, below 2^32")
 	flag.IntVar(&o.threadCount, "threads", 4, "cores for the queries of each engine")
 	flag.IntVar(&o.repeatCount, "repeats", 5, "timed runs of each question on each engine")
 	flag.Var(&o.workerMemory, "worker-memory", "--memory of each of the two workers")

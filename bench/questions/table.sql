@@ -1,5 +1,5 @@
--- DuckDB's SQL for a month of CDN requests. A record is a function of its row number and of the variable record_count.
-CREATE MACRO draw_fraction(seed, stream) AS ((hash(hash(seed) + stream) >> 11) + 0.5) / 9007199254740992;
+-- DuckDB's SQL for a month of CDN requests. A record is a function of its row number and of the variables record_count and seed.
+CREATE MACRO draw_fraction(seed, stream) AS ((hash(xor(hash(seed), getvariable('seed')::ubigint << 32) + stream) >> 11) + 0.5) / 9007199254740992;
 -- A rank in [0, n), whose probability is about proportional to 1 / (rank + 1).
 CREATE MACRO draw_rank(seed, stream, n) AS floor(pow(n + 1, draw_fraction(seed, stream)))::bigint - 1;
 CREATE MACRO draw_element(seed, stream, choices) AS choices[1 + draw_rank(seed, stream, len(choices))];
