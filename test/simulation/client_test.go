@@ -68,7 +68,7 @@ func (c *cluster) sendQuery(ctx context.Context, sent *query, id snapshot.ID, re
 	}
 	started := c.history.nextEvent()
 	reply, err := queryProcedure.Call(ctx, c.client, newPeer(through.name), &request)
-	operation := fmt.Sprintf("query %d through %s", slices.Index(queries, sent), through.name)
+	operation := fmt.Sprintf("query %d through %s", slices.Index(c.queries, sent), through.name)
 	if err == nil {
 		if id != 0 && reply.Snapshot != id {
 			c.reportViolation(checkReplay, "a query of snapshot %d read snapshot %d", id, reply.Snapshot)
@@ -111,7 +111,7 @@ func (c *cluster) runReader(ctx context.Context, random *rand.Rand) {
 			id = c.history.drawSnapshot(random)
 		}
 		request := queryRequest{NoCache: random.IntN(2) == 0, Method: drawElement(random, []string{"", "", "", "shuffle", "tput", "bisection"})}
-		_, _ = c.sendQuery(ctx, drawElement(random, queries), id, request, drawElement(random, c.coordinators)) // the history has the result
+		_, _ = c.sendQuery(ctx, drawElement(random, c.queries), id, request, drawElement(random, c.coordinators)) // the history has the result
 	}
 }
 

@@ -38,6 +38,8 @@ type cluster struct {
 	coordinators, workers []*machine
 	history               history
 	expiry                expiryHistory
+	// queries are those that the readers draw from.
+	queries []*query
 	// client is the transport of all clients.
 	client rpc.Transport
 	// filter, if set, decides the fate of messages.
@@ -56,7 +58,7 @@ func runCluster(t *testing.T, seed uint64, coordinatorCount, workerCount int, te
 	prepareRuntime(t)
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		c := &cluster{t: t, seed: seed, trace: &trace{start: time.Now()}, network: simnet.New(seed), random: rand.New(rand.NewPCG(seed, 0))}
-		c.history.cluster = c
+		c.history.cluster, c.queries = c, queries
 		c.client = c.network.Listen("client", new(rpc.Mux))
 		c.network.SetFaults(healthyNetwork)
 		c.network.SetFilter(c.filterMessage)

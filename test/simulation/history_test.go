@@ -68,10 +68,12 @@ func (h *history) recordEvent(field *event) {
 }
 
 // addBatch returns a new batch, whose identity the caller may change before it sends it.
-func (h *history) addBatch(random *rand.Rand) *sentBatch {
+func (h *history) addBatch(random *rand.Rand) *sentBatch { return h.addDrawnBatch(random, drawRecords) }
+
+func (h *history) addDrawnBatch(random *rand.Rand, draw func(random *rand.Rand, batch int) []record) *sentBatch {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	added := &sentBatch{number: len(h.batches), records: drawRecords(random, len(h.batches))}
+	added := &sentBatch{number: len(h.batches), records: draw(random, len(h.batches))}
 	added.request = writeRequest{Identity: worker.Identity{Key: formatKey(added.number)}, CSV: encodeCSV(added.records)}
 	h.batches = append(h.batches, added)
 	return added

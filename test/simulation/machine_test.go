@@ -35,6 +35,7 @@ type process struct {
 	seed      uint64
 	policy    store.Policy
 	memory    *memory.Budget
+	sizeShift uint
 }
 
 // role starts a node in a process. It may block until ctx ends.
@@ -58,9 +59,10 @@ type machine struct {
 	clockSkew time.Duration
 	// readFault, if not nil, awaits its read.
 	readFault *readFault
-	// policy, unless it is zero, and memory configure the next worker process.
-	policy store.Policy
-	memory *memory.Budget
+	// policy, unless it is zero, memory and sizeShift configure the next worker process.
+	policy    store.Policy
+	memory    *memory.Budget
+	sizeShift uint
 }
 
 type diskFaults struct {
@@ -87,7 +89,7 @@ func (m *machine) start() {
 		return
 	}
 	m.cluster.trace.record("start %s", m.name)
-	p := &process{machine: m, disk: m.disk, mux: new(rpc.Mux), seed: m.random.Uint64(), policy: m.policy, memory: m.memory}
+	p := &process{machine: m, disk: m.disk, mux: new(rpc.Mux), seed: m.random.Uint64(), policy: m.policy, memory: m.memory, sizeShift: m.sizeShift}
 	p.transport = m.cluster.network.Listen(m.name, p.mux)
 	var ctx context.Context
 	ctx, m.kill = context.WithCancel(context.Background())

@@ -40,11 +40,14 @@ func prepareRuntime(t *testing.T) {
 // totals shows how much the schedules exercised.
 type totals struct{ schedules, faults, diskLosses, acknowledged, answers int }
 
-// runSchedule runs the random schedule of seed, and returns the digest of its trace.
-func runSchedule(t *testing.T, seed uint64, sum *totals) uint64 {
+// runSchedule runs the random schedule of seed, after each of preparations, and returns the digest of its trace.
+func runSchedule(t *testing.T, seed uint64, sum *totals, preparations ...func(*cluster)) uint64 {
 	random := rand.New(rand.NewPCG(seed, 1))
 	coordinatorCount, workerCount := drawElement(random, []int{1, 3, 3, 3, 3, 5}), drawElement(random, []int{3, 3, 4, 4, 4, 5, 6, treeWorkerCount})
 	return runCluster(t, seed, coordinatorCount, workerCount, func(c *cluster) {
+		for _, prepare := range preparations {
+			prepare(c)
+		}
 		if workerCount == treeWorkerCount {
 			for _, m := range c.workers {
 				c.writeBatches(1, m)

@@ -96,14 +96,14 @@ func newGroupExchange(query *plan.Query, split plan.Split) keyed.Exchange {
 // expectsLongSeries reports whether the query is a rollup of series that are so long that a few of them would exceed the groups of the tree.
 func (e *execution) expectsLongSeries() bool {
 	const minSeriesCount = 32
-	query := e.request.Query
+	query, maxGroupCount := e.request.Query, uint64(plan.MaxResultRows)>>e.service.config.SizeShift
 	exchange := newGroupExchange(query, query.SplitSteps())
-	if !exchange.HasSeries() || e.whole.recordCount <= plan.MaxResultRows ||
+	if !exchange.HasSeries() || e.whole.recordCount <= maxGroupCount ||
 		query.Filter != nil && slices.ContainsFunc(query.GroupBy, func(key plan.GroupKey) bool { return key.Bucket == nil && query.Filter.ReadsColumn(key.Column.ID) }) {
 		return false
 	}
 	stride := query.GroupBy[len(query.GroupBy)-1].Bucket.Stride
-	return stride > 0 && e.measureTimeSpan()/float64(stride)*minSeriesCount > plan.MaxResultRows
+	return stride > 0 && e.measureTimeSpan()/float64(stride)*minSeriesCount > float64(maxGroupCount)
 }
 
 // measureTimeSpan returns the microseconds of the query's window in which its extents may have records.

@@ -38,6 +38,9 @@ type Config struct {
 	Seed uint64
 	// RouteCosts has a default if it is zero.
 	RouteCosts RouteCosts
+	// SizeShift divides the sizes at which a query changes its strategy by 2^SizeShift. It cannot
+	// change an answer. The simulation sets it, so that thousands of records take the paths of millions.
+	SizeShift uint
 	// Memory and Cores are the worker's. Nil is unlimited.
 	Memory *memory.Budget
 	Cores  *cpu.Scheduler

@@ -112,6 +112,7 @@ func (c *topKCluster) completeQuery(ctx context.Context, query topk.Query) topk.
 	query.Parallelism = max(1, float64(c.data.recordCount)/float64(c.data.largestTask))
 	query.KeyBytes = c.estimateKeyBytes(c.scope.Column)
 	query.MemoryBytes = float64(memory.GetReservation(ctx).GetMaxBytes())
+	query.SizeShift = c.service.config.SizeShift
 	switch c.request.Method {
 	case MethodShuffle:
 		query.Method = topk.Shuffle

@@ -42,6 +42,8 @@ type Query struct {
 	KeyBytes float64
 	// MemoryBytes is the most that a query may reserve on one node, or 0 if that is unknown.
 	MemoryBytes float64
+	// SizeShift divides the volumes and record counts of the cost model by 2^SizeShift.
+	SizeShift uint
 }
 
 // Result is the outcome of a search.
@@ -83,6 +85,13 @@ var defaultLimits = limits{
 	nodeMemoryBytes:  12 << 20,
 
 	largeTaskRecordCount: 1 << 22,
+}
+
+func (l limits) shiftSizes(shift uint) limits {
+	divisor := float64(uint64(1) << shift)
+	l.shuffleBytes, l.tightenBytes, l.nodeMemoryBytes = l.shuffleBytes/divisor, l.tightenBytes/divisor, l.nodeMemoryBytes/divisor
+	l.candidateLimit, l.pilotRecordCount, l.largeTaskRecordCount = l.candidateLimit>>shift, l.pilotRecordCount>>shift, l.largeTaskRecordCount>>shift
+	return l
 }
 
 // search is the state between rounds. Every key is in best, ranks after the K
@@ -134,7 +143,7 @@ func (s *search) hasFewRecords() bool {
 
 // Search returns the exact best K groups. K must be at least 1.
 func Search(ctx context.Context, cluster Cluster, query Query) (Result, error) {
-	return newSearch(cluster, query, defaultLimits).run(ctx)
+	return newSearch(cluster, query, defaultLimits.shiftSizes(query.SizeShift)).run(ctx)
 }
 
 // step runs some rounds, and reports whether best is then proven to be the answer.

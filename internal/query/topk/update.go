@@ -13,7 +13,7 @@ import (
 // so only the few candidates within increase of the bound are counted again.
 // Update falls back to a full search if the bounds have become too loose.
 func Update(ctx context.Context, cluster Cluster, query Query, bounds *Bounds, increase uint64) (Result, error) {
-	return newSearch(cluster, query, defaultLimits).update(ctx, bounds, increase)
+	return newSearch(cluster, query, defaultLimits.shiftSizes(query.SizeShift)).update(ctx, bounds, increase)
 }
 
 func (s *search) update(ctx context.Context, bounds *Bounds, increase uint64) (Result, error) {

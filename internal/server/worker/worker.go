@@ -28,7 +28,9 @@ type Config struct {
 	Hasher keyhash.Hasher
 	// Parallelism is the number of cores that scans and parsers use. Zero is GOMAXPROCS.
 	Parallelism int
-	RouteCosts  driver.RouteCosts
+	// RouteCosts and SizeShift are those of driver.Config.
+	RouteCosts driver.RouteCosts
+	SizeShift  uint
 	// OnHeavyJob is that of cpu.Scheduler.
 	OnHeavyJob func()
 	// Memory is the node's budget. Nil is unlimited.
@@ -65,7 +67,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 	queries := driver.NewService(driver.Config{
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), Summaries: log.GetStore(), Scratch: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,
-		RouteCosts: config.RouteCosts, Memory: config.Memory, Cores: cores,
+		RouteCosts: config.RouteCosts, SizeShift: config.SizeShift, Memory: config.Memory, Cores: cores,
 	})
 	queries.Register(config.Mux)
 	return &Worker{

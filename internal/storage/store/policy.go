@@ -27,6 +27,8 @@ type Policy struct {
 	LogBytes int
 	// MergeRows and MergeBytes bound the inputs of a merge, and thus the size of a segment.
 	MergeRows, MergeBytes int
+	// MinRankedRows is that of segment.Options.
+	MinRankedRows int
 	// ScrubInterval is the time between two verifications of a file.
 	ScrubInterval time.Duration
 	// SummaryRows is the size from which a sealed copy gets a summary. 0 means never.

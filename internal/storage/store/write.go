@@ -20,7 +20,7 @@ type encoder func(*pagefile.Writer) error
 
 // getSegmentOptions returns the options for a segment file.
 func (r *replica) getSegmentOptions() segment.Options {
-	return segment.Options{Parallelism: r.store.config.Resources.CoreCount, IsStored: true}
+	return segment.Options{Parallelism: r.store.config.Resources.CoreCount, IsStored: true, MinRankedRows: r.store.config.Policy.MinRankedRows}
 }
 
 func (r *replica) newBuildEncoder(ctx context.Context, batches []*batch.Batch) encoder {
