@@ -16,7 +16,11 @@ import (
 // allowanceLifetime keeps the heap's size steady across the gaps between tasks.
 const allowanceLifetime = 2 * time.Second
 
-// garbageAllowance is the recent maximum of the bytes that the write path has reserved.
+// Queries get the same for what they reserve beyond smallQueryBytes, such as derived columns. Their loops otherwise
+// spend a sixth of their time in write barriers.
+const smallQueryBytes = 32 << 20
+
+// garbageAllowance is the recent maximum of the bytes that such work has reserved.
 type garbageAllowance struct {
 	byteCount int64
 	endTime   time.Time
@@ -50,7 +54,8 @@ func (p *pacer) adjustPercent() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	reservedBytes := p.budget.GetReservedBytes(Ingest) + p.budget.GetReservedBytes(Index) + p.budget.GetReservedBytes(Merge)
-	if p.percent == gcPercent && reservedBytes < ballastBytes*gcPercent/100 {
+	reservedBytes += max(0, p.budget.GetReservedBytes(Query)-smallQueryBytes)
+	if p.percent == gcPercent && reservedBytes < minBallastBytes*gcPercent/100 {
 		return
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

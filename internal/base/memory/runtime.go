@@ -4,7 +4,7 @@ import (
 	"errors"
 	"os"
 	"runtime/debug"
-	"sync"
+	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -18,11 +18,13 @@ const (
 	// hold no pointers and cost nothing to mark, so the heap may grow by only gcPercent. An idle node has a live heap
 	// of about 2 MB, and would then collect several times per query. The ballast prevents that: it is never touched,
 	// so it takes no memory, but it counts toward the collector's goal. See journal/test-bed-overheads.md.
-	gcPercent    = 30
-	ballastBytes = 20 << 20
+	// A larger budget gets a larger ballast, whose garbage is about a hundredth of it.
+	gcPercent                                        = 30
+	minBallastBytes, maxBallastBytes, ballastDivisor = 20 << 20, 160 << 20, 24
 )
 
-var getBallast = sync.OnceValue(func() []byte { return make([]byte, ballastBytes) })
+// ballast belongs to the process, whose runtime has one limit.
+var ballast atomic.Pointer[[]byte]
 
 // GetMachineSize returns the limit of the process's cgroup, or the machine's memory if that is less.
 func GetMachineSize() (Size, error) {
@@ -38,7 +40,9 @@ func GetMachineSize() (Size, error) {
 
 // LimitRuntime makes the garbage collector keep the process within the budget. GOMEMLIMIT and GOGC take precedence.
 func (b *Budget) LimitRuntime() {
-	limitBytes := b.totalBytes*runtimeLimitPercent/100 + int64(len(getBallast()))
+	ballastBytes := min(max(b.totalBytes/ballastDivisor, minBallastBytes), maxBallastBytes)
+	ballast.Store(new(make([]byte, ballastBytes)))
+	limitBytes := b.totalBytes*runtimeLimitPercent/100 + ballastBytes
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes)
 	}
