@@ -93,7 +93,8 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 	p.transport.Serve(p.rpcListener)
 	p.metrics = metrics.NewRegistry(p.link, p.transport)
 	p.httpConfig = httpapi.Config{
-		Tokens: tokens, RequireLocalHost: tokens == nil && p.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
+		IsBandwidthLimited: options.Bandwidth > 0,
+		Tokens:             tokens, RequireLocalHost: tokens == nil && p.httpListener.Addr().(*net.TCPAddr).IP.IsLoopback(),
 		Metrics: p.metrics.NewHandler(), OnResponse: p.metrics.CountResponse, EnableProfiling: options.EnableProfiling, Logger: p.logger,
 		Memory: p.memory,
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"github.com/klauspost/compress/gzhttp"
@@ -49,7 +50,15 @@ func NewCoordinatorHandler(config Config, node *coordinator.Coordinator) http.Ha
 	console.Register(r.mux)
 	r.addFallback(describeMissingRoute("coordinator"))
 	// The coordinator has the slowest link, and a large result or status compresses severalfold.
-	return gzhttp.GzipHandler(r)
+	// A client on the same machine uses no link, and would only wait for the compression.
+	compressing := gzhttp.GzipHandler(r)
+	return http.HandlerFunc(func(writer http.ResponseWriter, incoming *http.Request) {
+		if peer, err := netip.ParseAddrPort(incoming.RemoteAddr); err == nil && peer.Addr().IsLoopback() && !config.IsBandwidthLimited {
+			r.ServeHTTP(writer, incoming)
+		} else {
+			compressing.ServeHTTP(writer, incoming)
+		}
+	})
 }
 
 func parseTimeout(timeoutMS int64) (time.Duration, error) {

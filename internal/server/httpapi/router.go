@@ -27,6 +27,8 @@ type Config struct {
 	// RequireLocalHost refuses a Host header that DNS could point at this node. It
 	// keeps web pages away from a node that only its loopback address protects.
 	RequireLocalHost bool
+	// IsBandwidthLimited states that the node throttles its connections, also those on the loopback interface.
+	IsBandwidthLimited bool
 	// Metrics serves /metrics.
 	Metrics http.Handler
 	// EnableProfiling serves /debug/pprof/.

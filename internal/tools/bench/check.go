@@ -114,6 +114,7 @@ func (r *SetReport) addWrongAnswer(answer *recordedAnswer, cause error) {
 func ConvertRows(response *client.QueryResponse) reference.Answer {
 	answer := make(reference.Answer, len(response.Rows))
 	for index, row := range response.Rows {
+		answer[index] = make([]string, 0, len(row))
 		for _, text := range row {
 			if text == nil {
 				text = new(reference.Null)
