@@ -11,15 +11,23 @@ import (
 //
 //	address length | network address | mask length | address, unless it equals the network address
 func NewInetKey(prefix netip.Prefix) Key {
-	var buffer [2 + 2*16]byte
+	var buffer [MaxInetKeyBytes]byte
+	return Key(AppendInetKey(buffer[:0], prefix))
+}
+
+// MaxInetKeyBytes is the length of the key of an IPv6 address with a mask.
+const MaxInetKeyBytes = 2 + 2*16
+
+// AppendInetKey appends the result of NewInetKey.
+func AppendInetKey(key []byte, prefix netip.Prefix) []byte {
 	network := prefix.Masked().Addr()
-	key := append(buffer[:0], byte(network.BitLen()/8))
+	key = append(key, byte(network.BitLen()/8))
 	key, _ = network.AppendBinary(key) // Appending an address never fails.
 	key = append(key, byte(prefix.Bits()))
 	if prefix.Addr() != network {
 		key, _ = prefix.Addr().AppendBinary(key)
 	}
-	return Key(key)
+	return key
 }
 
 // Inet is the inverse of NewInetKey. For another key, the result is not valid or has another key.

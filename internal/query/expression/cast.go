@@ -66,7 +66,7 @@ func findCast(source, target value.Type) (definition, bool) {
 	case source == value.Integer && target == value.Boolean:
 		return definition{traits: neverFails, instantiate: newTotalFactory(func(arguments []Datum) Datum { return newBoolean(arguments[0].isTrue()) })}, true
 	case source == value.Inet && target == value.Cidr:
-		return definition{traits: neverFails, instantiate: newTotalFactory(computeNetwork)}, true
+		return definition{traits: neverFails, instantiate: newNetworkFunction}, true
 	}
 	return definition{}, false
 }
@@ -90,6 +90,10 @@ func newTextCast(site callSite) implementation {
 }
 
 func newInputFunction(site callSite) implementation {
+	if site.Type == value.Inet || site.Type == value.Cidr {
+		var keys keyArena
+		return func(arguments []Datum) (Datum, error) { return parseInet(&keys, site.Type, arguments[0].Text) }
+	}
 	parser := textParser{zone: site.zone}
 	return func(arguments []Datum) (Datum, error) { return parser.parseText(site.Type, arguments[0].Text) }
 }

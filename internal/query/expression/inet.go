@@ -12,7 +12,7 @@ func newInet(prefix netip.Prefix) Datum { return newText(value.NewInetKey(prefix
 
 func (l library) addInetFunctions() {
 	inet := value.Inet
-	l.addTotalFunction("network", signature{inet, value.Cidr}, computeNetwork)
+	l.addFactory("network", signature{inet, value.Cidr}, neverFails, newNetworkFunction)
 	l.addTotalFunction("host", signature{inet, value.Text}, func(arguments []Datum) Datum {
 		return newText(value.FormatAddress(arguments[0].getInet().Addr()))
 	})
@@ -43,7 +43,10 @@ func (l library) addInetFunctions() {
 	}
 }
 
-func computeNetwork(arguments []Datum) Datum { return newInet(arguments[0].getInet().Masked()) }
+func newNetworkFunction(callSite) implementation {
+	var keys keyArena
+	return func(arguments []Datum) (Datum, error) { return keys.newInet(arguments[0].getInet().Masked()), nil }
+}
 
 // FindLastAddress returns the last address of a network.
 func FindLastAddress(network netip.Prefix) netip.Addr {
@@ -56,6 +59,7 @@ func FindLastAddress(network netip.Prefix) netip.Addr {
 }
 
 func newMaskSetter(site callSite) implementation {
+	var keys keyArena
 	return func(arguments []Datum) (Datum, error) {
 		address, maskLength := arguments[0].getInet().Addr(), int(arguments[1].Number)
 		if maskLength == -1 {
@@ -65,9 +69,9 @@ func newMaskSetter(site callSite) implementation {
 		case !prefix.IsValid():
 			return Datum{}, newInvalidError("invalid mask length %d for address %s", maskLength, address)
 		case site.Type == value.Cidr:
-			return newInet(prefix.Masked()), nil
+			return keys.newInet(prefix.Masked()), nil
 		default:
-			return newInet(prefix), nil
+			return keys.newInet(prefix), nil
 		}
 	}
 }

@@ -38,17 +38,21 @@ func (p textParser) parseText(target value.Type, text string) (Datum, error) {
 		interval, err := parseInterval(strings.TrimSpace(text))
 		return newInterval(interval), err
 	case target == value.Inet || target == value.Cidr:
-		prefix, isValid := value.ParseInet(text)
-		if !isValid || target == value.Cidr && prefix != prefix.Masked() {
-			return Datum{}, target.NewSyntaxError(text)
-		}
-		return newText(value.NewInetKey(prefix)), nil
+		return parseInet(new(keyArena), target, text)
 	}
 	number, err := target.ParseNumber(text)
 	if err != nil {
 		return Datum{}, err
 	}
 	return newNumber(number), nil
+}
+
+func parseInet(keys *keyArena, target value.Type, text string) (Datum, error) {
+	prefix, isValid := value.ParseInet(text)
+	if !isValid || target == value.Cidr && prefix != prefix.Masked() {
+		return Datum{}, target.NewSyntaxError(text)
+	}
+	return keys.newInet(prefix), nil
 }
 
 var (
