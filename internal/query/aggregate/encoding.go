@@ -12,7 +12,7 @@ import (
 
 // An encoded Table is a sequence of varints, with key cells as in package rowcodec:
 //
-//	version | group count | per group: key cells, then states
+//	version | group count | per group: key cells, then states | the numbers of each Collect
 const encodingVersion = 1
 
 // Encode returns the table in the form that MergeEncoded reads.
@@ -30,9 +30,14 @@ func (t *Table) Encode() []byte {
 			cell, key = cutCell(key)
 			columns[index].EncodeCell(&writer, cell)
 		}
-		states := t.getStates(group)
+		states := t.GetStates(group)
 		for index := range states {
 			states[index].Encode(&writer, &t.aggregates[index])
+		}
+	}
+	for index, call := range t.aggregates {
+		if call.Function == plan.Collect {
+			t.collections[index].encode(&writer, t.CountGroups())
 		}
 	}
 	return writer.Buffer
@@ -53,7 +58,8 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 	t.Reserve(int(groupCount))
 	var key GroupKey
 	var cell []byte
-	for range groupCount {
+	numbering := make([]uint32, groupCount)
+	for group := range numbering {
 		key = key[:0]
 		for index := range columns {
 			var isValid bool
@@ -63,12 +69,19 @@ func (t *Table) MergeEncoded(encoded []byte) error {
 				key = key.AppendNull()
 			}
 		}
-		states, err := t.FindStates(key)
+		number, err := t.FindGroup(key)
 		if err != nil {
 			return err
 		}
+		states := t.GetStates(number)
 		for index := range states {
 			states[index].MergeEncoded(reader, &t.aggregates[index])
+		}
+		numbering[group] = uint32(number)
+	}
+	for index, call := range t.aggregates {
+		if call.Function == plan.Collect {
+			t.collections[index].mergeEncoded(reader, numbering)
 		}
 	}
 	if err := reader.Finish(); err != nil {

@@ -1,8 +1,6 @@
 package aggregate
 
 import (
-	"bytes"
-
 	"github.com/cockroachdb/apd/v3"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -12,13 +10,12 @@ import (
 
 // State is the partial result of one aggregate for one group. The zero State has seen no value.
 type State struct {
-	count     uint64 // Of Count.
-	isValid   bool   // Of the other functions: whether there was a non-NULL value.
-	sum       value.Int128
-	doubles   *doubleSum
-	numeric   *apd.Decimal
-	extreme   value.Key
-	collected *CollectedRun
+	count   uint64 // Of Count.
+	isValid bool   // Of the other functions: whether there was a non-NULL value.
+	sum     value.Int128
+	doubles *doubleSum
+	numeric *apd.Decimal
+	extreme value.Key
 }
 
 // AddCount adds count to a Count.
@@ -60,8 +57,6 @@ func (s *State) Merge(function plan.Function, other *State) {
 	switch {
 	case !other.isValid:
 		s.count += other.count
-	case function == plan.Collect:
-		s.AddRun(&CollectedRun{encoded: other.collected.appendAll(nil)})
 	case function != plan.Sum:
 		s.AddExtreme(function, other.extreme)
 	case other.doubles != nil:
@@ -80,8 +75,6 @@ func (s *State) GetResult(function plan.Function) (value.Value, error) {
 		return value.NewInt(int64(s.count)), nil
 	case !s.isValid:
 		return value.Value{}, nil
-	case function == plan.Collect:
-		return value.New(value.Key(s.collected.appendAll(make([]byte, 0, 512)))), nil
 	case function != plan.Sum:
 		return value.New(s.extreme), nil
 	case s.doubles != nil:
@@ -117,11 +110,6 @@ func (s *State) Encode(writer *wire.Writer, aggregate *plan.Aggregate) {
 	writer.PutBool(s.isValid)
 	switch {
 	case !s.isValid:
-	case aggregate.Function == plan.Collect:
-		byteCount := s.collected.countBytes()
-		writer.PutCount(byteCount)
-		writer.Grow(byteCount)
-		writer.Buffer = s.collected.appendAll(writer.Buffer)
 	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Double:
 		s.doubles.encode(writer)
 	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Text:
@@ -141,8 +129,6 @@ func (s *State) MergeEncoded(reader *wire.Reader, aggregate *plan.Aggregate) {
 	case aggregate.Function == plan.Count:
 		s.count += reader.ReadUint()
 	case !reader.ReadBool():
-	case aggregate.Function == plan.Collect:
-		s.AddRun(&CollectedRun{encoded: bytes.Clone(reader.ReadBytes())})
 	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Double:
 		s.getDoubles().mergeEncoded(reader)
 	case aggregate.Function == plan.Sum && aggregate.Column.Type == value.Text:

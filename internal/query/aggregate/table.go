@@ -29,6 +29,8 @@ type Table struct {
 	keys        keyindex.Index
 	states      []State
 	memoryBytes int
+	// collections has an element for each aggregate. That of a Collect replaces its states, which stay empty.
+	collections []collection
 	// nextGroup follows the group that was found last. Tables that are merged list their groups in about the same order.
 	nextGroup int
 }
@@ -36,7 +38,7 @@ type Table struct {
 // NewTable returns a Table that has seen no record. Without groupBy, it has
 // its one group already. Every aggregate must be mergeable.
 func NewTable(groupBy []plan.GroupKey, aggregates []plan.Aggregate) *Table {
-	table := &Table{groupBy: groupBy, aggregates: aggregates}
+	table := &Table{groupBy: groupBy, aggregates: aggregates, collections: make([]collection, len(aggregates))}
 	if len(groupBy) == 0 {
 		table.keys.Add(nil)
 		table.states = make([]State, len(aggregates))
@@ -80,22 +82,52 @@ func cutCell(key string) (cell value.Value, rest string) {
 // FindStates returns the states of a group, adding it if it is new. They are
 // valid until the next call.
 func (t *Table) FindStates(key GroupKey) ([]State, error) {
+	group, err := t.FindGroup(key)
+	return t.GetStates(group), err
+}
+
+// FindGroup returns the number of a group, adding it if it is new.
+func (t *Table) FindGroup(key GroupKey) (int, error) {
 	group, isNew := t.nextGroup, false
 	if group == t.keys.CountKeys() || !bytes.Equal(t.keys.GetKey(group), key) {
 		group, isNew = t.keys.Add(key)
 	}
 	if t.nextGroup = group + 1; isNew {
 		// The states are added even past a limit, because other goroutines may use the table until they learn of the error.
+		t.growStates(1)
 		t.states, t.memoryBytes = append(t.states, make([]State, len(t.aggregates))...), t.memoryBytes+len(key)+len(t.aggregates)*stateBytes
 		if group >= plan.MaxResultRows {
-			return nil, NewTooManyGroupsError()
+			return group, NewTooManyGroupsError()
 		}
 		if t.memoryBytes > MaxTableBytes {
-			return nil, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", group, MaxTableBytes)
+			return group, errcode.New(errcode.TooLarge, "the keys and aggregates of %d groups exceed %d bytes", group, MaxTableBytes)
 		}
 	}
-	return t.getStates(group), nil
+	return group, nil
 }
+
+// Merge adds the records that other, which has the same definition, has seen.
+func (t *Table) Merge(other *Table) error {
+	numbering := make([]uint32, other.CountGroups())
+	for group := range numbering {
+		number, err := t.FindGroup(other.keys.GetKey(group))
+		if err != nil {
+			return err
+		}
+		states, otherStates := t.GetStates(number), other.GetStates(group)
+		for index := range states {
+			states[index].Merge(t.aggregates[index].Function, &otherStates[index])
+		}
+		numbering[group] = uint32(number)
+	}
+	for index, collected := range other.collections {
+		t.AddCollected(index, collected.numbers, collected.groups, numbering)
+	}
+	return nil
+}
+
+// CountGroups returns the number of groups.
+func (t *Table) CountGroups() int { return t.keys.CountKeys() }
 
 // GetMemoryBytes returns the size of the keys and states.
 func (t *Table) GetMemoryBytes() int { return t.memoryBytes }
@@ -112,16 +144,21 @@ func (t *Table) Reserve(groupCount int) {
 	if t.keys.CountKeys() == 0 {
 		t.keys.Reset(groupCount)
 	}
-	t.states = slices.Grow(t.states, max(groupCount-t.keys.CountKeys(), 0)*len(t.aggregates))
+	t.growStates(max(groupCount-t.keys.CountKeys(), 0))
+}
+
+// growStates at least doubles a full slice, where append would add only a quarter.
+func (t *Table) growStates(groupCount int) {
+	if count := groupCount * len(t.aggregates); cap(t.states)-len(t.states) < count {
+		t.states = slices.Grow(t.states, max(count, len(t.states)))
+	}
 }
 
 // getKey does not copy, because the index never changes the bytes of a key.
-func (t *Table) getKey(group int) string {
-	key := t.keys.GetKey(group)
-	return unsafe.String(unsafe.SliceData(key), len(key))
-}
+func (t *Table) getKey(group int) string { return string(viewAsKey(t.keys.GetKey(group))) }
 
-func (t *Table) getStates(group int) []State {
+// GetStates returns the states of the group with the given number. They are valid until a group is added.
+func (t *Table) GetStates(group int) []State {
 	return t.states[group*len(t.aggregates) : (group+1)*len(t.aggregates)]
 }
 
@@ -135,14 +172,17 @@ func (t *Table) ListRows() ([][]value.Value, error) {
 		for index := range t.groupBy {
 			row[index], key = cutCell(key)
 		}
-		for index, state := range t.getStates(group) {
-			result, err := state.GetResult(t.aggregates[index].Function)
+		for index, states := 0, t.GetStates(group); index < len(states); index++ {
+			result, err := states[index].GetResult(t.aggregates[index].Function)
 			if err != nil {
 				return nil, err
 			}
 			row[len(t.groupBy)+index] = result
 		}
 		rows[group] = row
+	}
+	for index := range t.collections {
+		t.collections[index].fillCells(rows, len(t.groupBy)+index)
 	}
 	return rows, nil
 }

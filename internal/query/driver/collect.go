@@ -1,8 +1,10 @@
 package driver
 
 import (
+	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -32,24 +34,23 @@ func (e *execution) isCollectable(call plan.Aggregate) bool {
 	})
 }
 
-// selectCollected returns a function that fills in the percentiles with the given indexes, for each group whose values are all in the cell of
-// counted at collectedIndex. It sets the counts of those groups to 0, so that a search skips them.
-func (e *execution) selectCollected(counted [][]value.Value, collectedIndex int, groups []grouped.Group, indexes []int) func(*groupList) {
+// selectCollected fills in the percentiles with the given indexes, for each group whose values are all in the cell
+// of counted at collectedIndex. It sets the counts of those groups to 0, so that a search skips them.
+func (e *execution) selectCollected(ctx context.Context, list *groupList, counted [][]value.Value, collectedIndex int, groups []grouped.Group, indexes []int) error {
+	const groupsPerShare = 512
 	query := e.request.Query
-	var completeGroups []int
-	var numbers, answers []int64
-	for group, row := range counted {
-		if numbers = aggregate.AppendCollected(numbers[:0], row[collectedIndex]); len(numbers) == 0 || uint64(len(numbers)) != groups[group].Count {
-			continue
+	return cpu.ForEach(ctx, (len(groups)+groupsPerShare-1)/groupsPerShare, e.service.config.Parallelism, func(share int) error {
+		var numbers []int64
+		for group := share * groupsPerShare; group < min((share+1)*groupsPerShare, len(groups)); group++ {
+			if numbers = aggregate.AppendCollected(numbers[:0], counted[group][collectedIndex]); len(numbers) == 0 || uint64(len(numbers)) != groups[group].Count {
+				continue
+			}
+			for _, index := range indexes {
+				rank := query.Aggregates[index].GetRank(groups[group].Count)
+				list.rows[group][len(query.GroupBy)+index] = value.NewInt(quickselect.Select(numbers, int(rank)-1))
+			}
+			groups[group].Count = 0
 		}
-		for _, index := range indexes {
-			answers = append(answers, quickselect.Select(numbers, int(query.Aggregates[index].GetRank(groups[group].Count))-1))
-		}
-		completeGroups, groups[group].Count = append(completeGroups, group), 0
-	}
-	return func(list *groupList) {
-		for position, answer := range answers {
-			list.rows[completeGroups[position/len(indexes)]][len(query.GroupBy)+indexes[position%len(indexes)]] = value.NewInt(answer)
-		}
-	}
+		return nil
+	})
 }

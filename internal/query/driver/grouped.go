@@ -108,9 +108,12 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 	return c.exchange(ctx, data, stats, operations, min(chosen.verifierCount, round.CountProbes()))
 }
 
-// findGroupPercentiles fills in the percentiles of one column, which are the aggregates with the given indexes.
+// findGroupPercentiles fills in the percentiles of one column, which are the aggregates with the given indexes, in the groups whose count is not 0.
 func (e *execution) findGroupPercentiles(ctx context.Context, list *groupList, groups []grouped.Group, indexes []int) error {
 	query := e.request.Query
+	if !slices.ContainsFunc(groups, func(group grouped.Group) bool { return group.Count > 0 }) {
+		return nil
+	}
 	search := grouped.PercentileQuery{Groups: groups, Seed: e.request.View.Result}
 	for _, index := range indexes {
 		search.Percentiles = append(search.Percentiles, query.Aggregates[index])
@@ -119,7 +122,9 @@ func (e *execution) findGroupPercentiles(ctx context.Context, list *groupList, g
 	search.Sizes = cluster.sizes
 	answers, err := grouped.FindPercentiles(ctx, cluster, search)
 	for position, answer := range answers {
-		list.rows[position/len(indexes)][len(query.GroupBy)+indexes[position%len(indexes)]] = answer
+		if group := position / len(indexes); groups[group].Count > 0 {
+			list.rows[group][len(query.GroupBy)+indexes[position%len(indexes)]] = answer
+		}
 	}
 	return err
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
 // computeRows returns rows, and the steps that turn them into the query's result.
@@ -102,6 +103,9 @@ func (e *execution) computeMergeable(
 	ctx context.Context, filter *plan.Predicate, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
 ) ([][]value.Value, error) {
 	scope := operation.Scope{Filter: filter, GroupBy: groupBy, Aggregates: aggregates}.WithDerived(e.request.Query.Derived)
+	if len(groupBy) > 0 && len(scope.Derived) == 1 && slices.ContainsFunc(e.request.Query.Aggregates, isHolistic) {
+		scope.Derived[0].IsOnlyColumn = false // The searches that follow read other columns, and reuse this one.
+	}
 	if slices.ContainsFunc(aggregates, isHolistic) {
 		scope.MaxCollectedCount = e.countCollectedLimit()
 	}
@@ -127,11 +131,30 @@ type groupList struct {
 	keys *keyindex.Index
 }
 
+// newGroupList fills in the keys and the mergeable aggregates, with which each row of counted starts.
+func newGroupList(query *plan.Query, filter *plan.Predicate, counted [][]value.Value) *groupList {
+	keyCount, width := len(query.GroupBy), len(query.GroupBy)+len(query.Aggregates)
+	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), keys: indexRows(counted, keyCount)}
+	cells := make([]value.Value, len(counted)*width)
+	for index, row := range counted {
+		list.rows[index] = cells[index*width:][:width:width]
+		copy(list.rows[index], row[:keyCount])
+		spreadMergeable(list.rows[index][keyCount:], row[keyCount:], query.Aggregates)
+	}
+	return list
+}
+
 // indexRows numbers rows by their first keyCount cells, in which they differ.
 func indexRows(rows [][]value.Value, keyCount int) *keyindex.Index {
 	keys := new(keyindex.Index)
+	keys.Reset(len(rows))
+	var key aggregate.GroupKey
 	for _, row := range rows {
-		keys.Add(aggregate.NewGroupKey(row[:keyCount]))
+		key = key[:0]
+		for _, cell := range row[:keyCount] {
+			key = key.AppendValue(cell)
+		}
+		keys.Add(key)
 	}
 	return keys
 }
@@ -187,19 +210,17 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 	if err != nil || len(searches) == 0 || len(counted) == 0 {
 		return counted, err
 	}
-	slices.SortFunc(counted, compareRows)
-	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), keys: indexRows(counted, keyCount)}
-	for index, row := range counted {
-		list.rows[index] = append(row[:keyCount:keyCount], make([]value.Value, len(query.Aggregates))...)
-		spreadMergeable(list.rows[index][keyCount:], row[keyCount:], query.Aggregates)
-	}
+	counted = postprocess.SortSourceRows(counted)
+	list := newGroupList(query, filter, counted)
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(maxConcurrentSearches)
 	for index, search := range searches {
 		running.Go(func() error {
 			groups := listGroups(counted, list.keys, firstCountIndex+index)
 			if collectedIndexes[index] > 0 {
-				defer e.selectCollected(counted, collectedIndexes[index], groups, search)(list)
+				if err := e.selectCollected(ctx, list, counted, collectedIndexes[index], groups, search); err != nil {
+					return err
+				}
 			}
 			return e.searchGroups(ctx, list, groups, search)
 		})

@@ -37,6 +37,11 @@ func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
 	for index := range s.Derived {
 		s.Derived[index].IsOnlyTested = !slices.Contains(columns, s.Derived[index].Column)
 	}
+	if len(s.Derived) == 1 {
+		only := &s.Derived[0]
+		only.IsOnlyColumn = only.StoredID == 0 && (s.Filter == nil || !s.Filter.ReadsColumn(only.Column.ID)) &&
+			!slices.ContainsFunc(columns, func(column plan.Column) bool { return column.ID != 0 && column != only.Column })
+	}
 	return s
 }
 

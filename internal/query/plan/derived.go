@@ -34,6 +34,9 @@ type DerivedColumn struct {
 	StoredID schema.ColumnID `cbor:"7,keyasint,omitempty"`
 	// IsOnlyTested, in the scope of an operation, states that nothing but its filter reads the column.
 	IsOnlyTested bool `cbor:"8,keyasint,omitempty"`
+	// IsOnlyColumn, in the scope of an operation, states that the operation reads no other column, apart from a filter that does
+	// not read this one. A scan then replaces each segment by one that has only this column, for the matching records in any order.
+	IsOnlyColumn bool `cbor:"10,keyasint,omitempty"`
 }
 
 // WholeMinuteOffsetsSince is the start of 1973. Every zone's offset has been whole minutes since then, and whole seconds before.

@@ -4,12 +4,15 @@ package postprocess
 
 import (
 	"context"
+	"encoding/binary"
+	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/radix"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -66,10 +69,32 @@ func isSourceOrder(order []plan.SortKey) bool {
 func compareRows(a, b row) int { return slices.CompareFunc(a, b, value.Compare) }
 
 // SortSourceRows returns a copy of rows in the order that the first step of a plan expects.
+// It sorts by the first bytes of the first cell, and compares only the rows that are equal in those.
 func SortSourceRows(rows [][]value.Value) [][]value.Value {
-	sorted := slices.Clone(rows)
-	slices.SortFunc(sorted, compareRows)
+	items, sorted := make([]radix.Item, 2*len(rows)), make([]row, len(rows))
+	for index, cells := range rows {
+		items[index] = radix.Item{Key: readSortPrefix(cells), Index: uint32(index)}
+	}
+	radix.Sort(items[:len(rows)], items[len(rows):])
+	for start, end := 0, 0; start < len(rows); start = end {
+		for ; end < len(rows) && items[end].Key == items[start].Key; end++ {
+			sorted[end] = rows[items[end].Index]
+		}
+		if end-start > 1 {
+			slices.SortFunc(sorted[start:end], compareRows)
+		}
+	}
 	return sorted
+}
+
+// readSortPrefix returns a number that does not decrease in the order of compareRows.
+func readSortPrefix(cells row) uint64 {
+	if len(cells) == 0 || !cells[0].Valid {
+		return math.MaxUint64
+	}
+	var padded [8]byte
+	copy(padded[:], cells[0].Key)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
 // ApplySteps applies steps to rows, which it does not modify. Only a Project or a Series,

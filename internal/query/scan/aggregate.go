@@ -1,13 +1,10 @@
 package scan
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
-	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -20,20 +17,17 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 	defer segment.RecoverReadError(&err)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	table, tableMemory := aggregate.NewTable(groupBy, aggregates), memory.NewAllowance(ctx)
-	streams := &streamer{Streaming: input.Streaming, ctx: ctx}
-	var tableMutex sync.Mutex
-	updateTable := func(update func(*aggregate.Table) error) error {
-		tableMutex.Lock()
-		defer tableMutex.Unlock()
-		return cmp.Or(update(table), tableMemory.Cover(int64(table.GetMemoryBytes())))
-	}
+	tables, streams := newTablePool(ctx, &input, groupBy, aggregates), &streamer{Streaming: input.Streaming, ctx: ctx}
 	runParallel(ctx, len(input.Slices), input.Parallelism, func(index int) {
-		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, streams, updateTable); err != nil {
+		if err := aggregateSlice(ctx, &input, input.Slices[index], groupBy, aggregates, streams, tables); err != nil {
 			cancel(err)
 		}
 	})
 	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	table, err := tables.mergeTables()
+	if err != nil {
 		return nil, err
 	}
 	// A search would sample larger groups, and so send less.
@@ -44,18 +38,15 @@ func Aggregate(ctx context.Context, input Input, groupBy []plan.GroupKey, aggreg
 	return table, nil
 }
 
-// tableUpdater calls update with exclusive access to a query's table, and reserves the memory by which that grows.
-type tableUpdater func(update func(*aggregate.Table) error) error
-
 func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
-	streams *streamer, updateTable tableUpdater,
+	streams *streamer, tables tablePool,
 ) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	if len(groupBy) == 0 && areSubtractable(aggregates, streams) {
 		totals := computeTotals(ctx, input, slice, aggregates)
-		return updateTable(func(table *aggregate.Table) error {
+		return tables.updateTable(func(table *aggregate.Table) error {
 			states, err := table.FindStates(nil)
 			for index := range states {
 				states[index].Merge(aggregates[index].Function, &totals[index])
@@ -87,7 +78,7 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 		return err
 	}
 	defer partial.release()
-	return partial.addToTable(updateTable)
+	return partial.addToTable(tables)
 }
 
 // accumulatorBytes is the memory per group of a sum and its count, the usual aggregate. The result's table reserves the larger states of the others.
@@ -210,37 +201,8 @@ func (b *blockRows) readCodes(column *segment.Column) []uint32 {
 	return b.codes.readCodes(column, b.block, b.mask)
 }
 
-// addToTable decodes the keys of the groups while other goroutines update the table.
-func (a *aggregation) addToTable(updateTable tableUpdater) error {
-	// A chunk bounds the memory of long keys, and lets the other segments add theirs in between.
-	const chunkBytes = 64 << 10
-	groups := a.grouping.listGroups(a.rowCounts.counts)
-	defer putBuffer(groups)
-	var keys aggregate.GroupKey
-	var keyEnds []int
-	reader := newGroupKeyReader(a.grouping.keys)
-	for remaining := groups; len(remaining) > 0; remaining = remaining[len(keyEnds)-1:] {
-		for keys, keyEnds = keys[:0], append(keyEnds[:0], 0); len(keyEnds) <= len(remaining) && len(keys) < chunkBytes; {
-			keys = reader.AppendKey(keys, remaining[len(keyEnds)-1])
-			keyEnds = append(keyEnds, len(keys))
-		}
-		if err := updateTable(func(table *aggregate.Table) error {
-			table.Reserve(len(groups))
-			for position, group := range remaining[:len(keyEnds)-1] {
-				states, err := table.FindStates(keys[keyEnds[position]:keyEnds[position+1]])
-				if err != nil {
-					return err
-				}
-				for index, output := range a.outputs {
-					output.addToState(int(group), &states[index])
-				}
-			}
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
+func (a *aggregation) isCollecting() bool {
+	return slices.ContainsFunc(a.expressions, func(each *expressionAccumulator) bool { return each.isCollecting })
 }
 
 func (a *aggregation) release() {

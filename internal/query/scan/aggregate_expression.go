@@ -72,11 +72,10 @@ type expressionAccumulator struct {
 	counts []uint32
 	// sums is nil unless a sum is needed.
 	sums []aggregate.State
-	// With isCollecting, numbers has each result and numberGroups its group. After finish, runs[runIndexes[g]] has those of a group g that has any.
-	isCollecting             bool
-	numbers                  []int64
-	numberGroups, runIndexes []uint32
-	runs                     []aggregate.CollectedRun
+	// With isCollecting, numbers has each result and numberGroups its group.
+	isCollecting bool
+	numbers      []int64
+	numberGroups []uint32
 }
 
 func newExpressionAccumulator(ctx context.Context, rows *selection, column *plan.DerivedColumn, groupLimit int) *expressionAccumulator {
@@ -138,29 +137,12 @@ func (a *expressionAccumulator) addNumber(group uint32, number int64) {
 
 // finish must follow the last row. It returns the first error of the expression.
 func (a *expressionAccumulator) finish() error {
-	if a.evaluateRows(); !a.isCollecting {
-		return a.err
-	}
-	a.runIndexes = getBuffer[uint32](len(a.counts))[:len(a.counts)]
-	start, ends, sorted := uint32(0), getBuffer[uint32](len(a.numbers)), getBuffer[int64](len(a.numbers))[:len(a.numbers)]
-	defer putBuffer(ends)
-	defer putBuffer(sorted)
-	for group, count := range a.counts {
-		if a.runIndexes[group] = uint32(len(ends)); count > 0 {
-			ends, start = append(ends, start), start+count
-		}
-	}
-	for index, group := range a.numberGroups {
-		sorted[ends[a.runIndexes[group]]] = a.numbers[index]
-		ends[a.runIndexes[group]]++
-	}
-	a.runs = aggregate.NewCollectedRuns(sorted, ends)
+	a.evaluateRows()
 	return a.err
 }
 
 func (a *expressionAccumulator) release() {
 	putBuffer(a.counts)
-	putBuffer(a.runIndexes)
 	putBuffer(a.numbers)
 	putBuffer(a.numberGroups)
 }
@@ -172,13 +154,13 @@ type expressionOutput struct {
 }
 
 // addOutput adds the expression of call to the accumulators, unless an earlier call has it too.
-func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.DerivedColumn, function plan.Function) expressionOutput {
+func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.DerivedColumn, function plan.Function) *expressionOutput {
 	index := slices.IndexFunc(a.expressions, func(other *expressionAccumulator) bool { return other.evaluator.Column == column.Column })
 	if index < 0 {
 		added := newExpressionAccumulator(s.ctx, rows, column, a.grouping.groupLimit)
 		index, a.expressions, a.accumulators = len(a.expressions), append(a.expressions, added), append(a.accumulators, added)
 	}
-	output := expressionOutput{a.expressions[index], function}
+	output := &expressionOutput{a.expressions[index], function}
 	if function == plan.Sum {
 		output.sums = make([]aggregate.State, a.grouping.groupLimit)
 	}
@@ -188,13 +170,12 @@ func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.Deriv
 	return output
 }
 
-func (o expressionOutput) addToState(group int, state *aggregate.State) {
-	switch {
-	case o.function == plan.Count:
+// addToState leaves out the numbers of a Collect, which a table keeps apart from its states.
+func (o *expressionOutput) addToState(group int, state *aggregate.State) {
+	switch o.function {
+	case plan.Count:
 		state.AddCount(uint64(o.counts[group]))
-	case o.function == plan.Sum:
+	case plan.Sum:
 		state.Merge(plan.Sum, &o.sums[group])
-	case o.isCollecting && o.counts[group] > 0:
-		state.AddRun(&o.runs[o.runIndexes[group]])
 	}
 }

@@ -41,7 +41,9 @@ func Derive(ctx context.Context, input Input, columns []plan.DerivedColumn, spil
 		release()
 		return input, func() {}, err
 	}
-	input.Slices = nil
+	if input.Slices = nil; columns[0].IsOnlyColumn {
+		input.Filter = nil
+	}
 	for _, result := range slices.Concat(results...) {
 		input.Slices = append(input.Slices, result.Slice)
 	}
@@ -140,6 +142,10 @@ func (d *derivedSlice) addColumn(ctx context.Context, evaluation *columnEvaluati
 		d.Segment = d.Segment.WithColumn(evaluation.Column.ID, d.Segment.GetColumn(evaluation.StoredID))
 		return nil
 	}
+	rowCount := d.Segment.CountRows()
+	if evaluation.IsOnlyColumn {
+		rowCount = evaluation.rows.rowCount
+	}
 	if evaluation.Filter != nil {
 		evaluation.rows = d.refineRows(ctx, evaluation.rows, evaluation.Filter)
 		defer evaluation.rows.release()
@@ -157,14 +163,22 @@ func (d *derivedSlice) addColumn(ctx context.Context, evaluation *columnEvaluati
 		evaluation.rows = d.refineRows(ctx, evaluation.rows, &present)
 		defer evaluation.rows.release()
 	}
-	computed, err := evaluation.computeColumn(ctx)
+	computed, err := evaluation.computeColumn(ctx, rowCount)
 	if err != nil {
 		return err
+	}
+	if evaluation.IsOnlyColumn {
+		computed.AssignCodes = nil
 	}
 	file, err := d.storage.storeColumn(ctx, computed)
 	if err != nil {
 		return err
 	}
-	d.Segment, err = d.Segment.WithComputedColumn(file)
+	holder, err := d.Segment.OpenComputedColumn(file)
+	if err == nil && evaluation.IsOnlyColumn {
+		d.Slice = holder.SliceAll()
+	} else if err == nil {
+		d.Segment = d.Segment.WithColumn(evaluation.Column.ID, holder.GetColumn(evaluation.Column.ID))
+	}
 	return err
 }

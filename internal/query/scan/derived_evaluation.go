@@ -45,8 +45,8 @@ func (e *columnEvaluation) release() {
 	e.scratch.release()
 }
 
-func (e *columnEvaluation) computeColumn(ctx context.Context) (*segment.ComputedColumn, error) {
-	computed := &segment.ComputedColumn{ID: e.Column.ID, Type: e.Column.Type, RowCount: e.rows.segment.CountRows(), OmitsSums: e.IsOnlyTested}
+func (e *columnEvaluation) computeColumn(ctx context.Context, rowCount int) (*segment.ComputedColumn, error) {
+	computed := &segment.ComputedColumn{ID: e.Column.ID, Type: e.Column.Type, RowCount: rowCount, OmitsSums: e.IsOnlyTested}
 	computed.ReserveScratch = func(byteCount int) error { return e.scratch.reserve(ctx, byteCount) }
 	if err := e.scratch.reserve(ctx, 4*computed.RowCount); err != nil {
 		return nil, err

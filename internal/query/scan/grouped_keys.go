@@ -24,6 +24,7 @@ type keyReader struct {
 	last     *groupingKey
 	numbered *grouping
 	texts    segment.TextReader
+	numbers  segment.NumberCursor
 	// matchedHashes has the codes that matchHashes has found in a single column, whose texts need not be hashed again.
 	matchedHashes map[uint32]uint64
 	// order, sortedCodes and key are scratch space.
@@ -45,7 +46,7 @@ type numberedCells struct {
 
 func newKeyReader(column *segment.Column, tuples *grouping, hasher keyhash.Hasher) keyReader {
 	if tuples == nil {
-		return keyReader{hasher: hasher, last: &groupingKey{column: column, radix: column.GetNullCode() + 1}, texts: column.NewTextReader()}
+		return keyReader{hasher: hasher, last: &groupingKey{column: column, radix: column.GetNullCode() + 1}, texts: column.NewTextReader(), numbers: column.NewNumberCursor()}
 	}
 	r := newGroupKeyReader(tuples.keys)
 	r.hasher, r.numbered = hasher, tuples
@@ -58,7 +59,7 @@ func newGroupKeyReader(keys []groupingKey) *keyReader {
 		return nil
 	}
 	r := &keyReader{last: &keys[len(keys)-1], earlier: newGroupKeyReader(keys[:len(keys)-1])}
-	if r.texts = r.last.column.NewTextReader(); r.earlier != nil {
+	if r.texts, r.numbers = r.last.column.NewTextReader(), r.last.column.NewNumberCursor(); r.earlier != nil {
 		r.earlierCells = new([cachedCellCount]numberedCells)
 	}
 	return r
@@ -95,8 +96,7 @@ func (r *keyReader) AppendKey(key aggregate.GroupKey, code uint32) aggregate.Gro
 	case last.column.IsText():
 		return key.AppendText(r.texts.ReadText(digit))
 	}
-	var buffer [16]byte
-	return key.AppendText(r.last.column.AppendKey(buffer[:0], digit))
+	return key.AppendInt(r.numbers.GetNumber(digit))
 }
 
 // isSingleText reports whether a code is that of a text column.

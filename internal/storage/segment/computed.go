@@ -29,6 +29,7 @@ type ComputedColumn struct {
 	// Chunks hold the results that are not NULL, in any order, and may repeat them.
 	Chunks []ComputedChunk
 	// AssignCodes sets the code of each row that has a result, given the code of each result. It may omit rows that are NULL.
+	// If it is nil, the rows are in ascending order of their values.
 	AssignCodes func(rowCodes, resultCodes []uint32, nullCode uint32)
 	// RowBuffer has room for RowCount codes.
 	RowBuffer []uint32
@@ -56,7 +57,7 @@ func (c *ComputedColumn) EstimateFileSize() int {
 	return fixedBytes + textBytes/2 + resultBytes*resultCount + c.RowCount*(2+bits.Len(uint(resultCount)))/8
 }
 
-// WriteFile writes the file that WithComputedColumn reads. It frees the Values of the chunks.
+// WriteFile writes the file that OpenComputedColumn reads. It frees the Values of the chunks.
 func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer) error {
 	// A result has a code, a count, and a hash or number.
 	resultCount, _ := c.countResults()
@@ -86,20 +87,40 @@ func (c *ComputedColumn) WriteFile(ctx context.Context, output *pagefile.Writer)
 	}
 	column.counts[column.distinctCount] = column.nullCount
 	b.writeFrequentValues(column)
+	rowCodes := c.listRowCodes(column, resultCodes)
 	b.writeCounts(column)
 
-	rowCodes := c.RowBuffer[:b.rowCount]
-	rowCodes[0] = column.distinctCount
-	for filledCount := 1; filledCount < len(rowCodes); filledCount *= 2 { // Copying is faster than a loop of stores.
-		copy(rowCodes[filledCount:], rowCodes[:filledCount])
-	}
-	c.AssignCodes(rowCodes, resultCodes, column.distinctCount)
 	writeArray(output, newTag(column.id, codesSection), rowCodes)
 	if !c.OmitsSums {
 		b.writeBlockSums(column, rowCodes)
 	}
 	output.WriteSection(newTag(0, metadataSection), b.encode())
 	return ctx.Err()
+}
+
+func (c *ComputedColumn) listRowCodes(column *draftColumn, resultCodes []uint32) []uint32 {
+	rowCodes := c.RowBuffer[:c.RowCount]
+	if c.AssignCodes != nil {
+		fillCodes(rowCodes, column.distinctCount)
+		c.AssignCodes(rowCodes, resultCodes, column.distinctCount)
+		return rowCodes
+	}
+	remaining := rowCodes
+	for code, count := range column.counts {
+		fillCodes(remaining[:count], uint32(code))
+		remaining = remaining[count:]
+	}
+	return rowCodes
+}
+
+func fillCodes(codes []uint32, code uint32) {
+	const maxStoredCount = 16 // Beyond that, copying is faster than a loop of stores.
+	for index := range codes[:min(len(codes), maxStoredCount)] {
+		codes[index] = code
+	}
+	for filledCount := maxStoredCount; filledCount < len(codes); filledCount *= 2 {
+		copy(codes[filledCount:], codes[:filledCount])
+	}
 }
 
 // addNumbers fills the dictionary of column, and sets the code of each result.
@@ -202,14 +223,14 @@ func (c *ComputedColumn) collectOutliers(ctx context.Context, codes []uint32) ([
 	return outliers.texts, nil
 }
 
-// WithComputedColumn returns a view of s that also has the column in file, which a ComputedColumn of its rows has written.
-func (s *Segment) WithComputedColumn(file *pagefile.Reader) (*Segment, error) {
+// OpenComputedColumn returns a segment with only the column in file, which a ComputedColumn has written. It reads pages as s does.
+func (s *Segment) OpenComputedColumn(file *pagefile.Reader) (*Segment, error) {
 	holder, err := Open(file, s.access)
 	if err != nil {
 		return nil, err
 	}
 	column := holder.ListColumns()[0]
-	return s.WithColumn(column.GetID(), column), nil
+	return holder.WithColumn(column.GetID(), column), nil
 }
 
 // WithColumn returns a view of s in which id, at least schema.FirstComputedID, names column, which has the same rows.
