@@ -21,9 +21,23 @@ const signBit = 1 << 63
 
 // NewIntKey returns the key of a physical int64.
 func NewIntKey(number int64) Key {
+	if uint64(number) < smallIntCount {
+		return smallIntKeys[8*number:][:8]
+	}
 	var buffer [8]byte
 	return Key(AppendIntKey(buffer[:0], number))
 }
+
+// smallIntKeys spares most counts and all booleans an allocation.
+var smallIntKeys = func() Key {
+	var keys []byte
+	for number := range int64(smallIntCount) {
+		keys = AppendIntKey(keys, number)
+	}
+	return Key(keys)
+}()
+
+const smallIntCount = 256
 
 // AppendIntKey appends the key of a physical int64 to buffer.
 func AppendIntKey(buffer []byte, number int64) []byte {

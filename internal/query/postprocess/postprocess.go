@@ -102,7 +102,7 @@ func readSortPrefix(cells row) uint64 {
 // The reservation of ctx grows by the cells and texts that the steps compute, which the result may refer to.
 func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ [][]value.Value, err error) {
 	allowance := memory.NewAllowance(ctx)
-	for _, step := range steps {
+	for index, step := range steps {
 		if err := allowance.Cover(countNewCells(step, rows) * cellBytes); err != nil {
 			return nil, err
 		}
@@ -118,7 +118,7 @@ func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_
 		case step.Window != nil:
 			rows, err = appendWindow(ctx, step.Window, rows)
 		case step.Sort != nil:
-			rows, err = sortRows(ctx, step.Sort, rows)
+			rows, err = sortRows(ctx, step.Sort, rows, steps[index+1:])
 		case step.Limit != nil:
 			rows = rows[min(step.Limit.Offset, len(rows)):]
 			rows = rows[:min(step.Limit.Count, len(rows))]

@@ -1,6 +1,8 @@
 package postprocess
 
 import (
+	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -41,4 +43,25 @@ func TestProjectedCellsAreReserved(t *testing.T) {
 	steps := []plan.Step{{Project: slices.Repeat([]*expression.Node{expression.NewInteger(value.Bigint, 1)}, 40)}}
 	_, err := ApplySteps(memory.WithReservation(t.Context(), reservation), steps, make([]row, plan.MaxResultRows))
 	require.Equal(t, errcode.TooLarge, errcode.Get(err))
+}
+
+func TestSortsEqualAComparisonSort(t *testing.T) {
+	texts := []string{"", "\x00", "a", "a\x00", "12345678", "123456780", "123456781", strings.Repeat("\xff", 8), strings.Repeat("\xff", 9)}
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		rows := make([]row, random.IntN(120))
+		for index := range rows {
+			if rows[index] = (row{{}, value.NewInt(random.Int64N(600) - 300)}); random.IntN(8) > 0 {
+				rows[index][0] = value.NewText(texts[random.IntN(len(texts))])
+			}
+		}
+		require.True(t, slices.EqualFunc(slices.SortedFunc(slices.Values(rows), compareRows), SortSourceRows(rows), slices.Equal), "seed %d", seed)
+
+		limit := &plan.Limit{Offset: random.IntN(3) * random.IntN(50), Count: []int{0, 1, 5, 40, math.MaxInt}[random.IntN(5)]}
+		expected := slices.SortedStableFunc(slices.Values(rows), func(a, b row) int { return value.Compare(b[0], a[0]) })[min(limit.Offset, len(rows)):]
+		order := []plan.SortKey{{Expression: expression.NewInput(value.Text, 1), Descending: true, NullsFirst: true}}
+		actual, err := ApplySteps(t.Context(), []plan.Step{{Sort: order}, {Limit: limit}}, rows)
+		require.NoError(t, err)
+		require.True(t, slices.EqualFunc(expected[:min(limit.Count, len(expected))], actual, slices.Equal), "seed %d", seed)
+	}
 }

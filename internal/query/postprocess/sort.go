@@ -23,29 +23,42 @@ func computeKeys(ctx context.Context, nodes []*expression.Node, rows []row) ([]r
 	return keys, err
 }
 
-// sortIndexes returns the indexes of rows in a stable order, and the sort keys of each row.
+// sortIndexes returns the indexes of the first maxCount rows in a stable order, and the sort keys of each row.
 // It breaks ties by index, which is O(n log n) where slices.SortStableFunc is not.
-func sortIndexes(ctx context.Context, order []plan.SortKey, rows []row) (indexes []int, keys []row, err error) {
-	if keys, err = computeKeys(ctx, plan.Step{Sort: order}.ListExpressions(), rows); err != nil {
+func sortIndexes(ctx context.Context, order []plan.SortKey, rows []row, maxCount int) (indexes []int, keys []row, err error) {
+	if keys, err = computeKeys(ctx, plan.Step{Sort: order}.ListExpressions(), rows); err != nil || maxCount == 0 {
 		return nil, nil, err
 	}
-	indexes = make([]int, len(rows))
-	for index := range indexes {
-		indexes[index] = index
-	}
-	slices.SortFunc(indexes, func(a, b int) int {
+	compareIndexes := func(a, b int) int {
 		for position, key := range order {
 			if comparison := CompareCells(keys[a][position], keys[b][position], key.Descending, key.NullsFirst); comparison != 0 {
 				return comparison
 			}
 		}
 		return cmp.Compare(a, b)
-	})
-	return indexes, keys, nil
+	}
+	// The candidates are cut back whenever they have doubled. After that, most rows take a single comparison.
+	indexes, isFull := make([]int, 0, min(len(rows), 2*maxCount)), false
+	for index := range rows {
+		if len(indexes) == 2*maxCount {
+			slices.SortFunc(indexes, compareIndexes)
+			indexes, isFull = indexes[:maxCount], true
+		}
+		if !isFull || compareIndexes(index, indexes[maxCount-1]) < 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	slices.SortFunc(indexes, compareIndexes)
+	return indexes[:min(len(indexes), maxCount)], keys, nil
 }
 
-func sortRows(ctx context.Context, order []plan.SortKey, rows []row) ([]row, error) {
-	indexes, _, err := sortIndexes(ctx, order, rows)
+// sortRows omits the rows that a Limit at the start of nextSteps would remove from the end.
+func sortRows(ctx context.Context, order []plan.SortKey, rows []row, nextSteps []plan.Step) ([]row, error) {
+	maxCount := len(rows)
+	if len(nextSteps) > 0 && nextSteps[0].Limit != nil {
+		maxCount = min(maxCount, min(nextSteps[0].Limit.Offset, maxCount)+min(nextSteps[0].Limit.Count, maxCount))
+	}
+	indexes, _, err := sortIndexes(ctx, order, rows, maxCount)
 	return selectElements(rows, indexes), err
 }
 

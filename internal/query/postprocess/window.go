@@ -24,7 +24,7 @@ type partition struct {
 // appendWindow returns rows in the same order, each with the value of call appended.
 func appendWindow(ctx context.Context, call *plan.WindowCall, rows []row) ([]row, error) {
 	order := append(sortAscending(call.Partition), call.Order...)
-	indexes, keys, err := sortIndexes(ctx, order, rows)
+	indexes, keys, err := sortIndexes(ctx, order, rows, len(rows))
 	if err != nil {
 		return nil, err
 	}
