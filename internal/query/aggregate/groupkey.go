@@ -30,7 +30,16 @@ func (k GroupKey) GetContent() (content []byte, isValid bool) {
 
 // AppendCells appends the cells of k to row. They share one allocation.
 func (k GroupKey) AppendCells(row []value.Value) []value.Value {
-	for key := string(k); key != ""; {
+	return appendCells(row, string(k))
+}
+
+// AppendCellViews is AppendCells without a copy. k must not change while the cells are in use.
+func (k GroupKey) AppendCellViews(row []value.Value) []value.Value {
+	return appendCells(row, string(viewAsKey(k)))
+}
+
+func appendCells(row []value.Value, key string) []value.Value {
+	for key != "" {
 		var cell value.Value
 		cell, key = cutCell(key)
 		row = append(row, cell)

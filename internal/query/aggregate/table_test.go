@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
@@ -68,7 +69,11 @@ func mergeInRandomTree(t *testing.T, random *rand.Rand, keys []plan.GroupKey, re
 	}
 	table, split := NewTable(keys, aggregates), random.IntN(len(records))
 	require.NoError(t, table.MergeEncoded(mergeInRandomTree(t, random, keys, records[split:]).Encode()))
-	require.NoError(t, table.MergeEncoded(mergeInRandomTree(t, random, keys, records[:split]).Encode()))
+	if other := mergeInRandomTree(t, random, keys, records[:split]); random.IntN(2) == 0 {
+		require.NoError(t, table.Merge(other))
+	} else {
+		require.NoError(t, table.MergeEncoded(other.Encode()))
+	}
 	return table
 }
 
@@ -112,6 +117,65 @@ func TestDoubleSumIsCorrectlyRounded(t *testing.T) {
 		actual, err := sumDoubles(numbers...)
 		require.NoError(t, err)
 		require.Equal(t, expected, actual, numbers)
+	}
+}
+
+func TestDoubleSumsEqualSingleAdditions(t *testing.T) {
+	const groupCount = 3
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		sums, expected := NewDoubleSums(groupCount), make([]State, groupCount)
+		center, spread := random.IntN(2100)-1080, 1<<random.IntN(8)
+		for range 3 {
+			groups, numbers := make([]uint32, random.IntN(300)), []int64(nil)
+			for index := range groups {
+				number := math.Ldexp(random.NormFloat64(), center+random.IntN(spread))
+				if random.IntN(300) == 0 || seed%4 == 0 && index < 3 {
+					number = []float64{0, 0, 0, math.NaN(), math.Inf(1), math.Inf(-1), math.SmallestNonzeroFloat64}[random.IntN(7)]
+				}
+				groups[index], numbers = random.Uint32N(groupCount), append(numbers, value.EncodeDouble(number))
+				expected[groups[index]].AddDouble(number)
+			}
+			sums.AddNumbers(groups, numbers)
+		}
+		for group := range groupCount {
+			var state, decoded State
+			var writer wire.Writer
+			sums.AddToState(group, &state)
+			state.Encode(&writer, &aggregates[2])
+			decoded.MergeEncoded(wire.NewReader(writer.Buffer), &aggregates[2])
+			expected[group].AddDouble(0)
+			expectedSum, expectedErr := expected[group].GetResult(plan.Sum)
+			actualSum, actualErr := decoded.GetResult(plan.Sum)
+			require.Equal(t, []any{expectedSum, expectedErr == nil}, []any{actualSum, actualErr == nil}, "seed %d", seed)
+		}
+	}
+}
+
+func TestCollectedNumbersStayWithTheirGroups(t *testing.T) {
+	random, collect := rand.New(rand.NewPCG(1, 3)), []plan.Aggregate{{Function: plan.Count}, {Function: plan.Collect, Column: numberColumn}}
+	merged, expected := NewTable(groupBy[1:], collect), map[int64][]int64{}
+	for index := range 40 {
+		table := NewTable(groupBy[1:], collect)
+		for range random.IntN(30) {
+			key, numbers := random.Int64N(200), []int64{random.Int64(), -random.Int64()}[:random.IntN(3)*(index%3)/2]
+			group, err := table.FindGroup(GroupKey{}.AppendInt(key))
+			require.NoError(t, err)
+			table.AddCollected(1, numbers, make([]uint32, len(numbers)), []uint32{uint32(group)})
+			expected[key] = append(expected[key], numbers...)
+		}
+		if encoded := table.Encode(); index%2 == 0 {
+			require.NoError(t, merged.MergeEncoded(encoded))
+			require.Error(t, NewTable(groupBy[1:], collect).MergeEncoded(encoded[:len(encoded)-1]))
+		} else {
+			require.NoError(t, merged.Merge(table))
+		}
+	}
+	rows, err := merged.ListRows()
+	require.NoError(t, err)
+	require.Len(t, rows, len(expected))
+	for _, row := range rows {
+		require.ElementsMatch(t, expected[row[0].Key.Int()], AppendCollected(nil, row[2]))
 	}
 }
 

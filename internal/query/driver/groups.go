@@ -103,9 +103,12 @@ func (e *execution) computeMergeable(
 	ctx context.Context, filter *plan.Predicate, groupBy []plan.GroupKey, aggregates []plan.Aggregate,
 ) ([][]value.Value, error) {
 	scope := operation.Scope{Filter: filter, GroupBy: groupBy, Aggregates: aggregates}.WithDerived(e.request.Query.Derived)
-	if len(groupBy) > 0 && len(scope.Derived) == 1 && slices.ContainsFunc(e.request.Query.Aggregates, isHolistic) {
+	hasSearches := slices.ContainsFunc(e.request.Query.Aggregates, isHolistic)
+	if len(groupBy) > 0 && len(scope.Derived) == 1 && hasSearches {
 		scope.Derived[0].IsOnlyColumn = false // The searches that follow read other columns, and reuse this one.
 	}
+	// The keyed exchange would replace a search that prunes by one that does not.
+	scope.MayRefuseEarly = len(groupBy) > 0 && !hasSearches && e.request.Query.TopK == nil
 	if slices.ContainsFunc(aggregates, isHolistic) {
 		scope.MaxCollectedCount = e.countCollectedLimit()
 	}

@@ -40,6 +40,7 @@ func (g queryGenerator) drawAggregate() string {
 		"percentile_disc("+g.choose("0", "0.5", "0.95", "1")+") WITHIN GROUP (ORDER BY "+column+direction+")",
 		"percentile_disc(ARRAY[0.1, 0.5, 0.99]) WITHIN GROUP (ORDER BY size)", "percentile_cont(0.5) WITHIN GROUP (ORDER BY size)",
 		"sum(size - object), avg(latency * size)", "percentile_disc(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY size - object)", "count(size - object)",
+		"stddev(latency), var_pop(size)", "corr(latency, size)", "count(*) FILTER (WHERE size < 500), max(url) FILTER (WHERE customer > 'c2')",
 	)
 }
 
@@ -119,5 +120,32 @@ func TestGroupedQueriesEqualTheReference(t *testing.T) {
 				assert.True(t, slices.EqualFunc(expected, reply.Rows, slices.Equal[[]value.Value]), "method %q returned %d rows, expected %d: %s", method, len(reply.Rows), len(expected), text)
 			}
 		})
+	}
+}
+
+func TestQueriesOnOnlyADerivedColumnEqualTheReference(t *testing.T) {
+	for seed := range uint64(12) {
+		g := queryGenerator{rand.New(rand.NewPCG(seed, 1))}
+		batches := make([][]*batch.Batch, 1+g.IntN(3))
+		for worker := range batches {
+			batches[worker] = segmenttest.GenerateBatches(g.Rand, g.IntN(4000))
+		}
+		cluster := newTestCluster(t, g.Rand, drawConfig(g.Rand), batches)
+		for range 12 {
+			key := g.choose("left(url, 3)", "size / 10", "size - object", "latency > size", "customer || url", "nullif(size % 3, 0)")
+			from := " FROM t" + g.choose("", " WHERE size > 400", " WHERE customer = 'c1'", " WHERE url IS NULL", " WHERE ("+key+") IS NOT NULL")
+			text := g.choose(
+				"SELECT "+key+", count(*)"+from+" GROUP BY 1"+g.choose("", " ORDER BY 2 DESC, 1 LIMIT 5", " HAVING count(*) > 3"),
+				"SELECT mode("+key+"), median("+key+"), count("+key+"), count(DISTINCT "+key+"), count(*)"+from,
+				"SELECT median("+key+") FILTER (WHERE size < 900), count(*)"+from,
+				"SELECT "+key+from+" ORDER BY 1 DESC LIMIT 7",
+			)
+			query := bindQuery(t, text)
+			expected, err := plantest.Evaluate(query, cluster.records)
+			require.NoError(t, err, text)
+			reply, err := cluster.runQuery(t, query, []Method{"", MethodShuffle}[g.IntN(2)])
+			require.NoError(t, err, text)
+			require.True(t, slices.EqualFunc(expected, reply.Rows, slices.Equal[[]value.Value]), "seed %d: %s", seed, text)
+		}
 	}
 }

@@ -26,6 +26,9 @@ type keyedCluster struct {
 // RunRound implements keyed.Cluster.
 func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, nodeBytes float64) ([][]byte, error) {
 	stats, taskCount := RoundStats{Method: "keyed exchange"}, c.whole.taskCount
+	if request.IsEstimate {
+		stats.Method = "keyed estimate"
+	}
 	request.SkipsMerges = request.SkipsMerges || taskCount == 1
 	allBytes := nodeBytes * float64(c.whole.recordCount) / float64(c.whole.largestTask)
 	volume := roundVolume{Volume: topk.Volume{TaskBytes: allBytes, MergedBytes: allBytes}, maxColumnCount: c.directory.GetWidth()}

@@ -30,6 +30,8 @@ const (
 	// A slice that a node has no memory for is divided by sliceDivisor, up to maxFailureCount times in a row.
 	sliceDivisor    = 4
 	maxFailureCount = 4
+	// A slice includes a remainder of less than its width over minRemainderDivisor, which is not worth a round.
+	minRemainderDivisor = 4
 	// Tasks and relays merge only if the previous slice had minEntriesPerGroup entries per group.
 	minEntriesPerGroup = 2
 )
@@ -40,10 +42,16 @@ func (e *Exchange) HasSeries() bool { return maybeNewRollup(&e.Table, &e.Reducti
 // Run passes the output of each verifier to consume, one slice after another. An output
 // is rowcodec.Rows, unless Reduction.Outer is set. Every group is in exactly one output.
 func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output []byte) error) error {
-	bytesPerHash, skipsMerges := e.WorstNodeBytes/HashLimit, false
-	hasSeries := e.HasSeries()
+	nodeBytes, err := e.estimateNodeBytes(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	bytesPerHash, skipsMerges, hasSeries := nodeBytes/HashLimit, false, e.HasSeries()
 	for start, failureCount := uint64(0), 0; start < HashLimit; {
 		width := uint64(max(1, min(e.MaxNodeBytes/max(bytesPerHash, 1.0/HashLimit), float64(HashLimit-start))))
+		if HashLimit-start < width+width/minRemainderDivisor {
+			width = HashLimit - start
+		}
 		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries}
 		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges}
 		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
@@ -63,6 +71,16 @@ func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output
 		start, failureCount, skipsMerges = start+width, 0, result.scannedCount < minEntriesPerGroup*result.groupCount
 	}
 	return nil
+}
+
+// estimateNodeBytes returns the size of all slices on the busiest node. Unless the worst case fits one slice, it asks the
+// tasks, which know their numbers of distinct keys and their lengths. A second slice costs them a pass that hashes every key.
+func (e *Exchange) estimateNodeBytes(ctx context.Context, cluster Cluster) (float64, error) {
+	if e.WorstNodeBytes <= e.MaxNodeBytes || e.HasSeries() {
+		return e.WorstNodeBytes, nil
+	}
+	result, err := e.runSlice(ctx, cluster, Request{Slice: Slice{End: HashLimit, ColumnCount: 1}, IsEstimate: true}, 0)
+	return float64(result.peakBytes), err
 }
 
 func (e *Exchange) runSlice(ctx context.Context, cluster Cluster, request Request, nodeBytes float64) (report, error) {

@@ -1,6 +1,7 @@
 package keyed
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"unsafe"
@@ -19,6 +20,8 @@ type groupSet struct {
 	states     []aggregate.State
 	// entryBytes is the size of the entries that have been merged into the set.
 	entryBytes int
+	// recentGroups is a cache for findRepeatedGroup.
+	recentGroups [64]int32
 }
 
 const stateBytes = int(unsafe.Sizeof(aggregate.State{}))
@@ -37,7 +40,7 @@ func newGroupSet(aggregates []plan.Aggregate, expectedCount int) *groupSet {
 	return groups
 }
 
-// release recycles the set. Its keys and states are invalid afterwards, but not the rows that it has listed.
+// release recycles the set. Its keys and states are invalid afterwards, and so are the rows that it has listed.
 func (s *groupSet) release() { groupSetPool.Put(s) }
 
 func (s *groupSet) countGroups() int { return s.keys.CountKeys() }
@@ -57,6 +60,15 @@ func (s *groupSet) findGroup(key aggregate.GroupKey) int {
 		s.states = append(s.states, make([]aggregate.State, len(s.aggregates))...)
 	}
 	return group
+}
+
+// findRepeatedGroup is findGroup for a few keys that repeat and differ in their last byte. key is not empty.
+func (s *groupSet) findRepeatedGroup(key aggregate.GroupKey) int {
+	recent := &s.recentGroups[int(key[len(key)-1])%len(s.recentGroups)]
+	if int(*recent) >= s.countGroups() || !bytes.Equal(s.getKey(int(*recent)), key) {
+		*recent = int32(s.findGroup(key))
+	}
+	return int(*recent)
 }
 
 func (s *groupSet) mergeEntries(entries Entries) error {
@@ -89,7 +101,7 @@ func (s *groupSet) listEntries() *Entries { return &s.splitEntries(1, nil)[0] }
 
 // appendRow appends the keys and the aggregates of a group to cells.
 func (s *groupSet) appendRow(cells []value.Value, group int) ([]value.Value, error) {
-	cells = s.getKey(group).AppendCells(cells)
+	cells = s.getKey(group).AppendCellViews(cells)
 	for index, states := 0, s.getStates(group); index < len(states); index++ {
 		result, err := states[index].GetResult(s.aggregates[index].Function)
 		if err != nil {

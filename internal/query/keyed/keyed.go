@@ -22,6 +22,8 @@ type Request struct {
 	Reduction Reduction `cbor:"3,keyasint"`
 	// SkipsMerges leaves all merging to the verifiers. It saves time, and costs few bytes, if few entries share a group.
 	SkipsMerges bool `cbor:"4,keyasint,omitempty"`
+	// IsEstimate asks for no entries, but only for an estimate of the size of all of them.
+	IsEstimate bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Slice is the groups whose hash lies in [Start, End), divided among ColumnCount columns.

@@ -72,7 +72,11 @@ func (r *OuterResult) addRows(rows [][]value.Value) (err error) {
 
 // addArguments adds one row to the outer group with the given key, and returns that key's buffer for reuse.
 func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments []value.Value) aggregate.GroupKey {
-	states, histograms, keyLength := r.groups.getStates(r.groups.findGroup(key)), r.histograms, len(key)
+	group := 0
+	if len(key) > 0 {
+		group = r.groups.findGroup(key)
+	}
+	states, histograms, keyLength := r.groups.getStates(group), r.histograms, len(key)
 	for index, argument := range arguments {
 		if call := &r.grouping.Calls[index].Aggregate; call.Function.IsMergeable() {
 			if argument.Valid {
@@ -81,8 +85,9 @@ func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments []value.Val
 			states = states[1:]
 			continue
 		}
+		// Most arguments are small counts, which differ in their last byte.
 		key = key[:keyLength].AppendValue(argument)
-		histograms[0].getStates(histograms[0].findGroup(key))[0].AddCount(1)
+		histograms[0].getStates(histograms[0].findRepeatedGroup(key))[0].AddCount(1)
 		histograms = histograms[1:]
 	}
 	return key

@@ -74,8 +74,11 @@ func (o *keyedOperator) RunTask(ctx context.Context, session *collective.Session
 	if err != nil {
 		return nil, 0, err
 	}
-	lists, sliceBytes, err := groups.source.ReadColumn(ctx, o.Slice, o.Column)
-	if err != nil {
+	var lists []keyed.Entries
+	var sliceBytes int
+	if o.IsEstimate {
+		sliceBytes = groups.source.EstimateBytes()
+	} else if lists, sliceBytes, err = groups.source.ReadColumn(ctx, o.Slice, o.Column); err != nil {
 		return nil, 0, err
 	}
 	report, err := o.Report(lists, sliceBytes)

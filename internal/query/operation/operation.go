@@ -38,6 +38,8 @@ type Scope struct {
 	Records *plan.Records        `cbor:"21,keyasint,omitempty"`
 	// MaxCollectedCount is that of a scan.Streaming.
 	MaxCollectedCount int `cbor:"22,keyasint,omitempty"`
+	// MayRefuseEarly is that of a scan.Input.
+	MayRefuseEarly bool `cbor:"23,keyasint,omitempty"`
 }
 
 // An operation is encoded as: kind | isText | scope | request. A node that only

@@ -40,7 +40,7 @@ func (e *Executor) aggregateSegments(
 	}
 	defer shared.release()
 	input := shared.Input
-	input.Streaming = streaming
+	input.Streaming, input.MayRefuseEarly = streaming, scope.MayRefuseEarly
 	table, err := scan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
 	return table, shared.lease.CountRecords(), err
 }

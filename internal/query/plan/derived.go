@@ -46,3 +46,32 @@ const WholeMinuteOffsetsSince = 94_694_400 * calendar.Second
 func (d *DerivedColumn) IsRowArithmetic() bool {
 	return len(d.Inputs) > 1 && d.Filter == nil && d.StoredID == 0 && expression.CompileVectorProgram(d.Expression) != nil
 }
+
+// CountNumericFactors returns 1 if the column is an input that is cast to numeric, 2 if it is a product of two of those,
+// and otherwise 0. Each input is an integer or a double, and occurs in the expression.
+func (d *DerivedColumn) CountNumericFactors() int {
+	factors := []*expression.Node{d.Expression}
+	if d.Expression.IsCall("*") {
+		factors = d.Expression.Operands
+	}
+	usedInputs := map[int]bool{}
+	for _, factor := range factors {
+		if factor.Type != value.Numeric || !factor.IsCall(expression.Cast) {
+			return 0
+		}
+		input := factor.Operands[0]
+		if input.Input == 0 || input.Type != value.Double && !input.Type.IsInteger() || d.Inputs[input.Input-1].Type != input.Type.GetStorageType() {
+			return 0
+		}
+		usedInputs[input.Input] = true
+	}
+	if len(usedInputs) != len(d.Inputs) || d.StoredID != 0 {
+		return 0
+	}
+	return len(factors)
+}
+
+// IsFilteredInput reports whether the column is a stored one in the records that Filter matches.
+func (d *DerivedColumn) IsFilteredInput() bool {
+	return d.Filter != nil && d.StoredID == 0 && len(d.Inputs) == 1 && d.Expression.TrimRelabeling().Input == 1 && d.Inputs[0].Type == d.Column.Type
+}

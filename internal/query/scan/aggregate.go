@@ -78,11 +78,25 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 		return err
 	}
 	defer partial.release()
+	if input.MayRefuseEarly && len(input.Slices) > 1 && partial.suggestsTooManyGroups(rows) {
+		return aggregate.NewTooManyGroupsError()
+	}
 	return partial.addToTable(tables)
 }
 
 // accumulatorBytes is the memory per group of a sum and its count, the usual aggregate. The result's table reserves the larger states of the others.
 const accumulatorBytes = 20
+
+// suggestsTooManyGroups reports whether one segment has half the groups of a table, and so few rows in each that another segment has many others.
+func (a *aggregation) suggestsTooManyGroups(rows *selection) bool {
+	const maxRowsPerGroup = 4
+	if a.grouping.groupLimit <= plan.MaxResultRows/2 {
+		return false
+	}
+	groups := a.grouping.listGroups(a.rowCounts.counts)
+	defer putBuffer(groups)
+	return len(groups) > max(plan.MaxResultRows/2, rows.rowCount/maxRowsPerGroup)
+}
 
 // aggregation holds the aggregates of one selection, in arrays indexed by group number.
 type aggregation struct {
@@ -115,7 +129,9 @@ func newAggregation(rows *selection, groups *grouping, aggregates []plan.Aggrega
 	a := &aggregation{grouping: groups, rowCounts: newCountAccumulator(nil, groups.groupLimit)}
 	a.accumulators = []accumulator{a.rowCounts}
 	for _, call := range aggregates {
-		if column := streams.findColumn(call); column != nil {
+		if column := streams.findColumn(call); column != nil && column.Filter != nil {
+			a.outputs = append(a.outputs, streams.addFilteredOutput(a, rows, column, call.Function))
+		} else if column != nil {
 			a.outputs = append(a.outputs, streams.addOutput(a, rows, column, call.Function))
 		} else {
 			a.outputs = append(a.outputs, a.addAccumulator(rows, call))
@@ -133,8 +149,8 @@ func aggregateGroups(ctx context.Context, rows *selection, groups *grouping, agg
 	if err == nil && len(pending) > 0 {
 		err = scanGroups(ctx, rows, groups, pending)
 	}
-	for index := 0; index < len(a.expressions) && err == nil; index++ {
-		err = a.expressions[index].finish()
+	if err == nil {
+		err = a.finish()
 	}
 	return a.keepUnlessFailed(err)
 }
@@ -158,13 +174,16 @@ func (a *aggregation) addAccumulator(rows *selection, call plan.Aggregate) aggre
 	case call.Column.Type == value.Text:
 		added = newNumericAccumulator(column, groupLimit)
 	case call.Column.Type == value.Double:
-		added = newDoubleAccumulator(column, groupLimit)
+		added = newDoubleAccumulator(column, a.addValueCounts(rows, call.Column))
 	default:
-		valueCounts := a.addAccumulator(rows, plan.Aggregate{Function: plan.Count, Column: call.Column})
-		added = newSumAccumulator(rows, column, valueCounts.(*countAccumulator))
+		added = newSumAccumulator(rows, column, a.addValueCounts(rows, call.Column))
 	}
 	a.accumulators = append(a.accumulators, added)
 	return added
+}
+
+func (a *aggregation) addValueCounts(rows *selection, column plan.Column) *countAccumulator {
+	return a.addAccumulator(rows, plan.Aggregate{Function: plan.Count, Column: column}).(*countAccumulator)
 }
 
 // scanGroups adds every selected row to accumulators. Rows are stored by time and
@@ -199,6 +218,15 @@ type blockRows struct {
 
 func (b *blockRows) readCodes(column *segment.Column) []uint32 {
 	return b.codes.readCodes(column, b.block, b.mask)
+}
+
+func (a *aggregation) finish() (err error) {
+	for _, each := range a.accumulators {
+		if evaluating, isEvaluating := each.(evaluatingAccumulator); isEvaluating && err == nil {
+			err = evaluating.finish()
+		}
+	}
+	return err
 }
 
 func (a *aggregation) isCollecting() bool {

@@ -18,6 +18,12 @@ type accumulator interface {
 	release()
 }
 
+// evaluatingAccumulator is an accumulator of an expression.
+type evaluatingAccumulator interface {
+	// finish must follow the last row. It returns an error of the expression, if there was one.
+	finish() error
+}
+
 // aggregateOutput is the results of one aggregate, once its accumulator has seen all rows.
 type aggregateOutput interface {
 	addToState(group int, state *aggregate.State)
@@ -158,11 +164,13 @@ func (a *sumAccumulator) release() { putBuffer(a.sums) }
 // doubleAccumulator sums a double precision column.
 type doubleAccumulator struct {
 	numberReader
-	states []aggregate.State
+	sums *aggregate.DoubleSums
+	// valueCounts tells a sum of 0 from NULL.
+	valueCounts *countAccumulator
 }
 
-func newDoubleAccumulator(column *segment.Column, groupLimit int) *doubleAccumulator {
-	return &doubleAccumulator{newNumberReader(column, 0), make([]aggregate.State, groupLimit)}
+func newDoubleAccumulator(column *segment.Column, valueCounts *countAccumulator) *doubleAccumulator {
+	return &doubleAccumulator{newNumberReader(column, 0), aggregate.NewDoubleSums(len(valueCounts.counts)), valueCounts}
 }
 
 func (a *doubleAccumulator) maybeAddSegment(int) bool { return false }
@@ -170,22 +178,20 @@ func (a *doubleAccumulator) maybeAddSegment(int) bool { return false }
 func (a *doubleAccumulator) addToGroup(rows *blockRows, group uint32) { addToEachRow(a, rows, group) }
 
 func (a *doubleAccumulator) addToGroups(rows *blockRows, groups []uint32) {
-	for index, number := range a.readNumbers(rows.readCodes(a.column)) {
-		if rows.codes[index] != a.column.GetNullCode() {
-			a.states[groups[index]].AddDouble(value.DecodeDouble(number))
-		}
-	}
+	a.sums.AddNumbers(groups, a.readNumbers(rows.readCodes(a.column)))
 }
 
 func (a *doubleAccumulator) addToState(group int, state *aggregate.State) {
-	state.Merge(plan.Sum, &a.states[group])
+	if a.valueCounts.counts[group] > 0 {
+		a.sums.AddToState(group, state)
+	}
 }
 
 func (*doubleAccumulator) release() {}
 
 // extremeAccumulator finds the minimum or the maximum.
 type extremeAccumulator struct {
-	column   *segment.Column
+	numberReader
 	function plan.Function
 	// inversion turns a code into a score, of which the highest is the best, and back.
 	inversion int64
@@ -204,7 +210,7 @@ func (e *extreme) addScore(score int64) {
 }
 
 func newExtremeAccumulator(column *segment.Column, function plan.Function, groupLimit int) *extremeAccumulator {
-	a := &extremeAccumulator{column: column, function: function, extremes: getZeroedBuffer[extreme](groupLimit)}
+	a := &extremeAccumulator{numberReader: newNumberReader(column, 0), function: function, extremes: getZeroedBuffer[extreme](groupLimit)}
 	if function == plan.Min {
 		a.inversion = -1
 	}
@@ -249,8 +255,11 @@ func (a *extremeAccumulator) addToGroups(rows *blockRows, groups []uint32) {
 }
 
 func (a *extremeAccumulator) addToState(group int, state *aggregate.State) {
-	if best := a.extremes[group]; best.isSet {
-		state.AddExtreme(a.function, a.column.GetKey(uint32(best.score^a.inversion)))
+	best := a.extremes[group]
+	if code := uint32(best.score ^ a.inversion); best.isSet && a.column.IsText() {
+		state.AddExtreme(a.function, a.column.GetKey(code))
+	} else if best.isSet {
+		state.AddExtreme(a.function, value.NewIntKey(a.readNumbers([]uint32{code})[0]))
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // Streaming describes the arguments that Aggregate evaluates while it scans. Unlike a derived column, they need no sorted dictionary.
 type Streaming struct {
-	// Columns are not in the segments. Only aggregates with the functions Count, Sum and Collect read them.
+	// Columns are not in the segments. Only aggregates read them, with the functions that canStream accepts.
 	Columns []plan.DerivedColumn
 	// MaxCollectedCount limits the rows from which plan.Collect takes values. If more match, every such aggregate is empty.
 	MaxCollectedCount int
@@ -24,17 +24,29 @@ func SplitDerived(derived []plan.DerivedColumn, filter *plan.Predicate, groupBy 
 ) (stored, streamed []plan.DerivedColumn) {
 	for _, candidate := range derived {
 		isKey := func(key plan.GroupKey) bool { return key.Column == candidate.Column }
-		needsCodes := func(call plan.Aggregate) bool {
-			return call.Column == candidate.Column && (call.Function == plan.Min || call.Function == plan.Max)
+		needsColumn := func(call plan.Aggregate) bool {
+			return call.Column == candidate.Column && !canStream(&candidate, call.Function)
 		}
-		if candidate.IsRowArithmetic() && (filter == nil || !filter.ReadsColumn(candidate.Column.ID)) &&
-			!slices.ContainsFunc(groupBy, isKey) && !slices.ContainsFunc(aggregates, needsCodes) {
+		if (filter == nil || !filter.ReadsColumn(candidate.Column.ID)) && !slices.ContainsFunc(groupBy, isKey) && !slices.ContainsFunc(aggregates, needsColumn) {
 			streamed = append(streamed, candidate)
 		} else {
 			stored = append(stored, candidate)
 		}
 	}
 	return stored, streamed
+}
+
+// canStream reports whether addOutput can compute function of column.
+func canStream(column *plan.DerivedColumn, function plan.Function) bool {
+	switch {
+	case column.IsFilteredInput():
+		return function.IsMergeable()
+	case column.Expression.IsConstant():
+		return function == plan.Count && column.Expression.Constant.Valid
+	case column.CountNumericFactors() > 0:
+		return function == plan.Sum
+	}
+	return column.IsRowArithmetic() && function != plan.Min && function != plan.Max
 }
 
 // streamer is the Streaming of one task.
@@ -70,8 +82,9 @@ type expressionAccumulator struct {
 	err                   error
 
 	counts []uint32
-	// sums is nil unless a sum is needed.
-	sums []aggregate.State
+	// Both are nil unless a sum of that type is needed.
+	sums       []value.Int128
+	doubleSums *aggregate.DoubleSums
 	// With isCollecting, numbers has each result and numberGroups its group.
 	isCollecting bool
 	numbers      []int64
@@ -112,10 +125,16 @@ func (a *expressionAccumulator) evaluateRows() {
 	if a.resultNumbers = slices.Grow(a.resultNumbers[:0], len(a.groups))[:len(a.groups)]; a.err == nil {
 		a.err = a.evaluator.evaluateVector(a.ctx, a.codes, a.resultNumbers)
 	}
-	for index := 0; index < len(a.groups) && a.err == nil; index++ {
-		if number := a.resultNumbers[index]; number != nullResult {
-			a.addNumber(a.groups[index], results.values.Numbers[number-1])
+	if a.err == nil {
+		var numbers [expression.VectorSize]int64
+		count := 0
+		for index, number := range a.resultNumbers {
+			if number != nullResult {
+				a.groups[count], numbers[count] = a.groups[index], results.values.Numbers[number-1]
+				count++
+			}
 		}
+		a.addNumbers(a.groups[:count], numbers[:count])
 	}
 	a.groups = a.groups[:0]
 	for index := range a.codes {
@@ -123,19 +142,21 @@ func (a *expressionAccumulator) evaluateRows() {
 	}
 }
 
-func (a *expressionAccumulator) addNumber(group uint32, number int64) {
-	a.counts[group]++
-	if a.sums != nil && a.evaluator.Column.Type == value.Double {
-		a.sums[group].AddDouble(value.DecodeDouble(number))
-	} else if a.sums != nil {
-		a.sums[group].AddSum(value.NewInt128(number))
+func (a *expressionAccumulator) addNumbers(groups []uint32, numbers []int64) {
+	for _, group := range groups {
+		a.counts[group]++
+	}
+	if a.doubleSums != nil {
+		a.doubleSums.AddNumbers(groups, numbers)
+	}
+	for index := 0; a.sums != nil && index < len(groups); index++ {
+		a.sums[groups[index]] = a.sums[groups[index]].Add(value.NewInt128(numbers[index]))
 	}
 	if a.isCollecting {
-		a.numbers, a.numberGroups = append(a.numbers, number), append(a.numberGroups, group)
+		a.numbers, a.numberGroups = append(a.numbers, numbers...), append(a.numberGroups, groups...)
 	}
 }
 
-// finish must follow the last row. It returns the first error of the expression.
 func (a *expressionAccumulator) finish() error {
 	a.evaluateRows()
 	return a.err
@@ -153,16 +174,28 @@ type expressionOutput struct {
 	function plan.Function
 }
 
-// addOutput adds the expression of call to the accumulators, unless an earlier call has it too.
-func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.DerivedColumn, function plan.Function) *expressionOutput {
+// addOutput adds the expression of call to the accumulators, unless an earlier call has it too. It ignores the column's Filter.
+func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.DerivedColumn, function plan.Function) aggregateOutput {
+	switch {
+	case column.IsFilteredInput():
+		return a.addAccumulator(rows, plan.Aggregate{Function: function, Column: column.Inputs[0]})
+	case column.Expression.IsConstant():
+		return a.rowCounts
+	case column.CountNumericFactors() > 0:
+		added := newProductAccumulator(rows, column, a.grouping.groupLimit)
+		a.accumulators = append(a.accumulators, added)
+		return added
+	}
 	index := slices.IndexFunc(a.expressions, func(other *expressionAccumulator) bool { return other.evaluator.Column == column.Column })
 	if index < 0 {
 		added := newExpressionAccumulator(s.ctx, rows, column, a.grouping.groupLimit)
 		index, a.expressions, a.accumulators = len(a.expressions), append(a.expressions, added), append(a.accumulators, added)
 	}
 	output := &expressionOutput{a.expressions[index], function}
-	if function == plan.Sum {
-		output.sums = make([]aggregate.State, a.grouping.groupLimit)
+	if function == plan.Sum && column.Column.Type == value.Double {
+		output.doubleSums = aggregate.NewDoubleSums(a.grouping.groupLimit)
+	} else if function == plan.Sum {
+		output.sums = make([]value.Int128, a.grouping.groupLimit)
 	}
 	if function == plan.Collect && s.isCollecting() {
 		output.isCollecting, output.numbers, output.numberGroups = true, getBuffer[int64](rows.rowCount), getBuffer[uint32](rows.rowCount)
@@ -172,10 +205,13 @@ func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.Deriv
 
 // addToState leaves out the numbers of a Collect, which a table keeps apart from its states.
 func (o *expressionOutput) addToState(group int, state *aggregate.State) {
-	switch o.function {
-	case plan.Count:
+	switch {
+	case o.function == plan.Count:
 		state.AddCount(uint64(o.counts[group]))
-	case plan.Sum:
-		state.Merge(plan.Sum, &o.sums[group])
+	case o.function != plan.Sum || o.counts[group] == 0:
+	case o.doubleSums != nil:
+		o.doubleSums.AddToState(group, state)
+	default:
+		state.AddSum(o.sums[group])
 	}
 }

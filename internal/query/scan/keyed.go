@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
@@ -47,6 +48,30 @@ func (k *Keyed) Close() {
 	for index := range k.parts {
 		k.parts[index].rows.release()
 	}
+}
+
+// EstimateBytes returns about the size of the entries of all slices. It reads no page.
+func (k *Keyed) EstimateBytes() (byteCount int) {
+	const lengthBytes, countStateBytes, sumStateBytes = 2, 1, 8
+	for index := range k.parts {
+		rows, groupCount, entryBytes := k.parts[index].rows, 1, lengthBytes
+		for _, key := range k.table.GroupBy {
+			column := rows.segment.GetColumn(key.Column.ID)
+			groupCount, entryBytes = min(groupCount*(column.DistinctCount+1), rows.rowCount), entryBytes+1+column.GetMeanKeyBytes()
+		}
+		for _, call := range k.table.Aggregates {
+			switch call.Function {
+			case plan.Count:
+				entryBytes += countStateBytes
+			case plan.Sum:
+				entryBytes += sumStateBytes
+			default:
+				entryBytes += lengthBytes + rows.segment.GetColumn(call.Column.ID).GetMeanKeyBytes()
+			}
+		}
+		byteCount += groupCount * entryBytes
+	}
+	return byteCount
 }
 
 // ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
@@ -116,5 +141,5 @@ func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.
 		return nil, err
 	}
 	defer partial.release()
-	return k.encodeGroups(ctx, partial, slice)
+	return k.encodeGroups(ctx, part, partial, slice)
 }

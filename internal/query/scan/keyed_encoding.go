@@ -19,6 +19,8 @@ type entryEncoder struct {
 	slice   keyed.Slice
 	reader  *keyReader
 	columns []keyed.Entries
+	// hashes has the hash of each digit of an only key, if an earlier pass has kept them.
+	hashes []uint32
 
 	// column is that of the previous group, whose keys before the last have the number earlier.
 	column  *keyed.Entries
@@ -27,16 +29,21 @@ type entryEncoder struct {
 	states  []aggregate.State
 }
 
-func (k *Keyed) encodeGroups(ctx context.Context, partial *aggregation, slice keyed.Slice) ([]keyed.Entries, error) {
+func (k *Keyed) encodeGroups(ctx context.Context, part *keyedPart, partial *aggregation, slice keyed.Slice) ([]keyed.Entries, error) {
 	groups := partial.grouping.listGroups(partial.rowCounts.counts)
 	defer putBuffer(groups)
 	sortSparseGroups(groups, partial.grouping)
 	e := &entryEncoder{partial: partial, table: &k.table, slice: slice, reader: newGroupKeyReader(partial.grouping.keys)}
 	e.columns, e.states = make([]keyed.Entries, slice.ColumnCount), make([]aggregate.State, len(k.table.Aggregates))
+	if len(k.table.GroupBy) == 1 && len(part.hashedKeys) == 1 && k.table.GroupBy[0].Bucket == nil {
+		e.hashes = part.hashedKeys[0].hashes
+	}
 	growth := columnGrowth{reservation: k.columnsMemory}
 	for chunk := range slices.Chunk(groups, groupsPerYield) {
 		partial.warmCache(chunk)
-		e.addGroups(chunk)
+		if e.addGroups(chunk); chunk[0] == groups[0] {
+			e.growColumns(len(chunk), len(groups))
+		}
 		if err := cmp.Or(cpu.Yield(ctx), growth.reserveColumns(ctx, e.columns)); err != nil {
 			return nil, err
 		}
@@ -73,11 +80,31 @@ func (e *entryEncoder) addGroups(groups []uint32) {
 	hashesLastKey := slices.Contains(e.table.HashKeys, len(e.table.GroupBy)-1)
 	for _, group := range groups {
 		e.key = e.reader.AppendKey(e.key[:0], group)
-		if earlier, _ := e.reader.last.splitGroup(group); hashesLastKey || earlier != e.earlier || e.column == nil {
+		if earlier, digit := e.reader.last.splitGroup(group); e.hashes != nil {
+			e.column = &e.columns[e.slice.FindColumn(e.hashes[digit])]
+		} else if hashesLastKey || earlier != e.earlier || e.column == nil {
 			e.column, e.earlier = &e.columns[e.slice.FindColumn(e.table.HashGroup(e.key))], earlier
 		}
 		e.partial.readStates(group, e.states)
 		e.column.Add(e.key, e.table.Aggregates, e.states)
+	}
+}
+
+// growColumns predicts the size of all groups from that of the first ones, which spares the copies of
+// growing by doubling. The groups are spread evenly over the columns only if the hash covers every key.
+func (e *entryEncoder) growColumns(addedCount, groupCount int) {
+	if addedCount == groupCount || len(e.table.HashKeys) < len(e.table.GroupBy) {
+		return
+	}
+	// The first texts of a dictionary may be far longer than the others.
+	const slackDivisor, maxEntryBytes = 4, 128
+	byteCount := 0
+	for index := range e.columns {
+		byteCount += len(e.columns[index].Buffer)
+	}
+	columnBytes := min(byteCount/addedCount+1, maxEntryBytes) * (groupCount - addedCount) / len(e.columns)
+	for index := range e.columns {
+		e.columns[index].Buffer = slices.Grow(e.columns[index].Buffer, columnBytes+columnBytes/slackDivisor)
 	}
 }
 

@@ -37,6 +37,8 @@ type Input struct {
 	CacheMemory *memory.Reservation
 	// Streaming applies only to Aggregate.
 	Streaming Streaming
+	// MayRefuseEarly lets Aggregate fail as soon as too many groups are likely. The caller then uses the keyed exchange.
+	MayRefuseEarly bool
 }
 
 // selectRows returns the matching rows of each slice that has any. The caller releases them.

@@ -68,6 +68,15 @@ func (c *Column) GetType() value.Type { return c.header.valueType }
 // IsText reports whether the column stores text.
 func (c *Column) IsText() bool { return c.header.valueType == value.Text }
 
+// GetMeanKeyBytes returns the mean length of the value.Key of the distinct values, rounded up.
+func (c *Column) GetMeanKeyBytes() int {
+	const intKeyBytes = 8
+	if !c.IsText() {
+		return intKeyBytes
+	}
+	return (int(c.header.textBytes) + c.DistinctCount - 1) / max(c.DistinctCount, 1)
+}
+
 // GetNullCode returns the code of NULL, which is above all other codes.
 func (c *Column) GetNullCode() uint32 { return uint32(c.DistinctCount) }
 
