@@ -67,7 +67,7 @@ func summarizeCSV(t *testing.T, data []byte) string {
 	return fmt.Sprint(len(rows)-1, " ", sum)
 }
 
-func readMetrics(t *testing.T, node localcluster.Node, token string) string {
+func readQueryMemory(t *testing.T, node localcluster.Node, token string) (byteCount float64) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTP+"/metrics", nil)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+token)
@@ -76,7 +76,10 @@ func readMetrics(t *testing.T, node localcluster.Node, token string) string {
 	defer response.Body.Close()
 	metrics, err := io.ReadAll(response.Body)
 	require.NoError(t, err)
-	return string(metrics)
+	_, sample, _ := strings.Cut(string(metrics), `shardstat_memory_reserved_bytes{class="queries"}`)
+	_, err = fmt.Sscan(sample, &byteCount)
+	require.NoError(t, err)
+	return byteCount
 }
 
 func TestExportAddsUpToTheInvoice(t *testing.T) {
@@ -134,9 +137,8 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 	})
 	t.Run("listed and canceled", func(t *testing.T) {
 		reader := clustertest.NewClient(t, client.Config{Token: readToken}, coordinator)
-		hasQueryMemory := func(worker localcluster.Node) bool {
-			return !strings.Contains(readMetrics(t, worker, readToken), "\nshardstat_memory_reserved_bytes{class=\"queries\"} 0\n")
-		}
+		// The request's body stays reserved.
+		hasQueryMemory := func(worker localcluster.Node) bool { return readQueryMemory(t, worker, readToken) > 64<<10 }
 		// The export cannot end while its client does not read.
 		output := &interruptingWriter{interrupt: func() {
 			var list *client.QueryList
