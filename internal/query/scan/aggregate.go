@@ -60,7 +60,7 @@ func aggregateSlice(ctx context.Context, input *Input, slice segment.Slice, grou
 		return err
 	} else if partial != nil {
 		defer partial.release()
-		return partial.addToTable(updateTable)
+		return partial.addToTable(tables)
 	}
 	rows := filter.selectRowsInParallel(ctx, input.Parallelism)
 	defer rows.release()
