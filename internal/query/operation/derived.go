@@ -72,8 +72,8 @@ func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapsho
 			lease.Release()
 		}
 	}()
-	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism}
-	if shared.Input, shared.releaseColumns, err = scan.Derive(ctx, input, scope.Derived, e.Spiller); err != nil {
+	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism, Spiller: e.Spiller}
+	if shared.Input, shared.releaseColumns, err = scan.Derive(ctx, input, scope.Derived); err != nil {
 		return nil, err
 	}
 	shared.userCount.Store(1)

@@ -16,13 +16,13 @@ import (
 // Derive returns input with segments that also have columns, so that every operator reads those like stored ones.
 // A derived column is computed only for the rows that can still match input.Filter, and is NULL in the others.
 // The columns take spare memory until release is called, and go to the spiller's files when there is none.
-func Derive(ctx context.Context, input Input, columns []plan.DerivedColumn, spiller *Spiller) (_ Input, release func(), err error) {
+func Derive(ctx context.Context, input Input, columns []plan.DerivedColumn) (_ Input, release func(), err error) {
 	if len(columns) == 0 {
 		return input, func() {}, nil
 	}
 	d := &deriver{
 		columns: columns, stages: splitFilter(input.Filter, columns), parallelism: input.Parallelism,
-		spiller: cmp.Or(spiller, NewSpiller(nil)), reservation: memory.GetReservation(ctx).NewSibling("the values of the query's expressions"),
+		spiller: cmp.Or(input.Spiller, NewSpiller(nil)), reservation: memory.GetReservation(ctx).NewSibling("the values of the query's expressions"),
 	}
 	results := make([][]derivedSlice, len(input.Slices))
 	release = func() {

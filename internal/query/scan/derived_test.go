@@ -50,7 +50,8 @@ func scanSourceRows(ctx context.Context, query *plan.Query, input Input) ([][]va
 }
 
 func scanSourceRowsWithSpiller(ctx context.Context, query *plan.Query, input Input, spiller *Spiller) ([][]value.Value, error) {
-	input, release, err := Derive(ctx, input, query.Derived, spiller)
+	input.Spiller = spiller
+	input, release, err := Derive(ctx, input, query.Derived)
 	defer release()
 	if err != nil {
 		return nil, err

@@ -35,6 +35,8 @@ type Input struct {
 	Parallelism int
 	// CacheMemory, if set, grows by what the operator keeps between calls. The caller releases it after closing the operator.
 	CacheMemory *memory.Reservation
+	// Spiller, if set, has scratch files for what exceeds the memory.
+	Spiller *Spiller
 	// Streaming applies only to Aggregate.
 	Streaming Streaming
 	// MayRefuseEarly lets Aggregate fail as soon as too many groups are likely. The caller then uses the keyed exchange.

@@ -30,6 +30,8 @@ type totalsState struct {
 	hasher      keyhash.Hasher
 	parallelism int
 	cacheMemory *memory.Reservation
+	// scratch may be nil.
+	scratch ScratchStore
 	// These two have their default values, except in tests.
 	mergeRangeCodes, minLargeRowCount int
 	// nullKey has the fields of the summary that are exact.
@@ -42,6 +44,8 @@ type totalsState struct {
 	leaders *boundList
 	// window is the last one that a call has needed.
 	window *hashWindow
+	// spill is nil unless the windows are read from a scratch file.
+	spill *hashSpill
 	// ordered is nil until a sweep has used it in place of a window.
 	ordered *orderedCounts
 	layout  windowLayout
@@ -63,6 +67,9 @@ func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Tota
 func newTotals(ctx context.Context, input Input, key, weight plan.Column, shareBytes int64) (_ *Totals, err error) {
 	defer segment.RecoverReadError(&err)
 	t := &Totals{&totalsState{hasher: input.Hasher, parallelism: max(input.Parallelism, 1), cacheMemory: input.CacheMemory}, ctx}
+	if input.Spiller != nil {
+		t.scratch = input.Spiller.store
+	}
 	// Each halving of a window doubles the passes over all keys, so it takes more than a fair share. Few queries need one.
 	t.layout.maxBytes = 2 * shareBytes
 	t.mergeRangeCodes, t.minLargeRowCount = defaultMergeRangeCodes, defaultMinLargeRowCount
@@ -129,7 +136,8 @@ func (t *Totals) Close() {
 		part.releaseRows()
 	}
 	t.releaseWindow()
-	t.parts = nil
+	t.spill.release()
+	t.parts, t.spill = nil, nil
 }
 
 // keyTotal is the exact total of one key in one part.

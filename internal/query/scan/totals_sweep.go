@@ -4,7 +4,6 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/prefetch"
@@ -34,6 +33,9 @@ func (t *Totals) prefersWindows(ranges []keyhash.Range) bool {
 func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
 	if t.layout.blockSize == 0 {
 		t.layout.plan(t.estimateKeyCount(), len(t.parts), t.parallelism, t.parts[0].key.IsText())
+		if t.scratch != nil && t.prefersSpill() {
+			t.spill = t.maybeSpill()
+		}
 	}
 	start := hash >> t.layout.windowShift << t.layout.windowShift
 	if t.window == nil || t.window.hashes.Start != start {
@@ -99,7 +101,7 @@ func (w *hashWindow) readPartition(start keyhash.Hash, ranges []keyhash.Range) p
 		blocks = append(append(blocks, writer.full[index]...), writer.open[index])
 		count += len(writer.full[index])*w.layout.blockSize + len(writer.open[index])
 	}
-	result := partition{window: w, highHash: start >> 32 << 32}
+	result := partition{window: w, highHash: getHighHash(start)}
 	hull := keyhash.Range{Start: max(start, ranges[0].Start), End: min(end, ranges[len(ranges)-1].End)}
 	if len(ranges) > 1 || hull.End-hull.Start < end-start {
 		selected, kept := keyhash.NewRangeSet(ranges), getBuffer[windowEntry](count)
@@ -122,8 +124,8 @@ func (w *hashWindow) readPartition(start keyhash.Hash, ranges []keyhash.Range) p
 // prefetchBlock requests blocks[index], if that exists. A block is too short for the processor to prefetch by itself.
 func prefetchBlock(blocks [][]windowEntry, index int) {
 	if index < len(blocks) {
-		size := len(blocks[index]) * windowEntryBytes
-		prefetch.LoadBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(blocks[index]))), size), 0, size)
+		data := getEntryBytes(blocks[index])
+		prefetch.LoadBytes(data, 0, len(data))
 	}
 }
 

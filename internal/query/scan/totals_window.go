@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/bits"
 	"sync"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -40,6 +41,10 @@ const (
 	// partitionKeys entries and their sorted copy fit the second-level cache.
 	partitionKeys = 1 << 15
 	codeBits      = 24
+	entryHashBits = 32
+	// Stores retire in order, so each one that misses the cache would stall all others. A partition's later entries are therefore prefetched.
+	entryPrefetchDistance = 6
+	largeSumBytes         = 96
 )
 
 // windowEntry is one key of one part. Its partition implies the high bits of the hash. The payload is
@@ -53,10 +58,21 @@ type windowEntry struct {
 
 func (e windowEntry) getPayload() uint64 { return uint64(e.highPayload)<<32 | uint64(e.lowPayload) }
 
+// getHighHash returns the bits of hash that an entry leaves out.
+func getHighHash(hash keyhash.Hash) keyhash.Hash { return hash >> entryHashBits << entryHashBits }
+
+func getEntryBytes(entries []windowEntry) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(entries))), len(entries)*windowEntryBytes)
+}
+
 func (l *windowLayout) getNullMark() int64 { return math.MinInt64 >> l.sumShift }
 
+func (l *windowLayout) getSlabBytes() int64 {
+	return int64(getBufferBytes(l.slabSize * windowEntryBytes))
+}
+
 func (l *windowLayout) plan(keyCount, partCount, parallelism int, isText bool) {
-	const minPartitionBits, maxPartitionBits = keyhash.Bits - 32, 20
+	const minPartitionBits, maxPartitionBits = keyhash.Bits - entryHashBits, 20
 	partitionBits := min(max(bits.Len(uint(keyCount/partitionKeys)), minPartitionBits), maxPartitionBits)
 	// The margin covers blocks that are not full.
 	windowBits, totalBytes := 0, int64(keyCount+keyCount/8)*windowEntryBytes
@@ -85,6 +101,8 @@ type hashWindow struct {
 	memory  *memory.Reservation
 	// largeSums maps the low bits of a payload to its sum.
 	largeSums map[uint64]value.Int128
+	// writeBlock is set while a hashSpill is written. It receives each full block, which is then reused.
+	writeBlock func(partition int, block []windowEntry)
 }
 
 // windowWriter holds a list of blocks per partition, which are cut from pooled slabs.
@@ -119,42 +137,67 @@ func (t *Totals) listWindowTasks() (tasks []windowTask) {
 	return tasks
 }
 
+func (t *Totals) newWindow(layout *windowLayout, hashes keyhash.Range) *hashWindow {
+	return &hashWindow{layout: layout, hashes: hashes, memory: t.cacheMemory.NewSibling("the query's keys in hash order")}
+}
+
+func (w *hashWindow) countPartitions() int {
+	return int((w.hashes.End - w.hashes.Start) >> w.layout.partitionShift)
+}
+
 func (t *Totals) buildWindow(hashes keyhash.Range) *hashWindow {
-	window := &hashWindow{layout: &t.layout, hashes: hashes, memory: t.cacheMemory.NewSibling("the query's keys in hash order")}
-	isBuilt := false
+	window, isBuilt := t.newWindow(&t.layout, hashes), false
 	defer func() {
 		if !isBuilt {
 			window.release()
 		}
 	}()
+	if t.spill != nil {
+		t.readSpill(window)
+	} else {
+		t.hashKeys(window)
+	}
+	isBuilt = true
+	return window
+}
+
+// fillWindow calls fill with each index in [0, count), on the query's cores, and with a writer that no other call is using.
+func (t *Totals) fillWindow(window *hashWindow, count int, fill func(writer *windowWriter, index int)) {
 	var mu sync.Mutex
-	idle, tasks := make(chan *windowWriter, t.parallelism), t.listWindowTasks()
-	t.forEach(len(tasks), func(index int) {
+	idle := make(chan *windowWriter, t.parallelism)
+	t.forEach(count, func(index int) {
 		var writer *windowWriter
 		select {
 		case writer = <-idle:
 		default:
-			count := (hashes.End - hashes.Start) >> t.layout.partitionShift
-			writer = &windowWriter{window: window, open: make([][]windowEntry, count), full: make([][][]windowEntry, count)}
+			partitionCount := window.countPartitions()
+			writer = &windowWriter{window: window, open: make([][]windowEntry, partitionCount), full: make([][][]windowEntry, partitionCount)}
 			mu.Lock()
 			window.writers = append(window.writers, writer)
 			mu.Unlock()
 		}
+		fill(writer, index)
+		idle <- writer
+	})
+}
+
+// hashKeys fills window in one pass over all keys.
+func (t *Totals) hashKeys(window *hashWindow) {
+	tasks := t.listWindowTasks()
+	t.fillWindow(window, len(tasks), func(writer *windowWriter, index int) {
 		task := tasks[index]
-		t.parts[task.partIndex].scanHashedKeys(t.ctx, task.codes, hashes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
+		part := t.parts[task.partIndex]
+		part.scanHashedKeys(t.ctx, task.codes, window.hashes, func(totals []keyTotal) { writer.addKeys(t.ctx, task.partIndex, totals) })
 		// Only such a part has selected rows, and it is in one task.
-		if part := t.parts[task.partIndex]; !part.hasStoredCounts() {
+		if !part.hasStoredCounts() {
 			part.settleRows()
 		}
-		idle <- writer
 	})
 	window.largeSums = map[uint64]value.Int128{}
 	for _, writer := range window.writers {
 		maps.Copy(window.largeSums, writer.largeSums)
 		writer.largeSums = nil
 	}
-	isBuilt = true
-	return window
 }
 
 func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyTotal) {
@@ -178,9 +221,7 @@ func (w *windowWriter) addKeys(ctx context.Context, partIndex int, totals []keyT
 		payload, length := uint64(sum)<<sumShift|reference, len(*block)
 		*block = (*block)[:length+1]
 		(*block)[length] = windowEntry{uint32(hash), uint32(payload), uint32(payload >> 32)}
-		// Stores retire in order, so each one that misses the cache would stall all others. The partition's next ones then hit it.
-		const prefetchDistance = 6
-		prefetch.LoadElement(*block, length+prefetchDistance)
+		prefetch.LoadElement(*block, length+entryPrefetchDistance)
 	}
 }
 
@@ -189,22 +230,30 @@ func (w *windowWriter) markSum(ctx context.Context, reference uint64, sum value.
 	if sum == nullSum {
 		return w.window.layout.getNullMark()
 	}
-	const mapElementBytes = 96
 	if w.largeSums == nil {
 		w.largeSums = map[uint64]value.Int128{}
 	}
 	if len(w.largeSums)%chunkCodes == 0 {
-		segment.RaiseReadError(w.window.memory.Grow(ctx, chunkCodes*mapElementBytes))
+		// A hashSpill retains the large sums of all windows.
+		if w.window.writeBlock != nil && int64(len(w.largeSums))*largeSumBytes > w.window.layout.maxBytes {
+			segment.RaiseReadError(errTooManyLargeSums)
+		}
+		segment.RaiseReadError(w.window.memory.Grow(ctx, chunkCodes*largeSumBytes))
 	}
 	w.largeSums[reference] = sum
 	return w.window.layout.getNullMark() + 1
 }
 
 func (w *windowWriter) addBlock(ctx context.Context, partition int) {
-	size, slabSize := w.window.layout.blockSize, w.window.layout.slabSize
+	if block := w.open[partition]; len(block) > 0 && w.window.writeBlock != nil {
+		w.window.writeBlock(partition, block)
+		w.open[partition] = block[:0]
+		return
+	}
+	size := w.window.layout.blockSize
 	if len(w.free) < size {
-		segment.RaiseReadError(w.window.memory.Grow(ctx, int64(getBufferBytes(slabSize*windowEntryBytes))))
-		slab := getBuffer[windowEntry](slabSize)
+		segment.RaiseReadError(w.window.memory.Grow(ctx, w.window.layout.getSlabBytes()))
+		slab := getBuffer[windowEntry](w.window.layout.slabSize)
 		w.slabs, w.free = append(w.slabs, slab), slab[:cap(slab)]
 	}
 	if block := w.open[partition]; len(block) > 0 {
@@ -225,12 +274,17 @@ func (w *hashWindow) decodeSum(payload uint64) value.Int128 {
 	}
 }
 
-func (w *hashWindow) release() {
+func (w *hashWindow) releaseBlocks() {
 	for _, writer := range w.writers {
 		for _, slab := range writer.slabs {
 			putBuffer(slab)
 		}
+		w.memory.Shrink(int64(len(writer.slabs)) * w.layout.getSlabBytes())
 	}
 	w.writers = nil
+}
+
+func (w *hashWindow) release() {
+	w.releaseBlocks()
 	w.memory.Release()
 }

@@ -88,6 +88,9 @@ func (c contents) compareReads(t *testing.T, random *rand.Rand, r *Reader) (err 
 		}
 		whole, readErr := section.ReadAll(access)
 		check(bytes.Join(pages, nil), whole, readErr)
+		var scanned []byte
+		readErr = section.ScanPages(access, func(page []byte) { scanned = append(scanned, page...) })
+		check(bytes.Join(pages, nil), scanned, readErr)
 	}
 	return err
 }

@@ -177,6 +177,32 @@ func (s *Section) ReadAll(access *pagecache.Access) ([]byte, error) {
 	return whole, nil
 }
 
+// ScanPages passes each page to visit, in order and past the cache. The bytes are valid only during the call.
+func (s *Section) ScanPages(access *pagecache.Access, visit func(page []byte)) error {
+	if s == nil {
+		return nil
+	}
+	blocks, err := s.readPageIndex(access)
+	if err != nil {
+		return err
+	}
+	var buffer []byte
+	for _, block := range blocks {
+		size := block.getPaddedSize()
+		if size > len(buffer) {
+			buffer = allocateAligned(size)
+		}
+		if err := s.reader.readAt(access, buffer[:size], block.offset); err != nil {
+			return err
+		}
+		if err := s.reader.checkBlock(block, buffer[:size]); err != nil {
+			return err
+		}
+		visit(buffer[:block.size])
+	}
+	return nil
+}
+
 // ReadDecoded returns the decoded form of a page, and caches that instead of its bytes. decode
 // also returns the heap bytes that its result keeps alive. A page has only one decoded form.
 func ReadDecoded[T any](s *Section, access *pagecache.Access, pageIndex int, decode func(data []byte) (T, int, error)) (decoded T, err error) {

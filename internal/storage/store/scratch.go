@@ -14,12 +14,15 @@ import (
 // Queries leave one part in scratchReserveDivisor of the disk to the logs and the merges.
 const scratchReserveDivisor = 20
 
+// scratchCheckBytes is how much of a scratch file is written between two checks of the free space.
+const scratchCheckBytes = 16 << 20
+
 // WriteScratchFile stores what encode writes, for one query, and returns a reader whose pages go through the page cache.
 // The file is not synced. The caller removes it, or else the next start does.
 func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
 	fs, name := s.config.FS, path.Join(s.config.Directory, fmt.Sprintf("scratch%d%s", s.scratchFileCount.Add(1), vfs.TemporarySuffix))
-	if space, err := fs.GetSpace(s.config.Directory); err == nil && space.FreeBytes < space.TotalBytes/scratchReserveDivisor {
-		return nil, nil, errcode.New(errcode.Overloaded, "the query's expressions exceed the memory, and the disk has only %d free bytes", space.FreeBytes)
+	if err := checkScratchSpace(fs, name); err != nil {
+		return nil, nil, err
 	}
 	var file vfs.Reader
 	owner := s.cache.NewOwner()
@@ -49,13 +52,38 @@ func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefi
 	return reader, removeFile, nil
 }
 
+func checkScratchSpace(fs vfs.FS, name string) error {
+	if space, err := fs.GetSpace(path.Dir(name)); err == nil && space.FreeBytes < space.TotalBytes/scratchReserveDivisor {
+		return errcode.New(errcode.Overloaded, "the query exceeds the memory, and the disk has only %d free bytes", space.FreeBytes)
+	}
+	return nil
+}
+
+// scratchWriter fails before a large file can fill the disk.
+type scratchWriter struct {
+	fs             vfs.FS
+	name           string
+	file           vfs.File
+	uncheckedBytes int
+}
+
+func (w *scratchWriter) Write(data []byte) (int, error) {
+	if w.uncheckedBytes += len(data); w.uncheckedBytes >= scratchCheckBytes {
+		w.uncheckedBytes = 0
+		if err := checkScratchSpace(w.fs, w.name); err != nil {
+			return 0, err
+		}
+	}
+	return w.file.Write(data)
+}
+
 func writeUnsyncedFile(fs vfs.FS, name string, encode func(*pagefile.Writer) error) error {
 	file, err := fs.Create(name)
 	if err != nil {
 		return newScratchError(err)
 	}
 	defer file.Close() // Checksums detect what a failed close has lost.
-	buffer := bufio.NewWriter(file)
+	buffer := bufio.NewWriter(&scratchWriter{fs: fs, name: name, file: file})
 	writer := pagefile.NewWriter(buffer, nil)
 	if err := encode(writer); err != nil {
 		return err

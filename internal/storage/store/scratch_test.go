@@ -40,3 +40,21 @@ func TestScratchFilesLeaveNothingBehind(t *testing.T) {
 	defer s.Close()
 	require.Equal(t, initialFiles, listFiles())
 }
+
+func TestScratchFileStopsBeforeTheDiskIsFull(t *testing.T) {
+	// The third check finds less free space than the reserve.
+	const pageBytes, capacityBytes = 1 << 20, 3*scratchCheckBytes + 1<<20
+	fs := vfstest.NewMemory()
+	s, err := Open(Config{FS: fs, Directory: "data"})
+	require.NoError(t, err)
+	defer s.Close()
+	fs.SetCapacity(capacityBytes)
+	_, _, err = s.WriteScratchFile(func(writer *pagefile.Writer) error {
+		section, page := writer.AddSection(1), make([]byte, pageBytes)
+		for range capacityBytes / pageBytes {
+			section.AddPage(page)
+		}
+		return nil
+	})
+	require.ErrorContains(t, err, "free bytes")
+}
