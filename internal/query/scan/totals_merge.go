@@ -16,7 +16,7 @@ import (
 // added up by itself, in a table that fits the cache. That takes one pass and next to no memory.
 
 // defaultMergeRangeCodes is the mean number of codes, over all parts, in one range of keys.
-const defaultMergeRangeCodes = 1 << 15
+const defaultMergeRangeCodes = 1 << 16
 
 // keyMerger is the state of one pass.
 type keyMerger struct {
