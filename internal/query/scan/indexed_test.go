@@ -181,7 +181,7 @@ func listSortedRows(t *testing.T, table *aggregate.Table) [][]value.Value {
 
 func TestPatternIsEvaluatedInParallelWithinOneSegment(t *testing.T) {
 	t.Parallel()
-	batches := generateAccessLog(rand.New(rand.NewPCG(1, 2)), 0, (patternChunkPages+1)*segment.PageValues, 0, 0.001)
+	batches := generateAccessLog(rand.New(rand.NewPCG(1, 2)), 0, (minChunkPages+1)*segment.PageValues, 0, 0.001)
 	for _, current := range batches {
 		current.Vectors = current.Vectors[1:3]
 	}

@@ -20,8 +20,8 @@ type maskStore struct {
 	rowCount      int
 }
 
-// patternChunkPages pages of rows are the work that one core takes at a time, if a pattern must be tested.
-const patternChunkPages = 16
+// minChunkPages pages of rows are the least work for which several cores share a segment.
+const minChunkPages = 16
 
 // storeMasks evaluates the filter. It tests a pattern on up to parallelism cores, because
 // a short window leaves one segment with all the work. The result is incomplete if ctx has ended.
@@ -35,7 +35,7 @@ func (f *rowFilter) storeMasks(ctx context.Context, parallelism int) *maskStore 
 	}
 	store, chunkPages := &maskStore{segment: f.segment, firstPage: start, pageRowCounts: make([]int, end-start)}, max(end-start, 1)
 	if store.masks = getBuffer[bitpack.Mask]((end - start) * segment.PageBlocks); parallelism > 1 && f.cost == patternCost {
-		chunkPages = patternChunkPages
+		chunkPages = minChunkPages
 	}
 	runParallel(ctx, (end-start+chunkPages-1)/chunkPages, parallelism, func(chunk int) {
 		for pageIndex, masks := range f.scanPageRange(ctx, start+chunk*chunkPages, min(start+(chunk+1)*chunkPages, end)) {
@@ -52,6 +52,20 @@ func (f *rowFilter) storeMasks(ctx context.Context, parallelism int) *maskStore 
 func (s *maskStore) getMasks(pageIndex int) []bitpack.Mask {
 	start := (pageIndex - s.firstPage) * segment.PageBlocks
 	return s.masks[start : start+min(bitpack.CountBlocks(s.segment.CountRows())-pageIndex*segment.PageBlocks, segment.PageBlocks)]
+}
+
+// splitPages returns up to count views of adjacent pages, which must not be released.
+func (s *maskStore) splitPages(count int) (views []*maskStore) {
+	size := max((len(s.pageRowCounts)+count-1)/count, minChunkPages)
+	for start := 0; start < len(s.pageRowCounts); start += size {
+		view := &maskStore{segment: s.segment, firstPage: s.firstPage + start, masks: s.masks[start*segment.PageBlocks : cap(s.masks)]}
+		view.pageRowCounts = s.pageRowCounts[start:min(start+size, len(s.pageRowCounts))]
+		for _, rowCount := range view.pageRowCounts {
+			view.rowCount += rowCount
+		}
+		views = append(views, view)
+	}
+	return views
 }
 
 // scanMasks returns the scan of the stored rows. It prefetches their pages of columns.

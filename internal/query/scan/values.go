@@ -41,7 +41,27 @@ func NewValues(ctx context.Context, input Input, column plan.Column) (_ *Values,
 	for _, part := range values.parts {
 		values.valueCount += uint64(part.valueCount)
 	}
+	values.shareCores()
 	return values, nil
+}
+
+// shareCores gives each scanned part as many cores as its share of the scanned pages.
+func (v *Values) shareCores() {
+	countPages := func(part valuePart) int {
+		if part.scanned == nil || part.scanned.rows == nil {
+			return 0
+		}
+		return len(part.scanned.rows.pageRowCounts)
+	}
+	pageCount := 0
+	for _, part := range v.parts {
+		pageCount += countPages(part)
+	}
+	for _, part := range v.parts {
+		if count := countPages(part); count > 0 {
+			part.scanned.parallelism = max(v.parallelism*count/pageCount, 1)
+		}
+	}
 }
 
 // WithContext returns a view of v whose calls depend on ctx instead of the context of NewValues.

@@ -115,30 +115,33 @@ type histogram struct {
 	// rowsBelow[i] is the number of selected rows whose code is below codes.start+i.
 	// len(rowsBelow) == codes.end - codes.start + 1.
 	rowsBelow []uint32
-	// isDense reports whether the previous page had many rows in the range.
-	isDense bool
 }
 
-// addPage adds the rows below the range to rowsBelow[0], and those with code start+i to rowsBelow[i+1].
-func (h *histogram) addPage(page *bitpack.Array, masks []bitpack.Mask, buffer []uint32) {
+// extractCodes returns, in buffer, the selected codes of page that addCodes needs, and the number of smaller ones.
+// isDense states that many rows are likely to be in the range.
+func (h *histogram) extractCodes(page *bitpack.Array, masks []bitpack.Mask, buffer []uint32, isDense bool) (codes []uint32, belowCount int) {
 	if h.codes.end == 0 {
-		return
+		return nil, 0
 	}
 	// A bitpack.Range cannot be empty, so the bounds also take in the code before the range.
-	first, counts := h.codes.start-1, h.rowsBelow
-	bounds, extract := bitpack.Range{Min: uint32(max(first, 0)), Max: uint32(h.codes.end - 1)}, (*bitpack.Array).ExtractFewBlocks
-	if h.isDense {
+	bounds, extract := bitpack.Range{Min: uint32(max(h.codes.start-1, 0)), Max: uint32(h.codes.end - 1)}, (*bitpack.Array).ExtractFewBlocks
+	if isDense {
 		extract = (*bitpack.Array).ExtractBlocks
 	}
 	count, belowCount := extract(page, bounds, masks, buffer)
-	h.isDense = count > len(masks)*bitpack.BlockSize/100
+	return buffer[:count], belowCount
+}
+
+// addCodes adds the rows below the range to rowsBelow[0], and those with code start+i to rowsBelow[i+1].
+func (h *histogram) addCodes(codes []uint32, belowCount int) {
+	first, counts := h.codes.start-1, h.rowsBelow
 	counts[0] += uint32(belowCount)
-	for _, code := range buffer[:count] {
+	for _, code := range codes {
 		counts[int(code)-first]++
 	}
 }
 
-// accumulateCounts follows the last call of addPage.
+// accumulateCounts follows the last call of addCodes.
 func (h *histogram) accumulateCounts() {
 	for index := 1; index < len(h.rowsBelow); index++ {
 		h.rowsBelow[index] += h.rowsBelow[index-1]

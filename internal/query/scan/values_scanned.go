@@ -20,6 +20,8 @@ type scannedValues struct {
 	// scansComplement means that the histograms count the rows that are not selected.
 	scansComplement bool
 	cacheMemory     *memory.Reservation
+	// parallelism exceeds 1 if the task has fewer scanned parts than cores, as it does for a short window.
+	parallelism int
 
 	// mu guards histograms, which later, narrower brackets reuse.
 	mu         sync.Mutex
@@ -32,7 +34,9 @@ func newScannedValues(column *segment.Column, compileFilter func() *rowFilter, r
 		rows.release()
 		rows = nil
 	}
-	return &scannedValues{column: column, compileFilter: compileFilter, rows: rows, scansComplement: rows != nil && rows.isComplementSmaller(), cacheMemory: cacheMemory}
+	return &scannedValues{
+		column: column, compileFilter: compileFilter, rows: rows, scansComplement: rows != nil && rows.isComplementSmaller(), cacheMemory: cacheMemory, parallelism: 1,
+	}
 }
 
 // drawCodes returns the ascending codes of one random row among each stride selected rows.
@@ -42,6 +46,15 @@ func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.
 		rows = s.compileFilter().storeMasks(ctx, 1)
 		defer rows.release()
 	}
+	views, seed := rows.splitPages(s.parallelism), random.Uint64()
+	byView := make([][]uint32, len(views))
+	runParallel(ctx, len(views), s.parallelism, func(index int) {
+		byView[index] = s.drawUnsortedCodes(views[index], stride, rand.New(rand.NewPCG(seed, uint64(index))))
+	})
+	return sortCodes(slices.Concat(byView...), s.column.GetNullCode())
+}
+
+func (s *scannedValues) drawUnsortedCodes(rows *maskStore, stride int, random *rand.Rand) []uint32 {
 	// The rows and their pages are listed first and read afterwards, so that their cache misses overlap.
 	drawn, pageIndexes := rows.drawRows(stride, random), []int(nil)
 	for _, row := range drawn {
@@ -59,7 +72,7 @@ func (s *scannedValues) drawCodes(ctx context.Context, stride int, random *rand.
 			group[index] = pages[index].Get(int(row % segment.PageValues))
 		}
 	}
-	return sortCodes(drawn, s.column.GetNullCode())
+	return drawn
 }
 
 // useIndexes calls use with an index for each of intervals, which is valid from its
@@ -96,27 +109,39 @@ func (s *scannedValues) fillHistograms(ctx context.Context, histograms []*histog
 	for _, each := range histograms {
 		each.rowsBelow = getZeroedBuffer[uint32](each.codes.end - each.codes.start + 1)
 	}
-	buffer := getBuffer[uint32](segment.PageValues + bitpack.BlockSize)
-	defer putBuffer(buffer)
-	for pageIndex, masks := range s.scanMasks(ctx) {
-		page := s.column.Codes.ReadPage(pageIndex)
-		for _, each := range histograms {
-			each.addPage(&page, masks, buffer[:cap(buffer)])
+	var countsMutex sync.Mutex
+	scans := s.listScans(ctx)
+	runParallel(ctx, len(scans), s.parallelism, func(index int) {
+		buffer, isDense := getBuffer[uint32](segment.PageValues+bitpack.BlockSize), make([]bool, len(histograms))
+		defer putBuffer(buffer)
+		for pageIndex, masks := range scans[index] {
+			page := s.column.Codes.ReadPage(pageIndex)
+			for position, each := range histograms {
+				codes, belowCount := each.extractCodes(&page, masks, buffer[:cap(buffer)], isDense[position])
+				isDense[position] = len(codes) > len(masks)*bitpack.BlockSize/100
+				countsMutex.Lock()
+				each.addCodes(codes, belowCount)
+				countsMutex.Unlock()
+			}
 		}
-	}
+	})
 	for _, each := range histograms {
 		each.accumulateCounts()
 	}
 }
 
-func (s *scannedValues) scanMasks(ctx context.Context) pageScan {
+// listScans returns scans that may run at once, and together cover the rows that the histograms count.
+func (s *scannedValues) listScans(ctx context.Context) (scans []pageScan) {
 	switch {
 	case s.rows == nil:
-		return s.compileFilter().scanMasks(ctx, s.column)
+		return []pageScan{s.compileFilter().scanMasks(ctx, s.column)}
 	case s.scansComplement:
-		return s.rows.scanComplement(ctx, s.column)
+		return []pageScan{s.rows.scanComplement(ctx, s.column)}
 	}
-	return s.rows.scanMasks(ctx, s.column)
+	for _, view := range s.rows.splitPages(s.parallelism) {
+		scans = append(scans, view.scanMasks(ctx, s.column))
+	}
+	return scans
 }
 
 func (s *scannedValues) release() {

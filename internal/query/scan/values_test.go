@@ -10,13 +10,44 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/rank"
+	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/segment/segmenttest"
 )
 
 func TestValuesEqualSortedRows(t *testing.T) {
 	runScanCases(t, func(t *testing.T, c scanCase) { checkValues(t, c, drawColumn(c.random)) })
+}
+
+func TestValuesOfOneSegmentAreScannedInParallel(t *testing.T) {
+	t.Parallel()
+	random, column, flag := rand.New(rand.NewPCG(1, 7)), plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
+	source := &batch.Batch{RowCount: (minChunkPages+2)*segment.PageValues + 77}
+	source.Vectors = []batch.Vector{{Column: column.ID, Type: column.Type}, {Column: flag.ID, Type: flag.Type}}
+	c := scanCase{random: random, input: Input{Parallelism: 4, Filter: new(newRangePredicate(flag, value.NewIntKey(19), ""))}}
+	for range source.RowCount {
+		cell, number := value.Value{}, random.Int64N(20)
+		if random.IntN(50) == 0 {
+			source.Vectors[0].AppendNull()
+		} else {
+			cell = value.NewInt(random.Int64N(100_000) - 1000)
+			source.Vectors[0].AppendNumber(cell.Key.Int())
+		}
+		if source.Vectors[1].AppendNumber(number); number == 19 {
+			c.rows = append(c.rows, segmenttest.Row{cell})
+		}
+	}
+	c.input.Slices = []segment.Slice{segmenttest.Build(t, []*batch.Batch{source}, segment.Options{}).SliceAll()}
+	values, err := NewValues(t.Context(), c.input, column)
+	require.NoError(t, err)
+	defer values.Close()
+	require.Len(t, values.parts[0].scanned.listScans(t.Context()), 2)
+	for range 4 {
+		checkValues(t, c, column)
+	}
 }
 
 func checkValues(t *testing.T, c scanCase, column plan.Column) {
