@@ -70,7 +70,7 @@ func TestStreamedAggregatesMatchRowByRowEvaluation(t *testing.T) {
 			query := bindAggregateQuery(t, text)
 			stored, streamed := SplitDerived(query.Derived, query.Filter, query.GroupBy, query.Aggregates)
 			require.False(t, slices.ContainsFunc(stored, func(column plan.DerivedColumn) bool { return !query.Filter.ReadsColumn(column.Column.ID) }), text)
-			input, release, err := Derive(t.Context(), Input{Slices: inputSlices, Filter: query.Filter, Parallelism: 1 + random.IntN(4)}, stored, nil)
+			input, release, err := Derive(t.Context(), Input{Slices: inputSlices, Filter: query.Filter, Parallelism: 1 + random.IntN(4)}, stored)
 			require.NoError(t, err)
 			input.Streaming.Columns = streamed
 			table, err := Aggregate(t.Context(), input, query.GroupBy, query.Aggregates)
