@@ -144,3 +144,28 @@ func TestTheCountingRoundCollectsTheValuesOfSmallGroups(t *testing.T) {
 	_, err := cluster.runQuery(t, bindQuery(t, "SELECT sum(size / object) FROM t"), "")
 	assert.ErrorContains(t, err, "division by zero")
 }
+
+func TestAKeyedExchangeNeedsNoMemoryPerRowOfADominantGroup(t *testing.T) {
+	t.Parallel()
+	const rowCount, bytesPerRow = 200_000, 64
+	random, budget := rand.New(rand.NewPCG(1, 0)), memory.NewBudget(48<<20)
+	require.Less(t, budget.GetMaxReservationBytes(memory.Query), int64(rowCount*bytesPerRow))
+	cluster := newTestCluster(t, random, Config{Memory: budget}, generateBatches(1, rowCount, func() (ts, object, size int64) {
+		if random.IntN(50) > 0 {
+			return random.Int64N(5000 * time.Second.Microseconds()), 0, 0
+		}
+		return 0, random.Int64N(5), random.Int64N(100)
+	}))
+	for _, text := range []string{
+		"SELECT count(DISTINCT size) FROM t",
+		"SELECT object, count(DISTINCT size), sum(size), count(*) FROM t GROUP BY 1",
+		"SELECT object, median(n), count(*) FROM (SELECT object, date_trunc('second', ts), count(*) AS n FROM t GROUP BY 1, 2) s GROUP BY 1",
+	} {
+		query := bindQuery(t, text)
+		expected, err := plantest.Evaluate(query, cluster.records)
+		require.NoError(t, err, text)
+		reply, err := cluster.runQuery(t, query, MethodShuffle)
+		require.NoError(t, err, text)
+		assert.Equal(t, expected, [][]value.Value(reply.Rows), text)
+	}
+}

@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -21,7 +22,7 @@ type Keyed struct {
 	// mutex guards the other fields.
 	mutex sync.Mutex
 	parts []keyedPart
-	// columns has the entries of each column of slice, from each part. It is nil if there is no such slice yet.
+	// columns has the entries of each column of slice, from each chunk of each part. It is nil if there is no such slice yet.
 	slice         keyed.Slice
 	columns       [][]keyed.Entries
 	columnsMemory *memory.Reservation
@@ -97,17 +98,17 @@ func (k *Keyed) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (
 func (k *Keyed) computeColumns(ctx context.Context, slice keyed.Slice) error {
 	k.columns = nil
 	k.columnsMemory.Release()
-	partColumns := make([][]keyed.Entries, len(k.parts))
+	partChunks := make([][][]keyed.Entries, len(k.parts))
 	err := cpu.ForEach(ctx, len(k.parts), k.input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		partColumns[index], err = k.aggregatePart(ctx, &k.parts[index], slice)
+		partChunks[index], err = k.aggregatePart(ctx, &k.parts[index], slice)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	k.slice, k.columns = slice, make([][]keyed.Entries, slice.ColumnCount)
-	for _, columns := range partColumns {
+	for _, columns := range slices.Concat(partChunks...) {
 		for column, entries := range columns {
 			if entries.Count > 0 {
 				k.columns[column] = append(k.columns[column], entries)
@@ -117,22 +118,36 @@ func (k *Keyed) computeColumns(ctx context.Context, slice keyed.Slice) error {
 	return nil
 }
 
-// aggregatePart returns the part's groups in each column of slice.
-func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice) ([]keyed.Entries, error) {
+// aggregatePart returns the groups in each column of slice, for each chunk of the part's rows. A chunk reserves memory as if each
+// of its rows were a group. No slice, however narrow, divides the rows of one group, so only chunks keep that within the budget.
+func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice) (chunks [][]keyed.Entries, err error) {
 	allowance := memory.NewAllowance(ctx)
 	defer allowance.Release()
 	rows := part.rows
 	if slice.End-slice.Start < keyed.HashLimit {
-		var err error
 		if rows, err = part.selectSlice(ctx, &k.table, slice, k.input.CacheMemory); err != nil {
 			return nil, err
 		}
 		defer rows.release()
 	}
+	// The chunks that run at once leave half of the memory to the entries.
 	const pairBytes, accumulatorBytes = 64, 20
-	if err := allowance.Cover(int64(rows.rowCount * (pairBytes + accumulatorBytes*len(k.table.Aggregates)))); err != nil || rows.rowCount == 0 {
-		return nil, err
+	rowBytes, concurrentCount := int64(pairBytes+accumulatorBytes*len(k.table.Aggregates)), max(min(k.input.Parallelism, len(k.parts)), 1)
+	maxRowCount := min(memory.GetReservation(ctx).GetMaxBytes()/2/int64(concurrentCount)/rowBytes, segment.MaxRows)
+	for chunk := range rows.scanChunks(int(maxRowCount)) {
+		if err := allowance.Cover(int64(chunk.rowCount) * rowBytes); err != nil {
+			return nil, err
+		}
+		columns, err := k.aggregateChunk(ctx, part, chunk, slice)
+		if err != nil {
+			return nil, err
+		}
+		chunks = append(chunks, columns)
 	}
+	return chunks, nil
+}
+
+func (k *Keyed) aggregateChunk(ctx context.Context, part *keyedPart, rows *selection, slice keyed.Slice) ([]keyed.Entries, error) {
 	if slice.HasSeries {
 		return k.encodeSeries(ctx, rows, slice)
 	}

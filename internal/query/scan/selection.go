@@ -101,6 +101,30 @@ func (s *selection) scanBlocks() iter.Seq2[int, *bitpack.Mask] {
 	}
 }
 
+// scanChunks divides the rows into selections of one block, or of at most maxRowCount rows. None is empty, and each is valid until the next.
+func (s *selection) scanChunks(maxRowCount int) iter.Seq[*selection] {
+	return func(yield func(*selection) bool) {
+		if s.rowCount <= maxRowCount {
+			if s.rowCount > 0 {
+				yield(s)
+			}
+			return
+		}
+		chunk := &selection{segment: s.segment}
+		defer chunk.release()
+		for block, mask := range s.scanBlocks() {
+			if chunk.rowCount > 0 && chunk.rowCount+mask.Count() > maxRowCount {
+				if !yield(chunk) {
+					return
+				}
+				chunk.rowCount, chunk.spans = 0, chunk.spans[:0]
+			}
+			chunk.addBlocks(block, block+1, mask)
+		}
+		yield(chunk)
+	}
+}
+
 // scanPages yields the index of each page with selected rows, and the spans that overlap it. It stops soon after ctx ends.
 func (s *selection) scanPages(ctx context.Context) iter.Seq2[int, []span] {
 	return func(yield func(int, []span) bool) {
