@@ -169,3 +169,19 @@ func TestAKeyedExchangeNeedsNoMemoryPerRowOfADominantGroup(t *testing.T) {
 		assert.Equal(t, expected, [][]value.Value(reply.Rows), text)
 	}
 }
+
+func TestTheDriverOfAKeyedExchangeHoldsLittleMoreThanTheLimit(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster := newTestCluster(t, random, Config{Memory: memory.NewBudget(48 << 20)}, generateBatches(1, 150_000, func() (ts, object, size int64) {
+		return 0, random.Int64N(1000), random.Int64N(1000)
+	}))
+	for _, suffix := range []string{"ORDER BY 3 DESC LIMIT 1000", "ORDER BY 2 DESC, 1 LIMIT 2000 OFFSET 100", "LIMIT 1500"} {
+		query := bindQuery(t, "SELECT object, size, count(*) FROM t GROUP BY 1, 2 "+suffix)
+		expected, err := plantest.Evaluate(query, cluster.records)
+		require.NoError(t, err, suffix)
+		reply, err := cluster.runQuery(t, query, MethodShuffle)
+		require.NoError(t, err, suffix)
+		assert.True(t, slices.EqualFunc(expected, reply.Rows, slices.Equal[[]value.Value]), suffix)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
@@ -14,6 +15,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
@@ -138,14 +140,34 @@ func (e *execution) exchangeAllGroups(ctx context.Context) (rows [][]value.Value
 		return rows, split.Final[1:], err
 	}
 	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
-	byteCount := int64(0)
-	err = e.exchangeRows(ctx, query.Filter, exchange, func(more [][]value.Value) error {
+	byteCount, limitedCount := int64(0), 0
+	err = e.exchangeRows(ctx, query.Filter, exchange, func(more [][]value.Value) (err error) {
 		if rows, byteCount = append(rows, more...), byteCount+EstimateResultBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
 			return aggregate.NewTooManyGroupsError()
 		}
-		return allowance.Cover(byteCount)
+		// Each verifier sends its own first rows of each slice, and so all of them send far more than the limit.
+		if err = allowance.Cover(byteCount); err == nil && split.Limit != nil && len(rows) > 2*limitedCount {
+			rows, err = limitRows(ctx, split.Limit, rows)
+			byteCount, limitedCount = EstimateResultBytes(rows), len(rows)
+		}
+		return err
 	})
 	return rows, split.Final, err
+}
+
+// limitRows returns copies of the rows that steps keep. Each original would keep the whole output of its verifier in memory.
+func limitRows(ctx context.Context, steps []plan.Step, rows [][]value.Value) ([][]value.Value, error) {
+	scratch := memory.GetReservation(ctx).NewSibling("the query's sort")
+	defer scratch.Release()
+	kept, err := postprocess.ApplyToSourceRows(memory.WithReservation(ctx, scratch), steps, rows)
+	copies := make([][]value.Value, len(kept))
+	for index, row := range kept {
+		copies[index] = slices.Clone(row)
+		for column, cell := range row {
+			copies[index][column].Key = value.Key(strings.Clone(string(cell.Key)))
+		}
+	}
+	return copies, err
 }
 
 // countDistinct fills in the distinct count that is the aggregate with the given index. Each value

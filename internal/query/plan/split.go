@@ -17,6 +17,9 @@ type Split struct {
 	// Origins has, for each leading cell of the rows that Final receives, the index of the group key that it holds, or -1.
 	Origins        []int
 	Partial, Final []Step
+	// Limit is the last steps of Partial if those keep only the first rows, and otherwise nil.
+	// Applying it again to the results of several partitions does not change the result of Final.
+	Limit []Step
 }
 
 // SplitSteps returns the Split with the longest Partial.
@@ -36,7 +39,8 @@ func (q *Query) SplitSteps() Split {
 			origins = findOrigins(origins, step.Group.Keys)
 			kept = origins
 		default:
-			split.Partial = append(split.Partial, findPartialLimit(split.Final)...)
+			split.Limit = findPartialLimit(split.Final)
+			split.Partial = append(split.Partial, split.Limit...)
 			return split
 		}
 		kept = slices.DeleteFunc(slices.Clone(split.KeyIndexes), func(index int) bool { return !slices.Contains(kept, index) })
