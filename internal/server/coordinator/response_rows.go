@@ -1,17 +1,32 @@
 package coordinator
 
 import (
+	"context"
+	"runtime"
 	"unsafe"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
-// formatRows returns the text of each cell, or nil for NULL. A result can have millions of cells, so their texts share a few allocations.
+// formatRows returns the text of each cell, or nil for NULL. A large result is formatted on all cores.
 func formatRows(columns []sql.Column, rows [][]value.Value) [][]*string {
+	const minShareCells = 4096
+	formatted, shareCount := make([][]*string, len(rows)), max(1, min(len(rows)*len(columns)/minShareCells, runtime.GOMAXPROCS(0)))
+	_ = cpu.ForEach(context.Background(), shareCount, shareCount, func(share int) error { // No share fails.
+		start, end := share*len(rows)/shareCount, (share+1)*len(rows)/shareCount
+		formatShare(columns, rows[start:end], formatted[start:end])
+		return nil
+	})
+	return formatted
+}
+
+// formatShare sets formatted to the texts of rows. A result can have millions of cells, so their texts share a few allocations.
+func formatShare(columns []sql.Column, rows [][]value.Value, formatted [][]*string) {
 	const chunkBytes, maxNumberBytes = 16 << 10, 64
 	width := len(columns)
-	formatted, pointers, texts := make([][]*string, len(rows)), make([]*string, len(rows)*width), make([]string, len(rows)*width)
+	pointers, texts := make([]*string, len(rows)*width), make([]string, len(rows)*width)
 	var chunk []byte
 	for rowIndex, row := range rows {
 		formatted[rowIndex] = pointers[rowIndex*width:][:width:width]
@@ -32,5 +47,4 @@ func formatRows(columns []sql.Column, rows [][]value.Value) [][]*string {
 			formatted[rowIndex][index] = text
 		}
 	}
-	return formatted
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"errors"
 	"net/http"
 	"time"
@@ -75,11 +74,9 @@ func (r *router) respond(writer http.ResponseWriter, body any, err error) int {
 	}
 	header.Set("Content-Type", client.ContentTypeJSON)
 	header.Set("Cache-Control", "no-store")
-	// Both calls fail only if the client is gone.
+	// These calls fail only if the client is gone.
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(responseTimeout))
 	writer.WriteHeader(statusCode)
-	encoder := json.NewEncoder(writer)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(body)
+	_ = writeJSON(writer, body)
 	return statusCode
 }

@@ -112,9 +112,9 @@ func (r *SetReport) addWrongAnswer(answer *recordedAnswer, cause error) {
 
 // ConvertRows returns the rows of response in the form of a reference answer.
 func ConvertRows(response *client.QueryResponse) reference.Answer {
-	answer := make(reference.Answer, len(response.Rows))
+	answer, cells := make(reference.Answer, len(response.Rows)), make([]string, len(response.Rows)*len(response.Columns))
 	for index, row := range response.Rows {
-		answer[index] = make([]string, 0, len(row))
+		answer[index] = cells[index*len(row):][:0:len(row)]
 		for _, text := range row {
 			if text == nil {
 				text = new(reference.Null)
