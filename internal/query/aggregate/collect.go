@@ -17,6 +17,18 @@ const collectedBytes = 8
 type collection struct {
 	groups  []uint32
 	numbers []int64
+	// runs refer to the encoded tables that have been merged.
+	runs []collectedRun
+}
+
+type collectedRun struct {
+	group   uint32
+	encoded []byte
+}
+
+func (c *collection) reset() {
+	clear(c.runs)
+	c.groups, c.numbers, c.runs = c.groups[:0], c.numbers[:0], c.runs[:0]
 }
 
 // AddCollected adds numbers[i] to the Collect with the given index, in the group numbering[groups[i]].
@@ -31,24 +43,30 @@ func (t *Table) AddCollected(aggregateIndex int, numbers []int64, groups, number
 	}
 }
 
-// DiscardCollected empties every Collect.
-func (t *Table) DiscardCollected() { clear(t.collections) }
-
-// appendSorted appends the numbers in the order of their groups, of which group g has those from starts[g] to starts[g+1].
-func (c *collection) appendSorted(buffer []byte, starts []uint32) []byte {
-	offset, positions := len(buffer), slices.Clone(starts)
-	buffer = slices.Grow(buffer, collectedBytes*len(c.numbers))[:offset+collectedBytes*len(c.numbers)]
-	for index, group := range c.groups {
-		binary.LittleEndian.PutUint64(buffer[offset+collectedBytes*int(positions[group]):], uint64(c.numbers[index]))
-		positions[group]++
+func (t *Table) mergeCollections(other *Table, numbering []uint32) {
+	for index, collected := range other.collections {
+		t.AddCollected(index, collected.numbers, collected.groups, numbering)
+		for _, run := range collected.runs {
+			t.collections[index].runs = append(t.collections[index].runs, collectedRun{numbering[run.group], run.encoded})
+		}
 	}
-	return buffer
 }
 
-func (c *collection) computeStarts(groupCount int) []uint32 {
-	starts := make([]uint32, groupCount+1)
+// DiscardCollected empties every Collect.
+func (t *Table) DiscardCollected() {
+	for index := range t.collections {
+		t.collections[index].reset()
+	}
+}
+
+// computeStarts returns the offset of each group's bytes in the result of appendSorted, followed by its size.
+func (c *collection) computeStarts(groupCount int) []int {
+	starts := make([]int, groupCount+1)
 	for _, group := range c.groups {
-		starts[group+1]++
+		starts[group+1] += collectedBytes
+	}
+	for _, run := range c.runs {
+		starts[run.group+1] += len(run.encoded)
 	}
 	for group := range groupCount {
 		starts[group+1] += starts[group]
@@ -56,16 +74,31 @@ func (c *collection) computeStarts(groupCount int) []uint32 {
 	return starts
 }
 
-// encode writes the numbers by group, after the count of each group unless all are empty.
+// appendSorted appends the numbers in the order of their groups.
+func (c *collection) appendSorted(buffer []byte, starts []int) []byte {
+	offset, byteCount, positions := len(buffer), starts[len(starts)-1], slices.Clone(starts)
+	buffer = slices.Grow(buffer, byteCount)[:offset+byteCount]
+	for index, group := range c.groups {
+		binary.LittleEndian.PutUint64(buffer[offset+positions[group]:], uint64(c.numbers[index]))
+		positions[group] += collectedBytes
+	}
+	for _, run := range c.runs {
+		positions[run.group] += copy(buffer[offset+positions[run.group]:], run.encoded)
+	}
+	return buffer
+}
+
+// encode writes whether there are numbers, then the count of each group, and then the numbers by group.
 func (c *collection) encode(writer *wire.Writer, groupCount int) {
-	if writer.PutBool(len(c.numbers) > 0); len(c.numbers) == 0 {
+	hasNumbers := len(c.numbers)+len(c.runs) > 0
+	if writer.PutBool(hasNumbers); !hasNumbers {
 		return
 	}
 	starts := c.computeStarts(groupCount)
 	for group := range groupCount {
-		writer.PutUint(uint64(starts[group+1] - starts[group]))
+		writer.PutCount((starts[group+1] - starts[group]) / collectedBytes)
 	}
-	writer.PutCount(collectedBytes * len(c.numbers))
+	writer.PutCount(starts[groupCount])
 	writer.Buffer = c.appendSorted(writer.Buffer, starts)
 }
 
@@ -74,29 +107,39 @@ func (c *collection) mergeEncoded(reader *wire.Reader, numbering []uint32) {
 	if !reader.ReadBool() {
 		return
 	}
-	maxCount := len(c.groups) + reader.CountRemainingBytes()/collectedBytes
-	c.groups, c.numbers = slices.Grow(c.groups, maxCount-len(c.groups)), slices.Grow(c.numbers, maxCount-len(c.groups))
-	for _, group := range numbering {
-		for range min(reader.ReadUint(), uint64(maxCount-len(c.groups))) {
-			c.groups = append(c.groups, group)
-		}
+	counts := *reader
+	for range numbering {
+		reader.ReadUint()
 	}
 	encoded := reader.ReadBytes()
-	if c.numbers = AppendCollected(c.numbers, value.New(viewAsKey(encoded))); len(c.numbers) != len(c.groups) {
+	c.runs = slices.Grow(c.runs, len(numbering))
+	for _, group := range numbering {
+		if count := counts.ReadUint(); count > uint64(len(encoded)/collectedBytes) {
+			reader.Fail()
+		} else if count > 0 {
+			c.runs, encoded = append(c.runs, collectedRun{group, encoded[:collectedBytes*count]}), encoded[collectedBytes*count:]
+		}
+	}
+	if len(encoded) > 0 {
 		reader.Fail()
 	}
 }
 
-// fillCells sets the cell at cellIndex in the row of each group that has numbers.
+// fillCells sets the cell at cellIndex in the row of each group that has numbers. It copies none if no group has two runs.
 func (c *collection) fillCells(rows [][]value.Value, cellIndex int) {
-	if len(c.numbers) == 0 {
+	needsSort := len(c.numbers) > 0
+	for index := 0; index < len(c.runs) && !needsSort; index++ {
+		cell := &rows[c.runs[index].group][cellIndex]
+		needsSort, *cell = cell.Valid, value.New(viewAsKey(c.runs[index].encoded))
+	}
+	if !needsSort {
 		return
 	}
 	starts := c.computeStarts(len(rows))
 	sorted := viewAsKey(c.appendSorted(nil, starts))
 	for group, row := range rows {
-		if start, end := int(starts[group]), int(starts[group+1]); start < end {
-			row[cellIndex] = value.New(sorted[collectedBytes*start : collectedBytes*end])
+		if starts[group] < starts[group+1] {
+			row[cellIndex] = value.New(sorted[starts[group]:starts[group+1]])
 		}
 	}
 }

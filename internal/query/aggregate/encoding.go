@@ -43,7 +43,7 @@ func (t *Table) Encode() []byte {
 	return writer.Buffer
 }
 
-// MergeEncoded adds the records that an encoded table of the same definition has seen.
+// MergeEncoded adds the records that an encoded table of the same definition has seen. A Collect keeps referring to encoded.
 func (t *Table) MergeEncoded(encoded []byte) error {
 	reader := wire.NewReader(encoded)
 	if version := reader.ReadUint(); version != encodingVersion {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -38,12 +39,30 @@ type Table struct {
 // NewTable returns a Table that has seen no record. Without groupBy, it has
 // its one group already. Every aggregate must be mergeable.
 func NewTable(groupBy []plan.GroupKey, aggregates []plan.Aggregate) *Table {
-	table := &Table{groupBy: groupBy, aggregates: aggregates, collections: make([]collection, len(aggregates))}
 	if len(groupBy) == 0 {
+		table := &Table{aggregates: aggregates, states: make([]State, len(aggregates)), collections: make([]collection, len(aggregates))}
 		table.keys.Add(nil)
-		table.states = make([]State, len(aggregates))
+		return table
 	}
+	table := releasedTables.Get().(*Table)
+	table.groupBy, table.aggregates = groupBy, aggregates
+	table.collections = append(table.collections, make([]collection, max(0, len(aggregates)-len(table.collections)))...)[:len(aggregates)]
 	return table
+}
+
+// releasedTables holds empty tables. Growing one anew takes longer than filling it.
+var releasedTables = sync.Pool{New: func() any { return new(Table) }}
+
+// Release recycles the memory of t. Its rows are invalid afterwards, but not its encoding.
+func (t *Table) Release() {
+	const maxRecycledBytes = 4 << 20
+	if len(t.groupBy) > 0 && cap(t.states)*stateBytes+t.keys.CountBytes() <= maxRecycledBytes {
+		t.DiscardCollected()
+		clear(t.states)
+		t.keys.Reset(0)
+		*t = Table{keys: t.keys, states: t.states[:0], collections: t.collections}
+		releasedTables.Put(t)
+	}
 }
 
 // GroupKey is the concatenated cells that identify a group. A NULL cell is a zero
@@ -120,9 +139,7 @@ func (t *Table) Merge(other *Table) error {
 		}
 		numbering[group] = uint32(number)
 	}
-	for index, collected := range other.collections {
-		t.AddCollected(index, collected.numbers, collected.groups, numbering)
-	}
+	t.mergeCollections(other, numbering)
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/collective"
-	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -34,23 +33,27 @@ func (e *execution) isCollectable(call plan.Aggregate) bool {
 	})
 }
 
-// selectCollected fills in the percentiles with the given indexes, for each group whose values are all in the cell
-// of counted at collectedIndex. It sets the counts of those groups to 0, so that a search skips them.
-func (e *execution) selectCollected(ctx context.Context, list *groupList, counted [][]value.Value, collectedIndex int, groups []grouped.Group, indexes []int) error {
+// selectCollected fills in the percentiles with the given indexes, for each group whose values are all in the cell of counted at
+// collectedIndex. It sets the cell at countIndex of those groups to 0, so that a search skips them, and reports whether none is left.
+func (e *execution) selectCollected(
+	ctx context.Context, list *groupList, counted [][]value.Value, countIndex, collectedIndex int, indexes []int,
+) (isComplete bool, _ error) {
 	const groupsPerShare = 512
 	query := e.request.Query
-	return cpu.ForEach(ctx, (len(groups)+groupsPerShare-1)/groupsPerShare, e.service.config.Parallelism, func(share int) error {
+	err := cpu.ForEach(ctx, (len(counted)+groupsPerShare-1)/groupsPerShare, e.service.config.Parallelism, func(share int) error {
 		var numbers []int64
-		for group := share * groupsPerShare; group < min((share+1)*groupsPerShare, len(groups)); group++ {
-			if numbers = aggregate.AppendCollected(numbers[:0], counted[group][collectedIndex]); len(numbers) == 0 || uint64(len(numbers)) != groups[group].Count {
+		for group := share * groupsPerShare; group < min((share+1)*groupsPerShare, len(counted)); group++ {
+			count := &counted[group][countIndex]
+			if numbers = aggregate.AppendCollected(numbers[:0], counted[group][collectedIndex]); len(numbers) == 0 || int64(len(numbers)) != count.Key.Int() {
 				continue
 			}
 			for _, index := range indexes {
-				rank := query.Aggregates[index].GetRank(groups[group].Count)
+				rank := query.Aggregates[index].GetRank(uint64(len(numbers)))
 				list.rows[group][len(query.GroupBy)+index] = value.NewInt(quickselect.Select(numbers, int(rank)-1))
 			}
-			groups[group].Count = 0
+			*count = value.NewInt(0)
 		}
 		return nil
 	})
+	return !slices.ContainsFunc(counted, func(row []value.Value) bool { return row[countIndex].Key.Int() > 0 }), err
 }

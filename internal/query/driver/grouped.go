@@ -111,9 +111,6 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 // findGroupPercentiles fills in the percentiles of one column, which are the aggregates with the given indexes, in the groups whose count is not 0.
 func (e *execution) findGroupPercentiles(ctx context.Context, list *groupList, groups []grouped.Group, indexes []int) error {
 	query := e.request.Query
-	if !slices.ContainsFunc(groups, func(group grouped.Group) bool { return group.Count > 0 }) {
-		return nil
-	}
 	search := grouped.PercentileQuery{Groups: groups, Seed: e.request.View.Result}
 	for _, index := range indexes {
 		search.Percentiles = append(search.Percentiles, query.Aggregates[index])

@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -81,7 +82,7 @@ func (e *execution) computeOnlyRow(ctx context.Context) ([][]value.Value, error)
 			case plan.Percentile:
 				err = e.findPercentiles(ctx, query.Filter, call.Column, row)
 			default:
-				err = e.countDistinct(ctx, &groupList{filter: query.Filter, rows: [][]value.Value{row}, keys: indexRows([][]value.Value{row}, 0)}, search[0])
+				err = e.countDistinct(ctx, &groupList{query.Filter, [][]value.Value{row}, indexRowsLazily([][]value.Value{row}, 0)}, search[0])
 			}
 			return err
 		})
@@ -130,14 +131,14 @@ type groupList struct {
 	// filter matches the records of the groups, and possibly those of others.
 	filter *plan.Predicate
 	rows   [][]value.Value
-	// keys numbers the groups as rows does.
-	keys *keyindex.Index
+	// getKeys numbers the groups as rows does.
+	getKeys func() *keyindex.Index
 }
 
 // newGroupList fills in the keys and the mergeable aggregates, with which each row of counted starts.
 func newGroupList(query *plan.Query, filter *plan.Predicate, counted [][]value.Value) *groupList {
 	keyCount, width := len(query.GroupBy), len(query.GroupBy)+len(query.Aggregates)
-	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), keys: indexRows(counted, keyCount)}
+	list := &groupList{filter: filter, rows: make([][]value.Value, len(counted)), getKeys: indexRowsLazily(counted, keyCount)}
 	cells := make([]value.Value, len(counted)*width)
 	for index, row := range counted {
 		list.rows[index] = cells[index*width:][:width:width]
@@ -145,6 +146,10 @@ func newGroupList(query *plan.Query, filter *plan.Predicate, counted [][]value.V
 		spreadMergeable(list.rows[index][keyCount:], row[keyCount:], query.Aggregates)
 	}
 	return list
+}
+
+func indexRowsLazily(rows [][]value.Value, keyCount int) func() *keyindex.Index {
+	return sync.OnceValue(func() *keyindex.Index { return indexRows(rows, keyCount) })
 }
 
 // indexRows numbers rows by their first keyCount cells, in which they differ.
@@ -219,13 +224,13 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 	running.SetLimit(maxConcurrentSearches)
 	for index, search := range searches {
 		running.Go(func() error {
-			groups := listGroups(counted, list.keys, firstCountIndex+index)
+			countIndex := firstCountIndex + index
 			if collectedIndexes[index] > 0 {
-				if err := e.selectCollected(ctx, list, counted, collectedIndexes[index], groups, search); err != nil {
+				if isComplete, err := e.selectCollected(ctx, list, counted, countIndex, collectedIndexes[index], search); isComplete || err != nil {
 					return err
 				}
 			}
-			return e.searchGroups(ctx, list, groups, search)
+			return e.searchGroups(ctx, list, listGroups(counted, list.getKeys(), countIndex), search)
 		})
 	}
 	return list.rows, running.Wait()

@@ -180,7 +180,7 @@ func (e *execution) countDistinct(ctx context.Context, list *groupList, index in
 	counts := make([]int64, len(list.rows))
 	err := e.exchangeRows(ctx, list.filter, exchange, func(rows [][]value.Value) error {
 		for _, row := range rows {
-			if group, found := list.keys.Find(aggregate.NewGroupKey(row[:keyCount])); found {
+			if group, found := list.getKeys().Find(aggregate.NewGroupKey(row[:keyCount])); found {
 				counts[group] += row[keyCount].Key.Int()
 			}
 		}

@@ -25,6 +25,7 @@ func (o *aggregateOperator) RunTask(ctx context.Context, session *collective.Ses
 	if err != nil {
 		return nil, 0, err
 	}
+	defer table.Release()
 	return table.Encode(), recordCount, nil
 }
 
@@ -50,6 +51,7 @@ func (o *aggregateOperator) Merge(partials [][]byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer table.Release()
 	return table.Encode(), nil
 }
 

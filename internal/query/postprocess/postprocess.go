@@ -71,6 +71,9 @@ func compareRows(a, b row) int { return slices.CompareFunc(a, b, value.Compare) 
 // SortSourceRows returns a copy of rows in the order that the first step of a plan expects.
 // It sorts by the first bytes of the first cell, and compares only the rows that are equal in those.
 func SortSourceRows(rows [][]value.Value) [][]value.Value {
+	if slices.IsSortedFunc(rows, compareRows) {
+		return slices.Clone(rows)
+	}
 	items, sorted := make([]radix.Item, 2*len(rows)), make([]row, len(rows))
 	for index, cells := range rows {
 		items[index] = radix.Item{Key: readSortPrefix(cells), Index: uint32(index)}

@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -54,6 +55,10 @@ type streamer struct {
 	Streaming
 	ctx          context.Context
 	matchedCount atomic.Int64
+
+	// mutex guards idleEvaluators. Creating one of them takes as long as evaluating a thousand rows.
+	mutex          sync.Mutex
+	idleEvaluators []*rowEvaluator
 }
 
 // findColumn returns the definition of the values that call needs one by one, or nil. A nil streamer has none.
@@ -74,12 +79,9 @@ func (s *streamer) isCollecting() bool { return s.matchedCount.Load() <= int64(s
 
 // expressionAccumulator evaluates an expression of numbers a vector of rows at a time, and counts, sums and collects the results.
 type expressionAccumulator struct {
-	ctx       context.Context
-	evaluator *chunkEvaluator
-	// codes has the inputs of the rows that wait for evaluation, and groups their groups.
-	codes                 [][]uint32
-	groups, resultNumbers []uint32
-	err                   error
+	streams *streamer
+	*rowEvaluator
+	err error
 
 	counts []uint32
 	// Both are nil unless a sum of that type is needed.
@@ -91,14 +93,38 @@ type expressionAccumulator struct {
 	numberGroups []uint32
 }
 
-func newExpressionAccumulator(ctx context.Context, rows *selection, column *plan.DerivedColumn, groupLimit int) *expressionAccumulator {
+// rowEvaluator is the part of an expressionAccumulator that the next segment can reuse, because no input is a text.
+type rowEvaluator struct {
+	evaluator *chunkEvaluator
+	// codes has the inputs of the rows that wait for evaluation, and groups their groups.
+	codes                 [][]uint32
+	groups, resultNumbers []uint32
+}
+
+func (s *streamer) maybeTakeEvaluator(column plan.Column) *rowEvaluator {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, idle := range s.idleEvaluators {
+		if idle.evaluator.Column == column {
+			s.idleEvaluators = slices.Delete(s.idleEvaluators, index, index+1)
+			return idle
+		}
+	}
+	return nil
+}
+
+func (s *streamer) newExpressionAccumulator(rows *selection, column *plan.DerivedColumn, groupLimit int) *expressionAccumulator {
 	evaluation := &columnEvaluation{DerivedColumn: column, rows: rows}
 	for _, input := range column.Inputs {
 		evaluation.inputs = append(evaluation.inputs, rows.segment.GetColumn(input.ID))
 	}
 	evaluation.maybeLoadNumbers(rows.rowCount)
-	a := &expressionAccumulator{ctx: ctx, codes: make([][]uint32, len(column.Inputs)), counts: getZeroedBuffer[uint32](groupLimit)}
-	a.evaluator, a.err = evaluation.newChunkEvaluator(rows.rowCount)
+	a := &expressionAccumulator{streams: s, rowEvaluator: s.maybeTakeEvaluator(column.Column), counts: getZeroedBuffer[uint32](groupLimit)}
+	if a.rowEvaluator == nil {
+		a.rowEvaluator = &rowEvaluator{codes: make([][]uint32, len(column.Inputs))}
+		a.evaluator, a.err = evaluation.newChunkEvaluator(expression.VectorSize)
+	}
+	a.evaluator.columnEvaluation = evaluation
 	return a
 }
 
@@ -123,7 +149,7 @@ func (a *expressionAccumulator) evaluateRows() {
 	results := &a.evaluator.results
 	results.reset()
 	if a.resultNumbers = slices.Grow(a.resultNumbers[:0], len(a.groups))[:len(a.groups)]; a.err == nil {
-		a.err = a.evaluator.evaluateVector(a.ctx, a.codes, a.resultNumbers)
+		a.err = a.evaluator.evaluateVector(a.streams.ctx, a.codes, a.resultNumbers)
 	}
 	if a.err == nil {
 		var numbers [expression.VectorSize]int64
@@ -163,6 +189,11 @@ func (a *expressionAccumulator) finish() error {
 }
 
 func (a *expressionAccumulator) release() {
+	if a.err == nil && len(a.groups) == 0 {
+		a.streams.mutex.Lock()
+		a.streams.idleEvaluators = append(a.streams.idleEvaluators, a.rowEvaluator)
+		a.streams.mutex.Unlock()
+	}
 	putBuffer(a.counts)
 	putBuffer(a.numbers)
 	putBuffer(a.numberGroups)
@@ -188,7 +219,7 @@ func (s *streamer) addOutput(a *aggregation, rows *selection, column *plan.Deriv
 	}
 	index := slices.IndexFunc(a.expressions, func(other *expressionAccumulator) bool { return other.evaluator.Column == column.Column })
 	if index < 0 {
-		added := newExpressionAccumulator(s.ctx, rows, column, a.grouping.groupLimit)
+		added := s.newExpressionAccumulator(rows, column, a.grouping.groupLimit)
 		index, a.expressions, a.accumulators = len(a.expressions), append(a.expressions, added), append(a.accumulators, added)
 	}
 	output := &expressionOutput{a.expressions[index], function}

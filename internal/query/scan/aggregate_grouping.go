@@ -12,8 +12,8 @@ import (
 const (
 	minDenseGroups = 1 << 12
 	maxDenseGroups = 1 << 17
-	// Clearing and listing denseGroupsPerRow elements costs about as much as hashing one row.
-	denseGroupsPerRow = 4
+	// Clearing and listing denseGroupsPerRow elements costs about as much as hashing one row, and decoding its key out of order.
+	denseGroupsPerRow = 12
 )
 
 // grouping numbers the groups of one selection. Each key maps a row to a digit: its
@@ -166,11 +166,12 @@ func (k *groupingKey) splitGroup(group uint32) (earlier, digit uint32) {
 }
 
 // listGroups returns a pooled buffer with each group that has rows.
-func (g *grouping) listGroups(rowCounts []uint32) (groups []uint32) {
+func (g *grouping) listGroups(rowCounts []uint32) []uint32 {
+	// This loop has no branch, because which groups have rows is unpredictable.
+	groups, count := getBuffer[uint32](len(rowCounts))[:len(rowCounts)], 0
 	for group, rowCount := range rowCounts {
-		if rowCount > 0 {
-			groups = append(growBuffer(groups, 1), uint32(group))
-		}
+		groups[count] = uint32(group)
+		count += int((uint64(rowCount) + 1<<32 - 1) >> 32)
 	}
-	return groups
+	return groups[:count]
 }

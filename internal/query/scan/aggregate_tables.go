@@ -45,6 +45,7 @@ func (p tablePool) mergeTables() (_ *aggregate.Table, err error) {
 		other := <-p
 		err = merged.Merge(other.Table)
 		other.allowance.Release()
+		other.Release()
 		err = cmp.Or(err, merged.allowance.Cover(int64(merged.GetMemoryBytes())))
 	}
 	return merged.Table, err
