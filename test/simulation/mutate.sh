@@ -37,11 +37,12 @@ export -f run_test
 [[ $# -gt 0 ]] || set -- "$simulation_directory"/mutations/*.patch
 status=0
 for mutation in "$@"; do
-	echo "$(basename "$mutation" .patch), with $seed_count random schedules:"
+	echo "$(basename "$mutation" .patch), with $seed_count random schedules, and half as many on large tasks:"
 	build_mutant "$mutation"
 	{
 		"$binary" -test.list '^TestScenario' | sed 's/$/ 1/'
 		seq -f 'TestRandomSchedules %.0f' "$seed_count"
+		seq -f 'TestRandomSchedulesOnLargeTasks %.0f' "$((seed_count / 2))"
 	} | xargs -P "${PROCESSES:-4}" -L 1 bash -c 'run_test "$0" "$1"' | sort | uniq -c | grep . || {
 		echo "      not detected"
 		status=1
