@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/big"
 	"net/http"
 	"os"
 	"os/exec"
@@ -128,11 +129,35 @@ func (b *testBed) killProcesses(directory string) {
 	})
 }
 
-// confineProcesses restricts every engine process to the first threadCount cores.
+// chooseCores returns the affinity mask of the first coreCount cores on which this process may run.
+func chooseCores(coreCount int) (*big.Int, error) {
+	status, err := os.ReadFile("/proc/self/status")
+	if err != nil {
+		return nil, err
+	}
+	_, line, _ := strings.Cut(string(status), "Cpus_allowed:\t")
+	line, _, _ = strings.Cut(line, "\n")
+	mask, isValid := new(big.Int).SetString(strings.ReplaceAll(line, ",", ""), 16)
+	if !isValid {
+		return nil, fmt.Errorf("/proc/self/status has Cpus_allowed %q, expected a hexadecimal mask", line)
+	}
+	for core := range mask.BitLen() {
+		if coreCount -= int(mask.Bit(core)); coreCount < 0 {
+			mask.SetBit(mask, core, 0)
+		}
+	}
+	return mask, nil
+}
+
+// confineProcesses restricts every engine process to threadCount cores.
 func (b *testBed) confineProcesses(ctx context.Context) error {
+	mask, err := chooseCores(b.threadCount)
+	if err != nil {
+		return err
+	}
 	for _, command := range b.processes {
 		// taskset fails if a thread exits meanwhile.
-		confine := func() error { return runScript(ctx, "taskset -apc 0-%d %d", b.threadCount-1, command.Process.Pid) }
+		confine := func() error { return runScript(ctx, "taskset -ap %x %d", mask, command.Process.Pid) }
 		if err := waitUntil(ctx, confine); err != nil {
 			return err
 		}
