@@ -24,7 +24,7 @@ func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
 	selected := p.rows.selectRanges(ctx, buffer.Runs)
 	var summer *runSummer
 	if p.weight != nil {
-		p.prefetchWeights(buffer.Runs)
+		p.prefetchWeights(buffer.Runs, selected)
 		summer = &runSummer{weight: p.weight, numbers: newNumberReader(p.weight, 0), selected: selected, totals: keys}
 		summer.pendingRows, summer.pendingOwners = getBuffer[uint32](maxPendingRows+maxShortRows), getBuffer[uint32](maxPendingRows+maxShortRows)
 		defer putBuffer(summer.pendingRows)
@@ -53,14 +53,18 @@ func (p *totalsPart) sumRuns(ctx context.Context, keys []keyTotal) []keyTotal {
 	return keys[:count]
 }
 
-// prefetchWeights reads in parallel the pages in which runs begin, and the dictionary if they are likely to need most of it.
-func (p *totalsPart) prefetchWeights(runs []segment.RowRange) {
+// prefetchWeights reads in parallel the pages in which the runs with a selected row begin, and the dictionary if they are
+// likely to need most of it. A key that all customers share has a run in every page, of which one customer's ranking needs one.
+func (p *totalsPart) prefetchWeights(runs []segment.RowRange, selected bitpack.Set) {
 	const maxCodesPerRun = 2048
-	pages := make(bitpack.Set, bitpack.CountSetWords(p.rows.segment.CountPages()))
+	pages, runCount := make(bitpack.Set, bitpack.CountSetWords(p.rows.segment.CountPages())), 0
 	for _, run := range runs {
-		pages.Add(run.Start / segment.PageValues)
+		if selected.GetBit(run.Start) != 0 || countSelectedRows(selected, run) > 0 {
+			pages.Add(run.Start / segment.PageValues)
+			runCount++
+		}
 	}
-	if p.weight.Codes.PrefetchPages(slices.Collect(pages.ScanValues())); len(runs)*maxCodesPerRun >= p.weight.DistinctCount {
+	if p.weight.Codes.PrefetchPages(slices.Collect(pages.ScanValues())); runCount*maxCodesPerRun >= p.weight.DistinctCount {
 		p.weight.PrefetchNumbers()
 	}
 }

@@ -15,7 +15,7 @@ const (
 	// A column has the sums of a measure per value if it has few values. The cluster column, by which invoices are grouped, may have more.
 	maxSummedCodes    = 1024
 	rowsPerSum        = 1024
-	rowsPerClusterSum = 256
+	rowsPerClusterSum = 128
 	ownSumStep        = 4 * bitpack.BlockSize
 )
 
