@@ -67,7 +67,7 @@ func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error
 		}
 	}
 	options, maxBytes := r.store.config.Policy.Summary, r.store.config.Resources.Memory.GetMaxReservationBytes(memory.Merge)
-	options.MemoryBytes = min(summary.EstimateMemory(segments, options), max(maxBytes-summaryCacheBytes, maxBytes/2))
+	options.MemoryBytes = min(summary.EstimateMemory(segments), max(maxBytes-summaryCacheBytes, maxBytes/2))
 	space, err := r.store.reserveWorkspace(t.ctx, memory.Merge, options.MemoryBytes+summaryCacheBytes)
 	if err != nil {
 		return err

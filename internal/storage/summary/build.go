@@ -76,15 +76,14 @@ type builder struct {
 }
 
 // EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
-func EstimateMemory(segments []*segment.Segment, options Options) int64 {
+func EstimateMemory(segments []*segment.Segment) int64 {
 	// The lists of all records have a fixed maximum length, which extents of 10^6 records reach.
 	const fixedBytes, tableBytesPerRecord, maxSmallBytes, smallBytesPerRecord = 4 << 20, 3, 16 << 20, 16
 	recordCount := int64(0)
 	for _, each := range segments {
 		recordCount += int64(each.CountRows())
 	}
-	tableBytes := tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
-	return fixedBytes + estimateReaderMemory(segments) + tableBytes + options.boundFilterBytes(recordCount)
+	return fixedBytes + estimateReaderMemory(segments) + tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
 }
 
 // Build writes the summary of all records of segments.
@@ -103,14 +102,15 @@ func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Seg
 		b.chooseColumns()
 		b.choosePeriods()
 		b.collectClusters()
-		b.writeParts()
+		if b.writeParts(); options.HasKeyFilter && b.KeyColumn != 0 {
+			b.writeKeyFilter()
+		}
 	}
 	output.WriteSection(newTag(metadataSection, 0, 0), wire.Marshal(metadata{Version: Version, Header: b.Header, FirstGroups: b.firstGroups}))
 	return output.Err()
 }
 
 func (b *builder) writeParts() {
-	filter := b.newFilterBuilder()
 	totals, histograms, keys := b.newTotalsTable(), b.newHistogramTable(), b.newKeyTable()
 	for _, source := range b.segments {
 		b.loadRows(source, keys != nil)
@@ -118,7 +118,6 @@ func (b *builder) writeParts() {
 		histograms.addSegment()
 		if keys != nil {
 			keys.sketchSegment()
-			filter.sampleSegment()
 		}
 	}
 	totals.writeSections()
@@ -127,15 +126,12 @@ func (b *builder) writeParts() {
 		return
 	}
 	keys.chooseBuckets(totals)
-	filter.allocateBlocks()
 	for _, source := range b.segments {
 		if b.loadRows(source, true); !keys.countSegment() {
 			return // Keys that are too long for the memory get no lists.
 		}
-		filter.addSegment()
 	}
 	keys.writeSections()
-	filter.writeSection()
 }
 
 // chooseColumns follows the layout of the largest segment. A wrong guess only leaves the summary unused.

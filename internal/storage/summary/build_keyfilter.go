@@ -1,93 +1,64 @@
 package summary
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// filterBuilder sizes the key filter from a sample of the first pass, and fills it in the second.
-type filterBuilder struct {
-	*builder
-	// maxBytes is 0 if the summary gets no filter.
-	maxBytes int64
-	// sampledHashes has the distinct hashes below sampleEnd.
-	sampledHashes map[keyhash.Hash]struct{}
-	sampleEnd     keyhash.Hash
-
-	shape filterShape
-	// blocks is nil unless the filter fits maxBytes.
-	blocks []byte
-}
-
-// boundFilterBytes returns the size of the filter if every record has a key of its own.
-func (o Options) boundFilterBytes(recordCount int64) int64 {
-	if !o.HasKeyFilter {
-		return 0
-	}
-	return getFilterBytes(recordCount)
-}
-
-func getFilterBytes(keyCount int64) int64 {
-	return (keyCount*filterBitsPerKey/8/filterBlockBytes + 1) * filterBlockBytes
-}
-
-// newFilterBuilder takes the filter's memory from b.tableBytes.
-func (b *builder) newFilterBuilder() *filterBuilder {
-	maxBytes := min(b.options.boundFilterBytes(int64(b.RecordCount)), b.tableBytes/2)
-	b.tableBytes -= maxBytes
-	// The sample has this many hashes if every record has a key of its own.
-	const maxSampleSize = 1 << 13
-	sampleEnd := min(keyhash.All.End/keyhash.Hash(b.RecordCount)*maxSampleSize, keyhash.All.End)
-	return &filterBuilder{builder: b, maxBytes: maxBytes, sampledHashes: map[keyhash.Hash]struct{}{}, sampleEnd: sampleEnd}
-}
-
-// sampleSegment adds the loaded keys to the sample.
-func (f *filterBuilder) sampleSegment() {
-	if f.maxBytes == 0 {
+// writeKeyFilter makes passes of its own, after all other parts, so that it takes no memory from the lists.
+// It writes nothing if memory is short, because a smaller filter would pass too many keys to be worth its size.
+func (b *builder) writeKeyFilter() {
+	byteCount := (b.estimateKeyCount()*filterBitsPerKey/8/filterBlockBytes + 1) * filterBlockBytes
+	if int64(byteCount) > b.tableBytes {
 		return
 	}
-	for start, end := range f.scanChunks(0, len(f.rows.digests)) {
-		for _, digest := range f.rows.digests[start:end] {
-			if hash := digest.GetHash(); hash < f.sampleEnd {
-				f.sampledHashes[hash] = struct{}{}
-			}
+	shape, blocks := newFilterShape(b.RecordCount, byteCount), make([]byte, byteCount)
+	for hash := range b.scanHashes() {
+		prefix := hash >> shape.prefixShift
+		block := blocks[shape.getBlockOffset(prefix):][:filterBlockBytes]
+		for _, bit := range listFilterBits(prefix) {
+			block[bit/8] |= 1 << (bit % 8)
 		}
 	}
-}
-
-// allocateBlocks ends the first pass. A filter that had to be smaller would pass too many keys to be worth its size.
-func (f *filterBuilder) allocateBlocks() {
-	keyCount := float64(len(f.sampledHashes)) * float64(keyhash.All.End) / float64(f.sampleEnd)
-	if byteCount := getFilterBytes(min(int64(keyCount), int64(f.RecordCount))); byteCount <= f.maxBytes {
-		f.shape, f.blocks = newFilterShape(f.RecordCount, int(byteCount)), make([]byte, byteCount)
-	}
-}
-
-// addSegment adds the loaded keys to the filter.
-func (f *filterBuilder) addSegment() {
-	if f.blocks == nil {
-		return
-	}
-	for start, end := range f.scanChunks(0, len(f.rows.digests)) {
-		for _, digest := range f.rows.digests[start:end] {
-			prefix := digest.GetHash() >> f.shape.prefixShift
-			block := f.blocks[f.shape.getBlockOffset(prefix):][:filterBlockBytes]
-			for _, bit := range listFilterBits(prefix) {
-				block[bit/8] |= 1 << (bit % 8)
-			}
-		}
-	}
-}
-
-func (f *filterBuilder) writeSection() {
-	if f.blocks == nil {
-		return
-	}
-	section := f.output.AddSection(newTag(keyFilterSection, 0, 0))
-	for page := range slices.Chunk(f.blocks, filterPageBytes) {
-		f.yield()
+	section := b.output.AddSection(newTag(keyFilterSection, 0, 0))
+	for page := range slices.Chunk(blocks, filterPageBytes) {
+		b.yield()
 		section.AddPage(page)
 	}
 	section.Flush()
+}
+
+// estimateKeyCount extrapolates the number of distinct keys from a slice of the hash space.
+func (b *builder) estimateKeyCount() int {
+	// The sample has this many hashes if every record has a key of its own.
+	const maxSampleSize = 1 << 13
+	sampleEnd, sample := min(keyhash.All.End/keyhash.Hash(b.RecordCount)*maxSampleSize, keyhash.All.End), map[keyhash.Hash]struct{}{}
+	for hash := range b.scanHashes() {
+		if hash < sampleEnd {
+			sample[hash] = struct{}{}
+		}
+	}
+	return int(float64(len(sample)) * float64(keyhash.All.End) / float64(sampleEnd))
+}
+
+// scanHashes yields the hash of each key, once per segment that has it.
+func (b *builder) scanHashes() iter.Seq[keyhash.Hash] {
+	return func(visit func(keyhash.Hash) bool) {
+		var digests []segment.Digest
+		for _, source := range b.segments {
+			keys := source.GetColumn(b.KeyColumn)
+			reader := keys.NewDigestReader()
+			for start, end := range b.scanChunks(0, keys.DistinctCount) {
+				digests = reader.AppendDigests(digests[:0], start, end)
+				for _, digest := range digests {
+					if !visit(digest.GetHash()) {
+						return
+					}
+				}
+			}
+		}
+	}
 }

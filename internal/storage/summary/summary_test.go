@@ -17,7 +17,7 @@ import (
 
 func encodeSummary(ctx context.Context, segments ...*segment.Segment) ([]byte, error) {
 	options := summary.DefaultOptions
-	options.MemoryBytes = summary.EstimateMemory(segments, options)
+	options.MemoryBytes = summary.EstimateMemory(segments)
 	return pagefile.Encode(nil, func(writer *pagefile.Writer) error { return summary.Build(ctx, writer, segments, options) })
 }
 
