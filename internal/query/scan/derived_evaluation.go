@@ -48,7 +48,11 @@ func (e *columnEvaluation) release() {
 func (e *columnEvaluation) computeColumn(ctx context.Context, rowCount int) (*segment.ComputedColumn, error) {
 	computed := &segment.ComputedColumn{ID: e.Column.ID, Type: e.Column.Type, RowCount: rowCount, OmitsSums: e.IsOnlyTested}
 	computed.ReserveScratch = func(byteCount int) error { return e.scratch.reserve(ctx, byteCount) }
-	if err := e.scratch.reserve(ctx, 4*computed.RowCount); err != nil {
+	reserveRows := e.scratch.reserveFixed
+	if e.IsOnlyColumn {
+		reserveRows = e.scratch.reserve
+	}
+	if err := reserveRows(ctx, 4*computed.RowCount); err != nil {
 		return nil, err
 	}
 	computed.RowBuffer = e.takeBuffer(computed.RowCount)

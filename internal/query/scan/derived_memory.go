@@ -55,6 +55,17 @@ type scratchSpace struct {
 
 	mutex                    sync.Mutex
 	usedBytes, reservedBytes int64
+	// fixedBytes is the part of usedBytes that fewer selected rows would need too.
+	fixedBytes int64
+}
+
+// reserveFixed is reserve for memory whose size follows from the segment. A worker with more memory may have merged that, so it
+// does not count against the limit that makes the caller halve its rows.
+func (s *scratchSpace) reserveFixed(ctx context.Context, byteCount int) error {
+	s.mutex.Lock()
+	s.fixedBytes += int64(byteCount)
+	s.mutex.Unlock()
+	return s.reserve(ctx, byteCount)
 }
 
 // reserve adds byteCount bytes, or fails with errScratchExceeded if fewer rows or exclusive access may succeed.
@@ -67,7 +78,7 @@ func (s *scratchSpace) reserve(ctx context.Context, byteCount int) error {
 	switch missingBytes := s.usedBytes - s.reservedBytes; {
 	case missingBytes < stepBytes:
 		return nil
-	case s.isExclusive && s.usedBytes <= s.reservation.GetMaxBytes()/exclusiveDivisor:
+	case s.isExclusive && s.usedBytes-s.fixedBytes <= s.reservation.GetMaxBytes()/exclusiveDivisor:
 		if err := s.reservation.Grow(ctx, missingBytes); err != nil {
 			return err
 		}

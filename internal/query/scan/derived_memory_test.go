@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
@@ -62,4 +63,27 @@ func TestDerivedColumnLargerThanTheBudgetIsSplitAndSpilled(t *testing.T) {
 		reservation.Release()
 		require.Zero(t, budget.GetReservedBytes(memory.Query))
 	}
+}
+
+// A worker may hold a segment that was merged with more memory than it has now.
+func TestDerivedColumnOfASegmentWhoseCodesExceedTheScratchLimit(t *testing.T) {
+	const rowCount, codeBytes = 280_000, 4
+	random, budget := rand.New(rand.NewPCG(1, 1)), memory.NewBudget(8<<20)
+	require.Less(t, budget.GetMaxReservationBytes(memory.Query)/2, int64(rowCount*codeBytes))
+	var batches []*batch.Batch
+	for range 40 {
+		batches = append(batches, segmenttest.GenerateBatches(random, rowCount/40)...)
+	}
+	var records [][]value.Value
+	for _, row := range segmenttest.ListRows(batches) {
+		records = append(records, row)
+	}
+	query := bindAggregateQuery(t, "SELECT count(*), sum(size) FROM t WHERE strpos(url, '1') > 0")
+	reservation := budget.NewReservation(memory.Query, "the test")
+	input := Input{Slices: []segment.Slice{segmenttest.Build(t, batches, segment.Options{}).SliceAll()}, Filter: query.Filter, Parallelism: 1}
+	actual, err := scanSourceRowsWithSpiller(memory.WithReservation(t.Context(), reservation), query, input, NewSpiller(new(countingScratchStore)))
+	require.NoError(t, err)
+	expected, err := plantest.ComputeSourceRows(query, records)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }

@@ -13,7 +13,10 @@ import (
 
 // evaluateTuples gives each of tupleCount tuples that a selected row has its own result.
 func (e *columnEvaluation) evaluateTuples(ctx context.Context, computed *segment.ComputedColumn, tupleCount int) error {
-	if err := e.scratch.reserve(ctx, 4*(tupleCount+(2+len(e.inputs))*min(tupleCount, e.rows.rowCount))); err != nil {
+	if err := e.scratch.reserveFixed(ctx, 4*tupleCount); err != nil {
+		return err
+	}
+	if err := e.scratch.reserve(ctx, 4*(2+len(e.inputs))*min(tupleCount, e.rows.rowCount)); err != nil {
 		return err
 	}
 	slots := e.countTuples(ctx, tupleCount)
