@@ -39,9 +39,11 @@ var largeTaskQueries = []*query{
 		return answerGroups(records, func(group []record) [][]string { return [][]string{{findMedian(group)}} })
 	}},
 	newRankingQuery(100, "true", func(record) bool { return true }),
-	newRankingQuery(5, "object >= 'flat' AND object < 'g'", func(r record) bool { return r.object[0] == 'f' }),
+	newRangeRankingQuery(5, "flat", "g"),
 	newRankingQuery(30, "object LIKE 'f%77'", func(r record) bool { return r.object[0] == 'f' && strings.HasSuffix(r.object, "77") }),
 	newRankingQuery(5, "amount < 300000", func(r record) bool { return r.amount < 300000 }),
+	// Few records match, and their keys hardly repeat, so the tasks are swept directly.
+	newRangeRankingQuery(1, "flat10", "flat101"), newRangeRankingQuery(2, "flat11", "flat111"), newRangeRankingQuery(3, "flat12", "flat122"),
 	newRankingQuery(20, "batch IN (0, 4)", func(r record) bool { return r.batch == 0 || r.batch == 4 }),
 	{"SELECT count(*), max(total) FROM (SELECT count(*) AS total FROM events GROUP BY object) objects", func(records []record) [][]string {
 		rows := rankObjects(records, len(records), func(record) int { return 1 })
@@ -58,6 +60,10 @@ func newRankingQuery(limit int, condition string, matches func(record) bool) *qu
 		records = slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !matches(r) })
 		return rankObjects(records, limit, func(record) int { return 1 })
 	}}
+}
+
+func newRangeRankingQuery(limit int, start, end string) *query {
+	return newRankingQuery(limit, fmt.Sprintf("object >= '%s' AND object < '%s'", start, end), func(r record) bool { return r.object >= start && r.object < end })
 }
 
 // drawLargeBatch returns records of which half have Zipfian objects, and half near-uniform ones.

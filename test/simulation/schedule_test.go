@@ -23,7 +23,7 @@ var (
 
 // maxMemoryBytes ends a process whose loop never lets virtual time advance. Without
 // garbage collection, such a loop would use all the memory of the machine.
-const maxMemoryBytes = 1 << 30
+const maxMemoryBytes = 2 << 30
 
 // prepareRuntime removes the sources of nondeterminism that need no change to the
 // runtime: parallel execution, and garbage collection during a run.

@@ -42,7 +42,7 @@ type Query struct {
 	KeyBytes float64
 	// MemoryBytes is the most that a query may reserve on one node, or 0 if that is unknown.
 	MemoryBytes float64
-	// SizeShift divides the volumes and record counts of the cost model by 2^SizeShift.
+	// SizeShift divides the volumes, list lengths and record counts of the cost model by 2^SizeShift.
 	SizeShift uint
 }
 
@@ -91,6 +91,7 @@ func (l limits) shiftSizes(shift uint) limits {
 	divisor := float64(uint64(1) << shift)
 	l.shuffleBytes, l.tightenBytes, l.nodeMemoryBytes = l.shuffleBytes/divisor, l.tightenBytes/divisor, l.nodeMemoryBytes/divisor
 	l.candidateLimit, l.pilotRecordCount, l.largeTaskRecordCount = l.candidateLimit>>shift, l.pilotRecordCount>>shift, l.largeTaskRecordCount>>shift
+	l.keyLimit, l.bucketLimit, l.firstListShare = max(l.keyLimit>>shift, 2), max(l.bucketLimit>>shift, 4), l.firstListShare/divisor
 	return l
 }
 
