@@ -16,6 +16,9 @@ import (
 // A large task has largeBatchCount batches of largeBatchRows records. With largeSizeShift, a driver plans for it as for 6 million.
 const largeBatchCount, largeBatchRows, largeSizeShift = 3, 2000, 10
 
+// largeTaskNodeBytes divides a keyed exchange of large tasks into up to a few dozen slices. The hundreds that routeCosts gives would take queryTimeout.
+const largeTaskNodeBytes = 16 << 10
+
 // largeTaskPolicy merges the batches of a large task into one segment, which has the indexes of a full-size one.
 var largeTaskPolicy = store.Policy{
 	BuildRows: 1 << 14, BuildBytes: 1 << 20, IdleDelay: time.Second, PersistBytes: 2 << 10,

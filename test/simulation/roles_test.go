@@ -118,9 +118,12 @@ func executeStatement(ctx context.Context, node *coordinator.Coordinator, reques
 }
 
 func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), error) {
-	name := p.machine.name
+	name, costs := p.machine.name, routeCosts
+	if p.sizeShift > 0 {
+		costs.MaxNodeBytes = largeTaskNodeBytes
+	}
 	node, err := worker.Start(ctx, worker.Config{
-		Mux: p.mux, Parallelism: 1, RouteCosts: routeCosts, SizeShift: p.sizeShift, Memory: p.memory,
+		Mux: p.mux, Parallelism: 1, RouteCosts: costs, SizeShift: p.sizeShift, Memory: p.memory,
 		Storage: replication.Config{
 			FS: faultyReadFS{p.disk.fs, p.machine}, Directory: dataDirectory, Self: newPeer(name), Zone: name, Transport: p.transport,
 			Catalog: catalog.NewClient(p.transport, c.listCoordinatorPeers()), Policy: cmp.Or(p.policy, storePolicy), Limits: writerLimits,
