@@ -78,7 +78,7 @@ func (s *scratchSpace) reserve(ctx context.Context, byteCount int) error {
 	switch missingBytes := s.usedBytes - s.reservedBytes; {
 	case missingBytes < stepBytes:
 		return nil
-	case s.isExclusive && s.usedBytes-s.fixedBytes <= s.reservation.GetMaxBytes()/exclusiveDivisor:
+	case s.isExclusive && s.usedBytes-s.fixedBytes <= (s.reservation.GetMaxBytes()-s.fixedBytes)/exclusiveDivisor:
 		if err := s.reservation.Grow(ctx, missingBytes); err != nil {
 			return err
 		}
