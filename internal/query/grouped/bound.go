@@ -84,12 +84,16 @@ func (p *boundProbe) computeShare(whole, recordCount uint64) uint64 {
 type listLimits struct {
 	maxResidual uint64
 	maxCount    int
-	// leaderCount is k in an exploratory round, and otherwise 0.
+	// leaderCount is the rank of the total that sets the residual in an exploratory round, and otherwise 0.
 	leaderCount int
 }
 
 func (p *boundProbe) computeLimits(k int, recordCount uint64) listLimits {
 	if p.isExploratory {
+		// In a few records, the largest total is often that of a key that is popular only there. Short entries are cheap enough to go by the second.
+		if p.hasShortHashes {
+			k = max(k, 2)
+		}
 		return listLimits{maxCount: countAllowedEntries(k), leaderCount: k}
 	}
 	return listLimits{maxResidual: p.computeShare(p.maxResidual, recordCount), maxCount: max(countAllowedEntries(k), int(p.computeShare(p.maxEntryCount, recordCount)))}

@@ -102,3 +102,10 @@ type Group struct {
 	// Count is the exact number of the group's non-NULL values, or for leaders that of its records.
 	Count uint64
 }
+
+func sumCounts(groups []Group) (sum float64) {
+	for _, group := range groups {
+		sum += float64(group.Count)
+	}
+	return sum
+}

@@ -123,6 +123,7 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 		}
 	}
 	request := s.newRequest(kindVerify)
+	request.IsCompressed = s.isWorthCompressing(probes)
 	sections, err := runProbes(ctx, s.cluster, s.Sizes, "grouped verify", request, probes)
 	handler := &verifyHandler{Request: &request}
 	for index := 0; index < len(sections) && err == nil; index++ {
@@ -135,6 +136,17 @@ func (s *leaderSearch) verifyGroups(ctx context.Context, groups []int) error {
 		}
 	}
 	return err
+}
+
+// isWorthCompressing reports whether the tasks would send the texts of so many records that the search could exceed 1% of
+// the raw bytes. Compression takes more time than it saves on a link; see journal/grouped-pilot-and-short-hashes.md.
+func (s *leaderSearch) isWorthCompressing(probes []probe) bool {
+	const minTextBytes, minSentShare = 24, 0.01
+	sentBytes := 0.0
+	for index := range probes {
+		sentBytes += probes[index].taskBytes
+	}
+	return s.TaskCount > 1 && s.KeyBytes >= minTextBytes && sentBytes >= minSentShare*s.KeyBytes*sumCounts(s.Groups)
 }
 
 // retryGroup follows a failed proof. With short hashes its likely cause is a collision, which full hashes avoid at less cost than the whole group.

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
 // Operator produces and merges the reports that answer one Request.
@@ -30,10 +33,14 @@ func (o *Operator) Report(ctx context.Context, source Source, recordCount, taskS
 	if err != nil {
 		return nil, err
 	}
-	if buffers.release(); recordCount > 0 && recordCount == o.WholeRecordCount {
-		return o.Finalize(reports)
+	buffers.release()
+	isFinal := recordCount > 0 && recordCount == o.WholeRecordCount
+	if len(reports) != 1 || isFinal {
+		if reports, err = o.combineReports(reports, 1, isFinal); err != nil {
+			return nil, err
+		}
 	}
-	return o.Merge(reports)
+	return o.maybeCompress(reports[0]), nil
 }
 
 func (o *Operator) reportPart(ctx context.Context, part Part, probes []probe, seed uint64) ([]byte, error) {
@@ -70,17 +77,61 @@ func (o *Operator) Split(reports [][]byte, count int) ([][]byte, error) {
 	if len(reports) == 1 && count == 1 {
 		return reports, nil
 	}
-	return o.combineReports(reports, count, false)
+	reports, err := o.maybeDecompress(reports)
+	if err != nil {
+		return nil, err
+	}
+	pieces, err := o.combineReports(reports, count, false)
+	for index := range pieces {
+		pieces[index] = o.maybeCompress(pieces[index])
+	}
+	return pieces, err
 }
 
 // Finalize reduces the pieces that one verifier received, or concatenates the results of several verifiers.
 func (o *Operator) Finalize(reports [][]byte) ([]byte, error) {
-	if !slices.ContainsFunc(reports, func(report []byte) bool { return newReportReader(report).isFinal }) {
-		pieces, err := o.combineReports(reports, 1, true)
-		if err != nil {
-			return nil, err
-		}
-		return pieces[0], nil
+	report, err := o.finalizeReports(reports)
+	return o.maybeCompress(report), err
+}
+
+// finalizeReports is Finalize with a result that is not compressed.
+func (o *Operator) finalizeReports(reports [][]byte) ([]byte, error) {
+	reports, err := o.maybeDecompress(reports)
+	if err != nil {
+		return nil, err
 	}
-	return concatenateReports(reports, true)
+	if slices.ContainsFunc(reports, func(report []byte) bool { return newReportReader(report).isFinal }) {
+		return concatenateReports(reports, true)
+	}
+	if reports, err = o.combineReports(reports, 1, true); err != nil {
+		return nil, err
+	}
+	return reports[0], nil
+}
+
+func (o *Operator) maybeCompress(report []byte) []byte {
+	if o.IsCompressed {
+		return wire.CompressQuickly(report)
+	}
+	return report
+}
+
+// maybeDecompress reserves the memory that the reports gain, because their receiver has reserved only by their compressed size.
+func (o *Operator) maybeDecompress(reports [][]byte) (plain [][]byte, err error) {
+	if !o.IsCompressed {
+		return reports, nil
+	}
+	const copyCount = 2 // A merge holds its input and its output.
+	growthBytes := 0
+	for _, report := range reports {
+		growthBytes += max(0, wire.GetDecompressedSize(report)-len(report))
+	}
+	if growthBytes > 0 {
+		err = memory.GetReservation(o.Context).Grow(o.Context, copyCount*int64(growthBytes))
+	}
+	plain = make([][]byte, len(reports))
+	for index := 0; index < len(reports) && err == nil; index++ {
+		plain[index], err = wire.Decompress(reports[index])
+	}
+	return plain, err
 }

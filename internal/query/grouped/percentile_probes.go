@@ -22,13 +22,6 @@ const (
 	sectionBytes = 6
 )
 
-func (s *percentileSearch[V]) countValues() (valueCount float64) {
-	for _, group := range s.Groups {
-		valueCount += float64(group.Count)
-	}
-	return valueCount
-}
-
 // computeSampleLimit returns the most samples of one probe.
 func (s *percentileSearch[V]) computeSampleLimit() float64 {
 	return max(1, min(maxProbeSamples, s.MaxGroupBytes/fetchFactor/s.KeyBytes))
@@ -63,7 +56,7 @@ func (s *percentileSearch[V]) computeSampleBudget(batches [][]target[V]) (sample
 			fetchedCount += guessCount
 		}
 	}
-	sampleCount = min(s.countValues()/valuesPerSample, float64(s.TaskCount)*maxTaskSamples)
+	sampleCount = min(sumCounts(s.Groups)/valuesPerSample, float64(s.TaskCount)*maxTaskSamples)
 	if s.TaskCount == 1 {
 		// The samples of an only task cross no link. Beside the brackets that are fetched anyway, more cost little and spare the others a round.
 		const fetchedPerSample = 3
@@ -125,7 +118,7 @@ func (s *percentileSearch[V]) maybeEncodeCommonProbe(batches [][]target[V], stri
 	// The groups below this share of the mean size have at most that share of the values.
 	const minSizeShare = 1.0 / 32
 	common, isEmpty := bracketProbe[V]{stride: ThinningStride}, true
-	minCount := minSizeShare * s.countValues() / float64(len(s.Groups))
+	minCount := minSizeShare * sumCounts(s.Groups) / float64(len(s.Groups))
 	for index, batch := range batches {
 		guess := batch[0].guess
 		if s.Groups[batch[0].group].Count < uint64(max(minCount, s.computeMinFetchLimit())) {

@@ -25,7 +25,7 @@ func (s *percentileSearch[V]) maybeRunPilot(ctx context.Context, cluster Cluster
 		return nil
 	}
 	batches := slices.DeleteFunc(batchTargets(targets), func(batch []target[V]) bool { return float64(batch[0].guessCount) < s.computeMinFetchLimit() })
-	if len(batches) < minPilotGroups || s.countValues() > float64(len(batches)*s.TaskCount)*maxPilotTaskValues {
+	if len(batches) < minPilotGroups || sumCounts(s.Groups) > float64(len(batches)*s.TaskCount)*maxPilotTaskValues {
 		return nil
 	}
 	request, strides := s.newRequest(kind, len(targets)), make([]uint64, len(batches))

@@ -47,6 +47,8 @@ type Request struct {
 	Ranking      keyed.Ranking `cbor:"6,keyasint,omitzero"`
 	SkipsNullKey bool          `cbor:"7,keyasint,omitempty"`
 	HashBytes    int           `cbor:"8,keyasint,omitempty"`
+	// IsCompressed states that the reports are in the form of wire.CompressQuickly.
+	IsCompressed bool `cbor:"13,keyasint,omitempty"`
 }
 
 // probe is the question about one group.

@@ -93,7 +93,7 @@ func (r *Round) run(ctx context.Context, cluster Cluster, parallelism int) ([][]
 	if err != nil {
 		return nil, err
 	}
-	finalized, err := (&Operator{Request: whole, Context: ctx, Parallelism: parallelism}).Finalize(reports)
+	finalized, err := (&Operator{Request: whole, Context: ctx, Parallelism: parallelism}).finalizeReports(reports)
 	if err != nil {
 		return nil, err
 	}
