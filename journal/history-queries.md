@@ -3,24 +3,63 @@
 ## Problem
 
 [Day summaries](day-summaries.md) answered whole UTC days for all customers. One customer's top-100 by bytes, small customers and windows that cut days missed the goal of 1 s and 1% of the stored bytes.
-`bench --queries history,history-edges --cold` now times all of them. The machine was shared, at load averages of 20 to 100, so times vary by a factor of 2. Bytes do not.
+`bench --queries history,history-edges --cold` now times all of them. The machine was shared, at load averages of 15 to 130, so times vary by a factor of 2. Bytes do not.
 
 ## Results
 
-`cdn` with 1.25 x 10^8 records over 30 days, seed 9: 48 segments and 2.9 GB per copy, every extent with its summary. A worker has one thread and 256 MiB.
+`cdn` with 1.25 x 10^8 records over 30 days, seed 9. The whole cluster shares one core, a worker has one thread and 256 MiB, and the last day has no summary.
 Cells are the median of three cold runs in ms, and the share of a copy that was read. Every answer was checked. The typical customer has 1% of the records, and the small one is the 501st.
+
+**Small segments:** loaded under that budget, in batches of 50,000 records. 180 segments and 3.2 GB per copy.
 
 | Query | Whole UTC days | From 05:00 to 05:00 | From 14:23:17 to the end | Small customer, whole days |
 |---|--:|--:|--:|--:|
-| Mode | 117, 0.13% | 213, 0.75% | 379, 0.42% | |
-| Top-100 | 115, 0.13% | 276, 0.85% | 207, 0.47% | |
-| Top-100 by bytes | 136, 0.15% | 525, **1.9%** | 415, **1.3%** | |
-| p95 | 126, 0.07% | 424, **2.1%** | 331, **1.4%** | |
-| Invoice | 196, 0.10% | 365, 0.97% | 361, **1.5%** | |
-| Mode, one customer | 85, 0.05% | 630, 0.15% | 119, 0.11% | 393, 0.47% |
-| Top-100, one customer | 104, 0.06% | 277, 0.40% | 205, 0.27% | 317, 0.47% |
-| Top-100 by bytes, one customer | 548, 0.52% | 852, 0.71% | 562, 0.63% | **1,053**, 0.86% |
-| p95, one customer | 205, 0.09% | 403, 0.18% | 298, 0.15% | 497, 0.32% |
+| Mode | 72, 0.15% | 168, 0.38% | 123, 0.3% | |
+| Top-100 | 80, 0.16% | 183, 0.72% | 127, 0.32% | |
+| Top-100 by bytes | 126, 0.21% | 268, 0.85% | 160, 0.43% | |
+| p95 | 84, 0.064% | 143, 0.36% | 116, 0.24% | |
+| Invoice | 265, 0.44% | 198, 0.31% | 274, 0.62% | |
+| Mode, one customer | 82, 0.096% | 122, 0.21% | 104, 0.19% | 548, **1.2%** |
+| Top-100, one customer | 145, 0.26% | 257, 0.53% | 252, 0.5% | 786, **1.2%** |
+| Top-100 by bytes, one customer | 811, **1.4%** | 970, **1.4%** | 901, 0.51% | 899, **2%** |
+| p95, one customer | 104, 0.086% | 113, 0.13% | 105, 0.13% | 472, 0.66% |
+
+**Large segments:** loaded without a budget, in batches of 400,000. 43 segments and 2.9 GB per copy.
+
+| Query | Whole UTC days | From 05:00 to 05:00 | From 14:23:17 to the end | Small customer, whole days |
+|---|--:|--:|--:|--:|
+| Mode | 70, 0.14% | 151, 0.86% | 113, 0.48% | |
+| Top-100 | 73, 0.14% | 164, 0.95% | 132, 0.54% | |
+| Top-100 by bytes | 96, 0.2% | 293, **2.1%** | 198, **1.4%** | |
+| p95 | 101, 0.073% | 256, **2.2%** | 194, **1.5%** | |
+| Invoice | 118, 0.12% | 379, **1.6%** | 334, **1.6%** | |
+| Mode, one customer | 59, 0.077% | 99, 0.13% | 100, 0.13% | 228, 0.46% |
+| Top-100, one customer | 94, 0.12% | 138, 0.25% | 124, 0.26% | 222, 0.43% |
+| Top-100 by bytes, one customer | 329, 0.62% | 320, 0.69% | 358, 0.69% | 312, 0.91% |
+| p95, one customer | 86, 0.08% | 106, 0.11% | 108, 0.11% | 173, 0.2% |
+
+Every query takes under a second. The size of the segments decides which ones read more than 1%: a window's end costs one segment's columns, and a lookup costs a few pages in every segment.
+
+## Leaders of other regions
+
+A search asks every worker for the exact totals of all candidates. In `cdn`, 32 to 44 of a top-100's are of other regions, and in none of this worker's lists. Each is then looked up in every segment.
+Each worker had one thread. Times are medians of cold runs, and bytes are those of all workers.
+
+| Design | 4 regions, 30 days of 10^6 records: top-100 | By bytes | 2 regions, one day of 10^8 records: top-100 | By bytes | Bytes per record at 10^8 |
+|---|--:|--:|--:|--:|--:|
+| Lookups in the segments' hash indexes (the default) | 265 to 343 ms, 2.4% | 289 to 350 ms, 2.4% | 191 ms, 0.62% | 164 ms, 0.56% | 0 |
+| A Bloom filter of the day's keys, 8 bits per key | 195 to 206 ms, 1.5% | 223 to 232 ms, 1.6% | | | |
+| The same with 12 bits (`worker --key-filter`) | 206 to 208 ms, 1.4% | 215 to 251 ms, 1.4% | 17 ms, 0.02% | 16 ms, 0.02% | 0.4 |
+
+**Profile.** A full segment costs 6.7 ms in about 45 reads: 32 pages of the hash index, 7 pages of stored hashes for its wrong guesses, and the directories. The hash index is half of the time in reads.
+**Roofline.** A cold read took 50 to 100 µs here. One read per key and segment is 24,000 reads for 750 segments, so at least 1.2 s. At the measured rate, 30 full days take 5 s; the disk did not hold them.
+
+With 8 bits, 3% of the keys passed, so some key passed on most days and 106 of 120 segments were still opened. With 12 bits 24 were. On small days the filter's pages are themselves 0.7% of the data, one per key and day.
+From the day of 10^8 records we estimate 0.3 s for 30 days, and 0.05 s more for each day on which a key passes wrongly, which is one in five.
+
+The filter is off by default. That day took 21.9 bytes per record with it and 21.5 without; with 1,000 shards the segments alone take 21.8, and the goal is 22.
+It also proves only absence: a foreign leader that this worker served once on a day is still looked up in that day's segments.
+A first version reserved its memory beside the lists. With 256 MiB a typical customer then lost its lists, and its ranking took 4 s, so the filter is now built after them.
 
 ## One customer's top-100 by bytes
 
@@ -36,7 +75,34 @@ Lists of 8,192 keys would still miss 556 and 34, so longer lists do not help.
 | And a bit per hash prefix that proves absence | | 304 | 15 |
 
 The bucket sets take 0.12 bytes per record at 4 x 10^6 records a day. Their total is limited, and a group of more than 2^19 records gets none.
-Nor do all records: with many workers, a leader from another region is therefore looked up in every segment. On two workers and one day, that took 0.6 MB per segment. We did not measure 30 such days.
+
+A path that all customers share has a run in every page of a segment, and a lookup prefetched the sizes of all of them. It now skips the runs without a selected row.
+
+| Design | Large segments | Small segments |
+|---|--:|--:|
+| Prefetch of all runs | 420 ms, 0.98% | 703 ms, 1.7% |
+| Of the selected runs (the default) | 277 ms, 0.62% | 640 ms, 1.4% |
+| And the key filter behind the bucket sets | | 948 ms under more load, 0.97% |
+
+**The miss in bytes remains for small segments.** About 11 candidates a day pass the bucket set, and each of the 180 segments is opened for them: 5 MB of hash indexes, 8 MB of stored hashes,
+8 MB of directories and 7 MB to find the customer's code. The floor of this design is a page per candidate and segment, 5 MB or 0.16%.
+
+## One customer's p95 and the invoice
+
+With few workers, the first round asked for a sample that was finer than the histograms' pages, and so read all 1,270 of them: a quarter of all CPU samples. It now interpolates from the page index if there are many pages.
+The bracket is then wider, and the search took 3 to 5 rounds.
+
+| Query, large segments | Design | Medians of three alternated runs, ms | MB |
+|---|---|--:|--:|
+| One customer's p95 | Sample from the pages | 155, 181, 124 | 3.4 |
+| | Sample from the page index (the default) | 105, 104, 82 | 2.3 |
+| Invoice | A lookup in the result's table per customer and period (the default) | 96, 92, 99 | 3.4 |
+| | One array of totals for all days with the same customers | 83, 84, 101 | 3.4 |
+
+The array's gain is within the noise, so we did not keep it. A cold query that matches no record takes 26 ms, which is the floor. Of the rest, half is reading and decompressing pages, a third adding the cells, and a sixth the last day.
+
+With small segments the invoice took 199 ms and 13.9 MB, because those of the last day had too few rows to store a sum per customer. A segment now stores them from 128 rows per customer instead of 256.
+The tables of results were loaded before that change, and the comparison with other engines after it.
 
 ## Windows that cut days
 
@@ -49,7 +115,10 @@ The p95 read more at first. A segment evaluates a filter on its late rows only i
 has 39 MB on newly loaded data. The split should gain more with 25 segments a day than with two; we did not measure that.
 
 **The miss in bytes remains.** In key order, the segment that contains an end of the window has to read its whole column of times, 11 MB, and 10 MB of sizes. That is the floor per end, and it is 0.7% of this
-small dataset; at 10^8 records a day it would be 0.03%. In the profile, `pread` is a fifth to a third of the CPU time. The invoice also reads late rows from the full columns: one cut day of 10^8 records took 553 ms and 69 MB.
+small dataset; at 10^8 records a day it would be 0.03%. In the profile, `pread` is a fifth to a third of the CPU time.
+
+Two things multiply that floor in the table of large segments. A window in another time zone has two ends. And a batch of 400,000 records spans two hours, so an extent can begin with more than
+one punctual row in 32 of the day before, and its first segment is cut too. Small segments and batches are a third design: the six queries that read 1.4 to 2.2% then read 0.24 to 0.85%, and one customer's lookups cost more.
 
 ## Small customers
 
@@ -61,8 +130,20 @@ small dataset; at 10^8 records a day it would be 0.03%. In the profile, `pread` 
 | The same for all 5,000 customers | 16 | not timed | | | |
 
 A small customer's list is a copy of its records, so the last two designs would break the goal for storage, and we did not keep them.
-Segments cost 5 to 20 ms each, in 45 to 150 reads that one thread issues in turn. By bytes, half of those are pages of the dictionary of sizes.
-At that rate the 750 segments of 30 full days would take 4 to 15 s. One second allows 1.3 ms per segment, which no layout by segment reaches.
+
+**Profile.** Reading, decoding and packing single pages of the dictionary of sizes was two thirds of a worker's time for the p95, and three quarters for the ranking by bytes. Three further designs, on large segments:
+
+| Design | p95, ms | By bytes, ms |
+|---|--:|--:|
+| Before, in three alternated runs | 284, 329, 234 | 858, 703, 498 |
+| Fences: a search reads one page of the dictionary, and the first sample is interpolated | 179, 151, 132 | |
+| All needed pages in one read, decoded once and not packed | | 414, 338, 318 |
+| Both, with four threads on the one core to overlap the reads; one thread took 137 and 286 then | 110 | 255 |
+
+The overlap gained too little to keep: a cold read mostly costs CPU time here. Fences take 8 bytes per 4,096 distinct numbers.
+
+**Roofline.** A segment still costs 2.5 ms for the p95 and 4 to 6 ms for a ranking, in at least 15 reads that depend on each other: the file's directory, the customer's code, its rows, and their values.
+The 750 segments of 30 full days would take 2 to 5 s on one core. One second allows 1.3 ms per segment, which is about the cost of those 15 reads alone.
 
 ## The open extent
 
@@ -74,7 +155,8 @@ At that rate the 750 segments of 30 full days would take 4 to 15 s. One second a
 | Cold, one customer | 168 | 325 | 533 | 285 | |
 
 Warm, and with a window that rejects the late records, the searches took 11 to 51 ms. So a cold open extent costs up to five times what 30 summaries do, but stays within the second.
-Late records cost more only if the window starts at that day: the invoice then took 2.5 s cold and 263 ms warm. A summary of an open extent's first batches would remove both costs, and was not built.
+Late records cost more only if the window starts at that day, and so rejects them. The invoice then read all sizes: 3.2 and 4.0 s cold, and 266 MB per worker.
+It now subtracts the segment's copy of those rows from the stored sums, in 379 and 303 ms and 19 MB. A summary of an open extent's first batches was not built.
 
 ## Beside other engines
 
