@@ -160,19 +160,23 @@ It now subtracts the segment's copy of those rows from the stored sums, in 379 a
 
 ## Beside other engines
 
-`bench/peers.sh history -records 125000000 -seed 9 -worker-memory 256MiB`, one engine after the other on one core. A peer's time is one cold run, and every answer was checked.
-That harness loads under the small budget, which makes more segments, and its last day has no summary. The last column relates the peers to the table of results instead.
+`bench/peers.sh history -records 125000000 -seed 9 -worker-memory 256MiB`, one engine after the other on one core. Our time is the median of three cold runs, DuckDB's is one, and every answer was checked.
+ClickHouse took 1.8 to 2.9 times as long as DuckDB in the earlier comparison, and was not run again. The harness makes small segments; the last column relates DuckDB to the table of large ones instead.
 
-| Query | shardstat ms | DuckDB | ClickHouse | Ratio to the faster | With all summaries |
+| Query | shardstat ms | DuckDB | Ratio | Earlier ratio | With large segments |
 |---|--:|--:|--:|--:|--:|
-| p95 | 120 | 7,144 | 12,721 | 60 | 57 |
-| Invoice | 320 | 6,060 | 11,206 | **19** | 31 |
-| Mode, one customer | 83 | 13,104 | 40,118 | 158 | 153 |
-| Top-100, one customer | 114 | 12,468 | 36,178 | 110 | 120 |
-| Top-100 by bytes, one customer | 739 | 16,384 | 48,167 | **22** | 30 |
-| p95, one customer | 222 | 5,368 | 9,234 | **24** | **26** |
-| Top-100, small customer | 653 | 10,514 | 23,898 | **16** | 33 |
-| p95, small customer | 616 | 4,364 | 7,708 | **7** | **9** |
+| p95 | 97 | 5,910 | 61 | 60 | 58 |
+| Invoice | 192 | 4,460 | **23** | 19 | 38 |
+| p95, one customer | 82 | 3,920 | 48 | 24 | 45 |
+| Top-100 by bytes, one customer | 771 | 12,537 | **16** | 22 | 38 |
+| p95, small customer | 503 | 3,912 | **8** | 7 | **23** |
+| Top-100, small customer | 630 | 10,081 | **16** | 16 | 45 |
+| Top-100 by bytes, small customer | 930 | 9,149 | **10** | | **29** |
 
-In that harness the ranking by bytes read 44 MB, about 1.5% of a copy. The peers' times grow with the records and ours mostly with the days, so the ratios depend on the size of the disk.
-We tried no second design for the invoice or for a typical customer's p95.
+One customer's mode and top-100 had ratios of 158 and 110 in the earlier comparison, in which DuckDB took 1.1 to 1.4 times as long. The invoice now reads 4.5 MB in this harness; 30 times DuckDB's speed would be 149 ms.
+The peers' times grow with the records and ours with the days and segments, so the ratios depend on the size of the disk.
+
+## The production mix
+
+400 warm queries on 1.7 x 10^7 records, alternated: the p50 was 7.0 and 6.1 ms before the changes to dictionaries and prefetches, and 6.6 and 7.2 after; the p99 was 90 and 83 ms, and 93 and 97.
+Those differences are within the noise of this machine. The answers of one run after the changes were checked.
