@@ -62,8 +62,31 @@ Neither was built: entries without a code cannot serve a verification, and the p
 | The final code with 1 GiB, cold | 7.9 s | 22.4 s |
 
 Storing a key in its partition and sorting the partition now take about 10 ns each, and a further pass about 3 ns. The last two steps are within the noise.
-**The filtered query misses 10 s.** It took 8 windows with 3 GiB, probably because the query before it still held memory. It also read pages again: 0.5 GB per worker with 3 GiB, and 12 GB with 1 GiB.
-Spilling the other windows to the disk in the first pass would bound that, and is not built. Sums were not measured at this size.
+**The filtered query missed 10 s.** It took 8 windows with 3 GiB, probably because the query before it still held memory. It also read pages again: 0.5 GB per worker with 3 GiB, and 12 GB with 1 GiB.
+Sums were not measured at this size.
+
+### Spilling the windows
+
+A pass per window is quadratic in the keys, and a small cache has evicted each page before the next pass needs it. Now one pass writes every entry to a scratch file, in 256 sections by hash,
+and a window is read from its sections. The roofline is 12 bytes per key written and read once, or 2.4 GB per worker: about 2 s through the kernel's cache, beside the 2 s of storing and sorting.
+
+The same sizes with a new seed, one thread per worker, on a shared machine whose kernel kept the files cached. Each series restarted the workers, and ran the filtered mode and then the plain one. Three series were alternated. **Every answer was checked.**
+
+| Seconds | Memory | A pass per window | Scratch file | GB read by both workers |
+|---|---|---|---|---|
+| Mode with `response_bytes > 5000` | 1 GiB | 7.6, 7.5, 8.2 | 5.8, 6.5, 6.3 | 3.7; 4.2 |
+| Mode | 1 GiB | 14.3, 14.2, 15.8 | 5.6, 5.9, 5.9 | 27; 4.5 |
+| Filtered mode | 512 MiB | 29.0 | 9.2 | 43; 5.9 |
+| The same for half of the day | 512 MiB | 5.5 | 4.7 | 5.8; 3.1 |
+| Filtered top-10 by bytes | 3 GiB | 10.7 | 7.2 | 2.2; 3.9 |
+| The same | 1 GiB | not run | 9.0 | 6.4 |
+| Filtered mode, 4 windows | 3 GiB | 6.0, 6.0, 6.2 | 6.1, 6.5, 8.8 | 2.2; 3.9 |
+| Mode, 4 windows | 3 GiB | 4.7, 5.0, 5.4 | 4.9, 7.5, 7.5 | 0; 2.2 |
+
+With 512 MiB, twice the records cost 5.2 times as much before, and 2.0 times now. The last two rows set the rule: counts of numbers are spilled from 8 windows on, and texts and sums from 4. Texts were not timed.
+A disk that is slower than about 500 MB/s would add to these times if the kernel has no memory for the file; that was not measured.
+
+The file is a cache. If the disk has under 5% free, or too many sums exceed an entry, the task falls back to a pass per window.
 
 ### 10^9 keys have equal hashes
 

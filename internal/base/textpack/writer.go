@@ -17,6 +17,7 @@ const (
 	minCompressedBytes = 128 << 10
 	// maxMeanPageBytes keeps a read of one text cheap. Pages have at least half as many bytes, on average.
 	maxMeanPageBytes = 16 << 10
+	textsPerYield    = 4096
 )
 
 // MaxWriterBytes estimates the largest memory use of a Writer, for texts of up to 64 KiB.
@@ -42,6 +43,8 @@ type entry struct {
 // Writer divides texts into chunks.
 type Writer struct {
 	emit func(Chunk)
+	// Yield, which the caller may replace, is called about once per millisecond while a chunk is encoded.
+	Yield func()
 	// plainBytes more bytes of suffixes are left uncompressed.
 	plainBytes int
 	// sampleLimit is the size of the largest sample.
@@ -63,6 +66,7 @@ var writers = sync.Pool{New: func() any { return new(Writer) }}
 func NewWriter(emit func(Chunk)) *Writer {
 	w := writers.Get().(*Writer)
 	w.emit, w.plainBytes, w.sampleLimit, w.previous = emit, 0, maxSampleBytes, w.previous[:0]
+	w.Yield = func() {}
 	return w
 }
 
@@ -75,7 +79,7 @@ func (w *Writer) LimitTraining() { w.sampleLimit = minSampleBytes }
 // Close emits the last chunk. No other call may follow.
 func (w *Writer) Close() {
 	w.flush()
-	w.emit = nil
+	w.emit, w.Yield = nil, nil
 	writers.Put(w)
 }
 
@@ -123,6 +127,7 @@ func (w *Writer) flush() {
 	chunk.PageShift = bits.Len(uint(max(bucketsPerPage, 1)*BucketSize)) - 1
 	w.spare = slices.Grow(w.spare[:0], len(w.suffixes)+3*len(w.entries)+2*paddingBytes)
 	for entries := range slices.Chunk(w.entries, 1<<chunk.PageShift) {
+		w.Yield()
 		start := len(w.spare)
 		w.spare = appendPage(w.spare, entries, w.suffixes, headers)
 		chunk.Pages = append(chunk.Pages, w.spare[start:])
@@ -144,6 +149,9 @@ func (w *Writer) maybeCompressSuffixes() bool {
 	}
 	encoded := w.spare[:0]
 	for index := range w.entries {
+		if index%textsPerYield == 0 {
+			w.Yield()
+		}
 		current, start, codeCount := &w.entries[index], len(encoded), 0
 		encoded, codeCount = w.encoder.appendEncoded(encoded, w.suffixes, int(current.start), int(current.end))
 		current.start, current.end, current.length = int32(start), int32(len(encoded)), int32(codeCount)

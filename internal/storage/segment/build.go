@@ -122,7 +122,7 @@ func (s batchSource) readTexts(ctx context.Context, column *draftColumn) {
 		set.reserve(len(column.codes)) // Most rows have a text of their own.
 	}
 	for run := range s.scanValueRuns(column.id) {
-		set.addRows(run.vector, run.start, column.codes[run.firstRow:][:run.end-run.start])
+		set.addRows(ctx, run.vector, run.start, column.codes[run.firstRow:][:run.end-run.start])
 	}
 	var texts []hashedText
 	if column.isKey && !column.options.IsTransient {

@@ -124,7 +124,7 @@ func (b *builder) writeColumns(ctx context.Context) (err error) {
 		if index == len(columns) {
 			b.writeBatchIndexes()
 		} else if column := columns[index]; column.isPacked() || b.writeDictionary(ctx, column) {
-			b.writeRows(column)
+			b.writeRows(ctx, column)
 		}
 	})
 }
@@ -167,14 +167,16 @@ func (b *builder) writeDictionary(ctx context.Context, column *draftColumn) bool
 }
 
 // writeRows writes the sections that depend on the row order, and frees the column.
-func (b *builder) writeRows(column *draftColumn) {
+func (b *builder) writeRows(ctx context.Context, column *draftColumn) {
 	codes := column.unpackCodes(b.rowCount)
 	if column.distinctCount+min(column.nullCount, 1) > 1 { // Equal codes are in any order.
 		codes = b.reorderRows(codes)
 	}
 	column.codes = nil
+	offerCore(ctx)
 	b.writeCompressibleArray(newTag(column.id, codesSection), codes)
 	for _, write := range rowIndexWriters {
+		offerCore(ctx)
 		write(b, column, codes)
 	}
 	// Other tasks may still read the measures and the time column.

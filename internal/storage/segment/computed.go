@@ -162,8 +162,8 @@ func (c *ComputedColumn) addTexts(ctx context.Context, column *draftColumn, code
 	if err != nil {
 		return err
 	}
-	order, outlierCodes := sortTexts(outliers), make([]uint32, len(outliers))
-	column.beginTexts(len(codes))
+	order, outlierCodes := sortTexts(ctx, outliers), make([]uint32, len(outliers))
+	column.beginTexts(ctx, len(codes))
 	column.texts.SkipCompression(math.MaxInt)
 	// addOutliersUpTo adds the outliers below limit, and gives one that equals it the next code.
 	addOutliersUpTo := func(limit []byte) {

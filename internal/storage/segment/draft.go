@@ -1,6 +1,8 @@
 package segment
 
 import (
+	"context"
+
 	"github.com/shardstat/shardstat/internal/base/bitpack"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -39,8 +41,9 @@ type draftColumn struct {
 }
 
 // beginTexts prepares for at most maxCount calls of addText.
-func (d *draftColumn) beginTexts(maxCount int) {
+func (d *draftColumn) beginTexts(ctx context.Context, maxCount int) {
 	d.texts, d.hashes = newTextWriter(d.output, d.id, 0, len(d.codes) < minCompressedRows && !d.options.IsStored), make([]keyhash.Hash, 0, maxCount)
+	d.texts.Yield = func() { offerCore(ctx) }
 	if d.options.IsTransient {
 		d.texts.LimitTraining()
 	}

@@ -139,6 +139,7 @@ func (s sliceSource) readColumn(ctx context.Context, column *draftColumn) {
 	cursors, rows := make([]*dictionaryCursor, len(s)), make([][]uint32, len(s))
 	for index, input := range s {
 		stored, start := input.Segment.GetColumn(column.id), len(column.codes)
+		offerCore(ctx)
 		column.codes = input.appendRows(column.codes, stored.Codes.AppendPage)
 		cursors[index], rows[index] = newDictionaryCursor(stored), column.codes[start:]
 		if input.masks != nil {
@@ -151,6 +152,7 @@ func (s sliceSource) readColumn(ctx context.Context, column *draftColumn) {
 	}
 	for index, cursor := range cursors {
 		cursor.newCodes[cursor.column.GetNullCode()] = column.distinctCount
+		offerCore(ctx)
 		translate(rows[index], cursor.newCodes)
 	}
 }

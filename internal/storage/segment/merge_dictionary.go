@@ -96,7 +96,7 @@ func mergeDictionaries(ctx context.Context, merged *draftColumn, cursors []*dict
 		maxCount += cursor.column.DistinctCount
 	}
 	if isText {
-		merged.beginTexts(maxCount)
+		merged.beginTexts(ctx, maxCount)
 	} else {
 		merged.numbers = make([]int64, 0, maxCount)
 	}

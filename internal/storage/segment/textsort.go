@@ -17,6 +17,9 @@ import (
 // valuesPerYield values of a dictionary take about a millisecond to write.
 const valuesPerYield = 8192
 
+// offerCore lets a query run within a step that cannot stop halfway. The next step notices if ctx has ended.
+func offerCore(ctx context.Context) { _ = cpu.Yield(ctx) }
+
 // prefetchCount texts are touched in a loop of their own before they are used. The
 // loads of such a loop do not depend on each other, so their cache misses overlap.
 const prefetchCount = 64
@@ -36,11 +39,14 @@ type hashedText struct {
 }
 
 // addRows adds the texts of vector in [start, start+len(indexes)), and sets indexes to their numbers.
-func (s *textSet) addRows(vector *batch.Vector, start int, indexes []uint32) {
+func (s *textSet) addRows(ctx context.Context, vector *batch.Vector, start int, indexes []uint32) {
 	var buffer [prefetchCount]keyhash.Hash
 	for len(indexes) > 0 {
 		hashes, touched := buffer[:min(len(indexes), prefetchCount)], Digest(0)
 		s.reserve(len(hashes))
+		if len(indexes)%valuesPerYield < prefetchCount {
+			offerCore(ctx)
+		}
 		for offset := range hashes {
 			hashes[offset] = keyhash.Hasher{}.HashText(vector.GetText(start + offset))
 		}
@@ -99,8 +105,8 @@ func (s *textSet) addText(text []byte, hash keyhash.Hash) uint32 {
 func (s *textSet) writeSorted(ctx context.Context, column *draftColumn) []uint32 {
 	texts := s.texts
 	*s = textSet{}
-	items, codes := sortTexts(texts), make([]uint32, len(texts))
-	column.beginTexts(len(texts))
+	items, codes := sortTexts(ctx, texts), make([]uint32, len(texts))
+	column.beginTexts(ctx, len(texts))
 	var buffer [prefetchCount]hashedText
 	for group := range slices.Chunk(items, prefetchCount) {
 		if column.distinctCount%valuesPerYield == 0 && cpu.Yield(ctx) != nil {
@@ -128,19 +134,24 @@ func touchTexts(texts []hashedText) {
 }
 
 // sortTexts returns the indexes of distinct texts in their ascending order.
-func sortTexts(texts []hashedText) []radix.Item {
+func sortTexts(ctx context.Context, texts []hashedText) []radix.Item {
 	items := make([]radix.Item, len(texts))
 	for index := range items {
 		items[index].Index = uint32(index)
 	}
-	sortBySuffix(items, make([]radix.Item, len(items)), texts, 0)
+	sortBySuffix(ctx, items, make([]radix.Item, len(items)), texts, 0)
 	return items
 }
 
 // sortBySuffix sorts items by their texts, which are distinct and equal in the first depth bytes.
-func sortBySuffix(items, buffer []radix.Item, texts []hashedText, depth int) {
+func sortBySuffix(ctx context.Context, items, buffer []radix.Item, texts []hashedText, depth int) {
 	for index := range items {
 		items[index].Key = readSortKey(texts[items[index].Index].text[depth:])
+	}
+	// Most calls sort a few items, which takes less time than a yield.
+	const minYieldingItemCount = 32
+	if len(items) >= minYieldingItemCount {
+		offerCore(ctx)
 	}
 	radix.Sort(items, buffer[:len(items)])
 	for start, end := 0, 0; start < len(items); start = end {
@@ -148,7 +159,7 @@ func sortBySuffix(items, buffer []radix.Item, texts []hashedText, depth int) {
 			end++
 		}
 		if end-start > 1 {
-			sortBySuffix(items[start:end], buffer, texts, depth+sortKeyBytes)
+			sortBySuffix(ctx, items[start:end], buffer, texts, depth+sortKeyBytes)
 		}
 	}
 }
