@@ -41,11 +41,13 @@ func NewValues(ctx context.Context, input Input, column plan.Column) (_ *Values,
 	for _, part := range values.parts {
 		values.valueCount += uint64(part.valueCount)
 	}
-	values.shareCores()
+	if values.shareCores(); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
 	return values, nil
 }
 
-// shareCores gives each scanned part as many cores as its share of the scanned pages.
+// shareCores gives each scanned part as many cores as its share of the scanned pages. A part with several may then sort its codes.
 func (v *Values) shareCores() {
 	countPages := func(part valuePart) int {
 		if part.scanned == nil || part.scanned.rows == nil {
@@ -57,9 +59,10 @@ func (v *Values) shareCores() {
 	for _, part := range v.parts {
 		pageCount += countPages(part)
 	}
-	for _, part := range v.parts {
+	for index, part := range v.parts {
 		if count := countPages(part); count > 0 {
 			part.scanned.parallelism = max(v.parallelism*count/pageCount, 1)
+			v.parts[index].maybeSortCodes(v.ctx)
 		}
 	}
 }

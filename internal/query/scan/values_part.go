@@ -24,6 +24,9 @@ type valuePart struct {
 // sorting the codes of so few rows takes less time than one scan of the column.
 const sparseDivisor = 128
 
+// maxSortedRows codes take about a millisecond to sort, which is less than a sample and a second scan.
+const maxSortedRows = 1 << 17
+
 // countSparseRows returns the number of rows of source that count as few.
 func countSparseRows(source *segment.Segment) int {
 	const minSparseRows = 256
@@ -62,6 +65,16 @@ func newValuePart(ctx context.Context, input *Input, slice segment.Slice, defini
 		part.scanned = newScannedValues(column, compileAgain, rows, input.CacheMemory)
 	}
 	return part
+}
+
+// maybeSortCodes replaces the scans of later rounds by sorted codes, if several cores can extract them and they are few enough to sort.
+func (p *valuePart) maybeSortCodes(ctx context.Context) {
+	scanned := p.scanned
+	if scanned.parallelism == 1 || p.valueCount > maxSortedRows || !scanned.cacheMemory.MaybeGrow(int64(getBufferBytes(4*p.valueCount))) {
+		return
+	}
+	p.index, p.scanned = scanned.sortAllCodes(ctx), nil
+	scanned.release()
 }
 
 // maybeNewStoredPart succeeds if filter rejects few rows, apart from those of its conditions on ranked codes.

@@ -75,6 +75,20 @@ func (s *scannedValues) drawUnsortedCodes(rows *maskStore, stride int, random *r
 	return drawn
 }
 
+// sortAllCodes needs rows. Its result is incomplete if ctx has ended.
+func (s *scannedValues) sortAllCodes(ctx context.Context) sortedCodes {
+	views := s.rows.splitPages(s.parallelism)
+	byView, codes := make([][]uint32, len(views)), getBuffer[uint32](s.rows.rowCount)
+	runParallel(ctx, len(views), s.parallelism, func(index int) {
+		byView[index] = extractCodes(&s.column.Codes, views[index].scanMasks(ctx, s.column), views[index].rowCount)
+	})
+	for _, extracted := range byView {
+		codes = append(codes, extracted...)
+		putBuffer(extracted)
+	}
+	return newSortedCodes(codes, s.column)
+}
+
 // useIndexes calls use with an index for each of intervals, which is valid from its
 // start to its end, inclusive. One scan builds all that are missing. It does not call use if ctx ends first.
 func (s *scannedValues) useIndexes(ctx context.Context, intervals []codeInterval, use func([]rankIndex)) {

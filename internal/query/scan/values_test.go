@@ -24,28 +24,35 @@ func TestValuesEqualSortedRows(t *testing.T) {
 
 func TestValuesOfOneSegmentAreScannedInParallel(t *testing.T) {
 	t.Parallel()
-	random, column, flag := rand.New(rand.NewPCG(1, 7)), plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
+	random, column, percent := rand.New(rand.NewPCG(1, 7)), plan.Column{ID: 1, Type: value.Bigint}, plan.Column{ID: 2, Type: value.Bigint}
 	source := &batch.Batch{RowCount: (minChunkPages+2)*segment.PageValues + 77}
-	source.Vectors = []batch.Vector{{Column: column.ID, Type: column.Type}, {Column: flag.ID, Type: flag.Type}}
-	c := scanCase{random: random, input: Input{Parallelism: 4, Filter: new(newRangePredicate(flag, value.NewIntKey(19), ""))}}
-	for range source.RowCount {
-		cell, number := value.Value{}, random.Int64N(20)
-		if random.IntN(50) == 0 {
+	source.Vectors = []batch.Vector{{Column: column.ID, Type: column.Type}, {Column: percent.ID, Type: percent.Type}}
+	cells := make([]value.Value, source.RowCount)
+	for row := range cells {
+		if source.Vectors[1].AppendNumber(random.Int64N(100)); random.IntN(50) == 0 {
 			source.Vectors[0].AppendNull()
-		} else {
-			cell = value.NewInt(random.Int64N(100_000) - 1000)
-			source.Vectors[0].AppendNumber(cell.Key.Int())
+			continue
 		}
-		if source.Vectors[1].AppendNumber(number); number == 19 {
-			c.rows = append(c.rows, segmenttest.Row{cell})
-		}
+		cells[row] = value.NewInt(random.Int64N(100_000) - 1000)
+		source.Vectors[0].AppendNumber(cells[row].Key.Int())
 	}
-	c.input.Slices = []segment.Slice{segmenttest.Build(t, []*batch.Batch{source}, segment.Options{}).SliceAll()}
-	values, err := NewValues(t.Context(), c.input, column)
-	require.NoError(t, err)
-	defer values.Close()
-	require.Len(t, values.parts[0].scanned.listScans(t.Context()), 2)
-	for range 4 {
+	inputSlices := []segment.Slice{segmenttest.Build(t, []*batch.Batch{source}, segment.Options{}).SliceAll()}
+	for _, minPercent := range []int64{95, 50} {
+		c := scanCase{random: random, input: Input{Slices: inputSlices, Parallelism: 4, Filter: new(newRangePredicate(percent, value.NewIntKey(minPercent), ""))}}
+		for row, number := range source.Vectors[1].Numbers {
+			if number >= minPercent {
+				c.rows = append(c.rows, segmenttest.Row{cells[row]})
+			}
+		}
+		values, err := NewValues(t.Context(), c.input, column)
+		require.NoError(t, err)
+		if part := values.parts[0]; len(c.rows) <= maxSortedRows {
+			require.Len(t, part.index, part.valueCount)
+		} else {
+			require.Len(t, part.scanned.listScans(t.Context()), 2)
+		}
+		values.Close()
+		checkValues(t, c, column)
 		checkValues(t, c, column)
 	}
 }
