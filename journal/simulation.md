@@ -135,4 +135,23 @@ The mutation `series-merge` keeps only the last total of a bucket. 35 of 200 ran
 
 The first version of the checker's query had no time bound on the table that expires. The cluster rightly refused it, which the checker reported as a violation.
 
-The simulation's tasks are too small for the streaming percentile search and for collecting values in the counting round. Only the property tests of `driver` and `scan` run those, without faults.
+## Large tasks
+
+The simulation's tasks were too small for the streaming percentile search, for collecting values in the counting round, for the one-round exchange of series and for the top-k steps of large tasks. Each seed now also runs with up to four tasks
+of 6,000 records, and with the planner's sizes divided by 1,024. 200 such schedules passed, with 2,217 faults and 4,115 answers. A scenario crashes a worker during each query.
+
+| Mutation | Schedules on tiny tasks | Schedules on large tasks | Scenario on large tasks |
+|---|--:|--:|---|
+| `streamed-brackets` | 0 of 24 | 6 of 12 | `answer` |
+| `collected-values` | 0 of 24 | 3 of 12 | `answer` |
+| `direct-sweep` | 0 of 40 | 4 of 20 | `answer` |
+| `series-merge` | 7 of 24 | 4 of 12 | `answer`, without the method `shuffle` |
+
+The coverage of functions misled us: it listed the direct sweep, which had only ever returned at its first condition. The mutation showed that. The first lists are now shortened too.
+Still not simulated are the pilot round of grouped percentiles, which needs over a hundred tasks, a sweep's reuse by a later query, the rounds that resolve many ties or colliding hashes, and the indexes of segments with 65,536 rows or more.
+
+| Failure while this was built | Cause | Change |
+|---|---|---|
+| The new scenario timed out with 2 of 4 seeds | With the 2 KB per node of the tiny tasks, a distinct count took 276 rounds in a run that passed. | Large tasks have 16 KB. 12 of 12 seeds then passed. |
+| Processes reached their limit of 1 GiB | A deterministic run collects no garbage. | The limit is 2 GiB. |
+| One of 400 schedules reported `expiry` | A batch was refused, the retention was lengthened, and the network's late duplicate of the request was rightly stored. The check takes a refusal as final. | None yet. |
