@@ -1,5 +1,7 @@
 # Searches for all groups on 1,000 workers
 
+[grouped-pilot-and-short-hashes.md](grouped-pilot-and-short-hashes.md) continues this entry.
+
 ## Problem
 
 The goal is a mode, a top 3 and a p95 for each of 5,000 customers, and a p95 for 8,640 time buckets, in 1 s on the test bed: 1,000 workers with 10^6 records of `cdn` on 32 cores.

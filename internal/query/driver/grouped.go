@@ -86,6 +86,13 @@ func (c *groupedCluster) limitColumns(round *grouped.Round) int {
 	return int(min(math.Ceil(max(fastest, rowBytes/c.sizes.MaxGroupBytes, 1)), float64(c.maxColumnCount)))
 }
 
+// limitVerifiers halves the fastest number of verifiers as far as their memory allows. Near its minimum the time
+// changes little, while each verifier adds a copy of the probes for every relay to the query's bytes.
+func (c *groupedCluster) limitVerifiers(round *grouped.Round, fastest route) int {
+	neededCount := int(math.Ceil(round.TaskBytes / float64(fastest.columnCount) / c.sizes.MaxGroupBytes))
+	return min(max((fastest.verifierCount+1)/2, neededCount), fastest.verifierCount, round.CountProbes())
+}
+
 // RunRound implements grouped.Cluster.
 func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([][]byte, error) {
 	stats, data := RoundStats{Method: round.Method, Candidates: uint64(round.CountProbes())}, c.whole
@@ -105,7 +112,7 @@ func (c *groupedCluster) RunRound(ctx context.Context, round *grouped.Round) ([]
 	if chosen.columnCount == 0 {
 		return c.reduce(ctx, data, stats, operations[0], chosen.messageBytes)
 	}
-	return c.exchange(ctx, data, stats, operations, min(chosen.verifierCount, round.CountProbes()))
+	return c.exchange(ctx, data, stats, operations, c.limitVerifiers(round, chosen))
 }
 
 // findGroupPercentiles fills in the percentiles of one column, which are the aggregates with the given indexes, in the groups whose count is not 0.
