@@ -116,7 +116,31 @@ The largest parts are compressing texts (13%), merging dictionaries (9%), system
 | Median with a status | 8 | 48 | 101 | 240 | 149 |
 | Top-10 with a cache status | 5 | 67 | 128 | 162 | 136 |
 
-Typical queries are within 3 times their idle time plus 100 ms, and the slowest tenth of the filtered ones is not. The two designs under "Queries during the load" remain the ones tried.
+Typical queries are within 3 times their idle time plus 100 ms, and the slowest tenth of the filtered ones is not.
+
+## The slowest queries
+
+The limit is 3 times the idle time plus 100 ms, or about 115 ms.
+
+**Roofline.** In a profile of 10 s, the three queries took about 40 ms of CPU each, against 4 to 8 ms of latency when idle. Prebuilt batches have no optional indexes, so a filtered ranking scans their rows,
+and their pages are new. On a worker's two cores that is 20 ms, if the load yields at once.
+
+**Profile.** An execution trace showed that it does not. Compressing, hashing and sorting texts held a core for 8 to 30 ms at a time. The scheduler then grants the query extra cores, but the runtime has only
+one spare thread, which also serves the network. The collector's pauses were at most 7 ms, and its assists 19 ms. In the slowest queries, the first round took 50 to 240 ms.
+
+8.4 x 10^6 records, two workers with two threads and 8 GiB, on four cores with the loader and the coordinator. Three alternated runs, with 61 to 71 queries of each kind; these answers were not checked. Times are in ms.
+
+| Design | Median with a status: p50; p90 | Top-10 with a cache status: p50; p90 | Slowest of all | Thousand records per CPU second, queries included |
+|---|---|---|---|---|
+| Before | 40, 43, 41; 72, 69, 82 | 57, 60, 57; 103, 92, 101 | 203, 238, 167 | 196, 209, 188 |
+| **Yields within those steps** | 38, 37, 44; 82, 73, 99 | 44, 48, 51; 84, 91, 108 | 205, 149, 290 | 210, 220, 193 |
+| That, and twice the cores plus two as threads | 27, 28, 31; 49, 63, 48 | 42, 43, 41; 73, 74, 76 | 183, 200, 434 | 210, 203, 194 |
+
+**The limit is still missed by the slowest queries**, with either design. The 90th percentile is within it. The yields are kept: the median of the ranking fell by a fifth, at no cost.
+More threads gain more, but would change the collector and the kernel's scheduling on every worker, which was not measured for workers with one core. They are not kept.
+Neither design moved the maximum, and its remaining cause was not isolated: the machine's other cores had load averages above 100, and the disk was shared.
+
+The rate was 188,000 to 220,000 in these nine runs, although it includes the queries' time. Three runs of 1.6 x 10^7 records with a third as many queries gave 204,000 to 210,000.
 
 ## Narrow tables against release 0.1.0
 

@@ -38,6 +38,8 @@ The run with 1,000 workers has not been made.
 
 ## One worker beside DuckDB and ClickHouse
 
+[wide-peers.md](wide-peers.md) has a later comparison.
+
 `wide` with 10^8 records and seed 7714, on 4 of a machine's 8 cores; shardstat at 9499181 with 8 GiB. DuckDB 1.5.1 keeps the order of arrival, and embedded ClickHouse is sorted by time. The disk holds one engine
 at a time, so each peer ran first and shardstat after it on the same machine; the runs were not alternated. Cells are medians of up to three warm runs in ms. The ratio is the smaller of the two machines' ratios.
 The last column is from a third machine. Every answer was checked, except ClickHouse's first 24, whose process ended at the next query, probably for lack of memory. We left `country_mode_url` out for ClickHouse.

@@ -162,3 +162,19 @@ Other weights for single bytes and for symbols with digits, more training rounds
 
 `analyst` meets its goal of 16 at production size. At 10^6 records a day, its times are further apart, fewer rows share a key, and 2.6 bytes go to the hashes that a top-k over small workers needs; without those it would still take 18.1.
 The rest of `wide` is mostly the request ID (9.4) and the client address (8.7). With the 3.2 million rows that 1 GiB can merge, `wide` takes 49.3 and `cdn` 21.4.
+
+## `analyst` at 10^6 records a day
+
+**Roofline.** Sorted times in microseconds have 17.8 bits of entropy each at this density, and the URLs have 4.2 bytes of random digits per record. With the key codes, the sizes and the customers as they are stored, that is about 12.7 bytes.
+Without any index, the present encodings take 15.3, which leaves 0.7 of the 16 for indexes.
+
+Both designs were built, and measured with `BenchmarkMerge/analyst`:
+
+| Design | Bytes per record | Cost |
+|---|--:|---|
+| As it is | 20.77 | |
+| No stored hashes | 18.13 | A top-k decodes and hashes the text of every key that it lists. |
+| Pure time order, without partitions by customer. The time codes vanish (1.81), and the customer's grow (0.99). | 19.95 | A customer filter reads the whole column, which took [3 to 7 times as long](row-order.md#options). |
+| Both | 17.30 | |
+
+Neither reaches 16, so neither is kept. The next 1.55 bytes are the hash index, without which every verification would decode the whole dictionary. The queries were not timed again for these designs.
