@@ -160,3 +160,6 @@ On the machines, runs of 35 to 40 s with the same queries gave these p50 and max
 | 20 times slower | 306; 5,063 | 330; 2,345 |
 
 A slow machine is not solved there: it holds four of a row's six leaves, so they are not late against their siblings.
+
+The test of a crashed relay then exceeded its limit of 247 scans in 11 of 150 runs. A leaf or a relay did its shared work under the context of the first parent that asked, so when that parent died or was
+canceled, the next one started the work again. The earlier commit had the same fault (255 scans in 4 of 60 runs), and the new candidates made it more frequent. The work now ends with its last parent: 242 scans in 120 of 120 runs.

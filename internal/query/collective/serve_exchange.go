@@ -35,7 +35,7 @@ func (p *parent) serveRelay(ctx context.Context, request *request, operator Exch
 		return result, fmt.Errorf("relay request for piece %d of %d", request.index, request.pieceCount)
 	}
 	key := request.formatResultKey()
-	row, unpin, err := loadValue(ctx, &p.session.relayResults, key, func() (*relayResult, func(), error) {
+	row, unpin, err := loadSharedValue(ctx, &p.session.relayResults, key, request.isLocal, func(ctx context.Context) (*relayResult, func(), error) {
 		gathered, err := p.gather(ctx, p.planLeaves(request.list.tasks))
 		result.stats = gathered.stats
 		row := &relayResult{coverage: gathered.coverage}

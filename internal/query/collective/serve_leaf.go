@@ -25,7 +25,7 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request
 		return nil, fmt.Errorf("leaf request has %d tasks, expected 1", len(request.list.tasks))
 	}
 	key := request.formatResultKey()
-	result, unpin, err := loadValue(ctx, &session.leafResults, key, func() (reply, func(), error) {
+	result, unpin, err := loadSharedValue(ctx, &session.leafResults, key, request.isLocal, func(ctx context.Context) (reply, func(), error) {
 		startTime, retained := time.Now(), newQueryReservation(n.config.Memory)
 		result, err := n.runTask(ctx, session, request, operator)
 		isWorthRetaining := err == nil && time.Since(startTime) >= minRetainedDuration && len(result.partial) <= maxRetainedBytes

@@ -31,6 +31,9 @@ type cacheEntry struct {
 	userCount int
 	// isDiscarded evicts the entry as soon as it has no user.
 	isDiscarded bool
+	// callerCount counts the users in loadSharedValue whose context has not ended. cancelBuild ends their build.
+	callerCount int
+	cancelBuild context.CancelFunc
 }
 
 // loadValue is Load for any cache.
@@ -50,6 +53,42 @@ func loadValue[T any](ctx context.Context, cache *valueCache, key string, build 
 	content, release, err := build()
 	entry.content, entry.release, entry.isBuilt = content, release, err == nil
 	return content, unpin, err
+}
+
+// loadSharedValue is loadValue for work that several parents ask for. The build goes on until all of them have left,
+// since the others would have to start it again if it ended with the first. A local caller's build does end with it,
+// because that caller cannot return before the build has.
+func loadSharedValue[T any](
+	ctx context.Context, cache *valueCache, key string, isLocal bool, build func(context.Context) (T, func(), error),
+) (content T, unpin func(), err error) {
+	entry := cache.pinEntry(key)
+	defer cache.unpinEntry(entry)
+	cache.updateCallers(entry, func() { entry.callerCount++ })
+	leave := func() { cache.updateCallers(entry, func() { entry.callerCount-- }) }
+	stop := context.AfterFunc(ctx, leave)
+	defer func() {
+		if stop() {
+			leave()
+		}
+	}()
+	return loadValue(ctx, cache, key, func() (T, func(), error) {
+		if isLocal || ctx.Err() != nil {
+			return build(ctx)
+		}
+		buildContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+		defer cancel()
+		cache.updateCallers(entry, func() { entry.cancelBuild = cancel })
+		return build(buildContext)
+	})
+}
+
+// updateCallers runs update under the mutex, and cancels the entry's build if it then has no caller.
+func (c *valueCache) updateCallers(entry *cacheEntry, update func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if update(); entry.callerCount == 0 && entry.cancelBuild != nil {
+		entry.cancelBuild()
+	}
 }
 
 func (c *valueCache) findIndexLocked(key string) int {
