@@ -34,7 +34,7 @@ What surprised us:
 - **The check costs more than the queries.** Its first pass took up to 47 s for 100 queries, and flat selections make later passes slow. For 1,000 workers, we estimate 12 minutes to load,
   5 to build summaries and 10 to check 1,000 answers.
 
-The run with 1,000 workers has not been made.
+[production-size.md](production-size.md) has the run with 1,000 workers.
 
 ## One worker beside DuckDB and ClickHouse
 

@@ -17,7 +17,7 @@ Commit b96ac23, dataset `cdn`, seed 8817. 250 virtual machines (AMD EPYC, 4 core
 | Warm-up: 150 queries of the mix, 4 at a time, and 30 rankings, with other seeds | 50 s. These first queries had a p99 of 4.8 s |
 | Check of all 2,694 answers, warm-ups included | 6 minutes on the same machines. **None was wrong** |
 
-No query or write failed, no worker crashed, and none logged a warning. A copy takes 21.7 bytes per record with its summary. Workers ended with 2.1 to 2.8 GiB resident.
+No query or write failed, and the only workers that went down were those that we stopped. A copy takes 21.7 bytes per record with its summary. Workers ended with 2.1 to 2.8 GiB resident.
 All queries ran during ingest of 1.2 million records/s in 1,000 batches/s. In the healthy run a batch was acknowledged in 23 ms at p50 and 60 ms at p99.
 
 ## The production mix
@@ -46,8 +46,8 @@ The ten slowest are all rankings, of one to three rounds, so the number of round
 
 ### In the tail of 1,000 machines: most of the wait
 
-A round ends with its slowest leaf. In the first round of the slowest queries, that leaf takes 450 to 720 ms. On one core of the development machine, the slowest of 800 such rankings takes [112 to 127 ms](filtered-rankings.md) in all, warm.
-The roofline of the tail is a factor of 1: the other copy is there to replace a slow leaf. We see 4 to 6.
+A round ends with its slowest leaf. In six of the ten slowest queries, the first round takes 450 to 720 ms. On one core of the development machine, the slowest of 800 such rankings takes [112 to 127 ms](filtered-rankings.md) in all, warm.
+That is a factor of 4 to 6, of which slower processors and cold pages each explain a part. The roofline is near 1, since the other copy is there to replace a slow leaf.
 
 - **A few machines decide.** One machine of 250 had the slowest leaf in 30% of the 1,975 rounds, and four in 49%. Another of those four decided five of the ten slowest queries.
   The first was equally often the slowest in both halves of the run, although it had loaded at the median speed. It is one of the two that were late with their summaries. We did not find out why these machines were slow.
@@ -101,7 +101,7 @@ so the first copies' pages were warmer than they had been then. The goal is 1.5 
 | Paused | 112 | 807 | 1,402 | 1.6 s |
 | Killed, and its copies repaired | 120 | 873 | 1,967 | 0.5 s |
 
-The slow queries wait for a few workers, which we take to be the failed ones' partners: each scans two days' worth of records on its one core, half of them cold. The p99 of a run's second half is about that of its first.
+The slow queries wait for a few workers, which we take to be the failed ones' partners: each scans two workers' records on its one core, half of them cold. The p99 of a run's second half is about that of its first.
 With one partner per worker the roofline is twice the healthy scan. Less needs a day's copies spread over several partners, at the price of [more pairs that can lose data](placement.md).
 
 The killed machine was down after 3 s, and its 16 extents had two copies again after 113 s. Eight of them had 2.1 GB. Queries ran during the first 68 s.
