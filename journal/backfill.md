@@ -138,9 +138,11 @@ one spare thread, which also serves the network. The collector's pauses were at 
 
 **The limit is still missed by the slowest queries**, with either design. The 90th percentile is within it. The yields are kept: the median of the ranking fell by a fifth, at no cost.
 More threads gain more, but would change the collector and the kernel's scheduling on every worker, which was not measured for workers with one core. They are not kept.
-Neither design moved the maximum, and its remaining cause was not isolated: the machine's other cores had load averages above 100, and the disk was shared.
+Neither design moved the maximum in these runs, during which the machine had load averages above 100 and a shared disk. With the yields and the data in memory, the slowest query still took 177, 173, 193 and 135 ms,
+and in the first three runs at most one other exceeded 115. A trace of the last showed no single cause. Steps of a merge that unpack, sort or sum a whole column still run for 30 to 86 ms without a yield.
 
 The rate was 188,000 to 220,000 in these nine runs, although it includes the queries' time. Three runs of 1.6 x 10^7 records with a third as many queries gave 204,000 to 210,000.
+**Without queries it was 235,000, 230,000 and 252,000**, which meets the goal. No run had more than four cores for the workers.
 
 ## Narrow tables against release 0.1.0
 

@@ -80,7 +80,7 @@ ClickHouse is mostly slower here than on the quiet machines, and DuckDB up to 5 
 
 | Query | Margin |
 |---|---|
-| `p95_ttfb_like_api_5min` | 3.4 in 16 alternated runs, but 2.95 to 3.17 in three series of 41 a few minutes earlier |
+| `p95_ttfb_like_api_5min` | 3.6 in 16 alternated runs, but 2.95 to 3.17 in three series of 41 a few minutes earlier |
 | `top10_url_signed`, `mode_request_id` | Warm runs of the final code took 0.63 to 0.98 s. The first run after a restart reads the dictionaries, and takes about 2.1 and 1.0 s. Before these changes, the quiet machines were half as fast on them, so they may still exceed 1 s there. |
 
 ## A percentile in five minutes with a pattern
