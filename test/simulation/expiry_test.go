@@ -83,9 +83,23 @@ func (c *cluster) changeExpiry(ctx context.Context, random *rand.Rand, catalogSe
 	if random.IntN(2) == 0 {
 		_, err = catalogService.PurgeTable(ctx, expiringTable, false)
 	} else {
-		_, err = catalogService.SetRetention(ctx, expiringTable, minRetention+drawDuration(random, maxRetention-minRetention))
+		retention := minRetention + drawDuration(random, maxRetention-minRetention)
+		c.expiry.forgetRefusals(time.Now().Add(-retention - maxClockError))
+		_, err = catalogService.SetRetention(ctx, expiringTable, retention)
 	}
 	c.checkError("change the expiry", err, "")
+}
+
+// forgetRefusals makes the outcome of each refused batch unknown if a longer retention admits all of its records. The network
+// may then deliver a duplicate of its request, which is a valid retry. Any other refused batch must stay absent.
+func (h *expiryHistory) forgetRefusals(cutoff time.Time) {
+	for records := range slices.Chunk(h.records, recordsPerAttempt) {
+		if !slices.ContainsFunc(records, func(record expiringRecord) bool { return record.time.Before(cutoff) }) {
+			for index := range records {
+				records[index].isRefused = false
+			}
+		}
+	}
 }
 
 // writeExpiringBatch makes one attempt to write records of different ages, so that cutoffs fall within batches.
