@@ -616,6 +616,42 @@ had expired, and no Zipfian query sent over 0.22% of the raw bytes.
 | Ten reproductions of the faults of 0.1.0: bit flips, a read error, clocks, a full disk, memory, starvation and a flood of writes | All pass. The two with bit flips prove nothing as they are, because the worker has the pages cached. |
 | Those two with a restart of the worker around each flip | 105 of 105 flips reported and repaired; no wrong answer and no failed query |
 
+## Seventeenth review
+
+By a model that had not written the code, on 4 to 8 shared cores, of the indexes of large segments, the new bounds and the fetched merges (daa7ddb to bfecca6).
+It wrote the fixes for 27 to 29 itself, so those had no second reader. It found no wrong answer and no lost or doubled batch.
+
+Random queries went over HTTP to real processes, and DuckDB 1.5.1 computed each answer from the same records. The data was not from the benchmark's generators. It had NULLs in every column,
+zero, negative and overflowing sums, shared keys, rare statuses, late and future records, ties, near-uniform keys, and URLs with escapes and non-ASCII text, in all three row orders.
+Snapshots were from during the load, after it and after retractions. Each ranking ran with up to five values of k from 1 to 1,000. Only variances, means and sums of doubles had a tolerance.
+
+| Cluster | Queries | Wrong | Refused for memory |
+|---|--:|--:|--:|
+| 3 workers, 6 tables of 6 to 10 million records, 256 MiB to 3 GiB, 1 to 6 threads, with restarts | 25,326 | 0 | 16 |
+| 10 to 20 workers, with the engine's size thresholds divided by 8 to 64; in parts with 405 pauses of up to 3 workers, a running load, `--key-filter` or the race detector | 45,181 | 0 | 7 |
+
+Of these, 59,648 were rankings, 2,286 or more were hedged, and 601 used a driver's cache. At f1adcc0 the runs executed 2,734 of the 2,839 changed statements of `scan`, 160 of 177 of `topk` and 174 of 177 of
+`summaryscan`. No run reached the pass that the columns of a grouped percentile share (`ReadPlan.Common`).
+
+| # | Symptom | Cause | State |
+|---|---|---|---|
+| 27 | `count(DISTINCT status)` fails with `too_large` on a worker with 256 MiB. | A slice of the keyed exchange reserved memory per row, and no slice divides the rows of one group. | Fixed: a task aggregates chunks of rows. |
+| 28 | So does a top-1,000 of two keys that falls back to the keyed exchange. | The driver kept the first rows of every verifier and slice, which grow with the cluster. | Fixed: it applies the limit as they arrive. |
+| 29 | So does any `ILIKE` or `strpos` on a segment of 4 million rows that was merged with more memory. | The rows were halved down to one batch, although the buffers that exceeded the limit depend only on the segment. | Fixed: the limit applies to the rest. |
+| 30 | The simulation reports a refused batch as present. | The check's fault. The network delivered a duplicate of the request after the retention was lengthened, which is a valid retry. | Replaced: a refused batch must stay absent unless a later retention admits all of its records. Another author found it and proposed that rule. |
+
+The other refusals remain. A percentile per status of per-key totals needs one verifier for all keys of a status, a percentile of millions of distinct sums needs their histogram on the driver,
+and the leader per group with NULL sums first needed 155 MiB on those large segments. One query got `overloaded` beside another.
+
+| Other check | Result |
+|---|---|
+| Three backfills, of 4,721 batches and 188 million records in all. 95 faults, timed to a merge or a download: kill, pause, wipe, a full disk, corruption of the staged or the offered file, and a kill of all workers | Every acknowledged batch was present once, also with each worker down in turn. |
+| A fourth backfill | Ended after 19 faults, because a worker's process disappeared while it was stopped by SIGSTOP. It logged nothing, and its exit status was not recorded. A stopped process ends only by SIGKILL, whose sender was not found. All answers were right, and the copies were replaced. The same seed then passed, as one of the three above. |
+| History checker, seeds 901 and 902, with `-bulk-batches 48` | 40 faults, 38,402 acknowledged batches; no violation |
+| Simulation seeds 900,001 to 900,750 | 7,905 faults, 1,231 lost disks, 44,352 acknowledged batches, 15,586 answers; no violation |
+| `test/postgres`, seeds 9,001 to 9,003, with 2,000 queries per family | No difference |
+| The ten reproductions of the faults of 0.1.0 | All pass. As before, the two with bit flips prove nothing, because the pages are cached. |
+
 ## Whether the checker can fail
 
 Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
