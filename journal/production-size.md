@@ -119,6 +119,10 @@ After one warm-up each; the goal is 2 s. These predate the [pilot round and the 
 | p95 per 5 minutes | 1.1, 1.2 | 4 | 0.3 | 0.5 s |
 | p95 for 8,640 buckets | 4.0, 4.2 | 4 | 3.8 | 1.5 s |
 
+The newer protocol (a20672c) ran only on 500 workers with 10^6 records each, four on a machine with 2 cores and without limits on their links. During ingest, the five queries took 1,090, 727, 638, 257 and 814 ms at the median of three,
+in 3 or 4 rounds and under 1% of the raw size. Then one machine was paused, one cut off and one killed, while 93 more of them and 114 queries of the mix ran. Every answer was right and none failed.
+The query that met the partition took 5.6 s, and no other over 1.2 s.
+
 ## Near-uniform keys
 
 One machine was lost during the check above, for a reason that we could not see. So this ran on 996 workers with 1.005 x 10^8 records each, over 10^9 integer keys, without ingest. All three answers were right.
