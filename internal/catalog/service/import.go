@@ -2,7 +2,6 @@ package service
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -75,7 +74,7 @@ func (i *Import) Finish(ctx context.Context) error {
 	if err := i.flushPairs(ctx); err != nil {
 		return err
 	}
-	_, err := proposeImportStep[any](ctx, i.service, &state.FinishImport{Attempt: i.pending.Attempt, Nonce: rand.Uint64()})
+	_, err := proposeImportStep[any](ctx, i.service, &state.FinishImport{Attempt: i.pending.Attempt, Nonce: consensus.DrawNonce()})
 	return err
 }
 

@@ -58,3 +58,17 @@ func NewPointInterval(keyType value.Type, key value.Key) Interval {
 	}
 	return Interval{Start: key, End: value.NewIntKey(key.Int() + 1)}
 }
+
+// ListConjuncts returns a new list of the conditions that filter requires, which is empty for nil.
+func ListConjuncts(filter *Predicate) (conjuncts []Predicate) {
+	if filter == nil {
+		return nil
+	}
+	if filter.Operator != And {
+		return []Predicate{*filter}
+	}
+	for index := range filter.Children {
+		conjuncts = append(conjuncts, ListConjuncts(&filter.Children[index])...)
+	}
+	return conjuncts
+}

@@ -263,7 +263,7 @@ func (s *keySearch) estimateReachableResidual() uint64 {
 // compareWeights returns the mean weight of the rows that the conditions on the summed column keep, over that of all rows.
 func (p *totalsPart) compareWeights() (ratio float64) {
 	ratio = 1
-	for _, conjunct := range listConjuncts(p.query.rowFilter) {
+	for _, conjunct := range plan.ListConjuncts(p.query.rowFilter) {
 		if p.getCellKind() != narrowCell || conjunct.Operator != plan.InIntervals || conjunct.Column != p.query.weight || len(conjunct.Intervals) != 1 {
 			continue
 		}

@@ -24,7 +24,7 @@ type rowSubset struct {
 
 // findSubset returns the smallest subset that has all matching rows, or nil.
 func (p *totalsPart) findSubset(ctx context.Context, slice segment.Slice) *rowSubset {
-	source, conjuncts := slice.Segment, listConjuncts(p.query.rowFilter)
+	source, conjuncts := slice.Segment, plan.ListConjuncts(p.query.rowFilter)
 	if p.runs == nil || p.rows.maxCount == 0 {
 		return nil
 	}
@@ -101,18 +101,4 @@ func addDirectories(left, right *directory) segment.Directory {
 		sum.Digests, sum.Sums = append(sum.Digests, digest), append(sum.Sums, saturating.Add(leftWeight, rightWeight))
 	}
 	return sum
-}
-
-// listConjuncts returns a new list of the conditions that filter requires, which is empty for nil.
-func listConjuncts(filter *plan.Predicate) (conjuncts []plan.Predicate) {
-	if filter == nil {
-		return nil
-	}
-	if filter.Operator != plan.And {
-		return []plan.Predicate{*filter}
-	}
-	for index := range filter.Children {
-		conjuncts = append(conjuncts, listConjuncts(&filter.Children[index])...)
-	}
-	return conjuncts
 }

@@ -40,7 +40,7 @@ func selectPeriods(source *summary.Summary, filter *plan.Predicate) *selection {
 		return nil
 	}
 	s := &selection{Summary: source, window: plan.Predicate{Operator: plan.And}, clusterFilter: plan.Predicate{Operator: plan.And}}
-	for _, condition := range listConjuncts(filter) {
+	for _, condition := range plan.ListConjuncts(filter) {
 		switch {
 		case comparesOnly(&condition, source.TimeColumn):
 			s.window.Children = append(s.window.Children, condition)
@@ -98,19 +98,6 @@ func (s *selection) matchTimes(times summary.TimeRange) match {
 		return matchRange(&s.window, value.Value{}, value.Value{})
 	}
 	return matchRange(&s.window, value.NewInt(times.First), value.NewInt(times.Last))
-}
-
-func listConjuncts(filter *plan.Predicate) (conjuncts []plan.Predicate) {
-	if filter == nil {
-		return nil
-	}
-	if filter.Operator != plan.And {
-		return []plan.Predicate{*filter}
-	}
-	for index := range filter.Children {
-		conjuncts = append(conjuncts, listConjuncts(&filter.Children[index])...)
-	}
-	return conjuncts
 }
 
 // comparesOnly reports whether every leaf of predicate is a comparison of column, or its test for NULL.

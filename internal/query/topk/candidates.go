@@ -118,7 +118,7 @@ func (s *search) verifySurvivors(ctx context.Context) (bool, error) {
 	// Many loose candidates are worth a round that sends no key.
 	loose := slices.DeleteFunc(s.listSurvivors(s.getLikelyBound()), func(c candidate) bool { return c.estimate == c.upperBound })
 	if float64(len(loose)-2*s.K)*s.KeyBytes > s.limits.tightenBytes {
-		if err := s.tighten(ctx, loose); err != nil {
+		if err := s.tightenBounds(ctx, loose); err != nil {
 			return false, err
 		}
 	}
@@ -146,8 +146,8 @@ func (s *search) getLikelyBound() uint64 {
 	return max(estimate-estimate/32, s.getProvenBound())
 }
 
-// tighten sets the estimates and upper bounds of loose to their buckets' sums over all tasks.
-func (s *search) tighten(ctx context.Context, loose []candidate) error {
+// tightenBounds sets the estimates and upper bounds of loose to their buckets' sums over all tasks.
+func (s *search) tightenBounds(ctx context.Context, loose []candidate) error {
 	if len(loose) == 0 {
 		return nil
 	}

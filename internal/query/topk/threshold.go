@@ -50,7 +50,7 @@ func (s *search) improveEstimate(ctx context.Context) (bool, error) {
 		// The tasks may have to read all their rows for a lower threshold.
 		return s.verifyLeaders(ctx)
 	case !s.isLarge() && s.estimateBound() < s.bounds.residual/4:
-		if err := s.tighten(ctx, s.listLeaders()); err != nil || !s.canPruneUnlisted(s.estimateBound()) {
+		if err := s.tightenBounds(ctx, s.listLeaders()); err != nil || !s.canPruneUnlisted(s.estimateBound()) {
 			return false, err
 		}
 		return s.verifySurvivors(ctx)
@@ -67,7 +67,7 @@ func (s *search) verifyLeadersIfClose(ctx context.Context) (bool, error) {
 	return s.verifyLeaders(ctx)
 }
 
-// verifyLeaders proves a bound. Unlike tighten, it usually leaves no key to verify once that bound prunes.
+// verifyLeaders proves a bound. Unlike tightenBounds, it usually leaves no key to verify once that bound prunes.
 func (s *search) verifyLeaders(ctx context.Context) (bool, error) {
 	if err := s.verify(ctx, s.listLeaders()); err != nil || !s.canPruneUnlisted(s.estimateBound()) {
 		return false, err
