@@ -6,6 +6,25 @@ const mantissaBits = 6
 
 const bucketCount = (65 - mantissaBits) << mantissaBits
 
+// bucketCounts has the number of weights in each bucket, up to at least the last bucket that is in use. All bucketCount
+// buckets take 15 KB, and a query that cleared them several times per segment would spend more on that than on a small segment's rows.
+type bucketCounts []uint32
+
+func (c *bucketCounts) incrementBucket(bucket int) {
+	if bucket >= len(*c) {
+		c.growTo(bucket)
+	}
+	(*c)[bucket]++
+}
+
+// growTo allocates bucket, and enough further buckets that ascending weights cause few allocations.
+func (c *bucketCounts) growTo(bucket int) {
+	const minBucketCount = 2 << mantissaBits
+	grown := make(bucketCounts, min(max(2*bucket, minBucketCount), bucketCount))
+	copy(grown, *c)
+	*c = grown
+}
+
 // Cutoff finds a residual that at most a given number of weights exceed. It takes constant
 // time per weight, with a histogram whose buckets are like floating-point numbers.
 type Cutoff struct {
@@ -15,7 +34,7 @@ type Cutoff struct {
 	bucket   int
 	// count is the sum of counts[bucket:], and count <= limit.
 	count  int
-	counts [bucketCount]uint32
+	counts bucketCounts
 }
 
 // New returns a Cutoff that lets at most limit weights exceed its residual.
@@ -33,7 +52,7 @@ func (c *Cutoff) AddWeight(weight uint64) {
 }
 
 func (c *Cutoff) addLargeWeight(weight uint64) {
-	c.counts[findBucket(weight)]++
+	c.counts.incrementBucket(findBucket(weight))
 	if c.count++; c.count <= c.limit {
 		return
 	}
