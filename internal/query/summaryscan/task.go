@@ -49,7 +49,15 @@ type division[P any] struct {
 // A nil part leaves the range to the segments. The calls run concurrently, to overlap their reads.
 func divideTask[P any](ctx context.Context, task Task, newPart func(*selection) (*P, error)) (result division[P], err error) {
 	parts, isAnswered := make([]*P, len(task.Ranges)), make([]bool, len(task.Ranges))
-	err = readConcurrently(ctx, len(task.Ranges), func(index int) error {
+	// A range without a summary, such as that of live ingest, reads nothing and needs no goroutine.
+	var summarizedIndexes []int
+	for index, source := range task.Summaries {
+		if source != nil {
+			summarizedIndexes = append(summarizedIndexes, index)
+		}
+	}
+	err = readConcurrently(ctx, len(summarizedIndexes), func(position int) error {
+		index := summarizedIndexes[position]
 		selected, err := newSelection(task.Ranges[index], task.Summaries[index], task.Filter)
 		if selected == nil {
 			return err
@@ -77,7 +85,10 @@ func divideTask[P any](ctx context.Context, task Task, newPart func(*selection) 
 
 // readConcurrently calls read, which mostly waits for a few pages of a summary, with each index in [0, count).
 func readConcurrently(ctx context.Context, count int, read func(index int) error) (err error) {
-	if count == 1 {
+	switch count {
+	case 0:
+		return nil
+	case 1:
 		return wrapReadError(read(0))
 	}
 	cpu.Block(ctx, func() {
