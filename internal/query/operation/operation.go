@@ -89,6 +89,8 @@ type Executor struct {
 	Spiller     *scan.Spiller
 	Hasher      keyhash.Hasher
 	Parallelism int
+
+	scopes scopeCache
 }
 
 // Decode returns the operator for an encoded operation. It allocates from the memory.Reservation of ctx.

@@ -47,13 +47,16 @@ func (e *Executor) acquireSummaries(ctx context.Context, ranges []snapshot.Batch
 // prepareSummaries returns a nil scope if the round cannot use summaries. They know nothing of computed
 // columns, not even of a generated one, whose stored values are NULL in the records that are older than it.
 func (s scanner) prepareSummaries(ctx context.Context, ranges []snapshot.BatchRange, pins *pinList) (summaryscan.Task, *Scope) {
-	var scope Scope
 	summaries := s.executor.acquireSummaries(ctx, ranges, pins)
-	// The scan of the segments reports a malformed scope.
-	if summaries == nil || wire.UnmarshalStrictly(s.encodedScope, &scope) != nil || len(scope.Derived) > 0 {
+	if summaries == nil {
 		return summaryscan.Task{}, nil
 	}
-	return summaryscan.Task{Ranges: ranges, Summaries: summaries, Filter: scope.Filter}, &scope
+	// The scan of the segments reports a malformed scope.
+	scope, err := s.executor.scopes.decodeScope(s.encodedScope)
+	if err != nil || len(scope.Derived) > 0 {
+		return summaryscan.Task{}, nil
+	}
+	return summaryscan.Task{Ranges: ranges, Summaries: summaries, Filter: scope.Filter}, scope
 }
 
 // aggregate is aggregateSegments, with summaries where they apply.
