@@ -56,3 +56,50 @@ At 2.7 to 2.9 s, the profile is flat: merging 8%, Rice decoding 8% and encoding 
 
 An unthrottled CSV load of 10^8 records ran at 14.3 and 15.9 million records/s, against the baseline's 18.0 and 19.5. That load lasts about 6 s. The baseline starts to build segments after 5 s, and the jittered delay
 starts after 2.5 to 5 s, so only the later commit did that work inside the timed part: 13% of its profile. With 4 x 10^8 records, alternated, the baseline ran at 15.2 and 14.4 million, and the later commit at 15.2 and 15.9.
+
+## The analyst mix against release 0.1.0
+
+On 1,000 workers the mix during ingest had a p50 of 93 ms and a p99 of 296 ms, against 59 and 181 ms for release 0.1.0. The comparison below is of 16 workers x 10^6 `analyst` records on four cores of a
+shared machine, with `--worker-argument=--memory=256MiB --ingest-rate 20 --queries analyst --count 400`. Without that budget the launcher gives so few workers gigabytes each, and so other segments and another ballast.
+The clusters ran at the same time on the same cores, because consecutive runs differed by 10%. The answers of these runs were not checked.
+
+Samples of `perf record -F 1000` over all workers, so about ms of CPU, in one run. The indented rows overlap the others.
+
+| Work | 0.1.0 | Before the changes below |
+|---|---|---|
+| All | 7,506 | 10,228 |
+| Tasks of modes and top-k queries | 1,345 | 2,987 |
+| Tasks of percentiles | 1,426 | 1,932 |
+| Tasks of sums and counts | 495 | 405 |
+| Appends, with their fsync | 96 | 78 |
+| Builds and merges of small segments | 108 | 128 |
+| Garbage collection | 176 | 344 |
+| The monitor thread, which each `pread` of a cold page may wake | 94 | 287 |
+| &emsp;Allocation | 789 | 1,217 |
+| &emsp;Page faults | 134 | 276 |
+| &emsp;First reads and decoding of pages | not measured: files were mapped | 401 |
+
+The wrong guess was ingest: it costs about 1 ms per worker and second in both versions. Rankings are 60% of the difference, and no function dominates them. In a profile with the larger budget they took 4,175 samples
+against 1,679: count tables 1,000 (0.1.0: 600, with a table per frequency tier), the verification 870 (420), other sums of listed keys 350, reading directories 260, and merging the parts' lists 220.
+The first round also stops at a higher residual, so the modes that were inspected verified 1 to 73 candidates, against 2 to 6.
+
+CPU time of all workers in ms, in three runs of all four builds at once. Each row includes those above it.
+
+| Change | Runs | Evidence from profiles |
+|---|---|---|
+| None | 10,612; 9,212; 10,093 | |
+| Weight histograms allocate the buckets in use, not 15 KB each | 10,508; 9,109; 10,070 | |
+| A task's only summary is read without a goroutine | 10,446; 9,115; 9,837 | Stack growth, all three changes: 118 to 95 samples |
+| A search's scope is decoded once for its summaries | 10,380; 9,081; 10,061 | `prepareSummaries`: 220 to 128 samples |
+
+Together they save 0.3 to 2.2%, so the regression remains. They were not run on 1,000 workers.
+
+These were tried with the larger budget, one run each, and rejected:
+
+| Design | Result |
+|---|---|
+| No count table, only vector filters | 14,014 ms against 13,203 |
+| A count table from 50 keys on, not 200 | 13,910 against 13,203 |
+| Shorter lists from directories (margins of 5 and 24, not 8 and 64) | 13,277 against 13,203 |
+| No summaries | 14,725 against 13,765; but 8,883 against 10,132 in consecutive runs |
+| A branching loop that lists few keys of a directory | 119 samples against 125 |
