@@ -103,3 +103,5 @@ These were tried with the larger budget, one run each, and rejected:
 | Shorter lists from directories (margins of 5 and 24, not 8 and 64) | 13,277 against 13,203 |
 | No summaries | 14,725 against 13,765; but 8,883 against 10,132 in consecutive runs |
 | A branching loop that lists few keys of a directory | 119 samples against 125 |
+
+At 256 MiB, longer lists from directories (a margin of 256, not 64), a count table only from 1,000 keys on, and `GOGC=60` each took 0 to 4% more CPU than the default, in two or three simultaneous runs.
