@@ -84,7 +84,7 @@ No checked answer was wrong, and this version had no error.
 
 ### T1, T2 and T9
 
-"Busy" means that the virtual CPUs waited for the host for 7 to 9% of the run, and "quiet" for less than 0.1%. **The second pair is therefore not comparable**: only the release had a busy host.
+"Busy" means that the virtual CPUs waited for the host for 6.5 to 8.5% of the run, and "quiet" for less than 0.3%. **The second pair is therefore not comparable**: only the release had a busy host.
 
 | Seed, set | 0.1.0 | This version |
 |---|---|---|
@@ -138,7 +138,7 @@ These ran on `0bb95bf` only, with unlimited links and without a restart after th
 | Exponent 0.4, hash-routed | 0.16%, 4 rounds, 259 ms | 0.32%, 8 rounds, 468 ms |
 | Exponent 0.4, shared | 0.001%, 1 round, 23 ms | 0.31%, 7 rounds, 790 ms |
 
-T8 had seed 14105 and 100 queries per set. **Its answers are unchecked**: the three datasets were passed to one `bench-verify`, which refuses that. With the larger default budget of 24 workers, the largest held 39 MB right after the load.
+T8 had seed 14105 and 100 queries per set. **Its answers are unchecked**: the three datasets were passed to one `bench-verify`, which refuses that. An untimed repeat of the two skewed datasets on another machine, with the same seeds, had only correct answers. With the larger default budget of 24 workers, the largest held 39 MB right after the load.
 
 | p99 on 24 one-thread workers x 10^6 | Mode | Median | Mode, customer | Median, customer | Mode, window | Median, window |
 |---|--:|--:|--:|--:|--:|--:|
