@@ -237,3 +237,16 @@ From 10 to 1,000 workers (A), the mode goes from 23 to 29 ms and the median from
 
 On 1,000 workers, `network_bytes` is 98.3% of the kernel's payload count for an empty query and 99.5% to 99.9% for the others (`bench/targets.sh network-bytes`). The difference, 2 to 6 KB a query, includes the HTTP
 exchange and the snapshot's Raft entries. On an earlier commit, a shuffle that the links bound takes 3.72 s with the built-in limit and 3.86 s behind `tc`, which also counts packet headers (`bench/targets.sh bandwidth-limit`).
+
+## Series 5: the worker's budget
+
+`bab51e7` on the development machine (32 cores, AVX-512) while nothing else ran, with 1,000 workers x 10^6 records in `/dev/shm`. One run each, and every answer was right. Release 0.1.0 was not run there.
+
+| Workload | `--memory` | p50 ms | p99 ms | Memory growth |
+|---|---|--:|--:|--:|
+| `uniform`, seed 9501: four modes | 256 MiB, the default | 2,793 | 2,883 | 35 MB |
+| The same | 384 MiB | 2,454 | 2,661 | 31 MB |
+| `analyst`, seed 9502: 1,000 queries of the mix during ingest | 384 MiB | 53 | 192 | 122 MB |
+
+One segment per worker saves an eighth of the near-uniform mode, of which the sweep takes 1.8 s and the refinement 0.5 s. The mix's p99 is what 256 MiB gave on another machine, so the second segment does not explain its regression.
+The default is unchanged.
