@@ -66,7 +66,7 @@ type extent struct {
 }
 
 func runSeeds(t *testing.T, run func(*testing.T, *rand.Rand)) {
-	for seed := range uint64(8) {
+	for seed := range uint64(12) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			run(t, rand.New(rand.NewPCG(seed, 1)))
