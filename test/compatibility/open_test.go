@@ -33,7 +33,7 @@ func TestOpensEveryFixture(t *testing.T) {
 	for _, path := range requireFiles(t, "testdata/*.tar.zst") {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory := extractArchive(t, path)
-			for _, pattern := range []string{"w*/extents/*.segment", "w*/extents/*.log", "c*/log", "c*/state.db"} {
+			for _, pattern := range []string{"w*/extents/*.segment", "w*/extents/*.log", "c*/log", "c*/state*"} {
 				requireFiles(t, filepath.Join(directory, pattern))
 			}
 			fixture := &openedFixture{cluster: clustertest.Start(t, localcluster.Config{Directory: directory, WorkerCount: workerCount})}
@@ -44,6 +44,7 @@ func TestOpensEveryFixture(t *testing.T) {
 			fixture.checkKeyCounts(t, indexedRows, fileRows, producerRows, tailRows)
 			fixture.checkPinAndReceipt(t)
 			fixture.checkIdentities(t)
+			fixture.checkSchemaChanges(t)
 			fixture.checkGrownFile(t)
 			discarded, _ := filepath.Glob(filepath.Join(directory, "c*/*.corrupt"))
 			require.Empty(t, discarded)
@@ -60,18 +61,32 @@ func TestRestoresABackupOfEveryFixture(t *testing.T) {
 			_, err := clustertest.NewClient(t, client.Config{}, source.ListCoordinators()...).BackUp(t.Context(), client.BackupRequest{To: location})
 			require.NoError(t, err)
 			source.Kill()
-
-			fixture := &openedFixture{cluster: clustertest.Start(t, localcluster.Config{WorkerCount: workerCount + 1})}
-			fixture.client = clustertest.NewClient(t, client.Config{}, fixture.cluster.ListCoordinators()...)
-			readJSON(t, filepath.Join(directory, identifiersFile), &fixture.identifiers)
-			_, err = fixture.client.Restore(t.Context(), client.RestoreRequest{From: location})
-			require.NoError(t, err)
-			fixture.requireSummary(t, "", indexedRows, fileRows, producerRows, tailRows)
-			fixture.checkPinAndReceipt(t)
-			fixture.checkIdentities(t)
-			fixture.checkGrownFile(t)
+			checkRestore(t, location, filepath.Join(directory, identifiersFile))
 		})
 	}
+}
+
+func TestRestoresTheBackupOfEveryRelease(t *testing.T) {
+	for _, path := range requireFiles(t, "testdata/backups/*.tar.zst") {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			location := extractArchive(t, path)
+			checkRestore(t, location, filepath.Join(location, identifiersFile))
+		})
+	}
+}
+
+// checkRestore restores the backup at location onto a new cluster, and checks its contents.
+func checkRestore(t *testing.T, location, identifiersPath string) {
+	fixture := &openedFixture{cluster: clustertest.Start(t, localcluster.Config{WorkerCount: workerCount + 1})}
+	fixture.client = clustertest.NewClient(t, client.Config{}, fixture.cluster.ListCoordinators()...)
+	readJSON(t, identifiersPath, &fixture.identifiers)
+	_, err := fixture.client.Restore(t.Context(), client.RestoreRequest{From: location})
+	require.NoError(t, err)
+	fixture.requireSummary(t, "", indexedRows, fileRows, producerRows, tailRows)
+	fixture.checkPinAndReceipt(t)
+	fixture.checkIdentities(t)
+	fixture.checkSchemaChanges(t)
+	fixture.checkGrownFile(t)
 }
 
 // checkKeyCounts adds up keys across stored segments and the log tail, which is indexed

@@ -1,6 +1,7 @@
-// Package compatibility checks that this version opens the data directories that releases wrote.
+// Package compatibility checks that this version opens the data directories and backups that releases wrote.
 //
-// Each archive in testdata is a local cluster's directory after the steps of TestWriteFixture.
+// Each archive in testdata is a local cluster's directory after the steps of TestWriteFixture,
+// and each in testdata/backups is a backup of that cluster.
 // An archive of a release is never written again, and the records in this file never change.
 package compatibility
 
@@ -52,6 +53,8 @@ var (
 type identifiers struct {
 	PinnedSnapshot string `json:"pinned_snapshot"`
 	Receipt        string `json:"receipt"`
+	// AlteredTableReceipt is the result of writeSchemaChanges.
+	AlteredTableReceipt string `json:"altered_table_receipt"`
 	// BatchByKey maps each idempotency key to its batch ID.
 	BatchByKey map[string]string `json:"batch_by_key"`
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
 
-var fixtureVersion = flag.String("write-fixture", "", "write testdata/`VERSION`.tar.zst with the current code")
+var fixtureVersion = flag.String("write-fixture", "", "write `VERSION`.tar.zst in testdata and testdata/backups with the current code")
 
 // TestWriteFixture runs only with the flag:
 //
@@ -30,7 +30,8 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("-write-fixture is not set")
 	}
 	directory := t.TempDir()
-	cluster := clustertest.Start(t, localcluster.Config{Binary: buildWithFutureClock(t), Directory: directory, WorkerCount: workerCount})
+	config := localcluster.Config{Binary: buildWithFutureClock(t), Directory: directory, WorkerCount: workerCount}
+	cluster := clustertest.Start(t, config)
 	issued := writeRecords(t, cluster, directory)
 	cluster.Kill()
 
@@ -38,6 +39,13 @@ func TestWriteFixture(t *testing.T) {
 	removePorts(t, filepath.Join(directory, "layout.json"))
 	require.NoError(t, os.RemoveAll(filepath.Join(directory, "logs")))
 	writeArchive(t, filepath.Join("testdata", *fixtureVersion+".tar.zst"), directory)
+
+	location := t.TempDir()
+	reopened := clustertest.NewClient(t, client.Config{}, clustertest.Start(t, config).ListCoordinators()...)
+	_, err := reopened.BackUp(t.Context(), client.BackupRequest{To: location})
+	require.NoError(t, err)
+	writeJSON(t, filepath.Join(location, identifiersFile), issued)
+	writeArchive(t, filepath.Join("testdata", "backups", *fixtureVersion+".tar.zst"), location)
 }
 
 // buildWithFutureClock returns an executable whose clock is about 70 years ahead.
@@ -84,6 +92,7 @@ func writeRecords(t *testing.T, cluster *localcluster.Cluster, directory string)
 	require.NoError(t, err)
 	_, err = coordinator.Retract(ctx, tableName, client.RetractRequest{Batch: issued.BatchByKey["retracted"]})
 	require.NoError(t, err)
+	issued.AlteredTableReceipt = writeSchemaChanges(t, coordinator)
 	for row := producerRows.start; row < producerRows.end; row++ {
 		_, err := coordinator.WriteBatch(ctx, newProducerRequest(row))
 		require.NoError(t, err)
