@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -83,19 +84,15 @@ type Proposal struct {
 	// RequestID, if nonzero, makes a successful command idempotent.
 	RequestID catalog.RequestID
 	Command   Command
-	// IsVersion1 marks a command that release 0.1.0 left in the log. Other members may have applied
-	// and acknowledged it before the upgrade, so it must have the effect that it had in that release.
-	IsVersion1 bool
+	// Version is the format version of the release that proposed the command; Encode takes 0 for the current one. Other members
+	// may have applied and acknowledged a command before an upgrade, so it must have the effect that it had in that release.
+	Version int
 }
 
 // Encode returns varints for the format version, the time, the request ID and the command's type, then the command as CBOR.
 func (p Proposal) Encode() []byte {
 	var writer wire.Writer
-	if p.IsVersion1 {
-		writer.PutUint(version1)
-	} else {
-		writer.PutUint(formatVersion)
-	}
+	writer.PutUint(uint64(cmp.Or(p.Version, formatVersion)))
 	writer.PutInt(p.Time.UnixMicro())
 	writer.PutUint(uint64(p.RequestID))
 	writer.PutCount(slices.Index(commandTypes, reflect.TypeOf(p.Command).Elem()))
@@ -106,11 +103,11 @@ func (p Proposal) Encode() []byte {
 func decodeProposal(encoded []byte) (Proposal, error) {
 	reader := wire.NewReader(encoded)
 	version := reader.ReadUint()
-	if version != formatVersion && version != version1 {
+	if version < version1 || version > formatVersion {
 		return Proposal{}, fmt.Errorf("catalog command has format version %d; this release reads version %d", version, formatVersion)
 	}
 	proposal := Proposal{Time: time.UnixMicro(reader.ReadInt()), RequestID: catalog.RequestID(reader.ReadUint())}
-	proposal.IsVersion1 = version == version1
+	proposal.Version = int(version)
 	commandType, body := reader.ReadUint(), reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
 		return Proposal{}, fmt.Errorf("catalog command: %w", err)

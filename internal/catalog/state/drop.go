@@ -40,7 +40,7 @@ func (c *DropTable) apply(tx *transaction) (any, error) {
 	t.IsDropped, t.Drop, tx.SchemaRevision = true, &restorableDrop{Revision: tx.Revision, Time: tx.now}, tx.Revision
 	delete(tx.tablesByName, c.Name)
 	tx.saveTable(t)
-	if tx.isVersion1 {
+	if tx.version == version1 {
 		tx.purgeDroppedTable(t, new(catalog.Purge))
 	}
 	return nil, nil

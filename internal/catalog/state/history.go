@@ -157,7 +157,7 @@ func (tx *transaction) recordCommit(e *extent, batches []catalog.BatchSummary) {
 	}
 	tx.unflushed[string(newOpenChunkKey(e.ID))] = chunk
 	if chunk.isFull() {
-		if !tx.isVersion1 { // Another member has converted this commit, without knowing its time.
+		if tx.version != version1 { // Another member has converted this commit, without knowing its time.
 			chunk.fillTime = tx.now
 		}
 		tx.closeChunk(e)

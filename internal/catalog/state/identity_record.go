@@ -27,7 +27,7 @@ const (
 
 // getIdentityTime returns the time that the command stores in an identityRecord. Rounding it up only extends the lifetime.
 func (tx *transaction) getIdentityTime() int64 {
-	if tx.isVersion1 {
+	if tx.version == version1 {
 		return tx.now
 	}
 	return (tx.now + identityTimeUnit - 1) / identityTimeUnit * identityTimeUnit

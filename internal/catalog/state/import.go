@@ -131,8 +131,8 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 		return nil, err
 	}
 	source := getRecord[header](tx.store, newStagedKey(newKey(headerPrefix)))
-	if source == nil || source.Version != formatVersion {
-		return nil, errcode.New(errcode.Unsupported, "the backup has no catalog of format version %d", formatVersion)
+	if source == nil || source.Version < version2 || source.Version > tx.version {
+		return nil, errcode.New(errcode.Unsupported, "the backup has no catalog of format version %d to %d", version2, tx.version)
 	}
 	extents, err := tx.placeStagedExtents()
 	if err != nil {

@@ -18,8 +18,13 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// formatVersion is the version of the stored state and of commands.
-const formatVersion = 2
+// The versions of the stored state and of commands. Every record of version 2 is a valid record of
+// version 3: a field that version 3 adds has the meaning of version 2 at its zero value.
+const (
+	version2      = 2 // Release 0.2.0.
+	version3      = 3 // Release 0.3.0.
+	formatVersion = version3
+)
 
 // header is the machine's counters.
 type header struct {
@@ -84,8 +89,8 @@ type transaction struct {
 	store kv.Writer
 	// now is the catalog time, in microseconds since the Unix epoch.
 	now int64
-	// isVersion1 is Proposal.IsVersion1.
-	isVersion1 bool
+	// version is Proposal.Version. A command must have the effect that it had in the release that proposed it.
+	version int
 }
 
 // Restore implements consensus.StateMachine.
@@ -157,7 +162,7 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	}
 	m.Revision++
 	m.unsweptKeyCount++
-	tx := &transaction{Machine: m, store: store, isVersion1: proposal.IsVersion1}
+	tx := &transaction{Machine: m, store: store, version: proposal.Version}
 	tx.advanceTime(proposal.Time.UnixMicro())
 	result := tx.applyOnce(proposal)
 	m.compactTables()
@@ -176,7 +181,7 @@ func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 	m.SchemaRevision = m.Revision
 	m.NextTable += skippedTableCount
 	m.skipExtentsBelow(snapshot.ExtentID(firstID))
-	tx := &transaction{Machine: m, store: store}
+	tx := &transaction{Machine: m, store: store, version: formatVersion}
 	for _, w := range m.workers {
 		tx.sealExtentsOf(w)
 		w.Incarnation, w.AssignmentRevision, w.changes, w.changesStart = 0, m.Revision, nil, m.Revision

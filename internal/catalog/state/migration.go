@@ -8,8 +8,8 @@ import (
 )
 
 // Each member migrates its own checkpoint, and the checkpoints are at different log indexes. The
-// members stay equivalent because a version 1 command in the log keeps its effect (see
-// Proposal.IsVersion1): it gives the same answers whether it is applied before or after the migration.
+// members stay equivalent because an earlier release's command in the log keeps its effect (see
+// Proposal.Version): it gives the same answers whether it is applied before or after the migration.
 
 // migrationKeyCount is the number of keys that one call of Migrate converts, which bounds its memory.
 const migrationKeyCount = 50_000
@@ -40,6 +40,12 @@ func (*Machine) Migrate(store kv.Writer) (isCurrent bool) {
 // migrateKeys converts up to keyCount keys, unless the state is current.
 func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 	stored := getRecord[header](store, newKey(headerPrefix))
+	if stored != nil && stored.Version == version2 {
+		// The records stay as they are. The version only keeps release 0.2.0 from opening the state.
+		stored.Version = version3
+		store.Put(newKey(headerPrefix), wire.Marshal(stored))
+		return false
+	}
 	if stored == nil || stored.Version != version1 {
 		return true
 	}
@@ -62,7 +68,7 @@ func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 		}
 	}
 	// Overestimating LastSnapshot only adds a version to the history of each open extent.
-	stored.Version, stored.LastSnapshot = formatVersion, stored.Revision
+	stored.Version, stored.LastSnapshot = version2, stored.Revision
 	store.Put(newKey(headerPrefix), wire.Marshal(stored))
 	store.Delete(newKey(migrationPrefix))
 	return false

@@ -35,7 +35,7 @@ func (c *SetRetention) apply(tx *transaction) (any, error) {
 	}
 	change := catalog.RetentionChange{PreviousRetention: t.Definition.Retention, IsExpiryStopped: !tx.HasConfirmedTime}
 	tx.redefineTable(t, &catalog.Table{Schema: t.Definition.Schema, Retention: c.Retention})
-	if tx.isVersion1 {
+	if tx.version == version1 {
 		return nil, nil
 	}
 	change.Before = tx.takeSnapshot().ID

@@ -239,7 +239,7 @@ func TestDropCanBeUndoneUntilItIsPurged(t *testing.T) {
 func TestSnapshotsOfVersion1KeepTheirWholeExtents(t *testing.T) {
 	f := &fixture{replica: newReplica(t), t: t, now: time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)}
 	applyVersion1 := func(command Command) {
-		require.NoError(t, f.machine.Apply(f.store, Proposal{Time: f.now, Command: command, IsVersion1: true}.Encode()).(Result).err)
+		require.NoError(t, f.machine.Apply(f.store, Proposal{Time: f.now, Command: command, Version: version1}.Encode()).(Result).err)
 	}
 	f.table = run[*catalog.Table](f, &CreateTable{Name: testTable, Columns: testColumns}).Schema.ID
 	f.workers = []catalog.Incarnation{f.register(0), f.register(1)}
