@@ -11,6 +11,8 @@ type Table struct {
 	RetentionSeconds int64 `json:"retention_seconds"`
 	// RetainedSince is the time before which the table now refuses records, or nil if it accepts any.
 	RetainedSince *time.Time `json:"retained_since,omitempty"`
+	// Definition is an opaque digest of ID, Name and Columns.
+	Definition string `json:"definition,omitempty"`
 }
 
 // TableList is the body of GET /v1/tables.

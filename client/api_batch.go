@@ -16,6 +16,8 @@ const (
 	HeaderProducerSequence = "Producer-Sequence"
 	// HeaderLoad holds a LoadRange as JSON.
 	HeaderLoad = "Load-Range"
+	// HeaderTableDefinition holds BatchRequest.Definition.
+	HeaderTableDefinition = "Table-Definition"
 	// HeaderAvoidWorker holds the base URL of a worker that just failed. A
 	// coordinator redirects to another worker if it has one.
 	HeaderAvoidWorker = "Avoid-Worker"
@@ -44,6 +46,8 @@ type BatchRequest struct {
 	Quarantine bool
 	// IgnoredFields lists the fields that may match no column (ignore=a,b). "*" allows all.
 	IgnoredFields []string
+	// Definition, if set, is the Table.Definition that Body was encoded for. With any other, the batch is a conflict.
+	Definition string
 }
 
 // BatchResponse acknowledges a batch that is durable on two workers.

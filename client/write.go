@@ -65,6 +65,9 @@ func newBatchRequest(batch BatchRequest) (*request, error) {
 	if batch.ContentEncoding != "" {
 		header.Set("Content-Encoding", batch.ContentEncoding)
 	}
+	if batch.Definition != "" {
+		header.Set(HeaderTableDefinition, batch.Definition)
+	}
 	switch {
 	case batch.Load != nil:
 		encoded, err := json.Marshal(batch.Load)

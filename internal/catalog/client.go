@@ -28,8 +28,8 @@ func NewClient(transport rpc.Transport, coordinators []rpc.Peer) *Client {
 // GetLeaderClient returns the client that follows the leader, for the procedures of other packages.
 func (c *Client) GetLeaderClient() *leader.Client { return c.leader }
 
-// GetTable returns a table from a cache that is at most one heartbeat old. Call
-// FetchTable and retry if a batch does not fit the table, or the table is not found.
+// GetTable returns a table from a cache that may be stale. The catalog refuses a batch with a stale
+// Group.Definition. Call FetchTable and retry after that, and if a batch does not fit the table.
 func (c *Client) GetTable(ctx context.Context, name string) (*Table, error) {
 	c.mu.Lock()
 	table := c.tables[name]

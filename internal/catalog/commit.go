@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"encoding/binary"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -20,6 +23,9 @@ type Group struct {
 	Batches []BatchSummary
 	// MinTime and MaxTime bound the time column. Without a value, MinTime > MaxTime.
 	MinTime, MaxTime int64
+	// Definition is the table definition that every batch was parsed with.
+	// It is zero, and not checked, in the log of releases before 0.3.0.
+	Definition schema.DefinitionDigest
 }
 
 // CommitStatus is the result of a commit.
@@ -33,6 +39,8 @@ const (
 	Sealed
 	// Rejected is Sealed, caused by a batch that is not New, or has a record before the table's cutoff.
 	Rejected
+	// StaleDefinition is Sealed, caused by a Group.Definition that the table no longer has. The batches must be parsed again.
+	StaleDefinition
 )
 
 // CommitReply answers a Group.
@@ -45,7 +53,7 @@ type CommitReply struct {
 	StripeCount int `cbor:"3,keyasint,omitempty"`
 }
 
-// MarshalBinary encodes the group as varints: about 50 bytes for one batch with a key.
+// MarshalBinary encodes the group as varints: about 65 bytes for one batch with a key.
 // Every commit crosses the leader's link once per coordinator.
 func (g *Group) MarshalBinary() ([]byte, error) {
 	var writer wire.Writer
@@ -59,6 +67,9 @@ func (g *Group) MarshalBinary() ([]byte, error) {
 		writer.PutUint(batch.RecordCount)
 		writer.PutUint(batch.RawBytes)
 		batch.Identity.encode(&writer)
+	}
+	if g.Definition != 0 {
+		writer.Buffer = binary.LittleEndian.AppendUint64(writer.Buffer, uint64(g.Definition))
 	}
 	return writer.Buffer, nil
 }
@@ -77,5 +88,10 @@ func (g *Group) UnmarshalBinary(encoded []byte) error {
 		batch.RawBytes = reader.ReadUint()
 		batch.Identity.decode(reader)
 	}
+	var definition [8]byte
+	if reader.HasMore() {
+		copy(definition[:], reader.ReadFixed(len(definition)))
+	}
+	g.Definition = schema.DefinitionDigest(binary.LittleEndian.Uint64(definition[:]))
 	return reader.Finish()
 }

@@ -145,6 +145,8 @@ type ExtentOptions struct {
 	Avoid []snapshot.WorkerID `cbor:"4,keyasint,omitempty"`
 	// Replaces, if nonzero, is an extent to seal in the same step.
 	Replaces snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
+	// Definition is the Group.Definition of the extent's first group.
+	Definition schema.DefinitionDigest `cbor:"10,keyasint,omitempty"`
 }
 
 // OpenRequest issues a new extent to a writer.

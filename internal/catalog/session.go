@@ -83,8 +83,8 @@ func (s *Session) GetWorkerID() snapshot.WorkerID { return s.incarnation.Load().
 // GetClusterID returns the ID that the worker must present at its next start.
 func (s *Session) GetClusterID() ClusterID { return s.registration.ClusterID }
 
-// OpenExtent returns a new extent on two workers. It fails with errcode.NotFound if the
-// table was dropped, and with errcode.ShardUnavailable if two workers are not available.
+// OpenExtent returns a new extent on two workers. It fails with errcode.NotFound if the table was dropped or
+// has another definition, and with errcode.ShardUnavailable if two workers are not available.
 func (s *Session) OpenExtent(ctx context.Context, options ExtentOptions) (*OpenReply, error) {
 	request := &OpenRequest{RequestID: NewRequestID(), Incarnation: *s.incarnation.Load(), Options: options}
 	return OpenExtentProcedure.Call(ctx, s.client.leader, request)
@@ -106,10 +106,10 @@ func (s *Session) Commit(ctx context.Context, group *Group) (*CommitReply, error
 	return CommitProcedure.Call(ctx, s.client.leader, group)
 }
 
-// CheckBatches returns the check results that a commit of batches would get, without a write.
-// New is a prediction; Duplicate is final.
-func (s *Session) CheckBatches(ctx context.Context, table schema.TableID, batches []BatchSummary) ([]IdentityCheckResult, error) {
-	results, err := CheckBatchesProcedure.Call(ctx, s.client.leader, &CheckRequest{Table: table, Group: &Group{Batches: batches}})
+// CheckBatches returns the check results that a commit of group would get, without a write.
+// New is a prediction; Duplicate is final. It fails with errcode.NotFound if the table was dropped or has another definition.
+func (s *Session) CheckBatches(ctx context.Context, table schema.TableID, group *Group) ([]IdentityCheckResult, error) {
+	results, err := CheckBatchesProcedure.Call(ctx, s.client.leader, &CheckRequest{Table: table, Group: group})
 	if err != nil {
 		return nil, err
 	}

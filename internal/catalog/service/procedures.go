@@ -110,12 +110,16 @@ func (s *Service) sealExtent(ctx context.Context, extent *snapshot.ExtentID) (*s
 // batches as a gap, and acknowledge a retracted one. The commit checks the new batches again.
 func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckRequest) (*[]catalog.IdentityCheckResult, error) {
 	check := func(store kv.Reader) (*[]catalog.IdentityCheckResult, error) {
+		if err := s.machine.CheckDefinition(request.Table, request.Group.Definition); err != nil {
+			return nil, err
+		}
 		now := s.GetTime()
 		results := s.machine.CheckBatches(store, request.Table, request.Group.Batches, now)
 		return new(s.machine.AddCutoff(results, request.Table, now.UnixMicro())), nil
 	}
 	results, err := readLocal(s, check)
-	if err == nil && slices.ContainsFunc(*results, func(result catalog.IdentityCheckResult) bool { return result.Outcome != catalog.New }) {
+	isFinal := func(result catalog.IdentityCheckResult) bool { return result.Outcome != catalog.New }
+	if errcode.Get(err) == errcode.NotFound || err == nil && slices.ContainsFunc(*results, isFinal) {
 		return readLatest(ctx, s, check)
 	}
 	return results, err

@@ -74,7 +74,7 @@ func TestDeposedLeaderReportsNoGapAfterCommittedBatch(t *testing.T) {
 				staleLeaderCount++
 			}
 			// The second worker has not called the new leader yet.
-			results, err := c.workers[1].session.CheckBatches(c.t.Context(), c.table, []catalog.BatchSummary{newBatch(2), newBatch(4)})
+			results, err := c.workers[1].session.CheckBatches(c.t.Context(), c.table, &catalog.Group{Batches: []catalog.BatchSummary{newBatch(2), newBatch(4)}})
 			require.NoError(c.t, err)
 			require.Equal(c.t, []catalog.Outcome{catalog.New, catalog.Gap}, []catalog.Outcome{results[0].Outcome, results[1].Outcome})
 		})

@@ -32,6 +32,10 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.Sealed}
 	}
+	if tx.CheckDefinition(e.Table, group.Definition) != nil {
+		tx.sealExtent(e)
+		return &catalog.CommitReply{Status: catalog.StaleDefinition}
+	}
 	cutoff := tx.tables[e.Table].getCutoff(tx.now)
 	check := tx.newIdentityCheck(tx.store, e.Table, group, tx.now)
 	check.recordTime = tx.getIdentityTime()

@@ -18,6 +18,8 @@ type OpenExtent struct {
 	Replicas    []snapshot.WorkerID `cbor:"4,keyasint"`
 	IsStripe    bool                `cbor:"5,keyasint,omitempty"`
 	Replaces    snapshot.ExtentID   `cbor:"6,keyasint,omitempty"`
+	// Definition is that of catalog.ExtentOptions.
+	Definition schema.DefinitionDigest `cbor:"10,keyasint,omitempty"`
 }
 
 // PlanExtent chooses the replicas of a new extent. They count as loaded until release is called, so that
@@ -44,6 +46,7 @@ func (m *Machine) PlanExtent(
 		Shard:       options.Shard,
 		IsStripe:    options.IsStripe,
 		Replaces:    options.Replaces,
+		Definition:  options.Definition,
 	}
 	for _, held := range placed.Copies {
 		command.Replicas = append(command.Replicas, held.Worker)
@@ -60,7 +63,7 @@ func (c *OpenExtent) apply(tx *transaction) (any, error) {
 	if writer.IsRemoved {
 		return nil, errcode.New(errcode.ShardUnavailable, "worker %q was removed from the cluster; send the batch to another", writer.Peer.Name)
 	}
-	if _, err := tx.findTableByID(c.Table); err != nil {
+	if err := tx.CheckDefinition(c.Table, c.Definition); err != nil {
 		return nil, err
 	}
 	if err := catalog.CheckName("shard", c.Shard); err != nil {

@@ -65,7 +65,9 @@ func parseBatchRequest(incoming *request) (*worker.BatchRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	batchRequest := &worker.BatchRequest{Table: incoming.PathValue("table"), Shard: parameters.Get("shard")}
+	batchRequest := &worker.BatchRequest{
+		Table: incoming.PathValue("table"), Shard: parameters.Get("shard"), Definition: incoming.Header.Get(client.HeaderTableDefinition),
+	}
 	if batchRequest.Identity, err = parseIdentity(incoming.Header, parameters.Get("dedup")); err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 		}
 	}
 	const chunkBytes, cellBytes = 256 << 10, 8
-	row, unreservedBytes := make([]expression.Datum, len(table.Columns)), 0
+	row, unreservedBytes := make([]expression.Datum, table.Columns[len(table.Columns)-1].ID), 0
 	for index := range records.RowCount {
 		for position := range inputs {
 			row[inputs[position].vector.Column-1] = inputs[position].readNext(index)

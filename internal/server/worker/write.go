@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -37,6 +36,8 @@ type BatchRequest struct {
 	// Format is empty if Body is the result of batch.Encode.
 	Format  logformat.Format
 	Options logformat.Options
+	// Definition, if not empty, is the digest of the table definition that the client has encoded Body for.
+	Definition string
 }
 
 // BatchResult acknowledges a batch that is durable on two workers and committed.
@@ -73,31 +74,37 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 	return current.run(ctx)
 }
 
-// run uses the cached table definition if the whole body fits it, and the current one otherwise.
+// run starts with the cached table definition. The catalog accepts the batch only with the current one, and a
+// refusal that depends on the definition stands only if that is current. Otherwise the body is parsed again.
 func (w *write) run(ctx context.Context) (*BatchResult, error) {
-	// With ignore=*, a column that the cache lacks would be discarded without an error.
-	if !slices.Contains(w.Options.IgnoredFields, "*") {
-		cached, err := w.worker.catalog.GetTable(ctx, w.Table)
-		if err != nil {
-			return nil, err
+	table, err := w.worker.catalog.GetTable(ctx, w.Table)
+	for err == nil {
+		result, storeErr := w.parseAndStore(ctx, table)
+		code := errcode.Get(storeErr)
+		if code != errcode.NotFound && code != errcode.InvalidInput && code != errcode.TooLarge && code != errcode.Conflict {
+			return result, storeErr
 		}
-		parsed, err := w.parse(ctx, cached.Schema)
-		if err == nil && len(parsed.Rejects) == 0 {
-			var result *BatchResult
-			if result, err = w.store(ctx, cached.Schema, parsed); errcode.Get(err) != errcode.NotFound {
-				return result, err
-			}
-		} else if err != nil && errcode.Get(err) != errcode.InvalidInput {
-			return nil, err
+		usedDefinition := table.Schema.ComputeDigest()
+		table, err = w.worker.catalog.FetchTable(ctx, w.Table)
+		if err == nil && code != errcode.NotFound && table.Schema.ComputeDigest() == usedDefinition {
+			return nil, storeErr
 		}
 	}
-	table, err := w.worker.catalog.FetchTable(ctx, w.Table)
-	if err != nil {
-		return nil, err
+	return nil, err
+}
+
+func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
+	if definition := table.Schema.ComputeDigest().String(); w.Definition != "" && w.Definition != definition {
+		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
 	}
 	parsed, err := w.parse(ctx, table.Schema)
 	if err != nil {
 		return nil, err
+	}
+	if len(parsed.Rejects) > 0 {
+		if _, err := w.worker.log.CheckIdentities(ctx, table.Schema); err != nil {
+			return nil, err
+		}
 	}
 	return w.store(ctx, table.Schema, parsed)
 }

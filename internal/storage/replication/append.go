@@ -30,6 +30,7 @@ const maxRecordLead = day
 
 // AppendRequest is one batch for one shard.
 type AppendRequest struct {
+	// Table is the definition that Batch was parsed with.
 	Table *schema.Table
 	// Shard is the worker's own shard if empty.
 	Shard string
@@ -52,6 +53,7 @@ type pendingBatch struct {
 	encoded          []byte
 	summary          catalog.BatchSummary
 	minTime, maxTime int64
+	definition       schema.DefinitionDigest
 	// reservedBytes is the batch's share of queueMemory.
 	reservedBytes int64
 	// ctx is the caller's. A batch whose caller has left is not sent again.
@@ -64,7 +66,8 @@ type pendingBatch struct {
 
 // Append stores one batch, once per request.Identity. After an error that is not
 // about the batch itself, it may be stored or not; a retry with the same identity,
-// through any worker, is safe.
+// through any worker, is safe. errcode.NotFound means that the table was dropped or
+// no longer has the definition request.Table, and that this call has stored nothing.
 func (n *Node) Append(ctx context.Context, request AppendRequest) (AppendResult, error) {
 	key := shardKey{table: request.Table.ID, shard: cmp.Or(request.Shard, n.config.Self.Name)}
 	if err := cmp.Or(catalog.CheckName("shard", key.shard), request.Batch.Validate(request.Table)); err != nil {
@@ -97,7 +100,7 @@ func (n *Node) newPendingBatch(ctx context.Context, request *AppendRequest) (*pe
 	if err != nil {
 		return nil, err
 	}
-	pending := &pendingBatch{ctx: ctx, encoded: encoded, done: make(chan struct{})}
+	pending := &pendingBatch{ctx: ctx, encoded: encoded, definition: request.Table.ComputeDigest(), done: make(chan struct{})}
 	pending.summary = catalog.BatchSummary{
 		Identity:    request.Identity,
 		RecordCount: uint64(request.Batch.RowCount),

@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"context"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // The catalog checks identities as it commits, and that check alone is authoritative.
@@ -31,12 +33,21 @@ func (s *stream) maybeCheckIdentities(group []*pendingBatch) (batches, deferred 
 	node := s.writer.node
 	ctx, cancel := node.newCatalogContext()
 	defer cancel()
-	results, err := node.session.Load().CheckBatches(ctx, s.writer.key.table, summarizeGroup(group).Batches)
+	results, err := node.session.Load().CheckBatches(ctx, s.writer.key.table, summarizeGroup(group))
 	if err != nil {
 		return group, nil, err
 	}
 	batches, deferred = node.applyCheckResults(group, results)
 	return batches, deferred, nil
+}
+
+// CheckIdentities returns the check result that Append would get for each of identities, or its errcode.NotFound.
+func (n *Node) CheckIdentities(ctx context.Context, table *schema.Table, identities ...catalog.Identity) ([]catalog.IdentityCheckResult, error) {
+	group := &catalog.Group{Definition: table.ComputeDigest()}
+	for _, identity := range identities {
+		group.Batches = append(group.Batches, catalog.BatchSummary{Identity: identity})
+	}
+	return n.session.Load().CheckBatches(ctx, table.ID, group)
 }
 
 // applyCheckResults answers every batch that is neither New nor Deferred, or has a record before the table's cutoff.

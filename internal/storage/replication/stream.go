@@ -87,7 +87,7 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 	}
 	group = slices.Concat(batches, deferred)
 	commit := summarizeGroup(batches)
-	if err := s.prepareExtent(commit.MaxTime); err != nil {
+	if err := s.prepareExtent(commit); err != nil {
 		return group, false, err
 	}
 
@@ -105,6 +105,8 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 		return group, false, err
 	case reply.Status == catalog.Sealed:
 		return group, true, errcode.New(errcode.ShardUnavailable, "the catalog sealed extent %d of shard %q", extent.id, s.writer.key.shard)
+	case reply.Status == catalog.StaleDefinition:
+		return group, false, errcode.New(errcode.NotFound, "table with ID %d no longer has the definition %s", s.writer.key.table, commit.Definition)
 	case reply.Status == catalog.Rejected:
 		s.writer.startChecking()
 		batches, newlyDeferred := node.applyCheckResults(batches, reply.CheckResults)
@@ -115,7 +117,7 @@ func (s *stream) attemptGroup(group []*pendingBatch, failureCount int) (remainin
 }
 
 func summarizeGroup(batches []*pendingBatch) *catalog.Group {
-	commit := &catalog.Group{MinTime: math.MaxInt64, MaxTime: math.MinInt64}
+	commit := &catalog.Group{MinTime: math.MaxInt64, MaxTime: math.MinInt64, Definition: batches[0].definition}
 	for _, pending := range batches {
 		commit.Batches = append(commit.Batches, pending.summary)
 		commit.MinTime, commit.MaxTime = min(commit.MinTime, pending.minTime), max(commit.MaxTime, pending.maxTime)
@@ -146,12 +148,12 @@ func (s *stream) acknowledgeGroup(commit *catalog.Group, batches []*pendingBatch
 	node.notifyCommit(extent.replicas, &commitNotice{Extent: extent.id, End: extent.batchCount})
 }
 
-// prepareExtent opens a new extent, unless the current one can take a group whose newest record is at maxTime.
-func (s *stream) prepareExtent(maxTime int64) error {
+// prepareExtent opens a new extent, unless the current one can take group.
+func (s *stream) prepareExtent(group *catalog.Group) error {
 	node, key := s.writer.node, s.writer.key
-	options := catalog.ExtentOptions{Table: key.table, Shard: key.shard, IsStripe: s.isStripe}
+	options := catalog.ExtentOptions{Table: key.table, Shard: key.shard, IsStripe: s.isStripe, Definition: group.Definition}
 	if extent := s.extent; extent != nil {
-		if extent.canAppend(&node.config.Limits, maxTime) && !node.failures.hasFailedSince(extent.replicas, extent.openTime) {
+		if extent.canAppend(&node.config.Limits, group.MaxTime) && !node.failures.hasFailedSince(extent.replicas, extent.openTime) {
 			return nil
 		}
 		extent.isAbandoned, options.Replaces = true, extent.id

@@ -111,7 +111,7 @@ func (w *shardWriter) findIdleStreamLocked() *stream {
 	return nil
 }
 
-// findGroupSize returns the number of batches, at least 1, that form the next group of queue.
+// findGroupSize returns the number of batches, at least 1, that form the next group of queue. They have one table definition.
 func findGroupSize(queue []*pendingBatch, isStriped bool) int {
 	groupBytes, loadBytes, maxBytes := 0, 0, maxGroupBytes
 	if isStriped {
@@ -123,7 +123,7 @@ func findGroupSize(queue []*pendingBatch, isStriped bool) int {
 			loadBytes += len(load.ID) + len(load.Name) + len(load.StartDigest) + len(load.EndDigest) + load.Attributes.CountBytes()
 		}
 		isFull := groupBytes > maxBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
-		if index > 0 && isFull {
+		if index > 0 && (isFull || pending.definition != queue[0].definition) {
 			return index
 		}
 	}
