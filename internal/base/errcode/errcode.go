@@ -32,7 +32,16 @@ const (
 	Canceled           Code = "canceled"
 	Aborted            Code = "aborted" // Someone has canceled the request, so unlike after Canceled its client must not repeat it.
 	Timeout            Code = "timeout"
+	Panicked           Code = "panicked" // The request has hit a defect that every node has, so no other node must try it.
 )
+
+// GetPublicCode returns the code that clients see, to whom a panic is an internal error like any other.
+func (c Code) GetPublicCode() Code {
+	if c == Panicked {
+		return Internal
+	}
+	return c
+}
 
 // Error is an error with a Code.
 type Error struct {

@@ -4,8 +4,10 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -59,11 +61,15 @@ func NewCSVWriter(output io.Writer, columns []Column, isRaw bool) Writer {
 
 func (w *csvWriter) WriteRows(rows [][]value.Value) error {
 	chunks := slices.Collect(slices.Chunk(rows, len(rows)/len(w.buffers)+1))
-	var group sync.WaitGroup
+	var group errgroup.Group
 	for index, chunk := range chunks {
-		group.Go(func() { w.buffers[index] = w.appendRows(w.buffers[index][:0], chunk) })
+		group.Go(func() error {
+			return panics.RunTask(func() { w.buffers[index] = w.appendRows(w.buffers[index][:0], chunk) })
+		})
 	}
-	group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
 	for _, data := range append([][]byte{w.header}, w.buffers[:len(chunks)]...) {
 		if _, err := w.output.Write(data); err != nil {
 			return err

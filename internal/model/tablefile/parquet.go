@@ -9,6 +9,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -82,7 +83,7 @@ func (w *parquetWriter) WriteRows(rows [][]value.Value) error {
 	group.SetLimit(parallelism)
 	byteCounts := make([]int, len(w.converters))
 	for index, column := range w.ColumnWriters() {
-		group.Go(func() error {
+		group.Go(panics.WrapTask(func() error {
 			cells, byteCount := make([]parquet.Value, 0, rowsPerCall), 0
 			for chunk := range slices.Chunk(rows, rowsPerCall) {
 				cells = cells[:0]
@@ -99,7 +100,7 @@ func (w *parquetWriter) WriteRows(rows [][]value.Value) error {
 			}
 			byteCounts[index] = byteCount
 			return nil
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		return err

@@ -70,7 +70,7 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState, isHedge
 
 func (g *gathering) startCalls(ctx context.Context, child *childState, next *attempt, delay time.Duration) {
 	for index := range next.calls {
-		g.goroutines.Go(func() {
+		g.startGoroutine(ctx, func() {
 			if delay > 0 && clock.Sleep(ctx, delay) != nil {
 				return
 			}

@@ -109,5 +109,5 @@ func (n *Node) Close() { n.sessions.close() }
 // counts too: more attempts would add to it, and must not make a healthy worker look unavailable.
 func IsPermanent(err error) bool {
 	code := errcode.Get(err)
-	return code == errcode.TooLarge || code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.Overloaded
+	return code == errcode.TooLarge || code == errcode.InvalidInput || code == errcode.Unsupported || code == errcode.Overloaded || code == errcode.Panicked
 }

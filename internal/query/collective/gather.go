@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -80,6 +81,15 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	return g.gathered, g.err
 }
 
+// startGoroutine runs task beside gather, which fails if task panics.
+func (g *gathering) startGoroutine(ctx context.Context, task func()) {
+	g.goroutines.Go(func() {
+		if err := panics.RunTask(task); err != nil {
+			g.post(ctx, func() { g.err = err })
+		}
+	})
+}
+
 // post passes an event to the goroutine of gather, unless that has returned.
 func (g *gathering) post(ctx context.Context, handle func()) {
 	select {
@@ -130,7 +140,7 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
 		return
 	}
-	g.goroutines.Go(func() {
+	g.startGoroutine(ctx, func() {
 		if !g.isHedgeAllowed(ctx, late[0], child.list.taskCount, cause) {
 			return
 		}

@@ -33,7 +33,7 @@ func (g *gathering) watchWorker(ctx context.Context, worker snapshot.WorkerID) {
 	watched := &watchedWorker{stop: stop}
 	g.watched[worker] = watched
 	watch := g.node.detector.NewWatch(peer, time.Now().Add(-g.policy.pingInterval), g.policy.pingInterval)
-	g.goroutines.Go(func() {
+	g.startGoroutine(ctx, func() {
 		watch.Run(watchContext, func(state liveness.State) {
 			g.post(watchContext, func() {
 				watched.state = state

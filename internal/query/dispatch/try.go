@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
@@ -140,19 +141,28 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 		}
 	}
 	watchContext, stopWatching := context.WithCancel(ctx)
-	q.calls.Go(func() {
+	q.startCall(post, func() {
 		reply, err := call.run(ctx)
 		stopWatching()
 		q.copiedBytes.Add(call.copiedBytes)
 		post(attemptEvent{attempt: next, hasEnded: true, state: liveness.Failed, reply: reply, err: err})
 	})
-	q.calls.Go(func() { q.waitForExchange(watchContext, peer, watch) })
-	q.calls.Go(func() {
+	q.startCall(post, func() { q.waitForExchange(watchContext, peer, watch) })
+	q.startCall(post, func() {
 		watch.Run(watchContext, func(state liveness.State) {
 			post(attemptEvent{attempt: next, state: state, err: fmt.Errorf("driver %s is %s according to its pings", peer.Name, state)})
 		})
 	})
 	return append(attempts, next)
+}
+
+// startCall runs call beside runTry, which fails if call panics.
+func (q *query) startCall(post func(attemptEvent), call func()) {
+	q.calls.Go(func() {
+		if err := panics.RunTask(call); err != nil {
+			post(attemptEvent{err: err})
+		}
+	})
 }
 
 // waitForExchange returns when the driver has started an exchange or failed, or ctx ends.

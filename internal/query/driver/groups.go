@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
 	"github.com/shardstat/shardstat/internal/query/grouped"
@@ -66,16 +67,16 @@ func (e *execution) computeOnlyRow(ctx context.Context) ([][]value.Value, error)
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(maxConcurrentSearches)
 	if mergeable := slices.DeleteFunc(slices.Clone(query.Aggregates), isHolistic); len(mergeable) > 0 {
-		searches.Go(func() error {
+		searches.Go(panics.WrapTask(func() error {
 			rows, err := e.computeMergeable(ctx, query.Filter, nil, mergeable)
 			if err == nil {
 				spreadMergeable(row, rows[0], query.Aggregates)
 			}
 			return err
-		})
+		}))
 	}
 	for _, search := range listSearches(query.Aggregates) {
-		searches.Go(func() (err error) {
+		searches.Go(panics.WrapTask(func() (err error) {
 			switch call := query.Aggregates[search[0]]; call.Function {
 			case plan.Mode:
 				row[search[0]], err = e.findMode(ctx, query.Filter, call)
@@ -85,7 +86,7 @@ func (e *execution) computeOnlyRow(ctx context.Context) ([][]value.Value, error)
 				err = e.countDistinct(ctx, &groupList{query.Filter, [][]value.Value{row}, indexRowsLazily([][]value.Value{row}, 0)}, search[0])
 			}
 			return err
-		})
+		}))
 	}
 	return [][]value.Value{row}, searches.Wait()
 }
@@ -223,7 +224,7 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 	running, ctx := errgroup.WithContext(ctx)
 	running.SetLimit(maxConcurrentSearches)
 	for index, search := range searches {
-		running.Go(func() error {
+		running.Go(panics.WrapTask(func() error {
 			countIndex := firstCountIndex + index
 			if collectedIndexes[index] > 0 {
 				if isComplete, err := e.selectCollected(ctx, list, counted, countIndex, collectedIndexes[index], search); isComplete || err != nil {
@@ -231,7 +232,7 @@ func (e *execution) computeAggregates(ctx context.Context, filter *plan.Predicat
 				}
 			}
 			return e.searchGroups(ctx, list, listGroups(counted, list.getKeys(), countIndex), search)
-		})
+		}))
 	}
 	return list.rows, running.Wait()
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -81,7 +82,7 @@ func (e *exporter) writeParts(ctx context.Context, parts []part) error {
 			if results[next] == nil {
 				results[next] = make(chan pageResult, 1)
 				requests.Go(func() {
-					page, err := e.RunQuery(ctx, parts[next].restrict(e.pageQuery))
+					page, err := e.requestPage(ctx, parts[next])
 					results[next] <- pageResult{page, err}
 				})
 			}
@@ -91,6 +92,11 @@ func (e *exporter) writeParts(ctx context.Context, parts []part) error {
 		}
 	}
 	return nil
+}
+
+func (e *exporter) requestPage(ctx context.Context, p part) (_ Page, err error) {
+	defer panics.Recover(&err)
+	return e.RunQuery(ctx, p.restrict(e.pageQuery))
 }
 
 func (r pageResult) release() {

@@ -114,6 +114,9 @@ func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
 	}
 	resultType := result.columns[0].node.Type
 	if node.name == "array" {
+		if resultType.IsArray() {
+			return b.Fail(newUnsupportedError("a subquery of type %s is not supported in ARRAY, IN, ANY or ALL: an array has one dimension", resultType))
+		}
 		resultType = resultType.GetArrayType()
 	} else {
 		result.steps = append(result.steps, plan.Step{Limit: &plan.Limit{Count: 2}}) // A second row is needed only to report it.

@@ -32,6 +32,9 @@ func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
 	// The comparison with placeholders checks the types, also of an empty result.
 	columns, equalities := result.listColumns(), make([]*expression.Node, len(fields))
 	for index, field := range fields {
+		if columns[index].Type.IsArray() {
+			return s.Fail(newUnsupportedError("a field of type %s in a row is not supported", columns[index].Type))
+		}
 		equalities[index] = s.Call("=", field, expression.NewPlaceholder(subquery.location.getText(), new(columns[index].Type)))
 	}
 	if s.isDryRun {

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/storage/summary"
@@ -95,7 +96,7 @@ func readConcurrently(ctx context.Context, count int, read func(index int) error
 		var group errgroup.Group
 		group.SetLimit(maxParallelReads)
 		for index := range count {
-			group.Go(func() error { return read(index) })
+			group.Go(panics.WrapTask(func() error { return read(index) }))
 		}
 		err = group.Wait()
 	})

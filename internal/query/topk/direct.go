@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/keyhash"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/saturating"
 )
 
@@ -92,11 +93,11 @@ func (s *search) verifyAndListFirstKeys(ctx context.Context) error {
 	pager := &search{Query: s.Query, limits: s.limits, cluster: s.cluster}
 	rounds, ctx := errgroup.WithContext(ctx)
 	var page []keyEntry
-	rounds.Go(func() (err error) {
+	rounds.Go(panics.WrapTask(func() (err error) {
 		page, err = pager.requestPage(ctx, "ties", Request{MergeLimit: s.K})
 		return err
-	})
-	rounds.Go(func() error { return s.verify(ctx, s.listSurvivors(s.getProvenBound())) })
+	}))
+	rounds.Go(panics.WrapTask(func() error { return s.verify(ctx, s.listSurvivors(s.getProvenBound())) }))
 	err := rounds.Wait()
 	s.addVerified(page)
 	return err

@@ -2,11 +2,10 @@ package tcp
 
 import (
 	"context"
-	"log/slog"
-	"runtime/debug"
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -28,8 +27,7 @@ type task struct {
 
 // handlerPool runs each task on a goroutine of its own.
 type handlerPool struct {
-	mux    *rpc.Mux
-	logger *slog.Logger
+	mux *rpc.Mux
 	// handoff passes a task to an idle goroutine.
 	handoff    chan task
 	goroutines sync.WaitGroup
@@ -39,8 +37,8 @@ type handlerPool struct {
 	closed                  bool
 }
 
-func newHandlerPool(mux *rpc.Mux, logger *slog.Logger) *handlerPool {
-	return &handlerPool{mux: mux, logger: logger, handoff: make(chan task, maxIdleGoroutines)}
+func newHandlerPool(mux *rpc.Mux) *handlerPool {
+	return &handlerPool{mux: mux, handoff: make(chan task, maxIdleGoroutines)}
 }
 
 // start never blocks. The task is answered exactly once, with a refusal if need be.
@@ -92,16 +90,11 @@ func (p *handlerPool) waitForTask() (next task, found bool) {
 	return next, found
 }
 
-// invokeHandler turns the panic of a query handler into an error, because one
-// query runs on every worker and changes nothing. Any other panic ends the process.
+// invokeHandler turns the panic of a handler into an error. Only a panic in a consensus message ends
+// the process: no client's request causes it, and a member whose Raft invariants are broken must not vote.
 func (p *handlerPool) invokeHandler(current *task) (reply []byte, err error) {
-	if getPurpose(current.method) == Query {
-		defer func() {
-			if cause := recover(); cause != nil {
-				p.logger.Error("handler panicked", "method", current.method, "cause", cause, "stack", string(debug.Stack()))
-				err = errcode.New(errcode.Internal, "handler of method %d panicked: %v", current.method, cause)
-			}
-		}()
+	if getPurpose(current.method) != Consensus {
+		defer panics.Recover(&err)
 	}
 	return p.mux.Serve(current.ctx, current.method, current.request)
 }

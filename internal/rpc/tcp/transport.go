@@ -62,7 +62,7 @@ func New(config Config) *Transport {
 		config.TLS = config.TLS.Clone()
 		config.TLS.MinVersion, config.TLS.DynamicRecordSizingDisabled, config.TLS.SessionTicketsDisabled = tls.VersionTLS13, true, true
 	}
-	t := &Transport{config: config, handlers: newHandlerPool(config.Mux, config.Logger), connections: map[route]*clientConnection{}}
+	t := &Transport{config: config, handlers: newHandlerPool(config.Mux), connections: map[route]*clientConnection{}}
 	t.ctx, t.cancel = context.WithCancelCause(context.Background())
 	return t
 }

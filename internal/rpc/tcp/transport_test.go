@@ -141,7 +141,7 @@ func TestRemoteAndSelfCallsBehaveAlike(t *testing.T) {
 			require.Equal(t, errcode.Conflict, errcode.Get(err))
 			require.EqualError(t, err, "key 100%d is taken")
 			_, err = client.Call(ctx, server.peer, rpc.Bulk, panicMethod, nil)
-			require.Equal(t, errcode.Internal, errcode.Get(err))
+			require.Equal(t, errcode.Panicked, errcode.Get(err))
 			_, err = client.Call(ctx, server.peer, rpc.Bulk, 1, nil)
 			require.Equal(t, errcode.Unreachable, errcode.Get(err))
 			_, err = client.Call(ctx, server.peer, rpc.Bulk, echoMethod, make([]byte, MaxMessageBytes+1))

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/service"
@@ -98,12 +99,12 @@ func (j *backupJob) writeCatalog(ctx context.Context, export *service.Export) er
 	startChunk := func() {
 		chunk, pairs := new(archive.Object), pending
 		chunks, pending, pendingBytes = append(chunks, chunk), nil, 0
-		group.Go(func() (err error) {
+		group.Go(panics.WrapTask(func() (err error) {
 			var writtenBytes int64
 			*chunk, writtenBytes, err = j.target.PutCatalogChunk(ctx, pairs)
 			j.writtenBytes.Add(writtenBytes)
 			return err
-		})
+		}))
 	}
 	visitErr := export.VisitPairs(func(pair kv.Pair) error {
 		size := len(pair.Key) + len(pair.Value)

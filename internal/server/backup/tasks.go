@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -96,7 +97,7 @@ func (r *taskRound) runQueues(ctx context.Context, queues map[rpc.Peer][]int) er
 		}
 		close(queue)
 		for range callsPerWorker {
-			group.Go(func() error { return r.runQueue(ctx, worker, queue) })
+			group.Go(panics.WrapTask(func() error { return r.runQueue(ctx, worker, queue) }))
 		}
 	}
 	return group.Wait()
@@ -117,7 +118,7 @@ func (r *taskRound) runQueue(ctx context.Context, worker rpc.Peer, queue <-chan 
 		r.lastErr = err
 		r.mu.Unlock()
 		switch errcode.Get(err) {
-		case errcode.NotFound, errcode.Conflict, errcode.InvalidInput, errcode.Unsupported:
+		case errcode.NotFound, errcode.Conflict, errcode.InvalidInput, errcode.Unsupported, errcode.Panicked:
 			return err
 		case errcode.Unreachable, errcode.DiskUnavailable:
 			return nil // The worker's other tasks would fail too.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -103,7 +104,8 @@ func getRequiredRole(statement sql.Statement) auth.Role {
 	return auth.Read
 }
 
-func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (*Result, error) {
+func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_ *Result, err error) {
+	defer panics.Recover(&err)
 	switch statement := request.Statement.(type) {
 	case *sql.Select:
 		return c.executeSelect(ctx, request, statement)

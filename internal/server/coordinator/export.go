@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
@@ -50,7 +51,8 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 	return binding, request.entry.Finish(execution.stats, err)
 }
 
-func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Select, binding *exporter.Binding) error {
+func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Select, binding *exporter.Binding) (err error) {
+	defer panics.Recover(&err) // The caller still has to finish the statement's activity entry.
 	bound, err := e.bindStatement(ctx, query)
 	if err != nil {
 		return err

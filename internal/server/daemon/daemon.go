@@ -65,6 +65,7 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		link:    link.New(options.Bandwidth),
 		logger:  slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", options.Name),
 	}
+	slog.SetDefault(p.logger) // Package panics logs there.
 	if p.memory, err = p.newBudget(options.Memory); err != nil {
 		return nil, err
 	}

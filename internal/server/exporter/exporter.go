@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
@@ -96,6 +97,7 @@ func (e *Export) Write(ctx context.Context, output io.Writer, format string, isR
 }
 
 func (e *Export) writeFile(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
+	defer panics.Recover(&err) // The response may have started, so only the caller can still report the error.
 	workingBytes := int(min(max(e.exporter.memory.GetMaxReservationBytes(memory.Query)/4, minWorkingBytes), maxWorkingBytes))
 	bufferBytes := workingBytes / (export.PagesInFlight + 1)
 	buffers := e.exporter.memory.NewReservation(memory.Query, "the export's output")

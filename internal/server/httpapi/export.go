@@ -70,7 +70,7 @@ func serveExport(incoming *request, exports *exporter.Exporter) (any, error) {
 	case !output.hasStarted:
 		return nil, err
 	case strings.Contains(incoming.Header.Get("TE"), "trailers"):
-		encoded, _ := json.Marshal(client.Error{Code: string(errcode.Get(err)), Message: fmt.Sprintf("%.1000s", err)}) // Texts always encode.
+		encoded, _ := json.Marshal(client.Error{Code: string(errcode.Get(err).GetPublicCode()), Message: fmt.Sprintf("%.1000s", err)}) // Texts always encode.
 		header.Set(client.TrailerError, string(encoded))
 	default:
 		// A client that ignores trailers would take a response that ends normally for the whole file.

@@ -54,7 +54,7 @@ func (r *router) respond(writer http.ResponseWriter, body any, err error) int {
 	}
 	header, statusCode := writer.Header(), http.StatusOK
 	if err != nil {
-		code := errcode.Get(err)
+		code := errcode.Get(err).GetPublicCode()
 		statusCode, body = getStatusCode(code), client.ErrorResponse{Error: &client.Error{Code: string(code), Message: err.Error()}}
 	} else if target, isRedirect := body.(redirect); isRedirect {
 		statusCode = http.StatusTemporaryRedirect

@@ -2,6 +2,7 @@
 package httpapi
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
@@ -52,6 +54,19 @@ type request struct {
 
 // endpoint returns the response's JSON body, or a redirect.
 type endpoint func(*request) (any, error)
+
+// callAndRecover answers a panic with an error. net/http would close the connection instead, after which clients try the next node.
+func (serve endpoint) callAndRecover(incoming *request) (body any, err error) {
+	defer func() {
+		cause := recover()
+		if abort, isError := cause.(error); isError && errors.Is(abort, http.ErrAbortHandler) {
+			panic(cause)
+		} else if cause != nil {
+			err = panics.ReportCause(cause)
+		}
+	}()
+	return serve(incoming)
+}
 
 // router applies the checks that every request passes.
 type router struct {
@@ -110,7 +125,7 @@ func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint)
 			authorized := r.newRequest(writer, incoming, role)
 			defer authorized.bodyMemory.Release()
 			defer authorized.resultMemory.Release()
-			body, err = serve(authorized)
+			body, err = serve.callAndRecover(authorized)
 		default:
 			err = errcode.New(errcode.Overloaded, "the node is serving %d requests, which is its limit", MaxConcurrentRequests)
 		}

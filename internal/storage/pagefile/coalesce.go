@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
@@ -40,9 +41,9 @@ func (r *Reader) readBlocks(access *pagecache.Access, blocks []blockReference, c
 	for nextIndex := 0; ; {
 		start := nextIndex
 		run := blocks[start:][:countCoalescedBlocks(blocks[start:])]
-		read := func() error {
+		read := panics.WrapTask(func() error {
 			return r.readRun(access, run, func(index int, data []byte) { consume(start+index, data) })
-		}
+		})
 		if nextIndex += len(run); nextIndex < len(blocks) {
 			group.Go(read)
 			continue

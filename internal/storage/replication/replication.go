@@ -77,8 +77,8 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 		n.failures.recordFailure(outcome.replica.Worker)
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
-	isRetryable = n.ctx.Err() == nil && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())
-	if code != errcode.DiskUnavailable {
+	isRetryable = n.ctx.Err() == nil && code != errcode.Panicked && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())
+	if code != errcode.DiskUnavailable && code != errcode.Panicked {
 		code = errcode.ShardUnavailable
 	}
 	return isRetryable, errcode.New(code, "append to extent %d on worker %s: %w", group.Extent, outcome.replica.Peer.Name, outcome.err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/segment"
@@ -86,7 +87,7 @@ func openConcurrently(ctx context.Context, indexes []int, open func(index int) e
 		var group errgroup.Group
 		group.SetLimit(maxParallelOpens)
 		for _, index := range indexes {
-			group.Go(func() error { return open(index) })
+			group.Go(panics.WrapTask(func() error { return open(index) }))
 		}
 		err = group.Wait()
 	})

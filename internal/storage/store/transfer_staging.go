@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/transfer"
@@ -67,7 +68,7 @@ func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error 
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelFiles)
 	for _, file := range files {
-		group.Go(func() error {
+		group.Go(panics.WrapTask(func() error {
 			err := w.maybeDownload(ctx, file)
 			if writeErr, isWriteError := errors.AsType[*transfer.WriteError](err); isWriteError {
 				return w.store.classifyWriteError(writeErr)
@@ -79,7 +80,7 @@ func (w *restoration) checkFiles(ctx context.Context, files []*candidate) error 
 			}
 			file.err = err
 			return ctx.Err()
-		})
+		}))
 	}
 	return group.Wait()
 }
