@@ -24,9 +24,9 @@ type RetentionChange struct {
 // DroppedTable is a dropped table that can still be restored.
 type DroppedTable struct {
 	Name string
-	// DropTime is in microseconds since the Unix epoch.
-	DropTime    int64
-	RecordCount uint64
+	// DropTime and UndoEnd, from which the table is purged, are in microseconds since the Unix epoch.
+	DropTime, UndoEnd int64
+	RecordCount       uint64
 }
 
 // Purge counts the extents that a purge removed. Workers delete their files once no pin or running query needs them.

@@ -30,6 +30,7 @@ func (tx *transaction) advanceTime(proposedTime int64) {
 		tx.setTimeConfirmed(false)
 		defer tx.setTimeConfirmed(true)
 	}
+	tx.addTimeStep(tx.Time, proposedTime)
 	tx.setTime(max(tx.Time, proposedTime))
 }
 
@@ -73,6 +74,7 @@ type ResetTime struct {
 func (c *ResetTime) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
 	previousTime := tx.now
 	tx.setTime(c.MajorityTime)
+	tx.truncateTimeSteps()
 	tx.startCutoffPeriods(previousTime)
 	return nil, nil
 }

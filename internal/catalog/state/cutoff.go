@@ -60,9 +60,9 @@ func (t *table) getRetainedSince(taken catalog.Snapshot) *int64 {
 	return nil
 }
 
-// getFinalCutoff returns the time before which every record has been expired for the whole catalog.UndoPeriod.
-func (t *table) getFinalCutoff(now int64) int64 {
-	undoStart, finalCutoff := now-catalog.UndoPeriod.Microseconds(), int64(math.MaxInt64)
+// getFinalCutoff returns the time before which every record has been expired ever since undoStart.
+func (t *table) getFinalCutoff(undoStart int64) int64 {
+	finalCutoff := int64(math.MaxInt64)
 	for index := len(t.Cutoffs) - 1; index >= 0; index-- {
 		period := &t.Cutoffs[index]
 		finalCutoff = min(finalCutoff, period.getCutoff(max(period.StartTime, undoStart)))

@@ -48,7 +48,7 @@ func (c *DropTable) apply(tx *transaction) (any, error) {
 
 // isDropFinal reports whether t is dropped, and its undo period has ended.
 func (m *Machine) isDropFinal(t *table, now int64) bool {
-	return t.Drop != nil && m.HasConfirmedTime && hasElapsed(catalog.UndoPeriod, t.Drop.Time, now)
+	return t.Drop != nil && m.HasConfirmedTime && t.Drop.Time <= m.getUndoStart(now)
 }
 
 // listRestorableTables returns the dropped tables that are not purged, in the order of their drops.
@@ -74,7 +74,7 @@ func (m *Machine) findRestorableTables(name string) ([]*table, error) {
 // ListDroppedTables returns the tables that RestoreTable can restore, in the order of their drops.
 func (m *Machine) ListDroppedTables() (dropped []catalog.DroppedTable) {
 	for _, t := range m.listRestorableTables() {
-		description := catalog.DroppedTable{Name: t.getName(), DropTime: t.Drop.Time}
+		description := catalog.DroppedTable{Name: t.getName(), DropTime: t.Drop.Time, UndoEnd: m.getUndoEnd(t.Drop.Time)}
 		for _, listed := range t.entries {
 			if listed.published != nil {
 				description.RecordCount += listed.published.RecordCount

@@ -113,8 +113,17 @@ func (f *fixture) getView(taken catalog.Snapshot) *View {
 	return view
 }
 
-// enforceRetention purges and deletes whatever is due.
+// enforceRetention purges and deletes whatever would be due if the cluster had been running whenever the test advanced f.now.
 func (f *fixture) enforceRetention() {
+	run[any](f, &RecordTime{IsConfirmed: f.machine.IsTimeConfirmed()})
+	if f.machine.TimeSteps = nil; f.twin != nil {
+		f.twin.machine.TimeSteps = nil
+	}
+	f.applyRetentionPlan()
+}
+
+// applyRetentionPlan purges and deletes whatever is due.
+func (f *fixture) applyRetentionPlan() {
 	run[any](f, &RecordTime{IsConfirmed: f.machine.IsTimeConfirmed()})
 	for _, due := range f.machine.PlanRetention(f.now.UnixMicro()).Purge {
 		run[any](f, due.Command)

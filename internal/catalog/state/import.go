@@ -203,11 +203,13 @@ func (tx *transaction) publishStagedRecords(extents []*extent) {
 	}
 }
 
-// continueTime treats the age of the backup as an outage: what has expired meanwhile gets its whole undo period from now.
+// continueTime treats the age of the backup as an outage: what has expired meanwhile gets its whole undo period from now,
+// and what had expired or been dropped before keeps the rest of its own.
 func (tx *transaction) continueTime(source *header) {
 	now, isConfirmed := tx.now, tx.HasConfirmedTime
 	tx.now, tx.HasConfirmedTime = source.Time, source.HasConfirmedTime
 	tx.setTimeConfirmed(false)
-	tx.now = now
+	tx.now, tx.TimeSteps = now, source.TimeSteps
+	tx.addTimeStep(source.Time, now)
 	tx.setTimeConfirmed(isConfirmed)
 }

@@ -49,6 +49,8 @@ type header struct {
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
 	// ImportAttempt is nonzero from BeginImport until FinishImport.
 	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
+	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
+	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }
 
 // Machine implements consensus.StateMachine. Restore must be called first.

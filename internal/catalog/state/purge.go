@@ -97,7 +97,7 @@ func (c *PurgeDueData) apply(tx *transaction) (any, error) {
 	case c.IsEarly:
 		tx.purgeExpiredExtents(t, t.getCutoff(tx.now), &result)
 	case tx.HasConfirmedTime:
-		tx.purgeExpiredExtents(t, t.getFinalCutoff(tx.now), &result)
+		tx.purgeExpiredExtents(t, t.getFinalCutoff(tx.getUndoStart(tx.now)), &result)
 	}
 	return result, nil
 }

@@ -41,7 +41,7 @@ type RetentionPlan struct {
 func (m *Machine) PlanRetention(now int64) (plan RetentionPlan) {
 	for _, id := range slices.Sorted(maps.Keys(m.tables)) {
 		t := m.tables[id]
-		finalCutoff, isPurgeDue := t.getFinalCutoff(now), m.isDropFinal(t, now)
+		finalCutoff, isPurgeDue := t.getFinalCutoff(m.getUndoStart(now)), m.isDropFinal(t, now)
 		for _, listed := range t.entries {
 			switch e := listed.extent; {
 			case e.Totals.BatchCount == 0 && hasElapsed(abandonedExtentAge, e.Time, now):

@@ -192,12 +192,13 @@ func TestUndoPeriodStartsAfterAnOutage(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	run[any](f, &SetRetention{Table: testTable, Retention: day})
 	f.writeExtent(0)
-	for _, expectedCount := range []int{1, 0} {
-		f.now = f.now.Add(40 * day)
-		f.enforceRetention()
-		require.Zero(t, f.countCurrentExtents())
-		require.Len(t, f.machine.extents, expectedCount)
-	}
+	f.now = f.now.Add(40 * day)
+	f.advanceUptime(catalog.UndoPeriod - time.Minute)
+	require.Zero(t, f.countCurrentExtents())
+	require.Len(t, f.machine.extents, 1)
+	f.advanceUptime(time.Minute)
+	require.Zero(t, f.countCurrentExtents())
+	require.Empty(t, f.machine.extents)
 }
 
 func TestRetryOfAnExpiredBatchIsStillADuplicate(t *testing.T) {

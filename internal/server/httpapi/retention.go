@@ -67,8 +67,8 @@ func (a adminAPI) undropTable(ctx context.Context, incoming *request) (any, erro
 }
 
 func convertDroppedTable(table catalog.DroppedTable) client.DroppedTable {
-	droppedAt := time.UnixMicro(table.DropTime).UTC()
-	return client.DroppedTable{Name: table.Name, Records: table.RecordCount, DroppedAt: droppedAt, RestorableUntil: droppedAt.Add(catalog.UndoPeriod)}
+	droppedAt, undoEnd := time.UnixMicro(table.DropTime).UTC(), time.UnixMicro(table.UndoEnd).UTC()
+	return client.DroppedTable{Name: table.Name, Records: table.RecordCount, DroppedAt: droppedAt, RestorableUntil: undoEnd}
 }
 
 func convertPurge(purge catalog.Purge, err error) (any, error) {
