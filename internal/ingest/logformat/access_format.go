@@ -13,6 +13,7 @@ const (
 	targetField       = "request_uri"
 	refererField      = "http_referer"
 	userAgentField    = "http_user_agent"
+	userField         = "remote_user"
 	localTimeField    = "time_local"
 	customTimeField   = "time_custom"
 	microsecondsField = "request_time_us"
@@ -34,7 +35,7 @@ var fieldByDirective = map[string]string{
 	"D": microsecondsField, "{us}T": microsecondsField, "{ms}T": "request_time_ms", "T": "request_time", "{s}T": "request_time",
 	"f": "request_filename", "H": "server_protocol", "k": "connection_requests", "l": "remote_ident", "L": "request_id",
 	"m": "request_method", "p": "server_port", "{remote}p": "remote_port", "P": "pid", "q": "query_suffix", "r": requestField,
-	"R": "handler", "s": "status", "u": "remote_user", "U": "uri", "v": "server_name", "V": "host", "X": "connection_status",
+	"R": "handler", "s": "status", "u": userField, "U": "uri", "v": "server_name", "V": "host", "X": "connection_status",
 	"^FB": "first_byte_time_us",
 }
 
@@ -175,7 +176,7 @@ func (l *accessLayout) assignShapes() error {
 		if field.name == localTimeField {
 			field.spaceCount = 1
 		}
-		field.shape = field.chooseShape()
+		field.shape, field.isClientText = field.chooseShape(), clientTextPattern.MatchString(field.name)
 	}
 	return nil
 }
@@ -188,7 +189,7 @@ func (f *layoutField) chooseShape() fieldShape {
 		return timeShape
 	case requestField:
 		return requestShape
-	case "remote_user", targetField, "uri", userAgentField, "http_cookie":
+	case userField, targetField, "uri", userAgentField, "http_cookie":
 		return textShape
 	}
 	switch {

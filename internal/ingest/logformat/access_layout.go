@@ -6,8 +6,8 @@ import (
 )
 
 // accessLayout is the sequence of fields and fixed text that every line of one
-// access log has. It is declared or detected once, so a value that a client
-// controls can never move another value into a different column.
+// access log has. It is declared or detected once. With ambiguityResolver, that keeps
+// a value that a client controls from moving another value into a different column.
 type accessLayout struct {
 	// source is the format string, for error messages.
 	source string
@@ -26,6 +26,8 @@ type layoutField struct {
 	// spaceCount is the number of spaces in a timeShape field.
 	spaceCount int
 	suffix     []byte
+	// isClientText is set if a client can put text of any shape in the field.
+	isClientText bool
 }
 
 // fieldShape restricts the values of a field, and so decides where the field ends.
@@ -45,6 +47,9 @@ const (
 	// requestShape may also contain quotes, which old servers did not escape.
 	requestShape
 )
+
+// emptyUser is what Apache logs if a client sends an empty user name.
+const emptyUser = `""`
 
 // maxMatchAttempts bounds the backtracking on one line, so that matching takes linear time.
 const maxMatchAttempts = 1024
@@ -130,13 +135,19 @@ func (m *layoutMatcher) matchLastField(field *layoutField, text []byte) bool {
 		}
 	} else {
 		var found bool
-		// A line that was cut within its last quoted header still has all other values.
-		if text, found = bytes.CutSuffix(bytes.TrimRight(text, " "), field.suffix); !found && !field.isQuotedHeader() {
+		if text, found = field.cutLastValue(text); !found {
 			return false
 		}
 	}
 	m.cells[len(m.fields)-1] = newLogCell(text)
 	return m.acceptsValue(field, text)
+}
+
+// cutLastValue returns the value of the last field of a declared layout, given the rest of the line.
+func (f *layoutField) cutLastValue(text []byte) (last []byte, found bool) {
+	last, found = bytes.CutSuffix(bytes.TrimRight(text, " "), f.suffix)
+	// A line that was cut within its last quoted header still has all other values.
+	return last, found || f.isQuotedHeader()
 }
 
 func (f *layoutField) isQuotedHeader() bool {
@@ -164,18 +175,25 @@ func (f *layoutField) findEnd(text []byte, start int) int {
 }
 
 func (m *layoutMatcher) acceptsValue(field *layoutField, text []byte) bool {
-	switch field.shape {
+	// In a detected layout, a user name that begins with "- " is the sign of one more field before it.
+	if m.isDetected && field.name == userField && bytes.HasPrefix(text, []byte("- ")) {
+		return false
+	}
+	return field.fitsShape(text)
+}
+
+func (f *layoutField) fitsShape(text []byte) bool {
+	switch f.shape {
 	case wordShape:
-		return bytes.IndexByte(text, ' ') < 0 && !bytes.HasSuffix(text, []byte(","))
+		return bytes.IndexByte(text, ' ') < 0 && !bytes.HasSuffix(text, []byte(",")) && string(text) != ":"
 	case numberShape:
 		return string(text) == "-" || (len(text) > 0 && countDigits(text) == len(text))
 	case timeShape:
-		return bytes.Count(text, []byte(" ")) == field.spaceCount
+		return bytes.Count(text, []byte(" ")) == f.spaceCount
 	case listShape:
 		return measureList(text) == len(text)
 	case textShape:
-		// In a detected layout, a user name that begins with "- " is the sign of one more field before it.
-		return findClosingQuote(text) == len(text) && (!m.isDetected || !bytes.HasPrefix(text, []byte("- ")))
+		return findClosingQuote(text) == len(text) || (f.name == userField && string(text) == emptyUser)
 	default:
 		return true
 	}

@@ -31,11 +31,16 @@ type accessLogSyntax struct {
 	names []string
 	// derivations fill the cells of the derived fields.
 	derivations []func(splitter *accessLogSplitter)
+	// sourceIndexes[i] is the index of the layout's field that names[i] is taken from.
+	sourceIndexes []int
+	// isStored[i] is set if the layout's field i fills a column.
+	isStored []bool
 }
 
 type accessLogSplitter struct {
 	*accessLogSyntax
 	layoutMatcher
+	resolver      ambiguityResolver
 	secondsBuffer []byte
 }
 
@@ -44,17 +49,22 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	syntax := &accessLogSyntax{newline: p.newline, layout: layout}
-	for _, field := range layout.fields {
+	syntax := &accessLogSyntax{newline: p.newline, layout: layout, isStored: make([]bool, len(layout.fields))}
+	for index, field := range layout.fields {
 		name := field.name
 		if slices.Contains(syntax.names, name) {
 			name = fmt.Sprintf("%s_%d", name, len(syntax.names)+1)
 		}
-		syntax.names = append(syntax.names, name)
+		syntax.names, syntax.sourceIndexes = append(syntax.names, name), append(syntax.sourceIndexes, index)
 	}
 	syntax.addDerivedFields()
 	p.syntax, binder.aliases = syntax, syntax.listAliases()
 	p.bindings, err = binder.bindAccessLog(syntax.names)
+	for _, binding := range p.bindings {
+		for _, cellIndex := range binding.cellIndexes {
+			syntax.isStored[syntax.sourceIndexes[cellIndex]] = true
+		}
+	}
 	return err
 }
 
@@ -101,32 +111,34 @@ func (s *accessLogSyntax) listAliases() map[string][]string {
 }
 
 // addCell returns the index of a new cell. A logged field of the same name takes precedence over it.
-func (s *accessLogSyntax) addCell(name string) int {
+func (s *accessLogSyntax) addCell(name string, sourceIndex int) int {
 	if slices.Contains(s.names, name) {
 		name += "_derived"
 	}
-	s.names = append(s.names, name)
+	s.names, s.sourceIndexes = append(s.names, name), append(s.sourceIndexes, sourceIndex)
 	return len(s.names) - 1
 }
 
 func (s *accessLogSyntax) addDerivedFields() {
 	derive := func(derivation func(*accessLogSplitter)) { s.derivations = append(s.derivations, derivation) }
 	if request := slices.Index(s.names, requestField); request >= 0 {
-		method, target, protocol := s.addCell("request_method"), s.addCell(targetField), s.addCell("server_protocol")
+		method, target, protocol := s.addCell("request_method", request), s.addCell(targetField, request), s.addCell("server_protocol", request)
 		derive(func(line *accessLogSplitter) {
 			line.cells[method], line.cells[target], line.cells[protocol] = splitRequest(line.cells[request].text)
 		})
 	}
 	if index := slices.IndexFunc(hostFields, func(field string) bool { return slices.Contains(s.names, field) }); index >= 0 {
-		host, site := slices.Index(s.names, hostFields[index]), s.addCell("site")
+		host := slices.Index(s.names, hostFields[index])
+		site := s.addCell("site", host)
 		derive(func(line *accessLogSplitter) { line.cells[site] = newLogCell(removePort(line.cells[host].text)) })
 	}
 	if microseconds := slices.Index(s.names, microsecondsField); microseconds >= 0 {
-		seconds := s.addCell("request_time")
+		seconds := s.addCell("request_time", microseconds)
 		derive(func(line *accessLogSplitter) { line.cells[seconds] = line.convertToSeconds(line.cells[microseconds]) })
 	}
 	if s.layout.isDetected {
-		referer, userAgent := s.addCell(refererField), s.addCell(userAgentField)
+		last := len(s.layout.fields) - 1
+		referer, userAgent := s.addCell(refererField, last), s.addCell(userAgentField, last)
 		derive(func(line *accessLogSplitter) {
 			line.cells[referer], line.trailer = cutQuotedField(line.trailer)
 			line.cells[userAgent], _ = cutQuotedField(line.trailer)
@@ -140,12 +152,16 @@ func (s *accessLogSyntax) findRecord(data []byte, isFinal bool) (start, end int)
 
 func (s *accessLogSyntax) newSplitter() splitter {
 	matcher := layoutMatcher{accessLayout: s.layout, cells: make([]cell, len(s.names))}
-	return (&accessLogSplitter{accessLogSyntax: s, layoutMatcher: matcher}).splitRecord
+	resolver := ambiguityResolver{accessLayout: s.layout, isStored: s.isStored, matchIndexes: make([][]int, len(s.layout.fields))}
+	return (&accessLogSplitter{accessLogSyntax: s, layoutMatcher: matcher, resolver: resolver}).splitRecord
 }
 
 func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
-	if record = trimPadding(record); len(record) == 0 || record[0] == '#' {
+	if record = trimPadding(record); len(record) == 0 || s.isComment(record) {
 		return nil, nil
+	}
+	if record[0] == '#' && s.isDetected {
+		return nil, newRecordError("%s could be a comment or a request; declare the layout with --log-format", quoteExcerpt(record))
 	}
 	if hasSecondRecord(record) {
 		return nil, newRecordError("%s holds two records; a line terminator is missing", quoteExcerpt(record))
@@ -153,10 +169,29 @@ func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
 	if err := s.matchLine(record); err != nil {
 		return nil, err
 	}
+	if !s.isDetected { // The quotes of the request fix the fields of a detected layout.
+		if _, err := s.resolver.resolveLine(record, s.cells); err != nil {
+			return nil, err
+		}
+	}
 	for _, derive := range s.derivations {
 		derive(s)
 	}
 	return s.cells, nil
+}
+
+// isComment reports whether line begins with a "#" that no client can have sent.
+func (s *accessLogSplitter) isComment(line []byte) bool {
+	switch first := &s.fields[0]; {
+	case line[0] != '#':
+		return false
+	case s.isDetected:
+		return findRequestStart(line) < 0
+	case len(s.prefix) == 0 && (first.name == "remote_addr" || slices.Contains(accessLogAliases["ts"], first.name)):
+		return true
+	}
+	isMatch, _ := s.resolver.resolveLine(line, s.cells) // splitRecord reports the error.
+	return !isMatch
 }
 
 func (s *accessLogSplitter) convertToSeconds(microseconds cell) cell {

@@ -115,11 +115,10 @@ func (s *w3cSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
 
 func (s *w3cSyntax) newSplitter() splitter {
 	cells, joiner := make([]cell, len(s.names)), newFieldJoiner(s.names)
+	// The prefix cs is for what the client sent, and x for the server's own fields, such as x-forwarded-for.
+	startsWithClientText := len(s.fields) > 0 && (strings.HasPrefix(s.fields[0], "cs") || strings.HasPrefix(s.fields[0], "x-"))
 	return func(record []byte) ([]cell, error) {
-		if record = trimPadding(record); len(record) == 0 || record[0] == '#' {
-			if fields := parseFieldsDirective(record); fields != nil && !slices.Equal(fields, s.fields) {
-				return nil, newInputError("this %s line differs from the first one; load the two parts as separate files", fieldsDirective)
-			}
+		if record = trimPadding(record); len(record) == 0 {
 			return nil, nil
 		}
 		separator := []byte("\t")
@@ -129,6 +128,12 @@ func (s *w3cSyntax) newSplitter() splitter {
 		cells = cells[:0]
 		for field := range bytes.SplitSeq(bytes.TrimRight(record, " "), separator) {
 			cells = append(cells, newLogCell(field))
+		}
+		if record[0] == '#' && (!startsWithClientText || len(cells) != len(s.fields)) {
+			if fields := parseFieldsDirective(record); fields != nil && !slices.Equal(fields, s.fields) {
+				return nil, newInputError("this %s line differs from the first one; load the two parts as separate files", fieldsDirective)
+			}
+			return nil, nil
 		}
 		if len(cells) != len(s.fields) {
 			return nil, newRecordError("record %s has %d fields, but the %s line has %d",
