@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/parquet-go/parquet-go"
 	"golang.org/x/sync/errgroup"
@@ -34,8 +35,7 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 	if err := reader.initMapping(binder, Parquet); err != nil {
 		return nil, err
 	}
-	opened, err := parquet.OpenFile(file, size,
-		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
+	opened, err := openParquetFile(file, size)
 	if err != nil {
 		return nil, newInputError("invalid Parquet file: %w", err)
 	}
@@ -53,15 +53,20 @@ func OpenParquet(file io.ReaderAt, size int64, table *schema.Table, options Opti
 	for _, rowGroup := range opened.RowGroups() {
 		reader.rowCount += rowGroup.NumRows()
 	}
+	getWidenedFile := sync.OnceValues(func() (*parquet.File, error) { return openWidenedFile(opened) })
 	for index := range reader.bindings {
 		cellIndexes := reader.bindings[index].cellIndexes
-		field, err := newParquetField(opened, paths[cellIndexes[0]])
+		field, err := newParquetField(opened, getWidenedFile, paths[cellIndexes[0]])
 		if err != nil {
 			return nil, newInputError("field %q %w", names[cellIndexes[0]], err)
 		}
 		reader.fields, cellIndexes[0] = append(reader.fields, field), index
 	}
 	return reader, nil
+}
+
+func openParquetFile(file io.ReaderAt, size int64) (*parquet.File, error) {
+	return parquet.OpenFile(file, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(256<<10))
 }
 
 // recoverParquetPanic reports the panic that parquet-go raises on some corrupt files.

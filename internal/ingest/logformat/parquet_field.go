@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/parquet-go/parquet-go"
@@ -27,9 +28,11 @@ type parquetColumnChunk struct {
 	parquet.ColumnChunk
 	pages     pageCursor
 	readCount int64
+	// isWidened is set if the chunk belongs to the result of openWidenedFile.
+	isWidened bool
 }
 
-func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
+func newParquetField(file *parquet.File, getWidenedFile func() (*parquet.File, error), path []string) (*parquetField, error) {
 	leaf, _ := file.Schema().Lookup(path...)
 	if leaf.MaxRepetitionLevel > 0 {
 		return nil, errors.New("is a list or a map, which no column can store")
@@ -40,10 +43,20 @@ func newParquetField(file *parquet.File, path []string) (*parquetField, error) {
 	}
 	field := &parquetField{buffer: make([]parquet.Value, parquetBlockRows), format: format}
 	for index, rowGroup := range file.RowGroups() {
-		if rowGroup.NumRows() > 0 {
-			pages := newPageCursor(file, &file.Metadata().RowGroups[index].Columns[leaf.ColumnIndex].MetaData)
-			field.chunks = append(field.chunks, parquetColumnChunk{ColumnChunk: rowGroup.ColumnChunks()[leaf.ColumnIndex], pages: pages})
+		if rowGroup.NumRows() == 0 {
+			continue
 		}
+		metadata := &file.Metadata().RowGroups[index].Columns[leaf.ColumnIndex].MetaData
+		chunk := parquetColumnChunk{pages: newPageCursor(file, metadata), isWidened: hasOnlyInt32Deltas(metadata)}
+		if chunk.isWidened {
+			widened, err := getWidenedFile()
+			if err != nil {
+				return nil, fmt.Errorf("cannot be read with 64 bits: %w", err)
+			}
+			rowGroup = widened.RowGroups()[index]
+		}
+		chunk.ColumnChunk = rowGroup.ColumnChunks()[leaf.ColumnIndex]
+		field.chunks = append(field.chunks, chunk)
 	}
 	return field, nil
 }
@@ -89,6 +102,11 @@ func (f *parquetField) fillBuffer(maxCount int) (int, error) {
 	}
 	count, err := f.reader.ReadValues(f.buffer[:maxCount])
 	current.readCount += int64(count)
+	for index, next := range f.buffer[:count] {
+		if current.isWidened && !next.IsNull() {
+			f.buffer[index] = parquet.Int32Value(int32(next.Int64()))
+		}
+	}
 	if errors.Is(err, io.EOF) {
 		err, f.reader, f.chunks = f.reader.Close(), nil, f.chunks[1:]
 	} else if err != nil {
