@@ -13,9 +13,9 @@ type csvSyntax struct {
 	// skipsSpace is set if the header has a space after each delimiter.
 	skipsSpace bool
 	fieldCount int
-	// names holds the fields of the header, and bit n of nameLengths is set if a name's length is n modulo 64.
-	names       []string
-	nameLengths uint64
+	// names holds the fields of the header.
+	names        []string
+	otherHeaders headerDetector
 	// unnamedFields lists the fields without a name, which must be empty.
 	unnamedFields []int
 	emptyRows     string
@@ -117,6 +117,10 @@ func (s *csvSplitter) splitRecord(record []byte) ([]cell, error) {
 	}
 	if s.isHeader() {
 		return nil, s.checkRepeatedHeader()
+	}
+	if s.otherHeaders.isHeader(s.cells) {
+		return nil, newInputError("%s looks like another header than the first, %s; remove a title, or load the two parts as separate files",
+			quoteExcerpt(record), quoteNames(s.names))
 	}
 	if s.cells[0].kind == nullCell && s.emptyRows != StoreEmptyRows && !slices.ContainsFunc(s.cells, isNotNull) {
 		if s.emptyRows == SkipEmptyRows || len(s.cells) != s.fieldCount {

@@ -50,15 +50,15 @@ func (p *Parser) initCSV(binder *binder, head []byte) error {
 			"the delimiter is a comma, semicolon, tab or |; declare an access log's layout with --log-format",
 			1+p.CountLines(head[:start]), quoteExcerpt(trimTerminator(head[start:end])), binder.describeTable())
 	}
+	if line := trimTerminator(head[best.start:best.end]); bytes.IndexByte(line, '\r') >= 0 {
+		return newInputError("the header %s contains a carriage return; the input mixes CR and LF, expected one kind of line end", quoteExcerpt(line))
+	}
 	var err error
 	if p.bindings, err = binder.bindHeader(best.names); err != nil {
 		return fmt.Errorf("line %d: %w", 1+p.CountLines(head[:best.start]), err)
 	}
 	best.syntax.fieldCount, best.syntax.emptyRows = len(best.names), p.options.EmptyRows
-	best.syntax.names = best.names
-	for _, name := range best.names {
-		best.syntax.nameLengths |= 1 << (len(name) % 64)
-	}
+	best.syntax.names, best.syntax.otherHeaders = best.names, newHeaderDetector(best.names, fields)
 	hasTime := slices.ContainsFunc(p.bindings, func(binding binding) bool { return binding.column.Type == value.Timestamp })
 	if p.options.EmptyRows == "" && hasTime && len(best.names) > 1 {
 		// A record of a log has at least its time, so a row of delimiters is a spreadsheet's empty row.
@@ -125,7 +125,7 @@ func (s *csvSplitter) isHeader() bool {
 		return false
 	}
 	for index := range s.cells {
-		if s.nameLengths>>(len(trimSpace(s.cells[index].text))%64)&1 == 0 {
+		if !s.otherHeaders.hasNameLength(s.cells[index]) {
 			return false
 		}
 	}

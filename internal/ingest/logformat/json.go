@@ -44,17 +44,32 @@ func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error
 // record, so the result means something only if head is a large sample or the whole input.
 func (p *Parser) CheckMappedFields(head []byte) error {
 	objects, isJSON := p.syntax.(*jsonSyntax)
-	if !isJSON || (!objects.isAccessLog && !p.options.ignoresUnknownFields()) || !bytes.Contains(head, []byte("}")) {
+	if !isJSON || len(p.options.FieldByColumn) == 0 || (!objects.isAccessLog && !p.options.ignoresUnknownFields()) || !bytes.Contains(head, []byte("}")) {
 		return nil
 	}
+	isPresent := p.findPresentFields(objects, head)
 	for _, column := range objects.binder.table.Columns {
 		field, isMapped := p.options.FieldByColumn[column.Name]
-		lastKey := field[strings.LastIndexByte(field, '.')+1:]
-		if isMapped && slices.Equal(objects.binder.listColumnFields(column), []string{field}) && !bytes.Contains(head, []byte(lastKey+`"`)) {
+		if isMapped && slices.Equal(objects.binder.listColumnFields(column), []string{field}) && !isPresent[field] {
 			return newInputError("--map fills column %q from field %q, which is not in the first %d bytes", column.Name, field, len(head))
 		}
 	}
 	return nil
+}
+
+// findPresentFields returns the fields that some record of head has, also as null or before an error.
+func (p *Parser) findPresentFields(objects *jsonSyntax, head []byte) map[string]bool {
+	isPresent, splitter := map[string]bool{}, objects.newObjectSplitter()
+	split := p.envelope.wrapSplitter(splitter.splitRecord)
+	for _, record := range p.ListFirstRecords(head[p.headerLength:], true, len(head)) {
+		_, _ = split(record) // A bad record is reported when it is parsed.
+		for index, hasCell := range splitter.hasCell {
+			if hasCell {
+				isPresent[objects.fields[index]] = true
+			}
+		}
+	}
+	return isPresent
 }
 
 func (s *jsonSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
@@ -109,10 +124,12 @@ type jsonSplitter struct {
 	joiner    fieldJoiner
 }
 
-func (s *jsonSyntax) newSplitter() splitter {
+func (s *jsonSyntax) newSplitter() splitter { return s.newObjectSplitter().splitRecord }
+
+func (s *jsonSyntax) newObjectSplitter() *jsonSplitter {
 	splitter := &jsonSplitter{jsonSyntax: s, cells: make([]cell, len(s.fields)), hasCell: make([]bool, len(s.fields))}
 	splitter.joiner = newFieldJoiner(s.fields)
-	return splitter.splitRecord
+	return splitter
 }
 
 func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {

@@ -18,12 +18,14 @@ var getWrittenPattern = sync.OnceValue(func() *regexp.Regexp {
 
 var (
 	unambiguousDateLayouts = []string{
-		"2006-1-2", "2006/1/2", "2006.1.2", "2.1.2006", "2 Jan 2006", "2-Jan-2006", "2/Jan/2006",
+		"2006-1-2", "2006/1/2", "2006.1.2", "2 Jan 2006", "2-Jan-2006", "2/Jan/2006",
 		"2 January 2006", "Jan 2, 2006", "Jan 2 2006", "January 2, 2006", "January 2 2006",
 	}
 	dateLayoutsByOrder = map[string][]string{
-		DayFirst:   {"2/1/2006", "2-1-2006", "2/1/06", "2.1.06", "2-Jan-06"},
-		MonthFirst: {"1/2/2006", "1-2-2006", "1/2/06"},
+		// Unless the order is set, dots mean that the day comes first.
+		"":         {"2.1.2006"},
+		DayFirst:   {"2/1/2006", "2.1.2006", "2-1-2006", "2/1/06", "2.1.06", "2-Jan-06"},
+		MonthFirst: {"1/2/2006", "1.2.2006", "1-2-2006", "1/2/06", "1.2.06"},
 	}
 )
 
