@@ -56,7 +56,7 @@ func OpenBytes(data, header []byte, owner *pagecache.Owner) (*Reader, error) {
 	return r, err
 }
 
-func (r *Reader) readDirectory(access *pagecache.Access) (err error) {
+func (r *Reader) readTrailer(access *pagecache.Access) (err error) {
 	encoded, offset := make([]byte, trailerBytes), max(0, r.config.Size-trailerBytes)
 	if err := r.readAt(access, encoded, offset); err != nil {
 		return err
@@ -66,6 +66,13 @@ func (r *Reader) readDirectory(access *pagecache.Access) (err error) {
 	}
 	if end := r.trailer.directory.getEnd(); end != offset {
 		return r.reportError(offset, fmt.Errorf("%w: the trailer was written at offset %d", ErrCorrupt, end))
+	}
+	return nil
+}
+
+func (r *Reader) readDirectory(access *pagecache.Access) error {
+	if err := r.readTrailer(access); err != nil {
+		return err
 	}
 	directory, err := r.readBlock(access, r.trailer.directory)
 	r.sections = make([]Section, len(directory)/entryBytes)

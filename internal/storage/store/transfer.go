@@ -15,7 +15,8 @@ import (
 
 // Restore durably completes the store's copy of a sealed extent. It keeps the local files that are intact, and
 // takes the other batches from whichever files of sources hold them, so it succeeds if every batch is in some intact
-// segment or log record. After an error or a crash, the copy holds at least what it did, and the next call continues the downloads.
+// segment or log record, or in a local segment whose damaged pages are intact in a source's. After an error
+// or a crash, the copy holds at least what it did, and the next call continues the downloads.
 func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCount snapshot.Sequence, sources []Source) error {
 	r := s.findOrAddReplica(extent)
 	if r == nil {
@@ -31,6 +32,7 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		}
 		work := &restoration{replica: r, batchCount: batchCount, sources: slices.Concat([]Source{s}, sources), candidates: map[candidateKey]*candidate{}}
 		defer work.removeStagedLogs()
+		defer work.removeReconstructedFiles()
 		selections, err := work.gatherFiles(ctx)
 		if err != nil {
 			return err
@@ -48,6 +50,10 @@ type restoration struct {
 	candidates map[candidateKey]*candidate
 	// lastErr explains why the last source or file was given up.
 	lastErr error
+	// coveredEnd is the first batch that the last plan found in no intact file.
+	coveredEnd snapshot.Sequence
+	// reconstructedPaths holds the temporary names of the results of reconstructSegment.
+	reconstructedPaths []string
 }
 
 type candidateKey struct {
@@ -85,6 +91,9 @@ type selectedSpan struct {
 func (w *restoration) gatherFiles(ctx context.Context) ([]selectedSpan, error) {
 	for {
 		selections, err := w.planWithFewestSources(ctx)
+		if err != nil && ctx.Err() == nil && w.reconstructSegment(ctx, w.coveredEnd) {
+			continue
+		}
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return nil, err
 		}
@@ -180,13 +189,13 @@ func (w *restoration) planCover(files []*candidate) (selections []selectedSpan, 
 		}
 	}
 	steps, isComplete := transfer.FindCheapestCover(pieces, w.batchCount)
-	var end snapshot.Sequence
+	w.coveredEnd = 0
 	for _, step := range steps {
-		selections, end = append(selections, selectedSpan{step.Span, owners[step.PieceIndex]}), step.End
+		selections, w.coveredEnd = append(selections, selectedSpan{step.Span, owners[step.PieceIndex]}), step.End
 	}
 	if !isComplete {
 		return nil, errcode.New(errcode.ShardUnavailable, "%w",
-			errors.Join(fmt.Errorf("no reachable copy of extent %d has batch %d intact", w.extent, end), w.lastErr))
+			errors.Join(fmt.Errorf("no reachable copy of extent %d has batch %d intact", w.extent, w.coveredEnd), w.lastErr))
 	}
 	return selections, nil
 }

@@ -43,6 +43,8 @@ type FileListRequest struct {
 	Extent snapshot.ExtentID `cbor:"1,keyasint"`
 	// Suspects are files that the caller has failed to read or to verify.
 	Suspects []snapshot.BatchRange `cbor:"2,keyasint,omitempty"`
+	// IncludesDamaged asks for all files without a check, because the caller can use single pages.
+	IncludesDamaged bool `cbor:"3,keyasint,omitempty"`
 }
 
 // ChunkRequest asks for Size bytes from Offset of a file.
@@ -73,19 +75,19 @@ func (s *Store) ListFiles(ctx context.Context, request *FileListRequest) (files 
 		if slices.Equal(ids, summarized) {
 			break
 		}
-		summarized, files = ids, r.summarizeFiles(ctx, slices.Clone(ids), request.Suspects)
+		summarized, files = ids, r.summarizeFiles(ctx, slices.Clone(ids), request)
 	}
 	return files, ctx.Err()
 }
 
-func (r *replica) summarizeFiles(ctx context.Context, ids []fileID, suspects []snapshot.BatchRange) (files []FileSummary) {
+func (r *replica) summarizeFiles(ctx context.Context, ids []fileID, request *FileListRequest) (files []FileSummary) {
 	slices.SortFunc(ids, func(a, b fileID) int { return cmp.Or(cmp.Compare(a.Start, b.Start), cmp.Compare(a.End, b.End)) })
 	for _, id := range ids {
 		summary, err := r.store.summarizeFile(id)
-		if err != nil || slices.Contains(suspects, snapshot.BatchRange(id)) || r.isSuspect(id) {
+		if !request.IncludesDamaged && (err != nil || slices.Contains(request.Suspects, snapshot.BatchRange(id)) || r.isSuspect(id)) {
 			err = cmp.Or(r.recheckFile(ctx, id), err)
 		}
-		if err == nil || id.isLog() && summary.Size > 0 {
+		if err == nil || (id.isLog() || request.IncludesDamaged) && summary.Size > 0 {
 			files = append(files, summary)
 		}
 	}
