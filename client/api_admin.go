@@ -64,8 +64,11 @@ type Status struct {
 	IncompleteLoads []IncompleteLoad    `json:"incomplete_loads"`
 	Shards          []ShardStatus       `json:"shards"`
 	Extents         int                 `json:"extents"`
-	// UnderReplicatedExtents counts the extents with fewer than two copies on live workers.
+	// UnderReplicatedExtents counts the extents with fewer than two verified copies on live workers.
+	// Like the other counts, it includes the dropped tables that can be restored.
 	UnderReplicatedExtents int `json:"under_replicated_extents"`
+	// UnverifiedExtents counts those of them that have two copies, but on a worker that has not read its copy since it started.
+	UnverifiedExtents int `json:"unverified_extents"`
 	// UnavailableExtents counts those of them with no copy on a live worker.
 	UnavailableExtents int `json:"unavailable_extents"`
 	// UnavailableRanges says which tables and times they hold. Queries on those fail.
@@ -77,6 +80,8 @@ type Status struct {
 // UnavailableRange describes unavailable extents of one table that are adjacent in time.
 type UnavailableRange struct {
 	Table string `json:"table"`
+	// Dropped marks a table that is dropped, and can still be restored.
+	Dropped bool `json:"dropped"`
 	// OldestRecordTime and NewestRecordTime are nil if the records have no time.
 	OldestRecordTime *time.Time `json:"oldest_record_time"`
 	NewestRecordTime *time.Time `json:"newest_record_time"`

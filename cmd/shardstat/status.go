@@ -63,6 +63,13 @@ func writeStatus(output io.Writer, status *client.Status, staleAge time.Duration
 		return err
 	}
 	fmt.Fprintln(output, describeCatalogTime(status))
+	return writeStatusSummary(output, status)
+}
+
+func writeStatusSummary(output io.Writer, status *client.Status) error {
+	if status.UnverifiedExtents > 0 {
+		fmt.Fprintf(output, "%d extents count as under-replicated until restarted workers have verified their copies\n", status.UnverifiedExtents)
+	}
 	_, err := fmt.Fprintf(output, "workers: %d up, %d down, %d draining, %d drained, %d full\n"+
 		"extents: %d, %d under-replicated, %d unavailable, %d being repaired\n",
 		countWorkers(status, client.WorkerUp), countWorkers(status, client.WorkerDown),
@@ -89,6 +96,9 @@ func newUnavailableTable(ranges []client.UnavailableRange) *textTable {
 		var oldest, newest any = "-", "-"
 		if unavailable.OldestRecordTime != nil {
 			oldest, newest = *unavailable.OldestRecordTime, *unavailable.NewestRecordTime
+		}
+		if unavailable.Dropped {
+			unavailable.Table += " (dropped)"
 		}
 		table.addRow(unavailable.Table, oldest, newest, unavailable.Extents, unavailable.Records, strings.Join(unavailable.Workers, ","))
 	}

@@ -11,6 +11,8 @@ type Health struct {
 	Version string `cbor:"4,keyasint,omitempty"`
 	// LacksRepairSpace means that a copy did not fit the disk lately, although appends may.
 	LacksRepairSpace bool `cbor:"9,keyasint,omitempty"`
+	// IsDiskFailing means that the cause of IsDiskFull is a disk that hangs or returns errors.
+	IsDiskFailing bool `cbor:"10,keyasint,omitempty"`
 }
 
 // DiskSpace describes the file system of a worker's data directory. The zero DiskSpace is unknown.
@@ -33,6 +35,6 @@ func (d DiskSpace) IsBelowReserve() bool { return d.FreeBytes < d.getReserveByte
 // stopping them. It is false for a disk that fails for another reason while it has room.
 func (h Health) NeedsSpace() bool {
 	const lowSpaceDivisor = 10
-	isRefusingData := h.IsDiskFull || h.LacksRepairSpace
+	isRefusingData := h.IsDiskFull && !h.IsDiskFailing || h.LacksRepairSpace
 	return h.Disk.FreeBytes < 2*h.Disk.getReserveBytes() || isRefusingData && h.Disk.FreeBytes < h.Disk.TotalBytes/lowSpaceDivisor
 }

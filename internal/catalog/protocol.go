@@ -132,6 +132,8 @@ type CopyReport struct {
 type ReportRequest struct {
 	Incarnation Incarnation  `cbor:"1,keyasint"`
 	Copies      []CopyReport `cbor:"2,keyasint"`
+	// UnverifiedEnd, if set, means that the process has read its copies of all extents from that ID on, and reported the damaged ones.
+	UnverifiedEnd *snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
 }
 
 // ExtentOptions describes the extent that a writer needs.

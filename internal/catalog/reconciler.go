@@ -3,7 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,18 +37,21 @@ type reconciler struct {
 	mu             sync.Mutex
 	latestRevision Revision
 	damaged        map[snapshot.ExtentID]bool
+	// unverifiedEnd is the last argument of ReportVerification.
+	unverifiedEnd snapshot.ExtentID
 
 	// The remaining fields belong to the goroutine of run.
-	appliedRevision Revision
-	needsFullList   bool
-	reports         []CopyReport
-	fetches         fetchQueue
+	appliedRevision  Revision
+	needsFullList    bool
+	reports          []CopyReport
+	fetches          fetchQueue
+	lastVerification verificationReport
 }
 
 func newReconciler(session *Session) *reconciler {
 	wakeups := wakeup.NewSignal()
 	return &reconciler{
-		session: session, wakeups: wakeups, damaged: map[snapshot.ExtentID]bool{},
+		session: session, wakeups: wakeups, damaged: map[snapshot.ExtentID]bool{}, unverifiedEnd: math.MaxUint64,
 		fetches: fetchQueue{storage: session.storage, wakeups: wakeups, fetches: map[snapshot.ExtentID]*fetch{}},
 	}
 }
@@ -68,6 +71,9 @@ func (r *reconciler) addDamage(extent snapshot.ExtentID) {
 }
 
 func (r *reconciler) run(ctx context.Context) error {
+	var damageReporter sync.WaitGroup
+	defer damageReporter.Wait()
+	damageReporter.Go(func() { r.reportOverdueDamage(ctx) })
 	fullListTicker := time.NewTicker(fullListInterval)
 	defer fullListTicker.Stop()
 	defer r.fetches.removeAll()
@@ -96,19 +102,15 @@ func (r *reconciler) synchronize(ctx context.Context) {
 	incarnation := *r.session.incarnation.Load()
 	r.mu.Lock()
 	isStale := r.needsFullList || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
-	for _, extent := range slices.Sorted(maps.Keys(r.damaged)) {
-		r.reports = append(r.reports, CopyReport{Extent: extent})
-	}
+	r.reports = append(r.reports, r.listDamageLocked()...)
 	clear(r.damaged)
+	unverifiedEnd := r.unverifiedEnd
 	r.mu.Unlock()
 
 	client := r.session.client.leader
 	for ; isStale || len(r.reports) > 0; isStale = false {
-		for chunk := range slices.Chunk(r.reports, maxReportCount) {
-			if _, err := ReportCopiesProcedure.Call(ctx, client, &ReportRequest{Incarnation: incarnation, Copies: chunk}); err != nil {
-				return
-			}
-			r.reports = r.reports[len(chunk):]
+		if r.reports = r.sendReports(ctx, incarnation, r.reports); len(r.reports) > 0 {
+			return
 		}
 		request := &AssignmentRequest{Incarnation: incarnation}
 		if !r.needsFullList {
@@ -123,6 +125,18 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		r.applyList(list)
 	}
 	r.verifiedRevision.Store(uint64(r.appliedRevision))
+	r.maybeReportVerification(ctx, incarnation, unverifiedEnd)
+}
+
+// sendReports returns the reports that the catalog has not confirmed.
+func (r *reconciler) sendReports(ctx context.Context, incarnation Incarnation, reports []CopyReport) (unsent []CopyReport) {
+	for chunk := range slices.Chunk(reports, maxReportCount) {
+		if _, err := ReportCopiesProcedure.Call(ctx, r.session.client.leader, &ReportRequest{Incarnation: incarnation, Copies: chunk}); err != nil {
+			break
+		}
+		reports = reports[len(chunk):]
+	}
+	return reports
 }
 
 func (r *reconciler) applyList(list *AssignmentList) {

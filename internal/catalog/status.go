@@ -18,10 +18,11 @@ type Status struct {
 	Sources         []SourceStatus
 	IncompleteLoads []IncompleteLoad
 	Shards          []ShardStatus
-	ExtentCount     int
-	// UnderReplicatedCount counts the extents with fewer than two complete copies on
-	// workers that are up, and UnavailableCount those of them with none.
-	UnderReplicatedCount, UnavailableCount int
+	// ExtentCount, like the other counts, includes the extents of dropped tables that can be restored.
+	ExtentCount int
+	// UnderReplicatedCount counts the extents with fewer than two complete and verified copies on workers that are up.
+	// Of those, UnavailableCount have no complete copy there, and UnverifiedCount only await a verification.
+	UnderReplicatedCount, UnavailableCount, UnverifiedCount int
 	// Unavailable says which records the unavailable extents hold. It is sorted by table, then time.
 	Unavailable []UnavailableRange
 	// RepairCount counts the copies that are queued or being fetched on workers that are up.
@@ -55,6 +56,8 @@ type WorkerStatus struct {
 // UnavailableRange describes extents of one table, with overlapping or adjacent times, that have no complete copy on a worker that is up.
 type UnavailableRange struct {
 	Table string
+	// IsDropped marks a table that is dropped, but not purged.
+	IsDropped bool
 	// MinTime and MaxTime bound the time column, in microseconds. Without a value, MinTime > MaxTime.
 	MinTime, MaxTime int64
 	ExtentCount      int

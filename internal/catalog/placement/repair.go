@@ -93,7 +93,7 @@ func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID, s
 func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (surplus []snapshot.WorkerID) {
 	var verified []snapshot.WorkerID
 	for _, held := range copies {
-		if worker := &t.workers[held.Worker]; states[held.Worker].isVerified() && !held.IsIncomplete && !worker.IsDraining {
+		if worker := &t.workers[held.Worker]; states[held.Worker].isVerified() && !held.IsIncomplete && !held.IsUnverified && !worker.IsDraining {
 			verified = append(verified, held.Worker)
 		}
 	}
@@ -103,7 +103,9 @@ func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (s
 	first := verified[0]
 	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.workers[id].Zone != t.workers[first].Zone }))]
 	for _, held := range copies {
-		if held.Worker != first && held.Worker != second && (held.IsIncomplete || states[held.Worker].isVerified()) {
+		// A copy that awaits its verification may be the one to keep.
+		isDecided := states[held.Worker].isVerified() && (!held.IsUnverified || t.workers[held.Worker].IsDraining)
+		if held.Worker != first && held.Worker != second && (held.IsIncomplete || isDecided) {
 			surplus = append(surplus, held.Worker)
 		}
 	}

@@ -24,6 +24,8 @@ type Copy struct {
 	Worker snapshot.WorkerID
 	// IsIncomplete marks a copy that is being fetched, because it is new, lost or damaged.
 	IsIncomplete bool
+	// IsUnverified marks a copy that its worker has not read since it started.
+	IsUnverified bool
 }
 
 // Extent is what placement knows about one extent.

@@ -50,6 +50,8 @@ type testWorker struct {
 	client  *catalog.Client
 	session *catalog.Session
 	stop    func() error
+	// unverifiedEnd is what the worker reports at its start.
+	unverifiedEnd snapshot.ExtentID
 
 	// These fields are guarded by cluster.mu.
 	batchCounts map[snapshot.ExtentID]snapshot.Sequence
@@ -207,6 +209,7 @@ func (w *testWorker) start() {
 	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.name + ":7000"}}, w)
 	require.NoError(c.t, err)
 	w.session = session
+	session.ReportVerification(w.unverifiedEnd)
 	c.update(func() { w.isRunning = true })
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)

@@ -114,7 +114,7 @@ func (m *Machine) listSources(e *extent, target snapshot.WorkerID) (sources []rp
 	return sources
 }
 
-// ReportCopies records which of a worker's copies are complete. It ignores copies that
+// ReportCopies records which of a worker's copies are complete and verified. It ignores copies that
 // are no longer assigned, and completions of an earlier generation.
 type ReportCopies struct {
 	Request catalog.ReportRequest `cbor:"1,keyasint"`
@@ -139,6 +139,10 @@ func (c *ReportCopies) apply(tx *transaction) (any, error) {
 		case report.IsComplete && held.Generation != 0 && held.Generation == report.Generation:
 			tx.changeCopies(e, func() { held.Generation = 0 })
 		}
+	}
+	if end := c.Request.UnverifiedEnd; end != nil && *end < w.UnverifiedEnd {
+		w.UnverifiedEnd = *end
+		tx.saveWorker(w)
 	}
 	return nil, nil
 }

@@ -53,6 +53,9 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 			continue
 		}
 		copies = e.toPlacement(copies).Copies
+		for index, held := range copies {
+			copies[index].IsUnverified = !m.workers[held.Worker].hasVerified(e)
+		}
 		repair := m.topology.PlanRepair(copies, e.getRecencyTime() >= recentSince[t], states)
 		if repair.Add == nil && repair.Remove == nil {
 			continue
@@ -114,13 +117,13 @@ func (c *RepairExtents) apply(tx *transaction) (any, error) {
 	return nil, nil
 }
 
-// canRemoveCopies reports whether two complete copies remain without removed, on workers
+// canRemoveCopies reports whether two complete and verified copies remain without removed, on workers
 // that are up and have not restarted, perhaps with an empty disk, since verifiedAt.
 func (m *Machine) canRemoveCopies(e *extent, removed []snapshot.WorkerID, verifiedAt catalog.Revision) bool {
 	remainingCount := 0
 	for _, held := range e.Copies {
 		w := m.workers[held.Worker]
-		if held.Generation == 0 && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
+		if held.Generation == 0 && w.hasVerified(e) && !w.IsDown && w.Incarnation <= verifiedAt && !slices.Contains(removed, w.ID) {
 			remainingCount++
 		}
 	}

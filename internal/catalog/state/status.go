@@ -40,6 +40,8 @@ func (m *Machine) GetStatus(now int64) *catalog.Status {
 	status := &catalog.Status{IsTimeConfirmed: m.HasConfirmedTime, Workers: m.ListWorkers()}
 	for _, t := range m.listTables() {
 		status.Shards = append(status.Shards, t.listShards(t.getCutoff(now))...)
+	}
+	for _, t := range slices.Concat(m.listTables(), m.listRestorableTables()) {
 		var unavailable []*extent
 		for _, listed := range t.entries {
 			if listed.extent.Totals.BatchCount > 0 && m.countCopies(listed.extent, status) == 0 {
@@ -54,18 +56,24 @@ func (m *Machine) GetStatus(now int64) *catalog.Status {
 
 // countCopies adds e to the counts of status, and returns its number of complete copies on workers that are up.
 func (m *Machine) countCopies(e *extent, status *catalog.Status) (completeCount int) {
+	verifiedCount := 0
 	for _, held := range e.Copies {
 		switch {
 		case m.workers[held.Worker].IsDown:
 		case held.Generation == 0:
-			completeCount++
+			if completeCount++; m.workers[held.Worker].hasVerified(e) {
+				verifiedCount++
+			}
 		default:
 			status.RepairCount++
 		}
 	}
 	status.ExtentCount++
-	if completeCount < placement.ReplicaCount {
+	if verifiedCount < placement.ReplicaCount {
 		status.UnderReplicatedCount++
+		if completeCount >= placement.ReplicaCount {
+			status.UnverifiedCount++
+		}
 	}
 	return completeCount
 }
@@ -78,7 +86,7 @@ func (m *Machine) mergeUnavailableRanges(t *table, extents []*extent) (ranges []
 	for _, e := range extents {
 		last := len(ranges) - 1
 		if last < 0 || ranges[last].MinTime <= ranges[last].MaxTime && e.Totals.MinTime > ranges[last].MaxTime+maxGap {
-			ranges = append(ranges, catalog.UnavailableRange{Table: t.getName(), MinTime: e.Totals.MinTime, MaxTime: e.Totals.MaxTime})
+			ranges = append(ranges, catalog.UnavailableRange{Table: t.getName(), IsDropped: t.IsDropped, MinTime: e.Totals.MinTime, MaxTime: e.Totals.MaxTime})
 		}
 		merged := &ranges[len(ranges)-1]
 		merged.MaxTime = max(merged.MaxTime, e.Totals.MaxTime)

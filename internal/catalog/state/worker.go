@@ -25,6 +25,8 @@ type worker struct {
 	IsDraining         bool             `cbor:"9,keyasint,omitempty"`
 	// IsRemoved implies IsDown, until the worker registers again.
 	IsRemoved bool `cbor:"10,keyasint,omitempty"`
+	// UnverifiedEnd is above the extents whose copies the current process has not read yet. They may have been damaged before it started.
+	UnverifiedEnd snapshot.ExtentID `cbor:"11,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
@@ -44,6 +46,15 @@ func (m *Machine) addWorker(w *worker) {
 func (w *worker) toPlacement() placement.Worker {
 	return placement.Worker{Zone: w.Zone, IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull}
 }
+
+// resetVerification marks every copy of the worker as unverified.
+func (w *worker) resetVerification() {
+	for id := range w.held {
+		w.UnverifiedEnd = max(w.UnverifiedEnd, id+1)
+	}
+}
+
+func (w *worker) hasVerified(e *extent) bool { return e.ID >= w.UnverifiedEnd }
 
 func (m *Machine) saveWorker(w *worker) {
 	m.unflushed[string(newKey(workerPrefix, uint64(w.ID)))] = w
@@ -121,6 +132,9 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer
 	w.Peer, w.HTTPURL, w.Zone, w.Incarnation = peer, c.Registration.HTTPURL, c.Registration.Zone, tx.Revision
 	w.IsDown, w.IsDiskFull, w.IsRemoved = false, false, false
+	if tx.version >= version3 {
+		w.resetVerification()
+	}
 	tx.saveWorker(w)
 	return catalog.Incarnation{Worker: w.ID, Revision: w.Incarnation}, nil
 }
@@ -189,7 +203,7 @@ func (c *RemoveWorker) apply(tx *transaction) (any, error) {
 	removed := []snapshot.WorkerID{w.ID}
 	for _, id := range extentIDs {
 		if !tx.canRemoveCopies(tx.extents[id], removed, tx.Revision) {
-			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks two complete copies on other workers",
+			return nil, errcode.New(errcode.Conflict, "cannot remove worker %q: extent %d lacks two complete and verified copies on other workers",
 				c.Worker, id)
 		}
 	}

@@ -45,7 +45,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Workers:      convertAll(status.Workers, convertWorker),
 		Shards:       convertAll(shards, convertShard),
 		Sources:      convertAll(sources, convertSource), IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
-		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount,
+		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
 		UnavailableExtents: status.UnavailableCount, RunningRepairs: status.RepairCount,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil
@@ -79,7 +79,8 @@ func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
 
 func convertUnavailableRange(unavailable catalog.UnavailableRange) client.UnavailableRange {
 	converted := client.UnavailableRange{
-		Table: unavailable.Table, Extents: unavailable.ExtentCount, Records: unavailable.RecordCount, Workers: unavailable.Workers,
+		Table: unavailable.Table, Dropped: unavailable.IsDropped,
+		Extents: unavailable.ExtentCount, Records: unavailable.RecordCount, Workers: unavailable.Workers,
 	}
 	if unavailable.MinTime <= unavailable.MaxTime {
 		converted.OldestRecordTime = new(time.UnixMicro(unavailable.MinTime).UTC())

@@ -11,9 +11,6 @@ const (
 	diskFailureLifetime = 15 * time.Second
 	// inventoryInterval bounds the time for which a deleted file counts as a copy.
 	inventoryInterval = 10 * time.Second
-	// startupCheckBytes is how much a worker verifies in the background after its start. A start often follows a
-	// crash, whose damage is in the newest files. The bound keeps the cost of a start independent of the data.
-	startupCheckBytes = 16 << 20
 )
 
 // monitorDisk measures the free space after each heartbeat, for the next one, and sometimes looks for deleted
@@ -39,16 +36,16 @@ func (n *Node) measureDiskSpace() {
 	n.diskSpace.Store(&catalog.DiskSpace{FreeBytes: space.FreeBytes, TotalBytes: space.TotalBytes})
 }
 
-// isDiskFull reports whether the disk is below its reserve, or has refused a write recently.
+// isDiskFull reports whether the disk is below its reserve, is failing, or has refused a write recently.
 func (n *Node) isDiskFull() bool {
-	return n.diskSpace.Load().IsBelowReserve() || time.Since(n.store.GetLastDiskFailure()) < diskFailureLifetime
+	return n.diskSpace.Load().IsBelowReserve() || n.store.IsDiskFailing() || time.Since(n.store.GetLastDiskFailure()) < diskFailureLifetime
 }
 
 func (s replicaStorage) GetHealth() catalog.Health {
 	n := s.node
 	defer n.heartbeats.Notify()
 	return catalog.Health{
-		IsDiskFull: n.isDiskFull(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
+		IsDiskFull: n.isDiskFull(), IsDiskFailing: n.store.IsDiskFailing(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
 		LacksRepairSpace: n.repairs.lacksSpace(), PendingCompactions: n.store.GetStats().PendingCompactionCount,
 	}
 }

@@ -113,7 +113,8 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 		}
 	})
 	n.goroutines.Go(n.monitorDisk)
-	n.goroutines.Go(func() { n.store.VerifyNewestFiles(n.ctx, startupCheckBytes) })
+	n.goroutines.Go(func() { n.store.MonitorDisk(n.ctx, config.Directory) })
+	n.goroutines.Go(func() { n.store.VerifyRecoveredCopies(n.ctx, session.ReportVerification) })
 	n.goroutines.Go(func() { n.rotateDaily(rand.New(rand.NewPCG(config.Seed, 1))) })
 	return n, nil
 }

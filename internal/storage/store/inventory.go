@@ -23,23 +23,3 @@ func (s *Store) CheckInventory(ctx context.Context) {
 		_ = r.scrubFiles(ctx, isUnlisted, s.newRepairPace(ctx)) // Damage is recorded in the replica.
 	}
 }
-
-// VerifyNewestFiles verifies segment files of up to maxBytes in all, newest first, and reports the damaged ones.
-func (s *Store) VerifyNewestFiles(ctx context.Context, maxBytes int64) {
-	for _, r := range slices.Backward(s.listReplicas()) {
-		r.mu.Lock()
-		parts := r.parts
-		retainParts(parts)
-		r.mu.Unlock()
-		for _, p := range slices.Backward(parts) {
-			if !p.isDurable() || p.file.GetSize() > maxBytes {
-				continue
-			}
-			maxBytes -= p.file.GetSize()
-			if err := verifyPages(p.file, p.getID(), s.newRepairPace(ctx)); err != nil && ctx.Err() == nil {
-				p.reportDamage(err)
-			}
-		}
-		releaseParts(parts)
-	}
-}

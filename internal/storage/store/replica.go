@@ -74,6 +74,12 @@ func isDamage(err error) bool {
 	return err != nil && !errors.Is(err, syscall.EMFILE) && !errors.Is(err, syscall.ENFILE) && !errors.Is(err, syscall.ENOMEM)
 }
 
+func (r *replica) isDamaged() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.damaged
+}
+
 // markDamaged records that cause makes the copy incomplete, and returns the error for a reader.
 // What is intact goes on answering. Nothing is removed from a damaged copy, since it may be the last.
 func (r *replica) markDamaged(cause error) error {
@@ -87,6 +93,7 @@ func (r *replica) markDamaged(cause error) error {
 func (r *replica) announceDamage(cause error, wasDamaged bool) error {
 	if !wasDamaged {
 		r.store.counters.damageCount.Add(1)
+		r.store.diskErrors.Notify()
 		r.store.config.Logger.Error("copy of extent is damaged", "extent", r.extent, "error", cause)
 		if onDamage := r.store.config.OnDamage; onDamage != nil {
 			onDamage(r.extent)

@@ -17,30 +17,42 @@ const (
 	scrubSlotCount = 256
 	// scrubBytesPerSecond is ten times what a production worker's disk needs for one pass a day.
 	scrubBytesPerSecond = 64 << 20
+	scrubRetryDelay     = time.Second
 )
 
 // runScrubber finds corruption that no query reads. A file's name decides at which time of the scrub
 // interval it is verified. That spreads the reads evenly, and a restart continues the pass without any stored position.
 func (s *Store) runScrubber(ctx context.Context) {
 	slotDuration := max(1, s.config.Policy.ScrubInterval/scrubSlotCount)
-	getSlot := func() int64 { return time.Now().UnixNano() / int64(slotDuration) }
+	// The slots follow the monotonic clock, so that a step of the wall clock delays no file.
+	startTime := time.Now()
+	getSlot := func() int64 { return (startTime.UnixNano() + int64(time.Since(startTime))) / int64(slotDuration) }
 	pace := func(readBytes int) error {
 		s.counters.scrubbedBytes.Add(int64(readBytes))
 		return clock.Sleep(ctx, time.Duration(readBytes)*time.Second/scrubBytesPerSecond)
 	}
 	for nextSlot := getSlot(); clock.Sleep(ctx, slotDuration) == nil; {
-		// After a slow pass, or a jump of the clock, several slots are due.
+		// After a slow pass, or a pause of the process, several slots are due.
 		endSlot := getSlot()
 		isDue := func(id fileID) bool {
 			return int64((xxh3.HashString(id.formatName())-uint64(nextSlot))%scrubSlotCount) < endSlot-nextSlot
 		}
 		for _, r := range s.listReplicas() {
-			_ = r.scrubFiles(ctx, isDue, pace) // Damage is recorded in the replica.
+			r.scrubUntilConclusive(ctx, isDue, pace)
 			if isDue(fileID{Extent: r.extent}) {
 				r.scrubSummary(ctx, pace)
 			}
 		}
 		nextSlot = endSlot
+	}
+}
+
+// scrubUntilConclusive repeats scrubFiles while it fails for a reason that says nothing about the files, such as a lack of descriptors.
+func (r *replica) scrubUntilConclusive(ctx context.Context, isSelected func(fileID) bool, pace func(readBytes int) error) {
+	for r.scrubFiles(ctx, isSelected, pace) != nil && !r.isDamaged() {
+		if clock.Sleep(ctx, scrubRetryDelay) != nil {
+			return
+		}
 	}
 }
 

@@ -39,6 +39,9 @@ type Store struct {
 	goroutines sync.WaitGroup
 	// wakeups tells the compactor that a replica has changed.
 	wakeups wakeup.Signal
+	// diskErrors tells MonitorDisk that a read or a write has failed.
+	diskErrors    wakeup.Signal
+	isDiskFailing atomic.Bool
 	// progress announces the end of each task to waiting queries and writers.
 	progress   broadcast
 	taskCounts [taskKindCount]atomic.Int64
@@ -79,7 +82,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, files: files, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory), summaryStartTime: time.Now().Add(config.Policy.SummaryDelay),
-		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{},
+		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {
@@ -156,6 +159,7 @@ func (s *Store) recordDiskFailure(cause error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastDiskFailure = time.Now()
+	s.diskErrors.Notify()
 	return newDiskError(cause)
 }
 

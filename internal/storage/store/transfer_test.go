@@ -12,8 +12,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -282,14 +284,15 @@ func TestInventoryFindsADeletedFile(t *testing.T) {
 	})
 }
 
-func TestVerifyNewestFilesStaysWithinItsBound(t *testing.T) {
-	runSeeds(t, 1, func(t *testing.T, random *rand.Rand) {
-		f := newSealedFixture(t, random, 120)
-		oldest := path.Join(directory, strings.Fields(f.listFiles())[0])
-		require.True(t, f.fs.DamageFile(random, oldest, vfstest.DamageBitFlip))
-		f.VerifyNewestFiles(t.Context(), int64(f.fs.GetUsedBytes()-1))
-		require.Empty(t, f.damaged)
-		f.VerifyNewestFiles(t.Context(), int64(f.fs.GetUsedBytes()))
-		require.Len(t, f.damaged, 1)
+func TestVerificationOfRecoveredCopiesOutlastsALackOfDescriptors(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, random *rand.Rand) {
+		f := openFixture(t, newSealedFixture(t, random, 120).fs.Clone())
+		synctest.Wait()
+		require.True(t, f.fs.DamageFile(random, drawFile(t, random, f.fs), vfstest.DamageBitFlip))
+		f.fs.SetFaultHook(func(vfstest.Operation, string) error { return syscall.EMFILE })
+		time.AfterFunc(3*time.Second, func() { f.fs.SetFaultHook(nil) })
+		damageCounts := map[snapshot.ExtentID]int{}
+		f.VerifyRecoveredCopies(t.Context(), func(unverifiedEnd snapshot.ExtentID) { damageCounts[unverifiedEnd] = len(f.damaged) })
+		require.Equal(t, map[snapshot.ExtentID]int{testExtent + 1: 0, 0: 1}, damageCounts)
 	})
 }

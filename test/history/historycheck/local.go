@@ -28,6 +28,7 @@ func runLocal(ctx context.Context, arguments []string) error {
 	clusterConfig := nemesis.Config{IsIsolated: os.Getenv(isolatedVariable) != ""}
 	flags.IntVar(&clusterConfig.CoordinatorCount, "coordinators", 3, "number of coordinators, at least 3")
 	flags.IntVar(&clusterConfig.WorkerCount, "workers", 5, "number of workers, at least 4")
+	flags.DurationVar(&clusterConfig.ScrubInterval, "scrub-interval", 0, "the workers' --scrub-interval, or 0 for their default")
 	faultCount := flags.Int("fault-count", 12, "number of faults that the seed chooses")
 	faultNames := flags.String("faults", "", "comma-separated faults to inject instead, from: "+strings.Join(nemesis.ListFaultNames(), " "))
 	holdTime := flags.Duration("hold-time", 5*time.Second, "how long each fault lasts")

@@ -36,6 +36,8 @@ type Config struct {
 	// IsIsolated says that this process is root in its own network and mount
 	// namespaces, which partitions and full disks need.
 	IsIsolated bool
+	// ScrubInterval is the workers' --scrub-interval, or 0 for their default.
+	ScrubInterval time.Duration
 }
 
 // node is an entry of cluster.json with its current process.
@@ -94,8 +96,9 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 		node.Argv = append(node.Argv, "--repair-delay", repairDelay)
 	}
 	for _, node := range cluster.workers {
-		// Only the scrubber finds damage that no query reads, and the next fault must not hit the other copy before that.
-		node.Argv = append(node.Argv, "--scrub-interval", "1s")
+		if config.ScrubInterval != 0 {
+			node.Argv = append(node.Argv, "--scrub-interval", config.ScrubInterval.String())
+		}
 	}
 	if config.IsIsolated {
 		err = errors.Join(cluster.installPacketFilter(), cluster.coordinators[0].moveToTmpfs(), cluster.workers[0].moveToTmpfs())

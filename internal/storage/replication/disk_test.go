@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+func (c *cluster) getStatus() *catalog.Status {
+	status, err := c.coordinators[0].GetStatus(c.t.Context())
+	require.NoError(c.t, err)
+	return status
+}
+
+// blockDisk makes the selected operations of a worker's disk wait until resume is called.
+func (c *cluster) blockDisk(worker int, isSelected func(operation vfstest.Operation, name string) bool) (resume func()) {
+	resumed := make(chan struct{})
+	c.disks[worker].SetFaultHook(func(operation vfstest.Operation, name string) error {
+		if isSelected(operation, name) {
+			<-resumed
+		}
+		return nil
+	})
+	return sync.OnceFunc(func() { close(resumed) })
+}
+
+func isAnyOperation(vfstest.Operation, string) bool { return true }
+
+func TestCopiesOfAFailedDiskAreReplacedWithoutARequest(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 30)
+		time.Sleep(5 * time.Second)
+		c.disks[0].SetFaultHook(func(vfstest.Operation, string) error { return syscall.EIO })
+		c.waitUntilRepaired()
+		require.ElementsMatch(t, []snapshot.WorkerID{1, 2}, c.listExtents()[0].Replicas)
+		c.requireTwoCopies(30)
+		time.Sleep(time.Minute)
+		require.True(t, c.getStatus().Workers[0].IsDiskFull)
+		c.disks[0].SetFaultHook(nil)
+		time.Sleep(time.Minute)
+		require.False(t, c.getStatus().Workers[0].IsDiskFull)
+	})
+}
+
+func TestCopiesOfAHungDiskAreReplacedWhileADeleteBlocksItsReconciler(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		keptTable := c.table
+		purged, err := c.coordinators[0].CreateTable(t.Context(), "purged", keptTable.Columns, keptTable.Layout, false)
+		require.NoError(t, err)
+		c.table = purged.Schema
+		c.appendLabels(0, 0, 1)
+		c.table = keptTable
+		c.appendLabels(0, 0, 30)
+		time.Sleep(5 * time.Second)
+		defer c.blockDisk(0, isAnyOperation)()
+		require.NoError(t, c.coordinators[0].DropTable(t.Context(), "purged", false))
+		_, err = c.coordinators[0].PurgeTable(t.Context(), "purged", true)
+		require.NoError(t, err)
+		time.Sleep(90 * time.Second)
+		require.ElementsMatch(t, []snapshot.WorkerID{1, 2}, c.listExtents()[0].Replicas)
+		c.requireTwoCopies(30)
+	})
+}
+
+func TestDiskThatOnlyRefusesWritesKeepsItsCopies(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 30)
+		time.Sleep(5 * time.Second)
+		c.disks[0].SetFaultHook(failSync)
+		time.Sleep(time.Minute)
+		require.True(t, c.getStatus().Workers[0].IsDiskFull)
+		require.Equal(t, []snapshot.WorkerID{0, 1}, c.listExtents()[0].Replicas)
+	})
+}
+
+func TestCopyCountsOnlyOnceARestartedWorkerHasReadIt(t *testing.T) {
+	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 30)
+		time.Sleep(5 * time.Second)
+		c.crashWorker(0)
+		// The recovery takes no simulated time, and the registration that precedes the verification does.
+		startTime := time.Now()
+		resume := c.blockDisk(0, func(_ vfstest.Operation, name string) bool {
+			return time.Now().After(startTime) && strings.HasSuffix(name, ".segment")
+		})
+		defer resume()
+		c.startWorker(0)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, 1, c.getStatus().UnderReplicatedCount)
+
+		require.NotEmpty(t, c.disks[0].Corrupt(c.random))
+		resume()
+		for deadline := time.Now().Add(time.Minute); c.getStatus().UnderReplicatedCount > 0; {
+			require.True(t, time.Now().Before(deadline), "the repair did not finish")
+		}
+		c.crashWorker(1)
+		c.disks[1] = vfstest.NewMemory()
+		c.startWorker(1)
+		c.waitUntilRepaired()
+		c.requireTwoCopies(30)
+	})
+}

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"syscall"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/vfs"
+)
+
+const (
+	// A failed read or write shortens the time between two probes from probeInterval to minProbeInterval.
+	probeInterval, minProbeInterval = 10 * time.Second, time.Second
+	probeFileName                   = "probe" + vfs.TemporarySuffix
+	// diskTimeoutSeconds is how long a probe, or the read of a header, may take.
+	diskTimeoutSeconds = 30
+)
+
+var errDiskTimeout = fmt.Errorf("the disk has not answered for %d seconds", diskTimeoutSeconds)
+
+// MonitorDisk writes and reads a file in probeDirectory periodically, until ctx ends. Without that, a disk could be dead for
+// a day while caches answer the queries. While the probe fails, each copy with an unreadable file is reported as damaged.
+func (s *Store) MonitorDisk(ctx context.Context, probeDirectory string) {
+	probes, headerReads := diskCaller{store: s}, diskCaller{store: s}
+	for clock.Sleep(ctx, minProbeInterval) == nil {
+		select {
+		case <-time.After(probeInterval - minProbeInterval):
+		case <-s.diskErrors:
+		case <-ctx.Done():
+			return
+		}
+		err := probes.runCall(ctx, func() error { return probeDisk(s.config.FS, path.Join(probeDirectory, probeFileName)) })
+		if ctx.Err() == nil && s.recordProbeResult(err) {
+			s.checkHeaders(ctx, &headerReads)
+		}
+	}
+}
+
+// IsDiskFailing reports whether the last probe of MonitorDisk timed out, or failed for another reason than a lack of space.
+func (s *Store) IsDiskFailing() bool { return s.isDiskFailing.Load() }
+
+func (s *Store) recordProbeResult(err error) (isFailing bool) {
+	// A disk without free inodes, or beyond a quota, reports free bytes but takes no data.
+	lacksSpace := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	if lacksSpace {
+		_ = s.recordDiskFailure(err) // No client waits for the probe.
+	}
+	isFailing = isDamage(err) && !lacksSpace
+	switch wasFailing := s.isDiskFailing.Swap(isFailing); {
+	case isFailing && !wasFailing:
+		s.config.Logger.Error("disk is failing", "error", err)
+	case wasFailing && !isFailing:
+		s.config.Logger.Info("disk has recovered")
+	}
+	return isFailing
+}
+
+// probeDisk makes a write and a read that no cache can answer.
+func probeDisk(fs vfs.FS, name string) error {
+	_ = fs.Remove(name) // If a leftover cannot be removed, Create fails.
+	output, err := fs.Create(name)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = fs.Remove(name) }()
+	expected := encodeHeader(fileID{}, formatVersion)
+	_, err = output.Write(expected)
+	if err := errors.Join(err, output.Sync(), output.Close()); err != nil {
+		return err
+	}
+	actual, err := readUncachedHeader(fs, name)
+	if err == nil && !bytes.Equal(actual, expected) {
+		return fmt.Errorf("%s has the bytes %x, expected %x", name, actual, expected)
+	}
+	return err
+}
+
+func readUncachedHeader(fs vfs.FS, name string) ([]byte, error) {
+	file, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	file.DropCache()
+	header := make([]byte, headerBytes)
+	_, err = file.ReadAt(header, 0)
+	return header, err
+}
+
+// checkHeaders tells a disk that has lost its files from one that only refuses writes, whose copies still count.
+func (s *Store) checkHeaders(ctx context.Context, reads *diskCaller) {
+	for _, r := range s.listReplicas() {
+		isSuspect := func(id fileID) bool {
+			if r.isDamaged() {
+				return false
+			}
+			err := reads.runCall(ctx, func() error {
+				_, err := readUncachedHeader(s.config.FS, s.getPath(id))
+				return err
+			})
+			if errors.Is(err, errDiskTimeout) {
+				_ = r.markDamaged(err) // A scrub would block too.
+				return false
+			}
+			return err != nil
+		}
+		_ = r.scrubFiles(ctx, isSuspect, nil) // Damage is recorded in the replica.
+	}
+}
+
+// diskCaller gives a timeout to system calls, which cannot be canceled. It runs one at a time, so
+// that a hung disk blocks only one thread. One goroutine uses it.
+type diskCaller struct {
+	store *Store
+	// pending receives the result of a call that was abandoned. It is nil if there is none.
+	pending chan error
+}
+
+// runCall returns the result of call, or errDiskTimeout. It does that at once while an earlier call is blocked.
+func (c *diskCaller) runCall(ctx context.Context, call func() error) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if c.pending != nil && len(c.pending) == 0 {
+		return errDiskTimeout
+	}
+	result := make(chan error, 1)
+	c.pending = result
+	c.store.goroutines.Go(func() { result <- call() })
+	// With a single timer, a pause of the whole process would count against the disk.
+	for range diskTimeoutSeconds {
+		select {
+		case err := <-result:
+			c.pending = nil
+			return err
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return errDiskTimeout
+}

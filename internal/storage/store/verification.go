@@ -1,0 +1,26 @@
+package store
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// VerifyRecoveredCopies reads every byte of the copies that Open has found, because any of them may have been
+// damaged while no process was running. It starts with the newest, which most queries read.
+//
+// It calls onProgress with decreasing values, the last of which is 0 unless ctx ends. Each call means that the copies
+// of all extents from unverifiedEnd on are intact, or have been passed to Config.OnDamage.
+func (s *Store) VerifyRecoveredCopies(ctx context.Context, onProgress func(unverifiedEnd snapshot.ExtentID)) {
+	for _, r := range slices.Backward(s.listReplicas()) {
+		if !r.isRecovered {
+			continue
+		}
+		onProgress(r.extent + 1)
+		if r.scrubUntilConclusive(ctx, func(fileID) bool { return true }, s.newRepairPace(ctx)); ctx.Err() != nil {
+			return
+		}
+	}
+	onProgress(0)
+}
