@@ -51,7 +51,7 @@ type Freshness struct {
 	LastCommitTime   *time.Time `json:"last_commit_time"`
 }
 
-// LoadList is the body of GET /v1/tables/{table}/loads[?prefix=ID_PREFIX][&tag=TAG...].
+// LoadList is the body of GET /v1/tables/{table}/loads[?prefix=ID_PREFIX][&tag=TAG...][&retracted=true][&after=ID][&limit=N].
 type LoadList struct {
 	Loads []Load `json:"loads"`
 }
@@ -60,7 +60,7 @@ type LoadList struct {
 // only if the load is at StartOffset and its digest begins with StartDigest (a
 // missing load is at 0). It is a duplicate if the load is already at EndOffset
 // with EndDigest, and a conflict otherwise. An empty range has no records, and
-// only changes the attributes.
+// only changes the attributes. The ID of a retracted or replaced load is always a conflict.
 type LoadRange struct {
 	ID          string `json:"id"`
 	Name        string `json:"name"`
@@ -74,6 +74,12 @@ type LoadRange struct {
 	// Such a range may be acknowledged before it is visible. Only the acknowledgement of a later range without
 	// Pipeline proves that all of them are part of the load.
 	Pipeline uint64 `json:"pipeline,omitempty"`
+	// AbsentTags makes the range a conflict if another load with an offset above 0 has one of these tags.
+	AbsentTags []string `json:"absent_tags,omitempty"`
+	// RejectsOfTable, unless 0, marks a batch of quarantined records of load ID in the table with this Table.ID. It
+	// changes no load, and no snapshot contains it until the range that has its batch ID in Rejects is visible.
+	RejectsOfTable uint32 `json:"rejects_of_table,omitempty"`
+	Rejects        string `json:"rejects,omitempty"`
 }
 
 // SourceStatus describes the loads of one source into one table.
@@ -91,7 +97,39 @@ type IncompleteLoad struct {
 
 // FindLoads returns the loads of table that have any of tags, of which there is at least one.
 func (c *Client) FindLoads(ctx context.Context, table string, tags []string) ([]Load, error) {
+	return c.queryLoads(ctx, table, url.Values{"tag": tags})
+}
+
+// ListRetractedLoads returns the retracted and replaced loads of table whose IDs begin with idPrefix. Only their IDs are set.
+func (c *Client) ListRetractedLoads(ctx context.Context, table, idPrefix string) ([]Load, error) {
+	return c.queryLoads(ctx, table, url.Values{"prefix": {idPrefix}, "retracted": {"true"}})
+}
+
+// ListLoadsAfter returns up to 1,000 loads of table: the first with an ID above afterID.
+func (c *Client) ListLoadsAfter(ctx context.Context, table, afterID string) ([]Load, error) {
+	return c.queryLoads(ctx, table, url.Values{"after": {afterID}, "limit": {"1000"}})
+}
+
+func (c *Client) queryLoads(ctx context.Context, table string, parameters url.Values) ([]Load, error) {
 	var list LoadList
-	err := c.call(ctx, http.MethodGet, getTablePath(table)+"/loads?"+url.Values{"tag": tags}.Encode(), nil, &list)
+	err := c.call(ctx, http.MethodGet, getTablePath(table)+"/loads?"+parameters.Encode(), nil, &list)
 	return list.Loads, err
+}
+
+// FollowerMark is the body of PUT and DELETE /v1/followers/{id}, and of the reply to PUT.
+type FollowerMark struct {
+	// Mark says where a follower without a load has started. It is opaque to the server.
+	Mark string `json:"mark"`
+}
+
+// CreateFollowerMark stores mark unless the follower has one, and returns the stored mark.
+func (c *Client) CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error) {
+	var stored FollowerMark
+	err := c.call(ctx, http.MethodPut, "/v1/followers/"+url.PathEscape(followerID), FollowerMark{Mark: mark}, &stored)
+	return stored.Mark, err
+}
+
+// DeleteFollowerMark deletes the follower's mark if it equals mark.
+func (c *Client) DeleteFollowerMark(ctx context.Context, followerID, mark string) error {
+	return c.call(ctx, http.MethodDelete, "/v1/followers/"+url.PathEscape(followerID), FollowerMark{Mark: mark}, nil)
 }

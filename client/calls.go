@@ -38,9 +38,7 @@ func (c *Client) GetTable(ctx context.Context, table string) (*Table, error) {
 
 // ListLoads returns the loads of table whose IDs begin with idPrefix.
 func (c *Client) ListLoads(ctx context.Context, table, idPrefix string) ([]Load, error) {
-	var list LoadList
-	err := c.call(ctx, http.MethodGet, getTablePath(table)+"/loads?prefix="+url.QueryEscape(idPrefix), nil, &list)
-	return list.Loads, err
+	return c.queryLoads(ctx, table, url.Values{"prefix": {idPrefix}})
 }
 
 // Retract removes a batch or a load from later snapshots. Earlier snapshots are unchanged.

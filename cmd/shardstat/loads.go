@@ -27,13 +27,30 @@ func newLoadsCommand() *cobra.Command {
 				return err
 			}
 		}
-		loads, err := cluster.ListLoads(command.Context(), *tableName, "")
+		loads, err := listAllLoads(command.Context(), cluster, *tableName)
 		if err != nil {
 			return err
 		}
 		return writeLoads(command.OutOrStdout(), *tableName, loads, *staleAge, time.Now())
 	})
 	return command
+}
+
+// listAllLoads omits the fields that are not printed, which are most of a load's size.
+func listAllLoads(ctx context.Context, cluster *client.Client, table string) (loads []client.Load, err error) {
+	for afterID := ""; ; afterID = loads[len(loads)-1].ID {
+		page, err := cluster.ListLoadsAfter(ctx, table, afterID)
+		if err != nil || len(page) == 0 {
+			return loads, err
+		}
+		if page[0].ID <= afterID {
+			return nil, fmt.Errorf("the server returned load %s for after=%s; it needs release 0.3.0 or later", page[0].ID, afterID)
+		}
+		for _, load := range page {
+			load.Digest, load.Options, load.Tags = "", "", nil
+			loads = append(loads, load)
+		}
+	}
 }
 
 func addStaleAgeFlag(command *cobra.Command) *time.Duration {

@@ -74,6 +74,8 @@ type Pin struct {
 type Retraction struct {
 	BatchCount  uint64 `cbor:"1,keyasint"`
 	RecordCount uint64 `cbor:"2,keyasint"`
+	// RejectCount is the number of the load's quarantined records, which the other counts do not include.
+	RejectCount uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 // BatchID identifies a committed batch. The zero BatchID identifies none.

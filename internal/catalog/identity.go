@@ -23,6 +23,8 @@ const (
 	byVersion1Load
 	// ByShardContent is ByContent within one shard.
 	ByShardContent
+	// byVersion2Load is a ByLoad without conditions, as the log of release 0.2.0 has it.
+	byVersion2Load
 	ByLoad
 )
 
@@ -154,8 +156,8 @@ func (i *Identity) decode(reader *wire.Reader) {
 		if i.Kind == ByProducer {
 			i.Sequence = reader.ReadUint()
 		}
-	case byVersion1Load, ByLoad:
-		i.Kind, i.Load = ByLoad, decodeLoadRange(reader, i.Kind == ByLoad)
+	case byVersion1Load, byVersion2Load, ByLoad:
+		i.Kind, i.Load = ByLoad, decodeLoadRange(reader, i.Kind)
 	default:
 		reader.Fail()
 	}

@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maxLoadAttributeBytes limits the encoded LoadAttributes.
@@ -80,12 +82,38 @@ type LoadRange struct {
 	// Pipeline, unless 0, is shared by consecutive ranges that one loader sends concurrently. A range
 	// that overtakes its predecessor is then no conflict: it is committed, but hidden until the load reaches it.
 	Pipeline uint64
+	// AbsentTags makes the range a conflict if another load with an offset above 0 has one of these tags.
+	AbsentTags []string `cbor:",omitempty"`
+	// IsRejects marks a batch of quarantined records, whose ID is the result of GetRejectsLoadID. It changes
+	// no Load, and no snapshot contains it until the range that names it in Rejects is visible.
+	IsRejects bool    `cbor:",omitempty"`
+	Rejects   BatchID `cbor:",omitzero"`
 }
+
+// GetRejectsLoadID returns the LoadRange.ID of the rejects of a load. One table of rejects outlives many tables of the same name.
+func GetRejectsLoadID(table schema.TableID, loadID string) string {
+	return fmt.Sprintf("%s@%d", loadID, table)
+}
+
+// CountBytes returns the size of the encoded range.
+func (r *LoadRange) CountBytes() int {
+	var writer wire.Writer
+	r.encode(&writer)
+	return len(writer.Buffer)
+}
+
+// MaxListedLoads limits LoadFilter.Limit, because the leader applies no command while it reads loads.
+const MaxListedLoads = 1000
 
 // LoadFilter selects the loads whose IDs begin with IDPrefix and, unless Tags is empty, that have one of Tags.
 type LoadFilter struct {
 	IDPrefix string
 	Tags     []string
+	// IsRetracted selects the loads that were retracted or replaced instead of the others. Only their IDs are known.
+	IsRetracted bool
+	// The result is the first Limit loads with an ID above AfterID. A Limit of 0 means all.
+	AfterID string
+	Limit   int
 }
 
 // SourceStatus describes the loads of one source into one table.
@@ -110,6 +138,8 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 	case max(len(load.StartDigest), len(load.EndDigest)) > MaxLoadDigestBytes:
 		return Identity{}, errcode.New(errcode.InvalidInput, "a digest of load %q exceeds the limit of %d bytes",
 			load.ID, MaxLoadDigestBytes)
+	case len(wire.Marshal(load.AbsentTags)) > maxLoadAttributeBytes:
+		return Identity{}, errcode.New(errcode.InvalidInput, "absent_tags of load %q exceeds the limit of %d bytes", load.ID, maxLoadAttributeBytes)
 	case load.EndOffset < load.StartOffset || (load.EndOffset == load.StartOffset && load.Attributes == nil):
 		return Identity{}, errcode.New(errcode.InvalidInput, "end offset %d of load %q is not above start offset %d",
 			load.EndOffset, load.ID, load.StartOffset)
@@ -123,6 +153,13 @@ func NewLoadIdentity(load LoadRange) (Identity, error) {
 	return Identity{Kind: ByLoad, Load: &load}, nil
 }
 
+// loadConditions encodes the fields of LoadRange that most ranges lack.
+type loadConditions struct {
+	AbsentTags []string `cbor:"1,keyasint,omitempty"`
+	IsRejects  bool     `cbor:"2,keyasint,omitempty"`
+	Rejects    BatchID  `cbor:"3,keyasint,omitzero"`
+}
+
 func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutString(r.ID)
 	writer.PutString(r.Name)
@@ -133,9 +170,10 @@ func (r *LoadRange) encode(writer *wire.Writer) {
 	writer.PutUint(r.Pipeline)
 	writer.PutInt(r.NewestTime)
 	writer.PutBytes(wire.Marshal(r.Attributes))
+	writer.PutBytes(wire.Marshal(loadConditions{AbsentTags: r.AbsentTags, IsRejects: r.IsRejects, Rejects: r.Rejects}))
 }
 
-func decodeLoadRange(reader *wire.Reader, hasAttributes bool) *LoadRange {
+func decodeLoadRange(reader *wire.Reader, kind IdentityKind) *LoadRange {
 	decoded := &LoadRange{
 		ID:          reader.ReadString(),
 		Name:        reader.ReadString(),
@@ -144,11 +182,18 @@ func decodeLoadRange(reader *wire.Reader, hasAttributes bool) *LoadRange {
 		EndOffset:   reader.ReadUint(),
 		EndDigest:   reader.ReadString(),
 	}
-	if hasAttributes {
+	if kind != byVersion1Load {
 		decoded.Pipeline = reader.ReadUint()
 		if decoded.NewestTime = reader.ReadInt(); wire.Unmarshal(reader.ReadBytes(), &decoded.Attributes) != nil {
 			reader.Fail()
 		}
+	}
+	if kind == ByLoad {
+		var conditions loadConditions
+		if wire.Unmarshal(reader.ReadBytes(), &conditions) != nil {
+			reader.Fail()
+		}
+		decoded.AbsentTags, decoded.IsRejects, decoded.Rejects = conditions.AbsentTags, conditions.IsRejects, conditions.Rejects
 	}
 	return decoded
 }

@@ -26,6 +26,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)
 	catalog.ListLoadsProcedure.Handle(mux, s.LocateLeader, s.listLoads)
+	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.UpdateFollowerMark)
 }
 
 // LocateLeader is the leader.Locator of this coordinator.

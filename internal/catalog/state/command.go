@@ -54,6 +54,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[ClearRecords](),
 	reflect.TypeFor[ImportRecords](),
 	reflect.TypeFor[FinishImport](),
+	reflect.TypeFor[UpdateFollowerMark](),
 }
 
 // Result is the outcome of one command.

@@ -54,6 +54,9 @@ func (c *identityCheck) addEarlyRange(record *loadRecord, batch *catalog.BatchSu
 			return c.classifyDuplicate(early.Batch, early.Size.RecordCount)
 		}
 	}
+	if !c.hasHiddenRejects(next) {
+		return newMissingRejectsConflict(next)
+	}
 	early := earlyRange{Range: *next, Batch: id, Size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}}
 	record.EarlyRanges = append(record.EarlyRanges, early)
 	c.visibilityChanges = append(c.visibilityChanges, visibilityChange{early, batchHidden})
@@ -77,6 +80,7 @@ func (c *identityCheck) appendEarlyRanges(record *loadRecord, pipeline uint64) {
 			load.Freshness.NewestTime = max(load.Freshness.NewestTime, min(next.NewestTime, c.now))
 			record.LastBatch, record.LastRecordCount = early.Batch, early.Size.RecordCount
 			c.visibilityChanges = append(c.visibilityChanges, visibilityChange{early, batchRevealed})
+			c.attachRejects(record, next)
 		default:
 			c.visibilityChanges = append(c.visibilityChanges, visibilityChange{early, batchRetracted})
 		}

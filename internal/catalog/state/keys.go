@@ -37,19 +37,23 @@ const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 // skippedExtentsPrefix lists the ranges of extent IDs that StartEpoch has skipped. It is never swept.
 const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start
 
+// followerMarkPrefix is never swept, because a follower may be down for any time.
+const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark
+
 // Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
 const (
-	firstSweptPrefix keyPrefix = 'a'
-	loadExtentPrefix keyPrefix = 'e' // table, length of load ID, load ID, extent -> nothing
-	chunkPrefix      keyPrefix = 'h' // extent, revision of the last commit -> historyChunk
-	identityPrefix   keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
-	loadPrefix       keyPrefix = 'l' // table, load ID -> loadRecord
-	loadTagPrefix    keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
-	sourcePrefix     keyPrefix = 'o' // table, source -> catalog.Freshness
-	producerPrefix   keyPrefix = 'p' // table, hash -> producerRecord
-	requestPrefix    keyPrefix = 'q' // request ID -> requestRecord
-	receiptPrefix    keyPrefix = 'r' // time, random number -> body
-	endSweptPrefix   keyPrefix = 'z'
+	firstSweptPrefix    keyPrefix = 'a'
+	loadExtentPrefix    keyPrefix = 'e' // table, length of load ID, load ID, extent -> nothing
+	chunkPrefix         keyPrefix = 'h' // extent, revision of the last commit -> historyChunk
+	identityPrefix      keyPrefix = 'i' // table, kind (1 byte), hash, producer sequence -> identityRecord
+	retractedLoadPrefix keyPrefix = 'k' // table, load ID -> nothing
+	loadPrefix          keyPrefix = 'l' // table, load ID -> loadRecord
+	loadTagPrefix       keyPrefix = 'm' // table, length of tag, tag, load ID -> nothing
+	sourcePrefix        keyPrefix = 'o' // table, source -> catalog.Freshness
+	producerPrefix      keyPrefix = 'p' // table, hash -> producerRecord
+	requestPrefix       keyPrefix = 'q' // request ID -> requestRecord
+	receiptPrefix       keyPrefix = 'r' // time, random number -> body
+	endSweptPrefix      keyPrefix = 'z'
 )
 
 const keyNumberBytes = 8

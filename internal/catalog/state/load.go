@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -22,6 +21,8 @@ type loadRecord struct {
 	LastRecordCount uint64          `cbor:"3,keyasint"`
 	// EarlyRanges are committed, but begin beyond Load.Offset.
 	EarlyRanges []earlyRange `cbor:"4,keyasint,omitempty"`
+	// HiddenRejects are the rejects of the stored ranges of an unfinished replacement.
+	HiddenRejects []catalog.BatchID `cbor:"5,keyasint,omitempty"`
 }
 
 func newLoadKey(table schema.TableID, id string) []byte {
@@ -49,15 +50,22 @@ func listIndexedTags(attributes *catalog.LoadAttributes) []string {
 	return append(slices.Clip(attributes.Tags), incompleteTag)
 }
 
+func newConflict(format string, arguments ...any) catalog.IdentityCheckResult {
+	return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: fmt.Sprintf(format, arguments...)}
+}
+
 func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	next := batch.Identity.Load
+	if next.IsRejects {
+		return c.addRejects(batch, id)
+	}
 	record := getRecord[loadRecord](&c.pending, newLoadKey(c.table, next.ID))
 	isStored := record != nil
 	if !isStored {
+		if c.pending.Get(newRetractedLoadKey(c.table, next.ID)) != nil {
+			return newConflict("load %q was retracted or replaced; to store its records again, use another load ID", next.ID)
+		}
 		record = &loadRecord{Load: catalog.Load{ID: next.ID, Name: next.Name}}
-	}
-	newConflict := func(format string, arguments ...any) catalog.IdentityCheckResult {
-		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: fmt.Sprintf(format, arguments...)}
 	}
 	switch load := &record.Load; {
 	case load.Offset == next.StartOffset && (!isStored || strings.HasPrefix(load.Digest, next.StartDigest)):
@@ -70,11 +78,22 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 	default:
 		return newConflict("batch at offset %d does not continue load %q, which is at offset %d", next.StartOffset, next.ID, load.Offset)
 	}
-	attributes := record.Load.Attributes
+	return c.classifyNextRange(record, batch, id)
+}
+
+// classifyNextRange classifies a batch that begins at the end of its load.
+func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
+	next, attributes := batch.Identity.Load, record.Load.Attributes
 	if next.Attributes != nil {
 		attributes = *next.Attributes
 	}
-	switch replaced := attributes.Replaces; {
+	switch replaced, similar := attributes.Replaces, c.findLoadWithAbsentTag(next); {
+	case similar != "" && c.isInGroup(getRecord[loadRecord](&c.pending, newLoadKey(c.table, similar)).LastBatch):
+		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
+	case similar != "":
+		return newConflict("load %q has one of the absent_tags of load %q", similar, next.ID)
+	case !c.hasHiddenRejects(next):
+		return newMissingRejectsConflict(next)
 	case next.StartOffset == next.EndOffset && batch.RecordCount > 0:
 		return newConflict("batch has %d records, but does not advance load %q", batch.RecordCount, next.ID)
 	case replaced != record.Load.Attributes.Replaces && record.Load.RecordCount > 0:
@@ -87,6 +106,19 @@ func (c *identityCheck) classifyByLoad(batch *catalog.BatchSummary, id catalog.B
 	}
 	c.advanceLoad(record, attributes, batch, id)
 	return catalog.IdentityCheckResult{Outcome: catalog.New}
+}
+
+// findLoadWithAbsentTag returns the ID of a load that violates next.AbsentTags, or "".
+func (c *identityCheck) findLoadWithAbsentTag(next *catalog.LoadRange) string {
+	if len(next.AbsentTags) == 0 {
+		return ""
+	}
+	for _, load := range listLoads(&c.pending, c.table, catalog.LoadFilter{Tags: next.AbsentTags}) {
+		if load.ID != next.ID && load.Offset > 0 {
+			return load.ID
+		}
+	}
+	return ""
 }
 
 func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadAttributes, batch *catalog.BatchSummary, id catalog.BatchID) {
@@ -114,6 +146,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 		c.pending.Put(newLoadExtentKey(c.table, next.ID, id.Extent), nil)
 	}
 	record.LastBatch, record.LastRecordCount = id, batch.RecordCount
+	c.attachRejects(record, next)
 	c.appendEarlyRanges(record, next.Pipeline)
 	c.pending.Put(newLoadKey(c.table, load.ID), wire.Marshal(record))
 }
@@ -144,45 +177,6 @@ func (c *identityCheck) refreshSource(load *catalog.Load) {
 		freshness.NewestTime = max(freshness.NewestTime, previous.NewestTime)
 	}
 	c.pending.Put(key, wire.Marshal(&freshness))
-}
-
-// ListLoads returns the loads of a table that filter selects, sorted by ID.
-func (m *Machine) ListLoads(store kv.Reader, tableName string, filter catalog.LoadFilter) ([]catalog.Load, error) {
-	t, err := m.findTable(tableName)
-	if err != nil {
-		return nil, err
-	}
-	return listLoads(store, t.getID(), filter), nil
-}
-
-func listLoads(store kv.Reader, table schema.TableID, filter catalog.LoadFilter) (loads []catalog.Load) {
-	if len(filter.Tags) == 0 {
-		for _, encoded := range kv.ScanPrefix(store, newLoadKey(table, filter.IDPrefix)) {
-			loads = append(loads, decodeRecord[loadRecord](encoded).Load)
-		}
-		return loads
-	}
-	ids := map[string]bool{}
-	for _, tag := range filter.Tags {
-		prefix := newLoadTagPrefix(table, tag)
-		for key := range kv.ScanPrefix(store, slices.Concat(prefix, []byte(filter.IDPrefix))) {
-			ids[string(key[len(prefix):])] = true
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(ids)) {
-		loads = append(loads, getRecord[loadRecord](store, newLoadKey(table, id)).Load)
-	}
-	return loads
-}
-
-// ListIncompleteLoads returns the loads of all tables that are not complete.
-func (m *Machine) ListIncompleteLoads(store kv.Reader) (loads []catalog.IncompleteLoad) {
-	for _, t := range m.listTables() {
-		for _, load := range listLoads(store, t.getID(), catalog.LoadFilter{Tags: []string{incompleteTag}}) {
-			loads = append(loads, catalog.IncompleteLoad{Table: t.getName(), Load: load})
-		}
-	}
-	return loads
 }
 
 // ListSources returns the sources of all tables.

@@ -48,7 +48,7 @@ func formatOutcome(result Result) string {
 	case []*catalog.CommitReply:
 		return fmt.Sprint(value[0].Status)
 	case catalog.Retraction:
-		return fmt.Sprint(value)
+		return fmt.Sprintf("{%d %d}", value.BatchCount, value.RecordCount)
 	}
 	return fmt.Sprint(result.err != nil)
 }

@@ -44,6 +44,12 @@ type model struct {
 	// extents[writer] is the extent that the writer believes to be open, or 0.
 	extents     []snapshot.ExtentID
 	loadOffsets map[string]uint64
+	// retractionCounts gives each file a new load ID after a retraction.
+	retractionCounts [3]int
+}
+
+func (m *model) getLoadID(fileIndex int) string {
+	return fmt.Sprintf("file%d-%d", fileIndex, m.retractionCounts[fileIndex])
 }
 
 func (m *model) countBatches(extent snapshot.ExtentID) (batchCount snapshot.Sequence) {
@@ -92,7 +98,7 @@ func (m *model) writeGroup() {
 	for range 1 + m.random.IntN(3) {
 		batches = append(batches, m.drawBatch())
 	}
-	load := fmt.Sprint("file", m.random.IntN(3))
+	load := m.getLoadID(m.random.IntN(3))
 	offset := m.loadOffsets[load]
 	batches = append(batches, m.drawBatch())
 	batches[len(batches)-1].Identity = newLoadIdentity(m.t, load, offset, offset+1)
@@ -214,11 +220,12 @@ func (m *model) runStep() {
 		retracted := m.batches[m.random.IntN(len(m.batches))]
 		m.retract(&RetractBatch{Table: testTable, Batch: retracted.id}, func(batch *modelBatch) bool { return batch == retracted })
 	case draw < 78:
-		load := fmt.Sprint("file", m.random.IntN(3))
+		fileIndex := m.random.IntN(3)
+		load := m.getLoadID(fileIndex)
 		m.retract(&RetractLoad{Table: testTable, Load: load}, func(batch *modelBatch) bool {
 			return batch.Identity.Load != nil && batch.Identity.Load.ID == load
 		})
-		delete(m.loadOffsets, load)
+		m.retractionCounts[fileIndex]++
 	case draw < 81:
 		index := m.random.IntN(len(m.workers))
 		m.workers[index] = m.register(index)

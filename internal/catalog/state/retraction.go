@@ -84,7 +84,8 @@ func (c *RetractBatch) apply(tx *transaction) (any, error) {
 	return result, nil
 }
 
-// RetractLoad returns a catalog.Retraction. It also forgets the load, so that the file can be loaded again.
+// RetractLoad returns a catalog.Retraction. It includes the rejects of the load. The file can be loaded again, but only under
+// another ID, because a request that its loader has abandoned may still be on its way.
 type RetractLoad struct {
 	Table string `cbor:"1,keyasint"`
 	Load  string `cbor:"2,keyasint"`
@@ -102,13 +103,33 @@ func (c *RetractLoad) apply(tx *transaction) (any, error) {
 }
 
 func (tx *transaction) retractLoad(table schema.TableID, load string) (result catalog.Retraction) {
+	result = tx.retractLoadBatches(table, load)
+	if tx.version >= version3 {
+		tx.store.Put(newRetractedLoadKey(table, load), []byte{})
+		// Releases 0.1.0 and 0.2.0 stored the rejects as a load of the same ID.
+		if rejects, err := tx.findTable(schema.GetRejectsTableName(tx.tables[table].getName())); err == nil {
+			result.RejectCount += tx.retractLoadBatches(rejects.getID(), load).RecordCount
+		}
+	}
+	return result
+}
+
+func newRetractedLoadKey(table schema.TableID, id string) []byte {
+	return append(newKey(retractedLoadPrefix, uint64(table)), id...)
+}
+
+func (tx *transaction) retractLoadBatches(table schema.TableID, load string) (result catalog.Retraction) {
 	deleteLoad(tx.store, table, load)
+	var rejects catalog.Retraction
 	for key := range kv.ScanPrefix(tx.store, newLoadExtentPrefix(table, load)) {
-		if e := tx.extents[snapshot.ExtentID(getLastNumber(key))]; e != nil {
+		if e := tx.extents[snapshot.ExtentID(getLastNumber(key))]; e != nil && e.Table == table {
 			tx.retractBatches(e, tx.listLoadBatches(e, load), &result)
+		} else if e != nil {
+			tx.retractBatches(e, tx.listLoadBatches(e, catalog.GetRejectsLoadID(table, load)), &rejects)
 		}
 		tx.store.Delete(key)
 	}
+	result.RejectCount = rejects.RecordCount
 	return result
 }
 

@@ -60,7 +60,7 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	case identityPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil ||
 			hasElapsed(catalog.KeyLifetime, decodeIdentityRecord(encoded).time, tx.now)
-	case loadPrefix, loadTagPrefix, sourcePrefix, producerPrefix:
+	case loadPrefix, retractedLoadPrefix, loadTagPrefix, sourcePrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
 		return hasElapsed(requestLifetime, decodeRecord[requestRecord](encoded).Time, tx.now)

@@ -26,7 +26,7 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 		tags = append(tags, f.stored.Tags[index])
 	}
 	return client.LoadAttributes{
-		Source: formatLabel(f.config.Source), State: state, Options: f.options.encode(), Tags: tags, Replaces: f.replacedID,
+		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
 	}
 }
 

@@ -26,28 +26,41 @@ var errKilled = errors.New("the loader was killed")
 
 // fakeCluster has the catalog's compare-and-set on loads, and keeps the batches in memory.
 type fakeCluster struct {
-	mu     sync.Mutex
-	tables map[string]*fakeTable
+	mu         sync.Mutex
+	tables     map[string]*fakeTable
+	marks      map[string]string
+	tableCount uint32
 	// If writesUntilKill is positive, that write fails: after its commit if commitsBeforeKill, else before it.
 	writesUntilKill   int
 	commitsBeforeKill bool
 }
 
 type fakeTable struct {
-	columns       []schema.Column
+	id             uint32
+	columns        []schema.Column
+	retractedLoads []client.Load
+	// hiddenRejects is indexed by batch ID. rejectsByLoad holds those that a range has named.
+	hiddenRejects map[string]*batch.Batch
+	rejectsByLoad map[string][]*batch.Batch
 	loads         map[string]client.Load
 	batchesByLoad map[string][]*batch.Batch
 	// earlyRequests are acknowledged, and wait for their load to reach them.
 	earlyRequests []client.BatchRequest
 }
 
-func newFakeCluster() *fakeCluster { return &fakeCluster{tables: map[string]*fakeTable{}} }
+func newFakeCluster() *fakeCluster {
+	return &fakeCluster{tables: map[string]*fakeTable{}, marks: map[string]string{}}
+}
 
 func (c *fakeCluster) createTable(name string, columns []schema.Column) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.tables[name] == nil {
-		c.tables[name] = &fakeTable{columns: columns, loads: map[string]client.Load{}, batchesByLoad: map[string][]*batch.Batch{}}
+		c.tableCount++
+		c.tables[name] = &fakeTable{
+			id: c.tableCount, columns: columns, loads: map[string]client.Load{}, batchesByLoad: map[string][]*batch.Batch{},
+			hiddenRejects: map[string]*batch.Batch{}, rejectsByLoad: map[string][]*batch.Batch{},
+		}
 	}
 }
 
@@ -67,7 +80,7 @@ func (c *fakeCluster) GetTable(_ context.Context, name string) (*client.Table, e
 	if c.tables[name] == nil {
 		return nil, &client.Error{Code: "not_found", Message: "no table " + name}
 	}
-	table := &client.Table{Name: name}
+	table := &client.Table{ID: c.tables[name].id, Name: name}
 	for index, column := range c.tables[name].columns {
 		table.Columns = append(table.Columns, client.Column{ID: uint16(index + 1), Name: column.Name, Type: column.Type.String()})
 	}
@@ -131,6 +144,12 @@ func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchRes
 	switch stored := table.loads[update.ID]; {
 	case len(update.EndDigest) > 2048 || update.EndOffset < update.StartOffset:
 		return nil, fmt.Errorf("invalid load range %+v", update)
+	case update.RejectsOfTable != 0:
+		id := fmt.Sprint(len(c.tables["requests"].hiddenRejects))
+		c.tables["requests"].hiddenRejects[id] = rows
+		return &client.BatchResponse{Batch: id}, nil
+	case table.violatesConditions(update):
+		return nil, &client.Error{Code: "conflict", Message: "the load was retracted, or another has one of the absent tags"}
 	case update.EndOffset > update.StartOffset && stored.Offset == update.EndOffset && stored.Digest == update.EndDigest:
 		return &client.BatchResponse{Duplicate: true}, nil
 	case stored.Offset < update.StartOffset && update.Pipeline != 0:
@@ -144,9 +163,11 @@ func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchRes
 		if update.Attributes != nil {
 			stored.LoadAttributes = *update.Attributes
 		}
-		if stored.State == client.LoadComplete {
-			delete(table.loads, stored.Replaces)
-			delete(table.batchesByLoad, stored.Replaces)
+		if update.Rejects != "" {
+			table.rejectsByLoad[update.ID] = append(table.rejectsByLoad[update.ID], table.hiddenRejects[update.Rejects])
+		}
+		if stored.State == client.LoadComplete && stored.Replaces != "" {
+			table.retractLoad(stored.Replaces)
 			stored.Replaces = ""
 		}
 		table.loads[update.ID], table.batchesByLoad[update.ID] = stored, append(table.batchesByLoad[update.ID], rows)
@@ -159,13 +180,61 @@ func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchRes
 	return &client.BatchResponse{}, nil
 }
 
+func (t *fakeTable) violatesConditions(update *client.LoadRange) bool {
+	for id, load := range t.loads {
+		if id != update.ID && load.Offset > 0 && slices.ContainsFunc(update.AbsentTags, func(tag string) bool { return slices.Contains(load.Tags, tag) }) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(t.retractedLoads, func(load client.Load) bool { return load.ID == update.ID })
+}
+
+func (t *fakeTable) retractLoad(id string) {
+	delete(t.loads, id)
+	delete(t.batchesByLoad, id)
+	delete(t.rejectsByLoad, id)
+	t.retractedLoads = append(t.retractedLoads, client.Load{ID: id})
+}
+
+func (c *fakeCluster) ListRetractedLoads(_ context.Context, table, idPrefix string) ([]client.Load, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.tables[table] == nil {
+		return nil, &client.Error{Code: "not_found", Message: "no table " + table}
+	}
+	return slices.DeleteFunc(slices.Clone(c.tables[table].retractedLoads), func(load client.Load) bool { return !strings.HasPrefix(load.ID, idPrefix) }), nil
+}
+
+func (c *fakeCluster) CreateFollowerMark(_ context.Context, followerID, mark string) (string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.marks[followerID] == "" {
+		c.marks[followerID] = mark
+	}
+	return c.marks[followerID], nil
+}
+
+func (c *fakeCluster) DeleteFollowerMark(_ context.Context, followerID, mark string) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.marks[followerID] == mark {
+		delete(c.marks, followerID)
+	}
+	return nil
+}
+
 // listNumbers returns the sorted values of the third column: response_bytes, or a reject's line.
 func (c *fakeCluster) listNumbers(table string) []int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	var numbers []int
+	table, isRejects := strings.CutSuffix(table, "_rejects")
 	if c.tables[table] != nil {
-		for id, batches := range c.tables[table].batchesByLoad {
+		batchesByLoad := c.tables[table].batchesByLoad
+		if isRejects {
+			batchesByLoad = c.tables[table].rejectsByLoad
+		}
+		for id, batches := range batchesByLoad {
 			for _, rows := range batches {
 				for row := 0; row < rows.RowCount && c.tables[table].loads[id].Replaces == ""; row++ {
 					numbers = append(numbers, int(rows.FindVector(3).Numbers[row]))

@@ -62,7 +62,7 @@ func TestEditedFileIsRefusedUntilItIsReplaced(t *testing.T) {
 
 func TestKilledReplacementShowsOneFileAndResumes(t *testing.T) {
 	original, edited := formatLog(0, 100)+"garbage\n", formatLog(0, 50)+"garbage\n"+formatLog(200, 250)
-	for writeCount := 1; writeCount <= 6; writeCount++ {
+	for writeCount := 1; writeCount <= 5; writeCount++ {
 		cluster := newFakeCluster()
 		config := Config{ChunkBytes: 2000, OnDifference: Replace, Options: logformat.Options{Quarantine: true}}
 		requireLoad(t, cluster.newLoader(config), original, 100)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // minChunkBytes is the size below which a chunk is not halved for a worker with little memory.
@@ -39,6 +40,9 @@ type fileLoad struct {
 	source                         chunkSource
 	fingerprint, paddedFingerprint string
 	anchors                        anchors
+	table                          *schema.Table
+	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
+	storedRejectsOffset uint64
 	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
 	stored     client.Load
 	replacedID string

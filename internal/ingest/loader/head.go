@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // headBytes holds a header and the first record.
@@ -24,6 +25,7 @@ var errNoRecords = errors.New("no records")
 // head is the beginning of a text file.
 type head struct {
 	parser *logformat.Parser
+	table  *schema.Table
 	// data ends with the first record.
 	data []byte
 	// fingerprint is the ID prefix of the loads whose files have this source and this first record.
@@ -55,7 +57,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	if isAtEnd && !isFinal {
 		data = data[:bytes.LastIndexAny(data, "\r\n")+1]
 	}
-	parser, err := l.newParser(ctx, file.name, data, view.isFinal)
+	parser, table, err := l.newParser(ctx, file.name, data, view.isFinal)
 	if err != nil {
 		return head{}, err
 	}
@@ -66,7 +68,7 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 		data = slices.Clone(data[:len(header)+end])
 		firstRecord := bytes.TrimRight(data, "\r\n")
 		return head{
-			parser: parser, data: data, start: view.start,
+			parser: parser, table: table, data: data, start: view.start,
 			fingerprint: l.computeFingerprint(firstRecord), paddedFingerprint: l.computePaddedFingerprint(paddingBytes, firstRecord),
 			anchors: l.computeAnchors(file.name, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
 		}, nil
@@ -78,24 +80,24 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	return head{}, errNoRecords
 }
 
-// newParser returns the parser of the file that begins with data. It creates the table of an access log if that is missing.
-func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, isFinal bool) (*logformat.Parser, error) {
+// newParser returns the parser of the file that begins with data, and its table. It creates the table of an access log if that is missing.
+func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, isFinal bool) (*logformat.Parser, *schema.Table, error) {
 	isEmpty := len(bytes.Trim(data, " \t\r\n\ufeff")) == 0
 	format := cmp.Or(l.config.Format, logformat.InferFormat(fileName, data, &l.config.Options))
 	switch {
 	case isEmpty && l.config.Format == "":
-		return nil, errNoRecords
+		return nil, nil, errNoRecords
 	case format == logformat.Parquet:
-		return nil, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
+		return nil, nil, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
 	case isPartialMagic(data):
-		return nil, &decodeError{io.ErrUnexpectedEOF}
+		return nil, nil, &decodeError{io.ErrUnexpectedEOF}
 	}
 	table, options, err := l.getDestination(ctx, getNewTableColumns(format))
 	if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
-		return nil, logformat.NewUnrecognizedError(data, l.config.Table)
+		return nil, nil, logformat.NewUnrecognizedError(data, l.config.Table)
 	}
 	if err != nil || isEmpty {
-		return nil, cmp.Or(err, errNoRecords)
+		return nil, nil, cmp.Or(err, errNoRecords)
 	}
 	parser, err := logformat.NewParser(format, table, options, data)
 	if err == nil && isFinal {
@@ -104,7 +106,7 @@ func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, is
 	if err != nil && l.config.Format == "" && !format.IsAccessLog() {
 		err = fmt.Errorf("%w (the format was inferred as %s; --format overrides that)", err, format)
 	}
-	return parser, err
+	return parser, table, err
 }
 
 // isPartialMagic reports whether data is a compressed or Parquet file that ends within its magic number.

@@ -26,6 +26,7 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		return err
 	}
 	view.start, f.fingerprint, f.paddedFingerprint, f.anchors = head.start, head.fingerprint, head.paddedFingerprint, head.anchors
+	f.table = head.table
 	match, err := f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
 		content, err := f.file.openText(view, 0)
 		if err != nil {
@@ -62,7 +63,9 @@ func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, er
 	}
 	if f.replacedID = found.load.Replaces; found.load.Offset == 0 {
 		if found.load.ID == "" {
-			found.load.ID = allocateLoadID(f.fingerprint, loads)
+			if found.load.ID, err = f.allocateLoadID(ctx, f.fingerprint, loads); err != nil {
+				return match{}, err
+			}
 		}
 		if f.replacedID, err = f.resolveDifference(ctx, found.load.ID, loads); err != nil {
 			return match{}, err
@@ -70,12 +73,13 @@ func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, er
 		if err := f.checkOtherSources(ctx, matchFile); err != nil {
 			return match{}, err
 		}
-	} else if found.load.Options != "" && found.load.Options != f.options.encode() {
+	} else if found.load.Options != "" && !f.options.convertsLike(decodeOptionsDigest(found.load.Options)) {
 		f.notify("%s: load %s was stored with other options; these apply to new records only, unless --replace is given", f.file.name, found.load.ID)
 	}
 	f.stored, f.summary.LoadID = found.load, found.load.ID
 	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
-	return found, nil
+	f.storedRejectsOffset, err = f.findStoredRejectsOffset(ctx, found.load)
+	return found, err
 }
 
 // canContinue reports whether the file may continue load if the content agrees.
@@ -85,8 +89,8 @@ func (f *fileLoad) canContinue(load client.Load) bool {
 	case load.Offset == 0:
 		return true
 	case f.config.OnDifference == Replace:
-		// A load of release 0.1.0 has unknown options, so it is replaced to be sure.
-		return stored == f.options && load.ID != f.uncontinuableID
+		// A load of an earlier release has unknown options, so it is replaced to be sure.
+		return stored == f.getOptionsDigest() && load.ID != f.uncontinuableID
 	case load.Replaces != "":
 		return false
 	}
@@ -183,29 +187,17 @@ func (f *fileLoad) newDifferenceError(load client.Load) error {
 		"or --as-new to count both", load.ID, load.Name)
 }
 
-// optionsDigest identifies the options with which a load's records were parsed.
-type optionsDigest struct{ constants, conversion string }
-
-func (l *Loader) computeOptionsDigest() optionsDigest {
-	return optionsDigest{
-		constants:  l.hashWithSource(fmt.Appendf(nil, "%q", l.config.Options.ConstantByColumn)),
-		conversion: l.hashWithSource([]byte(l.config.Options.DescribeConversion())),
+// allocateLoadID returns the first ID with the given fingerprint that neither loads nor a retracted load has.
+func (l *Loader) allocateLoadID(ctx context.Context, fingerprint string, loads []client.Load) (string, error) {
+	retracted, err := l.config.Cluster.ListRetractedLoads(ctx, l.config.Table, fingerprint)
+	if err != nil {
+		return "", err
 	}
-}
-
-func (d optionsDigest) encode() string { return d.constants + "." + d.conversion }
-
-func decodeOptionsDigest(encoded string) optionsDigest {
-	constants, conversion, _ := strings.Cut(encoded, ".")
-	return optionsDigest{constants: constants, conversion: conversion}
-}
-
-// allocateLoadID returns the first unused ID with the given fingerprint.
-func allocateLoadID(fingerprint string, loads []client.Load) string {
+	loads = slices.Concat(loads, retracted)
 	for variant := 0; ; variant++ {
 		id := fingerprint + strconv.Itoa(variant)
 		if !slices.ContainsFunc(loads, func(load client.Load) bool { return load.ID == id || load.Replaces == id }) {
-			return id
+			return id, nil
 		}
 	}
 }

@@ -25,6 +25,9 @@ type Cluster interface {
 	GetTable(ctx context.Context, table string) (*client.Table, error)
 	ListLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error)
 	FindLoads(ctx context.Context, table string, tags []string) ([]client.Load, error)
+	ListRetractedLoads(ctx context.Context, table, idPrefix string) ([]client.Load, error)
+	CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error)
+	DeleteFollowerMark(ctx context.Context, followerID, mark string) error
 	WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error)
 }
 

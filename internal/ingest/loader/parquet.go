@@ -46,6 +46,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 		return err
 	}
 	digest := content.encodeDigest()
+	f.table = table
 	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, firstRows.ListFirstRecords(anchorRecordCount))
 	_, err = f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset > 0 && load.Digest != digest })

@@ -33,6 +33,9 @@ type chunk struct {
 	rowCount  int
 	rejects   []logformat.Reject
 	err       error
+
+	// rejectsBatch is the ID of the hidden batch that holds rejects, once that is stored.
+	rejectsBatch string
 }
 
 func (c *chunk) encode() {

@@ -12,7 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/batch"
 )
 
-// storeChunk stores the rejects first: once the load has advanced, nothing reads the chunk again.
+// storeChunk stores the rejects first, because the commit of the records names them.
 func (f *fileLoad) storeChunk(ctx context.Context, next *chunk, state string) error {
 	if err := f.storeRejects(ctx, next); err != nil {
 		return err
@@ -45,60 +45,48 @@ func (f *fileLoad) storeRejects(ctx context.Context, next *chunk) error {
 	return nil
 }
 
-// appendRejects advances a load of the same ID in the table of rejects. That load
-// is ahead of the file's if a loader was killed between the two commits, so the
-// rejects below its offset are left out.
+// appendRejects stores a hidden batch, which the commit of next reveals, and sets next.rejectsBatch.
 func (f *fileLoad) appendRejects(ctx context.Context, next *chunk) error {
+	rejects := slices.DeleteFunc(slices.Clone(next.rejects), func(reject logformat.Reject) bool {
+		return next.startOffset+uint64(reject.Offset) < f.storedRejectsOffset
+	})
+	if len(rejects) == 0 {
+		return nil
+	}
 	table, err := f.getRejectsTable(ctx)
 	if err != nil {
 		return err
 	}
-	stored, err := f.findLoad(ctx, table.Name, f.stored.ID)
-	for err == nil {
-		rejects := slices.DeleteFunc(slices.Clone(next.rejects), func(reject logformat.Reject) bool {
-			return next.startOffset+uint64(reject.Offset) < stored.Offset
-		})
-		if len(rejects) == 0 {
-			return nil
-		}
-		var rows *batch.Batch
-		if rows, err = logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects); err != nil {
-			return err
-		}
-		previousOffset := stored.Offset
-		_, writeErr := f.config.Cluster.WriteBatch(ctx, f.newRequest(table.Name, stored, next, batch.Encode(rows)))
-		if !isConflict(writeErr) {
-			return writeErr
-		}
-		if stored, err = f.findLoad(ctx, table.Name, stored.ID); err == nil && stored.Offset == previousOffset {
-			return writeErr
-		}
+	rows, err := logformat.NewRejectsBatch(table, f.getLoadName(), time.Now(), rejects)
+	if err != nil {
+		return err
+	}
+	response, err := f.config.Cluster.WriteBatch(ctx, client.BatchRequest{
+		Table: table.Name, Shard: f.config.Shard, ContentType: client.ContentTypeBatch, Body: batch.Encode(rows),
+		Load: &client.LoadRange{ID: f.stored.ID, StartOffset: next.startOffset, EndOffset: next.endOffset, RejectsOfTable: uint32(f.table.ID)},
+	})
+	if err == nil {
+		next.rejectsBatch = response.Batch
 	}
 	return err
 }
 
-// replaceRejects retracts the rejects of the replaced load, whose ID a later file may get.
-func (f *fileLoad) replaceRejects(ctx context.Context) error {
-	table := logformat.GetRejectsTableName(f.config.Table)
-	replaced, err := f.findLoad(ctx, table, f.replacedID)
-	if isNotFound(err) || (err == nil && replaced.Digest == "") {
-		return nil
-	} else if err != nil {
-		return err
+// findStoredRejectsOffset returns the value for f.storedRejectsOffset. Releases 0.1.0 and 0.2.0 stored
+// rejects visibly, as a load of the same ID, which is ahead if its loader was killed between the two commits.
+func (f *fileLoad) findStoredRejectsOffset(ctx context.Context, load client.Load) (uint64, error) {
+	if !f.config.Options.Quarantine || load.Offset == 0 || decodeOptionsDigest(load.Options).parser != "" {
+		return 0, nil
 	}
-	// The load that holds the new rejects is already visible, so an empty one takes the place of the old.
-	return SetAttributes(ctx, f.config.Cluster, table, client.Load{ID: f.stored.ID + "-replacement", Name: f.getLoadName()},
-		client.LoadAttributes{Replaces: f.replacedID})
+	rejects, err := f.findLoad(ctx, logformat.GetRejectsTableName(f.config.Table), load.ID)
+	if isNotFound(err) {
+		return 0, nil
+	}
+	return rejects.Offset, err
 }
 
 // commitChunk moves the load to the end of next and gives it attributes, atomically.
 func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes client.LoadAttributes) (*client.BatchResponse, error) {
 	isSwap := attributes.Replaces != "" && attributes.State == client.LoadComplete
-	if isSwap {
-		if err := f.replaceRejects(ctx); err != nil {
-			return nil, fmt.Errorf("retract the rejects of load %s: %w", f.replacedID, err)
-		}
-	}
 	request := f.newRequest(f.config.Table, f.stored, next, next.body)
 	if !reflect.DeepEqual(attributes, f.stored.LoadAttributes) {
 		request.Load.Attributes = &attributes
@@ -128,7 +116,7 @@ func newLoadRequest(table string, stored client.Load, next *chunk, body []byte) 
 		Load: &client.LoadRange{
 			ID: stored.ID, Name: stored.Name,
 			StartOffset: stored.Offset, StartDigest: stored.Digest[:min(len(stored.Digest), digestHeaderLength)],
-			EndOffset: next.endOffset, EndDigest: next.endDigest,
+			EndOffset: next.endOffset, EndDigest: next.endDigest, Rejects: next.rejectsBatch,
 		},
 	}
 }

@@ -37,7 +37,7 @@ var RejectsColumns = []schema.Column{
 }
 
 // GetRejectsTableName returns the name of the table that holds the rejects of table.
-func GetRejectsTableName(table string) string { return table + "_rejects" }
+func GetRejectsTableName(table string) string { return schema.GetRejectsTableName(table) }
 
 // NewRejectsBatch returns rejects as a batch of rejectsTable, which must have RejectsColumns.
 func NewRejectsBatch(rejectsTable *schema.Table, source string, now time.Time, rejects []Reject) (*batch.Batch, error) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"net"
 	"net/http"
 	"time"
 
@@ -39,6 +40,10 @@ func (b *bodyReader) Read(buffer []byte) (int, error) {
 	byteCount, err := b.body.Read(buffer)
 	if errors.Is(err, io.EOF) {
 		_ = b.controller.SetReadDeadline(time.Time{})
+	} else if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) {
+		// The error is retryable, because log shippers drop a batch after a 400. It does not wrap
+		// err, because a decompressor may take io.ErrUnexpectedEOF between two frames for the end.
+		err = errcode.New(errcode.Unreachable, "the connection stalled or ended within the request body (%s); send the request again", err.Error())
 	}
 	return byteCount, err
 }
@@ -90,6 +95,9 @@ func (r *request) decodeJSON(target any) error {
 	}
 	if body.refusal != nil {
 		return body.refusal
+	}
+	if errcode.Get(err) == errcode.Unreachable {
+		return err
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return errcode.New(errcode.TooLarge, "the request body exceeds the limit of %d bytes", MaxJSONBytes)

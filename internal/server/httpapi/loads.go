@@ -7,6 +7,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
@@ -14,10 +15,19 @@ func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 	if err := json.Unmarshal([]byte(encoded), &load); err != nil {
 		return nil, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
 	}
-	return &catalog.LoadRange{
+	parsed := &catalog.LoadRange{
 		ID: load.ID, Name: load.Name, Pipeline: load.Pipeline, Attributes: (*catalog.LoadAttributes)(load.Attributes),
 		StartOffset: load.StartOffset, StartDigest: load.StartDigest, EndOffset: load.EndOffset, EndDigest: load.EndDigest,
-	}, nil
+		AbsentTags: load.AbsentTags,
+	}
+	if load.RejectsOfTable != 0 {
+		parsed.ID, parsed.IsRejects = catalog.GetRejectsLoadID(schema.TableID(load.RejectsOfTable), load.ID), true
+	}
+	var err error
+	if load.Rejects != "" {
+		parsed.Rejects, err = catalog.ParseBatchID(load.Rejects)
+	}
+	return parsed, err
 }
 
 func convertLoad(load catalog.Load) client.Load {

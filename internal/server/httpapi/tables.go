@@ -15,7 +15,7 @@ const catalogTimeout = 10 * time.Second
 // tableReader is the part of the catalog that every node serves. Its reads are linearizable.
 type tableReader interface {
 	ListTables(ctx context.Context) ([]*catalog.Table, error)
-	ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error)
+	loadCatalog
 }
 
 // addCatalogEndpoint adds an endpoint that runs within catalogTimeout.
@@ -39,11 +39,7 @@ func addTableRoutes(r *router, reader tableReader, fetchTable func(ctx context.C
 		}
 		return convertTable(table), nil
 	})
-	r.addCatalogEndpoint("GET /v1/tables/{table}/loads", auth.Read, func(ctx context.Context, incoming *request) (any, error) {
-		parameters := incoming.URL.Query()
-		loads, err := reader.ListLoads(ctx, incoming.PathValue("table"), catalog.LoadFilter{IDPrefix: parameters.Get("prefix"), Tags: parameters["tag"]})
-		return client.LoadList{Loads: convertAll(loads, convertLoad)}, err
-	})
+	addLoadRoutes(r, reader)
 }
 
 // convertAll never returns nil, which JSON would encode as null.

@@ -51,10 +51,18 @@ func readRequestBody(reservation *memory.Reservation, request *BatchRequest) ([]
 	defer reservation.Shrink(decoderBytes)
 	decoder, err := newDecoder(request.Body, request.Encoding)
 	if err != nil {
-		return nil, errcode.New(errcode.InvalidInput, "the body does not match Content-Encoding %s: %w", request.Encoding, err)
+		return nil, errcode.New(classifyReadError(err), "the body does not match Content-Encoding %s: %w", request.Encoding, err)
 	}
 	defer decoder.Close()
 	return readBody(reservation, decoder, 0, maxBytes)
+}
+
+// classifyReadError tells a fault of the connection, after which the client must retry, from malformed content.
+func classifyReadError(err error) errcode.Code {
+	if errcode.Get(err) == errcode.Unreachable {
+		return errcode.Unreachable
+	}
+	return errcode.InvalidInput
 }
 
 func newDecoder(body io.Reader, encoding string) (io.ReadCloser, error) {
@@ -88,7 +96,7 @@ func readBody(reservation *memory.Reservation, reader io.Reader, expectedBytes, 
 		if errors.Is(err, io.EOF) && int64(len(body)) <= maxBytes {
 			return body, nil
 		} else if err != nil && !errors.Is(err, io.EOF) {
-			return nil, errcode.New(errcode.InvalidInput, "cannot read the body after %d bytes: %w", len(body), err)
+			return nil, errcode.New(classifyReadError(err), "cannot read the body after %d bytes: %w", len(body), err)
 		}
 	}
 	return nil, errcode.New(errcode.TooLarge, "the uncompressed body exceeds the limit of %d bytes", maxBytes)

@@ -120,7 +120,7 @@ func findGroupSize(queue []*pendingBatch, isStriped bool) int {
 	for index, pending := range queue {
 		groupBytes += len(pending.encoded)
 		if load := pending.summary.Identity.Load; load != nil {
-			loadBytes += len(load.ID) + len(load.Name) + len(load.StartDigest) + len(load.EndDigest) + load.Attributes.CountBytes()
+			loadBytes += load.CountBytes()
 		}
 		isFull := groupBytes > maxBytes || loadBytes > maxGroupLoadBytes || index == maxGroupBatches
 		if index > 0 && (isFull || pending.definition != queue[0].definition) {

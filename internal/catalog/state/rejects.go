@@ -1,0 +1,47 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+)
+
+// The records and the rejects of one range of a file are two batches in two tables, and a loader may
+// be killed between their commits. The rejects are therefore committed first and hidden, and the
+// commit that makes the records visible reveals them. Rejects that no range names stay hidden.
+
+func (c *identityCheck) addRejects(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
+	rejects := earlyRange{Range: *batch.Identity.Load, Batch: id, Size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}}
+	c.visibilityChanges = append(c.visibilityChanges, visibilityChange{rejects, batchHidden})
+	return catalog.IdentityCheckResult{Outcome: catalog.New}
+}
+
+// hasHiddenRejects reports whether next.Rejects is zero, or a hidden batch of rejects of the same load.
+func (c *identityCheck) hasHiddenRejects(next *catalog.LoadRange) bool {
+	if next.Rejects == (catalog.BatchID{}) {
+		return true
+	}
+	e, rejectsID := c.extents[next.Rejects.Extent], catalog.GetRejectsLoadID(c.table, next.ID)
+	return e != nil && slices.ContainsFunc(e.HiddenBatches, func(hidden hiddenBatch) bool {
+		return hidden.Sequence == next.Rejects.Sequence && hidden.Load == rejectsID && hidden.RevealedAt == 0
+	})
+}
+
+func newMissingRejectsConflict(next *catalog.LoadRange) catalog.IdentityCheckResult {
+	return newConflict("batch %s is not a hidden batch of rejects of load %q", next.Rejects, next.ID)
+}
+
+// attachRejects follows the advance of the load over next. It lists the extent of the rejects with those of the load, for its retraction.
+func (c *identityCheck) attachRejects(record *loadRecord, next *catalog.LoadRange) {
+	if next.Rejects != (catalog.BatchID{}) {
+		record.HiddenRejects = append(record.HiddenRejects, next.Rejects)
+		c.pending.Put(newLoadExtentKey(c.table, next.ID, next.Rejects.Extent), nil)
+	}
+	if record.Load.Attributes.Replaces != "" {
+		return
+	}
+	for _, id := range record.HiddenRejects {
+		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{earlyRange{Batch: id}, batchRevealed})
+	}
+	record.HiddenRejects = nil
+}

@@ -1,0 +1,118 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/server/auth"
+)
+
+// listedLoadBytes bounds the memory of one load in a listing: decoded, converted and as JSON.
+const listedLoadBytes = 10 << 10
+
+// loadCatalog is the part of the catalog that every node serves to loaders.
+type loadCatalog interface {
+	ListLoads(ctx context.Context, table string, filter catalog.LoadFilter) ([]catalog.Load, error)
+	UpdateFollowerMark(ctx context.Context, update *catalog.FollowerMarkUpdate) (*string, error)
+}
+
+type loadAPI struct{ catalog loadCatalog }
+
+func addLoadRoutes(r *router, loads loadCatalog) {
+	api := loadAPI{catalog: loads}
+	r.addEndpoint("GET /v1/tables/{table}/loads", auth.Read, api.listLoads)
+	r.addCatalogEndpoint("PUT /v1/followers/{id}", auth.Write, api.updateFollowerMark)
+	r.addCatalogEndpoint("DELETE /v1/followers/{id}", auth.Write, api.updateFollowerMark)
+}
+
+func (a loadAPI) updateFollowerMark(ctx context.Context, incoming *request) (any, error) {
+	var body client.FollowerMark
+	if err := incoming.decodeJSON(&body); err != nil {
+		return nil, err
+	}
+	mark, err := a.catalog.UpdateFollowerMark(ctx, &catalog.FollowerMarkUpdate{
+		FollowerID: incoming.PathValue("id"), Mark: body.Mark, IsDeletion: incoming.Method == http.MethodDelete,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return client.FollowerMark{Mark: *mark}, nil
+}
+
+func parseLoadFilter(parameters url.Values) (catalog.LoadFilter, error) {
+	filter := catalog.LoadFilter{
+		IDPrefix: parameters.Get("prefix"), Tags: parameters["tag"], IsRetracted: parameters.Has("retracted"),
+		AfterID: parameters.Get("after"), Limit: catalog.MaxListedLoads,
+	}
+	if text := parameters.Get("retracted"); filter.IsRetracted && (text != "true" || len(filter.Tags) > 0) {
+		return filter, errcode.New(errcode.InvalidInput, "parameter retracted is %q with %d tags; expected true and no tag", text, len(filter.Tags))
+	}
+	if parameters.Has("limit") {
+		var err error
+		if filter.Limit, err = strconv.Atoi(parameters.Get("limit")); err != nil || filter.Limit < 1 || filter.Limit > catalog.MaxListedLoads {
+			return filter, errcode.New(errcode.InvalidInput, "parameter limit is %q; expected 1 to %d", parameters.Get("limit"), catalog.MaxListedLoads)
+		}
+	}
+	return filter, nil
+}
+
+func (a loadAPI) listLoads(incoming *request) (any, error) {
+	parameters := incoming.URL.Query()
+	filter, err := parseLoadFilter(parameters)
+	if err != nil {
+		return nil, err
+	}
+	page, err := a.readPage(incoming, filter)
+	if err != nil {
+		return nil, err
+	}
+	if len(page) == catalog.MaxListedLoads {
+		if err := incoming.resultMemory.Grow(incoming.Context(), catalog.MaxListedLoads*listedLoadBytes); err != nil {
+			return nil, err
+		}
+	}
+	if parameters.Has("limit") || len(page) < filter.Limit {
+		return client.LoadList{Loads: page}, nil
+	}
+	if a.streamLoads(incoming, filter, page) != nil {
+		panic(http.ErrAbortHandler) // The status has been sent, so only a broken connection can tell the client.
+	}
+	return streamed{}, nil
+}
+
+func (a loadAPI) readPage(incoming *request, filter catalog.LoadFilter) ([]client.Load, error) {
+	ctx, cancel := context.WithTimeout(incoming.Context(), catalogTimeout)
+	defer cancel()
+	loads, err := a.catalog.ListLoads(ctx, incoming.PathValue("table"), filter)
+	return convertAll(loads, convertLoad), err
+}
+
+// streamLoads sends page and all later ones as one client.LoadList, and holds one page at a time.
+func (a loadAPI) streamLoads(incoming *request, filter catalog.LoadFilter, page []client.Load) error {
+	incoming.writer.Header().Set("Content-Type", client.ContentTypeJSON)
+	incoming.writer.Header().Set("Cache-Control", "no-store")
+	for separator := `{"loads":[`; len(page) > 0; separator = "," {
+		array, err := json.Marshal(page)
+		if err != nil {
+			return err
+		}
+		// This call fails only if the client is gone, which the write reports.
+		_ = http.NewResponseController(incoming.writer).SetWriteDeadline(time.Now().Add(responseTimeout))
+		if _, err := incoming.writer.Write(append([]byte(separator), array[1:len(array)-1]...)); err != nil {
+			return err
+		}
+		filter.AfterID = page[len(page)-1].ID
+		if page, err = a.readPage(incoming, filter); err != nil {
+			return err
+		}
+	}
+	_, err := incoming.writer.Write([]byte("]}\n"))
+	return err
+}
