@@ -32,7 +32,7 @@ type Config struct {
 	Token string
 	// CAFile names a PEM file of the certificate authorities to trust instead of the system's.
 	CAFile string
-	// RetryTimeout limits the retries of a request, from its first failure. If
+	// RetryTimeout limits the retries of a request, from its first failure or the loss of a node that was working on it. If
 	// negative, a request fails once every server has been tried.
 	RetryTimeout time.Duration
 	// OnRetry, if set, is called with the error of each attempt that is retried.

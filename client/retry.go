@@ -10,6 +10,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -25,6 +26,9 @@ const (
 
 	initialBackoff = 20 * time.Millisecond
 	maxBackoff     = 500 * time.Millisecond
+
+	// maxInterruptions allows for two rolling restarts of five coordinators during one request.
+	maxInterruptions = 10
 )
 
 var errUnresponsive = errors.New("node does not answer GET /healthz")
@@ -50,11 +54,23 @@ type redirectError struct{ workerURL string }
 
 func (e *redirectError) Error() string { return "unexpected redirect to " + e.workerURL }
 
+// interruptedError ends an attempt on which a live node had been working when it stopped or was cut off.
+type interruptedError struct{ error }
+
+func (e interruptedError) Unwrap() error { return e.error }
+
+// isNodeLoss reports whether err says that the node went away, and not that it refused the request.
+func isNodeLoss(err error) bool {
+	nodeError, isReply := errors.AsType[*Error](err)
+	return !isReply || nodeError.StatusCode == http.StatusBadGateway || nodeError.Code == "canceled" || nodeError.Code == "unreachable"
+}
+
 // retry calls attempt on one server after another until it succeeds, fails
-// with an error that isRetryable rejects, or RetryTimeout expires.
+// with an error that isRetryable rejects, or RetryTimeout expires. The time for which a node
+// worked on the request was no outage, so RetryTimeout starts again after an interruptedError.
 func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) error {
 	var deadline time.Time
-	backoff := initialBackoff
+	backoff, interruptionCount := initialBackoff, 0
 	for attemptCount := 1; ; attemptCount++ {
 		index := c.serverIndex.Load()
 		err := attempt(c.config.Servers[index%uint64(len(c.config.Servers))])
@@ -62,6 +78,9 @@ func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attemp
 			return err
 		}
 		c.serverIndex.CompareAndSwap(index, index+1)
+		if _, isInterrupted := errors.AsType[interruptedError](err); isInterrupted && interruptionCount < maxInterruptions {
+			attemptCount, interruptionCount = 1, interruptionCount+1
+		}
 		if attemptCount == 1 {
 			deadline = time.Now().Add(c.config.RetryTimeout)
 		}
@@ -102,25 +121,31 @@ func (c *Client) send(ctx context.Context, server string, request *request) erro
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	probeTimeout := max(request.probeTimeout, initialProbeTimeout)
-	monitor := time.AfterFunc(probeInterval, func() { cancel(c.monitorServer(ctx, server, probeTimeout)) })
+	var wasAlive atomic.Bool
+	monitor := time.AfterFunc(probeInterval, func() { cancel(c.monitorServer(ctx, server, probeTimeout, &wasAlive)) })
 	defer monitor.Stop()
 
 	err := c.roundTrip(ctx, server, request)
 	if errors.Is(err, errUnresponsive) {
 		request.probeTimeout = min(2*probeTimeout, maxProbeTimeout)
 	}
+	if err != nil && wasAlive.Load() && isTransient(err) && isNodeLoss(err) {
+		return interruptedError{err}
+	}
 	return err
 }
 
-// monitorServer probes server until ctx ends or a probe exceeds probeTimeout.
+// monitorServer probes server until ctx ends or a probe exceeds probeTimeout, and sets wasAlive once one succeeds.
 // A refused probe is ignored: a node that shuts down finishes its requests.
-func (c *Client) monitorServer(ctx context.Context, server string, probeTimeout time.Duration) error {
+func (c *Client) monitorServer(ctx context.Context, server string, probeTimeout time.Duration, wasAlive *atomic.Bool) error {
 	for {
 		probeContext, cancel := context.WithTimeoutCause(ctx, probeTimeout, errUnresponsive)
 		err := c.roundTrip(probeContext, server, &request{method: http.MethodGet, target: "/healthz"})
 		cancel()
 		if errors.Is(err, errUnresponsive) {
 			return errUnresponsive
+		} else if err == nil {
+			wasAlive.Store(true)
 		}
 		if err := clock.Sleep(ctx, probeInterval); err != nil {
 			return err
