@@ -15,6 +15,9 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
+// syncBytes bounds the bytes that one fsync writes, so that it ends within idleTimeout on a slow mount.
+const syncBytes = 16 << 20
+
 // directoryStore keeps each object in a file.
 type directoryStore struct{ root string }
 
@@ -29,8 +32,11 @@ func (d directoryStore) Put(_ context.Context, name string, contents *io.Section
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyN(file, contents, contents.Size())
-	if err = cmp.Or(err, file.Sync(), file.Close()); err == nil {
+	for remainingBytes := contents.Size(); remainingBytes > 0 && err == nil; remainingBytes -= syncBytes {
+		_, err = io.CopyN(file, contents, min(remainingBytes, syncBytes))
+		err = cmp.Or(err, file.Sync())
+	}
+	if err = cmp.Or(err, file.Close()); err == nil {
 		err = vfs.OS.Rename(temporary, target)
 	}
 	if err != nil {

@@ -24,13 +24,15 @@ type Store interface {
 }
 
 // Open returns the Store at location: an absolute path, or s3://BUCKET/PREFIX. It performs no I/O.
+// A call of the Store fails once it has transferred no byte for idleTimeout.
 func Open(location string) (Store, error) {
 	if bucketAndPrefix, isS3 := strings.CutPrefix(location, "s3://"); isS3 {
-		return openS3(bucketAndPrefix)
+		bucket, err := openS3(bucketAndPrefix)
+		return timeoutStore{bucket}, err
 	}
 	if !path.IsAbs(location) {
 		// The message omits location, which may be a URL with credentials.
 		return nil, errcode.New(errcode.InvalidInput, "the location is neither an absolute path nor an s3:// URL")
 	}
-	return directoryStore{root: location}, nil
+	return timeoutStore{directoryStore{root: location}}, nil
 }
