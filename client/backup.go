@@ -11,7 +11,8 @@ type BackupRequest struct {
 	// To is the absolute path of a directory that all nodes see, or s3://BUCKET/PREFIX.
 	To string `json:"to"`
 	// VerifyAll also reads the files that the backup shares with the previous one, and replaces the damaged ones.
-	VerifyAll bool `json:"verify_all,omitempty"`
+	// Nil is true. With false, only their sizes are checked.
+	VerifyAll *bool `json:"verify_all,omitempty"`
 }
 
 // RestoreRequest is the body of POST /v1/restore.

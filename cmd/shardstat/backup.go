@@ -24,7 +24,8 @@ func newBackupCommand() *cobra.Command {
 	var request client.BackupRequest
 	flags, format := addClientFlags(command, interactiveRetryTimeout), addFormatFlag(command, "json")
 	command.Flags().StringVar(&request.To, "to", "", locationUsage)
-	command.Flags().BoolVar(&request.VerifyAll, "verify-all", false, "also read the files of earlier backups that this one needs, and replace damaged ones")
+	request.VerifyAll = command.Flags().Bool("verify-all", true,
+		"read the files of earlier backups that this one needs, and replace damaged ones; false checks only their sizes")
 	requireFlags(command, "to")
 	command.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, _ []string) (err error) {
 		if request.To, err = resolveLocation(request.To); err != nil {

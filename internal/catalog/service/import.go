@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
@@ -79,7 +80,17 @@ func (i *Import) Finish(ctx context.Context) error {
 }
 
 // PlanReplicaPairs returns a pair of replicas for each worker that accepts copies, or none if there are too few.
-func (s *Service) PlanReplicaPairs() [][]snapshot.WorkerID {
-	pairs, _ := readLocal(s, func(kv.Reader) ([][]snapshot.WorkerID, error) { return s.machine.PlanReplicaPairs(), nil })
-	return pairs
+// zones is indexed by the worker's ID.
+func (s *Service) PlanReplicaPairs() (pairs [][]snapshot.WorkerID, zones []string) {
+	_ = s.node.View(func(kv.Reader) { pairs, zones = s.machine.PlanReplicaPairs(), s.machine.ListZones() }) // A failure leaves no pairs.
+	return pairs, zones
+}
+
+// GetAttempt returns the revision with which workers check that the import is still in progress.
+func (i *Import) GetAttempt() catalog.Revision { return catalog.Revision(i.pending.Attempt) }
+
+func (s *Service) checkImportAttempt(ctx context.Context, attempt *catalog.Revision) (*struct{}, error) {
+	return readAfterBarrier(ctx, s, func(kv.Reader) (*struct{}, error) {
+		return &struct{}{}, s.machine.CheckImportAttempt(state.ImportAttempt(*attempt))
+	})
 }

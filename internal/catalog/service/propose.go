@@ -58,8 +58,18 @@ func readLocal[Value any](s *Service, read func(kv.Reader) (Value, error)) (valu
 	return value, err
 }
 
-// readLatest is readLocal after every command that was committed before the call.
+// readLatest is readAfterBarrier for what clients see. It fails during an import, when the catalog would appear to be empty.
 func readLatest[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
+	return readAfterBarrier(ctx, s, func(store kv.Reader) (value Value, err error) {
+		if err := s.machine.CheckNoImport(); err != nil {
+			return value, err
+		}
+		return read(store)
+	})
+}
+
+// readAfterBarrier is readLocal after every command that was committed before the call.
+func readAfterBarrier[Value any](ctx context.Context, s *Service, read func(kv.Reader) (Value, error)) (Value, error) {
 	return retryWhileUnavailable(ctx, func() (value Value, err error) {
 		if err := s.node.WaitForBarrier(ctx); err != nil {
 			return value, err

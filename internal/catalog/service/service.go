@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/wakeup"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
@@ -85,6 +86,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	s.registerWorkerProcedures(mux)
 	timesource.ReadProcedure.Handle(mux, s.readOwnClocks)
+	catalog.CheckImportProcedure.Handle(mux, s.LocateLeader, s.checkImportAttempt)
 	memberStatusProcedure.Handle(mux, s.getMemberStatus)
 	listHealthProcedure.Handle(mux, s.listHealth)
 }

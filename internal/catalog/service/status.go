@@ -55,7 +55,7 @@ func (s *Service) listMemberStatuses(ctx context.Context) []memberStatus {
 
 // GetStatus returns the state of the cluster.
 func (s *Service) GetStatus(ctx context.Context) (*catalog.Status, error) {
-	status, err := readLatest(ctx, s, func(store kv.Reader) (*catalog.Status, error) {
+	status, err := readAfterBarrier(ctx, s, func(store kv.Reader) (*catalog.Status, error) {
 		status := s.machine.GetStatus(s.getCatalogTime())
 		status.Sources, status.IncompleteLoads = s.machine.ListSources(store), s.machine.ListIncompleteLoads(store)
 		return status, nil

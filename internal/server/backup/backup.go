@@ -72,17 +72,21 @@ func (j *backupJob) writeBackup(ctx context.Context) error {
 	if err := j.writeExtents(ctx, export.Extents, previous); err != nil {
 		return err
 	}
+	// Another cluster may have completed its first backup meanwhile.
+	if _, err := j.findPreviousBackup(ctx); err != nil {
+		return err
+	}
 	return j.target.PutManifest(ctx, &j.manifest)
 }
 
-// listPreviousExtents returns the extents of the latest backup, if that is intact and of this cluster.
+// listPreviousExtents returns the extents of the latest intact backup, if that is of this cluster.
 func (j *backupJob) listPreviousExtents(ctx context.Context) (map[snapshot.ExtentID]*archive.Extent, error) {
-	previous, err := j.target.FindManifest(ctx, 0)
-	if err != nil && !archive.IsObjectLost(err) {
+	previous, err := j.findPreviousBackup(ctx)
+	if err != nil {
 		return nil, err
 	}
 	extents := map[snapshot.ExtentID]*archive.Extent{}
-	if err == nil && previous.ClusterID == j.manifest.ClusterID {
+	if previous != nil && previous.ClusterID == j.manifest.ClusterID {
 		for index, extent := range previous.Extents {
 			extents[extent.Batches.Extent] = &previous.Extents[index]
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -22,7 +23,7 @@ func (m *Manager) Restore(ctx context.Context, location string, id snapshot.ID) 
 		if err != nil {
 			return Result{}, err
 		}
-		if len(manifest.Extents) > 0 && len(m.catalog.PlanReplicaPairs()) == 0 {
+		if pairs, _ := m.catalog.PlanReplicaPairs(); len(manifest.Extents) > 0 && len(pairs) == 0 {
 			return Result{}, errTooFewWorkers
 		}
 		job := &restoreJob{Manager: m, location: location, source: source, manifest: manifest}
@@ -44,7 +45,7 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := j.fetchExtents(ctx); err != nil {
+	if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
 		return err
 	}
 	if err := j.importCatalog(ctx, catalogImport); err != nil {
@@ -78,34 +79,41 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 }
 
 // fetchExtents has one task per element of holders.
-func (j *restoreJob) fetchExtents(ctx context.Context) error {
+func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
 	j.holders = make([]snapshot.WorkerID, len(j.manifest.Extents)*placement.ReplicaCount)
 	return j.runTasks(ctx, taskSet{taskCount: len(j.holders), planRound: j.planFetches, runTask: func(ctx context.Context, worker rpc.Peer, task int) error {
-		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount]}
+		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount], Attempt: attempt}
 		_, err := archive.RestoreProcedure.Call(ctx, j.transport, worker, request)
 		return err
 	}})
 }
 
-// planFetches deals the extents to pairs of workers in turn. That spreads every time window over the cluster,
-// and a repeated restore finds its earlier copies. A failed copy moves to a worker of the next pair.
 func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]int, error) {
-	pairs, queues := j.catalog.PlanReplicaPairs(), map[rpc.Peer][]int{}
+	pairs, zones := j.catalog.PlanReplicaPairs()
 	if len(pairs) == 0 {
 		return nil, errTooFewWorkers
 	}
-	workers := j.catalog.GetRoster().Workers
+	j.chooseHolders(roundIndex, pending, pairs, zones)
+	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
 	for _, task := range pending {
-		extentIndex, copyIndex := task/placement.ReplicaCount, task%placement.ReplicaCount
-		pair, holders := pairs[(extentIndex+roundIndex)%len(pairs)], j.getHolders(extentIndex)
-		holders[copyIndex] = pair[copyIndex]
-		otherIndex := 1 - copyIndex
-		_, isOtherPending := slices.BinarySearch(pending, task-copyIndex+otherIndex)
-		if !isOtherPending && holders[otherIndex] == pair[copyIndex] {
-			holders[copyIndex] = pair[otherIndex]
-		}
-		peer := workers[holders[copyIndex]].Peer
+		peer := workers[j.holders[task]].Peer
 		queues[peer] = append(queues[peer], task)
 	}
 	return queues, nil
+}
+
+// chooseHolders deals the extents to pairs of workers in turn. That spreads every time window over the cluster, and a
+// repeated restore finds its earlier copies. A failed copy moves to the worker of the next pair that is apart from the other copy.
+func (j *restoreJob) chooseHolders(roundIndex int, pending []int, pairs [][]snapshot.WorkerID, zones []string) {
+	for _, task := range pending {
+		extentIndex, copyIndex := task/placement.ReplicaCount, task%placement.ReplicaCount
+		pair, holders, otherIndex := pairs[(extentIndex+roundIndex)%len(pairs)], j.getHolders(extentIndex), 1-copyIndex
+		chosen, alternative, otherHolder := pair[copyIndex], pair[otherIndex], holders[otherIndex]
+		_, isOtherPending := slices.BinarySearch(pending, task-copyIndex+otherIndex)
+		canSeparateZones := zones[chosen] == zones[otherHolder] && zones[alternative] != zones[otherHolder]
+		if !isOtherPending && (chosen == otherHolder || canSeparateZones) {
+			chosen = alternative
+		}
+		holders[copyIndex] = chosen
+	}
 }

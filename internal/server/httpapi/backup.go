@@ -33,7 +33,7 @@ func addBackupRoutes(r *router, manager *backup.Manager) {
 		if err := incoming.decodeJSON(&body); err != nil {
 			return backup.Result{}, err
 		}
-		return manager.BackUp(incoming.Context(), body.To, body.VerifyAll)
+		return manager.BackUp(incoming.Context(), body.To, body.VerifyAll == nil || *body.VerifyAll)
 	})
 	addRoute("POST /v1/restore", func(incoming *request) (backup.Result, error) {
 		var body client.RestoreRequest

@@ -87,11 +87,7 @@ func (a *Archive) backUpExtent(ctx context.Context, source *store.Store, request
 }
 
 // restoreExtent gives target a complete copy by a repair, which verifies every byte and resumes an earlier attempt.
-func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent *Extent) error {
-	files, err := a.readIndex(ctx, extent)
-	if err != nil {
-		return err
-	}
+func (a *Archive) restoreExtent(ctx context.Context, target *store.Store, extent *Extent, files []archivedFile) error {
 	id, source := extent.Batches.Extent, &extentSource{archive: a, files: files}
 	// An attempt with the backup of another cluster may have left other batches under the same ID.
 	localFiles, _ := target.ListFiles(ctx, &store.FileListRequest{Extent: id}) // It fails if there is no copy.

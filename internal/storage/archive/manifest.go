@@ -6,10 +6,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
-	"path"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
@@ -60,27 +57,29 @@ func (m *Manifest) CountBytes() (byteCount int64) {
 
 // PutManifest completes a backup. Every object that manifest refers to must be durable.
 func (a *Archive) PutManifest(ctx context.Context, manifest *Manifest) error {
-	baseName := fmt.Sprintf("%s-%d", time.UnixMicro(manifest.Snapshot.Time).UTC().Format("20060102T150405.000000Z"), manifest.Snapshot.ID)
-	name, encoded := path.Join(manifestDirectory, baseName), append([]byte(manifestMagic), formatVersion)
-	encoded = append(encoded, wire.Marshal(manifest)...)
+	name, err := a.chooseManifestName(ctx, manifest.Snapshot)
+	if err != nil {
+		return err
+	}
+	encoded := slices.Concat([]byte(manifestMagic), []byte{formatVersion}, wire.Marshal(manifest))
 	digest := sha256.Sum256(encoded)
 	encoded = append(encoded, digest[:]...)
 	if err := a.objects.Put(ctx, name, io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))); err != nil {
 		return a.wrapError(name, err)
 	}
-	_, err := a.readManifest(ctx, name)
+	_, err = a.readManifest(ctx, name)
 	return err
 }
 
 // FindManifest returns the backup of the given snapshot, or the latest one if id is 0.
 func (a *Archive) FindManifest(ctx context.Context, id snapshot.ID) (*Manifest, error) {
-	names, err := a.objects.List(ctx, manifestDirectory)
+	entries, err := a.listManifests(ctx)
 	if err != nil {
-		return nil, errcode.New(errcode.DiskUnavailable, "list the backups at %s: %w", a.location, err)
+		return nil, err
 	}
-	for _, name := range slices.Backward(names) {
-		if _, idText, isManifest := strings.Cut(name, "Z-"); isManifest && (id == 0 || idText == fmt.Sprint(id)) {
-			return a.readManifest(ctx, path.Join(manifestDirectory, name))
+	for _, entry := range entries {
+		if id == 0 || entry.snapshot == id {
+			return a.readManifest(ctx, entry.name)
 		}
 	}
 	if id != 0 {

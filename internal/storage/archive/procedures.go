@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
@@ -38,10 +39,12 @@ type BackupReply struct {
 type RestoreRequest struct {
 	Location string `cbor:"1,keyasint"`
 	Extent   Extent `cbor:"2,keyasint"`
+	// Attempt is the revision at which the restore began.
+	Attempt catalog.Revision `cbor:"3,keyasint"`
 }
 
 // Register adds a worker's procedures to mux.
-func Register(mux *rpc.Mux, local *store.Store) {
+func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
 	liveness.NewDetector(nil, PingMethod).Register(mux, nil) // It only answers.
 	BackupProcedure.Handle(mux, func(ctx context.Context, request *BackupRequest) (*BackupReply, error) {
 		archive, err := Open(request.Location)
@@ -50,11 +53,19 @@ func Register(mux *rpc.Mux, local *store.Store) {
 		}
 		return archive.backUpExtent(ctx, local, request)
 	})
+	fence := newRestoreFence(checker)
 	RestoreProcedure.Handle(mux, func(ctx context.Context, request *RestoreRequest) (*struct{}, error) {
 		archive, err := Open(request.Location)
 		if err != nil {
 			return nil, err
 		}
-		return &struct{}{}, archive.restoreExtent(ctx, local, &request.Extent)
+		// The index is read first, so that no call of the location lies between the fence's check and the deletion of a copy.
+		files, err := archive.readIndex(ctx, &request.Extent)
+		if err != nil {
+			return nil, err
+		}
+		return &struct{}{}, fence.runRequest(ctx, request, func(ctx context.Context) error {
+			return archive.restoreExtent(ctx, local, &request.Extent, files)
+		})
 	})
 }

@@ -1,0 +1,122 @@
+package archive
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/store"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+)
+
+const testExtent = 7
+
+// fakeCatalog has no import in progress while currentAttempt is 0.
+type fakeCatalog struct{ currentAttempt atomic.Uint64 }
+
+func (c *fakeCatalog) CheckImportAttempt(_ context.Context, attempt catalog.Revision) error {
+	if uint64(attempt) != c.currentAttempt.Load() {
+		return errSuperseded
+	}
+	return nil
+}
+
+func openStore(t *testing.T) *store.Store {
+	opened, err := store.Open(store.Config{FS: vfstest.NewMemory(), Directory: "data", Policy: storetest.SmallPolicy, OnDamage: func(snapshot.ExtentID) {}})
+	require.NoError(t, err)
+	t.Cleanup(opened.Close)
+	return opened
+}
+
+// backUpLabels writes testExtent with one batch per label to location.
+func backUpLabels(t *testing.T, location string, labels ...int) Extent {
+	source, group := openStore(t), &store.Group{Extent: testExtent}
+	for _, label := range labels {
+		group.Batches = append(group.Batches, batch.Encode(storetest.NewBatch(label, time.Unix(0, 0))))
+	}
+	require.NoError(t, source.Append(t.Context(), group))
+	target, err := Open(location)
+	require.NoError(t, err)
+	batches := snapshot.BatchRange{Extent: testExtent, Span: snapshot.Span{End: snapshot.Sequence(len(labels))}}
+	reply, err := target.backUpExtent(t.Context(), source, &BackupRequest{Batches: batches})
+	require.NoError(t, err)
+	return reply.Extent
+}
+
+func TestSupersededRestoreChangesNoCopy(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		network, mux, target, checker := simnet.New(1), new(rpc.Mux), openStore(t), new(fakeCatalog)
+		defer network.Close()
+		Register(mux, target, checker)
+		transport := network.Listen("worker", mux)
+		restoreExtent := func(attempt catalog.Revision, extent Extent) error {
+			_, err := RestoreProcedure.Call(t.Context(), transport, rpc.Peer{Name: "worker"}, &RestoreRequest{Location: location, Extent: extent, Attempt: attempt})
+			return err
+		}
+		older, newer := backUpLabels(t, location, 1), backUpLabels(t, location, 1, 2)
+		checker.currentAttempt.Store(2)
+		require.NoError(t, restoreExtent(2, newer))
+		for _, currentAttempt := range []uint64{2, 0} {
+			checker.currentAttempt.Store(currentAttempt)
+			require.Equal(t, errcode.Conflict, errcode.Get(restoreExtent(1, older)))
+			labels, err := storetest.ReadLabels(target, newer.Batches)
+			require.NoError(t, err)
+			require.Equal(t, storetest.ListLabels(1, 2), labels)
+		}
+		checker.currentAttempt.Store(3)
+		require.NoError(t, restoreExtent(3, older))
+	})
+}
+
+func TestLaterRestoreCancelsAndAwaitsTheEarlierOne(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		checker, earlierResult := new(fakeCatalog), make(chan error, 1)
+		fence, hasEarlierEnded := newRestoreFence(checker), false
+		checker.currentAttempt.Store(1)
+		go func() {
+			earlierResult <- fence.runRequest(t.Context(), &RestoreRequest{Attempt: 1}, func(ctx context.Context) error {
+				<-ctx.Done()
+				time.Sleep(time.Second)
+				hasEarlierEnded = true
+				return ctx.Err()
+			})
+		}()
+		synctest.Wait()
+		checker.currentAttempt.Store(2)
+		callCount := 0
+		for range 2 {
+			require.NoError(t, fence.runRequest(t.Context(), &RestoreRequest{Attempt: 2}, func(context.Context) error {
+				require.True(t, hasEarlierEnded)
+				callCount++
+				return nil
+			}))
+		}
+		require.Equal(t, 1, callCount, "a repeated request leaves the complete copy alone")
+		require.ErrorIs(t, <-earlierResult, errSuperseded)
+	})
+}
+
+func TestLatestBackupIsFoundAfterTheTimeWasReset(t *testing.T) {
+	target, err := Open(t.TempDir())
+	require.NoError(t, err)
+	// The backup of snapshot 2 is slow, and ends last.
+	for _, taken := range []catalog.Snapshot{{ID: 1, Time: 9_000_000}, {ID: 3, Time: 2_000_000}, {ID: 2, Time: 1_000_000}} {
+		require.NoError(t, target.PutManifest(t.Context(), &Manifest{Snapshot: taken}))
+	}
+	latest, err := target.FindManifest(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, catalog.Snapshot{ID: 3, Time: 2_000_000}, latest.Snapshot)
+}
