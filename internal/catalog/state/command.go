@@ -11,9 +11,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 )
 
-// requestLifetime is how long a repeated RequestID gets the first result.
-const requestLifetime = 24 * time.Hour
-
 // Command is a pointer to one of the types in commandTypes.
 type Command interface {
 	// apply changes nothing if it returns an error.
@@ -55,6 +52,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[ImportRecords](),
 	reflect.TypeFor[FinishImport](),
 	reflect.TypeFor[UpdateFollowerMark](),
+	reflect.TypeFor[SettleRequest](),
 }
 
 // Result is the outcome of one command.
@@ -82,20 +80,27 @@ func GetValue[Value any](result Result) (value Value, err error) {
 type Proposal struct {
 	// Time is the proposer's estimate of the catalog time. The command runs at that of the previous one if that is later.
 	Time time.Time
-	// RequestID, if nonzero, makes a successful command idempotent.
+	// RequestID, if nonzero, makes the command idempotent: a later one with this ID gets its result.
 	RequestID catalog.RequestID
-	Command   Command
+	// RequestTime, if nonzero, is the catalog time at which the request was sent, in microseconds since the Unix epoch.
+	// The command fails with ErrLateRequest if that is over MaxRequestDelay ago.
+	RequestTime int64
+	Command     Command
 	// Version is the format version of the release that proposed the command; Encode takes 0 for the current one. Other members
 	// may have applied and acknowledged a command before an upgrade, so it must have the effect that it had in that release.
 	Version int
 }
 
-// Encode returns varints for the format version, the time, the request ID and the command's type, then the command as CBOR.
+// Encode returns varints for the format version, the time, the request's ID and time, and the command's type, then the command as CBOR.
 func (p Proposal) Encode() []byte {
 	var writer wire.Writer
-	writer.PutUint(uint64(cmp.Or(p.Version, formatVersion)))
+	version := cmp.Or(p.Version, formatVersion)
+	writer.PutUint(uint64(version))
 	writer.PutInt(p.Time.UnixMicro())
 	writer.PutUint(uint64(p.RequestID))
+	if version >= version3 {
+		writer.PutInt(p.RequestTime)
+	}
 	writer.PutCount(slices.Index(commandTypes, reflect.TypeOf(p.Command).Elem()))
 	writer.PutBytes(wire.Marshal(p.Command))
 	return writer.Buffer
@@ -108,7 +113,9 @@ func decodeProposal(encoded []byte) (Proposal, error) {
 		return Proposal{}, fmt.Errorf("catalog command has format version %d; this release reads version %d", version, formatVersion)
 	}
 	proposal := Proposal{Time: time.UnixMicro(reader.ReadInt()), RequestID: catalog.RequestID(reader.ReadUint())}
-	proposal.Version = int(version)
+	if proposal.Version = int(version); version >= version3 {
+		proposal.RequestTime = reader.ReadInt()
+	}
 	commandType, body := reader.ReadUint(), reader.ReadBytes()
 	if err := reader.Finish(); err != nil {
 		return Proposal{}, fmt.Errorf("catalog command: %w", err)
@@ -118,29 +125,4 @@ func decodeProposal(encoded []byte) (Proposal, error) {
 	}
 	proposal.Command = reflect.New(commandTypes[commandType]).Interface().(Command)
 	return proposal, wire.Unmarshal(body, proposal.Command)
-}
-
-// requestRecord is the result of a command with a RequestID.
-type requestRecord struct {
-	_      struct{} `cbor:",toarray"`
-	Time   int64
-	Result []byte
-}
-
-func (tx *transaction) applyOnce(p Proposal) Result {
-	var key []byte
-	if p.RequestID != 0 {
-		key = newKey(requestPrefix, uint64(p.RequestID))
-		if record := getRecord[requestRecord](tx.store, key); record != nil {
-			return Result{encoded: record.Result}
-		}
-	}
-	if tx.ImportAttempt != 0 && !isAllowedDuringImport(p.Command) {
-		return Result{err: errImportInProgress}
-	}
-	value, err := p.Command.apply(tx)
-	if key != nil && err == nil {
-		tx.store.Put(key, wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(value)}))
-	}
-	return Result{value: value, err: err}
 }

@@ -24,7 +24,7 @@ var errImportInProgress = errcode.New(errcode.Conflict,
 func isAllowedDuringImport(command Command) bool {
 	switch command.(type) {
 	case *BeginImport, *ClearRecords, *ImportRecords, *FinishImport,
-		*RegisterWorker, *SetWorkerHealth, *ReportCopies, *StartEpoch, *RecordTime, *StoreReceipts:
+		*RegisterWorker, *SetWorkerHealth, *ReportCopies, *StartEpoch, *RecordTime, *SettleRequest, *StoreReceipts:
 		return true
 	}
 	return false

@@ -85,6 +85,9 @@ func (c *PurgeTable) apply(tx *transaction) (any, error) {
 type PurgeDueData struct {
 	Table   schema.TableID `cbor:"1,keyasint"`
 	IsEarly bool           `cbor:"2,keyasint,omitempty"`
+	// PlannedAt, if nonzero, is the revision that the proposer saw. A leader that was paused since
+	// must not purge what a later drop or change of the retention has removed.
+	PlannedAt catalog.Revision `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *PurgeDueData) apply(tx *transaction) (any, error) {
@@ -92,6 +95,8 @@ func (c *PurgeDueData) apply(tx *transaction) (any, error) {
 	switch t := tx.tables[c.Table]; {
 	case t == nil:
 		return nil, errcode.New(errcode.NotFound, "table with ID %d was purged", c.Table)
+	case c.PlannedAt != 0 && c.PlannedAt < tx.SchemaRevision:
+		return nil, errcode.New(errcode.Conflict, "the purge was planned at revision %d, before the change of a table at %d", c.PlannedAt, tx.SchemaRevision)
 	case t.Drop != nil && (c.IsEarly || tx.isDropFinal(t, tx.now)):
 		tx.purgeDroppedTable(t, &result)
 	case c.IsEarly:

@@ -78,7 +78,7 @@ func (m *Machine) PlanEarlyPurge(workers []snapshot.WorkerID, now int64) *Planne
 	if largest == nil {
 		return nil
 	}
-	return &PlannedPurge{TableName: largest.getName(), Command: &PurgeDueData{Table: largest.getID(), IsEarly: true}}
+	return &PlannedPurge{TableName: largest.getName(), Command: &PurgeDueData{Table: largest.getID(), IsEarly: true, PlannedAt: m.Revision}}
 }
 
 func limitPlan[Element any](elements []Element) []Element {

@@ -63,7 +63,7 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	case loadPrefix, retractedLoadPrefix, loadTagPrefix, sourcePrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
-		return hasElapsed(requestLifetime, decodeRecord[requestRecord](encoded).Time, tx.now)
+		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)
 	case receiptPrefix:
 		return hasElapsed(catalog.ReceiptLifetime, int64(firstNumber), tx.now)
 	}

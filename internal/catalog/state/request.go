@@ -1,0 +1,89 @@
+package state
+
+import (
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+)
+
+// Both periods are measured in uptime. An attempt that is not late thus finds the result of
+// any earlier one, provided that its client stops retrying well within requestLifetime.
+const (
+	// requestLifetime is how long a repeated RequestID gets the first result.
+	requestLifetime = 24 * time.Hour
+	// MaxRequestDelay is the longest time from Proposal.RequestTime to the command.
+	MaxRequestDelay = 5 * time.Minute
+)
+
+// ErrLateRequest refuses an attempt that its client has probably abandoned. It is not the request's result: a new attempt can succeed.
+var ErrLateRequest = errcode.New(errcode.Expired, "the request was sent over %v before the catalog time, and was not applied", MaxRequestDelay)
+
+// requestRecord is the result of a command with a RequestID: its value, or under newFailureKey its Failure.
+type requestRecord struct {
+	_      struct{} `cbor:",toarray"`
+	Time   int64
+	Result []byte
+}
+
+func newRequestKey(id catalog.RequestID) []byte { return newKey(requestPrefix, uint64(id)) }
+
+func newFailureKey(id catalog.RequestID) []byte { return append(newRequestKey(id), 'f') }
+
+// Failure is an error as the catalog stores it.
+type Failure struct {
+	_       struct{} `cbor:",toarray"`
+	Code    errcode.Code
+	Message string
+}
+
+// NewFailure returns the stored form of err.
+func NewFailure(err error) *Failure { return &Failure{Code: errcode.Get(err), Message: err.Error()} }
+
+func (f *Failure) toError() error { return errcode.New(f.Code, "%s", f.Message) }
+
+// SettleRequest changes nothing, and fails with Failure unless that is nil. It gives a result to a request that has ended before
+// it reached its own command, so that no other attempt can take effect later. If one already has, its result is returned instead.
+type SettleRequest struct {
+	Failure *Failure `cbor:"1,keyasint,omitempty"`
+}
+
+func (c *SettleRequest) apply(*transaction) (any, error) {
+	if c.Failure != nil {
+		return nil, c.Failure.toError()
+	}
+	return nil, nil
+}
+
+func (tx *transaction) applyOnce(p Proposal) Result {
+	if p.RequestID != 0 {
+		if record := getRecord[requestRecord](tx.store, newRequestKey(p.RequestID)); record != nil {
+			return Result{encoded: record.Result}
+		}
+		if record := getRecord[requestRecord](tx.store, newFailureKey(p.RequestID)); record != nil {
+			return Result{err: decodeRecord[Failure](record.Result).toError()}
+		}
+	}
+	if p.RequestTime != 0 && p.RequestTime < tx.subtractUptime(tx.now, MaxRequestDelay) {
+		return Result{err: ErrLateRequest}
+	}
+	result := Result{err: errImportInProgress}
+	if tx.ImportAttempt == 0 || isAllowedDuringImport(p.Command) {
+		result.value, result.err = p.Command.apply(tx)
+	}
+	if p.RequestID != 0 {
+		tx.storeResult(p.RequestID, result)
+	}
+	return result
+}
+
+// storeResult omits errcode.CatalogUnavailable, which asks the proposer to try again with the same ID.
+func (tx *transaction) storeResult(id catalog.RequestID, result Result) {
+	switch {
+	case result.err == nil:
+		tx.store.Put(newRequestKey(id), wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(result.value)}))
+	case tx.version >= version3 && errcode.Get(result.err) != errcode.CatalogUnavailable:
+		tx.store.Put(newFailureKey(id), wire.Marshal(requestRecord{Time: tx.now, Result: wire.Marshal(NewFailure(result.err))}))
+	}
+}
