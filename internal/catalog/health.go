@@ -13,6 +13,8 @@ type Health struct {
 	LacksRepairSpace bool `cbor:"9,keyasint,omitempty"`
 	// IsDiskFailing means that the cause of IsDiskFull is a disk that hangs or returns errors.
 	IsDiskFailing bool `cbor:"10,keyasint,omitempty"`
+	// RepairProgressBytes grows whenever a fetch of this process comes further than its earlier attempts.
+	RepairProgressBytes int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // DiskSpace describes the file system of a worker's data directory. The zero DiskSpace is unknown.

@@ -23,6 +23,8 @@ type Status struct {
 	// UnderReplicatedCount counts the extents with fewer than two complete and verified copies on workers that are up.
 	// Of those, UnavailableCount have no complete copy there, and UnverifiedCount only await a verification.
 	UnderReplicatedCount, UnavailableCount, UnverifiedCount int
+	// SameZoneCount counts the extents whose copies on workers that are up all share a zone, in a cluster with several zones.
+	SameZoneCount int
 	// Unavailable says which records the unavailable extents hold. It is sorted by table, then time.
 	Unavailable []UnavailableRange
 	// RepairCount counts the copies that are queued or being fetched on workers that are up.

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -38,50 +39,86 @@ type Repair struct {
 // PlanRepair returns the next step towards exactly two complete copies. states is indexed by worker.
 // A complete copy on a worker that is down is never removed, because the worker may return.
 func (t *Topology) PlanRepair(copies []Copy, isRecent bool, states []CopyVerificationState) Repair {
-	var expectedCount, sourceCount int
-	anchor := copies[0].Worker
-	for _, held := range copies {
-		worker := &t.workers[held.Worker]
-		canComplete := !held.IsIncomplete || !worker.IsDiskFull && states[held.Worker] != VerifiedWithoutSpace
-		// Waiting for a reboot saves nothing if the copy there has yet to be fetched.
-		isReplaced := states[held.Worker] == Lost || states[held.Worker] == Absent && (isRecent || held.IsIncomplete)
-		if !isReplaced && !worker.IsDraining && canComplete {
-			expectedCount++
-			if !held.IsIncomplete && !worker.IsDown {
-				anchor = held.Worker
-			}
-		}
-		if !worker.IsDown && !held.IsIncomplete {
-			sourceCount++
-		}
-	}
-	switch {
-	case expectedCount < ReplicaCount && sourceCount > 0:
-		return Repair{Add: t.chooseRepairTarget(copies, anchor, states)}
+	switch summary := t.summarizeCopies(copies, isRecent, states); {
+	case summary.expectedCount < ReplicaCount && summary.sourceCount > 0:
+		hasSpace := func(id snapshot.WorkerID, _ *workerLoad) bool { return states[id] != VerifiedWithoutSpace }
+		return Repair{Add: t.chooseRepairTarget(copies, summary, hasSpace)}
 	case len(copies) > ReplicaCount:
 		return Repair{Remove: t.listSurplus(copies, states)}
 	}
 	return Repair{}
 }
 
+// stallTimeout is how long the only target of a repair may make no progress before another is added. It doubles with
+// each further target, because the source may be at fault, and the extent must not spread over the whole cluster.
+const stallTimeout = 30 * time.Second
+
+// SetStallTimes records, by worker, for how long it has had copies to fetch without any progress.
+func (t *Topology) SetStallTimes(stallTimes []time.Duration) {
+	for id, stallTime := range stallTimes {
+		t.workers[id].stallTime = stallTime
+	}
+}
+
+func (w *workerLoad) isStalled() bool { return w.stallTime > stallTimeout }
+
+// copySummary describes the copies of one extent. An expected copy is one that will stay, and is or will become complete.
+type copySummary struct {
+	// sourceCount counts the complete copies on workers that are up.
+	expectedCount, sourceCount int
+	// anchor is the worker whose partners are preferred for a new copy.
+	anchor snapshot.WorkerID
+	// zone is that of an expected copy, if there is one. spansZones means that another has a different zone.
+	zone       string
+	spansZones bool
+	// isFetching means that an expected copy is incomplete.
+	isFetching bool
+}
+
+func (t *Topology) summarizeCopies(copies []Copy, isRecent bool, states []CopyVerificationState) copySummary {
+	summary, targetCount := copySummary{anchor: copies[0].Worker}, 0
+	for _, held := range copies {
+		targetCount += toInt(held.IsIncomplete)
+	}
+	for _, held := range copies {
+		worker, state := &t.workers[held.Worker], states[held.Worker]
+		isSource := !worker.IsDown && !held.IsIncomplete
+		summary.sourceCount += toInt(isSource)
+		cannotComplete := held.IsIncomplete && (worker.IsDiskFull || state == VerifiedWithoutSpace || worker.stallTime>>(targetCount-1) > stallTimeout)
+		// Waiting for a reboot saves nothing if the copy there has yet to be fetched.
+		isReplaced := state == Lost || state == Absent && (isRecent || held.IsIncomplete)
+		if isReplaced || worker.IsDraining || cannotComplete {
+			continue
+		}
+		summary.spansZones = summary.spansZones || summary.expectedCount > 0 && worker.Zone != summary.zone
+		summary.expectedCount, summary.zone, summary.isFetching = summary.expectedCount+1, worker.Zone, summary.isFetching || held.IsIncomplete
+		if isSource {
+			summary.anchor = held.Worker
+		}
+	}
+	return summary
+}
+
 // fetchesPerTarget is how many copies a worker has to fetch before others are preferred. A lost disk is thus
 // shared by many targets, but does not make a new pair of workers, a new way to lose data, for each extent.
 const fetchesPerTarget = 8
 
-// chooseRepairTarget prefers a partner of anchor, unless it has its share of fetches or holds far more than the mean.
-func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID, states []CopyVerificationState) []snapshot.WorkerID {
+// chooseRepairTarget prefers a worker whose fetches progress, then another zone than that of the expected copy,
+// then a partner of the anchor, unless that has its share of fetches or holds far more than the mean.
+func (t *Topology) chooseRepairTarget(copies []Copy, summary copySummary, isEligible func(snapshot.WorkerID, *workerLoad) bool) []snapshot.WorkerID {
 	const slackCopyCount = 4
-	copyLimit := 3*t.copyCount/(2*max(t.availableCount, 1)) + slackCopyCount
+	anchor, copyLimit := summary.anchor, 3*t.copyCount/(2*max(t.availableCount, 1))+slackCopyCount
 	target, isFound := t.findCheapest(int(anchor), func(id snapshot.WorkerID, candidate *workerLoad) (cost, bool) {
 		isPartner := candidate.primaries[anchor] > 0 || candidate.secondaries[anchor] > 0 || candidate.fetchSources[anchor] > 0
 		hasCopy := slices.ContainsFunc(copies, func(held Copy) bool { return held.Worker == id })
 		return cost{
-			toInt(candidate.Zone == t.workers[anchor].Zone),
+			toInt(candidate.isStalled() || t.isZoneStalled(copies, candidate.Zone)),
+			toInt(summary.expectedCount > 0 && candidate.Zone == summary.zone),
 			candidate.incompleteCount / fetchesPerTarget,
 			toInt(!isPartner || candidate.copyCount >= copyLimit),
 			candidate.incompleteCount,
 			candidate.copyCount,
-		}, !hasCopy && states[id] != VerifiedWithoutSpace
+		}, !hasCopy && isEligible(id, candidate)
 	})
 	if !isFound {
 		return nil
@@ -89,7 +126,7 @@ func (t *Topology) chooseRepairTarget(copies []Copy, anchor snapshot.WorkerID, s
 	return []snapshot.WorkerID{target}
 }
 
-// listSurplus keeps the oldest verified copies, which are the local one and its usual partner.
+// listSurplus keeps the oldest verified copies in distinct zones, which are the local one and its usual partner.
 func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (surplus []snapshot.WorkerID) {
 	var verified []snapshot.WorkerID
 	for _, held := range copies {
@@ -102,10 +139,15 @@ func (t *Topology) listSurplus(copies []Copy, states []CopyVerificationState) (s
 	}
 	first := verified[0]
 	second := verified[max(1, slices.IndexFunc(verified, func(id snapshot.WorkerID) bool { return t.workers[id].Zone != t.workers[first].Zone }))]
+	zone := t.workers[first].Zone
 	for _, held := range copies {
-		// A copy that awaits its verification may be the one to keep.
-		isDecided := states[held.Worker].isVerified() && (!held.IsUnverified || t.workers[held.Worker].IsDraining)
-		if held.Worker != first && held.Worker != second && (held.IsIncomplete || isDecided) {
+		worker, state := &t.workers[held.Worker], states[held.Worker]
+		// A copy that awaits its verification may be the one to keep, and so may one that is being fetched into another zone.
+		isSurplus := state.isVerified() && (!held.IsUnverified || worker.IsDraining)
+		if held.IsIncomplete {
+			isSurplus = t.workers[second].Zone != zone || worker.Zone == zone || !worker.AcceptsCopies() || state == VerifiedWithoutSpace
+		}
+		if held.Worker != first && held.Worker != second && isSurplus {
 			surplus = append(surplus, held.Worker)
 		}
 	}

@@ -3,6 +3,7 @@ package placement
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -49,6 +50,8 @@ type workerLoad struct {
 	Worker
 	// incompleteCount counts those of the worker's copies that it has yet to fetch.
 	copyCount, incompleteCount int
+	// stallTime is for how long the worker has had copies to fetch without any progress.
+	stallTime time.Duration
 	// fetchSources counts, for each other worker, the incomplete copies here of which it has a copy too.
 	fetchSources multiset
 	// stripeCount counts the open stripes whose primary this worker is.

@@ -50,11 +50,13 @@ type testWorker struct {
 	client  *catalog.Client
 	session *catalog.Session
 	stop    func() error
+	zone    string
 	// unverifiedEnd is what the worker reports at its start.
 	unverifiedEnd snapshot.ExtentID
 
 	// These fields are guarded by cluster.mu.
 	batchCounts map[snapshot.ExtentID]snapshot.Sequence
+	address     string
 	isRunning   bool
 	health      catalog.Health
 }
@@ -199,6 +201,7 @@ func (c *testCluster) update(change func()) {
 
 func (c *testCluster) addWorker() *testWorker {
 	worker := &testWorker{cluster: c, name: fmt.Sprint("w", len(c.workers)), batchCounts: map[snapshot.ExtentID]snapshot.Sequence{}}
+	worker.address = worker.name + ":7000"
 	c.update(func() { c.workers = append(c.workers, worker) })
 	return worker
 }
@@ -206,7 +209,7 @@ func (c *testCluster) addWorker() *testWorker {
 func (w *testWorker) start() {
 	c := w.cluster
 	w.client = catalog.NewClient(c.network.Listen(w.name, new(rpc.Mux)), c.peers)
-	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.name + ":7000"}}, w)
+	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.address}, Zone: w.zone}, w)
 	require.NoError(c.t, err)
 	w.session = session
 	session.ReportVerification(w.unverifiedEnd)
@@ -279,7 +282,7 @@ func (w *testWorker) FetchExtent(ctx context.Context, extent snapshot.ExtentID, 
 	}
 	w.cluster.update(func() {
 		for _, peer := range sources {
-			if source := w.cluster.findWorker(peer); source.isRunning && source.batchCounts[extent] >= batchCount {
+			if source := w.cluster.findWorker(peer); source.isRunning && source.address == peer.Address && source.batchCounts[extent] >= batchCount {
 				w.batchCounts[extent] = batchCount
 			}
 		}

@@ -14,6 +14,8 @@ import (
 const (
 	repairInterval = time.Second
 	sweepInterval  = 100 * time.Millisecond
+	// zoneInterval bounds the rate at which a writer gets new extents while it cannot reach another zone.
+	zoneInterval = 5 * time.Second
 	// maxHealthChangeCount keeps one command within the size limit.
 	maxHealthChangeCount = 4_000
 )
@@ -35,6 +37,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	}
 	start("liveness", livenessTick, s.updateLiveness)
 	start("repair", repairInterval, s.repairExtents)
+	start("zones", zoneInterval, s.sealSameZoneExtents)
 	start("retention", retentionInterval, s.enforceRetention)
 	start("space", reclaimInterval, s.reclaimSpace)
 	start("time", clockReadInterval, s.recordTime)

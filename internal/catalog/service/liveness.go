@@ -40,6 +40,9 @@ type observation struct {
 	isVerified              bool
 	health                  catalog.Health
 	suspectedUntil          time.Time
+	// stallTime is for how long the worker has had copies to fetch without any progress. It
+	// spans incarnations, because a worker in a crash loop is never down for long.
+	stallTime time.Duration
 }
 
 // liveness is the leader's failure detector. It is not replicated: a new leader starts from nothing.
@@ -60,7 +63,7 @@ func (l *liveness) getObservationLocked(incarnation catalog.Incarnation) *observ
 		return nil
 	}
 	if incarnation.Revision > o.incarnation {
-		*o = observation{incarnation: incarnation.Revision}
+		*o = observation{incarnation: incarnation.Revision, stallTime: o.stallTime}
 	}
 	return o
 }
@@ -78,6 +81,9 @@ func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
 	defer l.mu.Unlock()
 	if o := l.getObservationLocked(request.Incarnation); o != nil {
 		o.timeSinceCall, o.hasCalled, o.hasHeartbeat = 0, true, true
+		if request.Health.RepairProgressBytes > o.health.RepairProgressBytes {
+			o.stallTime = 0
+		}
 		o.isVerified, o.health = !request.IsUnverified, request.Health
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 )
 
@@ -23,14 +24,44 @@ func (c *Config) getRepairDelays() repairDelays {
 	return repairDelays{recentExtents: c.RepairDelay, allExtents: c.RepairDelay}
 }
 
+// listCopyVerification must run inside readLocal.
+func (s *Service) listCopyVerification() []placement.CopyVerificationState {
+	return s.liveness.listCopyVerification(s.node.GetStatus().Term, s.machine.ListWorkerHealth(), s.config.getRepairDelays())
+}
+
 func (s *Service) repairExtents(ctx context.Context) error {
-	term := s.node.GetStatus().Term
 	command, err := readLocal(s, func(kv.Reader) (*state.RepairExtents, error) {
-		return s.machine.PlanRepairs(s.liveness.listCopyVerification(term, s.machine.ListWorkerHealth(), s.config.getRepairDelays())), nil
+		s.machine.SetStallTimes(s.liveness.advanceStallTimes(s.machine.ListRepairTargets()))
+		return s.machine.PlanRepairs(s.listCopyVerification()), nil
 	})
 	if command == nil {
 		return err
 	}
 	s.logger.Info("changing the copies of extents", "extent_count", len(command.Repairs))
+	return s.executeOnce(ctx, command)
+}
+
+// advanceStallTimes counts one repairInterval against each target of a repair, and returns the totals by worker.
+func (l *liveness) advanceStallTimes(isTarget []bool) []time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	stallTimes := make([]time.Duration, len(isTarget))
+	for id := range min(len(isTarget), len(l.observations)) {
+		if isTarget[id] {
+			stallTimes[id] = l.observations[id].stallTime + repairInterval
+		}
+		l.observations[id].stallTime = stallTimes[id]
+	}
+	return stallTimes
+}
+
+func (s *Service) sealSameZoneExtents(ctx context.Context) error {
+	command, err := readLocal(s, func(kv.Reader) (*state.SealExtents, error) {
+		return s.machine.PlanZoneSeals(s.listCopyVerification()), nil
+	})
+	if command == nil {
+		return err
+	}
+	s.logger.Info("sealing extents whose copies share a zone", "extent_count", len(command.Extents))
 	return s.executeOnce(ctx, command)
 }

@@ -36,6 +36,15 @@ func (m *Machine) announceExtent(e *extent) {
 	}
 }
 
+// announceSource gives the workers that fetch from w its current address, and makes them try again at once.
+func (m *Machine) announceSource(w *worker) {
+	for _, id := range slices.Sorted(maps.Keys(w.held)) {
+		if e := w.held[id]; slices.ContainsFunc(e.Copies, func(held extentCopy) bool { return held.Generation != 0 }) {
+			m.announceExtent(e)
+		}
+	}
+}
+
 // AnswerHeartbeat returns the replicated part of the reply to a heartbeat.
 func (m *Machine) AnswerHeartbeat(incarnation catalog.Incarnation) (*catalog.HeartbeatReply, error) {
 	w, err := m.findIncarnation(incarnation)

@@ -39,10 +39,10 @@ type RepairExtents struct {
 	PlannedAt catalog.Revision `cbor:"2,keyasint"`
 }
 
-// PlanRepairs returns the next step towards two complete copies of every extent, or nil.
+// PlanRepairs returns the next step towards two complete copies of every extent in distinct zones, or nil.
 // states is indexed by worker.
 func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairExtents {
-	command := &RepairExtents{PlannedAt: m.Revision}
+	command, zones := &RepairExtents{PlannedAt: m.Revision}, m.topology.NewZonePlanner(states)
 	var copies []placement.Copy
 	recentSince := map[*table]int64{}
 	if slices.Contains(states, placement.Absent) {
@@ -56,7 +56,11 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 		for index, held := range copies {
 			copies[index].IsUnverified = !m.workers[held.Worker].hasVerified(e)
 		}
-		repair := m.topology.PlanRepair(copies, e.getRecencyTime() >= recentSince[t], states)
+		isRecent := e.getRecencyTime() >= recentSince[t]
+		repair := m.topology.PlanRepair(copies, isRecent, states)
+		if repair.Add == nil && repair.Remove == nil {
+			repair = zones.PlanMove(copies, isRecent)
+		}
 		if repair.Add == nil && repair.Remove == nil {
 			continue
 		}
@@ -77,6 +81,23 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 	}
 	return command
 }
+
+// ListRepairTargets reports, by worker, whether it has to fetch a copy that is complete on a worker that is up.
+func (m *Machine) ListRepairTargets() []bool {
+	isTarget := make([]bool, len(m.workers))
+	isSource := func(held extentCopy) bool { return held.Generation == 0 && !m.workers[held.Worker].IsDown }
+	for _, e := range m.listAllExtents() {
+		for _, held := range e.Copies {
+			if held.Generation != 0 && slices.ContainsFunc(e.Copies, isSource) {
+				isTarget[held.Worker] = true
+			}
+		}
+	}
+	return isTarget
+}
+
+// SetStallTimes tells later plans, by worker, for how long a target has made no progress. Only the leader knows that, so it is not replicated.
+func (m *Machine) SetStallTimes(stallTimes []time.Duration) { m.topology.SetStallTimes(stallTimes) }
 
 // getRecentStartTimes returns the start of each table's last day of records. It is measured from the newest
 // record and not from now, so that the result is the same for a table that is loaded with a delay.

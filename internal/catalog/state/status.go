@@ -41,11 +41,16 @@ func (m *Machine) GetStatus(now int64) *catalog.Status {
 	for _, t := range m.listTables() {
 		status.Shards = append(status.Shards, t.listShards(t.getCutoff(now))...)
 	}
+	hasSeveralZones := m.hasSeveralZones()
 	for _, t := range slices.Concat(m.listTables(), m.listRestorableTables()) {
 		var unavailable []*extent
 		for _, listed := range t.entries {
-			if listed.extent.Totals.BatchCount > 0 && m.countCopies(listed.extent, status) == 0 {
-				unavailable = append(unavailable, listed.extent)
+			switch e := listed.extent; {
+			case e.Totals.BatchCount == 0:
+			case m.countCopies(e, status) == 0:
+				unavailable = append(unavailable, e)
+			case hasSeveralZones && m.isInOneZone(e):
+				status.SameZoneCount++
 			}
 		}
 		status.UnavailableCount += len(unavailable)

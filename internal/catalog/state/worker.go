@@ -134,6 +134,7 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 	w.IsDown, w.IsDiskFull, w.IsRemoved = false, false, false
 	if tx.version >= version3 {
 		w.resetVerification()
+		tx.announceSource(w)
 	}
 	tx.saveWorker(w)
 	return catalog.Incarnation{Worker: w.ID, Revision: w.Incarnation}, nil

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -29,15 +30,17 @@ import (
 type cluster struct {
 	// prebuildBytes is store.Policy.PrebuildBytes for the workers that start later.
 	prebuildBytes int
-	t             *testing.T
-	random        *rand.Rand
-	network       *simnet.Network
-	members       []rpc.Peer
-	coordinators  []*service.Service
-	workers       []*Node
-	disks         []*vfstest.Memory
-	limits        Limits
-	table         *schema.Table
+	// zones has the zone of each worker, by name, unless the worker is its own zone.
+	zones        map[string]string
+	t            *testing.T
+	random       *rand.Rand
+	network      *simnet.Network
+	members      []rpc.Peer
+	coordinators []*service.Service
+	workers      []*Node
+	disks        []*vfstest.Memory
+	limits       Limits
+	table        *schema.Table
 }
 
 func newPeer(name string) rpc.Peer { return rpc.Peer{Name: name, Address: name} }
@@ -97,7 +100,7 @@ func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
 	policy := storetest.SmallPolicy
 	policy.PrebuildBytes = c.prebuildBytes
 	node, err := Open(ctx, Config{
-		FS: disk, Directory: "data", Self: newPeer(name), Zone: name, Transport: transport,
+		FS: disk, Directory: "data", Self: newPeer(name), Zone: cmp.Or(c.zones[name], name), Transport: transport,
 		Catalog: catalog.NewClient(transport, c.members), Policy: policy, Limits: c.limits, Seed: c.random.Uint64(),
 	})
 	if err == nil {

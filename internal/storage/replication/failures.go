@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -16,6 +17,9 @@ import (
 // failureLifetime is how long a writer avoids a failed worker. By then the
 // catalog knows from the heartbeats whether it is down.
 const failureLifetime = 30 * time.Second
+
+// recoveryPingInterval separates the pings of a worker that was unreachable.
+const recoveryPingInterval = time.Second
 
 const methodPing rpc.Method = 65
 
@@ -28,6 +32,20 @@ func (n *Node) runWhileAlive(ctx context.Context, peer rpc.Peer, call func(conte
 	return n.detector.RunWhileAlive(ctx, peer, call)
 }
 
+// watchForRecovery ends the avoidance of an unreachable worker once it answers again.
+// Otherwise a rolling restart could make a writer avoid a whole zone.
+func (n *Node) watchForRecovery(replica catalog.Replica, failureTime time.Time) {
+	for clock.Sleep(n.ctx, recoveryPingInterval) == nil && time.Since(failureTime) < failureLifetime {
+		if n.failures.hasFailedSince([]catalog.Replica{replica}, failureTime) {
+			return
+		}
+		if n.detector.Ping(n.ctx, replica.Peer, recoveryPingInterval) == nil {
+			n.failures.removeFailure(replica.Worker, failureTime)
+			return
+		}
+	}
+}
+
 // failureTracker shares one stream's discovery of a failed worker with the others.
 // The zero failureTracker is ready for use.
 type failureTracker struct {
@@ -35,13 +53,23 @@ type failureTracker struct {
 	failureTimes map[snapshot.WorkerID]time.Time
 }
 
-func (t *failureTracker) recordFailure(worker snapshot.WorkerID) {
+func (t *failureTracker) recordFailure(worker snapshot.WorkerID) (failureTime time.Time) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.failureTimes == nil {
 		t.failureTimes = map[snapshot.WorkerID]time.Time{}
 	}
 	t.failureTimes[worker] = time.Now()
+	return t.failureTimes[worker]
+}
+
+// removeFailure keeps a later failure of the worker.
+func (t *failureTracker) removeFailure(worker snapshot.WorkerID, failureTime time.Time) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.failureTimes[worker].Equal(failureTime) {
+		delete(t.failureTimes, worker)
+	}
 }
 
 // listRecent returns the workers that failed within failureLifetime, the latest first.

@@ -44,8 +44,9 @@ func (n *Node) isDiskFull() bool {
 func (s replicaStorage) GetHealth() catalog.Health {
 	n := s.node
 	defer n.heartbeats.Notify()
+	stats := n.store.GetStats()
 	return catalog.Health{
 		IsDiskFull: n.isDiskFull(), IsDiskFailing: n.store.IsDiskFailing(), Disk: *n.diskSpace.Load(), Version: n.config.Version,
-		LacksRepairSpace: n.repairs.lacksSpace(), PendingCompactions: n.store.GetStats().PendingCompactionCount,
+		LacksRepairSpace: n.repairs.lacksSpace(), PendingCompactions: stats.PendingCompactionCount, RepairProgressBytes: stats.RepairProgressBytes,
 	}
 }

@@ -74,7 +74,10 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	code := errcode.Get(outcome.err)
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
-		n.failures.recordFailure(outcome.replica.Worker)
+		failureTime := n.failures.recordFailure(outcome.replica.Worker)
+		if code == errcode.Unreachable {
+			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime) })
+		}
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
 	isRetryable = n.ctx.Err() == nil && code != errcode.Panicked && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())

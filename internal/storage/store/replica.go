@@ -43,7 +43,8 @@ type replica struct {
 	// prebuiltInterval is a decaying maximum of the time before the appends of prebuilt batches. It is 0 after any other append.
 	prebuiltInterval time.Duration
 	// mergeSource is nil if the copy does its own merges.
-	mergeSource MergeSource
+	mergeSource    MergeSource
+	repairProgress repairProgress
 	// retryTime delays background tasks after one has failed.
 	retryTime            time.Time
 	lastAppend, lastRead time.Time

@@ -8,7 +8,7 @@ import (
 
 // counters holds the totals of Stats.
 type counters struct {
-	logBytes, segmentBytes, fetchedBytes, scrubbedBytes, damageCount, throttledNanoseconds atomic.Int64
+	logBytes, segmentBytes, fetchedBytes, scrubbedBytes, repairProgressBytes, damageCount, throttledNanoseconds atomic.Int64
 }
 
 // Stats summarizes a Store.
@@ -33,6 +33,8 @@ type Stats struct {
 	WrittenLogBytes, WrittenSegmentBytes, ScrubbedBytes int64
 	// FetchedBytes is the part of WrittenSegmentBytes that other copies have merged.
 	FetchedBytes int64
+	// RepairProgressBytes is the work of repairs, without that which an earlier attempt had done too.
+	RepairProgressBytes int64
 	// DamageCount counts the copies that were found to be damaged.
 	DamageCount int64
 	// ThrottledSeconds is the time for which appends have waited for indexing.
@@ -44,7 +46,7 @@ func (s *Store) GetStats() Stats {
 	stats := Stats{
 		BacklogBytes: s.backlogBytes.Load(), HeapBytes: s.heapBytes.Load(), Cache: s.cache.GetStats(),
 		WrittenLogBytes: s.counters.logBytes.Load(), WrittenSegmentBytes: s.counters.segmentBytes.Load(),
-		ScrubbedBytes: s.counters.scrubbedBytes.Load(), DamageCount: s.counters.damageCount.Load(),
+		ScrubbedBytes: s.counters.scrubbedBytes.Load(), DamageCount: s.counters.damageCount.Load(), RepairProgressBytes: s.counters.repairProgressBytes.Load(),
 		FetchedBytes: s.counters.fetchedBytes.Load(), ThrottledSeconds: float64(s.counters.throttledNanoseconds.Load()) / 1e9,
 	}
 	for _, r := range s.listReplicas() {

@@ -34,10 +34,11 @@ func (s *Store) Restore(ctx context.Context, extent snapshot.ExtentID, batchCoun
 		defer work.removeStagedLogs()
 		defer work.removeReconstructedFiles()
 		selections, err := work.gatherFiles(ctx)
-		if err != nil {
-			return err
+		if err == nil {
+			err = r.assembleCopy(ctx, selections, batchCount)
 		}
-		return r.assembleCopy(ctx, selections, batchCount)
+		r.repairProgress.endAttempt(err == nil)
+		return err
 	})
 }
 

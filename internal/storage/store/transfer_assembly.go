@@ -44,6 +44,7 @@ func (r *replica) assembleCopy(ctx context.Context, selections []selectedSpan, b
 			}
 			return err
 		}
+		r.recordRepairWork(selected.file.Size)
 	}
 	assembled, err := work.publishFiles(batchCount)
 	if err != nil {

@@ -106,11 +106,15 @@ func (w *restoration) maybeDownload(ctx context.Context, file *candidate) error 
 	if file.isLocal() {
 		return nil
 	}
-	file.isResumed = w.store.measureFile(file.path) > 0
+	resumedBytes := w.store.measureFile(file.path)
+	file.isResumed = resumedBytes > 0
+	w.recordRepairWork(resumedBytes)
 	w.store.cache.lend(transfer.BufferBytes)
 	defer w.store.cache.lend(-transfer.BufferBytes)
 	return transfer.Download(ctx, w.store.config.FS, file.path, file.Size, func(ctx context.Context, offset int64, size int) ([]byte, error) {
-		return w.sources[file.sourceIndex].ReadChunk(ctx, &ChunkRequest{File: file.Range, Offset: offset, Size: size})
+		data, err := w.sources[file.sourceIndex].ReadChunk(ctx, &ChunkRequest{File: file.Range, Offset: offset, Size: size})
+		w.recordRepairWork(int64(len(data)))
+		return data, err
 	})
 }
 
@@ -139,7 +143,11 @@ func (w *restoration) verifyOpened(ctx context.Context, file *candidate, opened 
 	if file.isLegacy = version == legacyVersion; file.isLegacy {
 		_, err = openLegacyFile(ctx, opened, file.getID())
 	} else if err == nil {
-		err = verifyPages(opened, file.getID(), w.store.newRepairPace(ctx))
+		pace := w.store.newRepairPace(ctx)
+		err = verifyPages(opened, file.getID(), func(readBytes int) error {
+			w.recordRepairWork(int64(readBytes))
+			return pace(readBytes)
+		})
 	}
 	if err == nil {
 		file.spans = []snapshot.Span{expected}

@@ -1,0 +1,45 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// ZonePlanner spreads extents whose copies share a zone, once another zone can take one. It serves one pass over the extents.
+type ZonePlanner struct {
+	topology *Topology
+	states   []CopyVerificationState
+	// lacksTarget holds the zones for which a search has failed. A cluster with one zone would otherwise search for every extent.
+	lacksTarget map[string]bool
+}
+
+// NewZonePlanner returns a ZonePlanner. states is indexed by worker.
+func (t *Topology) NewZonePlanner(states []CopyVerificationState) *ZonePlanner {
+	return &ZonePlanner{topology: t, states: states, lacksTarget: map[string]bool{}}
+}
+
+// PlanMove adds a copy in another zone to an extent whose copies are complete, but in one zone.
+// Once the new copy is complete, PlanRepair removes one of the others.
+func (p *ZonePlanner) PlanMove(copies []Copy, isRecent bool) Repair {
+	summary := p.topology.summarizeCopies(copies, isRecent, p.states)
+	if summary.expectedCount < ReplicaCount || summary.spansZones || summary.isFetching || summary.sourceCount == 0 || p.lacksTarget[summary.zone] {
+		return Repair{}
+	}
+	// A move is not urgent, so it joins no long queue, in which it would delay the repairs of single copies.
+	target := p.topology.chooseRepairTarget(copies, summary, func(id snapshot.WorkerID, candidate *workerLoad) bool {
+		return candidate.Zone != summary.zone && p.states[id] == Verified && !candidate.isStalled() && candidate.incompleteCount < fetchesPerTarget
+	})
+	p.lacksTarget[summary.zone] = target == nil
+	return Repair{Add: target}
+}
+
+// isZoneStalled reports whether several targets in zone have failed to fetch a copy, which suggests that it is cut off from the sources.
+func (t *Topology) isZoneStalled(copies []Copy, zone string) bool {
+	isStalledTarget := func(held Copy) bool {
+		worker := &t.workers[held.Worker]
+		return held.IsIncomplete && worker.isStalled() && worker.Zone == zone
+	}
+	first := slices.IndexFunc(copies, isStalledTarget)
+	return first >= 0 && slices.ContainsFunc(copies[first+1:], isStalledTarget)
+}

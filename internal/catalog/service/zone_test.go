@@ -1,0 +1,55 @@
+package service
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+// startInZones adds one worker for each letter of zones.
+func (c *testCluster) startInZones(zones string) {
+	for _, zone := range zones {
+		worker := c.addWorker()
+		worker.zone = string(zone)
+		worker.start()
+	}
+}
+
+func TestOpenExtentLeavesItsOnlyZoneOnceAnotherReturns(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aa")
+		opened := c.workers[0].writeExtent()
+		require.Zero(c.t, c.getStatus().SameZoneCount, "the cluster has one zone")
+		c.startInZones("b")
+		require.NoError(c.t, c.workers[2].stop())
+		time.Sleep(time.Minute)
+		require.Equal(c.t, 1, c.getStatus().SameZoneCount)
+		require.Equal(c.t, catalog.Committed, c.workers[0].appendBatch(opened, 1, catalog.BatchSummary{}).Status)
+
+		c.workers[2].start()
+		c.waitForHolders(opened.Extent, "w0", "w2")
+		require.Zero(c.t, c.getStatus().SameZoneCount)
+		require.Equal(c.t, catalog.Sealed, c.workers[0].appendBatch(opened, 2, catalog.BatchSummary{}).Status)
+	})
+}
+
+func TestCopiesMoveAfterAWorkerChangesItsZone(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("ab")
+		var extents []snapshot.ExtentID
+		for range 20 {
+			extents = append(extents, c.workers[0].writeExtent().Extent)
+		}
+		c.startInZones("b")
+		require.NoError(c.t, c.workers[1].stop())
+		c.workers[1].zone = "a"
+		c.workers[1].start()
+		for _, extent := range extents {
+			c.waitForHolders(extent, "w0", "w2")
+		}
+	})
+}

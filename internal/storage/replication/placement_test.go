@@ -1,0 +1,89 @@
+package replication
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+)
+
+// assignZones restarts each worker in the zone that the letter at its index names.
+func (c *cluster) assignZones(zones string) {
+	c.zones = map[string]string{}
+	for index, zone := range zones {
+		c.zones[formatWorkerName(index)] = string(zone)
+		c.crashWorker(index)
+		c.startWorker(index)
+	}
+}
+
+func TestRollingRestartKeepsEveryBatchInTwoZones(t *testing.T) {
+	runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aabb")
+		c.appendLabels(0, 0, 1)
+		for label := 1; label < 4; label++ {
+			restarted := c.findSecondary()
+			c.crashWorker(restarted)
+			c.appendLabels(0, label, label+1)
+			require.Equal(t, "b", c.zones[formatWorkerName(c.findSecondary())])
+			c.startWorker(restarted)
+			time.Sleep(3 * time.Second)
+		}
+	})
+}
+
+func TestRepairWithoutProgressMovesToAnotherTarget(t *testing.T) {
+	const target = 2
+	for name, injectFault := range map[string]func(c *cluster) (end func()){
+		"frozen file system": func(c *cluster) func() {
+			return c.blockDisk(target, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })
+		},
+		"hung download": func(c *cluster) func() {
+			return c.blockDisk(target, func(_ vfstest.Operation, name string) bool { return strings.HasSuffix(name, ".partial") })
+		},
+		"no free inodes": func(c *cluster) func() {
+			c.disks[target].SetFaultHook(func(operation vfstest.Operation, _ string) error {
+				if operation == vfstest.OperationCreate {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			return func() {}
+		},
+		"cut link to the source": func(c *cluster) func() {
+			c.network.Partition([]string{"w1"}, []string{formatWorkerName(target)})
+			return c.network.Heal
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 4, DefaultLimits, func(t *testing.T, c *cluster) {
+				c.appendLabels(0, 0, 10)
+				defer injectFault(c)()
+				c.crashWorker(0)
+				c.waitUntilRepaired()
+				require.NotZero(t, c.disks[3].GetUsedBytes())
+				c.requireTwoCopies(10)
+			})
+		})
+	}
+}
+
+func TestRepairUsesTheSourcesZoneWhileTheOtherIsCutOff(t *testing.T) {
+	runCluster(t, 1, 8, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("abbbbbba")
+		c.appendLabels(0, 0, 10)
+		c.network.Partition([]string{"w0", "w7"}, []string{"w1", "w2", "w3", "w4", "w5", "w6"})
+		c.crashWorker(c.findSecondary())
+		time.Sleep(2 * time.Minute)
+		c.requireTwoCopies(10)
+		require.Equal(t, 1, c.getStatus().SameZoneCount)
+		c.network.Heal()
+		c.waitUntilRepaired()
+		c.requireTwoCopies(10)
+		require.Zero(t, c.getStatus().SameZoneCount)
+	})
+}
