@@ -104,8 +104,12 @@ func (c *RestoreTable) apply(tx *transaction) (any, error) {
 	if err := tx.checkNewTable(name); err != nil {
 		return nil, err
 	}
-	t.IsDropped, t.Drop = false, nil
+	t.IsDropped = false
+	tx.endDrop(t, tx.Revision)
 	renamed := &schema.Table{ID: t.getID(), Name: name, Columns: t.Definition.Schema.Columns}
+	if tx.version >= version3 {
+		renamed.Layout = t.Definition.Schema.Layout
+	}
 	tx.redefineTable(t, &catalog.Table{Schema: renamed, Retention: t.Definition.Retention})
 	tx.addTable(t)
 	return t.Definition, nil

@@ -34,6 +34,9 @@ const (
 // snapshotPrefix is never swept, so that an ID stays valid as long as its data.
 const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 
+// formerNamePrefix is never swept, so that a name keeps its meaning in every snapshot.
+const formerNamePrefix keyPrefix = 'N' // length of name, name, revision of the drop -> formerNameRecord
+
 // skippedExtentsPrefix lists the ranges of extent IDs that StartEpoch has skipped. It is never swept.
 const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -15,8 +16,23 @@ import (
 type pin struct {
 	catalog.Pin `cbor:"1,keyasint"`
 	CreatedAt   catalog.Revision `cbor:"2,keyasint"`
-	// Losses has an entry for each table with expired data at CreatedAt.
+	// Losses has an entry for each table with expired data at getRetainedAt.
 	Losses map[schema.TableID]loss `cbor:"3,keyasint,omitempty"`
+	// RetainedAt, if nonzero, is the revision since which this pin and earlier ones have held the snapshot without a gap.
+	RetainedAt catalog.Revision `cbor:"4,keyasint,omitempty"`
+}
+
+// getRetainedAt returns the revision after which no purge takes anything from the snapshot.
+func (p *pin) getRetainedAt() catalog.Revision { return cmp.Or(p.RetainedAt, p.CreatedAt) }
+
+// inheritRetention makes p hold whatever an earlier pin of the same snapshot holds.
+func (p *pin) inheritRetention(earlier *pin) {
+	p.RetainedAt, p.Losses, p.PartialTables = earlier.getRetainedAt(), earlier.Losses, earlier.PartialTables
+}
+
+// isHeldBy reports whether p keeps the table readable in its snapshot, even if it is dropped.
+func (t *table) isHeldBy(p *pin) bool {
+	return t.existsAt(catalog.Revision(p.Snapshot.ID)) && (!t.isPurged() || p.getRetainedAt() < t.PurgedAt)
 }
 
 func (p *pin) getLoss(table schema.TableID) loss {
@@ -28,16 +44,22 @@ func (p *pin) getLoss(table schema.TableID) loss {
 
 func (p *pin) getKey() string { return string(newKey(pinPrefix, uint64(p.CreatedAt))) }
 
-// findHoldingPin returns a pin whose snapshot needs e, or nil. A table cannot be dropped while a pin holds
-// its data, and a pin that is created afterwards does not prevent the purge.
+// findHoldingPin returns a pin whose snapshot needs e, or nil.
 func (m *Machine) findHoldingPin(e *extent) *pin {
-	if m.tables[e.Table].isPurged() {
-		return nil
-	}
+	t := m.tables[e.Table]
 	for _, p := range m.pins {
-		if e.FirstCommit != 0 && e.FirstCommit <= catalog.Revision(p.Snapshot.ID) && e.isRetainedAt(p.CreatedAt) {
+		isInSnapshot := e.FirstCommit != 0 && e.FirstCommit <= catalog.Revision(p.Snapshot.ID)
+		if isInSnapshot && e.isRetainedAt(p.getRetainedAt()) && (!t.isPurged() || t.isHeldBy(p)) {
 			return p
 		}
+	}
+	return nil
+}
+
+// findSnapshotPin returns the oldest pin of a snapshot, which holds at least as much as any other, or nil.
+func (m *Machine) findSnapshotPin(id snapshot.ID) *pin {
+	if index := slices.IndexFunc(m.pins, func(p *pin) bool { return p.Snapshot.ID == id }); index >= 0 {
+		return m.pins[index]
 	}
 	return nil
 }
@@ -108,18 +130,31 @@ func (c *PinSnapshot) apply(tx *transaction) (any, error) {
 	} else if p.Snapshot, err = FindSnapshot(tx.store, c.Snapshot); err != nil {
 		return nil, err
 	}
-	for _, t := range slices.Concat(tx.listTables(), tx.listRestorableTables()) {
-		tableLoss := t.getLoss(p.Snapshot)
-		if tableLoss != (loss{Horizon: noHorizon}) {
-			p.Losses[t.getID()] = tableLoss
-		}
-		if tableLoss.IsPartial && !t.IsDropped {
-			p.PartialTables = append(p.PartialTables, t.getName())
-		}
+	if earlier := tx.findSnapshotPin(p.Snapshot.ID); earlier != nil && tx.version >= version3 {
+		p.inheritRetention(earlier)
+	} else {
+		tx.recordLosses(p)
 	}
 	tx.pins = append(tx.pins, p)
 	tx.unflushed[p.getKey()] = p
 	return p.Pin, nil
+}
+
+// recordLosses stores in a new pin what purges have already taken from its snapshot.
+func (tx *transaction) recordLosses(p *pin) {
+	for _, t := range slices.Concat(tx.listTables(), tx.listRestorableTables()) {
+		tableLoss := tx.getLoss(t, p.Snapshot, nil)
+		if tx.version < version3 {
+			tableLoss.Horizon = t.Expiry.Horizon
+		}
+		if tableLoss != (loss{Horizon: noHorizon}) {
+			p.Losses[t.getID()] = tableLoss
+		}
+		if tableLoss.IsPartial && (!t.IsDropped || tx.version >= version3) {
+			p.PartialTables = append(p.PartialTables, t.getName())
+		}
+	}
+	p.PartialTables = append(p.PartialTables, tx.listPurgedNames(tx.store, catalog.Revision(p.Snapshot.ID))...)
 }
 
 // UnpinSnapshot deletes a pin.
@@ -132,7 +167,18 @@ func (c *UnpinSnapshot) apply(tx *transaction) (any, error) {
 	if index < 0 {
 		return nil, errcode.New(errcode.NotFound, "pin %q does not exist", c.Name)
 	}
-	tx.unflushed[tx.pins[index].getKey()] = nil
+	deleted := tx.pins[index]
+	tx.unflushed[deleted.getKey()] = nil
 	tx.pins = slices.Delete(tx.pins, index, index+1)
+	// A pin of release 0.2.0 inherited nothing at its creation.
+	if next := tx.findSnapshotPin(deleted.Snapshot.ID); next != nil && deleted.getRetainedAt() < next.getRetainedAt() && tx.version >= version3 {
+		next.inheritRetention(deleted)
+		tx.unflushed[next.getKey()] = next
+	}
+	for _, t := range tx.tables {
+		if t.isPurged() {
+			tx.compactable[t] = true // That ends it if only this pin has kept it.
+		}
+	}
 	return nil, nil
 }

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"math"
+
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -28,6 +30,10 @@ func (tx *transaction) purgeExtent(e *extent, result *catalog.Purge) {
 	if tx.findHoldingPin(e) != nil {
 		result.PinnedExtentCount++
 	}
+	if tx.version >= version3 {
+		t.Purges = tx.getPurgeHistory(t)
+		t.Purges.addExtent(e)
+	}
 	t.Expiry.addExtent(e)
 	tx.saveTable(t)
 	tx.finishChange(e)
@@ -37,14 +43,16 @@ func (tx *transaction) purgeExtent(e *extent, result *catalog.Purge) {
 func (tx *transaction) purgeExpiredExtents(t *table, cutoff int64, result *catalog.Purge) {
 	for _, listed := range t.entries {
 		if e := listed.extent; e.ExpiredAt == 0 && e.isExpired(cutoff) {
-			t.PurgedBefore = new(max(t.getPurgedBefore(), e.getNewestTime()+1))
 			tx.purgeExtent(e, result)
+			t.PurgedBefore = new(max(t.getPurgedBefore(), e.getNewestTime()+1))
 		}
 	}
 }
 
 func (tx *transaction) purgeDroppedTable(t *table, result *catalog.Purge) {
-	t.Drop = nil
+	if tx.endDrop(t, math.MaxUint64); tx.version >= version3 {
+		t.PurgedAt = tx.Revision
+	}
 	for _, listed := range t.entries {
 		tx.purgeExtent(listed.extent, result)
 	}

@@ -87,6 +87,10 @@ type revisionSpan struct {
 	Start, End catalog.Revision
 }
 
+func containsRevision(spans []revisionSpan, revision catalog.Revision) bool {
+	return slices.ContainsFunc(spans, func(span revisionSpan) bool { return span.Start <= revision && revision < span.End })
+}
+
 // purgeSummary describes the purged extents of a table, so that their catalog records can be deleted.
 type purgeSummary struct {
 	_ struct{} `cbor:",toarray"`
@@ -104,16 +108,6 @@ func (s *purgeSummary) addExtent(e *extent) {
 		s.Partial = s.Partial[:last]
 	}
 	s.Partial = append(s.Partial, span)
-}
-
-// getLoss returns what purges have taken from the table in a snapshot.
-func (t *table) getLoss(taken catalog.Snapshot) loss {
-	if retainedSince := t.getRetainedSince(taken); retainedSince != nil && t.getPurgedBefore() <= *retainedSince {
-		return loss{Horizon: t.Expiry.Horizon} // The snapshot excludes every purged extent anyway.
-	}
-	revision := catalog.Revision(taken.ID)
-	isPartial := slices.ContainsFunc(t.Expiry.Partial, func(span revisionSpan) bool { return span.Start <= revision && revision < span.End })
-	return loss{Horizon: t.Expiry.Horizon, IsPartial: isPartial}
 }
 
 func (e *extent) isRetainedAt(revision catalog.Revision) bool {

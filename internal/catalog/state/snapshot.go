@@ -2,7 +2,6 @@ package state
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -41,8 +40,10 @@ func FindSnapshot(store kv.Reader, id snapshot.ID) (catalog.Snapshot, error) {
 // View is one table in one snapshot. It is immutable.
 type View struct {
 	Snapshot catalog.Snapshot
-	// Table is the current definition: a column that was added later reads NULL.
+	// Table is the current definition, under the name by which it was requested.
 	Table *catalog.Table
+	// ColumnCount is the number of its first columns that existed when the snapshot was taken.
+	ColumnCount int
 	// Manifest may lack expired extents. Only a query that passes CheckWindow may read it.
 	Manifest *snapshot.Manifest
 	// RetainedSince is nil unless retention had removed a record of the table when the snapshot was taken.
@@ -100,17 +101,23 @@ func (v *View) CheckWindow(window *plan.Window) error {
 
 // GetView returns a table as of a snapshot, with today's replicas.
 func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snapshot) (*View, error) {
-	t, err := m.findTable(tableName)
+	revision, pinned := catalog.Revision(taken.ID), m.findSnapshotPin(taken.ID)
+	t, err := m.findTableAt(store, tableName, revision, pinned)
 	if err != nil {
 		return nil, err
 	}
-	revision := catalog.Revision(taken.ID)
-	if revision < t.CreatedAt {
-		return nil, errcode.New(errcode.Expired, "table %q was created after snapshot %d", tableName, taken.ID)
+	view := &View{
+		Snapshot: taken, Table: t.Definition, ColumnCount: t.countColumnsAt(revision),
+		RetainedSince: t.getRetainedSince(taken), loss: m.getLoss(t, taken, pinned),
 	}
-	view, retainedAt := &View{Snapshot: taken, Table: t.Definition, RetainedSince: t.getRetainedSince(taken), loss: t.getLoss(taken)}, m.Revision
-	if index := slices.IndexFunc(m.pins, func(p *pin) bool { return p.Snapshot.ID == taken.ID }); index >= 0 {
-		view.loss, retainedAt = m.pins[index].getLoss(t.getID()), m.pins[index].CreatedAt
+	if tableName != t.getName() {
+		renamed := *t.Definition.Schema
+		renamed.Name = tableName
+		view.Table = &catalog.Table{Schema: &renamed, Retention: t.Definition.Retention}
+	}
+	retainedAt := m.Revision
+	if pinned != nil {
+		retainedAt = pinned.getRetainedAt()
 	}
 	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt)}
 	view.IsVersion1 = m.Time == 0 || revision < m.FirstEpoch

@@ -22,6 +22,16 @@ type table struct {
 	PurgedBefore *int64 `cbor:"21,keyasint,omitempty"`
 	// Drop is set while the table IsDropped and can be restored.
 	Drop *restorableDrop `cbor:"22,keyasint,omitempty"`
+	// The remaining stored fields describe only the commands from format version 3 on.
+
+	// DroppedSpans has the revisions at which the table was dropped, apart from those since Drop.
+	DroppedSpans []revisionSpan `cbor:"40,keyasint,omitempty"`
+	// PurgedAt is the revision at which the dropped table was purged.
+	PurgedAt catalog.Revision `cbor:"41,keyasint,omitempty"`
+	// ColumnsAddedAt has the revisions at which AddColumn appended the last columns, in their order.
+	ColumnsAddedAt []catalog.Revision `cbor:"42,keyasint,omitempty"`
+	// Purges is nil until an extent is purged.
+	Purges *purgeHistory `cbor:"43,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -45,10 +55,10 @@ func (m *Machine) addTable(t *table) {
 	}
 }
 
-// saveTable schedules the table's record for Flush. A purged table ends with its last extent.
+// saveTable schedules the table's record for Flush. A purged table ends with its last extent and pin.
 func (m *Machine) saveTable(t *table) {
 	key := string(newKey(tablePrefix, uint64(t.getID())))
-	if t.isPurged() && len(t.entries) == 0 {
+	if t.isPurged() && len(t.entries) == 0 && !slices.ContainsFunc(m.pins, t.isHeldBy) {
 		delete(m.tables, t.getID())
 		m.unflushed[key] = nil
 	} else {
@@ -187,6 +197,9 @@ func (c *AddColumn) apply(tx *transaction) (any, error) {
 	tableSchema, err := appendColumns(t.Definition.Schema, []schema.Column{c.Column})
 	if err != nil {
 		return nil, err
+	}
+	if tx.version >= version3 {
+		t.ColumnsAddedAt = append(t.ColumnsAddedAt, tx.Revision)
 	}
 	return tx.redefineTable(t, &catalog.Table{Schema: tableSchema, Retention: t.Definition.Retention}), nil
 }

@@ -1,0 +1,103 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// formerNameRecord is the table that had a name until a drop. It is written when that drop is undone or final.
+type formerNameRecord struct {
+	_     struct{} `cbor:",toarray"`
+	Name  string
+	Table schema.TableID
+	// NamedAt is the revision at which the table was created, or last restored, before the drop.
+	NamedAt catalog.Revision
+}
+
+func newFormerNameKey(name string, droppedAt catalog.Revision) []byte {
+	return appendNumbers(append(newKey(formerNamePrefix, uint64(len(name))), name...), uint64(droppedAt))
+}
+
+// endDrop moves t.Drop to the history. The table is absent from the snapshots between the drop and end.
+func (tx *transaction) endDrop(t *table, end catalog.Revision) {
+	if tx.version >= version3 {
+		record := formerNameRecord{Name: t.getName(), Table: t.getID(), NamedAt: t.CreatedAt}
+		if count := len(t.DroppedSpans); count > 0 {
+			record.NamedAt = t.DroppedSpans[count-1].End
+		}
+		tx.store.Put(newFormerNameKey(t.getName(), t.Drop.Revision), wire.Marshal(record))
+		t.DroppedSpans = append(t.DroppedSpans, revisionSpan{Start: t.Drop.Revision, End: end})
+	}
+	t.Drop = nil
+}
+
+// existsAt reports whether the table had been created, and was not dropped, at revision.
+func (t *table) existsAt(revision catalog.Revision) bool {
+	return t.CreatedAt <= revision && (t.Drop == nil || revision < t.Drop.Revision) && !containsRevision(t.DroppedSpans, revision)
+}
+
+// countColumnsAt returns the number of columns that the table had at revision.
+func (t *table) countColumnsAt(revision catalog.Revision) int {
+	addedCount, _ := slices.BinarySearch(t.ColumnsAddedAt, revision)
+	return len(t.Definition.Schema.Columns) - len(t.ColumnsAddedAt) + addedCount
+}
+
+// findNameHolder returns the table that had name at revision. If there was none, it returns the first that got
+// it later, so that the earlier snapshots of a renamed table can be read under its new name too. No later command
+// can change either into another table. The result is nil if there is none, or its record has been deleted.
+func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.Revision) *table {
+	holder, droppedAt := m.tablesByName[name], catalog.Revision(math.MaxUint64)
+	if revision >= m.SchemaRevision {
+		return holder
+	}
+	for key, encoded := range store.Scan(newFormerNameKey(name, revision), newFormerNameKey(name, droppedAt)) {
+		holder, droppedAt = m.tables[decodeRecord[formerNameRecord](encoded).Table], catalog.Revision(getLastNumber(key))
+		break
+	}
+	for _, t := range m.tables {
+		if t.Drop != nil && revision < t.Drop.Revision && t.Drop.Revision < droppedAt && t.getName() == name {
+			holder, droppedAt = t, t.Drop.Revision
+		}
+	}
+	return holder
+}
+
+// findTableAt returns the table that name means in a snapshot. A table that is dropped now is readable only if pinned holds it.
+func (m *Machine) findTableAt(store kv.Reader, name string, revision catalog.Revision, pinned *pin) (*table, error) {
+	t := m.findNameHolder(store, name, revision)
+	if t != nil && t.existsAt(revision) && (!t.IsDropped || pinned != nil && t.isHeldBy(pinned)) {
+		return t, nil
+	}
+	switch current, err := m.findTable(name); {
+	case err != nil:
+		return nil, err
+	case revision < current.CreatedAt:
+		return nil, errcode.New(errcode.Expired, "table %q was created after snapshot %d", name, revision)
+	case current == t:
+		return nil, errcode.New(errcode.Expired, "table %q was dropped when snapshot %d was taken, and has been restored since", name, revision)
+	}
+	return nil, errcode.New(errcode.Expired, "table %q of snapshot %d has been dropped, and another table has its name now", name, revision)
+}
+
+// listPurgedNames returns the names at revision of the tables that have been dropped for good since.
+func (m *Machine) listPurgedNames(store kv.Reader, revision catalog.Revision) (names []string) {
+	if revision >= m.SchemaRevision {
+		return nil
+	}
+	for key, encoded := range kv.ScanPrefix(store, newKey(formerNamePrefix)) {
+		if revision >= catalog.Revision(getLastNumber(key)) {
+			continue
+		}
+		record := decodeRecord[formerNameRecord](encoded)
+		if t := m.tables[record.Table]; record.NamedAt <= revision && (t == nil || t.isPurged()) {
+			names = append(names, record.Name)
+		}
+	}
+	return names
+}

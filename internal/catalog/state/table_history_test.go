@@ -1,0 +1,165 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+var reusedNames = []string{testTable, "staging", "archive"}
+
+// tableContent is what a query sees of a table.
+type tableContent struct {
+	id          schema.TableID
+	columnCount int
+	manifest    string
+}
+
+// namedSnapshot has the tables of a snapshot when it was taken, and those that were readable when it was pinned.
+type namedSnapshot struct {
+	catalog.Snapshot
+	tables, pinnedTables map[string]tableContent
+}
+
+func (f *fixture) readTables(taken catalog.Snapshot) map[string]tableContent {
+	tables := map[string]tableContent{}
+	for _, name := range reusedNames {
+		if view, err := f.machine.GetView(f.store, name, taken); err == nil {
+			require.NoError(f.t, view.CheckWindow(nil))
+			require.Equal(f.t, name, view.Table.Schema.Name)
+			tables[name] = tableContent{id: view.Table.Schema.ID, columnCount: view.ColumnCount, manifest: formatManifest(view)}
+		}
+	}
+	return tables
+}
+
+// applySchemaChange applies a random command, which may fail.
+func (f *fixture) applySchemaChange(random *rand.Rand) {
+	name, otherName := reusedNames[random.IntN(len(reusedNames))], reusedNames[random.IntN(len(reusedNames))]
+	commands := []Command{
+		&CreateTable{Name: name, Columns: testColumns}, &DropTable{Name: name}, &DropTable{Name: name},
+		&RestoreTable{Name: name, NewName: otherName}, &RestoreTable{Name: otherName, NewName: name}, &PurgeTable{Name: name, IsDropped: true},
+		&AddColumn{Table: name, Column: schema.Column{Name: fmt.Sprint("column", random.Uint32()), Type: value.Bigint}},
+	}
+	f.apply(0, commands[random.IntN(len(commands))])
+	if t := f.machine.tablesByName[name]; t != nil && random.IntN(8) == 0 {
+		f.table = t.getID()
+		f.writeExtent(0)
+	}
+	f.enforceRetention()
+}
+
+func TestSnapshotKeepsItsTablesThroughSchemaChanges(t *testing.T) {
+	for seed := range uint64(20) {
+		f, random := newFixture(t, 2, new(newReplica(t))), rand.New(rand.NewPCG(seed, 0))
+		var snapshots []*namedSnapshot
+		for range 120 {
+			f.applySchemaChange(random)
+			taken := f.takeSnapshot()
+			snapshots = append(snapshots, &namedSnapshot{Snapshot: taken, tables: f.readTables(taken)})
+			for _, old := range snapshots {
+				actual := f.readTables(old.Snapshot)
+				require.Subset(t, actual, old.pinnedTables, "seed %d", seed)
+				for name, content := range actual {
+					if expected, isKnown := old.tables[name]; isKnown {
+						require.Equal(t, expected, content, "seed %d, table %s", seed, name)
+					}
+				}
+				maps.Copy(old.tables, actual)
+				if old.pinnedTables != nil && random.IntN(10) == 0 {
+					run[any](f, &UnpinSnapshot{Name: fmt.Sprint("pin", old.ID)})
+					old.pinnedTables = nil
+				} else if old.pinnedTables == nil && random.IntN(10*len(snapshots)) == 0 {
+					run[any](f, &PinSnapshot{Name: fmt.Sprint("pin", old.ID), Snapshot: old.ID})
+					old.pinnedTables = actual
+				}
+			}
+			f.twin.restart(t)
+		}
+		require.Equal(t, dumpStore(f.replica), dumpStore(*f.twin), "seed %d", seed)
+	}
+}
+
+func TestUndropKeepsTheTableOptions(t *testing.T) {
+	f, layout := newFixture(t, 0, nil), schema.Layout{Order: schema.KeyOrder, KeyColumn: 2}
+	run[any](f, &CreateTable{Name: "ordered", Columns: testColumns, Layout: layout})
+	run[any](f, &DropTable{Name: "ordered"})
+	require.Equal(t, layout, run[*catalog.Table](f, &RestoreTable{Name: "ordered"}).Schema.Layout)
+}
+
+func TestRenamedPinKeepsPurgedRecords(t *testing.T) {
+	for _, isVersion2Pin := range []bool{false, true} {
+		f := newFixture(t, 2, nil)
+		f.commitAt(catalog.BatchID{Extent: f.openExtent(0).Extent}, f.now.Add(-day).UnixMicro())
+		taken := run[catalog.Pin](f, &PinSnapshot{Name: "draft"}).Snapshot
+		run[any](f, &SetRetention{Table: testTable, Retention: time.Hour})
+		run[any](f, &PurgeTable{Name: testTable})
+		if second := (&PinSnapshot{Name: "invoice", Snapshot: taken.ID}); isVersion2Pin {
+			require.NoError(t, f.applyVersion2(0, second).err)
+		} else {
+			require.Empty(t, run[catalog.Pin](f, second).PartialTables)
+		}
+		run[any](f, &UnpinSnapshot{Name: "draft"})
+		f.enforceRetention()
+		f.restart(t)
+		require.NoError(t, f.getView(taken).CheckWindow(nil))
+		require.Len(t, f.getView(taken).Manifest.Extents, 1)
+	}
+}
+
+func TestPinAfterADropHoldsTheTable(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	run[any](f, &CreateTable{Name: "staging", Columns: testColumns})
+	f.writeExtent(0)
+	taken := f.takeSnapshot()
+	expected := f.readTables(taken)
+	for name := range expected {
+		run[any](f, &DropTable{Name: name})
+	}
+	require.Empty(t, run[catalog.Pin](f, &PinSnapshot{Name: "dispute", Snapshot: taken.ID}).PartialTables)
+	require.EqualValues(t, 1, run[catalog.Purge](f, &PurgeTable{Name: testTable, IsDropped: true}).PinnedExtentCount)
+	f.advanceUptime(catalog.UndoPeriod)
+	require.Empty(t, f.machine.ListDroppedTables())
+	f.restoreBackup(time.Hour)
+	require.Equal(t, expected, f.readTables(taken))
+
+	run[any](f, &UnpinSnapshot{Name: "dispute"})
+	f.enforceRetention()
+	require.Empty(t, f.machine.tables)
+	require.ElementsMatch(t, []string{testTable, "staging"}, run[catalog.Pin](f, &PinSnapshot{Name: "late", Snapshot: taken.ID}).PartialTables)
+}
+
+func TestPurgeOfLaterBatchesTakesNothingFromASnapshot(t *testing.T) {
+	for _, hasCutoff := range []bool{false, true} {
+		f := newFixture(t, 2, nil)
+		writeRecord := func(age time.Duration) {
+			require.Equal(t, catalog.Committed, f.commitAt(catalog.BatchID{Extent: f.openExtent(0).Extent}, f.now.Add(-age).UnixMicro()).Status)
+		}
+		if writeRecord(day); hasCutoff {
+			writeRecord(40 * day)
+			run[any](f, &SetRetention{Table: testTable, Retention: 30 * day})
+		}
+		taken, window := f.takeSnapshot(), &plan.Window{Min: f.now.Add(-25 * day).UnixMicro(), Max: math.MaxInt64}
+		for index := range 3 * maxPurgeBoundCount {
+			writeRecord(15*day - time.Duration(index)*time.Minute)
+		}
+		run[any](f, &SetRetention{Table: testTable, Retention: 10 * day})
+		run[any](f, &PurgeTable{Name: testTable})
+		f.enforceRetention()
+		require.NoError(t, f.getView(taken).CheckWindow(window))
+		require.Empty(t, run[catalog.Pin](f, &PinSnapshot{Name: "dispute", Snapshot: taken.ID}).PartialTables)
+		require.NoError(t, f.getView(taken).CheckWindow(window))
+		require.Equal(t, errcode.Expired, errcode.Get(f.getView(f.takeSnapshot()).CheckWindow(window)))
+	}
+}
