@@ -44,10 +44,11 @@ type CoordinatorStatus struct {
 
 // WorkerStatus describes one worker.
 type WorkerStatus struct {
-	Peer          rpc.Peer
-	HTTPURL, Zone string
-	// A worker that IsDraining and has an ExtentCount of 0 can be shut down.
+	Peer                           rpc.Peer
+	HTTPURL, Zone                  string
 	IsDown, IsDraining, IsDiskFull bool
+	// IsDrained marks a draining worker that can be removed: it has no copy, or is down with all its copies replaced.
+	IsDrained bool
 	// ExtentCount is the number of copies assigned to the worker.
 	ExtentCount int
 	// Disk and Version are from the last heartbeat. They are zero if the worker is down, or the leader is new.

@@ -28,11 +28,24 @@ func (m *Machine) ListWorkers() []catalog.WorkerStatus {
 		if !w.IsRemoved {
 			workers = append(workers, catalog.WorkerStatus{
 				Peer: w.Peer, HTTPURL: w.HTTPURL, Zone: w.Zone, ExtentCount: len(w.held),
-				IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull,
+				IsDown: w.IsDown, IsDraining: w.IsDraining, IsDiskFull: w.IsDiskFull, IsDrained: m.isDrained(w),
 			})
 		}
 	}
 	return workers
+}
+
+// isDrained allows for the copies of a down worker, which stay in the catalog until it returns or is removed.
+func (m *Machine) isDrained(w *worker) bool {
+	if !w.IsDraining {
+		return false
+	}
+	for _, e := range w.held {
+		if !w.IsDown || !m.canRemoveCopies(e, nil, m.Revision) {
+			return false
+		}
+	}
+	return true
 }
 
 // GetStatus returns the replicated part of the cluster's status at the catalog time now.
