@@ -187,7 +187,13 @@ func TestSameAnswersAsPostgres(t *testing.T) {
 		})
 	}
 	c.setZone(t, "America/Santiago")
-	for path, rule := range map[string]errorRule{"testdata/questions.sql": mustSucceed, "testdata/edge_cases.sql": mustFailAlike} {
+	paths, err := filepath.Glob("testdata/*.sql")
+	require.NoError(t, err)
+	for _, path := range paths {
+		rule := mustSucceed
+		if path == "testdata/edge_cases.sql" || path == "testdata/invalid_queries.sql" {
+			rule = mustFailAlike
+		}
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)

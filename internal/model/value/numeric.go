@@ -116,13 +116,30 @@ func (k Key) Interval() (months, days, microseconds int64) {
 }
 
 // TrimDisplaySuffix returns the part of key that determines its equality and order.
-// That is all of it, except for the scale of a Numeric and the units of an Interval.
+// That is all of it, except for the scale of a Numeric and the units of an Interval, also in an array.
 func (t Type) TrimDisplaySuffix(key Key) Key {
 	switch t {
 	case Numeric:
 		return key[:len(key)-scaleByteCount]
 	case Interval:
 		return key[:8]
+	case Numeric | arrayFlag, Interval | arrayFlag:
+		return t.GetElementType().trimElements(key)
 	}
 	return key
+}
+
+func (t Type) trimElements(array Key) Key {
+	elements := array.ListElements()
+	for index, element := range elements {
+		if element.Valid {
+			elements[index].Key = t.TrimDisplaySuffix(element.Key)
+		}
+	}
+	return NewArrayKey(elements)
+}
+
+// HasDisplaySuffix reports whether equal values of t can have different keys.
+func (t Type) HasDisplaySuffix() bool {
+	return t.GetElementType() == Numeric || t.GetElementType() == Interval
 }

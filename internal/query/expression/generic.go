@@ -21,6 +21,8 @@ func findGenericBinder(name string, operandCount int) genericBinder {
 		bind, isValid = bindLogicalOperator, name != Not || operandCount == 1
 	case IsNull:
 		bind, isValid = bindNullTest, operandCount == 1
+	case ComparisonKey, NumericScale:
+		bind, isValid = bindKeyFunction, operandCount == 1
 	case Case:
 		bind, isValid = bindCase, operandCount%2 == 1
 	case Coalesce, "greatest", "least", Array:
@@ -83,6 +85,13 @@ func bindLogicalOperator(b *Builder, name string, operands []*Node) *Node {
 
 func bindNullTest(b *Builder, name string, operands []*Node) *Node {
 	return b.newCall(name, value.Boolean, b.Unify(name, operands[0])...)
+}
+
+func bindKeyFunction(b *Builder, name string, operands []*Node) *Node {
+	if name == NumericScale {
+		return b.newCall(name, value.Integer, b.Cast(operands[0], value.Numeric))
+	}
+	return b.newCall(name, value.Text, operands...)
 }
 
 func bindCase(b *Builder, name string, operands []*Node) *Node {

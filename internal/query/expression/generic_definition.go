@@ -23,6 +23,14 @@ func findGenericDefinition(call *Node) (definition, bool) {
 	case IsNull:
 		isNull := func(arguments []Datum) Datum { return newBoolean(!arguments[0].Valid) }
 		return definition{traits: neverFails | acceptsNull, instantiate: newTotalFactory(isNull)}, true
+	case ComparisonKey:
+		trimKey := func(arguments []Datum) Datum {
+			return newText(call.Operands[0].Type.TrimDisplaySuffix(arguments[0].getKey()))
+		}
+		return definition{traits: neverFails, instantiate: newTotalFactory(trimKey)}, true
+	case NumericScale:
+		getScale := func(arguments []Datum) Datum { return newNumber(-int64(arguments[0].getNumeric().Exponent)) }
+		return definition{traits: neverFails, instantiate: newTotalFactory(getScale)}, true
 	case "is distinct from", "nullif":
 		return definition{traits: neverFails | acceptsNull, instantiate: newNullSafeComparison}, true
 	case "greatest", "least":

@@ -50,6 +50,10 @@ const (
 	Slice = "array slice"
 	// Like has a text and a pattern whose escape character is the backslash.
 	Like = "~~"
+	// ComparisonKey returns a text that is equal, and sorts alike, wherever its operand is and does.
+	ComparisonKey = "comparison key"
+	// NumericScale returns the number of decimal places of a numeric.
+	NumericScale = "numeric scale"
 
 	placeholder = "placeholder"
 )
@@ -88,6 +92,7 @@ func NewPlaceholder(name string, placeholderType *value.Type) *Node {
 type Callback func(arguments []value.Value) (value.Value, error)
 
 // NewCallback returns a call of callback. It cannot be evaluated on another node.
+// Equal cannot compare functions, so callbacks that differ must differ in name or in the Constant of their calls.
 func NewCallback(name string, resultType value.Type, callback Callback, operands ...*Node) *Node {
 	return &Node{Type: resultType, Function: name, Operands: operands, callback: &callback}
 }

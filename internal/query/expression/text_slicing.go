@@ -37,15 +37,22 @@ func (l library) addTextSlicing() {
 	for _, types := range []signature{{text, integer, text}, {text, integer, text, text}} {
 		l.addFactory("lpad rpad", types, 0, newPadder)
 	}
-	l.addTotalFunction("string_to_array", signature{text, text, text.GetArrayType()}, func(arguments []Datum) Datum {
-		switch {
-		case arguments[0].Text == "":
-			return newTextArray(nil)
-		case arguments[1].Text == "":
-			return newTextArray([]string{arguments[0].Text})
-		}
-		return newTextArray(strings.Split(arguments[0].Text, arguments[1].Text))
-	})
+	l.addFactory("string_to_array", signature{text, text, text.GetArrayType()}, neverFails|acceptsNull, newTotalFactory(splitText))
+}
+
+// splitText is string_to_array. A NULL delimiter separates all characters, and an empty one none.
+func splitText(arguments []Datum) Datum {
+	switch {
+	case !arguments[0].Valid:
+		return Datum{}
+	case arguments[0].Text == "":
+		return newTextArray(nil)
+	case !arguments[1].Valid:
+		return newTextArray(strings.Split(arguments[0].Text, ""))
+	case arguments[1].Text == "":
+		return newTextArray([]string{arguments[0].Text})
+	}
+	return newTextArray(strings.Split(arguments[0].Text, arguments[1].Text))
 }
 
 func newTextArray(texts []string) Datum {

@@ -54,8 +54,34 @@ func newExtractor(site callSite) implementation {
 		if !found {
 			return Datum{}, newUnsupportedError("the field %.80q of type %s is not supported", arguments[0].Text, operandType)
 		}
-		return convertNumeric(apd.New(number, -fractionalFieldScales[field]), site.Type)
+		switch {
+		case site.Type == value.Numeric:
+			return newNumeric(apd.New(number, -fractionalFieldScales[field]))
+		case operandType == value.Interval && field == "epoch":
+			return newDouble(computeIntervalSeconds(arguments[1].getInterval())), nil
+		}
+		return newDouble(convertFieldToDouble(field, number)), nil
 	}
+}
+
+// convertFieldToDouble rounds each step, as PostgreSQL's date_part does.
+func convertFieldToDouble(field string, number int64) float64 {
+	switch seconds, microseconds := number/calendar.Second, float64(number%calendar.Second); field {
+	case "epoch":
+		return float64(number) / 1e6
+	case "second":
+		return float64(seconds) + microseconds/1e6
+	case "millisecond":
+		return float64(1000*seconds) + microseconds/1e3
+	}
+	return float64(number)
+}
+
+// computeIntervalSeconds adds the fields in the order of PostgreSQL's date_part, which rounds each sum.
+func computeIntervalSeconds(interval calendar.Interval) float64 {
+	const secondsPerDay = calendar.Day / calendar.Second
+	return float64(interval.Microseconds)/1e6 + float64(interval.Months/12*(1461*secondsPerDay/4)) +
+		float64(interval.Months%12*30*secondsPerDay) + float64(interval.Days*secondsPerDay)
 }
 
 func extractDateField(field string, moment time.Time) (int64, bool) {

@@ -74,16 +74,22 @@ const (
 	LowerContinuousRank
 	// UpperContinuousRank is 1 + ceil(p*(n-1)).
 	UpperContinuousRank
+	// RoundedDiscreteRank is DiscreteRank for a p that may be rounded, and is at most the rank that PostgreSQL computes in doubles.
+	// Otherwise 2/3, which rounds up to 0.66666666666666666667, would select the last of 3 values.
+	RoundedDiscreteRank
 )
 
 // GetRank returns the ascending rank, from 1, that a Percentile selects among count > 0 values.
 func (a Aggregate) GetRank(count uint64) uint64 {
 	var rank uint64
 	switch a.RankRule {
-	case DiscreteRank:
+	case DiscreteRank, RoundedDiscreteRank:
 		high, low := bits.Mul64(count, a.Fraction.Numerator)
 		quotient, remainder := bits.Div64(high, low, a.Fraction.Denominator)
 		rank = max(1, quotient+min(remainder, 1))
+		if a.RankRule == RoundedDiscreteRank {
+			rank = max(1, min(rank, uint64(math.Ceil(a.Fraction.ToDouble()*float64(count)))))
+		}
 	case LowerContinuousRank:
 		rank = 1 + uint64(math.Floor(a.Fraction.ToDouble()*float64(count-1)))
 	case UpperContinuousRank:

@@ -40,10 +40,15 @@ type Call struct {
 	// Order applies to Collect, and IsDistinct to Collect and Sum.
 	Order      []SortKey `cbor:"4,keyasint,omitempty"`
 	IsDistinct bool      `cbor:"5,keyasint,omitempty"`
+	// Weight, in a Mode, is the number of times that a row counts. If it is set, equal
+	// values with different keys count together, and the result is the smallest of those keys.
+	Weight *expression.Node `cbor:"6,keyasint,omitempty"`
 }
 
 // NeedsAllValues reports whether neither a scan nor a merge of partial results can compute the call, so that one node needs the rows of its group.
-func (c Call) NeedsAllValues() bool { return c.Aggregate.Function == Collect || c.IsDistinct }
+func (c Call) NeedsAllValues() bool {
+	return c.Aggregate.Function == Collect || c.IsDistinct || c.Weight != nil
+}
 
 // GetFilteredArgument returns an expression that is the call's argument where Filter is true, and otherwise NULL.
 func (c Call) GetFilteredArgument() *expression.Node {
@@ -168,5 +173,6 @@ func (m Mapper) MapOrder(order []SortKey) []SortKey {
 
 func (m Mapper) mapCall(call Call) Call {
 	call.Argument, call.Filter, call.Order = m.maybeMap(call.Argument), m.maybeMap(call.Filter), m.MapOrder(call.Order)
+	call.Weight = m.maybeMap(call.Weight)
 	return call
 }

@@ -34,9 +34,12 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 		arguments, err := computeArguments(ctx, call, rows)
 		for index := 0; index < len(groups) && err == nil; index++ {
 			result := &results[index][len(grouping.Keys)+callIndex]
-			if call.Aggregate.Function == plan.Collect {
+			switch {
+			case call.Aggregate.Function == plan.Collect:
 				*result, err = collectValues(ctx, call, selectElements(rows, groups[index]))
-			} else {
+			case call.Weight != nil:
+				*result, err = findWeightedMode(ctx, call, selectElements(rows, groups[index]))
+			default:
 				*result, err = computeAggregate(call, selectElements(arguments, groups[index]))
 			}
 		}
@@ -85,9 +88,8 @@ func computeArguments(ctx context.Context, call plan.Call, rows []row) ([]value.
 func computeAggregate(whole plan.Call, arguments []value.Value) (value.Value, error) {
 	call, arguments := whole.Aggregate, slices.DeleteFunc(arguments, func(argument value.Value) bool { return !argument.Valid })
 	if whole.IsDistinct {
-		trimKey := whole.Argument.Type.TrimDisplaySuffix
 		slices.SortFunc(arguments, value.Compare)
-		arguments = slices.CompactFunc(arguments, func(a, b value.Value) bool { return trimKey(a.Key) == trimKey(b.Key) })
+		arguments = compactEqualValues(whole.Argument.Type, arguments)
 	}
 	if call.Function.IsMergeable() {
 		var state aggregate.State
@@ -140,7 +142,14 @@ func collectValues(ctx context.Context, call plan.Call, rows []row) (value.Value
 	}
 	elements := slices.Concat(rows...)
 	if call.IsDistinct {
-		elements = slices.Compact(elements)
+		elements = compactEqualValues(call.Argument.Type, elements)
 	}
 	return value.New(value.NewArrayKey(elements)), nil
+}
+
+// compactEqualValues keeps the first of each run of equal values, whose keys may differ.
+func compactEqualValues(cellType value.Type, cells []value.Value) []value.Value {
+	return slices.CompactFunc(cells, func(a, b value.Value) bool {
+		return a == b || a.Valid && b.Valid && cellType.TrimDisplaySuffix(a.Key) == cellType.TrimDisplaySuffix(b.Key)
+	})
 }

@@ -59,7 +59,7 @@ func isSourceOrder(order []plan.SortKey) bool {
 	for index, key := range order {
 		// Numerics and intervals that sort as equal can have different cells, so the next key would decide otherwise.
 		node := key.Expression.TrimRelabeling()
-		if node.Input != index+1 || key.Descending || key.NullsFirst || node.Type == value.Numeric || node.Type == value.Interval {
+		if node.Input != index+1 || key.Descending || key.NullsFirst || node.Type.HasDisplaySuffix() {
 			return false
 		}
 	}

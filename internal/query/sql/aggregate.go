@@ -2,7 +2,7 @@ package sql
 
 import (
 	"math/big"
-	"strconv"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -28,7 +28,12 @@ func (s *scope) bindGroupAggregate(node *syntaxNode) *expression.Node {
 	if s.grouping == nil {
 		return s.Fail(newInvalidError("an aggregate function is not allowed in %s", s.clause))
 	}
-	arguments := &scope{binder: s.binder, source: s.source, clause: "another aggregate function"}
+	arguments := &scope{binder: s.binder, source: s.grouping.source, clause: "another aggregate function"}
+	defer func() { // In SQL, such an aggregate groups the rows of the outer query.
+		if arguments.readsOuterColumn && !arguments.readsSourceColumn {
+			s.Fail(newUnsupportedError("an aggregate of only the columns of an outer query is not supported"))
+		}
+	}()
 	return arguments.bindAggregate(node, func(call plan.Call) int {
 		if len(s.grouping.calls) == maxCallCount {
 			s.Fail(newTooLargeError("the query has more than %d aggregate function calls", maxCallCount))
@@ -63,7 +68,7 @@ func (s *scope) bindAggregate(node *syntaxNode, addCall func(plan.Call) int) *ex
 	case node.name == "string_agg" && argumentCount == 2:
 		return a.bindStringAggregate()
 	case node.name == "count" && argumentCount == 1 && node.operands[0].kind == star:
-		return a.bindCount(expression.NewBoolean(true))
+		return a.bindRowCount(node.operands[0].qualifier)
 	case node.name != "string_agg" && argumentCount == 1:
 		return a.bindUnary(s.bindValue(node.operands[0]))
 	}
@@ -92,6 +97,10 @@ func (a aggregateBinder) newResult(aggregate plan.Aggregate, argument *expressio
 	call.IsDistinct = a.node.modifiers.isDistinct && (aggregate.Function == plan.Collect || aggregate.Function == plan.Sum)
 	if call.Filter = a.filter; aggregate.Function == plan.Collect {
 		call.Order = bindOrder(a.node.modifiers.order, a.bindValue)
+	}
+	isOtherKey := func(key plan.SortKey) bool { return !key.Expression.TrimRelabeling().Equal(argument.TrimRelabeling()) }
+	if call.IsDistinct && slices.ContainsFunc(call.Order, isOtherKey) {
+		return a.Fail(newInvalidError("%s with DISTINCT can be ordered only by its argument", a.node.name))
 	}
 	return expression.NewInput(resultType, a.addCall(call))
 }
@@ -142,6 +151,20 @@ func (a aggregateBinder) bindUnary(argument *expression.Node) *expression.Node {
 	return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, argument.Type))
 }
 
+// bindRowCount binds count(*) and count(qualifier.*). The latter counts the rows in which that source has a row.
+func (a aggregateBinder) bindRowCount(qualifier string) *expression.Node {
+	switch index := slices.IndexFunc(a.source.columns, func(column namedColumn) bool { return column.qualifier == qualifier }); {
+	case qualifier == "":
+	case index < 0:
+		return a.Fail(newInvalidError("%s matches no column", a.node.operands[0]))
+	case a.node.modifiers.isDistinct:
+		return a.Fail(newUnsupportedError("%s is not supported: list the columns, as in count(DISTINCT (a, b))", a.node))
+	case a.source.columns[index].isOuterJoined:
+		return a.Fail(newUnsupportedError("%s is not supported for the nullable side of an outer join: count a column of the join's condition", a.node))
+	}
+	return a.bindCount(expression.NewBoolean(true))
+}
+
 func (a aggregateBinder) bindCount(argument *expression.Node) *expression.Node {
 	if a.node.modifiers.isDistinct {
 		return a.newResult(plan.Aggregate{Function: plan.CountDistinct}, a.normalizeKey(argument), value.Bigint)
@@ -179,11 +202,10 @@ func (a aggregateBinder) bindExtreme(function plan.Function, argument *expressio
 // function keeps every rank, so it is applied to the result, and the scan reads a stored column.
 func (a aggregateBinder) bindSelection(aggregate plan.Aggregate, argument *expression.Node) *expression.Node {
 	inner, apply := splitMonotonic(argument)
+	if inner.Type.IsArray() && !hasOneKeyPerValue(inner) { // The scale or the units of one element would outrank the next element.
+		return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, inner.Type))
+	}
 	return apply(a.newResult(aggregate, inner, inner.Type))
-}
-
-func (a aggregateBinder) bindMode(argument *expression.Node, descending bool) *expression.Node {
-	return a.newResult(plan.Aggregate{Function: plan.Mode, Descending: descending}, a.normalizeKey(argument), argument.Type)
 }
 
 func (a aggregateBinder) bindStringAggregate() *expression.Node {
@@ -232,23 +254,23 @@ func (a aggregateBinder) bindPercentile(argument *expression.Node, fractionType 
 	}
 	text := fractionType.Format(constant.Key)
 	fraction, _ := new(big.Rat).SetString(text)
-	switch {
-	case fraction == nil || fraction.Sign() < 0 || fraction.Cmp(big.NewRat(1, 1)) > 0:
+	if fraction == nil || fraction.Sign() < 0 || fraction.Cmp(big.NewRat(1, 1)) > 0 {
 		return a.Fail(newInvalidError("percentile value %s is not between 0 and 1", abbreviate(text)))
-	case !fraction.Denom().IsUint64():
-		nearest, _ := fraction.Float64()
-		fraction.SetString(strconv.FormatFloat(nearest, 'f', 19, 64))
 	}
-	percentile := plan.Aggregate{
-		Function: plan.Percentile, Descending: a.node.modifiers.withinGroup.descending,
-		Fraction: plan.Fraction{Numerator: fraction.Num().Uint64(), Denominator: fraction.Denom().Uint64()},
-	}
+	percentile := plan.Aggregate{Function: plan.Percentile, Descending: a.node.modifiers.withinGroup.descending, Fraction: roundFractionUp(fraction)}
 	if a.node.name == "percentile_disc" {
+		if mayBeRounded(fraction, a.node.operands[0]) {
+			percentile.RankRule = plan.RoundedDiscreteRank
+		}
 		return a.bindSelection(percentile, argument)
+	}
+	nearest, _ := fraction.Float64()
+	if !fraction.Denom().IsUint64() { // The ranks and the interpolation must use the same double.
+		percentile.Fraction = roundFractionUp(fraction.SetFloat64(nearest))
 	}
 	lower, upper := percentile, percentile
 	lower.RankRule, upper.RankRule = plan.LowerContinuousRank, plan.UpperContinuousRank
-	share, count := expression.NewInteger(value.Double, value.EncodeDouble(percentile.Fraction.ToDouble())), a.bindCount(argument)
+	share, count := expression.NewInteger(value.Double, value.EncodeDouble(nearest)), a.bindCount(argument)
 	if argument.Type == value.Interval {
 		return a.interpolateIntervals(share, count, a.bindSelection(lower, argument), a.bindSelection(upper, argument))
 	}

@@ -131,6 +131,10 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step
 			}
 			outer.Calls[index] = newAggregateCall(plan.Aggregate{Function: function}, expression.NewInput(getResultType(call), len(inner.Keys)+len(inner.Calls)))
 		}
+		if call.Weight != nil {
+			inner.Calls = append(inner.Calls, newAggregateCall(plan.Aggregate{Function: plan.Count}, nil))
+			outer.Calls[index].Weight = expression.NewInput(value.Bigint, len(inner.Keys)+len(inner.Calls))
+		}
 		cells = append(cells, cell)
 	}
 	return []plan.Step{{Group: inner}, {Group: outer}}, cells
@@ -143,11 +147,8 @@ func needsRecords(call plan.Call) bool {
 		return false
 	case function == plan.Sum && !call.IsDistinct: // A sum of doubles would be rounded twice.
 		return call.Argument.Type.GetStorageType() == value.Double
-	case call.IsDistinct || function == plan.CountDistinct:
-		isOtherKey := func(key plan.SortKey) bool {
-			return !key.Expression.TrimRelabeling().Equal(call.Argument.TrimRelabeling())
-		}
-		return !hasOneKeyPerValue(call.Argument) || call.Argument.IsConstant() || slices.ContainsFunc(call.Order, isOtherKey)
+	case call.IsDistinct || function == plan.CountDistinct || call.Weight != nil:
+		return call.Argument.IsConstant()
 	}
 	return true
 }

@@ -21,9 +21,11 @@ type Environment struct {
 	Zone       calendar.Zone
 	Parameters []Parameter
 	Retention  Retention
-	// WidensLiterals makes arithmetic on integer literals a bigint where it would overflow, as in
+	// WidensLiterals makes arithmetic and casts on integer literals a bigint where they would overflow, as in
 	// release 0.1.0. It is set for that release's snapshots, so that their receipts still verify.
 	WidensLiterals bool
+	// PrefersUserNames, which is set for the same snapshots, resolves a name such as user or pg_class to the user's column or table.
+	PrefersUserNames bool
 
 	// RunSubquery returns the result of a part of the statement that the plan of the rest depends on.
 	// If it is nil, nothing runs, and the plan is fit only for DescribePlan.
@@ -83,11 +85,22 @@ type binder struct {
 	inferredTypes []value.Type
 	// isDryRun makes every subquery a placeholder and every result empty.
 	isDryRun bool
-	// resolveOuter resolves a column of an enclosing query, or returns nil.
-	resolveOuter func(*syntaxNode) *expression.Node
+	// outerResolvers has an element for each subquery in an expression that encloses the current query, innermost last.
+	outerResolvers []columnResolver
 	// readsTable is set once a query that this binder has bound reads the table.
 	readsTable bool
 	*statementState
+}
+
+// columnResolver resolves a column of an enclosing query, or returns nil.
+type columnResolver func(*syntaxNode) *expression.Node
+
+// getOuterResolver returns nil if the current query can see no outer column.
+func (b *binder) getOuterResolver() columnResolver {
+	if len(b.outerResolvers) == 0 {
+		return nil
+	}
+	return b.outerResolvers[len(b.outerResolvers)-1]
 }
 
 // statementState is shared by the binders of all correlated subqueries.

@@ -25,6 +25,8 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.name))
 	case node.isCall(rowConstructor):
 		return s.Fail(newUnsupportedError("a row constructor is not supported outside a comparison, an IN list, GROUP BY and count"))
+	case node.isCall(expression.ComparisonKey): // A quoted name can spell it, and its result is no valid text.
+		return s.Fail(newUnsupportedError("function %q is not supported", node.name))
 	case node.isCall("regexp_matches"):
 		return s.bindRegexpMatches(node)
 	case node.isCall(groupingFunction) && s.grouping != nil && s.grouping.hasSets && len(node.operands) > 0:

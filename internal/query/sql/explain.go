@@ -176,7 +176,7 @@ func (d planDescriber) describeAggregate(aggregate plan.Aggregate) string {
 	if aggregate.Function == plan.Percentile {
 		argument += fmt.Sprintf(", %d/%d", aggregate.Fraction.Numerator, aggregate.Fraction.Denominator)
 	}
-	argument += [...]string{plan.LowerContinuousRank: " rounded down", plan.UpperContinuousRank: " rounded up"}[aggregate.RankRule]
+	argument += map[plan.RankRule]string{plan.LowerContinuousRank: " rounded down", plan.UpperContinuousRank: " rounded up"}[aggregate.RankRule]
 	return aggregate.Function.String() + "(" + argument + ")"
 }
 

@@ -1,7 +1,9 @@
 package sql
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"strconv"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -21,12 +23,15 @@ func (b *binder) bindFrom(item *fromItem) *relation {
 	}
 	source := b.bindUnaliased(item)
 	b.resolveUnknownColumns(source)
+	if item.alias != "" { // The alias of a join hides the columns that USING has merged.
+		source.columns = slices.DeleteFunc(source.columns, func(column namedColumn) bool { return column.needsQualifier })
+	}
 	if len(item.columnAliases) > len(source.columns) {
 		b.Fail(newInvalidError("%q has %d columns, but %d names are specified", item.alias, len(source.columns), len(item.columnAliases)))
 	}
 	for index := range source.columns {
 		if item.alias != "" {
-			source.columns[index].qualifier = item.alias
+			source.columns[index].qualifier, source.columns[index].isOuterJoined = item.alias, false
 		}
 		if index < len(item.columnAliases) {
 			source.columns[index].name = item.columnAliases[index]
@@ -44,17 +49,12 @@ func (b *binder) bindUnaliased(item *fromItem) *relation {
 		}
 		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist", item.name))
 	case systemItem:
-		if b.System != nil {
-			if columns, rows, err := b.System.FindRelation(b.ctx, item.schema, item.name); err != nil || columns != nil {
-				b.Fail(err)
-				return newRowRelation(columns, rows)
-			}
-		}
-		b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.name, item.schema))
+		return b.bindSystemItem(item)
 	case subqueryItem:
+		if item.query.referenceCount > 0 {
+			return b.bindCommonTable(item.query)
+		}
 		return b.bindQuery(item.query)
-	case expansionItem:
-		return b.bindExpansion(item.query)
 	case functionItem:
 		return b.bindFunctionItem(item)
 	case valuesItem:
@@ -70,6 +70,32 @@ func (b *binder) bindUnaliased(item *fromItem) *relation {
 		return b.bindJoin(item.join)
 	}
 	return newSingleRow()
+}
+
+func (b *binder) bindSystemItem(item *fromItem) *relation {
+	if b.PrefersUserNames && item.schema == "" && b.Table.Name == item.name {
+		return newTableRelation(b.Table)
+	}
+	schemaName := cmp.Or(item.schema, "pg_catalog")
+	if b.System != nil {
+		if columns, rows, err := b.System.FindRelation(b.ctx, schemaName, item.name); err != nil || columns != nil {
+			b.Fail(err)
+			return newRowRelation(columns, rows)
+		}
+	}
+	b.Fail(errcode.New(errcode.NotFound, "table %q does not exist in schema %q", item.name, schemaName))
+	return newSingleRow()
+}
+
+// bindCommonTable binds one use of a WITH query. It sees the outer columns of its definition, not those of the use.
+func (b *binder) bindCommonTable(query *Select) *relation {
+	definition := *b
+	definition.outerResolvers = b.outerResolvers[:query.subqueryDepth]
+	source := definition.bindQuery(query)
+	if b.readsTable = definition.readsTable; query.referenceCount > 1 {
+		source.addTieBreakers(source.listNodes())
+	}
+	return source
 }
 
 // bindConstant binds an expression that sees no columns. role names it in an error.

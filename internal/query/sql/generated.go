@@ -1,9 +1,12 @@
 package sql
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -12,10 +15,29 @@ import (
 // BindGeneration returns the expression of a generated column of table. Its inputs are column IDs.
 // The catalog stores the SQL text, which is the format least likely to change between releases.
 func BindGeneration(table *schema.Table, column schema.Column) (*expression.Node, error) {
-	p := parser{lexer: lexer{source: column.GeneratedAs}}
+	return bindGenerationIn(Environment{}, table, column)
+}
+
+// CheckGenerationLiterals returns an error if a generated column has a time literal whose value
+// in the request's zone, or at the current time, is not the one that BindGeneration reads: in UTC and without a clock.
+func CheckGenerationLiterals(table *schema.Table, column schema.Column, zone calendar.Zone, now time.Time) error {
+	if column.GeneratedAs == "" {
+		return nil
+	}
+	stored, storedErr := BindGeneration(table, column)
+	requested, err := bindGenerationIn(Environment{Zone: zone, Now: now}, table, column)
+	if err = cmp.Or(storedErr, err); err != nil || stored.Equal(requested) {
+		return err
+	}
+	return newUnsupportedError("generated column %q: a time literal that depends on the session's time zone or on the clock is not supported: "+
+		"write it with an offset or a zone, as in '2026-02-01 00:00 America/New_York'", column.Name)
+}
+
+func bindGenerationIn(environment Environment, table *schema.Table, column schema.Column) (*expression.Node, error) {
+	p := parser{lexer: lexer{source: column.GeneratedAs}, isStoredText: true}
 	p.advance()
 	node := p.parseExpression()
-	b := newBinder(context.Background(), Environment{})
+	b := newBinder(context.Background(), environment)
 	b.Fail(p.err)
 	bound := (&scope{binder: b, source: newTableRelation(table), clause: "a generation expression"}).bindExpression(node)
 	if !isAssignable(bound, column.Type) {

@@ -25,6 +25,15 @@ type grouping struct {
 	calls []plan.Call
 	// hasSets is set if the SELECT has grouping sets.
 	hasSets bool
+	// source has the columns that the calls read.
+	source *relation
+
+	// The other fields serve grouping sets. definitions has the value of each stand-in on the rows of source.
+	definitions []*expression.Node
+	// repeatedKeys are the expressions that several keys are equal to.
+	repeatedKeys []*expression.Node
+	// boundNodes are the expressions outside the calls, none of which may repeat one of constantKeys.
+	boundNodes, constantKeys []*syntaxNode
 }
 
 // addCall returns the index of call, which it appends if necessary.
@@ -118,21 +127,32 @@ func (b *binder) addGroupKey(step *plan.Grouping, calls *grouping, key *expressi
 	if output := addKey(normalized); normalized == key {
 		return output
 	}
-	// The group is printed as one of its members, scale included.
+	// The group is printed as the member with the smallest key, scale and units included.
 	return expression.NewInput(key.Type, firstAggregateSlot+calls.addCall(newAggregateCall(plan.Aggregate{Function: plan.Min}, key)))
 }
 
 // normalizeKey returns an expression whose keys are equal wherever the values of node are, as for 1.0 and 1.00.
 func (b *binder) normalizeKey(node *expression.Node) *expression.Node {
-	if node.Type != value.Numeric || hasOneKeyPerValue(node) {
+	switch {
+	case hasOneKeyPerValue(node):
 		return node
+	case node.Type == value.Numeric:
+		return b.Call("trim_scale", node)
 	}
-	return b.Call("trim_scale", node)
+	return b.Call(expression.ComparisonKey, node)
 }
 
-// hasOneKeyPerValue reports whether node is no numeric, or one whose scale follows from its value.
+// hasOneKeyPerValue reports whether the scale or the units of node, if it has any, follow from its value.
 func hasOneKeyPerValue(node *expression.Node) bool {
-	return node.Type != value.Numeric || hasFixedScale(node) || node.IsCall("trim_scale") ||
+	switch {
+	case !node.Type.HasDisplaySuffix() || node.IsConstant():
+		return true
+	case node.Type.IsArray():
+		return node.IsCall(expression.Array) && !slices.ContainsFunc(node.Operands, func(element *expression.Node) bool { return !hasOneKeyPerValue(element) })
+	case node.Type == value.Interval: // The difference of two times always has the same units.
+		return node.IsCall("-") && node.Operands[0].Type != value.Interval
+	}
+	return hasFixedScale(node) || node.IsCall("trim_scale") ||
 		node.IsCall(expression.Cast) && expression.IsNumberType(node.Operands[0].Type) ||
 		node.IsCall("/") && hasFixedScale(node.Operands[0]) && node.Operands[1].IsConstant()
 }

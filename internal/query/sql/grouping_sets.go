@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
 // groupingFunction tells which of its arguments a row's grouping set lacks. It is replaced before any evaluation.
@@ -13,17 +14,22 @@ const groupingFunction = "grouping"
 // addGroupingSets replaces the source by the groups of each of sets, which has indexes in keys. Each set is a subquery.
 func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 	terms := s.listGroupTerms(keys)
+	source := s.grouping.source
+	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.grouping.resolveStandIns), Calls: s.grouping.calls}, func(plan.Mapper) {})
+	source.addTieBreakers(resolved.Keys)
 	var whole *relation
 	for _, set := range sets {
-		groups, setKeys := *s.source, mapSlice(set, func(index int) *expression.Node { return keys[index] })
+		groups, setKeys := *source, mapSlice(set, func(index int) *expression.Node { return keys[index] })
 		groups.steps = slices.Clip(groups.steps)
-		replace := s.addGrouping(&groups, setKeys, s.grouping.calls, ungroupedProblem)
+		replace := s.addGrouping(&groups, mapSlice(set, func(index int) *expression.Node { return resolved.Keys[index] }), resolved.Calls, ungroupedProblem)
 		groups.columns = mapSlice(terms, func(term *expression.Node) namedColumn {
 			switch {
 			case term.IsCall(groupingFunction):
 				return namedColumn{node: s.computeGroupingMask(term.Operands, keys, setKeys)}
-			case isSlot(term) || slices.ContainsFunc(setKeys, term.Equal):
+			case isSlot(term):
 				return namedColumn{node: replace(term)}
+			case slices.ContainsFunc(setKeys, term.Equal):
+				return namedColumn{node: replace(resolved.Keys[slices.IndexFunc(keys, term.Equal)])}
 			}
 			return namedColumn{node: expression.NewNull(term.Type)}
 		})
@@ -63,12 +69,15 @@ func (s *selection) listGroupTerms(keys []*expression.Node) []*expression.Node {
 	return terms
 }
 
-func (b *binder) computeGroupingMask(arguments, keys, setKeys []*expression.Node) *expression.Node {
+func (s *selection) computeGroupingMask(arguments, keys, setKeys []*expression.Node) *expression.Node {
 	const maxArgumentCount = 31
 	mask := int64(0)
 	for _, argument := range arguments {
 		if !slices.ContainsFunc(keys, argument.Equal) || len(argument.ListInputs()) == 0 || len(arguments) > maxArgumentCount {
-			b.Fail(newInvalidError("GROUPING needs at most %d arguments, each of them a key of GROUP BY", maxArgumentCount))
+			s.Fail(newInvalidError("GROUPING needs at most %d arguments, each of them a key of GROUP BY", maxArgumentCount))
+		}
+		if slices.ContainsFunc(s.grouping.repeatedKeys, argument.Equal) {
+			s.Fail(newUnsupportedError("GROUPING of an expression that several keys are equal to is not supported"))
 		}
 		mask = mask<<1 | value.EncodeBoolean(!slices.ContainsFunc(setKeys, argument.Equal))
 	}

@@ -18,6 +18,8 @@ func (b *binder) bindJoin(clause *joinClause) *relation {
 	joined := newRowRelation(slices.Concat(left.listColumns(), right.listColumns()), nil)
 	for index, column := range slices.Concat(left.columns, right.columns) {
 		joined.columns[index].qualifier, joined.columns[index].needsQualifier = column.qualifier, column.needsQualifier
+		isLeft := index < len(left.columns)
+		joined.columns[index].isOuterJoined = column.isOuterJoined || isLeft && clause.keepsRight || !isLeft && clause.keepsLeft
 	}
 	condition := b.bindJoinCondition(clause, joined, len(left.columns))
 	if b.Err != nil {
@@ -62,13 +64,22 @@ func (b *binder) bindJoinCondition(clause *joinClause, joined *relation, leftWid
 			sides = append(sides, node)
 		}
 		equalities = append(equalities, b.Call("=", sides...))
-		if sides = b.Unify("USING", sides...); clause.keepsRight {
-			sides[0] = b.Call(expression.Coalesce, sides...)
-		}
-		merged = append(merged, namedColumn{name: name, node: sides[0]})
+		merged = append(merged, namedColumn{name: name, node: b.mergeJoinColumn(clause, sides[0], sides[1])})
 	}
 	joined.columns = append(merged, joined.columns...)
 	return b.Call(expression.And, equalities...)
+}
+
+// mergeJoinColumn returns a column of USING. It takes the same side as PostgreSQL, which matters for equal values such as 1 and 1.0.
+func (b *binder) mergeJoinColumn(clause *joinClause, left, right *expression.Node) *expression.Node {
+	switch sides := b.Unify("USING", left, right); {
+	case clause.keepsLeft && clause.keepsRight:
+		return b.Call(expression.Coalesce, sides...)
+	case clause.keepsRight, !clause.keepsLeft && sides[0] != left && sides[1] == right:
+		return sides[1]
+	default:
+		return sides[0]
+	}
 }
 
 // findJoinKeys sets the keys of join from the equalities in its condition.

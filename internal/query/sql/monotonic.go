@@ -81,6 +81,7 @@ func findPartiallyMonotonicOperand(node *expression.Node) *expression.Node {
 	}
 	// The scale of a numeric logarithm follows that of its argument, and a varying scale could reverse the order of two results.
 	switch operand := node.Operands[index]; {
+	case node.IsCall("*") && parseConstant(node.Operands[1-index]) == 0: // It is NaN for both infinities, and 0 between them.
 	case node.IsCall("+", "-", "*"), node.IsCall("width_bucket") && index == 0, node.IsCall(expression.Cast) && expression.IsNumberType(operand.Type),
 		node.IsCall("ln", "log", "log10", "sqrt") && index == len(node.Operands)-1 && (node.Type == value.Double || hasFixedScale(operand)):
 		return operand

@@ -79,18 +79,27 @@ func (p *parser) parseRightOperand(start int, operator string, left *syntaxNode,
 		return p.newOperator(start, operator, left, parseOperand())
 	}
 	isAll := p.advance().text == "all"
-	var elements *syntaxNode
-	if p.isAtSubquery() {
-		elements = p.parseSubquery(p.token.start, "array")
-	} else {
+	elements, _ := p.parseCandidates(func() []*syntaxNode {
 		p.expect("(")
-		elements = p.parseExpression()
-		p.expect(")")
-	}
+		defer p.expect(")")
+		return []*syntaxNode{p.parseExpression()}
+	})
 	if isAll {
 		operator = negateOperator(operator)
 	}
-	return p.negateIf(isAll, start, p.newNode(start, quantified, operator, left, elements))
+	return p.negateIf(isAll, start, p.newNode(start, quantified, operator, left, elements[0]))
+}
+
+// parseCandidates parses what follows IN, ANY or ALL: a subquery in any number of parentheses, or else what parseValues does.
+func (p *parser) parseCandidates(parseValues func() []*syntaxNode) (elements []*syntaxNode, isSubquery bool) {
+	if p.isAtSubquery() {
+		return []*syntaxNode{p.parseSubquery(p.token.start, "array")}, true
+	}
+	elements = parseValues()
+	if isSubquery = len(elements) == 1 && elements[0].kind == subquery && elements[0].name == ""; isSubquery {
+		elements[0].name = "array"
+	}
+	return elements, isSubquery
 }
 
 // newOperator returns a binary operator. One that starts with "!" is the negation of the rest.
@@ -119,10 +128,11 @@ func (p *parser) parseMembership() *syntaxNode {
 	case p.accept("between"):
 		node = p.parseBetween(start, node)
 	case p.accept("in"):
-		if p.isAtSubquery() {
-			node = p.newNode(start, quantified, "=", node, p.parseSubquery(p.token.start, "array"))
+		elements, isSubquery := p.parseCandidates(func() []*syntaxNode { return p.parseExpressionList(maxValueListLength) })
+		if isSubquery {
+			node = p.newNode(start, quantified, "=", node, elements[0])
 		} else {
-			node = p.newValueList(start, node, p.parseExpressionList(maxValueListLength))
+			node = p.newValueList(start, node, elements)
 		}
 	case p.isAt("like", "ilike"):
 		operator := map[string]string{"like": expression.Like, "ilike": "~~*"}[p.advance().text]
@@ -264,7 +274,9 @@ func (p *parser) parseSubscript(start int, array *syntaxNode) *syntaxNode {
 	if p.accept(":") {
 		function, operands = expression.Slice, append(operands, parseBound("]", "2147483647"))
 	}
-	p.expect("]")
+	if p.expect("]"); p.isAt("[") && !p.isStoredText {
+		p.failUnsupported("a subscript of a second dimension")
+	}
 	return p.newNode(start, call, function, operands...)
 }
 

@@ -1,7 +1,6 @@
 package sql
 
 import (
-	"cmp"
 	"slices"
 )
 
@@ -32,7 +31,14 @@ func (p *parser) parseJoinedItem() *fromItem {
 			p.accept("outer")
 			p.expect("join")
 		}
-		switch join.right = p.parseFromPrimary(); {
+		rightStart := p.token.start
+		if join.right = p.parseFromPrimary(); join.keepsLeft {
+			p.forbidRecursion(rightStart, p.previousEnd, "the nullable side of an outer join")
+		}
+		if join.keepsRight {
+			p.forbidRecursion(start, rightStart, "the nullable side of an outer join")
+		}
+		switch {
 		case isCross:
 		case p.accept("using"):
 			if join.usingColumns = p.parseColumnNames(); join.usingColumns == nil {
@@ -52,7 +58,7 @@ func (p *parser) parseFromPrimary() (item *fromItem) {
 	start := p.token.start
 	switch {
 	case p.isAtSubquery() || p.isAtSequence("(", "(", "select"):
-		item = &fromItem{kind: subqueryItem, query: p.parseSubquery(start, "").query}
+		item = &fromItem{kind: subqueryItem, query: p.parseParenthesizedQuery()}
 	case p.accept("("):
 		item = p.parseJoinedItem()
 		p.expect(")")
@@ -61,6 +67,9 @@ func (p *parser) parseFromPrimary() (item *fromItem) {
 		item = p.parseNamedItem(start)
 	}
 	item.location = p.getLocationSince(start)
+	if p.isAtSequence("tablesample", "system") || p.isAtSequence("tablesample", "bernoulli") {
+		p.failUnsupported("TABLESAMPLE")
+	}
 	if alias := p.parseAlias(); alias != "" {
 		item.alias = alias
 		names := p.parseColumnNames()
@@ -75,20 +84,25 @@ func (p *parser) parseNamedItem(start int) *fromItem {
 	if p.isAt("(") {
 		return &fromItem{kind: functionItem, call: p.parseCall(start, name), alias: name}
 	}
+	if schemaName == "" {
+		p.relationNames = append(p.relationNames, name)
+	}
 	for _, table := range slices.Backward(p.commonTables) {
 		switch {
 		case schemaName != "" || table.name != name:
 		case table.recursion != nil:
-			table.recursion.isReferenced = true
-			return &fromItem{kind: workingTableItem, name: name, recursion: table.recursion, alias: name, columnAliases: table.columnAliases}
+			return p.referenceWorkingTable(start, table)
 		default:
+			table.query.referenceCount++
 			return &fromItem{kind: subqueryItem, query: table.query, alias: name, columnAliases: table.columnAliases}
 		}
 	}
 	item := &fromItem{name: name, alias: name}
 	switch {
 	case schemaName != "public" && (schemaName != "" || containsWord(systemRelations, name)):
-		item.kind, item.schema = systemItem, cmp.Or(schemaName, "pg_catalog")
+		if item.kind, item.schema = systemItem, schemaName; schemaName == "" {
+			p.systemName = name
+		}
 	case p.table == nil:
 		p.table = item
 	case p.table.name != name:

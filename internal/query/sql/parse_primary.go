@@ -19,7 +19,7 @@ func (p *parser) parsePrimary() *syntaxNode {
 		return p.newNode(start, booleanLiteral, p.advance().text)
 	case p.accept("null"):
 		return p.newNode(start, nullLiteral, "")
-	case p.isAt("current_date", "current_timestamp", "localtimestamp", "localtime", "current_schema", "current_catalog", "current_user", "session_user", "user"):
+	case p.isAt("current_date", "current_timestamp", "localtimestamp"):
 		name := p.advance().text
 		p.accept("(", ")")
 		return p.newFunctionCall(start, name)
@@ -71,12 +71,23 @@ func (p *parser) isAtSubquery() bool {
 	return p.isAtSequence("(", "select") || p.isAtSequence("(", "with") || p.isAtSequence("(", "values")
 }
 
-// parseSubquery parses a query in parentheses. form is the name of the node.
-func (p *parser) parseSubquery(start int, form string) *syntaxNode {
+func (p *parser) parseParenthesizedQuery() *Select {
 	p.expect("(")
 	query := p.parseQuery()
 	p.expect(")")
+	return query
+}
+
+// parseSubquery parses a query in parentheses that is part of an expression. form is the name of the node.
+func (p *parser) parseSubquery(start int, form string) *syntaxNode {
+	p.subqueryDepth++
+	query := p.parseParenthesizedQuery()
+	p.subqueryDepth--
+	p.forbidRecursion(start, p.previousEnd, "a subquery of an expression")
 	node := p.newNode(start, subquery, form)
+	if len(p.commonTables) > 0 {
+		node.commonTableScope = int32(p.commonTables[len(p.commonTables)-1].scope)
+	}
 	if node.query, node.label = query, form; form == "" && p.err == nil {
 		node.label = query.items[0].getColumnName()
 	}
@@ -154,6 +165,7 @@ func (p *parser) parseNamed() *syntaxNode {
 	}
 	node := p.newNode(start, kind, name)
 	node.qualifier, node.label = qualifier, name
+	node.isKeyword = node.isBareName() && saved.token.kind == wordToken && containsWord(keywordFunctions, name)
 	return node
 }
 

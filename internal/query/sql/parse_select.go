@@ -12,13 +12,15 @@ type commonTable struct {
 	// recursion is set instead of query while a recursive query itself is parsed.
 	query     *Select
 	recursion *recursion
+	// scope identifies this element together with those before it: it is the offset from which the element is visible.
+	scope int
 }
 
 // parseOutermostQuery parses the query of a statement.
 func (p *parser) parseOutermostQuery() *Select {
-	p.table = nil
+	p.table, p.systemName = nil, ""
 	query := p.parseQuery()
-	query.table = p.table
+	query.table, query.systemName = p.table, p.systemName
 	return query
 }
 
@@ -27,8 +29,13 @@ func (p *parser) parseQuery() *Select {
 	outerTables := p.commonTables
 	defer func() { p.commonTables = outerTables }()
 	if p.accept("with") {
-		isRecursive := p.accept("recursive")
-		parseList(p, MaxListLength, func() commonTable { return p.parseCommonTable(isRecursive) })
+		isRecursive, nameCount := p.accept("recursive"), len(p.relationNames)
+		parseList(p, MaxListLength, func() commonTable {
+			if isRecursive && slices.Contains(p.relationNames[nameCount:], p.token.text) {
+				p.failUnsupported("a reference to the later WITH query " + abbreviate(p.token.text))
+			}
+			return p.parseCommonTable(isRecursive)
+		})
 	}
 	query := p.parseSetOperations(func() *Select { return p.parseSetOperations(p.parseUnionBranch, "intersect") }, "union", "except")
 	query.orderBy = p.parseOrderBy()
@@ -50,7 +57,12 @@ func (p *parser) parseSetOperations(parseOperand func() *Select, operators ...st
 	for p.isAt(operators...) {
 		branch := unionBranch{operator: strings.ToUpper(p.advance().text)}
 		branch.isDistinct = p.accept("distinct") || !p.accept("all")
-		branch.query = parseOperand()
+		branchStart := p.token.start
+		if branch.query = parseOperand(); branch.operator != "UNION" && !branch.isDistinct {
+			p.forbidRecursion(start, p.previousEnd, branch.operator+" ALL")
+		} else if branch.operator == "EXCEPT" {
+			p.forbidRecursion(branchStart, p.previousEnd, "the right side of EXCEPT")
+		}
 		union.branches = append(union.branches, branch)
 	}
 	return p.newSelectAll(start, union)
@@ -64,12 +76,12 @@ func (p *parser) parseCommonTable(isRecursive bool) commonTable {
 	p.expect("(")
 	earlierTables, self := p.commonTables, &recursion{}
 	if isRecursive {
-		p.commonTables = slices.Concat(earlierTables, []commonTable{{name: table.name, columnAliases: table.columnAliases, recursion: self}})
+		p.commonTables = slices.Concat(earlierTables, []commonTable{{name: table.name, columnAliases: table.columnAliases, recursion: self, scope: p.previousEnd}})
 	}
 	table.query = p.parseQuery()
 	p.expect(")")
-	if from := table.query.from; self.isReferenced && from != nil && from.kind == unionItem && from.branches[len(from.branches)-1].operator == "UNION" {
-		from.recursion = self
+	if table.query.subqueryDepth, table.scope = p.subqueryDepth, p.previousEnd; self.isReferenced {
+		p.linkRecursion(table.query, self)
 	}
 	p.commonTables = slices.Concat(earlierTables, []commonTable{table})
 	return table
@@ -87,12 +99,7 @@ func (p *parser) parseUnionBranch() *Select {
 	case p.accept("table"):
 		return p.newSelectAll(start, p.parseFromPrimary())
 	}
-	start := p.token.start
-	query := p.parseSelect()
-	if slices.ContainsFunc(query.items, selectItem.isSetReturning) {
-		return p.newSelectAll(start, &fromItem{kind: expansionItem, query: query})
-	}
-	return query
+	return p.parseSelect()
 }
 
 func (p *parser) newSelectAll(start int, from *fromItem) *Select {

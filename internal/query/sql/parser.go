@@ -65,7 +65,15 @@ type parser struct {
 	commonTables   []commonTable
 	// table is the first reference to a table in the current statement.
 	table *fromItem
-	err   error
+	// systemName becomes Select.systemName.
+	systemName string
+	// subqueryDepth is the number of subqueries in expressions that enclose the token.
+	subqueryDepth int
+	// relationNames has each name without a schema that a FROM clause has had so far.
+	relationNames []string
+	// isStoredText is set for the expression of an existing generated column, which no later release may refuse.
+	isStoredText bool
+	err          error
 }
 
 // Both lists are padded with spaces. No reserved word is an identifier unless quoted.
@@ -73,7 +81,7 @@ const (
 	reservedWords = " all and any array as asc between case cast collate create cross current_date current_timestamp" +
 		" default desc distinct else end except false fetch for from full group having ilike in inner intersect into is" +
 		" isnull join lateral left like limit natural not notnull null offset on only or order outer primary right select" +
-		" similar some table tablesample then true union unique using when where window with "
+		" similar some table then true union unique using when where window with "
 	unsupportedWords = " analyze call check checkpoint close cluster comment constraint copy declare default delete do execute" +
 		" fetch for foreign grant import inherits insert into lateral listen load lock merge move natural notify overlaps" +
 		" ordinality partition prepare primary references refresh reindex revoke tablesample truncate unique update vacuum with "

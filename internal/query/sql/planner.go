@@ -45,7 +45,7 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 		p.query.Steps = steps[1:]
 		p.query.TopK = findTopK(p.query)
 	} else {
-		p.planRecords(steps)
+		p.planRecords(steps, r.tieBreakers)
 	}
 	return p.query, p.applyRetention(conditions, steps)
 }
@@ -82,18 +82,16 @@ func (p *planner) planGroups(grouping *plan.Grouping) {
 	}
 }
 
-// planRecords reads the columns that steps use, and renumbers the inputs of steps to match.
-func (p *planner) planRecords(steps []plan.Step) {
-	// Later steps no longer see the table's columns.
-	lastIndex := slices.IndexFunc(steps, func(step plan.Step) bool { return step.Project != nil || step.Group != nil })
-	width, positions := newTableRelation(p.Table).width, []int(nil)
+// planRecords reads the columns that steps use and those at the positions tieBreakers, and renumbers the inputs of steps to match.
+func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
+	lastIndex := slices.IndexFunc(steps, replacesCells)
+	width, positions := newTableRelation(p.Table).width, slices.Clone(tieBreakers)
 	for _, step := range steps[:lastIndex+1] {
 		for _, input := range slices.Concat(mapSlice(step.ListExpressions(), (*expression.Node).ListInputs)...) {
-			if input.Input <= width {
-				positions = append(positions, input.Input)
-			}
+			positions = append(positions, input.Input)
 		}
 	}
+	positions = slices.DeleteFunc(positions, func(position int) bool { return position > width })
 	if positions = slices.Compact(slices.Sorted(slices.Values(positions))); positions == nil {
 		positions = []int{int(p.Table.Columns[0].ID)}
 	}
@@ -145,7 +143,7 @@ func (p *planner) planRecordOrder(steps []plan.Step, width int) {
 func (p *planner) planColumn(node, filter *expression.Node) plan.Column {
 	derived := plan.DerivedColumn{Column: plan.Column{Type: node.Type.GetStorageType()}}
 	if filter != nil {
-		if predicate, found := p.translateStored(filter); found && !p.readsComputedColumn(filter) {
+		if predicate, found := p.translateStored(filter); found {
 			derived.Filter = &predicate
 		} else {
 			node = p.Call(expression.Case, filter, node, expression.NewNull(node.Type))
@@ -173,7 +171,7 @@ func (p *planner) getColumn(position int) schema.Column {
 
 // readsComputedColumn reports whether node uses a generated column that some records do not store.
 func (p *planner) readsComputedColumn(node *expression.Node) bool {
-	return p.useGeneratedColumns(node).Contains(func(part *expression.Node) bool { return part.Input > 0 && p.getColumn(part.Input).HasOlderRecords })
+	return node.Contains(func(part *expression.Node) bool { return part.Input > 0 && p.getColumn(part.Input).HasOlderRecords })
 }
 
 // useGeneratedColumns replaces each part of node that a generated column stores by that column.

@@ -17,7 +17,7 @@ import (
 func (p *planner) planFilter(conditions []*expression.Node) {
 	var stored, computed []plan.Predicate
 	for _, condition := range conditions {
-		if predicate, found := p.translateStored(condition); found && !p.readsComputedColumn(condition) {
+		if predicate, found := p.translateStored(condition); found {
 			stored = append(stored, predicate)
 		} else {
 			computed = append(computed, p.translateCondition(condition, false))
@@ -32,9 +32,12 @@ func (p *planner) planFilter(conditions []*expression.Node) {
 
 // translateCondition tests stored columns where it can, and a derived column elsewhere.
 func (p *planner) translateCondition(condition *expression.Node, isNegated bool) plan.Predicate {
-	if predicate, found := p.translateLogic(p.useGeneratedColumns(condition), isNegated); found && (!condition.CanFail() || isLeaf(predicate)) {
+	derivedCount := len(p.query.Derived)
+	if predicate, found := p.translateLogic(p.useGeneratedInTests(condition), isNegated); found && (!condition.CanFail() || isLeaf(predicate)) {
 		return predicate
 	}
+	// A generated column that the attempt has added would be computed before the condition that guards it.
+	p.query.Derived = p.query.Derived[:derivedCount]
 	switch isDivisible := !condition.CanFail() && len(condition.ListInputs()) > 1; {
 	case condition.IsCall(expression.Not):
 		return p.translateCondition(condition.Operands[0], !isNegated)
@@ -80,9 +83,33 @@ func newBooleanTest(column plan.Column, truth bool) plan.Predicate {
 	return newMembership(column, keySet{plan.NewPointInterval(value.Bigint, value.NewIntKey(value.EncodeBoolean(truth)))})
 }
 
-// translateStored returns condition as a predicate on the table's columns, if there is one.
+// translateStored returns condition as a predicate on columns that every record stores, if there is one.
 func (p *planner) translateStored(condition *expression.Node) (plan.Predicate, bool) {
-	return p.translateLogic(p.useGeneratedColumns(condition), false)
+	if condition = p.useGeneratedInTests(condition); p.readsComputedColumn(condition) {
+		return plan.Predicate{}, false
+	}
+	return p.translateLogic(condition, false)
+}
+
+// useGeneratedInTests is useGeneratedColumns for only those tests that are no predicate as written.
+// A test of a time bucket has to remain one of the time column, from which the plan's window follows.
+func (p *planner) useGeneratedInTests(condition *expression.Node) *expression.Node {
+	return condition.Rewrite(func(test *expression.Node) *expression.Node {
+		if generated := p.useGeneratedColumns(test); generated.Equal(test) || p.isPredicate(test) {
+			return test
+		} else if !generated.IsCall(expression.And, expression.Or, expression.Not) {
+			return generated
+		}
+		return nil
+	})
+}
+
+// isPredicate reports whether translateLogic succeeds on condition, and leaves the plan unchanged.
+func (p *planner) isPredicate(condition *expression.Node) bool {
+	derivedCount := len(p.query.Derived)
+	_, found := p.translateLogic(condition, false)
+	p.query.Derived = p.query.Derived[:derivedCount]
+	return found
 }
 
 func (p *planner) translateLogic(condition *expression.Node, isNegated bool) (plan.Predicate, bool) {
@@ -142,8 +169,8 @@ func (p *planner) translateTest(operator string, subject, constant *expression.N
 		return plan.Predicate{}, false
 	case operator == "is distinct from" && !constant.Constant.Valid:
 		return p.newNullTest(input, isNegated), true
-	case !constant.Constant.Valid: // It is the array of IN. The Builder has folded any other test of NULL.
-		return newTruth(false), true
+	case !constant.Constant.Valid: // Nothing is in a NULL array, but a function such as coalesce accepts NULL.
+		return newTruth(false), operator == expression.In
 	}
 	column, key := p.planStoredColumn(input.Input), constant.Constant.Key
 	var keys keySet

@@ -31,13 +31,22 @@ func (s *scope) bindRegexpMatches(node *syntaxNode) *expression.Node {
 }
 
 // addMatchFilter adds the filter of the calls for which isEvaluated is true, and removes those from the list.
-func (s *selection) addMatchFilter(isEvaluated func(call *expression.Node) bool) {
+// items are the expressions that are evaluated together with them.
+func (s *selection) addMatchFilter(items []*expression.Node, isEvaluated func(call *expression.Node) bool) {
 	if s.matches == nil {
 		return
 	}
 	var conditions []*expression.Node
 	for _, call := range s.matches.calls {
 		if isEvaluated(call) {
+			// Beside another set-returning call, the match would be only in the first of the rows.
+			isAfterMatch := func(item *expression.Node) bool { return isExpansion(item) && item.Contains(call.Equal) }
+			isBesideMatch := func(item *expression.Node) bool {
+				return !isAfterMatch(item) && s.hasSetReturningCall([]*expression.Node{item})
+			}
+			if slices.ContainsFunc(items, isExpansion) && slices.ContainsFunc(items, isBesideMatch) {
+				s.Fail(newUnsupportedError("regexp_matches beside another set-returning function is not supported: use regexp_match"))
+			}
 			conditions = append(conditions, s.Call(expression.Not, s.Call(expression.IsNull, call)))
 		}
 	}

@@ -24,6 +24,8 @@ type relation struct {
 	// width is the number of cells in a row of the last step.
 	width   int
 	columns []namedColumn
+	// tieBreakers are the positions of columns of table by which tied records are ordered, even if no step reads them.
+	tieBreakers []int
 }
 
 type namedColumn struct {
@@ -31,6 +33,8 @@ type namedColumn struct {
 	node            *expression.Node
 	// needsQualifier marks the two columns that USING has merged into a third.
 	needsQualifier bool
+	// isOuterJoined marks a column of a source that an outer join may replace by NULLs.
+	isOuterJoined bool
 }
 
 func newTableRelation(table *schema.Table) *relation {
@@ -62,6 +66,21 @@ func (r *relation) listNodes() []*expression.Node {
 func (r *relation) isRecords() bool {
 	return r.table != nil && !slices.ContainsFunc(r.steps, func(step plan.Step) bool { return step.Group != nil || step.Limit != nil })
 }
+
+// addTieBreakers makes all plans that continue r, and that read no more than nodes of it, choose the same of any tied records.
+// A plan orders those by the columns that it reads, so all such plans have to read the same columns.
+func (r *relation) addTieBreakers(nodes []*expression.Node) {
+	dependsOnOrder := func(step plan.Step) bool { return step.Limit != nil || step.Window != nil }
+	if !slices.ContainsFunc(r.steps, dependsOnOrder) || slices.ContainsFunc(r.steps, replacesCells) {
+		return
+	}
+	for _, input := range slices.Concat(mapSlice(nodes, (*expression.Node).ListInputs)...) {
+		r.tieBreakers = append(r.tieBreakers, input.Input)
+	}
+}
+
+// replacesCells reports whether the steps after step no longer see the cells of its input.
+func replacesCells(step plan.Step) bool { return step.Project != nil || step.Group != nil }
 
 // addProjection computes the columns, so that each becomes a plain cell.
 func (r *relation) addProjection() {

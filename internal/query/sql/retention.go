@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -22,6 +21,7 @@ import (
 //  3. grouping by it, or by a time bucket that starts exactly at CompleteSince;
 //  4. a condition on the records that is false at every earlier time.
 //
+// The last two apply only to the time column: a record can have expired although another of its timestamps is recent.
 // Every other use is refused. The check reads the steps and not the SQL text, so new syntax cannot bypass it.
 type Retention struct {
 	// CompleteSince, if set, is the instant from which no record has expired.
@@ -35,9 +35,13 @@ type timeOrigin uint8
 
 const (
 	unrelatedToTime timeOrigin = iota
-	// instantOfTime is a timestamp, or the start of a bucket that lacks no record.
+	// instantOfTime is the time of the row's records, or the start of a bucket of it that lacks no record.
 	instantOfTime
+	// otherInstant is a timestamp that does not bound the time of the row's records: another column, or the result of an aggregate or window function.
+	otherInstant
 	computedFromTime
+	// collectedTimes is an array of the timestamps of many records, or is computed from one.
+	collectedTimes
 )
 
 func (b *binder) failExpired() *expression.Node {
@@ -53,15 +57,15 @@ func (p *planner) applyRetention(conditions []*expression.Node, steps []plan.Ste
 	origins := make([]timeOrigin, newTableRelation(p.Table).width)
 	timeColumn, hasTimeColumn := p.Table.FindTimeColumn()
 	matchesNothing := query.Filter != nil && isTruth(*query.Filter)
-	if since == nil || !hasTimeColumn || matchesNothing || query.Window != nil && query.Window.Min >= *since {
+	if since == nil || !hasTimeColumn || matchesNothing || p.isRetainedWindow(query.Window) {
 		return p.traceSteps(steps, origins)
 	}
-	// Another timestamp of a record is presumably near its time, so a period of that column counts as well.
 	for _, column := range p.Table.Columns {
 		if column.Type == value.Timestamp {
-			origins[column.ID-1] = instantOfTime
+			origins[column.ID-1] = otherInstant
 		}
 	}
+	origins[timeColumn.ID-1] = instantOfTime
 	for id, generation := range p.generations {
 		origins[id-1] = max(origins[id-1], findOrigin(generation, origins))
 	}
@@ -95,29 +99,43 @@ func (p *planner) hideExpiredRecords(timeColumn plan.Column) {
 
 // checkCondition admits a condition on records, which may be nil, if each of its tests of a time excludes the expired times.
 func (p *planner) checkCondition(condition *expression.Node, origins []timeOrigin) {
-	if condition == nil || !isTimeTested(condition, origins) {
-		return
-	}
-	if predicate, found := p.translateLogic(condition, false); !found || !p.isWithinRetention(predicate, origins) {
-		p.failExpired()
+	switch {
+	case condition == nil || !isTimeTested(condition, origins) || p.excludesExpiredTimes(condition):
+	case condition.IsCall(expression.And, expression.Or):
+		for _, operand := range condition.Operands {
+			p.checkCondition(operand, origins)
+		}
+	default:
+		if predicate, found := p.translateLogic(condition, false); !found || !p.isWithinRetention(predicate, origins) {
+			p.failExpired()
+		}
 	}
 }
 
+// excludesExpiredTimes reports whether a conjunct of condition bounds the time column from Retention.CompleteSince on.
+func (p *planner) excludesExpiredTimes(condition *expression.Node) bool {
+	return slices.ContainsFunc(listConjuncts(condition), func(conjunct *expression.Node) bool {
+		predicate, found := p.translateLogic(conjunct, false)
+		return found && p.isRetainedWindow(findWindow(&predicate, p.Table))
+	})
+}
+
+func (p *planner) isRetainedWindow(window *plan.Window) bool {
+	return window != nil && window.Min >= *p.Retention.CompleteSince
+}
+
 func (p *planner) isWithinRetention(predicate plan.Predicate, origins []timeOrigin) bool {
-	if predicate.Column.ID == 0 {
-		return !slices.ContainsFunc(predicate.Children, func(child plan.Predicate) bool { return !p.isWithinRetention(child, origins) })
-	}
 	id := predicate.Column.ID
-	if id >= schema.FirstComputedID {
+	switch {
+	case p.isRetainedWindow(findWindow(&predicate, p.Table)):
+		return true
+	case id == 0:
+		return !slices.ContainsFunc(predicate.Children, func(child plan.Predicate) bool { return !p.isWithinRetention(child, origins) })
+	case id >= schema.FirstComputedID:
 		id = p.query.Derived[id-schema.FirstComputedID].StoredID
 	}
-	switch origin := origins[id-1]; {
-	case origin == unrelatedToTime || predicate.Operator == plan.IsNull || slices.Equal(predicate.Intervals, newSetFrom("")):
-		return true
-	case origin == computedFromTime:
-		return false
-	}
-	return predicate.Intervals[0].Start >= value.NewIntKey(*p.Retention.CompleteSince)
+	isNullTest := predicate.Operator == plan.IsNull || slices.Equal(predicate.Intervals, newSetFrom(""))
+	return origins[id-1] == unrelatedToTime || isNullTest && origins[id-1] < computedFromTime
 }
 
 // findOrigin describes the value of node, which may be nil, given the origins of the cells that it reads.
@@ -127,6 +145,8 @@ func findOrigin(node *expression.Node, origins []timeOrigin) timeOrigin {
 		return unrelatedToTime
 	case node.Input > 0:
 		return origins[node.Input-1]
+	case node.Contains(func(part *expression.Node) bool { return part.Input > 0 && origins[part.Input-1] == collectedTimes }):
+		return collectedTimes
 	case isTimeTested(node, origins):
 		return computedFromTime
 	}
@@ -138,91 +158,8 @@ func isTimeTested(node *expression.Node, origins []timeOrigin) bool {
 	if node.Input > 0 {
 		return origins[node.Input-1] != unrelatedToTime
 	}
-	if node.IsCall(expression.IsNull) && node.Operands[0].Input > 0 && origins[node.Operands[0].Input-1] == instantOfTime {
+	if node.IsCall(expression.IsNull) && node.Operands[0].Input > 0 && origins[node.Operands[0].Input-1] < computedFromTime {
 		return false
 	}
 	return slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool { return isTimeTested(operand, origins) })
-}
-
-// traceSteps checks steps on rows with the given origins, and returns the origins of the resulting rows.
-func (b *binder) traceSteps(steps []plan.Step, origins []timeOrigin) []timeOrigin {
-	for _, step := range steps {
-		trace := timeTrace{b, origins}
-		switch {
-		case step.Filter != nil:
-			trace.checkUnrelated(step.Filter)
-		case step.Project != nil:
-			origins = mapSlice(step.Project, func(node *expression.Node) timeOrigin { return findOrigin(node, trace.origins) })
-		case step.Group != nil:
-			origins = append(mapSlice(step.Group.Keys, trace.traceKey), mapSlice(step.Group.Calls, trace.traceCall)...)
-		case step.Window != nil:
-			origins = append(slices.Clip(origins), trace.traceWindow(step.Window))
-		case step.Sort != nil:
-			trace.checkOrder(step.Sort)
-		case step.Series != nil && step.Series.ColumnCount > 0:
-			if origins[step.Series.JoinPosition-1] != unrelatedToTime {
-				b.failExpired()
-			}
-			origins = append([]timeOrigin{unrelatedToTime}, origins...)
-		}
-	}
-	return origins
-}
-
-// timeTrace checks the expressions of one step.
-type timeTrace struct {
-	*binder
-	origins []timeOrigin
-}
-
-func (t timeTrace) checkUnrelated(node *expression.Node) {
-	if findOrigin(node, t.origins) != unrelatedToTime {
-		t.failExpired()
-	}
-}
-
-// traceInstant admits a timestamp itself, but nothing that is computed from one.
-func (t timeTrace) traceInstant(node *expression.Node) timeOrigin {
-	origin := findOrigin(node, t.origins)
-	if origin == computedFromTime {
-		t.failExpired()
-	}
-	return origin
-}
-
-// checkOrder admits the order of time, in any unit or zone.
-func (t timeTrace) checkOrder(order []plan.SortKey) {
-	for _, key := range order {
-		node, _ := splitMonotonic(key.Expression)
-		if function, found := findInvertible(node); found {
-			node = function.input
-		}
-		t.traceInstant(node)
-	}
-}
-
-func (t timeTrace) traceKey(key *expression.Node) timeOrigin {
-	if bucket, found := findInputBucket(key); found && findOrigin(key.Operands[1], t.origins) == instantOfTime {
-		bucketer, _ := calendar.NewBucketer(bucket) // findInputBucket has validated it.
-		if since := *t.Retention.CompleteSince; bucketer.FindSpan(since-1).Start != bucketer.FindSpan(since).Start {
-			return instantOfTime
-		}
-	}
-	return t.traceInstant(key)
-}
-
-func (t timeTrace) traceCall(call plan.Call) timeOrigin {
-	t.checkUnrelated(call.Filter)
-	t.checkOrder(call.Order)
-	origin := t.traceInstant(call.Argument)
-	if call.Aggregate.Function == plan.Count || call.Aggregate.Function == plan.CountDistinct {
-		return unrelatedToTime
-	}
-	return origin
-}
-
-func (t timeTrace) traceWindow(window *plan.WindowCall) timeOrigin {
-	mapSlice(window.Partition, t.traceKey)
-	t.checkOrder(window.Order)
-	return slices.Max(append(mapSlice(window.Arguments, t.traceInstant), t.traceCall(window.Call)))
 }

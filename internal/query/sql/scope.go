@@ -19,6 +19,8 @@ type scope struct {
 	windowing *windowing
 	// matches is nil where regexp_matches is not allowed.
 	matches *matchCalls
+	// readsSourceColumn and readsOuterColumn tell where the columns that were bound so far are from.
+	readsSourceColumn, readsOuterColumn bool
 }
 
 func (s *scope) bindCondition(node *syntaxNode) *expression.Node {
@@ -34,6 +36,9 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 	if s.Fail(s.ctx.Err()); s.Err != nil {
 		return expression.NewNull(expression.Unknown)
 	}
+	if s.grouping != nil && s.grouping.hasSets {
+		s.recordGroupedNode(node)
+	}
 	bound := s.bindByKind(node)
 	if s.checkComplexity(bound, 0); s.Err != nil {
 		s.Err = node.location.wrapError(s.Err)
@@ -45,7 +50,9 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
 	switch node.kind {
 	case columnReference:
-		if column := s.findVisibleColumn(node); column != nil {
+		if column := s.findVisibleColumn(node); node.isKeyword {
+			return s.bindKeyword(node, column)
+		} else if column != nil {
 			return column
 		}
 		return s.Fail(newInvalidError("column %q %w", node.String(), ErrUndefinedColumn))
@@ -78,10 +85,13 @@ func (s *scope) bindByKind(node *syntaxNode) *expression.Node {
 
 // findVisibleColumn returns a column of the source or of an enclosing query, or nil.
 func (s *scope) findVisibleColumn(reference *syntaxNode) *expression.Node {
-	if column := s.findColumn(s.source, reference); column != nil || s.resolveOuter == nil {
+	if column := s.findColumn(s.source, reference); column != nil || s.getOuterResolver() == nil {
+		s.readsSourceColumn = s.readsSourceColumn || column != nil
 		return column
 	}
-	return s.resolveOuter(reference)
+	column := s.getOuterResolver()(reference)
+	s.readsOuterColumn = s.readsOuterColumn || column != nil
+	return column
 }
 
 // bindNumber gives a literal the smallest of the types integer, bigint and numeric that holds it.
@@ -111,6 +121,8 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 			return bound
 		}
 	case target == expression.Unknown:
+	case modifiers == nil && s.WidensLiterals && target.IsInteger() && operand.IsConstant():
+		return s.castWithoutOverflow(operand, target)
 	case modifiers == nil:
 		return s.Cast(operand, target)
 	case target == value.Numeric:
@@ -119,6 +131,16 @@ func (s *scope) bindCast(node *syntaxNode) *expression.Node {
 		return s.Cast(s.Call("left", s.Cast(operand, value.Text), newModifier(0)), target)
 	}
 	return s.Fail(newUnsupportedError("the type of %s is not supported", node))
+}
+
+// castWithoutOverflow casts a constant to an integer type, or to bigint if that type cannot hold it.
+func (b *binder) castWithoutOverflow(constant *expression.Node, target value.Type) *expression.Node {
+	if constant.Type != value.Boolean {
+		if wide := b.Cast(constant, value.Bigint); wide.Constant.Valid && !target.CanHold(wide.Constant.Key.Int()) {
+			return wide
+		}
+	}
+	return b.Cast(constant, target)
 }
 
 // bindValueList binds "operands[0] IN (operands[1:])". As in PostgreSQL, several constants get one common type.

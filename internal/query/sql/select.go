@@ -13,10 +13,12 @@ import (
 // the source, with a slot for each aggregate and window function, and rewritten as those steps are added.
 type selection struct {
 	scope
-	outputs    []namedColumn
-	having     *expression.Node
-	order      []plan.SortKey
-	distinctOn []*expression.Node
+	outputs []namedColumn
+	// outputItems has the select item of each of outputs.
+	outputItems []*syntaxNode
+	having      *expression.Node
+	order       []plan.SortKey
+	distinctOn  []*expression.Node
 }
 
 const ungroupedProblem = "must appear in the GROUP BY clause or be used in an aggregate function"
@@ -29,35 +31,65 @@ func (b *binder) bindQuery(query *Select) *relation {
 	if query.where != nil {
 		source.addFilter((&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
 	}
-	s := &selection{scope: scope{binder: b, source: source, grouping: &grouping{hasSets: query.groupingSets != nil}, windowing: &windowing{definitions: query.windows}}}
-	if s.clause = "a query with grouping sets"; query.groupingSets == nil {
-		s.matches = &matchCalls{}
-	}
-	s.bindOutputs(query.items)
-	keys := mapSlice(query.groupBy, s.bindGroupItem)
-	s.addMatchFilter(func(call *expression.Node) bool {
-		return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
-	})
-	if s.having = expression.NewBoolean(true); query.having != nil {
-		s.having = (&scope{binder: b, source: source, clause: "HAVING", grouping: s.grouping}).bindCondition(query.having)
-	}
-	s.order = bindOrder(query.orderBy, s.bindSortItem)
-	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
-	if b.Err == nil && query.groupingSets != nil {
-		s.addGroupingSets(keys, query.groupingSets)
-		source.addFilter(s.having)
-	} else if b.Err == nil && (keys != nil || query.having != nil || s.grouping.calls != nil) {
-		s.rewrite(b.addGrouping(source, keys, s.grouping.calls, ungroupedProblem))
-		source.addFilter(s.having)
+	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}}}
+	s.grouping = &grouping{hasSets: query.groupingSets != nil, source: source}
+	keys := s.bindClauses(query)
+	// PostgreSQL evaluates set-returning calls after a sort and its DISTINCT ON, unless one of them is a key.
+	expandsLast := s.distinctOn != nil && s.order != nil && !s.hasSetReturningCall(append(s.listSortItems(), keys...))
+	if b.Err == nil {
+		s.addGroups(query, keys)
 	}
 	if b.Err != nil {
 		return newSingleRow()
 	}
-	s.rewrite(b.addWindows(source, s.windowing.steps))
-	s.addMatchFilter(func(*expression.Node) bool { return true })
+	windows := s.windowing.steps
+	s.having, s.windowing.steps = expression.NewBoolean(true), nil
+	if s.rewrite(b.addWindows(source, windows)); !expandsLast {
+		s.expandOutputs()
+	}
+	if s.addDistinctOn(); expandsLast {
+		s.expandOutputs()
+	}
 	s.addDistinctAndOrder(query.isDistinct)
 	s.addLimit(query)
 	return source
+}
+
+// bindClauses binds the expressions of the selection, and returns the keys of GROUP BY.
+func (s *selection) bindClauses(query *Select) []*expression.Node {
+	if s.clause = "a query with grouping sets"; s.grouping.hasSets {
+		s.replaceColumnsByStandIns()
+	} else {
+		s.matches = &matchCalls{}
+	}
+	s.bindOutputs(query.items)
+	keys := mapSlice(query.groupBy, s.bindGroupItem)
+	if s.grouping.hasSets && s.Err == nil {
+		s.separateKeys(query.groupBy, keys)
+	}
+	if s.having = expression.NewBoolean(true); query.having != nil {
+		s.having = (&scope{binder: s.binder, source: s.source, clause: "HAVING", grouping: s.grouping}).bindCondition(query.having)
+	}
+	s.order = bindOrder(query.orderBy, s.bindSortItem)
+	s.distinctOn = mapSlice(query.distinctOn, s.bindSortItem)
+	if s.grouping.calls != nil && query.from.readsWorkingTable() {
+		s.Fail(newInvalidError("an aggregate function is not allowed on the reference of a recursive query to itself"))
+	}
+	return keys
+}
+
+// addGroups adds GROUP BY and HAVING, if the query is grouped.
+func (s *selection) addGroups(query *Select, keys []*expression.Node) {
+	if s.grouping.hasSets {
+		s.addGroupingSets(keys, query.groupingSets)
+	} else if keys != nil || query.having != nil || s.grouping.calls != nil {
+		s.addMatchFilter(keys, func(call *expression.Node) bool {
+			return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
+		})
+		groups := s.expandKeys(s.source, &plan.Grouping{Keys: keys, Calls: s.grouping.calls}, s.rewrite)
+		s.rewrite(s.addGrouping(s.source, groups.Keys, groups.Calls, ungroupedProblem))
+	}
+	s.source.addFilter(s.having)
 }
 
 // rewrite replaces every expression that is yet to be evaluated.
@@ -77,13 +109,15 @@ func (s *selection) rewrite(replace plan.Mapper) {
 func (s *selection) bindOutputs(items []selectItem) {
 	for _, item := range items {
 		if item.node.kind != star {
-			s.outputs = append(s.outputs, namedColumn{name: item.getColumnName(), node: s.bindExpression(item.node)})
+			s.outputs = append(s.outputs, namedColumn{name: item.getColumnName(), node: s.bindItem(item.node)})
+			s.outputItems = append(s.outputItems, item.node)
 			continue
 		}
 		countBefore := len(s.outputs)
 		for _, column := range s.source.columns {
 			if s.checkComplexity(column.node, 0); column.isVisibleAs(item.node.qualifier) {
 				s.outputs = append(s.outputs, namedColumn{name: column.name, node: column.node})
+				s.outputItems = append(s.outputItems, item.node)
 			}
 		}
 		if len(s.outputs) == countBefore {
@@ -99,46 +133,56 @@ func (s *selection) bindOutputs(items []selectItem) {
 // maxOutputCount is PostgreSQL's limit on a select list. It admits SELECT * on the widest table.
 const maxOutputCount = 1664
 
-// findOutput returns the select item that node names by its position or its name, or nil.
-func (s *selection) findOutput(node *syntaxNode, clause string) (found *expression.Node) {
+// findOutput returns the index of the select item that node names by its position or its name, or -1.
+func (s *selection) findOutput(node *syntaxNode, clause string) int {
 	position, _ := strconv.Atoi(node.name)
+	foundIndex := -1
 	switch {
 	case s.Err != nil:
 	case node.kind == stringLiteral || node.kind == nullLiteral || node.kind == numberLiteral && (position < 1 || position > len(s.outputs)):
 		s.Fail(node.location.wrapError(newInvalidError("%s %s is not a position in the select list of %d columns", clause, node, len(s.outputs))))
 	case node.kind == numberLiteral:
-		found = s.outputs[position-1].node
+		foundIndex = position - 1
 	case node.isBareName():
-		for _, output := range s.outputs {
-			if output.name == node.name && found != nil && !found.Equal(output.node) {
+		for index, output := range slices.Backward(s.outputs) {
+			if output.name == node.name && foundIndex >= 0 && !s.outputs[foundIndex].node.Equal(output.node) {
 				s.Fail(node.location.wrapError(newInvalidError("%s %q is ambiguous", clause, node.name)))
 			} else if output.name == node.name {
-				found = output.node
+				foundIndex = index
 			}
 		}
+		if node.isKeyword && foundIndex >= 0 && !s.outputItems[foundIndex].isKeyword {
+			s.bindKeyword(node, s.outputs[foundIndex].node)
+		}
 	}
-	return found
+	return foundIndex
 }
 
-// bindGroupItem prefers an input column to an output of the same name.
-func (s *selection) bindGroupItem(node *syntaxNode) *expression.Node {
-	if !node.isBareName() || s.findColumn(s.source, node) == nil {
-		if output := s.findOutput(node, "GROUP BY"); output != nil {
-			if output.Contains(isSlot) {
-				s.Fail(node.location.wrapError(newInvalidError("an aggregate or window function is not allowed in GROUP BY")))
-			}
-			return s.resolveUnknown(output)
-		}
+// findGroupOutput is findOutput for GROUP BY, which prefers an input column to an output of the same name.
+func (s *selection) findGroupOutput(node *syntaxNode) int {
+	if node.isBareName() && s.findColumn(s.source, node) != nil {
+		return -1
 	}
-	return (&scope{binder: s.binder, source: s.source, clause: "GROUP BY", matches: s.matches}).bindValue(node)
+	return s.findOutput(node, "GROUP BY")
+}
+
+func (s *selection) bindGroupItem(node *syntaxNode) *expression.Node {
+	index := s.findGroupOutput(node)
+	if index < 0 {
+		return s.resolveUnknown((&scope{binder: s.binder, source: s.source, clause: "GROUP BY", matches: s.matches}).bindItem(node))
+	}
+	if s.outputs[index].node.Contains(isSlot) {
+		s.Fail(node.location.wrapError(newInvalidError("an aggregate or window function is not allowed in GROUP BY")))
+	}
+	return s.resolveUnknown(s.outputs[index].node)
 }
 
 // bindSortItem prefers an output to an input column of the same name.
 func (s *selection) bindSortItem(node *syntaxNode) *expression.Node {
-	if output := s.findOutput(node, "ORDER BY"); output != nil {
-		return s.resolveUnknown(output)
+	if index := s.findOutput(node, "ORDER BY"); index >= 0 {
+		return s.resolveUnknown(s.outputs[index].node)
 	}
-	return s.bindValue(node)
+	return s.resolveUnknown(s.bindItem(node))
 }
 
 func bindOrder(items []orderItem, bindItem func(*syntaxNode) *expression.Node) []plan.SortKey {
@@ -147,22 +191,25 @@ func bindOrder(items []orderItem, bindItem func(*syntaxNode) *expression.Node) [
 	})
 }
 
+// addDistinctOn keeps the first row of each partition, so that the planner can recognize a top-1 for each group.
+func (s *selection) addDistinctOn() {
+	if s.distinctOn == nil {
+		return
+	}
+	leadingCount := min(len(s.distinctOn), len(s.order))
+	if slices.ContainsFunc(s.order[:leadingCount], func(key plan.SortKey) bool { return !slices.ContainsFunc(s.distinctOn, key.Expression.Equal) }) {
+		s.Fail(newInvalidError("the expressions of DISTINCT ON must match the first expressions of ORDER BY"))
+	}
+	rowNumber := s.source.addWindow(plan.Step{Window: &plan.WindowCall{Function: "row_number", Partition: s.distinctOn, Order: s.order}}, value.Bigint)
+	s.source.addFilter(s.Call("=", rowNumber, expression.NewInteger(value.Bigint, 1)))
+}
+
 // addDistinctAndOrder also makes the outputs the columns of the source.
 func (s *selection) addDistinctAndOrder(isDistinct bool) {
 	source := s.source
-	if s.distinctOn != nil {
-		// The first row of each partition is kept, so that the planner can recognize a top-1 for each group.
-		leadingCount := min(len(s.distinctOn), len(s.order))
-		if slices.ContainsFunc(s.order[:leadingCount], func(key plan.SortKey) bool { return !slices.ContainsFunc(s.distinctOn, key.Expression.Equal) }) {
-			s.Fail(newInvalidError("the expressions of DISTINCT ON must match the first expressions of ORDER BY"))
-		}
-		rowNumber := source.addWindow(plan.Step{Window: &plan.WindowCall{Function: "row_number", Partition: s.distinctOn, Order: s.order}}, value.Bigint)
-		source.addFilter(s.Call("=", rowNumber, expression.NewInteger(value.Bigint, 1)))
-	}
 	if isDistinct {
 		keys := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return s.resolveUnknown(output.node) })
 		replace := s.addGrouping(source, keys, nil, "must appear in the select list of SELECT DISTINCT to be used in ORDER BY")
-		s.having, s.windowing.steps = expression.NewBoolean(true), nil
 		s.rewrite(replace)
 	}
 	if source.columns = s.outputs; s.order != nil {

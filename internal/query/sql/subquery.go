@@ -82,7 +82,7 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 	case s.source.table != nil || probe.readsTable:
 		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", references[0]))
 	}
-	return expression.NewCallback(node.String(), result.Type, func(cells []value.Value) (value.Value, error) {
+	callback := expression.NewCallback(node.location.getText(), result.Type, func(cells []value.Value) (value.Value, error) {
 		inner := s.newInnerBinder(func(reference *syntaxNode) *expression.Node {
 			if index := slices.Index(references, reference); index >= 0 {
 				return expression.NewConstant(arguments[index].Type, cells[index])
@@ -92,11 +92,13 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 		inner.Builder = &expression.Builder{Zone: s.Builder.Zone, Now: s.Builder.Now}
 		return inner.evaluateSubquery(node).Constant, inner.Err
 	}, arguments...)
+	callback.Constant = value.NewInt(int64(node.commonTableScope)) // One text can name different WITH queries.
+	return callback
 }
 
-func (b *binder) newInnerBinder(resolveOuter func(*syntaxNode) *expression.Node) *binder {
+func (b *binder) newInnerBinder(resolveOuter columnResolver) *binder {
 	inner := *b
-	inner.resolveOuter, inner.readsTable = resolveOuter, false
+	inner.outerResolvers, inner.readsTable = append(slices.Clip(b.outerResolvers), resolveOuter), false
 	return &inner
 }
 
@@ -124,7 +126,7 @@ func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
 	rows, origins := b.materialize(result)
 	cells := slices.Concat(rows...)
 	switch {
-	case node.name == "array" && origins[0] != unrelatedToTime:
+	case node.name == "array" && origins[0] != unrelatedToTime, origins[0] == collectedTimes: // A constant has no origin.
 		return b.failExpired()
 	case b.isDryRun:
 		return expression.NewPlaceholder(node.location.getText(), &resultType)

@@ -20,10 +20,19 @@ type Select struct {
 	keepsTies bool
 	// groupingSets is nil for a plain GROUP BY.
 	groupingSets keySets
+	// referenceCount, in a WITH query, is the number of references to it.
+	referenceCount int
+	// subqueryDepth, in a WITH query, is the number of subqueries in expressions that enclose its definition.
+	subqueryDepth int
 
 	// table, in a statement's outermost query, is the first reference to the one table that it reads.
 	table *fromItem
+	// systemName, in a statement's outermost query, is a relation of pg_catalog that it names without the schema.
+	systemName string
 }
+
+// GetSystemName returns a name in the query that means a user's table under Environment.PrefersUserNames, and otherwise a system relation, or "".
+func (s *Select) GetSystemName() string { return s.systemName }
 
 // GetTableName returns the table that the query reads, or "" if it reads none.
 func (s *Select) GetTableName() string {
@@ -53,7 +62,6 @@ const (
 	tableItem        fromKind = iota // name
 	systemItem                       // schema, name
 	subqueryItem                     // query
-	expansionItem                    // query, which has a set-returning function in its select list
 	functionItem                     // call
 	valuesItem                       // rows
 	unionItem                        // branches, and recursion if the last one refers to the whole
@@ -86,7 +94,10 @@ type unionBranch struct {
 }
 
 // recursion links a query of WITH RECURSIVE to the references to it within itself.
-type recursion struct{ isReferenced bool }
+type recursion struct {
+	isReferenced bool
+	reference    location
+}
 
 type joinClause struct {
 	left, right           *fromItem
@@ -146,6 +157,10 @@ type syntaxNode struct {
 	castType  *typeName
 	query     *Select
 	modifiers callModifiers
+	// commonTableScope is equal in two subqueries that see the same WITH queries.
+	commonTableScope int32
+	// isKeyword marks a columnReference that is one of keywordFunctions.
+	isKeyword bool
 
 	// label is the name that PostgreSQL gives a result column that is this expression, if it has one.
 	label    string

@@ -3,6 +3,7 @@ package sql
 import (
 	"math/big"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -38,11 +39,11 @@ func findTopK(query *plan.Query) *plan.TopK {
 	return topK
 }
 
-// findTotal returns the index of the count(*) or the sum of integers that has the same order as node, or -1.
+// findTotal returns the index of the count(*) or the sum of integers that has the same order and the same ties as node, or -1.
 func findTotal(query *plan.Query, node *expression.Node) int {
 	for {
 		switch {
-		case node.IsCall(expression.Cast) && (node.Type == value.Numeric || node.Type == value.Bigint),
+		case node.IsCall(expression.Cast) && (node.Type == value.Numeric || node.Type == value.Bigint && isWholeNumber(node.Operands[0])),
 			node.IsCall("*") && node.Type == value.Numeric && isPositiveConstant(node.Operands[1]):
 			node = node.Operands[0]
 		case node.Input <= len(query.GroupBy) || node.Input > len(query.GroupBy)+len(query.Aggregates):
@@ -56,6 +57,17 @@ func findTotal(query *plan.Query, node *expression.Node) int {
 			return -1
 		}
 	}
+}
+
+// isWholeNumber reports whether node is known to have no fraction, so that a cast to an integer does not round it.
+func isWholeNumber(node *expression.Node) bool {
+	switch {
+	case node.Type != value.Numeric:
+		return node.Type.IsInteger() || node.Type == value.WideInteger
+	case node.IsConstant():
+		return node.Constant.Valid && !strings.Contains(value.Numeric.Format(node.Constant.Key), ".")
+	}
+	return node.IsCall(expression.Cast, "*") && !slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool { return !isWholeNumber(operand) })
 }
 
 // findIntegerBound returns condition as "subject >= bound", or as "subject <= bound" if isUpper, for an integer subject.

@@ -35,21 +35,12 @@ func (b *binder) matchRows(first, second *relation, branch unionBranch) *relatio
 	if slices.ContainsFunc(slices.Concat(first.origins, second.origins), func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
 		b.failExpired()
 	}
-	getKey := func(row []value.Value) value.Key {
-		cells := slices.Clone(row)
-		for index := range cells {
-			if cells[index].Valid {
-				cells[index].Key = first.columns[index].node.Type.TrimDisplaySuffix(cells[index].Key)
-			}
-		}
-		return value.NewArrayKey(cells)
-	}
 	counts := map[value.Key]int{}
 	for _, row := range second.rows {
-		counts[getKey(row)]++
+		counts[first.getRowKey(row)]++
 	}
 	first.rows = slices.DeleteFunc(slices.Clone(first.rows), func(row []value.Value) bool {
-		key := getKey(row)
+		key := first.getRowKey(row)
 		isMatched := counts[key] > 0
 		if isMatched && !branch.isDistinct {
 			counts[key]--
@@ -57,6 +48,17 @@ func (b *binder) matchRows(first, second *relation, branch unionBranch) *relatio
 		return isMatched == (branch.operator == "EXCEPT")
 	})
 	return first
+}
+
+// getRowKey returns a key that two rows of the columns of r share exactly if they are not distinct.
+func (r *relation) getRowKey(row []value.Value) value.Key {
+	cells := slices.Clone(row)
+	for index := range cells {
+		if cells[index].Valid {
+			cells[index].Key = r.columns[index].node.Type.TrimDisplaySuffix(cells[index].Key)
+		}
+	}
+	return value.NewArrayKey(cells)
 }
 
 // bindBranch binds a query whose rows are to follow those of earlier.
@@ -94,7 +96,7 @@ func (b *binder) bindRecursion(item *fromItem) *relation {
 	b.resolveUnknownColumns(start)
 	seen := map[value.Key]bool{}
 	isRepeated := func(row []value.Value) bool {
-		key := value.NewArrayKey(row)
+		key := start.getRowKey(row)
 		defer func() { seen[key] = true }()
 		return last.isDistinct && seen[key]
 	}

@@ -4,76 +4,112 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 )
 
-// isSetReturning reports whether a select item returns a row for each element of its first argument, an array.
-func (i selectItem) isSetReturning() bool {
-	return i.node.isCall("unnest") && len(i.node.operands) == 1 ||
-		i.node.isCall("generate_subscripts") && len(i.node.operands) == 2
+// isSetReturning reports whether n returns a row for each element of its first argument, an array.
+func (n *syntaxNode) isSetReturning() bool {
+	return n.isCall("unnest") && len(n.operands) == 1 || n.isCall("generate_subscripts") && len(n.operands) == 2
 }
 
-// bindExpansion binds a query with set-returning items. It selects their arrays, and then expands those in lockstep.
-func (b *binder) bindExpansion(query *Select) *relation {
-	arrays := *query
-	arrays.items = mapSlice(query.items, func(item selectItem) selectItem {
-		if item.isSetReturning() {
-			return selectItem{node: item.node.operands[0], alias: item.getColumnName()}
-		}
-		return item
-	})
-	source := b.bindQuery(&arrays)
-	b.resolveUnknownColumns(source)
-	source = b.computeRelation(source)
-	columns := source.listColumns()
-	if len(columns) != len(query.items) || query.isDistinct {
-		b.Fail(newUnsupportedError("a set-returning function beside * or DISTINCT is not supported"))
-		return source
+// isExpansion reports whether node is a bound set-returning call, which addExpansion replaces before any evaluation.
+func isExpansion(node *expression.Node) bool { return node.IsCall("unnest", "generate_subscripts") }
+
+// bindItem binds a whole item of the select list, GROUP BY, ORDER BY or DISTINCT ON, which may be set-returning.
+func (s *scope) bindItem(node *syntaxNode) *expression.Node {
+	if !node.isSetReturning() {
+		return s.bindExpression(node)
 	}
-	for index, item := range query.items {
-		switch {
-		case !item.isSetReturning():
-		case !columns[index].Type.IsArray():
-			b.Fail(newInvalidError("the argument of %s must be an array, not %s", item.node.name, columns[index].Type))
-		case item.node.name == "unnest":
-			columns[index].Type = columns[index].Type.GetElementType()
-		default:
-			columns[index].Type = value.Integer
-			const role = "the dimension of generate_subscripts"
-			if dimension := b.evaluateConstant(b.Cast(b.bindConstant(item.node.operands[1], role), value.Integer), role); dimension.Valid && dimension.Key.Int() != 1 {
-				b.Fail(newUnsupportedError("%s is not supported: an array has one dimension", item.node))
+	defer func() { s.Err = node.location.wrapError(s.Err) }()
+	array := s.bindValue(node.operands[0])
+	if !array.Type.IsArray() {
+		return s.Fail(newInvalidError("the argument of %s must be an array, not %s", node.name, array.Type))
+	}
+	expansion := &expression.Node{Type: array.Type.GetElementType(), Function: node.name, Operands: []*expression.Node{array}}
+	if node.name != "unnest" {
+		expansion.Type = value.Integer
+		const role = "the dimension of generate_subscripts"
+		if dimension := s.evaluateConstant(s.Cast(s.bindConstant(node.operands[1], role), value.Integer), role); dimension.Valid && dimension.Key.Int() != 1 {
+			s.Fail(newUnsupportedError("%s is not supported: an array has one dimension", node))
+		}
+	}
+	return expansion
+}
+
+// addExpansion gives each row of r a row for each element of the set-returning calls among items, in lockstep.
+// rewrite must apply its argument to every expression that is yet to be evaluated on the rows of r.
+func (b *binder) addExpansion(r *relation, items []*expression.Node, rewrite func(plan.Mapper)) {
+	expansions := slices.DeleteFunc(slices.Clone(items), func(item *expression.Node) bool { return !isExpansion(item) })
+	if len(expansions) == 0 || b.Err != nil {
+		return
+	}
+	// A row has the arrays, and then the cells that other expressions read.
+	columns := mapSlice(expansions, func(expansion *expression.Node) namedColumn { return namedColumn{node: expansion.Operands[0]} })
+	terms := slices.Clone(expansions)
+	rewrite(func(node *expression.Node) *expression.Node {
+		return node.Rewrite(func(part *expression.Node) *expression.Node {
+			if part.Input > 0 && !isSlot(part) && !slices.ContainsFunc(terms, part.Equal) {
+				terms, columns = append(terms, part), append(columns, namedColumn{name: findColumnName(r.columns, part), node: part})
 			}
-		}
+			if index := slices.IndexFunc(terms, part.Equal); index >= 0 {
+				return expression.NewInput(part.Type, index+1)
+			}
+			return nil
+		})
+	})
+	r.columns = columns
+	arrays := b.computeRelation(r)
+	*r = *arrays
+	r.rows = nil
+	for index := 0; index < len(arrays.rows) && b.Err == nil; index++ {
+		r.rows = append(r.rows, expandRow(expansions, arrays.rows[index])...)
+		b.Fail(postprocess.CheckSize(len(r.rows), r.width))
 	}
-	expanded := newRowRelation(columns, nil)
-	expanded.origins = source.origins
-	for index := 0; index < len(source.rows) && b.Err == nil; index++ {
-		expanded.rows = append(expanded.rows, expandRow(query.items, source.rows[index])...)
-		b.Fail(postprocess.CheckSize(len(expanded.rows), len(columns)))
-	}
-	return expanded
 }
 
-// expandRow returns as many rows as the longest array has elements. The shorter ones are padded with NULL.
-func expandRow(items []selectItem, row []value.Value) (rows [][]value.Value) {
+// expandRow returns as many rows as the longest of the leading arrays has elements. The shorter ones are padded with NULL.
+func expandRow(expansions []*expression.Node, row []value.Value) (rows [][]value.Value) {
 	template := slices.Clone(row)
-	for index, item := range items {
-		if item.isSetReturning() {
-			template[index] = value.Value{}
-		}
-	}
-	for index, item := range items {
-		if !item.isSetReturning() {
-			continue
-		}
+	clear(template[:len(expansions)])
+	for index, expansion := range expansions {
 		for position, element := range row[index].Key.ListElements() {
 			if position == len(rows) {
 				rows = append(rows, slices.Clone(template))
 			}
-			if rows[position][index] = element; item.node.name != "unnest" {
+			if rows[position][index] = element; !expansion.IsCall("unnest") {
 				rows[position][index] = value.NewInt(int64(position + 1))
 			}
 		}
 	}
 	return rows
+}
+
+// expandKeys expands the set-returning keys of groups, which precede the grouping. rewrite is as for addExpansion, apart from groups.
+func (b *binder) expandKeys(r *relation, groups *plan.Grouping, rewrite func(plan.Mapper)) *plan.Grouping {
+	b.addExpansion(r, groups.Keys, func(replace plan.Mapper) {
+		groups = plan.Step{Group: groups}.MapExpressions(replace).Group
+		rewrite(replace)
+	})
+	return groups
+}
+
+// hasSetReturningCall reports whether one of nodes is set-returning, or contains a call of regexp_matches.
+func (s *selection) hasSetReturningCall(nodes []*expression.Node) bool {
+	return slices.ContainsFunc(nodes, func(node *expression.Node) bool {
+		return isExpansion(node) || s.matches != nil && slices.ContainsFunc(s.matches.calls, func(call *expression.Node) bool { return node.Contains(call.Equal) })
+	})
+}
+
+// expandOutputs evaluates the set-returning calls that are no keys of GROUP BY.
+func (s *selection) expandOutputs() {
+	outputs := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return output.node })
+	items := slices.Concat(outputs, s.listSortItems())
+	s.addMatchFilter(items, func(*expression.Node) bool { return true })
+	s.addExpansion(s.source, items, s.rewrite)
+}
+
+func (s *selection) listSortItems() []*expression.Node {
+	return append(plan.Step{Sort: s.order}.ListExpressions(), s.distinctOn...)
 }

@@ -102,7 +102,11 @@ func (s *scope) bindWindow(clause windowClause) plan.WindowCall {
 		if bound.distance != nil && frame.unit == "range" {
 			return 0
 		}
-		return bound.direction * s.evaluateRowCount(bound.distance, "the frame offset", plan.Unlimited)
+		const role = "the frame offset"
+		if bound.distance != nil && s.Cast(s.bindConstant(bound.distance, role), value.Bigint).Equal(expression.NewNull(value.Bigint)) {
+			s.Fail(newInvalidError("the frame offset %s must not be NULL", bound.distance))
+		}
+		return bound.direction * s.evaluateRowCount(bound.distance, role, plan.Unlimited)
 	}
 	window.Frame = plan.Frame{Start: bindBound(frame.start), End: bindBound(frame.end), CountsPeers: frame.unit != "rows"}
 	if frame.start.direction > frame.end.direction || frame.start == (frameBound{direction: 1}) || frame.end == (frameBound{direction: -1}) {

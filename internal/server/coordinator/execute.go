@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/calendar"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/dispatch"
@@ -117,10 +118,15 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 	}
 	switch statement := request.Statement.(type) {
 	case *sql.CreateTable:
+		for _, column := range statement.Columns {
+			if err := sql.CheckGenerationLiterals(&schema.Table{Columns: statement.Columns}, column, request.Zone, c.catalog.GetTime()); err != nil {
+				return nil, err
+			}
+		}
 		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.Layout, statement.IfNotExists)
 		return &Result{Command: "CREATE TABLE"}, err
 	case *sql.AddColumn:
-		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, statement)
+		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, statement, request.Zone)
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
 	case *sql.ShowTables:
@@ -132,13 +138,16 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 		"SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")
 }
 
-func (c *Coordinator) addColumn(ctx context.Context, statement *sql.AddColumn) error {
+func (c *Coordinator) addColumn(ctx context.Context, statement *sql.AddColumn, zone calendar.Zone) error {
 	if statement.Column.GeneratedAs != "" {
 		table, err := c.catalog.GetTable(ctx, statement.Table)
 		if err != nil {
 			return err
 		}
 		if err := sql.CheckGeneration(table.Schema, statement.Column); err != nil {
+			return err
+		}
+		if err := sql.CheckGenerationLiterals(table.Schema, statement.Column, zone, c.catalog.GetTime()); err != nil {
 			return err
 		}
 	}

@@ -122,12 +122,23 @@ func (e *evaluator) readCell(column plan.Column, record []value.Value) (cell val
 			key.Bucket = new(calendar.NewBin(derived.TimeStride, 0))
 		}
 		inputs[index] = e.readKey(key, record)
-		if next, isBoundary := slices.BinarySearch(derived.Boundaries, inputs[index].Key); next > 0 && !isBoundary {
-			inputs[index].Key = derived.Boundaries[next-1]
-		}
+		inputs[index].Key = findIntervalStart(derived, inputs[index].Key)
 	}
 	cell, e.err = e.programs[column.ID].EvaluateRow(inputs)
 	return cell
+}
+
+// findIntervalStart returns the last of derived.Boundaries that is at most key, or key itself.
+func findIntervalStart(derived *plan.DerivedColumn, key value.Key) value.Key {
+	next, isBoundary := slices.BinarySearch(derived.Boundaries, key)
+	if next == 0 || isBoundary {
+		return key
+	}
+	start := derived.Boundaries[next-1]
+	if derived.Expression.ListInputs()[0].Type == value.Inet && !start.Inet().IsValid() { // The end of a subnet is no address.
+		return key
+	}
+	return start
 }
 
 func (e *evaluator) matchRecord(predicate *plan.Predicate, record []value.Value) bool {

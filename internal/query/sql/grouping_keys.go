@@ -1,0 +1,111 @@
+package sql
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// A grouping set makes the keys that it lacks NULL, so there two expressions with one value can still be different keys.
+// Inlining a subquery and folding constants erase that difference. This file keeps it: it binds a SELECT with grouping
+// sets on stand-ins, which are inputs that number grouping.definitions.
+
+// replaceColumnsByStandIns gives each column of the source its own stand-in. Aggregates still read the columns themselves.
+func (s *selection) replaceColumnsByStandIns() {
+	s.grouping.source = new(*s.source)
+	s.source.columns = mapSlice(s.source.columns, func(column namedColumn) namedColumn {
+		column.node = s.grouping.addStandIn(column.node)
+		return column
+	})
+}
+
+func (g *grouping) addStandIn(definition *expression.Node) *expression.Node {
+	g.definitions = append(g.definitions, definition)
+	return expression.NewInput(definition.Type, len(g.definitions))
+}
+
+// resolveStandIns returns key as an expression on the rows of g.source.
+func (g *grouping) resolveStandIns(key *expression.Node) *expression.Node {
+	return key.ReplaceInputs(func(input *expression.Node) *expression.Node { return g.definitions[input.Input-1] })
+}
+
+// separateKeys gives a stand-in to each select item that is a key, and that is constant or equal to an earlier such item.
+func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
+	outputIndexes := make([]int, len(keys))
+	for index, item := range items {
+		if outputIndexes[index] = s.findGroupOutput(item); outputIndexes[index] < 0 {
+			outputIndexes[index] = s.findWrittenOutput(item, keys[index])
+		}
+	}
+	var earlierKeys []*expression.Node
+	for outputIndex := range s.outputs {
+		keyIndex := slices.Index(outputIndexes, outputIndex)
+		if keyIndex < 0 {
+			continue
+		}
+		switch key := keys[keyIndex]; {
+		case len(key.ListInputs()) == 0:
+			s.checkConstantKey(s.outputItems[outputIndex])
+		case slices.ContainsFunc(earlierKeys, key.Equal):
+			s.grouping.repeatedKeys = append(s.grouping.repeatedKeys, key)
+		default:
+			earlierKeys = append(earlierKeys, key)
+			continue
+		}
+		s.outputs[outputIndex].node = s.grouping.addStandIn(s.grouping.resolveStandIns(keys[keyIndex]))
+		for index := range keys {
+			if outputIndexes[index] == outputIndex {
+				keys[index] = s.outputs[outputIndex].node
+			}
+		}
+	}
+	for index, key := range keys {
+		if len(key.ListInputs()) == 0 {
+			s.checkConstantKey(items[index])
+		}
+	}
+}
+
+// findWrittenOutput returns the index of the first select item that is written like item and has the value key, or -1.
+func (s *selection) findWrittenOutput(item *syntaxNode, key *expression.Node) int {
+	for index, output := range s.outputs {
+		if (s.outputItems[index].kind == star || isSameSyntax(item, s.outputItems[index])) && key.Equal(s.resolveUnknown(output.node)) {
+			return index
+		}
+	}
+	return -1
+}
+
+// checkConstantKey refuses a constant key that another expression repeats. In PostgreSQL,
+// whether the repetition is NULL too depends on whether its planner folds the key.
+func (s *selection) checkConstantKey(key *syntaxNode) {
+	if key.kind != call && key.kind != cast && key.kind != subquery {
+		return
+	}
+	s.grouping.constantKeys = append(s.grouping.constantKeys, key)
+	for _, node := range s.grouping.boundNodes {
+		s.checkRepetition(node, key)
+	}
+}
+
+// recordGroupedNode lets checkConstantKey see an expression outside the aggregates, whether it is bound before the keys or after them.
+func (s *scope) recordGroupedNode(node *syntaxNode) {
+	s.grouping.boundNodes = append(s.grouping.boundNodes, node)
+	for _, key := range s.grouping.constantKeys {
+		s.checkRepetition(node, key)
+	}
+}
+
+func (b *binder) checkRepetition(node, key *syntaxNode) {
+	if node != key && isSameSyntax(node, key) {
+		b.Fail(node.location.wrapError(newUnsupportedError(
+			"repeating %s, a constant key of grouping sets, is not supported: select it in a subquery, and group by that column", node)))
+	}
+}
+
+// isSameSyntax reports whether two expressions are written alike, apart from spacing and the qualifiers of columns.
+func isSameSyntax(a, b *syntaxNode) bool {
+	return a.kind == b.kind && a.name == b.name && reflect.DeepEqual(a.castType, b.castType) &&
+		(a.kind != subquery || a.location.getText() == b.location.getText()) && slices.EqualFunc(a.operands, b.operands, isSameSyntax)
+}

@@ -1,0 +1,34 @@
+package daemon_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+)
+
+func TestGeneratedColumnRefusesALiteralInTheSessionZone(t *testing.T) {
+	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	runInNewYork := func(text string) error {
+		_, err := api.Query(t.Context(), client.QueryRequest{SQL: text, TimeZone: "America/New_York"})
+		return err
+	}
+	defineColumn := func(condition string) string { return " boolean GENERATED ALWAYS AS (" + condition + ") STORED" }
+	for _, condition := range []string{"ts >= '2026-02-01'", "ts = ANY ('{2026-02-01}')"} {
+		require.ErrorContains(t, runInNewYork("ALTER TABLE requests ADD COLUMN is_late"+defineColumn(condition)), "write it with an offset")
+		require.ErrorContains(t, runInNewYork("CREATE TABLE other (ts timestamptz, is_late"+defineColumn(condition)+")"), "write it with an offset")
+	}
+	require.NoError(t, runInNewYork("ALTER TABLE requests ADD COLUMN is_late"+defineColumn("ts >= '2026-02-01 00:00 America/New_York'")))
+	runQuery(t, api, "ALTER TABLE requests ADD COLUMN is_late_in_utc"+defineColumn("ts >= '2026-02-01'"))
+}
+
+func TestGeneratedColumnIsNotComputedBeforeItsGuard(t *testing.T) {
+	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	writeSample(t, api, "shard")
+	const quotient = "100 / (response_bytes - 10)"
+	runQuery(t, api, "ALTER TABLE requests ADD COLUMN ratio bigint GENERATED ALWAYS AS ("+quotient+") STORED")
+	result := runQuery(t, api, "SELECT count(*), sum("+quotient+") FROM requests WHERE NOT (response_bytes = 10 OR "+quotient+" > 5)")
+	require.Equal(t, "1|0", formatRows(result))
+}

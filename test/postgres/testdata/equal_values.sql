@@ -1,0 +1,17 @@
+SELECT count(*) FROM requests GROUP BY CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END ORDER BY 1
+SELECT count(DISTINCT CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END), cardinality(array_agg(DISTINCT CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END)) FROM requests
+SELECT count(DISTINCT CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END), count(DISTINCT ARRAY[CASE id % 3 WHEN 0 THEN 1.0 WHEN 1 THEN 1.00 ELSE 2 END]) FROM requests
+SELECT hops, count(*), extract(epoch FROM mode() WITHIN GROUP (ORDER BY CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END)) FROM requests GROUP BY 1 ORDER BY 1
+SELECT extract(epoch FROM mode() WITHIN GROUP (ORDER BY CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END DESC) FILTER (WHERE id <= 6)), percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM requests
+SELECT mode() WITHIN GROUP (ORDER BY hops * interval '1 mon') FILTER (WHERE hops > 0), mode() WITHIN GROUP (ORDER BY hops * interval '1 mon') FILTER (WHERE id < 0) FROM requests
+SELECT hops * interval '1 mon', count(*) FROM requests GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3
+SELECT id FROM requests ORDER BY CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END DESC, id LIMIT 9
+SELECT id FROM requests ORDER BY ARRAY[CASE id % 3 WHEN 0 THEN 1.0 WHEN 1 THEN 1.00 ELSE 2 END, id] LIMIT 9
+SELECT DISTINCT ON (CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END) id FROM requests ORDER BY CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END, id
+SELECT max(n) FROM (SELECT d, count(*) OVER (PARTITION BY d) AS n FROM (SELECT CASE id % 7 WHEN 0 THEN interval '1 mon' WHEN 1 THEN interval '30 days' WHEN 2 THEN interval '720 hours' WHEN 3 THEN interval '29 days 24 hours' ELSE interval '1 day' END AS d FROM requests) q OFFSET 0) q WHERE d::text = '1 mon'
+SELECT count(*) FROM requests GROUP BY ARRAY[CASE id % 3 WHEN 0 THEN 1.0 WHEN 1 THEN 1.00 ELSE 2 END] ORDER BY 1
+SELECT ARRAY[1.0] = ARRAY[1.00], ARRAY[1.0, 5] > ARRAY[1.00, 2], ARRAY[interval '1 day', NULL] = ARRAY[interval '24 hours', NULL]
+SELECT cardinality(array_agg(DISTINCT n)) FROM (VALUES (1.0), (1.00), (2), (NULL), (NULL)) v (n)
+SELECT mode() WITHIN GROUP (ORDER BY n) FROM (VALUES (1.50), (1.50), (2.25)) v (n)
+SELECT mode() WITHIN GROUP (ORDER BY CASE WHEN is_cached THEN 0.10 ELSE 0.20 END) FROM requests
+WITH RECURSIVE r (n) AS (SELECT 1.0 UNION SELECT 1.00 FROM r) SELECT count(*) FROM r

@@ -1,0 +1,12 @@
+WITH lines AS MATERIALIZED (SELECT date '2026-01-01' AS period, customer, sum(id) FROM requests GROUP BY ROLLUP (1, 2)) SELECT * FROM lines ORDER BY 1, 2, 3 -- Without MATERIALIZED, PostgreSQL 15 drops a sort key that is constant or repeated before the grouping.
+WITH lines AS MATERIALIZED (SELECT date '2026-01-01' AS period, sum(id) FROM requests GROUP BY ROLLUP (date '2026-01-01')) SELECT * FROM lines ORDER BY period DESC
+WITH lines AS MATERIALIZED (SELECT 'all' AS label, 'all' AS other, 1 AS one, count(*) + 1 FROM requests GROUP BY CUBE (label, one)) SELECT * FROM lines ORDER BY 1, 3
+WITH lines AS MATERIALIZED (SELECT (SELECT max(id) FROM requests), count(*) FROM requests GROUP BY ROLLUP (1)) SELECT * FROM lines ORDER BY 1
+WITH lines AS MATERIALIZED (SELECT label, grouping(label), coalesce(label, 'total'), max(label) FROM (SELECT 'a'::text AS label FROM requests) q GROUP BY ROLLUP (label)) SELECT * FROM lines ORDER BY 1
+SELECT label, count(*) FROM (SELECT 7 AS label FROM requests) q GROUP BY ROLLUP (label) HAVING label IS NULL
+WITH lines AS MATERIALIZED (SELECT account, customer, sum(id) FROM (SELECT customer AS account, customer, id FROM requests) q GROUP BY ROLLUP (account, customer)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines AS MATERIALIZED (SELECT customer AS account, customer AS payer, sum(id) FROM requests GROUP BY ROLLUP (payer, account)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines AS MATERIALIZED (SELECT hops, CASE WHEN true THEN hops END, count(*) FROM requests GROUP BY ROLLUP (hops, CASE WHEN true THEN hops END)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines AS MATERIALIZED (SELECT hops + 1, next_hop, count(*) FROM (SELECT hops, hops + 1 AS next_hop FROM requests) q GROUP BY GROUPING SETS (hops, next_hop)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines AS MATERIALIZED (SELECT hops, count(*) FROM requests r GROUP BY GROUPING SETS ((hops), (r.hops, 1), ())) SELECT * FROM lines ORDER BY 1, 2
+SELECT 5 AS label, count(*) FROM requests WHERE false GROUP BY ROLLUP (1)
