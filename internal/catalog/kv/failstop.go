@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"sync/atomic"
 
 	pebblevfs "github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,6 +16,8 @@ import (
 type failStopFS struct {
 	pebblevfs.FS
 	failure *firstFailure
+	// hasCreatedFile is set once pebble.Open has read the directory's state, and begins to change it.
+	hasCreatedFile atomic.Bool
 }
 
 // runWrite runs write unless the store has failed, and records its error.
@@ -44,6 +47,7 @@ func (f *failStopFS) openForWrite(open func() (pebblevfs.File, error)) (pebblevf
 }
 
 func (f *failStopFS) Create(name string, category pebblevfs.DiskWriteCategory) (pebblevfs.File, error) {
+	f.hasCreatedFile.Store(true)
 	return f.openForWrite(func() (pebblevfs.File, error) { return f.FS.Create(name, category) })
 }
 
@@ -62,6 +66,17 @@ func (f *failStopFS) Remove(name string) error {
 		}
 		return nil
 	})
+}
+
+// List hides the error of the last listing in pebble.Open, which only looks for obsolete files. Open may have started a
+// compaction by then. If it failed, it would free the caches without waiting for that compaction, which then panics.
+func (f *failStopFS) List(directory string) ([]string, error) {
+	names, err := f.FS.List(directory)
+	if err != nil && f.hasCreatedFile.Load() {
+		f.failure.record(classifyReadError(err))
+		return nil, nil
+	}
+	return names, err
 }
 
 // MkdirAll and Lock are called only by pebble.Open, which can fail. Recording their
