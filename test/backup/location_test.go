@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/storage/archive"
 )
 
 func TestBackupReplacesDamagedSharedFilesByDefault(t *testing.T) {
@@ -70,4 +71,25 @@ func TestRequestsDuringARestoreAreConflicts(t *testing.T) {
 	requireConflict(target.client.Query(t.Context(), client.QueryRequest{SQL: "SHOW TABLES"}))
 	requireConflict(target.client.Query(t.Context(), client.QueryRequest{SQL: totalsSQL, Snapshot: answer.Snapshot}))
 	target.requireSuccess("status")
+}
+
+func TestBackupSharesNothingWithAnotherHistoryOfItsCluster(t *testing.T) {
+	t.Parallel()
+	source, target, location := startCluster(t, 2), startCluster(t, 2), t.TempDir()
+	source.createBills()
+	source.backUp(location)
+	// This manifest has the cluster's ID and its extent IDs, but a snapshot that the cluster never took. Its sizes mark its extents.
+	backups, err := archive.Open(location)
+	require.NoError(t, err)
+	manifest, err := backups.FindManifest(t.Context(), 0)
+	require.NoError(t, err)
+	manifest.Snapshot.Time++
+	for index := range manifest.Extents {
+		manifest.Extents[index].FileBytes = 1 << 40
+	}
+	require.NoError(t, backups.PutManifest(t.Context(), manifest))
+
+	require.Less(t, source.backUp(location).Bytes, int64(1<<40))
+	target.requireSuccess("restore", "--from", location)
+	require.Equal(t, source.getTotals(""), target.getTotals(""))
 }

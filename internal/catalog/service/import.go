@@ -70,12 +70,13 @@ func (i *Import) AddCopies(ctx context.Context, extent snapshot.ExtentID, worker
 	return i.AddPair(ctx, state.NewPlacementPair(extent, workers))
 }
 
-// Finish publishes everything that was added, in one command.
-func (i *Import) Finish(ctx context.Context) error {
+// Finish publishes everything that was added, in one command. holders is that of state.FinishImport.
+// After errcode.ShardUnavailable the import goes on: AddCopies replaces an extent's workers, and Finish can be called again.
+func (i *Import) Finish(ctx context.Context, holders ...catalog.Incarnation) error {
 	if err := i.flushPairs(ctx); err != nil {
 		return err
 	}
-	_, err := proposeImportStep[any](ctx, i.service, &state.FinishImport{Attempt: i.pending.Attempt, Nonce: consensus.DrawNonce()})
+	_, err := proposeImportStep[any](ctx, i.service, &state.FinishImport{Attempt: i.pending.Attempt, Nonce: consensus.DrawNonce(), Holders: holders})
 	return err
 }
 
@@ -84,6 +85,11 @@ func (i *Import) Finish(ctx context.Context) error {
 func (s *Service) PlanReplicaPairs() (pairs [][]snapshot.WorkerID, zones []string) {
 	_ = s.node.View(func(kv.Reader) { pairs, zones = s.machine.PlanReplicaPairs(), s.machine.ListZones() }) // A failure leaves no pairs.
 	return pairs, zones
+}
+
+// ListWorkerHealth returns the workers as this coordinator knows them, indexed by their IDs.
+func (s *Service) ListWorkerHealth() ([]state.WorkerHealth, error) {
+	return readLocal(s, func(kv.Reader) ([]state.WorkerHealth, error) { return s.machine.ListWorkerHealth(), nil })
 }
 
 // GetAttempt returns the revision with which workers check that the import is still in progress.

@@ -124,6 +124,9 @@ type FinishImport struct {
 	Attempt ImportAttempt `cbor:"1,keyasint"`
 	// Nonce is that of StartEpoch.
 	Nonce uint64 `cbor:"2,keyasint"`
+	// Holders lists the processes that have fetched the copies. If one is down or has been
+	// replaced, its copies may be lost, and the command fails with errcode.ShardUnavailable.
+	Holders []catalog.Incarnation `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *FinishImport) apply(tx *transaction) (any, error) {
@@ -133,6 +136,11 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 	source := getRecord[header](tx.store, newStagedKey(newKey(headerPrefix)))
 	if source == nil || source.Version < version2 || source.Version > tx.version {
 		return nil, errcode.New(errcode.Unsupported, "the backup has no catalog of format version %d to %d", version2, tx.version)
+	}
+	for _, holder := range c.Holders {
+		if w, err := tx.findIncarnation(holder); err != nil || w.IsDown {
+			return nil, errcode.New(errcode.ShardUnavailable, "worker %d has stopped since it fetched its copies", holder.Worker)
+		}
 	}
 	extents, err := tx.placeStagedExtents()
 	if err != nil {

@@ -79,14 +79,14 @@ func (j *backupJob) writeBackup(ctx context.Context) error {
 	return j.target.PutManifest(ctx, &j.manifest)
 }
 
-// listPreviousExtents returns the extents of the latest intact backup, if that is of this cluster.
+// listPreviousExtents returns the extents of the backup whose files this one can share.
 func (j *backupJob) listPreviousExtents(ctx context.Context) (map[snapshot.ExtentID]*archive.Extent, error) {
 	previous, err := j.findPreviousBackup(ctx)
 	if err != nil {
 		return nil, err
 	}
 	extents := map[snapshot.ExtentID]*archive.Extent{}
-	if previous != nil && previous.ClusterID == j.manifest.ClusterID {
+	if previous != nil {
 		for index, extent := range previous.Extents {
 			extents[extent.Batches.Extent] = &previous.Extents[index]
 		}
@@ -163,5 +163,5 @@ func (j *backupJob) writeExtents(ctx context.Context, extents []snapshot.BatchRa
 		}
 		return err
 	}
-	return j.runTasks(ctx, taskSet{taskCount: len(extents), planRound: planRound, runTask: runTask})
+	return j.runTasks(ctx, taskSet{isDone: make([]bool, len(extents)), planRound: planRound, runTask: runTask})
 }

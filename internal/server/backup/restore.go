@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -38,6 +39,9 @@ type restoreJob struct {
 	manifest *archive.Manifest
 	// holders has placement.ReplicaCount elements per extent of manifest: the worker that has fetched each copy, or is to fetch it.
 	holders []snapshot.WorkerID
+	// incarnations[i] is the process of holders[i] that was asked for the copy, and isFetched[i] is set once it has succeeded.
+	incarnations []catalog.Incarnation
+	isFetched    []bool
 }
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
@@ -45,18 +49,47 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	copyCount := len(j.manifest.Extents) * placement.ReplicaCount
+	j.holders, j.incarnations, j.isFetched = make([]snapshot.WorkerID, copyCount), make([]catalog.Incarnation, copyCount), make([]bool, copyCount)
 	if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
 		return err
 	}
 	if err := j.importCatalog(ctx, catalogImport); err != nil {
 		return err
 	}
+	for {
+		if err := j.publishCopies(ctx, catalogImport); errcode.Get(err) != errcode.ShardUnavailable {
+			return err
+		}
+		if err := j.refetchLostCopies(ctx, catalogImport.GetAttempt()); err != nil {
+			return err
+		}
+	}
+}
+
+func (j *restoreJob) publishCopies(ctx context.Context, catalogImport *service.Import) error {
 	for index, extent := range j.manifest.Extents {
 		if err := catalogImport.AddCopies(ctx, extent.Batches.Extent, j.getHolders(index)); err != nil {
 			return err
 		}
 	}
-	return catalogImport.Finish(ctx)
+	isHolder := map[catalog.Incarnation]bool{}
+	for _, incarnation := range j.incarnations {
+		isHolder[incarnation] = true
+	}
+	return catalogImport.Finish(ctx, slices.Collect(maps.Keys(isHolder))...)
+}
+
+// refetchLostCopies repeats the tasks of the workers that are down or have restarted, since no repair runs during an import.
+func (j *restoreJob) refetchLostCopies(ctx context.Context, attempt catalog.Revision) error {
+	health, err := j.catalog.ListWorkerHealth()
+	if err != nil {
+		return err
+	}
+	for task, holder := range j.holders {
+		j.isFetched[task] = !health[holder].IsDown && health[holder].Incarnation == j.incarnations[task]
+	}
+	return j.fetchExtents(ctx, attempt)
 }
 
 func (j *restoreJob) getHolders(extentIndex int) []snapshot.WorkerID {
@@ -80,8 +113,7 @@ func (j *restoreJob) importCatalog(ctx context.Context, catalogImport *service.I
 
 // fetchExtents has one task per element of holders.
 func (j *restoreJob) fetchExtents(ctx context.Context, attempt catalog.Revision) error {
-	j.holders = make([]snapshot.WorkerID, len(j.manifest.Extents)*placement.ReplicaCount)
-	return j.runTasks(ctx, taskSet{taskCount: len(j.holders), planRound: j.planFetches, runTask: func(ctx context.Context, worker rpc.Peer, task int) error {
+	return j.runTasks(ctx, taskSet{isDone: j.isFetched, planRound: j.planFetches, runTask: func(ctx context.Context, worker rpc.Peer, task int) error {
 		request := &archive.RestoreRequest{Location: j.location, Extent: j.manifest.Extents[task/placement.ReplicaCount], Attempt: attempt}
 		_, err := archive.RestoreProcedure.Call(ctx, j.transport, worker, request)
 		return err
@@ -93,9 +125,14 @@ func (j *restoreJob) planFetches(roundIndex int, pending []int) (map[rpc.Peer][]
 	if len(pairs) == 0 {
 		return nil, errTooFewWorkers
 	}
+	health, err := j.catalog.ListWorkerHealth()
+	if err != nil {
+		return nil, err
+	}
 	j.chooseHolders(roundIndex, pending, pairs, zones)
 	workers, queues := j.catalog.GetRoster().Workers, map[rpc.Peer][]int{}
 	for _, task := range pending {
+		j.incarnations[task] = health[j.holders[task]].Incarnation
 		peer := workers[j.holders[task]].Peer
 		queues[peer] = append(queues[peer], task)
 	}

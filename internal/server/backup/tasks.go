@@ -29,7 +29,8 @@ const (
 
 // taskSet is work of which each task is one call of a worker.
 type taskSet struct {
-	taskCount int
+	// isDone has one element per task.
+	isDone []bool
 	// planRound returns the tasks of each worker among pending. The error explains any that it leaves out.
 	planRound func(roundIndex int, pending []int) (map[rpc.Peer][]int, error)
 	// runTask is called concurrently for different tasks.
@@ -38,7 +39,7 @@ type taskSet struct {
 
 // runTasks repeats the failed tasks in rounds until all have succeeded, one fails for good, or none has succeeded for too long.
 func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
-	isDone, previousCount, progressTime := make([]bool, tasks.taskCount), tasks.taskCount, time.Now()
+	isDone, previousCount, progressTime := tasks.isDone, len(tasks.isDone), time.Now()
 	var lastErr error
 	progressRound := 0
 	for roundIndex := 0; ; roundIndex++ {
@@ -61,7 +62,7 @@ func (m *Manager) runTasks(ctx context.Context, tasks taskSet) error {
 			}
 		}
 		queues, planErr := tasks.planRound(roundIndex, pending)
-		round := &taskRound{Manager: m, taskSet: tasks, isDone: isDone}
+		round := &taskRound{Manager: m, taskSet: tasks}
 		if err := round.runQueues(ctx, queues); err != nil {
 			return err
 		}
@@ -82,7 +83,6 @@ func waitForRetry(ctx context.Context, failedRoundCount int, stall time.Duration
 type taskRound struct {
 	*Manager
 	taskSet
-	isDone []bool
 
 	mu      sync.Mutex
 	lastErr error
