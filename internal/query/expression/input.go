@@ -57,33 +57,47 @@ func parseInet(keys *keyArena, target value.Type, text string) (Datum, error) {
 
 var (
 	// The groups are a quoted element, an unquoted one, and what follows it.
-	arrayElementPattern = newLazyPattern(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|((?:[^"\\{},\s]|\\.)(?:[^"\\{},]|\\.)*?))\s*(,|$)`)
+	arrayElementPattern = newLazyPattern(`(?s)^[\s\v]*(?:"((?:[^"\\]|\\.)*)"|((?:[^"\\{},\s\v]|\\.)(?:[^"\\{},]|\\.)*?))[\s\v]*(,|$)`)
 	arrayEscapePattern  = newLazyPattern(`(?s)\\(.)`)
 )
 
-// parseArray reads an array with one dimension, such as {1,NULL,"a b"}.
 func (p textParser) parseArray(target value.Type, text string) (Datum, error) {
-	rest, hasPrefix := strings.CutPrefix(strings.TrimSpace(text), "{")
-	rest, hasSuffix := strings.CutSuffix(rest, "}")
-	if !hasPrefix || !hasSuffix {
+	elements, isValid := SplitArrayText(text)
+	if !isValid {
 		return Datum{}, target.NewSyntaxError(text)
 	}
-	var elements []value.Value
-	for hasMore := strings.TrimSpace(rest) != ""; hasMore; {
-		match := arrayElementPattern().FindStringSubmatch(rest)
-		if match == nil {
-			return Datum{}, target.NewSyntaxError(text)
-		}
-		var element Datum
-		if !strings.EqualFold(match[2], "NULL") {
-			var err error
-			if element, err = p.parseText(target.GetElementType(), arrayEscapePattern().ReplaceAllString(match[1]+match[2], "$1")); err != nil {
+	for index, element := range elements {
+		if element.Valid {
+			parsed, err := p.parseText(target.GetElementType(), string(element.Key))
+			if err != nil {
 				return Datum{}, err
 			}
+			elements[index] = parsed.ToValue(target.GetElementType())
 		}
-		elements, rest, hasMore = append(elements, element.ToValue(target.GetElementType())), rest[len(match[0]):], match[3] != ""
 	}
 	return newText(value.NewArrayKey(elements)), nil
+}
+
+// SplitArrayText returns the elements, as texts, of an array with one dimension, such as {1,NULL,"a b"}.
+func SplitArrayText(text string) (elements []value.Value, isValid bool) {
+	const spaces = " \t\n\v\f\r"
+	rest, hasPrefix := strings.CutPrefix(strings.Trim(text, spaces), "{")
+	rest, hasSuffix := strings.CutSuffix(rest, "}")
+	if !hasPrefix || !hasSuffix {
+		return nil, false
+	}
+	for hasMore := strings.Trim(rest, spaces) != ""; hasMore; {
+		match := arrayElementPattern().FindStringSubmatch(rest)
+		if match == nil {
+			return nil, false
+		}
+		var element value.Value
+		if !strings.EqualFold(match[2], "NULL") {
+			element = value.NewText(arrayEscapePattern().ReplaceAllString(match[1]+match[2], "$1"))
+		}
+		elements, rest, hasMore = append(elements, element), rest[len(match[0]):], match[3] != ""
+	}
+	return elements, true
 }
 
 // parseDigits converts digits that a pattern has matched; none are 0.

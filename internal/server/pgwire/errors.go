@@ -15,6 +15,7 @@ import (
 const (
 	protocolViolation    = "08P01"
 	featureNotSupported  = "0A000"
+	invalidByteSequence  = "22021"
 	invalidValue         = "22023"
 	invalidBinaryValue   = "22P03"
 	readOnlyTransaction  = "25006"
@@ -32,6 +33,8 @@ const (
 )
 
 var errShutdown = &stateError{adminShutdown, "the coordinator is shutting down"}
+
+var errChangedColumns = &stateError{featureNotSupported, "cached plan must not change result type"}
 
 // stateError is an error with its own SQLSTATE.
 type stateError struct{ state, message string }
@@ -81,8 +84,12 @@ func getSQLState(err error) string {
 func newErrorResponse(severity string, err error) *pgproto3.ErrorResponse {
 	// A zero byte would end the field.
 	message := strings.ToValidUTF8(strings.ReplaceAll(err.Error(), "\x00", `\0`), "?")
-	return &pgproto3.ErrorResponse{
+	response := &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: getSQLState(err), Message: message,
 		Position: int32(sql.GetErrorPosition(err)),
 	}
+	if errors.Is(err, errChangedColumns) {
+		response.Routine = "RevalidateCachedQuery" // Drivers prepare the statement again only if the error names this routine of PostgreSQL.
+	}
+	return response
 }

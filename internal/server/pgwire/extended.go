@@ -19,7 +19,18 @@ type preparedStatement struct {
 	// parameterOIDs holds 0 for an undeclared type until the statement is described.
 	parameterOIDs []uint32
 	isDescribed   bool
-	columns       []sql.Column
+	// columns are those of the first description or execution.
+	columns []sql.Column
+}
+
+// fixColumns fails if the statement had other columns before. A driver decodes all later rows by the first description.
+func (p *preparedStatement) fixColumns(columns []sql.Column) error {
+	isEqual := func(a, b sql.Column) bool { return a.Name == b.Name && a.Type == b.Type }
+	if p.columns != nil && !slices.EqualFunc(p.columns, columns, isEqual) {
+		return errChangedColumns
+	}
+	p.columns = columns
+	return nil
 }
 
 func (s *session) handleExtendedMessage(ctx context.Context, message pgproto3.FrontendMessage) error {
@@ -117,17 +128,21 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 	if statement.isDescribed {
 		return nil
 	}
+	var columns []sql.Column
 	switch parsed := statement.parsed.Statement.(type) {
 	case *sql.Select:
-		statement.columns, err = s.describeSelect(ctx, parsed, statement.parameterOIDs)
+		columns, err = s.describeSelect(ctx, parsed, statement.parameterOIDs)
 	case *sql.Explain:
 		_, err = s.describeSelect(ctx, parsed.Select, statement.parameterOIDs)
-		statement.columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
+		columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
 	case *sql.ShowTables, *sql.ShowColumns, *sql.Show:
 		var result *Result
 		if result, err = s.runStatement(ctx, statement.parsed, nil); err == nil {
-			statement.columns = result.Columns
+			columns = result.Columns
 		}
+	}
+	if err == nil {
+		err = statement.fixColumns(columns)
 	}
 	statement.isDescribed = err == nil
 	return err
@@ -177,16 +192,24 @@ func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error 
 			return err
 		}
 	}
-	parameters := make([]sql.Parameter, len(message.Parameters))
+	bound := &portal{parsed: statement.parsed, statement: statement, formats: slices.Clone(message.ResultFormatCodes)}
 	for index, data := range message.Parameters {
-		parameters[index], err = decodeParameter(s.types, statement.parameterOIDs[index], getFormat(message.ParameterFormatCodes, index), data)
-		if err != nil {
+		if err := s.appendParameter(ctx, bound, statement.parameterOIDs[index], getFormat(message.ParameterFormatCodes, index), data); err != nil {
 			return fmt.Errorf("parameter $%d: %w", index+1, err)
 		}
 	}
-	s.portals[message.DestinationPortal] = &portal{
-		parsed: statement.parsed, parameters: parameters, formats: slices.Clone(message.ResultFormatCodes), describedColumns: statement.columns,
-	}
+	s.portals[message.DestinationPortal] = bound
 	s.backend.Send(&pgproto3.BindComplete{})
 	return nil
+}
+
+// appendParameter decodes the next parameter of bound once there is memory for it.
+func (s *session) appendParameter(ctx context.Context, bound *portal, oid uint32, format int16, data []byte) error {
+	byteCount := estimateParameterMemory(s.types, oid, format, data)
+	if err := s.memory.statements.Grow(ctx, byteCount); err != nil {
+		return err
+	}
+	parameter, err := decodeParameter(s.types, oid, format, data)
+	bound.parameters, bound.parameterBytes = append(bound.parameters, parameter), bound.parameterBytes+byteCount
+	return err
 }

@@ -11,13 +11,15 @@ import (
 
 // sessionMemory is a session's part of the node's budget.
 type sessionMemory struct {
-	// statements covers the text in progress and the prepared statements, and results the rows that are not sent yet.
+	// statements covers the text in progress, the prepared statements and the parameters, and results the rows that are not sent yet.
 	statements, results *memory.Reservation
+	// preparedBytes is the part of statements that the prepared statements hold.
+	preparedBytes int64
 }
 
 func newSessionMemory(budget *memory.Budget) sessionMemory {
 	return sessionMemory{
-		statements: budget.NewReservation(memory.SQL, "the SQL of the session and its prepared statements"),
+		statements: budget.NewReservation(memory.SQL, "the SQL of the session, its prepared statements and their parameters"),
 		results:    budget.NewReservation(memory.Query, "the query's result on the coordinator"),
 	}
 }
@@ -29,6 +31,9 @@ func (m sessionMemory) release() {
 
 // parseStatements parses text once there is memory for it. trimMemory returns what is not kept.
 func (s *session) parseStatements(ctx context.Context, text string) ([]sql.Parsed, error) {
+	if err := checkEncoding(text); err != nil {
+		return nil, err
+	}
 	if err := s.memory.statements.Grow(ctx, sql.EstimateMemory(len(text))); err != nil {
 		return nil, err
 	}
@@ -37,16 +42,17 @@ func (s *session) parseStatements(ctx context.Context, text string) ([]sql.Parse
 
 // trimMemory reduces the reservations to what the session keeps after message.
 func (s *session) trimMemory(message pgproto3.FrontendMessage) {
-	var statementBytes, resultBytes int64
+	var parameterBytes, resultBytes int64
 	for _, open := range s.portals {
-		resultBytes += open.resultBytes
+		parameterBytes, resultBytes = parameterBytes+open.parameterBytes, resultBytes+open.resultBytes
 	}
 	s.memory.results.Shrink(max(0, s.memory.results.GetBytes()-resultBytes))
 	switch message.(type) {
 	case *pgproto3.Query, *pgproto3.Parse, *pgproto3.Close:
+		s.memory.preparedBytes = 0
 		for _, prepared := range s.statements {
-			statementBytes += sql.EstimateRetainedMemory(len(prepared.parsed.Text))
+			s.memory.preparedBytes += sql.EstimateRetainedMemory(len(prepared.parsed.Text))
 		}
-		s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-statementBytes))
 	}
+	s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-s.memory.preparedBytes-parameterBytes))
 }

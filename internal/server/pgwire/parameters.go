@@ -1,12 +1,17 @@
 package pgwire
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/sql"
 )
 
@@ -45,30 +50,49 @@ func decodeParameter(types *pgtype.Map, oid uint32, format int16, data []byte) (
 	if parameter.IsNull = data == nil; err != nil || parameter.IsNull {
 		return parameter, err
 	}
-	if format == pgtype.BinaryFormatCode && !isUndeclared(oid) {
-		if data, err = convertToText(types, oid, data); err != nil {
-			return parameter, newStateError(invalidBinaryValue, "invalid binary value of type %s: %v", parameter.Type, err)
+	isBinary := format == pgtype.BinaryFormatCode && !isUndeclared(oid)
+	var elements []value.Value
+	switch {
+	case isBinary && parameter.IsArray:
+		elements, err = splitBinaryArray(types, getParameterOID(types, sql.Parameter{Type: parameter.Type}), data)
+	case isBinary:
+		parameter.Text, err = convertToText(types, oid, data)
+	case parameter.IsArray:
+		var isValid bool
+		if elements, isValid = expression.SplitArrayText(string(data)); !isValid {
+			return parameter, newStateError(invalidValue, "%.100q is not an array with one dimension", data)
 		}
-	}
-	if !parameter.IsArray {
+	default:
 		parameter.Text = string(data)
-		return parameter, nil
 	}
-	var elements []pgtype.Text
-	if err := types.Scan(pgtype.TextArrayOID, pgtype.TextFormatCode, data, &elements); err != nil {
-		return parameter, newStateError(invalidValue, "invalid array: %v", err)
+	if err != nil {
+		return parameter, newStateError(invalidBinaryValue, "invalid binary value of type %s: %v", parameter.Type, err)
 	}
 	for _, element := range elements {
-		parameter.Elements = append(parameter.Elements, sql.Parameter{Type: parameter.Type, Text: element.String, IsNull: !element.Valid})
+		if err := checkEncoding(string(element.Key)); err != nil {
+			return parameter, err
+		}
+		parameter.Elements = append(parameter.Elements, sql.Parameter{Type: parameter.Type, Text: string(element.Key), IsNull: !element.Valid})
 	}
-	return parameter, nil
+	return parameter, checkEncoding(parameter.Text)
 }
 
-func convertToText(types *pgtype.Map, oid uint32, data []byte) ([]byte, error) {
-	known, _ := types.TypeForOID(oid)
-	decoded, err := known.Codec.DecodeValue(types, oid, pgtype.BinaryFormatCode, data)
-	if err != nil {
-		return nil, err
+// checkEncoding refuses a client's text that no stored text can equal, and that a receipt could not repeat.
+func checkEncoding(text string) error {
+	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+		return newStateError(invalidByteSequence, `invalid byte sequence for encoding "UTF8" in %.100q`, text)
 	}
-	return types.Encode(oid, pgtype.TextFormatCode, decoded, []byte{})
+	return nil
+}
+
+// estimateParameterMemory returns the memory that decoding and binding the result of decodeParameter may take.
+func estimateParameterMemory(types *pgtype.Map, oid uint32, format int16, data []byte) int64 {
+	const copyCount, elementBytes, minBinaryElementBytes = 4, 256, 4
+	elementCount := 1
+	if parameter, _ := findParameterType(types, oid); parameter.IsArray && format != pgtype.BinaryFormatCode {
+		elementCount += bytes.Count(data, []byte(","))
+	} else if countOffset := 12; parameter.IsArray && len(data) >= countOffset+4 {
+		elementCount += min(int(binary.BigEndian.Uint32(data[countOffset:])), len(data)/minBinaryElementBytes)
+	}
+	return int64(copyCount*len(data) + elementBytes*elementCount)
 }

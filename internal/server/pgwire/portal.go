@@ -3,7 +3,6 @@ package pgwire
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -18,11 +17,11 @@ type portal struct {
 	parsed     sql.Parsed
 	parameters []sql.Parameter
 	formats    []int16
-	// describedColumns, if set, are the columns that the client expects.
-	describedColumns []sql.Column
-	result           *Result
-	// resultBytes is the part of the session's memory that result holds.
-	resultBytes int64
+	// statement is nil in the simple protocol.
+	statement *preparedStatement
+	result    *Result
+	// parameterBytes and resultBytes are the parts of the session's memory that parameters and result hold.
+	parameterBytes, resultBytes int64
 }
 
 // runPortal runs the portal's statement, once.
@@ -35,14 +34,16 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 	if err != nil {
 		return err
 	}
-	hasSameType := func(a, b sql.Column) bool { return a.Type == b.Type }
-	if portal.describedColumns != nil && !slices.EqualFunc(portal.describedColumns, result.Columns, hasSameType) {
-		return newStateError(featureNotSupported, "cached plan must not change result type")
+	if statement := portal.statement; statement != nil {
+		if err := statement.fixColumns(result.Columns); err != nil {
+			return err
+		}
 	}
 	if !hasFormatCount(portal.formats, len(result.Columns)) {
 		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
 			len(portal.formats), len(result.Columns))
 	}
+	portal.parameters, portal.parameterBytes = nil, 0
 	portal.resultBytes = s.memory.results.GetBytes() - reservedBytes
 	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
 	return nil
@@ -81,7 +82,7 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 		message, size := encoder.encodeRow(row)
 		s.backend.Send(message)
 		if bufferedBytes += size; bufferedBytes >= flushBytes {
-			if err := cmp.Or(s.backend.Flush(), ctx.Err()); err != nil {
+			if err := cmp.Or(s.flush(), ctx.Err()); err != nil {
 				return err
 			}
 			bufferedBytes = 0
@@ -90,6 +91,8 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 	if len(portal.result.Rows) > 0 {
 		s.backend.Send(&pgproto3.PortalSuspended{})
 	} else {
+		s.memory.results.Shrink(portal.resultBytes)
+		portal.result.Rows, portal.resultBytes = nil, 0
 		tag := cmp.Or(portal.result.commandTag, getCommandTag(portal.parsed.Statement, len(rows)))
 		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})
 	}

@@ -143,7 +143,7 @@ func (s *Server) serveConnection(connection net.Conn) {
 	if err := session.run(s.running); err != nil {
 		s.config.Logger.Debug("PostgreSQL session ended", "client", connection.RemoteAddr(), "error", err)
 		session.backend.Send(newErrorResponse("FATAL", err))
-		_ = session.backend.Flush() // The client may be gone.
+		_ = session.flush() // The client may be gone.
 	}
 }
 

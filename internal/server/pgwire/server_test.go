@@ -85,11 +85,13 @@ func startServer(t *testing.T, config Config) *testServer {
 	require.NoError(t, err)
 	executor := &memoryExecutor{blocked: make(chan struct{}), schemaChanges: make(chan string, 16)}
 	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
-	config.Authenticate = func(password string) (Executor, error) {
-		if config.NeedsPassword && password != "secret" {
-			return nil, errcode.New(errcode.Unauthenticated, "unknown token")
+	if config.Authenticate == nil {
+		config.Authenticate = func(password string) (Executor, error) {
+			if config.NeedsPassword && password != "secret" {
+				return nil, errcode.New(errcode.Unauthenticated, "unknown token")
+			}
+			return executor, nil
 		}
-		return executor, nil
 	}
 	server := &testServer{Server: Serve(listener, config), executor: executor}
 	t.Cleanup(func() { server.Shutdown(t.Context()) })

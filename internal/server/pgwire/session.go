@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -17,6 +18,7 @@ type session struct {
 	server     *Server
 	connection net.Conn
 	reader     *clientReader
+	output     *bufio.Writer
 	backend    *pgproto3.Backend
 	executor   Executor
 	types      *pgtype.Map
@@ -45,7 +47,8 @@ func newSession(server *Server, connection net.Conn) *session {
 
 func (s *session) setConnection(connection net.Conn) {
 	s.connection, s.reader = connection, &clientReader{connection: connection}
-	s.backend = pgproto3.NewBackend(s.reader, connection)
+	s.output = bufio.NewWriter(clientWriter{connection})
+	s.backend = pgproto3.NewBackend(s.reader, s.output)
 	s.backend.SetMaxBodyLen(maxPasswordBytes)
 }
 
@@ -101,7 +104,7 @@ func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMe
 	var err error
 	switch message := message.(type) {
 	case *pgproto3.Flush:
-		return s.backend.Flush()
+		return s.flush()
 	case *pgproto3.Sync:
 		s.isSkipping = false
 	case *pgproto3.Query:
@@ -110,9 +113,9 @@ func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMe
 		if err := s.handleExtendedMessage(ctx, message); err != nil {
 			s.isSkipping = true
 			s.failStatement(err)
-			return s.backend.Flush()
+			return s.flush()
 		}
-		return nil
+		return s.backend.Flush() // The backend's own buffer would grow until the end of a pipeline.
 	}
 	if err == nil {
 		err = s.commitImplicitTransaction(ctx)
@@ -124,6 +127,7 @@ func (s *session) handleMessage(ctx context.Context, message pgproto3.FrontendMe
 }
 
 func (s *session) runSimpleQuery(ctx context.Context, text string) error {
+	delete(s.portals, "")
 	statements, err := s.parseStatements(ctx, text)
 	if err == nil && len(statements) == 0 {
 		s.backend.Send(&pgproto3.EmptyQueryResponse{})
@@ -166,7 +170,7 @@ func (s *session) sendReady() error {
 		clear(s.portals)
 	}
 	s.backend.Send(&pgproto3.ReadyForQuery{TxStatus: s.getTransactionStatus()})
-	return s.backend.Flush()
+	return s.flush()
 }
 
 // sendNotice sends a NOTICE or a WARNING, unless client_min_messages suppresses it.

@@ -1,7 +1,9 @@
 package pgwire
 
 import (
+	"cmp"
 	"maps"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -118,22 +120,37 @@ func findSetting(name string) (setting, error) {
 // settings maps the name of every setting to its valid value. It is never modified once built.
 type settings map[string]string
 
-// newInitialSettings applies the parameters of a startup message to the defaults.
+// Spaces separate the options of a startup message, unless a backslash precedes them.
+var (
+	optionPattern       = regexp.MustCompile(`(?s)(?:\\.|[^\s\\])+`)
+	optionEscapePattern = regexp.MustCompile(`(?s)\\(.)`)
+)
+
+// newInitialSettings applies a startup message to the defaults as PostgreSQL does: the options in their order, and then the other parameters.
 func newInitialSettings(parameters map[string]string) (initial settings, err error) {
 	initial = settings{}
 	for _, definition := range settingDefinitions {
 		initial[definition.name] = definition.defaultValue
 	}
-	for option := range strings.FieldsSeq(parameters["options"]) {
-		if option != "-c" {
-			name, text, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "-c"), "--"), "=")
-			parameters[name] = text
+	for _, option := range optionPattern.FindAllString(parameters["options"], -1) {
+		if option = optionEscapePattern.ReplaceAllString(option, "$1"); option == "-c" {
+			continue
+		}
+		name, text, _ := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(option, "-c"), "--"), "=")
+		if initial, err = initial.withValue(strings.ReplaceAll(name, "-", "_"), text); err != nil {
+			return nil, err
 		}
 	}
+	textByName := map[string]string{}
 	for name, text := range parameters {
 		if name == "user" || name == "database" || name == "options" {
 			continue
 		}
+		// PostgreSQL takes the last of two spellings, but pgproto3 does not keep their order.
+		if other, isRepeated := textByName[strings.ToLower(name)]; isRepeated && other != text {
+			return nil, newStateError(invalidValue, "the startup message sets %q to both %q and %q", name, other, text)
+		}
+		textByName[strings.ToLower(name)] = text
 		if initial, err = initial.withValue(name, text); err != nil {
 			return nil, err
 		}
@@ -143,7 +160,7 @@ func newInitialSettings(parameters map[string]string) (initial settings, err err
 
 func (s settings) withValue(name, text string) (settings, error) {
 	definition, err := findSetting(name)
-	if err != nil {
+	if err = cmp.Or(err, checkEncoding(text)); err != nil {
 		return nil, err
 	}
 	normalized, isValid := definition.defaultValue, strings.EqualFold(text, definition.defaultValue)

@@ -91,7 +91,7 @@ func (s *session) receivePassword() (string, error) {
 		return "", nil
 	}
 	s.backend.Send(&pgproto3.AuthenticationCleartextPassword{})
-	if err := s.backend.Flush(); err != nil {
+	if err := s.flush(); err != nil {
 		return "", err
 	}
 	message, err := s.backend.Receive()
