@@ -5,11 +5,23 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"unicode/utf8"
 )
 
 // Query runs one SQL statement.
 func (c *Client) Query(ctx context.Context, query QueryRequest) (*QueryResponse, error) {
+	if err := checkEncoding(query.SQL); err != nil {
+		return nil, err
+	}
 	return callJSON[QueryResponse](ctx, c, http.MethodPost, "/v1/query", query)
+}
+
+// checkEncoding refuses a statement whose invalid bytes JSON would replace, which would change its meaning.
+func checkEncoding(sql string) error {
+	if !utf8.ValidString(sql) {
+		return &Error{Code: "invalid_input", Message: "the SQL text is not valid UTF-8"}
+	}
+	return nil
 }
 
 // GetStatus returns the state of the cluster.

@@ -47,6 +47,9 @@ type ExportResult struct {
 // Export writes the result of a SELECT to output as one file. If the worker that serves it fails, it asks
 // another for the same snapshot, and continues after the bytes that it has. After an error, the file is incomplete.
 func (c *Client) Export(ctx context.Context, export ExportRequest, output io.Writer) (*ExportResult, error) {
+	if err := checkEncoding(export.SQL); err != nil {
+		return nil, err
+	}
 	download := &exportDownload{output: output, digest: sha256.New()}
 	request := &request{
 		method: http.MethodPost, target: "/v1/export", readResponse: download.readResponse,

@@ -18,6 +18,24 @@ type Parameter struct {
 	Elements []Parameter `cbor:"5,keyasint,omitempty" json:"elements,omitempty"`
 }
 
+// Validate returns an error if binding p would disregard one of its fields.
+func (p *Parameter) Validate() error {
+	switch {
+	case int(p.Type) >= len(parameterTypes):
+		return newInvalidError("type %d is unknown", uint8(p.Type))
+	case p.Text != "" && (p.IsNull || p.IsArray):
+		return newInvalidError("text is not allowed with is_null or is_array")
+	case p.Elements != nil && (p.IsNull || !p.IsArray):
+		return newInvalidError("elements requires is_array, and is not allowed with is_null")
+	}
+	for index := range p.Elements {
+		if err := p.Elements[index].Validate(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Type is the type of a parameter: an index in parameterTypes. Receipts store it, so that list only grows.
 type Type uint8
 

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
@@ -56,7 +57,7 @@ type reservingReader struct {
 }
 
 func (r *reservingReader) Read(buffer []byte) (int, error) {
-	// The decoder's buffer doubles, and the decoded values are a copy.
+	// The buffer doubles, and the decoded values are a copy.
 	const copyCount = 4
 	byteCount, err := r.body.Read(buffer)
 	if r.refusal = r.request.bodyMemory.Grow(r.request.Context(), copyCount*int64(byteCount)); r.refusal != nil {
@@ -81,16 +82,11 @@ func (r *request) discardBody() {
 // An unknown field is an error, so that a misspelled option never changes an answer.
 func (r *request) decodeJSON(target any) error {
 	body := &reservingReader{request: r, body: http.MaxBytesReader(r.writer, io.NopCloser(r.newBodyReader()), MaxJSONBytes)}
-	decoder := json.NewDecoder(body)
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(target)
-	if err == nil {
-		// Reading to the end also lets net/http notice a client that disconnects.
-		if _, err = decoder.Token(); err == nil {
-			err = errors.New("more data follows the first value")
-		}
+	encoded, err := io.ReadAll(body) // Reading to the end also lets net/http notice a client that disconnects.
+	if err == nil && len(bytes.TrimSpace(encoded)) > 0 {
+		err = unmarshalStrictly(encoded, target)
 	}
-	if errors.Is(err, io.EOF) {
+	if err == nil {
 		return nil
 	}
 	if body.refusal != nil {

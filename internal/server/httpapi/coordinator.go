@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"encoding/json"
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
@@ -93,10 +92,8 @@ func parseQueryRequest(incoming *request, sqlMemory *memory.Reservation) (*coord
 			return nil, err
 		}
 	}
-	if body.Parameters != nil {
-		if err := json.Unmarshal(body.Parameters, &request.Parameters); err != nil {
-			return nil, errcode.New(errcode.InvalidInput, "malformed parameters: %w", err)
-		}
+	if request.Parameters, err = parseParameters(body.Parameters); err != nil {
+		return nil, err
 	}
 	request.Statement, err = sql.Parse(body.SQL)
 	return request, err

@@ -42,6 +42,10 @@ func redirectExport(incoming *request, node *coordinator.Coordinator) (any, erro
 }
 
 func serveExport(incoming *request, exports *exporter.Exporter) (any, error) {
+	if !incoming.ProtoAtLeast(1, 1) {
+		return nil, errcode.New(errcode.InvalidInput, "an export needs HTTP/1.1 or later, because in %s a failed one would look complete; "+
+			"in nginx, set proxy_http_version 1.1", incoming.Proto)
+	}
 	var body client.ExportRequest
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"encoding/json"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -12,7 +11,7 @@ import (
 
 func parseLoadRange(encoded string) (*catalog.LoadRange, error) {
 	var load client.LoadRange
-	if err := json.Unmarshal([]byte(encoded), &load); err != nil {
+	if err := unmarshalStrictly([]byte(encoded), &load); err != nil {
 		return nil, errcode.New(errcode.InvalidInput, "malformed %s header: %w", client.HeaderLoad, err)
 	}
 	parsed := &catalog.LoadRange{

@@ -115,6 +115,7 @@ func (r *router) addHandler(pattern string, required auth.Role, handler http.Han
 }
 
 func (r *router) addEndpoint(pattern string, required auth.Role, serve endpoint) {
+	serve = serve.refuseUnreadInputs(pattern)
 	r.mux.HandleFunc(pattern, func(writer http.ResponseWriter, incoming *http.Request) {
 		var body any
 		role, err := r.authorize(incoming, required)
