@@ -46,6 +46,8 @@ type reconciler struct {
 	reports          []CopyReport
 	fetches          fetchQueue
 	lastVerification verificationReport
+	// unoffered holds the extents that the last full list neither assigned nor removed.
+	unoffered []snapshot.ExtentID
 }
 
 func newReconciler(session *Session) *reconciler {
@@ -126,6 +128,7 @@ func (r *reconciler) synchronize(ctx context.Context) {
 	}
 	r.verifiedRevision.Store(uint64(r.appliedRevision))
 	r.maybeReportVerification(ctx, incarnation, unverifiedEnd)
+	r.offerCopies(ctx, incarnation)
 }
 
 // sendReports returns the reports that the catalog has not confirmed.
@@ -147,6 +150,7 @@ func (r *reconciler) applyList(list *AssignmentList) {
 	if !list.IsFull {
 		return
 	}
+	r.unoffered = nil
 	extents := slices.Concat(r.session.storage.ListExtents(), r.fetches.listExtents())
 	for _, extent := range extents {
 		_, isListed := slices.BinarySearchFunc(list.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
@@ -154,6 +158,8 @@ func (r *reconciler) applyList(list *AssignmentList) {
 		})
 		if !isListed && list.MinExtent <= extent && extent < list.NextExtent {
 			r.applyAssignment(Assignment{Extent: extent, State: CopyRemoved})
+		} else if !isListed && extent < list.MinExtent {
+			r.unoffered = append(r.unoffered, extent)
 		}
 	}
 }

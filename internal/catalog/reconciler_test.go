@@ -66,6 +66,9 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		}
 		return <-f.lists, nil
 	})
+	OfferCopiesProcedure.Handle(mux, locate, func(context.Context, *OfferRequest) (*[]snapshot.ExtentID, error) {
+		return new([]snapshot.ExtentID), nil
+	})
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
 		time.Sleep(time.Duration(f.commitTime.Load()))
 		for _, report := range request.Copies {

@@ -20,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
+	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -208,7 +209,9 @@ func (c *testCluster) addWorker() *testWorker {
 
 func (w *testWorker) start() {
 	c := w.cluster
-	w.client = catalog.NewClient(c.network.Listen(w.name, new(rpc.Mux)), c.peers)
+	mux := new(rpc.Mux)
+	timesource.ServeWallClock(mux)
+	w.client = catalog.NewClient(c.network.Listen(w.name, mux), c.peers)
 	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.address}, Zone: w.zone}, w)
 	require.NoError(c.t, err)
 	w.session = session

@@ -36,6 +36,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 		})
 	}
 	start("liveness", livenessTick, s.updateLiveness)
+	start("addresses", addressCheckInterval, s.checkWorkerAddresses)
 	start("repair", repairInterval, s.repairExtents)
 	start("zones", zoneInterval, s.sealSameZoneExtents)
 	start("retention", retentionInterval, s.enforceRetention)

@@ -40,6 +40,8 @@ type observation struct {
 	isVerified              bool
 	health                  catalog.Health
 	suspectedUntil          time.Time
+	// failedCheckCount counts the consecutive failures of checkAddress.
+	failedCheckCount int
 	// stallTime is for how long the worker has had copies to fetch without any progress. It
 	// spans incarnations, because a worker in a crash loop is never down for long.
 	stallTime time.Duration
@@ -68,12 +70,14 @@ func (l *liveness) getObservationLocked(incarnation catalog.Incarnation) *observ
 	return o
 }
 
-func (l *liveness) observeCall(incarnation catalog.Incarnation) {
+func (l *liveness) observeCall(incarnation catalog.Incarnation) (isReachable bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if o := l.getObservationLocked(incarnation); o != nil {
 		o.timeSinceCall, o.hasCalled = 0, true
+		return !o.isUnreachable()
 	}
+	return false
 }
 
 func (l *liveness) observeHeartbeat(request *catalog.HeartbeatRequest) {
@@ -141,9 +145,14 @@ func (o *observation) isLate(interval time.Duration) bool {
 	return o.timeSinceCall > interval+heartbeatGrace/2
 }
 
+// getDowntime returns for how long the worker has been silent or unreachable, beyond the time that makes it down.
+func (o *observation) getDowntime(interval time.Duration) time.Duration {
+	return max(o.timeSinceCall-interval-heartbeatGrace, time.Duration(o.failedCheckCount-unreachableCheckCount)*addressCheckInterval)
+}
+
 func (o *observation) updateHealth(worker state.WorkerHealth, interval, timeout time.Duration) state.WorkerHealth {
 	switch {
-	case o.timeSinceCall > timeout:
+	case o.timeSinceCall > timeout || o.isUnreachable():
 		worker.IsDown, o.isVerified = true, false
 	case o.hasCalled && o.timeSinceCall <= interval:
 		worker.IsDown = false
@@ -163,11 +172,11 @@ func (l *liveness) listCopyVerification(term uint64, recorded []state.WorkerHeal
 	for id, worker := range recorded {
 		switch o := l.getObservationLocked(worker.Incarnation); {
 		case o == nil || term != l.term:
-		case worker.IsDown && o.timeSinceCall > interval+heartbeatGrace+delays.allExtents:
+		case worker.IsDown && o.getDowntime(interval) > delays.allExtents:
 			states[id] = placement.Lost
-		case worker.IsDown && o.timeSinceCall > interval+heartbeatGrace+delays.recentExtents:
+		case worker.IsDown && o.getDowntime(interval) > delays.recentExtents:
 			states[id] = placement.Absent
-		case !worker.IsDown && o.isVerified && !o.isLate(interval):
+		case !worker.IsDown && o.isVerified && !o.isLate(interval) && o.failedCheckCount == 0:
 			states[id] = placement.Verified
 			if o.health.LacksRepairSpace {
 				states[id] = placement.VerifiedWithoutSpace

@@ -19,6 +19,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.HeartbeatProcedure.Handle(mux, s.LocateLeader, s.answerHeartbeat)
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
 	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
+	catalog.OfferCopiesProcedure.Handle(mux, s.LocateLeader, s.offerCopies)
 	catalog.OpenExtentProcedure.Handle(mux, s.LocateLeader, s.openExtent)
 	catalog.SealExtentProcedure.Handle(mux, s.LocateLeader, s.sealExtent)
 	catalog.CommitProcedure.Handle(mux, s.LocateLeader, s.commitGroup)
@@ -40,6 +41,9 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if registration.ClusterID != 0 && registration.ClusterID != clusterID {
 		return nil, errcode.New(errcode.Conflict, "the data directory of worker %q belongs to cluster %016x, but these coordinators are cluster %016x",
 			registration.Peer.Name, registration.ClusterID, clusterID)
+	}
+	if err := s.checkAddress(ctx, registration.Peer); err != nil {
+		return nil, err
 	}
 	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, &state.RegisterWorker{
 		Registration: registration,
@@ -71,6 +75,11 @@ func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportReque
 	return &struct{}{}, s.executeOnce(ctx, &state.ReportCopies{Request: *request})
 }
 
+func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest) (*[]snapshot.ExtentID, error) {
+	obsolete, err := proposeOnce[[]snapshot.ExtentID](ctx, s, 0, &state.OfferCopies{Request: *request})
+	return &obsolete, err
+}
+
 func (s *Service) openExtent(ctx context.Context, request *catalog.OpenRequest) (*catalog.OpenReply, error) {
 	if err := s.maybeMarkUp(ctx, request.Incarnation); err != nil {
 		return nil, err
@@ -95,7 +104,9 @@ func (s *Service) maybeMarkUp(ctx context.Context, writer catalog.Incarnation) e
 	if workers := s.GetRoster().Workers; int(writer.Worker) >= len(workers) || !workers[writer.Worker].Down {
 		return nil
 	}
-	s.liveness.observeCall(writer)
+	if isReachable := s.liveness.observeCall(writer); !isReachable {
+		return nil
+	}
 	return s.executeOnce(ctx, &state.SetWorkerHealth{Workers: []state.WorkerHealth{{Incarnation: writer}}})
 }
 

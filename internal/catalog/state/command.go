@@ -53,6 +53,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[FinishImport](),
 	reflect.TypeFor[UpdateFollowerMark](),
 	reflect.TypeFor[SettleRequest](),
+	reflect.TypeFor[OfferCopies](),
 }
 
 // Result is the outcome of one command.

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 
-	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -50,7 +49,7 @@ func (tx *transaction) startEpoch(c *StartEpoch) {
 	}
 	tx.Revision = max(tx.Revision, catalog.Revision(firstID))
 	if end := snapshot.ExtentID(firstID); end > tx.NextExtent {
-		tx.store.Put(newKey(skippedExtentsPrefix, uint64(end)), wire.Marshal(tx.NextExtent))
+		tx.putExtentRange(skippedExtentsPrefix, tx.NextExtent, end)
 		tx.NextExtent = end
 	}
 }
@@ -59,11 +58,8 @@ func (tx *transaction) startEpoch(c *StartEpoch) {
 // coordinators have lost commands and the workers have not, so their unknown extents must not be deleted.
 func (tx *transaction) keepLostExtents(maxExtent snapshot.ExtentID) {
 	tx.skipExtentsBelow(maxExtent + 1)
-	for key, encoded := range tx.store.Scan(newKey(skippedExtentsPrefix, uint64(maxExtent+1)), newKey(skippedExtentsPrefix+1)) {
-		if *decodeRecord[snapshot.ExtentID](encoded) <= maxExtent {
-			tx.MinExtent = max(tx.MinExtent, snapshot.ExtentID(getFirstNumber(key)))
-		}
-		break
+	if end, isSkipped := tx.findExtentRange(skippedExtentsPrefix, maxExtent); isSkipped {
+		tx.raiseMinExtent(end)
 	}
 }
 

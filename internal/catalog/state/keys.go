@@ -37,8 +37,11 @@ const snapshotPrefix keyPrefix = 'S' // snapshot -> time
 // formerNamePrefix is never swept, so that a name keeps its meaning in every snapshot.
 const formerNamePrefix keyPrefix = 'N' // length of name, name, revision of the drop -> formerNameRecord
 
-// skippedExtentsPrefix lists the ranges of extent IDs that StartEpoch has skipped. It is never swept.
+// skippedExtentsPrefix lists the ranges of extent IDs that lost commands may have used. It is never swept.
 const skippedExtentsPrefix keyPrefix = 'G' // end of the range -> its start
+
+// issuedExtentsPrefix lists the ranges below header.MinExtent in which this catalog has issued every ID that is not skipped. It is never swept.
+const issuedExtentsPrefix keyPrefix = 'I' // end of the range -> its start
 
 // followerMarkPrefix is never swept, because a follower may be down for any time.
 const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark

@@ -182,9 +182,10 @@ func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 	m.Revision = catalog.Revision(firstID)
 	m.SchemaRevision = m.Revision
 	m.NextTable += skippedTableCount
-	m.skipExtentsBelow(snapshot.ExtentID(firstID))
 	tx := &transaction{Machine: m, store: store, version: formatVersion}
+	tx.skipExtentsBelow(snapshot.ExtentID(firstID))
 	for _, w := range m.workers {
+		tx.skipEmptyExtents(w)
 		tx.sealExtentsOf(w)
 		w.Incarnation, w.AssignmentRevision, w.changes, w.changesStart = 0, m.Revision, nil, m.Revision
 		m.saveWorker(w)
@@ -196,9 +197,10 @@ func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 func (m *Machine) GetRevision() catalog.Revision { return m.Revision }
 
 // skipExtentsBelow handles extent IDs that were issued by commands this catalog has lost.
-func (m *Machine) skipExtentsBelow(id snapshot.ExtentID) {
-	if id > m.NextExtent {
-		m.NextExtent, m.MinExtent = id, id
+func (tx *transaction) skipExtentsBelow(id snapshot.ExtentID) {
+	if id > tx.NextExtent {
+		tx.raiseMinExtent(id)
+		tx.NextExtent = id
 	}
 }
 

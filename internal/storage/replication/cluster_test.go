@@ -19,6 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
 	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/catalog/timesource"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -94,6 +95,7 @@ func (c *cluster) close() {
 
 func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
 	mux := new(rpc.Mux)
+	timesource.ServeWallClock(mux)
 	transport := c.network.Listen(name, mux)
 	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 	defer cancel()
