@@ -73,6 +73,8 @@ type Status struct {
 	UnavailableExtents int `json:"unavailable_extents"`
 	// UnavailableRanges says which tables and times they hold. Queries on those fail.
 	UnavailableRanges []UnavailableRange `json:"unavailable_ranges"`
+	// SameZoneExtents counts the extents whose copies on live workers all share a zone. It is 0 in a cluster with one zone.
+	SameZoneExtents int `json:"same_zone_extents"`
 	// RunningRepairs counts the copies that are being made now.
 	RunningRepairs int `json:"running_repairs"`
 }
@@ -108,7 +110,7 @@ const (
 	WorkerDraining = "draining"
 	// WorkerFull is a worker that answers queries, but takes no new data because its disk is full or refuses writes.
 	WorkerFull = "full"
-	// WorkerDrained is a worker that holds no data and can be shut down.
+	// WorkerDrained is a worker whose data is all elsewhere, and which can be shut down.
 	WorkerDrained = "drained"
 )
 

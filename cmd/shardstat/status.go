@@ -67,6 +67,9 @@ func writeStatus(output io.Writer, status *client.Status, staleAge time.Duration
 }
 
 func writeStatusSummary(output io.Writer, status *client.Status) error {
+	if status.SameZoneExtents > 0 {
+		fmt.Fprintf(output, "%d extents have all their copies in one zone\n", status.SameZoneExtents)
+	}
 	if status.UnverifiedExtents > 0 {
 		fmt.Fprintf(output, "%d extents count as under-replicated until restarted workers have verified their copies\n", status.UnverifiedExtents)
 	}

@@ -46,7 +46,7 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Shards:       convertAll(shards, convertShard),
 		Sources:      convertAll(sources, convertSource), IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
 		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
-		UnavailableExtents: status.UnavailableCount, RunningRepairs: status.RepairCount,
+		UnavailableExtents: status.UnavailableCount, SameZoneExtents: status.SameZoneCount, RunningRepairs: status.RepairCount,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil
 }
@@ -62,7 +62,7 @@ func convertCoordinator(member catalog.CoordinatorStatus) client.CoordinatorStat
 func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
 	state := client.WorkerUp
 	switch {
-	case worker.IsDraining && worker.ExtentCount == 0:
+	case worker.IsDrained:
 		state = client.WorkerDrained
 	case worker.IsDown:
 		state = client.WorkerDown

@@ -73,6 +73,7 @@ func emitClusterStatus(catalog *service.Service, emit func(name, help string, va
 	emit("extents_under_replicated", "Extents with fewer than two verified copies on live workers.", float64(status.UnderReplicatedCount))
 	emit("extents_unverified", "Under-replicated extents that only await the verification after a worker's start.", float64(status.UnverifiedCount))
 	emit("extents_unavailable", "Extents without a copy on a live worker.", float64(status.UnavailableCount))
+	emit("extents_same_zone", "Extents whose copies share a zone, in a cluster with several zones.", float64(status.SameZoneCount))
 	emit("repairs", "Copies that are queued or being fetched.", float64(status.RepairCount))
 	emitWorkerHealth(status.Workers, metrics)
 	emitUnavailableRecords(status.Unavailable, metrics)

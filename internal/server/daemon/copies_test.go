@@ -1,0 +1,61 @@
+package daemon_test
+
+import (
+	"encoding/hex"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+)
+
+func TestDrainOfADeadWorkerEndsOnceItsDataIsElsewhere(t *testing.T) {
+	t.Parallel()
+	cluster, api := startCluster(t, localcluster.Config{WorkerCount: 3})
+	writeSample(t, api, "w0")
+	cluster.KillNode("w0")
+	output, err := runCommand(t, "drain", "w0", "--server", cluster.ListCoordinators()[0].HTTP)
+	require.NoError(t, err)
+	require.Contains(t, output, "is drained")
+	require.NoError(t, api.RemoveWorker(t.Context(), "w0"))
+	cluster.KillNode("w1")
+	require.Equal(t, "3", formatRows(runQuery(t, api, "SELECT count(*) FROM requests WHERE object_id LIKE '/%'")))
+}
+
+func TestDamageOfALargeFileOnAStoppedWorkerIsRepairedBeforeTheStatusCountsIt(t *testing.T) {
+	t.Parallel()
+	cluster, api := startCluster(t, localcluster.Config{WorkerCount: 2})
+	body, random, objectID := []byte("object_id\n"), rand.NewChaCha8([32]byte{}), make([]byte, 1_000)
+	for range 20_000 {
+		_, _ = random.Read(objectID) // It never fails.
+		body = append(hex.AppendEncode(body, objectID), '\n')
+	}
+	_, err := api.WriteBatch(t.Context(), client.BatchRequest{Table: "requests", ContentType: client.ContentTypeCSV, Body: body})
+	require.NoError(t, err)
+	var names []string
+	require.Eventually(t, func() bool {
+		names, _ = filepath.Glob(filepath.Join(cluster.ListWorkers()[0].DataDir, "extents", "*"))
+		return len(names) == 1 && filepath.Ext(names[0]) == ".segment"
+	}, convergenceTimeout, pollInterval)
+
+	cluster.KillNode("w0")
+	content, err := os.ReadFile(names[0])
+	require.NoError(t, err)
+	content[len(content)/2] ^= 1
+	require.NoError(t, os.WriteFile(names[0], content, 0o600))
+	isReplicated := func(status *client.Status) bool { return status.UnderReplicatedExtents == 0 }
+	require.NoError(t, cluster.RestartNode("w0"))
+	require.NoError(t, cluster.WaitUntilReady(t.Context(), "w0"))
+	waitForStatus(t, api, isReplicated)
+
+	cluster.KillNode("w1")
+	require.NoError(t, os.RemoveAll(cluster.ListWorkers()[1].DataDir))
+	require.NoError(t, cluster.RestartNode("w1"))
+	require.NoError(t, cluster.WaitUntilReady(t.Context(), "w1"))
+	waitForStatus(t, api, isReplicated)
+	require.Equal(t, "20000", formatRows(runQuery(t, api, "SELECT count(*) FROM requests WHERE object_id NOT LIKE '%/%'")))
+}
