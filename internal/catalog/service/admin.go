@@ -21,6 +21,12 @@ func (s *Service) AddColumn(ctx context.Context, table string, column schema.Col
 	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table, Column: column, IfNotExists: ifNotExists})
 }
 
+// RefuseAddColumn replaces AddColumn for a request whose checks have failed with cause. It returns nil if an earlier attempt has added the column.
+func (s *Service) RefuseAddColumn(ctx context.Context, cause error) error {
+	_, err := settleRequest[*catalog.Table](ctx, s, cause)
+	return err
+}
+
 // GetTable returns a table, or errcode.NotFound.
 func (s *Service) GetTable(ctx context.Context, name string) (*catalog.Table, error) {
 	if err := catalog.CheckName("table", name); err != nil {
@@ -72,6 +78,15 @@ func (s *Service) PinSnapshot(ctx context.Context, name string, id snapshot.ID) 
 	return propose[catalog.Pin](ctx, s, &state.PinSnapshot{Name: name, Snapshot: id})
 }
 
+// PinReference is PinSnapshot for the argument of ResolveSnapshot.
+func (s *Service) PinReference(ctx context.Context, name, reference string) (catalog.Pin, error) {
+	id, err := s.ResolveSnapshot(ctx, reference)
+	if err != nil {
+		return settleRequest[catalog.Pin](ctx, s, err)
+	}
+	return s.PinSnapshot(ctx, name, id)
+}
+
 // UnpinSnapshot deletes a pin.
 func (s *Service) UnpinSnapshot(ctx context.Context, name string) error {
 	err := s.execute(ctx, &state.UnpinSnapshot{Name: name})
@@ -86,11 +101,15 @@ func (s *Service) ListPins(ctx context.Context) ([]catalog.Pin, error) {
 
 // SetDraining starts or cancels the move of all copies away from a worker. It survives the worker's restart.
 func (s *Service) SetDraining(ctx context.Context, worker string, isDraining bool) error {
-	return s.execute(ctx, &state.SetDraining{Worker: worker, IsDraining: isDraining})
+	err := s.execute(ctx, &state.SetDraining{Worker: worker, IsDraining: isDraining})
+	s.LogAction(ctx, err, "set draining", "worker", worker, "draining", isDraining)
+	return err
 }
 
 // RemoveWorker forgets a worker that is drained, or down with all its copies replaced.
 // Otherwise it fails with errcode.Conflict.
 func (s *Service) RemoveWorker(ctx context.Context, worker string) error {
-	return s.execute(ctx, &state.RemoveWorker{Worker: worker})
+	err := s.execute(ctx, &state.RemoveWorker{Worker: worker})
+	s.LogAction(ctx, err, "remove worker", "worker", worker)
+	return err
 }

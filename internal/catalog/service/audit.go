@@ -19,5 +19,8 @@ func (s *Service) LogAction(ctx context.Context, err error, action string, attri
 	if err != nil {
 		attributes = append(attributes, "error", err)
 	}
+	if attempt := getAttempt(ctx); attempt.GetID != nil {
+		attributes = append(attributes, "request", attempt.GetID()) // Lines with the same ID describe one change.
+	}
 	s.logger.Info("audit", attributes...)
 }

@@ -44,13 +44,17 @@ func (s *Service) getCatalogTime() int64 {
 func (s *Service) ResetTime(ctx context.Context) (time.Time, error) {
 	majorityTime, isFound := s.timeSource.AddReadings(s.readClocks(ctx))
 	if !isFound {
-		return time.Time{}, errcode.New(errcode.Conflict, "no majority of the clocks agrees within %s", timesource.Tolerance)
+		_, err := settleRequest[any](ctx, s, errcode.New(errcode.Conflict, "no majority of the clocks agrees within %s", timesource.Tolerance))
+		s.LogAction(ctx, err, "reset time")
+		return s.GetTime(), err
 	}
 	previousTime := s.GetTime()
 	var err error
 	if previousTime.UnixMicro()-majorityTime > timesource.Tolerance.Microseconds() {
 		err = s.execute(ctx, &state.ResetTime{MajorityTime: majorityTime})
 		s.LogAction(ctx, err, "reset time", "previous_time", previousTime.UTC(), "time", s.GetTime().UTC())
+	} else {
+		_, err = settleRequest[any](ctx, s, nil)
 	}
 	return s.GetTime(), err
 }

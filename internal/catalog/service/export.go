@@ -44,7 +44,7 @@ func (s *Service) tryOpenExport(ctx context.Context) (*Export, error) {
 		return nil, err
 	}
 	export := new(Export)
-	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(0, new(state.TakeSnapshot)), func() {
+	result, opened, err := s.node.ProposeAndExport(ctx, s.encodeProposal(state.Proposal{Command: new(state.TakeSnapshot)}), func() {
 		export.Extents = s.machine.ListRetainedExtents()
 	})
 	if err != nil {

@@ -27,7 +27,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 	catalog.CreateTableProcedure.Handle(mux, s.LocateLeader, s.createTable)
 	catalog.ListTablesProcedure.Handle(mux, s.LocateLeader, s.listTables)
 	catalog.ListLoadsProcedure.Handle(mux, s.LocateLeader, s.listLoads)
-	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.UpdateFollowerMark)
+	catalog.UpdateFollowerMarkProcedure.Handle(mux, s.LocateLeader, s.serveFollowerMark)
 }
 
 // LocateLeader is the leader.Locator of this coordinator.
@@ -138,11 +138,21 @@ func (s *Service) checkBatches(ctx context.Context, request *catalog.CheckReques
 }
 
 func (s *Service) createTable(ctx context.Context, request *catalog.CreateTableRequest) (*catalog.Table, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
 	return proposeOnce[*catalog.Table](ctx, s, request.RequestID, &state.CreateTable{
 		Name:        request.Name,
 		Columns:     request.Columns,
 		IfNotExists: request.IfNotExists,
 	})
+}
+
+func (s *Service) serveFollowerMark(ctx context.Context, update *catalog.FollowerMarkUpdate) (*string, error) {
+	if err := s.confirmLeadership(ctx); err != nil {
+		return nil, err
+	}
+	return s.UpdateFollowerMark(ctx, update)
 }
 
 func (s *Service) listLoads(ctx context.Context, request *catalog.ListLoadsRequest) (*[]catalog.Load, error) {

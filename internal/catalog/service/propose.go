@@ -9,39 +9,43 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/state"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 // retryDelay separates the attempts of a call while the catalog is unavailable.
 const retryDelay = 50 * time.Millisecond
 
 // proposeOnce commits command at most once. Value is the type of its result.
-func proposeOnce[Value any](ctx context.Context, s *Service, requestID catalog.RequestID, command state.Command) (value Value, err error) {
-	if needsEpoch(command) {
+func proposeOnce[Value any](ctx context.Context, s *Service, requestID catalog.RequestID, command state.Command) (Value, error) {
+	return submitProposal[Value](ctx, s, state.Proposal{RequestID: requestID, Command: command})
+}
+
+// submitProposal commits proposal at most once, and not at all if the client of ctx is already gone.
+func submitProposal[Value any](ctx context.Context, s *Service, proposal state.Proposal) (value Value, err error) {
+	if needsEpoch(proposal.Command) {
 		if err := s.maybeStartEpoch(ctx); err != nil {
 			return value, err
 		}
 	}
-	result, err := s.node.Propose(ctx, s.encodeProposal(requestID, command))
+	if err := link.CheckClient(ctx); err != nil {
+		return value, err
+	}
+	result, err := s.node.Propose(ctx, s.encodeProposal(proposal))
 	if err != nil {
 		return value, err
 	}
 	return state.GetValue[Value](result.(state.Result))
 }
 
-func (s *Service) encodeProposal(requestID catalog.RequestID, command state.Command) []byte {
-	return state.Proposal{Time: time.UnixMicro(s.timeSource.GetEstimate(s.machine.GetTime())), RequestID: requestID, Command: command}.Encode()
+func (s *Service) encodeProposal(proposal state.Proposal) []byte {
+	proposal.Time = time.UnixMicro(s.timeSource.GetEstimate(s.machine.GetTime()))
+	return proposal.Encode()
 }
 
 // executeOnce is proposeOnce for a command without a request ID or a result.
 func (s *Service) executeOnce(ctx context.Context, command state.Command) error {
 	_, err := proposeOnce[any](ctx, s, 0, command)
 	return err
-}
-
-// propose commits command exactly once, unless ctx ends first.
-func propose[Value any](ctx context.Context, s *Service, command state.Command) (Value, error) {
-	requestID := catalog.NewRequestID()
-	return retryWhileUnavailable(ctx, func() (Value, error) { return proposeOnce[Value](ctx, s, requestID, command) })
 }
 
 // execute is propose for a command without a result.

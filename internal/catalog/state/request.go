@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -13,12 +14,12 @@ import (
 const (
 	// requestLifetime is how long a repeated RequestID gets the first result.
 	requestLifetime = 24 * time.Hour
-	// MaxRequestDelay is the longest time from Proposal.RequestTime to the command.
-	MaxRequestDelay = 5 * time.Minute
+	// MaxRequestDelay is the longest time from Proposal.RequestTime to the command. A short outage in between counts as uptime.
+	MaxRequestDelay = maxTimeStep + 5*time.Minute
 )
 
 // ErrLateRequest refuses an attempt that its client has probably abandoned. It is not the request's result: a new attempt can succeed.
-var ErrLateRequest = errcode.New(errcode.Expired, "the request was sent over %v before the catalog time, and was not applied", MaxRequestDelay)
+var ErrLateRequest = errcode.New(errcode.Expired, "the request was not applied, because its time differs from the catalog time by over %v", MaxRequestDelay)
 
 // requestRecord is the result of a command with a RequestID: its value, or under newFailureKey its Failure.
 type requestRecord struct {
@@ -39,7 +40,9 @@ type Failure struct {
 }
 
 // NewFailure returns the stored form of err.
-func NewFailure(err error) *Failure { return &Failure{Code: errcode.Get(err), Message: err.Error()} }
+func NewFailure(err error) *Failure {
+	return &Failure{Code: errcode.Get(err), Message: fmt.Sprintf("%.4000s", err)}
+}
 
 func (f *Failure) toError() error { return errcode.New(f.Code, "%s", f.Message) }
 

@@ -1,12 +1,15 @@
 package link
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // socket reads and writes a nonblocking descriptor without allocating.
@@ -81,4 +84,16 @@ func (s *socket) tryWrite(data []byte) int {
 	_ = s.raw.Write(s.writer.attempt) // On a closed connection byteCount stays 0.
 	s.writer.buffer = nil
 	return s.writer.byteCount
+}
+
+// isClosed reports whether either side has closed the connection, even if data remains to be read.
+func (s *socket) isClosed() bool {
+	polled := []unix.PollFd{{Events: unix.POLLRDHUP}}
+	err := s.raw.Control(func(descriptor uintptr) {
+		polled[0].Fd = int32(descriptor)
+		for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+			_, err = unix.Poll(polled, 0)
+		}
+	})
+	return err != nil || polled[0].Revents != 0
 }

@@ -11,6 +11,7 @@ import (
 type socket struct {
 	read     func(buffer []byte) (int, error)
 	tryWrite func(data []byte) int
+	isClosed func() bool
 }
 
 func newSocket(net.Conn, *atomic.Bool) *socket { return nil }

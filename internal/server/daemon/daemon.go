@@ -158,6 +158,7 @@ func (p *process) serveHTTP() {
 		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			(*p.httpHandler.Load()).ServeHTTP(writer, request)
 		}),
+		ConnContext:       link.WithClientConnection,
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleClientTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelInfo),
 	}
