@@ -60,8 +60,8 @@ needs --replace or --as-new. A bad record stores nothing from its file, unless
 	set.StringVar(&flags.decimalMark, "decimal-mark", "point", "point or comma, in double precision and real values")
 	set.StringVar(&flags.emptyRows, "empty-rows", "", "skip CSV rows without a value, or store them as null")
 	set.BoolVarP(&flags.follow, "follow", "f", false, "keep loading what is appended, through rotation, until interrupted")
-	set.BoolVar(&flags.replace, "replace", false, "swap the file atomically for the loaded one that it begins like")
-	set.BoolVar(&flags.asNew, "as-new", false, "load the file beside the loaded one that it begins like")
+	set.BoolVar(&flags.replace, "replace", false, "swap the file atomically for the loaded one that it is a version of; fail if there is none")
+	set.BoolVar(&flags.asNew, "as-new", false, "load the file beside the loaded one that it shares records with")
 	command.MarkFlagsMutuallyExclusive("replace", "as-new")
 	command.MarkFlagsMutuallyExclusive("replace", "follow")
 	set.IntVar(&flags.parallelFiles, "parallel", 4, "number of files to load at a time")
@@ -177,11 +177,16 @@ func describeSummary(summary loader.Summary) string {
 // followFiles treats the end of ctx, which is how a follower is stopped, as success.
 func followFiles(ctx context.Context, files *loader.Loader, paths []string) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, path := range paths {
-		group.Go(func() error { return files.Follow(groupContext, path) })
+	failures := make([]error, len(paths))
+	for index, path := range paths {
+		group.Go(func() error {
+			err := files.Follow(groupContext, path)
+			if groupContext.Err() == nil || (!errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(groupContext))) {
+				failures[index] = err
+			}
+			return err
+		})
 	}
-	if err := group.Wait(); ctx.Err() == nil || (!errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(ctx))) {
-		return err
-	}
-	return nil
+	_ = group.Wait() // Its error is only the first, and a later one may say that lines of a pipe are lost.
+	return errors.Join(failures...)
 }

@@ -19,15 +19,17 @@ const (
 // anchors recognize a loaded file whose fingerprint has changed, because its header, its line
 // terminators or its first record were edited. Each is a hash of some of the first records.
 type anchors struct {
-	// tags are stored with the load: the first record, and the window after it.
+	// tags are stored with the load: the first record alone and with the header, and the window after it.
 	tags []string
 	// probes are the tags that the original would have if this file is an edited copy.
 	probes []string
+	// windowProbes are those of probes that cover several records.
+	windowProbes []string
 	// contentTag is stored with the load too. It is the only tag that does not depend on the source.
 	contentTag string
 }
 
-func (l *Loader) computeAnchors(fileName string, records [][]byte) anchors {
+func (l *Loader) computeAnchors(fileName string, header []byte, records [][]byte) anchors {
 	hashWindow := func(start, count int) []string {
 		if start >= len(records) {
 			return nil
@@ -38,8 +40,21 @@ func (l *Loader) computeAnchors(fileName string, records [][]byte) anchors {
 		}
 		return []string{l.hashWithSource(window)}
 	}
-	tags := slices.Concat(hashWindow(0, 1), hashWindow(1, anchorWindowRecords))
+	firstRecord := records[:min(1, len(records))]
+	firstTags := hashWindow(0, 1)
+	if len(header) > 0 {
+		// Unlike the fingerprint, this survives another delimiter, line terminator or byte-order mark.
+		content := removeSeparators(nil, slices.Concat(bytes.TrimPrefix(header, []byte("\ufeff")), slices.Concat(firstRecord...)))
+		firstTags = append(firstTags, l.hashWithSource(content))
+	}
 	// The window moves back if the first record was deleted, and forward if one was inserted.
-	probes := slices.Concat(tags, hashWindow(0, anchorWindowRecords), hashWindow(2, anchorWindowRecords))
-	return anchors{tags: tags, probes: probes, contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, records[:min(1, len(records))]))}
+	windowProbes := slices.Concat(hashWindow(0, anchorWindowRecords), hashWindow(1, anchorWindowRecords), hashWindow(2, anchorWindowRecords))
+	computed := anchors{
+		tags: slices.Concat(firstTags, hashWindow(1, anchorWindowRecords)), probes: slices.Concat(firstTags, windowProbes),
+		contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, firstRecord)),
+	}
+	if len(records) == anchorRecordCount {
+		computed.windowProbes = windowProbes
+	}
+	return computed
 }

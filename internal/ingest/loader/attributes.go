@@ -13,29 +13,42 @@ import (
 // followTagPrefix begins the tag of a load whose end a follower has not seen yet. The rest identifies the followed path.
 const followTagPrefix = "follow-"
 
+// previousTagPrefix begins the tag that takes the place of a follow tag while the file may get late lines.
+const previousTagPrefix = "previous-"
+
 func isFollowTag(tag string) bool { return strings.HasPrefix(tag, followTagPrefix) }
 
 func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollowTag) }
 
 // getAttributes returns the attributes for the next commit. Only a follower removes a follow tag, so one is kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
-	tags := append(slices.Clone(f.anchors.tags), f.anchors.contentTag)
+	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags())
+	storedTags := slices.Concat(f.stored.Tags, f.replacedTags)
 	if addsFollowTag && f.followTag != "" {
 		tags = append(tags, f.followTag)
-	} else if index := slices.IndexFunc(f.stored.Tags, isFollowTag); index >= 0 {
-		tags = append(tags, f.stored.Tags[index])
+	} else if index := slices.IndexFunc(storedTags, isFollowTag); index >= 0 {
+		tags = append(tags, storedTags[index])
 	}
 	return client.LoadAttributes{
 		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
 	}
 }
 
+// getFinalState returns the state after a pass that reached the end of the file. A line that is left
+// for the next run is missing unless a follower reads the file. A replacement must complete to take effect.
+func (f *fileLoad) getFinalState() string {
+	if f.hasPartialRecord && !f.isFollowed && !hasFollowTag(f.stored.Tags) && f.replacedID == "" {
+		return client.LoadIncomplete
+	}
+	return client.LoadComplete
+}
+
 // completeLoad follows a pass that reached the end of the file. The last chunk
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
 	lacksTag := f.isLive && !slices.Contains(f.stored.Tags, f.followTag)
-	if f.stored.Digest != "" && (f.stored.State != client.LoadComplete || lacksTag) {
-		return f.setAttributes(ctx, f.getAttributes(client.LoadComplete, f.isLive))
+	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag) {
+		return f.setAttributes(ctx, f.getAttributes(state, f.isLive))
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func (c *fakeCluster) GetTable(_ context.Context, name string) (*client.Table, e
 	if c.tables[name] == nil {
 		return nil, &client.Error{Code: "not_found", Message: "no table " + name}
 	}
-	table := &client.Table{ID: c.tables[name].id, Name: name}
+	table := &client.Table{ID: c.tables[name].id, Name: name, Definition: fmt.Sprint(c.tables[name].columns)}
 	for index, column := range c.tables[name].columns {
 		table.Columns = append(table.Columns, client.Column{ID: uint16(index + 1), Name: column.Name, Type: column.Type.String()})
 	}
@@ -148,6 +148,8 @@ func (c *fakeCluster) commitBatch(request client.BatchRequest) (*client.BatchRes
 		id := fmt.Sprint(len(c.tables["requests"].hiddenRejects))
 		c.tables["requests"].hiddenRejects[id] = rows
 		return &client.BatchResponse{Batch: id}, nil
+	case request.Definition != "" && request.Definition != fmt.Sprint(table.columns):
+		return nil, &client.Error{Code: "conflict", Message: "the table has another definition"}
 	case table.violatesConditions(update):
 		return nil, &client.Error{Code: "conflict", Message: "the load was retracted, or another has one of the absent tags"}
 	case update.EndOffset > update.StartOffset && stored.Offset == update.EndOffset && stored.Digest == update.EndDigest:

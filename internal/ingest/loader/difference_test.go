@@ -65,7 +65,7 @@ func TestKilledReplacementShowsOneFileAndResumes(t *testing.T) {
 	for writeCount := 1; writeCount <= 5; writeCount++ {
 		cluster := newFakeCluster()
 		config := Config{ChunkBytes: 2000, OnDifference: Replace, Options: logformat.Options{Quarantine: true}}
-		requireLoad(t, cluster.newLoader(config), original, 100)
+		requireLoad(t, cluster.newLoader(Config{ChunkBytes: config.ChunkBytes, Options: config.Options}), original, 100)
 		cluster.writesUntilKill = writeCount
 		requireLoadError(t, cluster.newLoader(config), edited, errKilled.Error())
 		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
@@ -80,7 +80,7 @@ func TestKilledReplacementShowsOneFileAndResumes(t *testing.T) {
 func TestReplaceCorrectsAShortenedFileAndAContinuedLine(t *testing.T) {
 	cluster := newFakeCluster()
 	files := cluster.newLoader(Config{OnDifference: Replace})
-	requireLoad(t, files, strings.TrimSuffix(formatLog(0, 11), "0\n"), 11)
+	requireLoad(t, cluster.newLoader(Config{}), strings.TrimSuffix(formatLog(0, 11), "0\n"), 11)
 	requireLoad(t, files, formatLog(0, 12), 12)
 	requireLoad(t, files, formatLog(0, 10), 10)
 	require.Equal(t, listRange(0, 10), cluster.listNumbers("requests"))

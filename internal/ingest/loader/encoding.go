@@ -49,6 +49,12 @@ func (in *input) getEncoding(view inputView) encoding {
 
 func (in *input) isPlainText(view inputView) bool { return in.getEncoding(view) == plainEncoding }
 
+// isAppendable reports whether the file has no trailer that tells if it is complete.
+func (in *input) isAppendable(view inputView) bool {
+	encoding := in.getEncoding(view)
+	return encoding == plainEncoding || encoding == utf16Encoding
+}
+
 // openText returns the uncompressed UTF-8 content of view from offset on.
 func (in *input) openText(view inputView, offset uint64) (io.ReadCloser, error) {
 	content, _, err := in.openTextAfterPadding(view, offset)

@@ -3,19 +3,24 @@ package loader
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // minChunkBytes is the size below which a chunk is not halved for a worker with little memory.
 const minChunkBytes = 256 << 10
 
+// maxConflictCount is the number of consecutive conflicts, without a change of the load, after which the loader gives up.
+const maxConflictCount = 5
+
 // chunkSource cuts a file into chunks, from the end of its stored prefix.
 type chunkSource interface {
 	// readChunks calls yield with each chunk in view that it has not yielded yet.
 	readChunks(view inputView, yield func(*chunk) error) error
+	// hasPartialRecord reports whether the last readChunks has left an unterminated record.
+	hasPartialRecord() bool
 }
 
 // fileLoad moves one file into the table. It is not safe for concurrent use.
@@ -32,6 +37,8 @@ type fileLoad struct {
 	isFirstStart bool
 	// isLive is set while the followed path names the file.
 	isLive bool
+	// hasPartialRecord is set if the last pass has left an unterminated record.
+	hasPartialRecord bool
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
 	uncontinuableID string
 	summary         Summary
@@ -40,7 +47,15 @@ type fileLoad struct {
 	source                         chunkSource
 	fingerprint, paddedFingerprint string
 	anchors                        anchors
-	table                          *schema.Table
+	table                          destination
+	// head is zero for a Parquet file.
+	head head
+	// sample covers the records of sampledView, unless identify has met sampleErr.
+	sample      *sample
+	sampledView inputView
+	sampleErr   error
+	// absentTags is the condition of the load's first records. replacedTags are those of the load that it replaces.
+	absentTags, replacedTags []string
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
 	// stored is the catalog's entry as of the last reply. Its Digest is empty if the catalog has none yet.
@@ -62,31 +77,42 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		f.source = nil
 	}
 	var conflict error
-	for {
+	for conflictCount := 0; ; {
 		if f.source == nil {
-			previous := f.stored
+			previous, previousTags := f.stored, f.absentTags
 			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
+				f.hasPartialRecord = !view.isFinal && f.stored.ID == "" && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
 				return nil
 			} else if err != nil {
 				return err
 			}
-			if conflict != nil && f.stored.ID == previous.ID && f.stored.Digest == previous.Digest {
+			if conflictCount++; conflict == nil || f.stored.ID != previous.ID || f.stored.Digest != previous.Digest || !slices.Equal(f.absentTags, previousTags) {
+				conflictCount = 0
+			} else if conflictCount == maxConflictCount {
 				f.source = nil
 				return conflict
 			}
 		}
-		err := f.transfer(ctx, view)
+		err := f.storeView(ctx, view)
 		if err == nil {
-			if err = f.completeLoad(ctx); err == nil {
-				return nil
-			}
+			return nil
 		}
 		if f.source, conflict = nil, nil; isConflict(err) {
-			conflict = err // Another loader, or a request of a killed one, has advanced the load.
-		} else if !f.prepareRetry(err) {
+			conflict = err // Another loader, or a request of a killed one, has advanced the load; or the table has changed.
+		} else if !f.prepareRetry(err) && (errcode.Get(err) != errcode.InvalidInput || !f.hasTableChanged(ctx)) {
 			return errors.Join(err, f.recordFailure(ctx, err))
 		}
 	}
+}
+
+func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
+	if err := f.sampleText(view); err != nil {
+		return err
+	}
+	if err := f.transfer(ctx, view); err != nil {
+		return err
+	}
+	return f.completeLoad(ctx)
 }
 
 // prepareRetry reports whether err has a remedy, and applies it.

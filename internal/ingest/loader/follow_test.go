@@ -1,7 +1,6 @@
 package loader
 
 import (
-	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -18,14 +17,7 @@ import (
 
 // startFollower returns a function that stops the follower between two polls.
 func startFollower(t *testing.T, cluster *fakeCluster, path string) (stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	result := make(chan error, 1)
-	go func() { result <- cluster.newLoader(Config{ChunkBytes: 700}).Follow(ctx, path) }()
-	synctest.Wait()
-	return func() {
-		cancel()
-		require.ErrorIs(t, <-result, context.Canceled)
-	}
+	return startFollowerWithConfig(t, Config{Cluster: cluster, ChunkBytes: 700}, path)
 }
 
 func waitForPolls(count int) {
@@ -181,27 +173,4 @@ func TestFollowerKilledWhileCatchingUpLeavesNoGap(t *testing.T) {
 func TestFollowStopsAtBadRecord(t *testing.T) {
 	path := writeFinishedFile(t, formatLog(0, 3)+"garbage\n")
 	require.ErrorContains(t, newFakeCluster().newLoader(Config{}).Follow(t.Context(), path), "line 4")
-}
-
-func TestFollowerKilledBeforeFirstCommitNamesTheRotatedFile(t *testing.T) {
-	clocktest.RunInBubble(t, func(t *testing.T) {
-		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "access.log")
-		appendFile(t, path, formatLog(0, 10))
-		cluster.writesUntilKill = 1
-		require.ErrorIs(t, cluster.newLoader(Config{}).Follow(t.Context(), path), errKilled)
-		require.NoError(t, os.Rename(path, path+".1"))
-		appendFile(t, path, formatLog(10, 20))
-
-		var notices []string
-		restarted := cluster.newLoader(Config{Notify: func(message string) { notices = append(notices, message) }})
-		ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
-		defer cancel()
-		require.ErrorIs(t, restarted.Follow(ctx, path), context.DeadlineExceeded)
-		require.Len(t, notices, 1)
-		require.Contains(t, notices[0], path+".1: not loaded")
-
-		_, err := restarted.LoadFile(t.Context(), path+".1")
-		require.NoError(t, err)
-		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
-	})
 }

@@ -9,11 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
-	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // headBytes holds a header and the first record.
@@ -25,7 +25,7 @@ var errNoRecords = errors.New("no records")
 // head is the beginning of a text file.
 type head struct {
 	parser *logformat.Parser
-	table  *schema.Table
+	table  destination
 	// data ends with the first record.
 	data []byte
 	// fingerprint is the ID prefix of the loads whose files have this source and this first record.
@@ -35,6 +35,8 @@ type head struct {
 	// start is view.start, and anchors identify the file if its first record is edited.
 	start   int64
 	anchors anchors
+	// distinctiveBytes is the length of the shortest prefix that no unrelated file is expected to have.
+	distinctiveBytes uint64
 }
 
 // readHead returns errNoRecords if view has no complete record.
@@ -70,7 +72,8 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 		return head{
 			parser: parser, table: table, data: data, start: view.start,
 			fingerprint: l.computeFingerprint(firstRecord), paddedFingerprint: l.computePaddedFingerprint(paddingBytes, firstRecord),
-			anchors: l.computeAnchors(file.name, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
+			anchors:          l.computeAnchors(file.name, header, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
+			distinctiveBytes: measureDistinctivePrefix(parser, records, isFinal),
 		}, nil
 	case !isAtEnd:
 		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(header), logformat.ErrLongRecord)
@@ -80,26 +83,45 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	return head{}, errNoRecords
 }
 
+// measureDistinctivePrefix returns the value for head.distinctiveBytes. It counts only valid records, because
+// every file of a log may begin with the same comments or banner, and one record may well equal another.
+func measureDistinctivePrefix(parser *logformat.Parser, records []byte, isFinal bool) uint64 {
+	rowCount, rowBytes, offset := 0, 0, 0
+	for range 2 * anchorRecordCount {
+		end := parser.FindRecordEnd(records[offset:], isFinal)
+		if end == 0 {
+			break
+		}
+		if result, err := parser.ParseChunk(records[offset:offset+end], 1); err == nil && result.Batch.RowCount > 0 {
+			rowCount, rowBytes = rowCount+1, rowBytes+end
+		}
+		if offset += end; rowCount >= 2 && rowBytes >= minDistinctiveBytes {
+			return uint64(parser.GetHeaderLength() + offset)
+		}
+	}
+	return math.MaxUint64
+}
+
 // newParser returns the parser of the file that begins with data, and its table. It creates the table of an access log if that is missing.
-func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, isFinal bool) (*logformat.Parser, *schema.Table, error) {
+func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, isFinal bool) (*logformat.Parser, destination, error) {
 	isEmpty := len(bytes.Trim(data, " \t\r\n\ufeff")) == 0
 	format := cmp.Or(l.config.Format, logformat.InferFormat(fileName, data, &l.config.Options))
 	switch {
 	case isEmpty && l.config.Format == "":
-		return nil, nil, errNoRecords
+		return nil, destination{}, errNoRecords
 	case format == logformat.Parquet:
-		return nil, nil, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
+		return nil, destination{}, errors.New("a Parquet file compresses its own pages; decompress this one before loading it")
 	case isPartialMagic(data):
-		return nil, nil, &decodeError{io.ErrUnexpectedEOF}
+		return nil, destination{}, &decodeError{io.ErrUnexpectedEOF}
 	}
 	table, options, err := l.getDestination(ctx, getNewTableColumns(format))
 	if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
-		return nil, nil, logformat.NewUnrecognizedError(data, l.config.Table)
+		return nil, destination{}, logformat.NewUnrecognizedError(data, l.config.Table)
 	}
 	if err != nil || isEmpty {
-		return nil, nil, cmp.Or(err, errNoRecords)
+		return nil, destination{}, cmp.Or(err, errNoRecords)
 	}
-	parser, err := logformat.NewParser(format, table, options, data)
+	parser, err := logformat.NewParser(format, table.Table, options, data)
 	if err == nil && isFinal {
 		err = parser.CheckMappedFields(data)
 	}

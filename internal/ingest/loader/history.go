@@ -94,12 +94,23 @@ func (f *follower) findHistory() {
 	}
 	f.history = map[string]bool{}
 	for _, file := range files {
-		f.history[file.fingerprint] = isHistory(file, files) && !f.hasOpenLoad(file.fingerprint)
+		f.history[file.fingerprint] = isHistory(file, files)
 	}
-	// The catalog cannot tell a first start from a restart that follows no commit.
+	for _, file := range f.files {
+		file.isUnreadableHistory = !file.wasLive && file.description == nil
+	}
+}
+
+func (f *follower) removeFromHistory(file *followedFile) {
+	if file.isUnreadableHistory = false; file.description != nil {
+		delete(f.history, file.description.fingerprint)
+	}
+}
+
+func (f *follower) reportHistory() {
 	for _, file := range f.files {
 		if description := file.description; description != nil && f.history[description.fingerprint] && !description.hasLoad {
-			f.notify("%s: not loaded, because it was rotated before this follower's first commit; ingest it without --follow to load it",
+			f.notify("%s: not loaded, because it was rotated before this follower's first start; ingest it without --follow to load it",
 				file.file.name)
 		}
 	}
@@ -113,7 +124,7 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 		}
 		description, err := f.describeRotatedFile(ctx, file)
 		if _, isUndecodable := errors.AsType[*decodeError](err); err == nil {
-			file.description = &description
+			file.description = description
 		} else if !isUndecodable && !errors.Is(err, errNoRecords) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
@@ -121,21 +132,31 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 	return nil
 }
 
-func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (rotatedFile, error) {
+func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) (*rotatedFile, error) {
 	// An old file counts as finished, or one that consists of an unterminated line would never be known as history.
 	isFinal := time.Since(file.info.ModTime()) >= abandonedIdleTime
-	head, err := f.readHead(ctx, file.file, inputView{size: file.info.Size(), isFinal: isFinal})
+	described, err := f.describeInput(ctx, file.file, inputView{size: file.info.Size(), isFinal: isFinal}, file.info)
 	if err != nil {
-		return rotatedFile{}, err
+		return nil, err
 	}
-	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, head.fingerprint)
-	described := rotatedFile{fingerprint: head.fingerprint, hasLoad: len(loads) > 0, modifiedTime: file.info.ModTime()}
+	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, described.fingerprint)
+	described.hasLoad = len(loads) > 0
+	return described, err
+}
+
+// describeInput does not set hasLoad.
+func (f *follower) describeInput(ctx context.Context, file *input, view inputView, info os.FileInfo) (*rotatedFile, error) {
+	head, err := f.readHead(ctx, file, view)
+	if err != nil {
+		return nil, err
+	}
+	described := &rotatedFile{fingerprint: head.fingerprint, modifiedTime: info.ModTime()}
 	if result, err := head.parser.ParseChunk(head.data[head.parser.GetHeaderLength():], 1); err == nil {
 		for _, vector := range slices.Backward(result.Batch.Vectors) {
-			if vector.Type == value.Timestamp {
+			if vector.Type == value.Timestamp && result.Batch.RowCount > 0 {
 				described.firstRecordTime = vector.Numbers[0]
 			}
 		}
 	}
-	return described, err
+	return described, nil
 }

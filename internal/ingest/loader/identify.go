@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ type matcher func(loads []client.Load) (match, error)
 // identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
 func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	f.stored, f.fingerprint, f.paddedFingerprint = client.Load{}, "", ""
+	f.head, f.absentTags, f.replacedTags, f.failedAttempts, f.sampleErr = head{}, nil, nil, nil, nil
 	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
 		return f.identifyParquet(ctx, view)
 	}
@@ -26,8 +28,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		return err
 	}
 	view.start, f.fingerprint, f.paddedFingerprint, f.anchors = head.start, head.fingerprint, head.paddedFingerprint, head.anchors
-	f.table = head.table
-	match, err := f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
+	f.head, f.table = head, head.table
+	sampleFile := func() error { return f.sampleText(view) }
+	match, err := f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		content, err := f.file.openText(view, 0)
 		if err != nil {
 			return match{}, err
@@ -46,14 +49,14 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 }
 
 // chooseLoad decides whether the file continues a load, starts one or replaces one, and sets f.stored and f.replacedID.
-func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, error) {
+func (f *fileLoad) chooseLoad(ctx context.Context, sampleFile func() error, matchFile matcher) (match, error) {
 	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, f.fingerprint)
 	if err != nil {
 		return match{}, err
 	}
 	found, err := matchFile(slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return !f.canContinue(load) }))
-	// A file that is shorter than a load is an older copy, unless the user says that it is a correction.
-	isOverruled := (errors.Is(err, errUnverifiable) && f.config.OnDifference != Refuse) ||
+	// A file that is shorter than a load is an older copy, unless the user says that it is a correction. Rotation makes such copies.
+	isOverruled := (errors.Is(err, errUnverifiable) && f.config.OnDifference != Refuse && !f.isFollowed) ||
 		(err == nil && found.stored == nil && f.config.OnDifference == Replace)
 	if isOverruled {
 		found, err = match{stored: newPrefix()}, nil
@@ -61,17 +64,13 @@ func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, er
 	if err != nil {
 		return match{}, err
 	}
+	f.sample, f.sampledView = f.newSample(found.load), inputView{}
+	if found.stored != nil {
+		f.sampleErr = sampleFile()
+	}
 	if f.replacedID = found.load.Replaces; found.load.Offset == 0 {
-		if found.load.ID == "" {
-			if found.load.ID, err = f.allocateLoadID(ctx, f.fingerprint, loads); err != nil {
-				return match{}, err
-			}
-		}
-		if f.replacedID, err = f.resolveDifference(ctx, found.load.ID, loads); err != nil {
-			return match{}, err
-		}
-		if err := f.checkOtherSources(ctx, matchFile); err != nil {
-			return match{}, err
+		if found.load.ID, err = f.prepareNewLoad(ctx, found, loads, matchFile); err != nil {
+			return match{}, cmp.Or(f.sampleErr, err)
 		}
 	} else if found.load.Options != "" && !f.options.convertsLike(decodeOptionsDigest(found.load.Options)) {
 		f.notify("%s: load %s was stored with other options; these apply to new records only, unless --replace is given", f.file.name, found.load.ID)
@@ -80,6 +79,22 @@ func (f *fileLoad) chooseLoad(ctx context.Context, matchFile matcher) (match, er
 	f.summary.PriorCount = found.load.Records - min(found.load.Records, f.summary.StoredCount)
 	f.storedRejectsOffset, err = f.findStoredRejectsOffset(ctx, found.load)
 	return found, err
+}
+
+// prepareNewLoad returns the ID for a file of which nothing is stored, unless the file is refused. It sets f.replacedID.
+func (f *fileLoad) prepareNewLoad(ctx context.Context, found match, loads []client.Load, matchFile matcher) (id string, err error) {
+	if id = found.load.ID; id == "" {
+		if id, err = f.allocateLoadID(ctx, f.fingerprint, loads); err != nil {
+			return "", err
+		}
+	}
+	if found.commonBytes < f.head.distinctiveBytes {
+		found.divergedID = ""
+	}
+	if f.replacedID, err = f.resolveDifference(ctx, id, found.divergedID, loads); err != nil {
+		return "", err
+	}
+	return id, f.checkOtherSources(ctx, matchFile)
 }
 
 // canContinue reports whether the file may continue load if the content agrees.
@@ -96,38 +111,6 @@ func (f *fileLoad) canContinue(load client.Load) bool {
 	}
 	// A followed file is one stream of records, whose options may change on the way.
 	return stored.constants == f.options.constants || load.Options == "" || f.isFollowed || hasFollowTag(load.Tags)
-}
-
-// resolveDifference handles a file that continues no load. It returns the ID of the load that the file replaces, if any.
-func (f *fileLoad) resolveDifference(ctx context.Context, newID string, loads []client.Load) (replacedID string, err error) {
-	if !f.isFollowed && len(f.anchors.probes) > 0 {
-		anchored, err := f.config.Cluster.FindLoads(ctx, f.config.Table, f.anchors.probes)
-		if err != nil {
-			return "", err
-		}
-		loads = append(loads, slices.DeleteFunc(anchored, func(load client.Load) bool { return strings.HasPrefix(load.ID, f.fingerprint) })...)
-	}
-	similar, err := f.findPaddedLoads(ctx)
-	if err != nil {
-		return "", err
-	}
-	for _, load := range loads {
-		if load.Offset > 0 && load.Replaces == "" {
-			similar = append(similar, load)
-		} else if load.Offset == 0 && load.ID != newID {
-			f.failedAttempts = append(f.failedAttempts, load)
-		}
-	}
-	switch {
-	case len(similar) == 0 || f.config.OnDifference == LoadAsNew:
-		return "", nil
-	case f.isFollowed:
-		f.notify("%s: begins like load %s and then differs; loading it as a separate file", f.file.name, similar[0].ID)
-		return "", nil
-	case f.config.OnDifference == Replace:
-		return f.chooseReplacedLoad(similar)
-	}
-	return "", f.newDifferenceError(similar[0])
 }
 
 // findPaddedLoads returns the loads that release 0.1.0 stored from this file together with its leading NUL bytes. Their offsets
@@ -151,6 +134,7 @@ func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) err
 		return nil
 	}
 	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.anchors.contentTag})
+	f.requireAbsentTags([]string{f.anchors.contentTag}, loads)
 	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset == 0 || load.Source == formatLabel(f.config.Source) })
 	if err != nil || len(loads) == 0 {
 		return err
@@ -163,28 +147,6 @@ func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) err
 		return nil
 	}
 	return err
-}
-
-func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {
-	var ids []string
-	named := slices.DeleteFunc(slices.Clone(similar), func(load client.Load) bool {
-		ids = append(ids, load.ID)
-		return len(similar) > 1 && load.Name != f.getLoadName()
-	})
-	if len(named) != 1 {
-		return "", fmt.Errorf("the file begins like the loads %s, so --replace is ambiguous; "+
-			"retract the one to replace, and load the file with --as-new", strings.Join(ids, ", "))
-	}
-	return named[0].ID, nil
-}
-
-func (f *fileLoad) newDifferenceError(load client.Load) error {
-	if load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants {
-		return fmt.Errorf("the file begins like load %s (%s), which has other --set values. If it comes from another machine or site, "+
-			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", load.ID, load.Name)
-	}
-	return fmt.Errorf("the file begins like load %s (%s) but differs from it. Pass --replace if it is a corrected copy, "+
-		"or --as-new to count both", load.ID, load.Name)
 }
 
 // allocateLoadID returns the first ID with the given fingerprint that neither loads nor a retracted load has.
@@ -212,7 +174,9 @@ func (l *Loader) findLoad(ctx context.Context, table, id string) (client.Load, e
 }
 
 // getLoadName returns the text that identifies the file to people.
-func (f *fileLoad) getLoadName() string { return formatLabel(f.config.Source + ":" + f.file.name) }
+func (f *fileLoad) getLoadName() string { return f.formatLoadName(f.file.name) }
+
+func (l *Loader) formatLoadName(path string) string { return formatLabel(l.config.Source + ":" + path) }
 
 // formatLabel returns the end of text in ASCII, to fit in a header.
 func formatLabel(text string) string {

@@ -14,7 +14,8 @@ import (
 // StandardInput is the path that names standard input.
 const StandardInput = "-"
 
-// settleTime is how long a file with an unterminated last line must stay unchanged to count as finished.
+// settleTime is how long a file with an unterminated last line must stay unchanged to count as finished,
+// if no process has it open for writing. If that is unknown, it is abandonedIdleTime.
 const settleTime = 500 * time.Millisecond
 
 // input is an open regular file. A pipe is copied to a temporary one, because
@@ -22,6 +23,8 @@ const settleTime = 500 * time.Millisecond
 type input struct {
 	name string
 	file *os.File
+	// firstModifiedTime is the modification time of a regular file when it was opened.
+	firstModifiedTime time.Time
 	// copyDone is nil unless the input is a pipe. It is closed once copyErr is set.
 	copyDone chan struct{}
 	copyErr  error
@@ -55,20 +58,16 @@ func openInput(ctx context.Context, path string) (*input, error) {
 		return nil, errors.Join(fmt.Errorf("%s is a directory; name the files in it", name), file.Close())
 	}
 	if offset, _ := file.Seek(0, io.SeekCurrent); info.Mode().IsRegular() && offset == 0 {
-		return &input{name: name, file: file}, nil
+		return &input{name: name, file: file, firstModifiedTime: info.ModTime()}, nil
 	}
 	temporary, err := createTemporaryFile()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	in := &input{name: name, file: temporary, copyDone: make(chan struct{})}
-	stopClose := context.AfterFunc(ctx, func() { _ = file.Close() })
 	go func() {
 		defer close(in.copyDone)
-		_, in.copyErr = io.Copy(temporary, file)
-		if stopClose() {
-			_ = file.Close()
-		}
+		in.copyErr = errors.Join(copyPipe(ctx, temporary, file), file.Close())
 	}()
 	return in, nil
 }
@@ -87,15 +86,13 @@ func createTemporaryFile() (*os.File, error) {
 
 func (in *input) close() { _ = in.file.Close() }
 
-// getView returns the current content. It is final only for a pipe that has ended.
+// getView returns the current content. It is final only for a pipe that has ended. It is valid even with errPipeStopped.
 func (in *input) getView() (inputView, os.FileInfo, error) {
 	var current inputView
+	var copyErr error
 	select {
 	case <-in.copyDone:
-		if in.copyErr != nil {
-			return inputView{}, nil, in.copyErr
-		}
-		current.isFinal = true
+		current.isFinal, copyErr = in.copyErr == nil, in.copyErr
 	default:
 	}
 	info, err := in.file.Stat()
@@ -103,12 +100,12 @@ func (in *input) getView() (inputView, os.FileInfo, error) {
 		return inputView{}, nil, err
 	}
 	current.size = info.Size()
-	return current, info, nil
+	return current, info, copyErr
 }
 
 // waitForView returns the content of an input that is not followed. It is final
-// unless the last line may be unterminated and the file is seen to grow.
-func (in *input) waitForView(ctx context.Context) (inputView, error) {
+// unless the last line may be unterminated and a writer may continue it.
+func (l *Loader) waitForView(ctx context.Context, in *input) (inputView, error) {
 	if in.copyDone != nil {
 		select {
 		case <-in.copyDone:
@@ -124,10 +121,26 @@ func (in *input) waitForView(ctx context.Context) (inputView, error) {
 	if _, err := in.file.ReadAt(lastByte[:], max(0, current.size-1)); err != nil || (lastByte[0] == '\n' && in.isPlainText(current)) {
 		return inputView{size: current.size, isFinal: true}, nil
 	}
-	if err := clock.Sleep(ctx, min(settleTime, settleTime-time.Since(info.ModTime()))); err != nil {
-		return inputView{}, err
-	}
-	later, _, err := in.getView()
-	current.isFinal = later.size == current.size
+	current.isFinal, err = l.waitUntilSettled(ctx, in, current, info.ModTime())
 	return current, err
+}
+
+// waitUntilSettled reports whether the file is finished at view.
+func (l *Loader) waitUntilSettled(ctx context.Context, in *input, view inputView, modifiedTime time.Time) (bool, error) {
+	idleTime := settleTime
+	if in.isAppendable(view) && time.Since(modifiedTime) < abandonedIdleTime && l.detectWriter(in.file) == writerUnknown {
+		idleTime = abandonedIdleTime
+		l.notify("%s: the last line may be unterminated; waiting until the file has been unchanged for %s", in.name, idleTime)
+	}
+	for remaining := min(idleTime, idleTime-time.Since(modifiedTime)); ; remaining -= settleTime {
+		if err := clock.Sleep(ctx, min(settleTime, remaining)); err != nil {
+			return false, err
+		}
+		// The size is read last, because a writer may append and close the file at any time.
+		hasWriter := remaining <= settleTime && l.detectWriter(in.file) == writerPresent
+		later, _, err := in.getView()
+		if isChanged := later.size != view.size; err != nil || isChanged || remaining <= settleTime {
+			return !isChanged && !hasWriter, err
+		}
+	}
 }

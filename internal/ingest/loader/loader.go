@@ -10,6 +10,7 @@ package loader
 import (
 	"context"
 	"fmt"
+	"os"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/client"
@@ -31,10 +32,10 @@ type Cluster interface {
 	WriteBatch(ctx context.Context, batch client.BatchRequest) (*client.BatchResponse, error)
 }
 
-// DifferencePolicy decides about a file that begins like a loaded one, and has other content or other constants.
+// DifferencePolicy decides about a file that shares records with a loaded one, and has other content or other constants.
 type DifferencePolicy int
 
-// The policies. A followed file is always loaded as new, because rotation gives no one to ask.
+// The policies. A follower lists a refused file as a gap, and goes on.
 const (
 	Refuse DifferencePolicy = iota
 	// Replace swaps the file for the loaded one in a single commit.
@@ -67,6 +68,8 @@ type Config struct {
 type Loader struct {
 	config  Config
 	options optionsDigest
+	// detectWriter is the function of that name, except in tests.
+	detectWriter func(*os.File) writerState
 	// cutoffMargin is a time.Duration.
 	cutoffMargin atomic.Int64
 	// The totals of all files, for progress reports.
@@ -78,7 +81,7 @@ func New(config Config) *Loader {
 	if config.ChunkBytes == 0 {
 		config.ChunkBytes = defaultChunkBytes
 	}
-	created := &Loader{config: config}
+	created := &Loader{config: config, detectWriter: detectWriter}
 	created.options = created.computeOptionsDigest()
 	created.widenCutoffMargin()
 	return created
@@ -111,7 +114,7 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 		return Summary{}, err
 	}
 	defer file.close()
-	view, err := file.waitForView(ctx)
+	view, err := l.waitForView(ctx, file)
 	if err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
 	}
@@ -120,7 +123,7 @@ func (l *Loader) LoadFile(ctx context.Context, path string) (Summary, error) {
 	if err := load.catchUp(ctx, view); err != nil {
 		return Summary{}, fmt.Errorf("%s: %w", file.name, err)
 	}
-	if !view.isFinal {
+	if load.hasPartialRecord {
 		l.notify("%s: the file is being written; an unterminated last line is left for the next run", file.name)
 	}
 	return load.summary, nil

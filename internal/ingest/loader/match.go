@@ -20,6 +20,9 @@ type match struct {
 	load client.Load
 	// stored is the file's part of load. It is nil if the whole file is a proper prefix of load.
 	stored *prefix
+	// divergedID is the load that the file is known to agree with for the longest, commonBytes, before it differs.
+	divergedID  string
+	commonBytes uint64
 }
 
 // candidate is a load that agrees with the file as far as the file has been read.
@@ -58,6 +61,9 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 			continue
 		}
 		agrees := strings.HasPrefix(current.getSum(), next.checkpoints[next.verifiedCount].sum)
+		if count := next.verifiedCount; !agrees && count > 0 && next.checkpoints[count-1].offset > best.commonBytes {
+			best.divergedID, best.commonBytes = next.load.ID, next.checkpoints[count-1].offset
+		}
 		if next.verifiedCount++; agrees && next.verifiedCount < len(next.checkpoints) {
 			continue
 		}
@@ -68,7 +74,7 @@ func matchLoads(content io.Reader, loads []client.Load, countLines func([]byte) 
 				return match{}, err
 			}
 			stored.checkpoints = next.checkpoints[:len(next.checkpoints)-1]
-			best = match{load: next.load, stored: stored}
+			best.load, best.stored = next.load, stored
 		}
 	}
 	return best, nil
@@ -81,7 +87,7 @@ func matchLongerLoads(best match, candidates []*candidate, length uint64) (match
 			return match{load: candidate.load}, nil
 		}
 	}
-	if best.load.ID != "" {
+	if best.load.Offset > 0 {
 		return best, nil
 	}
 	load := candidates[0].load

@@ -5,8 +5,10 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/model/schema"
 )
 
 // maxSearchCount is the number of polls that search for a missing file. One search can miss a file that is being renamed.
@@ -18,103 +20,107 @@ const maxSearchCount = 2
 // when the file is finished and a later file has the tag, so a follower that starts
 // always learns where its predecessor stopped, and can tell if that file is gone.
 type openLoad struct {
-	isFinished  bool
+	isFinished bool
+	// isUnwatched is set if files may have had the followed name unseen after the load's.
+	isUnwatched bool
+	// searchCount is the number of consecutive searches that have not found the file.
 	searchCount int
-	// unclaimedPath is a later file that is named like the load's, but may belong to another log or cannot be decompressed.
-	unclaimedPath string
+	// offset and tableID are as of this follower's last commit.
+	offset  uint64
+	tableID schema.TableID
+	// minModifiedTime bounds the modification times of the load's file and of all later ones. It is zero if unknown.
+	minModifiedTime time.Time
 }
 
-func (f *follower) hasOpenLoad(fingerprint string) bool {
-	return slices.ContainsFunc(slices.Collect(maps.Keys(f.openLoads)), func(id string) bool { return strings.HasPrefix(id, fingerprint) })
-}
-
-// resumeOpenLoads reads the open loads of an earlier follower, and searches for the files that have no familiar name.
-func (f *follower) resumeOpenLoads(ctx context.Context) error {
-	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag})
+// resumeOpenLoads reads what an earlier follower has left in the catalog, and decides which rotated files are history.
+func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag, f.previousTag})
 	if err != nil && !isNotFound(err) {
 		return err
 	}
-	f.openLoads = map[string]*openLoad{}
+	isFirstPoll := f.history == nil
+	if isFirstPoll {
+		f.findHistory()
+	}
 	for _, file := range f.files {
-		file.isFirstStart = len(loads) == 0
+		file.isFirstStart = isFirstPoll && len(loads) == 0
 	}
+	f.openLoads = map[string]*openLoad{}
 	for _, load := range loads {
-		f.openLoads[load.ID] = &openLoad{}
-		if f.findRotatedFile(load.ID) == nil {
-			if err := f.addDisplacedFiles(ctx, load.ID, true); err != nil {
-				return err
-			}
+		resumed := &openLoad{isUnwatched: true, offset: load.Offset}
+		if slices.Contains(load.Tags, f.tag) {
+			f.openLoads[load.ID] = resumed
+			_, err = f.searchRotatedFiles(ctx, load.ID, resumed)
+		} else {
+			_, err = f.locateFile(ctx, load.ID, f.listNearbyFilesOf(resumed))
 		}
-	}
-	if len(f.displacedPaths) > 0 {
-		if err := f.scanDirectory(ctx); err != nil {
-			return err
-		}
-		if err := f.describeRotatedFiles(ctx); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	for id, load := range f.openLoads {
-		if file := f.findRotatedFile(id); file != nil && load.unclaimedPath == "" {
-			load.unclaimedPath = f.findUnreadableSibling(file)
-		}
+	// A mark outlasts its purpose if a follower is killed right after its first commit, so every start reads it.
+	if err := f.storeMark(ctx, own); err != nil {
+		return err
+	}
+	if isFirstPoll {
+		f.reportHistory()
 	}
 	return nil
 }
 
-// findRotatedFile returns a file that begins like the load and was found under a rotated name, or nil.
-func (f *follower) findRotatedFile(loadID string) *followedFile {
+// updateOpenLoads adds the loads that have got the tag. It returns the ID of the live file's, or "".
+func (f *follower) updateOpenLoads() (liveID string) {
 	for _, file := range f.files {
-		if file.description != nil && strings.HasPrefix(loadID, file.description.fingerprint) {
-			return file
+		id := file.stored.ID
+		if !slices.Contains(file.stored.Tags, f.tag) {
+			continue
+		}
+		if f.openLoads[id] == nil {
+			// Some compressors keep only the seconds of the modification time.
+			f.openLoads[id] = &openLoad{minModifiedTime: file.minModifiedTime.Truncate(time.Second)}
+		}
+		f.openLoads[id].offset, f.openLoads[id].tableID = max(f.openLoads[id].offset, file.stored.Offset), file.table.ID
+		if file.isLive {
+			liveID, f.openLoads[id].isUnwatched = id, false
 		}
 	}
-	return nil
+	return liveID
 }
 
 // reviewOpenLoads closes the loads whose files are finished, and reports those whose files are gone.
 func (f *follower) reviewOpenLoads(ctx context.Context) error {
-	liveID := ""
-	for _, file := range f.files {
-		if id := file.stored.ID; slices.Contains(file.stored.Tags, f.tag) {
-			if f.openLoads[id] == nil {
-				f.openLoads[id] = &openLoad{}
-			}
-			if file.isLive {
-				liveID = id
-			}
+	liveID, isUnwatched := f.updateOpenLoads(), f.watcher.mayHaveMissedFilesSince(f.previousPollTime)
+	if len(f.openLoads) > 1 || (len(f.openLoads) == 1 && f.pollCount%rollbackCheckPolls == 0) {
+		if isResumed, err := f.maybeResumeAfterRollback(ctx); isResumed || err != nil {
+			return err
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.openLoads)) {
 		load, files := f.openLoads[id], f.listFilesOfLoad(id)
 		if len(files) > 0 {
-			load.searchCount = 0
 			load.isFinished = !slices.ContainsFunc(files, func(file *followedFile) bool { return !file.loadedView.isFinal })
 		}
-		var err error
-		switch {
-		case load.isFinished && liveID != "" && liveID != id:
-			err = f.closeLoad(ctx, id, false)
-		case load.isFinished || len(files) > 0:
-		default:
-			err = f.searchMissingFile(ctx, id)
+		isMissing := len(files) == 0 && !load.isFinished
+		isDue := isMissing || (load.isFinished && liveID != "")
+		if id == liveID || (!isDue && !isUnwatched) {
+			continue
+		}
+		load.isUnwatched = load.isUnwatched || isUnwatched
+		fileCount := len(f.files)
+		isFound, err := f.searchRotatedFiles(ctx, id, load)
+		// Without the file's name, nothing tells which files were rotated after it unseen.
+		hasGap := isMissing || (!isFound && load.isUnwatched)
+		if load.searchCount++; !hasGap || len(f.files) > fileCount {
+			load.searchCount = 0
+		}
+		if err == nil && isDue && len(f.files) == fileCount && (!hasGap || load.searchCount >= maxSearchCount) {
+			err = f.closeLoad(ctx, id, hasGap)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (f *follower) searchMissingFile(ctx context.Context, id string) error {
-	load, knownCount := f.openLoads[id], len(f.displacedPaths)
-	if err := f.addDisplacedFiles(ctx, id, false); err != nil || len(f.displacedPaths) > knownCount {
-		return err
-	}
-	if load.searchCount++; load.searchCount < maxSearchCount {
-		return nil
-	}
-	return f.closeLoad(ctx, id, true)
 }
 
 // listFilesOfLoad includes a copy that is too short to be verified against the load.
@@ -124,22 +130,30 @@ func (f *follower) listFilesOfLoad(id string) []*followedFile {
 	})
 }
 
-// closeLoad removes the follower's tag. After a conflict the load stays open, and the next poll tries again.
+// closeLoad removes the follower's tag, once the gaps after the load are listed. After a conflict the load stays open, and the next poll tries again.
 func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) error {
-	load, err := f.findLoad(ctx, f.config.Table, id)
+	if err := f.storeGaps(ctx); err != nil || len(f.pendingGaps) > 0 {
+		return err
+	}
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.tag, f.previousTag})
 	if err != nil {
 		return err
 	}
-	if attributes := load.LoadAttributes; slices.Contains(attributes.Tags, f.tag) {
-		attributes.Tags = slices.DeleteFunc(slices.Clone(attributes.Tags), isFollowTag)
-		if isMissing {
+	for _, load := range loads {
+		attributes := load.LoadAttributes
+		attributes.Tags = slices.DeleteFunc(slices.Clone(load.Tags), func(tag string) bool {
+			return tag == f.previousTag || (load.ID == id && isFollowTag(tag))
+		})
+		if !hasFollowTag(attributes.Tags) && slices.ContainsFunc(f.listFilesOfLoad(load.ID), (*followedFile).isDisplaced) {
+			attributes.Tags = append(attributes.Tags, f.previousTag)
+		}
+		if slices.Equal(attributes.Tags, load.Tags) {
+			continue
+		}
+		if load.ID == id && isMissing {
 			attributes.State = client.LoadGap
 			f.notify("%s: gap: the previous file was not found (load %s, read up to byte %d), so any later lines in it, and any files rotated "+
 				"after it, are not loaded; ingest them without --follow", f.path, id, load.Offset)
-		} else if path := f.openLoads[id].unclaimedPath; path != "" {
-			attributes.State = client.LoadGap
-			f.notify("%s: gap: %s and similar files may have been rotated from it after load %s, and are not loaded; "+
-				"if so, ingest them without --follow; then run loads --accept", f.path, path, id)
 		}
 		if err := SetAttributes(ctx, f.config.Cluster, f.config.Table, load, attributes); isConflict(err) {
 			return nil
@@ -150,6 +164,7 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 	for _, file := range f.listFilesOfLoad(id) {
 		file.stored.Tags = slices.DeleteFunc(slices.Clone(file.stored.Tags), isFollowTag)
 	}
+	f.closedLoadID, f.closedTableID = id, f.openLoads[id].tableID
 	delete(f.openLoads, id)
 	return nil
 }

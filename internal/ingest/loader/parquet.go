@@ -31,7 +31,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 		return err
 	}
 	openReader := func() (*logformat.ParquetReader, error) {
-		return logformat.OpenParquet(f.file.file, view.size, table, options)
+		return logformat.OpenParquet(f.file.file, view.size, table.Table, options)
 	}
 	reader, err := openReader()
 	if err != nil {
@@ -47,8 +47,9 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	}
 	digest := content.encodeDigest()
 	f.table = table
-	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, firstRows.ListFirstRecords(anchorRecordCount))
-	_, err = f.chooseLoad(ctx, func(loads []client.Load) (match, error) {
+	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, nil, firstRows.ListFirstRecords(anchorRecordCount))
+	sampleFile := func() error { return f.sampleParquet(openReader) }
+	_, err = f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset > 0 && load.Digest != digest })
 		if len(loads) == 0 {
 			return match{stored: content}, nil
@@ -63,6 +64,24 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	}
 	return err
 }
+
+// sampleParquet adds all rows to f.sample, unless the load has a sample. The pass that stores the rows reports any fault of their content.
+func (f *fileLoad) sampleParquet(openReader func() (*logformat.ParquetReader, error)) error {
+	reader, err := openReader()
+	for row := int64(0); err == nil && f.sample.length == 0 && row < reader.CountRows(); {
+		rows, readErr := reader.ReadChunk(row, f.chunkBytes)
+		if readErr != nil {
+			break
+		}
+		for _, record := range rows.ListFirstRecords(int(rows.EndRow - row)) {
+			f.sample.addRecord(record)
+		}
+		row = rows.EndRow
+	}
+	return err
+}
+
+func (*parquetSource) hasPartialRecord() bool { return false }
 
 func (s *parquetSource) readChunks(_ inputView, yield func(*chunk) error) error {
 	for s.nextRow < s.reader.CountRows() {

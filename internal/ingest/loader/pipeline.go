@@ -60,13 +60,14 @@ func (f *fileLoad) transfer(ctx context.Context, view inputView) error {
 		held = next
 		return err
 	})
+	f.hasPartialRecord = f.source.hasPartialRecord()
 	if uploadErr := uploads.waitForUploads(0); uploadErr != nil || held == nil {
 		return cmp.Or(err, uploadErr)
 	}
 	if err != nil {
 		return errors.Join(err, f.storeChunk(ctx, held, client.LoadIncomplete))
 	}
-	return f.storeChunk(ctx, held, client.LoadComplete)
+	return f.storeChunk(ctx, held, f.getFinalState())
 }
 
 func (f *fileLoad) produceChunks(ctx context.Context, view inputView, consume func(*chunk) error) error {

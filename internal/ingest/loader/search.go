@@ -1,12 +1,11 @@
 package loader
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 )
@@ -20,119 +19,163 @@ const (
 	maxSearchFiles   = 1000
 )
 
-// dateNameExpression matches a weekday or a month.
-const dateNameExpression = `(?i:(?:mon|tues|wednes|thurs|fri|satur|sun)day|mon|tue|wed|thu|fri|sat|sun|` +
-	`jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)`
+// nearbyFile is a regular file in or below the followed file's directory.
+type nearbyFile struct {
+	// name is relative to that directory.
+	name, path string
+	info       os.FileInfo
+}
 
-var (
-	digitsPattern   = regexp.MustCompile(`\d+`)
-	dateNamePattern = regexp.MustCompile(dateNameExpression)
-	// unreadableExtensions are those of the compression formats that the loader does not read.
-	unreadableExtensions = []string{".bz2", ".xz", ".lzma", ".lz", ".lz4", ".br", ".Z", ".zip", ".7z"}
-)
+// locatedFile is the file of a load.
+type locatedFile struct {
+	nearbyFile
+	description *rotatedFile
+}
 
-// addDisplacedFiles searches near the followed path for a file that begins like the load. With
-// addsSiblings it also adds the files whose names differ from that file's only in their numbers or dates,
-// because the log may have been rotated more than once while no follower ran.
-func (f *follower) addDisplacedFiles(ctx context.Context, loadID string, addsSiblings bool) error {
-	if f.beginsLikeLoad(ctx, f.path, loadID) {
-		return nil
+// searchRotatedFiles reports whether the file of a load is near the followed path. It opens that file and the
+// log's later ones, because the log may have been rotated more than once unseen. A doubtful later file is a gap.
+func (f *follower) searchRotatedFiles(ctx context.Context, loadID string, load *openLoad) (isFound bool, err error) {
+	if live, err := f.describeNearbyFile(ctx, nearbyFile{path: f.path}); err != nil || (live != nil && strings.HasPrefix(loadID, live.fingerprint)) {
+		// If the live file has another load, then all files of this log begin alike, and a search cannot tell them apart.
+		liveFile := f.findLiveFile()
+		isListed := slices.ContainsFunc(f.listFilesOfLoad(loadID), func(file *followedFile) bool { return file.isListed })
+		return liveFile == nil || liveFile.stored.ID == "" || isListed, err
 	}
-	directory := filepath.Dir(f.path)
-	names := listNearbyFiles(directory)
-	index := slices.IndexFunc(names[:min(len(names), maxSearchFiles)], func(name string) bool {
-		return f.beginsLikeLoad(ctx, filepath.Join(directory, name), loadID)
-	})
-	if index < 0 {
-		return ctx.Err()
+	nearbyFiles := f.listNearbyFilesOf(load)
+	found, err := f.locateFile(ctx, loadID, nearbyFiles)
+	if found == nil || err != nil {
+		return false, err
 	}
-	f.addDisplacedPath(filepath.Join(directory, names[index]))
-	siblingPattern, isOwnScheme := newSiblingPattern(names[index], filepath.Base(f.path))
-	for otherIndex, name := range names {
-		switch path := filepath.Join(directory, name); {
-		case !addsSiblings || otherIndex == index || siblingPattern == nil || !siblingPattern.MatchString(name) || path == filepath.Clean(f.path):
-		case isOwnScheme:
-			f.addDisplacedPath(path)
-		case otherIndex < index || name > names[index]:
-			f.openLoads[loadID].unclaimedPath = path
+	scheme := newRotationScheme(found.name, filepath.Base(f.path))
+	for _, nearby := range nearbyFiles {
+		if file := f.findOpenFile(nearby.info); file != nil {
+			if found.precedesFile(nearby, file.description) {
+				f.removeFromHistory(file)
+			}
+			continue
 		}
+		// While the log is watched, an unreadable archive is that of a file which the follower has read.
+		isCandidate := scheme.matchesName(nearby.name) && !hasUnreadableExtension(nearby.name)
+		if load.isUnwatched {
+			isCandidate = scheme.matchesName(nearby.name) || (scheme.mayGiveName(nearby.name) && !f.hasUsualName(found.nearbyFile))
+		}
+		if isCandidate && nearby.path != filepath.Clean(f.path) {
+			if err := f.addLaterFile(ctx, found, nearby, scheme.ownPart != "" && scheme.matchesName(nearby.name)); err != nil {
+				return true, err
+			}
+		}
+	}
+	return true, nil
+}
+
+func (f *follower) hasUsualName(nearby nearbyFile) bool {
+	suffix, isFound := strings.CutPrefix(nearby.name, filepath.Base(f.path))
+	return isFound && isRotationSuffix(suffix)
+}
+
+// locateFile opens the first of nearbyFiles that begins like the load. It returns nil if there is none.
+func (f *follower) locateFile(ctx context.Context, loadID string, nearbyFiles []nearbyFile) (*locatedFile, error) {
+	// A file with a usual name needs no search, however many other logs the directory has.
+	usualFiles := slices.DeleteFunc(slices.Clone(nearbyFiles), func(nearby nearbyFile) bool { return !f.hasUsualName(nearby) })
+	for _, nearby := range slices.Concat(usualFiles, nearbyFiles[:min(len(nearbyFiles), maxSearchFiles)]) {
+		description, err := f.describeNearbyFile(ctx, nearby)
+		if err != nil {
+			return nil, err
+		}
+		if description == nil || !strings.HasPrefix(loadID, description.fingerprint) {
+			continue
+		}
+		delete(f.history, description.fingerprint)
+		if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
+			return &locatedFile{nearbyFile: nearby, description: description}, err
+		}
+	}
+	return nil, nil
+}
+
+// precedesFile reports whether other may have been rotated after l. description is nil if it is unknown. A late
+// line can make the earlier file the more recently modified, and compression may reset the modification time.
+func (l *locatedFile) precedesFile(other nearbyFile, description *rotatedFile) bool {
+	order := other.info.ModTime().Compare(l.info.ModTime())
+	if description == nil || description.firstRecordTime == 0 || l.description.firstRecordTime == 0 ||
+		description.firstRecordTime == l.description.firstRecordTime {
+		return order >= 0
+	}
+	return description.firstRecordTime > l.description.firstRecordTime || (order > 0 && trimCompressionExtension(other.name) == other.name)
+}
+
+// addLaterFile opens candidate or makes it a gap, unless it precedes found. isOwn says that its name proves it to be this log's.
+func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candidate nearbyFile, isOwn bool) error {
+	description, err := f.describeNearbyFile(ctx, candidate)
+	if err != nil || candidate.info.Size() == 0 || !found.precedesFile(candidate, description) {
+		return err
+	}
+	if !isOwn || hasUnreadableExtension(candidate.name) {
+		return f.maybeAddUnclaimedFile(ctx, candidate, description)
+	}
+	if _, err := f.findFile(ctx, candidate.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	return nil
 }
 
-// findUnreadableSibling returns a file that was rotated after file and compressed in a format that the loader does not read, or "".
-func (f *follower) findUnreadableSibling(file *followedFile) string {
-	directory, name := filepath.Split(file.file.name)
-	siblingPattern, _ := newSiblingPattern(name, filepath.Base(f.path))
-	entries, _ := os.ReadDir(filepath.Clean(directory)) // A file was just opened in it.
-	for _, entry := range entries {
-		extension := filepath.Ext(entry.Name())
-		if siblingPattern == nil || !slices.Contains(unreadableExtensions, extension) || !siblingPattern.MatchString(strings.TrimSuffix(entry.Name(), extension)) {
-			continue
+// maybeAddUnclaimedFile makes a gap of a file that may have been rotated from the followed one, unless it has a load or is no such log.
+func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile) error {
+	unclaimed := f.newGapWithoutFingerprint(nearby.path, getInode(nearby.info), nearby.info.ModTime().Unix())
+	if description != nil {
+		if loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint); err != nil || len(loads) > 0 {
+			return err
 		}
-		if info, err := entry.Info(); err == nil && !info.ModTime().Before(file.info.ModTime()) {
-			return directory + entry.Name()
-		}
+		unclaimed.fingerprint = description.fingerprint
+	} else if !hasUnreadableExtension(nearby.name) {
+		return nil
 	}
-	return ""
+	f.addGap(unclaimed, "%s may have been rotated from it, and is not loaded; if so, ingest it without --follow; "+
+		"run loads --accept if the gap stays listed", nearby.path)
+	return nil
 }
 
-func (f *follower) addDisplacedPath(path string) {
-	if !slices.Contains(f.displacedPaths, path) {
-		f.displacedPaths = append(f.displacedPaths, path)
+// describeNearbyFile returns nil after any error but the cluster's, since most files in a log directory are not this log.
+func (f *follower) describeNearbyFile(ctx context.Context, nearby nearbyFile) (*rotatedFile, error) {
+	description, err := f.describePath(ctx, nearby.path)
+	if errors.Is(err, errTableUnavailable) {
+		return nil, err
 	}
+	return description, ctx.Err()
 }
 
-// beginsLikeLoad is false after any error, since most files in a log directory are not this log.
-func (f *follower) beginsLikeLoad(ctx context.Context, path, loadID string) bool {
+func (f *follower) describePath(ctx context.Context, path string) (*rotatedFile, error) {
 	file, err := openInput(ctx, path)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	defer file.close()
-	view, _, err := file.getView()
+	view, info, err := file.getView()
 	if err != nil {
-		return false
+		return nil, err
 	}
 	view.isFinal = true
-	head, err := f.readHead(ctx, file, view)
-	return err == nil && strings.HasPrefix(loadID, head.fingerprint)
+	return f.describeInput(ctx, file, view, info)
 }
 
-// listNearbyFiles returns the relative paths of the regular files in and below directory, most recently modified first.
-func listNearbyFiles(directory string) []string {
-	var names []string
-	timeByName := map[string]int64{}
-	// The callback returns no error, and skips what it cannot read.
-	_ = fs.WalkDir(os.DirFS(directory), ".", func(name string, entry fs.DirEntry, walkErr error) error {
-		switch {
-		case len(names) == maxSearchEntries:
-			return fs.SkipAll
-		case walkErr != nil || (entry.IsDir() && strings.Count(name, "/") >= maxSearchDepth):
-			return fs.SkipDir
-		}
-		if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
-			names, timeByName[name] = append(names, name), info.ModTime().UnixNano()
-		}
-		return nil
-	})
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(timeByName[b], timeByName[a]) })
-	return names
+func (f *follower) listNearbyFilesOf(load *openLoad) []nearbyFile {
+	return slices.DeleteFunc(listNearbyFiles(filepath.Dir(f.path)), func(nearby nearbyFile) bool { return nearby.info.ModTime().Before(load.minModifiedTime) })
 }
 
-// newSiblingPattern matches the names that the same rotation scheme gives other files, and is nil if rotatedName
-// is not UTF-8. The numbers in the followed file's own name are fixed, so web1.log never claims the files of
-// web2.log. isOwnScheme is false if rotatedName does not contain that name, so that other logs may share the scheme.
-func newSiblingPattern(rotatedName, followedName string) (pattern *regexp.Regexp, isOwnScheme bool) {
-	generalize := func(text string) string {
-		return dateNamePattern.ReplaceAllLiteralString(digitsPattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), `\d+`), dateNameExpression)
+// listNearbyFiles returns the regular files in and below directory, most recently modified first. It
+// lists one level after another, so that a large subdirectory does not hide the directory's own files.
+func listNearbyFiles(directory string) (files []nearbyFile) {
+	for parents := []string{""}; len(parents) > 0 && len(files) < maxSearchEntries; parents = parents[1:] {
+		entries, _ := os.ReadDir(filepath.Join(directory, parents[0])) // What cannot be read is not found, which is a gap.
+		for _, entry := range entries {
+			name := filepath.Join(parents[0], entry.Name())
+			if entry.IsDir() && strings.Count(name, "/") < maxSearchDepth {
+				parents = append(parents, name)
+			} else if info, err := entry.Info(); err == nil && info.Mode().IsRegular() {
+				files = append(files, nearbyFile{name: name, path: filepath.Join(directory, name), info: info})
+			}
+		}
 	}
-	rotatedName = strings.TrimSuffix(strings.TrimSuffix(rotatedName, ".gz"), ".zst")
-	expression, stem := generalize(rotatedName), strings.TrimSuffix(followedName, filepath.Ext(followedName))
-	before, after, found := strings.Cut(rotatedName, stem)
-	if isOwnScheme = found && strings.IndexAny(after, "0123456789") != 0; isOwnScheme {
-		expression = generalize(before) + regexp.QuoteMeta(stem) + generalize(after)
-	}
-	pattern, _ = regexp.Compile(`^` + expression + `(\.gz|\.zst)?$`)
-	return pattern, isOwnScheme
+	slices.SortStableFunc(files, func(a, b nearbyFile) int { return b.info.ModTime().Compare(a.info.ModTime()) })
+	return files
 }

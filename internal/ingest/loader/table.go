@@ -23,19 +23,37 @@ func getNewTableColumns(format logformat.Format) []schema.Column {
 	return nil
 }
 
+// errTableUnavailable marks a failure of the cluster among the errors of a file's content.
+var errTableUnavailable = errors.New("get the table's definition")
+
+// destination is the table that receives the records.
+type destination struct {
+	*schema.Table
+	// definition makes a batch a conflict if the table has changed since it was parsed.
+	definition string
+}
+
+// hasTableChanged reports whether the file would now be parsed with another definition.
+func (f *fileLoad) hasTableChanged(ctx context.Context) bool {
+	table, err := f.config.Cluster.GetTable(ctx, f.config.Table)
+	return err == nil && table.Definition != f.table.definition
+}
+
 // getDestination returns the table that receives the records, and the options to parse them with.
-func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column) (*schema.Table, logformat.Options, error) {
+func (l *Loader) getDestination(ctx context.Context, newColumns []schema.Column) (destination, logformat.Options, error) {
 	options := l.config.Options
 	table, err := l.fetchTable(ctx, l.config.Table, newColumns)
-	if err != nil {
-		return nil, options, err
+	if errors.Is(err, errNoTable) {
+		return destination{}, options, err
+	} else if err != nil {
+		return destination{}, options, fmt.Errorf("%w: %w", errTableUnavailable, err)
 	}
 	if table.RetainedSince != nil {
 		tracker := &cutoffTracker{loader: l, retainedSince: table.RetainedSince, fetchedAt: time.Now()}
 		options.GetTimeCutoff = func() int64 { return tracker.getCutoff(ctx) }
 	}
 	converted, err := convertTable(table)
-	return converted, options, err
+	return destination{Table: converted, definition: table.Definition}, options, err
 }
 
 // getRejectsTable creates the table of rejects if it is missing.

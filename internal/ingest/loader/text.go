@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -31,7 +32,11 @@ type textSource struct {
 	// head and tail are the first and last bytes of that content. A file that was
 	// truncated and has grown again is recognized by a change in either.
 	head, tail []byte
+	// isWithinRecord is set if the last view ended within a record.
+	isWithinRecord bool
 }
+
+func (s *textSource) hasPartialRecord() bool { return s.isWithinRecord }
 
 // newTextSource returns the source of the chunks that follow stored, in the file that begins with head.
 func (f *fileLoad) newTextSource(head head, stored *prefix) *textSource {
@@ -63,6 +68,10 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 		if pending, err = s.skipTerminator(pending); err != nil {
 			return err
 		}
+		if isAtEnd {
+			// A writer may yet continue after the NUL bytes that a crash has left.
+			pending = s.parser.TrimFinalPadding(pending)
+		}
 		recordEnds := s.parser.AppendRecordEnds(nil, pending, isAtEnd && view.isFinal)
 		switch {
 		case len(recordEnds) > 0:
@@ -72,10 +81,14 @@ func (s *textSource) readChunks(view inputView, yield func(*chunk) error) error 
 			}
 			pending, readBytes = pending[length:], s.chunkBytes
 		case isAtEnd && view.isFinal:
+			s.isWithinRecord = false
 			return s.parser.CheckTrailer(pending, s.lineCount+1)
-		case len(pending) > headBytes:
+		case len(pending) > headBytes && s.parser.MeasurePadding(pending) > 0:
+			pending = s.skipPadding(pending)
+		case len(pending) > logformat.MaxBodyBytes || len(pending)-bytes.Count(pending, []byte{0}) > headBytes:
 			return fmt.Errorf("line %d: %w", s.lineCount+1, logformat.ErrLongRecord)
 		case isAtEnd:
+			s.isWithinRecord = s.parser.FindRecordEnd(pending, true) > 0 || s.parser.CheckTrailer(pending, 0) != nil
 			return nil
 		default:
 			readBytes = 2 * max(readBytes, len(pending))
@@ -118,6 +131,17 @@ func (s *textSource) skipTerminator(pending []byte) ([]byte, error) {
 	}
 	s.skip(pending[:length])
 	return pending[length:], nil
+}
+
+// skipPadding consumes the NUL bytes that begin pending. It hashes them at once, because the run may have any length.
+func (s *textSource) skipPadding(pending []byte) []byte {
+	length, lastByte := s.parser.MeasurePadding(pending), s.lastByte
+	<-s.isHashed
+	s.prefix.extend(s.skipped)
+	s.prefix.extend(pending[:length])
+	s.noteConsumed(pending[:length])
+	s.skipped, s.lastByte = nil, lastByte
+	return pending[length:]
 }
 
 // skip consumes bytes without a record. They are stored with the next chunk.

@@ -105,7 +105,10 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 func (f *fileLoad) newRequest(table string, stored client.Load, next *chunk, body []byte) client.BatchRequest {
 	stored.Name = f.getLoadName()
 	request := newLoadRequest(table, stored, next, body)
-	request.Shard = f.config.Shard
+	request.Shard, request.Definition = f.config.Shard, f.table.definition
+	if stored.Offset == 0 && next.endOffset > 0 {
+		request.Load.AbsentTags = f.absentTags
+	}
 	return request
 }
 

@@ -224,7 +224,9 @@ var ErrLongRecord = errcode.New(errcode.TooLarge, "record is longer than the lim
 
 func (b *builder) appendRecord(record []byte, split splitter) error {
 	if len(record) > MaxRecordBytes {
-		return ErrLongRecord
+		if err := checkPaddedLength(record); err != nil {
+			return err
+		}
 	}
 	cells, err := split(record)
 	if err != nil || cells == nil {

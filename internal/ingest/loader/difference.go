@@ -1,0 +1,114 @@
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// errDifferent means that a file shares records with a load that it does not continue.
+var errDifferent = errors.New("the file begins like, or shares records with, load")
+
+var errNothingToReplace = errors.New("--replace found no load of this source and shard that the file begins like or shares records with; " +
+	"retract the load to replace, if there is one, and load the file without --replace")
+
+// resolveDifference handles a file that continues no load. loads are those with its fingerprint, and
+// divergedID is one that has its first records. It returns the ID of the load that the file replaces, if any.
+func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID string, loads []client.Load) (replacedID string, err error) {
+	if loads, err = f.addLoadsWithProbes(ctx, loads); err != nil {
+		return "", err
+	}
+	similar, err := f.findPaddedLoads(ctx)
+	if err != nil {
+		return "", err
+	}
+	hasFailedAttempt := false
+	for _, load := range loads {
+		switch {
+		case load.ID != divergedID && !f.isSimilar(load):
+		case load.Offset > 0 && load.Replaces == "":
+			similar = append(similar, load)
+		case load.Offset == 0:
+			if hasFailedAttempt = true; load.ID != newID {
+				f.failedAttempts = append(f.failedAttempts, load)
+			}
+		}
+	}
+	switch {
+	case len(similar) == 0 && f.config.OnDifference == Replace && !hasFailedAttempt:
+		return "", errNothingToReplace
+	case len(similar) == 0 || f.config.OnDifference == LoadAsNew:
+		return "", nil
+	case f.config.OnDifference == Replace:
+		return f.chooseReplacedLoad(similar)
+	}
+	return "", f.newDifferenceError(similar[0])
+}
+
+// addLoadsWithProbes appends the loads with another fingerprint that may be similar to the file.
+func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) ([]client.Load, error) {
+	found, err := f.config.Cluster.FindLoads(ctx, f.config.Table, slices.Concat(f.anchors.probes, f.sample.listProbes()))
+	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.sample.listTags()), found)
+	return append(loads, slices.DeleteFunc(found, func(load client.Load) bool { return strings.HasPrefix(load.ID, f.fingerprint) })...), err
+}
+
+// requireAbsentTags makes the first commit of the load a conflict if, by then, a load that the search
+// has not found has one of tags. The file is then identified again, so the catalog orders concurrent loaders.
+func (f *fileLoad) requireAbsentTags(tags []string, found []client.Load) {
+	for _, tag := range tags {
+		hasTag := func(load client.Load) bool { return load.Offset > 0 && slices.Contains(load.Tags, tag) }
+		if f.config.OnDifference != LoadAsNew && !slices.ContainsFunc(found, hasTag) {
+			f.absentTags = append(f.absentTags, tag)
+		}
+	}
+}
+
+func hasAnyTag(load client.Load, tags []string) bool {
+	return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(load.Tags, tag) })
+}
+
+func (f *fileLoad) beginsLike(load client.Load) bool {
+	return strings.HasPrefix(load.ID, f.fingerprint) || hasAnyTag(load, f.anchors.probes)
+}
+
+// isSimilar reports whether load may be another version of the file. A follower needs more
+// evidence than an equal first record, because it cannot ask whether that is a coincidence.
+func (f *fileLoad) isSimilar(load client.Load) bool {
+	switch {
+	case f.sample.sharesWindows(load):
+		return true
+	case f.isFollowed && load.Offset > 0:
+		return (decodeOptionsDigest(load.Options).parser == "" && hasAnyTag(load, f.anchors.windowProbes)) ||
+			(len(f.sample.records.entries) == sketchSize && f.sample.sharesMostRecords(load))
+	}
+	return f.beginsLike(load) || f.sample.sharesMostRecords(load)
+}
+
+// chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.
+func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {
+	var ids []string
+	areVersions := !slices.ContainsFunc(similar, func(load client.Load) bool { return !f.beginsLike(load) })
+	named := slices.DeleteFunc(slices.Clone(similar), func(load client.Load) bool {
+		ids = append(ids, load.ID)
+		return len(similar) > 1 && (!areVersions || load.Name != f.getLoadName())
+	})
+	if len(named) != 1 {
+		return "", fmt.Errorf("the file begins like, or shares records with, the loads %s, so --replace is ambiguous; "+
+			"retract those to replace, and load the file with --as-new", strings.Join(ids, ", "))
+	}
+	f.replacedTags = named[0].Tags
+	return named[0].ID, nil
+}
+
+func (f *fileLoad) newDifferenceError(load client.Load) error {
+	if load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants {
+		return fmt.Errorf("%w %s (%s), which has other --set values. If it comes from another machine or site, "+
+			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", errDifferent, load.ID, load.Name)
+	}
+	return fmt.Errorf("%w %s (%s) but differs from it. Pass --replace if it is a corrected copy, "+
+		"or --as-new to count both", errDifferent, load.ID, load.Name)
+}

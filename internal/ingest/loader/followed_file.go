@@ -1,0 +1,141 @@
+package loader
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+)
+
+type followedFile struct {
+	fileLoad
+	info os.FileInfo
+	// isListed is set while the followed path or any rotated name names the file.
+	isListed bool
+	// wasLive is set if isLive has ever been. Such a file is never history.
+	wasLive bool
+	// description is nil for a file that was live, and for one without a readable record yet.
+	description *rotatedFile
+	// loadedView and loadedTime are the view and the modification time of the last attempt.
+	loadedView inputView
+	loadedTime time.Time
+	changedAt  time.Time
+	lastNotice string
+	// liveAt is the last time at which the file may have been live. minModifiedTime is its modification time when it first was.
+	liveAt, minModifiedTime time.Time
+	// writer is the result of the last check.
+	writer writerState
+	// isUndecodable is set if the last attempt met corrupt compression. refusedAt is its time if it met errDifferent.
+	isUndecodable bool
+	refusedAt     time.Time
+	// isUnreadableHistory is set for a file without a readable record that precedes the follower's work.
+	isUnreadableHistory bool
+	// hasReadableCopy is set once another file has had the load of this undecodable one.
+	hasReadableCopy bool
+}
+
+func (f *followedFile) noteLiveName() {
+	if !f.wasLive {
+		f.minModifiedTime = f.file.firstModifiedTime
+	}
+	f.wasLive, f.liveAt, f.description = true, time.Now(), nil
+}
+
+// isDisplaced reports whether the file has a name, but not a usual one.
+func (f *followedFile) isDisplaced() bool {
+	return !f.isListed && f.info.Sys().(*syscall.Stat_t).Nlink > 0
+}
+
+// isFinished reports whether nothing more will be appended to file.
+func (f *follower) isFinished(file *followedFile) bool {
+	hasWriterMoved, mayBeCopyOfLiveFile := false, false
+	if live := f.findLiveFile(); live != nil {
+		areIdentified := live.stored.ID != "" && file.stored.ID != ""
+		hasWriterMoved = areIdentified && live.stored.ID != file.stored.ID && !file.isUndecodable
+		mayBeCopyOfLiveFile = live.loadedTime.IsZero() || (areIdentified && live.stored.ID == file.stored.ID)
+	}
+	idleTime := time.Since(file.changedAt)
+	isAbandoned := min(idleTime, time.Since(file.liveAt)) >= abandonedIdleTime
+	// A copy may end within a line that the live file completes.
+	if file.isLive || (mayBeCopyOfLiveFile && file.hasPartialRecord) || (!isAbandoned && (!hasWriterMoved || idleTime < reopenedIdleTime)) {
+		return false
+	}
+	file.writer = f.detectWriter(file.file.file)
+	return file.writer == writerAbsent || (file.writer == writerUnknown && (isAbandoned || !file.hasPartialRecord))
+}
+
+func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
+	view, info, err := file.file.getView()
+	if err != nil {
+		return err
+	}
+	if !file.wasLive && file.description == nil {
+		// Only what describeRotatedFiles has seen is known not to be history.
+		view.size, info = file.info.Size(), file.info
+	}
+	if file.description != nil && f.history[file.description.fingerprint] {
+		file.loadedView.isFinal = true
+		return nil
+	}
+	isChanged := view.size != file.loadedView.size || !info.ModTime().Equal(file.loadedTime)
+	if isChanged {
+		file.changedAt = time.Now()
+	}
+	// Each attempt on a refused file reads all of it.
+	if (!isChanged && file.loadedView.isFinal) || (time.Since(file.refusedAt) < refusalRetryTime && view.size >= file.loadedView.size) {
+		return nil
+	}
+	if file.source != nil && slices.ContainsFunc(f.files, func(other *followedFile) bool {
+		return other.stored.ID == file.stored.ID && other.stored.Offset > file.stored.Offset
+	}) {
+		file.source, isChanged = nil, true // A longer copy has advanced the load.
+	}
+	if view.isFinal = f.isFinished(file); !isChanged && !view.isFinal {
+		return nil
+	}
+	file.loadedView, file.loadedTime = view, info.ModTime()
+	return f.handleLoadError(file, file.catchUp(ctx, view))
+}
+
+// refusalRetryTime is how long a follower leaves a file alone that it has refused as an edited copy.
+const refusalRetryTime = 15 * time.Second
+
+// handleLoadError returns nil if the follower can go on after the result err of an attempt on file.
+func (f *follower) handleLoadError(file *followedFile, err error) error {
+	_, file.isUndecodable = errors.AsType[*decodeError](err)
+	switch {
+	case errors.Is(err, errRewritten):
+		file.loadedTime = time.Time{}
+		return err
+	case errors.Is(err, errDifferent):
+		if file.refusedAt = time.Now(); err.Error() != file.lastNotice {
+			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
+			file.lastNotice = err.Error()
+		}
+	case file.isUndecodable, errors.Is(err, errUnverifiable):
+		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.
+		if notice := err.Error(); (file.loadedView.isFinal || file.isUndecodable) && notice != file.lastNotice {
+			f.notify("%s: skipped until it changes: %s", file.file.name, notice)
+			file.lastNotice = notice
+		}
+		if file.isUndecodable {
+			f.maybeAddCorruptFile(file)
+		}
+	default:
+		return err
+	}
+	return nil
+}
+
+// maybeAddCorruptFile makes a gap of an undecodable file that is finished.
+func (f *follower) maybeAddCorruptFile(file *followedFile) {
+	file.hasReadableCopy = file.hasReadableCopy || (file.fingerprint != "" && slices.ContainsFunc(f.files, func(other *followedFile) bool {
+		return !other.isUndecodable && other.fingerprint == file.fingerprint
+	}))
+	if file.loadedView.isFinal && !file.isUnreadableHistory && !file.hasReadableCopy {
+		f.addGap(f.newGapWithoutFingerprint(file.file.name, getInode(file.info), file.info.ModTime().Unix()),
+			"%s is truncated or corrupt; ingest an intact copy without --follow; then run loads --accept", file.file.name)
+	}
+}

@@ -1,0 +1,114 @@
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// pipeStopTimeout is how long a stopped follower tries to store what it has taken from its pipe.
+	pipeStopTimeout = 8 * time.Second
+	// pipeWaitMilliseconds is how soon the reader of an idle pipe notices a stop.
+	pipeWaitMilliseconds = 50
+	// pipeBufferBytes is the largest capacity that Linux gives a user's pipe, so that one read empties it.
+	pipeBufferBytes = 1 << 20
+)
+
+// errPipeStopped means that the copy of a pipe has ended before the pipe did.
+var errPipeStopped = errors.New("the command was stopped before the end of the pipe")
+
+// copyPipe copies until the pipe ends or, after one last read, ctx does. It
+// never blocks in a read, which could take bytes that nothing would store any more.
+func copyPipe(ctx context.Context, output io.Writer, pipe *os.File) error {
+	buffer, descriptors := make([]byte, pipeBufferBytes), []unix.PollFd{{Fd: int32(pipe.Fd()), Events: unix.POLLIN}}
+	for isStopped := false; !isStopped; {
+		isStopped = ctx.Err() != nil
+		readyCount, err := unix.Poll(descriptors, pipeWaitMilliseconds)
+		length := 0
+		if err == nil && readyCount > 0 {
+			length, err = pipe.Read(buffer)
+		}
+		switch {
+		case errors.Is(err, unix.EINTR):
+			isStopped = false
+		case errors.Is(err, io.EOF) && ctx.Err() != nil:
+			return errPipeStopped // The same signal may have ended the writer within a line.
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		}
+		if _, err := output.Write(buffer[:length]); err != nil {
+			return err
+		}
+	}
+	return errPipeStopped
+}
+
+// followPipe stores what it has read even after ctx ends, because no later run can read that again.
+func (l *Loader) followPipe(ctx context.Context, path string) error {
+	file, err := openInput(ctx, path)
+	if err != nil {
+		return err
+	}
+	defer file.close()
+	storeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(pipeStopTimeout, cancel) })()
+	load := l.newFileLoad(file)
+	load.isFollowed = true
+	for {
+		view, isStopped, err := load.getPipeView(ctx)
+		if err == nil {
+			err = load.storePipeView(storeContext, view, isStopped)
+		}
+		switch {
+		case err != nil && ctx.Err() != nil:
+			// The cause is not wrapped, because a canceled context means a clean stop.
+			return fmt.Errorf("%s: stopped after reading %d bytes, of which only the first %d are known to be stored: %s",
+				file.name, view.size, load.stored.Offset, err.Error())
+		case err != nil:
+			return fmt.Errorf("%s: %w", file.name, err)
+		case isStopped:
+			return ctx.Err()
+		case view.isFinal:
+			return nil
+		}
+		select {
+		case <-file.copyDone:
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func (f *fileLoad) getPipeView(ctx context.Context) (view inputView, isStopped bool, err error) {
+	if f.file.copyDone == nil { // Standard input is a regular file.
+		view, err = f.waitForView(ctx, f.file)
+		return view, ctx.Err() != nil, err
+	}
+	if view, _, err = f.file.getView(); errors.Is(err, errPipeStopped) {
+		return view, true, nil
+	}
+	return view, false, err
+}
+
+func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped bool) error {
+	isLast := view.isFinal || isStopped
+	if !isLast && !f.file.isPlainText(view) {
+		return nil
+	}
+	err := f.catchUp(ctx, view)
+	if _, isUndecodable := errors.AsType[*decodeError](err); !isLast && (isUndecodable || errors.Is(err, errUnverifiable)) {
+		return nil // The rest of the pipe decides.
+	}
+	if err == nil && isStopped && f.hasPartialRecord {
+		return errors.New("the last line is unterminated")
+	}
+	return err
+}

@@ -1,0 +1,82 @@
+package loader
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// dateNameExpression matches a weekday or a month.
+const dateNameExpression = `(?i:(?:mon|tues|wednes|thurs|fri|satur|sun)day|mon|tue|wed|thu|fri|sat|sun|` +
+	`jan(?:uary)?|feb(?:ruary)?|mar(?:ch)?|apr(?:il)?|may|june?|july?|aug(?:ust)?|sep(?:tember)?|oct(?:ober)?|nov(?:ember)?|dec(?:ember)?)`
+
+// variableExpression matches what differs between the names of one log's files: a hash, a UUID, a number or a date.
+const variableExpression = `(?:[[:xdigit:]]{8,}(?:-[[:xdigit:]]{4,})*|\d+|` + dateNameExpression + `)+`
+
+var (
+	variablePattern = regexp.MustCompile(variableExpression)
+	// unreadableExtensions are those of the compression formats that the loader does not read.
+	unreadableExtensions = []string{".bz2", ".xz", ".lzma", ".lz", ".lz4", ".br", ".Z", ".zip", ".7z"}
+)
+
+func getStem(name string) string { return strings.TrimSuffix(name, filepath.Ext(name)) }
+
+func hasUnreadableExtension(name string) bool {
+	return slices.Contains(unreadableExtensions, filepath.Ext(name))
+}
+
+func trimCompressionExtension(name string) string {
+	if extension := filepath.Ext(name); extension == ".gz" || extension == ".zst" || hasUnreadableExtension(name) {
+		return getStem(name)
+	}
+	return name
+}
+
+// rotationScheme is what the name of one rotated file, relative to the log's directory, says about those of the others.
+type rotationScheme struct {
+	// pattern matches the names that differ only in a variableExpression. It is nil if the name is not UTF-8.
+	// The numbers in the followed file's own name are fixed, so web1.log never claims the files of web2.log.
+	pattern *regexp.Regexp
+	// ownPart is the followed file's name or stem. It is empty if the name has neither, so that other logs may share the scheme.
+	ownPart   string
+	directory string
+}
+
+// cutOwnPart is strings.Cut at the last ownPart, unless a digit follows that.
+func cutOwnPart(name, ownPart string) (before, after string, isFound bool) {
+	index := strings.LastIndex(name, ownPart)
+	if index < 0 {
+		return "", "", false
+	}
+	after = name[index+len(ownPart):]
+	return name[:index], after, strings.IndexAny(after, "0123456789") != 0
+}
+
+func newRotationScheme(rotatedName, followedName string) rotationScheme {
+	generalize := func(text string) string {
+		return variablePattern.ReplaceAllLiteralString(regexp.QuoteMeta(text), variableExpression)
+	}
+	rotatedName = trimCompressionExtension(rotatedName)
+	scheme, expression := rotationScheme{directory: filepath.Dir(rotatedName)}, generalize(rotatedName)
+	for _, ownPart := range []string{getStem(followedName), followedName} {
+		if before, after, isFound := cutOwnPart(rotatedName, ownPart); isFound {
+			scheme.ownPart, expression = ownPart, generalize(before)+regexp.QuoteMeta(ownPart)+generalize(after)
+		}
+	}
+	scheme.pattern, _ = regexp.Compile(`^` + expression + `$`)
+	return scheme
+}
+
+func (s rotationScheme) matchesName(name string) bool {
+	return s.pattern != nil && s.pattern.MatchString(trimCompressionExtension(name))
+}
+
+// mayGiveName also covers the names that differ in more than the pattern allows, such as a random suffix.
+func (s rotationScheme) mayGiveName(name string) bool {
+	if s.ownPart == "" {
+		return filepath.Dir(name) == s.directory
+	}
+	_, _, isFound := cutOwnPart(name, s.ownPart)
+	return isFound && filepath.Dir(name) == s.directory
+}
