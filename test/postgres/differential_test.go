@@ -96,6 +96,7 @@ func newComparison(t *testing.T, g *generator) *comparison {
 		cluster.writeBatch(t, encoded)
 		c.reference.addRecords(t, records)
 	}
+	execute(t, c.postgres, "CREATE INDEX ON requests (id)") // For listFailingRecords.
 	return c
 }
 
@@ -112,8 +113,11 @@ func (c *comparison) setZone(t *testing.T, zone string) {
 // tieBreakPattern matches the sort keys that only PostgreSQL needs to order rows as shardstat does.
 var tieBreakPattern = regexp.MustCompile(`\{(, [a-z, ]+)\}`)
 
-// valueErrorPattern matches the errors that a value causes, as opposed to the text of a query.
-var valueErrorPattern = regexp.MustCompile(`SQLSTATE 22|cannot convert`)
+func omitTieBreaks(text string) string { return tieBreakPattern.ReplaceAllString(text, "") }
+
+func (c *comparison) runOnPostgres(t *testing.T, text string) ([]string, error) {
+	return runAsText(t, c.postgres, tieBreakPattern.ReplaceAllString(text, "$1"))
+}
 
 // errorRule states what it means that PostgreSQL fails on a query.
 type errorRule int
@@ -123,16 +127,17 @@ const (
 	mustSucceed errorRule = iota
 	// mustFailAlike requires an error from shardstat too.
 	mustFailAlike
-	// mayFail allows any outcome, because SQL leaves open for which rows an expression that fails is evaluated.
+	// mayFail applies compareAfterValueError, because SQL leaves open for which rows an expression that fails is evaluated.
 	mayFail
 )
 
 // compareAnswers returns the number of rows in PostgreSQL's answer, and whether the others agree with it.
 func (c *comparison) compareAnswers(t *testing.T, text string, rule errorRule) (rowCount int, isEqual bool) {
-	expected, expectedErr := runAsText(t, c.postgres, tieBreakPattern.ReplaceAllString(text, "$1"))
+	expected, expectedErr := c.runOnPostgres(t, text)
 	description := fmt.Sprintf("seed %d, zone %s: %s", *seed, c.zone, text)
 	if expectedErr != nil && rule != mustFailAlike {
-		return 0, assert.True(t, rule == mayFail && valueErrorPattern.MatchString(expectedErr.Error()), "%s\nPostgreSQL: %v", description, expectedErr)
+		return 0, assert.True(t, rule == mayFail && valueErrorPattern.MatchString(expectedErr.Error()), "%s\nPostgreSQL: %v", description, expectedErr) &&
+			c.compareAfterValueError(t, text, description)
 	}
 	check := func(system string, actual []string, err error) bool {
 		if expectedErr != nil {
@@ -140,7 +145,7 @@ func (c *comparison) compareAnswers(t *testing.T, text string, rule errorRule) (
 		}
 		return assert.NoError(t, err, "%s, %s", system, description) && assertSameLines(t, expected, actual, system+", "+description)
 	}
-	text = tieBreakPattern.ReplaceAllString(text, "")
+	text = omitTieBreaks(text)
 	actual, err := c.reference.runAsText(t.Context(), c.zone, text)
 	if !check("in memory", actual, err) {
 		return 0, false
@@ -172,6 +177,7 @@ func TestSameAnswersAsPostgres(t *testing.T) {
 		{"stored columns", g.drawQuery, 0, mustSucceed},
 		{"expressions", g.drawRecordExpression, 3, mustFailAlike},
 		{"analyses", g.drawAnalysis, 2, mayFail},
+		{"rewrites", g.drawRewrite, 0, mustSucceed},
 	} {
 		t.Run(family.name, func(t *testing.T) {
 			nonEmptyCount, failureCount := 0, 0
@@ -190,10 +196,7 @@ func TestSameAnswersAsPostgres(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.sql")
 	require.NoError(t, err)
 	for _, path := range paths {
-		rule := mustSucceed
-		if path == "testdata/edge_cases.sql" || path == "testdata/invalid_queries.sql" {
-			rule = mustFailAlike
-		}
+		rule := map[string]errorRule{"edge_cases.sql": mustFailAlike, "invalid_queries.sql": mustFailAlike, "value_errors.sql": mayFail}[filepath.Base(path)]
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)

@@ -54,6 +54,11 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 	step, collected := &plan.Grouping{}, grouping{calls: slices.Clone(calls)}
 	// A constant key does not divide the rows, but without any row it leaves no group.
 	keyCount := len(keys)
+	for _, key := range keys {
+		if len(key.ListInputs()) == 0 {
+			b.evaluateConstant(key, "a key") // Nothing else would report that it fails.
+		}
+	}
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key *expression.Node) bool { return len(key.ListInputs()) == 0 })
 	outputs := mapSlice(keys, func(key *expression.Node) *expression.Node { return b.addGroupKey(step, &collected, key) })
 	condition := expression.NewBoolean(true)

@@ -46,7 +46,7 @@ func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
 		}
 		switch key := keys[keyIndex]; {
 		case len(key.ListInputs()) == 0:
-			s.checkConstantKey(s.outputItems[outputIndex])
+			s.grouping.constantKeys = append(s.grouping.constantKeys, s.outputItems[outputIndex])
 		case slices.ContainsFunc(earlierKeys, key.Equal):
 			s.grouping.repeatedKeys = append(s.grouping.repeatedKeys, key)
 		default:
@@ -62,7 +62,7 @@ func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
 	}
 	for index, key := range keys {
 		if len(key.ListInputs()) == 0 {
-			s.checkConstantKey(items[index])
+			s.grouping.constantKeys = append(s.grouping.constantKeys, items[index])
 		}
 	}
 }
@@ -77,30 +77,17 @@ func (s *selection) findWrittenOutput(item *syntaxNode, key *expression.Node) in
 	return -1
 }
 
-// checkConstantKey refuses a constant key that another expression repeats. In PostgreSQL,
-// whether the repetition is NULL too depends on whether its planner folds the key.
-func (s *selection) checkConstantKey(key *syntaxNode) {
-	if key.kind != call && key.kind != cast && key.kind != subquery {
-		return
-	}
-	s.grouping.constantKeys = append(s.grouping.constantKeys, key)
-	for _, node := range s.grouping.boundNodes {
-		s.checkRepetition(node, key)
-	}
-}
-
-// recordGroupedNode lets checkConstantKey see an expression outside the aggregates, whether it is bound before the keys or after them.
-func (s *scope) recordGroupedNode(node *syntaxNode) {
-	s.grouping.boundNodes = append(s.grouping.boundNodes, node)
+// checkConstantKeys refuses a constant key, other than a literal, that another expression repeats.
+// In PostgreSQL, whether the repetition is NULL too depends on whether its planner folds the key.
+func (s *selection) checkConstantKeys() {
 	for _, key := range s.grouping.constantKeys {
-		s.checkRepetition(node, key)
-	}
-}
-
-func (b *binder) checkRepetition(node, key *syntaxNode) {
-	if node != key && isSameSyntax(node, key) {
-		b.Fail(node.location.wrapError(newUnsupportedError(
-			"repeating %s, a constant key of grouping sets, is not supported: select it in a subquery, and group by that column", node)))
+		isComputed := key.kind == call || key.kind == subquery || key.kind == cast && key.operands[0].kind != stringLiteral
+		for _, node := range s.grouping.boundNodes {
+			if isComputed && node != key && isSameSyntax(node, key) {
+				s.Fail(node.location.wrapError(newUnsupportedError(
+					"repeating %s, a constant key of grouping sets, is not supported: select it in a subquery, and group by that column", node)))
+			}
+		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 		return expression.NewNull(expression.Unknown)
 	}
 	if s.grouping != nil && s.grouping.hasSets {
-		s.recordGroupedNode(node)
+		s.grouping.boundNodes = append(s.grouping.boundNodes, node)
 	}
 	bound := s.bindByKind(node)
 	if s.checkComplexity(bound, 0); s.Err != nil {
