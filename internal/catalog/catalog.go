@@ -52,6 +52,9 @@ type Table struct {
 	// RetainedSince is the time before which the table refused records when it was listed, in
 	// microseconds since the Unix epoch, or nil if it accepted any. It is never stored.
 	RetainedSince *int64 `cbor:"20,keyasint,omitempty"`
+	// HasLegacyIdentities is set if, when the table was listed, it may have remembered
+	// a batch that a release before 0.3.0 stored without an Identity.RequestDigest. It is never stored.
+	HasLegacyIdentities bool `cbor:"50,keyasint,omitempty"`
 }
 
 // Snapshot is one point in the catalog's history.

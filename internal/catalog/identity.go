@@ -28,6 +28,9 @@ const (
 	ByLoad
 )
 
+// requestDigestFlag is set in the encoded kind of an identity that has a RequestDigest.
+const requestDigestFlag = 32
+
 // Hash stands for a key or a producer ID of any length.
 type Hash [16]byte
 
@@ -44,6 +47,30 @@ type Identity struct {
 	Sequence uint64
 	// Load is set for ByLoad.
 	Load *LoadRange
+	// RequestDigest covers the body as it was sent and the options of its parse. Unlike the digest of the records, it
+	// depends on neither the table's columns nor the parser. A batch is a duplicate if either of the two is equal.
+	// Releases before 0.3.0 had none, and an identity without one matches only the batches that were stored without one.
+	RequestDigest Hash
+}
+
+// WithRequestDigest returns i with as much of digest as its kind stores.
+func (i Identity) WithRequestDigest(digest [16]byte) Identity {
+	copy(i.RequestDigest[:], digest[:i.countRequestDigestBytes()])
+	return i
+}
+
+// HasRequestDigest reports whether RequestDigest is set.
+func (i *Identity) HasRequestDigest() bool { return i.RequestDigest != Hash{} }
+
+// countRequestDigestBytes is higher for a digest that must be unique in its table than for one that is compared with one other.
+func (i *Identity) countRequestDigestBytes() int {
+	switch i.Kind {
+	case ByContent, ByShardContent:
+		return len(i.RequestDigest)
+	case ByKey, ByProducer:
+		return len(i.RequestDigest) / 2
+	}
+	return 0
 }
 
 // NewKeyIdentity returns the identity of a batch with a free-form key and the given content digest.
@@ -123,7 +150,12 @@ func (v IdentityCheckResult) CheckCutoff(minTime int64) error {
 }
 
 func (i *Identity) encode(writer *wire.Writer) {
-	writer.PutUint(uint64(i.Kind))
+	if i.HasRequestDigest() {
+		writer.PutUint(uint64(i.Kind | requestDigestFlag))
+		writer.Buffer = append(writer.Buffer, i.RequestDigest[:i.countRequestDigestBytes()]...)
+	} else {
+		writer.PutUint(uint64(i.Kind))
+	}
 	switch i.Kind {
 	case ByContent:
 		writer.Buffer = append(writer.Buffer, i.Hash[:]...)
@@ -141,7 +173,11 @@ func (i *Identity) encode(writer *wire.Writer) {
 }
 
 func (i *Identity) decode(reader *wire.Reader) {
-	switch i.Kind = IdentityKind(reader.ReadUint()); i.Kind {
+	if i.Kind = IdentityKind(reader.ReadUint()); i.Kind&requestDigestFlag != 0 {
+		i.Kind &^= requestDigestFlag
+		copy(i.RequestDigest[:], reader.ReadFixed(i.countRequestDigestBytes()))
+	}
+	switch i.Kind {
 	case Anonymous:
 	case ByContent:
 		copy(i.Hash[:], reader.ReadFixed(len(i.Hash)))

@@ -64,8 +64,9 @@ func TestDeposedLeaderReportsNoGapAfterCommittedBatch(t *testing.T) {
 	newBatch := func(sequence uint64) catalog.BatchSummary {
 		return catalog.BatchSummary{Identity: catalog.Identity{Kind: catalog.ByProducer, Sequence: sequence}, RecordCount: 1}
 	}
+	// The seed does not decide Raft's election timeouts, so the runs go on until one has had a stale leader.
 	staleLeaderCount := 0
-	for seed := range uint64(20) {
+	for seed := uint64(0); seed < 20 || staleLeaderCount == 0 && seed < 500; seed++ {
 		runCluster(t, seed, 2, func(c *testCluster) {
 			opened := c.workers[0].openExtent(catalog.ExtentOptions{})
 			deposed := c.isolateLeader()

@@ -38,12 +38,14 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 	}
 	cutoff := tx.tables[e.Table].getCutoff(tx.now)
 	check := tx.newIdentityCheck(tx.store, e.Table, group, tx.now)
+	check.version = tx.version
 	check.recordTime = tx.getIdentityTime()
 	if results, areAllNew := check.classifyGroup(); !areAllNew || group.MinTime < cutoff {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.Rejected, CheckResults: addCutoff(results, cutoff)}
 	}
 	check.storeIdentities(tx.store)
+	tx.recordLegacyIdentitiesEnd(tx.tables[e.Table])
 	tx.appendGroup(e, group)
 	tx.applyVisibilityChanges(check.visibilityChanges)
 	tx.applyReplacements(e, check.replacements)
@@ -56,8 +58,11 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 	for _, batch := range group.Batches {
 		e.Totals.RecordCount += batch.RecordCount
 		e.Totals.RawBytes += batch.RawBytes
-		if batch.Identity.Kind != catalog.Anonymous && batch.Identity.Load == nil {
+		switch batch.Identity.Kind {
+		case catalog.ByKey, catalog.ByProducer:
 			tx.unsweptKeyCount++
+		case catalog.ByContent, catalog.ByShardContent:
+			tx.unsweptKeyCount += 2
 		}
 	}
 

@@ -29,6 +29,8 @@ type identityCheck struct {
 	now     int64
 	// recordTime is the time of the records in pending. Only a commit needs to set it.
 	recordTime int64
+	// version is that of the command.
+	version int
 	// replacements lists the New batches of loads that replace another.
 	replacements []replacementBatch
 	// visibilityChanges lists, in order, what the New batches do to early ranges.
@@ -36,7 +38,7 @@ type identityCheck struct {
 }
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
-	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now, recordTime: now}
+	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now, recordTime: now, version: formatVersion}
 }
 
 // CheckBatches returns the check results that a commit of batches would get at time now.
@@ -51,10 +53,10 @@ func (c *identityCheck) classifyGroup() (results []catalog.IdentityCheckResult, 
 		batch := &c.group.Batches[index]
 		id := catalog.BatchID{Extent: c.group.Extent, Sequence: c.group.Start + snapshot.Sequence(index)}
 		switch batch.Identity.Kind {
-		case catalog.ByKey, catalog.ByContent:
+		case catalog.ByKey:
 			results[index] = c.classifyByKey(batch, id)
-		case catalog.ByShardContent:
-			results[index] = c.classifyByShardContent(batch, id)
+		case catalog.ByContent, catalog.ByShardContent:
+			results[index] = c.classifyByContent(batch, id)
 		case catalog.ByProducer:
 			results[index] = c.classifyByProducer(batch, id)
 		case catalog.ByLoad:
@@ -94,7 +96,7 @@ func (c *identityCheck) newIdentityKey(identity *catalog.Identity) []byte {
 // findOriginal returns the record of the batch that is remembered under identity, or nil.
 func (c *identityCheck) findOriginal(identity *catalog.Identity) *identityRecord {
 	original := decodeIdentityRecord(c.pending.Get(c.newIdentityKey(identity)))
-	if original == nil || hasElapsed(catalog.KeyLifetime, original.time, c.now) {
+	if original == nil || original.isExpired(c.extents, c.now, c.version) {
 		return nil
 	}
 	return original
@@ -107,7 +109,7 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 		return catalog.IdentityCheckResult{Outcome: catalog.New}
 	case c.isInGroup(original.batch):
 		return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
-	case original.digest != batch.Identity.Digest:
+	case !original.matchesKeyed(&batch.Identity):
 		return catalog.IdentityCheckResult{
 			Outcome: catalog.Conflict,
 			Reason:  fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.batch),
@@ -121,35 +123,18 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 // is retracted, an acknowledgement would promise records that no query sees. Storing them again would be
 // wrong too, because the request may be a late retry of the very batch that was retracted.
 func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount uint64) catalog.IdentityCheckResult {
-	if e := c.extents[original.Extent]; e != nil {
-		if retracted := e.findRetraction(original.Sequence); retracted != nil {
-			reason := fmt.Sprintf("the request repeats batch %s, which was retracted from the snapshots after %d; "+
-				"to store its records again, send them with a new Idempotency-Key", original, retracted.Revision)
-			return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: reason}
-		}
+	if retracted := c.findRetraction(original); retracted != nil {
+		reason := fmt.Sprintf("the request repeats batch %s, which was retracted from the snapshots after %d; "+
+			"to store its records again, send them with a new Idempotency-Key", original, retracted.Revision)
+		return catalog.IdentityCheckResult{Outcome: catalog.Conflict, Reason: reason}
 	}
 	return catalog.IdentityCheckResult{Outcome: catalog.Duplicate, Original: original, RecordCount: recordCount}
 }
 
 func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.BatchID) {
 	record := identityRecord{time: c.recordTime, digest: batch.Identity.Digest, batch: id, recordCount: batch.RecordCount}
+	record.requestDigest = getRequestDigest(&batch.Identity)
 	c.pending.Put(c.newIdentityKey(&batch.Identity), record.encode())
-}
-
-// classifyByShardContent remembers the first batch with some content without its shard, as release 0.1.0 did, so
-// a request that names no shard is a duplicate of it. Only the same content in further shards needs keys with a shard.
-func (c *identityCheck) classifyByShardContent(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
-	unscoped := *batch
-	unscoped.Identity = catalog.NewContentIdentity(batch.Identity.Hash, "")
-	var isFirstInOtherShard bool
-	if first := c.findOriginal(&unscoped.Identity); first != nil && !c.isInGroup(first.batch) {
-		e := c.extents[first.batch.Extent] // If it has expired, so have the equal records of any other shard.
-		isFirstInOtherShard = e != nil && e.Shard != batch.Identity.Shard
-	}
-	if isFirstInOtherShard || c.findOriginal(&batch.Identity) != nil {
-		return c.classifyByKey(batch, id)
-	}
-	return c.classifyByKey(&unscoped, id)
 }
 
 func (c *identityCheck) classifyByKey(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {

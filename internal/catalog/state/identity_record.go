@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -17,10 +19,15 @@ type identityRecord struct {
 	digest      uint64
 	batch       catalog.BatchID
 	recordCount uint64
+	// A key or a producer's sequence has digest and requestDigest, and content has shardHash.
+	// The last two are zero if the identity had no RequestDigest.
+	requestDigest uint64
+	shardHash     uint32
 }
 
 const (
-	digestBytes = 8
+	digestBytes    = 8
+	shardHashBytes = 4
 	// identityTimeUnit is a minute, in microseconds. A time that is a multiple of it takes half the space.
 	identityTimeUnit = int64(time.Minute / time.Microsecond)
 )
@@ -33,6 +40,20 @@ func (tx *transaction) getIdentityTime() int64 {
 	return (tx.now + identityTimeUnit - 1) / identityTimeUnit * identityTimeUnit
 }
 
+func getRequestDigest(identity *catalog.Identity) uint64 {
+	return binary.LittleEndian.Uint64(identity.RequestDigest[:])
+}
+
+func hashShard(shard string) uint32 { return max(uint32(xxh3.HashString(shard)), 1) }
+
+// matchesKeyed reports whether a batch with the record's key or producer sequence has the same request or the same records.
+func (r *identityRecord) matchesKeyed(identity *catalog.Identity) bool {
+	if r.requestDigest == 0 {
+		return r.digest == identity.Digest
+	}
+	return identity.HasRequestDigest() && (r.requestDigest == getRequestDigest(identity) || r.digest == identity.Digest)
+}
+
 func (r *identityRecord) encode() []byte {
 	writer := wire.Writer{Buffer: make([]byte, 0, 32)}
 	if r.time%identityTimeUnit == 0 { // The lowest bit selects the unit.
@@ -43,7 +64,12 @@ func (r *identityRecord) encode() []byte {
 	writer.PutUint(uint64(r.batch.Extent))
 	writer.PutUint(uint64(r.batch.Sequence))
 	writer.PutUint(r.recordCount)
-	if r.digest == 0 { // The key of a content identity is its digest.
+	switch { // The number of remaining bytes tells the cases apart.
+	case r.shardHash != 0:
+		return binary.LittleEndian.AppendUint32(writer.Buffer, r.shardHash)
+	case r.requestDigest != 0:
+		return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(writer.Buffer, r.digest), r.requestDigest)
+	case r.digest == 0: // The key of a content identity is its digest.
 		return writer.Buffer
 	}
 	return binary.LittleEndian.AppendUint64(writer.Buffer, r.digest)
@@ -61,8 +87,14 @@ func decodeIdentityRecord(encoded []byte) *identityRecord {
 		record.time *= identityTimeUnit
 	}
 	record.batch = catalog.BatchID{Extent: snapshot.ExtentID(reader.ReadUint()), Sequence: snapshot.Sequence(reader.ReadUint())}
-	if record.recordCount = reader.ReadUint(); reader.HasMore() {
+	switch record.recordCount = reader.ReadUint(); reader.CountRemainingBytes() {
+	case shardHashBytes:
+		record.shardHash = binary.LittleEndian.Uint32(reader.ReadFixed(shardHashBytes))
+	case digestBytes:
 		record.digest = binary.LittleEndian.Uint64(reader.ReadFixed(digestBytes))
+	case 2 * digestBytes:
+		record.digest = binary.LittleEndian.Uint64(reader.ReadFixed(digestBytes))
+		record.requestDigest = binary.LittleEndian.Uint64(reader.ReadFixed(digestBytes))
 	}
 	if err := reader.Finish(); err != nil {
 		panic(fmt.Errorf("catalog identity record: %w", err))

@@ -206,6 +206,11 @@ func (tx *transaction) publishStagedRecords(extents []*extent) {
 		tx.addExtent(e)
 		tx.saveExtent(e)
 	}
+	for _, e := range listStagedRecords[extent](tx.store, extentPrefix) {
+		if tx.extents[e.ID] == nil {
+			tx.keepRetractions(e)
+		}
+	}
 	for _, p := range listStagedRecords[pin](tx.store, pinPrefix) {
 		tx.pins, tx.unflushed[p.getKey()] = append(tx.pins, p), p
 	}

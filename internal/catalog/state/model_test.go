@@ -69,14 +69,23 @@ func (m *model) drawBatch() catalog.BatchSummary {
 	return batch
 }
 
+// isRemembered lets a retracted batch keep its key as long as its extent, unless that had expired and was deleted before the retraction.
+func (m *model) isRemembered(batch *modelBatch) bool {
+	if m.now.Sub(time.UnixMicro(batch.time)) < catalog.KeyLifetime {
+		return true
+	}
+	record := decodeIdentityRecord(m.store.Get((&identityCheck{table: m.table}).newIdentityKey(&batch.Identity)))
+	return batch.isRetracted && m.machine.extents[batch.id.Extent] != nil && record != nil && record.batch == batch.id
+}
+
 // predictOutcome classifies a batch with a key, or without an identity, that follows earlier in its group.
 func (m *model) predictOutcome(batch catalog.BatchSummary, earlier []catalog.BatchSummary) (catalog.Outcome, catalog.BatchID) {
 	if batch.Identity.Kind != catalog.ByKey {
 		return catalog.New, catalog.BatchID{}
 	}
 	for _, original := range m.batches {
-		if original.Identity.Hash == batch.Identity.Hash && m.now.Sub(time.UnixMicro(original.time)) < catalog.KeyLifetime {
-			if original.Identity.Digest != batch.Identity.Digest || original.isRetracted && m.machine.extents[original.id.Extent] != nil {
+		if original.Identity.Hash == batch.Identity.Hash && m.isRemembered(original) {
+			if original.Identity.Digest != batch.Identity.Digest || original.isRetracted {
 				return catalog.Conflict, catalog.BatchID{}
 			}
 			return catalog.Duplicate, original.id

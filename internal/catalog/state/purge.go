@@ -124,6 +124,7 @@ type DeleteExtents struct {
 func (c *DeleteExtents) apply(tx *transaction) (any, error) {
 	for _, id := range c.Extents {
 		if e := tx.extents[id]; e != nil && tx.isDeletable(e) {
+			tx.keepRetractions(e)
 			tx.removeExtent(e)
 		}
 	}

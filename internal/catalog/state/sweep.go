@@ -59,7 +59,9 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 		return tx.extents[snapshot.ExtentID(getLastNumber(key))] == nil
 	case identityPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil ||
-			hasElapsed(catalog.KeyLifetime, decodeIdentityRecord(encoded).time, tx.now)
+			decodeIdentityRecord(encoded).isExpired(tx.extents, tx.now, tx.version)
+	case retractionsPrefix:
+		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, tx.now)
 	case loadPrefix, retractedLoadPrefix, loadTagPrefix, sourcePrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:

@@ -32,6 +32,9 @@ type table struct {
 	ColumnsAddedAt []catalog.Revision `cbor:"42,keyasint,omitempty"`
 	// Purges is nil until an extent is purged.
 	Purges *purgeHistory `cbor:"43,keyasint,omitempty"`
+	// LegacyIdentitiesEnd is the time by which the identities that releases before 0.3.0 stored have
+	// expired, or 0 if there were none. It is nil until the table's first commit of version 3.
+	LegacyIdentitiesEnd *int64 `cbor:"50,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -107,12 +110,11 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 }
 
 func (t *table) describeAt(now int64) *catalog.Table {
-	cutoff := t.getCutoff(now)
-	if cutoff == noCutoff {
-		return t.Definition
-	}
 	description := *t.Definition
-	description.RetainedSince = &cutoff
+	description.HasLegacyIdentities = t.hasLegacyIdentities(now)
+	if cutoff := t.getCutoff(now); cutoff != noCutoff {
+		description.RetainedSince = &cutoff
+	}
 	return &description
 }
 

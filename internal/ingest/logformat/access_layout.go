@@ -57,6 +57,7 @@ const maxMatchAttempts = 1024
 // layoutMatcher cuts lines into the fields of a layout. It is not safe for concurrent use.
 type layoutMatcher struct {
 	*accessLayout
+	hasLegacyRules bool
 	// cells[i] receives fields[i].
 	cells []cell
 	// trailer is the text after the last field of a detected layout.
@@ -178,6 +179,9 @@ func (m *layoutMatcher) acceptsValue(field *layoutField, text []byte) bool {
 	// In a detected layout, a user name that begins with "- " is the sign of one more field before it.
 	if m.isDetected && field.name == userField && bytes.HasPrefix(text, []byte("- ")) {
 		return false
+	}
+	if m.hasLegacyRules {
+		return field.acceptsLegacyValue(text)
 	}
 	return field.fitsShape(text)
 }

@@ -35,6 +35,7 @@ type accessLogSyntax struct {
 	sourceIndexes []int
 	// isStored[i] is set if the layout's field i fills a column.
 	isStored []bool
+	rules    RuleSet
 }
 
 type accessLogSplitter struct {
@@ -49,7 +50,7 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 	if err != nil {
 		return err
 	}
-	syntax := &accessLogSyntax{newline: p.newline, layout: layout, isStored: make([]bool, len(layout.fields))}
+	syntax := &accessLogSyntax{newline: p.newline, layout: layout, isStored: make([]bool, len(layout.fields)), rules: p.options.Rules}
 	for index, field := range layout.fields {
 		name := field.name
 		if slices.Contains(syntax.names, name) {
@@ -151,7 +152,7 @@ func (s *accessLogSyntax) findRecord(data []byte, isFinal bool) (start, end int)
 }
 
 func (s *accessLogSyntax) newSplitter() splitter {
-	matcher := layoutMatcher{accessLayout: s.layout, cells: make([]cell, len(s.names))}
+	matcher := layoutMatcher{accessLayout: s.layout, cells: make([]cell, len(s.names)), hasLegacyRules: s.rules >= Release020Rules}
 	resolver := ambiguityResolver{accessLayout: s.layout, isStored: s.isStored, matchIndexes: make([][]int, len(s.layout.fields))}
 	return (&accessLogSplitter{accessLogSyntax: s, layoutMatcher: matcher, resolver: resolver}).splitRecord
 }
@@ -169,7 +170,7 @@ func (s *accessLogSplitter) splitRecord(record []byte) ([]cell, error) {
 	if err := s.matchLine(record); err != nil {
 		return nil, err
 	}
-	if !s.isDetected { // The quotes of the request fix the fields of a detected layout.
+	if !s.isDetected && !s.hasLegacyRules { // The quotes of the request fix the fields of a detected layout.
 		if _, err := s.resolver.resolveLine(record, s.cells); err != nil {
 			return nil, err
 		}
@@ -185,6 +186,8 @@ func (s *accessLogSplitter) isComment(line []byte) bool {
 	switch first := &s.fields[0]; {
 	case line[0] != '#':
 		return false
+	case s.hasLegacyRules:
+		return true
 	case s.isDetected:
 		return findRequestStart(line) < 0
 	case len(s.prefix) == 0 && (first.name == "remote_addr" || slices.Contains(accessLogAliases["ts"], first.name)):

@@ -109,10 +109,11 @@ func (b *builder) appendRow(cells []cell) error {
 		}
 	}
 	if b.timeIndex >= 0 && b.vectors[b.timeIndex].Numbers[b.rowCount] < b.timeCutoff && !isLastRowNull(&b.vectors[b.timeIndex]) {
+		recordTime := b.vectors[b.timeIndex].Numbers[b.rowCount]
 		b.discardPartialRow()
 		binding := &b.bindings[b.timeIndex]
 		cause := fmt.Errorf("%w, %s", errExpired, value.Timestamp.Format(value.NewIntKey(b.timeCutoff)))
-		return &recordError{column: binding.column.Name, value: binding.selectCell(cells).text, cause: cause}
+		return &recordError{column: binding.column.Name, value: binding.selectCell(cells).text, cause: cause, time: recordTime}
 	}
 	b.rowCount++
 	return nil
@@ -173,7 +174,7 @@ func (b *builder) rejectRecord(err error, unit string, reject Reject, record []b
 	}
 	reject.Column, reject.Message = recordErr.column, recordErr.Error()
 	reject.Value, reject.Record = makeStorable(recordErr.value), makeStorable(record)
-	reject.IsExpired = errors.Is(recordErr.cause, errExpired)
+	reject.IsExpired, reject.Time = errors.Is(recordErr.cause, errExpired), recordErr.time
 	b.rejects = append(b.rejects, reject)
 	b.rejectBytes += int(unsafe.Sizeof(reject)) + len(reject.Value) + len(reject.Message) + len(reject.Record)
 	return nil

@@ -16,6 +16,7 @@ var (
 	errLongText   = errors.New("is longer than the limit of 64 KiB")
 	errNotBoolean = errors.New("is not a boolean: expected true or false, yes or no, on or off, 1 or 0")
 	errNotInet    = errors.New("is not an inet: expected one IPv4 or IPv6 address without a port")
+	errOutOfRange = errors.New("is outside the range")
 	errExpired    = errors.New("is older than the table's retention cutoff")
 )
 
@@ -53,7 +54,11 @@ func parseNumber(text []byte, columnType value.Type, options *Options) (int64, e
 	case value.Timestamp:
 		return parseTimestamp(text, options)
 	case value.Double, value.Real:
-		return parseFloat(text, columnType, options.HasDecimalComma)
+		number, err := parseFloat(text, columnType, options.HasDecimalComma)
+		if errors.Is(err, errOutOfRange) && options.Rules >= Release010Rules && value.DecodeDouble(number) == 0 {
+			return number, nil
+		}
+		return number, err
 	case value.Boolean:
 		number, err := columnType.ParseNumber(string(text))
 		if err != nil {

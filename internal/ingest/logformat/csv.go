@@ -19,6 +19,7 @@ type csvSyntax struct {
 	// unnamedFields lists the fields without a name, which must be empty.
 	unnamedFields []int
 	emptyRows     string
+	rules         RuleSet
 }
 
 func (s *csvSyntax) findRecord(data []byte, isFinal bool) (start, end int) {
@@ -109,16 +110,16 @@ type csvSplitter struct {
 func (s *csvSyntax) newSplitter() splitter { return (&csvSplitter{csvSyntax: s}).splitRecord }
 
 func (s *csvSplitter) splitRecord(record []byte) ([]cell, error) {
-	if len(record) > 0 && record[0] == byteOrderMark[0] {
+	if len(record) > 0 && record[0] == byteOrderMark[0] && s.rules < Release010Rules {
 		record = bytes.TrimPrefix(record, []byte(byteOrderMark))
 	}
 	if err := s.splitFields(record); err != nil {
 		return nil, err
 	}
-	if s.isHeader() {
+	if s.rules < Release010Rules && s.isHeader() {
 		return nil, s.checkRepeatedHeader()
 	}
-	if s.otherHeaders.isHeader(s.cells) {
+	if s.rules == CurrentRules && s.otherHeaders.isHeader(s.cells) {
 		return nil, newInputError("%s looks like another header than the first, %s; remove a title, or load the two parts as separate files",
 			quoteExcerpt(record), quoteNames(s.names))
 	}

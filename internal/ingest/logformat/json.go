@@ -25,6 +25,9 @@ func (p *Parser) initJSON(binder *binder, head []byte, format Format) (err error
 	if syntax.isAccessLog {
 		syntax.initCDNFields(format)
 	}
+	if p.options.Rules >= Release010Rules {
+		p.envelope = syslogEnvelope{}
+	}
 	start, end := findLine(head, p.newline, true)
 	firstLine := bytes.TrimSpace(p.envelope.removePrefix(trimPadding(head[start:end])))
 	if syntax.isArray = bytes.HasPrefix(firstLine, []byte("[")); syntax.isArray {
@@ -135,7 +138,9 @@ func (s *jsonSyntax) newObjectSplitter() *jsonSplitter {
 func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	clear(s.cells)
 	clear(s.hasCell)
-	s.unescaped, record = s.unescaped[:0], trimPadding(record)
+	if s.unescaped = s.unescaped[:0]; s.binder.options.Rules < Release010Rules {
+		record = trimPadding(record)
+	}
 	start := skipSpace(record, 0)
 	if start == len(record) {
 		return nil, nil
@@ -219,7 +224,7 @@ func (s *jsonSplitter) readKey(text []byte, object *jsonObject, position int) *j
 }
 
 func (s *jsonSplitter) newKey(quoted []byte, prefix string) *jsonKey {
-	unescaped, ok := appendUnescaped([]byte(prefix), quoted[1:len(quoted)-1])
+	unescaped, ok := appendUnescaped([]byte(prefix), quoted[1:len(quoted)-1], s.binder.options.Rules)
 	if !ok {
 		return nil
 	}
@@ -266,7 +271,7 @@ func (s *jsonSplitter) scanCell(record []byte, offset int) (cell, int) {
 			return cell{kind: inputCell, text: record[offset+1 : end-1]}, end
 		}
 		start, ok := len(s.unescaped), false
-		if s.unescaped, ok = appendUnescaped(s.unescaped, record[offset+1:end-1]); !ok {
+		if s.unescaped, ok = appendUnescaped(s.unescaped, record[offset+1:end-1], s.binder.options.Rules); !ok {
 			return cell{}, -1
 		}
 		return cell{kind: decodedCell, text: s.unescaped[start:]}, end

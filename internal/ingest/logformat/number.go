@@ -84,7 +84,7 @@ func describeNumberError(err error, columnType value.Type, syntax string) error 
 	case err == nil:
 		return nil
 	case errors.Is(err, strconv.ErrRange):
-		return fmt.Errorf("is outside the range of %s", columnType)
+		return fmt.Errorf("%w of %s", errOutOfRange, columnType)
 	case columnType == value.Integer:
 		return fmt.Errorf("is not an integer: expected %s", syntax)
 	}

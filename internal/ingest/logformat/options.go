@@ -42,6 +42,8 @@ type Options struct {
 	GetTimeCutoff func() int64
 	// ReserveMemory, if set, is told each increase of the memory of a chunk's result. Its error ends the parse.
 	ReserveMemory func(byteCount int64) error
+	// Rules is CurrentRules for records that are to be stored.
+	Rules RuleSet
 	// layout is the declared layout of an access log. If it is nil, the first record decides.
 	layout *accessLayout
 }

@@ -23,6 +23,8 @@ type Reject struct {
 	Message, Record string
 	// IsExpired is set if the only fault of the record is a time before Options.GetTimeCutoff.
 	IsExpired bool
+	// Time is that of an expired record, in Unix microseconds.
+	Time int64
 }
 
 // RejectsColumns are the columns of a table of rejects.
@@ -73,6 +75,8 @@ type recordError struct {
 	column string
 	value  []byte
 	cause  error
+	// time is Reject.Time.
+	time int64
 }
 
 func newRecordError(format string, arguments ...any) error {

@@ -20,7 +20,7 @@ type rowMapping struct {
 
 // initMapping sets everything but the bindings, which depend on the header.
 func (m *rowMapping) initMapping(binder *binder, format Format) error {
-	m.options, m.isLog = binder.options, format != CSV && format != Parquet
+	m.options, m.isLog = binder.options, format != CSV && format != Parquet && binder.options.Rules < Release010Rules
 	if err := binder.checkOptions(); err != nil {
 		return err
 	}

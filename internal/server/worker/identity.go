@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"fmt"
+
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -51,6 +53,12 @@ func (i *Identity) bind(records logformat.Result, explicitShard string) (catalog
 		return catalog.NewContentIdentity(computeDigest(records), explicitShard), nil
 	}
 	return catalog.NewKeyIdentity(i.Key, computeDigest(records)), nil
+}
+
+// computeRequestDigest covers the uncompressed body and the options that decide its records. The catalog stores the result.
+func (w *write) computeRequestDigest() batch.Digest {
+	bodyDigest := xxh3.Hash128(w.body).Bytes()
+	return xxh3.Hash128(fmt.Appendf(bodyDigest[:], "%q %q %s", w.Format, w.Options.ConstantByColumn, w.Options.DescribeConversion())).Bytes()
 }
 
 // computeDigest covers the quarantined records too, so that requests that differ only in those are not duplicates.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -53,7 +54,9 @@ type write struct {
 	worker *Worker
 	shard  string
 	body   []byte
-	memory *memory.Reservation
+	// requestDigest is the catalog.Identity.RequestDigest.
+	requestDigest batch.Digest
+	memory        *memory.Reservation
 }
 
 // WriteBatch stores a batch, at most once per identity. After an error that is
@@ -69,6 +72,7 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 	if current.body, err = readRequestBody(current.memory, request); err != nil {
 		return nil, err
 	}
+	current.requestDigest = current.computeRequestDigest()
 	ctx, cancel := context.WithTimeout(ctx, WriteTimeout)
 	defer cancel()
 	return current.run(ctx)
@@ -78,43 +82,53 @@ func (w *Worker) WriteBatch(ctx context.Context, request *BatchRequest) (*BatchR
 // refusal that depends on the definition stands only if that is current. Otherwise the body is parsed again.
 func (w *write) run(ctx context.Context) (*BatchResult, error) {
 	table, err := w.worker.catalog.GetTable(ctx, w.Table)
+	if err == nil && w.needsLegacyLookup(table) {
+		table, err = w.worker.catalog.FetchTable(ctx, w.Table) // The cache does not notice when those identities expire.
+	}
 	for err == nil {
 		result, storeErr := w.parseAndStore(ctx, table)
-		code := errcode.Get(storeErr)
-		if code != errcode.NotFound && code != errcode.InvalidInput && code != errcode.TooLarge && code != errcode.Conflict {
+		isStale := errcode.Get(storeErr) == errcode.NotFound
+		if !isStale && !isRefusal(storeErr) {
 			return result, storeErr
 		}
 		usedDefinition := table.Schema.ComputeDigest()
 		table, err = w.worker.catalog.FetchTable(ctx, w.Table)
-		if err == nil && code != errcode.NotFound && table.Schema.ComputeDigest() == usedDefinition {
-			return nil, storeErr
+		if err == nil && !isStale && table.Schema.ComputeDigest() == usedDefinition {
+			if result, err := w.confirmRefusal(ctx, table, storeErr); errcode.Get(err) != errcode.NotFound {
+				return result, err
+			}
 		}
 	}
 	return nil, err
+}
+
+// isRefusal reports whether err tells a client to drop the batch because of its contents.
+func isRefusal(err error) bool {
+	code := errcode.Get(err)
+	return code == errcode.InvalidInput || code == errcode.TooLarge || code == errcode.Conflict
 }
 
 func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
 	if definition := table.Schema.ComputeDigest().String(); w.Definition != "" && w.Definition != definition {
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
 	}
-	parsed, err := w.parse(ctx, table.Schema)
+	if w.needsLegacyLookup(table) {
+		if original, err := w.findLegacyOriginal(ctx, table.Schema); original != nil || err != nil {
+			return original, err
+		}
+	}
+	parsed, err := w.parse(ctx, table.Schema, w.Options)
 	if err != nil {
 		return nil, err
-	}
-	if len(parsed.Rejects) > 0 {
-		if _, err := w.worker.log.CheckIdentities(ctx, table.Schema); err != nil {
-			return nil, err
-		}
 	}
 	return w.store(ctx, table.Schema, parsed)
 }
 
 // parse replaces the reservation of any earlier parse with that of its result.
-func (w *write) parse(ctx context.Context, table *schema.Table) (parsed logformat.Result, err error) {
+func (w *write) parse(ctx context.Context, table *schema.Table, options logformat.Options) (parsed logformat.Result, err error) {
 	table = table.OmitGeneratedColumns()
 	w.memory.Shrink(w.memory.GetBytes() - int64(cap(w.body)))
 	err = w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) (err error) {
-		options := w.Options
 		options.ReserveMemory = func(byteCount int64) error { return cmp.Or(w.memory.TryGrow(byteCount), cpu.Yield(ctx)) }
 		if w.Format == "" {
 			parsed.Batch, err = decodeBatch(w.body, table, options.ReserveMemory)
@@ -151,12 +165,25 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 	if err != nil {
 		return nil, err
 	}
+	identity = identity.WithRequestDigest(w.requestDigest)
+	if len(parsed.Rejects) > 0 {
+		// The retry of a stored batch may have other rejects than the original, and must not add them.
+		if original, err := w.findOriginal(ctx, table, candidate{identity, countRecords(parsed)}); original != nil || err != nil {
+			return original, err
+		}
+	}
+	storedOffsets, err := w.listStoredRejects(ctx, table, &parsed)
+	if err != nil {
+		return nil, err
+	}
 	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
 	records, err := w.addGeneratedColumns(ctx, table, parsed.Batch)
 	if err != nil {
 		return nil, err
 	}
-	if err := w.storeRejects(ctx, table, parsed.Rejects); err != nil {
+	recordCount := countRecords(parsed)
+	rejects := slices.DeleteFunc(parsed.Rejects, func(reject logformat.Reject) bool { return storedOffsets[reject.Offset] })
+	if _, err := w.storeRejects(ctx, table, rejects, rejectsPart{ColumnCount: len(table.Columns)}); err != nil {
 		return nil, err
 	}
 	request := replication.AppendRequest{Table: table, Shard: w.shard, Batch: records, Identity: identity}
@@ -165,9 +192,17 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 	}
 	appended, err := w.worker.log.Append(ctx, request)
 	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {
-		return w.storeUnexpired(ctx, table, identity)
-	} else if err != nil {
+		appended, err = w.storeUnexpired(ctx, table, identity)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return &BatchResult{AppendResult: appended, RejectedCount: len(parsed.Rejects)}, nil
+	return newBatchResult(appended, recordCount), nil
+}
+
+func countRecords(parsed logformat.Result) int { return parsed.Batch.RowCount + len(parsed.Rejects) }
+
+// newBatchResult takes the number of records in the body. Those that the batch, or the original of a duplicate, lacks were quarantined.
+func newBatchResult(appended replication.AppendResult, recordCount int) *BatchResult {
+	return &BatchResult{AppendResult: appended, RejectedCount: max(0, recordCount-int(appended.RecordCount))}
 }

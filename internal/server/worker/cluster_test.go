@@ -1,0 +1,110 @@
+package worker
+
+import (
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
+	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/replication"
+	"github.com/shardstat/shardstat/internal/storage/store/storetest"
+)
+
+const tableName, rejectsTableName = "requests", "requests_rejects"
+
+// cluster is one coordinator and two workers, with a table of the columns ts, object_id and response_bytes.
+type cluster struct {
+	t           *testing.T
+	coordinator *service.Service
+	worker      *Worker
+}
+
+func runCluster(t *testing.T, run func(*testing.T, *cluster)) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		network, mux, members := simnet.New(1), new(rpc.Mux), []rpc.Peer{{Name: "c0", Address: "c0"}}
+		defer network.Close()
+		coordinator, err := service.Open(service.Config{Consensus: consensus.Config{
+			Name: "c0", Members: members, Transport: network.Listen("c0", mux), FS: vfstest.NewMemory(), Directory: "raft", State: new(kvtest.Memory),
+		}})
+		require.NoError(t, err)
+		defer coordinator.Close()
+		coordinator.Register(mux)
+		require.NoError(t, consensus.Initialize(t.Context(), network.Listen("admin", new(rpc.Mux)), members))
+		c := &cluster{t: t, coordinator: coordinator}
+		for _, name := range []string{"w0", "w1"} {
+			mux := new(rpc.Mux)
+			transport := network.Listen(name, mux)
+			c.worker, err = Start(t.Context(), Config{Mux: mux, Parallelism: 1, Storage: replication.Config{
+				FS: vfstest.NewMemory(), Directory: "data", Self: rpc.Peer{Name: name, Address: name}, Zone: name, Transport: transport,
+				Catalog: catalog.NewClient(transport, members), Policy: storetest.SmallPolicy, Limits: replication.DefaultLimits,
+			}})
+			require.NoError(t, err)
+			defer c.worker.Close()
+		}
+		_, err = coordinator.CreateTable(t.Context(), tableName, logformat.AccessLogColumns[:3], schema.Layout{}, false)
+		require.NoError(t, err)
+		run(t, c)
+	})
+}
+
+// testRequest has JSON lines, unless parameters has a log_format.
+type testRequest struct{ parameters, body string }
+
+func (c *cluster) newBatchRequest(request testRequest, identity Identity) *BatchRequest {
+	parameters, err := url.ParseQuery(request.parameters)
+	require.NoError(c.t, err)
+	options, err := logformat.ParseOptions(parameters)
+	require.NoError(c.t, err)
+	format, err := logformat.GetBodyFormat("application/x-ndjson", &options)
+	require.NoError(c.t, err)
+	return &BatchRequest{Table: tableName, Identity: identity, Body: strings.NewReader(request.body), Format: format, Options: options}
+}
+
+func (c *cluster) writeBatch(request testRequest, identity Identity) BatchResult {
+	c.t.Helper()
+	result, err := c.worker.WriteBatch(c.t.Context(), c.newBatchRequest(request, identity))
+	require.NoError(c.t, err)
+	return *result
+}
+
+// newWrite returns an attempt of request, whose steps the caller runs.
+func (c *cluster) newWrite(request testRequest, identity Identity) *write {
+	attempt := &write{BatchRequest: c.newBatchRequest(request, identity), worker: c.worker, shard: c.worker.name, body: []byte(request.body)}
+	attempt.memory, attempt.requestDigest = c.worker.memory.NewReservation(memory.Ingest, "the batch"), attempt.computeRequestDigest()
+	require.NoError(c.t, attempt.memory.TryGrow(int64(cap(attempt.body))))
+	return attempt
+}
+
+func (c *cluster) getTable() *catalog.Table {
+	table, err := c.coordinator.GetTable(c.t.Context(), tableName)
+	require.NoError(c.t, err)
+	return table
+}
+
+func (c *cluster) addColumn(column schema.Column) {
+	_, err := c.coordinator.AddColumn(c.t.Context(), tableName, column, false)
+	require.NoError(c.t, err)
+}
+
+func (c *cluster) countStoredRecords(table string) (recordCount int) {
+	status, err := c.coordinator.GetStatus(c.t.Context())
+	require.NoError(c.t, err)
+	for _, shard := range status.Shards {
+		if shard.Table == table {
+			recordCount += int(shard.RecordCount)
+		}
+	}
+	return recordCount
+}
