@@ -218,6 +218,13 @@ func TestCopyThatDoesNotFitGoesToAWorkerWithSpace(t *testing.T) {
 	require.Equal(t, Repair{Add: []snapshot.WorkerID{3}}, topology.PlanRepair([]Copy{{Worker: 0}, {Worker: 1, IsIncomplete: true}}, false, states))
 }
 
+func TestDamagedCopiesOnFullDisksServeANewTarget(t *testing.T) {
+	topology, damaged := newTestTopology(3, 1), []Copy{{Worker: 0, IsIncomplete: true}, {Worker: 1, IsIncomplete: true}}
+	require.Equal(t, Repair{}, topology.PlanRepair(damaged, false, []CopyVerificationState{Verified, Verified, Verified}))
+	states := []CopyVerificationState{VerifiedWithoutSpace, VerifiedWithoutSpace, Verified}
+	require.Equal(t, Repair{Add: []snapshot.WorkerID{2}}, topology.PlanRepair(damaged, false, states))
+}
+
 func TestLostDiskIsSharedByManyTargetsButFewPairs(t *testing.T) {
 	const workerCount, dayCount = 100, 60
 	topology, states := newTestTopology(workerCount, 1), slices.Repeat([]CopyVerificationState{Verified}, workerCount)

@@ -64,7 +64,7 @@ func (w *workerLoad) isStalled() bool { return w.stallTime > stallTimeout }
 
 // copySummary describes the copies of one extent. An expected copy is one that will stay, and is or will become complete.
 type copySummary struct {
-	// sourceCount counts the complete copies on workers that are up.
+	// sourceCount counts the copies on workers that are up, except those that can still be repaired in place.
 	expectedCount, sourceCount int
 	// anchor is the worker whose partners are preferred for a new copy.
 	anchor snapshot.WorkerID
@@ -82,9 +82,10 @@ func (t *Topology) summarizeCopies(copies []Copy, isRecent bool, states []CopyVe
 	}
 	for _, held := range copies {
 		worker, state := &t.workers[held.Worker], states[held.Worker]
-		isSource := !worker.IsDown && !held.IsIncomplete
+		refusesData := worker.IsDiskFull || state == VerifiedWithoutSpace
+		isSource := !worker.IsDown && (!held.IsIncomplete || refusesData)
 		summary.sourceCount += toInt(isSource)
-		cannotComplete := held.IsIncomplete && (worker.IsDiskFull || state == VerifiedWithoutSpace || worker.stallTime>>(targetCount-1) > stallTimeout)
+		cannotComplete := held.IsIncomplete && (refusesData || worker.stallTime>>(targetCount-1) > stallTimeout)
 		// Waiting for a reboot saves nothing if the copy there has yet to be fetched.
 		isReplaced := state == Lost || state == Absent && (isRecent || held.IsIncomplete)
 		if isReplaced || worker.IsDraining || cannotComplete {
