@@ -12,6 +12,9 @@ import (
 // Client is a worker's access to the catalog. It is safe for concurrent use.
 // Every call retries until its context ends, and then fails with errcode.CatalogUnavailable.
 type Client struct {
+	// OnUnreachable, if set before Register, is called whenever the leader fails to call the worker back.
+	OnUnreachable func(error)
+
 	leader *leader.Client
 
 	mu sync.Mutex

@@ -53,12 +53,29 @@ type Session struct {
 func (c *Client) Register(ctx context.Context, registration Registration, storage Storage) (*Session, error) {
 	session := &Session{client: c, storage: storage, registration: registration}
 	session.reconciler = newReconciler(session)
-	reply, err := session.register(ctx)
+	reply, err := session.registerWhenReachable(ctx)
 	if err != nil {
 		return nil, err
 	}
 	session.registration.ClusterID = reply.ClusterID
 	return session, nil
+}
+
+// registerWhenReachable retries while the leader cannot call the worker, which may be a lost message as well as a wrong address.
+func (s *Session) registerWhenReachable(ctx context.Context) (*RegisterReply, error) {
+	const minDelay, maxDelay = 100 * time.Millisecond, 5 * time.Second
+	for delay := minDelay; ; delay = min(2*delay, maxDelay) {
+		reply, err := s.register(ctx)
+		if errcode.Get(err) != errcode.ShardUnavailable {
+			return reply, err
+		}
+		if s.client.OnUnreachable != nil {
+			s.client.OnUnreachable(err)
+		}
+		if clock.Sleep(ctx, delay) != nil {
+			return nil, err
+		}
+	}
 }
 
 func (s *Session) register(ctx context.Context) (*RegisterReply, error) {

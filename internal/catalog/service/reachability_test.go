@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,10 @@ func TestWorkerThatCannotBeCalledIsNotRegistered(t *testing.T) {
 		worker := c.workers[0]
 		require.NoError(c.t, worker.stop())
 		c.dropCallsTo(worker.name)
-		_, err := worker.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: worker.name, Address: "wrong:7000"}}, worker)
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		worker.client.OnUnreachable = func(error) { cancel() }
+		_, err := worker.client.Register(ctx, catalog.Registration{Peer: rpc.Peer{Name: worker.name, Address: "wrong:7000"}}, worker)
 		require.ErrorContains(c.t, err, "--advertise-host")
 		require.Equal(c.t, worker.address, c.getStatus().Workers[0].Peer.Address)
 	})

@@ -60,6 +60,7 @@ func RunWorker(ctx context.Context, options *WorkerOptions) error {
 	}
 	fatal := make(chan error, 1)
 	storage.OnFatal = func(err error) { fatal <- err }
+	storage.Catalog.OnUnreachable = func(err error) { p.logger.Warn("cannot join the cluster yet", "error", err) }
 	p.logger.Info("joining the cluster", "listen", storage.Self.Address, "http", storage.HTTPURL)
 	startContext, endStart := context.WithCancel(ctx)
 	go p.logJoinFailures(startContext, storage.Catalog)

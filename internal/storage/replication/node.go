@@ -15,8 +15,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -128,26 +126,11 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 		return nil, err
 	}
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
-	session, err := n.registerWhenReachable(ctx, registration)
+	session, err := config.Catalog.Register(ctx, registration, replicaStorage{n})
 	if err != nil || clusterID != 0 {
 		return session, err
 	}
 	return session, writeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID())
-}
-
-// registerWhenReachable retries while the leader cannot call this worker, which may be a passing partition as well as a wrong address.
-func (n *Node) registerWhenReachable(ctx context.Context, registration catalog.Registration) (*catalog.Session, error) {
-	const maxDelay = 5 * time.Second
-	for delay := retryDelay; ; delay = min(2*delay, maxDelay) {
-		session, err := n.config.Catalog.Register(ctx, registration, replicaStorage{n})
-		if errcode.Get(err) != errcode.ShardUnavailable {
-			return session, err
-		}
-		n.config.Logger.Warn("cannot join the cluster yet", "error", err)
-		if clock.Sleep(ctx, delay) != nil {
-			return nil, err
-		}
-	}
 }
 
 // reportDamage may drop a report during Open, because the session then checks every copy.
