@@ -65,5 +65,3 @@ func (t *table) hasLegacyIdentities(now int64) bool {
 func (t *table) hasCommits() bool {
 	return t.Expiry.Horizon != noHorizon || slices.ContainsFunc(t.entries, func(listed entry) bool { return listed.extent.Totals.BatchCount > 0 })
 }
-
-const retractionsPrefix keyPrefix = 'd' // extent -> deletedRetractions

@@ -49,6 +49,8 @@ type header struct {
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
 	// ImportAttempt is nonzero from BeginImport until FinishImport.
 	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
+	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
+	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
 	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }
@@ -166,6 +168,7 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	m.unsweptKeyCount++
 	tx := &transaction{Machine: m, store: store, version: proposal.Version}
 	tx.advanceTime(proposal.Time.UnixMicro())
+	tx.maybeSkipLostColumnIDs()
 	result := tx.applyOnce(proposal)
 	m.compactTables()
 	if m.isRosterStale {

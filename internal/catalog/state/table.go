@@ -35,6 +35,8 @@ type table struct {
 	// LegacyIdentitiesEnd is the time by which the identities that releases before 0.3.0 stored have
 	// expired, or 0 if there were none. It is nil until the table's first commit of version 3.
 	LegacyIdentitiesEnd *int64 `cbor:"50,keyasint,omitempty"`
+	// MinColumnID is the lowest ID of a new column. Commands that the catalog has lost may have issued those below it.
+	MinColumnID schema.ColumnID `cbor:"51,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -124,21 +126,21 @@ func (tx *transaction) redefineTable(t *table, definition *catalog.Table) *catal
 	return definition
 }
 
-// appendColumns returns a copy of base with more columns, whose IDs it assigns.
-func appendColumns(base *schema.Table, columns []schema.Column) (*schema.Table, error) {
+// appendColumns returns a copy of base with more columns, whose IDs it assigns from firstID on.
+func appendColumns(base *schema.Table, columns []schema.Column, firstID schema.ColumnID) (*schema.Table, error) {
 	if columnCount := len(base.Columns) + len(columns); columnCount == 0 || columnCount > catalog.MaxColumnCount {
 		return nil, errcode.New(errcode.InvalidInput, "table %q would have %d columns; expected 1 to %d",
 			base.Name, columnCount, catalog.MaxColumnCount)
 	}
 	extended := &schema.Table{ID: base.ID, Name: base.Name, Columns: slices.Clone(base.Columns), Layout: base.Layout}
-	for _, column := range columns {
+	for index, column := range columns {
 		if err := catalog.CheckName("column", column.Name); err != nil {
 			return nil, err
 		}
 		if _, exists := extended.FindColumn(column.Name); exists {
 			return nil, errcode.New(errcode.Conflict, "table %q already has a column %q", base.Name, column.Name)
 		}
-		column.ID = schema.ColumnID(len(extended.Columns) + 1)
+		column.ID = firstID + schema.ColumnID(index)
 		extended.Columns = append(extended.Columns, column)
 	}
 	return extended, nil
@@ -170,7 +172,7 @@ func (c *CreateTable) apply(tx *transaction) (any, error) {
 	if err := tx.checkNewTable(c.Name); err != nil {
 		return nil, err
 	}
-	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name, Layout: c.Layout}, c.Columns)
+	tableSchema, err := appendColumns(&schema.Table{ID: tx.NextTable, Name: c.Name, Layout: c.Layout}, c.Columns, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +198,7 @@ func (c *AddColumn) apply(tx *transaction) (any, error) {
 	if _, exists := t.Definition.Schema.FindColumn(c.Column.Name); exists && c.IfNotExists {
 		return t.Definition, nil
 	}
-	tableSchema, err := appendColumns(t.Definition.Schema, []schema.Column{c.Column})
+	tableSchema, err := appendColumns(t.Definition.Schema, []schema.Column{c.Column}, t.getNextColumnID())
 	if err != nil {
 		return nil, err
 	}

@@ -159,6 +159,16 @@ func TestInitRunsOnceAndRecoverRestoresQuorum(t *testing.T) {
 	require.Contains(t, output, "c0")
 	writeSample(t, api, "w0")
 	require.Equal(t, "6", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
+
+	// The IDs of these columns do not follow those of the others.
+	runQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")
+	runQuery(t, api, "ALTER TABLE requests ADD COLUMN site text GENERATED ALWAYS AS (upper(pop)) STORED")
+	added := newSampleBatch("w0")
+	added.Body = []byte("pop,response_bytes\nfra1,5\n")
+	_, err = api.WriteBatch(t.Context(), added)
+	require.NoError(t, err)
+	require.Equal(t, "FRA1|fra1|5", formatRows(runQuery(t, api,
+		"SELECT site, mode(pop), median(response_bytes) FROM requests WHERE length(pop) = 4 GROUP BY site")))
 }
 
 func waitUntilLogged(t *testing.T, cluster *localcluster.Cluster, id, text string, count int) {
