@@ -2,16 +2,30 @@ package catalog
 
 import (
 	"context"
+	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 )
 
-// CheckImportProcedure is the procedure of Client.CheckImportAttempt.
+// CheckImportProcedure is the procedure of Session.CheckImportAttempt.
 var CheckImportProcedure = leader.Procedure[Revision, struct{}]{Method: 40}
 
-// CheckImportAttempt returns errcode.Conflict unless the restore that began
-// at revision attempt is the latest one, and has not finished. It is linearizable.
-func (c *Client) CheckImportAttempt(ctx context.Context, attempt Revision) error {
-	_, err := CheckImportProcedure.Call(ctx, c.leader, &attempt)
+const (
+	importCheckTimeout     = time.Minute
+	assignmentPollInterval = 20 * time.Millisecond
+)
+
+// CheckImportAttempt returns errcode.Conflict unless the restore that began at revision attempt is the latest one, and has
+// not finished. That check is linearizable. It then waits until the worker has deleted the copies that
+// were removed before the restore, because the backup may have extents with the same IDs.
+func (s *Session) CheckImportAttempt(ctx context.Context, attempt Revision) error {
+	ctx, cancel := context.WithTimeout(ctx, importCheckTimeout)
+	defer cancel()
+	_, err := CheckImportProcedure.Call(ctx, s.client.leader, &attempt)
+	for err == nil && Revision(s.reconciler.verifiedRevision.Load()) < attempt {
+		s.reconciler.observeRevision(attempt)
+		err = clock.Sleep(ctx, assignmentPollInterval)
+	}
 	return err
 }

@@ -63,7 +63,7 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		return nil, err
 	}
 	log.Register(config.Mux)
-	archive.Register(config.Mux, log.GetStore(), storage.Catalog)
+	archive.Register(config.Mux, log.GetStore(), log)
 	queries := driver.NewService(driver.Config{
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), Summaries: log.GetStore(), Scratch: log.GetStore(),
 		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,

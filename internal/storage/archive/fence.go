@@ -11,7 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
-// AttemptChecker is the part of catalog.Client that fences restores.
+// AttemptChecker is the part of catalog.Session that fences restores.
 type AttemptChecker interface {
 	CheckImportAttempt(ctx context.Context, attempt catalog.Revision) error
 }
