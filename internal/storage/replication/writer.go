@@ -81,7 +81,7 @@ func (w *shardWriter) startGroupsLocked() {
 		w.running.Add(1)
 		w.node.goroutines.Go(func() {
 			defer w.running.Done()
-			idleStream.writeGroup(group)
+			idleStream.writeGroupAndRecover(group)
 			w.node.mu.Lock()
 			defer w.node.mu.Unlock()
 			idleStream.isBusy = false
