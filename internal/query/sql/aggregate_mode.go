@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"slices"
+
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -26,4 +28,39 @@ func (a aggregateBinder) restoreCommonScale(trimmed, argument *expression.Node) 
 	scale := a.Call(expression.NumericScale, argument)
 	minScale, maxScale := a.bindExtreme(plan.Min, scale), a.bindExtreme(plan.Max, scale)
 	return a.Call(expression.Case, a.Call("=", minScale, maxScale), a.Call("round", trimmed, minScale), trimmed)
+}
+
+func isWeighted(call plan.Call) bool { return call.Weight != nil }
+
+// computeModesSeparately replaces the records of r by the rows of step. The weighted modes need finer groups than a call such as
+// a percentile allows, so each of the two kinds runs as a subquery. Both return the same groups in the same order.
+func (b *binder) computeModesSeparately(r *relation, step *plan.Grouping) {
+	var parts [2]*relation
+	for partIndex := range parts {
+		part := *r
+		part.steps = slices.Clip(part.steps)
+		var calls []plan.Call
+		cells := slices.Clone(step.Keys)
+		for _, call := range step.Calls {
+			cell := expression.NewNull(getResultType(call))
+			if isWeighted(call) == (partIndex == 0) {
+				cell, calls = expression.NewInput(cell.Type, firstAggregateSlot+len(calls)), append(calls, call)
+			}
+			cells = append(cells, cell)
+		}
+		replace := b.addGrouping(&part, step.Keys, calls, "")
+		part.columns = mapSlice(cells, func(cell *expression.Node) namedColumn { return namedColumn{node: replace(cell)} })
+		parts[partIndex] = b.computeRelation(&part)
+	}
+	modes, whole := parts[0], parts[1]
+	whole.rows, whole.columns = mapSlice(whole.rows, slices.Clone), r.columns
+	for callIndex, call := range step.Calls {
+		if cellIndex := len(step.Keys) + callIndex; isWeighted(call) {
+			whole.origins[cellIndex] = modes.origins[cellIndex]
+			for index, row := range whole.rows {
+				row[cellIndex] = modes.rows[index][cellIndex]
+			}
+		}
+	}
+	*r = *whole
 }

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,5 +28,13 @@ func TestGroupOfEqualIntervalsIgnoresTheOrderOfReplies(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, actual, 1, text)
 		require.Equal(t, expected, actual, text)
+	}
+}
+
+func TestModeOfIntervalsNeedsNoSingleRecords(t *testing.T) {
+	for _, other := range []string{"count(*)", "median(size)"} {
+		bound, err := bindText("SELECT url, mode(age(ts, now())), "+other+" FROM t GROUP BY 1", newEnvironment())
+		require.NoError(t, err)
+		require.NotContains(t, strings.Join(bound.DescribePlans(testTable), "\n"), "Records:")
 	}
 }

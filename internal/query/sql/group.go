@@ -67,17 +67,7 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 		condition = b.Call(">", rowCount, expression.NewInteger(value.Bigint, 0))
 	}
 	step.Calls = collected.calls
-	steps, callResults := b.splitDistinctCollection(step)
-	if steps == nil || !r.isRecords() {
-		steps, callResults = []plan.Step{{Group: step}}, nil
-	}
-	if !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
-		r.steps = slices.Clone(r.steps)
-		for len(r.steps) > 0 && r.steps[len(r.steps)-1].Sort != nil { // The order of a subquery does not affect the groups.
-			r.steps = r.steps[:len(r.steps)-1]
-		}
-	}
-	r.steps, r.width = append(r.steps, steps...), len(step.Keys)+len(step.Calls)
+	callResults := b.addGroupSteps(r, step)
 	resolveSlot := func(input *expression.Node) *expression.Node {
 		switch {
 		case !isSlot(input) || input.Input >= firstWindowSlot:
@@ -100,6 +90,25 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 			return nil
 		}).ReplaceInputs(resolveSlot)
 	}
+}
+
+// addGroupSteps makes the rows of r those of step. It returns the result of each call, or nil if those are plain cells.
+func (b *binder) addGroupSteps(r *relation, step *plan.Grouping) (callResults []*expression.Node) {
+	steps, callResults := b.splitDistinctCollection(step)
+	if steps == nil && r.isRecords() && slices.ContainsFunc(step.Calls, isWeighted) {
+		b.computeModesSeparately(r, step)
+		return nil
+	} else if steps == nil || !r.isRecords() {
+		steps, callResults = []plan.Step{{Group: step}}, nil
+	}
+	if !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
+		r.steps = slices.Clone(r.steps)
+		for len(r.steps) > 0 && r.steps[len(r.steps)-1].Sort != nil { // The order of a subquery does not affect the groups.
+			r.steps = r.steps[:len(r.steps)-1]
+		}
+	}
+	r.steps, r.width = append(r.steps, steps...), len(step.Keys)+len(step.Calls)
+	return callResults
 }
 
 func isCollect(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }

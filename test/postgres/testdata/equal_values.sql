@@ -15,3 +15,4 @@ SELECT cardinality(array_agg(DISTINCT n)) FROM (VALUES (1.0), (1.00), (2), (NULL
 SELECT mode() WITHIN GROUP (ORDER BY n) FROM (VALUES (1.50), (1.50), (2.25)) v (n)
 SELECT mode() WITHIN GROUP (ORDER BY CASE WHEN is_cached THEN 0.10 ELSE 0.20 END) FROM requests
 WITH RECURSIVE r (n) AS (SELECT 1.0 UNION SELECT 1.00 FROM r) SELECT count(*) FROM r
+SELECT ts::date, round(hops / 4.0, hops / 9), sum(ratio), mode() WITHIN GROUP (ORDER BY port % 3 * interval '1 mon'), count(*) FROM requests GROUP BY 1, 2 HAVING count(*) > 1 ORDER BY 1, 2
