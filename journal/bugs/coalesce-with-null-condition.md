@@ -1,0 +1,7 @@
+# `WHERE coalesce(flag, NULL)` matched nothing
+
+- **Found by:** A model tester of the SQL dialect.
+- **Symptom:** The count was 0.
+- **Cause:** `translateTest` took every call with a NULL constant for `IN`.
+- **Fix:** It checks the operator.
+- **Test:** `TestSameAnswersAsPostgres/predicates.sql`

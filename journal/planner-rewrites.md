@@ -1,0 +1,56 @@
+# When each rewrite of the planner keeps the answer
+
+Model testers found eight statements whose meaning the planner changed. Each came from a rewrite whose condition was nowhere written down.
+A model then read every rewrite. "Outside" names a case just beyond the condition; a file is in `test/postgres/testdata`, and `draw...` is a generator of that test.
+Whoever adds a rewrite adds a row and such a case.
+
+## Steps
+
+| Rewrite | It keeps the answer if | Outside |
+|---|---|---|
+| A subquery's columns are inlined | Nothing later makes a column NULL. Joins and series compute their sides first, and grouping sets use stand-ins. | grouping_set_keys.sql |
+| A `WITH` query is bound at each use | It sees the outer columns of its definition, and all uses break ties by the same columns. | tied_limits.sql, subquery_identity.sql |
+| A filter moves before a sort, a window or a grouping | It cannot fail, and reads only group keys, or partition keys that have one key per value. It never passes a limit or a grouping without keys. | equal_values.sql, `drawPipeline` |
+| A sort before a grouping is dropped | No limit follows it, and no call collects values. | `drawPipeline` |
+| A constant key is dropped | No rows still give no group, and the constant does not fail. | value_errors.sql, grouping_set_keys.sql |
+| A key becomes a time bucket | The key is a strictly increasing function of the bucket's start. | `drawKey` |
+| A key is normalized | The result is equal, and sorts alike, exactly where the value does. The group prints its smallest key. | equal_values.sql |
+| `DISTINCT` calls and weighted modes use two groupings | Every other call merges without rounding. | `drawEqualValues` |
+| `sum(total) OVER ()` becomes a subquery | No filter lies between the groups and the window, and the total is a count or a sum of integers. | rounded_totals.sql |
+| Top-k | The sort key is a strictly increasing function of the total, filters only cut off the end, and windows only number the same ranking. | rounded_totals.sql |
+| A limit or a `row_number` bound enters the scan | It is the first step after the filters, and its keys are normalized. | equal_values.sql |
+| A series joins in the plan, and bounds the scan | It is the plain left side of a left join on one equality. | `drawSeries` |
+| Equalities become the keys of a join | They cannot fail, and each operand reads one side. | predicates.sql, `drawPipeline` |
+| `unnest` and `regexp_matches` become steps | A key precedes the grouping. Others follow the windows, and follow `DISTINCT ON` only under a sort that uses none of them. | set_returning_items.sql |
+| A recursion reads only the last round's rows | It refers to itself once, outside aggregates, subqueries, nullable sides and differences. | invalid_queries.sql |
+| Steps are split among verifiers, or an export's pages | Each step keeps rows with equal split keys together. | `TestSplitStepsGiveTheSameResult`, `TestPagesAddUpToTheResult` |
+
+## Expressions
+
+| Rewrite | It keeps the answer if | Outside |
+|---|---|---|
+| A test becomes intervals of a column | The function cannot fail, is NULL only for NULL, and decreases only at a zone's transition. A NULL constant decides only `IN` and `IS DISTINCT FROM`. | predicates.sql, `drawCondition` |
+| A function moves out of `min`, `max`, a percentile, `count` or `IS NULL` | It does not decrease, and is NULL only for NULL. Its errors in other records are lost. | `drawExpressionAggregate` |
+| A fraction is shortened to 64 bits | No `k/n` lies between the two. | percentile_quotients.sql |
+| `count(alias.*)` is `count(*)` | There is no `DISTINCT`, and no outer join can omit the alias. | predicates.sql |
+| A generated column replaces its expression | The test is no predicate as written, and the column is computed after its guards. | `TestGeneratedColumnKeepsTheWindow`, `TestGeneratedColumnIsNotComputedBeforeItsGuard` |
+| A derived column is evaluated once per time stride, interval or step | It is constant there. For a step, equal results at both ends must imply that, also with infinities and NaN. | predicates.sql, `drawKey` |
+
+## `Node.Equal`
+
+It means that two nodes have the same value in every row of one relation.
+
+| Use | That suffices if |
+|---|---|
+| Sharing an aggregate call, a group key, a derived or generated column, an operand of `nullif`, or an expansion | A callback's name and constant identify its function. Collecting calls are never shared, since their order is not compared. |
+| Matching an expression with a key of `GROUP BY`, `DISTINCT ON` or a partition; an ambiguous output name | Always. It accepts some statements that PostgreSQL refuses as ungrouped, with the only possible value. |
+| Matching a key of a grouping set | Never alone: equal keys become NULL separately, so they are compared as stand-ins. |
+| Recognizing a constant | The types agree. Scales are compared too, so 1.0 and 1.00 only miss a rewrite. |
+
+## What is left
+
+- A division of numerics counts as non-decreasing, but its scale depends on the leading digits of the dividend. By reading, two dividends that agree in
+  16 digits can have quotients in the reverse order, so `max(x / 3.0)` is the quotient of the largest `x`, and PostgreSQL's may be another in its last places. Not reproduced.
+- PostgreSQL 15 is wrong itself in two places, which the tests avoid with `MATERIALIZED` and `OFFSET 0`. It drops a sort key that is constant or repeated before
+  grouping sets, and it moves a test of an interval's text before a window that is partitioned by the interval.
+- A constant or a subquery that fails is an error even where PostgreSQL never evaluates it, as on one side of a join whose other side is `WHERE false`.
