@@ -2,7 +2,7 @@
 //
 // A Client fails over by itself: a request that meets a dead, paused or
 // overloaded node is repeated on the next one. Writes keep their idempotency
-// key across attempts, so a retry never stores a batch twice.
+// key or request ID across attempts, so a retry never takes effect twice.
 package client
 
 import (

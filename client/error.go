@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 )
 
 // ErrorResponse is the body of every response with status 400 or above.
@@ -18,6 +19,8 @@ type Error struct {
 	// Code is the class of the error, such as "invalid_input" or "shard_unavailable".
 	Code    string `json:"code"`
 	Message string `json:"message"`
+	// catalogTime is the value of HeaderCatalogTime, or zero.
+	catalogTime time.Time
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -179,7 +179,9 @@ func (c *Client) roundTrip(ctx context.Context, server string, request *request)
 	case response.StatusCode == http.StatusTemporaryRedirect:
 		return decodeRedirect(response)
 	case response.StatusCode >= http.StatusMultipleChoices:
-		return decodeError(response.StatusCode, body)
+		nodeError := decodeError(response.StatusCode, body)
+		nodeError.catalogTime, _ = time.Parse(time.RFC3339, response.Header.Get(HeaderCatalogTime)) // Most errors have none.
+		return nodeError
 	case request.result == nil:
 		return nil
 	}

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -28,7 +29,18 @@ type Import struct {
 	pendingBytes int
 }
 
+// ErrImportFinished is the error of BeginImport if an earlier attempt of the same request has finished the import.
+var ErrImportFinished = errors.New("an earlier attempt of the request has finished the import")
+
+// proposeImportStep gives the client's request ID only to the first and the last command, and its time only to the first.
 func proposeImportStep[Value any](ctx context.Context, s *Service, command state.Command) (Value, error) {
+	switch command.(type) {
+	case *state.BeginImport:
+	case *state.FinishImport:
+		ctx = WithAttempt(ctx, Attempt{GetID: getAttempt(ctx).GetID})
+	default:
+		ctx = WithAttempt(ctx, Attempt{})
+	}
 	ctx, cancel := context.WithTimeout(ctx, importStepTimeout)
 	defer cancel()
 	return propose[Value](ctx, s, command)
@@ -37,6 +49,9 @@ func proposeImportStep[Value any](ctx context.Context, s *Service, command state
 // BeginImport fails with errcode.Conflict unless the catalog is empty. It discards any unfinished import.
 func (s *Service) BeginImport(ctx context.Context) (*Import, error) {
 	attempt, err := proposeImportStep[state.ImportAttempt](ctx, s, new(state.BeginImport))
+	if err == nil && attempt == 0 {
+		return nil, ErrImportFinished
+	}
 	for startKey := []byte{0}; err == nil && len(startKey) > 0; {
 		startKey, err = proposeImportStep[[]byte](ctx, s, &state.ClearRecords{Attempt: attempt, StartKey: startKey})
 	}

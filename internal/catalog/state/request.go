@@ -75,7 +75,9 @@ func (tx *transaction) applyOnce(p Proposal) Result {
 	if tx.ImportAttempt == 0 || isAllowedDuringImport(p.Command) {
 		result.value, result.err = p.Command.apply(tx)
 	}
-	if p.RequestID != 0 {
+	// The result of a restore is that of its FinishImport. Until then, each attempt starts the import again.
+	_, isBeginImport := p.Command.(*BeginImport)
+	if isUnfinished := isBeginImport && result.err == nil && tx.version >= version3; p.RequestID != 0 && !isUnfinished {
 		tx.storeResult(p.RequestID, result)
 	}
 	return result

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 
@@ -46,6 +47,9 @@ type restoreJob struct {
 
 func (j *restoreJob) restoreBackup(ctx context.Context) error {
 	catalogImport, err := j.catalog.BeginImport(ctx)
+	if errors.Is(err, service.ErrImportFinished) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

@@ -113,11 +113,7 @@ func (a adminAPI) pinSnapshot(ctx context.Context, incoming *request) (any, erro
 	if err := incoming.decodeJSON(&body); err != nil {
 		return nil, err
 	}
-	snapshotID, err := a.catalog.ResolveSnapshot(ctx, body.Snapshot)
-	if err != nil {
-		return nil, err
-	}
-	pin, err := a.catalog.PinSnapshot(ctx, incoming.PathValue("name"), snapshotID)
+	pin, err := a.catalog.PinReference(ctx, incoming.PathValue("name"), body.Snapshot)
 	return convertPin(pin), err
 }
 

@@ -65,7 +65,7 @@ func (serve endpoint) callAndRecover(incoming *request) (body any, err error) {
 			err = panics.ReportCause(cause)
 		}
 	}()
-	return serve(incoming)
+	return serveAttempt(incoming, serve)
 }
 
 // router applies the checks that every request passes.

@@ -22,6 +22,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 // Limits on a server and on each of its sessions.
@@ -140,7 +141,7 @@ func (s *Server) serveConnection(connection net.Conn) {
 	}()
 	session := newSession(s, connection)
 	defer s.removeSession(session)
-	if err := session.run(s.running); err != nil {
+	if err := session.run(link.WithClientConnection(s.running, connection)); err != nil {
 		s.config.Logger.Debug("PostgreSQL session ended", "client", connection.RemoteAddr(), "error", err)
 		session.backend.Send(newErrorResponse("FATAL", err))
 		_ = session.flush() // The client may be gone.
