@@ -27,7 +27,6 @@ const (
 	MaxLoadNameBytes   = 4 << 10
 	MaxLoadDigestBytes = 4 << 10
 	MaxPinCount        = 1_000
-	MaxReceiptBytes    = 128 << 10
 )
 
 // KeyLifetime is how long the catalog remembers an idempotency key.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -24,10 +23,6 @@ type Export struct {
 
 // OpenExport takes a snapshot. The caller must close the Export.
 func (s *Service) OpenExport(ctx context.Context) (*Export, error) {
-	// The receipts of queries that have already returned may still be queued on any coordinator.
-	if err := clock.Sleep(ctx, 3*receiptDelay); err != nil {
-		return nil, err
-	}
 	// The lease is on the oldest possible snapshot, since a pin that holds purged extents may be deleted during the backup.
 	release := s.leases.acquire(1)
 	export, err := retryWhileUnavailable(ctx, func() (*Export, error) { return s.tryOpenExport(ctx) })

@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -42,7 +44,8 @@ type Service struct {
 	liveness liveness
 	leases   leases
 	commits  commitQueue
-	receipts receiptQueue
+	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
+	largeReceiptSlot *semaphore.Weighted
 
 	timeSource      timesource.Source
 	startedAt       time.Time
@@ -59,13 +62,13 @@ func Open(config Config) (*Service, error) {
 		config.ReadWallClock = time.Now
 	}
 	s := &Service{
-		startedAt: time.Now(),
-		config:    config,
-		logger:    cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
-		machine:   new(state.Machine),
-		leases:    leases{counts: map[snapshot.ID]int{}},
-		commits:   commitQueue{wakeups: wakeup.NewSignal()},
-		receipts:  receiptQueue{wakeups: wakeup.NewSignal()},
+		startedAt:        time.Now(),
+		config:           config,
+		logger:           cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
+		machine:          new(state.Machine),
+		leases:           leases{counts: map[snapshot.ID]int{}},
+		commits:          commitQueue{wakeups: wakeup.NewSignal()},
+		largeReceiptSlot: semaphore.NewWeighted(1),
 	}
 	config.Consensus.StateMachine = s.machine
 	var err error
@@ -77,7 +80,6 @@ func Open(config Config) (*Service, error) {
 	s.startControlLoops(ctx)
 	s.tasks.Go(func() { s.runClockReader(ctx) })
 	s.tasks.Go(func() { s.runCommitter(ctx) })
-	s.tasks.Go(func() { s.runReceiptWriter(ctx) })
 	return s, nil
 }
 
@@ -91,7 +93,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	listHealthProcedure.Handle(mux, s.listHealth)
 }
 
-// Close tries to store the queued receipts, and stops the service.
+// Close stops the service.
 func (s *Service) Close() error {
 	s.stop()
 	s.tasks.Wait()

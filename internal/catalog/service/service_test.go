@@ -177,9 +177,9 @@ func TestReceiptsAreReadableOnEveryCoordinator(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		origin := c.findCoordinator(consensus.Follower)
 		bodies := map[string][]byte{}
-		for index, size := range []int{10, catalog.MaxReceiptBytes, catalog.MaxReceiptBytes, 20} {
+		for index, size := range []int{10, 128 << 10, 128<<10 + 1, 20} {
 			body := bytes.Repeat([]byte{byte(index)}, size)
-			id, err := origin.StoreReceipt(0, body)
+			id, err := origin.StoreReceipt(c.t.Context(), body)
 			require.NoError(c.t, err)
 			bodies[id] = body
 		}
@@ -191,14 +191,12 @@ func TestReceiptsAreReadableOnEveryCoordinator(t *testing.T) {
 				require.Equal(c.t, expected, body)
 			}
 		}
-		_, err := origin.StoreReceipt(0, make([]byte, catalog.MaxReceiptBytes+1))
-		require.Equal(c.t, errcode.TooLarge, errcode.Get(err))
 		for _, id := range []string{"", "x", "000000000000180000000"} {
-			_, err = origin.GetReceipt(c.t.Context(), id)
+			_, err := origin.GetReceipt(c.t.Context(), id)
 			require.Equal(c.t, errcode.NotFound, errcode.Get(err))
 		}
 
-		id, err := origin.StoreReceipt(0, []byte("last"))
+		id, err := origin.StoreReceipt(c.t.Context(), []byte("last"))
 		require.NoError(c.t, err)
 		require.NoError(c.t, origin.Close())
 		origin.Service = nil
@@ -234,12 +232,10 @@ func TestStatus(t *testing.T) {
 	})
 }
 
-func TestReceiptOfAPinnedSnapshotSurvivesACrash(t *testing.T) {
+func TestReceiptSurvivesACrash(t *testing.T) {
 	runCluster(t, 1, 0, func(c *testCluster) {
 		origin := c.coordinators[0]
-		pinned, err := origin.PinSnapshot(c.t.Context(), "invoice", 0)
-		require.NoError(c.t, err)
-		id, err := origin.StoreReceipt(pinned.Snapshot.ID, []byte("body"))
+		id, err := origin.StoreReceipt(c.t.Context(), []byte("body"))
 		require.NoError(c.t, err)
 		c.stopCoordinator(origin)
 		body, err := c.coordinators[1].GetReceipt(c.t.Context(), id)

@@ -23,12 +23,7 @@ type View struct {
 func (s *Service) GetSnapshot(ctx context.Context, id snapshot.ID) (catalog.Snapshot, error) {
 	if id == 0 {
 		return retryWhileUnavailable(ctx, func() (catalog.Snapshot, error) {
-			receipts := s.receipts.take(maxPiggybackBytes)
-			taken, err := proposeOnce[catalog.Snapshot](ctx, s, 0, &state.TakeSnapshot{Receipts: receipts})
-			if err != nil {
-				s.receipts.add(receipts...)
-			}
-			return taken, err
+			return proposeOnce[catalog.Snapshot](ctx, s, 0, new(state.TakeSnapshot))
 		})
 	}
 	find := func(store kv.Reader) (catalog.Snapshot, error) { return state.FindSnapshot(store, id) }

@@ -54,6 +54,7 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[UpdateFollowerMark](),
 	reflect.TypeFor[SettleRequest](),
 	reflect.TypeFor[OfferCopies](),
+	reflect.TypeFor[StoreReceiptPart](),
 }
 
 // Result is the outcome of one command.

@@ -59,7 +59,7 @@ const (
 	sourcePrefix        keyPrefix = 'o' // table, source -> catalog.Freshness
 	producerPrefix      keyPrefix = 'p' // table, hash -> producerRecord
 	requestPrefix       keyPrefix = 'q' // request ID -> requestRecord
-	receiptPrefix       keyPrefix = 'r' // time, random number -> body
+	receiptPrefix       keyPrefix = 'r' // time, random number, index of the part unless it is 0 -> part of the body
 	endSweptPrefix      keyPrefix = 'z'
 )
 

@@ -89,11 +89,6 @@ func (m *Machine) ResolveSnapshot(store kv.Reader, reference string) (catalog.Sn
 	return pinned, nil
 }
 
-// IsPinned reports whether a pin names the snapshot.
-func (m *Machine) IsPinned(id snapshot.ID) bool {
-	return slices.ContainsFunc(m.pins, func(p *pin) bool { return p.Snapshot.ID == id })
-}
-
 // ListPins returns the pins, oldest first.
 func (m *Machine) ListPins() []catalog.Pin {
 	pins := make([]catalog.Pin, len(m.pins))

@@ -1,8 +1,6 @@
 package state
 
 import (
-	"bytes"
-
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 )
 
@@ -16,14 +14,14 @@ type ReceiptID struct {
 
 func (id ReceiptID) getKey() []byte { return newKey(receiptPrefix, id.Time, uint64(id.Nonce)) }
 
-// Receipt is the opaque record of one query.
+// Receipt is the opaque record of one query, which the catalog keeps for catalog.ReceiptLifetime.
 type Receipt struct {
 	_    struct{} `cbor:",toarray"`
 	ID   ReceiptID
 	Body []byte
 }
 
-// StoreReceipts stores receipts for catalog.ReceiptLifetime.
+// StoreReceipts stores whole receipts. Only releases before 0.3.0 proposed it, and their logs may remain to be applied.
 type StoreReceipts struct {
 	Receipts []Receipt `cbor:"1,keyasint"`
 }
@@ -39,5 +37,35 @@ func (tx *transaction) storeReceipts(receipts []Receipt) {
 	}
 }
 
+// StoreReceiptPart stores a part of a receipt's body. Part 0 must be stored last, because it makes the receipt visible.
+type StoreReceiptPart struct {
+	ID    ReceiptID `cbor:"1,keyasint"`
+	Index int       `cbor:"2,keyasint,omitempty"`
+	Body  []byte    `cbor:"3,keyasint"`
+}
+
+func (c *StoreReceiptPart) getKey() []byte {
+	if c.Index == 0 {
+		return c.ID.getKey()
+	}
+	return appendNumbers(c.ID.getKey(), uint64(c.Index))
+}
+
+func (c *StoreReceiptPart) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+	tx.store.Put(c.getKey(), c.Body)
+	return nil, nil
+}
+
+// IsStored reports whether the command has been applied.
+func (c *StoreReceiptPart) IsStored(store kv.Reader) bool { return store.Get(c.getKey()) != nil }
+
 // FindReceipt returns the body of a receipt, or nil.
-func FindReceipt(store kv.Reader, id ReceiptID) []byte { return bytes.Clone(store.Get(id.getKey())) }
+func FindReceipt(store kv.Reader, id ReceiptID) (body []byte) {
+	if store.Get(id.getKey()) == nil {
+		return nil
+	}
+	for _, part := range kv.ScanPrefix(store, id.getKey()) {
+		body = append(body, part...)
+	}
+	return body
+}

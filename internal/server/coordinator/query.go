@@ -160,7 +160,7 @@ func (c *Coordinator) executeSelect(ctx context.Context, request *Request, state
 	}
 	result := execution.newResult(bound)
 	if result.Snapshot != 0 {
-		result.Receipt = c.storeReceipt(request, result)
+		result.Receipt, err = c.storeReceipt(ctx, request, result)
 	}
-	return result, nil
+	return result, err
 }

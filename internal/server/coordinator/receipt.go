@@ -37,8 +37,8 @@ type storedReceipt struct {
 	RetainedSince *int64          `cbor:"14,keyasint,omitempty"`
 }
 
-// storeReceipt returns the receipt's ID, or "" if the catalog refuses it: the answer is right without one.
-func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
+// storeReceipt returns the receipt's ID once it is durable.
+func (c *Coordinator) storeReceipt(ctx context.Context, request *Request, result *Result) (string, error) {
 	response := result.FormatResponse()
 	receipt := storedReceipt{
 		Version: receiptVersion, CreatedAt: c.catalog.GetTime().UnixMicro(),
@@ -50,11 +50,11 @@ func (c *Coordinator) storeReceipt(request *Request, result *Result) string {
 	for _, column := range response.Columns {
 		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)
 	}
-	id, err := c.catalog.StoreReceipt(result.Snapshot, wire.Marshal(&receipt))
+	id, err := c.catalog.StoreReceipt(ctx, wire.Marshal(&receipt))
 	if err != nil {
-		c.logger.Warn("query has no receipt", "snapshot", result.Snapshot, "error", err)
+		return "", fmt.Errorf("store the query's receipt: %w", err)
 	}
-	return id
+	return id, nil
 }
 
 // truncateRows returns the longest prefix of rows that fits maxReceiptRowBytes.
