@@ -30,6 +30,8 @@ type RetractRequest struct {
 type RetractResponse struct {
 	Batches uint64 `json:"batches"`
 	Records uint64 `json:"records"`
+	// Rejects is the number of a load's quarantined records, which the other counts do not include.
+	Rejects uint64 `json:"rejects,omitempty"`
 }
 
 // PinRequest is the body of PUT /v1/pins/{name}.

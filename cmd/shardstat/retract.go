@@ -27,6 +27,9 @@ func newRetractCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if retracted.Rejects > 0 {
+			fmt.Fprintf(command.OutOrStdout(), "retracted %d quarantined records\n", retracted.Rejects)
+		}
 		fmt.Fprintf(command.OutOrStdout(), "retracted %d records in %d batches from table %s\n", retracted.Records, retracted.Batches, escapeText(*table))
 		return nil
 	})

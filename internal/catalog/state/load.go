@@ -138,6 +138,7 @@ func (c *identityCheck) advanceLoad(record *loadRecord, attributes catalog.LoadA
 	}
 	load.Offset, load.Digest, load.RecordCount = next.EndOffset, next.EndDigest, load.RecordCount+batch.RecordCount
 	load.Attributes = attributes
+	maybeDeriveLoadTags(&c.pending, c.table, load)
 	if next.EndOffset > next.StartOffset {
 		load.Freshness = catalog.Freshness{NewestTime: max(load.Freshness.NewestTime, min(next.NewestTime, c.now)), CommitTime: c.now}
 		c.refreshSource(load)

@@ -14,16 +14,20 @@ import (
 // migrationKeyCount is the number of keys that one call of Migrate converts, which bounds its memory.
 const migrationKeyCount = 50_000
 
-// migrationStep converts every version 1 record with one prefix, in the order of their keys.
+// migrationStep converts every record with one prefix, in the order of their keys.
 type migrationStep struct {
 	prefix  keyPrefix
 	convert func(store kv.Writer, key, encoded []byte)
 }
 
-var migrationSteps = []migrationStep{
-	{version1LoadBatchPrefix, convertLoadBatch},
-	{version1CommitPrefix, convertCommits},
-	{identityPrefix, convertIdentity},
+// migrationStepsByVersion holds the steps from each version to the next.
+var migrationStepsByVersion = map[int][]migrationStep{
+	version1: {
+		{version1LoadBatchPrefix, convertLoadBatch},
+		{version1CommitPrefix, convertCommits},
+		{identityPrefix, convertIdentity},
+	},
+	version2: {{loadPrefix, convertLoad}},
 }
 
 // migrationProgress is stored together with the converted records, so a migration resumes after a crash.
@@ -40,15 +44,10 @@ func (*Machine) Migrate(store kv.Writer) (isCurrent bool) {
 // migrateKeys converts up to keyCount keys, unless the state is current.
 func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 	stored := getRecord[header](store, newKey(headerPrefix))
-	if stored != nil && stored.Version == version2 {
-		// The records stay as they are. The version only keeps release 0.2.0 from opening the state.
-		stored.Version = version3
-		store.Put(newKey(headerPrefix), wire.Marshal(stored))
-		return false
-	}
-	if stored == nil || stored.Version != version1 {
+	if stored == nil || migrationStepsByVersion[stored.Version] == nil {
 		return true
 	}
+	migrationSteps := migrationStepsByVersion[stored.Version]
 	progress := getRecord[migrationProgress](store, newKey(migrationPrefix))
 	if progress == nil {
 		progress = new(migrationProgress)
@@ -67,8 +66,11 @@ func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 			step.convert(store, key, encoded)
 		}
 	}
-	// Overestimating LastSnapshot only adds a version to the history of each open extent.
-	stored.Version, stored.LastSnapshot = version2, stored.Revision
+	if stored.Version == version1 {
+		// Overestimating LastSnapshot only adds a version to the history of each open extent.
+		stored.LastSnapshot = stored.Revision
+	}
+	stored.Version++
 	store.Put(newKey(headerPrefix), wire.Marshal(stored))
 	store.Delete(newKey(migrationPrefix))
 	return false

@@ -27,6 +27,8 @@ type anchors struct {
 	windowProbes []string
 	// contentTag is stored with the load too. It is the only tag that does not depend on the source.
 	contentTag string
+	// derivedTag takes the place of contentTag in a load of release 0.1.0.
+	derivedTag string
 }
 
 func (l *Loader) computeAnchors(fileName string, header []byte, records [][]byte) anchors {

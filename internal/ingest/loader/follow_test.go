@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -30,6 +31,8 @@ type rotatingLog struct {
 	t      *testing.T
 	random *rand.Rand
 	path   string
+	// rotatedPrefix begins the paths of the rotated files. It defaults to path.
+	rotatedPrefix string
 	// interleave runs between the steps of a rotation.
 	interleave                 func()
 	isFollowed                 func() bool
@@ -58,7 +61,7 @@ func (l *rotatingLog) writeInHalves(path, content string) {
 
 func (l *rotatingLog) rotate() {
 	l.rotationCount++
-	rotatedPath := fmt.Sprintf("%s-%04d", l.path, l.rotationCount)
+	rotatedPath := fmt.Sprintf("%s-%04d", cmp.Or(l.rotatedPrefix, l.path), l.rotationCount)
 	if l.random.IntN(2) == 0 {
 		require.NoError(l.t, os.Rename(l.path, rotatedPath))
 		l.interleave()

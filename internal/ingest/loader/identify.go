@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // matcher finds the longest of loads that the file extends.
@@ -28,7 +29,9 @@ func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 		return err
 	}
 	view.start, f.fingerprint, f.paddedFingerprint, f.anchors = head.start, head.fingerprint, head.paddedFingerprint, head.anchors
-	f.head, f.table = head, head.table
+	firstRecord := newPrefix()
+	firstRecord.extendWithRecords(head.data, []int{len(head.data)}, 1)
+	f.head, f.table, f.anchors.derivedTag = head, head.table, loadtag.FormatContentTag(firstRecord.encodeDigest())
 	sampleFile := func() error { return f.sampleText(view) }
 	match, err := f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		content, err := f.file.openText(view, 0)
@@ -133,20 +136,28 @@ func (f *fileLoad) checkOtherSources(ctx context.Context, matchFile matcher) err
 	if !f.config.IsSourceDefault || f.config.OnDifference == LoadAsNew || f.replacedID != "" || (f.isFollowed && !f.isFirstStart) {
 		return nil
 	}
-	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.anchors.contentTag})
+	loads, err := f.config.Cluster.FindLoads(ctx, f.config.Table, []string{f.anchors.contentTag, f.anchors.derivedTag})
 	f.requireAbsentTags([]string{f.anchors.contentTag}, loads)
-	loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset == 0 || load.Source == formatLabel(f.config.Source) })
+	loads = slices.DeleteFunc(loads, func(load client.Load) bool {
+		return load.Offset == 0 || getSource(load) == formatLabel(f.config.Source)
+	})
 	if err != nil || len(loads) == 0 {
 		return err
 	}
 	found, err := matchFile(loads)
 	if err == nil && found.load.ID != "" {
 		return fmt.Errorf("the file's content was loaded from source %q (load %s). If it is the same file, pass that --source; "+
-			"if it is this machine's own, pass --source %q", found.load.Source, found.load.ID, f.config.Source)
+			"if it is this machine's own, pass --source %q", getSource(found.load), found.load.ID, f.config.Source)
 	} else if errors.Is(err, errUnverifiable) {
 		return nil
 	}
 	return err
+}
+
+// getSource also covers the loads of release 0.1.0, which have their source only in their name.
+func getSource(load client.Load) string {
+	source, _, _ := strings.Cut(load.Name, ":")
+	return cmp.Or(load.Source, source)
 }
 
 // allocateLoadID returns the first ID with the given fingerprint that neither loads nor a retracted load has.

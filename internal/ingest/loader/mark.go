@@ -117,6 +117,10 @@ func (f *follower) updateMark(ctx context.Context) error {
 	if f.mark == nil || len(f.openLoads) == 0 {
 		return nil
 	}
+	// The commits of this poll may have waited for the cluster through several rotations.
+	if err := f.scanDirectory(ctx); err != nil {
+		return err
+	}
 	if err := f.findGapsAfterMark(ctx, f.mark.headLength > 0); err != nil {
 		return err
 	}

@@ -58,6 +58,11 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 			return err
 		}
 	}
+	if isFirstPoll && len(loads) == 0 {
+		if err := f.resumeUntaggedLoads(ctx); err != nil {
+			return err
+		}
+	}
 	// A mark outlasts its purpose if a follower is killed right after its first commit, so every start reads it.
 	if err := f.storeMark(ctx, own); err != nil {
 		return err
@@ -65,7 +70,7 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	if isFirstPoll {
 		f.reportHistory()
 	}
-	return nil
+	return f.storeGaps(ctx)
 }
 
 // updateOpenLoads adds the loads that have got the tag. It returns the ID of the live file's, or "".
@@ -91,8 +96,9 @@ func (f *follower) updateOpenLoads() (liveID string) {
 func (f *follower) reviewOpenLoads(ctx context.Context) error {
 	liveID, isUnwatched := f.updateOpenLoads(), f.watcher.mayHaveMissedFilesSince(f.previousPollTime)
 	if len(f.openLoads) > 1 || (len(f.openLoads) == 1 && f.pollCount%rollbackCheckPolls == 0) {
+		// The catalog refuses reads during a restore. A failed check closes no load, and is repeated.
 		if isResumed, err := f.maybeResumeAfterRollback(ctx); isResumed || err != nil {
-			return err
+			return ctx.Err()
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.openLoads)) {

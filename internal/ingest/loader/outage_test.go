@@ -213,6 +213,33 @@ func TestFollowerStoresRotatedFilesAgainAfterARestore(t *testing.T) {
 	}
 }
 
+// restoringCluster refuses searches while isRestoring is set.
+type restoringCluster struct {
+	*fakeCluster
+	isRestoring atomic.Bool
+}
+
+func (c *restoringCluster) FindLoads(ctx context.Context, table string, tags []string) ([]client.Load, error) {
+	if c.isRestoring.Load() {
+		return nil, &client.Error{Code: "conflict", Message: "a restore is in progress"}
+	}
+	return c.fakeCluster.FindLoads(ctx, table, tags)
+}
+
+func TestIdleFollowerOutlastsARestore(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		cluster, path := &restoringCluster{fakeCluster: newFakeCluster()}, filepath.Join(t.TempDir(), "access.log")
+		appendFile(t, path, formatLog(0, 10))
+		defer startFollowerWithConfig(t, Config{Cluster: cluster}, path)()
+		cluster.isRestoring.Store(true)
+		waitForPolls(2 * rollbackCheckPolls)
+		cluster.isRestoring.Store(false)
+		appendFile(t, path, formatLog(10, 20))
+		waitForPolls(2)
+		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+	})
+}
+
 func TestFollowerListsACorruptArchiveAsAGap(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		cluster, path, archive := newFakeCluster(), filepath.Join(t.TempDir(), "access.log"), compressGzip(t, formatLog(10, 20))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // parquetSource cuts a Parquet file into chunks. Such a file never grows, so
@@ -48,6 +49,7 @@ func (f *fileLoad) identifyParquet(ctx context.Context, view inputView) error {
 	digest := content.encodeDigest()
 	f.table = table
 	f.fingerprint, f.anchors = f.computeFingerprint([]byte(digest)), f.computeAnchors(f.file.name, nil, firstRows.ListFirstRecords(anchorRecordCount))
+	f.anchors.derivedTag = loadtag.FormatContentTag(digest)
 	sampleFile := func() error { return f.sampleParquet(openReader) }
 	_, err = f.chooseLoad(ctx, sampleFile, func(loads []client.Load) (match, error) {
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return load.Offset > 0 && load.Digest != digest })

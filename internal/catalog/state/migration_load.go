@@ -1,0 +1,42 @@
+package state
+
+import (
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
+	"github.com/shardstat/shardstat/internal/model/schema"
+)
+
+// maybeDeriveLoadTags tags a load of release 0.1.0, and reports whether load was one. The
+// migration, an import and every commit call it, so the members agree whenever they migrate.
+func maybeDeriveLoadTags(store kv.Writer, table schema.TableID, load *catalog.Load) bool {
+	if len(load.Attributes.Tags) > 0 || load.Attributes.Source != "" || load.Offset == 0 {
+		return false
+	}
+	if load.Attributes.Tags = loadtag.ListTags(load.Name, load.Digest); load.Attributes.Tags == nil {
+		return false
+	}
+	setLoadTags(store, table, load.ID, &catalog.LoadAttributes{}, &load.Attributes)
+	return true
+}
+
+func convertLoad(store kv.Writer, key, encoded []byte) {
+	if record := decodeRecord[loadRecord](encoded); maybeDeriveLoadTags(store, schema.TableID(getFirstNumber(key)), &record.Load) {
+		store.Put(key, wire.Marshal(record))
+	}
+}
+
+// ConvertExportedPair returns the pairs to import for one of a backup, which release 0.2.0 may have written.
+func ConvertExportedPair(pair kv.Pair) (pairs []kv.Pair) {
+	if len(pair.Key) <= keyNumberBytes || keyPrefix(pair.Key[0]) != loadPrefix {
+		return []kv.Pair{pair}
+	}
+	var converted kv.Overlay
+	converted.Put(pair.Key, pair.Value)
+	convertLoad(&converted, pair.Key, pair.Value)
+	for key, value := range converted.ListChanges() {
+		pairs = append(pairs, kv.Pair{Key: key, Value: value})
+	}
+	return pairs
+}
