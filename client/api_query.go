@@ -19,6 +19,8 @@ type QueryRequest struct {
 	Method string `json:"method,omitempty"`
 	// Parameters holds the values of $1, $2 and so on, as in Receipt.Parameters.
 	Parameters json.RawMessage `json:"parameters,omitempty"`
+	// Receipt is the ID of a receipt that this request repeats. The statement then sees the columns, settings and system relations of that run.
+	Receipt string `json:"receipt,omitempty"`
 }
 
 // QueryResponse is the result of one statement. A statement without a result,

@@ -93,12 +93,20 @@ func suggestRemedy(err error) string {
 	return ""
 }
 
+// getExitStatus omits 2, which is that of a panic.
+func getExitStatus(err error) int {
+	if errors.Is(err, errReceiptMismatch) {
+		return 3
+	}
+	return 1
+}
+
 func main() {
 	// The first signal cancels the command's context; a second one ends the process.
 	ctx, stopNotify := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stopNotify)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintf(os.Stderr, "shardstat: %v\n%s", err, suggestRemedy(err))
-		os.Exit(1)
+		os.Exit(getExitStatus(err))
 	}
 }

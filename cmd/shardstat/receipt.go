@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,7 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/server/coordinator"
 )
+
+// errReceiptMismatch has an exit status of its own, because only it is evidence against an answer.
+var errReceiptMismatch = errors.New("does not match snapshot")
 
 func newReceiptCommand() *cobra.Command {
 	command := &cobra.Command{Use: "receipt", Short: "Show the stored record of a query, or run it again and compare"}
@@ -33,12 +38,18 @@ func newReceiptCommand() *cobra.Command {
 		return writeReceipt(command.OutOrStdout(), receipt)
 	})
 
-	command.AddCommand(show, &cobra.Command{
+	verify := &cobra.Command{
 		Use:   "verify ID",
 		Short: "Run a query again on its snapshot, without caches, and fail unless the answer is the same",
-		Args:  cobra.ExactArgs(1),
-		RunE:  flags.withClient(verifyReceipt),
+		Long: "Run a query again on its snapshot, without caches.\n" +
+			"The exit status is 0 if the answer is the same, 3 if it differs, and 1 if the query could not be run.",
+		Args: cobra.ExactArgs(1),
+	}
+	timeout := verify.Flags().Duration("timeout", coordinator.MaxTimeout, "how long the query may run or wait for missing data")
+	verify.RunE = flags.withClient(func(command *cobra.Command, cluster *client.Client, arguments []string) error {
+		return verifyReceipt(command, cluster, arguments[0], *timeout)
 	})
+	command.AddCommand(show, verify)
 	return command
 }
 
@@ -73,40 +84,24 @@ func writeReceipt(output io.Writer, receipt *client.Receipt) error {
 	return newResultTable(receipt.Columns, receipt.Rows).write(output)
 }
 
-func verifyReceipt(command *cobra.Command, cluster *client.Client, arguments []string) error {
-	receipt, err := cluster.GetReceipt(command.Context(), arguments[0])
+func verifyReceipt(command *cobra.Command, cluster *client.Client, id string, timeout time.Duration) error {
+	receipt, err := cluster.GetReceipt(command.Context(), id)
 	if err != nil {
 		return err
 	}
 	result, err := cluster.Query(command.Context(), client.QueryRequest{
 		SQL: receipt.SQL, Parameters: receipt.Parameters, Snapshot: receipt.Snapshot, TimeZone: receipt.TimeZone, NoCache: true,
+		Receipt: receipt.ID, TimeoutMS: timeout.Milliseconds(),
 	})
 	if err != nil {
 		return fmt.Errorf("run the query of receipt %s again: %w", receipt.ID, err)
 	}
-	if err := compareAnswers(receipt, selectColumns(result, receipt.Columns)); err != nil {
-		return fmt.Errorf("receipt %s does not match snapshot %s: %w", receipt.ID, receipt.Snapshot, err)
+	if err := compareAnswers(receipt, result.Rows); err != nil {
+		return fmt.Errorf("receipt %s %w %s: %w", receipt.ID, errReceiptMismatch, receipt.Snapshot, err)
 	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "receipt %s matches snapshot %s: %d rows, answer digest %s\n",
 		receipt.ID, receipt.Snapshot, len(result.Rows), receipt.AnswerDigest)
 	return err
-}
-
-// selectColumns returns the rows of result without the columns that SELECT * has gained since the receipt, through ADD COLUMN.
-func selectColumns(result *client.QueryResponse, columns []client.Column) [][]*string {
-	if len(result.Columns) <= len(columns) {
-		return result.Rows
-	}
-	rows := make([][]*string, len(result.Rows))
-	for index, column := range result.Columns {
-		if len(columns) > 0 && column.Name == columns[0].Name {
-			columns = columns[1:]
-			for rowIndex, row := range result.Rows {
-				rows[rowIndex] = append(rows[rowIndex], row[index])
-			}
-		}
-	}
-	return rows
 }
 
 // compareAnswers names the first difference that the receipt has the detail to show.

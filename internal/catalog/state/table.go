@@ -188,6 +188,8 @@ type AddColumn struct {
 	Table       string        `cbor:"1,keyasint"`
 	Column      schema.Column `cbor:"2,keyasint"`
 	IfNotExists bool          `cbor:"3,keyasint,omitempty"`
+	// CheckedTable, if nonzero, is the table for which the proposer has checked the column's expression.
+	CheckedTable schema.TableID `cbor:"4,keyasint,omitempty"`
 }
 
 func (c *AddColumn) apply(tx *transaction) (any, error) {
@@ -197,6 +199,9 @@ func (c *AddColumn) apply(tx *transaction) (any, error) {
 	}
 	if _, exists := t.Definition.Schema.FindColumn(c.Column.Name); exists && c.IfNotExists {
 		return t.Definition, nil
+	}
+	if c.CheckedTable != 0 && c.CheckedTable != t.getID() {
+		return nil, errcode.New(errcode.Conflict, "table %q was replaced while column %q was checked", c.Table, c.Column.Name)
 	}
 	tableSchema, err := appendColumns(t.Definition.Schema, []schema.Column{c.Column}, t.getNextColumnID())
 	if err != nil {

@@ -41,7 +41,6 @@ type Coordinator struct {
 	activity   *activity.Registry
 	backups    *backup.Manager
 	onQuery    func(*Result, error)
-	logger     *slog.Logger
 	memory     *memory.Budget
 }
 
@@ -64,7 +63,6 @@ func Start(config Config) (*Coordinator, error) {
 			Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, MinTransferEntries: config.MinTransferEntries,
 		}),
 		onQuery: config.OnQuery,
-		logger:  logger,
 		memory:  config.Memory,
 	}
 	c.activity.ServeReports(config.Mux, catalogService.LocateLeader)

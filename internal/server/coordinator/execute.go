@@ -36,7 +36,9 @@ type Request struct {
 	Settings map[string]string
 	// Snapshot is the decimal ID of an earlier snapshot or a pin's name, or empty for a new one.
 	Snapshot string
-	NoCache  bool
+	// Receipt, if set, is the ID of the receipt of an earlier run, whose columns and system state the statement sees.
+	Receipt string
+	NoCache bool
 	// Method overrides the planner; see dispatch.Request.
 	Method string
 	// Timeout is DefaultTimeout if zero.
@@ -126,7 +128,7 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 		_, err := c.catalog.CreateTable(ctx, statement.Name, statement.Columns, statement.Layout, statement.IfNotExists)
 		return &Result{Command: "CREATE TABLE"}, err
 	case *sql.AddColumn:
-		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, statement, request.Zone)
+		return &Result{Command: "ALTER TABLE"}, c.addColumn(ctx, request, statement)
 	case *sql.DropTable:
 		return &Result{Command: "DROP TABLE"}, c.catalog.DropTable(ctx, statement.Name, statement.IfExists)
 	case *sql.ShowTables:
@@ -136,21 +138,4 @@ func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_
 	}
 	return nil, errcode.New(errcode.Unsupported,
 		"SET, SHOW, DEALLOCATE and transaction statements need a session, which only the PostgreSQL port has")
-}
-
-func (c *Coordinator) addColumn(ctx context.Context, statement *sql.AddColumn, zone calendar.Zone) error {
-	if statement.Column.GeneratedAs != "" {
-		table, err := c.catalog.GetTable(ctx, statement.Table)
-		if err != nil {
-			return err
-		}
-		if err := sql.CheckGeneration(table.Schema, statement.Column); err != nil {
-			return err
-		}
-		if err := sql.CheckGenerationLiterals(table.Schema, statement.Column, zone, c.catalog.GetTime()); err != nil {
-			return err
-		}
-	}
-	_, err := c.catalog.AddColumn(ctx, statement.Table, statement.Column, statement.IfNotExists)
-	return err
 }

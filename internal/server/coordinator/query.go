@@ -15,7 +15,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/sql"
-	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
 // selectExecution is one SELECT on one snapshot, which all of its subqueries read.
@@ -23,6 +22,7 @@ type selectExecution struct {
 	coordinator *Coordinator
 	request     *Request
 	environment sql.Environment
+	system      *recordingSystem
 	// view keeps the snapshot's data from expiring. It is nil if the query reads no table.
 	view *service.View
 	// stats adds up the cost of the plans that have run.
@@ -35,10 +35,15 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 	if err != nil {
 		return nil, err
 	}
-	e := &selectExecution{coordinator: c, request: request}
+	var replayed *storedReceipt
+	if request.Receipt != "" {
+		if replayed, err = c.readReceipt(ctx, request.Receipt); err != nil {
+			return nil, err
+		}
+	}
+	e := &selectExecution{coordinator: c, request: request, system: c.newSystem(ctx, request, replayed)}
 	e.environment = sql.Environment{
-		Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters, RunSubquery: e.runPlan,
-		System: pgcatalog.New(ctx, c.ListTables, request.Settings),
+		Now: c.catalog.GetTime(), Zone: request.Zone, Parameters: request.Parameters, RunSubquery: e.runPlan, System: e.system,
 	}
 	if tableName := statement.GetTableName(); tableName != "" {
 		if e.view, err = c.catalog.AcquireView(ctx, tableName, snapshotID); errcode.Get(err) == errcode.NotFound && snapshotID == 0 {
@@ -57,8 +62,9 @@ func (c *Coordinator) startSelect(ctx context.Context, request *Request, stateme
 		}
 	}
 	if e.view != nil {
-		e.environment.Table, e.environment.Now = e.view.Table.Schema, time.UnixMicro(e.view.Snapshot.Time)
+		e.environment.Now = time.UnixMicro(e.view.Snapshot.Time)
 		e.environment.Retention, e.environment.WidensLiterals, e.environment.PrefersUserNames = getRetention(e.view), e.view.IsVersion1, e.view.IsVersion1
+		e.chooseColumns(ctx, statement, replayed)
 	}
 	return e, nil
 }
@@ -160,7 +166,7 @@ func (c *Coordinator) executeSelect(ctx context.Context, request *Request, state
 	}
 	result := execution.newResult(bound)
 	if result.Snapshot != 0 {
-		result.Receipt, err = c.storeReceipt(ctx, request, result)
+		result.Receipt, err = c.storeReceipt(ctx, request, result, execution.system.getUsedState())
 	}
 	return result, err
 }

@@ -35,17 +35,20 @@ type storedReceipt struct {
 	AnswerDigest  string          `cbor:"12,keyasint"`
 	NetworkBytes  uint64          `cbor:"13,keyasint"`
 	RetainedSince *int64          `cbor:"14,keyasint,omitempty"`
+	// HasSnapshotColumns is false before release 0.3.0, when a statement saw the columns of the time at which it ran.
+	HasSnapshotColumns bool         `cbor:"15,keyasint,omitempty"`
+	System             *systemState `cbor:"16,keyasint,omitempty"`
 }
 
 // storeReceipt returns the receipt's ID once it is durable.
-func (c *Coordinator) storeReceipt(ctx context.Context, request *Request, result *Result) (string, error) {
+func (c *Coordinator) storeReceipt(ctx context.Context, request *Request, result *Result, system *systemState) (string, error) {
 	response := result.FormatResponse()
 	receipt := storedReceipt{
 		Version: receiptVersion, CreatedAt: c.catalog.GetTime().UnixMicro(),
 		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
 		Window: result.Window, RetainedSince: result.RetainedSince, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
-		NetworkBytes: result.Stats.NetworkBytes,
+		NetworkBytes: result.Stats.NetworkBytes, HasSnapshotColumns: true, System: system,
 	}
 	for _, column := range response.Columns {
 		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)
@@ -73,8 +76,7 @@ func truncateRows(rows [][]*string) [][]*string {
 	return rows
 }
 
-// GetReceipt returns the stored record of a query.
-func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receipt, error) {
+func (c *Coordinator) readReceipt(ctx context.Context, id string) (*storedReceipt, error) {
 	encoded, err := c.catalog.GetReceipt(ctx, id)
 	if err != nil {
 		return nil, err
@@ -86,6 +88,15 @@ func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receip
 	if stored.Version != receiptVersion {
 		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads version %d",
 			id, stored.Version, receiptVersion)
+	}
+	return &stored, nil
+}
+
+// GetReceipt returns the stored record of a query.
+func (c *Coordinator) GetReceipt(ctx context.Context, id string) (*client.Receipt, error) {
+	stored, err := c.readReceipt(ctx, id)
+	if err != nil {
+		return nil, err
 	}
 	receipt := &client.Receipt{
 		ID: id, CreatedAt: time.UnixMicro(stored.CreatedAt).UTC(),

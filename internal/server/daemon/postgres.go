@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/catalog/service"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/server/pgwire"
@@ -39,6 +40,15 @@ func (e *postgresExecutor) ListTables(ctx context.Context) ([]*schema.Table, err
 		return nil, err
 	}
 	return e.node.ListTables(ctx)
+}
+
+func (e *postgresExecutor) FindQueriedTable(ctx context.Context, request pgwire.Request, query *sql.Select) (*schema.Table, error) {
+	if _, err := e.tokens.Authenticate(e.token); err != nil {
+		return nil, err
+	}
+	return e.node.FindQueriedTable(ctx, &coordinator.Request{
+		Zone: request.Zone, Parameters: request.Parameters, Snapshot: request.Snapshot, Settings: request.Settings,
+	}, query)
 }
 
 func (e *postgresExecutor) Execute(ctx context.Context, request pgwire.Request) (*pgwire.Result, error) {

@@ -3,6 +3,7 @@ package daemon_test
 import (
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,8 +46,10 @@ func TestBatchUsesCurrentTableDefinition(t *testing.T) {
 			require.Equal(t, "2|1", formatRows(runQuery(t, api, "SELECT count(*), count(user_agent) FROM "+table)))
 		},
 		"generated": func(t *testing.T, table string) {
-			runQuery(t, api, "ALTER TABLE "+table+" ADD COLUMN ratio bigint GENERATED ALWAYS AS (1 / (response_bytes - 1000)) STORED")
-			postLine(t, table, "second").requireError(t, http.StatusBadRequest, "invalid_input", "ratio")
+			runQuery(t, api, "ALTER TABLE "+table+" ADD COLUMN ratio bigint GENERATED ALWAYS AS (1 / (response_bytes - 999)) STORED")
+			failingLine := strings.Replace(combinedLogLine, " 1000 ", " 999 ", 1)
+			sendPost(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/"+table+"/batches?log_format=combined", failingLine, newCSVHeaders("second")).
+				requireError(t, http.StatusBadRequest, "invalid_input", "ratio")
 		},
 	} {
 		// A heartbeat may refresh the worker's cache in one round, but not in all.

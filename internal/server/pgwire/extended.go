@@ -157,7 +157,11 @@ func (s *session) describeSelect(ctx context.Context, query *sql.Select, paramet
 		}
 	}
 	var table *schema.Table
-	if name := query.GetTableName(); name != "" {
+	if request := s.settings.newRequest(sql.Parsed{}, declared); request.Snapshot != "" {
+		if table, err = s.executor.FindQueriedTable(ctx, request, query); err != nil {
+			return nil, err
+		}
+	} else if name := query.GetTableName(); name != "" {
 		tables, err := s.executor.ListTables(ctx)
 		if err != nil {
 			return nil, err

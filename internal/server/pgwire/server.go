@@ -43,6 +43,8 @@ type Executor interface {
 	Execute(ctx context.Context, request Request) (*Result, error)
 	// ListTables returns the current definition of every table.
 	ListTables(ctx context.Context) ([]*schema.Table, error)
+	// FindQueriedTable returns the table of query as the snapshot of request has it, or nil if query reads none.
+	FindQueriedTable(ctx context.Context, request Request, query *sql.Select) (*schema.Table, error)
 }
 
 // Request is one statement with the settings of its session.

@@ -48,6 +48,10 @@ func (*memoryExecutor) ListTables(context.Context) ([]*schema.Table, error) {
 	return []*schema.Table{testTable}, nil
 }
 
+func (*memoryExecutor) FindQueriedTable(context.Context, Request, *sql.Select) (*schema.Table, error) {
+	return testTable, nil
+}
+
 func (e *memoryExecutor) Execute(ctx context.Context, request Request) (*Result, error) {
 	query, isSelect := request.Statement.(*sql.Select)
 	if !isSelect && strings.Contains(request.SQL, "missing") {

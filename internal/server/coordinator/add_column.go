@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog/service"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+func (c *Coordinator) addColumn(ctx context.Context, request *Request, statement *sql.AddColumn) error {
+	if statement.Column.GeneratedAs == "" {
+		_, err := c.catalog.AddColumn(ctx, statement.Table, statement.Column, statement.IfNotExists)
+		return err
+	}
+	startTime := time.Now()
+	table, err := c.checkGeneratedColumn(ctx, request, statement)
+	ctx = service.ExtendAttempt(ctx, time.Since(startTime))
+	if err != nil {
+		return c.catalog.RefuseAddColumn(ctx, err)
+	}
+	_, err = c.catalog.AddCheckedColumn(ctx, table, statement.Column, statement.IfNotExists)
+	return err
+}
+
+// checkGeneratedColumn returns the table for which the column is valid.
+func (c *Coordinator) checkGeneratedColumn(ctx context.Context, request *Request, statement *sql.AddColumn) (*schema.Table, error) {
+	table, err := c.catalog.GetTable(ctx, statement.Table)
+	if err != nil {
+		return nil, err
+	}
+	if err := sql.CheckGeneration(table.Schema, statement.Column); err != nil {
+		return nil, err
+	}
+	if err := sql.CheckGenerationLiterals(table.Schema, statement.Column, request.Zone, c.catalog.GetTime()); err != nil {
+		return nil, err
+	}
+	if _, exists := table.Schema.FindColumn(statement.Column.Name); !exists {
+		if err := c.evaluateOnStoredRecords(ctx, request, statement); err != nil {
+			return nil, fmt.Errorf("compute generated column %q for the stored records: %w", statement.Column.Name, err)
+		}
+	}
+	return table.Schema, nil
+}
+
+// evaluateOnStoredRecords fails if the column's expression does for a record. No column can be dropped, so SELECT * would fail from then on.
+func (c *Coordinator) evaluateOnStoredRecords(ctx context.Context, request *Request, statement *sql.AddColumn) error {
+	column := statement.Column
+	text := fmt.Sprintf("SELECT count(CAST((%s\n) AS %s)) FROM public.%s", column.GeneratedAs, column.Type, quoteName(statement.Table))
+	parsed, err := sql.Parse(text)
+	if err != nil {
+		return err
+	}
+	execution, err := c.startSelect(ctx, request, parsed.(*sql.Select))
+	if err != nil {
+		return err
+	}
+	defer execution.release()
+	// The count is discarded, so it may cover a partly expired period. A plain condition replaces the rules of retention.
+	execution.environment.Retention = sql.Retention{}
+	if timeColumn, hasTime := execution.environment.Table.FindTimeColumn(); hasTime && execution.view.RetainedSince != nil {
+		cutoff := time.UnixMicro(*execution.view.RetainedSince).UTC().Format(time.RFC3339Nano)
+		if parsed, err = sql.Parse(fmt.Sprintf("%s WHERE %s >= '%s' OR %[2]s IS NULL", text, quoteName(timeColumn.Name), cutoff)); err != nil {
+			return err
+		}
+	}
+	_, err = execution.run(ctx, parsed.(*sql.Select))
+	return err
+}
+
+func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }

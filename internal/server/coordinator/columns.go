@@ -1,0 +1,65 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/query/sql"
+)
+
+// FindQueriedTable returns the table that statement reads in the snapshot of request, with the columns that it sees, or nil if it reads none.
+func (c *Coordinator) FindQueriedTable(ctx context.Context, request *Request, statement *sql.Select) (*schema.Table, error) {
+	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
+	defer cancel()
+	execution, err := c.startSelect(ctx, request, statement)
+	if err != nil {
+		return nil, err
+	}
+	defer execution.release()
+	return execution.environment.Table, nil
+}
+
+// chooseColumns hides the columns that were added after the snapshot, which would change SELECT * and take the names of aliases.
+// A statement that is invalid without them sees as few as it needs, so that no further column changes its meaning either.
+func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Select, replayed *storedReceipt) {
+	count, currentCount := e.view.ColumnCount, len(e.view.Table.Schema.Columns)
+	for ; count < currentCount && ctx.Err() == nil; count++ {
+		if _, err := e.describeWithColumns(ctx, statement, count); !errors.Is(err, sql.ErrUndefinedColumn) {
+			break
+		}
+	}
+	if replayed != nil && !replayed.HasSnapshotColumns {
+		count = e.inferColumnCount(ctx, statement, count, len(replayed.ColumnNames))
+	}
+	e.environment.Table = e.truncateTable(count)
+}
+
+// inferColumnCount serves the receipts of releases before 0.3.0, which did not record when they added a column.
+// It returns the largest count up to maxCount with which statement is valid and has resultWidth columns, or else maxCount.
+func (e *selectExecution) inferColumnCount(ctx context.Context, statement *sql.Select, maxCount, resultWidth int) int {
+	for count := maxCount; count > 0 && ctx.Err() == nil; count-- {
+		if columns, err := e.describeWithColumns(ctx, statement, count); err == nil && len(columns) == resultWidth {
+			return count
+		}
+	}
+	return maxCount
+}
+
+func (e *selectExecution) describeWithColumns(ctx context.Context, statement *sql.Select, columnCount int) (_ []sql.Column, err error) {
+	defer panics.Recover(&err) // The caller still has to release the view.
+	reservation := e.coordinator.memory.NewReservation(memory.Query, "the description of a query")
+	defer reservation.Release()
+	environment := e.environment
+	environment.Table, environment.RunSubquery = e.truncateTable(columnCount), nil
+	columns, _, err := sql.Describe(memory.WithReservation(ctx, reservation), statement, environment)
+	return columns, err
+}
+
+func (e *selectExecution) truncateTable(columnCount int) *schema.Table {
+	table := *e.view.Table.Schema
+	table.Columns = table.Columns[:columnCount:columnCount]
+	return &table
+}
