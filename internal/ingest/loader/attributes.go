@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/batch"
+	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
 // followTagPrefix begins the tag of a load whose end a follower has not seen yet. The rest identifies the followed path.
@@ -29,6 +30,9 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 	} else if index := slices.IndexFunc(storedTags, isFollowTag); index >= 0 {
 		tags = append(tags, storedTags[index])
 	}
+	if nameTag := loadtag.FormatNameTag(f.stored.Name); slices.Contains(f.stored.Tags, nameTag) {
+		tags = append(tags, nameTag) // A follower of that path may not have been restarted yet.
+	}
 	return client.LoadAttributes{
 		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
 	}
@@ -47,7 +51,8 @@ func (f *fileLoad) getFinalState() string {
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
 	lacksTag := f.isLive && !slices.Contains(f.stored.Tags, f.followTag)
-	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag) {
+	lacksSample := len(f.newSample(f.stored).listTags()) == 0 && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
+	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
 		return f.setAttributes(ctx, f.getAttributes(state, f.isLive))
 	}
 	return nil

@@ -60,3 +60,12 @@ func TestRejectsThatAnEarlierReleaseStoredAheadAreNotStoredAgain(t *testing.T) {
 	requireLoad(t, files, stored+"garbage\n", 0)
 	require.Equal(t, []int{12}, cluster.listNumbers("requests_rejects"))
 }
+
+func TestLoadingAFileAgainGivesItsOldLoadASample(t *testing.T) {
+	cluster := newFakeCluster()
+	files := cluster.newLoader(Config{})
+	requireLoad(t, files, formatLog(0, 500), 500)
+	cluster.convertToRelease010()
+	requireLoad(t, files, formatLog(0, 500), 0)
+	requireLoadError(t, files, formatLog(20, 500), "--replace")
+}
