@@ -60,6 +60,15 @@ func (s *Service) BeginImport(ctx context.Context) (*Import, error) {
 
 // AddPair imports a pair of Export.VisitPairs.
 func (i *Import) AddPair(ctx context.Context, pair kv.Pair) error {
+	for _, converted := range state.ConvertExportedPair(pair) {
+		if err := i.addConvertedPair(ctx, converted); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (i *Import) addConvertedPair(ctx context.Context, pair kv.Pair) error {
 	for {
 		size := min(len(pair.Value), maxImportBytes-i.pendingBytes)
 		i.pending.Pairs = append(i.pending.Pairs, kv.Pair{Key: pair.Key, Value: pair.Value[:size]})

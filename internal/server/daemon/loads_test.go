@@ -53,8 +53,9 @@ func TestRejectsBelongToOneLoadOfOneTable(t *testing.T) {
 	}
 	t.Run("retracted load", func(t *testing.T) {
 		runQuery(t, api, "CREATE TABLE sales (amount bigint)")
-		_, err := api.Retract(t.Context(), "sales", client.RetractRequest{Load: loadFile(t, "sales", "amount\n1\nx\n3\n")})
+		retracted, err := api.Retract(t.Context(), "sales", client.RetractRequest{Load: loadFile(t, "sales", "amount\n1\nx\n3\n")})
 		require.NoError(t, err)
+		require.Equal(t, &client.RetractResponse{Batches: 1, Records: 2, Rejects: 1}, retracted)
 		require.Equal(t, "0 ", describeRejects(t, "sales"))
 		loadFile(t, "sales", "amount\n1\n2\ny\n")
 		require.Equal(t, "1 y", describeRejects(t, "sales"))

@@ -136,7 +136,7 @@ func (a adminAPI) retractRecords(ctx context.Context, incoming *request) (any, e
 		return nil, err
 	}
 	retraction, err := a.runRetraction(ctx, incoming.PathValue("table"), body)
-	return client.RetractResponse{Batches: retraction.BatchCount, Records: retraction.RecordCount}, err
+	return client.RetractResponse{Batches: retraction.BatchCount, Records: retraction.RecordCount, Rejects: retraction.RejectCount}, err
 }
 
 func (a adminAPI) runRetraction(ctx context.Context, table string, body client.RetractRequest) (catalog.Retraction, error) {
