@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,7 +24,10 @@ func newRecoverCommand() *cobra.Command {
 must be a majority of --join; one with an empty directory counts.
 
 Commits that only the missing coordinators held are lost, with their batches.
-If those coordinators can be started again, do that instead.`,
+If those coordinators can be started again, do that instead.
+
+A change of the members loses nothing: it is refused unless at least half of the
+previous members are in --join and run with their directories.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !acceptsDataLoss {
@@ -36,11 +40,14 @@ If those coordinators can be started again, do that instead.`,
 			defer transport.Close()
 			ctx, cancel := context.WithTimeout(command.Context(), timeout)
 			defer cancel()
-			source, err := consensus.Recover(ctx, transport, coordinators)
+			recovery, err := consensus.Recover(ctx, transport, coordinators)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Recovered cluster %s from the log of %s.\n", options.Cluster, source.Name)
+			fmt.Fprintf(command.OutOrStdout(), "Recovered cluster %s from the log of %s.\n", options.Cluster, recovery.Name)
+			if len(recovery.MissingNames) > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "The logs of %s were not available.\n", strings.Join(recovery.MissingNames, ", "))
+			}
 			return nil
 		},
 	}

@@ -18,6 +18,8 @@ type adoptRequest struct {
 	Nonce     uint64   `cbor:"2,keyasint"`
 	Identity  identity `cbor:"3,keyasint"`
 	Source    string   `cbor:"4,keyasint"`
+	// FirstID is the argument of StateMachine.StartGeneration, or 0 for a new cluster.
+	FirstID uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // adoption hands an adoptRequest to Node.run.
@@ -79,7 +81,7 @@ func (n *Node) adoptIdentity(ctx context.Context, request *adoptRequest) (bool, 
 	case !isNeeded:
 		return false, err
 	case request.Source == n.config.Name:
-		err = n.seedGroup(request.Identity)
+		err = n.seedGroup(request.Identity, request.FirstID)
 	default:
 		err = n.copyMember(ctx, copyPlan{source: n.members.findPeer(request.Source), identity: request.Identity})
 	}
@@ -91,7 +93,7 @@ func (n *Node) adoptIdentity(ctx context.Context, request *adoptRequest) (bool, 
 }
 
 // seedGroup starts a group from this member's log, by appending the entry that starts its generation.
-func (n *Node) seedGroup(group identity) error {
+func (n *Node) seedGroup(group identity, firstID uint64) error {
 	s := n.storage
 	log := s.log
 	if log.identity.ClusterID != group.ClusterID {
@@ -105,7 +107,7 @@ func (n *Node) seedGroup(group identity) error {
 	}
 	log.identity = group
 	log.term++
-	first := &raftpb.Entry{Term: new(log.term), Index: new(log.getLast().Index + 1), Data: encodeGeneration(group.Generation)}
+	first := &raftpb.Entry{Term: new(log.term), Index: new(log.getLast().Index + 1), Data: encodeGeneration(firstID)}
 	log.entries = append(slices.Clip(log.entries), first)
 	return n.installLog(log)
 }

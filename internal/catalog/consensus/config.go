@@ -4,6 +4,7 @@ package consensus
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -81,6 +82,10 @@ type Status struct {
 	Reason string
 	// ClusterID is chosen at random by Initialize and kept by Recover. It is 0 while the member is Empty.
 	ClusterID uint64
+	// Generation is 0 after Initialize, and increases with each Recover.
+	Generation uint64
+	// DiskFaultTime is when a failed or stalled disk made the member Recovering, or zero.
+	DiskFaultTime time.Time
 	// Leader is a hint, and the zero Peer if no leader is known. A member that knows a leader is ready.
 	Leader             rpc.Peer
 	Term, AppliedIndex uint64

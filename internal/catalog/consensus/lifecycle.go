@@ -34,7 +34,7 @@ func (e laggingError) Error() string { return "copying the state of the leader "
 func (n *Node) run(ctx context.Context, openErr error) error {
 	for cause := openErr; ; {
 		for cause != nil {
-			n.withLock(func() { n.publishWaitingLocked(cause.Error()) })
+			n.withLock(func() { n.publishWaitingLocked(cause) })
 			if errors.Is(cause, kv.ErrUnreadable) {
 				n.maybeDiscardUnreadable(ctx, cause)
 			}
@@ -78,7 +78,7 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 			pending.outcome <- err
 		case !hasRecovered:
 			if err = n.recoverLog(stepContext); err != nil {
-				n.withLock(func() { n.publishWaitingLocked(err.Error()) })
+				n.withLock(func() { n.publishWaitingLocked(err) })
 				_ = clock.Sleep(stepContext, recoveryRetryInterval) // an adoption cuts the wait short
 			}
 			hasRecovered = err == nil
@@ -120,7 +120,7 @@ func (n *Node) attachStorage() error {
 	}
 	n.withLock(func() {
 		n.storage = opened
-		n.publishWaitingLocked("probing the other members")
+		n.publishWaitingLocked(errors.New("probing the other members"))
 	})
 	return nil
 }

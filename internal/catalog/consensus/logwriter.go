@@ -29,11 +29,17 @@ type logWriter struct {
 	// stalledTicks rises at each tick at which a leader has not applied recentCommits[0], and falls at the others.
 	// Progress does not reset it: a disk that completes one fsync a second stalls every commit too.
 	stalledTicks int
+	// isWriting is set during a write, and writingTicks counts the ticks since its start.
+	isWriting    bool
+	writingTicks int
 }
 
 const (
 	lagTicks        = int(250 * time.Millisecond / tickInterval)
 	maxStalledTicks = int(time.Second / tickInterval)
+	// maxWritingTicks is how long one write may take before a follower, which applies nothing meanwhile, reports itself
+	// as Recovering. It stays in Raft, because the others may need its acknowledgement however late that is.
+	maxWritingTicks = int(3 * time.Second / tickInterval)
 )
 
 var errStalledDisk = errors.New("the write of committed entries has stalled")
@@ -42,6 +48,10 @@ var errStalledDisk = errors.New("the write of committed entries has stalled")
 // Its heartbeats would prevent an election, but it can apply only what it has written.
 func (r *replica) tickLogWriterLocked() {
 	writer := &r.logWriter
+	if writer.isWriting {
+		writer.writingTicks++
+		r.publishStatusLocked()
+	}
 	isLagging := r.leaderID == r.node.id && r.storage.applied.Index < writer.recentCommits[0]
 	copy(writer.recentCommits[:], writer.recentCommits[1:])
 	writer.recentCommits[lagTicks-1] = r.raft.BasicStatus().GetCommit()
@@ -91,6 +101,7 @@ func (r *replica) flushLog() error {
 	r.node.withLock(func() {
 		log, pending = r.storage.log, *writer
 		writer.isDirty, writer.firstDirtyIndex, writer.needsRewrite, writer.responses = false, 0, false, nil
+		writer.isWriting = true
 	})
 	switch file := &r.storage.file; {
 	case writer.err != nil:
@@ -102,7 +113,13 @@ func (r *replica) flushLog() error {
 		writer.err = wrapDiskError(file.appendUpdate(log.term, log.vote, nil))
 	}
 	if writer.err == nil {
-		r.withLockIfRunning(func() { r.routeMessagesLocked(pending.responses) })
+		r.withLockIfRunning(func() {
+			wasStalled := writer.writingTicks >= maxWritingTicks
+			if writer.isWriting, writer.writingTicks = false, 0; wasStalled {
+				r.publishStatusLocked()
+			}
+			r.routeMessagesLocked(pending.responses)
+		})
 	}
 	return writer.err
 }

@@ -39,6 +39,9 @@ type Node struct {
 	// adoption is a request that run has not started yet, and interrupt ends run's current step.
 	adoption  *adoption
 	interrupt context.CancelFunc
+	// newestGenerations holds, by cluster ID, the highest generation that has replaced this member's.
+	newestGenerations map[uint64]uint64
+	lastHeartbeat     leaderHeartbeat
 }
 
 // Open starts a member, whatever its directory holds. It does not wait for other members.
@@ -51,6 +54,7 @@ func Open(config Config) (*Node, error) {
 	config.CheckpointEntries = cmp.Or(config.CheckpointEntries, defaultCheckpointEntries)
 	config.RetainedEntries = cmp.Or(config.RetainedEntries, defaultRetainedEntries)
 	n := &Node{config: config, members: members, id: members.findID(config.Name), stopped: make(chan error, 1), interrupt: func() {}}
+	n.newestGenerations = map[uint64]uint64{}
 	if n.id == 0 {
 		return nil, errcode.New(errcode.InvalidInput, "member name %q is not among the members %q", config.Name, members.listNames())
 	}
@@ -65,7 +69,7 @@ func Open(config Config) (*Node, error) {
 		if !isDiskFault(openErr) {
 			return nil, errors.Join(openErr, n.directoryLock.Close())
 		}
-		n.withLock(func() { n.publishWaitingLocked(openErr.Error()) })
+		n.withLock(func() { n.publishWaitingLocked(openErr) })
 	}
 	var ctx context.Context
 	ctx, n.stop = context.WithCancelCause(context.Background())
@@ -183,10 +187,14 @@ func (n *Node) newUnavailableError(cause string) error {
 }
 
 // publishWaitingLocked publishes the status of a member without a replica.
-func (n *Node) publishWaitingLocked(reason string) {
-	status := Status{Role: Recovering, Reason: reason}
+func (n *Node) publishWaitingLocked(cause error) {
+	status := Status{Role: Recovering, Reason: cause.Error()}
+	if n.storage == nil || errors.Is(cause, errStalledDisk) {
+		status.DiskFaultTime = time.Now()
+	}
 	if s := n.storage; s != nil {
 		status.ClusterID, status.Term, status.AppliedIndex = s.log.identity.ClusterID, s.log.term, s.applied.Index
+		status.Generation = s.log.identity.Generation
 		if status.ClusterID == 0 {
 			status.Role = Empty
 		}
@@ -195,7 +203,11 @@ func (n *Node) publishWaitingLocked(reason string) {
 }
 
 func (n *Node) publishStatusLocked(status Status) {
-	previous := n.status.Swap(&status)
+	previous := n.status.Load()
+	if previous != nil && status.Role == Recovering && !previous.DiskFaultTime.IsZero() {
+		status.DiskFaultTime = previous.DiskFaultTime
+	}
+	n.status.Store(&status)
 	if previous == nil || previous.Role != status.Role || previous.Leader != status.Leader || previous.Reason != status.Reason {
 		n.config.Logger.Info("consensus status",
 			"role", status.Role, "leader", status.Leader.Name, "term", status.Term, "reason", status.Reason)

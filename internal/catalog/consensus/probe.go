@@ -39,6 +39,10 @@ type report struct {
 	Role     Role     `cbor:"6,keyasint"`
 	// HasCommitted means that the member knows a leader and has applied an entry of its term.
 	HasCommitted bool `cbor:"7,keyasint"`
+	// ActiveLeader is the leader whose heartbeats reach the member, even if it is recovering.
+	ActiveLeader string `cbor:"8,keyasint,omitempty"`
+	// NewestGeneration is the highest generation of its cluster that the member has heard of.
+	NewestGeneration uint64 `cbor:"9,keyasint,omitempty"`
 }
 
 // compareReports orders members by the freshness of their logs.
@@ -59,6 +63,7 @@ func (n *Node) buildReportLocked() report {
 	return report{
 		Name: n.config.Name, Nonce: s.nonce, Identity: s.log.identity, Term: s.log.term, Last: s.log.getLast(),
 		Role: status.Role, HasCommitted: status.Leader.Name != "" && s.applied.Term == s.log.term,
+		ActiveLeader: n.getActiveLeaderLocked(), NewestGeneration: max(s.log.identity.Generation, n.newestGenerations[s.log.identity.ClusterID]),
 	}
 }
 
@@ -78,6 +83,12 @@ func withStorage[Reply any](n *Node, recipient string, serve func(*storage) (*Re
 // probeMembers probes every member but skippedName in parallel. It returns the
 // reports in the order of the members, and the error of the first member that gave none.
 func probeMembers(ctx context.Context, transport rpc.Transport, members membership, skippedName string) ([]report, error) {
+	reports, failures := collectReports(ctx, transport, members, skippedName)
+	return reports, cmp.Or(failures...)
+}
+
+// collectReports is probeMembers with the error of each member that gave no report.
+func collectReports(ctx context.Context, transport rpc.Transport, members membership, skippedName string) ([]report, []error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	replies, failures := make([]*report, len(members)), make([]error, len(members))
@@ -94,13 +105,13 @@ func probeMembers(ctx context.Context, transport rpc.Transport, members membersh
 	}
 	probes.Wait()
 	var reports []report
-	var firstFailure error
+	var errs []error
 	for index, reply := range replies {
 		if reply != nil {
 			reports = append(reports, *reply)
-		} else if err := failures[index]; err != nil && firstFailure == nil {
-			firstFailure = errcode.New(errcode.Get(err), "member %s did not answer: %w", members[index].Name, err)
+		} else if err := failures[index]; err != nil {
+			errs = append(errs, errcode.New(errcode.Get(err), "member %s did not answer: %w", members[index].Name, err))
 		}
 	}
-	return reports, firstFailure
+	return reports, errs
 }

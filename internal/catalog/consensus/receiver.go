@@ -10,11 +10,16 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
+// serveDeliver replies with this member's generation if that has replaced the sender's, and otherwise with nothing.
 func (n *Node) serveDeliver(_ context.Context, request []byte) ([]byte, error) {
 	received, err := decodeEnvelope(request)
 	if err != nil {
 		return nil, err
 	}
+	if status := n.GetStatus(); status.ClusterID == received.clusterID && status.Generation > received.generation {
+		return binary.AppendUvarint(nil, status.Generation), nil
+	}
+	n.observeHeartbeats(received)
 	if unavailableErr := n.withReplica(func(r *replica) { err = r.receiveLocked(received) }); unavailableErr != nil {
 		// The leader repeats this call with every heartbeat, so the reply is kept short.
 		return nil, errcode.New(errcode.Unreachable, "recovering")

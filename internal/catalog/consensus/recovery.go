@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,12 @@ func (n *Node) recoverLog(ctx context.Context) error {
 	var self report
 	n.withLock(func() { self = n.buildReportLocked() })
 	plan, err := planRecovery(n.members, self, others)
+	n.withLock(func() {
+		if err != nil {
+			plan.identity = self.Identity
+		}
+		err = cmp.Or(n.checkGenerationLocked(plan.identity), err)
+	})
 	switch {
 	case err != nil && probeErr != nil:
 		return fmt.Errorf("%w; %v", err, probeErr) //nolint:errorlint // the error code of another member must not classify this one

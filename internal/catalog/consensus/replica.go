@@ -16,6 +16,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // A follower starts an election 0.7 to 1.4 s after the last heartbeat. Ticks that a
@@ -64,6 +65,9 @@ func (n *Node) runReplica(ctx context.Context) error {
 	ctx, r.stop = context.WithCancelCause(ctx)
 	n.withLock(func() {
 		n.replica = r
+		if n.checkGenerationLocked(r.storage.log.identity) != nil {
+			r.stopLocked(errSuperseded)
+		}
 		// Pre-vote makes this harmless if there is a leader, and it saves an election timeout if there is none.
 		_ = r.raft.Campaign()
 		r.processReadyLocked()
@@ -119,7 +123,7 @@ func (r *replica) withLockIfRunning(action func()) {
 func (r *replica) stopLocked(cause error) {
 	if r.node.replica == r {
 		r.node.replica = nil
-		r.node.publishWaitingLocked(cause.Error())
+		r.node.publishWaitingLocked(cause)
 		r.proposer.failProposals(r.node.newUnavailableError(cause.Error()))
 		r.stop(cause)
 	}
@@ -208,10 +212,12 @@ func (r *replica) publishStatusLocked() {
 	s := r.storage
 	status := Status{
 		Role: Follower, ClusterID: s.log.identity.ClusterID, Leader: r.node.members.getPeer(r.leaderID),
-		Term: s.log.term, AppliedIndex: s.applied.Index,
+		Generation: s.log.identity.Generation, Term: s.log.term, AppliedIndex: s.applied.Index,
 	}
 	if r.leaderID == r.node.id {
 		status.Role = Leader
+	} else if r.logWriter.writingTicks >= maxWritingTicks {
+		status.Role, status.Reason, status.DiskFaultTime, status.Leader = Recovering, errStalledDisk.Error(), time.Now(), rpc.Peer{}
 	}
 	r.node.publishStatusLocked(status)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -46,8 +47,11 @@ func (r *replica) runSender(ctx context.Context, sender *sender) {
 			continue
 		}
 		callContext, cancel := context.WithTimeout(ctx, deliveryTimeout)
-		_, err := r.node.config.Transport.Call(callContext, sender.peer, rpc.Interactive, methodDeliver, outgoing.encode())
+		reply, err := r.node.config.Transport.Call(callContext, sender.peer, rpc.Interactive, methodDeliver, outgoing.encode())
 		cancel()
+		if generation, length := binary.Uvarint(reply); length > 0 {
+			r.node.ObserveGeneration(outgoing.clusterID, generation)
+		}
 		if err != nil {
 			r.withLockIfRunning(func() {
 				r.raft.ReportUnreachable(sender.id)
