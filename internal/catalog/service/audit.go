@@ -1,6 +1,9 @@
 package service
 
-import "context"
+import (
+	"context"
+	"log/slog"
+)
 
 type tokenNameKey struct{}
 
@@ -11,6 +14,11 @@ func WithTokenName(ctx context.Context, tokenName string) context.Context {
 
 // LogAction logs a call that removes, copies or restores data. A failure is logged too, because a call that times out may still take effect.
 func (s *Service) LogAction(ctx context.Context, err error, action string, attributes ...any) {
+	WriteAuditLine(ctx, s.logger, err, action, attributes...)
+}
+
+// WriteAuditLine is Service.LogAction for a node of either role.
+func WriteAuditLine(ctx context.Context, logger *slog.Logger, err error, action string, attributes ...any) {
 	tokenName, hasToken := ctx.Value(tokenNameKey{}).(string)
 	if !hasToken {
 		tokenName = "(system)"
@@ -22,5 +30,5 @@ func (s *Service) LogAction(ctx context.Context, err error, action string, attri
 	if attempt := getAttempt(ctx); attempt.GetID != nil {
 		attributes = append(attributes, "request", attempt.GetID()) // Lines with the same ID describe one change.
 	}
-	s.logger.Info("audit", attributes...)
+	logger.Info("audit", attributes...)
 }

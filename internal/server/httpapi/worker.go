@@ -3,6 +3,7 @@ package httpapi
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net/http"
 	"net/url"
@@ -34,7 +35,7 @@ func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 	r := newRouter(config, func() error { return nil })
 	addTableRoutes(r, node.GetCatalog(), node.GetCatalog().FetchTable)
 	r.addEndpoint(batchesPattern, auth.Write, func(incoming *request) (any, error) {
-		response, err := writeBatch(incoming, node)
+		response, err := writeBatch(incoming, node, config.Logger)
 		if err != nil {
 			incoming.discardBody()
 			return nil, addParameterNames(err)
@@ -46,12 +47,13 @@ func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 	return r
 }
 
-func writeBatch(incoming *request, node *worker.Worker) (*client.BatchResponse, error) {
+func writeBatch(incoming *request, node *worker.Worker, logger *slog.Logger) (*client.BatchResponse, error) {
 	batchRequest, err := parseBatchRequest(incoming)
 	if err != nil {
 		return nil, err
 	}
 	result, err := node.WriteBatch(incoming.Context(), batchRequest)
+	maybeAuditLoad(incoming.Context(), logger, batchRequest, err)
 	if err != nil {
 		return nil, err
 	}
