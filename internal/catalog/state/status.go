@@ -55,11 +55,11 @@ func (m *Machine) GetStatus(now int64) *catalog.Status {
 		status.Shards = append(status.Shards, t.listShards(t.getCutoff(now))...)
 	}
 	hasSeveralZones := m.hasSeveralZones()
-	for _, t := range slices.Concat(m.listTables(), m.listRestorableTables()) {
+	for _, t := range slices.Concat(m.listTables(), m.listRestorableTables(), m.listPurgedTables()) {
 		var unavailable []*extent
 		for _, listed := range t.entries {
 			switch e := listed.extent; {
-			case e.Totals.BatchCount == 0:
+			case e.Totals.BatchCount == 0 || t.isPurged() && m.isDeletable(e):
 			case m.countCopies(e, status) == 0:
 				unavailable = append(unavailable, e)
 			case hasSeveralZones && m.isInOneZone(e):
@@ -70,6 +70,16 @@ func (m *Machine) GetStatus(now int64) *catalog.Status {
 		status.Unavailable = append(status.Unavailable, m.mergeUnavailableRanges(t, unavailable)...)
 	}
 	return status
+}
+
+// listPurgedTables returns the tables that are dropped for good, but whose extents a pin may hold, sorted by ID.
+func (m *Machine) listPurgedTables() (tables []*table) {
+	for _, id := range slices.Sorted(maps.Keys(m.tables)) {
+		if t := m.tables[id]; t.isPurged() {
+			tables = append(tables, t)
+		}
+	}
+	return tables
 }
 
 // countCopies adds e to the counts of status, and returns its number of complete copies on workers that are up.

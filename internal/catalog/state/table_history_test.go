@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -162,4 +163,16 @@ func TestPurgeOfLaterBatchesTakesNothingFromASnapshot(t *testing.T) {
 		require.NoError(t, f.getView(taken).CheckWindow(window))
 		require.Equal(t, errcode.Expired, errcode.Get(f.getView(f.takeSnapshot()).CheckWindow(window)))
 	}
+}
+
+func TestPinnedExtentOfAPurgedTableIsRepaired(t *testing.T) {
+	f := newFixture(t, 3, nil)
+	f.writeExtent(0)
+	taken := f.takeSnapshot()
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &PinSnapshot{Name: "dispute", Snapshot: taken.ID})
+	run[any](f, &PurgeTable{Name: testTable, IsDropped: true})
+	run[any](f, &SetWorkerHealth{Workers: []WorkerHealth{{Incarnation: f.workers[0], IsDown: true}}})
+	require.Equal(t, 1, f.machine.GetStatus(f.now.UnixMicro()).UnderReplicatedCount)
+	require.NotNil(t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}))
 }
