@@ -64,7 +64,7 @@ func (s *Service) enforceRetention(ctx context.Context) error {
 			err = s.executePurge(ctx, due, "the undo period has ended")
 		}
 	}
-	if err == nil && len(plan.Delete) > 0 {
+	if knowsExports := s.leases.observeLeadership(s.node.GetStatus().Term); err == nil && knowsExports && len(plan.Delete) > 0 {
 		err = s.deleteExtents(ctx, plan.Delete)
 	}
 	return err

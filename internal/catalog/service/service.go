@@ -66,7 +66,7 @@ func Open(config Config) (*Service, error) {
 		config:           config,
 		logger:           cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:          new(state.Machine),
-		leases:           leases{counts: map[snapshot.ID]int{}},
+		leases:           leases{counts: map[snapshot.ID]int{}, exports: map[catalog.RequestID]exportLease{}},
 		commits:          commitQueue{wakeups: wakeup.NewSignal()},
 		largeReceiptSlot: semaphore.NewWeighted(1),
 	}

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/server/auth"
 )
@@ -24,14 +26,26 @@ type report struct {
 	_          struct{} `cbor:",toarray"`
 	Query      Query
 	IsFinished bool
+	Lease      Lease
+}
+
+// Lease names the snapshot that a statement on a worker reads, whose extents must not be deleted.
+type Lease struct {
+	_  struct{} `cbor:",toarray"`
+	ID catalog.RequestID
+	// Snapshot is 0 if the statement reads no table, or has finished.
+	Snapshot snapshot.ID
 }
 
 // reportProcedure replies whether the statement has been canceled.
 var reportProcedure = leader.Procedure[report, bool]{Method: 125}
 
-// ServeReports lists the statements of workers in r while its coordinator is the leader.
-func (r *Registry) ServeReports(mux *rpc.Mux, locateLeader leader.Locator) {
-	reportProcedure.Handle(mux, locateLeader, r.serveReport)
+// ServeReports lists the statements of workers in r while its coordinator is the leader, and calls renewLease for each report.
+func (r *Registry) ServeReports(mux *rpc.Mux, locateLeader leader.Locator, renewLease func(catalog.RequestID, snapshot.ID)) {
+	reportProcedure.Handle(mux, locateLeader, func(ctx context.Context, received *report) (*bool, error) {
+		renewLease(received.Lease.ID, received.Lease.Snapshot)
+		return r.serveReport(ctx, received)
+	})
 }
 
 func (r *Registry) serveReport(_ context.Context, received *report) (*bool, error) {
@@ -60,14 +74,19 @@ func (r *Registry) removeExpiredLocked() {
 
 // StartRemote has the leader list a statement that runs on this worker, until finish is called. Canceling it ends the returned context.
 // finish returns the error for the client, which names the cancellation if that is the cause of err.
-func StartRemote(ctx context.Context, coordinators *leader.Client, user auth.User, sql string) (_ context.Context, finish func(err error) error) {
+func StartRemote(
+	ctx context.Context, coordinators *leader.Client, user auth.User, sql string, lease Lease,
+) (_ context.Context, finish func(err error) error) {
 	query, startTime := newQuery(user, sql), time.Now()
-	// The statement does not depend on the catalog, so a report that fails is only missing from the list.
+	// The statement goes on if a report fails, because its lease outlasts many of them.
 	sendReport := func(ctx context.Context, isFinished bool) (isCanceled bool) {
 		ctx, cancel := context.WithTimeout(ctx, reportInterval)
 		defer cancel()
 		query.Elapsed = time.Since(startTime)
-		reply, err := reportProcedure.Call(ctx, coordinators, &report{Query: query, IsFinished: isFinished})
+		if isFinished {
+			lease.Snapshot = 0
+		}
+		reply, err := reportProcedure.Call(ctx, coordinators, &report{Query: query, IsFinished: isFinished, Lease: lease})
 		return err == nil && *reply
 	}
 	ctx, cancel := context.WithCancelCause(ctx)

@@ -65,7 +65,7 @@ func Start(config Config) (*Coordinator, error) {
 		onQuery: config.OnQuery,
 		memory:  config.Memory,
 	}
-	c.activity.ServeReports(config.Mux, catalogService.LocateLeader)
+	c.activity.ServeReports(config.Mux, catalogService.LocateLeader, catalogService.RenewExportLease)
 	exporter.BindProcedure.Handle(config.Mux, catalogService.LocateLeader, c.bindExport)
 	return c, nil
 }

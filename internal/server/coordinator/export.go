@@ -48,6 +48,9 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 	if !statement.NeedsOnlyReplicas {
 		err = execution.bindExportedQuery(ctx, query, binding)
 	}
+	if err == nil && execution.view != nil {
+		c.catalog.RenewExportLease(statement.LeaseID, execution.view.Snapshot.ID) // It overlaps the view's own lease.
+	}
 	return binding, request.entry.Finish(execution.stats, err)
 }
 

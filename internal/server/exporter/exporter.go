@@ -11,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/model/tablefile"
@@ -51,6 +52,7 @@ type Export struct {
 func (e *Exporter) Bind(ctx context.Context, statement Statement) (*Export, error) {
 	ctx, cancel := context.WithTimeout(ctx, statement.Timeout)
 	defer cancel()
+	statement.LeaseID = catalog.NewRequestID()
 	binding, err := BindProcedure.Call(ctx, e.leader, &statement)
 	if err != nil {
 		return nil, err
@@ -89,7 +91,11 @@ func (e *Export) Write(ctx context.Context, output io.Writer, format string, isR
 		writer.Close()
 		err = cmp.Or(err, <-copyResult)
 	}()
-	ctx, finish := activity.StartRemote(ctx, e.exporter.leader, e.statement.User, e.statement.SQL)
+	lease := activity.Lease{ID: e.statement.LeaseID}
+	if e.Manifest != nil {
+		lease.Snapshot = e.Manifest.Snapshot
+	}
+	ctx, finish := activity.StartRemote(ctx, e.exporter.leader, e.statement.User, e.statement.SQL, lease)
 	defer func() { err = finish(err) }()
 	stopWatching := context.AfterFunc(ctx, func() { reader.CloseWithError(ctx.Err()) })
 	defer stopWatching()

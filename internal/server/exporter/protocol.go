@@ -5,6 +5,7 @@ package exporter
 import (
 	"time"
 
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -29,6 +30,8 @@ type Statement struct {
 	User    auth.User     `cbor:"5,keyasint"`
 	// NeedsOnlyReplicas asks for a Binding with only its Manifest and Roster.
 	NeedsOnlyReplicas bool `cbor:"6,keyasint,omitempty"`
+	// LeaseID names the lease of the snapshot, which the binding takes and the worker's reports renew. Exporter.Bind sets it.
+	LeaseID catalog.RequestID `cbor:"20,keyasint"`
 }
 
 // Binding is a statement whose subqueries have run.
