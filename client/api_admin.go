@@ -79,6 +79,8 @@ type Status struct {
 	SameZoneExtents int `json:"same_zone_extents"`
 	// RunningRepairs counts the copies that are being made now.
 	RunningRepairs int `json:"running_repairs"`
+	// Restoring is set from the start of a restore until one has succeeded.
+	Restoring bool `json:"restoring,omitempty"`
 }
 
 // UnavailableRange describes unavailable extents of one table that are adjacent in time.

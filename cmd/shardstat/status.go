@@ -70,6 +70,9 @@ func writeStatusSummary(output io.Writer, status *client.Status) error {
 	if status.SameZoneExtents > 0 {
 		fmt.Fprintf(output, "%d extents have all their copies in one zone\n", status.SameZoneExtents)
 	}
+	if status.Restoring {
+		fmt.Fprintln(output, "a restore is in progress or was interrupted; the cluster refuses clients until one has succeeded")
+	}
 	if status.UnverifiedExtents > 0 {
 		fmt.Fprintf(output, "%d extents count as under-replicated until restarted workers have verified their copies\n", status.UnverifiedExtents)
 	}

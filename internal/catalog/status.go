@@ -11,7 +11,9 @@ type Status struct {
 	// Time is the catalog time. Nothing expires unless it IsTimeConfirmed by a majority of the clocks.
 	Time            time.Time
 	IsTimeConfirmed bool
-	Coordinators    []CoordinatorStatus
+	// IsRestoring is set from the start of a restore until one has succeeded.
+	IsRestoring  bool
+	Coordinators []CoordinatorStatus
 	// Workers is in the order of the roster, without removed workers.
 	Workers []WorkerStatus
 	// Sources, IncompleteLoads and Shards are sorted by table, then name.

@@ -70,7 +70,7 @@ func TestRequestsDuringARestoreAreConflicts(t *testing.T) {
 	requireConflict(target.client.GetReceipt(t.Context(), answer.Receipt))
 	requireConflict(target.client.Query(t.Context(), client.QueryRequest{SQL: "SHOW TABLES"}))
 	requireConflict(target.client.Query(t.Context(), client.QueryRequest{SQL: totalsSQL, Snapshot: answer.Snapshot}))
-	target.requireSuccess("status")
+	require.Contains(t, target.requireSuccess("status"), "a restore is in progress")
 }
 
 func TestBackupSharesNothingWithAnotherHistoryOfItsCluster(t *testing.T) {

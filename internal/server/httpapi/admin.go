@@ -45,7 +45,8 @@ func (a adminAPI) getStatus(ctx context.Context, incoming *request) (any, error)
 		Workers:      convertAll(status.Workers, convertWorker),
 		Shards:       convertAll(shards, convertShard),
 		Sources:      convertAll(sources, convertSource), IncompleteLoads: convertAll(status.IncompleteLoads, convertIncompleteLoad),
-		Extents: status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
+		Restoring: status.IsRestoring,
+		Extents:   status.ExtentCount, UnderReplicatedExtents: status.UnderReplicatedCount, UnverifiedExtents: status.UnverifiedCount,
 		UnavailableExtents: status.UnavailableCount, SameZoneExtents: status.SameZoneCount, RunningRepairs: status.RepairCount,
 		UnavailableRanges: convertAll(status.Unavailable, convertUnavailableRange),
 	}, nil
