@@ -30,7 +30,7 @@ Whoever adds a rewrite adds a row and such a case.
 | Rewrite | It keeps the answer if | Outside |
 |---|---|---|
 | A test becomes intervals of a column | The function cannot fail, is NULL only for NULL, and decreases only at a zone's transition. A NULL constant decides only `IN` and `IS DISTINCT FROM`. | predicates.sql, `drawCondition` |
-| A function moves out of `min`, `max`, a percentile, `count` or `IS NULL` | It does not decrease, and is NULL only for NULL. Its errors in other records are lost. | `drawExpressionAggregate` |
+| A function moves out of `min`, `max`, a percentile, `count` or `IS NULL` | It does not decrease, and is NULL only for NULL. Its errors in other records are lost. A numeric quotient can decrease where its scale changes. | rare_expressions.sql, `drawExpressionAggregate` |
 | A fraction is shortened to 64 bits | No `k/n` lies between the two. | percentile_quotients.sql |
 | `count(alias.*)` is `count(*)` | There is no `DISTINCT`, and no outer join can omit the alias. | predicates.sql |
 | A generated column replaces its expression | The test is no predicate as written, and the column is computed after its guards. | `TestGeneratedColumnKeepsTheWindow`, `TestGeneratedColumnIsNotComputedBeforeItsGuard` |
@@ -49,8 +49,6 @@ It means that two nodes have the same value in every row of one relation.
 
 ## What is left
 
-- A division of numerics counts as non-decreasing, but its scale depends on the leading digits of the dividend. By reading, two dividends that agree in
-  16 digits can have quotients in the reverse order, so `max(x / 3.0)` is the quotient of the largest `x`, and PostgreSQL's may be another in its last places. Not reproduced.
 - PostgreSQL 15 is wrong itself in two places, which the tests avoid with `MATERIALIZED` and `OFFSET 0`. It drops a sort key that is constant or repeated before
   grouping sets, and it moves a test of an interval's text before a window that is partitioned by the interval.
 - A constant or a subquery that fails is an error even where PostgreSQL never evaluates it, as on one side of a join whose other side is `WHERE false`.

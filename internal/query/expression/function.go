@@ -51,6 +51,7 @@ var getLibrary = sync.OnceValue(func() library {
 	functions.addDoubleFunctions()
 	functions.addNumericArithmetic()
 	functions.addNumericFunctions()
+	functions.addRankedDividend()
 	functions.addTextFunctions()
 	functions.addTextSlicing()
 	functions.addPatternMatching()

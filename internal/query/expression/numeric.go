@@ -112,10 +112,14 @@ func divideNumerics(dividend, divisor *apd.Decimal) (*apd.Decimal, error) {
 	case dividend.Form != apd.Finite || divisor.Form != apd.Finite:
 		return &apd.Decimal{Form: apd.NaN}, nil
 	}
+	return divideToScale(dividend, divisor, chooseScale(estimateQuotientMagnitude(dividend, divisor), dividend, divisor), apd.RoundHalfUp), nil
+}
+
+func estimateQuotientMagnitude(dividend, divisor *apd.Decimal) int {
 	dividendWeight, dividendDigit := getLeadingGroup(dividend)
 	divisorWeight, divisorDigit := getLeadingGroup(divisor)
 	weight := dividendWeight - divisorWeight - int(value.EncodeBoolean(dividendDigit <= divisorDigit))
-	return divideToScale(dividend, divisor, chooseScale(4*weight, dividend, divisor), apd.RoundHalfUp), nil
+	return 4 * weight
 }
 
 // chooseScale returns the scale of an inexact result of about 10^magnitude.

@@ -205,7 +205,12 @@ func (a aggregateBinder) bindSelection(aggregate plan.Aggregate, argument *expre
 	if inner.Type.IsArray() && !hasOneKeyPerValue(inner) { // The scale or the units of one element would outrank the next element.
 		return a.Fail(newUnsupportedError("function %s(%s) is not supported", a.node.name, inner.Type))
 	}
-	return apply(a.newResult(aggregate, inner, inner.Type))
+	// The rounding of a numeric quotient can reorder very close values. Only on a table is ranking integers worth a check for that.
+	if apply(expression.NewNull(inner.Type)).Contains(isNumericQuotient) && (inner.Type == value.Numeric || a.source.table == nil) {
+		return a.newResult(aggregate, argument, argument.Type)
+	}
+	selected := a.newResult(aggregate, inner, inner.Type)
+	return a.checkQuotientRanks(apply(selected), selected)
 }
 
 func (a aggregateBinder) bindStringAggregate() *expression.Node {

@@ -63,6 +63,26 @@ func splitMonotonic(node *expression.Node) (inner *expression.Node, apply func(*
 	}
 }
 
+func isNumericQuotient(node *expression.Node) bool {
+	return node.IsCall("/") && node.Type == value.Numeric
+}
+
+// checkQuotientRanks adds expression.RankedDividend to each numeric quotient in node, a function of selected from splitMonotonic.
+func (b *binder) checkQuotientRanks(node, selected *expression.Node) *expression.Node {
+	return node.Rewrite(func(part *expression.Node) *expression.Node {
+		// No other type has two values that agree in 15 digits as numerics.
+		if !isNumericQuotient(part) || !slices.Contains([]value.Type{value.Bigint, value.WideInteger, value.Timestamp}, selected.Type) {
+			return nil
+		}
+		integer := selected
+		if selected.Type == value.Timestamp { // Microseconds are safely apart until the year 2286, which has 10^16 of them.
+			integer = b.Call("*", b.Call("extract", expression.NewText("epoch"), selected), expression.NewInteger(value.Integer, 100_000))
+		}
+		dividend, divisor := b.checkQuotientRanks(part.Operands[0], selected), part.Operands[1]
+		return part.WithOperands(b.Call(expression.RankedDividend, dividend, divisor, b.Cast(integer, value.Numeric)), divisor)
+	})
+}
+
 // isStepFunction reports whether node is a plan.DerivedColumn.IsStepFunction, as the key of a histogram usually is.
 func isStepFunction(node *expression.Node) (isRounded bool) {
 	for node != nil && node.Input == 0 {
