@@ -71,7 +71,7 @@ type ResetTime struct {
 	MajorityTime int64 `cbor:"1,keyasint"`
 }
 
-func (c *ResetTime) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *ResetTime) apply(tx *transaction) (any, error) {
 	previousTime := tx.now
 	tx.setTime(c.MajorityTime)
 	tx.truncateTimeSteps()

@@ -52,7 +52,7 @@ type SettleRequest struct {
 	Failure *Failure `cbor:"1,keyasint,omitempty"`
 }
 
-func (c *SettleRequest) apply(*transaction) (any, error) {
+func (c *SettleRequest) apply(*transaction) (any, error) { //nolint:unparam // Command fixes the signature.
 	if c.Failure != nil {
 		return nil, c.Failure.toError()
 	}
