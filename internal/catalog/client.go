@@ -12,8 +12,11 @@ import (
 // Client is a worker's access to the catalog. It is safe for concurrent use.
 // Every call retries until its context ends, and then fails with errcode.CatalogUnavailable.
 type Client struct {
-	// OnUnreachable, if set before Register, is called whenever the leader fails to call the worker back.
+	// OnUnreachable, if set before Register, is called whenever the leader defers the registration: it
+	// fails to call the worker back, or the process that has replaced this worker is up.
 	OnUnreachable func(error)
+	// OnGeneration, if set before Register, is called before the worker uses a registration with a recovered catalog.
+	OnGeneration func(leader.Generation)
 
 	leader *leader.Client
 

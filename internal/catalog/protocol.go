@@ -32,6 +32,8 @@ type Registration struct {
 	Zone    string   `cbor:"3,keyasint"`
 	// ClusterID is the one stored in the worker's directory, or 0 if the directory is new.
 	ClusterID ClusterID `cbor:"4,keyasint,omitempty"`
+	// ProcessID is equal in all registrations of one process. Client.Register sets it.
+	ProcessID RequestID `cbor:"5,keyasint,omitempty"`
 }
 
 // RegisterRequest takes a new incarnation and seals every open extent that the worker writes or holds.
@@ -40,6 +42,9 @@ type RegisterRequest struct {
 	Registration Registration `cbor:"2,keyasint"`
 	// MaxExtent is the highest extent in the worker's directory.
 	MaxExtent snapshot.ExtentID `cbor:"3,keyasint,omitempty"`
+	// MaxRevision is the highest revision that the process has seen, and Generation the newest of the worker.
+	MaxRevision Revision `cbor:"4,keyasint,omitempty"`
+	Generation  uint64   `cbor:"5,keyasint,omitempty"`
 }
 
 // Incarnation identifies one process of one worker.
@@ -55,6 +60,7 @@ type RegisterReply struct {
 	Incarnation  Incarnation `cbor:"1,keyasint"`
 	ClusterID    ClusterID   `cbor:"2,keyasint"`
 	Coordinators []rpc.Peer  `cbor:"3,keyasint,omitempty"`
+	Generation   uint64      `cbor:"4,keyasint,omitempty"`
 }
 
 // HeartbeatRequest tells the leader that a worker is up.
@@ -63,6 +69,8 @@ type HeartbeatRequest struct {
 	Health      Health      `cbor:"2,keyasint,omitzero"`
 	// IsUnverified is set until the process has checked all its copies and reported the incomplete ones.
 	IsUnverified bool `cbor:"3,keyasint,omitempty"`
+	// Generation is the one that has issued Incarnation.
+	Generation uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest.

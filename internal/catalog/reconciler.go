@@ -65,6 +65,12 @@ func (r *reconciler) observeRevision(revision Revision) {
 	r.wakeups.Notify() // Every heartbeat also retries what failed.
 }
 
+func (r *reconciler) getLatestRevision() Revision {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.latestRevision
+}
+
 func (r *reconciler) addDamage(extent snapshot.ExtentID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -144,6 +150,9 @@ func (r *reconciler) sendReports(ctx context.Context, incarnation Incarnation, r
 
 func (r *reconciler) applyList(list *AssignmentList) {
 	r.appliedRevision, r.needsFullList = list.Revision, false
+	r.mu.Lock()
+	r.latestRevision = max(r.latestRevision, list.Revision)
+	r.mu.Unlock()
 	for _, assignment := range list.Assignments {
 		r.applyAssignment(assignment)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
@@ -53,7 +54,7 @@ func (f *fakeEnvironment) DeleteExtent(extent snapshot.ExtentID) error {
 func (f *fakeEnvironment) GetHealth() Health { return Health{} }
 
 func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
-	locate := func() (rpc.Peer, bool) { return rpc.Peer{}, true }
+	locate := func(leader.Generation) (rpc.Peer, bool) { return rpc.Peer{}, true }
 	RegisterProcedure.Handle(mux, locate, func(context.Context, *RegisterRequest) (*RegisterReply, error) {
 		return &RegisterReply{Incarnation: Incarnation{Revision: 1}}, nil
 	})

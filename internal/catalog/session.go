@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -51,6 +52,7 @@ type Session struct {
 // A directory of another cluster is errcode.Conflict. The caller must store GetClusterID durably
 // before it accepts any data, and then call Run.
 func (c *Client) Register(ctx context.Context, registration Registration, storage Storage) (*Session, error) {
+	registration.ProcessID = NewRequestID()
 	session := &Session{client: c, storage: storage, registration: registration}
 	session.reconciler = newReconciler(session)
 	reply, err := session.registerWhenReachable(ctx)
@@ -80,6 +82,10 @@ func (s *Session) registerWhenReachable(ctx context.Context) (*RegisterReply, er
 
 func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 	request := &RegisterRequest{RequestID: NewRequestID(), Registration: s.registration}
+	request.MaxRevision, request.Generation = s.reconciler.getLatestRevision(), s.client.leader.GetGeneration().Number
+	if previous := s.incarnation.Load(); previous != nil {
+		request.MaxRevision = max(request.MaxRevision, previous.Revision)
+	}
 	if extents := s.storage.ListExtents(); len(extents) > 0 {
 		request.MaxExtent = slices.Max(extents)
 	}
@@ -90,6 +96,7 @@ func (s *Session) register(ctx context.Context) (*RegisterReply, error) {
 	for _, coordinator := range reply.Coordinators {
 		s.client.leader.AddCoordinator(coordinator)
 	}
+	s.client.observeGeneration(leader.Generation{ClusterID: uint64(reply.ClusterID), Number: reply.Generation})
 	s.incarnation.Store(&reply.Incarnation)
 	return reply, nil
 }
@@ -163,7 +170,7 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 
 // sendHeartbeat returns the delay before the next heartbeat, after an error too.
 func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
-	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth()}
+	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), Generation: s.client.leader.GetGeneration().Number}
 	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {

@@ -32,6 +32,7 @@ type Client struct {
 	mu           sync.Mutex
 	coordinators []rpc.Peer // Distinct addresses; never shrinks.
 	leaderIndex  int
+	generation   Generation
 }
 
 // NewClient returns a Client that starts from coordinators, which must not be empty.

@@ -19,12 +19,13 @@ const (
 type Procedure[Request, Reply any] rpc.Procedure[Request, Reply]
 
 // Locator returns the leader as one coordinator knows it, and whether that is the coordinator itself.
-type Locator func() (leader rpc.Peer, isSelf bool)
+// A coordinator whose generation is older than the caller's must not claim to lead.
+type Locator func(caller Generation) (leader rpc.Peer, isSelf bool)
 
 // Call runs the procedure on the leader. It retries until ctx ends, and then
 // fails with errcode.CatalogUnavailable; the procedure may still take effect.
 func (p Procedure[Request, Reply]) Call(ctx context.Context, client *Client, request *Request) (*Reply, error) {
-	encoded, err := client.call(ctx, p.Lane, p.Method, wire.Marshal(request))
+	encoded, err := client.call(ctx, p.Lane, p.Method, encodeRequest(client.GetGeneration(), wire.Marshal(request)))
 	if err != nil {
 		return nil, err
 	}
@@ -35,10 +36,14 @@ func (p Procedure[Request, Reply]) Call(ctx context.Context, client *Client, req
 func (p Procedure[Request, Reply]) Handle(mux *rpc.Mux, locate Locator, serve func(context.Context, *Request) (*Reply, error)) {
 	handle := rpc.Procedure[Request, Reply](p).NewHandler(serve)
 	mux.Handle(p.Method, func(ctx context.Context, encoded []byte) ([]byte, error) {
-		if leader, isSelf := locate(); !isSelf {
+		caller, request, err := decodeRequest(encoded)
+		if err != nil {
+			return nil, fmt.Errorf("request to method %d: %w", p.Method, err)
+		}
+		if leader, isSelf := locate(caller); !isSelf {
 			return append([]byte{envelopeRedirect}, wire.Marshal(leader)...), nil
 		}
-		reply, err := handle(ctx, encoded)
+		reply, err := handle(ctx, request)
 		if err != nil {
 			return nil, err
 		}

@@ -23,7 +23,7 @@ func needsEpoch(command state.Command) bool {
 	return true
 }
 
-// maybeStartEpoch commits a state.StartEpoch unless this process has done so.
+// maybeStartEpoch commits a state.StartEpoch unless this process has done so since the last recovery.
 //
 // A cluster that was restored from a copy of all its directories cannot be told from one that has restarted. In both,
 // every process is new. So each process moves the IDs beyond those of any lost history before it proposes a command.
@@ -35,6 +35,7 @@ func (s *Service) maybeStartEpoch(ctx context.Context) error {
 	if err := s.node.WaitForBarrier(ctx); err != nil {
 		return err
 	}
+	generation := s.node.GetStatus().Generation
 	command, err := s.planEpoch(ctx)
 	if err != nil || s.isInEpoch() {
 		return err
@@ -42,12 +43,15 @@ func (s *Service) maybeStartEpoch(ctx context.Context) error {
 	if err := s.executeOnce(ctx, command); err != nil {
 		return err
 	}
-	s.hasStartedEpoch.Store(true)
+	s.epochGeneration.Store(&generation)
 	return nil
 }
 
 // isInEpoch is false again if the cluster has been initialized anew, or recovered from before its first epoch.
-func (s *Service) isInEpoch() bool { return s.hasStartedEpoch.Load() && s.machine.GetTime() != 0 }
+func (s *Service) isInEpoch() bool {
+	generation := s.epochGeneration.Load()
+	return generation != nil && *generation == s.node.GetStatus().Generation && s.machine.GetTime() != 0
+}
 
 func (s *Service) planEpoch(ctx context.Context) (*state.StartEpoch, error) {
 	for {

@@ -8,6 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -31,13 +32,15 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 }
 
 // LocateLeader is the leader.Locator of this coordinator.
-func (s *Service) LocateLeader() (leader rpc.Peer, isSelf bool) {
+func (s *Service) LocateLeader(caller leader.Generation) (peer rpc.Peer, isSelf bool) {
+	s.node.ObserveGeneration(caller.ClusterID, caller.Number)
 	status := s.node.GetStatus()
 	return status.Leader, status.Role == consensus.Leader
 }
 
 func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterRequest) (*catalog.RegisterReply, error) {
-	clusterID, registration := catalog.ClusterID(s.node.GetStatus().ClusterID), request.Registration
+	status := s.node.GetStatus()
+	clusterID, registration := catalog.ClusterID(status.ClusterID), request.Registration
 	if registration.ClusterID != 0 && registration.ClusterID != clusterID {
 		return nil, errcode.New(errcode.Conflict, "the data directory of worker %q belongs to cluster %016x, but these coordinators are cluster %016x",
 			registration.Peer.Name, registration.ClusterID, clusterID)
@@ -45,16 +48,21 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if err := s.checkAddress(ctx, registration.Peer); err != nil {
 		return nil, err
 	}
-	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, &state.RegisterWorker{
-		Registration: registration,
-		MaxExtent:    request.MaxExtent,
-	})
+	command := &state.RegisterWorker{Registration: registration, MaxExtent: request.MaxExtent, MaxID: uint64(request.MaxRevision)}
+	if request.Generation < status.Generation {
+		command.MaxID = max(command.MaxID, uint64(request.MaxExtent))
+	}
+	incarnation, err := proposeOnce[catalog.Incarnation](ctx, s, request.RequestID, command)
 	s.maybeConfirmTime(ctx)
-	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members}, err
+	return &catalog.RegisterReply{Incarnation: incarnation, ClusterID: clusterID, Coordinators: s.config.Consensus.Members, Generation: status.Generation}, err
 }
 
 func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatRequest) (*catalog.HeartbeatReply, error) {
 	reply, err := readLocal(s, func(kv.Reader) (*catalog.HeartbeatReply, error) {
+		// The revision of a lost registration can be above the current one, which would look like a lagging coordinator.
+		if request.Generation < s.node.GetStatus().Generation {
+			return &catalog.HeartbeatReply{Successor: new(rpc.Peer)}, nil
+		}
 		return s.machine.AnswerHeartbeat(request.Incarnation)
 	})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 )
 
@@ -90,7 +91,7 @@ func (s *Service) confirmLeadership(ctx context.Context) error {
 	if err := s.node.WaitForBarrier(ctx); err != nil {
 		return err
 	}
-	if _, isLeader := s.LocateLeader(); !isLeader {
+	if s.node.GetStatus().Role != consensus.Leader {
 		return errcode.New(errcode.CatalogUnavailable, "coordinator %s is no longer the leader", s.config.Consensus.Name)
 	}
 	return nil

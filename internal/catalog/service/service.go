@@ -47,9 +47,10 @@ type Service struct {
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
 	largeReceiptSlot *semaphore.Weighted
 
-	timeSource      timesource.Source
-	startedAt       time.Time
-	hasStartedEpoch atomic.Bool
+	timeSource timesource.Source
+	startedAt  time.Time
+	// epochGeneration is the generation in which this process last started an epoch, or nil.
+	epochGeneration atomic.Pointer[uint64]
 
 	stop   context.CancelFunc
 	closed <-chan struct{}

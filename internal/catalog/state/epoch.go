@@ -71,3 +71,15 @@ func (m *Machine) getFirstRecoveredID(firstID uint64) uint64 {
 	}
 	return firstID
 }
+
+// skipLostIDs moves the IDs past those of lost commands that have jumped to maxID, beyond the start of the recovered
+// generation. Workers ignore assignments whose revision is below one that they have seen.
+func (tx *transaction) skipLostIDs(maxID uint64) {
+	if maxID < uint64(tx.Revision) {
+		return
+	}
+	tx.Revision = catalog.Revision(maxID + maxRandomIDStep)
+	if tx.ImportAttempt == 0 {
+		tx.skipExtentsBelow(snapshot.ExtentID(tx.Revision))
+	}
+}

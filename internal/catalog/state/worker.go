@@ -23,10 +23,14 @@ type worker struct {
 	IsDown             bool             `cbor:"7,keyasint,omitempty"`
 	IsDiskFull         bool             `cbor:"8,keyasint,omitempty"`
 	IsDraining         bool             `cbor:"9,keyasint,omitempty"`
-	// IsRemoved implies IsDown, until the worker registers again.
+	// IsRemoved implies IsDown, until another process of the worker registers.
 	IsRemoved bool `cbor:"10,keyasint,omitempty"`
 	// UnverifiedEnd is above the extents whose copies the current process has not read yet. They may have been damaged before it started.
 	UnverifiedEnd snapshot.ExtentID `cbor:"11,keyasint,omitempty"`
+	// ProcessID is that of the last registration.
+	ProcessID catalog.RequestID `cbor:"20,keyasint,omitempty"`
+	// PreviousAddress is the address that the worker had before the current one.
+	PreviousAddress string `cbor:"21,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
@@ -108,6 +112,8 @@ func (tx *transaction) sealExtentsOf(w *worker) {
 type RegisterWorker struct {
 	Registration catalog.Registration `cbor:"1,keyasint"`
 	MaxExtent    snapshot.ExtentID    `cbor:"2,keyasint,omitempty"`
+	// MaxID is an ID that the worker has seen, and that lost commands may have issued.
+	MaxID uint64 `cbor:"3,keyasint,omitempty"`
 }
 
 func (c *RegisterWorker) apply(tx *transaction) (any, error) {
@@ -125,13 +131,23 @@ func (c *RegisterWorker) apply(tx *transaction) (any, error) {
 		tx.addWorker(w)
 		tx.isRosterStale = true
 	}
+	// A replaced process exits. If it is restarted automatically, the two would replace each other indefinitely.
+	if w.PreviousAddress != "" && w.PreviousAddress == peer.Address && !w.IsDown {
+		return nil, errcode.New(errcode.ShardUnavailable, "the process at %s has replaced this one as worker %q, and is up", w.Peer.Address, peer.Name)
+	}
+	tx.skipLostIDs(c.MaxID)
 	if tx.ImportAttempt == 0 {
 		tx.keepLostExtents(c.MaxExtent)
 	}
 	tx.sealExtentsOf(w)
 	tx.isRosterStale = tx.isRosterStale || w.IsDown || w.Peer != peer
+	if tx.version >= version3 && w.Peer != peer {
+		w.PreviousAddress = w.Peer.Address
+	}
 	w.Peer, w.HTTPURL, w.Zone, w.Incarnation = peer, c.Registration.HTTPURL, c.Registration.Zone, tx.Revision
-	w.IsDown, w.IsDiskFull, w.IsRemoved = false, false, false
+	// A running process registers again after a recovery.
+	staysRemoved := w.IsRemoved && w.ProcessID != 0 && w.ProcessID == c.Registration.ProcessID
+	w.IsDown, w.IsDiskFull, w.IsRemoved, w.ProcessID = staysRemoved, false, staysRemoved, c.Registration.ProcessID
 	if tx.version >= version3 {
 		w.resetVerification()
 		tx.announceSource(w)

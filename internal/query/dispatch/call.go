@@ -72,6 +72,9 @@ func (c *driverCall) sendRequest(ctx context.Context, request driver.Request, up
 	if deadline, ok := ctx.Deadline(); ok {
 		request.Timeout = clock.GetCalleeTimeout(deadline)
 	}
+	if c.config.GetGeneration != nil {
+		request.Generation = c.config.GetGeneration()
+	}
 	c.beforeSend(len(request.View.Changes))
 	reply, err := driver.Run.Call(ctx, c.config.Transport, c.directory.Peers[c.worker], &request)
 	if err != nil {

@@ -30,6 +30,8 @@ import (
 type Config struct {
 	Transport rpc.Transport
 	GetRoster func() *snapshot.Roster
+	// GetGeneration, if set, returns driver.Request.Generation.
+	GetGeneration func() uint64
 	// MinTransferEntries is the number of entries that justifies a transfer. Fewer travel with the query. Zero is the default.
 	MinTransferEntries int
 }

@@ -51,6 +51,8 @@ type Request struct {
 	Owner       ViewOwner `cbor:"10,keyasint"`
 	// MaxResultBytes limits EstimateResultBytes, since the coordinator may have less memory than the driver.
 	MaxResultBytes int64 `cbor:"11,keyasint,omitempty"`
+	// Generation is that of the coordinator's catalog.
+	Generation uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.

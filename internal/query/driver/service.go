@@ -27,6 +27,8 @@ type Config struct {
 	Self      rpc.Peer
 	Transport rpc.Transport
 	Store     operation.Store
+	// CheckGeneration, if set, refuses the Request.Generation of a replaced coordinator.
+	CheckGeneration func(uint64) error
 	// Summaries and Scratch may be nil.
 	Summaries operation.SummaryStore
 	Scratch   scan.ScratchStore
@@ -90,6 +92,11 @@ func (s *Service) Register(mux *rpc.Mux) {
 func (s *Service) Close() { s.node.Close() }
 
 func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
+	if check := s.config.CheckGeneration; check != nil {
+		if err := check(request.Generation); err != nil {
+			return nil, err
+		}
+	}
 	s.load.Add(1)
 	defer s.load.Add(-1)
 	var deadline time.Time

@@ -61,6 +61,7 @@ func Start(config Config) (*Coordinator, error) {
 		backups: backup.NewManager(catalogService, members.Transport, logger),
 		dispatcher: dispatch.New(dispatch.Config{
 			Transport: config.Catalog.Consensus.Transport, GetRoster: catalogService.GetRoster, MinTransferEntries: config.MinTransferEntries,
+			GetGeneration: func() uint64 { return catalogService.GetConsensusStatus().Generation },
 		}),
 		onQuery: config.OnQuery,
 		memory:  config.Memory,
@@ -83,6 +84,15 @@ func (c *Coordinator) GetBackups() *backup.Manager { return c.backups }
 func (c *Coordinator) CheckReady() error {
 	if status := c.catalog.GetConsensusStatus(); status.Leader.Name == "" {
 		return errcode.New(errcode.CatalogUnavailable, "coordinator is %s: %s", status.Role, cmp.Or(status.Reason, "no leader is known"))
+	}
+	return nil
+}
+
+// checkDisk refuses statements during a lasting fault of the disk, so that clients try another coordinator instead of waiting for their timeouts.
+func (c *Coordinator) checkDisk() error {
+	const maxFaultDuration = 10 * time.Second
+	if faultTime := c.catalog.GetConsensusStatus().DiskFaultTime; !faultTime.IsZero() && time.Since(faultTime) > maxFaultDuration {
+		return c.CheckReady()
 	}
 	return nil
 }

@@ -109,6 +109,9 @@ func getRequiredRole(statement sql.Statement) auth.Role {
 
 func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_ *Result, err error) {
 	defer panics.Recover(&err)
+	if err := c.checkDisk(); err != nil {
+		return nil, err
+	}
 	switch statement := request.Statement.(type) {
 	case *sql.Select:
 		return c.executeSelect(ctx, request, statement)

@@ -63,10 +63,11 @@ func Start(ctx context.Context, config Config) (*Worker, error) {
 		return nil, err
 	}
 	log.Register(config.Mux)
+	storage.Catalog.ServeGeneration(config.Mux)
 	archive.Register(config.Mux, log.GetStore(), log)
 	queries := driver.NewService(driver.Config{
 		Self: storage.Self, Transport: storage.Transport, Store: log.GetStore(), Summaries: log.GetStore(), Scratch: log.GetStore(),
-		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed,
+		Hasher: config.Hasher, Parallelism: config.Parallelism, Seed: storage.Seed, CheckGeneration: storage.Catalog.CheckGeneration,
 		RouteCosts: config.RouteCosts, SizeShift: config.SizeShift, Memory: config.Memory, Cores: cores,
 	})
 	queries.Register(config.Mux)

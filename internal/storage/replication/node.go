@@ -125,6 +125,9 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := trackGeneration(config, clusterID); err != nil {
+		return nil, err
+	}
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
 	session, err := config.Catalog.Register(ctx, registration, replicaStorage{n})
 	if err != nil || clusterID != 0 {

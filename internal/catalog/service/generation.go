@@ -1,0 +1,35 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+const (
+	generationCheckInterval = time.Second
+	generationCheckTimeout  = time.Second
+)
+
+// newGenerationCheck returns a control step that asks the down workers in turn whether they have left for a newer
+// generation. If a recovery has moved every coordinator to another address, no node ever calls the replaced ones.
+func (s *Service) newGenerationCheck() func(context.Context) error {
+	checkCount := 0
+	return func(ctx context.Context) error {
+		down := slices.DeleteFunc(slices.Clone(s.GetRoster().Workers), func(worker snapshot.Worker) bool { return !worker.Down })
+		if len(down) == 0 {
+			return nil
+		}
+		checkCount++
+		ctx, cancel := context.WithTimeout(ctx, generationCheckTimeout)
+		defer cancel()
+		// A failure is the normal result for a worker that is down.
+		if generation, err := catalog.GetGenerationProcedure.Call(ctx, s.config.Consensus.Transport, down[checkCount%len(down)].Peer, &struct{}{}); err == nil {
+			s.node.ObserveGeneration(generation.ClusterID, generation.Number)
+		}
+		return nil
+	}
+}
