@@ -95,6 +95,9 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 	if view.isFinal = f.isFinished(file); !isChanged && !view.isFinal {
 		return nil
 	}
+	if later, _, err := file.file.getView(); err != nil || later.size != view.size {
+		view.isFinal = false // The writer has appended and closed the file since view was taken.
+	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
 	return f.handleLoadError(file, file.catchUp(ctx, view))
 }
