@@ -31,6 +31,8 @@ type identityCheck struct {
 	recordTime int64
 	// version is that of the command.
 	version int
+	// lifetimeClock is Machine.getLifetimeClock at now.
+	lifetimeClock int64
 	// replacements lists the New batches of loads that replace another.
 	replacements []replacementBatch
 	// visibilityChanges lists, in order, what the New batches do to early ranges.
@@ -38,7 +40,10 @@ type identityCheck struct {
 }
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
-	return &identityCheck{pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group, now: now, recordTime: now, version: formatVersion}
+	return &identityCheck{
+		pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group,
+		now: now, recordTime: now, lifetimeClock: m.getLifetimeClock(now), version: formatVersion,
+	}
 }
 
 // CheckBatches returns the check results that a commit of batches would get at time now.
@@ -96,7 +101,7 @@ func (c *identityCheck) newIdentityKey(identity *catalog.Identity) []byte {
 // findOriginal returns the record of the batch that is remembered under identity, or nil.
 func (c *identityCheck) findOriginal(identity *catalog.Identity) *identityRecord {
 	original := decodeIdentityRecord(c.pending.Get(c.newIdentityKey(identity)))
-	if original == nil || original.isExpired(c.extents, c.now, c.version) {
+	if original == nil || original.isExpired(c.extents, c.lifetimeClock, c.version) {
 		return nil
 	}
 	return original

@@ -29,7 +29,7 @@ func TestBatchRetractedAfterItsKeyExpiredStaysRefused(t *testing.T) {
 	f, identity := newFixture(t, 2, nil), identityMakers["key"](1, 1)
 	f.writeIdentities(identity)
 	original, recordTime := f.checkIdentity(identity).Original, f.now
-	f.now = f.now.Add(catalog.KeyLifetime)
+	f.advanceUptime(catalog.KeyLifetime)
 	run[any](f, &Sweep{})
 	run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: original})
 	knownbug.ExpectFailure(t, errBatchStored.Error(), f.checkRefusal(identity, recordTime))

@@ -87,7 +87,7 @@ func TestContentKeepsItsShardAfterItsExtentIsDeleted(t *testing.T) {
 func TestRetractedBatchStaysRefused(t *testing.T) {
 	for name, newIdentity := range identityMakers {
 		for event, advance := range map[string]func(*fixture){
-			"key lifetime": func(f *fixture) { f.now = f.now.Add(2 * catalog.KeyLifetime) },
+			"key lifetime": func(f *fixture) { f.advanceUptime(2 * catalog.KeyLifetime) },
 			"deletion":     (*fixture).deleteAllExtents,
 		} {
 			t.Run(name+" after "+event, func(t *testing.T) {
@@ -100,7 +100,7 @@ func TestRetractedBatchStaysRefused(t *testing.T) {
 				require.Contains(t, f.checkIdentity(identity).Reason, "was retracted")
 
 				f.deleteAllExtents()
-				f.now = f.now.Add(catalog.KeyLifetime)
+				f.advanceUptime(catalog.KeyLifetime)
 				run[any](f, &Sweep{})
 				require.Zero(t, countKeys(f.store, identityPrefix)+countKeys(f.store, retractionsPrefix))
 			})

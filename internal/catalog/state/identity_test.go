@@ -157,7 +157,7 @@ func TestKeysExpireButProducersDoNot(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	key, producer := catalog.NewKeyIdentity("a", [16]byte{}), catalog.NewProducerIdentity("shipper", 0, [16]byte{})
 	f.writeIdentities(key, producer)
-	f.now = f.now.Add(catalog.KeyLifetime)
+	f.advanceUptime(catalog.KeyLifetime)
 	run[any](f, &Sweep{})
 	require.Zero(t, countKeys(f.store, identityPrefix))
 	require.Equal(t, []catalog.Outcome{catalog.New, catalog.Conflict}, f.writeIdentities(key, producer))

@@ -63,7 +63,12 @@ func (m *Machine) PlanRetention(now int64) (plan RetentionPlan) {
 func (m *Machine) PlanEarlyPurge(workers []snapshot.WorkerID, now int64) *PlannedPurge {
 	bytesByTable := map[*table]uint64{}
 	for _, id := range workers {
-		for _, e := range m.workers[id].held {
+		held := slices.Collect(maps.Values(m.workers[id].held))
+		// Pending deletes may free enough space. Whatever delays them, such as a backup, would delay those of a further purge too.
+		if slices.ContainsFunc(held, m.isDeletable) {
+			continue
+		}
+		for _, e := range held {
 			if t := m.tables[e.Table]; t.Drop != nil || (e.ExpiredAt == 0 && e.isExpired(t.getCutoff(now)) && m.findHoldingPin(e) == nil) {
 				bytesByTable[t] += e.Totals.RawBytes
 			}

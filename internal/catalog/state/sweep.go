@@ -51,7 +51,7 @@ func (*Sweep) apply(tx *transaction) (any, error) {
 }
 
 func (tx *transaction) isGarbage(key, encoded []byte) bool {
-	firstNumber := getFirstNumber(key)
+	firstNumber, now := getFirstNumber(key), tx.getLifetimeClock(tx.now)
 	switch keyPrefix(key[0]) {
 	case chunkPrefix:
 		return tx.extents[snapshot.ExtentID(firstNumber)] == nil
@@ -59,15 +59,15 @@ func (tx *transaction) isGarbage(key, encoded []byte) bool {
 		return tx.extents[snapshot.ExtentID(getLastNumber(key))] == nil
 	case identityPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil ||
-			decodeIdentityRecord(encoded).isExpired(tx.extents, tx.now, tx.version)
+			decodeIdentityRecord(encoded).isExpired(tx.extents, now, tx.version)
 	case retractionsPrefix:
-		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, tx.now)
+		return hasElapsed(catalog.KeyLifetime, decodeRecord[deletedRetractions](encoded).Time, now)
 	case loadPrefix, retractedLoadPrefix, loadTagPrefix, sourcePrefix, producerPrefix:
 		return tx.tables[schema.TableID(firstNumber)] == nil
 	case requestPrefix:
 		return decodeRecord[requestRecord](encoded).Time <= tx.subtractUptime(tx.now, requestLifetime)
 	case receiptPrefix:
-		return hasElapsed(catalog.ReceiptLifetime, int64(firstNumber), tx.now)
+		return hasElapsed(catalog.ReceiptLifetime, int64(firstNumber), now)
 	}
 	return false
 }

@@ -60,6 +60,12 @@ func (m *Machine) subtractUptime(now int64, uptime time.Duration) int64 {
 // getUndoStart returns the latest time of an expiry or a drop whose undo period has ended at now.
 func (m *Machine) getUndoStart(now int64) int64 { return m.subtractUptime(now, catalog.UndoPeriod) }
 
+// getLifetimeClock returns the time against which the lifetimes of keys and receipts
+// are measured: now, without the steps that an operator can still undo with ResetTime.
+func (m *Machine) getLifetimeClock(now int64) int64 {
+	return m.getUndoStart(now) + catalog.UndoPeriod.Microseconds()
+}
+
 // getUndoEnd returns the end of the undo period that began at start, if no further step occurs.
 func (m *Machine) getUndoEnd(start int64) int64 {
 	end := start + catalog.UndoPeriod.Microseconds()
