@@ -135,17 +135,21 @@ func (c *Client) send(ctx context.Context, server string, request *request) erro
 	return err
 }
 
-// monitorServer probes server until ctx ends or a probe exceeds probeTimeout, and sets wasAlive once one succeeds.
+// monitorServer probes server until ctx ends, a probe exceeds probeTimeout or checkReadiness fails. It sets wasAlive once a probe succeeds.
 // A refused probe is ignored: a node that shuts down finishes its requests.
 func (c *Client) monitorServer(ctx context.Context, server string, probeTimeout time.Duration, wasAlive *atomic.Bool) error {
-	for {
-		probeContext, cancel := context.WithTimeoutCause(ctx, probeTimeout, errUnresponsive)
-		err := c.roundTrip(probeContext, server, &request{method: http.MethodGet, target: "/healthz"})
-		cancel()
+	for readinessTime := time.Now(); ; {
+		err := c.probeServer(ctx, server, "/healthz", probeTimeout)
 		if errors.Is(err, errUnresponsive) {
 			return errUnresponsive
 		} else if err == nil {
 			wasAlive.Store(true)
+		}
+		if time.Since(readinessTime) >= readinessInterval {
+			if err := c.checkReadiness(ctx, server, probeTimeout); err != nil {
+				return err
+			}
+			readinessTime = time.Now()
 		}
 		if err := clock.Sleep(ctx, probeInterval); err != nil {
 			return err
