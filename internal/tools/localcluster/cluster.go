@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 )
 
 // Cluster is a running local cluster. It is safe for concurrent use, and never
@@ -126,11 +127,19 @@ func (c *Cluster) initializeOnce(ctx context.Context, config *Config, layout *la
 	if err != nil {
 		return err
 	}
-	if err := initProcess.waitForSuccess(ctx); err != nil {
+	if err := initProcess.waitForSuccess(ctx); err != nil && !c.isInitialized(ctx) {
 		return cmp.Or(context.Cause(ctx), fmt.Errorf("init: %w", err))
 	}
 	layout.Initialized = true
 	return layout.save(c.directory)
+}
+
+// isInitialized reports whether the coordinators become ready, as they do if a start was interrupted before it recorded its init.
+func (c *Cluster) isInitialized(ctx context.Context) bool {
+	const readyTimeout = 30 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	return c.waitForNodes(ctx, c.description.Coordinators) == nil
 }
 
 func (c *Cluster) spawnNodes(nodes []Node, onExit func(error)) error {
