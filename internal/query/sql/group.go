@@ -34,6 +34,8 @@ type grouping struct {
 	repeatedKeys []*expression.Node
 	// boundNodes are the expressions outside the calls, none of which may repeat one of constantKeys.
 	boundNodes, constantKeys []*syntaxNode
+	// boundResults has the result of each of boundNodes.
+	boundResults []*expression.Node
 }
 
 // addCall returns the index of call, which it appends if necessary.

@@ -96,3 +96,39 @@ func isSameSyntax(a, b *syntaxNode) bool {
 	return a.kind == b.kind && a.name == b.name && reflect.DeepEqual(a.castType, b.castType) &&
 		(a.kind != subquery || a.location.getText() == b.location.getText()) && slices.EqualFunc(a.operands, b.operands, isSameSyntax)
 }
+
+// isUseOfKey reports whether part of root, which equals a key, means that key. If other terms cover its operands and the
+// statement does not spell it out, as with an implicit cast, that depends on whether PostgreSQL's own tree has such a node.
+func (s *selection) isUseOfKey(root, part *expression.Node, terms []*expression.Node) bool {
+	if part.Input > 0 || isExpansion(part) || !areOperandsGrouped(part, terms) {
+		return true
+	}
+	for index, result := range s.grouping.boundResults {
+		if result != part {
+			continue
+		}
+		node := s.grouping.boundNodes[index]
+		p := parser{lexer: lexer{source: node.location.getText()}}
+		p.advance()
+		if written := p.parseExpression(); isSameSyntax(written, node) {
+			return true
+		} else if node.isCall("=") && isSameSyntax(written, node.operands[1]) { // It is the comparison of CASE x WHEN y.
+			return false
+		}
+	}
+	// PostgreSQL has operators for each pair of integer types, and so needs no cast.
+	isIntegerOperator := func(parent *expression.Node) bool {
+		return parent.IsCall("+", "-", "*", "/", "=", "<>", "<", "<=", ">", ">=") && slices.Contains(parent.Operands, part)
+	}
+	if !part.IsCall(expression.Cast) || !part.Type.IsInteger() || !root.Contains(isIntegerOperator) {
+		s.Fail(newUnsupportedError("an expression that implies a key of grouping sets without spelling it out is not supported: select the key in a subquery"))
+	}
+	return false
+}
+
+// areOperandsGrouped reports whether every input below node is within one of terms.
+func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
+	return node.Input == 0 && !slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool {
+		return !slices.ContainsFunc(terms, operand.Equal) && !areOperandsGrouped(operand, terms)
+	})
+}

@@ -44,6 +44,9 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 	*s.source = *whole
 	s.rewrite(func(node *expression.Node) *expression.Node {
 		return node.Rewrite(func(part *expression.Node) *expression.Node {
+			if slices.ContainsFunc(keys, part.Equal) && !s.isUseOfKey(node, part, terms) {
+				return nil
+			}
 			if index := slices.IndexFunc(terms, part.Equal); index >= 0 && len(part.ListInputs()) > 0 {
 				return expression.NewInput(part.Type, index+1)
 			}

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 )
@@ -38,12 +39,31 @@ func (p *parser) parseQuery() *Select {
 		})
 	}
 	query := p.parseSetOperations(func() *Select { return p.parseSetOperations(p.parseUnionBranch, "intersect") }, "union", "except")
-	query.orderBy = p.parseOrderBy()
-	query.offset = p.parseOffset()
-	if query.limit = p.parseLimit(query); query.offset == nil {
-		query.offset = p.parseOffset()
+	if query.commonTables == nil {
+		query.commonTables = p.commonTables
 	}
+	p.commonTables = query.commonTables
+	p.parseOrderAndLimit(query)
 	return query
+}
+
+// parseOrderAndLimit adds the last clauses to query. As in PostgreSQL, parentheses around query do not make it a subquery of them.
+func (p *parser) parseOrderAndLimit(query *Select) {
+	checkRepetition := func(isPresent bool, keywords ...string) {
+		if isPresent && p.isAt(keywords...) {
+			p.fail(p.lexer.newError(p.token.start, "the query already has this clause"))
+		}
+	}
+	parseOffset := func() {
+		checkRepetition(query.offset != nil, "offset")
+		query.offset = cmp.Or(p.parseOffset(), query.offset)
+	}
+	checkRepetition(query.orderBy != nil, "order")
+	query.orderBy = append(query.orderBy, p.parseOrderBy()...)
+	parseOffset()
+	checkRepetition(query.limit != nil, "limit", "fetch")
+	query.limit = cmp.Or(p.parseLimit(query), query.limit)
+	parseOffset()
 }
 
 // parseSetOperations parses operands that any of operators connect.
@@ -89,10 +109,8 @@ func (p *parser) parseCommonTable(isRecursive bool) commonTable {
 
 func (p *parser) parseUnionBranch() *Select {
 	switch start := p.token.start; {
-	case p.accept("("):
-		query := p.parseQuery()
-		p.expect(")")
-		return p.newSelectAll(start, &fromItem{kind: subqueryItem, query: query})
+	case p.isAt("("):
+		return p.parseParenthesizedQuery()
 	case p.accept("values"):
 		rows := parseList(p, maxValueListLength, func() []*syntaxNode { return p.parseExpressionList(MaxListLength) })
 		return p.newSelectAll(start, &fromItem{kind: valuesItem, rows: rows})

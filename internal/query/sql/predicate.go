@@ -16,7 +16,7 @@ import (
 // planFilter sets the Filter and the Window of the query from the conjuncts of its WHERE clause.
 func (p *planner) planFilter(conditions []*expression.Node) {
 	var stored, computed []plan.Predicate
-	for _, condition := range conditions {
+	for _, condition := range moveFailingLast(conditions, p.canConditionFail) {
 		if predicate, found := p.translateStored(condition); found {
 			stored = append(stored, predicate)
 		} else {
@@ -28,6 +28,14 @@ func (p *planner) planFilter(conditions []*expression.Node) {
 	if !isTruth(filter) || filter.Operator == plan.Or {
 		p.query.Filter, p.query.Window = &filter, findWindow(&filter, p.Table)
 	}
+}
+
+// canConditionFail also considers the generated columns that a scan computes for older records.
+func (p *planner) canConditionFail(condition *expression.Node) bool {
+	return condition.CanFail() || slices.ContainsFunc(condition.ListInputs(), func(input *expression.Node) bool {
+		column := p.getColumn(input.Input)
+		return column.HasOlderRecords && p.generations[column.ID].CanFail()
+	})
 }
 
 // translateCondition tests stored columns where it can, and a derived column elsewhere.

@@ -98,10 +98,23 @@ func listConjuncts(condition *expression.Node) []*expression.Node {
 	return slices.Concat(mapSlice(condition.Operands, listConjuncts)...)
 }
 
+// moveFailingLast returns conjuncts in the order of their evaluation: those that can fail follow the others, which may guard them.
+func moveFailingLast(conjuncts []*expression.Node, canFail func(*expression.Node) bool) []*expression.Node {
+	var safe, failing []*expression.Node
+	for _, conjunct := range conjuncts {
+		if canFail(conjunct) {
+			failing = append(failing, conjunct)
+		} else {
+			safe = append(safe, conjunct)
+		}
+	}
+	return append(safe, failing...)
+}
+
 // addFilter adds one step for each conjunct of condition, as early as that gives the same rows.
 // A condition on the keys of a subquery or in HAVING thereby reaches the scan and its indexes.
 func (r *relation) addFilter(condition *expression.Node) {
-	for _, conjunct := range listConjuncts(condition) {
+	for _, conjunct := range moveFailingLast(listConjuncts(condition), (*expression.Node).CanFail) {
 		if conjunct.Equal(expression.NewBoolean(true)) {
 			continue
 		}

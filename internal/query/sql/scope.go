@@ -36,10 +36,10 @@ func (s *scope) bindExpression(node *syntaxNode) *expression.Node {
 	if s.Fail(s.ctx.Err()); s.Err != nil {
 		return expression.NewNull(expression.Unknown)
 	}
-	if s.grouping != nil && s.grouping.hasSets {
-		s.grouping.boundNodes = append(s.grouping.boundNodes, node)
-	}
 	bound := s.bindByKind(node)
+	if g := s.grouping; g != nil && g.hasSets {
+		g.boundNodes, g.boundResults = append(g.boundNodes, node), append(g.boundResults, bound)
+	}
 	if s.checkComplexity(bound, 0); s.Err != nil {
 		s.Err = node.location.wrapError(s.Err)
 		return expression.NewNull(expression.Unknown)

@@ -20,6 +20,8 @@ type Select struct {
 	keepsTies bool
 	// groupingSets is nil for a plain GROUP BY.
 	groupingSets keySets
+	// commonTables are the WITH queries that the query sees, also in the clauses after its closing parenthesis.
+	commonTables []commonTable
 	// referenceCount, in a WITH query, is the number of references to it.
 	referenceCount int
 	// subqueryDepth, in a WITH query, is the number of subqueries in expressions that enclose its definition.

@@ -10,3 +10,6 @@ WITH lines AS MATERIALIZED (SELECT hops, CASE WHEN true THEN hops END, count(*) 
 WITH lines AS MATERIALIZED (SELECT hops + 1, next_hop, count(*) FROM (SELECT hops, hops + 1 AS next_hop FROM requests) q GROUP BY GROUPING SETS (hops, next_hop)) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines AS MATERIALIZED (SELECT hops, count(*) FROM requests r GROUP BY GROUPING SETS ((hops), (r.hops, 1), ())) SELECT * FROM lines ORDER BY 1, 2
 SELECT 5 AS label, count(*) FROM requests WHERE false GROUP BY ROLLUP (1)
+SELECT CASE customer WHEN 'acme' THEN 1 ELSE 0 END, CASE WHEN customer = 'acme' THEN 1 ELSE 0 END FROM requests GROUP BY ROLLUP (customer, customer = 'acme') ORDER BY 1, 2
+SELECT grouping(hops), hops + 1::bigint, hops::bigint + 1 FROM requests GROUP BY GROUPING SETS ((hops::bigint), (hops)) ORDER BY 1, 2, 3
+SELECT (hops + 1) * 2 - 1, hops, count(*) FROM requests GROUP BY CUBE (hops, (hops + 1) * 2) ORDER BY 1, 2, 3

@@ -1,0 +1,8 @@
+(SELECT DISTINCT ON (customer) customer, port, count(*) AS hits FROM requests GROUP BY 1, 2) ORDER BY customer, hits, port DESC
+((SELECT id FROM requests LIMIT 3)) ORDER BY id DESC
+(SELECT id FROM requests ORDER BY id LIMIT 3) OFFSET 2
+(SELECT -id AS id FROM requests) ORDER BY id + 0 LIMIT 2
+(SELECT hops FROM requests ORDER BY hops) FETCH FIRST 1 ROW WITH TIES
+(SELECT hops FROM requests ORDER BY hops FETCH FIRST 1 ROW WITH TIES)
+(SELECT id FROM requests ORDER BY id LIMIT 2) UNION (SELECT '7') ORDER BY 1 DESC LIMIT 2
+(WITH requests AS (SELECT -1 AS id) SELECT n FROM generate_series(1, 3) n) ORDER BY n * (SELECT max(id) FROM requests)
