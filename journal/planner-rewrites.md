@@ -11,6 +11,7 @@ Whoever adds a rewrite adds a row and such a case.
 | A subquery's columns are inlined | Nothing later makes a column NULL. Joins and series compute their sides first, and grouping sets use stand-ins. | grouping_set_keys.sql |
 | A `WITH` query is bound at each use | It sees the outer columns of its definition, and all uses break ties by the same columns. | tied_limits.sql, subquery_identity.sql |
 | A filter moves before a sort, a window or a grouping | It cannot fail, and reads only group keys, or partition keys that have one key per value. It never passes a limit or a grouping without keys. | equal_values.sql, `drawPipeline` |
+| Conditions are reordered | Those that can fail come last, in their written order. | guarded_conditions.sql |
 | A sort before a grouping is dropped | No limit follows it, and no call collects values. | `drawPipeline` |
 | A constant key is dropped | No rows still give no group, and the constant does not fail. | value_errors.sql, grouping_set_keys.sql |
 | A key becomes a time bucket | The key is a strictly increasing function of the bucket's start. | `drawKey` |
@@ -44,7 +45,7 @@ It means that two nodes have the same value in every row of one relation.
 |---|---|
 | Sharing an aggregate call, a group key, a derived or generated column, an operand of `nullif`, or an expansion | A callback's name and constant identify its function. Collecting calls are never shared, since their order is not compared. |
 | Matching an expression with a key of `GROUP BY`, `DISTINCT ON` or a partition; an ambiguous output name | Always. It accepts some statements that PostgreSQL refuses as ungrouped, with the only possible value. |
-| Matching a key of a grouping set | Never alone: equal keys become NULL separately, so they are compared as stand-ins. |
+| Matching a key of a grouping set | Never alone: equal keys become NULL separately, so they are compared as stand-ins, and a node that only the binder adds is no key. |
 | Recognizing a constant | The types agree. Scales are compared too, so 1.0 and 1.00 only miss a rewrite. |
 
 ## What is left
