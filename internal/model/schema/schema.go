@@ -28,6 +28,8 @@ type Column struct {
 	GeneratedAs string `cbor:"5,keyasint,omitempty"`
 	// HasOlderRecords marks a generated column that ALTER TABLE added, so that some records do not store it.
 	HasOlderRecords bool `cbor:"6,keyasint,omitempty"`
+	// EvaluatorVersion is that of the release that defined a generated column, and so the oldest that has computed any of its values.
+	EvaluatorVersion uint8 `cbor:"7,keyasint,omitempty" json:",omitempty"`
 }
 
 // FormatType returns the column's type as it is declared, such as "character varying(64)".

@@ -3,6 +3,7 @@ package value
 import (
 	"fmt"
 	"math"
+	"math/big"
 	"strconv"
 	"strings"
 	"time"
@@ -85,10 +86,34 @@ func appendFloat(buffer []byte, number float64, bitSize int, exponentThreshold f
 		return append(buffer, "Infinity"...)
 	case math.IsInf(number, -1):
 		return append(buffer, "-Infinity"...)
+	case bitSize == 32 && magnitude == 0x1p-12:
+		// Its last digit is a tie, which strconv's shortest form rounds up only for this power of two.
+		return strconv.AppendFloat(buffer, number, 'f', 11, bitSize)
 	case magnitude != 0 && (magnitude < smallestPlain || magnitude >= exponentThreshold):
-		return strconv.AppendFloat(buffer, number, 'e', -1, bitSize)
+		return strconv.AppendFloat(buffer, number, 'e', chooseFloatPrecision(magnitude, bitSize), bitSize)
 	}
 	return strconv.AppendFloat(buffer, number, 'f', -1, bitSize)
+}
+
+// chooseFloatPrecision returns the precision of strconv's format 'e' that gives PostgreSQL's digits. The shortest digits of
+// package strconv may lie exactly halfway to the next float, which PostgreSQL avoids. Only an integer can be that short.
+func chooseFloatPrecision(magnitude float64, bitSize int) int {
+	const shortest, exactBits = -1, 1100
+	below, above := math.Nextafter(magnitude, 0), math.Nextafter(magnitude, math.Inf(1))
+	if bitSize == 32 {
+		below, above = float64(math.Nextafter32(float32(magnitude), 0)), float64(math.Nextafter32(float32(magnitude), float32(math.Inf(1))))
+	}
+	if above-magnitude < 2 {
+		return shortest
+	}
+	exact := big.NewFloat(magnitude)
+	lowerSum, upperSum := new(big.Float).SetPrec(exactBits).Add(exact, big.NewFloat(below)), new(big.Float).SetPrec(exactBits).Add(exact, big.NewFloat(above))
+	for precision := shortest; ; precision++ {
+		printed, _ := new(big.Float).SetPrec(exactBits).SetString(strconv.FormatFloat(magnitude, 'e', precision, bitSize))
+		if doubled := printed.Add(printed, printed); lowerSum.Cmp(doubled) < 0 && doubled.Cmp(upperSum) < 0 {
+			return precision
+		}
+	}
 }
 
 // formatTime returns PostgreSQL's ISO style, such as 2021-09-05 01:00:00.5-03.

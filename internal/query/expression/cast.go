@@ -100,7 +100,7 @@ func newInputFunction(site callSite) implementation {
 
 func newArrayCast(site callSite, element definition) implementation {
 	source, target := site.Operands[0].Type.GetElementType(), site.Type.GetElementType()
-	convert := element.instantiate(callSite{&Node{Type: target, Operands: []*Node{NewNull(source)}}, site.zone})
+	convert := element.instantiate(callSite{Node: &Node{Type: target, Operands: []*Node{NewNull(source)}}, zone: site.zone})
 	return func(arguments []Datum) (Datum, error) {
 		elements := arguments[0].getKey().ListElements()
 		for index, cell := range elements {

@@ -16,6 +16,8 @@ type implementation func(arguments []Datum) (Datum, error)
 type callSite struct {
 	*Node
 	zone calendar.Zone
+	// meter is set in a Program. An implementation whose work is not linear in its arguments reports to it.
+	meter *workMeter
 }
 
 type traits uint8
@@ -61,6 +63,8 @@ var getLibrary = sync.OnceValue(func() library {
 	functions.addTimeFunctions()
 	functions.addTimeFields()
 	functions.addInetFunctions()
+	functions.addMomentFunctions()
+	functions.addNumberFormatting() // A first argument of unknown type chooses the earlier overloads, which are those for times.
 	return functions
 })
 

@@ -25,7 +25,6 @@ func (l library) addNumericFunctions() {
 		}
 		return approximate(getMagnitude(number)/2+1, getScale(number), func(context *apd.ErrDecimal, result *apd.Decimal) { context.Sqrt(result, number) })
 	})
-	l.addFactory("to_char", signature{value.Numeric, value.Text, value.Text}, 0, newNumberFormatter)
 	l.addNumericFunction("exp", computeNumericExp)
 	l.addNumericFunction("ln", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(nil, number) })
 	l.addNumericFunction("log log10", func(number *apd.Decimal) (*apd.Decimal, error) { return computeNumericLog(apd.New(10, 0), number) })
@@ -137,6 +136,9 @@ func computeNumericPower(base, exponent *apd.Decimal) (*apd.Decimal, error) {
 		return roundNumeric(apd.New(value.EncodeBoolean(exponent.IsZero()), 0), significantDigits, apd.RoundDown), nil
 	}
 	estimate, _ := exponent.Float64()
+	if estimate < math.MinInt32 || estimate > math.MaxInt32 {
+		return computeLargePower(base, exponent)
+	}
 	magnitude, scale := limitMagnitude(estimate*estimateLog10(base)), chooseScale(0, base)
 	if !isIntegral {
 		scale = chooseScale(magnitude, base, exponent)
@@ -145,6 +147,23 @@ func computeNumericPower(base, exponent *apd.Decimal) (*apd.Decimal, error) {
 		return apd.New(0, int32(-scale)), nil
 	}
 	return approximate(magnitude, scale, func(context *apd.ErrDecimal, result *apd.Decimal) { context.Pow(result, base, exponent) })
+}
+
+// computeLargePower is computeNumericPower for an exponent beyond 32 bits. A double may hold neither that nor the distance of base from 1.
+func computeLargePower(base, exponent *apd.Decimal) (*apd.Decimal, error) {
+	computeLogOfPower := func(context *apd.ErrDecimal) *apd.Decimal {
+		return context.Mul(new(apd.Decimal), exponent, context.Ln(new(apd.Decimal), new(apd.Decimal).Abs(base)))
+	}
+	estimate, _ := computeLogOfPower(new(apd.MakeErrDecimal(apd.BaseContext.WithPrecision(significantDigits)))).Float64()
+	magnitude := limitMagnitude(estimate * math.Log10E)
+	scale := chooseScale(magnitude, base, exponent)
+	if magnitude < -scale-1 {
+		return apd.New(0, int32(-scale)), nil
+	}
+	return approximate(magnitude, scale, func(context *apd.ErrDecimal, result *apd.Decimal) {
+		context.Exp(result, computeLogOfPower(context))
+		result.Negative = base.Negative && roundNumeric(exponent, 0, apd.RoundDown).Coeff.Bit(0) == 1
+	})
 }
 
 func findNumericBucket(arguments []Datum) (Datum, error) {
@@ -165,9 +184,12 @@ func findNumericBucket(arguments []Datum) (Datum, error) {
 // formatByteCount uses the smallest unit in which the rounded number is below 10,240.
 func formatByteCount(arguments []Datum) Datum {
 	byteCount := arguments[0].getNumeric()
+	if byteCount.Form != apd.Finite {
+		return newText(byteCount.Text('f') + " PB")
+	}
 	size, unit := byteCount, "bytes"
 	for index, larger := range []string{"kB", "MB", "GB", "TB", "PB"} {
-		if size.Form != apd.Finite || new(apd.Decimal).Abs(size).Cmp(apd.New(10<<10, 0)) < 0 {
+		if new(apd.Decimal).Abs(size).Cmp(apd.New(10<<10, 0)) < 0 {
 			break
 		}
 		size, unit = divideToScale(byteCount, apd.New(1<<(10*(index+1)), 0), 0, apd.RoundHalfUp), larger

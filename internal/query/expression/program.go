@@ -1,6 +1,8 @@
 package expression
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -18,8 +20,12 @@ type Program struct {
 }
 
 // Compile prepares node for evaluation. It fails if this release lacks one of its functions.
-func Compile(node *Node) (*Program, error) {
-	evaluate, err := compileNode(node)
+// Nothing interrupts the Program, so node must be cheap to evaluate, as arithmetic is.
+func Compile(node *Node) (*Program, error) { return CompileContext(context.Background(), node) }
+
+// CompileContext is Compile for a Program that fails soon after ctx is done, also within one evaluation.
+func CompileContext(ctx context.Context, node *Node) (*Program, error) {
+	evaluate, err := compileNode(node, &workMeter{ctx: ctx})
 	program := &Program{root: node, evaluate: evaluate, inputs: node.ListInputs()}
 	rowLength := 0
 	for _, input := range program.inputs {
@@ -57,7 +63,7 @@ func EvaluateConstant(node *Node) (value.Value, error) {
 	return program.EvaluateRow(nil)
 }
 
-func compileNode(node *Node) (evaluator, error) {
+func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 	if node = node.TrimRelabeling(); node.IsConstant() {
 		constant := NewDatum(node.Type, node.Constant)
 		return func([]Datum) (Datum, error) { return constant, nil }, nil
@@ -68,7 +74,7 @@ func compileNode(node *Node) (evaluator, error) {
 	operands := make([]evaluator, len(node.Operands))
 	for index, operand := range node.Operands {
 		var err error
-		if operands[index], err = compileNode(operand); err != nil {
+		if operands[index], err = compileNode(operand, meter); err != nil {
 			return nil, err
 		}
 	}
@@ -88,28 +94,30 @@ func compileNode(node *Node) (evaluator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("compile %s: %w", node.Function, err)
 	}
-	return compileCall(definition.instantiate(callSite{node, zone}), definition.traits&acceptsNull != 0, operands), nil
+	return compileCall(definition.instantiate(callSite{node, zone, meter}), definition.traits&acceptsNull != 0, operands, meter), nil
 }
 
 // compileCall evaluates every operand, as PostgreSQL does even after one that is NULL.
-func compileCall(implement implementation, acceptsNull bool, operands []evaluator) evaluator {
+func compileCall(implement implementation, acceptsNull bool, operands []evaluator, meter *workMeter) evaluator {
 	arguments := make([]Datum, len(operands))
-	return func(row []Datum) (_ Datum, err error) {
-		hasNull := false
-		for index, evaluate := range operands {
-			if arguments[index], err = evaluate(row); err != nil {
-				return Datum{}, err
+	return func(row []Datum) (result Datum, err error) {
+		hasNull, outerBytes := false, meter.argumentBytes
+		for index := 0; index < len(operands) && err == nil; index++ {
+			if arguments[index], err = operands[index](row); err == nil {
+				hasNull, err = hasNull || !arguments[index].Valid, meter.addArgument(arguments[index])
 			}
-			hasNull = hasNull || !arguments[index].Valid
 		}
-		if hasNull && !acceptsNull {
-			return Datum{}, nil
+		textBytes := meter.argumentBytes - outerBytes
+		if meter.argumentBytes = outerBytes; err == nil && (acceptsNull || !hasNull) && meter.addSteps(stepsPerCall+textBytes) {
+			result, err = implement(arguments)
 		}
-		result, err := implement(arguments)
-		if err == nil && len(result.Text) > MaxTextBytes {
-			err = checkTextSize(int64(len(result.Text)))
+		if textBytes > 0 { // Otherwise each call of a Program would retain its last texts.
+			clear(arguments)
 		}
-		return result, err
+		if err == nil && meter.err == nil && len(result.Text) <= MaxTextBytes {
+			return result, nil
+		}
+		return Datum{}, cmp.Or(meter.err, err, checkTextSize(int64(len(result.Text))))
 	}
 }
 

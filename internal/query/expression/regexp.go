@@ -18,13 +18,17 @@ func (l library) addPatternMatching() {
 		return newBoolean(pattern.matchText(arguments[0].Text)), nil
 	})
 	l.addRegexpFunction("regexp_count", signature{text, text, value.Integer}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-		return newNumber(int64(len(listMatches(pattern, arguments[0].Text)))), nil
+		matchCount := int64(0)
+		for range pattern.iterateMatches(arguments[0].Text, false) {
+			matchCount++
+		}
+		return newNumber(matchCount), nil
 	})
 	l.addRegexpFunction("regexp_substr", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-		return getGroup(arguments[0].Text, pattern.FindStringIndex(arguments[0].Text), 0), nil
+		return getGroup(arguments[0].Text, pattern.findFirstMatch(arguments[0].Text, false), 0), nil
 	})
 	l.addRegexpFunction("substring", signature{text, text, text}, func(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-		return getGroup(arguments[0].Text, pattern.FindStringSubmatchIndex(arguments[0].Text), min(pattern.NumSubexp(), 1)), nil
+		return getGroup(arguments[0].Text, pattern.findFirstMatch(arguments[0].Text, true), min(pattern.groupCount, 1)), nil
 	})
 	l.addRegexpFunction("regexp_match", signature{text, text, text.GetArrayType()}, listGroups)
 	l.addRegexpFunction("regexp_split_to_array", signature{text, text, text.GetArrayType()}, splitAtMatches)
@@ -36,8 +40,8 @@ func (l library) addPatternMatching() {
 func (l library) addRegexpFunction(names string, types signature, apply regexpFunction) {
 	parameterCount := len(types) - 1
 	instantiate := func(site callSite) implementation {
-		compileExact := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, false) })
-		compileFolded := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, true) })
+		compileExact := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, false, site.meter) })
+		compileFolded := memoize(func(pattern string) (*regexpMatcher, error) { return compileRegexp(pattern, true, site.meter) })
 		return func(arguments []Datum) (Datum, error) {
 			flags, compile := "", compileExact
 			if len(arguments) > parameterCount {
@@ -73,12 +77,12 @@ func getGroup(text string, match []int, group int) Datum {
 }
 
 func listGroups(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
-	match := pattern.FindStringSubmatchIndex(arguments[0].Text)
+	match := pattern.findFirstMatch(arguments[0].Text, true)
 	if match == nil {
 		return Datum{}, nil
 	}
 	var groups []value.Value
-	for group := min(pattern.NumSubexp(), 1); group <= pattern.NumSubexp(); group++ {
+	for group := min(pattern.groupCount, 1); group <= pattern.groupCount; group++ {
 		groups = append(groups, getGroup(arguments[0].Text, match, group).ToValue(value.Text))
 	}
 	return newText(value.NewArrayKey(groups)), nil
@@ -88,7 +92,7 @@ func listGroups(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error
 func splitAtMatches(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, error) {
 	var parts []string
 	text, start := arguments[0].Text, 0
-	for _, match := range pattern.FindAllStringIndex(text, -1) {
+	for match := range pattern.iterateMatches(text, false) {
 		if match[0] < len(text) && match[1] > start {
 			parts, start = append(parts, text[start:match[0]]), match[1]
 		}
@@ -96,45 +100,12 @@ func splitAtMatches(pattern *regexpMatcher, arguments []Datum, _ bool) (Datum, e
 	return newTextArray(append(parts, text[start:])), nil
 }
 
-// listMatches returns all matches. Unlike package regexp, PostgreSQL also counts an
-// empty match that directly follows another match, as for 'a*' at the end of 'aa'.
-func listMatches(pattern *regexpMatcher, text string) [][]int {
-	found := pattern.FindAllStringSubmatchIndex(text, -1)
-	// Between two ordinary characters, the anchors ^ and $ do not match.
-	emptyMatch := pattern.FindStringSubmatchIndex("")
-	if emptyMatch == nil {
-		return found
-	}
-	innerMatchCount, matches := len(pattern.FindAllStringIndex("\x00\x00", -1)), [][]int(nil)
-	for index, match := range found {
-		matches = append(matches, match)
-		end := match[1]
-		isFollowed := index+1 < len(found) && found[index+1][0] == end
-		if end > match[0] && !isFollowed && (innerMatchCount == 3 || end == len(text) && matchesEmptySuffix(pattern)) {
-			matches = append(matches, []int{end, end})
-		}
-	}
-	return matches
-}
-
-// matchesEmptySuffix reports whether pattern matches the empty text at the end of a text that is not empty.
-func matchesEmptySuffix(pattern *regexpMatcher) bool {
-	matches := pattern.FindAllStringIndex("\x00", -1)
-	return len(matches) > 0 && matches[len(matches)-1][0] == 1
-}
-
 // replaceMatches is regexp_replace. In the replacement, \1 to \9 are groups and \& is the whole match.
 func replaceMatches(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (Datum, error) {
 	text, template := arguments[0].Text, arguments[2].Text
-	var matches [][]int
-	if isGlobal {
-		matches = listMatches(pattern, text)
-	} else if matches = pattern.FindAllStringSubmatchIndex(text, 1); matches == nil {
-		return arguments[0], nil
-	}
 	var replaced []byte
 	end := 0
-	for _, match := range matches {
+	for match := range pattern.iterateMatches(text, strings.Contains(template, `\`)) {
 		replaced, end = append(replaced, text[end:match[0]]...), match[1]
 		for rest := template; rest != ""; rest = rest[1:] {
 			if err := checkTextSize(int64(len(replaced))); err != nil {
@@ -148,6 +119,9 @@ func replaceMatches(pattern *regexpMatcher, arguments []Datum, isGlobal bool) (D
 			default:
 				replaced, rest = append(replaced, getGroup(text, match, group).Text...), rest[1:]
 			}
+		}
+		if !isGlobal || !pattern.nfa.meter.addSteps(len(template)) {
+			break
 		}
 	}
 	return newText(string(replaced) + text[end:]), nil

@@ -1,166 +1,121 @@
 package expression
 
 import (
-	"regexp"
-	"regexp/syntax"
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
 )
 
-// regexpMatcher is a regular expression that decides most texts without package regexp, which takes
-// 10 to 100 ns a byte. It first searches for a literal, and then runs a deterministic automaton.
+// noOffset is the start and the end of a group that took no part in a match.
+const noOffset = -1
+
+// regexpMatcher finds the matches and groups that PostgreSQL does, each in time linear in the text.
+// Package regexp cannot: it lacks the shortest match, and gives a group the first alternative instead of the longest.
 type regexpMatcher struct {
-	*regexp.Regexp
+	nfa        *regexpNFA
+	whole      nfaFragment
+	preference lengthPreference
+	groupCount int
 	// literal is part of every match.
 	literal string
-	// program is nil if the automaton cannot run it.
-	program *syntax.Prog
-	// states are built when a text first reaches them. stateIndexes finds them by their instructions.
-	states       []automatonState
-	stateIndexes map[string]stateIndex
+	// searchDFA finds whether there is a match, startDFA where matches start, and endDFA where one of them ends.
+	searchDFA, startDFA, endDFA *regexpDFA
+	// isMatchStart and match are the scratch space of iterateMatches.
+	isMatchStart []bool
+	match        []int
 }
 
-type stateIndex uint16
-
-const (
-	// The first states have no instructions. unknownState also stands for those beyond maxStateCount.
-	unknownState stateIndex = iota
-	matchedState
-	failedState
-	startState
-
-	// maxStateCount bounds the memory and the construction time of an automaton, whose states can be exponentially many.
-	maxStateCount = 256
-	// maxAutomatonInstructions bounds the size of a state.
-	maxAutomatonInstructions = 1024
-)
-
-// automatonState is the instructions that wait for the next character or for the end of the text.
-type automatonState struct {
-	successors   [utf8.RuneSelf]stateIndex
-	instructions []rune
-	matchesAtEnd bool
-}
-
-func newRegexpMatcher(compiled *regexp.Regexp, tree *syntax.Regexp) *regexpMatcher {
-	m := &regexpMatcher{Regexp: compiled, literal: findRequiredLiteral(tree), stateIndexes: map[string]stateIndex{}}
-	program, err := syntax.Compile(tree.Simplify())
-	if err == nil && len(program.Inst) <= maxAutomatonInstructions && !slices.ContainsFunc(program.Inst, func(instruction syntax.Inst) bool {
-		return instruction.Op == syntax.InstEmptyWidth && syntax.EmptyOp(instruction.Arg)&^(syntax.EmptyBeginText|syntax.EmptyEndText) != 0
-	}) {
-		m.program = program
+func compileRegexp(pattern string, ignoresCase bool, meter *workMeter) (*regexpMatcher, error) {
+	tree, groupCount, err := parseRegexp(pattern, ignoresCase)
+	if err != nil {
+		return nil, err
 	}
-	return m
+	nfa := &regexpNFA{meter: meter}
+	whole := nfa.addWithGroups(tree)
+	if meter.addSteps(len(nfa.edges)); nfa.isTooLarge() {
+		return nil, newInvalidError("the regular expression %.80q is too complex: it expands to more than %d states", pattern, maxNFAStateCount)
+	}
+	m := &regexpMatcher{
+		nfa: nfa, whole: whole, preference: tree.preference, groupCount: groupCount,
+		literal: findRequiredLiteral(tree), match: make([]int, 2*(groupCount+1)),
+		searchDFA: nfa.addDFA(whole, scanForward), startDFA: nfa.addDFA(whole, scanBackward), endDFA: nfa.addDFA(whole, scanForward),
+	}
+	isAnchored := tree.kind == regexpSequence && len(tree.children) > 0 && tree.children[0].assertion == regexpAssertions["^"]
+	m.searchDFA.isUnanchored, m.startDFA.isUnanchored = !isAnchored, true
+	return m, nil
 }
 
 // findRequiredLiteral returns the longest literal that is in no alternative and no optional part of tree.
-func findRequiredLiteral(tree *syntax.Regexp) (longest string) {
-	// The replacement character also matches invalid UTF-8.
-	if tree.Op == syntax.OpLiteral && tree.Flags&syntax.FoldCase == 0 && !slices.Contains(tree.Rune, utf8.RuneError) {
-		return string(tree.Rune)
+func findRequiredLiteral(tree *regexpNode) (longest string) {
+	if tree.kind == regexpAlternation || tree.kind == regexpRepetition && tree.minCount == 0 {
+		return ""
 	}
-	if tree.Op == syntax.OpConcat || tree.Op == syntax.OpCapture || tree.Op == syntax.OpPlus {
-		for _, child := range tree.Sub {
-			if literal := findRequiredLiteral(child); len(literal) > len(longest) {
-				longest = literal
-			}
+	var run strings.Builder
+	for _, child := range tree.children {
+		literal := findRequiredLiteral(child)
+		// The replacement character also matches invalid UTF-8.
+		if child.characters.isSingleCharacter() && child.characters[0].first != utf8.RuneError {
+			run.WriteRune(child.characters[0].first)
+			literal = run.String()
+		} else {
+			run.Reset()
+		}
+		if len(literal) > len(longest) {
+			longest = literal
 		}
 	}
 	return longest
 }
 
-// matchText is MatchString.
-func (m *regexpMatcher) matchText(text string) bool {
-	if !strings.Contains(text, m.literal) {
-		return false
+// matchText reports whether text contains a match.
+func (m *regexpMatcher) matchText(text string) (isMatch bool) {
+	if strings.Contains(text, m.literal) {
+		m.searchDFA.scanText(text, 0, len(text), func(int) bool {
+			isMatch = true
+			return false
+		})
 	}
-	if m.program == nil || text == "" {
-		return m.MatchString(text)
-	}
-	if m.states == nil {
-		m.states = make([]automatonState, startState)
-		if m.findState(nil, syntax.EmptyBeginText) != startState { // The pattern ignores the text.
-			m.program = nil
-			return m.MatchString(text)
-		}
-	}
-	current := startState
-	for offset := range len(text) {
-		character := text[offset]
-		if character >= utf8.RuneSelf {
-			return m.MatchString(text)
-		}
-		next := m.states[current].successors[character]
-		if next < startState {
-			if next == unknownState && len(m.states) < maxStateCount {
-				next = m.addSuccessor(current, character)
-			}
-			if next < startState {
-				return next == matchedState || next == unknownState && m.MatchString(text)
-			}
-		}
-		current = next
-	}
-	return m.states[current].matchesAtEnd
+	return isMatch
 }
 
-func (m *regexpMatcher) addSuccessor(current stateIndex, character byte) stateIndex {
-	var pending []rune
-	for _, index := range m.states[current].instructions {
-		if instruction := &m.program.Inst[index]; instruction.Op != syntax.InstEmptyWidth && instruction.MatchRune(rune(character)) {
-			pending = append(pending, rune(instruction.Out))
+// iterateMatches yields the start and the end of each match, followed by those of its groups if needsGroups is set.
+// Each match overwrites the previous one. An empty match may directly follow another, as for 'a*' at the end of 'aa'.
+func (m *regexpMatcher) iterateMatches(text string, needsGroups bool) iter.Seq[[]int] {
+	return func(yield func([]int) bool) {
+		if !strings.Contains(text, m.literal) {
+			return
 		}
-	}
-	next := m.findState(pending, 0)
-	m.states[current].successors[character] = next
-	return next
-}
-
-// findState returns the state that continues at pending, and that also starts a new match. It adds the state if that is new.
-func (m *regexpMatcher) findState(pending []rune, position syntax.EmptyOp) stateIndex {
-	instructions, isMatch := m.followInstructions(append(pending, rune(m.program.Start)), position)
-	if isMatch {
-		return matchedState
-	} else if len(instructions) == 0 {
-		return failedState
-	}
-	index, found := m.stateIndexes[string(instructions)]
-	if !found {
-		_, matchesAtEnd := m.followInstructions(slices.Clone(instructions), syntax.EmptyEndText)
-		index, m.states = stateIndex(len(m.states)), append(m.states, automatonState{instructions: instructions, matchesAtEnd: matchesAtEnd})
-		m.stateIndexes[string(instructions)] = index
-	}
-	return index
-}
-
-// followInstructions runs pending as far as needs no character, and returns the instructions that wait, in ascending order.
-func (m *regexpMatcher) followInstructions(pending []rune, position syntax.EmptyOp) (waiting []rune, isMatch bool) {
-	isVisited := make([]bool, len(m.program.Inst))
-	for len(pending) > 0 {
-		index := pending[len(pending)-1]
-		if pending = pending[:len(pending)-1]; isVisited[index] {
-			continue
-		}
-		isVisited[index] = true
-		switch instruction := &m.program.Inst[index]; instruction.Op {
-		case syntax.InstMatch:
-			return nil, true
-		case syntax.InstFail:
-		case syntax.InstAlt, syntax.InstAltMatch:
-			pending = append(pending, rune(instruction.Out), rune(instruction.Arg))
-		case syntax.InstCapture, syntax.InstNop:
-			pending = append(pending, rune(instruction.Out))
-		case syntax.InstEmptyWidth:
-			if missing := syntax.EmptyOp(instruction.Arg) &^ position; missing == 0 {
-				pending = append(pending, rune(instruction.Out))
-			} else if missing == syntax.EmptyEndText {
-				waiting = append(waiting, index)
+		m.isMatchStart = m.startDFA.markMatchStarts(m.isMatchStart, text, 0, len(text))
+		for offset := 0; ; offset = max(m.match[1], m.match[0]+1) {
+			distance := slices.Index(m.isMatchStart[offset:], true)
+			if distance < 0 {
+				return
 			}
-		default:
-			waiting = append(waiting, index)
+			if m.completeMatch(text, offset+distance, needsGroups); m.nfa.meter.err != nil || !yield(m.match) {
+				return
+			}
 		}
 	}
-	slices.Sort(waiting)
-	return waiting, false
+}
+
+func (m *regexpMatcher) completeMatch(text string, start int, needsGroups bool) {
+	for index := range m.match {
+		m.match[index] = noOffset
+	}
+	m.endDFA.scanText(text, start, len(text), func(end int) bool {
+		m.match[0], m.match[1] = start, end
+		return m.preference != prefersShortest
+	})
+	if needsGroups {
+		m.nfa.assignGroups(m.whole, text, start, m.match[1], m.match)
+	}
+}
+
+// findFirstMatch returns the first result of iterateMatches, or nil.
+func (m *regexpMatcher) findFirstMatch(text string, needsGroups bool) []int {
+	for match := range m.iterateMatches(text, needsGroups) {
+		return match
+	}
+	return nil
 }

@@ -1,107 +1,219 @@
 package expression
 
 import (
-	"errors"
+	"cmp"
 	"regexp"
 	"regexp/syntax"
+	"strconv"
 	"strings"
 	"unicode/utf8"
 )
 
-// maxPatternBytes bounds the work per byte of text, which is proportional to the size of the pattern.
-const maxPatternBytes = 16 << 10
+const (
+	// maxPatternBytes bounds the work per byte of text, which is proportional to the size of the pattern.
+	maxPatternBytes = 16 << 10
+	maxRepeatCount  = 1000
+	// unboundedCount is the maxCount of the quantifiers * and +.
+	unboundedCount = -1
+)
 
-// compileRegexp compiles one of PostgreSQL's advanced regular expressions for package regexp,
-// which matches in linear time. Back references and lookaround need backtracking, and are refused.
-func compileRegexp(pattern string, ignoresCase bool) (*regexpMatcher, error) {
+type regexpKind uint8
+
+const (
+	regexpSequence regexpKind = iota
+	regexpAlternation
+	regexpCharacter
+	regexpAssertion
+	regexpGroup
+	regexpRepetition
+)
+
+// lengthPreference is what PostgreSQL's manual calls the greediness attribute, under "Regular Expression Matching Rules".
+type lengthPreference uint8
+
+const (
+	noPreference lengthPreference = iota
+	prefersLongest
+	prefersShortest
+)
+
+// regexpAttributes decide how a match is divided among the parts of a pattern.
+type regexpAttributes struct {
+	preference                     lengthPreference
+	hasMixedPreferences, hasGroups bool
+}
+
+// combineWith returns the attributes of a part with a, followed by one with next.
+func (a regexpAttributes) combineWith(next regexpAttributes) regexpAttributes {
+	return regexpAttributes{
+		preference:          cmp.Or(a.preference, next.preference),
+		hasMixedPreferences: a.hasMixedPreferences || next.hasMixedPreferences || a.preference|next.preference == prefersLongest|prefersShortest,
+		hasGroups:           a.hasGroups || next.hasGroups,
+	}
+}
+
+// isUniform reports whether PostgreSQL chooses only the total length of a part, and no boundary within it.
+func (a regexpAttributes) isUniform() bool { return !a.hasMixedPreferences && !a.hasGroups }
+
+// regexpNode is a part of a pattern as it is written. Package regexp/syntax cannot supply it: that has other
+// escapes and brackets, and it factors alternatives, which changes the text that PostgreSQL gives each group.
+type regexpNode struct {
+	kind regexpKind
+	regexpAttributes
+	children           []*regexpNode
+	characters         characterSet
+	assertion          syntax.EmptyOp
+	groupNumber        int
+	minCount, maxCount int
+}
+
+// regexpParser reads PostgreSQL's advanced regular expressions. Back references and lookaround need backtracking, and are refused.
+// It also reads some Perl forms that are errors in PostgreSQL, such as [\w-.] and \x{41}, which a stored generated column may use.
+type regexpParser struct {
+	pattern, rest string
+	ignoresCase   bool
+	groupCount    int
+	err           error
+}
+
+func parseRegexp(pattern string, ignoresCase bool) (tree *regexpNode, groupCount int, _ error) {
 	if len(pattern) > maxPatternBytes {
-		return nil, newInvalidError("the regular expression has %d bytes; the limit is %d", len(pattern), maxPatternBytes)
+		return nil, 0, newInvalidError("the regular expression has %d bytes; the limit is %d", len(pattern), maxPatternBytes)
 	}
-	body, hasOption := strings.CutPrefix(pattern, "(?i)")
-	translated, err := translateRegexp(body)
-	if err != nil {
-		return nil, newUnsupportedError("%w in the regular expression %.80q is not supported", err, pattern)
+	p := &regexpParser{pattern: pattern, rest: pattern}
+	p.ignoresCase = p.acceptPrefix("(?i)") || ignoresCase
+	if tree = p.parseAlternation(); p.rest != "" {
+		p.failInvalid(syntax.ErrUnexpectedParen)
 	}
-	options := "(?s)"
-	if ignoresCase || hasOption {
-		options = "(?si)"
-	}
-	tree, err := syntax.Parse(options+translated, syntax.Perl)
-	if syntaxError, ok := errors.AsType[*syntax.Error](err); ok {
-		return nil, newInvalidError("invalid regular expression %.80q: %s", pattern, syntaxError.Code)
-	}
-	compiled, err := regexp.Compile(options + translated)
-	if err != nil {
-		return nil, err
-	}
-	if !hasLazyQuantifier(tree) {
-		compiled.Longest() // PostgreSQL prefers the longest match, not the first alternative.
-	}
-	return newRegexpMatcher(compiled, tree), nil
+	return tree, p.groupCount, p.err
 }
 
-func hasLazyQuantifier(tree *syntax.Regexp) bool {
-	isLazy := tree.Flags&syntax.NonGreedy != 0
-	for _, child := range tree.Sub {
-		isLazy = isLazy || hasLazyQuantifier(child)
+// failInvalid and failUnsupported keep the first error, and drop the rest of the pattern.
+func (p *regexpParser) failInvalid(code syntax.ErrorCode) {
+	p.rest, p.err = "", cmp.Or(p.err, newInvalidError("invalid regular expression %.80q: %s", p.pattern, code))
+}
+
+func (p *regexpParser) failUnsupported(construct string) {
+	p.rest, p.err = "", cmp.Or(p.err, newUnsupportedError("%s in the regular expression %.80q is not supported", construct, p.pattern))
+}
+
+func (p *regexpParser) acceptPrefix(prefix string) (found bool) {
+	p.rest, found = strings.CutPrefix(p.rest, prefix)
+	return found
+}
+
+func (p *regexpParser) readCharacter() rune {
+	character, size := utf8.DecodeRuneInString(p.rest)
+	p.rest = p.rest[size:]
+	return character
+}
+
+func (p *regexpParser) isAtBranchEnd() bool {
+	return p.rest == "" || p.rest[0] == '|' || p.rest[0] == ')'
+}
+
+func (n *regexpNode) addChild(child *regexpNode) {
+	n.children, n.regexpAttributes = append(n.children, child), n.combineWith(child.regexpAttributes)
+}
+
+func (p *regexpParser) parseAlternation() *regexpNode {
+	alternation := &regexpNode{kind: regexpAlternation, regexpAttributes: regexpAttributes{preference: prefersLongest}}
+	for hasBranch := true; hasBranch; hasBranch = p.acceptPrefix("|") {
+		alternation.addChild(p.parseSequence())
 	}
-	return isLazy
+	if len(alternation.children) == 1 {
+		return alternation.children[0]
+	}
+	return alternation
 }
 
-// SimilarPattern converts a pattern of SIMILAR TO to a regular expression.
-const SimilarPattern = "similar_to_escape"
-
-// similarTokenPattern matches an escape, a bracket expression, or a character that means something else in a regular expression.
-var similarTokenPattern = regexp.MustCompile(`(?s)\\.?|\[\^?\]?(?:\[:\w+:\]|\\.|[^\]])*\]|[%_.^$(]`)
-
-func translateSimilarPattern(arguments []Datum) (Datum, error) {
-	replacements := map[string]string{"%": ".*", "_": ".", ".": `\.`, "^": `\^`, "$": `\$`, "(": "(?:", `\`: ""}
-	return newText("^(?:" + similarTokenPattern.ReplaceAllStringFunc(arguments[0].Text, func(token string) string {
-		if replacement, found := replacements[token]; found {
-			return replacement
-		}
-		return token
-	}) + ")$"), nil
-}
-
-// translatedEscapes maps the letter of an escape to its spelling in package regexp.
-var translatedEscapes = map[byte]string{
-	'd': `\d`, 'D': `\D`, 'w': `\w`, 'W': `\W`, 'S': `\S`, 's': `\s`, 'A': `\A`, 'Z': `\z`, 'y': `\b`, 'Y': `\B`,
-	'a': `\a`, 'b': `\x08`, 'B': `\\`, 'e': `\x1b`, 'f': `\f`, 'n': `\n`, 'r': `\r`, 't': `\t`, 'v': `\v`, 'x': `\x`,
-}
-
-// translateRegexp rewrites the escapes that differ. It also exempts letters outside ASCII from case folding.
-func translateRegexp(pattern string) (string, error) {
-	var translated strings.Builder
-	bracketStart := -1 // The offset after the "[" or "[^" of the open bracket expression.
-	for offset := 0; offset < len(pattern); {
-		rest := pattern[offset:]
-		_, size := utf8.DecodeRuneInString(rest)
-		replacement := rest[:size]
+func (p *regexpParser) parseSequence() *regexpNode {
+	sequence := &regexpNode{kind: regexpSequence}
+	for !p.isAtBranchEnd() {
+		atom, repetition := p.parseAtom(), p.maybeParseQuantifier()
 		switch {
-		case rest[0] == '\\' && len(rest) > 1:
-			size, replacement = 2, rest[:2]
-			if letter := rest[1]; letter|0x20-'a' < 26 || letter-'0' < 10 {
-				if replacement = translatedEscapes[letter]; replacement == "" {
-					return "", errors.New("the escape or back reference " + rest[:2])
+		case repetition == nil:
+			sequence.addChild(atom)
+		case repetition.maxCount != 0:
+			repetition.addChild(atom)
+			// PostgreSQL drops the preference of a {1,1} that is a part of its own at the end of a branch.
+			if repetition.minCount == 1 && repetition.maxCount == 1 && atom.preference == noPreference && p.isAtBranchEnd() {
+				if parts := splitSequence(append(sequence.children, repetition)); parts[len(parts)-1] == repetition {
+					repetition = atom
 				}
 			}
-		case bracketStart >= 0 && strings.HasPrefix(rest, "[:") && strings.Contains(rest, ":]"):
-			size = strings.Index(rest, ":]") + 2
-			replacement = rest[:size]
-		case bracketStart >= 0:
-			if rest[0] == ']' && offset > bracketStart {
-				bracketStart = -1
-			}
-		case rest[0] == '[':
-			bracketStart = len(pattern) - len(strings.TrimPrefix(rest[1:], "^"))
-		case strings.HasPrefix(rest, "(?") && !strings.HasPrefix(rest, "(?:"):
-			return "", errors.New("the lookaround or option " + rest[:min(3, len(rest))])
-		case size > 1:
-			replacement = "(?-i:" + replacement + ")"
+			sequence.addChild(repetition)
 		}
-		translated.WriteString(replacement)
-		offset += size
 	}
-	return translated.String(), nil
+	return sequence
+}
+
+var regexpAssertions = map[string]syntax.EmptyOp{
+	"^": syntax.EmptyBeginText, `\A`: syntax.EmptyBeginText, "$": syntax.EmptyEndText, `\Z`: syntax.EmptyEndText,
+	`\y`: syntax.EmptyWordBoundary, `\Y`: syntax.EmptyNoWordBoundary,
+}
+
+func (p *regexpParser) parseAtom() *regexpNode {
+	for text, assertion := range regexpAssertions {
+		if p.acceptPrefix(text) {
+			return &regexpNode{kind: regexpAssertion, assertion: assertion}
+		}
+	}
+	switch {
+	case p.maybeParseQuantifier() != nil:
+		p.failInvalid(syntax.ErrMissingRepeatArgument)
+	case p.acceptPrefix("(?:"):
+		return p.parseParenthesized()
+	case strings.HasPrefix(p.rest, "(?"):
+		p.failUnsupported("the lookaround or option " + p.rest[:findOffset(p.rest, 3)])
+	case p.acceptPrefix("("):
+		p.groupCount++
+		group := &regexpNode{kind: regexpGroup, regexpAttributes: regexpAttributes{hasGroups: true}, groupNumber: p.groupCount}
+		group.addChild(p.parseParenthesized())
+		return group
+	}
+	return &regexpNode{kind: regexpCharacter, characters: p.parseCharacterSet()}
+}
+
+func (p *regexpParser) parseParenthesized() *regexpNode {
+	inner := p.parseAlternation()
+	if !p.acceptPrefix(")") {
+		p.failInvalid(syntax.ErrMissingParen)
+	}
+	return inner
+}
+
+var repeatCountPattern = regexp.MustCompile(`^\{(\d+)(,(\d*))?\}`)
+
+// maybeParseQuantifier returns a repetition without its child, or nil.
+func (p *regexpParser) maybeParseQuantifier() *regexpNode {
+	repetition := &regexpNode{kind: regexpRepetition, regexpAttributes: regexpAttributes{preference: prefersLongest}, maxCount: unboundedCount}
+	switch counts := repeatCountPattern.FindStringSubmatch(p.rest); {
+	case p.acceptPrefix("*"):
+	case p.acceptPrefix("+"):
+		repetition.minCount = 1
+	case p.acceptPrefix("?"):
+		repetition.maxCount = 1
+	case counts == nil:
+		return nil
+	default:
+		p.rest = p.rest[len(counts[0]):]
+		if repetition.minCount = p.parseRepeatCount(counts[1], 0); counts[2] == "" {
+			repetition.maxCount, repetition.preference = repetition.minCount, noPreference
+		} else if counts[3] != "" {
+			repetition.maxCount = p.parseRepeatCount(counts[3], repetition.minCount)
+		}
+	}
+	if p.acceptPrefix("?") && repetition.preference != noPreference {
+		repetition.preference = prefersShortest
+	}
+	return repetition
+}
+
+func (p *regexpParser) parseRepeatCount(digits string, minCount int) int {
+	count, err := strconv.Atoi(digits)
+	if err != nil || count < minCount || count > maxRepeatCount {
+		p.failInvalid(syntax.ErrInvalidRepeatSize)
+	}
+	return count
 }

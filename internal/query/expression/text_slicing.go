@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -28,7 +29,9 @@ func (l library) addTextSlicing() {
 	})
 	l.addTotalFunction("right", signature{text, integer, text}, func(arguments []Datum) Datum {
 		whole, skippedCount := arguments[0].Text, -arguments[1].Number
-		if skippedCount <= 0 {
+		if arguments[1].Number == math.MinInt32 { // Its negation overflows in PostgreSQL.
+			skippedCount = 0
+		} else if skippedCount <= 0 {
 			skippedCount += int64(utf8.RuneCountInString(whole))
 		}
 		return newText(whole[findOffset(whole, skippedCount):])

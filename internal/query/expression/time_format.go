@@ -68,12 +68,30 @@ func splitTimeFormat(format string) (tokens []formatToken) {
 			token.timeTemplate, size = template, len(template.pattern)
 		}
 		if token.text, rest = rest[:size], rest[size:]; token.text == `"` {
-			token.text, rest, _ = strings.Cut(rest, `"`)
+			token.text, rest = cutQuotedLiteral(rest)
 			token.isQuoted = true
+		} else if token.text == `\` && strings.HasPrefix(rest, `"`) {
+			token.text, rest = `"`, rest[1:]
+		} else if token.pattern != "" { // PostgreSQL reads this suffix, and ignores it.
+			rest = strings.TrimPrefix(rest, "SP")
 		}
-		tokens = append(tokens, token)
+		if token.text != "" {
+			tokens = append(tokens, token)
+		}
 	}
 	return tokens
+}
+
+// cutQuotedLiteral reads format up to its closing quote. A backslash escapes the next character.
+func cutQuotedLiteral(format string) (literal, rest string) {
+	var unescaped []byte
+	for rest = format; rest != "" && rest[0] != '"'; rest = rest[1:] {
+		if rest[0] == '\\' && len(rest) > 1 {
+			rest = rest[1:]
+		}
+		unescaped = append(unescaped, rest[0])
+	}
+	return string(unescaped), strings.TrimPrefix(rest, `"`)
 }
 
 // startsWithDigit reports whether the token stands for a number, or is a literal that starts with a digit.
@@ -126,6 +144,8 @@ func (t timeTemplate) newPrinter(spelling string, isPadded bool) timePrinter {
 				number, _ = extractClockField(t.field, moment, false)
 			}
 			return fmt.Sprintf("%0*d", t.width, number+value.EncodeBoolean(t.field == "dow")) // Sunday is 1 here.
+		case t.pattern == "YY":
+			return fmt.Sprintf("%0*d", t.width, moment.Year()%100)
 		case !t.isName():
 			return fmt.Sprintf("%0*s", t.width, text)
 		case spelling == t.pattern:

@@ -44,7 +44,7 @@ func FindBucket(call *Node) (calendar.Bucket, bool) {
 		}
 	}
 	zone, _ := call.Zone.LoadZone() // The Builder took the reference from a loaded zone.
-	bucket, err := newBucket(callSite{call, zone}, arguments)
+	bucket, err := newBucket(callSite{Node: call, zone: zone}, arguments)
 	return bucket, err == nil
 }
 

@@ -41,7 +41,7 @@ func CompileVectorProgram(node *Node) VectorProgram {
 	if !found || err != nil || definition.traits&acceptsNull != 0 || len(operands) == 0 {
 		return nil
 	}
-	return compileVectorCall(findKernel(node), definition.instantiate(callSite{node, zone}), operands)
+	return compileVectorCall(findKernel(node), definition.instantiate(callSite{Node: node, zone: zone}), operands)
 }
 
 func compileVectorCall(apply kernel, implement implementation, operands []VectorProgram) VectorProgram {

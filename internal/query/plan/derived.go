@@ -47,19 +47,22 @@ func (d *DerivedColumn) IsRowArithmetic() bool {
 	return len(d.Inputs) > 1 && d.Filter == nil && d.StoredID == 0 && expression.CompileVectorProgram(d.Expression) != nil
 }
 
-// CountNumericFactors returns 1 if the column is an input that is cast to numeric, 2 if it is a product of two of those,
+// CountNumericFactors returns 1 if the column is an input that is converted to numeric, 2 if it is a product of two of those,
 // and otherwise 0. Each input is an integer or a double, and occurs in the expression.
 func (d *DerivedColumn) CountNumericFactors() int {
 	factors := []*expression.Node{d.Expression}
-	if d.Expression.IsCall("*") {
+	if d.Expression.IsCall("*", expression.ExactProduct) {
 		factors = d.Expression.Operands
 	}
 	usedInputs := map[int]bool{}
 	for _, factor := range factors {
-		if factor.Type != value.Numeric || !factor.IsCall(expression.Cast) {
+		if factor.Type != value.Numeric || !factor.IsCall(expression.Cast, expression.ExactNumeric) {
 			return 0
 		}
 		input := factor.Operands[0]
+		if factor.IsCall(expression.ExactNumeric) { // It converts a real as it does a double.
+			input = expression.NewInput(value.Double, input.TrimRelabeling().Input)
+		}
 		if input.Input == 0 || input.Type != value.Double && !input.Type.IsInteger() || d.Inputs[input.Input-1].Type != input.Type.GetStorageType() {
 			return 0
 		}

@@ -39,8 +39,11 @@ type otherRow struct {
 func newProductAccumulator(rows *selection, definition *plan.DerivedColumn, groupLimit int) *productAccumulator {
 	a := &productAccumulator{definition: definition, sums: getZeroedBuffer[value.Int128](groupLimit), scales: getZeroedBuffer[uint8](groupLimit)}
 	a.isSquare = definition.CountNumericFactors() > len(definition.Inputs)
-	for _, input := range definition.Inputs {
-		a.factors = append(a.factors, newDecimalReader(rows.segment.GetColumn(input.ID), input.Type, rows.rowCount))
+	for index, input := range definition.Inputs {
+		isExact := definition.Expression.Contains(func(node *expression.Node) bool {
+			return node.IsCall(expression.ExactNumeric) && node.Operands[0].TrimRelabeling().Input == index+1
+		})
+		a.factors = append(a.factors, newDecimalReader(rows.segment.GetColumn(input.ID), input.Type, rows.rowCount, isExact))
 	}
 	return a
 }

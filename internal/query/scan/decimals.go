@@ -46,6 +46,8 @@ var powersOfTen = func() (powers [2*maxPlaces + 1]int64) {
 type decimalReader struct {
 	numberReader
 	places int
+	// isExact selects the numerics of expression.ExactNumeric instead.
+	isExact bool
 	// decimalsByCode is nil for integers.
 	decimalsByCode []decimal
 	// codes and decimals are those of the latest block.
@@ -53,8 +55,8 @@ type decimalReader struct {
 	decimals [bitpack.BlockSize]decimal
 }
 
-func newDecimalReader(column *segment.Column, columnType value.Type, rowCount int) *decimalReader {
-	r := &decimalReader{numberReader: newNumberReader(column, rowCount)}
+func newDecimalReader(column *segment.Column, columnType value.Type, rowCount int, isExact bool) *decimalReader {
+	r := &decimalReader{numberReader: newNumberReader(column, rowCount), isExact: isExact}
 	if columnType != value.Double {
 		return r
 	}
@@ -94,6 +96,9 @@ func (r *decimalReader) readDecimals(block int, mask *bitpack.Mask) []decimal {
 
 // castDouble relies on this: if a double is the nearest to a decimal of at most castDigits digits, the cast gives that decimal.
 func (r *decimalReader) castDouble(number float64) decimal {
+	if shifted := math.Ldexp(number, r.places); r.isExact && shifted != math.Trunc(shifted) { // A double has as many decimal places as binary ones.
+		return isComputed | isIrregular
+	}
 	factor := float64(powersOfTen[r.places])
 	units := math.Round(number * factor)
 	if units/factor != number { // It may differ only in the digits that the cast drops, as 0.1 + 0.2 does.

@@ -17,28 +17,38 @@ func isVarianceFunction(name string) bool {
 
 // bindVariance computes in numerics, in which the difference of two large sums loses no digit.
 func (a aggregateBinder) bindVariance(argument *expression.Node) *expression.Node {
-	number := a.Cast(argument, value.Numeric)
+	number := a.castExactly(argument)
 	count := a.Cast(a.bindCount(argument), value.Numeric)
 	numerator := a.bindScaledComoment(count, number, number)
 	zero, degreesOfFreedom := a.Cast(expression.NewInteger(value.Integer, 0), value.Numeric), count
 	if !strings.HasSuffix(a.node.name, "_pop") {
 		degreesOfFreedom = a.Call("-", count, expression.NewInteger(value.Integer, 1))
 	}
-	result := a.Call("/", numerator, a.Call("*", count, degreesOfFreedom))
-	if strings.HasPrefix(a.node.name, "stddev") {
+	denominator, isRoot := a.Call("*", count, degreesOfFreedom), strings.HasPrefix(a.node.name, "stddev")
+	if isFloat := argument.Type.GetStorageType() == value.Double; isFloat && isRoot {
+		return a.Call(expression.RoundedQuotientRoot, numerator, denominator)
+	} else if isFloat {
+		return a.Call(expression.RoundedQuotient, numerator, denominator)
+	}
+	result := a.Call("/", numerator, denominator)
+	if isRoot {
 		result = a.Call(expression.RootAtSameScale, result)
 	}
-	result = a.Call(expression.Case, a.Call("<=", degreesOfFreedom, zero), expression.NewNull(value.Numeric), a.Call("=", numerator, zero), zero, result)
-	if argument.Type.GetStorageType() == value.Double {
-		return a.Cast(result, value.Double)
+	return a.Call(expression.Case, a.Call("<=", degreesOfFreedom, zero), expression.NewNull(value.Numeric), a.Call("=", numerator, zero), zero, result)
+}
+
+// castExactly converts a number to a numeric. A cast would keep only 15 digits of a double, and 6 of a real.
+func (b *binder) castExactly(number *expression.Node) *expression.Node {
+	if number.Type.GetStorageType() == value.Double {
+		return b.Call(expression.ExactNumeric, number)
 	}
-	return result
+	return b.Cast(number, value.Numeric)
 }
 
 // bindScaledComoment returns count times the sum of the products of the deviations of two numerics from their means.
 func (a aggregateBinder) bindScaledComoment(count, left, right *expression.Node) *expression.Node {
 	leftSum, rightSum := a.Cast(a.bindSum(left), value.Numeric), a.Cast(a.bindSum(right), value.Numeric)
-	return a.Call("-", a.Call("*", count, a.bindSum(a.Call("*", left, right))), a.Call("*", leftSum, rightSum))
+	return a.Call(expression.ExactDeterminant, count, a.bindSum(a.Call(expression.ExactProduct, left, right)), leftSum, rightSum)
 }
 
 // bindIntervalSum adds the months, the days and the microseconds separately.

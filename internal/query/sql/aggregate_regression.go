@@ -16,35 +16,46 @@ func (a aggregateBinder) bindRegression() *expression.Node {
 		inner, _ := splitMonotonic(argument) // It is NULL in the same rows, and may be a stored column.
 		a.restrictRows(a.Call(expression.Not, a.Call(expression.IsNull, inner)))
 	}
+	y, x = a.castExactly(y), a.castExactly(x)
 	count := a.bindCount(expression.NewBoolean(true))
-	toDouble := func(number *expression.Node) *expression.Node { return a.Cast(number, value.Double) }
 	// divide is NULL where the divisor is 0.
 	divide := func(dividend, divisor *expression.Node) *expression.Node {
-		return a.Call("/", toDouble(dividend), a.Call("nullif", toDouble(divisor), expression.NewInteger(value.Integer, 0)))
+		return a.Call(expression.RoundedQuotient, dividend, divisor)
 	}
+	multiply := func(left, right *expression.Node) *expression.Node {
+		return a.Call(expression.ExactProduct, left, right)
+	}
+	bindTotal := func(number *expression.Node) *expression.Node { return a.Cast(a.bindSum(number), value.Numeric) }
 	comoment := func(left, right *expression.Node) *expression.Node { return a.bindScaledComoment(count, left, right) }
-	switch name, one := a.node.name, expression.NewInteger(value.Integer, 1); name {
+	switch name := a.node.name; name {
 	case "regr_count":
 		return count
 	case "regr_avgx", "regr_avgy":
-		return divide(a.bindSum(map[string]*expression.Node{"regr_avgx": x, "regr_avgy": y}[name]), count)
+		return divide(bindTotal(map[string]*expression.Node{"regr_avgx": x, "regr_avgy": y}[name]), count)
 	case "regr_sxx", "regr_syy", "regr_sxy":
 		factors := map[byte]*expression.Node{'x': x, 'y': y}
 		return divide(comoment(factors[name[len(name)-2]], factors[name[len(name)-1]]), count)
 	case "covar_pop":
-		return divide(comoment(x, y), a.Call("*", toDouble(count), count))
+		return divide(comoment(x, y), multiply(count, count))
 	case "covar_samp":
-		return divide(comoment(x, y), a.Call("*", toDouble(count), a.Call("-", count, one)))
+		return divide(comoment(x, y), multiply(count, a.Call("-", count, expression.NewInteger(value.Integer, 1))))
 	case "regr_slope":
 		return divide(comoment(x, y), comoment(x, x))
 	case "regr_intercept":
-		sumX, sumY := a.Cast(a.bindSum(x), value.Numeric), a.Cast(a.bindSum(y), value.Numeric)
-		return divide(a.Call("-", a.Call("*", sumY, comoment(x, x)), a.Call("*", sumX, comoment(x, y))), a.Call("*", count, comoment(x, x)))
-	case "regr_r2": // A horizontal line fits perfectly.
-		squared := divide(a.Call("*", comoment(x, y), comoment(x, y)), a.Call("*", comoment(x, x), comoment(y, y)))
-		return a.Call(expression.Coalesce, squared, divide(comoment(x, x), comoment(x, x)))
+		return divide(a.Call(expression.ExactDeterminant, bindTotal(y), comoment(x, x), bindTotal(x), comoment(x, y)), multiply(count, comoment(x, x)))
 	}
-	return divide(comoment(x, y), a.Call("sqrt", toDouble(a.Call("*", comoment(x, x), comoment(y, y)))))
+	return a.bindCorrelation(comoment(x, x), comoment(x, y), comoment(y, y))
+}
+
+// bindCorrelation binds corr or regr_r2 from the comoments. A constant x or y decides the result even if the other is NaN.
+func (a aggregateBinder) bindCorrelation(xx, xy, yy *expression.Node) *expression.Node {
+	dividend, divisor := a.Call(expression.ExactProduct, xy, xy), a.Call(expression.ExactProduct, xx, yy)
+	zero, null := expression.NewInteger(value.Integer, 0), expression.NewNull(value.Double)
+	result, resultForConstantY := a.Call("*", a.Call("sign", xy), a.Call(expression.RoundedQuotientRoot, dividend, divisor)), null
+	if a.node.name == "regr_r2" { // A horizontal line fits perfectly.
+		result, resultForConstantY = a.Call(expression.RoundedQuotient, dividend, divisor), expression.NewInteger(value.Integer, 1)
+	}
+	return a.Call(expression.Case, a.Call("=", xx, zero), null, a.Call("=", yy, zero), resultForConstantY, result)
 }
 
 func (a aggregateBinder) bindRegressionArgument(index int) *expression.Node {
@@ -52,5 +63,5 @@ func (a aggregateBinder) bindRegressionArgument(index int) *expression.Node {
 	if !expression.IsNumberType(argument.Type) {
 		argument = a.Coerce(argument, value.Double, "an argument of "+a.node.name)
 	}
-	return a.Cast(argument, value.Numeric)
+	return argument
 }

@@ -13,6 +13,12 @@ const (
 	ServerVersionNumber = "150000"
 )
 
+// internalFunctions are for the planner alone, because they take or return values that are not valid for their SQL types.
+var internalFunctions = []string{
+	expression.ComparisonKey, expression.ExactNumeric, expression.ExactProduct, expression.ExactDeterminant,
+	expression.RoundedQuotient, expression.RoundedQuotientRoot,
+}
+
 func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 	switch modifiers := node.modifiers; {
 	case modifiers.window != nil:
@@ -25,7 +31,7 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 		return s.Fail(newInvalidError("window function %s requires an OVER clause", node.name))
 	case node.isCall(rowConstructor):
 		return s.Fail(newUnsupportedError("a row constructor is not supported outside a comparison, an IN list, GROUP BY and count"))
-	case node.isCall(expression.ComparisonKey): // A quoted name can spell it, and its result is no valid text.
+	case node.isCall(internalFunctions...):
 		return s.Fail(newUnsupportedError("function %q is not supported", node.name))
 	case node.isCall("regexp_matches"):
 		return s.bindRegexpMatches(node)
@@ -40,9 +46,6 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 			return narrow
 		}
 		arguments[0] = s.Cast(arguments[0], value.Bigint)
-	}
-	if node.isCall("to_char") && len(arguments) == 2 && expression.IsNumberType(arguments[0].Type) {
-		arguments[0] = s.Cast(arguments[0], value.Numeric)
 	}
 	if node.isCall("format") && len(arguments) > 0 {
 		return s.bindFormat(arguments[0], arguments[1:])

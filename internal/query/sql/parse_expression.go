@@ -221,9 +221,12 @@ func (p *parser) parseAtTimeZone() *syntaxNode {
 	start := p.token.start
 	node := p.parsePrefixed()
 	for {
-		if p.accept("at", "time", "zone") {
+		switch {
+		case p.accept("at", "time", "zone"):
 			node = p.newFunctionCall(start, "timezone", p.parsePrefixed(), node)
-		} else if !p.acceptCollation() {
+		case p.acceptCollation():
+			node.hasCollation = true
+		default:
 			return node
 		}
 	}
@@ -252,7 +255,9 @@ func (p *parser) parseSuffixed() *syntaxNode {
 	for node := p.parsePrimary(); ; {
 		switch label := node.label; {
 		case p.accept("::"):
-			node = p.newCast(start, node, p.parseTypeName())
+			castType := p.parseTypeName()
+			p.maybeParseIntervalUnit(node, castType)
+			node = p.newCast(start, node, castType)
 		case p.accept("["):
 			node = p.parseSubscript(start, node)
 			node.label = label

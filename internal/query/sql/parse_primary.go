@@ -170,15 +170,20 @@ func (p *parser) parseNamed() *syntaxNode {
 }
 
 func (p *parser) parseTypedLiteral(start int, literalType typeName) *syntaxNode {
-	text := p.advance().text
-	if literalType.name == "interval" && p.isAt("year", "month", "day", "hour", "minute", "second") {
+	literal := p.newNode(start, stringLiteral, p.advance().text)
+	p.maybeParseIntervalUnit(literal, literalType)
+	return p.newCast(start, literal, literalType)
+}
+
+// maybeParseIntervalUnit appends a unit that follows the type interval to operand. Such a word is never an alias.
+func (p *parser) maybeParseIntervalUnit(operand *syntaxNode, castType typeName) {
+	if castType.name == "interval" && p.isAt("year", "month", "day", "hour", "minute", "second") {
 		unit := p.advance().text
-		if _, err := strconv.Atoi(text); err != nil || p.isAt("to") {
+		if _, err := strconv.Atoi(operand.name); err != nil || operand.kind != stringLiteral || p.isAt("to") {
 			p.failUnsupported("INTERVAL '...' " + strings.ToUpper(unit) + " with a value that is not an integer")
 		}
-		text += " " + unit
+		operand.name += " " + unit
 	}
-	return p.newCast(start, p.newNode(start, stringLiteral, text), literalType)
 }
 
 func (p *parser) newCast(start int, operand *syntaxNode, castType typeName) *syntaxNode {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
 )
 
 func (p *parser) parseStatement() Statement {
@@ -129,7 +130,7 @@ func (p *parser) parseColumnDefinition() schema.Column {
 	if p.accept("generated", "always", "as", "(") {
 		start := p.token.start
 		p.parseExpression()
-		column.GeneratedAs = p.getLocationSince(start).getText()
+		column.GeneratedAs, column.EvaluatorVersion = p.getLocationSince(start).getText(), expression.EvaluatorVersion
 		p.expect(")", "stored")
 	}
 	if p.isAt("generated") {
