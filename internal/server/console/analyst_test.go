@@ -74,6 +74,15 @@ func (s *consoleSession) listCells() []string {
 	return s.listProperty("#result-table td:not(.chart)", "textContent")
 }
 
+func (s *consoleSession) downloadCSV() string {
+	download, err := chromedp.Run(s.ctx, chromedp.Evaluate[string](`new Promise(resolve => {
+		URL.createObjectURL = (blob) => (resolve(blob.text()), "#");
+		document.getElementById("download").click();
+	})`, chromedp.EvalAwaitPromise))
+	require.NoError(s.t, err)
+	return download
+}
+
 func TestResultsFollowTheZoneAndShowEmptyHours(t *testing.T) {
 	t.Parallel()
 	s := startSession(t)
@@ -117,12 +126,7 @@ func TestAnswerCanBeReadWholeAndHandedOn(t *testing.T) {
 	require.Equal(t, "=/2000", s.listCells()[0])
 	require.Equal(t, []string{"0"}, s.listProperty("#result .scroll", "scrollTop.toString()"))
 
-	download, err := chromedp.Run(s.ctx, chromedp.Evaluate[string](`new Promise(resolve => {
-		URL.createObjectURL = (blob) => (resolve(blob.text()), "#");
-		document.getElementById("download").click();
-	})`, chromedp.EvalAwaitPromise))
-	require.NoError(t, err)
-	lines := strings.Split(download, "\r\n")
+	lines := strings.Split(s.downloadCSV(), "\r\n")
 	require.Len(t, lines, 2502)
 	require.Equal(t, []string{`"url","count"`, `"'=/0000",1`}, lines[:2])
 

@@ -1,9 +1,12 @@
 // Draws a result by time as bars on a time axis, on which an interval without a row is a gap.
 
+import { listIntervalIndexes } from "./intervals.js";
 import { createElement, formatCount, getElement } from "./view.js";
 
 const MAX_BARS = 10000;
 const MAX_SERIES = 8;
+// Beyond this number of intervals, bars overlap instead of becoming too narrow to see.
+const MAX_SEPARATE_BARS = 400;
 
 function createShape(tag, attributes, ...children) {
   const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -22,29 +25,27 @@ export function renderTimeChart(points) {
   if (!isDrawable) {
     return false;
   }
-  // Days and months differ in length, so a distance is rounded to a multiple of the shortest one.
-  const distances = times.slice(1).map((time, index) => time - times[index]);
-  const step = Math.min(...distances);
-  const slots = new Map([[times[0], 0]]);
-  distances.forEach((distance, index) => slots.set(times[index + 1], slots.get(times[index]) + Math.round(distance / step)));
+  const labels = new Map(points.map((point) => [point.time, point.label]));
+  const findLabel = (time) => labels.get(time);
+  const slots = new Map(listIntervalIndexes(times, times.map(findLabel)).map((slot, index) => [times[index], slot]));
   const slotCount = slots.get(times.at(-1)) + 1;
 
   const getHeight = (point) => (Number.isFinite(Number(point.text)) ? Number(point.text) : 0);
   const [low, high] = [Math.min(0, ...points.map(getHeight)), Math.max(0, ...points.map(getHeight))];
   const scale = 100 / (high - low || 1);
   const width = 0.9 / series.length;
+  const viewWidth = Math.min(slotCount, MAX_SEPARATE_BARS / series.length);
   const createBar = (point) => {
     const seriesIndex = series.indexOf(point.series);
-    const x = slots.get(point.time) + 0.05 + seriesIndex * width;
+    const x = (slots.get(point.time) * (viewWidth - 1)) / (slotCount - 1) + 0.05 + seriesIndex * width;
     const box = { x, width, y: (high - Math.max(0, getHeight(point))) * scale, height: Math.abs(getHeight(point)) * scale };
     return createShape("rect", { ...box, class: `series${seriesIndex}` }, createShape("title", {}, `${point.label} ${point.series}: ${point.text}`));
   };
-  const findLabel = (time) => points.find((point) => point.time === time).label;
   const emptyCount = slotCount - times.length;
   const legend = series.length > 1 ? series.map((name, index) => createElement("span", `series${index}`, `■ ${name}`)) : [];
   getElement("time-chart").replaceChildren(
     createElement("div", "axis", createElement("span", "", formatCount(high)), ...legend),
-    createShape("svg", { viewBox: `0 0 ${slotCount} 100`, preserveAspectRatio: "none", role: "img" }, ...points.map(createBar)),
+    createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...points.map(createBar)),
     createElement("div", "axis", ...[
       findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals are empty` : "", findLabel(times.at(-1)),
     ].map((text) => createElement("span", "", text))),

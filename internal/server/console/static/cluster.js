@@ -6,6 +6,16 @@ const WORKER_STATES = ["up", "full", "down", "draining", "drained"];
 // A map with more workers than this uses small cells.
 const MAX_LARGE_CELLS = 160;
 const MAX_NAMED_NODES = 10;
+// Workers that fail together are declared down within this time of each other.
+const DETECTION_SPREAD_MS = 5000;
+
+// lastFailure has the number of workers that were down in the last status, and the time at which it last grew.
+const lastFailure = { downCount: 0, time: -Infinity };
+
+function recordDownCount(downCount) {
+  lastFailure.time = downCount > lastFailure.downCount ? performance.now() : lastFailure.time;
+  lastFailure.downCount = downCount;
+}
 
 function formatNames(nodes) {
   return nodes.map((node) => node.id).sort().slice(0, MAX_NAMED_NODES).join(", ") + (nodes.length > MAX_NAMED_NODES ? ", …" : "");
@@ -35,6 +45,9 @@ function describeRisk(status) {
   if (status.unverified_extents > 0) {
     return `Data may be at risk: restarted workers have yet to verify their copies of ${formatCount(status.unverified_extents)} extents. Answers are still exact.`;
   }
+  if (performance.now() - lastFailure.time < DETECTION_SPREAD_MS) {
+    return "Whether data is at risk is not known yet.";
+  }
   return "No data is at risk: every record has two copies.";
 }
 
@@ -47,9 +60,14 @@ function showWarning(text, isSevere) {
   }
 }
 
-export function renderStatusFailure(error) {
+// renderStatusFailure blames the coordinator that serves the page only if isRunning is false.
+export function renderStatusFailure(error, isRunning) {
   getElement("cluster").classList.add("stale");
-  showWarning(error.isUnauthenticated ? error.message : `${error.message} Whether data is at risk is unknown; try another coordinator.`, !error.isUnauthenticated);
+  const unknownRisk = "Whether data is at risk is unknown";
+  const warning = isRunning
+    ? `The coordinator at ${location.host} is running, but cannot read the catalog, which needs a majority of the coordinators. ${unknownRisk}.`
+    : `${error.message} ${unknownRisk}; try another coordinator.`;
+  showWarning(error.isUnauthenticated ? error.message : warning, !error.isUnauthenticated);
 }
 
 export function renderStatus(status) {
@@ -69,6 +87,7 @@ export function renderStatus(status) {
     ...WORKER_STATES.map((state) => createElement("span", "", createElement("span", `worker ${state}`), ` ${listWorkers(state).length} ${state}`)),
   );
   getElement("cluster").classList.remove("stale");
+  recordDownCount(listWorkers("down").length);
   const faults = listFaults(status, listWorkers);
   const isAtRisk = status.under_replicated_extents > 0;
   showWarning(faults.length > 0 || isAtRisk ? [...faults, describeRisk(status)].join(" ") : "", isAtRisk);

@@ -12,17 +12,20 @@ const REFRESH_TIMEOUT_MS = 4000;
 
 let latestRefresh = 0;
 
+const isCoordinatorRunning = () => callAPI("/healthz", { signal: AbortSignal.timeout(REFRESH_INTERVAL_MS) }).then(() => true, () => false);
+
 async function refreshCluster() {
   const refresh = ++latestRefresh;
   const options = { signal: AbortSignal.timeout(REFRESH_TIMEOUT_MS) };
   const [status, list] = await Promise.allSettled([callAPI("/v1/status?shards=false", options), callAPI("/v1/tables", options)]);
+  const isRunning = status.reason && !status.reason.isRefusal && (await isCoordinatorRunning());
   if (refresh !== latestRefresh) {
     return; // The token has changed since.
   }
   if (status.value) {
     renderStatus(status.value);
   } else {
-    renderStatusFailure(status.reason);
+    renderStatusFailure(status.reason, isRunning);
   }
   if (list.value) {
     renderTables(list.value.tables);

@@ -2,7 +2,7 @@
 
 import { callAPI } from "./api.js";
 import { addToHistory, loadDraft, renderHistory, saveDraft } from "./history.js";
-import { hideResult, renderReceipt, renderResponse } from "./result.js";
+import { hideResult, renderReceipt, renderResponse, setOutdatedStatement } from "./result.js";
 import { getElement, showError } from "./view.js";
 
 // A statement that is not recognized as a query is treated as a change.
@@ -11,6 +11,10 @@ const FIELD_IDS = { sql: "sql", time_zone: "time-zone", snapshot: "snapshot" };
 
 let runningQuery = null;
 let shownError = null;
+// answeredForm is the content of the form to which the answer on the page belongs.
+let answeredForm = null;
+// linkedSQL is the statement with which a link or a receipt has set the snapshot, or null if the user has chosen that.
+let linkedSQL = null;
 
 const readForm = () => Object.fromEntries(Object.entries(FIELD_IDS).map(([name, id]) => [name, getElement(id).value]));
 
@@ -19,6 +23,21 @@ function fillForm(request) {
   for (const [name, id] of Object.entries(FIELD_IDS)) {
     getElement(id).value = request[name] ?? defaults[name];
   }
+  linkedSQL = request.linked_sql === undefined ? getElement("sql").value : request.linked_sql;
+}
+
+function markOutdatedAnswer() {
+  setOutdatedStatement(answeredForm && JSON.stringify(answeredForm) !== JSON.stringify(readForm()) ? answeredForm.sql : null);
+}
+
+// storeForm keeps the form across a reload. A snapshot that came with another statement is dropped first.
+function storeForm() {
+  if (linkedSQL !== null && linkedSQL !== getElement("sql").value) {
+    getElement("snapshot").value = "";
+    linkedSQL = null;
+  }
+  saveDraft({ ...readForm(), linked_sql: linkedSQL });
+  history.replaceState(null, "", location.pathname);
 }
 
 function showQueryError(error) {
@@ -54,6 +73,7 @@ async function runExclusively(action) {
   hideResult();
   try {
     await action(runningQuery.signal);
+    markOutdatedAnswer();
   } catch (error) {
     showQueryError(error);
     selectErrorPosition(error.message);
@@ -81,6 +101,7 @@ async function sendStatement(request, signal) {
 function runStatement(isConfirmed) {
   const editor = getElement("sql");
   editor.value = editor.value.trim() ? editor.value : editor.placeholder;
+  storeForm();
   const request = readForm();
   request.time_zone = request.time_zone.trim();
   request.snapshot = request.snapshot.trim();
@@ -92,8 +113,7 @@ function runStatement(isConfirmed) {
     getElement("drop-dialog").showModal();
     return;
   }
-  saveDraft(request);
-  history.replaceState(null, "", location.pathname);
+  answeredForm = readForm();
   runExclusively((signal) => sendStatement(request, signal));
 }
 
@@ -102,10 +122,13 @@ export function openLocation() {
   const parameters = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
   if (!parameters.receipt) {
     fillForm(parameters.sql ? parameters : loadDraft());
+    hideResult();
+    showQueryError(null);
   } else if (!runningQuery) {
     runExclusively(async (signal) => {
       const receipt = await callAPI(`/v1/receipts/${encodeURIComponent(parameters.receipt)}`, { signal });
       fillForm(receipt);
+      answeredForm = readForm();
       renderReceipt(receipt);
     });
   }
@@ -126,9 +149,12 @@ export function startQueryForm() {
     event.preventDefault();
     runStatement(false);
   });
-  form.addEventListener("input", () => {
-    saveDraft(readForm());
-    history.replaceState(null, "", location.pathname);
+  form.addEventListener("input", (event) => {
+    if (event.target.id === FIELD_IDS.snapshot) {
+      linkedSQL = null;
+    }
+    storeForm();
+    markOutdatedAnswer();
   });
   getElement("sql").addEventListener("keydown", (event) => {
     if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {

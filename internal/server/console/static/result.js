@@ -4,13 +4,20 @@ import { renderTimeChart } from "./chart.js";
 import { renderRounds } from "./rounds.js";
 import { isTableColumn } from "./tables.js";
 import { localizeRows, newTimeFormatter } from "./time.js";
-import { createLink, formatBytes, formatCount, formatMilliseconds, getElement, renderSummary, renderTable } from "./view.js";
+import { createLink, formatBytes, formatCount, formatMilliseconds, getElement, renderSummary, renderTable, showError } from "./view.js";
 
 const PAGE_ROWS = 1000;
+const TEXT_TYPES = ["text", "character varying"];
 const NUMBER_TYPES = ["smallint", "integer", "bigint", "numeric", "real", "double precision"];
 
 // shown is the answer on the page: its columns, its rows as received and as displayed, and the first row of the current page.
 let shown = null;
+
+// setOutdatedStatement marks the answer as that of sql, which the form no longer holds. Null removes the mark.
+export function setOutdatedStatement(sql) {
+  showError("outdated", sql === null ? null : new Error(`The form has changed since this answer to: ${sql}`));
+  getElement("download").hidden = sql !== null || shown?.isPartial;
+}
 
 export function hideResult() {
   getElement("result").hidden = getElement("rounds").hidden = true;
@@ -53,14 +60,15 @@ export function renderReceipt(receipt) {
     ["Digest", receipt.answer_digest],
     ...describeSnapshot(receipt, receipt),
   ]);
-  renderAnswer(receipt, receipt.time_zone);
+  renderAnswer(receipt, receipt.time_zone, isPartial);
 }
 
-function renderAnswer({ columns, rows }, timeZone) {
+function renderAnswer({ columns, rows }, timeZone, isPartial = false) {
   shown = {
     columns: columns.map((column) => ({ ...column, isNumber: NUMBER_TYPES.includes(column.type) })),
-    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0,
+    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0, isPartial,
   };
+  setOutdatedStatement(null);
   // A number that keeps the name of a stored column, or is a mode, identifies something, as a status code does. Any other is a quantity.
   const isQuantity = (column) => column.isNumber && column.name !== "mode" && !isTableColumn(column.name);
   const choice = getElement("chart-column");
@@ -73,7 +81,7 @@ function renderAnswer({ columns, rows }, timeZone) {
 
 // listTimePoints returns the points of a time chart of the column valueIndex, which are none unless the first column is a time.
 function listTimePoints(valueIndex) {
-  if (valueIndex < 0 || shown.columns[0].type !== "timestamptz") {
+  if (valueIndex < 0 || shown.isPartial || shown.columns[0].type !== "timestamptz") {
     return [];
   }
   const hasRepeatedTimes = new Set(shown.rows.map((row) => row[0])).size < shown.rows.length;
@@ -98,16 +106,17 @@ function renderPage() {
 }
 
 // formatCSVField quotes a text, and keeps a spreadsheet from reading it as a formula. NULL is an empty field.
-function formatCSVField(text, isNumber) {
+function formatCSVField(text, { isNumber, type }) {
   if (text === null || isNumber) {
     return text ?? "";
   }
-  return `"${text.replace(/^(?=[=+\-@\t\r])/, "'").replaceAll('"', '""')}"`;
+  const isFormula = TEXT_TYPES.includes(type) && /^ *[=+\-@\t\r\n]/.test(text);
+  return `"${isFormula ? "'" : ""}${text.replaceAll('"', '""')}"`;
 }
 
 function downloadCSV() {
-  const header = shown.columns.map((column) => formatCSVField(column.name, false));
-  const rows = shown.displayedRows.map((row) => row.map((text, index) => formatCSVField(text, shown.columns[index].isNumber)));
+  const header = shown.columns.map((column) => formatCSVField(column.name, { type: "text" }));
+  const rows = shown.displayedRows.map((row) => row.map((text, index) => formatCSVField(text, shown.columns[index])));
   const link = document.createElement("a");
   link.href = URL.createObjectURL(new Blob([header, ...rows].map((fields) => `${fields.join(",")}\r\n`), { type: "text/csv" }));
   link.download = "result.csv";

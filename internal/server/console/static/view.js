@@ -1,5 +1,7 @@
 // DOM and formatting helpers. Data only ever becomes a text node, never markup.
 
+const MAX_UNWRAPPED_LENGTH = 32;
+
 export const getElement = (id) => document.getElementById(id);
 
 export function createElement(tag, className, ...children) {
@@ -32,7 +34,8 @@ export function renderSummary(id, entries) {
 // barValues, if given, holds one number per row, and adds a bar chart.
 export function renderTable(table, columns, rows, barValues) {
   const getClassName = (index) => (columns[index].isNumber ? "number" : "");
-  const createCell = (text, index) => createElement("td", getClassName(index) + (text === null ? " null" : ""), text ?? "NULL");
+  const createCell = (text, index) =>
+    createElement("td", getClassName(index) + (text === null ? " null" : text.length > MAX_UNWRAPPED_LENGTH ? " long" : ""), text ?? "NULL");
   const header = createElement("tr", "", ...columns.map((column, index) => createElement("th", getClassName(index), column.name)));
   const lines = rows.map((row) => createElement("tr", "", ...row.map(createCell)));
   if (barValues) {
