@@ -10,7 +10,9 @@ func (p *parser) parseSessionStatement() Statement {
 		return p.parseSetTransaction("default_transaction_read_only", false)
 	case p.accept("set"):
 		return p.parseSet()
-	case p.accept("reset", "all"), p.accept("discard", "all"):
+	case p.accept("discard", "all"):
+		return &DiscardAll{}
+	case p.accept("reset", "all"):
 		return &Set{Name: "all", IsDefault: true}
 	case p.accept("reset"):
 		return &Set{Name: p.parseSettingName(), IsDefault: true}

@@ -84,6 +84,9 @@ type Savepoint struct{ Tag, Name string }
 // CloseAll is CLOSE ALL, which connection pools send to reset a session.
 type CloseAll struct{}
 
+// DiscardAll is DISCARD ALL, which combines CLOSE ALL, RESET ALL and DEALLOCATE ALL.
+type DiscardAll struct{}
+
 // Unlisten is UNLISTEN, which connection pools send to reset a session.
 type Unlisten struct{}
 
@@ -103,4 +106,5 @@ func (*Savepoint) isStatement()   {}
 func (*Transaction) isStatement() {}
 func (*Deallocate) isStatement()  {}
 func (*CloseAll) isStatement()    {}
+func (*DiscardAll) isStatement()  {}
 func (*Unlisten) isStatement()    {}

@@ -13,14 +13,21 @@ import (
 	"github.com/shardstat/shardstat/internal/server/pgcatalog"
 )
 
-// preparedStatement is the outcome of a Parse message. parsed.Statement is nil for empty text.
+// preparedStatement is the outcome of a Parse message. It keeps no syntax tree, which is many times larger than the text,
+// because drivers cache hundreds of statements in each session.
 type preparedStatement struct {
-	parsed sql.Parsed
+	text string
 	// parameterOIDs holds 0 for an undeclared type until the statement is described.
 	parameterOIDs []uint32
 	isDescribed   bool
 	// columns are those of the first description or execution.
 	columns []sql.Column
+}
+
+// countBytes returns the memory that a statement with the given name holds.
+func (p *preparedStatement) countBytes(name string) int {
+	const overheadBytes = 1024
+	return overheadBytes + len(name) + len(p.text) + 4*len(p.parameterOIDs)
 }
 
 // fixColumns fails if the statement had other columns before. A driver decodes all later rows by the first description.
@@ -79,28 +86,33 @@ func (s *session) handleParse(ctx context.Context, message *pgproto3.Parse) erro
 	} else if s.statements[message.Name] != nil {
 		return newStateError(duplicateStatement, "prepared statement %q already exists", message.Name)
 	}
-	const overheadBytes = 1024
-	preparedBytes := len(message.Query)
-	for name, statement := range s.statements {
-		preparedBytes += overheadBytes + len(name) + len(statement.parsed.Text) + 4*len(statement.parameterOIDs)
-	}
-	if preparedBytes > MaxPreparedBytes {
+	if len(message.Query)+s.countPreparedBytes() > MaxPreparedBytes {
 		return newStateError(programLimitExceeded, "the session's prepared statements exceed %d bytes", MaxPreparedBytes)
 	}
-	statement := &preparedStatement{}
-	switch statements, err := s.parseStatements(ctx, message.Query); {
-	case err != nil:
+	parsed, err := s.parsePreparedText(ctx, message.Query)
+	if err != nil {
 		return err
-	case len(statements) > 1:
-		return errcode.New(errcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
-	case len(statements) == 1:
-		statement.parsed = statements[0]
 	}
-	statement.parameterOIDs = make([]uint32, max(statement.parsed.ParameterCount, len(message.ParameterOIDs)))
+	statement := &preparedStatement{text: message.Query, parameterOIDs: make([]uint32, max(parsed.ParameterCount, len(message.ParameterOIDs)))}
+	if err := s.memory.statements.Grow(ctx, int64(statement.countBytes(message.Name))); err != nil {
+		return err
+	}
 	copy(statement.parameterOIDs, message.ParameterOIDs)
 	s.statements[message.Name] = statement
 	s.backend.Send(&pgproto3.ParseComplete{})
 	return nil
+}
+
+// parsePreparedText returns a nil Statement for empty text.
+func (s *session) parsePreparedText(ctx context.Context, text string) (sql.Parsed, error) {
+	statements, err := s.parseStatements(ctx, text)
+	if len(statements) > 1 {
+		err = errcode.New(errcode.SyntaxError, "cannot insert multiple commands into a prepared statement")
+	}
+	if err != nil || len(statements) == 0 {
+		return sql.Parsed{}, err
+	}
+	return statements[0], nil
 }
 
 func (s *session) handleDescribe(ctx context.Context, message *pgproto3.Describe) error {
@@ -128,8 +140,13 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 	if statement.isDescribed {
 		return nil
 	}
+	prepared, err := s.parsePreparedText(ctx, statement.text)
+	if err != nil {
+		return err
+	}
+	defer s.memory.statements.Shrink(sql.EstimateMemory(len(statement.text)))
 	var columns []sql.Column
-	switch parsed := statement.parsed.Statement.(type) {
+	switch parsed := prepared.Statement.(type) {
 	case *sql.Select:
 		columns, err = s.describeSelect(ctx, parsed, statement.parameterOIDs)
 	case *sql.Explain:
@@ -137,7 +154,7 @@ func (s *session) describeStatement(ctx context.Context, statement *preparedStat
 		columns = newTextResult([]string{"QUERY PLAN"}, nil).Columns
 	case *sql.ShowTables, *sql.ShowColumns, *sql.Show:
 		var result *Result
-		if result, err = s.runStatement(ctx, statement.parsed, nil); err == nil {
+		if result, err = s.runStatement(ctx, prepared, nil); err == nil {
 			columns = result.Columns
 		}
 	}
@@ -196,7 +213,10 @@ func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error 
 			return err
 		}
 	}
-	bound := &portal{parsed: statement.parsed, statement: statement, formats: slices.Clone(message.ResultFormatCodes)}
+	bound := &portal{statement: statement, formats: slices.Clone(message.ResultFormatCodes)}
+	if bound.parsed, err = s.parsePreparedText(ctx, statement.text); err != nil {
+		return err
+	}
 	for index, data := range message.Parameters {
 		if err := s.appendParameter(ctx, bound, statement.parameterOIDs[index], getFormat(message.ParameterFormatCodes, index), data); err != nil {
 			return fmt.Errorf("parameter $%d: %w", index+1, err)

@@ -40,19 +40,24 @@ func (s *session) parseStatements(ctx context.Context, text string) ([]sql.Parse
 	return sql.ParseAll(text)
 }
 
+func (s *session) countPreparedBytes() (byteCount int) {
+	for name, statement := range s.statements {
+		byteCount += statement.countBytes(name)
+	}
+	return byteCount
+}
+
 // trimMemory reduces the reservations to what the session keeps after message.
 func (s *session) trimMemory(message pgproto3.FrontendMessage) {
-	var parameterBytes, resultBytes int64
+	var portalBytes, resultBytes int64
 	for _, open := range s.portals {
-		parameterBytes, resultBytes = parameterBytes+open.parameterBytes, resultBytes+open.resultBytes
+		portalBytes += open.parameterBytes + sql.EstimateMemory(len(open.statement.text))
+		resultBytes += open.resultBytes
 	}
 	s.memory.results.Shrink(max(0, s.memory.results.GetBytes()-resultBytes))
 	switch message.(type) {
 	case *pgproto3.Query, *pgproto3.Parse, *pgproto3.Close:
-		s.memory.preparedBytes = 0
-		for _, prepared := range s.statements {
-			s.memory.preparedBytes += sql.EstimateRetainedMemory(len(prepared.parsed.Text))
-		}
+		s.memory.preparedBytes = int64(s.countPreparedBytes())
 	}
-	s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-s.memory.preparedBytes-parameterBytes))
+	s.memory.statements.Shrink(max(0, s.memory.statements.GetBytes()-s.memory.preparedBytes-portalBytes))
 }

@@ -2,10 +2,14 @@ package pgwire
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"os"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 // A session reads at most readAheadChunks reads of up to chunkBytes ahead of its statements.
@@ -13,6 +17,9 @@ const (
 	readAheadChunks = 16
 	chunkBytes      = 4 << 10
 )
+
+// disconnectCheckInterval applies while unread messages hide the end of the stream.
+const disconnectCheckInterval = 500 * time.Millisecond
 
 // clientReader reads a connection, directly at first and through readAhead once chunks is set.
 type clientReader struct {
@@ -46,13 +53,24 @@ func (r *clientReader) readAhead(ctx context.Context, onDisconnect func()) {
 	for r.err == nil {
 		var length int
 		length, r.err = r.connection.Read(buffer)
-		select {
-		case r.chunks <- bytes.Clone(buffer[:length]):
-		case <-ctx.Done():
-			r.err = ctx.Err()
-		}
+		r.err = cmp.Or(r.sendChunk(ctx, bytes.Clone(buffer[:length]), onDisconnect), r.err)
 	}
 	if !errors.Is(r.err, os.ErrDeadlineExceeded) {
 		onDisconnect()
+	}
+}
+
+func (r *clientReader) sendChunk(ctx context.Context, chunk []byte, onDisconnect func()) error {
+	for {
+		select {
+		case r.chunks <- chunk:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(disconnectCheckInterval):
+			if link.CheckClient(ctx) != nil {
+				onDisconnect()
+			}
+		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 var (
@@ -97,7 +98,7 @@ func startServer(t *testing.T, config Config) *testServer {
 			return executor, nil
 		}
 	}
-	server := &testServer{Server: Serve(listener, config), executor: executor}
+	server := &testServer{Server: Serve(link.New(0).WrapListener(listener), config), executor: executor}
 	t.Cleanup(func() { server.Shutdown(t.Context()) })
 	return server
 }

@@ -36,7 +36,12 @@ func getCommandTag(statement sql.Statement, rowCount int) string {
 	case *sql.Savepoint:
 		return statement.Tag
 	case *sql.Deallocate:
+		if statement.Name == "" {
+			return "DEALLOCATE ALL" // By this tag and the next, pgJDBC learns that its statements are gone.
+		}
 		return "DEALLOCATE"
+	case *sql.DiscardAll:
+		return "DISCARD ALL"
 	case *sql.CloseAll:
 		return "CLOSE CURSOR ALL"
 	case *sql.Unlisten:
@@ -71,6 +76,10 @@ func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameter
 	case *sql.CloseAll:
 		clear(s.portals)
 		return &Result{}, nil
+	case *sql.DiscardAll:
+		clear(s.statements)
+		clear(s.portals)
+		return &Result{}, s.applySet(&sql.Set{Name: "all", IsDefault: true})
 	case *sql.Unlisten: // No session listens.
 		return &Result{}, nil
 	}
