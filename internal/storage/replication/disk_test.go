@@ -81,6 +81,19 @@ func TestDiskThatOnlyRefusesWritesKeepsItsCopies(t *testing.T) {
 	})
 }
 
+func TestCopyOnADiskThatReturnsWrongBytesIsReplaced(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.appendLabels(0, 0, 30)
+		time.Sleep(5 * time.Second)
+		names, err := c.disks[0].List("data/extents")
+		require.NoError(t, err)
+		require.True(t, c.disks[0].DamageFileAt(c.random, "data/extents/"+names[0], vfstest.DamageZeroedPage, 0))
+		c.disks[0].SetFaultHook(failSync)
+		c.waitUntilRepaired()
+		require.ElementsMatch(t, []snapshot.WorkerID{1, 2}, c.listExtents()[0].Replicas)
+	})
+}
+
 func TestCopyCountsOnlyOnceARestartedWorkerHasReadIt(t *testing.T) {
 	runCluster(t, 1, 2, DefaultLimits, func(t *testing.T, c *cluster) {
 		c.appendLabels(0, 0, 30)

@@ -100,7 +100,11 @@ func (s *Store) checkHeaders(ctx context.Context, reads *diskCaller) {
 				return false
 			}
 			err := reads.runCall(ctx, func() error {
-				_, err := readUncachedHeader(s.config.FS, s.getPath(id))
+				header, err := readUncachedHeader(s.config.FS, s.getPath(id))
+				// The records of a log outlive its header.
+				if err == nil && !id.isLog() {
+					_, err = checkHeader(header, id)
+				}
 				return err
 			})
 			if errors.Is(err, errDiskTimeout) {
