@@ -1,6 +1,9 @@
 package value
 
-import "strings"
+import (
+	"math"
+	"strings"
+)
 
 // In the key of an array, an element is nullElement, or validElement followed by
 // its key and elementEnd. Zero bytes are escaped, so arrays sort element by element.
@@ -11,9 +14,20 @@ const (
 	escapedZero  = "\x00\x02"
 )
 
+// CountArrayKeyBytes returns the length of NewArrayKey(elements). It stops counting above maxBytes.
+func CountArrayKeyBytes(elements []Value, maxBytes int) (byteCount int) {
+	for _, element := range elements {
+		if byteCount += len(nullElement); element.Valid && byteCount <= maxBytes {
+			byteCount += len(element.Key) + strings.Count(string(element.Key), "\x00") + len(elementEnd)
+		}
+	}
+	return byteCount
+}
+
 // NewArrayKey returns the key of an array.
 func NewArrayKey(elements []Value) Key {
 	var key strings.Builder
+	key.Grow(CountArrayKeyBytes(elements, math.MaxInt))
 	for _, element := range elements {
 		if element.Valid {
 			key.WriteString(validElement + strings.ReplaceAll(string(element.Key), "\x00", escapedZero) + elementEnd)

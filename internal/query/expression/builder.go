@@ -1,10 +1,12 @@
 package expression
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"unicode"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
@@ -18,6 +20,11 @@ type Builder struct {
 	// UsesSession is set once an expression depends on Zone or Now.
 	UsesSession bool
 	Err         error
+	// Context, unless it is nil, ends the folding of constants, and its reservation covers them.
+	Context context.Context
+
+	constantMemory *memory.Allowance
+	constantBytes  int64
 }
 
 // Fail records err, unless it is nil or an earlier error exists, and returns a NULL.
@@ -67,9 +74,11 @@ func (b *Builder) newCall(name string, resultType value.Type, operands ...*Node)
 	if slices.ContainsFunc(operands, func(operand *Node) bool { return !operand.IsConstant() }) {
 		return call
 	}
-	if folded, err := EvaluateConstant(call); err == nil {
+	if folded, err := EvaluateConstantContext(b.getContext(), call); err == nil {
+		b.ReserveConstant(len(folded.Key))
 		return NewConstant(resultType, folded)
 	}
+	b.Fail(b.getContext().Err())
 	return call
 }
 

@@ -1,6 +1,7 @@
 package expression
 
 import (
+	"context"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -68,15 +69,20 @@ func (p likePart) isEmpty() bool { return len(p) == 1 && p[0] == "" }
 // viewBytes returns the bytes of text, which must not be modified.
 func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
 
-// MatchText needs no backtracking: every part has a fixed number of characters,
-// so the leftmost match of a middle part leaves the most text for the rest.
+// MatchText cannot be interrupted. Its time is that of a search for a literal, times the number of underscores.
 func (p LikePattern) MatchText(text string) bool {
+	return p.matchWithMeter(text, &workMeter{ctx: context.Background()})
+}
+
+// matchWithMeter needs no backtracking: every part has a fixed number of characters,
+// so the leftmost match of a middle part leaves the most text for the rest.
+func (p LikePattern) matchWithMeter(text string, meter *workMeter) bool {
 	text, ok := p[0].cutPrefix(text)
 	if len(p) == 1 || !ok {
 		return ok && len(text) == 0
 	}
 	for _, part := range p[1 : len(p)-1] {
-		if text, ok = part.cutFirstMatch(text); !ok {
+		if text, ok = part.cutFirstMatch(text, meter); !ok {
 			return false
 		}
 	}
@@ -99,10 +105,14 @@ func (p likePart) cutPrefix(text string) (remaining string, ok bool) {
 	return text, true
 }
 
-func (p likePart) cutFirstMatch(text string) (remaining string, ok bool) {
+func (p likePart) cutFirstMatch(text string, meter *workMeter) (remaining string, ok bool) {
+	stepsPerAttempt := len(p)
+	for _, literal := range p {
+		stepsPerAttempt += len(literal)
+	}
 	for {
 		start := substring.FindIndex(viewBytes(text), viewBytes(p[0]))
-		if start < 0 {
+		if start < 0 || !meter.addSteps(stepsPerAttempt) {
 			return "", false
 		}
 		if remaining, ok = p.cutPrefix(text[start:]); ok || start == len(text) {
@@ -156,7 +166,7 @@ func newLikeMatcher(site callSite) implementation {
 	compile := memoize(func(pattern string) (LikePattern, error) { return CompileLikePattern(foldCase(pattern)) })
 	return func(arguments []Datum) (Datum, error) {
 		pattern, err := compile(arguments[1].Text)
-		return newBoolean(err == nil && pattern.MatchText(foldCase(arguments[0].Text))), err
+		return newBoolean(err == nil && pattern.matchWithMeter(foldCase(arguments[0].Text), site.meter)), err
 	}
 }
 

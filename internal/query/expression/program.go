@@ -53,10 +53,15 @@ func (p *Program) EvaluateRow(row []value.Value) (value.Value, error) {
 
 // EvaluateConstant returns the value of an expression without inputs.
 func EvaluateConstant(node *Node) (value.Value, error) {
+	return EvaluateConstantContext(context.Background(), node)
+}
+
+// EvaluateConstantContext is EvaluateConstant that fails soon after ctx is done.
+func EvaluateConstantContext(ctx context.Context, node *Node) (value.Value, error) {
 	if node.IsConstant() {
 		return node.Constant, nil
 	}
-	program, err := Compile(node)
+	program, err := CompileContext(ctx, node)
 	if err != nil {
 		return value.Value{}, err
 	}
@@ -94,7 +99,7 @@ func compileNode(node *Node, meter *workMeter) (evaluator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("compile %s: %w", node.Function, err)
 	}
-	return compileCall(definition.instantiate(callSite{node, zone, meter}), definition.traits&acceptsNull != 0, operands, meter), nil
+	return compileCall(instantiateWithCacheLimit(definition, callSite{node, zone, meter}), definition.traits&acceptsNull != 0, operands, meter), nil
 }
 
 // compileCall evaluates every operand, as PostgreSQL does even after one that is NULL.

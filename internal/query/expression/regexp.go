@@ -57,7 +57,9 @@ func (l library) addRegexpFunction(names string, types signature, apply regexpFu
 			if err != nil {
 				return Datum{}, err
 			}
-			return apply(pattern, arguments, strings.Contains(flags, "g"))
+			result, err := apply(pattern, arguments, strings.Contains(flags, "g"))
+			site.meter.lastAutomatonBytes = pattern.nfa.estimateBytes()
+			return result, err
 		}
 	}
 	l.addFactory(names, types, 0, instantiate)

@@ -48,6 +48,11 @@ type nfaFragment struct {
 
 func (a *regexpNFA) isTooLarge() bool { return len(a.edges) > maxNFAStateCount }
 
+func (a *regexpNFA) estimateBytes() int {
+	const bytesPerState = 160
+	return bytesPerState*len(a.edges) + a.cachedBytes
+}
+
 func (a *regexpNFA) addFragment() nfaFragment {
 	a.edges, a.visitMarks = append(a.edges, [2][]nfaEdge{}, [2][]nfaEdge{}), append(a.visitMarks, 0, 0)
 	return nfaFragment{begin: nfaState(len(a.edges) - 2), end: nfaState(len(a.edges) - 1)}

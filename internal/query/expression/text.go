@@ -27,22 +27,22 @@ func (l library) addTextFunctions() {
 	} {
 		l.addTotalFunction(names, signature{text, integer}, func(arguments []Datum) Datum { return newNumber(int64(measure(arguments[0].Text))) })
 	}
-	for name, trim := range map[string]func(text, characters string) string{"btrim": strings.Trim, "ltrim": strings.TrimLeft, "rtrim": strings.TrimRight} {
-		l.addTotalFunction(name, signature{text, text}, func(arguments []Datum) Datum { return newText(trim(arguments[0].Text, " ")) })
-		l.addTotalFunction(name, signature{text, text, text}, func(arguments []Datum) Datum { return newText(trim(arguments[0].Text, arguments[1].Text)) })
+	for name, trim := range map[string]trimFunction{"btrim": strings.TrimFunc, "ltrim": strings.TrimLeftFunc, "rtrim": strings.TrimRightFunc} {
+		l.addFactory(name, signature{text, text}, neverFails, trim.newTrimmer)
+		l.addFactory(name, signature{text, text, text}, neverFails, trim.newTrimmer)
 	}
 	l.addTotalFunction("starts_with ^@", signature{text, text, value.Boolean}, func(arguments []Datum) Datum {
 		return newBoolean(strings.HasPrefix(arguments[0].Text, arguments[1].Text))
 	})
 	l.addTotalFunction("strpos position", signature{text, text, integer}, func(arguments []Datum) Datum {
-		before, _, found := strings.Cut(arguments[0].Text, arguments[1].Text)
+		before, _, found := cutText(arguments[0].Text, arguments[1].Text)
 		return newNumber(value.EncodeBoolean(found) * int64(utf8.RuneCountInString(before)+1))
 	})
 	l.addFunction("replace", signature{text, text, text, text}, func(arguments []Datum) (Datum, error) {
 		if arguments[1].Text == "" {
 			return arguments[0], nil
 		}
-		return joinTexts(strings.Split(arguments[0].Text, arguments[1].Text), arguments[2].Text)
+		return joinTexts(splitAtDelimiter(arguments[0].Text, arguments[1].Text), arguments[2].Text)
 	})
 	l.addFunction("repeat", signature{text, integer, text}, func(arguments []Datum) (Datum, error) {
 		return repeatText(arguments[0].Text, arguments[1].Number)
@@ -60,6 +60,28 @@ func (l library) addTextFunctions() {
 	l.addTotalFunction("to_hex", signature{value.Bigint, text}, func(arguments []Datum) Datum {
 		return newText(strconv.FormatUint(uint64(arguments[0].Number), 16))
 	})
+}
+
+type trimFunction func(text string, isRemoved func(rune) bool) string
+
+// newTrimmer sorts the characters to remove, because strings.Trim would read all of them for each character of the text.
+func (trim trimFunction) newTrimmer(callSite) implementation {
+	getPredicate := memoize(func(characters string) (func(rune) bool, error) {
+		sorted := []rune(characters)
+		slices.Sort(sorted)
+		return func(character rune) bool {
+			_, found := slices.BinarySearch(sorted, character)
+			return found
+		}, nil
+	})
+	return func(arguments []Datum) (Datum, error) {
+		characters := " "
+		if len(arguments) > 1 {
+			characters = arguments[1].Text
+		}
+		isRemoved, _ := getPredicate(characters)
+		return newText(trim(arguments[0].Text, isRemoved)), nil
+	}
 }
 
 // ToLower returns text with its ASCII letters in lowercase.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/shardstat/shardstat/internal/base/substring"
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
@@ -55,7 +56,25 @@ func splitText(arguments []Datum) Datum {
 	case arguments[1].Text == "":
 		return newTextArray([]string{arguments[0].Text})
 	}
-	return newTextArray(strings.Split(arguments[0].Text, arguments[1].Text))
+	return newTextArray(splitAtDelimiter(arguments[0].Text, arguments[1].Text))
+}
+
+// cutText is strings.Cut in linear time, also for a long delimiter.
+func cutText(text, delimiter string) (before, after string, found bool) {
+	if offset := substring.FindIndex(viewBytes(text), viewBytes(delimiter)); offset >= 0 {
+		return text[:offset], text[offset+len(delimiter):], true
+	}
+	return text, "", false
+}
+
+// splitAtDelimiter is strings.Split in linear time, for a delimiter that is not empty.
+func splitAtDelimiter(text, delimiter string) (fields []string) {
+	for hasMore := true; hasMore; {
+		var field string
+		field, text, hasMore = cutText(text, delimiter)
+		fields = append(fields, field)
+	}
+	return fields
 }
 
 func newTextArray(texts []string) Datum {
@@ -87,14 +106,14 @@ func findField(arguments []Datum) (Datum, error) {
 	case delimiter == "":
 		return newText(""), nil
 	case position < 0:
-		position += int64(strings.Count(rest, delimiter)) + 2
+		position += int64(len(splitAtDelimiter(rest, delimiter))) + 1
 	}
 	field := ""
 	for hasMore := true; position > 0; position-- {
 		if !hasMore {
 			return newText(""), nil
 		}
-		field, rest, hasMore = strings.Cut(rest, delimiter)
+		field, rest, hasMore = cutText(rest, delimiter)
 	}
 	return newText(field), nil
 }

@@ -2,6 +2,7 @@ package expression
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
@@ -13,6 +14,8 @@ const (
 	stepsPerCall = 1 << 9
 	// maxArgumentBytes bounds the texts that the unfinished calls of one evaluation hold.
 	maxArgumentBytes = 16 * MaxTextBytes
+	// maxCachedBytes bounds the patterns and sets that the calls of one Program keep between evaluations.
+	maxCachedBytes = 8 * MaxTextBytes
 )
 
 var errArgumentsTooLarge = errcode.New(errcode.TooLarge, "an expression needs more than %d bytes of text arguments at once", maxArgumentBytes)
@@ -25,6 +28,8 @@ type workMeter struct {
 	err       error
 	// argumentBytes is the size of the texts that unfinished calls hold.
 	argumentBytes int
+	// cachedBytes estimates the caches of all calls. lastAutomatonBytes is set by the running call, if that matches a regular expression.
+	cachedBytes, lastAutomatonBytes int
 }
 
 // addArgument counts at most MaxTextBytes, because a longer text is not one that the evaluation has allocated.
@@ -41,4 +46,26 @@ func (m *workMeter) addSteps(stepCount int) bool {
 		m.stepCount, m.err = 0, m.ctx.Err()
 	}
 	return m.err == nil
+}
+
+// instantiateWithCacheLimit returns an implementation that drops its cache after each call while those of its Program
+// are too large together. Apart from an automaton, a cache is proportional to the texts of the last call.
+func instantiateWithCacheLimit(function definition, site callSite) implementation {
+	implement, meter, ownBytes := function.instantiate(site), site.meter, 0
+	if len(site.Operands) < 2 || !slices.ContainsFunc(site.Operands, func(operand *Node) bool { return !IsNumber(operand.Type) }) {
+		return implement
+	}
+	return func(arguments []Datum) (Datum, error) {
+		result, err := implement(arguments)
+		meter.cachedBytes -= ownBytes
+		ownBytes, meter.lastAutomatonBytes = meter.lastAutomatonBytes, 0
+		for _, argument := range arguments {
+			ownBytes += min(len(argument.Text), MaxTextBytes)
+		}
+		if meter.cachedBytes+ownBytes > maxCachedBytes {
+			implement, ownBytes = function.instantiate(site), 0
+		}
+		meter.cachedBytes += ownBytes
+		return result, err
+	}
 }

@@ -1,8 +1,10 @@
 package keyed
 
 import (
+	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -44,14 +46,17 @@ func NewOuterResult(grouping *plan.Grouping) *OuterResult {
 
 func (r *OuterResult) listSets() []*groupSet { return append([]*groupSet{r.groups}, r.histograms...) }
 
-func (r *OuterResult) addRows(rows [][]value.Value) (err error) {
+func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err error) {
+	// Computed keys can be far longer than the rows, whose estimate covers only short ones.
+	const estimatedBytesPerCell = 512
+	allowance := memory.NewAllowance(ctx)
 	nodes := slices.Clone(r.grouping.Keys)
 	for _, call := range r.grouping.Calls {
 		nodes = append(nodes, call.GetFilteredArgument())
 	}
 	programs, cells := make([]*expression.Program, len(nodes)), make([]value.Value, len(nodes))
 	for index := 0; index < len(nodes) && err == nil; index++ {
-		programs[index], err = expression.Compile(nodes[index].TrimRelabeling())
+		programs[index], err = expression.CompileContext(ctx, nodes[index].TrimRelabeling())
 	}
 	var key aggregate.GroupKey
 	for _, row := range rows {
@@ -66,6 +71,7 @@ func (r *OuterResult) addRows(rows [][]value.Value) (err error) {
 			key = key.AppendValue(cell)
 		}
 		key = r.addArguments(key, cells[len(r.grouping.Keys):])
+		err = allowance.Cover(r.CountBytes() - int64(len(rows)*len(nodes))*estimatedBytesPerCell)
 	}
 	return err
 }

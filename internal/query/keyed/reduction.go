@@ -62,11 +62,11 @@ func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *grou
 
 // reduceRows applies the remaining steps, and then Outer.
 func (r *Reduction) reduceRows(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ []byte, err error) {
-	if len(steps) > 0 {
-		// A query reduces many sets of groups, and keeps the computed texts of none.
-		texts := memory.GetReservation(ctx).NewSibling("the text that the query computes")
-		defer texts.Release()
-		if rows, err = postprocess.ApplyToSourceRows(memory.WithReservation(ctx, texts), steps, rows); err != nil {
+	// A query reduces many sets of groups, and keeps the computed texts of none.
+	texts := memory.GetReservation(ctx).NewSibling("the text that the query computes")
+	defer texts.Release()
+	if ctx = memory.WithReservation(ctx, texts); len(steps) > 0 {
+		if rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows); err != nil {
 			return nil, err
 		}
 	}
@@ -74,8 +74,10 @@ func (r *Reduction) reduceRows(ctx context.Context, steps []plan.Step, rows [][]
 		return rowcodec.Rows(rows).MarshalBinary()
 	}
 	outer := NewOuterResult(r.Outer)
-	err = outer.addRows(rows)
-	return outer.encode(), err
+	if err := outer.addRows(ctx, rows); err != nil {
+		return nil, err
+	}
+	return outer.encode(), nil
 }
 
 func (s *Selection) selectGroups(groups *groupSet) (selected []int) {

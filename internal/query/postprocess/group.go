@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/quickselect"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -12,11 +13,14 @@ import (
 )
 
 func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row, error) {
-	keys, err := computeKeys(ctx, grouping.Keys, rows)
+	groups, err := listGroups(ctx, grouping.Keys, rows)
 	if err != nil {
 		return nil, err
 	}
-	groups, firstRows := listGroups(keys), []row{nil}
+	if err := memory.NewAllowance(ctx).Cover(int64(len(groups)*(len(grouping.Keys)+len(grouping.Calls))) * cellBytes); err != nil {
+		return nil, err
+	}
+	firstRows, arrays := []row{nil}, &arrayCollector{allowance: memory.NewAllowance(ctx)}
 	if len(grouping.Keys) > 0 {
 		firstRows = make([]row, len(groups))
 		for index, members := range groups {
@@ -36,7 +40,7 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 			result := &results[index][len(grouping.Keys)+callIndex]
 			switch {
 			case call.Aggregate.Function == plan.Collect:
-				*result, err = collectValues(ctx, call, selectElements(rows, groups[index]))
+				*result, err = arrays.collectValues(ctx, call, selectElements(rows, groups[index]))
 			case call.Weight != nil:
 				*result, err = findWeightedMode(ctx, call, selectElements(rows, groups[index]))
 			default:
@@ -51,19 +55,24 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 }
 
 // listGroups returns the ascending indexes of the rows of each group, in the order of the groups' keys.
-func listGroups(keys []row) [][]int {
-	groupsByKey, rowGroups := map[string]int{}, make([]int, len(keys))
+func listGroups(ctx context.Context, keyNodes []*expression.Node, rows []row) ([][]int, error) {
+	keyMemory := memory.NewAllowance(ctx)
+	defer keyMemory.Release()
+	if err := keyMemory.Cover(int64(len(rows)*len(keyNodes)) * cellBytes); err != nil {
+		return nil, err
+	}
+	keys, err := computeKeys(ctx, keyNodes, rows)
+	if err != nil {
+		return nil, err
+	}
+	distinctKeys, rowGroups := new(RowIndex), make([]int, len(keys))
 	var sizes []int
-	var encoded aggregate.GroupKey
 	for index, cells := range keys {
-		encoded = encoded[:0]
-		for _, cell := range cells {
-			encoded = encoded.AppendValue(cell)
-		}
-		group, found := groupsByKey[string(encoded)]
-		if !found {
-			group, sizes = len(sizes), append(sizes, 0)
-			groupsByKey[string(encoded)] = group
+		group, isNew, err := distinctKeys.AddRow(ctx, cells)
+		if err != nil {
+			return nil, err
+		} else if isNew {
+			sizes = append(sizes, 0)
 		}
 		rowGroups[index] = group
 		sizes[group]++
@@ -76,7 +85,7 @@ func listGroups(keys []row) [][]int {
 		groups[group] = append(groups[group], index)
 	}
 	slices.SortFunc(groups, func(a, b []int) int { return compareRows(keys[a[0]], keys[b[0]]) })
-	return groups
+	return groups, nil
 }
 
 // computeArguments returns the argument of call for each row, which is NULL where its Filter is not true.
@@ -131,7 +140,13 @@ func findLongestRun(cells []value.Value) value.Value {
 	return best
 }
 
-func collectValues(ctx context.Context, call plan.Call, rows []row) (value.Value, error) {
+// arrayCollector builds the arrays of one grouping.
+type arrayCollector struct {
+	allowance *memory.Allowance
+	byteCount int
+}
+
+func (c *arrayCollector) collectValues(ctx context.Context, call plan.Call, rows []row) (value.Value, error) {
 	steps := []plan.Step{{Filter: call.Filter}, {Sort: call.Order}, {Project: []*expression.Node{call.Argument}}}
 	if call.IsDistinct && call.Order == nil {
 		steps[1].Sort = sortAscending(steps[2].Project)
@@ -143,6 +158,12 @@ func collectValues(ctx context.Context, call plan.Call, rows []row) (value.Value
 	elements := slices.Concat(rows...)
 	if call.IsDistinct {
 		elements = compactEqualValues(call.Argument.Type, elements)
+	}
+	if c.byteCount += value.CountArrayKeyBytes(elements, maxComputedBytes); c.byteCount > maxComputedBytes {
+		return value.Value{}, errTooMuchText
+	}
+	if err := c.allowance.Cover(int64(c.byteCount)); err != nil {
+		return value.Value{}, err
 	}
 	return value.New(value.NewArrayKey(elements)), nil
 }

@@ -58,7 +58,7 @@ func (j *Join) Apply(ctx context.Context, leftRows, rightRows [][]value.Value) (
 	if err != nil {
 		return nil, err
 	}
-	program, err := expression.Compile(j.Condition)
+	program, err := expression.CompileContext(ctx, j.Condition)
 	isRightMatched, pair := make([]bool, len(rightRows)), make(row, j.LeftWidth+j.RightWidth)
 	allowance := memory.NewAllowance(ctx)
 	for leftIndex := 0; leftIndex < len(leftRows) && err == nil; leftIndex++ {
@@ -93,16 +93,20 @@ func (j *Join) findCandidates(ctx context.Context, leftRows, rightRows []row) ([
 	if err != nil {
 		return nil, err
 	}
-	indexesByKey := map[value.Key][]int{}
+	distinctKeys, indexesByKey := new(RowIndex), map[int][]int{}
 	for index, keys := range rightKeys {
-		if key := value.NewArrayKey(keys); !slices.Contains(keys, value.Value{}) {
-			indexesByKey[key] = append(indexesByKey[key], index)
+		if number, _, err := distinctKeys.AddRow(ctx, keys); err != nil {
+			return nil, err
+		} else if !slices.Contains(keys, value.Value{}) {
+			indexesByKey[number] = append(indexesByKey[number], index)
 		}
 	}
 	leftKeys, err := computeKeys(ctx, j.LeftKeys, leftRows)
 	candidates := make([][]int, len(leftKeys))
-	for index, keys := range leftKeys {
-		candidates[index] = indexesByKey[value.NewArrayKey(keys)]
+	for index := 0; index < len(leftKeys) && err == nil; index++ {
+		var number int
+		number, _, err = distinctKeys.AddRow(ctx, leftKeys[index])
+		candidates[index] = indexesByKey[number]
 	}
 	return candidates, err
 }

@@ -29,6 +29,8 @@ const (
 	cancellationInterval = 256
 )
 
+var errTooMuchText = errcode.New(errcode.TooLarge, "the query computes more than %d bytes of text", maxComputedBytes)
+
 type row = []value.Value
 
 // Apply returns the result rows of query. sourceRows may be in any order, and are not modified.
@@ -190,12 +192,12 @@ func computeCells(ctx context.Context, nodes []*expression.Node, rows []row) ([]
 			}
 			continue
 		}
-		program, err := expression.Compile(node)
+		program, err := expression.CompileContext(ctx, node)
 		for index := 0; index < len(rows) && err == nil; index++ {
 			cell := &cells[index*len(nodes)+column]
 			*cell, err = program.EvaluateRow(rows[index])
 			if computedBytes += max(0, len(cell.Key)-fixedKeyBytes); computedBytes > maxComputedBytes {
-				err = errcode.New(errcode.TooLarge, "the query computes more than %d bytes of text", maxComputedBytes)
+				err = errTooMuchText
 			} else if err == nil {
 				err = allowance.Cover(int64(computedBytes))
 			}

@@ -122,7 +122,7 @@ func (s *streamer) newExpressionAccumulator(rows *selection, column *plan.Derive
 	a := &expressionAccumulator{streams: s, rowEvaluator: s.maybeTakeEvaluator(column.Column), counts: getZeroedBuffer[uint32](groupLimit)}
 	if a.rowEvaluator == nil {
 		a.rowEvaluator = &rowEvaluator{codes: make([][]uint32, len(column.Inputs))}
-		a.evaluator, a.err = evaluation.newChunkEvaluator(expression.VectorSize)
+		a.evaluator, a.err = evaluation.newChunkEvaluator(s.ctx, expression.VectorSize)
 	}
 	a.evaluator.columnEvaluation = evaluation
 	return a

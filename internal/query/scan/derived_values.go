@@ -73,8 +73,8 @@ type chunkEvaluator struct {
 }
 
 // newChunkEvaluator returns an evaluator for evaluationCount evaluations, also with an error.
-func (e *columnEvaluation) newChunkEvaluator(evaluationCount int) (*chunkEvaluator, error) {
-	program, err := expression.Compile(e.Expression)
+func (e *columnEvaluation) newChunkEvaluator(ctx context.Context, evaluationCount int) (*chunkEvaluator, error) {
+	program, err := expression.CompileContext(ctx, e.Expression)
 	evaluator := &chunkEvaluator{columnEvaluation: e, program: program, row: make([]expression.Datum, len(e.inputs))}
 	if evaluationCount >= expression.VectorSize/4 { // Fewer rows do not pay for its vectors.
 		evaluator.vectorProgram = expression.CompileVectorProgram(e.Expression)
@@ -89,7 +89,7 @@ func (e *columnEvaluation) newChunkEvaluator(evaluationCount int) (*chunkEvaluat
 
 // evaluateChunk sets resultNumbers[n] to the number of the result for the inputs codes[0][n], codes[1][n] and so on.
 func (e *columnEvaluation) evaluateChunk(ctx context.Context, codes [][]uint32, resultNumbers []uint32) (batch.Vector, error) {
-	evaluator, err := e.newChunkEvaluator(len(resultNumbers))
+	evaluator, err := e.newChunkEvaluator(ctx, len(resultNumbers))
 	values, vectorCodes := &evaluator.results.values, make([][]uint32, len(codes))
 	for start := 0; start < len(resultNumbers) && err == nil; start += expression.VectorSize {
 		end := min(start+expression.VectorSize, len(resultNumbers))

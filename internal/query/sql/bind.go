@@ -114,7 +114,7 @@ type statementState struct {
 
 func newBinder(ctx context.Context, environment Environment) *binder {
 	return &binder{
-		Environment: environment, Builder: &expression.Builder{Zone: environment.Zone, Now: environment.Now.UnixMicro()},
+		Environment: environment, Builder: &expression.Builder{Zone: environment.Zone, Now: environment.Now.UnixMicro(), Context: ctx},
 		ctx: ctx, statementState: &statementState{workingTables: map[*recursion]*relation{}},
 	}
 }
@@ -197,7 +197,7 @@ func (b *binder) evaluateConstant(node *expression.Node, role string) value.Valu
 	if b.Err != nil || node.HasPlaceholder() {
 		return value.Value{}
 	}
-	constant, err := expression.EvaluateConstant(node)
+	constant, err := expression.EvaluateConstantContext(b.ctx, node)
 	b.Fail(err)
 	return constant
 }

@@ -79,7 +79,7 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 		}
 		return expression.NewInput(input.Type, len(step.Keys)+input.Input-firstAggregateSlot+1)
 	}
-	r.addFilter(condition.ReplaceInputs(resolveSlot))
+	b.addFilter(r, condition.ReplaceInputs(resolveSlot))
 	oldColumns := r.columns
 	return func(node *expression.Node) *expression.Node {
 		return node.Rewrite(func(part *expression.Node) *expression.Node {

@@ -117,7 +117,7 @@ func findSeries(join *postprocess.Join, left, right *relation) *plan.Series {
 func (b *binder) addSeries(r *relation, series plan.Series, position int) {
 	// No earlier row can match, and saying so may spare the scan older and expired records.
 	joinColumn := r.columns[position-1].node
-	r.addFilter(b.Call(">=", joinColumn, expression.NewConstant(joinColumn.Type, value.NewInt(series.Start))))
+	b.addFilter(r, b.Call(">=", joinColumn, expression.NewConstant(joinColumn.Type, value.NewInt(series.Start))))
 	r.addProjection()
 	series.JoinPosition, series.ColumnCount = position, r.width
 	r.steps, r.width = append(r.steps, plan.Step{Series: &series}), r.width+1

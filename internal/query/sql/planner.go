@@ -59,7 +59,7 @@ func (b *binder) checkPlannable(node *expression.Node) {
 		if part.Function != "" && !slices.ContainsFunc(part.Operands, func(operand *expression.Node) bool { return !operand.IsConstant() }) {
 			b.evaluateConstant(part, "a constant")
 		}
-		return b.Err != nil
+		return !b.ReserveConstant(len(part.Constant.Key)) // The encoded plan has a copy for each use.
 	})
 }
 

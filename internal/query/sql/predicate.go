@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -222,6 +223,12 @@ func translateMembership(column plan.Column, splitKeys splitter, elements []valu
 	return newMembership(column, computeUnion(intervals))
 }
 
+// A scan cannot interrupt the match of a predicate, so a more expensive pattern becomes a derived column.
+const (
+	maxScannedPatternBytes = 1024
+	maxScannedUnderscores  = 16
+)
+
 // translateLike uses an interval for a pattern that is a literal or a literal prefix.
 func translateLike(column plan.Column, text string, isNegated bool) (plan.Predicate, bool) {
 	pattern, err := expression.CompileLikePattern(text)
@@ -234,6 +241,8 @@ func translateLike(column plan.Column, text string, isNegated bool) (plan.Predic
 	case isExact:
 		keys = keySet{plan.NewPointInterval(value.Text, value.Key(prefix))}
 	case isComplete:
+	case len(text) > maxScannedPatternBytes || strings.Count(text, "_") > maxScannedUnderscores:
+		return plan.Predicate{}, false
 	case isNegated:
 		return plan.Predicate{Operator: plan.NotLike, Column: column, Pattern: text}, true
 	default:

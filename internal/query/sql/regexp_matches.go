@@ -51,6 +51,6 @@ func (s *selection) addMatchFilter(items []*expression.Node, isEvaluated func(ca
 		}
 	}
 	if s.matches.calls = slices.DeleteFunc(s.matches.calls, isEvaluated); conditions != nil {
-		s.source.addFilter(s.Call(expression.Or, conditions...))
+		s.addFilter(s.source, s.Call(expression.Or, conditions...))
 	}
 }

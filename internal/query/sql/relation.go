@@ -111,19 +111,34 @@ func moveFailingLast(conjuncts []*expression.Node, canFail func(*expression.Node
 	return append(safe, failing...)
 }
 
+// maxFilterGrowth bounds the nodes that moving a condition adds to it. Each grouping that it passes can multiply its size.
+const maxFilterGrowth = 50_000
+
+// countNodes returns the size of node as a tree, in which shared operands count at each use. It stops counting above maxCount.
+func countNodes(node *expression.Node, maxCount int) (nodeCount int) {
+	node.Contains(func(*expression.Node) bool {
+		nodeCount++
+		return nodeCount > maxCount
+	})
+	return nodeCount
+}
+
 // addFilter adds one step for each conjunct of condition, as early as that gives the same rows.
 // A condition on the keys of a subquery or in HAVING thereby reaches the scan and its indexes.
-func (r *relation) addFilter(condition *expression.Node) {
-	for _, conjunct := range moveFailingLast(listConjuncts(condition), (*expression.Node).CanFail) {
-		if conjunct.Equal(expression.NewBoolean(true)) {
+func (b *binder) addFilter(r *relation, condition *expression.Node) {
+	canFail := func(conjunct *expression.Node) bool { return b.ctx.Err() != nil || conjunct.CanFail() } // CanFail compiles patterns.
+	for _, conjunct := range moveFailingLast(listConjuncts(condition), canFail) {
+		if b.Fail(b.ctx.Err()); b.Err != nil || conjunct.Equal(expression.NewBoolean(true)) {
 			continue
 		}
 		// A conjunct that can fail stays behind the earlier ones, which may guard it.
 		position, isMovable := len(r.steps), !conjunct.CanFail()
-		for index := position - 1; index >= 0 && isMovable; index-- {
+		maxNodeCount := maxFilterGrowth + countNodes(conjunct, maxWorkCount)
+		for index := position - 1; index >= 0 && isMovable && b.Err == nil; index-- {
 			if step := r.steps[index]; step.Filter == nil {
 				moved := moveFilterBefore(step, conjunct)
-				if isMovable = moved != nil; isMovable {
+				if isMovable = moved != nil && countNodes(moved, maxNodeCount) <= maxNodeCount; isMovable {
+					b.checkComplexity(moved, 0)
 					position, conjunct, isMovable = index, moved, !moved.CanFail()
 				}
 			}

@@ -29,7 +29,7 @@ func (b *binder) bindQuery(query *Select) *relation {
 	source := b.bindFrom(query.from)
 	b.readsTable = b.readsTable || source.table != nil
 	if query.where != nil {
-		source.addFilter((&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
+		b.addFilter(source, (&scope{binder: b, source: source, clause: "WHERE"}).bindCondition(query.where))
 	}
 	s := &selection{scope: scope{binder: b, source: source, windowing: &windowing{definitions: query.windows}}}
 	s.grouping = &grouping{hasSets: query.groupingSets != nil, source: source}
@@ -89,7 +89,7 @@ func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 		groups := s.expandKeys(s.source, &plan.Grouping{Keys: keys, Calls: s.grouping.calls}, s.rewrite)
 		s.rewrite(s.addGrouping(s.source, groups.Keys, groups.Calls, ungroupedProblem))
 	}
-	s.source.addFilter(s.having)
+	s.addFilter(s.source, s.having)
 }
 
 // rewrite replaces every expression that is yet to be evaluated.
@@ -203,7 +203,7 @@ func (s *selection) addDistinctOn() {
 		s.Fail(newInvalidError("the expressions of DISTINCT ON must match the first expressions of ORDER BY"))
 	}
 	rowNumber := s.source.addWindow(plan.Step{Window: &plan.WindowCall{Function: "row_number", Partition: s.distinctOn, Order: s.order}}, value.Bigint)
-	s.source.addFilter(s.Call("=", rowNumber, expression.NewInteger(value.Bigint, 1)))
+	s.addFilter(s.source, s.Call("=", rowNumber, expression.NewInteger(value.Bigint, 1)))
 }
 
 // addDistinctAndOrder also makes the outputs the columns of the source.
@@ -233,7 +233,7 @@ func (s *selection) addLimit(query *Select) {
 	if query.keepsTies && limit.Count > 0 {
 		r.steps = r.steps[:len(r.steps)-1] // The sort follows the filter.
 		rank := r.addWindow(plan.Step{Window: &plan.WindowCall{Function: "rank", Order: s.order}}, value.Bigint)
-		r.addFilter(s.Call("<=", rank, expression.NewInteger(value.Bigint, int64(limit.Offset+limit.Count))))
+		s.addFilter(r, s.Call("<=", rank, expression.NewInteger(value.Bigint, int64(limit.Offset+limit.Count))))
 		r.steps, limit.Count = append(r.steps, plan.Step{Sort: s.order}), plan.Unlimited
 	}
 	if limit.Count == 0 { // Clients send this to learn the columns, and it need not read any record.

@@ -89,7 +89,8 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 			}
 			return nil
 		})
-		inner.Builder = &expression.Builder{Zone: s.Builder.Zone, Now: s.Builder.Now}
+		inner.Builder = &expression.Builder{Zone: s.Builder.Zone, Now: s.Builder.Now, Context: s.ctx}
+		defer inner.ReleaseConstants()
 		return inner.evaluateSubquery(node).Constant, inner.Err
 	}, arguments...)
 	callback.Constant = value.NewInt(int64(node.commonTableScope)) // One text can name different WITH queries.
@@ -131,7 +132,7 @@ func (b *binder) evaluateSubquery(node *syntaxNode) *expression.Node {
 	case b.isDryRun:
 		return expression.NewPlaceholder(node.location.getText(), &resultType)
 	case node.name == "array":
-		return expression.NewConstant(resultType, value.New(value.NewArrayKey(cells)))
+		return b.NewArrayConstant(resultType, cells)
 	case node.name == "exists":
 		return expression.NewBoolean(len(cells) > 0)
 	case len(cells) > 1:

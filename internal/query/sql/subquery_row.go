@@ -50,7 +50,7 @@ func (b *binder) newRowCondition(fields []*expression.Node, columns []Column, ro
 	index := len(columns) - len(fields)
 	if len(fields) == 1 {
 		cells := slices.Compact(mapSlice(rows, func(row []value.Value) value.Value { return row[index] }))
-		return b.Call(expression.In, fields[0], expression.NewConstant(columns[index].Type.GetArrayType(), value.New(value.NewArrayKey(cells))))
+		return b.Call(expression.In, fields[0], b.NewArrayConstant(columns[index].Type.GetArrayType(), cells))
 	}
 	alternatives := []*expression.Node{expression.NewBoolean(false)}
 	for start, end := 0, 1; start < len(rows); end++ {

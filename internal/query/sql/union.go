@@ -35,12 +35,13 @@ func (b *binder) matchRows(first, second *relation, branch unionBranch) *relatio
 	if slices.ContainsFunc(slices.Concat(first.origins, second.origins), func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
 		b.failExpired()
 	}
-	counts := map[value.Key]int{}
+	index, counts := new(postprocess.RowIndex), map[int]int{}
 	for _, row := range second.rows {
-		counts[first.getRowKey(row)]++
+		key, _ := b.addDistinctRow(index, first, row)
+		counts[key]++
 	}
 	first.rows = slices.DeleteFunc(slices.Clone(first.rows), func(row []value.Value) bool {
-		key := first.getRowKey(row)
+		key, _ := b.addDistinctRow(index, first, row)
 		isMatched := counts[key] > 0
 		if isMatched && !branch.isDistinct {
 			counts[key]--
@@ -50,15 +51,18 @@ func (b *binder) matchRows(first, second *relation, branch unionBranch) *relatio
 	return first
 }
 
-// getRowKey returns a key that two rows of the columns of r share exactly if they are not distinct.
-func (r *relation) getRowKey(row []value.Value) value.Key {
+// addDistinctRow is index.AddRow for a row of the columns of r. Two rows get one number exactly if they are not distinct.
+func (b *binder) addDistinctRow(index *postprocess.RowIndex, r *relation, row []value.Value) (number int, isNew bool) {
 	cells := slices.Clone(row)
-	for index := range cells {
-		if cells[index].Valid {
-			cells[index].Key = r.columns[index].node.Type.TrimDisplaySuffix(cells[index].Key)
+	for column := range cells {
+		if cells[column].Valid {
+			cells[column].Key = r.columns[column].node.Type.TrimDisplaySuffix(cells[column].Key)
 		}
 	}
-	return value.NewArrayKey(cells)
+	if b.Err == nil {
+		number, isNew, b.Err = index.AddRow(b.ctx, cells)
+	}
+	return number, isNew
 }
 
 // bindBranch binds a query whose rows are to follow those of earlier.
@@ -94,11 +98,10 @@ func (b *binder) bindRecursion(item *fromItem) *relation {
 	last := item.branches[len(item.branches)-1]
 	start := b.bindUnion(item.branches[:len(item.branches)-1])
 	b.resolveUnknownColumns(start)
-	seen := map[value.Key]bool{}
+	var seen postprocess.RowIndex
 	isRepeated := func(row []value.Value) bool {
-		key := start.getRowKey(row)
-		defer func() { seen[key] = true }()
-		return last.isDistinct && seen[key]
+		_, isNew := b.addDistinctRow(&seen, start, row)
+		return last.isDistinct && !isNew
 	}
 	computeNewRows := func(r *relation) *relation {
 		computed := b.computeRelation(r)

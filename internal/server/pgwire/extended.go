@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/sql"
 	"github.com/shardstat/shardstat/internal/server/pgcatalog"
@@ -187,6 +188,7 @@ func (s *session) describeSelect(ctx context.Context, query *sql.Select, paramet
 			table = tables[index]
 		}
 	}
+	ctx = memory.WithReservation(ctx, s.memory.results) // It covers the folded constants, until trimMemory returns them.
 	columns, inferred, err := sql.Describe(ctx, query, sql.Environment{Table: table, Parameters: declared, System: pgcatalog.New(ctx, s.executor.ListTables, s.settings)})
 	for index, parameter := range inferred {
 		if declared[index].Type == sql.Unknown {

@@ -40,7 +40,7 @@ func (w *write) computeVector(ctx context.Context, table *schema.Table, column s
 	if err != nil {
 		return vector, err
 	}
-	program, err := expression.Compile(node)
+	program, err := expression.CompileContext(ctx, node)
 	if err != nil {
 		return vector, err
 	}
