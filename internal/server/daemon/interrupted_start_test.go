@@ -2,12 +2,15 @@ package daemon_test
 
 import (
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/tools/localcluster"
 	"github.com/shardstat/shardstat/internal/tools/localcluster/clustertest"
 )
@@ -27,6 +30,24 @@ func TestLocalClusterReopensIfItsInitWasNotRecorded(t *testing.T) {
 	encoded, err = json.Marshal(layout)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(layoutPath, encoded, 0o600))
+
+	clustertest.Start(t, config)
+	writeSample(t, api, "w0")
+}
+
+func TestLocalClusterReopensWhileAKilledNodeStillExits(t *testing.T) {
+	t.Parallel()
+	config := localcluster.Config{Directory: t.TempDir(), CoordinatorCount: 1, WorkerCount: 2}
+	cluster, api := startCluster(t, config)
+	exiting := cluster.ListCoordinators()[0]
+	cluster.KillNode(exiting.ID)
+	listener, err := net.Listen("tcp", exiting.RPC)
+	require.NoError(t, err)
+	directoryLock, err := vfs.OS.Lock(exiting.DataDir)
+	require.NoError(t, err)
+	cluster.Kill()
+	time.AfterFunc(500*time.Millisecond, func() { listener.Close() })
+	time.AfterFunc(time.Second, func() { directoryLock.Close() })
 
 	clustertest.Start(t, config)
 	writeSample(t, api, "w0")

@@ -88,6 +88,9 @@ func (c *Cluster) start(ctx context.Context, config *Config) error {
 		return err
 	}
 	c.description = config.describeCluster(layout)
+	if layout.Initialized {
+		waitForPreviousNodes(ctx, c.description)
+	}
 	if err := checkPorts(c.description); err != nil {
 		return err
 	}

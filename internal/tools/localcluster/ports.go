@@ -1,12 +1,19 @@
 package localcluster
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
 // The first default port of each kind. Every port of a local cluster lies below
@@ -80,6 +87,31 @@ func (p *portPool) release() {
 		listener.Close()
 	}
 	p.reservations = nil
+}
+
+// waitForPreviousNodes waits until the ports and directories of description are free. The nodes of
+// a launcher that was killed exit after it. If the wait times out, the start fails with the cause.
+func waitForPreviousNodes(ctx context.Context, description Description) {
+	const exitTimeout = 10 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, exitTimeout)
+	defer cancel()
+	nodes := slices.Concat(description.Coordinators, description.Workers)
+	for checkPorts(description) != nil || slices.ContainsFunc(nodes, isDirectoryLocked) {
+		if clock.Sleep(ctx, maxProbeInterval) != nil {
+			return
+		}
+	}
+}
+
+// isDirectoryLocked excludes forks for the same reason as checkAddressIsFree.
+func isDirectoryLocked(node Node) bool {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	lock, err := vfs.OS.Lock(node.DataDir)
+	if err == nil {
+		lock.Close()
+	}
+	return err != nil && !errors.Is(err, fs.ErrNotExist)
 }
 
 // checkPorts fails if an address of description is in use. Otherwise the
