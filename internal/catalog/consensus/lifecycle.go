@@ -23,6 +23,17 @@ const (
 // errSuperseded stops a replica that has heard from a group that may replace its own.
 var errSuperseded = errors.New("another member belongs to a newer cluster generation")
 
+var errResigned = errors.New("it has resigned as the leader")
+
+// ResignLeadership takes a leader out of Raft for long enough that the others elect another one.
+func (n *Node) ResignLeadership() {
+	n.withLock(func() {
+		if r := n.replica; r != nil && r.leaderID == n.id {
+			r.stopLocked(errResigned)
+		}
+	})
+}
+
 // laggingError stops a replica that needs entries which its leader has compacted.
 type laggingError struct{ leader rpc.Peer }
 
@@ -85,7 +96,7 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 		default:
 			err = n.runReplica(stepContext)
 			hasRecovered = !errors.Is(err, errSuperseded)
-			if errors.Is(err, errStalledDisk) {
+			if errors.Is(err, errStalledDisk) || errors.Is(err, errResigned) {
 				_ = clock.Sleep(stepContext, resignationDelay) // an adoption cuts the wait short
 			}
 			if lagging, ok := errors.AsType[laggingError](err); ok {

@@ -42,6 +42,7 @@ type Service struct {
 	// machine may be used only inside node.View, except for GetRoster and GetTime.
 	machine  *state.Machine
 	liveness liveness
+	contact  workerContact
 	leases   leases
 	commits  commitQueue
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
@@ -80,6 +81,7 @@ func Open(config Config) (*Service, error) {
 	s.stop, s.closed = stop, ctx.Done()
 	s.startControlLoops(ctx)
 	s.tasks.Go(func() { s.runClockReader(ctx) })
+	s.tasks.Go(func() { s.monitorWorkerContact(ctx) })
 	s.tasks.Go(func() { s.runCommitter(ctx) })
 	return s, nil
 }

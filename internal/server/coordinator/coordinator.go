@@ -85,16 +85,17 @@ func (c *Coordinator) CheckReady() error {
 	if status := c.catalog.GetConsensusStatus(); status.Leader.Name == "" {
 		return errcode.New(errcode.CatalogUnavailable, "coordinator is %s: %s", status.Role, cmp.Or(status.Reason, "no leader is known"))
 	}
-	return nil
+	return c.catalog.CheckWorkerContact()
 }
 
-// checkDisk refuses statements during a lasting fault of the disk, so that clients try another coordinator instead of waiting for their timeouts.
-func (c *Coordinator) checkDisk() error {
+// checkLocalFaults refuses statements during a lasting fault of the disk or of the connection
+// to the workers, so that clients try another coordinator instead of waiting for their timeouts.
+func (c *Coordinator) checkLocalFaults() error {
 	const maxFaultDuration = 10 * time.Second
 	if faultTime := c.catalog.GetConsensusStatus().DiskFaultTime; !faultTime.IsZero() && time.Since(faultTime) > maxFaultDuration {
 		return c.CheckReady()
 	}
-	return nil
+	return c.catalog.CheckWorkerContact()
 }
 
 // Close stops the coordinator.

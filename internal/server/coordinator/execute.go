@@ -109,7 +109,7 @@ func getRequiredRole(statement sql.Statement) auth.Role {
 
 func (c *Coordinator) executeStatement(ctx context.Context, request *Request) (_ *Result, err error) {
 	defer panics.Recover(&err)
-	if err := c.checkDisk(); err != nil {
+	if err := c.checkLocalFaults(); err != nil {
 		return nil, err
 	}
 	switch statement := request.Statement.(type) {

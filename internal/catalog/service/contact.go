@@ -1,0 +1,80 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+)
+
+const (
+	contactInterval = time.Second
+	contactTimeout  = time.Second
+	// contactSampleSize is the number of workers that a round calls after a failed one.
+	contactSampleSize = 8
+	// isolationRoundCount is the number of consecutive rounds that must fail here while they succeed on another coordinator.
+	isolationRoundCount = 3
+)
+
+// workerContact is what a coordinator knows of its own connection to the workers.
+type workerContact struct {
+	// hasContact is the result of the last round.
+	hasContact atomic.Bool
+	isIsolated atomic.Bool
+}
+
+// CheckWorkerContact fails with errcode.CatalogUnavailable while this coordinator reaches no worker, and another one does.
+func (s *Service) CheckWorkerContact() error {
+	if s.contact.isIsolated.Load() {
+		return errcode.New(errcode.CatalogUnavailable, "coordinator %s reaches no worker, but another coordinator does", s.config.Consensus.Name)
+	}
+	return nil
+}
+
+// monitorWorkerContact also makes an isolated leader resign, because no worker could commit a batch.
+func (s *Service) monitorWorkerContact(ctx context.Context) {
+	failedRoundCount, sampleSize := 0, 1
+	for round := 0; len(s.config.Consensus.Members) > 1 && clock.Sleep(ctx, contactInterval) == nil; round++ {
+		hasContact := s.callAnyWorker(ctx, round, sampleSize)
+		s.contact.hasContact.Store(hasContact)
+		switch {
+		case hasContact:
+			failedRoundCount, sampleSize = 0, 1
+		case slices.ContainsFunc(s.listMemberStatuses(ctx), func(member memberStatus) bool { return member.HasWorkerContact }):
+			failedRoundCount, sampleSize = failedRoundCount+1, contactSampleSize
+		default:
+			failedRoundCount, sampleSize = 0, contactSampleSize
+		}
+		isIsolated := failedRoundCount >= isolationRoundCount
+		if s.contact.isIsolated.Store(isIsolated); isIsolated {
+			s.node.ResignLeadership()
+		}
+	}
+}
+
+// callAnyWorker reports whether one of sampleSize workers, which vary with round, answers. It prefers those that are up.
+func (s *Service) callAnyWorker(ctx context.Context, round, sampleSize int) bool {
+	workers := s.GetRoster().Workers
+	if up := slices.DeleteFunc(slices.Clone(workers), func(worker snapshot.Worker) bool { return worker.Down }); len(up) > 0 {
+		workers = up
+	}
+	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	defer cancel()
+	var hasAnswer atomic.Bool
+	var calls sync.WaitGroup
+	sampleSize = min(sampleSize, len(workers))
+	for index := range sampleSize {
+		calls.Go(func() {
+			if s.checkAddress(ctx, workers[(round+index*len(workers)/sampleSize)%len(workers)].Peer) == nil {
+				hasAnswer.Store(true)
+			}
+		})
+	}
+	calls.Wait()
+	return hasAnswer.Load()
+}
