@@ -63,10 +63,14 @@ func (c *Client) Export(ctx context.Context, export ExportRequest, output io.Wri
 		if request.body, err = json.Marshal(export); err != nil {
 			return err
 		}
+		previousBytes := download.result.Bytes
 		err = c.send(ctx, server, request)
 		if redirect, ok := errors.AsType[*redirectError](err); ok {
 			err = c.send(ctx, redirect.workerURL, request)
 			request.header.Set(HeaderAvoidWorker, redirect.workerURL)
+		}
+		if err != nil && download.result.Bytes > previousBytes {
+			return progressError{err}
 		}
 		return err
 	})
@@ -74,6 +78,15 @@ func (c *Client) Export(ctx context.Context, export ExportRequest, output io.Wri
 		return nil, err
 	}
 	return &download.result, nil
+}
+
+// transientStatusCodes has the status of each error that is retried before the first byte, so that it is retried in a trailer too.
+var transientStatusCodes = map[string]int{
+	"overloaded":          http.StatusTooManyRequests,
+	"canceled":            http.StatusServiceUnavailable,
+	"unreachable":         http.StatusServiceUnavailable,
+	"catalog_unavailable": http.StatusServiceUnavailable,
+	"disk_unavailable":    http.StatusServiceUnavailable,
 }
 
 // exportDownload joins the responses of several attempts into one file.
@@ -107,6 +120,7 @@ func (d *exportDownload) readResponse(response *http.Response) error {
 		_, err = io.Copy(d, response.Body)
 	}
 	if failure := new(Error); json.Unmarshal([]byte(response.Trailer.Get(TrailerError)), failure) == nil {
+		failure.StatusCode = transientStatusCodes[failure.Code]
 		return failure
 	}
 	if err == nil {

@@ -59,6 +59,11 @@ type interruptedError struct{ error }
 
 func (e interruptedError) Unwrap() error { return e.error }
 
+// progressError ends an attempt that has delivered a new part of the result, so any number of them is no endless loop.
+type progressError struct{ error }
+
+func (e progressError) Unwrap() error { return e.error }
+
 // isNodeLoss reports whether err says that the node went away, and not that it refused the request.
 func isNodeLoss(err error) bool {
 	nodeError, isReply := errors.AsType[*Error](err)
@@ -67,7 +72,7 @@ func isNodeLoss(err error) bool {
 
 // retry calls attempt on one server after another until it succeeds, fails
 // with an error that isRetryable rejects, or RetryTimeout expires. The time for which a node
-// worked on the request was no outage, so RetryTimeout starts again after an interruptedError.
+// worked on the request was no outage, so RetryTimeout starts again after an interruptedError or a progressError.
 func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attempt func(server string) error) error {
 	var deadline time.Time
 	backoff, interruptionCount := initialBackoff, 0
@@ -78,7 +83,9 @@ func (c *Client) retry(ctx context.Context, isRetryable func(error) bool, attemp
 			return err
 		}
 		c.serverIndex.CompareAndSwap(index, index+1)
-		if _, isInterrupted := errors.AsType[interruptedError](err); isInterrupted && interruptionCount < maxInterruptions {
+		if _, hasProgressed := errors.AsType[progressError](err); hasProgressed {
+			attemptCount, interruptionCount, backoff = 1, 0, initialBackoff
+		} else if _, isInterrupted := errors.AsType[interruptedError](err); isInterrupted && interruptionCount < maxInterruptions {
 			attemptCount, interruptionCount = 1, interruptionCount+1
 		}
 		if attemptCount == 1 {

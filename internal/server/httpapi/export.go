@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/query/sql"
+	"github.com/shardstat/shardstat/internal/server/auth"
 	"github.com/shardstat/shardstat/internal/server/coordinator"
 	"github.com/shardstat/shardstat/internal/server/exporter"
 )
@@ -31,17 +33,20 @@ func redirectExport(incoming *request, node *coordinator.Coordinator) (any, erro
 	// Any worker that is up can export, also one whose disk is full.
 	var workerURLs []string
 	for _, candidate := range node.GetCatalog().ListWorkers() {
-		if !candidate.IsDown && candidate.HTTPURL != incoming.Header.Get(client.HeaderAvoidWorker) {
+		if !candidate.IsDown {
 			workerURLs = append(workerURLs, candidate.HTTPURL)
 		}
 	}
 	if workerURLs == nil {
 		return nil, errcode.New(errcode.ShardUnavailable, "no worker is up")
 	}
+	if index := slices.Index(workerURLs, incoming.Header.Get(client.HeaderAvoidWorker)); index >= 0 && len(workerURLs) > 1 {
+		workerURLs = slices.Delete(workerURLs, index, index+1)
+	}
 	return redirect{Location: workerURLs[rand.IntN(len(workerURLs))] + incoming.URL.RequestURI()}, nil
 }
 
-func serveExport(incoming *request, exports *exporter.Exporter) (any, error) {
+func (r *router) serveExport(incoming *request, exports *exporter.Exporter) (any, error) {
 	if !incoming.ProtoAtLeast(1, 1) {
 		return nil, errcode.New(errcode.InvalidInput, "an export needs HTTP/1.1 or later, because in %s a failed one would look complete; "+
 			"in nginx, set proxy_http_version 1.1", incoming.Proto)
@@ -66,7 +71,10 @@ func serveExport(incoming *request, exports *exporter.Exporter) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	output := &exportOutput{writer: incoming.writer, export: export, format: body.Format}
+	output := &exportOutput{writer: incoming.writer, export: export, format: body.Format, checkToken: func() error {
+		_, err := r.authorize(incoming.Request, auth.Read)
+		return err
+	}}
 	rowCount, err := export.Write(incoming.Context(), output, body.Format, body.Raw)
 	switch header := incoming.writer.Header(); {
 	case err == nil:
@@ -89,12 +97,17 @@ type exportOutput struct {
 	export     *exporter.Export
 	format     string
 	hasStarted bool
+	// checkToken precedes each write, because an export can outlast its token by hours.
+	checkToken func() error
 }
 
 // exportWriteTimeout ends an export whose client has stopped reading. It allows for a pager or a slow pipeline.
 const exportWriteTimeout = 10 * time.Minute
 
 func (o *exportOutput) Write(data []byte) (int, error) {
+	if err := o.checkToken(); err != nil {
+		return 0, err
+	}
 	if header := o.writer.Header(); !o.hasStarted {
 		o.hasStarted = true
 		header.Set("Content-Type", exportContentTypes[o.format])

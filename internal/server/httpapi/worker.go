@@ -42,7 +42,7 @@ func NewWorkerHandler(config Config, node *worker.Worker) http.Handler {
 		}
 		return response, nil
 	})
-	r.addEndpoint(exportPattern, auth.Read, func(incoming *request) (any, error) { return serveExport(incoming, node.GetExporter()) })
+	r.addEndpoint(exportPattern, auth.Read, func(incoming *request) (any, error) { return r.serveExport(incoming, node.GetExporter()) })
 	r.addFallback(describeMissingRoute("worker"))
 	return r
 }
