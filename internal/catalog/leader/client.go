@@ -4,6 +4,7 @@ package leader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// initialAttemptTimeout doubles with every attempt that exceeds it.
 	initialAttemptTimeout = 2 * time.Second
 	maxAttemptTimeout     = time.Minute
+	// unlimitedAttemptTimeout exceeds the timeout of every statement.
+	unlimitedAttemptTimeout = 365 * 24 * time.Hour
 )
 
 // Client finds the leader and remembers it. It is safe for concurrent use.
@@ -102,7 +105,8 @@ type search struct {
 }
 
 // call retries until the leader answers or ctx ends. The handler may run more than once.
-func (c *Client) call(ctx context.Context, lane rpc.Lane, method rpc.Method, request []byte) ([]byte, error) {
+// With isLongRunning, only ctx limits an attempt, and the leader's errcode.Timeout is its answer.
+func (c *Client) call(ctx context.Context, lane rpc.Lane, method rpc.Method, request []byte, isLongRunning bool) ([]byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &search{
 		client:         c,
@@ -114,6 +118,9 @@ func (c *Client) call(ctx context.Context, lane rpc.Lane, method rpc.Method, req
 			return c.transport.Call(ctx, peer, lane, method, request)
 		},
 	}
+	if isLongRunning {
+		s.attemptTimeout = unlimitedAttemptTimeout
+	}
 	defer s.running.Wait()
 	defer cancel()
 
@@ -124,7 +131,7 @@ func (c *Client) call(ctx context.Context, lane rpc.Lane, method rpc.Method, req
 	for {
 		select {
 		case result := <-s.results:
-			if !isRetryable(result.err) {
+			if !isRetryable(result.err) || isLongRunning && isRemoteTimeout(result.err) {
 				c.setLeaderIndex(result.index)
 				return result.reply, result.err
 			}
@@ -148,10 +155,15 @@ func isRetryable(err error) bool {
 	return false
 }
 
+// isRemoteTimeout reports whether err is the handler's timeout, and not that of the caller's context.
+func isRemoteTimeout(err error) bool {
+	return errcode.Get(err) == errcode.Timeout && !errors.Is(err, context.DeadlineExceeded)
+}
+
 // handleFailure follows a redirect if it can, and returns the delay before the next attempt.
 func (s *search) handleFailure(ctx context.Context, result attempt) time.Duration {
 	s.isInFlight[result.index], s.hasFailed[result.index] = false, true
-	if errcode.Get(result.err) == errcode.Timeout {
+	if errcode.Get(result.err) == errcode.Timeout && s.attemptTimeout < maxAttemptTimeout {
 		s.attemptTimeout = min(2*s.attemptTimeout, maxAttemptTimeout)
 	}
 	if result.redirect != nil {

@@ -25,7 +25,17 @@ type Locator func(caller Generation) (leader rpc.Peer, isSelf bool)
 // Call runs the procedure on the leader. It retries until ctx ends, and then
 // fails with errcode.CatalogUnavailable; the procedure may still take effect.
 func (p Procedure[Request, Reply]) Call(ctx context.Context, client *Client, request *Request) (*Reply, error) {
-	encoded, err := client.call(ctx, p.Lane, p.Method, encodeRequest(client.GetGeneration(), wire.Marshal(request)))
+	return p.callLeader(ctx, client, request, false)
+}
+
+// CallLongRunning is Call for a handler that may run for long, and has a timeout of its own, which must expire before ctx does.
+// An attempt is never restarted for being slow. A leader that stops answering is left once another is elected.
+func (p Procedure[Request, Reply]) CallLongRunning(ctx context.Context, client *Client, request *Request) (*Reply, error) {
+	return p.callLeader(ctx, client, request, true)
+}
+
+func (p Procedure[Request, Reply]) callLeader(ctx context.Context, client *Client, request *Request, isLongRunning bool) (*Reply, error) {
+	encoded, err := client.call(ctx, p.Lane, p.Method, encodeRequest(client.GetGeneration(), wire.Marshal(request)), isLongRunning)
 	if err != nil {
 		return nil, err
 	}

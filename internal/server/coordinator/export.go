@@ -15,6 +15,8 @@ import (
 
 // bindExport serves exporter.BindProcedure. It runs the statement's subqueries, but not its own plan.
 func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statement) (binding *exporter.Binding, err error) {
+	ctx, cancel := context.WithTimeout(ctx, statement.Timeout)
+	defer cancel()
 	sqlMemory, resultMemory := c.memory.NewReservation(memory.SQL, "the SQL text"), c.memory.NewReservation(memory.Query, "the export's subqueries")
 	defer sqlMemory.Release()
 	defer resultMemory.Release()

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
@@ -48,12 +49,15 @@ type Export struct {
 	statement Statement
 }
 
+// bindReplyTimeout is how long the leader has to report why the statement's timeout expired.
+const bindReplyTimeout = 2 * time.Second
+
 // Bind takes or finds the statement's snapshot, and plans it.
 func (e *Exporter) Bind(ctx context.Context, statement Statement) (*Export, error) {
-	ctx, cancel := context.WithTimeout(ctx, statement.Timeout)
+	ctx, cancel := context.WithTimeout(ctx, statement.Timeout+bindReplyTimeout)
 	defer cancel()
 	statement.LeaseID = catalog.NewRequestID()
-	binding, err := BindProcedure.Call(ctx, e.leader, &statement)
+	binding, err := BindProcedure.CallLongRunning(ctx, e.leader, &statement)
 	if err != nil {
 		return nil, err
 	}
