@@ -75,12 +75,22 @@ func (tx *transaction) applyOnce(p Proposal) Result {
 	if tx.ImportAttempt == 0 || isAllowedDuringImport(p.Command) {
 		result.value, result.err = p.Command.apply(tx)
 	}
-	// The result of a restore is that of its FinishImport. Until then, each attempt starts the import again.
-	_, isBeginImport := p.Command.(*BeginImport)
-	if isUnfinished := isBeginImport && result.err == nil && tx.version >= version3; p.RequestID != 0 && !isUnfinished {
+	if p.RequestID != 0 && !tx.isRestoreUnfinished(p.Command, result) {
 		tx.storeResult(p.RequestID, result)
 	}
 	return result
+}
+
+// isRestoreUnfinished reports whether result is not yet that of its request. The result of a restore is that of
+// its successful FinishImport. Until then, each attempt starts the import again, and may repeat a refused FinishImport.
+func (tx *transaction) isRestoreUnfinished(command Command, result Result) bool {
+	switch command.(type) {
+	case *BeginImport:
+		return result.err == nil && tx.version >= version3
+	case *FinishImport:
+		return result.err != nil
+	}
+	return false
 }
 
 // storeResult omits errcode.CatalogUnavailable, which asks the proposer to try again with the same ID.

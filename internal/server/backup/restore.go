@@ -62,10 +62,10 @@ func (j *restoreJob) restoreBackup(ctx context.Context) error {
 		return err
 	}
 	for {
-		if err := j.publishCopies(ctx, catalogImport); errcode.Get(err) != errcode.ShardUnavailable {
+		if err := j.publishCopies(ctx, catalogImport); errcode.Get(err) != errcode.ShardUnavailable || !j.resetLostCopies() {
 			return err
 		}
-		if err := j.refetchLostCopies(ctx, catalogImport.GetAttempt()); err != nil {
+		if err := j.fetchExtents(ctx, catalogImport.GetAttempt()); err != nil {
 			return err
 		}
 	}
@@ -84,16 +84,17 @@ func (j *restoreJob) publishCopies(ctx context.Context, catalogImport *service.I
 	return catalogImport.Finish(ctx, slices.Collect(maps.Keys(isHolder))...)
 }
 
-// refetchLostCopies repeats the tasks of the workers that are down or have restarted, since no repair runs during an import.
-func (j *restoreJob) refetchLostCopies(ctx context.Context, attempt catalog.Revision) error {
+// resetLostCopies makes the tasks of the workers that are down or have restarted pending again, since
+// no repair runs during an import. It reports whether there are any.
+func (j *restoreJob) resetLostCopies() bool {
 	health, err := j.catalog.ListWorkerHealth()
 	if err != nil {
-		return err
+		return false
 	}
 	for task, holder := range j.holders {
 		j.isFetched[task] = !health[holder].IsDown && health[holder].Incarnation == j.incarnations[task]
 	}
-	return j.fetchExtents(ctx, attempt)
+	return slices.Contains(j.isFetched, false)
 }
 
 func (j *restoreJob) getHolders(extentIndex int) []snapshot.WorkerID {
