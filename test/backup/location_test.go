@@ -92,4 +92,8 @@ func TestBackupSharesNothingWithAnotherHistoryOfItsCluster(t *testing.T) {
 	require.Less(t, source.backUp(location).Bytes, int64(1<<40))
 	target.requireSuccess("restore", "--from", location)
 	require.Equal(t, source.getTotals(""), target.getTotals(""))
+
+	manifest.Snapshot.ID *= 2
+	require.NoError(t, backups.PutManifest(t.Context(), manifest))
+	source.requireFailure("use another location", "backup", "--to", location)
 }

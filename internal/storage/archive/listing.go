@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path"
@@ -16,39 +17,30 @@ import (
 
 const manifestTimeLayout = "20060102T150405.000000Z"
 
-// manifestEntry is the name of a manifest, and its two parts.
+// manifestEntry is the name of a manifest, and the snapshot ID in it.
 type manifestEntry struct {
 	name     string
-	time     time.Time
 	snapshot snapshot.ID
 }
 
-// listManifests returns the latest backup first.
+// listManifests returns the latest backup first. Snapshot IDs give the order, because the catalog time can be moved back.
 func (a *Archive) listManifests(ctx context.Context) (entries []manifestEntry, err error) {
 	names, err := a.objects.List(ctx, manifestDirectory)
 	if err != nil {
 		return nil, errcode.New(errcode.DiskUnavailable, "list the backups at %s: %w", a.location, err)
 	}
 	for _, name := range slices.Backward(names) {
-		timeText, idText, _ := strings.Cut(name, "-")
-		nameTime, timeErr := time.Parse(manifestTimeLayout, timeText)
-		if id, err := strconv.ParseUint(idText, 10, 64); err == nil && timeErr == nil {
-			entries = append(entries, manifestEntry{name: path.Join(manifestDirectory, name), time: nameTime, snapshot: snapshot.ID(id)})
+		_, idText, _ := strings.Cut(name, "Z-")
+		if id, err := strconv.ParseUint(idText, 10, 64); err == nil {
+			entries = append(entries, manifestEntry{name: path.Join(manifestDirectory, name), snapshot: snapshot.ID(id)})
 		}
 	}
+	slices.SortStableFunc(entries, func(x, y manifestEntry) int { return cmp.Compare(y.snapshot, x.snapshot) })
 	return entries, nil
 }
 
-// chooseManifestName returns a name that sorts after those of all earlier snapshots, even if the catalog time was moved back since.
-func (a *Archive) chooseManifestName(ctx context.Context, taken catalog.Snapshot) (string, error) {
-	entries, err := a.listManifests(ctx)
-	nameTime := time.UnixMicro(taken.Time).UTC()
-	for _, entry := range entries {
-		if entry.snapshot < taken.ID && !entry.time.Before(nameTime) {
-			nameTime = entry.time.Add(time.Microsecond)
-		}
-	}
-	return path.Join(manifestDirectory, fmt.Sprintf("%s-%d", nameTime.Format(manifestTimeLayout), taken.ID)), err
+func formatManifestName(taken catalog.Snapshot) string {
+	return path.Join(manifestDirectory, fmt.Sprintf("%s-%d", time.UnixMicro(taken.Time).UTC().Format(manifestTimeLayout), taken.ID))
 }
 
 // FindIntactManifest returns the latest backup whose manifest is not damaged, or nil.

@@ -57,17 +57,14 @@ func (m *Manifest) CountBytes() (byteCount int64) {
 
 // PutManifest completes a backup. Every object that manifest refers to must be durable.
 func (a *Archive) PutManifest(ctx context.Context, manifest *Manifest) error {
-	name, err := a.chooseManifestName(ctx, manifest.Snapshot)
-	if err != nil {
-		return err
-	}
+	name := formatManifestName(manifest.Snapshot)
 	encoded := slices.Concat([]byte(manifestMagic), []byte{formatVersion}, wire.Marshal(manifest))
 	digest := sha256.Sum256(encoded)
 	encoded = append(encoded, digest[:]...)
 	if err := a.objects.Put(ctx, name, io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))); err != nil {
 		return a.wrapError(name, err)
 	}
-	_, err = a.readManifest(ctx, name)
+	_, err := a.readManifest(ctx, name)
 	return err
 }
 
