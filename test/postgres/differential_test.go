@@ -165,20 +165,15 @@ func assertSameLines(t *testing.T, expected, actual []string, description string
 	return assert.Equal(t, len(expected), len(actual), "number of lines, %s", description)
 }
 
-func TestSameAnswersAsPostgres(t *testing.T) {
-	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
-	c := newComparison(t, g)
-	for _, family := range []struct {
-		name     string
-		draw     func() string
-		maxDepth int
-		rule     errorRule
-	}{
-		{"stored columns", g.drawQuery, 0, mustSucceed},
-		{"expressions", g.drawRecordExpression, 3, mustFailAlike},
-		{"analyses", g.drawAnalysis, 2, mayFail},
-		{"rewrites", g.drawRewrite, 0, mustSucceed},
-	} {
+type queryFamily struct {
+	name     string
+	draw     func() string
+	maxDepth int
+	rule     errorRule
+}
+
+func (c *comparison) compareFamilies(t *testing.T, g *generator, families []queryFamily) {
+	for _, family := range families {
 		t.Run(family.name, func(t *testing.T) {
 			nonEmptyCount, failureCount := 0, 0
 			for index := 0; index < *queryCount && failureCount < 10; index++ {
@@ -192,6 +187,17 @@ func TestSameAnswersAsPostgres(t *testing.T) {
 			require.Greater(t, nonEmptyCount, *queryCount/2)
 		})
 	}
+}
+
+func TestSameAnswersAsPostgres(t *testing.T) {
+	g := &generator{Rand: rand.New(rand.NewPCG(*seed, 0))}
+	c := newComparison(t, g)
+	c.compareFamilies(t, g, []queryFamily{
+		{"stored columns", g.drawQuery, 0, mustSucceed},
+		{"expressions", g.drawRecordExpression, 3, mustFailAlike},
+		{"analyses", g.drawAnalysis, 2, mayFail},
+		{"rewrites", g.drawRewrite, 0, mustSucceed},
+	})
 	c.setZone(t, "America/Santiago")
 	paths, err := filepath.Glob("testdata/*.sql")
 	require.NoError(t, err)

@@ -45,6 +45,8 @@ type generator struct {
 	// depth is the number of levels that an expression may still nest.
 	depth       int
 	recordCount int
+	// hasInexactFloats selects doubles and reals whose sums PostgreSQL rounds.
+	hasInexactFloats bool
 }
 
 func (g *generator) pick(choices ...string) string { return choices[g.IntN(len(choices))] }
@@ -75,9 +77,12 @@ func (g *generator) drawInstant() time.Time {
 	return transition.Add(time.Duration(g.IntN(21)-10) * step)
 }
 
-// drawCell returns the text of a non-NULL value. Doubles are multiples of 1/8, so
+// drawCell returns the text of a non-NULL value. By default, doubles are multiples of 1/8, so
 // that PostgreSQL's sums are exact too.
 func (g *generator) drawCell(column string) string {
+	if g.hasInexactFloats && (column == "latency" || column == "ratio") {
+		return g.drawInexactCell()
+	}
 	switch column {
 	case "ts":
 		return g.drawInstant().Format(time.RFC3339Nano)

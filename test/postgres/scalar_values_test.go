@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -37,6 +38,9 @@ func TestSameScalarValuesAsPostgres(t *testing.T) {
 				text := family.draw()
 				description := fmt.Sprintf("seed %d: %s", *seed, text)
 				expected, expectedErr := runAsText(t, postgres, text)
+				if expectedErr != nil && strings.Contains(expectedErr.Error(), "regular expression is too complex") {
+					continue // PostgreSQL has no value for this valid pattern.
+				}
 				actual, err := reference.runAsText(t.Context(), "UTC", text)
 				var isEqual bool
 				if expectedErr != nil || err != nil && unsupportedYearPattern.MatchString(expected[1]) {
