@@ -21,6 +21,7 @@ Model testers showed it [dropping a table that had been created again](bugs/aban
 | A table ID in each request | Pins, workers and retentions would each need a version, and a lost reply would still be misreported. |
 | A ticket from a coordinator before each change | It costs a round trip, and the client cannot tell which SQL changes something. A refusal that returns the catalog time costs one only to a client with a wrong clock. |
 | Refusing every abandoned body | An abandoned query would no longer be counted in the metrics, and it changes nothing. |
+| Keeping the failure of `FinishImport` too | A restore repeats that command after it has fetched a lost copy again, and got the first failure forever. |
 
 ## HTTP routes
 
