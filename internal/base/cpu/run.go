@@ -60,6 +60,14 @@ func Block(ctx context.Context, wait func()) {
 	wait()
 }
 
+// Lock locks a mutex whose holder may call Yield or Block. A goroutine that kept its core while it
+// waited for such a mutex would stall the holder, which needs a core to continue.
+func Lock(ctx context.Context, mutex *sync.Mutex) {
+	if !mutex.TryLock() {
+		Block(ctx, mutex.Lock)
+	}
+}
+
 // ForEach calls run with each index in [0, count), on the calling goroutine and on up to parallelism-1 more,
 // as far as the job gets cores for them. It yields before each call, and may be nested.
 //

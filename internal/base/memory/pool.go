@@ -27,16 +27,18 @@ type pool struct {
 	// mu also guards the fields of the pool's reservations.
 	mu        sync.Mutex
 	usedBytes int64 // 0 <= usedBytes <= limitBytes
-	// waiters is ordered by the age of their reservations, oldest first.
+	// waiters is ordered by the age of their owners, oldest first.
 	waiters []*waiter
-	// lastSequence numbers the reservations in the order of their first request.
+	// lastSequence is the sequence of the youngest owner.
 	lastSequence uint64
 }
 
 // waiter is one blocked call of Grow.
 type waiter struct {
 	reservation *Reservation
-	byteCount   int64
+	// caller is the reservation of the work that waits. It is reservation or a sibling.
+	caller    *Reservation
+	byteCount int64
 	// outcome receives one value, when the waiter leaves the queue.
 	outcome chan error
 }
@@ -44,7 +46,7 @@ type waiter struct {
 func (p *pool) getLargeLimit() int64 { return p.limitBytes - p.limitBytes/headroomDivisor }
 
 func (p *pool) addLocked(r *Reservation, byteCount int64) {
-	r.byteCount += byteCount
+	r.addLocked(byteCount)
 	p.usedBytes += byteCount
 	p.budget.reservedBytes.Add(byteCount)
 }
@@ -60,13 +62,13 @@ func (p *pool) maybeGrantLocked(r *Reservation, byteCount int64, isQueued bool) 
 }
 
 // request is requestLocked, but first evicts the optional memory of the class if that is in the way.
-func (p *pool) request(r *Reservation, byteCount int64) error {
+func (p *pool) request(r *Reservation, byteCount int64) (mayWait bool, err error) {
 	p.mu.Lock()
-	err := p.requestLocked(r, byteCount)
+	mayWait, err = p.requestLocked(r, byteCount)
 	p.mu.Unlock()
 	evict := p.evictCaches.Load()
-	if evict == nil || errcode.Get(err) != errcode.Overloaded {
-		return err
+	if evict == nil || !mayWait {
+		return mayWait, err
 	}
 	(*evict)()
 	p.mu.Lock()
@@ -74,24 +76,33 @@ func (p *pool) request(r *Reservation, byteCount int64) error {
 	return p.requestLocked(r, byteCount)
 }
 
-// requestLocked grows r if it can do so at once. Otherwise it returns errcode.TooLarge or errcode.Overloaded.
-func (p *pool) requestLocked(r *Reservation, byteCount int64) error {
+// requestLocked grows r if it can do so at once. Otherwise it returns errcode.TooLarge or errcode.Overloaded,
+// and whether the request could succeed once other reservations have shrunk.
+func (p *pool) requestLocked(r *Reservation, byteCount int64) (mayWait bool, _ error) {
 	if byteCount == 0 {
+		return false, nil
+	}
+	if r.owner.sequence == 0 {
+		p.lastSequence++
+		r.owner.sequence = p.lastSequence
+	}
+	if err := p.checkSize(r, r.byteCount, byteCount); err != nil {
+		return false, err
+	}
+	// A job that already holds memory passes the queue, since finishing is how it returns that memory.
+	if p.maybeGrantLocked(r, byteCount, r.owner.byteCount == 0 && len(p.waiters) > 0) {
+		return false, nil
+	}
+	return true, cmp.Or(p.checkSize(r, r.owner.byteCount, byteCount), p.newOverloadedErrorLocked(r, byteCount))
+}
+
+// checkSize returns errcode.TooLarge if the job of r cannot add byteCount to heldBytes, even alone.
+func (p *pool) checkSize(r *Reservation, heldBytes, byteCount int64) error {
+	if byteCount <= p.getLargeLimit()-heldBytes {
 		return nil
 	}
-	if r.sequence == 0 {
-		p.lastSequence++
-		r.sequence = p.lastSequence
-	}
-	if byteCount > p.getLargeLimit()-r.byteCount {
-		return errcode.New(errcode.TooLarge, "%s needs at least %s of memory, but --memory %s allows %s for %s",
-			r.purpose, Size(r.byteCount+byteCount).Describe(), Size(p.budget.totalBytes).Describe(), Size(p.getLargeLimit()).Describe(), p.class)
-	}
-	// A reservation that already holds memory passes the queue, since finishing is how it returns that memory.
-	if !p.maybeGrantLocked(r, byteCount, r.byteCount == 0 && len(p.waiters) > 0) {
-		return p.newOverloadedErrorLocked(r, byteCount)
-	}
-	return nil
+	return errcode.New(errcode.TooLarge, "%s needs at least %s of memory, but --memory %s allows %s for %s",
+		r.purpose, Size(heldBytes+byteCount).Describe(), Size(p.budget.totalBytes).Describe(), Size(p.getLargeLimit()).Describe(), p.class)
 }
 
 func (p *pool) newOverloadedErrorLocked(r *Reservation, byteCount int64) error {
@@ -99,19 +110,23 @@ func (p *pool) newOverloadedErrorLocked(r *Reservation, byteCount int64) error {
 		r.purpose, Size(byteCount).Describe(), Size(p.usedBytes).Describe(), Size(p.limitBytes).Describe(), Size(p.budget.totalBytes).Describe(), p.class)
 }
 
-func (p *pool) enqueueLocked(r *Reservation, byteCount int64) *waiter {
-	added := &waiter{reservation: r, byteCount: byteCount, outcome: make(chan error, 1)}
+func (p *pool) enqueueLocked(added *waiter) {
+	added.caller.waitCount++
 	p.waiters = append(p.waiters, added)
-	slices.SortStableFunc(p.waiters, func(a, b *waiter) int { return cmp.Compare(a.reservation.sequence, b.reservation.sequence) })
+	slices.SortStableFunc(p.waiters, func(a, b *waiter) int { return cmp.Compare(a.caller.owner.sequence, b.caller.owner.sequence) })
 	p.serveWaitersLocked()
-	return added
+}
+
+func (w *waiter) finishLocked(err error) {
+	w.caller.waitCount--
+	w.outcome <- err
 }
 
 // removeLocked ends the wait of w with err, unless it has ended.
 func (p *pool) removeLocked(w *waiter, err error) {
 	if index := slices.Index(p.waiters, w); index >= 0 {
 		p.waiters = slices.Delete(p.waiters, index, index+1)
-		w.outcome <- err
+		w.finishLocked(err)
 	}
 }
 
@@ -119,30 +134,39 @@ func (p *pool) removeLocked(w *waiter, err error) {
 func (p *pool) serveWaitersLocked() {
 	isQueued := false
 	p.waiters = slices.DeleteFunc(p.waiters, func(w *waiter) bool {
-		isGranted := p.maybeGrantLocked(w.reservation, w.byteCount, isQueued && w.reservation.byteCount == 0)
+		isGranted := p.maybeGrantLocked(w.reservation, w.byteCount, isQueued && w.caller.owner.byteCount == 0)
 		if isGranted {
-			w.outcome <- nil
+			w.finishLocked(nil)
 		}
 		isQueued = isQueued || !isGranted
 		return isGranted
 	})
-	if victim := p.findDeadlockVictimLocked(); victim != nil {
-		p.removeLocked(victim, p.newOverloadedErrorLocked(victim.reservation, victim.byteCount))
+	victim := p.findDeadlockVictimLocked()
+	if victim == nil {
+		return
+	}
+	r := victim.reservation
+	err := cmp.Or(p.checkSize(r, r.owner.countBlockedBytesLocked(), victim.byteCount), p.newOverloadedErrorLocked(r, victim.byteCount))
+	// The victim's work releases its memory only after all of its goroutines have returned.
+	for _, w := range slices.Clone(p.waiters) {
+		if w.caller == victim.caller {
+			p.removeLocked(w, err)
+		}
 	}
 }
 
-// findDeadlockVictimLocked returns the youngest waiter that holds memory, if no such waiter could continue even
-// after all running work has finished. Its failure releases memory, so the oldest work always completes.
+// findDeadlockVictimLocked returns the youngest waiter whose job holds memory, if no such waiter could continue even
+// after all running work has finished. Its failure releases memory, so the oldest job always completes if it can fit.
 func (p *pool) findDeadlockVictimLocked() *waiter {
 	var youngest *waiter
 	var blockedBytes int64
 	smallestRequest := p.limitBytes
 	for _, w := range p.waiters {
-		if w.reservation.byteCount == 0 {
+		if w.caller.owner.byteCount == 0 {
 			continue
 		}
-		if youngest == nil || youngest.reservation != w.reservation {
-			blockedBytes += w.reservation.byteCount
+		if youngest == nil || youngest.caller.owner != w.caller.owner {
+			blockedBytes += w.caller.owner.countBlockedBytesLocked()
 		}
 		youngest, smallestRequest = w, min(smallestRequest, w.byteCount)
 	}

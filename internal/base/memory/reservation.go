@@ -3,8 +3,10 @@ package memory
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
@@ -20,10 +22,14 @@ const (
 type Reservation struct {
 	pool    *pool
 	purpose string
+	owner   *owner
 
 	// The mutex of the pool guards these fields.
 	byteCount int64
-	sequence  uint64
+	// retainedBytes is the argument of MarkRunning.
+	retainedBytes int64
+	// waitCount is the number of waiters that have r as their caller.
+	waitCount int
 }
 
 // NewReservation returns an empty Reservation. purpose is the subject of its error messages, such as "the batch".
@@ -31,43 +37,41 @@ func (b *Budget) NewReservation(class Class, purpose string) *Reservation {
 	if b == nil {
 		return nil
 	}
-	return &Reservation{pool: &b.pools[class], purpose: purpose}
+	return &Reservation{pool: &b.pools[class], purpose: purpose, owner: new(owner)}
 }
 
-// NewSibling returns an empty Reservation of the same class, for memory that outlives r.
-func (r *Reservation) NewSibling(purpose string) *Reservation {
-	if r == nil {
-		return nil
-	}
-	return &Reservation{pool: r.pool, purpose: purpose}
-}
-
-// Split moves byteCount bytes, or all if r has fewer, to a new Reservation. It cannot fail, unlike releasing and reserving them.
-func (r *Reservation) Split(byteCount int64) *Reservation {
-	if r == nil {
-		return nil
-	}
-	r.pool.mu.Lock()
-	defer r.pool.mu.Unlock()
-	part := &Reservation{pool: r.pool, purpose: r.purpose, byteCount: min(byteCount, r.byteCount), sequence: r.sequence}
-	r.byteCount -= part.byteCount
-	return part
-}
-
-// Grow adds byteCount bytes, and waits for them if other work holds them. It fails at once with errcode.TooLarge if the
-// reservation can never be that large, and with errcode.Overloaded if the wait is too long or would deadlock.
+// Grow adds byteCount bytes, and waits for them if other work holds them. It fails at once with errcode.TooLarge if
+// r and its siblings can never be that large, and with errcode.Overloaded if the wait is too long or would deadlock.
 // After an error the reservation is unchanged, and its owner must release it.
+//
+// The wait lends the core of ctx to others, so a mutex that the caller holds must be locked with cpu.Lock everywhere.
 func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	if r == nil {
 		return nil
 	}
+	defer r.pool.budget.maybeResizeCache()
+	// The second request evicts the job's caches that were still in use during the first.
+	for isRetry := false; ; isRetry = true {
+		mayWait, err := r.pool.request(r, byteCount)
+		if !mayWait {
+			return err
+		}
+		cpu.Block(ctx, func() { err = r.waitForBytes(ctx, byteCount) })
+		if isRetry || errcode.Get(err) != errcode.TooLarge {
+			return err
+		}
+		r.owner.maybeEvict()
+	}
+}
+
+func (r *Reservation) waitForBytes(ctx context.Context, byteCount int64) error {
 	p := r.pool
-	defer p.budget.maybeResizeCache()
-	if err := p.request(r, byteCount); errcode.Get(err) != errcode.Overloaded {
-		return err
+	w := &waiter{reservation: r, caller: r, byteCount: byteCount, outcome: make(chan error, 1)}
+	if caller := getOutermostSibling(ctx); caller != nil && caller.owner == r.owner {
+		w.caller = caller
 	}
 	p.mu.Lock()
-	w := p.enqueueLocked(r, byteCount)
+	p.enqueueLocked(w)
 	p.mu.Unlock()
 	select {
 	case err := <-w.outcome:
@@ -86,13 +90,19 @@ func (r *Reservation) Grow(ctx context.Context, byteCount int64) error {
 	return <-w.outcome
 }
 
-// TryGrow is Grow without waiting: it fails with errcode.Overloaded instead.
+// TryGrow is Grow without waiting. It fails with errcode.TooLarge if r and its siblings leave too little, and
+// with errcode.Overloaded only if other jobs do.
 func (r *Reservation) TryGrow(byteCount int64) error {
 	if r == nil {
 		return nil
 	}
 	defer r.pool.budget.maybeResizeCache()
-	return r.pool.request(r, byteCount)
+	mayWait, err := r.pool.request(r, byteCount)
+	if mayWait && errcode.Get(err) == errcode.TooLarge {
+		r.owner.maybeEvict()
+		_, err = r.pool.request(r, byteCount)
+	}
+	return err
 }
 
 // MaybeGrow adds byteCount bytes for something that the work can do without, such as a table that is kept for the
@@ -105,7 +115,11 @@ func (r *Reservation) MaybeGrow(byteCount int64) bool {
 	defer p.budget.maybeResizeCache()
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.waiters) == 0 && p.usedBytes+byteCount <= p.limitBytes/2 && p.requestLocked(r, byteCount) == nil
+	if len(p.waiters) > 0 || p.usedBytes+byteCount > p.limitBytes/2 {
+		return false
+	}
+	_, err := p.requestLocked(r, byteCount)
+	return err == nil
 }
 
 // Shrink returns byteCount bytes, or all that are reserved if that is less.
@@ -122,7 +136,15 @@ func (r *Reservation) Shrink(byteCount int64) {
 }
 
 // Release returns all bytes. It may be called repeatedly, and the reservation may grow again.
-func (r *Reservation) Release() { r.Shrink(r.GetBytes()) }
+func (r *Reservation) Release() {
+	if r == nil {
+		return
+	}
+	r.Shrink(math.MaxInt64)
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	r.unmarkRunningLocked()
+}
 
 // GetBytes returns the size of the reservation.
 func (r *Reservation) GetBytes() int64 {
@@ -156,13 +178,25 @@ func (r *Reservation) GetShareBytes() int64 {
 
 type contextKey struct{}
 
+// contextValue has the reservation of a context, and the first one of the same job that it or a parent context received.
+type contextValue struct{ current, outermost *Reservation }
+
 // WithReservation returns a context that carries r to the code that allocates on its behalf.
 func WithReservation(ctx context.Context, r *Reservation) context.Context {
-	return context.WithValue(ctx, contextKey{}, r)
+	outermost := getOutermostSibling(ctx)
+	if r == nil || outermost == nil || outermost.owner != r.owner {
+		outermost = r
+	}
+	return context.WithValue(ctx, contextKey{}, contextValue{r, outermost})
 }
 
 // GetReservation returns the reservation of ctx, or nil.
 func GetReservation(ctx context.Context) *Reservation {
-	r, _ := ctx.Value(contextKey{}).(*Reservation)
-	return r
+	stored, _ := ctx.Value(contextKey{}).(contextValue)
+	return stored.current
+}
+
+func getOutermostSibling(ctx context.Context) *Reservation {
+	stored, _ := ctx.Value(contextKey{}).(contextValue)
+	return stored.outermost
 }

@@ -50,6 +50,11 @@ func (n *Node) StartQuery(directory *Directory, health Health, deadline time.Tim
 	return root
 }
 
+// NewReservation returns an empty reservation for the root's own work on the query.
+func (r *Root) NewReservation(purpose string) *memory.Reservation {
+	return r.session.memory.NewSibling(purpose)
+}
+
 // Close ends the query. Other nodes learn of it with this node's next query, or by a timeout.
 func (r *Root) Close() {
 	r.node.queries.finish(r.session.id)
@@ -81,7 +86,7 @@ func (r *Root) runRound(
 	if len(parts) == 0 {
 		return nil, stats, nil
 	}
-	replyMemory := newQueryReservation(r.node.config.Memory)
+	replyMemory := r.session.newReservation()
 	defer replyMemory.Release()
 	callContext := memory.WithReservation(rpc.WithMeter(ctx, &r.session.meter), replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
@@ -122,7 +127,22 @@ func (r *Root) reserveResults(ctx context.Context, partials [][]byte) error {
 	growthBytes := max(0, countBytes(partials)-r.mu.maxResultBytes)
 	r.mu.maxResultBytes += growthBytes
 	r.mu.Unlock()
-	return memory.GetReservation(ctx).Grow(ctx, mergeMemoryFactor*growthBytes)
+	err := memory.GetReservation(ctx).Grow(ctx, mergeMemoryFactor*growthBytes)
+	if err != nil { // The caller may go on with smaller rounds.
+		r.mu.Lock()
+		r.mu.maxResultBytes -= growthBytes
+		r.mu.Unlock()
+	}
+	return err
+}
+
+// ReleaseResults shrinks the reservation of ctx by what the rounds have added to it. The caller has dropped their results.
+func (r *Root) ReleaseResults(ctx context.Context) {
+	r.mu.Lock()
+	resultBytes := r.mu.maxResultBytes
+	r.mu.maxResultBytes = 0
+	r.mu.Unlock()
+	memory.GetReservation(ctx).Shrink(mergeMemoryFactor * resultBytes)
 }
 
 // assignParts returns the tasks of parts, which the rounds of a query share while no worker fails, and the avoided workers.

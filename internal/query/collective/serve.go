@@ -21,9 +21,9 @@ const (
 
 // serveEncoded serves one request within a reservation of its own, which the transport charges with the children's replies.
 func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error) {
-	reservation := newQueryReservation(n.config.Memory)
-	defer reservation.Release()
-	if err := reservation.Grow(ctx, mergeMemoryFactor*int64(len(encoded))); err != nil {
+	requestMemory := newQueryReservation(n.config.Memory)
+	defer requestMemory.Release()
+	if err := requestMemory.Grow(ctx, mergeMemoryFactor*int64(len(encoded))); err != nil {
 		return nil, n.nameWorker(err)
 	}
 	request, err := decodeRequest(encoded)
@@ -32,6 +32,9 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	}
 	session := n.sessions.open(request.query, request.finishedBelow)
 	defer n.sessions.release(session)
+	reservation := session.newReservation()
+	defer reservation.Release()
+	requestMemory.MoveTo(reservation, requestMemory.GetBytes())
 	reply, err := n.serve(memory.WithReservation(ctx, reservation), session, request)
 	if err != nil {
 		return nil, err
@@ -124,6 +127,7 @@ func (p *parent) runMerge(ctx context.Context, partials [][]byte, merge func() e
 	if err := memory.GetReservation(ctx).Grow(ctx, mergeMemoryFactor*countBytes(partials)); err != nil {
 		return p.node.nameWorker(err)
 	}
+	memory.GetReservation(ctx).MarkRunning(0)
 	return p.session.job.Run(ctx, func(context.Context) error { return merge() })
 }
 

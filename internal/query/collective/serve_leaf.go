@@ -26,7 +26,7 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request
 	}
 	key := request.formatResultKey()
 	result, unpin, err := loadSharedValue(ctx, &session.leafResults, key, request.isLocal, func(ctx context.Context) (reply, func(), error) {
-		startTime, retained := time.Now(), newQueryReservation(n.config.Memory)
+		startTime, retained := time.Now(), session.newReservation()
 		result, err := n.runTask(ctx, session, request, operator)
 		isWorthRetaining := err == nil && time.Since(startTime) >= minRetainedDuration && len(result.partial) <= maxRetainedBytes
 		if !isWorthRetaining || !retained.MaybeGrow(int64(len(result.partial))) {
@@ -41,13 +41,16 @@ func (n *Node) serveLeaf(ctx context.Context, session *Session, request *request
 // runTask reports the records that it really found, for the parent to check against the catalog's count.
 func (n *Node) runTask(ctx context.Context, session *Session, request *request, operator Operator) (reply, error) {
 	result := reply{coverage: request.list.coverage.applyOperation(request.operation)}
+	// A task may wait for a scan that another request is running, and holds the memory of its own request meanwhile.
+	reservation := memory.GetReservation(ctx)
+	reservation.MarkRunning(reservation.GetBytes())
 	err := session.job.Run(pagecache.WithAccess(ctx, session.access), func(ctx context.Context) (err error) {
 		result.partial, result.coverage.recordCount, err = operator.RunTask(ctx, session, request.list.tasks[0].listRanges())
 		return err
 	})
 	if err == nil {
 		// The partial result exists twice while the reply is encoded.
-		err = n.nameWorker(memory.GetReservation(ctx).Grow(ctx, 2*int64(len(result.partial))))
+		err = n.nameWorker(reservation.Grow(ctx, 2*int64(len(result.partial))))
 	}
 	return result, err
 }

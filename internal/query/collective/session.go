@@ -19,6 +19,8 @@ import (
 type Session struct {
 	id  queryID
 	job *cpu.Job
+	// memory stays empty. All reservations of the query on this node are its siblings, so that it never waits for its own memory in vain.
+	memory *memory.Reservation
 	// access stands for the query in the page cache, and counts its reads from the disk.
 	access *pagecache.Access
 	// meter counts the calls that the node made, and servedBytes those that it served.
@@ -41,14 +43,18 @@ type Session struct {
 }
 
 func newSession(id queryID, config *Config) *Session {
-	session := &Session{id: id, job: config.Cores.NewJob(), access: pagecache.NewAccess()}
-	session.lists.fetching, session.lists.memory = semaphore.NewWeighted(1), newQueryReservation(config.Memory)
+	session := &Session{id: id, job: config.Cores.NewJob(), memory: newQueryReservation(config.Memory), access: pagecache.NewAccess()}
+	// No verifier fetches the results of a round that has failed.
+	session.memory.SetJobEvictor(session.relayResults.evictUnused)
+	session.lists.fetching, session.lists.memory = semaphore.NewWeighted(1), session.newReservation()
 	return session
 }
 
 func newQueryReservation(budget *memory.Budget) *memory.Reservation {
 	return budget.NewReservation(memory.Query, "the query")
 }
+
+func (s *Session) newReservation() *memory.Reservation { return s.memory.NewSibling("the query") }
 
 // evictCaches drops what only saves time. The results of a relay stay, because their verifiers are about to fetch them.
 func (s *Session) evictCaches() {

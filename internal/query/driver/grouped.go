@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/query/collective"
@@ -137,9 +138,7 @@ func (e *execution) findGroupPercentiles(ctx context.Context, list *groupList, g
 func (e *execution) findGroupModes(ctx context.Context, list *groupList, groups []grouped.Group, index int) error {
 	query, mode := e.request.Query, e.request.Query.Aggregates[index]
 	scope := operation.Scope{Filter: list.filter, GroupBy: query.GroupBy, RankedKeys: []plan.GroupKey{{Column: mode.Column}}}
-	leaders, err := e.findLeaders(ctx, scope, grouped.LeaderQuery{
-		Ranking: keyed.Ranking{K: 1, PrefersLargestKey: mode.Descending}, SkipsNullKey: true, Groups: groups,
-	})
+	leaders, err := e.findLeaders(ctx, scope, newModeSearch(mode, groups))
 	for group, totals := range leaders {
 		if len(totals) > 0 {
 			list.rows[group][len(query.GroupBy)+index] = totals[0].Key.AppendCells(nil)[0]
@@ -148,11 +147,19 @@ func (e *execution) findGroupModes(ctx context.Context, list *groupList, groups 
 	return err
 }
 
+func newModeSearch(mode plan.Aggregate, groups []grouped.Group) grouped.LeaderQuery {
+	return grouped.LeaderQuery{Ranking: keyed.Ranking{K: 1, PrefersLargestKey: mode.Descending}, SkipsNullKey: true, Groups: groups}
+}
+
 // findLeaders returns the leading scope.RankedKeys in each of search.Groups, best first.
 func (e *execution) findLeaders(ctx context.Context, scope operation.Scope, search grouped.LeaderQuery) ([][]keyed.Total, error) {
 	cluster := e.newGroupedCluster(ctx, scope, search.Groups)
 	search.Sizes, search.IsWeighted, search.HashBytes = cluster.sizes, scope.Weight.ID != 0, scope.GetGroupedColumns().CountHashBytes()
 	leaders, unresolved, err := grouped.FindLeaders(ctx, cluster, search)
+	if errcode.Get(err) == errcode.TooLarge {
+		// The search needs memory for a whole segment and a whole group. The exchange can divide both.
+		leaders, unresolved, err = make([][]keyed.Total, len(search.Groups)), listIndexes(len(search.Groups)), nil
+	}
 	if err != nil || len(unresolved) == 0 {
 		return leaders, err
 	}

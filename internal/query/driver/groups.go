@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/keyindex"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/aggregate"
@@ -27,14 +28,28 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 	case len(query.GroupBy) == 0:
 		rows, err = e.computeOnlyRow(ctx)
 	case e.request.Method == MethodShuffle && !isRankedByOneKey(query), e.expectsLongSeries():
-		return e.exchangeAllGroups(ctx)
+		rows, steps, err := e.exchangeAllGroups(ctx)
+		if errcode.Get(err) != errcode.TooLarge || !slices.ContainsFunc(query.Aggregates, isHolistic) {
+			return rows, steps, err
+		}
+		// The exchange sends all values of a group to one verifier, which the searches do not.
+		e.releaseFailedAttempt(ctx)
+		rows, err = e.computeGroupRows(ctx)
+		return rows, query.Steps, err
 	default:
 		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many for the limit or for its memory.
 		if rows, err = e.computeGroupRows(ctx); errcode.Get(err) == errcode.TooLarge {
+			e.releaseFailedAttempt(ctx)
 			return e.exchangeAllGroups(ctx)
 		}
 	}
 	return rows, query.Steps, err
+}
+
+// releaseFailedAttempt empties the driver's reservation before the query starts over with another strategy.
+func (e *execution) releaseFailedAttempt(ctx context.Context) {
+	e.root.ReleaseResults(ctx)
+	memory.GetReservation(ctx).Release()
 }
 
 // maxConcurrentSearches bounds the searches of one query that run side by side.

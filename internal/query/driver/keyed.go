@@ -2,11 +2,11 @@ package driver
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"strings"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -30,6 +30,9 @@ func (c *keyedCluster) RunRound(ctx context.Context, request keyed.Request, node
 	stats, taskCount := RoundStats{Method: "keyed exchange"}, c.whole.taskCount
 	if request.IsEstimate {
 		stats.Method = "keyed estimate"
+	}
+	if request.Reduction.Outer != nil {
+		defer c.root.ReleaseResults(ctx) // The exchange reserves the outputs while they exist, and no other search is running.
 	}
 	request.SkipsMerges = request.SkipsMerges || taskCount == 1
 	allBytes := nodeBytes * float64(c.whole.recordCount) / float64(c.whole.largestTask)
@@ -124,19 +127,47 @@ func (e *execution) measureTimeSpan() float64 {
 }
 
 // exchangeAllGroups is computeRows for any number of groups. The driver receives only what the verifiers cannot reduce.
-func (e *execution) exchangeAllGroups(ctx context.Context) (rows [][]value.Value, _ []plan.Step, err error) {
-	query, allowance := e.request.Query, memory.NewAllowance(ctx)
+func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []plan.Step, error) {
+	query := e.request.Query
 	split := query.SplitSteps()
+	rows, steps, err := e.exchangeSplit(ctx, split)
+	if errcode.Get(err) != errcode.TooLarge || len(split.KeyIndexes) == len(query.GroupBy) {
+		return rows, steps, err
+	}
+	// The groups that share the split's keys may be too many for one verifier. A hash of all keys divides them, and
+	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
+	split = query.SplitFilters()
+	if !keyed.CanMergeOuter(split.Final[0].Group) && query.TopK == nil {
+		return nil, nil, err
+	}
+	e.releaseFailedAttempt(ctx)
+	return e.exchangeSplit(ctx, split)
+}
+
+// exchangeOuter returns the rows of exchange.Reduction.Outer. It repeats the exchange if their histograms exceed the driver's memory.
+func (e *execution) exchangeOuter(ctx context.Context, exchange keyed.Exchange, allowance *memory.Allowance) ([][]value.Value, error) {
+	// The driver is also a leaf and a verifier, and holds the outputs of a slice.
+	const histogramDivisor = 2
+	merger := keyed.NewOuterMerger(exchange.Reduction.Outer, allowance, memory.GetReservation(ctx).GetMaxBytes()/histogramDivisor)
+	for isComplete := false; !isComplete; {
+		err := e.exchangeGroups(ctx, e.request.Query.Filter, exchange, merger.AddOutput)
+		if err == nil {
+			isComplete, err = merger.FinishPass()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return merger.ListRows()
+}
+
+// exchangeSplit applies split.Partial on the verifiers. It returns their rows, and the steps that remain.
+func (e *execution) exchangeSplit(ctx context.Context, split plan.Split) (rows [][]value.Value, _ []plan.Step, err error) {
+	query, allowance := e.request.Query, memory.NewAllowance(ctx)
 	exchange := newGroupExchange(query, split)
 	if grouping := split.Final[0].Group; keyed.CanMergeOuter(grouping) {
-		outer := keyed.NewOuterResult(grouping)
 		exchange.Reduction.Outer = grouping
-		err = e.exchangeGroups(ctx, query.Filter, exchange, func(output []byte) error {
-			return errors.Join(outer.AddOutput(output), allowance.Cover(outer.CountBytes()))
-		})
-		if err == nil {
-			rows, err = outer.ListRows()
-		}
+		rows, err = e.exchangeOuter(ctx, exchange, allowance)
 		return rows, split.Final[1:], err
 	}
 	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })

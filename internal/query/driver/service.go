@@ -120,7 +120,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{Missing: lost}, nil
 	}
 	e.whole = newDataset(listParts(e.extents))
-	reservation := s.config.Memory.NewReservation(memory.Query, "the query's result on worker "+s.config.Self.Name)
+	reservation := root.NewReservation("the query's result on worker " + s.config.Self.Name)
 	defer reservation.Release()
 	ctx = memory.WithReservation(ctx, reservation)
 	rows, steps, err := e.computeRows(ctx)

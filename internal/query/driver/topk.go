@@ -3,9 +3,11 @@ package driver
 import (
 	"context"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/grouped"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/query/topk"
@@ -14,10 +16,23 @@ import (
 func (e *execution) findMode(ctx context.Context, filter *plan.Predicate, mode plan.Aggregate) (value.Value, error) {
 	query := topk.Query{K: 1, Order: topk.Order{LargestKeyFirst: mode.Descending}}
 	groups, err := e.findTopGroups(ctx, operation.Scope{Filter: filter, Column: mode.Column}, query)
+	if errcode.Get(err) == errcode.TooLarge {
+		return e.exchangeMode(ctx, filter, mode)
+	}
 	if len(groups) == 0 {
 		return value.Value{}, err
 	}
 	return groups[0].Key, err
+}
+
+// exchangeMode finds a mode without pruning, in as many slices as the memory requires.
+func (e *execution) exchangeMode(ctx context.Context, filter *plan.Predicate, mode plan.Aggregate) (value.Value, error) {
+	search := newModeSearch(mode, []grouped.Group{{}})
+	leaders, err := e.exchangeLeaders(ctx, operation.Scope{Filter: filter, RankedKeys: []plan.GroupKey{{Column: mode.Column}}}, search)
+	if totals := leaders[0].ListTotals(&search.Ranking); err == nil && len(totals) > 0 {
+		return totals[0].Key.AppendCells(nil)[0], nil
+	}
+	return value.Value{}, err
 }
 
 // computeTopRows returns the key and the total of the k best groups of a query with one key, best first.

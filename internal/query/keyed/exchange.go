@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 )
 
 // Cluster runs the rounds of an exchange.
@@ -27,7 +28,7 @@ type Exchange struct {
 const (
 	// maxSliceGrowth limits the extrapolation from a slice that may have been emptier than the others.
 	maxSliceGrowth = 256
-	// A slice that a node has no memory for is divided by sliceDivisor, up to maxFailureCount times in a row.
+	// A slice that a node has no memory for is divided by sliceDivisor, and each part again, up to a depth of maxFailureCount.
 	sliceDivisor    = 4
 	maxFailureCount = 4
 	// A slice includes a remainder of less than its width over minRemainderDivisor, which is not worth a round.
@@ -47,6 +48,8 @@ func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output
 		return err
 	}
 	bytesPerHash, skipsMerges, hasSeries := nodeBytes/HashLimit, false, e.HasSeries()
+	// The slices stay narrow up to failedEnd. If a single hash is too large, the exchange thus finds it and fails in a few rounds.
+	failedEnd, outputMemory := uint64(0), memory.NewAllowance(ctx)
 	for start, failureCount := uint64(0), 0; start < HashLimit; {
 		width := uint64(max(1, min(e.MaxNodeBytes/max(bytesPerHash, 1.0/HashLimit), float64(HashLimit-start))))
 		if HashLimit-start < width+width/minRemainderDivisor {
@@ -55,22 +58,46 @@ func (e *Exchange) Run(ctx context.Context, cluster Cluster, consume func(output
 		slice := Slice{Start: start, End: start + width, ColumnCount: 1, HasSeries: hasSeries}
 		request := Request{Slice: slice, Reduction: e.Reduction, SkipsMerges: skipsMerges}
 		result, err := e.runSlice(ctx, cluster, request, bytesPerHash*float64(width))
+		if err == nil {
+			err = e.reserveOutputs(ctx, outputMemory, int64(result.countOutputBytes()))
+		}
 		if code := errcode.Get(err); (code == errcode.TooLarge || code == errcode.Overloaded) && failureCount < maxFailureCount {
-			bytesPerHash, failureCount = sliceDivisor*e.MaxNodeBytes/float64(width), failureCount+1
+			bytesPerHash, failureCount, failedEnd = sliceDivisor*e.MaxNodeBytes/float64(width), failureCount+1, slice.End
 			continue
 		}
 		for index := 0; index < len(result.outputs) && err == nil; index++ {
 			err = consume(result.outputs[index])
 		}
-		if err != nil {
+		if outputMemory.Release(); err != nil {
 			return err
 		}
 		if failureCount == 0 {
-			bytesPerHash = max(float64(result.peakBytes)/float64(width), bytesPerHash/maxSliceGrowth)
+			bytesPerHash = max(float64(max(result.peakBytes, result.countOutputBytes()))/float64(width), bytesPerHash/maxSliceGrowth)
+		} else if slice.End >= failedEnd {
+			failureCount = 0
 		}
-		start, failureCount, skipsMerges = start+width, 0, result.scannedCount < minEntriesPerGroup*result.groupCount
+		start, skipsMerges = slice.End, result.scannedCount < minEntriesPerGroup*result.groupCount
 	}
 	return nil
+}
+
+// reserveOutputs fails if the driver has too little memory for the outputs of a slice, which can then still be divided.
+func (e *Exchange) reserveOutputs(ctx context.Context, allowance *memory.Allowance, byteCount int64) error {
+	// An OuterMerger grows while it consumes them.
+	const outerOutputDivisor = 4
+	if maxBytes := memory.GetReservation(ctx).GetMaxBytes() / outerOutputDivisor; e.Reduction.Outer != nil && byteCount > maxBytes {
+		return errcode.New(errcode.TooLarge, "the partial aggregates of one slice need %s of memory, but the worker's --memory allows %s for them",
+			memory.Size(byteCount).Describe(), memory.Size(maxBytes).Describe())
+	}
+	return allowance.Cover(byteCount)
+}
+
+// countOutputBytes returns the size of the outputs of all verifiers, which the driver holds at once.
+func (r *report) countOutputBytes() (byteCount int) {
+	for _, output := range r.outputs {
+		byteCount += len(output)
+	}
+	return byteCount
 }
 
 // estimateNodeBytes returns the size of all slices on the busiest node. Unless the worst case fits one slice, it asks the

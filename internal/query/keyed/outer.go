@@ -107,44 +107,10 @@ func (r *OuterResult) encode() []byte {
 	return writer.Buffer
 }
 
-// AddOutput includes the output of one verifier.
-func (r *OuterResult) AddOutput(output []byte) error {
-	reader := wire.NewReader(output)
-	for _, set := range r.listSets() {
-		if err := set.mergeEntries(readEntries(reader)); err != nil {
-			return err
-		}
-	}
-	return reader.Finish()
-}
-
-// CountBytes returns the memory that the result holds, and that ListRows adds.
+// CountBytes returns the memory that the result holds, and that encoding it adds.
 func (r *OuterResult) CountBytes() (byteCount int64) {
 	for _, set := range r.listSets() {
 		byteCount += 2 * int64(set.countBytes())
 	}
 	return byteCount
-}
-
-// ListRows returns the rows that the grouping makes of all included rows, in no particular order.
-func (r *OuterResult) ListRows() ([][]value.Value, error) {
-	keyCount, sets := len(r.grouping.Keys), r.histograms
-	rows, err := r.groups.listRows(r.groups.listGroups(), keyCount)
-	for callIndex, call := range r.grouping.Calls {
-		if call.Aggregate.Function.IsMergeable() || err != nil {
-			continue
-		}
-		histograms := make([]histogram, len(rows))
-		for index := range sets[0].countGroups() {
-			key := sets[0].getKey(index)
-			argument := skipCells(key, keyCount)
-			count, _ := sets[0].getStates(index)[0].GetTotal(plan.Count)
-			histograms[r.groups.findGroup(key[:len(key)-len(argument)])].add(argument, count.Low)
-		}
-		for group := range rows {
-			rows[group] = slices.Insert(rows[group], keyCount+callIndex, histograms[group].computeAggregate(call.Aggregate, true))
-		}
-		sets = sets[1:]
-	}
-	return rows, err
 }

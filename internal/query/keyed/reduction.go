@@ -20,7 +20,7 @@ type Reduction struct {
 	Fold      *Fold      `cbor:"2,keyasint,omitempty"`
 	// Steps apply to the group rows, as the Partial of a plan.Split does.
 	Steps []plan.Step `cbor:"3,keyasint,omitempty"`
-	// Outer replaces the rows by partial results of an aggregation, which an OuterResult completes.
+	// Outer replaces the rows by partial results of an aggregation, which an OuterMerger completes.
 	Outer *plan.Grouping `cbor:"4,keyasint,omitempty"`
 }
 

@@ -52,6 +52,20 @@ func (q *Query) SplitSteps() Split {
 	return split
 }
 
+// SplitFilters returns the Split with the longest Partial among those whose KeyIndexes are all keys.
+func (q *Query) SplitFilters() Split {
+	filterCount := 0
+	for filterCount < len(q.Steps) && q.Steps[filterCount].Filter != nil {
+		filterCount++
+	}
+	split := Split{Partial: slices.Clone(q.Steps[:filterCount]), Final: q.Steps[filterCount:]}
+	for index := range q.GroupBy {
+		split.KeyIndexes = append(split.KeyIndexes, index)
+	}
+	split.Origins = split.KeyIndexes
+	return split
+}
+
 func findOrigins(origins []int, keys []*expression.Node) []int {
 	found := slices.Repeat([]int{-1}, len(keys))
 	for index, key := range keys {

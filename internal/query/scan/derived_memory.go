@@ -62,7 +62,7 @@ type scratchSpace struct {
 // reserveFixed is reserve for memory whose size follows from the segment. A worker with more memory may have merged that, so it
 // does not count against the limit that makes the caller halve its rows.
 func (s *scratchSpace) reserveFixed(ctx context.Context, byteCount int) error {
-	s.mutex.Lock()
+	cpu.Lock(ctx, &s.mutex)
 	s.fixedBytes += int64(byteCount)
 	s.mutex.Unlock()
 	return s.reserve(ctx, byteCount)
@@ -72,7 +72,7 @@ func (s *scratchSpace) reserveFixed(ctx context.Context, byteCount int) error {
 func (s *scratchSpace) reserve(ctx context.Context, byteCount int) error {
 	// Spare memory is half of the class. The rest must also hold the tables of the query's operator.
 	const exclusiveDivisor, stepBytes = 3, 64 << 10
-	s.mutex.Lock()
+	cpu.Lock(ctx, &s.mutex)
 	defer s.mutex.Unlock()
 	s.usedBytes += int64(byteCount)
 	switch missingBytes := s.usedBytes - s.reservedBytes; {

@@ -44,6 +44,7 @@ type Grouped struct {
 	input   Input
 	columns GroupedColumns
 	parts   []groupedPart
+	visits  visitLimiter
 }
 
 type groupedPart struct {
@@ -54,11 +55,7 @@ type groupedPart struct {
 	stream    *groupStream
 }
 
-func (p *groupedPart) lock(ctx context.Context) {
-	if !p.mutex.TryLock() {
-		cpu.Block(ctx, p.mutex.Lock)
-	}
-}
+func (p *groupedPart) lock(ctx context.Context) { cpu.Lock(ctx, &p.mutex) }
 
 // NewGrouped selects the matching records.
 func NewGrouped(ctx context.Context, input Input, columns GroupedColumns) (_ *Grouped, err error) {
@@ -67,7 +64,7 @@ func NewGrouped(ctx context.Context, input Input, columns GroupedColumns) (_ *Gr
 	if err != nil {
 		return nil, err
 	}
-	g := &Grouped{input: input, columns: columns, parts: make([]groupedPart, len(selections))}
+	g := &Grouped{input: input, columns: columns, parts: make([]groupedPart, len(selections)), visits: newVisitLimiter(memory.GetReservation(ctx))}
 	for index, rows := range selections {
 		g.parts[index].rows = rows
 	}
@@ -103,8 +100,19 @@ func (s groupedSource) ScanParts(mayStream bool, visit func(index int, part grou
 func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(grouped.Part) error) error {
 	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
 	var temporary *groupPartition
-	defer func() { temporary.release(); allowance.Release(); scratch.Release() }()
-	load := func() (*groupPartition, error) {
+	var admittedBytes int64
+	defer func() {
+		temporary.release()
+		allowance.Release()
+		scratch.Release()
+		s.visits.releaseBytes(admittedBytes)
+	}()
+	load := func() (_ *groupPartition, err error) {
+		if admittedBytes == 0 {
+			if admittedBytes, err = s.visits.acquireBytes(s.ctx, s.estimateVisitBytes(part)); err != nil {
+				return nil, err
+			}
+		}
 		loaded, isKept, err := s.loadPartition(part, allowance)
 		if err != nil {
 			return nil, err
@@ -112,8 +120,6 @@ func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(g
 		if !isKept {
 			temporary = loaded
 		}
-		// A reader and its user copy the codes and the weights of one group at a time.
-		const copiedRowBytes = 8
 		return loaded, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
 	}
 	if len(s.columns.Keys) == 0 {

@@ -47,7 +47,7 @@ func buildPartition(ctx context.Context, rows *selection, columns *GroupedColumn
 		copied = rows.selectFrom(p.runs.RowCount)
 		defer copied.release()
 	}
-	if err := allowance.Cover(p.estimateBuildBytes(groups, copied.rowCount, len(columns.Keys) > 0)); err != nil {
+	if err := allowance.Cover(columns.estimateBuildBytes(copied.rowCount, groups.groupLimit)); err != nil {
 		return nil, err
 	}
 	if err := p.countGroups(ctx, copied, groups); err != nil {
@@ -94,19 +94,19 @@ func (p *groupPartition) maybeOpenRuns(groups *grouping, columns *GroupedColumns
 	return runs
 }
 
-func (p *groupPartition) estimateBuildBytes(groups *grouping, rowCount int, isSorted bool) int64 {
+func (c *GroupedColumns) estimateBuildBytes(rowCount, groupCount int) int64 {
 	const codeBytes, pairBytes, itemBytes = 4, 32, 16
 	rowBytes := codeBytes
 	switch {
-	case p.weight != nil:
+	case c.Weight.ID != 0:
 		rowBytes += codeBytes + 2*itemBytes
-	case isSorted:
+	case len(c.Keys) > 0:
 		rowBytes += codeBytes
 	}
-	if p.tuples != nil {
+	if c.isTuple() {
 		rowBytes += pairBytes
 	}
-	return int64(rowCount*rowBytes + groups.groupLimit*codeBytes)
+	return int64(rowCount*rowBytes + groupCount*codeBytes)
 }
 
 // countGroups sets starts[group+1] to the start of the group's codes. copyCodes advances it to their end.

@@ -77,9 +77,7 @@ func (k *Keyed) EstimateBytes() (byteCount int) {
 
 // ReadColumn returns the entries of one column of slice, and the size of those of all its columns.
 func (k *Keyed) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (_ []keyed.Entries, sliceBytes int, _ error) {
-	if !k.mutex.TryLock() {
-		cpu.Block(ctx, k.mutex.Lock)
-	}
+	cpu.Lock(ctx, &k.mutex)
 	defer k.mutex.Unlock()
 	if k.columns == nil || k.slice != slice {
 		if err := k.computeColumns(ctx, slice); err != nil {
@@ -98,10 +96,13 @@ func (k *Keyed) ReadColumn(ctx context.Context, slice keyed.Slice, column int) (
 func (k *Keyed) computeColumns(ctx context.Context, slice keyed.Slice) error {
 	k.columns = nil
 	k.columnsMemory.Release()
+	// The chunks that run at once leave half of the free memory to the entries. The query's driver or relays may hold the rest.
+	concurrentCount := max(min(k.input.Parallelism, len(k.parts)), 1)
+	chunkBytes := 2 * memory.GetReservation(ctx).GetShareBytes() / int64(concurrentCount)
 	partChunks := make([][][]keyed.Entries, len(k.parts))
 	err := cpu.ForEach(ctx, len(k.parts), k.input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		partChunks[index], err = k.aggregatePart(ctx, &k.parts[index], slice)
+		partChunks[index], err = k.aggregatePart(ctx, &k.parts[index], slice, chunkBytes)
 		return err
 	})
 	if err != nil {
@@ -120,7 +121,7 @@ func (k *Keyed) computeColumns(ctx context.Context, slice keyed.Slice) error {
 
 // aggregatePart returns the groups in each column of slice, for each chunk of the part's rows. A chunk reserves memory as if each
 // of its rows were a group. No slice, however narrow, divides the rows of one group, so only chunks keep that within the budget.
-func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice) (chunks [][]keyed.Entries, err error) {
+func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice, chunkBytes int64) (chunks [][]keyed.Entries, err error) {
 	allowance := memory.NewAllowance(ctx)
 	defer allowance.Release()
 	rows := part.rows
@@ -130,11 +131,9 @@ func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.
 		}
 		defer rows.release()
 	}
-	// The chunks that run at once leave half of the memory to the entries.
 	const pairBytes, accumulatorBytes = 64, 20
-	rowBytes, concurrentCount := int64(pairBytes+accumulatorBytes*len(k.table.Aggregates)), max(min(k.input.Parallelism, len(k.parts)), 1)
-	maxRowCount := min(memory.GetReservation(ctx).GetMaxBytes()/2/int64(concurrentCount)/rowBytes, segment.MaxRows)
-	for chunk := range rows.scanChunks(int(maxRowCount)) {
+	rowBytes := int64(pairBytes + accumulatorBytes*len(k.table.Aggregates))
+	for chunk := range rows.scanChunks(int(min(chunkBytes/rowBytes, segment.MaxRows))) {
 		if err := allowance.Cover(int64(chunk.rowCount) * rowBytes); err != nil {
 			return nil, err
 		}

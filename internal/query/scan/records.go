@@ -46,7 +46,7 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 	var mutex sync.Mutex
 	return list, cpu.ForEach(ctx, len(selections), input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		mutex.Lock()
+		cpu.Lock(ctx, &mutex)
 		last := list.FindLast()
 		mutex.Unlock()
 		sorter := newRecordSorter(selections[index], list.Order)
@@ -62,7 +62,7 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 		if err != nil {
 			return err
 		}
-		mutex.Lock()
+		cpu.Lock(ctx, &mutex)
 		defer mutex.Unlock()
 		return list.Add(rows)
 	})

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
@@ -92,7 +93,7 @@ func (s *scannedValues) sortAllCodes(ctx context.Context) sortedCodes {
 // useIndexes calls use with an index for each of intervals, which is valid from its
 // start to its end, inclusive. One scan builds all that are missing. It does not call use if ctx ends first.
 func (s *scannedValues) useIndexes(ctx context.Context, intervals []codeInterval, use func([]rankIndex)) {
-	s.mu.Lock()
+	cpu.Lock(ctx, &s.mu)
 	defer s.mu.Unlock()
 	indexes, available, scratchBytes := make([]rankIndex, len(intervals)), slices.Clip(s.histograms), 0
 	for position, codes := range intervals {

@@ -1,0 +1,64 @@
+package driver
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan/plantest"
+)
+
+// newSkewedCluster returns two workers with little memory, of whose records 90% have the same ts, and nearly none the same object or size.
+func newSkewedCluster(t *testing.T) *testCluster {
+	random := rand.New(rand.NewPCG(1, 0))
+	return newTestCluster(t, random, Config{Memory: memory.NewBudget(6 << 20)}, generateBatches(2, 30_000, func() (ts, object, size int64) {
+		return random.Int64N(10) / 9, random.Int64N(1e6), random.Int64N(1e6)
+	}), schema.KeyOrder)
+}
+
+func TestADominantGroupNeedsNoMoreMemoryThanOthers(t *testing.T) {
+	t.Parallel()
+	const totals = " FROM (SELECT ts, object, sum(size) AS v FROM t GROUP BY 1, 2) s"
+	for name, test := range map[string]struct {
+		text   string
+		method Method
+	}{
+		"leaders": {text: "SELECT * FROM (SELECT ts, object, row_number() OVER (PARTITION BY ts ORDER BY sum(size) DESC) AS r FROM t GROUP BY 1, 2) s WHERE r <= 10"},
+		"leaders with NULL sums": {text: "SELECT * FROM (SELECT ts, object, " +
+			"row_number() OVER (PARTITION BY ts ORDER BY sum(nullif(size % 3, 0)) DESC) AS r FROM t GROUP BY 1, 2) s WHERE r = 1"},
+		"shuffled leaders": {
+			"SELECT * FROM (SELECT ts, object, rank() OVER (PARTITION BY ts ORDER BY sum(size) DESC) AS r FROM t GROUP BY 1, 2) s WHERE r <= 3", MethodShuffle,
+		},
+		"percentiles of totals per group": {text: "SELECT ts, median(v), percentile_cont(0.99) WITHIN GROUP (ORDER BY v DESC), count(*)" + totals + " WHERE v > 9 GROUP BY 1"},
+		"sum of totals per group":         {text: "SELECT ts, sum(v), max(v)" + totals + " GROUP BY 1"},
+		"percentiles of distinct totals":  {text: "SELECT percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY v), median(object)" + totals},
+		"mode of distinct totals":         {text: "SELECT mode(v % 20000), count(*)" + totals},
+		"distinct totals per group":       {text: "SELECT ts, count(DISTINCT v % 10000)" + totals + " GROUP BY 1"},
+		"shuffled percentile":             {"SELECT ts, median(size) FROM t GROUP BY 1", MethodShuffle},
+		"ranking of several keys":         {text: "SELECT object, size, count(*) FROM t GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 100"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, query := newSkewedCluster(t), bindQuery(t, test.text)
+			expected, err := plantest.Evaluate(query, cluster.records)
+			require.NoError(t, err)
+			reply, err := cluster.runQuery(t, query, test.method)
+			require.NoError(t, err)
+			assert.Equal(t, expected, [][]value.Value(reply.Rows))
+		})
+	}
+}
+
+func TestAWindowOverADominantGroupIsRefusedAsTooLarge(t *testing.T) {
+	t.Parallel()
+	const text = "SELECT max(d) FROM (SELECT sum(size) - lag(sum(size)) OVER (PARTITION BY ts ORDER BY object) AS d FROM t GROUP BY ts, object) s"
+	_, err := newSkewedCluster(t).runQuery(t, bindQuery(t, text), "")
+	require.Equal(t, errcode.TooLarge, errcode.Get(err), err)
+	require.ErrorContains(t, err, "--memory 6.0MiB allows")
+}

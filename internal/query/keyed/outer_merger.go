@@ -1,0 +1,119 @@
+package keyed
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// OuterMerger completes the OuterResult of every verifier, on the driver. A pass gives it all outputs of one exchange.
+// If the distinct arguments of a mode, percentile or distinct count exceed its memory, it asks for further passes over the same snapshot.
+type OuterMerger struct {
+	grouping  *plan.Grouping
+	allowance *memory.Allowance
+	// groups has the mergeable calls, and searches one element for each other call.
+	groups      *groupSet
+	searches    []argumentSearch
+	isFirstPass bool
+}
+
+// argumentSearch computes one call for all outer groups.
+type argumentSearch interface {
+	// addArgument includes a non-NULL argument count times. It does not keep content.
+	addArgument(group int, content []byte, count uint64) error
+	// finishPass reports whether the results are final.
+	finishPass() (isComplete bool, err error)
+	getResult(group int) value.Value
+	countBytes() int
+}
+
+// outerMemoryFactor covers the copies that growing a table and listing its rows make.
+const outerMemoryFactor = 2
+
+// NewOuterMerger returns a merger whose memory allowance covers. The histograms take at most about maxHistogramBytes of that.
+func NewOuterMerger(grouping *plan.Grouping, allowance *memory.Allowance, maxHistogramBytes int64) *OuterMerger {
+	empty := NewOuterResult(grouping)
+	m := &OuterMerger{grouping: grouping, allowance: allowance, groups: empty.groups, isFirstPass: true}
+	// A search notices that it is full only after its tables have doubled.
+	maxBytes := int(maxHistogramBytes) / 2 / outerMemoryFactor / max(len(empty.histograms), 1)
+	for _, call := range grouping.Calls {
+		if function := call.Aggregate.Function; function == plan.Percentile {
+			m.searches = append(m.searches, &rankSearch{call: call.Aggregate, maxBytes: maxBytes})
+		} else if !function.IsMergeable() {
+			m.searches = append(m.searches, &frequencySearch{call: call.Aggregate, maxBytes: maxBytes, bucketCount: maxFrequencyPasses})
+		}
+	}
+	return m
+}
+
+// AddOutput includes the output of one verifier.
+func (m *OuterMerger) AddOutput(output []byte) error {
+	reader := wire.NewReader(output)
+	if entries := readEntries(reader); m.isFirstPass {
+		if err := m.groups.mergeEntries(entries); err != nil {
+			return err
+		}
+	}
+	byteCount := m.groups.countBytes()
+	for _, search := range m.searches {
+		if err := m.addHistogram(search, readEntries(reader)); err != nil {
+			return err
+		}
+		byteCount += search.countBytes()
+	}
+	if err := reader.Finish(); err != nil {
+		return err
+	}
+	return m.allowance.Cover(outerMemoryFactor * int64(byteCount))
+}
+
+func (m *OuterMerger) addHistogram(search argumentSearch, entries Entries) error {
+	reader, countCall := wire.NewReader(entries.Buffer), plan.Aggregate{Function: plan.Count}
+	for range entries.Count {
+		var state aggregate.State
+		key := aggregate.GroupKey(reader.ReadBytes())
+		reader.ReadCount() // The state delimits itself.
+		state.MergeEncoded(reader, &countCall)
+		count, _ := state.GetTotal(plan.Count)
+		argument := skipCells(key, len(m.grouping.Keys))
+		if content, isValid := argument.GetContent(); isValid {
+			if err := search.addArgument(m.groups.findGroup(key[:len(key)-len(argument)]), content, count.Low); err != nil {
+				return err
+			}
+		}
+	}
+	return reader.Finish()
+}
+
+// FinishPass follows the last output of a pass. Unless it reports that the result is complete, another pass must follow.
+func (m *OuterMerger) FinishPass() (isComplete bool, _ error) {
+	m.isFirstPass, isComplete = false, true
+	for _, search := range m.searches {
+		isSearchComplete, err := search.finishPass()
+		if err != nil {
+			return false, err
+		}
+		isComplete = isComplete && isSearchComplete
+	}
+	return isComplete, nil
+}
+
+// ListRows returns the rows of the complete result, in no particular order.
+func (m *OuterMerger) ListRows() ([][]value.Value, error) {
+	keyCount, searches := len(m.grouping.Keys), m.searches
+	rows, err := m.groups.listRows(m.groups.listGroups(), keyCount)
+	for callIndex, call := range m.grouping.Calls {
+		if call.Aggregate.Function.IsMergeable() || err != nil {
+			continue
+		}
+		for group := range rows {
+			rows[group] = slices.Insert(rows[group], keyCount+callIndex, searches[0].getResult(group))
+		}
+		searches = searches[1:]
+	}
+	return rows, err
+}
