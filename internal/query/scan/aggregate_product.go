@@ -2,6 +2,7 @@ package scan
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/cockroachdb/apd/v3"
 
@@ -24,6 +25,8 @@ type productAccumulator struct {
 	sums   []value.Int128
 	scales []uint8
 
+	// binarySums has the other finite rows, unless a factor is a double that the cast rounds. Then it is nil.
+	binarySums *binarySums
 	// otherRows counts the rows that wait for the expression, and otherSums is nil until there is one.
 	otherRows map[otherRow]uint64
 	otherSums []aggregate.State
@@ -44,6 +47,9 @@ func newProductAccumulator(rows *selection, definition *plan.DerivedColumn, grou
 			return node.IsCall(expression.ExactNumeric) && node.Operands[0].TrimRelabeling().Input == index+1
 		})
 		a.factors = append(a.factors, newDecimalReader(rows.segment.GetColumn(input.ID), input.Type, rows.rowCount, isExact))
+	}
+	if !slices.ContainsFunc(a.factors, func(factor *decimalReader) bool { return factor.decimalsByCode != nil && !factor.isExact }) {
+		a.binarySums = newBinarySums(groupLimit)
 	}
 	return a
 }
@@ -85,12 +91,29 @@ func (a *productAccumulator) addOtherRow(group uint32, index int) {
 			return
 		}
 	}
+	if a.binarySums != nil && a.maybeAddBinaryProduct(row) {
+		return
+	}
 	if a.otherSums == nil {
 		a.otherRows, a.otherSums = map[otherRow]uint64{}, make([]aggregate.State, len(a.sums))
 	}
 	if a.otherRows[row]++; len(a.otherRows) >= maxCountedPairs {
 		a.evaluateOtherRows()
 	}
+}
+
+func (a *productAccumulator) maybeAddBinaryProduct(row otherRow) bool {
+	for index := range row.codes {
+		number, isDouble := int64(1), false
+		if input := min(index, len(a.factors)-1); input == index || a.isSquare {
+			number, isDouble = a.factors[input].column.GetNumber(row.codes[input]), a.factors[input].isExact
+		}
+		if !a.binarySums.maybeSetFactor(index, number, isDouble) {
+			return false
+		}
+	}
+	a.binarySums.addProduct(row.group)
+	return true
 }
 
 func (a *productAccumulator) evaluateOtherRows() {
@@ -123,6 +146,9 @@ func (a *productAccumulator) finish() error {
 func (a *productAccumulator) addToState(group int, state *aggregate.State) {
 	if a.otherSums != nil {
 		state.Merge(plan.Sum, &a.otherSums[group])
+	}
+	if a.binarySums != nil {
+		a.binarySums.addToState(group, state)
 	}
 	if a.scales[group] == 0 {
 		return
