@@ -135,6 +135,14 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 		}
 		require.Equal(t, expected, fmt.Sprint(hitCount, " ", size))
 	})
+	t.Run("groups of one year by their totals", func(t *testing.T) {
+		groups, err := runCommand(readToken,
+			"SELECT date_trunc('year', ts, 'Europe/Paris'), ts, sum(size) FROM hits WHERE size BETWEEN 1 AND 599 GROUP BY 1, 2 ORDER BY 1, 3 DESC")
+		require.NoError(t, err)
+		totals, err := writer.Query(t.Context(), client.QueryRequest{SQL: "SELECT count(*), sum(size) FROM hits WHERE size BETWEEN 1 AND 599", Snapshot: invoice.Snapshot})
+		require.NoError(t, err)
+		require.Equal(t, clustertest.FormatRows(totals, " ")[0], summarizeCSV(t, groups))
+	})
 	t.Run("listed and canceled", func(t *testing.T) {
 		reader := clustertest.NewClient(t, client.Config{Token: readToken}, coordinator)
 		// The request's body stays reserved.

@@ -96,5 +96,7 @@ func (w *csvWriter) appendRows(buffer []byte, rows [][]value.Value) []byte {
 	return buffer
 }
 
+func (w *csvWriter) EstimateMemory() int { return 0 }
+
 // Close writes the header of a file without rows.
 func (w *csvWriter) Close() error { return w.WriteRows(nil) }

@@ -3,7 +3,6 @@ package tablefile
 import (
 	"fmt"
 	"io"
-	"slices"
 	"unsafe"
 
 	"github.com/parquet-go/parquet-go"
@@ -19,7 +18,8 @@ type parquetWriter struct {
 	*parquet.Writer
 	converters []func(value.Key) parquet.Value
 	// bufferedBytes is the raw size of the row group that is still in memory.
-	bufferedBytes, rowGroupBytes int
+	bufferedBytes                     int
+	firstRowGroupBytes, rowGroupCount int
 }
 
 // orderedGroup is a parquet.Group, which is a map, with its fields in the order of the columns.
@@ -30,9 +30,9 @@ type orderedGroup struct {
 
 func (g orderedGroup) Fields() []parquet.Field { return g.fields }
 
-// NewParquetWriter returns a writer of row groups of about rowGroupBytes before compression. A repeated column name gets a suffix.
-func NewParquetWriter(output io.Writer, columns []Column, rowGroupBytes int) Writer {
-	w, root := &parquetWriter{rowGroupBytes: rowGroupBytes}, orderedGroup{Group: parquet.Group{}}
+// NewParquetWriter returns a writer whose first row group has about firstRowGroupBytes before compression. A repeated column name gets a suffix.
+func NewParquetWriter(output io.Writer, columns []Column, firstRowGroupBytes int) Writer {
+	w, root := &parquetWriter{firstRowGroupBytes: firstRowGroupBytes}, orderedGroup{Group: parquet.Group{}}
 	for _, column := range columns {
 		name := column.Name
 		for suffix := 2; root.Group[name] != nil; suffix++ {
@@ -77,40 +77,54 @@ func chooseParquetType(cellType value.Type) (parquet.Node, func(value.Key) parqu
 	}
 }
 
+// getRowGroupBytes grows with the file, which has at most parquet.MaxRowGroups row groups, and whose footer stays in memory.
+func (w *parquetWriter) getRowGroupBytes() int {
+	const growthDivisor = 128
+	return w.firstRowGroupBytes + w.firstRowGroupBytes*w.rowGroupCount/growthDivisor
+}
+
+func (w *parquetWriter) EstimateMemory() int {
+	const footerBytesPerChunk = 1 << 10
+	return 2*w.getRowGroupBytes() + w.rowGroupCount*len(w.converters)*footerBytesPerChunk
+}
+
 func (w *parquetWriter) WriteRows(rows [][]value.Value) error {
-	const parallelism, rowsPerCall = 4, 1024
+	startIndex := 0
+	for index, row := range rows {
+		for _, cell := range row {
+			w.bufferedBytes += len(cell.Key) + 1
+		}
+		if w.bufferedBytes < w.getRowGroupBytes() {
+			continue
+		}
+		if err := w.writeColumns(rows[startIndex : index+1]); err != nil {
+			return err
+		}
+		if err := w.Flush(); err != nil {
+			return err
+		}
+		startIndex, w.bufferedBytes, w.rowGroupCount = index+1, 0, w.rowGroupCount+1
+	}
+	return w.writeColumns(rows[startIndex:])
+}
+
+func (w *parquetWriter) writeColumns(rows [][]value.Value) error {
+	const parallelism = 4
 	var group errgroup.Group
 	group.SetLimit(parallelism)
-	byteCounts := make([]int, len(w.converters))
 	for index, column := range w.ColumnWriters() {
 		group.Go(panics.WrapTask(func() error {
-			cells, byteCount := make([]parquet.Value, 0, rowsPerCall), 0
-			for chunk := range slices.Chunk(rows, rowsPerCall) {
-				cells = cells[:0]
-				for _, row := range chunk {
-					cell := parquet.NullValue().Level(0, 0, index)
-					if byteCount += len(row[index].Key) + 1; row[index].Valid {
-						cell = w.converters[index](row[index].Key).Level(0, 1, index)
-					}
-					cells = append(cells, cell)
+			cell := make([]parquet.Value, 1) // The library ends a page only between calls, so each call has one value.
+			for _, row := range rows {
+				if cell[0] = parquet.NullValue().Level(0, 0, index); row[index].Valid {
+					cell[0] = w.converters[index](row[index].Key).Level(0, 1, index)
 				}
-				if _, err := column.WriteRowValues(cells); err != nil {
+				if _, err := column.WriteRowValues(cell); err != nil {
 					return err
 				}
 			}
-			byteCounts[index] = byteCount
 			return nil
 		}))
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	for _, byteCount := range byteCounts {
-		w.bufferedBytes += byteCount
-	}
-	if w.bufferedBytes < w.rowGroupBytes {
-		return nil
-	}
-	w.bufferedBytes = 0
-	return w.Flush()
+	return group.Wait()
 }

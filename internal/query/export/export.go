@@ -8,10 +8,9 @@ package export
 import (
 	"context"
 	"slices"
-	"sync"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
-	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -29,134 +28,135 @@ type Page struct {
 // Config is one export.
 type Config struct {
 	Query *plan.Query
+	// GroupPaging is nil unless the query has groups that can be divided.
+	GroupPaging *plan.GroupPaging
 	// TimeColumn is the table's time column, or 0.
 	TimeColumn schema.ColumnID
-	// PageRecords is the number of records that a page should have at most.
-	PageRecords int
+	// PageRecords is the number of records that a page should have at most, and PageBytes the same for its CountBytes.
+	PageRecords, PageBytes int
+	// OverloadTimeout is how long a page is requested again after errcode.Overloaded.
+	OverloadTimeout time.Duration
 	// RunQuery is called concurrently. It fails with errcode.TooLarge if the result exceeds a limit.
 	RunQuery func(context.Context, *plan.Query) (Page, error)
-	// WriteRows receives the rows in order, and must not keep them.
+	// WriteRows receives the rows in order, and must neither keep them nor wait for the client.
 	WriteRows func([][]value.Value) error
+	// Flush follows each WriteRows. It calls onStall at intervals, on the calling goroutine, while it waits for the client.
+	Flush func(onStall func()) error
+	// IsMemoryScarce reports whether pages that can be requested again should be released.
+	IsMemoryScarce func() bool
 }
 
 // exporter runs one export.
 type exporter struct {
 	Config
 	paging
+	// queue has the parts that are yet to be written, in order.
+	queue []queuedPart
+	// pageRecords is PageRecords, or fewer if the last page had wide rows.
+	pageRecords int
+	// hasSmallPages states that the last page was small enough for several to be held at once.
+	hasSmallPages bool
 }
 
 // Run passes the whole result of the query to WriteRows, or returns an error.
 func Run(ctx context.Context, config Config) error {
-	e := &exporter{Config: config, paging: planPaging(config.Query)}
-	whole := part{filter: e.pageQuery.Filter, window: e.pageQuery.Window, recordCount: unknownCount}
-	return e.writeParts(ctx, []part{whole})
-}
-
-// isWorthTrying reports whether a part may fit one page. Only running it tells how many groups it has.
-func (e *exporter) isWorthTrying(p part) bool {
-	return len(e.keys) == 0 || e.pageQuery.Records == nil || p.recordCount <= e.PageRecords
-}
-
-type pageResult struct {
-	Page
-	err error
-}
-
-// writeParts writes each of parts in order, and requests the next ones meanwhile.
-func (e *exporter) writeParts(ctx context.Context, parts []part) error {
-	ctx, cancel := context.WithCancel(ctx)
-	results := make([]chan pageResult, len(parts))
-	var requests sync.WaitGroup
-	defer func() {
-		cancel()
-		requests.Wait()
-		for _, result := range results {
-			if len(result) > 0 {
-				(<-result).release()
-			}
-		}
-	}()
-	for index := 0; index < len(parts) && e.remaining.Count > 0; index++ {
-		// Nothing is requested past a part that must be split, because its own pages need the memory first.
-		for next := index; next < min(index+PagesInFlight, len(parts)) && e.isWorthTrying(parts[next]); next++ {
-			if results[next] == nil {
-				results[next] = make(chan pageResult, 1)
-				requests.Go(func() {
-					page, err := e.requestPage(ctx, parts[next])
-					results[next] <- pageResult{page, err}
-				})
-			}
-		}
-		if err := e.writePart(ctx, parts[index], results[index]); err != nil {
+	e := &exporter{Config: config, paging: paging{pageQuery: config.Query, remaining: plan.Limit{Count: plan.Unlimited}}, pageRecords: config.PageRecords}
+	if paged, found := planPaging(e.Query, e.GroupPaging); found && !paged.isSmall() {
+		e.paging = paged
+	}
+	e.queue = []queuedPart{{part: part{filter: e.Query.Filter, window: e.Query.Window, recordCount: unknownCount}}}
+	defer func() { releasePages(e.queue) }()
+	for len(e.queue) > 0 && e.remaining.Count > 0 {
+		rest, err := e.writeFirstPart(ctx)
+		if err != nil {
 			return err
+		}
+		releasePages(e.queue[:1])
+		e.queue = slices.Replace(e.queue, 0, 1, make([]queuedPart, len(rest))...)
+		for index, p := range rest {
+			e.queue[index].part = p
 		}
 	}
 	return nil
 }
 
-func (e *exporter) requestPage(ctx context.Context, p part) (_ Page, err error) {
-	defer panics.Recover(&err)
-	return e.RunQuery(ctx, p.restrict(e.pageQuery))
+// isWorthTrying reports whether a part may fit one page. Only running it tells how many groups it has.
+func (e *exporter) isWorthTrying(p part) bool {
+	return len(e.keys) == 0 || e.pageQuery.Records == nil || p.isIdentical || p.recordCount <= e.pageRecords
 }
 
-func (r pageResult) release() {
-	if r.err == nil {
-		r.Release()
+// writeFirstPart writes or divides the first part of the queue, and returns the parts that replace it.
+func (e *exporter) writeFirstPart(ctx context.Context) ([]part, error) {
+	p := e.queue[0].part
+	if e.queue[0].request == nil && !e.isWorthTrying(p) {
+		return e.dividePart(ctx, p, nil)
 	}
+	page, err := e.waitForFirstPage(ctx)
+	if errcode.Get(err) == errcode.TooLarge {
+		return e.dividePart(ctx, p, err)
+	} else if err != nil {
+		return nil, err
+	}
+	if byteCount := CountBytes(page.Rows...); byteCount > 0 {
+		e.pageRecords, e.hasSmallPages = min(e.PageBytes*len(page.Rows)/byteCount+1, e.PageRecords), byteCount <= 2*e.PageBytes
+	}
+	return e.writePage(p, page)
 }
 
-// writePart writes the page that result delivers. If result is nil or the page was too large, it splits the part.
-func (e *exporter) writePart(ctx context.Context, p part, result chan pageResult) error {
-	var refusal error
-	if result != nil {
-		page := <-result
-		if refusal = page.err; refusal == nil {
-			defer page.Release()
-			return e.writeLimited(page.Rows)
-		} else if errcode.Get(refusal) != errcode.TooLarge {
-			return refusal
+// dividePart returns parts with smaller pages than p. refusal is nil, or the error of the page of p.
+func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]part, error) {
+	if e.pageQuery == e.Query {
+		paged, found := planPaging(e.Query, e.GroupPaging)
+		if !found {
+			return nil, errcode.New(errcode.TooLarge, "%w; an export can exceed that only with records or groups, "+
+				"which for groups are ordered by their keys or not at all, and without a window function over all of them", refusal)
 		}
+		writtenCount := e.remaining.Offset
+		e.paging = paged
+		e.remaining.Offset, e.remaining.Count = e.remaining.Offset+writtenCount, e.remaining.Count-writtenCount
 	}
 	switch {
 	case p.keyIndex < len(e.keys):
-		parts, err := e.splitPart(ctx, p, refusal != nil)
+		return e.splitPart(ctx, p, refusal != nil)
+	case p.isIdentical || p.cursor != nil && p.cursor.rowLimit == 1:
+		return nil, refusal
+	case e.pageQuery.Records != nil:
+		counts, err := e.aggregate(ctx, p, plan.Aggregate{Function: plan.Count})
 		if err != nil {
-			return err
+			return nil, err
 		}
-		return e.writeParts(ctx, parts)
-	case len(e.keys) > 0 && e.pageQuery.Records != nil:
-		return e.writeIdenticalRecords(ctx, p)
+		p.isIdentical, p.identicalCount = true, int(counts[0].Key.Int())
+	case p.cursor == nil:
+		p.cursor = &cursor{rowLimit: e.PageRecords}
+	default:
+		p.cursor = &cursor{rowLimit: max(1, p.cursor.rowLimit/4), lastKeys: p.cursor.lastKeys}
 	}
-	return errcode.New(errcode.TooLarge, "%w; an export can exceed that only with records or groups, "+
-		"which for groups are ordered by their keys or not at all, and without a window function over all of them", refusal)
+	return []part{p}, nil
 }
 
-// writeLimited applies the query's OFFSET and LIMIT, which span the pages.
-func (e *exporter) writeLimited(rows [][]value.Value) error {
-	skippedCount := min(e.remaining.Offset, len(rows))
-	rows = rows[skippedCount:][:min(e.remaining.Count, len(rows)-skippedCount)]
-	e.remaining.Offset, e.remaining.Count = e.remaining.Offset-skippedCount, e.remaining.Count-len(rows)
-	if len(rows) == 0 {
-		return nil
+// writePage applies the query's OFFSET and LIMIT, which span the pages. It returns what remains of p.
+func (e *exporter) writePage(p part, page *pageResult) ([]part, error) {
+	rowIndex, isReleased := min(e.remaining.Offset, page.rowCount), false
+	e.remaining.Offset -= rowIndex
+	onStall := func() { isReleased = isReleased || e.IsMemoryScarce() && releasePages(e.queue) }
+	for rowIndex < page.rowCount && e.remaining.Count > 0 {
+		e.maybeReleasePrefetchedPages()
+		batch := ListBatch(page.Rows, rowIndex, min(page.rowCount-rowIndex, e.remaining.Count))
+		rowIndex, e.remaining.Count = rowIndex+len(batch), e.remaining.Count-len(batch)
+		if err := e.WriteRows(batch); err != nil {
+			return nil, err
+		}
+		if err := e.Flush(onStall); err != nil {
+			return nil, err
+		}
 	}
-	return e.WriteRows(rows)
-}
-
-// writeIdenticalRecords writes a part whose records are equal in every column that the query reads.
-func (e *exporter) writeIdenticalRecords(ctx context.Context, p part) error {
-	counts, err := e.aggregate(ctx, p, plan.Aggregate{Function: plan.Count})
-	if err != nil {
-		return err
+	switch {
+	case isReleased: // The order of a result is determined, so the repeated page begins with the rows that were written.
+		e.remaining.Offset = rowIndex
+	case page.next != nil:
+		p.cursor = page.next
+	default:
+		return nil, nil
 	}
-	query := p.restrict(e.pageQuery)
-	query.Records = &plan.Records{Columns: query.Records.Columns, Limit: 1}
-	page, err := e.RunQuery(ctx, query)
-	if err != nil {
-		return err
-	}
-	defer page.Release()
-	for count := int(counts[0].Key.Int()); count > 0 && e.remaining.Count > 0 && err == nil; count -= e.PageRecords {
-		err = e.writeLimited(slices.Repeat(page.Rows, min(count, e.PageRecords)))
-	}
-	return err
+	return []part{p}, nil
 }

@@ -46,11 +46,19 @@ func generateRecords(random *rand.Rand) (records [][]value.Value) {
 func runExport(t *testing.T, text string, records [][]value.Value, failingIndex int64) (query *plan.Query, rows [][]value.Value, _ error) {
 	statement, err := sql.Parse(text)
 	require.NoError(t, err)
-	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: testTable})
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: testTable, IsExport: true})
 	require.NoError(t, err)
 	var queryCount, heldCount atomic.Int64
+	random, isScarce := rand.New(rand.NewPCG(1, 0)), false
 	err = Run(t.Context(), Config{
-		Query: bound.Query, TimeColumn: 1, PageRecords: maxPageRows * 3 / 4,
+		Query: bound.Query, GroupPaging: bound.GroupPaging, TimeColumn: 1, PageRecords: maxPageRows * 3 / 4, PageBytes: 1 << 20,
+		// The client stalls at each batch, and some stalls cost the export its pages.
+		Flush: func(onStall func()) error {
+			isScarce = failingIndex == 0 && random.IntN(4) == 0
+			onStall()
+			return nil
+		},
+		IsMemoryScarce: func() bool { return isScarce },
 		RunQuery: func(_ context.Context, query *plan.Query) (Page, error) {
 			if queryCount.Add(1) == failingIndex {
 				return Page{}, errInjected
@@ -65,6 +73,7 @@ func runExport(t *testing.T, text string, records [][]value.Value, failingIndex 
 			return Page{rows, func() { heldCount.Add(-1) }}, nil
 		},
 		WriteRows: func(page [][]value.Value) error {
+			require.LessOrEqual(t, CountBytes(page...), BatchBytes)
 			rows = append(rows, page...)
 			return nil
 		},
@@ -91,6 +100,20 @@ func TestPagesAddUpToTheResult(t *testing.T) {
 			"SELECT size, max(n) FROM (SELECT url, size, count(*) AS n FROM t GROUP BY 1, 2) q GROUP BY 1 ORDER BY 1 DESC",
 			"SELECT DISTINCT ON (size) size, url FROM t GROUP BY 1, 2 ORDER BY size, count(*) DESC",
 			"SELECT count(*) FROM t",
+			"SELECT rpad(url, 20000), size FROM t OFFSET 9",
+			"SELECT * FROM t ORDER BY size LIMIT 200 OFFSET 5",
+			"SELECT ts, count(*) FROM t GROUP BY 1 LIMIT 200 OFFSET 5",
+			"SELECT date_trunc('second', ts, 'America/New_York'), count(*) FROM t GROUP BY 1",
+			"SELECT date_trunc('day', ts, 'America/New_York'), size, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2",
+			"SELECT size, ts::date, count(*) FROM t GROUP BY 1, 2 ORDER BY 2 DESC",
+			"SELECT floor(extract(epoch FROM ts) / 2) * 2, url FROM t GROUP BY 1, 2 HAVING count(*) < 9 ORDER BY 1",
+			"SELECT ts, url FROM t GROUP BY 1, 2 ORDER BY coalesce(ts < to_timestamp(300), true)",
+			"SELECT length(url) / 4, ts, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 3 DESC OFFSET 3",
+			"SELECT size > 9, url, ts, sum(size) FROM t GROUP BY 1, 2, 3 ORDER BY 1, avg(size) DESC, min(url) NULLS FIRST, max(ts) DESC NULLS LAST",
+			"SELECT round(size / 7.0, length(url)) * 1000, count(*) FROM t GROUP BY 1 ORDER BY 1 DESC",
+			"SELECT size FROM t GROUP BY 1 HAVING max(size) <> 0 ORDER BY 100 / size",
+			"SELECT size, url, count(*) OVER (PARTITION BY url) FROM t GROUP BY 1, 2 OFFSET 7",
+			"SELECT size % 50, url, sum(n) FROM (SELECT url, size, count(*) AS n FROM t GROUP BY 1, 2) q GROUP BY 1, 2 ORDER BY 1",
 		} {
 			query, actual, err := runExport(t, text, records, 0)
 			require.NoError(t, err, text)

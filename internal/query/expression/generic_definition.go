@@ -25,7 +25,8 @@ func findGenericDefinition(call *Node) (definition, bool) {
 		return definition{traits: neverFails | acceptsNull, instantiate: newTotalFactory(isNull)}, true
 	case ComparisonKey:
 		trimKey := func(arguments []Datum) Datum {
-			return newText(call.Operands[0].Type.TrimDisplaySuffix(arguments[0].getKey()))
+			operandType := call.Operands[0].Type
+			return newText(operandType.TrimDisplaySuffix(arguments[0].ToValue(operandType).Key))
 		}
 		return definition{traits: neverFails, instantiate: newTotalFactory(trimKey)}, true
 	case NumericScale:

@@ -26,6 +26,8 @@ type Environment struct {
 	WidensLiterals bool
 	// PrefersUserNames, which is set for the same snapshots, resolves a name such as user or pg_class to the user's column or table.
 	PrefersUserNames bool
+	// IsExport asks for Bound.GroupPaging.
+	IsExport bool
 
 	// RunSubquery returns the result of a part of the statement that the plan of the rest depends on.
 	// If it is nil, nothing runs, and the plan is fit only for DescribePlan.
@@ -57,6 +59,8 @@ type Bound struct {
 	Columns []Column
 	// Subqueries are the plans that Bind needed the results of.
 	Subqueries []*plan.Query
+	// GroupPaging is set if an export can divide the groups of Query.
+	GroupPaging *plan.GroupPaging
 }
 
 // GetWindow returns the smallest window that contains those of all plans, or nil if one of them has none.
@@ -126,7 +130,9 @@ func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, 
 	result := b.bindResult(query)
 	bound := &Bound{Columns: result.listColumns()}
 	if result.table != nil {
-		bound.Query, _ = b.planQuery(result)
+		if bound.Query, _ = b.planQuery(result); environment.IsExport {
+			bound.GroupPaging = b.planGroupPaging(result, bound.Query)
+		}
 	} else {
 		bound.Rows, _ = b.materialize(result)
 	}

@@ -58,6 +58,7 @@ func (c *Coordinator) bindExport(ctx context.Context, statement *exporter.Statem
 
 func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Select, binding *exporter.Binding) (err error) {
 	defer panics.Recover(&err) // The caller still has to finish the statement's activity entry.
+	e.environment.IsExport = true
 	bound, err := e.bindStatement(ctx, query)
 	if err != nil {
 		return err
@@ -65,7 +66,7 @@ func (e *selectExecution) bindExportedQuery(ctx context.Context, query *sql.Sele
 	for _, column := range bound.Columns {
 		binding.Columns = append(binding.Columns, tablefile.Column(column))
 	}
-	if binding.Query, binding.Rows = bound.Query, bound.Rows; bound.Query == nil {
+	if binding.Query, binding.Rows, binding.GroupPaging = bound.Query, bound.Rows, bound.GroupPaging; bound.Query == nil {
 		return nil
 	}
 	return e.view.CheckWindow(bound.Query.Window)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -50,7 +51,9 @@ func TestExportReturnsToTheOnlyWorker(t *testing.T) {
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1, WorkerCount: 2})
 	workers := cluster.ListWorkers()
 	cluster.KillNode(workers[1].ID)
-	waitForStatus(t, api, func(status *client.Status) bool { return status.Workers[1].State == "down" })
+	waitForStatus(t, api, func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == "down" })
+	})
 	received := sendRequest(t, http.DefaultTransport, "POST", cluster.ListCoordinators()[0].HTTP+"/v1/export", `{"sql": "SELECT 1"}`,
 		headers{client.HeaderAvoidWorker: workers[0].HTTP})
 	require.Equal(t, workers[0].HTTP+"/v1/export", received.Header.Get("Location"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,8 @@ type Exporter struct {
 	// getDispatcher starts the dispatcher at the first export. roster is the one that a coordinator sent last.
 	getDispatcher func() *dispatch.Dispatcher
 	roster        atomic.Pointer[snapshot.Roster]
+	// outputBytes is the memory with which the outputs of the running exports were admitted.
+	outputBytes atomic.Int64
 }
 
 // New returns an Exporter that asks the leader of the coordinators to bind statements.
@@ -75,10 +78,15 @@ const (
 	maxWorkingBytes = 512 << 20
 	// bytesPerCell covers a typical cell while it is decoded, projected, held and formatted.
 	bytesPerCell = 128
+	// pageCopyCount is the ratio of that memory to the size of the cell.
+	pageCopyCount = 4
 )
 
+// firstRowGroupBytes must not depend on the worker, because a client continues an export only if the next worker repeats its bytes.
+const firstRowGroupBytes = 2 << 20
+
 // copyBufferBytes is all the memory that a canceled export holds while a write to its client is blocked.
-const copyBufferBytes = 256 << 10
+const copyBufferBytes = 64 << 10
 
 // Write writes the result as a file of the format "csv" or "parquet", and returns its number of rows.
 // It writes nothing to output before the first rows are known. After an error, the file is incomplete.
@@ -108,37 +116,45 @@ func (e *Export) Write(ctx context.Context, output io.Writer, format string, isR
 
 func (e *Export) writeFile(ctx context.Context, output io.Writer, format string, isRaw bool) (rowCount int, err error) {
 	defer panics.Recover(&err) // The response may have started, so only the caller can still report the error.
-	workingBytes := int(min(max(e.exporter.memory.GetMaxReservationBytes(memory.Query)/4, minWorkingBytes), maxWorkingBytes))
-	bufferBytes := workingBytes / (export.PagesInFlight + 1)
-	buffers := e.exporter.memory.NewReservation(memory.Query, "the export's output")
-	defer buffers.Release()
-	if err := buffers.Grow(ctx, int64(bufferBytes)); err != nil {
-		return 0, err
+	file := &fileOutput{client: output, fixedBytes: copyBufferBytes + export.CountBytes(e.Rows...)}
+	if file.writer = tablefile.NewCSVWriter(&file.pending, e.Columns, isRaw); format == "parquet" {
+		file.writer = tablefile.NewParquetWriter(&file.pending, e.Columns, firstRowGroupBytes)
 	}
-	writer := tablefile.NewCSVWriter(output, e.Columns, isRaw)
-	if format == "parquet" {
-		writer = tablefile.NewParquetWriter(output, e.Columns, bufferBytes)
-	}
-	writeRows := func(rows [][]value.Value) error {
-		rowCount += len(rows)
-		return writer.WriteRows(rows)
-	}
-	if e.Query == nil {
-		err = writeRows(e.Rows)
-	} else {
-		width := len(e.Columns)
-		if e.Query.Records != nil {
-			width = max(width, len(e.Query.Records.Columns))
-		}
+	reservation := e.exporter.memory.NewReservation(memory.Query, "the export's output")
+	release, err := e.exporter.admitOutput(ctx, file, reservation)
+	defer release()
+	switch {
+	case err != nil:
+	case e.Query == nil:
+		err = file.writeResult(e.Rows)
+	default:
+		bufferBytes := int(min(max(reservation.GetMaxBytes()/4, minWorkingBytes), maxWorkingBytes)) / (export.PagesInFlight + 1)
 		err = export.Run(ctx, export.Config{
-			Query: e.Query, TimeColumn: e.TimeColumn, PageRecords: min(bufferBytes/bytesPerCell/width+1, plan.MaxResultRows),
-			RunQuery: e.runQuery, WriteRows: writeRows,
+			Query: e.Query, GroupPaging: e.GroupPaging, TimeColumn: e.TimeColumn,
+			PageRecords: min(bufferBytes/e.estimateRecordBytes()+1, plan.MaxResultRows), PageBytes: bufferBytes / pageCopyCount,
+			RunQuery: e.runQuery, WriteRows: file.writeRows, Flush: file.flushPending, OverloadTimeout: e.statement.Timeout,
+			IsMemoryScarce: func() bool { return !reservation.MaybeGrow(0) },
 		})
 	}
 	if err != nil {
 		return 0, err
 	}
-	return rowCount, writer.Close()
+	return file.rowCount, file.closeFile()
+}
+
+// estimateRecordBytes returns the memory of a record in a page. The rows of a page do not show it, because the select list may shorten their texts.
+func (e *Export) estimateRecordBytes() int {
+	if e.Query.Records == nil {
+		return len(e.Columns) * bytesPerCell
+	}
+	columns := e.Query.Records.Columns
+	var rawBytes, recordCount uint64
+	if slices.ContainsFunc(columns, func(column plan.Column) bool { return column.Type == value.Text }) {
+		for _, extent := range e.Manifest.Extents {
+			rawBytes, recordCount = rawBytes+extent.RawBytes, recordCount+extent.RecordCount
+		}
+	}
+	return max(max(len(e.Columns), len(columns))*bytesPerCell, pageCopyCount*int(rawBytes/max(recordCount, 1)))
 }
 
 func (e *Export) runQuery(ctx context.Context, query *plan.Query) (export.Page, error) {

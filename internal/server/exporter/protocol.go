@@ -46,4 +46,5 @@ type Binding struct {
 	Roster        *snapshot.Roster   `cbor:"6,keyasint,omitempty"`
 	RetainedSince *int64             `cbor:"7,keyasint,omitempty"`
 	Table         schema.TableID     `cbor:"8,keyasint,omitempty"`
+	GroupPaging   *plan.GroupPaging  `cbor:"9,keyasint,omitempty"`
 }

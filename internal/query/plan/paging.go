@@ -1,0 +1,40 @@
+package plan
+
+// PageKey is a column whose ranges cut a result into consecutive parts.
+type PageKey struct {
+	Key        GroupKey `cbor:"1,keyasint"`
+	Descending bool     `cbor:"2,keyasint,omitempty"`
+	NullsFirst bool     `cbor:"3,keyasint,omitempty"`
+}
+
+// GroupPaging states how an export divides the result of a grouped query.
+type GroupPaging struct {
+	// Keys are the leading keys of the result's order that a record determines. Their buckets have no zone.
+	Keys []PageKey `cbor:"1,keyasint,omitempty"`
+	// Order is the whole order of the result, without ties, as texts that are computed from the input of the Ending.
+	Order []SortKey `cbor:"2,keyasint"`
+}
+
+// Ending is the last steps of a query: an optional Sort, an optional Limit, and the Project.
+type Ending struct {
+	// StartIndex is the index in Query.Steps of the first of them.
+	StartIndex int
+	Order      []SortKey
+	Limit      Limit
+}
+
+// FindEnding returns the Ending of q, unless an earlier step needs all rows at once.
+func (q *Query) FindEnding() (_ Ending, found bool) {
+	final := q.Steps
+	if q.Records == nil {
+		final = q.SplitSteps().Final
+	}
+	ending := Ending{StartIndex: len(q.Steps) - len(final), Limit: Limit{Count: Unlimited}}
+	if final[0].Sort != nil {
+		ending.Order, final = final[0].Sort, final[1:]
+	}
+	if limit := final[0].Limit; limit != nil {
+		ending.Limit, final = *limit, final[1:]
+	}
+	return ending, len(final) == 1
+}

@@ -1,0 +1,96 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// groupPager finds the plan.GroupPaging of a grouped query.
+type groupPager struct {
+	*planner
+	split plan.Split
+	// first is the grouping of the records, and last the one that the result's rows come from.
+	first, last *plan.Grouping
+	// omitsGroups states that a filter follows first.
+	omitsGroups bool
+}
+
+// planGroupPaging returns nil unless query, the plan of r, gives groups that are ordered first by a key or not at all.
+// It adds the columns that the result needs to query.Derived.
+func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPaging {
+	if b.Err != nil || len(query.GroupBy) == 0 {
+		return nil
+	}
+	ending, found := query.FindEnding()
+	if !found {
+		return nil
+	}
+	first := r.steps[countLeadingFilters(r.steps)].Group
+	p := &groupPager{planner: &planner{binder: b, query: query}, split: query.SplitSteps(), first: first, last: first}
+	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	for _, step := range query.Steps[:ending.StartIndex] {
+		if p.omitsGroups = p.omitsGroups || step.Filter != nil; step.Group != nil {
+			p.last = step.Group
+		}
+	}
+	order := slices.DeleteFunc(plan.Mapper(p.replacePrintedKey).MapOrder(ending.Order), func(key plan.SortKey) bool { return len(key.Expression.ListInputs()) == 0 })
+	for index, key := range p.last.Keys {
+		order = append(order, plan.SortKey{Expression: expression.NewInput(key.Type, index+1)})
+	}
+	if order[0].Expression.Contains(func(node *expression.Node) bool { return p.replacePrintedKey(node).Input > len(p.last.Keys) }) {
+		return nil
+	}
+	toText := func(node *expression.Node) *expression.Node { return b.Call(expression.ComparisonKey, node) }
+	return &plan.GroupPaging{Keys: p.listPageKeys(order), Order: plan.Mapper(toText).MapOrder(order)}
+}
+
+// replacePrintedKey returns the normalized key if node is the aggregate that addGroupKey prints in its place, and otherwise node.
+func (p *groupPager) replacePrintedKey(node *expression.Node) *expression.Node {
+	index := node.Input - len(p.last.Keys) - 1
+	if index < 0 || index >= len(p.last.Calls) {
+		return node
+	}
+	if call := p.last.Calls[index]; call.Aggregate.Function == plan.Min && call.Filter == nil {
+		if keyIndex := slices.IndexFunc(p.last.Keys, p.normalizeKey(call.Argument).Equal); keyIndex >= 0 {
+			return expression.NewInput(p.last.Keys[keyIndex].Type, keyIndex+1)
+		}
+	}
+	return node
+}
+
+// listPageKeys stops at the first sort key that no record determines, because ranges of a later one would not follow the order.
+func (p *groupPager) listPageKeys(order []plan.SortKey) (keys []plan.PageKey) {
+	for _, sortKey := range order {
+		key, found := p.planPageKey(sortKey.Expression)
+		if !found {
+			break
+		}
+		if !slices.ContainsFunc(keys, func(other plan.PageKey) bool { return other.Key == key }) {
+			keys = append(keys, plan.PageKey{Key: key, Descending: sortKey.Descending, NullsFirst: sortKey.NullsFirst})
+		}
+	}
+	return keys
+}
+
+// planPageKey returns a key that orders the records as node orders their groups.
+func (p *groupPager) planPageKey(node *expression.Node) (_ plan.GroupKey, found bool) {
+	origins := p.split.Origins
+	if node.Contains(func(part *expression.Node) bool {
+		return part.Input > len(origins) || part.Input > 0 && !slices.Contains(p.split.KeyIndexes, origins[part.Input-1])
+	}) {
+		return plan.GroupKey{}, false
+	}
+	if position := node.TrimRelabeling().Input; position > 0 {
+		// A bucket in a zone can consist of several spans of time, so its start is computed like any other expression.
+		if key := p.query.GroupBy[origins[position-1]]; key.Bucket == nil || key.Bucket.Zone.Name == "" {
+			return key, true
+		}
+	}
+	if bucket, _ := p.findBucketKey(node); bucket == nil && p.omitsGroups && node.CanFail() { // The filter may guard it.
+		return plan.GroupKey{}, false
+	}
+	node = node.ReplaceInputs(func(input *expression.Node) *expression.Node { return p.first.Keys[origins[input.Input-1]] })
+	return plan.GroupKey{Column: p.planColumn(p.normalizeKey(node), nil)}, true
+}
