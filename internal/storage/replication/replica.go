@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -23,15 +24,15 @@ type commitNotice struct {
 	End    snapshot.Sequence
 }
 
-// The procedures of a replica. The lane of an append depends on its size.
+// The procedures of a replica. The lane of an append depends on its size, and its reply is the time that the disk took.
 var (
-	appendProcedure = rpc.Procedure[appendMessage, struct{}]{Method: 64}
+	appendProcedure = rpc.Procedure[appendMessage, time.Duration]{Method: 64}
 	commitProcedure = rpc.Procedure[commitNotice, struct{}]{Method: 66}
 )
 
 // Register adds the replica's procedures to mux.
 func (n *Node) Register(mux *rpc.Mux) {
-	appendProcedure.Handle(mux, func(ctx context.Context, message *appendMessage) (*struct{}, error) {
+	appendProcedure.Handle(mux, func(ctx context.Context, message *appendMessage) (*time.Duration, error) {
 		if space := n.diskSpace.Load(); space.IsBelowReserve() {
 			return nil, errcode.New(errcode.DiskUnavailable, "disk is full: %d of %d bytes are free", space.FreeBytes, space.TotalBytes)
 		}
@@ -39,7 +40,12 @@ func (n *Node) Register(mux *rpc.Mux) {
 		if source := message.MergeSource; err == nil && source != nil && source.Name != n.config.Self.Name {
 			n.store.SetMergeSource(message.Extent, remoteMergeSource{node: n, peer: *source})
 		}
-		return nil, err
+		_, writeTime := n.store.GetLogWriteTimes(message.Extent)
+		return &writeTime, err
+	})
+	logWriteTimeProcedure.Handle(mux, func(_ context.Context, extent *snapshot.ExtentID) (*time.Duration, error) {
+		writeTime, _ := n.store.GetLogWriteTimes(*extent)
+		return &writeTime, nil
 	})
 	n.detector.Register(mux, nil)
 	commitProcedure.Handle(mux, func(_ context.Context, notice *commitNotice) (*struct{}, error) {

@@ -17,7 +17,8 @@ const (
 	maxInteractiveBytes = 64 << 10
 	// A replica that answers pings can still have a hung disk. It is abandoned once it lags
 	// the other by lagTimeout plus lagFactor times the other's latency, or once neither
-	// has answered in stallTimeout. Both are extended by transferTimePerByte (4 Mbit/s).
+	// has answered in stallTimeout. Both are extended by transferTimePerByte (4 Mbit/s),
+	// the first only until the replica has the bytes.
 	// A batch can wait for one group that just meets lagTimeout and then for one that misses
 	// it, so twice lagTimeout must stay below the 3 s in which writes resume.
 	lagTimeout          = 1250 * time.Millisecond
@@ -28,7 +29,9 @@ const (
 
 type appendOutcome struct {
 	replica catalog.Replica
-	err     error
+	// writeTime is the time that the replica's disk took, without the link and any backpressure.
+	writeTime time.Duration
+	err       error
 }
 
 // replicateGroup makes group durable on every replica, in parallel. The timeouts double
@@ -42,14 +45,9 @@ func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, fa
 	defer n.replicatingBytes.Add(-int64(len(request)))
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
-	outcomes := make(chan appendOutcome, len(replicas))
+	outcomes := make(chan appendOutcome, 2*len(replicas))
 	for _, replica := range replicas {
-		n.goroutines.Go(func() {
-			outcomes <- appendOutcome{replica, n.runWhileAlive(ctx, replica.Peer, func(ctx context.Context) error {
-				_, err := n.config.Transport.Call(ctx, replica.Peer, lane, appendProcedure.Method, request)
-				return err
-			})}
-		})
+		n.goroutines.Go(func() { outcomes <- n.sendAppend(ctx, replica, lane, request) })
 	}
 
 	startTime, timeout := time.Now(), time.NewTimer(stallTimeout+transferTime)
@@ -59,15 +57,33 @@ func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, fa
 		select {
 		case outcome = <-outcomes:
 		case <-timeout.C:
-			outcome = appendOutcome{waiting[0], errcode.New(errcode.Timeout, "no reply after %s", time.Since(startTime))}
+			outcome = appendOutcome{replica: waiting[0], err: errcode.New(errcode.Timeout, "no reply after %s", time.Since(startTime))}
 		}
 		if outcome.err != nil {
 			return n.handleReplicaFailure(group, outcome)
 		}
 		waiting = slices.DeleteFunc(waiting, func(replica catalog.Replica) bool { return replica.Worker == outcome.replica.Worker })
 		timeout.Reset((lagTimeout + lagFactor*time.Since(startTime) + transferTime) << failureCount)
+		if len(waiting) == 1 && transferTime >= minWatchedTransferTime {
+			last, diskTimeout := waiting[0], (lagTimeout+lagFactor*outcome.writeTime)<<failureCount
+			n.goroutines.Go(func() {
+				outcomes <- appendOutcome{replica: last, err: n.waitForSlowLogWrite(ctx, last.Peer, group.Extent, diskTimeout)}
+			})
+		}
 	}
 	return false, nil
+}
+
+func (n *Node) sendAppend(ctx context.Context, replica catalog.Replica, lane rpc.Lane, request []byte) appendOutcome {
+	outcome := appendOutcome{replica: replica}
+	outcome.err = n.runWhileAlive(ctx, replica.Peer, func(ctx context.Context) error {
+		reply, err := n.config.Transport.Call(ctx, replica.Peer, lane, appendProcedure.Method, request)
+		if err != nil {
+			return err
+		}
+		return wire.Unmarshal(reply, &outcome.writeTime)
+	})
+	return outcome
 }
 
 func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (isRetryable bool, err error) {

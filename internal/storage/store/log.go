@@ -84,8 +84,23 @@ func (r *replica) appendGroup(group *Group, summaries []payloadSummary) error {
 	return nil
 }
 
+// GetLogWriteTimes returns for how long the running write to the log of extent has waited for
+// the disk, and how long the last finished one took. Each is 0 if there is no such write.
+func (s *Store) GetLogWriteTimes(extent snapshot.ExtentID) (running, finished time.Duration) {
+	r := s.findReplica(extent)
+	if r == nil {
+		return 0, 0
+	}
+	if startTime := r.logWriteStart.Load(); startTime != nil {
+		running = time.Since(*startTime)
+	}
+	return running, time.Duration(r.logWriteNanoseconds.Load())
+}
+
 // writeLog requires logLock.
 func (r *replica) writeLog(group *Group) (_ []wal.Record, err error) {
+	r.logWriteStart.Store(new(time.Now()))
+	defer func() { r.logWriteNanoseconds.Store(int64(time.Since(*r.logWriteStart.Swap(nil)))) }()
 	if r.logWriter != nil && r.logWriter.GetSize() >= int64(r.store.config.Policy.LogBytes) {
 		r.closeLog()
 	}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,6 +28,9 @@ type replica struct {
 	nameLock      lock // Held to remove files, and from the naming of a segment file until its part is in contents.
 	logLock       lock // Held to use logWriter.
 	logWriter     *wal.Writer
+	// logWriteStart is when the running write to the log began, or nil. The last one took logWriteNanoseconds.
+	logWriteStart       atomic.Pointer[time.Time]
+	logWriteNanoseconds atomic.Int64
 
 	mu sync.Mutex
 	contents

@@ -49,7 +49,7 @@ type restoration struct {
 	// sources[0] is the store itself.
 	sources    []Source
 	candidates map[candidateKey]*candidate
-	// lastErr explains why the last source or file was given up.
+	// lastErr explains why the last file, and the sources since then, were given up.
 	lastErr error
 	// coveredEnd is the first batch that the last plan found in no intact file.
 	coveredEnd snapshot.Sequence
@@ -136,7 +136,7 @@ func (w *restoration) listCandidates(ctx context.Context, sourceIndex int) []*ca
 		}
 	}
 	files, err := w.sources[sourceIndex].ListFiles(ctx, request)
-	w.lastErr = cmp.Or(err, w.lastErr)
+	w.lastErr = errors.Join(w.lastErr, err)
 	for index, file := range files {
 		key := candidateKey{file, sourceIndex}
 		if known := w.candidates[key]; file.Range.Extent == w.extent && (known == nil || !known.isChecked) {
