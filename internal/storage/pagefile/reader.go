@@ -100,6 +100,9 @@ func (r *Reader) FindSection(tag Tag) *Section {
 	return &r.sections[index]
 }
 
+// CountSections returns the number of sections.
+func (r *Reader) CountSections() int { return len(r.sections) }
+
 // ListTags returns the tags of all sections, in ascending order.
 func (r *Reader) ListTags() []Tag {
 	tags := make([]Tag, len(r.sections))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"unsafe"
 
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/batch"
@@ -22,7 +23,18 @@ const (
 	builtRowBytes = 96
 	// columnBytes covers the buffers of a column's sections, and inputBytes the pages that it holds of one input.
 	columnBytes, inputBytes = 1 << 20, 64 << 10
+	// writtenColumnBytes covers what a build keeps of each column until it ends: its header, and the descriptors of its sections.
+	writtenColumnBytes = 2 << 10
 )
+
+// EstimateOpenedBytes returns the memory that a view keeps alive once it has read columnCount columns, apart from pages.
+// It grows with the columns, not with the rows, so it is most of the memory for merging small segments of a wide table.
+func (s *Segment) EstimateOpenedBytes(columnCount int) int64 {
+	// A section has a descriptor and a list of pages.
+	const sectionBytes, headerBytes, batchBytes = 256, 128, 4
+	return int64(sectionBytes*s.file.CountSections() + headerBytes*len(s.columnHeaders) + batchBytes*len(s.batchStarts) +
+		int(unsafe.Sizeof(Column{}))*min(columnCount, len(s.columnHeaders)))
+}
 
 // EstimateBuildMemory returns the memory that Build needs beside batches.
 func EstimateBuildMemory(batches []*batch.Batch, options Options) int64 {
@@ -41,7 +53,9 @@ func EstimateBuildMemory(batches []*batch.Batch, options Options) int64 {
 // EstimateMergeMemory returns the memory that Merge needs. The estimate for several inputs is at most the sum of those for each.
 func EstimateMergeMemory(inputs []Slice, options Options) int64 {
 	rowCount, textBytes, valueCounts := int64(0), map[schema.ColumnID]int64{}, map[schema.ColumnID]int64{}
+	openedBytes := int64(0)
 	for _, input := range inputs {
+		openedBytes += input.Segment.EstimateOpenedBytes(len(input.Segment.columnHeaders))
 		rowCount += int64(input.CountRecords())
 		for _, stored := range input.Segment.columnHeaders {
 			textBytes[stored.id] += stored.textBytes
@@ -53,7 +67,7 @@ func EstimateMergeMemory(inputs []Slice, options Options) int64 {
 		pageBytes := min(int64(len(inputs))*(inputBytes+3*textpack.BucketSize*size/max(valueCounts[id], 1)), 8*valueCounts[id]+3*size)
 		textBytes[id] = mergedRowBytes*rowCount + mergedValueBytes*valueCounts[id] + pageBytes + estimateWriterMemory(size, valueCounts[id])
 	}
-	return sumMemory(rowCount, textBytes, options)
+	return openedBytes + sumMemory(rowCount, textBytes, options)
 }
 
 func estimateWriterMemory(textBytes, valueCount int64) int64 {
@@ -67,5 +81,5 @@ func sumMemory(rowCount int64, bytesByColumn map[schema.ColumnID]int64, options 
 	for _, size := range sizes[:min(len(sizes), max(options.Parallelism, 1))] {
 		total += size
 	}
-	return retainedRowBytes*rowCount + max(total, orderingRowBytes*rowCount)
+	return writtenColumnBytes*int64(len(sizes)) + retainedRowBytes*rowCount + max(total, orderingRowBytes*rowCount)
 }

@@ -57,6 +57,11 @@ type workspace struct {
 	byteCount, borrowedBytes int64
 }
 
+// getMaxWorkspaceBytes returns the limit for work that may be refused: its class, and as much again from the page cache.
+func (s *Store) getMaxWorkspaceBytes(class memory.Class) int64 {
+	return 2 * s.config.Resources.Memory.GetMaxReservationBytes(class)
+}
+
 // reserveWorkspace waits for byteCount bytes of class, or for all of the class if that is less.
 func (s *Store) reserveWorkspace(ctx context.Context, class memory.Class, byteCount int64) (*workspace, error) {
 	budget := s.config.Resources.Memory

@@ -122,28 +122,55 @@ func (r *replica) newMergeTaskLocked(kind taskKind, inputs []*part) *task {
 	}}
 }
 
-// mergeParts reads its inputs past the cache. Each page is verified, so the output never gives a valid checksum to corrupt bytes.
-func (r *replica) mergeParts(t *task, span snapshot.Span, inputs []*part) error {
+// openMergeInputs returns slices that read past the cache. Each page is verified, so the output never gives a valid checksum to corrupt bytes.
+func openMergeInputs(inputs []*part) ([]segment.Slice, error) {
 	access, sources := pagecache.NewBypassAccess(), make([]segment.Slice, len(inputs))
 	for index, input := range inputs {
 		var err error
-		if sources[index], err = input.getSlice(access, span); err != nil {
-			return err
+		if sources[index], err = input.getSlice(access, input.Span); err != nil {
+			return nil, err
 		}
 	}
+	return sources, nil
+}
+
+// planMergeMemory lowers options.Parallelism until the merge of inputs fits class, and returns its memory.
+// It keeps no input open, because the merge may then wait for that memory.
+func (s *Store) planMergeMemory(ctx context.Context, class memory.Class, inputs []*part, options *segment.Options) (int64, error) {
+	space, err := s.reserveWorkspace(ctx, class, sumOpenedBytes(inputs))
+	if err != nil {
+		return 0, err
+	}
+	defer space.release()
+	sources, err := openMergeInputs(inputs)
+	if err != nil {
+		return 0, err
+	}
+	// Merges are planned for one core, because a smaller segment would slow every later query.
+	for options.Parallelism > 1 && segment.EstimateMergeMemory(sources, *options) > s.config.Resources.Memory.GetMaxReservationBytes(class) {
+		options.Parallelism--
+	}
+	return segment.EstimateMergeMemory(sources, *options), nil
+}
+
+func (r *replica) mergeParts(t *task, span snapshot.Span, inputs []*part) error {
 	class, options := memory.Merge, r.getSegmentOptions()
 	if t.kind == heapMergeTask {
 		class, options.IsStored = memory.Index, false
 	}
-	// Merges are planned for one core, because a smaller segment would slow every later query.
-	for options.Parallelism > 1 && segment.EstimateMergeMemory(sources, options) > r.store.config.Resources.Memory.GetMaxReservationBytes(class) {
-		options.Parallelism--
+	byteCount, err := r.store.planMergeMemory(t.ctx, class, inputs, &options)
+	if err != nil {
+		return err
 	}
-	space, err := r.store.reserveWorkspace(t.ctx, class, segment.EstimateMergeMemory(sources, options))
+	space, err := r.store.reserveWorkspace(t.ctx, class, byteCount)
 	if err != nil {
 		return err
 	}
 	defer space.release()
+	sources, err := openMergeInputs(inputs)
+	if err != nil {
+		return err
+	}
 	return r.store.compute(t.ctx, t.job, space.byteCount, func(ctx context.Context) error {
 		encode := func(writer *pagefile.Writer) error { return segment.Merge(ctx, writer, sources, options) }
 		if t.kind == diskMergeTask {

@@ -13,6 +13,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 	"github.com/shardstat/shardstat/internal/storage/segment"
+	"github.com/shardstat/shardstat/internal/storage/summary"
 )
 
 // An opened segment is charged to the cache for the descriptors of its sections and the first rows of its batches.
@@ -24,6 +25,8 @@ type part struct {
 	snapshot.Span
 	replica *replica
 	size    partSize
+	// openedBytes is the memory of the opened segment, and summaryReaderBytes what the build of a summary needs to read it.
+	openedBytes, summaryReaderBytes int64
 	// file has the same bytes whether it is a segment file or a heapFile. A loggedFile has another header.
 	file  vfs.Reader
 	owner *pagecache.Owner
@@ -57,6 +60,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(), isOnHeap: p.isOnHeap(),
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
+	p.openedBytes, p.summaryReaderBytes = opened.EstimateOpenedBytes(0), summary.EstimateReaderMemory([]*segment.Segment{opened})
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.
 		p.size.byteCount += int64(countBatches(span)) * int64(unsafe.Sizeof(logRecord{}))
@@ -130,6 +134,13 @@ func (p *part) reportDamage(cause error) {
 	if isCurrent {
 		_ = p.replica.markDamaged(cause) // The reader has its own error.
 	}
+}
+
+func sumOpenedBytes(parts []*part) (byteCount int64) {
+	for _, p := range parts {
+		byteCount += p.openedBytes
+	}
+	return byteCount
 }
 
 func retainParts(parts []*part) {

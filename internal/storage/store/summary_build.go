@@ -35,7 +35,7 @@ func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (
 	}
 	minRows := r.store.config.Policy.SummaryRows
 	if minRows == 0 || size.rowCount < minRows || len(listGaps(r.parts, span)) > 0 || getPartsEnd(r.parts) != span.End ||
-		slices.ContainsFunc(r.parts, (*part).isOnHeap) {
+		slices.ContainsFunc(r.parts, (*part).isOnHeap) || !r.store.fitsSummary(r.parts) {
 		return false
 	}
 	if isDelayed || !r.store.hasIdleSlot(summaryTask) || size.byteCount/summarySizeDivisor > getFreeBytes() {
@@ -50,7 +50,40 @@ func (r *replica) startSummaryLocked(now time.Time, getFreeBytes func() int64) (
 	return false
 }
 
+// estimateSummaryInputs returns the memory that the build of a summary needs for parts, however short its lists are.
+func estimateSummaryInputs(parts []*part) (openedBytes, readerBytes int64) {
+	for _, p := range parts {
+		readerBytes = max(readerBytes, p.summaryReaderBytes)
+	}
+	return sumOpenedBytes(parts), readerBytes
+}
+
+// fitsSummary reports whether the page cache can lend what the build of a summary needs beyond its class. Segments that
+// were merged with a larger budget can need more. Their copy then gets no summary, and queries read its segments.
+func (s *Store) fitsSummary(parts []*part) bool {
+	openedBytes, readerBytes := estimateSummaryInputs(parts)
+	return openedBytes+readerBytes <= s.getMaxWorkspaceBytes(memory.Merge)
+}
+
+// reserveSummaryWorkspace also returns the summary.Options.MemoryBytes of the build.
+func (s *Store) reserveSummaryWorkspace(ctx context.Context, parts []*part) (_ *workspace, buildBytes int64, _ error) {
+	openedBytes, readerBytes := estimateSummaryInputs(parts)
+	maxBytes, rowCount := s.config.Resources.Memory.GetMaxReservationBytes(memory.Merge), 0
+	for _, p := range parts {
+		rowCount += p.size.rowCount
+	}
+	maxBytes = max(maxBytes-summaryCacheBytes-openedBytes, maxBytes/2)
+	buildBytes = min(summary.EstimateTableMemory(int64(rowCount))+readerBytes, maxBytes)
+	space, err := s.reserveWorkspace(ctx, memory.Merge, summaryCacheBytes+openedBytes+readerBytes+summary.GetTableBytes(buildBytes, readerBytes))
+	return space, buildBytes, err
+}
+
 func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error {
+	space, buildBytes, err := r.store.reserveSummaryWorkspace(t.ctx, parts)
+	if err != nil {
+		return err
+	}
+	defer space.release()
 	// The build reads single values, so it cannot bypass the cache. One of its own keeps its pages out of that of the queries.
 	owner, segments := pagecache.New(summaryCacheBytes-readaheadWindowCount*readaheadBytes).NewOwner(), make([]*segment.Segment, len(parts))
 	defer owner.Close()
@@ -66,13 +99,8 @@ func (r *replica) buildSummary(t *task, span snapshot.Span, parts []*part) error
 			return err
 		}
 	}
-	options, maxBytes := r.store.config.Policy.Summary, r.store.config.Resources.Memory.GetMaxReservationBytes(memory.Merge)
-	options.MemoryBytes = min(summary.EstimateMemory(segments), max(maxBytes-summaryCacheBytes, maxBytes/2))
-	space, err := r.store.reserveWorkspace(t.ctx, memory.Merge, options.MemoryBytes+summaryCacheBytes)
-	if err != nil {
-		return err
-	}
-	defer space.release()
+	options := r.store.config.Policy.Summary
+	options.MemoryBytes = buildBytes
 	return r.store.compute(t.ctx, t.job, space.byteCount, func(ctx context.Context) error {
 		return r.writeSummary(ctx, span, func(writer *pagefile.Writer) error { return summary.Build(ctx, writer, segments, options) })
 	})

@@ -18,7 +18,7 @@ import (
 // Options limits the size of a summary. Each part gets a share of the record count, so a small
 // extent has a small summary. No option affects an answer. See journal/day-summaries.md.
 type Options struct {
-	// MemoryBytes is what the build may allocate, apart from cached pages. Less than EstimateMemory gives fewer keys and cells.
+	// MemoryBytes is what the build may allocate, apart from cached pages. See EstimateTableMemory and GetTableBytes.
 	MemoryBytes int64
 	// RecordsPerCluster is the least mean size of the groups. With smaller ones, there is only AllRecords.
 	RecordsPerCluster int
@@ -75,15 +75,16 @@ type builder struct {
 	rows        segmentRows
 }
 
-// EstimateMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
-func EstimateMemory(segments []*segment.Segment) int64 {
+// EstimateTableMemory returns the Options.MemoryBytes, beyond EstimateReaderMemory, with which memory limits no part of the summary.
+func EstimateTableMemory(recordCount int64) int64 {
 	// The lists of all records have a fixed maximum length, which extents of 10^6 records reach.
 	const fixedBytes, tableBytesPerRecord, maxSmallBytes, smallBytesPerRecord = 4 << 20, 3, 16 << 20, 16
-	recordCount := int64(0)
-	for _, each := range segments {
-		recordCount += int64(each.CountRows())
-	}
-	return fixedBytes + estimateReaderMemory(segments) + tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
+	return fixedBytes + tableBytesPerRecord*recordCount + min(smallBytesPerRecord*recordCount, maxSmallBytes)
+}
+
+// GetTableBytes returns what a build with the given Options.MemoryBytes allocates beyond readerBytes, the result of EstimateReaderMemory.
+func GetTableBytes(memoryBytes, readerBytes int64) int64 {
+	return max(memoryBytes-readerBytes, memoryBytes/2)
 }
 
 // Build writes the summary of all records of segments.
@@ -94,7 +95,7 @@ func Build(ctx context.Context, output *pagefile.Writer, segments []*segment.Seg
 		return err
 	}
 	b.segments = slices.DeleteFunc(slices.Clone(segments), func(each *segment.Segment) bool { return each.CountRows() == 0 })
-	b.tableBytes = max(options.MemoryBytes-estimateReaderMemory(segments), options.MemoryBytes/2)
+	b.tableBytes = GetTableBytes(options.MemoryBytes, EstimateReaderMemory(segments))
 	for _, each := range b.segments {
 		b.RecordCount += uint64(each.CountRows())
 	}

@@ -13,8 +13,8 @@ import (
 // chunkSize is the number of elements that a loop processes between two yields, in at most about 0.2 ms.
 const chunkSize = 8192
 
-// estimateReaderMemory returns the size of the largest segmentRows, with the tables that a pass indexes by its codes.
-func estimateReaderMemory(segments []*segment.Segment) (maxBytes int64) {
+// EstimateReaderMemory returns the size of the largest decoded segment of a build, with the tables that a pass indexes by its codes.
+func EstimateReaderMemory(segments []*segment.Segment) (maxBytes int64) {
 	const bytesPerRow, bytesPerKey = 18, 20
 	for _, each := range segments {
 		maxBytes = max(maxBytes, int64(bytesPerRow*each.CountRows()+bytesPerKey*each.GetColumn(each.GetKeyColumn()).DistinctCount))

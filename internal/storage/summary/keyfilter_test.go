@@ -27,7 +27,7 @@ func TestKeyFilterKeepsEveryRangeWithAKey(t *testing.T) {
 		}
 		options := summary.DefaultOptions
 		options.HasKeyFilter, options.Columns = true, summary.Columns{Key: key}
-		options.MemoryBytes = summary.EstimateMemory(segments)
+		options.MemoryBytes = estimateBuildMemory(segments)
 		data, err := pagefile.Encode(nil, func(writer *pagefile.Writer) error { return summary.Build(t.Context(), writer, segments, options) })
 		require.NoError(t, err)
 		file, err := pagefile.OpenBytes(data, nil, nil)

@@ -17,7 +17,7 @@ import (
 
 func encodeSummary(ctx context.Context, segments ...*segment.Segment) ([]byte, error) {
 	options := summary.DefaultOptions
-	options.MemoryBytes = summary.EstimateMemory(segments)
+	options.MemoryBytes = estimateBuildMemory(segments)
 	return pagefile.Encode(nil, func(writer *pagefile.Writer) error { return summary.Build(ctx, writer, segments, options) })
 }
 
@@ -49,4 +49,13 @@ func TestCanceledBuildFails(t *testing.T) {
 	cancel()
 	_, err := encodeSummary(ctx, segmenttest.Build(t, segmenttest.GenerateBatches(rand.New(rand.NewPCG(1, 0)), 2000), segment.Options{}))
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// estimateBuildMemory returns the Options.MemoryBytes with which memory limits no part of the summary.
+func estimateBuildMemory(segments []*segment.Segment) int64 {
+	recordCount := int64(0)
+	for _, each := range segments {
+		recordCount += int64(each.CountRows())
+	}
+	return summary.EstimateReaderMemory(segments) + summary.EstimateTableMemory(recordCount)
 }
