@@ -32,7 +32,8 @@ const (
 	Canceled           Code = "canceled"
 	Aborted            Code = "aborted" // Someone has canceled the request, so unlike after Canceled its client must not repeat it.
 	Timeout            Code = "timeout"
-	Panicked           Code = "panicked" // The request has hit a defect that every node has, so no other node must try it.
+	Panicked           Code = "panicked"     // The request has hit a defect that every node has, so no other node must try it.
+	ScratchFull        Code = "scratch_full" // A task needs more of its disk than is free. Its parent asks the other copy, and then reports Overloaded.
 )
 
 // GetPublicCode returns the code that clients see, to whom a panic is an internal error like any other.

@@ -43,6 +43,10 @@ type childState struct {
 	isDone   bool
 	// missing is the least that a failed attempt lacked.
 	missing missingData
+	// isReporting states that an outageReport is under way.
+	isReporting bool
+	// scratchErr is the error of a replica that has the data, but no space for the task.
+	scratchErr error
 }
 
 // outcome is the end of one call.
@@ -132,6 +136,9 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) {
 		if !errors.Is(result.err, context.Canceled) {
 			g.recordFailure(result)
 		}
+		if errcode.Get(result.err) == errcode.ScratchFull {
+			child.scratchErr = result.err
+		}
 		g.failAttempt(ctx, child, current, call.request.list.describeAsMissing())
 	case !result.reply.missing.isEmpty():
 		g.failAttempt(ctx, child, current, result.reply.missing)
@@ -170,7 +177,9 @@ func (g *gathering) failAttempt(ctx context.Context, child *childState, failed *
 		g.startAttempt(ctx, child, false)
 	}
 	if !slices.ContainsFunc(child.attempts, func(other *attempt) bool { return !other.hasFailed }) {
-		g.abandonChild(child)
+		if g.abandonChild(child); child.scratchErr != nil {
+			g.err = errcode.New(errcode.Overloaded, "%w", child.scratchErr)
+		}
 	} else if failed.calls[0].request.role == roleLeaf {
 		// The repetition is not among child.attempts, so it does not delay abandoning the child.
 		g.startCalls(ctx, child, newAttempt(failed.calls), repeatDelay)

@@ -48,6 +48,8 @@ type Config struct {
 	Cores  *cpu.Scheduler
 	// IsLoaded, if set, tells the nodes that ping this one whether it has a reason to answer late.
 	IsLoaded func() bool
+	// IsDiskStalled, if set, makes the node count as silent while it returns true.
+	IsDiskStalled func() bool
 }
 
 // Node is one worker's part in collectives: leaf, aggregator, relay, verifier and root.
@@ -69,6 +71,7 @@ const (
 	methodFetchList
 	methodHedge
 	methodPing
+	methodReportOutage
 )
 
 // NewDetector returns a failure detector for the nodes of collectives.
@@ -96,7 +99,8 @@ func (n *Node) Register(mux *rpc.Mux) {
 	fetchDirectory.Handle(mux, n.serveDirectory)
 	fetchList.Handle(mux, n.serveList)
 	requestHedge.Handle(mux, n.serveHedge)
-	n.detector.Register(mux, n.config.IsLoaded)
+	reportOutage.Handle(mux, n.serveOutageReport)
+	mux.Handle(methodPing, liveness.NewPingHandler(n.config.IsLoaded, n.config.IsDiskStalled))
 }
 
 // GetDetector returns the node's failure detector.

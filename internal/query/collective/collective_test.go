@@ -79,11 +79,15 @@ type testCluster struct {
 	workers   []*testWorker
 	directory *Directory
 	parts     []Part
+	timeout   time.Duration
 }
+
+// shortTimeout ends a round before a silent worker counts as failed.
+const shortTimeout = 5 * time.Second
 
 // newTestCluster puts extents 2i+1 and 2i+2 on worker i, with copies on workers i+1 and i+2.
 func newTestCluster(t *testing.T, seed uint64, workerCount int) *testCluster {
-	c := &testCluster{t: t, network: simnet.New(seed)}
+	c := &testCluster{t: t, network: simnet.New(seed), timeout: 2 * time.Minute}
 	c.network.SetFaults(simnet.Faults{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
 	var peers []rpc.Peer
 	for index := range workerCount {
@@ -115,7 +119,7 @@ var topologies = []string{"wide", "narrow", "grid"}
 
 // runRound checks that a successful round returns every record exactly once.
 func (c *testCluster) runRound(topology string) (Stats, error) {
-	root := c.workers[0].node.StartQuery(c.directory, Health{}, time.Now().Add(2*time.Minute))
+	root := c.workers[0].node.StartQuery(c.directory, Health{}, time.Now().Add(c.timeout))
 	defer root.Close()
 	var partials [][]byte
 	var stats Stats
@@ -195,6 +199,7 @@ func TestEachExtentNeedsOnlyOneOfItsCopies(t *testing.T) {
 
 func TestSilentCopiesAreMissingAtDeadline(t *testing.T) {
 	runOnEachTopology(t, 16, func(t *testing.T, c *testCluster, topology string) {
+		c.timeout = shortTimeout
 		c.network.Pause("w9")
 		c.network.Pause("w10")
 		stats, err := c.runRound(topology)
@@ -209,13 +214,14 @@ func TestRoundIsNotRepeatedAfterSubtreeTimesOut(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		// Neither worker is an aggregator, so their row replies shortly before the root's deadline.
 		c := newTestCluster(t, 1, 100)
+		c.timeout = shortTimeout
 		c.network.Pause("w16")
 		c.network.Pause("w17")
 		// Every repetition would start with a call from the root to w2.
 		startTime := time.Now()
 		var lateMessageCount atomic.Int32
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
-			if message.From == "w0" && message.To == "w2" && time.Since(startTime) > time.Minute {
+			if message.From == "w0" && message.To == "w2" && time.Since(startTime) > c.timeout/2 {
 				lateMessageCount.Add(1)
 			}
 			return simnet.Verdict{}

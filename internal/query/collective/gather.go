@@ -57,6 +57,9 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		childRole = max(childRole, g.children[index].attempts[0].calls[0].request.role)
 	}
 	g.policy = newHedgePolicy(len(children), childRole, &p.envelope)
+	if len(children) == 1 && childRole == roleLeaf && !p.deadline.IsZero() {
+		g.policy.onlyLeafDelay = max(time.Until(p.deadline)/onlyLeafDivisor, minOnlyLeafDelay)
+	}
 	timer := time.NewTimer(never)
 	defer timer.Stop()
 	var wakeTime time.Time
@@ -70,6 +73,8 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 			g.err = ctx.Err()
 		case handle := <-g.events:
 			handle()
+		case report := <-p.outageReports:
+			g.handleOutageReport(report)
 		case <-timer.C:
 			g.handleTimer(ctx, wakeTime)
 			wakeTime = time.Time{}

@@ -70,11 +70,13 @@ func (g *gathering) getState(child *childState) liveness.State {
 	return best
 }
 
-// replaceIfUnresponsive hedges a silent child. A failed one is retried, which needs no budget.
+// replaceIfUnresponsive hedges a silent child. A failed one is retried, which needs no budget, or else abandoned.
 func (g *gathering) replaceIfUnresponsive(ctx context.Context, child *childState) {
 	switch state := g.getState(child); {
 	case state == liveness.Failed && len(child.attempts) < child.attemptCount:
 		g.startAttempt(ctx, child, false)
+	case state == liveness.Failed:
+		g.abandonFailedChild(ctx, child)
 	case state == liveness.Silent && len(child.attempts) < child.attemptCount:
 		g.maybeHedge(ctx, child, causeSilence)
 		// Even without a hedge, the deadline must know whether the other copies would have answered.

@@ -10,6 +10,9 @@ import (
 // never is the delay of an event that has no reason to happen yet.
 const never = 1000 * time.Hour
 
+// A leaf without siblings is late after one part in onlyLeafDivisor of the time that is left, so that the other copy can still finish.
+const onlyLeafDivisor, minOnlyLeafDelay = 3, time.Second
+
 // hedgePolicy decides when the children that are still running are late.
 //
 // A child is late only relative to its siblings, which ran under the same load. No fixed delay makes it late, so
@@ -23,6 +26,8 @@ type hedgePolicy struct {
 	pingInterval time.Duration
 	// halfTime and mostTime are when half and seven eighths of the children had finished, or 0.
 	halfTime, mostTime time.Duration
+	// onlyLeafDelay is 0 unless the only child is a leaf.
+	onlyLeafDelay time.Duration
 }
 
 // newHedgePolicy returns the policy for children with the given role. A subtree
@@ -56,6 +61,9 @@ func (h *hedgePolicy) recordFinish(finishedCount int, elapsed time.Duration) {
 
 // getDelay returns the time, from the first attempts, of the hedge that follows hedgeCount others.
 func (h *hedgePolicy) getDelay(hedgeCount int) time.Duration {
+	if h.onlyLeafDelay > 0 && hedgeCount == 0 {
+		return h.onlyLeafDelay
+	}
 	if h.halfTime == 0 || hedgeCount >= maxDelegateAttempts {
 		return never
 	}

@@ -93,16 +93,21 @@ func (r *Root) runRound(
 	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
 		var tasks []task
+		isolatedCount := r.countIsolated()
 		tasks, shared.avoided = r.assignParts(parts)
 		p := r.node.newParent(r.session, r.directory, shared)
 		p.deadline, p.envelope.root = r.deadline, p.self
 		for cause := range hedgeCauseCount {
 			r.session.hedges[cause].recordRound(len(tasks))
 		}
+		reports, removeRound := r.session.rounds.addRound()
+		p.outageReports = reports
 		gathered, err := p.gather(callContext, plan(p, tasks))
+		removeRound()
 		stats.Add(gathered.stats)
 		r.session.reportBytes(&stats)
-		if r.recordFailures(gathered.stats.Suspects, err) && !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline)) {
+		hasTimeLeft := !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline))
+		if r.recordFailures(gathered.stats.Suspects, err, isolatedCount) && hasTimeLeft && !hasSilentPart(parts, gathered.stats.SilentWorkers) {
 			continue
 		}
 		var expected coverage
@@ -185,13 +190,15 @@ func (r *Root) computeTasksLocked(parts []Part) []task {
 
 // recordFailures records a round's failures, and reports whether another try could succeed.
 // A task fails on every worker if each lacks a different one of its extents, so
-// missing extents are tried once more in tasks of their own.
-func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error) bool {
+// missing extents are tried once more in tasks of their own. initialCount extents were isolated
+// when the round began: a concurrent round may have isolated the missing ones since.
+func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error, initialCount int) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.mu.avoided = computeUnion(r.mu.avoided, suspects)
 	isolatedCount := len(r.mu.isolated)
-	if missing, ok := errors.AsType[*MissingError](err); ok {
+	missing, isMissing := errors.AsType[*MissingError](err)
+	if isMissing {
 		for _, extent := range missing.Extents {
 			r.mu.isolated[extent] = true
 		}
@@ -199,5 +206,11 @@ func (r *Root) recordFailures(suspects []snapshot.WorkerID, err error) bool {
 	if len(suspects) > 0 || len(r.mu.isolated) > isolatedCount {
 		r.mu.assignedTasks = nil
 	}
-	return len(r.mu.isolated) > isolatedCount
+	return isMissing && len(r.mu.isolated) > initialCount
+}
+
+func (r *Root) countIsolated() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.mu.isolated)
 }

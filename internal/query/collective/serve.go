@@ -97,6 +97,8 @@ type parent struct {
 	envelope  envelope
 	// deadline is when the node must reply; the zero time is unlimited.
 	deadline time.Time
+	// outageReports is nil below the root.
+	outageReports <-chan *outageReport
 }
 
 func (n *Node) newParent(session *Session, directory *Directory, envelope envelope) *parent {

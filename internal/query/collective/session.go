@@ -33,7 +33,8 @@ type Session struct {
 	// values belongs to the operators.
 	values, leafResults, relayResults valueCache
 	lists                             listCache
-	// hedges is used on the root only.
+	// hedges and rounds are used on the root only.
+	rounds roundTable
 	hedges [hedgeCauseCount]hedgeBudget
 
 	// The sessionTable's mutex guards these.

@@ -21,7 +21,7 @@ type Stats struct {
 	Suspects []snapshot.WorkerID
 	// FailedWorkers lists the workers whose call returned an error.
 	FailedWorkers []snapshot.WorkerID
-	// SilentWorkers lists the workers that were awaited at a deadline, and did not answer pings.
+	// SilentWorkers lists the workers that did not answer pings when their tasks were given up.
 	SilentWorkers []snapshot.WorkerID
 	// HasTimedOut states that some child was still running at its deadline.
 	HasTimedOut bool

@@ -11,11 +11,16 @@ import (
 // drivers keep their connections warm and their views recent; several share the load.
 const driverCount = 4
 
-// chooseDriver returns the first of scanDriverCandidates that is neither tried
-// nor, if possible, excluded. Some worker must be untried.
-func chooseDriver(workerCount int, excluded, tried []snapshot.WorkerID, planHash uint64) snapshot.WorkerID {
-	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(tried, excluded), tried} {
-		for worker := range scanDriverCandidates(workerCount, planHash) {
+// chooseDriver returns the first of scanDriverCandidates that is not tried. If possible it is not down, not the one
+// that has just missed data, and not a suspect, in this order of importance. Some worker must be untried.
+func (q *query) chooseDriver(roster *snapshot.Roster, tried []snapshot.WorkerID) snapshot.WorkerID {
+	unusable := slices.Concat(tried, listDownWorkers(roster))
+	unsuccessful := unusable
+	if q.misses.count > 0 {
+		unsuccessful = append(slices.Clip(unusable), q.misses.driver)
+	}
+	for _, skipped := range [][]snapshot.WorkerID{slices.Concat(unsuccessful, q.suspects.listAvoided(roster, driverExclusion)), unsuccessful, unusable, tried} {
+		for worker := range scanDriverCandidates(len(roster.Workers), q.planHash+uint64(q.misses.count)) {
 			if !slices.Contains(skipped, worker) {
 				return worker
 			}

@@ -43,6 +43,8 @@ type Dispatcher struct {
 	detector  *liveness.Detector
 	drivers   *driverTable
 	suspects  suspectList
+	// silentWorkers lets the queries that need the same unreachable copies learn from the first.
+	silentWorkers silenceList
 	// indexes holds the latest index of each table.
 	indexes *lru.Cache[schema.TableID, manifestIndex]
 }
@@ -145,7 +147,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 	reply, err := q.runTries(rpc.WithMeter(ctx, &q.meter), ticket)
 	q.stats.QueueTime = ticket.waitTime
 	if errcode.Get(err) == errcode.Timeout {
-		return nil, q.explainTimeout(err)
+		return nil, q.explainTimeout(ctx, err)
 	} else if err != nil {
 		return nil, err
 	}

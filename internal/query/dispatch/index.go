@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 )
 
@@ -54,6 +55,33 @@ func (index manifestIndex) boundRecordCount(window *plan.Window) (recordCount ui
 		}
 	}
 	return recordCount
+}
+
+// filterExtents returns the extents that may have records in window, and that isSelected accepts.
+func (index manifestIndex) filterExtents(window *plan.Window, isSelected func(*snapshot.Extent) bool) (selected []*snapshot.Extent) {
+	for _, block := range index {
+		if !window.Overlaps(block.minTime, block.maxTime) {
+			continue
+		}
+		for _, extent := range block.extents {
+			if extent.RecordCount > 0 && window.Overlaps(extent.MinTime, extent.MaxTime) && isSelected(extent) {
+				selected = append(selected, extent)
+			}
+		}
+	}
+	return selected
+}
+
+// listSkippedExtents returns driver.Request.SkippedExtents.
+func (index manifestIndex) listSkippedExtents(window *plan.Window) (skipped []snapshot.ExtentID) {
+	if window == nil || driver.WidenWindow(*window) == *window {
+		return nil
+	}
+	isOutside := func(extent *snapshot.Extent) bool { return !window.Overlaps(extent.MinTime, extent.MaxTime) }
+	for _, extent := range index.filterExtents(new(driver.WidenWindow(*window)), isOutside) {
+		skipped = append(skipped, extent.ID)
+	}
+	return skipped
 }
 
 // selectNeededExtents returns the extents that overlap window or are among known. A

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,27 +15,47 @@ import (
 // outage is the latest evidence that a query cannot be answered, as opposed to being slow.
 type outage struct {
 	// missing lists the extents without a reachable copy. If it is empty, driverErr says why no driver ran the query.
-	missing   []snapshot.ExtentID
-	driverErr error
-	time      time.Time
+	missing    []snapshot.ExtentID
+	driverErr  error
+	expiryTime time.Time
 }
 
-// outageLifetime covers the pause between tries, and a last try that is too short to find the outage again.
+// outageLifetime covers the pause between tries.
 const outageLifetime = 2 * maxRetryDelay
 
-func (q *query) recordOutage(missing []snapshot.ExtentID, driverErr error) {
-	// Named shards tell the user more than a failed driver does.
-	if len(missing) == 0 && time.Since(q.outage.time) < outageLifetime {
-		missing = q.outage.missing
+func (o *outage) isCurrent() bool { return time.Now().Before(o.expiryTime) }
+
+func (q *query) recordDriverFailure(driverErr error) {
+	if driverErr == nil {
+		return
 	}
-	if len(missing) > 0 || driverErr != nil {
-		q.outage = outage{missing, driverErr, time.Now()}
+	// Named shards tell the user more than a failed driver does.
+	if !q.outage.isCurrent() {
+		q.outage.missing = nil
+	}
+	q.outage.driverErr, q.outage.expiryTime = driverErr, time.Now().Add(max(outageLifetime, time.Until(q.outage.expiryTime)))
+}
+
+// missHistory describes the replies with missing extents. The fault may be their driver's.
+type missHistory struct {
+	count int
+	// driver has sent lastReply.
+	driver    snapshot.WorkerID
+	lastReply *driver.Reply
+}
+
+// recordSuspects believes only the driver of an answer. If that one found what the first driver waited for in vain, the first is a suspect too.
+func (q *query) recordSuspects(worker snapshot.WorkerID, answer *driver.Reply) {
+	q.suspects.add(answer.Total.Suspects, 0)
+	if q.misses.count == 1 && q.misses.driver != worker && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
+		q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
 	}
 }
 
 // recordMissing tells a slow query from an outage. An extent that was merely late at the deadline counts only if each
 // of its replicas has failed a task, was silent to the pings of its parent, or is down in the catalog.
-func (q *query) recordMissing(reply *driver.Reply) {
+func (q *query) recordMissing(source snapshot.WorkerID, reply *driver.Reply, elapsed time.Duration) {
+	q.misses = missHistory{q.misses.count + 1, source, reply}
 	missing := reply.Missing
 	if reply.Total.HasTimedOut {
 		workers := q.config.GetRoster().Workers
@@ -51,14 +72,53 @@ func (q *query) recordMissing(reply *driver.Reply) {
 		}
 	}
 	if len(missing) > 0 {
-		q.recordOutage(missing, nil)
+		// The last try may be too short to find the outage again, which took this one elapsed.
+		q.outage = outage{missing: missing, expiryTime: time.Now().Add(outageLifetime + elapsed)}
+		q.silentWorkers.add(reply.Total.SilentWorkers)
 	}
 }
 
+// diagnosisTimeout is how long silent workers can delay the error of a query beyond its deadline.
+const diagnosisTimeout = 750 * time.Millisecond
+
+// diagnoseTimeout pings the replicas if the query's time was too short to find an outage, or to ask a second driver about one.
+func (q *query) diagnoseTimeout(ctx context.Context) {
+	roster := q.config.GetRoster()
+	if roster == nil || q.isQueued || !q.detector.IsSilenceConclusive(diagnosisTimeout) {
+		return
+	}
+	if q.outage.isCurrent() {
+		if q.misses.count == 1 && len(q.misses.lastReply.Total.SilentWorkers) > 0 {
+			silent := slices.Collect(slices.Chunk(listPeers(roster, q.misses.lastReply.Total.SilentWorkers), 1))
+			if len(q.detector.FindUnreachableGroups(ctx, silent, diagnosisTimeout)) == 0 {
+				q.suspects.add([]snapshot.WorkerID{q.misses.driver}, driverAvoidance)
+				q.outage = outage{}
+			}
+		}
+		return
+	}
+	probe := q.planProbe(q.index, q.request.Query.Window)
+	if len(probe.groups) == 0 {
+		probe = newReplicaProbe(q.index.filterExtents(q.request.Query.Window, q.misses.mayBeLate), roster)
+	}
+	if reply := probe.newMissingReply(q.detector.FindUnreachableGroups(ctx, probe.groups, diagnosisTimeout)); reply != nil {
+		q.recordMissing(q.misses.driver, reply, 0)
+	}
+}
+
+func (h *missHistory) mayBeLate(extent *snapshot.Extent) bool {
+	if h.lastReply == nil {
+		return true
+	}
+	_, isLate := slices.BinarySearch(h.lastReply.Missing, extent.ID)
+	return isLate
+}
+
 // explainTimeout returns the error of a query whose time has run out with err.
-func (q *query) explainTimeout(err error) error {
+func (q *query) explainTimeout(ctx context.Context, err error) error {
+	q.diagnoseTimeout(context.WithoutCancel(ctx))
 	switch {
-	case time.Since(q.outage.time) >= outageLifetime:
+	case !q.outage.isCurrent():
 		return fmt.Errorf("query did not finish before its timeout, and spent %s of it in the queue: %w", q.stats.QueueTime.Round(time.Millisecond), err)
 	case len(q.outage.missing) > 0:
 		return errcode.New(errcode.ShardUnavailable, "no copy of %s answered before the timeout", q.formatShardNames(q.outage.missing))

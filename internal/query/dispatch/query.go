@@ -38,8 +38,11 @@ type query struct {
 	copiedBytes atomic.Uint64
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that caches its bounds, and different queries spread.
-	planHash        uint64
-	outage          outage
+	planHash uint64
+	outage   outage
+	misses   missHistory
+	// isQueued states that the query has done nothing but wait for a slot.
+	isQueued        bool
 	overloadedCount int
 }
 
@@ -63,18 +66,15 @@ func (q *query) setManifest(manifest *snapshot.Manifest) {
 // runTries returns the first reply that is an answer. Between tries the query holds no slot, so an outage blocks no other query.
 func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.Reply, error) {
 	for retryDelay := firstRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
-		if err := ticket.waitForStart(ctx); err != nil {
-			return nil, err
-		}
+		isAdmitted, err := q.waitForSlot(ctx, ticket)
 		startTime := time.Now()
-		q.request.reportState(Running)
-		reply, err := q.runTry(memory.WithReservation(ctx, q.request.ResultMemory))
-		ticket.finish()
-		if reply != nil {
-			if q.recordCost(reply); len(reply.Missing) == 0 {
+		if isAdmitted {
+			q.request.reportState(Running)
+			var reply *driver.Reply
+			reply, err = q.runTry(memory.WithReservation(ctx, q.request.ResultMemory))
+			if ticket.finish(); reply != nil {
 				return reply, nil
 			}
-			q.recordMissing(reply)
 		}
 		delay := retryDelay
 		if errcode.Get(err) == errcode.Overloaded && q.overloadedCount+1 < maxOverloadedTries {
@@ -84,12 +84,43 @@ func (q *query) runTries(ctx context.Context, ticket *admissionTicket) (*driver.
 		} else if err != nil {
 			return nil, err
 		}
+		if q.misses.count > 0 && q.misses.lastReply.Total.HasTimedOut {
+			// Only the margin for the driver's reply is left, in which another try would find every extent late.
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
 		q.request.reportState(Queued)
 		if err := clock.Sleep(ctx, delay); err != nil {
 			return nil, err
 		}
 		q.maybeRefreshManifest(ctx)
 	}
+}
+
+// waitForSlot returns true when the query may run, and false if a probe finds that it would miss data.
+func (q *query) waitForSlot(ctx context.Context, ticket *admissionTicket) (bool, error) {
+	probe := q.planProbe(q.index, q.request.Query.Window)
+	if len(probe.groups) > 0 {
+		roster, startTime := q.config.GetRoster(), time.Now()
+		source := q.chooseDriver(roster, nil)
+		if reply := q.runProbe(ctx, roster.Workers[source].Peer, probe); reply != nil {
+			q.recordMissing(source, reply, time.Since(startTime))
+			return false, nil
+		} else if ctx.Err() != nil {
+			return false, ctx.Err()
+		}
+	}
+	arrivalTime := time.Now()
+	if err := ticket.waitForStart(ctx); err != nil {
+		q.isQueued = q.misses.count == 0
+		return false, err
+	}
+	// An outage may have begun while the query was in the queue.
+	if time.Since(arrivalTime) > firstRetryDelay && len(q.planProbe(q.index, q.request.Query.Window).groups) > len(probe.groups) {
+		ticket.finish()
+		return false, nil
+	}
+	return true, nil
 }
 
 func (q *query) maybeRefreshManifest(ctx context.Context) {
@@ -103,7 +134,6 @@ func (q *query) maybeRefreshManifest(ctx context.Context) {
 }
 
 func (q *query) recordCost(reply *driver.Reply) {
-	q.suspects.add(reply.Total.Suspects, 0)
 	q.stats.NetworkBytes += reply.Total.Bytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
 	q.stats.DiskBytes += reply.Total.DiskBytes

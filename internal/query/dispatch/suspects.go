@@ -74,3 +74,44 @@ func listDownWorkers(roster *snapshot.Roster) (down []snapshot.WorkerID) {
 	}
 	return down
 }
+
+// silenceLifetime is how long queries probe a worker of an outage that no query has met since.
+const silenceLifetime = time.Minute
+
+// silenceList remembers the workers whose silence has left an extent without a copy. The catalog may not have them down.
+type silenceList struct {
+	mu          sync.Mutex
+	expiryTimes map[snapshot.WorkerID]time.Time
+}
+
+func (l *silenceList) add(workers []snapshot.WorkerID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.expiryTimes == nil {
+		l.expiryTimes = map[snapshot.WorkerID]time.Time{}
+	}
+	for _, worker := range workers {
+		l.expiryTimes[worker] = time.Now().Add(silenceLifetime)
+	}
+}
+
+func (l *silenceList) remove(workers []snapshot.WorkerID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, worker := range workers {
+		delete(l.expiryTimes, worker)
+	}
+}
+
+// listWithDown returns the workers that are in the list or down, in ascending order.
+func (l *silenceList) listWithDown(roster *snapshot.Roster) (workers []snapshot.WorkerID) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := time.Now()
+	for index, worker := range roster.Workers {
+		if id := snapshot.WorkerID(index); worker.Down || now.Before(l.expiryTimes[id]) {
+			workers = append(workers, id)
+		}
+	}
+	return workers
+}

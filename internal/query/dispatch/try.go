@@ -47,15 +47,15 @@ type attemptEvent struct {
 }
 
 // runTry runs the query on a driver, and on another one if that fails or stalls.
-// It returns neither a reply nor an error if a later try may succeed.
+// It returns neither an answer nor an error if a later try may succeed.
 func (q *query) runTry(ctx context.Context) (*driver.Reply, error) {
 	defer q.calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	events := make(chan attemptEvent)
+	startTime, events := time.Now(), make(chan attemptEvent)
 	attempts := q.maybeStartAttempt(ctx, nil, events)
 	if len(attempts) == 0 {
-		q.recordOutage(nil, errcode.New(errcode.ShardUnavailable, "no worker has joined the cluster"))
+		q.recordDriverFailure(errcode.New(errcode.ShardUnavailable, "no worker has joined the cluster"))
 	}
 	for getBestState(attempts) != liveness.Failed {
 		var event attemptEvent
@@ -63,14 +63,24 @@ func (q *query) runTry(ctx context.Context) (*driver.Reply, error) {
 		case event = <-events:
 		case <-ctx.Done():
 			if getBestState(attempts) >= liveness.Silent {
-				q.recordOutage(nil, attempts[0].err)
+				q.recordDriverFailure(attempts[len(attempts)-1].err)
 			}
 			return nil, ctx.Err()
 		}
-		if event.reply != nil || collective.IsPermanent(event.err) {
-			return event.reply, event.err
-		}
-		if current := event.attempt; !current.hasEnded && ctx.Err() == nil {
+		switch current := event.attempt; {
+		case collective.IsPermanent(event.err):
+			return nil, event.err
+		case event.reply != nil:
+			if q.recordCost(event.reply); len(event.reply.Missing) == 0 {
+				q.recordSuspects(current.worker, event.reply)
+				return event.reply, nil
+			}
+			q.recordMissing(current.worker, event.reply, time.Since(startTime))
+			// Another driver that is already running may reach the data.
+			if current.state, current.hasEnded = liveness.Failed, true; getBestState(attempts) != liveness.Responsive {
+				return nil, nil
+			}
+		case !current.hasEnded && ctx.Err() == nil:
 			current.state, current.hasEnded, current.err = event.state, event.hasEnded, event.err
 			attempts = q.maybeReplaceDriver(ctx, attempts, current, events)
 		}
@@ -95,7 +105,7 @@ func (q *query) maybeReplaceDriver(ctx context.Context, attempts []*attempt, cha
 		attempts = q.maybeStartAttempt(ctx, attempts, events)
 	}
 	if getBestState(attempts) == liveness.Failed {
-		q.recordOutage(nil, changed.err)
+		q.recordDriverFailure(changed.err)
 	}
 	return attempts
 }
@@ -118,42 +128,59 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 	for _, earlier := range attempts {
 		tried = append(tried, earlier.worker)
 	}
-	avoided, excluded := q.suspects.listAvoided(roster, 0), q.suspects.listAvoided(roster, driverExclusion)
-	next := &attempt{worker: chooseDriver(len(roster.Workers), excluded, tried, q.planHash)}
+	avoided, next := q.suspects.listAvoided(roster, 0), &attempt{worker: q.chooseDriver(roster, tried)}
 	peer := roster.Workers[next.worker].Peer
 	watch := q.detector.NewWatch(peer, time.Now(), driverPingInterval)
 	if len(roster.Workers) > 1 {
-		watch.Control = roster.Workers[chooseDriver(len(roster.Workers), excluded, []snapshot.WorkerID{next.worker}, q.planHash)].Peer
+		watch.Control = roster.Workers[q.chooseDriver(roster, []snapshot.WorkerID{next.worker})].Peer
 	}
 	call := &driverCall{
 		Dispatcher: q.Dispatcher, worker: next.worker, index: q.index, tried: tried,
 		request: driver.Request{
 			Query: q.request.Query, Avoided: avoided, Down: listDownWorkers(roster), Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
 			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
+			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window),
 		},
 		directory: q.drivers.getDirectory(roster), views: q.drivers.getViews(q.request.Query.Table),
 		beforeSend: func(byteCount int) { watch.Suspend(time.Duration(byteCount) * requestTimePerByte) },
 	}
+	q.startAttempt(ctx, next, call, watch, events)
+	return append(attempts, next)
+}
+
+// startAttempt runs call and the checks on its driver, which all send their outcomes to events.
+func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCall, watch *liveness.Watch, events chan<- attemptEvent) {
+	peer := call.directory.Peers[next.worker]
 	post := func(event attemptEvent) {
 		select {
 		case events <- event:
 		case <-ctx.Done():
 		}
 	}
-	watchContext, stopWatching := context.WithCancel(ctx)
+	callContext, endCall := context.WithCancel(ctx)
 	q.startCall(post, func() {
-		reply, err := call.run(ctx)
-		stopWatching()
+		reply, err := call.run(callContext)
+		endCall()
 		q.copiedBytes.Add(call.copiedBytes)
 		post(attemptEvent{attempt: next, hasEnded: true, state: liveness.Failed, reply: reply, err: err})
 	})
-	q.startCall(post, func() { q.waitForExchange(watchContext, peer, watch) })
+	q.startCall(post, func() { q.waitForExchange(callContext, peer, watch) })
 	q.startCall(post, func() {
-		watch.Run(watchContext, func(state liveness.State) {
+		watch.Run(callContext, func(state liveness.State) {
 			post(attemptEvent{attempt: next, state: state, err: fmt.Errorf("driver %s is %s according to its pings", peer.Name, state)})
 		})
 	})
-	return append(attempts, next)
+	q.startCall(post, func() {
+		if q.waitForIsolation(callContext, peer) {
+			post(attemptEvent{attempt: next, state: liveness.Lagging, err: fmt.Errorf("driver %s does not reach most workers", peer.Name)})
+		}
+	})
+	q.startCall(post, func() {
+		if reply := q.waitForOutage(callContext, peer); reply != nil {
+			post(attemptEvent{attempt: next, reply: reply})
+			endCall()
+		}
+	})
 }
 
 // startCall runs call beside runTry, which fails if call panics.

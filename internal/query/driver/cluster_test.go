@@ -59,7 +59,9 @@ func newTestCluster(t *testing.T, random *rand.Rand, config Config, batches [][]
 			rows = segmenttest.ListRows(workerBatches)
 		}
 		for _, row := range rows {
-			c.records = append(c.records, row)
+			if c.records = append(c.records, row); row[0].Valid {
+				extent.MinTime, extent.MaxTime = min(extent.MinTime, row[0].Key.Int()), max(extent.MaxTime, row[0].Key.Int())
+			}
 		}
 		store[extent.ID], extent.RecordCount, extents = slices, uint64(len(rows)), append(extents, extent)
 		mux := new(rpc.Mux)

@@ -118,7 +118,7 @@ func (e *execution) expectsLongSeries() bool {
 func (e *execution) measureTimeSpan() float64 {
 	first, last := math.Inf(1), math.Inf(-1)
 	for _, extent := range e.extents {
-		first, last = min(first, float64(extent.minTick)*(1<<tickShift)), max(last, float64(extent.maxTick)*(1<<tickShift))
+		first, last = min(first, float64(extent.minTick)*tickLength), max(last, float64(extent.maxTick)*tickLength)
 	}
 	if window := e.request.Query.Window; window != nil {
 		first, last = max(first, float64(window.Min)), min(last, float64(window.Max))

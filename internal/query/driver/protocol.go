@@ -51,6 +51,8 @@ type Request struct {
 	Owner       ViewOwner `cbor:"10,keyasint"`
 	// MaxResultBytes limits EstimateResultBytes, since the coordinator may have less memory than the driver.
 	MaxResultBytes int64 `cbor:"11,keyasint,omitempty"`
+	// SkippedExtents lists, in ascending order, those that overlap WidenWindow of the query's window, but not the window.
+	SkippedExtents []snapshot.ExtentID `cbor:"15,keyasint,omitempty"`
 	// Generation is that of the coordinator's catalog.
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
 }

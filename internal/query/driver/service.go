@@ -29,6 +29,8 @@ type Config struct {
 	Store     operation.Store
 	// CheckGeneration, if set, refuses the Request.Generation of a replaced coordinator.
 	CheckGeneration func(uint64) error
+	// IsDiskStalled is that of collective.Config.
+	IsDiskStalled func() bool
 	// Summaries and Scratch may be nil.
 	Summaries operation.SummaryStore
 	Scratch   scan.ScratchStore
@@ -72,7 +74,7 @@ func NewService(config Config) *Service {
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
 	s.node = collective.NewNode(collective.Config{
 		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,
-		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad },
+		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad }, IsDiskStalled: config.IsDiskStalled,
 	})
 	return s
 }
@@ -81,6 +83,7 @@ func NewService(config Config) *Service {
 func (s *Service) Register(mux *rpc.Mux) {
 	s.node.Register(mux)
 	Run.Handle(mux, s.run)
+	Probe.Handle(mux, s.serveProbe)
 	Copy.Handle(mux, s.serveCopy)
 	FetchExtents.Handle(mux, s.serveExtents)
 	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
@@ -115,7 +118,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 
 	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down}, deadline)
 	defer root.Close()
-	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectExtents(request.Query.Window)}
+	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectRequestedExtents(request)}
 	if lost := listLostExtents(e.extents); len(lost) > 0 {
 		return &Reply{Missing: lost}, nil
 	}

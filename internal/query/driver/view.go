@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
@@ -48,14 +49,34 @@ type extentView struct {
 	tickRange
 }
 
-// tickShift makes a tick about one second.
-const tickShift = 20
+// tickLength is one second in microseconds, so that ticks select exactly for a window of whole seconds.
+const tickLength = 1_000_000
+
+func getTick(microseconds int64) int64 {
+	if microseconds%tickLength < 0 {
+		return microseconds/tickLength - 1
+	}
+	return microseconds / tickLength
+}
+
+// WidenWindow returns the times that a driver cannot tell from those of window. See Request.SkippedExtents.
+func WidenWindow(window plan.Window) plan.Window {
+	// The first and the last tick begin and end beyond the range of int64.
+	widened := plan.Window{Min: math.MinInt64, Max: math.MaxInt64}
+	if tick := getTick(window.Min); tick > getTick(math.MinInt64) {
+		widened.Min = tick * tickLength
+	}
+	if tick := getTick(window.Max); tick < getTick(math.MaxInt64) {
+		widened.Max = (tick+1)*tickLength - 1
+	}
+	return widened
+}
 
 func newExtentView(extent *snapshot.Extent) *extentView {
 	return &extentView{
 		id: extent.ID, replicas: extent.Replicas, retracted: extent.Retracted,
 		batchCount: extent.BatchCount, recordCount: extent.RecordCount,
-		tickRange: tickRange{extent.MinTime >> tickShift, extent.MaxTime >> tickShift},
+		tickRange: tickRange{getTick(extent.MinTime), getTick(extent.MaxTime)},
 	}
 }
 
@@ -63,7 +84,7 @@ func newExtentView(extent *snapshot.Extent) *extentView {
 type tickRange struct{ minTick, maxTick int64 }
 
 func (r tickRange) overlaps(window *plan.Window) bool {
-	return window.Overlaps(r.minTick<<tickShift, r.maxTick<<tickShift|(1<<tickShift-1))
+	return window == nil || (&plan.Window{Min: getTick(window.Min), Max: getTick(window.Max)}).Overlaps(r.minTick, r.maxTick)
 }
 
 // selectExtents returns the extents that may have records in window; all with records if it is nil.
@@ -80,6 +101,14 @@ func (v *view) selectExtents(window *plan.Window) []*extentView {
 		}
 	}
 	return selected
+}
+
+// selectRequestedExtents returns the extents that request reads.
+func (v *view) selectRequestedExtents(request *Request) []*extentView {
+	return slices.DeleteFunc(v.selectExtents(request.Query.Window), func(extent *extentView) bool {
+		_, isSkipped := slices.BinarySearch(request.SkippedExtents, extent.id)
+		return isSkipped
+	})
 }
 
 // listLostExtents returns the IDs of the extents that have no replica.

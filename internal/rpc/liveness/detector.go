@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -44,12 +45,21 @@ func NewDetector(transport rpc.Transport, method rpc.Method) *Detector {
 
 // Register answers the pings of other nodes. isLoaded, if not nil, says whether the node has a reason to answer late.
 func (d *Detector) Register(mux *rpc.Mux, isLoaded func() bool) {
-	mux.Handle(d.method, func(context.Context, []byte) ([]byte, error) {
+	mux.Handle(d.method, NewPingHandler(isLoaded, nil))
+}
+
+// NewPingHandler returns the handler of Register. While isStalled, if not nil, returns true, it
+// refuses the pings, so that other nodes treat this one as if it were paused.
+func NewPingHandler(isLoaded, isStalled func() bool) rpc.Handler {
+	return func(context.Context, []byte) ([]byte, error) {
+		if isStalled != nil && isStalled() {
+			return nil, errcode.New(errcode.DiskUnavailable, "the disk does not answer")
+		}
 		if isLoaded != nil && isLoaded() {
 			return []byte{1}, nil
 		}
 		return nil, nil
-	})
+	}
 }
 
 // Ping returns nil if peer answers within timeout.

@@ -5,14 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"syscall"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
-// Queries leave one part in scratchReserveDivisor of the disk to the logs and the merges.
-const scratchReserveDivisor = 20
+// Queries leave one part in scratchReserveDivisor of the disk, up to maxScratchReserveBytes, to the logs and the merges.
+const scratchReserveDivisor, maxScratchReserveBytes = 20, 8 << 30
 
 // scratchCheckBytes is how much of a scratch file is written between two checks of the free space.
 const scratchCheckBytes = 16 << 20
@@ -21,9 +22,6 @@ const scratchCheckBytes = 16 << 20
 // The file is not synced. The caller removes it, or else the next start does.
 func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), err error) {
 	fs, name := s.config.FS, path.Join(s.config.Directory, fmt.Sprintf("scratch%d%s", s.scratchFileCount.Add(1), vfs.TemporarySuffix))
-	if err := checkScratchSpace(fs, name); err != nil {
-		return nil, nil, err
-	}
 	var file vfs.Reader
 	owner := s.cache.NewOwner()
 	removeFile := func() {
@@ -37,7 +35,7 @@ func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefi
 			removeFile()
 		}
 	}()
-	if err := writeUnsyncedFile(fs, name, encode); err != nil {
+	if err := writeUnsyncedFile(&scratchWriter{fs: fs, name: name, stalls: s.stalls}, encode); err != nil {
 		return nil, nil, err
 	}
 	opened, err := fs.Open(name)
@@ -53,8 +51,8 @@ func (s *Store) WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefi
 }
 
 func checkScratchSpace(fs vfs.FS, name string) error {
-	if space, err := fs.GetSpace(path.Dir(name)); err == nil && space.FreeBytes < space.TotalBytes/scratchReserveDivisor {
-		return errcode.New(errcode.Overloaded, "the query exceeds the memory, and the disk has only %d free bytes", space.FreeBytes)
+	if space, err := fs.GetSpace(path.Dir(name)); err == nil && space.FreeBytes < min(space.TotalBytes/scratchReserveDivisor, maxScratchReserveBytes) {
+		return errcode.New(errcode.ScratchFull, "the query exceeds the memory, and the disk has only %d free bytes", space.FreeBytes)
 	}
 	return nil
 }
@@ -63,11 +61,22 @@ func checkScratchSpace(fs vfs.FS, name string) error {
 type scratchWriter struct {
 	fs             vfs.FS
 	name           string
+	stalls         *vfs.StallMonitor
 	file           vfs.File
 	uncheckedBytes int
 }
 
+func (w *scratchWriter) createFile() (err error) {
+	defer w.stalls.BeginCall()()
+	if err := checkScratchSpace(w.fs, w.name); err != nil {
+		return err
+	}
+	w.file, err = w.fs.Create(w.name)
+	return err
+}
+
 func (w *scratchWriter) Write(data []byte) (int, error) {
+	defer w.stalls.BeginCall()()
 	if w.uncheckedBytes += len(data); w.uncheckedBytes >= scratchCheckBytes {
 		w.uncheckedBytes = 0
 		if err := checkScratchSpace(w.fs, w.name); err != nil {
@@ -77,13 +86,12 @@ func (w *scratchWriter) Write(data []byte) (int, error) {
 	return w.file.Write(data)
 }
 
-func writeUnsyncedFile(fs vfs.FS, name string, encode func(*pagefile.Writer) error) error {
-	file, err := fs.Create(name)
-	if err != nil {
+func writeUnsyncedFile(output *scratchWriter, encode func(*pagefile.Writer) error) error {
+	if err := output.createFile(); err != nil {
 		return newScratchError(err)
 	}
-	defer file.Close() // Checksums detect what a failed close has lost.
-	buffer := bufio.NewWriter(&scratchWriter{fs: fs, name: name, file: file})
+	defer output.file.Close() // Checksums detect what a failed close has lost.
+	buffer := bufio.NewWriter(output)
 	writer := pagefile.NewWriter(buffer, nil)
 	if err := encode(writer); err != nil {
 		return err
@@ -96,5 +104,8 @@ func writeUnsyncedFile(fs vfs.FS, name string, encode func(*pagefile.Writer) err
 
 // newScratchError lets the other copy answer.
 func newScratchError(cause error) error {
+	if errcode.Get(cause) == errcode.ScratchFull || errors.Is(cause, syscall.ENOSPC) {
+		return errcode.New(errcode.ScratchFull, "%w", cause)
+	}
 	return errcode.New(errcode.ShardUnavailable, "write a scratch file: %w", cause)
 }

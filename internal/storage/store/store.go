@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -42,6 +43,8 @@ type Store struct {
 	// diskErrors tells MonitorDisk that a read or a write has failed.
 	diskErrors    wakeup.Signal
 	isDiskFailing atomic.Bool
+	// stalls times the calls that a query may wait for: all reads, and the writes of scratch files.
+	stalls *vfs.StallMonitor
 	// progress announces the end of each task to waiting queries and writers.
 	progress   broadcast
 	taskCounts [taskKindCount]atomic.Int64
@@ -66,6 +69,8 @@ type Store struct {
 // Open recovers the copies in config.Directory from their logs and the metadata of
 // their segments. Recovered copies refuse appends, because a restart seals their extents.
 func Open(config Config) (*Store, error) {
+	stalls := new(vfs.StallMonitor)
+	config.FS = stalls.MonitorReads(config.FS)
 	config = config.applyDefaults()
 	files := newIndexedFS(config.FS)
 	config.FS = files
@@ -82,7 +87,7 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		config: config, files: files, directoryLock: directoryLock, cache: newSharedCache(config.Resources.Memory), wakeups: wakeup.NewSignal(),
 		prebuilder: newPrebuilder(config.Resources.Memory), summaryStartTime: time.Now().Add(config.Policy.SummaryDelay),
-		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(),
+		replicas: map[snapshot.ExtentID]*replica{}, pending: map[snapshot.ExtentID]*replica{}, diskErrors: wakeup.NewSignal(), stalls: stalls,
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if err := s.recoverReplicas(); err != nil {
@@ -110,6 +115,12 @@ func (s *Store) Close() {
 	}
 	_ = s.directoryLock.Close()
 }
+
+// stallTimeout is far above the time of one call on a disk that is merely busy.
+const stallTimeout = 5 * time.Second
+
+// IsDiskStalled reports whether a call that queries may depend on has been waiting for the disk for stallTimeout.
+func (s *Store) IsDiskStalled() bool { return s.stalls.GetLongestWait() >= stallTimeout }
 
 func (s *Store) findReplica(extent snapshot.ExtentID) *replica {
 	s.mu.RLock()

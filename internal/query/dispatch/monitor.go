@@ -1,0 +1,59 @@
+package dispatch
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
+)
+
+const (
+	// monitorInterval is the time between two checks of a running query. Most queries end before the first.
+	monitorInterval = time.Second
+	// sampledWorkerCount workers, spread over all IDs and so over the racks, stand for the cluster.
+	sampledWorkerCount = 5
+)
+
+// waitForOutage returns a reply with missing extents once the driver at peer reaches no copy of one, or nil when ctx ends.
+// A query may be waiting for the driver's lock, behind others that would each take seconds to find the same outage.
+func (q *query) waitForOutage(ctx context.Context, peer rpc.Peer) *driver.Reply {
+	for clock.Sleep(ctx, monitorInterval) == nil {
+		if reply := q.runProbe(ctx, peer, q.planProbe(q.index, q.request.Query.Window)); reply != nil {
+			return reply
+		}
+	}
+	return nil
+}
+
+// waitForIsolation reports whether, before ctx ended, the driver at peer has twice missed most workers while the coordinator reached them.
+func (q *query) waitForIsolation(ctx context.Context, peer rpc.Peer) bool {
+	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
+		sample := q.sampleOtherWorkers(peer)
+		isDriverIsolated := func() bool {
+			unreachable, err := q.findUnreachableFrom(ctx, peer, sample)
+			return err == nil && 2*len(unreachable) > len(sample)
+		}
+		if isDriverIsolated() && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && isDriverIsolated() {
+			return true
+		}
+	}
+	return false
+}
+
+// sampleOtherWorkers returns some workers that are not down, each as a group of its own.
+func (q *query) sampleOtherWorkers(excluded rpc.Peer) [][]rpc.Peer {
+	var peers []rpc.Peer
+	for _, worker := range q.config.GetRoster().Workers {
+		if !worker.Down && worker.Peer != excluded {
+			peers = append(peers, worker.Peer)
+		}
+	}
+	sample := make([][]rpc.Peer, min(len(peers), sampledWorkerCount))
+	for index := range sample {
+		sample[index] = []rpc.Peer{peers[index*len(peers)/len(sample)]}
+	}
+	return sample
+}

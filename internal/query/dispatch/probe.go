@@ -1,0 +1,122 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
+)
+
+const (
+	// maxProbedGroups bounds the connections that a probe opens. One unreachable extent is enough to stop a query.
+	maxProbedGroups = 64
+	// probeCallTimeout leaves a worker the time to reply after its pings.
+	probeCallTimeout = liveness.ProbeTimeout + time.Second
+)
+
+// replicaProbe finds out with pings, which need no slot and no lock, whether some extents have a reachable copy.
+type replicaProbe struct {
+	// groups has the distinct lists of replicas, and extents those that each stores.
+	groups  [][]rpc.Peer
+	extents [][]*snapshot.Extent
+}
+
+func newReplicaProbe(extents []*snapshot.Extent, roster *snapshot.Roster) (probe replicaProbe) {
+	groupIndexes := map[string]int{}
+	for _, extent := range extents {
+		key := fmt.Sprint(extent.Replicas)
+		index, isKnown := groupIndexes[key]
+		if !isKnown && len(probe.groups) == maxProbedGroups {
+			break
+		}
+		if !isKnown {
+			index, groupIndexes[key] = len(probe.groups), len(probe.groups)
+			probe.groups, probe.extents = append(probe.groups, listPeers(roster, extent.Replicas)), append(probe.extents, nil)
+		}
+		probe.extents[index] = append(probe.extents[index], extent)
+	}
+	return probe
+}
+
+// listPeers leaves out the workers that are newer than roster.
+func listPeers(roster *snapshot.Roster, workers []snapshot.WorkerID) (peers []rpc.Peer) {
+	for _, worker := range workers {
+		if int(worker) < len(roster.Workers) {
+			peers = append(peers, roster.Workers[worker].Peer)
+		}
+	}
+	return peers
+}
+
+// newMissingReply returns what a driver would reply about the groups with the indexes unreachable, or nil if there are none.
+func (p replicaProbe) newMissingReply(unreachable []int) *driver.Reply {
+	if len(unreachable) == 0 {
+		return nil
+	}
+	reply := new(driver.Reply)
+	var silentWorkers []snapshot.WorkerID
+	for _, index := range unreachable {
+		silentWorkers = append(silentWorkers, p.extents[index][0].Replicas...)
+		for _, extent := range p.extents[index] {
+			reply.Missing = append(reply.Missing, extent.ID)
+		}
+	}
+	slices.Sort(reply.Missing)
+	slices.Sort(silentWorkers)
+	reply.Total.SilentWorkers = slices.Compact(silentWorkers)
+	return reply
+}
+
+// planProbe returns the probe of the extents in window whose every replica is down, or was silent in a recent outage.
+func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replicaProbe {
+	roster := d.config.GetRoster()
+	if roster == nil {
+		return replicaProbe{}
+	}
+	doubted := d.silentWorkers.listWithDown(roster)
+	if len(doubted) == 0 {
+		return replicaProbe{}
+	}
+	isTrusted := func(worker snapshot.WorkerID) bool {
+		_, isDoubted := slices.BinarySearch(doubted, worker)
+		return !isDoubted
+	}
+	return newReplicaProbe(index.filterExtents(window, func(extent *snapshot.Extent) bool { return !slices.ContainsFunc(extent.Replicas, isTrusted) }), roster)
+}
+
+// findUnreachableFrom returns the indexes of the groups of which source reaches no peer.
+func (d *Dispatcher) findUnreachableFrom(ctx context.Context, source rpc.Peer, groups [][]rpc.Peer) ([]int, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeCallTimeout)
+	defer cancel()
+	reply, err := driver.Probe.Call(ctx, d.config.Transport, source, &groups)
+	if err != nil {
+		return nil, err
+	}
+	return reply.UnreachableGroups, nil
+}
+
+// runProbe returns a reply with the extents that source cannot reach, or nil. If source fails, the coordinator sends the pings.
+func (d *Dispatcher) runProbe(ctx context.Context, source rpc.Peer, probe replicaProbe) *driver.Reply {
+	if len(probe.groups) == 0 {
+		return nil
+	}
+	unreachable, err := d.findUnreachableFrom(ctx, source, probe.groups)
+	if err != nil {
+		unreachable = d.detector.FindUnreachableGroups(ctx, probe.groups, liveness.ProbeTimeout)
+	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	if len(unreachable) == 0 {
+		for _, extents := range probe.extents {
+			d.silentWorkers.remove(extents[0].Replicas)
+		}
+	}
+	return probe.newMissingReply(unreachable)
+}
