@@ -74,6 +74,9 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState, isHedge
 
 func (g *gathering) startCalls(ctx context.Context, child *childState, next *attempt, delay time.Duration) {
 	for index := range next.calls {
+		if next.calls[index].request.role != roleLeaf {
+			g.unreportedCount++
+		}
 		g.startGoroutine(ctx, func() {
 			if delay > 0 && clock.Sleep(ctx, delay) != nil {
 				return
@@ -94,7 +97,7 @@ func (p *parent) send(ctx context.Context, next call) (*reply, error) {
 		return nil, err
 	}
 	request := &next.request
-	request.sender, request.isLocal = p.node.config.Self, peer == p.node.config.Self
+	request.recipient, request.sender, request.isLocal = next.worker, p.node.config.Self, peer == p.node.config.Self
 	if !p.deadline.IsZero() {
 		request.timeout = clock.GetCalleeTimeout(p.deadline)
 	}
@@ -105,7 +108,7 @@ func (p *parent) send(ctx context.Context, next call) (*reply, error) {
 	if request.role == roleAggregator || request.role == roleColumn {
 		request.listSource, request.list = p.self, p.session.lists.prepareToSend(request.list, next.worker)
 	}
-	encoded, err := p.node.config.Transport.Call(ctx, peer, lane, methodServe, request.encode())
+	encoded, err := p.node.ledger.Call(ctx, peer, lane, methodServe, request.encode())
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +128,8 @@ func (g *gathering) handleOutcome(ctx context.Context, result outcome) {
 	if result.reply != nil {
 		if call.request.role == roleLeaf {
 			result.reply.stats.SlowestWorker, result.reply.stats.SlowestDuration = call.worker, result.elapsed
+		} else {
+			g.unreportedCount--
 		}
 		g.stats.Add(result.reply.stats)
 	}
@@ -203,11 +208,9 @@ func (g *gathering) finishChild(child *childState) {
 // acceptAttempt takes the results of winner, and of no other attempt at child.
 func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 	g.finishChild(child)
-	subtreeBytes := uint64(0)
 	for _, result := range winner.replies {
 		g.partials = append(g.partials, result.partial)
 		g.coverage.add(result.coverage)
-		subtreeBytes += result.stats.Bytes
 	}
 	isOvertaken := true
 	for _, other := range child.attempts {
@@ -215,8 +218,6 @@ func (g *gathering) acceptAttempt(child *childState, winner *attempt) {
 		if other == winner || other.hasFailed {
 			continue
 		}
-		// An abandoned subtree cannot report its bytes, so it is charged as much as the winner's.
-		g.stats.Bytes += subtreeBytes
 		if isOvertaken && len(other.calls) == 1 {
 			g.addSuspect(other.calls[0].worker)
 		}

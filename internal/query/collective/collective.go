@@ -58,6 +58,7 @@ type Node struct {
 	sessions *sessionTable
 	queries  *queryCounter
 	detector *liveness.Detector
+	ledger   *Ledger
 
 	directories *lru.Cache[uint32, Directory]
 	// fetchingDirectory is held by the fetch whose result other callers wait for.
@@ -72,6 +73,7 @@ const (
 	methodHedge
 	methodPing
 	methodReportOutage
+	methodCollectTraffic
 )
 
 // NewDetector returns a failure detector for the nodes of collectives.
@@ -83,10 +85,12 @@ func NewDetector(transport rpc.Transport) *liveness.Detector {
 func NewNode(config Config) *Node {
 	sessions := &sessionTable{config: &config}
 	config.Memory.SetCacheEvictor(memory.Query, sessions.evictCaches)
+	ledger := &Ledger{self: config.Self, transport: config.Transport}
 	return &Node{
 		config:            config,
 		sessions:          sessions,
-		detector:          NewDetector(config.Transport),
+		detector:          NewDetector(ledger),
+		ledger:            ledger,
 		queries:           newQueryCounter(config.Seed),
 		directories:       lru.New[uint32, Directory](maxCachedDirectories),
 		fetchingDirectory: semaphore.NewWeighted(1),
@@ -95,16 +99,20 @@ func NewNode(config Config) *Node {
 
 // Register adds the node's handlers to mux.
 func (n *Node) Register(mux *rpc.Mux) {
-	mux.Handle(methodServe, n.serveEncoded)
-	fetchDirectory.Handle(mux, n.serveDirectory)
-	fetchList.Handle(mux, n.serveList)
-	requestHedge.Handle(mux, n.serveHedge)
-	reportOutage.Handle(mux, n.serveOutageReport)
-	mux.Handle(methodPing, liveness.NewPingHandler(n.config.IsLoaded, n.config.IsDiskStalled))
+	n.ledger.Handle(mux, methodServe, n.serveEncoded)
+	n.ledger.Handle(mux, methodFetchDirectory, fetchDirectory.NewHandler(n.serveDirectory))
+	n.ledger.Handle(mux, methodFetchList, fetchList.NewHandler(n.serveList))
+	n.ledger.Handle(mux, methodHedge, requestHedge.NewHandler(n.serveHedge))
+	n.ledger.Handle(mux, methodReportOutage, reportOutage.NewHandler(n.serveOutageReport))
+	n.ledger.Handle(mux, methodPing, liveness.NewPingHandler(n.config.IsLoaded, n.config.IsDiskStalled))
+	collectTraffic.Handle(mux, n.ledger.serveTraffic)
 }
 
 // GetDetector returns the node's failure detector.
 func (n *Node) GetDetector() *liveness.Detector { return n.detector }
+
+// GetLedger returns the transport that counts the node's calls for their queries.
+func (n *Node) GetLedger() *Ledger { return n.ledger }
 
 // Close releases what queries have cached on the node.
 func (n *Node) Close() { n.sessions.close() }

@@ -138,7 +138,7 @@ func (n *Node) FetchDirectory(ctx context.Context, digest uint32, source rpc.Pee
 	if directory := n.FindDirectory(digest); directory != nil {
 		return directory, nil
 	}
-	directory, err := fetchDirectory.Call(ctx, n.config.Transport, source, &digest)
+	directory, err := fetchDirectory.Call(ctx, n.ledger, source, &digest)
 	if err == nil {
 		n.PutDirectory(directory)
 	}
@@ -150,4 +150,9 @@ func (d *Directory) getPeer(worker snapshot.WorkerID) (rpc.Peer, error) {
 		return rpc.Peer{}, errcode.New(errcode.Unreachable, "worker %d is not among the directory's %d workers", worker, len(d.Peers))
 	}
 	return d.Peers[worker], nil
+}
+
+// findWorker returns the ID of peer, or 0 if the directory lacks it.
+func (d *Directory) findWorker(peer rpc.Peer) snapshot.WorkerID {
+	return snapshot.WorkerID(max(0, slices.Index(d.Peers, peer)))
 }

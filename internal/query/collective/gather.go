@@ -24,6 +24,8 @@ type gathering struct {
 	children  []childState
 	doneCount int
 	missing   missingData
+	// unreportedCount counts the calls to other parents that have brought no reply.
+	unreportedCount int
 	// err ends the wait at once.
 	err error
 
@@ -83,6 +85,7 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	if g.err == nil && !g.missing.isEmpty() {
 		g.err = p.newMissingError(g.missing)
 	}
+	g.stats.HasLostReports = g.stats.HasLostReports || g.unreportedCount > 0
 	return g.gathered, g.err
 }
 

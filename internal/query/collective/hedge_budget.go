@@ -99,6 +99,6 @@ func (p *parent) isHedgeAllowed(ctx context.Context, worker snapshot.WorkerID, t
 	if err != nil {
 		return false
 	}
-	isAllowed, err := requestHedge.Call(ctx, p.node.config.Transport, root, &hedgeRequest{Query: p.envelope.query, Worker: worker, TaskCount: taskCount, Cause: cause})
+	isAllowed, err := requestHedge.Call(ctx, p.node.ledger, root, &hedgeRequest{Query: p.envelope.query, Worker: worker, TaskCount: taskCount, Cause: cause})
 	return err == nil && *isAllowed
 }

@@ -69,6 +69,8 @@ type request struct {
 	rows []gridRow
 	// sender has the Directory. Leaves need none.
 	sender rpc.Peer
+	// recipient is the Origin.Caller of the calls that the request causes. Leaves make none.
+	recipient snapshot.WorkerID
 }
 
 type reply struct {
@@ -91,6 +93,7 @@ func (r *request) encode() []byte {
 	if r.role != roleLeaf {
 		writer.PutString(r.sender.Name)
 		writer.PutString(r.sender.Address)
+		writer.PutUint(uint64(r.recipient))
 		writer.PutUint(uint64(r.directory))
 		writer.PutUint(uint64(r.timeout))
 		wire.PutList(writer, r.avoided)
@@ -116,7 +119,7 @@ func decodeRequest(encoded []byte) (*request, error) {
 	r.operation = reader.ReadBytes()
 	if r.role != roleLeaf {
 		r.sender = rpc.Peer{Name: reader.ReadString(), Address: reader.ReadString()}
-		r.directory = uint32(reader.ReadUint())
+		r.recipient, r.directory = snapshot.WorkerID(reader.ReadUint()), uint32(reader.ReadUint())
 		r.timeout = time.Duration(reader.ReadUint())
 		r.avoided = wire.ReadList[snapshot.WorkerID](reader)
 		r.concurrency, r.isNarrow = int(reader.ReadUint()), reader.ReadBool()
@@ -135,6 +138,8 @@ func (r *reply) encode() []byte {
 	wire.PutList(writer, r.missing.extents)
 	wire.PutList(writer, r.missing.lists)
 	writer.PutUint(r.stats.Bytes)
+	writer.PutBool(r.stats.HasLostReports)
+	wire.PutList(writer, r.stats.CancelingWorkers)
 	writer.PutUint(r.stats.MaxNodeBytes)
 	writer.PutUint(r.stats.DiskBytes)
 	writer.PutUint(r.stats.HedgeCount)
@@ -154,16 +159,18 @@ func decodeReply(encoded []byte) (*reply, error) {
 		coverage: coverage{recordCount: reader.ReadUint(), digest: uint32(reader.ReadUint())},
 		missing:  missingData{wire.ReadList[snapshot.ExtentID](reader), wire.ReadList[listID](reader)},
 		stats: Stats{
-			Bytes:           reader.ReadUint(),
-			MaxNodeBytes:    reader.ReadUint(),
-			DiskBytes:       reader.ReadUint(),
-			HedgeCount:      reader.ReadUint(),
-			Suspects:        wire.ReadList[snapshot.WorkerID](reader),
-			FailedWorkers:   wire.ReadList[snapshot.WorkerID](reader),
-			SilentWorkers:   wire.ReadList[snapshot.WorkerID](reader),
-			HasTimedOut:     reader.ReadBool(),
-			SlowestWorker:   snapshot.WorkerID(reader.ReadUint()),
-			SlowestDuration: time.Duration(reader.ReadUint()) * time.Microsecond,
+			Bytes:            reader.ReadUint(),
+			HasLostReports:   reader.ReadBool(),
+			CancelingWorkers: wire.ReadList[snapshot.WorkerID](reader),
+			MaxNodeBytes:     reader.ReadUint(),
+			DiskBytes:        reader.ReadUint(),
+			HedgeCount:       reader.ReadUint(),
+			Suspects:         wire.ReadList[snapshot.WorkerID](reader),
+			FailedWorkers:    wire.ReadList[snapshot.WorkerID](reader),
+			SilentWorkers:    wire.ReadList[snapshot.WorkerID](reader),
+			HasTimedOut:      reader.ReadBool(),
+			SlowestWorker:    snapshot.WorkerID(reader.ReadUint()),
+			SlowestDuration:  time.Duration(reader.ReadUint()) * time.Microsecond,
 		},
 		partial: reader.ReadBytes(),
 	}

@@ -16,6 +16,7 @@ import (
 type outageReport struct {
 	_       struct{} `cbor:",toarray"`
 	Query   queryID
+	Root    snapshot.WorkerID
 	Extents []snapshot.ExtentID
 	// SilentWorkers are the replicas of Extents that do not answer pings. The others have failed the task.
 	SilentWorkers []snapshot.WorkerID
@@ -30,7 +31,7 @@ func (n *Node) serveOutageReport(ctx context.Context, report *outageReport) (*st
 	session := n.sessions.open(report.Query, 0)
 	defer n.sessions.release(session)
 	rounds := session.rounds.listRunning()
-	unreachable := n.detector.FindUnreachableGroups(rpc.WithMeter(ctx, &session.meter), [][]rpc.Peer{report.Peers}, liveness.ProbeTimeout)
+	unreachable := n.detector.FindUnreachableGroups(withCaller(ctx, report.Root), [][]rpc.Peer{report.Peers}, liveness.ProbeTimeout)
 	if len(unreachable) > 0 && ctx.Err() == nil {
 		for _, reports := range rounds {
 			select {
@@ -81,7 +82,7 @@ func (g *gathering) abandonFailedChild(ctx context.Context, child *childState) {
 	report := g.newOutageReport(child)
 	g.startGoroutine(ctx, func() {
 		if root, err := g.directory.getPeer(g.envelope.root); err == nil && len(report.Extents) > 0 {
-			_, _ = reportOutage.Call(ctx, g.node.config.Transport, root, report) // Without it, the replies take the outage to the root.
+			_, _ = reportOutage.Call(ctx, g.node.ledger, root, report) // Without it, the replies take the outage to the root.
 		}
 		g.post(ctx, func() {
 			if child.isReporting = false; child.isDone || g.getState(child) != liveness.Failed {
@@ -98,7 +99,7 @@ func (g *gathering) abandonFailedChild(ctx context.Context, child *childState) {
 
 // newOutageReport returns a report without extents unless child is a leaf.
 func (g *gathering) newOutageReport(child *childState) *outageReport {
-	report := &outageReport{Query: g.envelope.query}
+	report := &outageReport{Query: g.envelope.query, Root: g.envelope.root}
 	if child.attempts[0].calls[0].request.role != roleLeaf {
 		return report
 	}

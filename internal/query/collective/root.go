@@ -10,7 +10,6 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // Health is what a query knows of the workers when it starts. It selects replicas and roles, and cannot change an answer.
@@ -88,7 +87,8 @@ func (r *Root) runRound(
 	}
 	replyMemory := r.session.newReservation()
 	defer replyMemory.Release()
-	callContext := memory.WithReservation(rpc.WithMeter(ctx, &r.session.meter), replyMemory)
+	ctx = withCaller(ctx, r.directory.findWorker(r.node.config.Self))
+	callContext := memory.WithReservation(ctx, replyMemory)
 	shared.query, shared.directory = r.session.id, r.directory.Digest
 	shared.finishedBelow, shared.concurrency = r.node.queries.describeRunning()
 	for {
@@ -105,7 +105,7 @@ func (r *Root) runRound(
 		gathered, err := p.gather(callContext, plan(p, tasks))
 		removeRound()
 		stats.Add(gathered.stats)
-		r.session.reportBytes(&stats)
+		r.node.reportBytes(ctx, r.session, false, &stats)
 		hasTimeLeft := !stats.HasTimedOut && (r.deadline.IsZero() || time.Now().Before(r.deadline))
 		if r.recordFailures(gathered.stats.Suspects, err, isolatedCount) && hasTimeLeft && !hasSilentPart(parts, gathered.stats.SilentWorkers) {
 			continue

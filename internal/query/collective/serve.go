@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
-	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 const (
@@ -30,6 +28,7 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if err != nil {
 		return nil, fmt.Errorf("collective request: %w", err)
 	}
+	ctx = withCaller(ctx, request.recipient)
 	session := n.sessions.open(request.query, request.finishedBelow)
 	defer n.sessions.release(session)
 	reservation := session.newReservation()
@@ -42,7 +41,7 @@ func (n *Node) serveEncoded(ctx context.Context, encoded []byte) ([]byte, error)
 	if !request.isLocal {
 		session.servedBytes.Add(uint64(len(encoded) + len(reply.partial) + frameOverheadBytes))
 	}
-	session.reportBytes(&reply.stats)
+	n.reportBytes(ctx, session, request.role == roleLeaf, &reply.stats)
 	return reply.encode(), nil
 }
 
@@ -63,7 +62,6 @@ func (n *Node) serve(ctx context.Context, session *Session, request *request) (*
 	if request.role == roleLeaf {
 		return n.serveLeaf(ctx, session, request, operator)
 	}
-	ctx = rpc.WithMeter(ctx, &session.meter)
 	directory, err := n.FetchDirectory(ctx, request.directory, request.sender)
 	if err != nil {
 		return nil, err
@@ -103,7 +101,7 @@ type parent struct {
 
 func (n *Node) newParent(session *Session, directory *Directory, envelope envelope) *parent {
 	p := &parent{node: n, session: session, directory: directory, envelope: envelope}
-	p.self = snapshot.WorkerID(max(0, slices.Index(directory.Peers, n.config.Self)))
+	p.self = directory.findWorker(n.config.Self)
 	if envelope.timeout > 0 {
 		p.deadline = time.Now().Add(envelope.timeout)
 	}

@@ -2,7 +2,6 @@ package collective
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/memory"
-	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
@@ -23,12 +21,8 @@ type Session struct {
 	memory *memory.Reservation
 	// access stands for the query in the page cache, and counts its reads from the disk.
 	access *pagecache.Access
-	// meter counts the calls that the node made, and servedBytes those that it served.
-	meter       rpc.Meter
+	// servedBytes counts the requests that the node served, and their replies.
 	servedBytes atomic.Uint64
-	// reportedBytes is the part of meter that replies have already reported.
-	reportedBytes uint64
-	reportMu      sync.Mutex
 
 	// values belongs to the operators.
 	values, leafResults, relayResults valueCache
@@ -75,16 +69,4 @@ func (s *Session) close() {
 // function that build returns, if any, runs when the value is evicted or the session ends.
 func Load[T any](ctx context.Context, session *Session, key string, build func() (T, func(), error)) (content T, unpin func(), err error) {
 	return loadValue(ctx, &session.values, key, build)
-}
-
-// reportBytes adds to stats what the node's calls have moved since its last
-// report. A reply that arrives late is thus counted by the node's next report.
-func (s *Session) reportBytes(stats *Stats) {
-	s.reportMu.Lock()
-	defer s.reportMu.Unlock()
-	calledBytes := s.meter.Sent.Load() + s.meter.Received.Load()
-	stats.Bytes += calledBytes - s.reportedBytes
-	s.reportedBytes = calledBytes
-	stats.DiskBytes += uint64(s.access.TakeDiskBytes())
-	stats.MaxNodeBytes = max(stats.MaxNodeBytes, calledBytes+s.servedBytes.Load())
 }

@@ -12,6 +12,10 @@ type Stats struct {
 	_ struct{} `cbor:",toarray"`
 	// Bytes counts each byte sent between the nodes once.
 	Bytes uint64
+	// HasLostReports states that Bytes lacks the calls of a parent whose reply did not arrive. CollectTraffic finds them.
+	HasLostReports bool
+	// CancelingWorkers have canceled calls, whose answers Bytes may lack.
+	CancelingWorkers []snapshot.WorkerID
 	// MaxNodeBytes is the most that one node has sent plus received for the whole query.
 	MaxNodeBytes uint64
 	// DiskBytes is what the nodes have read from their disks.
@@ -33,6 +37,8 @@ type Stats struct {
 // Add includes other, which describes different calls.
 func (s *Stats) Add(other Stats) {
 	s.Bytes += other.Bytes
+	s.HasLostReports = s.HasLostReports || other.HasLostReports
+	s.CancelingWorkers = computeUnion(s.CancelingWorkers, other.CancelingWorkers)
 	s.MaxNodeBytes = max(s.MaxNodeBytes, other.MaxNodeBytes)
 	s.DiskBytes += other.DiskBytes
 	s.HedgeCount += other.HedgeCount

@@ -141,7 +141,7 @@ func (p *parent) resolveList(ctx context.Context, list taskList, source snapshot
 	if err != nil {
 		return list, err
 	}
-	encoded, err := fetchList.Call(ctx, p.node.config.Transport, peer, &listRequest{Query: p.envelope.query, List: list.id})
+	encoded, err := fetchList.Call(ctx, p.node.ledger, peer, &listRequest{Query: p.envelope.query, List: list.id})
 	if err != nil {
 		return list, err
 	}

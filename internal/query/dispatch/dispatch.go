@@ -9,7 +9,9 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -45,6 +47,9 @@ type Dispatcher struct {
 	suspects  suspectList
 	// silentWorkers lets the queries that need the same unreachable copies learn from the first.
 	silentWorkers silenceList
+	// The accounts of queries count up from firstAccount, which is random so that those of coordinators differ.
+	firstAccount uint32
+	queryCount   atomic.Uint32
 	// indexes holds the latest index of each table.
 	indexes *lru.Cache[schema.TableID, manifestIndex]
 }
@@ -53,11 +58,12 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.MinTransferEntries = cmp.Or(config.MinTransferEntries, defaultMinTransferEntries)
 	return &Dispatcher{
-		config:    config,
-		admission: newAdmission(),
-		detector:  collective.NewDetector(config.Transport),
-		drivers:   newDriverTable(),
-		indexes:   lru.New[schema.TableID, manifestIndex](maxKnownTables),
+		config:       config,
+		admission:    newAdmission(),
+		detector:     collective.NewDetector(config.Transport),
+		drivers:      newDriverTable(),
+		indexes:      lru.New[schema.TableID, manifestIndex](maxKnownTables),
+		firstAccount: rand.Uint32(),
 	}
 }
 
@@ -151,7 +157,7 @@ func (d *Dispatcher) Run(ctx context.Context, request Request) (*Result, error) 
 	} else if err != nil {
 		return nil, err
 	}
-	return q.newResult(reply), nil
+	return q.newResult(ctx, reply), nil
 }
 
 // answerEmptyTable needs no driver, so it also answers before any worker has joined.

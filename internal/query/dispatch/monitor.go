@@ -17,23 +17,23 @@ const (
 	sampledWorkerCount = 5
 )
 
-// waitForOutage returns a reply with missing extents once the driver at peer reaches no copy of one, or nil when ctx ends.
+// waitForOutage returns a reply with missing extents once the driver source reaches no copy of one, or nil when ctx ends.
 // A query may be waiting for the driver's lock, behind others that would each take seconds to find the same outage.
-func (q *query) waitForOutage(ctx context.Context, peer rpc.Peer) *driver.Reply {
+func (q *query) waitForOutage(ctx context.Context, source probeSource) *driver.Reply {
 	for clock.Sleep(ctx, monitorInterval) == nil {
-		if reply := q.runProbe(ctx, peer, q.planProbe(q.index, q.request.Query.Window)); reply != nil {
+		if reply := q.runProbe(ctx, source, q.planProbe(q.index, q.request.Query.Window)); reply != nil {
 			return reply
 		}
 	}
 	return nil
 }
 
-// waitForIsolation reports whether, before ctx ended, the driver at peer has twice missed most workers while the coordinator reached them.
-func (q *query) waitForIsolation(ctx context.Context, peer rpc.Peer) bool {
+// waitForIsolation reports whether, before ctx ended, the driver source has twice missed most workers while the coordinator reached them.
+func (q *query) waitForIsolation(ctx context.Context, source probeSource) bool {
 	for delay := monitorInterval; clock.Sleep(ctx, delay) == nil; delay = min(2*delay, 4*monitorInterval) {
-		sample := q.sampleOtherWorkers(peer)
+		sample := q.sampleOtherWorkers(source.peer)
 		isDriverIsolated := func() bool {
-			unreachable, err := q.findUnreachableFrom(ctx, peer, sample)
+			unreachable, err := q.findUnreachableFrom(ctx, source, sample)
 			return err == nil && 2*len(unreachable) > len(sample)
 		}
 		if isDriverIsolated() && 2*len(q.detector.FindUnreachableGroups(ctx, sample, liveness.ProbeTimeout)) < len(sample) && isDriverIsolated() {

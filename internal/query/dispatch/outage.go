@@ -84,7 +84,7 @@ const diagnosisTimeout = 750 * time.Millisecond
 // diagnoseTimeout pings the replicas if the query's time was too short to find an outage, or to ask a second driver about one.
 func (q *query) diagnoseTimeout(ctx context.Context) {
 	roster := q.config.GetRoster()
-	if roster == nil || q.isQueued || !q.detector.IsSilenceConclusive(diagnosisTimeout) {
+	if roster == nil || q.isQueued || q.detector.GetRoundTripAllowance() > diagnosisTimeout {
 		return
 	}
 	if q.outage.isCurrent() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/query/plan"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -90,11 +91,19 @@ func (d *Dispatcher) planProbe(index manifestIndex, window *plan.Window) replica
 	return newReplicaProbe(index.filterExtents(window, func(extent *snapshot.Extent) bool { return !slices.ContainsFunc(extent.Replicas, isTrusted) }), roster)
 }
 
+// probeSource is the worker that sends the pings of a probe.
+type probeSource struct {
+	worker snapshot.WorkerID
+	peer   rpc.Peer
+}
+
 // findUnreachableFrom returns the indexes of the groups of which source reaches no peer.
-func (d *Dispatcher) findUnreachableFrom(ctx context.Context, source rpc.Peer, groups [][]rpc.Peer) ([]int, error) {
+func (q *query) findUnreachableFrom(ctx context.Context, source probeSource, groups [][]rpc.Peer) ([]int, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeCallTimeout)
 	defer cancel()
-	reply, err := driver.Probe.Call(ctx, d.config.Transport, source, &groups)
+	q.traffic.addUnreportedWorkers(source.worker)
+	request := driver.ProbeRequest{Groups: groups, Origin: collective.Origin{Account: q.traffic.account, Caller: source.worker}}
+	reply, err := driver.Probe.Call(ctx, q.config.Transport, source.peer, &request)
 	if err != nil {
 		return nil, err
 	}
@@ -102,20 +111,20 @@ func (d *Dispatcher) findUnreachableFrom(ctx context.Context, source rpc.Peer, g
 }
 
 // runProbe returns a reply with the extents that source cannot reach, or nil. If source fails, the coordinator sends the pings.
-func (d *Dispatcher) runProbe(ctx context.Context, source rpc.Peer, probe replicaProbe) *driver.Reply {
+func (q *query) runProbe(ctx context.Context, source probeSource, probe replicaProbe) *driver.Reply {
 	if len(probe.groups) == 0 {
 		return nil
 	}
-	unreachable, err := d.findUnreachableFrom(ctx, source, probe.groups)
+	unreachable, err := q.findUnreachableFrom(ctx, source, probe.groups)
 	if err != nil {
-		unreachable = d.detector.FindUnreachableGroups(ctx, probe.groups, liveness.ProbeTimeout)
+		unreachable = q.detector.FindUnreachableGroups(ctx, probe.groups, liveness.ProbeTimeout)
 	}
 	if ctx.Err() != nil {
 		return nil
 	}
 	if len(unreachable) == 0 {
 		for _, extents := range probe.extents {
-			d.silentWorkers.remove(extents[0].Replicas)
+			q.silentWorkers.remove(extents[0].Replicas)
 		}
 	}
 	return probe.newMissingReply(unreachable)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -15,6 +14,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
@@ -30,12 +30,11 @@ type query struct {
 	*Dispatcher
 	request Request
 	// index belongs to request.Manifest.
-	index manifestIndex
-	meter rpc.Meter
-	stats Stats
-	calls sync.WaitGroup
-	// copiedBytes sums driverCall.copiedBytes.
-	copiedBytes atomic.Uint64
+	index   manifestIndex
+	meter   rpc.Meter
+	stats   Stats
+	calls   sync.WaitGroup
+	traffic workerTraffic
 	// planHash selects the driver, so that a repeated query reaches
 	// the one that caches its bounds, and different queries spread.
 	planHash uint64
@@ -48,6 +47,7 @@ type query struct {
 
 func newQuery(dispatcher *Dispatcher, request Request) *query {
 	q := &query{Dispatcher: dispatcher, request: request, planHash: xxh3.Hash(wire.Marshal(request.Query))}
+	q.traffic.account = collective.NewAccount(dispatcher.firstAccount + dispatcher.queryCount.Add(1))
 	q.setManifest(request.Manifest)
 	for _, block := range q.index {
 		q.stats.RawBytes += block.rawBytes
@@ -103,7 +103,7 @@ func (q *query) waitForSlot(ctx context.Context, ticket *admissionTicket) (bool,
 	if len(probe.groups) > 0 {
 		roster, startTime := q.config.GetRoster(), time.Now()
 		source := q.chooseDriver(roster, nil)
-		if reply := q.runProbe(ctx, roster.Workers[source].Peer, probe); reply != nil {
+		if reply := q.runProbe(ctx, probeSource{source, roster.Workers[source].Peer}, probe); reply != nil {
 			q.recordMissing(source, reply, time.Since(startTime))
 			return false, nil
 		} else if ctx.Err() != nil {
@@ -134,16 +134,16 @@ func (q *query) maybeRefreshManifest(ctx context.Context) {
 }
 
 func (q *query) recordCost(reply *driver.Reply) {
-	q.stats.NetworkBytes += reply.Total.Bytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, reply.Total.MaxNodeBytes)
 	q.stats.DiskBytes += reply.Total.DiskBytes
 	q.stats.RoundCount += reply.RoundCount
 	q.stats.Rounds, q.stats.Cached = reply.Rounds, reply.IsCached
 }
 
-func (q *query) newResult(reply *driver.Reply) *Result {
-	q.stats.CoordinatorBytes = q.meter.Sent.Load() + q.meter.Received.Load()
-	q.stats.NetworkBytes += q.stats.CoordinatorBytes + q.copiedBytes.Load()
+func (q *query) newResult(ctx context.Context, reply *driver.Reply) *Result {
+	workerBytes := q.countWorkerBytes(rpc.WithMeter(ctx, &q.meter))
+	q.stats.CoordinatorBytes = q.meter.GetTotalBytes()
+	q.stats.NetworkBytes = q.stats.CoordinatorBytes + workerBytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, q.stats.CoordinatorBytes)
 	return &Result{Rows: reply.Rows, Stats: q.stats}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
 )
 
@@ -144,7 +145,7 @@ func (c *driverCall) runCopy(ctx context.Context, base driverView, plan copyPlan
 	slices.SortFunc(next.extents, func(a, b *snapshot.Extent) int { return cmp.Compare(a.ID, b.ID) })
 	request := driver.CopyRequest{
 		Owner: c.views.owner, Source: c.directory.Peers[plan.source], Extents: plan.selection,
-		Base: base.digest, Result: next.digest, DirectoryDigest: c.directory.Digest,
+		Base: base.digest, Result: next.digest, DirectoryDigest: c.directory.Digest, Origin: collective.Origin{Account: c.request.Account, Caller: c.worker},
 	}
 	request.PingTimeout, request.Timeout = c.computeCopyTimeouts(plan.entryCount)
 	reply, err := driver.Copy.Call(ctx, c.config.Transport, c.directory.Peers[c.worker], &request)

@@ -139,7 +139,7 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 		request: driver.Request{
 			Query: q.request.Query, Avoided: avoided, Down: listDownWorkers(roster), Method: driver.Method(q.request.Method), NoCache: q.request.NoCache,
 			RecordBytes: q.stats.RawBytes / max(q.stats.SnapshotRecords, 1), MaxResultBytes: q.request.ResultMemory.GetMaxBytes(),
-			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window),
+			SkippedExtents: q.index.listSkippedExtents(q.request.Query.Window), Account: q.traffic.account,
 		},
 		directory: q.drivers.getDirectory(roster), views: q.drivers.getViews(q.request.Query.Table),
 		beforeSend: func(byteCount int) { watch.Suspend(time.Duration(byteCount) * requestTimePerByte) },
@@ -161,7 +161,7 @@ func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCal
 	q.startCall(post, func() {
 		reply, err := call.run(callContext)
 		endCall()
-		q.copiedBytes.Add(call.copiedBytes)
+		q.traffic.recordCall(call.copiedBytes, reply)
 		post(attemptEvent{attempt: next, hasEnded: true, state: liveness.Failed, reply: reply, err: err})
 	})
 	q.startCall(post, func() { q.waitForExchange(callContext, peer, watch) })
@@ -171,12 +171,12 @@ func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCal
 		})
 	})
 	q.startCall(post, func() {
-		if q.waitForIsolation(callContext, peer) {
+		if q.waitForIsolation(callContext, probeSource{next.worker, peer}) {
 			post(attemptEvent{attempt: next, state: liveness.Lagging, err: fmt.Errorf("driver %s does not reach most workers", peer.Name)})
 		}
 	})
 	q.startCall(post, func() {
-		if reply := q.waitForOutage(callContext, peer); reply != nil {
+		if reply := q.waitForOutage(callContext, probeSource{next.worker, peer}); reply != nil {
 			post(attemptEvent{attempt: next, reply: reply})
 			endCall()
 		}

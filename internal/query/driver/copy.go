@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -25,8 +26,9 @@ type CopyRequest struct {
 	Result          uint64          `cbor:"5,keyasint"`
 	DirectoryDigest uint32          `cbor:"6,keyasint"`
 	// Source must answer a ping within PingTimeout, so that a silent one does not use up Timeout, which bounds the whole copy.
-	PingTimeout time.Duration `cbor:"7,keyasint"`
-	Timeout     time.Duration `cbor:"8,keyasint"`
+	PingTimeout time.Duration     `cbor:"7,keyasint"`
+	Timeout     time.Duration     `cbor:"8,keyasint"`
+	Origin      collective.Origin `cbor:"9,keyasint"`
 }
 
 // ExtentSelection names some extents of the view with digest View.
@@ -56,18 +58,17 @@ func (s *Service) serveCopy(ctx context.Context, request *CopyRequest) (*CopyRep
 	}
 	s.load.Add(copyLoad)
 	defer s.load.Add(-copyLoad)
-	var meter rpc.Meter
-	ctx, cancel := context.WithTimeout(rpc.WithMeter(ctx, &meter), request.Timeout)
+	ctx, cancel := context.WithTimeout(collective.WithOrigin(ctx, request.Origin), request.Timeout)
 	defer cancel()
 	misses, err := s.copyFromSource(ctx, request)
-	return &CopyReply{CacheMisses: misses, HasFailed: err != nil, Bytes: meter.Sent.Load() + meter.Received.Load()}, nil
+	return &CopyReply{CacheMisses: misses, HasFailed: err != nil, Bytes: s.node.GetLedger().TakeUnreportedBytes(request.Origin.Account)}, nil
 }
 
 func (s *Service) copyFromSource(ctx context.Context, request *CopyRequest) (CacheMisses, error) {
 	if err := s.node.GetDetector().Ping(ctx, request.Source, request.PingTimeout); err != nil {
 		return CacheMisses{}, err
 	}
-	changes, err := FetchExtents.Call(ctx, s.config.Transport, request.Source, &request.Extents)
+	changes, err := FetchExtents.Call(ctx, s.node.GetLedger(), request.Source, &request.Extents)
 	if err != nil {
 		return CacheMisses{}, err
 	}

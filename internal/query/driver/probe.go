@@ -3,12 +3,19 @@ package driver
 import (
 	"context"
 
+	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // Probe makes a worker ping groups of peers. The links between workers can fail apart from those to a coordinator.
-var Probe = rpc.Procedure[[][]rpc.Peer, ProbeReply]{Method: 117}
+var Probe = rpc.Procedure[ProbeRequest, ProbeReply]{Method: 117}
+
+// ProbeRequest names the peers to ping.
+type ProbeRequest struct {
+	Groups [][]rpc.Peer      `cbor:"1,keyasint"`
+	Origin collective.Origin `cbor:"2,keyasint"`
+}
 
 // ProbeReply is the outcome of a Probe.
 type ProbeReply struct {
@@ -16,6 +23,7 @@ type ProbeReply struct {
 	UnreachableGroups []int `cbor:"1,keyasint,omitempty"`
 }
 
-func (s *Service) serveProbe(ctx context.Context, groups *[][]rpc.Peer) (*ProbeReply, error) {
-	return &ProbeReply{UnreachableGroups: s.node.GetDetector().FindUnreachableGroups(ctx, *groups, liveness.ProbeTimeout)}, ctx.Err()
+func (s *Service) serveProbe(ctx context.Context, request *ProbeRequest) (*ProbeReply, error) {
+	ctx = collective.WithOrigin(ctx, request.Origin)
+	return &ProbeReply{UnreachableGroups: s.node.GetDetector().FindUnreachableGroups(ctx, request.Groups, liveness.ProbeTimeout)}, ctx.Err()
 }

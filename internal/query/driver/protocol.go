@@ -53,6 +53,7 @@ type Request struct {
 	MaxResultBytes int64 `cbor:"11,keyasint,omitempty"`
 	// SkippedExtents lists, in ascending order, those that overlap WidenWindow of the query's window, but not the window.
 	SkippedExtents []snapshot.ExtentID `cbor:"15,keyasint,omitempty"`
+	Account        collective.Account  `cbor:"16,keyasint"`
 	// Generation is that of the coordinator's catalog.
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
 }

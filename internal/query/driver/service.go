@@ -85,7 +85,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	Run.Handle(mux, s.run)
 	Probe.Handle(mux, s.serveProbe)
 	Copy.Handle(mux, s.serveCopy)
-	FetchExtents.Handle(mux, s.serveExtents)
+	s.node.GetLedger().Handle(mux, FetchExtents.Method, FetchExtents.NewHandler(s.serveExtents))
 	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
 		return &struct{}{}, s.exchange.waitUntilHeld(ctx)
 	})
@@ -116,6 +116,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		return &Reply{CacheMisses: CacheMisses{View: current == nil, Directory: directory == nil}}, err
 	}
 
+	ctx = collective.WithOrigin(ctx, collective.Origin{Account: request.Account})
 	root := s.node.StartQuery(directory, collective.Health{Avoided: request.Avoided, Down: request.Down}, deadline)
 	defer root.Close()
 	e := &execution{service: s, request: request, directory: directory, root: root, extents: current.selectRequestedExtents(request)}

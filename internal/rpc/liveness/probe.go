@@ -45,7 +45,7 @@ func (d *Detector) FindUnreachableGroups(ctx context.Context, groups [][]rpc.Pee
 	return unreachable
 }
 
-// IsSilenceConclusive reports whether peers have recently answered fast enough that a wait of timeout tells a dead one from a busy one.
-func (d *Detector) IsSilenceConclusive(timeout time.Duration) bool {
-	return roundTripFactor*d.getTypicalRoundTrip() <= timeout
+// GetRoundTripAllowance returns how long a healthy peer may take to answer under the recent load, or 0 if no ping has measured that.
+func (d *Detector) GetRoundTripAllowance() time.Duration {
+	return roundTripFactor * d.getTypicalRoundTrip()
 }

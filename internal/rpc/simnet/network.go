@@ -209,3 +209,6 @@ func (f Faults) drawRoute(generator *rand.Rand) route {
 	}
 	return drawn
 }
+
+// CountWireBytes serves rpc.CountWireBytes.
+func (*Endpoint) CountWireBytes(payloadBytes int) uint64 { return uint64(FrameBytes + payloadBytes) }

@@ -64,8 +64,17 @@ func (s *stream) tryWrite(data []byte) int {
 
 // countWireBytes returns the TCP payload bytes of a frame with payloadBytes.
 func (s *stream) countWireBytes(payloadBytes int) uint64 {
+	return countWireBytes(payloadBytes, s.secured != nil)
+}
+
+// CountWireBytes serves rpc.CountWireBytes.
+func (t *Transport) CountWireBytes(payloadBytes int) uint64 {
+	return countWireBytes(payloadBytes, t.config.TLS != nil)
+}
+
+func countWireBytes(payloadBytes int, hasTLS bool) uint64 {
 	byteCount := uint64(headerBytes + payloadBytes)
-	if s.secured != nil {
+	if hasTLS {
 		byteCount += (byteCount + tlsRecordBytes - 1) / tlsRecordBytes * tlsRecordOverheadBytes
 	}
 	return byteCount

@@ -1,0 +1,72 @@
+package dispatch
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/query/collective"
+	"github.com/shardstat/shardstat/internal/query/driver"
+)
+
+// minCollectionTimeout is what a silent worker adds to a query. It can be short, because the other end of each call has counted it too.
+const minCollectionTimeout = 100 * time.Millisecond
+
+// workerTraffic is what a query knows of the bytes between its workers. It is safe for concurrent use.
+type workerTraffic struct {
+	account collective.Account
+	// reportedBytes came with the replies of drivers. hasLostReports states that some reply with such a count did not arrive.
+	reportedBytes  atomic.Uint64
+	hasLostReports atomic.Bool
+
+	mu sync.Mutex
+	// unreportedWorkers may have moved bytes after their last reply.
+	unreportedWorkers map[snapshot.WorkerID]bool
+}
+
+func (t *workerTraffic) addUnreportedWorkers(workers ...snapshot.WorkerID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, worker := range workers {
+		if t.unreportedWorkers == nil {
+			t.unreportedWorkers = map[snapshot.WorkerID]bool{}
+		}
+		t.unreportedWorkers[worker] = true
+	}
+}
+
+// recordCall takes the counts of a driverCall. reply is nil if it has failed or was abandoned.
+func (t *workerTraffic) recordCall(copiedBytes uint64, reply *driver.Reply) {
+	t.reportedBytes.Add(copiedBytes)
+	if reply == nil || reply.Total.HasLostReports {
+		t.hasLostReports.Store(true)
+	}
+	if reply != nil {
+		t.reportedBytes.Add(reply.Total.Bytes)
+		t.addUnreportedWorkers(reply.Total.CancelingWorkers...)
+	}
+}
+
+// countWorkerBytes returns the bytes between the workers of a query whose calls have ended. It asks them unless the replies had every count.
+func (q *query) countWorkerBytes(ctx context.Context) uint64 {
+	reportedBytes, hasLostReports := q.traffic.reportedBytes.Load(), q.traffic.hasLostReports.Load()
+	if !hasLostReports && len(q.traffic.unreportedWorkers) == 0 {
+		return reportedBytes
+	}
+	roster := q.config.GetRoster()
+	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: minCollectionTimeout + q.detector.GetRoundTripAllowance()}
+	for index, worker := range roster.Workers {
+		if id := snapshot.WorkerID(index); hasLostReports && !worker.Down || q.traffic.unreportedWorkers[id] {
+			request.Workers, request.Peers = append(request.Workers, id), append(request.Peers, worker.Peer)
+		}
+	}
+	// An answer that is ready just before the deadline needs its count too.
+	traffic := collective.CollectTraffic(context.WithoutCancel(ctx), q.config.Transport, &request)
+	byteCount := reportedBytes + traffic.UnreportedBytes
+	if hasLostReports {
+		byteCount = max(byteCount, traffic.CountBytes())
+	}
+	return byteCount + traffic.CollectionBytes
+}
