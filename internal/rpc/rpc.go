@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 )
@@ -47,11 +48,34 @@ type Handler func(ctx context.Context, request []byte) ([]byte, error)
 
 // Mux routes incoming calls to handlers. The zero Mux is ready for use.
 type Mux struct {
-	handlers sync.Map // Method -> Handler
+	handlers  sync.Map // Method -> Handler
+	reservers sync.Map // Method -> RequestReserver
 }
 
 // Handle registers handler for method.
 func (m *Mux) Handle(method Method, handler Handler) { m.handlers.Store(method, handler) }
+
+// RequestReserver reserves the memory of a request of byteCount bytes from another node. It may wait until ctx ends.
+type RequestReserver func(ctx context.Context, byteCount int64) (release func(), _ error)
+
+// SetRequestReserver registers reserve for method.
+func (m *Mux) SetRequestReserver(method Method, reserve RequestReserver) {
+	m.reservers.Store(method, reserve)
+}
+
+// ReserveRequest is called by a transport before it reads a request, and release once the handler has returned.
+// After an error, the transport skips the request and answers with that error.
+func (m *Mux) ReserveRequest(ctx context.Context, method Method, byteCount int) (release func(), _ error) {
+	reserve, ok := m.reservers.Load(method)
+	if !ok {
+		return func() {}, nil
+	}
+	// A wait blocks the connection's other calls, so it lasts no longer than a slow link takes to carry the request again.
+	const maxWait, maxWaitPerByte = time.Second, time.Microsecond
+	ctx, cancel := context.WithTimeout(ctx, min(maxWait, time.Duration(byteCount)*maxWaitPerByte))
+	defer cancel()
+	return reserve.(RequestReserver)(ctx, int64(byteCount))
+}
 
 // Serve runs the handler of method. A method without a handler is
 // errcode.Unreachable, because a starting node registers its handlers in stages.

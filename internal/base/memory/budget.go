@@ -28,6 +28,9 @@ const (
 	Index
 	// Merge covers merging, converting and copying segments.
 	Merge
+	// Replication covers the batches that other workers send for their second copy. In Ingest, two
+	// writers could each hold the memory that the other's batch is waiting for.
+	Replication
 	// ClassCount is the number of classes.
 	ClassCount
 )
@@ -35,7 +38,10 @@ const (
 var classes = [ClassCount]struct {
 	name    string
 	percent int64
-}{Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Index: {"indexing", 10}, Merge: {"merges", 15}}
+}{
+	Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Index: {"indexing", 10}, Merge: {"merges", 15},
+	Replication: {"replication", 10},
+}
 
 func (c Class) String() string { return classes[c].name }
 
@@ -107,7 +113,7 @@ func (b *Budget) GetCacheBytes() int64 {
 		return unlimitedBytes
 	}
 	stepBytes := max(1, b.totalBytes/cacheStepCount)
-	return (b.totalBytes*accountedPercent/100 - b.reservedBytes.Load()) / stepBytes * stepBytes
+	return max(0, b.totalBytes*accountedPercent/100-b.reservedBytes.Load()) / stepBytes * stepBytes
 }
 
 // SetCacheResizer registers the page cache. It calls resize at once, and again whenever the capacity changes.

@@ -26,7 +26,7 @@ type pool struct {
 
 	// mu also guards the fields of the pool's reservations.
 	mu        sync.Mutex
-	usedBytes int64 // 0 <= usedBytes <= limitBytes
+	usedBytes int64 // 0 <= usedBytes <= limitBytes, apart from Reservation.Charge
 	// waiters is ordered by the age of their owners, oldest first.
 	waiters []*waiter
 	// lastSequence is the sequence of the youngest owner.

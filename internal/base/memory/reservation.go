@@ -122,6 +122,17 @@ func (r *Reservation) MaybeGrow(byteCount int64) bool {
 	return err == nil
 }
 
+// Charge adds byteCount bytes that are allocated already, even beyond the limit of the class. Other work then waits for them.
+func (r *Reservation) Charge(byteCount int64) {
+	if r == nil {
+		return
+	}
+	defer r.pool.budget.maybeResizeCache()
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	r.pool.addLocked(r, byteCount)
+}
+
 // Shrink returns byteCount bytes, or all that are reserved if that is less.
 func (r *Reservation) Shrink(byteCount int64) {
 	if r == nil {

@@ -95,7 +95,7 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 			if c.transmit(c.caller, c.callee, Verdict{Delay: route.duplicateDelay}) {
 				ctx, cancel := context.WithTimeout(c.callee.lifetime, ConnectionTimeout)
 				defer cancel()
-				_, _ = c.callee.mux.Serve(ctx, c.method, request) // nobody waits for the reply to a duplicate
+				_, _ = c.serveRequest(ctx, request) // nobody waits for the reply to a duplicate
 			}
 		})
 	}
@@ -106,7 +106,7 @@ func (c *call) exchange(ctx context.Context, request []byte, verdict Verdict) ou
 	if !c.transmit(c.caller, c.callee, verdict) {
 		return outcome{err: newUnreachableError(c.calleeName, "the request was lost")}
 	}
-	reply, err := c.callee.mux.Serve(ctx, c.method, request)
+	reply, err := c.serveRequest(ctx, request)
 	reply = bytes.Clone(reply)
 	if c.callee.lifetime.Err() != nil {
 		return outcome{err: newUnreachableError(c.calleeName, "connection reset")}
@@ -122,6 +122,17 @@ func (c *call) exchange(ctx context.Context, request []byte, verdict Verdict) ou
 	}
 	c.meter.Received.Add(uint64(FrameBytes + len(reply)))
 	return outcome{reply: reply}
+}
+
+func (c *call) serveRequest(ctx context.Context, request []byte) ([]byte, error) {
+	if c.caller != c.callee {
+		release, err := c.callee.mux.ReserveRequest(ctx, c.method, len(request))
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
+	return c.callee.mux.Serve(ctx, c.method, request)
 }
 
 // transmit waits for a message to travel, and reports whether it arrived.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/crc32c"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -42,6 +43,8 @@ type frame struct {
 	payload []byte
 	// meter, if set, is charged when the frame's first byte is written.
 	meter *rpc.Meter
+	// memory, if set, covers the payload. The outbox releases it once the frame is written or dropped.
+	memory *memory.Reservation
 }
 
 // encode fills buffer with the header and the start of the payload. It returns

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/base/memory"
 )
 
 // headBytes is the size of the buffer that joins a header with its payload. As
@@ -43,6 +45,12 @@ type probe struct {
 type transfer struct {
 	buffer     *[headBytes]byte
 	head, tail []byte
+	memory     *memory.Reservation
+}
+
+func (t *transfer) release() {
+	headBuffers.Put(t.buffer)
+	t.memory.Release()
 }
 
 // start begins to write to s, first the frames that were sent before.
@@ -53,12 +61,15 @@ func (o *outbox) start(s *stream) {
 
 func (o *outbox) send(f frame) {
 	o.mu.Lock()
-	isWriter := o.idle
+	isWriter, isClosed := o.idle, o.closed
 	o.idle = false
-	if !isWriter && !o.closed {
+	if !isWriter && !isClosed {
 		o.queue = append(o.queue, f)
 	}
 	o.mu.Unlock()
+	if isClosed {
+		f.memory.Release()
+	}
 	if !isWriter {
 		return
 	}
@@ -68,7 +79,7 @@ func (o *outbox) send(f frame) {
 		go o.flush(current)
 		return
 	}
-	headBuffers.Put(current.buffer)
+	current.release()
 	o.flushInBackground()
 }
 
@@ -78,6 +89,7 @@ func (o *outbox) withdraw(id callID) bool {
 	defer o.mu.Unlock()
 	index := slices.IndexFunc(o.queue, func(f frame) bool { return f.id == id })
 	if index >= 0 {
+		o.queue[index].memory.Release()
 		o.queue = slices.Delete(o.queue, index, index+1)
 	}
 	return index >= 0
@@ -87,6 +99,9 @@ func (o *outbox) withdraw(id callID) bool {
 func (o *outbox) close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	for _, dropped := range o.queue {
+		dropped.memory.Release()
+	}
 	o.closed, o.idle, o.queue = true, false, nil
 }
 
@@ -115,10 +130,11 @@ func (o *outbox) flush(current transfer) {
 		for _, part := range [...][]byte{current.head, current.tail} {
 			if _, err := o.stream.connection.Write(part); err != nil {
 				o.stream.close()
+				current.release()
 				return
 			}
 		}
-		headBuffers.Put(current.buffer)
+		current.release()
 		next, found := o.takeNext()
 		if !found {
 			return
@@ -138,7 +154,7 @@ func (o *outbox) beginTransfer(f frame) transfer {
 	}
 	buffer := headBuffers.Get().(*[headBytes]byte)
 	head, tail := f.encode(buffer[:])
-	return transfer{buffer: buffer, head: head, tail: tail}
+	return transfer{buffer: buffer, head: head, tail: tail, memory: f.memory}
 }
 
 // getUnansweredProbe returns nil if the peer has sent anything since the probe.

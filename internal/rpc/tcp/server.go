@@ -9,11 +9,15 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // acceptRetryDelay is the pause after an error such as a lack of file descriptors.
 const acceptRetryDelay = 100 * time.Millisecond
+
+// A reply below minChargedReplyBytes takes less memory than the stack of its handler did.
+const minChargedReplyBytes = 4 << 10
 
 // Serve answers the calls that arrive on listener, in the background. Close closes listener.
 func (t *Transport) Serve(listener net.Listener) {
@@ -69,34 +73,70 @@ func (t *Transport) serveConnection(connection net.Conn) {
 
 func (c *serverConnection) receiveCalls(s *stream) error {
 	for {
-		received, err := readFrame(s.reader, MaxMessageBytes)
+		header, length, err := peekHeader(s.reader, MaxMessageBytes)
+		switch {
+		case err != nil:
+		case header.kind == requestFrame:
+			err = c.receiveRequest(s, header, length)
+		case header.kind == cancelFrame:
+			if _, err = c.readCountedFrame(s); err == nil {
+				c.cancelCall(header.id, header.method)
+			}
+		default:
+			err = fmt.Errorf("frame of kind %d, expected a request or a cancellation", header.kind)
+		}
 		if err != nil {
 			return err
 		}
-		c.transport.getMethodCounters(received.method).Received.Add(s.countWireBytes(len(received.payload)))
-		switch received.kind {
-		case requestFrame:
-			c.startCall(received.id, received.method, received.payload)
-		case cancelFrame:
-			c.cancelCall(received.id, received.method)
-		default:
-			return fmt.Errorf("frame of kind %d, expected a request or a cancellation", received.kind)
-		}
 	}
 }
 
-func (c *serverConnection) startCall(id callID, method rpc.Method, request []byte) {
+func (c *serverConnection) readCountedFrame(s *stream) (frame, error) {
+	received, err := readFrame(s.reader, MaxMessageBytes)
+	if err == nil {
+		c.transport.getMethodCounters(received.method).Received.Add(s.countWireBytes(len(received.payload)))
+	}
+	return received, err
+}
+
+// receiveRequest skips the payload of a request that the node has no memory for.
+func (c *serverConnection) receiveRequest(s *stream, header frame, length int) error {
+	release, refusal := c.transport.config.Mux.ReserveRequest(c.transport.ctx, header.method, length)
+	if refusal != nil {
+		_, err := s.reader.Discard(headerBytes + length)
+		c.transport.getMethodCounters(header.method).Received.Add(s.countWireBytes(length))
+		c.outbox.send(newAnswer(header.id, header.method, nil, refusal))
+		return err
+	}
+	request, err := c.readCountedFrame(s)
+	if err != nil {
+		release()
+		return err
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	c.mu.Lock()
-	c.unanswered[id] = cancel
+	c.unanswered[request.id] = cancel
 	c.mu.Unlock()
-	c.transport.handlers.start(task{ctx: ctx, id: id, method: method, request: request, responder: c})
+	c.transport.handlers.start(task{ctx: ctx, id: request.id, method: request.method, request: request.payload, responder: remoteResponder{c, release}})
+	return nil
 }
 
-func (c *serverConnection) respond(answer frame) {
-	if c.endCall(answer.id) {
-		c.outbox.send(answer)
+// remoteResponder answers one call of a connection.
+type remoteResponder struct {
+	*serverConnection
+	releaseRequest func()
+}
+
+func (r remoteResponder) respond(answer frame) {
+	if r.releaseRequest(); !r.endCall(answer.id) {
+		return
 	}
+	// The handler has released its memory, but its reply can wait long for a slow or paused peer. Further work must wait for that.
+	if getPurpose(answer.method) == Query && len(answer.payload) >= minChargedReplyBytes {
+		answer.memory = r.transport.config.Memory.NewReservation(memory.Query, "a reply")
+		answer.memory.Charge(int64(len(answer.payload)))
+	}
+	r.outbox.send(answer)
 }
 
 // cancelCall answers without waiting for the handler, so that a cancellation also probes the connection.

@@ -28,6 +28,8 @@ type Config struct {
 	Mux *rpc.Mux
 	// Link counts and limits the bytes. The default is unlimited.
 	Link *link.Link
+	// Memory is charged with the replies to queries until they are written. Nil is unlimited.
+	Memory *memory.Budget
 	// TLS secures connections in both directions, so it must suit tls.Client and tls.Server.
 	TLS *tls.Config
 	// Dial opens a connection. The default uses TCP.

@@ -88,6 +88,7 @@ func startProcess(ctx context.Context, options *Options) (p *process, err error)
 		Name:    options.Name,
 		Mux:     &p.mux,
 		Link:    p.link,
+		Memory:  p.memory,
 		TLS:     p.identity.NewPeerConfig(),
 		Logger:  p.logger,
 	})

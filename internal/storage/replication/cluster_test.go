@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -24,6 +25,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
+	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
 )
 
@@ -31,6 +33,8 @@ import (
 type cluster struct {
 	// prebuildBytes is store.Policy.PrebuildBytes for the workers that start later.
 	prebuildBytes int
+	// budgets has the memory of the workers that start later, by name, unless it is unlimited.
+	budgets map[string]*memory.Budget
 	// zones has the zone of each worker, by name, unless the worker is its own zone.
 	zones        map[string]string
 	t            *testing.T
@@ -104,6 +108,7 @@ func (c *cluster) openNode(name string, disk vfs.FS) (*Node, error) {
 	node, err := Open(ctx, Config{
 		FS: disk, Directory: "data", Self: newPeer(name), Zone: cmp.Or(c.zones[name], name), Transport: transport,
 		Catalog: catalog.NewClient(transport, c.members), Policy: policy, Limits: c.limits, Seed: c.random.Uint64(),
+		Resources: store.Resources{Memory: c.budgets[name]},
 	})
 	if err == nil {
 		node.Register(mux)

@@ -7,15 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
-	"github.com/shardstat/shardstat/internal/storage/store"
 )
-
-// appendMessage is the same for all replicas of an extent.
-type appendMessage struct {
-	store.Group
-	// MergeSource, if set, is the replica from which the others fetch their merged segments.
-	MergeSource *rpc.Peer `cbor:"4,keyasint,omitempty"`
-}
 
 // commitNotice tells a replica what it may index. It is only a hint.
 type commitNotice struct {
@@ -32,7 +24,7 @@ var (
 
 // Register adds the replica's procedures to mux.
 func (n *Node) Register(mux *rpc.Mux) {
-	appendProcedure.Handle(mux, func(ctx context.Context, message *appendMessage) (*time.Duration, error) {
+	n.handleAppends(mux, func(ctx context.Context, message *appendMessage) (*time.Duration, error) {
 		if space := n.diskSpace.Load(); space.IsBelowReserve() {
 			return nil, errcode.New(errcode.DiskUnavailable, "disk is full: %d of %d bytes are free", space.FreeBytes, space.TotalBytes)
 		}

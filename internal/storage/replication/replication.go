@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -25,6 +26,8 @@ const (
 	lagFactor           = 4
 	stallTimeout        = 30 * time.Second
 	transferTimePerByte = 2 * time.Microsecond
+	// A replica whose memory is in use gets the group again after each resendDelay, until overloadTimeout has passed.
+	resendDelay, overloadTimeout = 100 * time.Millisecond, 10 * time.Second
 )
 
 type appendOutcome struct {
@@ -37,7 +40,7 @@ type appendOutcome struct {
 // replicateGroup makes group durable on every replica, in parallel. The timeouts double
 // with failureCount. isRetryable means that another extent may succeed.
 func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, failureCount int) (isRetryable bool, err error) {
-	request, lane := wire.Marshal(&appendMessage{Group: *group, MergeSource: n.chooseMergeSource(replicas, group)}), rpc.Interactive
+	request, lane := encodeAppend(appendMessage{Group: *group, MergeSource: n.chooseMergeSource(replicas, group)}), rpc.Interactive
 	if len(request) > maxInteractiveBytes {
 		lane = rpc.Bulk
 	}
@@ -58,6 +61,13 @@ func (n *Node) replicateGroup(replicas []catalog.Replica, group *store.Group, fa
 		case outcome = <-outcomes:
 		case <-timeout.C:
 			outcome = appendOutcome{replica: waiting[0], err: errcode.New(errcode.Timeout, "no reply after %s", time.Since(startTime))}
+		}
+		if errcode.Get(outcome.err) == errcode.Overloaded && time.Since(startTime) < overloadTimeout {
+			if len(waiting) < len(replicas) {
+				timeout.Reset((lagTimeout + lagFactor*time.Since(startTime) + transferTime) << failureCount)
+			}
+			n.goroutines.Go(func() { outcomes <- n.resendAppend(ctx, outcome.replica, lane, request) })
+			continue
 		}
 		if outcome.err != nil {
 			return n.handleReplicaFailure(group, outcome)
@@ -86,6 +96,11 @@ func (n *Node) sendAppend(ctx context.Context, replica catalog.Replica, lane rpc
 	return outcome
 }
 
+func (n *Node) resendAppend(ctx context.Context, replica catalog.Replica, lane rpc.Lane, request []byte) appendOutcome {
+	_ = clock.Sleep(ctx, resendDelay) // If ctx has ended, the call fails.
+	return n.sendAppend(ctx, replica, lane, request)
+}
+
 func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (isRetryable bool, err error) {
 	code := errcode.Get(outcome.err)
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
@@ -97,7 +112,7 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
 	isRetryable = n.ctx.Err() == nil && code != errcode.Panicked && (code != errcode.DiskUnavailable || outcome.replica.Worker != n.GetWorkerID())
-	if code != errcode.DiskUnavailable && code != errcode.Panicked {
+	if !slices.Contains([]errcode.Code{errcode.DiskUnavailable, errcode.Panicked, errcode.TooLarge, errcode.Overloaded}, code) {
 		code = errcode.ShardUnavailable
 	}
 	return isRetryable, errcode.New(code, "append to extent %d on worker %s: %w", group.Extent, outcome.replica.Peer.Name, outcome.err)

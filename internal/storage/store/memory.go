@@ -62,13 +62,15 @@ func (s *Store) getMaxWorkspaceBytes(class memory.Class) int64 {
 	return 2 * s.config.Resources.Memory.GetMaxReservationBytes(class)
 }
 
+// newWorkspace returns a workspace for as much of byteCount as class allows, which the caller must reserve.
+func (s *Store) newWorkspace(class memory.Class, purpose string, byteCount int64) *workspace {
+	budget := s.config.Resources.Memory
+	return &workspace{cache: s.cache, reservation: budget.NewReservation(class, purpose), byteCount: min(byteCount, budget.GetMaxReservationBytes(class))}
+}
+
 // reserveWorkspace waits for byteCount bytes of class, or for all of the class if that is less.
 func (s *Store) reserveWorkspace(ctx context.Context, class memory.Class, byteCount int64) (*workspace, error) {
-	budget := s.config.Resources.Memory
-	w := &workspace{
-		cache: s.cache, reservation: budget.NewReservation(class, "compaction"),
-		byteCount: min(byteCount, budget.GetMaxReservationBytes(class)),
-	}
+	w := s.newWorkspace(class, "compaction", byteCount)
 	err := w.reservation.Grow(ctx, w.byteCount)
 	for errcode.Get(err) == errcode.Overloaded {
 		err = w.reservation.Grow(ctx, w.byteCount)
@@ -78,6 +80,24 @@ func (s *Store) reserveWorkspace(ctx context.Context, class memory.Class, byteCo
 	}
 	w.growTo(byteCount)
 	return w, nil
+}
+
+// ReserveAppend reserves the memory of a Group of byteCount bytes that another worker is sending. It fails as memory.Reservation.Grow
+// does, but with errcode.Overloaded once ctx has ended. Its limit is that of a batch on a writer with the same budget.
+func (s *Store) ReserveAppend(ctx context.Context, byteCount int64) (release func(), _ error) {
+	budget := s.config.Resources.Memory
+	if maxBytes := s.getMaxWorkspaceBytes(memory.Replication); byteCount > maxBytes {
+		return nil, errcode.New(errcode.TooLarge, "the second copy of the batch needs %s of memory, but --memory %s allows %s for %s",
+			memory.Size(byteCount).Describe(), memory.Size(budget.GetTotalBytes()).Describe(), memory.Size(maxBytes).Describe(), memory.Replication)
+	}
+	w := s.newWorkspace(memory.Replication, "the second copy of the batch", byteCount)
+	if w.reservation.Grow(ctx, w.byteCount) != nil {
+		if err := w.reservation.TryGrow(w.byteCount); err != nil {
+			return nil, err
+		}
+	}
+	w.growTo(byteCount)
+	return w.release, nil
 }
 
 // growTo never waits, because two tasks that hold memory could wait for each other.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
@@ -120,6 +122,12 @@ func (s *Store) scanLog(id fileID) (records []logRecord, err error) {
 		return nil, err
 	}
 	defer file.Close()
+	// A scan holds one record at a time, which can be most of the file. No batch competes for the class during a start.
+	space, err := s.reserveWorkspace(context.Background(), memory.Ingest, file.GetSize())
+	if err != nil {
+		return nil, err
+	}
+	defer space.release()
 	return scanLogFile(file, id)
 }
 

@@ -11,6 +11,7 @@
 package wal
 
 import (
+	"bufio"
 	"encoding/binary"
 	"path"
 
@@ -18,7 +19,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/vfs"
 )
 
-const frameBytes = 16
+const frameBytes, maxBufferBytes = 16, 256 << 10
 
 // Record locates and authenticates one payload.
 type Record struct {
@@ -75,11 +76,16 @@ func (w *Writer) Append(firstSequence uint32, payloads [][]byte) ([]Record, erro
 		}
 		w.size, bufferBytes = records[index].getEnd(), bufferBytes+frameBytes+len(payload)
 	}
-	buffer := append(make([]byte, 0, bufferBytes), w.unwrittenHeader...)
+	// The buffer joins small payloads into one write, and passes large ones on without a copy. Flush returns its first error.
+	buffer := bufio.NewWriterSize(w.file, min(bufferBytes, maxBufferBytes))
+	_, _ = buffer.Write(w.unwrittenHeader)
+	var frame []byte
 	for index, payload := range payloads {
-		buffer = append(records[index].appendFrame(buffer, w.headerChecksum), payload...)
+		frame = records[index].appendFrame(frame[:0], w.headerChecksum)
+		_, _ = buffer.Write(frame)
+		_, _ = buffer.Write(payload)
 	}
-	if _, err := w.file.Write(buffer); err != nil {
+	if err := buffer.Flush(); err != nil {
 		return nil, err
 	}
 	if err := w.file.Sync(); err != nil || w.unwrittenHeader == nil {
