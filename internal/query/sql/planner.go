@@ -47,7 +47,9 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	} else {
 		p.planRecords(steps, r.tieBreakers)
 	}
-	return p.query, p.applyRetention(conditions, steps)
+	origins := p.applyRetention(conditions, steps)
+	p.restrictToTiedRecords(steps) // Its subquery needs the filter that hides the expired records.
+	return p.query, origins
 }
 
 // checkPlannable reports what would fail on every worker: a call of the coordinator's state, or a constant that could not be folded.
@@ -113,30 +115,29 @@ func (p *planner) planRecords(steps []plan.Step, tieBreakers []int) {
 // planRecordOrder copies a leading ORDER BY and LIMIT into the scan, or a leading row_number that a filter bounds. Its cell follows the first width cells.
 func (p *planner) planRecordOrder(steps []plan.Step, width int) {
 	records := p.query.Records
-	addKeys := func(order []plan.SortKey) {
-		for _, key := range order {
-			if len(key.Expression.ListInputs()) > 0 {
-				column := p.planColumn(p.normalizeKey(key.Expression), nil)
-				records.Order = append(records.Order, plan.ColumnOrder{Column: column, Descending: key.Descending, NullsFirst: key.NullsFirst})
-			}
-		}
+	if records.Limit = findRankLimit(steps, "row_number", width); records.Limit > 0 {
+		window := steps[0].Window
+		partition := p.planColumnOrder(mapSlice(window.Partition, func(key *expression.Node) plan.SortKey { return plan.SortKey{Expression: key} }))
+		order := slices.DeleteFunc(slices.Clone(window.Order), func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) })
+		records.PartitionKeyCount, records.Order = len(partition), append(partition, p.planColumnOrder(order)...)
+		return
 	}
-	if window := steps[0].Window; window != nil && window.Function == "row_number" {
-		for _, step := range steps[1:][:countLeadingFilters(steps[1:])] {
-			if subject, bound := findIntegerBound(step.Filter, true); subject != nil && subject.Input == width+1 && bound.IsInt64() && bound.Int64() <= plan.MaxResultRows {
-				addKeys(mapSlice(window.Partition, func(key *expression.Node) plan.SortKey { return plan.SortKey{Expression: key} }))
-				records.PartitionKeyCount, records.Limit = len(records.Order), max(1, int(bound.Int64()))
-				addKeys(slices.DeleteFunc(slices.Clone(window.Order), func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) }))
-				return
-			}
-		}
-	}
-	if addKeys(steps[0].Sort); steps[0].Sort != nil {
+	if records.Order = p.planColumnOrder(steps[0].Sort); steps[0].Sort != nil {
 		steps = steps[1:]
 	}
 	if limit := steps[0].Limit; limit != nil && limit.Count < plan.Unlimited {
 		records.Limit = max(1, limit.Offset+limit.Count)
 	}
+}
+
+// planColumnOrder omits the constant keys of order.
+func (p *planner) planColumnOrder(order []plan.SortKey) (keys []plan.ColumnOrder) {
+	for _, key := range order {
+		if len(key.Expression.ListInputs()) > 0 {
+			keys = append(keys, plan.ColumnOrder{Column: p.planColumn(p.normalizeKey(key.Expression), nil), Descending: key.Descending, NullsFirst: key.NullsFirst})
+		}
+	}
+	return keys
 }
 
 // planColumn returns the stored or derived column that holds node, or NULL where filter is not true. filter may be nil.

@@ -1,0 +1,72 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/expression"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+// findRankLimit returns the bound that the filters after a leading window function put on its cell, which follows the first width cells, or 0.
+func findRankLimit(steps []plan.Step, function string, width int) int {
+	if window := steps[0].Window; window != nil && window.Function == function {
+		for _, step := range steps[1:][:countLeadingFilters(steps[1:])] {
+			if subject, bound := findIntegerBound(step.Filter, true); subject != nil && subject.Input == width+1 && bound.IsInt64() && bound.Int64() <= plan.MaxResultRows {
+				return max(1, int(bound.Int64()))
+			}
+		}
+	}
+	return 0
+}
+
+// restrictToTiedRecords serves FETCH FIRST n ROWS WITH TIES on any number of records. A subquery finds the
+// sort keys of the n-th record, and the filter then omits the records that follow those, which changes no rank.
+func (p *planner) restrictToTiedRecords(steps []plan.Step) {
+	limit := findRankLimit(steps, "rank", newTableRelation(p.Table).width)
+	if limit == 0 || len(steps[0].Window.Partition) > 0 {
+		return
+	}
+	records := &plan.Records{Limit: limit, Order: p.planColumnOrder(steps[0].Window.Order)}
+	if records.Order == nil {
+		return
+	}
+	var sortStep plan.Step
+	for _, key := range records.Order {
+		if !slices.Contains(records.Columns, key.Column) {
+			records.Columns = append(records.Columns, key.Column)
+			input := expression.NewInput(key.Column.Type, len(records.Columns))
+			sortStep.Sort = append(sortStep.Sort, plan.SortKey{Expression: input, Descending: key.Descending, NullsFirst: key.NullsFirst})
+		}
+	}
+	subquery := *p.query
+	subquery.Records, subquery.Steps = records, []plan.Step{sortStep, {Limit: &plan.Limit{Offset: limit - 1, Count: 1}}, {Project: sortStep.ListExpressions()}}
+	if rows := p.runSubquery(&subquery); len(rows) > 0 {
+		restriction := newTruth(true)
+		for _, key := range slices.Backward(records.Order) {
+			precedes, equals := compareColumn(key, rows[0][slices.Index(records.Columns, key.Column)])
+			restriction = combine(plan.Or, []plan.Predicate{precedes, combine(plan.And, []plan.Predicate{equals, restriction})})
+		}
+		// The restriction stays a conjunct of its own, so that the others still guard a sort key that can fail.
+		p.query.Filter = &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(p.query.Filter), restriction)}
+	}
+}
+
+// compareColumn returns the records that key sorts before cell, and those that tie with it.
+func compareColumn(key plan.ColumnOrder, cell value.Value) (precedes, equals plan.Predicate) {
+	isNull := plan.Predicate{Operator: plan.IsNull, Column: key.Column}
+	switch {
+	case !cell.Valid && key.NullsFirst:
+		return newTruth(false), isNull
+	case !cell.Valid:
+		return newMembership(key.Column, newSetFrom("")), isNull
+	}
+	point, notPreceding := plan.NewPointInterval(key.Column.Type, cell.Key), newSetFrom(cell.Key)
+	if key.Descending {
+		notPreceding = keySet{{End: point.End}}
+	}
+	if precedes = newMembership(key.Column, notPreceding.complement()); key.NullsFirst {
+		precedes = combine(plan.Or, []plan.Predicate{precedes, isNull})
+	}
+	return precedes, newMembership(key.Column, keySet{point})
+}
