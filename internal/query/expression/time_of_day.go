@@ -9,14 +9,17 @@ import (
 	"github.com/shardstat/shardstat/internal/model/value"
 )
 
-// The groups are hour, minute, second, fraction and the half of the day.
-var timeOfDayPattern = newLazyPattern(`(?i)^(\d\d?):(\d\d)(?::(\d\d)(\.\d+)?)? *(am|pm)?$`)
+// The groups are hour, minute, second, fraction, the half of the day and a UTC offset, which is checked and then ignored.
+var timeOfDayPattern = newLazyPattern(`(?i)^(\d\d?):(\d\d)(?::(\d\d)(\.\d+)?)? *(am|pm)? *([+-](?:\d\d?(?::\d\d){0,2}|\d{4}))?$`)
 
 // parseTimeOfDay reads a value of the type time.
 func parseTimeOfDay(text string) (Datum, error) {
 	match := timeOfDayPattern().FindStringSubmatch(text)
 	if match == nil {
 		return Datum{}, newInvalidError("%w: expected HH:MM[:SS[.ffffff]] [AM|PM]", value.TimeOfDay.NewSyntaxError(text))
+	}
+	if _, err := (textParser{}).resolveZoneSuffix(0, match[6]); err != nil {
+		return Datum{}, err
 	}
 	_, timeOfDay, isValid := composeTime(append([]string{"1", "1", "1"}, match[1:4]...), match[4])
 	if half := ToLower(match[5]); half != "" {

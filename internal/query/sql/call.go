@@ -59,6 +59,10 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 	}
 	// The name of a type is a cast, as in date(ts).
 	if target := findValueType(node.name); target != expression.Unknown && len(arguments) == 1 {
+		// PostgreSQL casts only a literal directly. For an undeclared parameter, it chooses the function date(timestamptz).
+		if target == value.Date && arguments[0].Type == expression.Unknown && node.operands[0].kind == parameter {
+			arguments[0] = s.Cast(arguments[0], value.Timestamp)
+		}
 		return s.Cast(arguments[0], target)
 	}
 	return s.Call(node.name, arguments...)
