@@ -51,7 +51,7 @@ func (c *StoreReceiptPart) getKey() []byte {
 	return appendNumbers(c.ID.getKey(), uint64(c.Index))
 }
 
-func (c *StoreReceiptPart) apply(tx *transaction) (any, error) { //nolint:unparam // Command fixes the signature.
+func (c *StoreReceiptPart) apply(tx *transaction) (any, error) {
 	tx.store.Put(c.getKey(), c.Body)
 	return nil, nil
 }
