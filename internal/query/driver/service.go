@@ -72,6 +72,7 @@ func NewService(config Config) *Service {
 		Store: config.Store, Summaries: config.Summaries, Spiller: scan.NewSpiller(config.Scratch), Hasher: config.Hasher, Parallelism: config.Parallelism,
 	}
 	s := &Service{config: config, sweeps: lru.New[string, priorSweep](maxCachedSweeps), exchange: newExchangeLock()}
+	s.views.maxBytes = config.Memory.GetTotalBytes() / viewMemoryDivisor
 	s.node = collective.NewNode(collective.Config{
 		Self: config.Self, Transport: config.Transport, DecodeOperation: local.Decode, Seed: config.Seed,
 		Memory: config.Memory, Cores: config.Cores, IsLoaded: func() bool { return s.load.Load() > maxLightLoad }, IsDiskStalled: config.IsDiskStalled,
@@ -123,8 +124,17 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	if lost := listLostExtents(e.extents); len(lost) > 0 {
 		return &Reply{Missing: lost}, nil
 	}
+	partMemory := root.NewReservation("the query's list of extents on worker " + s.config.Self.Name)
+	defer partMemory.Release()
+	if err := partMemory.Grow(ctx, int64(len(e.extents))*selectedExtentBytes); err != nil {
+		return nil, err
+	}
 	e.whole = newDataset(listParts(e.extents))
-	reservation := root.NewReservation("the query's result on worker " + s.config.Self.Name)
+	return e.computeReply(ctx)
+}
+
+func (e *execution) computeReply(ctx context.Context) (*Reply, error) {
+	reservation := e.root.NewReservation("the query's result on worker " + e.service.config.Self.Name)
 	defer reservation.Release()
 	ctx = memory.WithReservation(ctx, reservation)
 	rows, steps, err := e.computeRows(ctx)
@@ -138,7 +148,7 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 		reply.Rows, err = postprocess.ApplyToSourceRows(ctx, steps, rows)
 	}
 	if err == nil {
-		err = reserveResult(ctx, reply.Rows, reservation.GetBytes()-sourceBytes, request.MaxResultBytes)
+		err = reserveResult(ctx, reply.Rows, reservation.GetBytes()-sourceBytes, e.request.MaxResultBytes)
 	}
 	return reply, err
 }

@@ -18,11 +18,12 @@ type ScratchStore interface {
 	WriteScratchFile(encode func(*pagefile.Writer) error) (_ *pagefile.Reader, remove func(), _ error)
 }
 
-// Spiller is what the scans of one worker share for the derived columns that exceed its spare memory.
+// Spiller is what the scans of one worker share for the derived columns and keys that exceed its spare memory.
 type Spiller struct {
 	store ScratchStore
 	// lock admits one computation at a time to memory that is not spare. Several could each hold a part of what they need.
-	lock chan struct{}
+	lock    chan struct{}
+	windows windowRegistry
 }
 
 // NewSpiller returns a Spiller that writes to store. Without a store, a column that exceeds the memory is an error.

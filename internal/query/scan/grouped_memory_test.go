@@ -37,7 +37,7 @@ func TestMoreThreadsDoNotMakeASearchExceedItsMemory(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		reservation := memory.NewBudget(10<<20).NewReservation(memory.Query, "the query")
 		// The cache has a budget of its own, which is too small to keep a partition.
-		input := Input{Slices: parts, Parallelism: threadCount, CacheMemory: memory.NewBudget(1).NewReservation(memory.Query, "the cache")}
+		input := Input{Slices: parts, Parallelism: threadCount, CacheMemory: memory.NewBudget(100<<10).NewReservation(memory.Query, "the cache")}
 		ctx := memory.WithReservation(t.Context(), reservation)
 		scan, err := NewGrouped(ctx, input, GroupedColumns{
 			GroupBy: []plan.GroupKey{{Column: parityColumn}}, Keys: []plan.GroupKey{{Column: uniqueColumn}, {Column: parityColumn}}, Weight: uniqueColumn,
@@ -49,4 +49,17 @@ func TestMoreThreadsDoNotMakeASearchExceedItsMemory(t *testing.T) {
 			return nil
 		}))
 	})
+}
+
+func TestTheSelectedRowsOfAScanAreReserved(t *testing.T) {
+	const rowCount, partCount = 20_000, 100
+	isEven := &plan.Predicate{Operator: plan.InIntervals, Column: parityColumn, Intervals: []plan.Interval{plan.NewPointInterval(value.Bigint, value.NewInt(0).Key)}}
+	input := Input{
+		Slices: slices.Repeat([]segment.Slice{buildNumberSlice(t, rowCount)}, partCount), Filter: isEven,
+		CacheMemory: memory.NewBudget(1<<30).NewReservation(memory.Query, "the cache"),
+	}
+	scan, err := NewGrouped(t.Context(), input, GroupedColumns{GroupBy: []plan.GroupKey{{Column: parityColumn}}, Column: uniqueColumn})
+	require.NoError(t, err)
+	defer scan.Close()
+	require.GreaterOrEqual(t, input.CacheMemory.GetBytes(), int64(partCount*rowCount/8))
 }

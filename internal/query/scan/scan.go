@@ -14,6 +14,7 @@
 package scan
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -44,11 +45,20 @@ type Input struct {
 }
 
 // selectRows returns the matching rows of each slice that has any. The caller releases them.
+// They are charged to input.CacheMemory, or without that to the reservation of ctx.
 func selectRows(ctx context.Context, input Input) ([]*selection, error) {
-	selections := make([]*selection, len(input.Slices))
+	selections, reservation := make([]*selection, len(input.Slices)), cmp.Or(input.CacheMemory, memory.GetReservation(ctx))
 	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
-		if ctx.Err() == nil {
-			selections[index] = compileFilter(ctx, input.Slices[index], input.Filter).selectRowsInParallel(ctx, input.Parallelism)
+		if ctx.Err() != nil {
+			return
+		}
+		filter := compileFilter(ctx, input.Slices[index], input.Filter)
+		defer reserveScratch(ctx, filter.estimateScratchBytes())()
+		selections[index] = filter.selectRowsInParallel(ctx, input.Parallelism)
+		if rows := selections[index]; rows.rowCount == 0 {
+			rows.release()
+		} else {
+			segment.RaiseReadError(reservation.Grow(ctx, int64(countBytes(rows.spans))))
 		}
 	})
 	if err := ctx.Err(); err != nil {

@@ -32,14 +32,18 @@ type totalsState struct {
 	cacheMemory *memory.Reservation
 	// scratch may be nil.
 	scratch ScratchStore
+	windows *windowRegistry
+	// startTick and lastCallTick are readings of windows.clock.
+	startTick uint64
 	// These two have their default values, except in tests.
 	mergeRangeCodes, minLargeRowCount int
 	// nullKey has the fields of the summary that are exact.
 	nullKey topk.Summary
 
 	// mu admits one call at a time, which then uses all of the query's cores. It guards the rest, and the parts.
-	mu    sync.Mutex
-	parts []*totalsPart
+	mu           sync.Mutex
+	parts        []*totalsPart
+	lastCallTick uint64
 	// leaders is the last list that a call has merged, which the next scan usually asks for.
 	leaders *boundList
 	// window is the last one that a call has needed.
@@ -67,9 +71,11 @@ func NewTotals(ctx context.Context, input Input, key, weight plan.Column) (*Tota
 func newTotals(ctx context.Context, input Input, key, weight plan.Column, shareBytes int64) (_ *Totals, err error) {
 	defer segment.RecoverReadError(&err)
 	t := &Totals{&totalsState{hasher: input.Hasher, parallelism: max(input.Parallelism, 1), cacheMemory: input.CacheMemory}, ctx}
-	if input.Spiller != nil {
-		t.scratch = input.Spiller.store
+	spiller := input.Spiller
+	if spiller == nil {
+		spiller = NewSpiller(nil)
 	}
+	t.scratch, t.windows, t.startTick = spiller.store, &spiller.windows, spiller.windows.clock.Add(1)
 	// Each halving of a window doubles the passes over all keys, so it takes more than a fair share. Few queries need one.
 	t.layout.maxBytes = 2 * shareBytes
 	t.mergeRangeCodes, t.minLargeRowCount = defaultMergeRangeCodes, defaultMinLargeRowCount
@@ -93,9 +99,8 @@ func (t *Totals) WithContext(ctx context.Context) *Totals { return &Totals{t.tot
 
 // lock lends the core while it waits, because the holder may need it to continue.
 func (t *Totals) lock() {
-	if !t.mu.TryLock() {
-		cpu.Block(t.ctx, t.mu.Lock)
-	}
+	cpu.Lock(t.ctx, &t.mu)
+	t.lastCallTick = t.windows.clock.Add(1)
 }
 
 // forEach calls run with each index in [0, count), on the query's cores, until one call fails.
@@ -132,6 +137,7 @@ func (t *Totals) GetSummary() topk.Summary {
 
 // Close recycles the memory. No other call may be in progress or follow.
 func (t *Totals) Close() {
+	t.windows.removeHolder(t.totalsState)
 	for _, part := range t.parts {
 		part.releaseRows()
 	}

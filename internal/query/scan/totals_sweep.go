@@ -31,6 +31,9 @@ func (t *Totals) prefersWindows(ranges []keyhash.Range) bool {
 
 // loadWindow returns the window that contains hash.
 func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
+	if t.window == nil {
+		t.layout.otherWindowCount = t.windows.addHolder(t.totalsState)
+	}
 	if t.layout.blockSize == 0 {
 		t.layout.plan(t.estimateKeyCount(), len(t.parts), t.parallelism, t.parts[0].key.IsText())
 		if t.scratch != nil && t.prefersSpill() {
@@ -45,7 +48,7 @@ func (t *Totals) loadWindow(hash keyhash.Hash) *hashWindow {
 	return t.window
 }
 
-func (t *Totals) releaseWindow() {
+func (t *totalsState) releaseWindow() {
 	if t.window != nil {
 		t.window.release()
 		t.window = nil

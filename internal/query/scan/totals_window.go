@@ -28,6 +28,8 @@ type windowLayout struct {
 	// sliceBytes is what a window may take even if that exceeds maxBytes. The concurrent requests
 	// of a slice that needed two windows would build those in turn, again and again.
 	sliceBytes int64
+	// otherWindowCount is the number of windows that the worker's other scans were using, such as that of a hedged task.
+	otherWindowCount int
 	// A partition is the hashes that agree above partitionShift, and a window those that agree above windowShift.
 	partitionShift, windowShift uint8
 	// sumShift is the position of the sum in an entry's payload.
@@ -80,7 +82,7 @@ func (l *windowLayout) plan(keyCount, partCount, parallelism int, isText bool) {
 	if !isText {
 		// Hashing a number costs a fraction of storing and sorting it, so a few more passes are cheaper than the pages that they would evict.
 		const minBytes, minShare = 32 << 20, 4
-		maxBytes = min(maxBytes, max(minBytes, totalBytes/minShare+1))
+		maxBytes = min(maxBytes, max(minBytes/int64(1+l.otherWindowCount), totalBytes/minShare+1))
 	}
 	if totalBytes > maxBytes {
 		windowBits = min(bits.Len64(uint64((totalBytes-1)/maxBytes)), partitionBits)

@@ -1,0 +1,8 @@
+# Finished queries and lost hedges kept their keys in memory
+
+- **Found by:** `TestQueryMemoryDoesNotGrowWithTheKeyCount`, which failed once on an overloaded machine, with a growth of 129 MB.
+- **Symptom:** One sweep of that test takes about 45 MB per task. With paused workers, which causes hedges, two queries in a row grew a worker by up to 100 MB.
+- **Cause:** A worker frees a query's scans after 5 s or more, unless the same driver sends the next query. Until then each scan keeps its window of hashed keys, and a hedge adds a scan.
+- **Fix:** A scan that needs a window first releases those that no call has used since it started. Beside a window in use, it takes a smaller one. The same runs grow by at most 60 MB.
+- **Tests:** `TestASweepReleasesOnlyTheWindowsOfIdleScans`, `TestConcurrentSweepsOfNumbersTakeSmallerWindows`.
+- **Cost:** A sweep that waits for a slow worker can lose its window to a new query, and then repeats one pass. Concurrent sweeps of numbers take up to four passes instead of one or two.
