@@ -32,7 +32,7 @@ func (c scanCase) withFilter(conjuncts ...plan.Predicate) scanCase {
 
 // The windows remove only late rows from some segments, cut others, and leave only late rows of the rest.
 func TestSubsetTotalsEqualNaiveGrouping(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(24) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			log := drawRequestLog(t, rand.New(rand.NewPCG(seed, 4)))
