@@ -47,6 +47,7 @@ func Start(ctx context.Context, config Config) (_ *Cluster, err error) {
 	cluster := &Cluster{
 		directory:     config.Directory,
 		directoryLock: directoryLock,
+		ports:         portPool{directory: config.Directory},
 		nodes:         map[string]*Node{},
 		processes:     map[string]*process{},
 	}

@@ -74,6 +74,7 @@ func (l *layout) resize(config *Config, pool *portPool) error {
 	for _, nodes := range [][]nodePorts{l.Coordinators, l.Workers} {
 		for _, ports := range nodes {
 			pool.reserveBlockOf(ports.RPC)
+			pool.reserveBlockOf(ports.HTTP)
 		}
 	}
 	var err error

@@ -33,11 +33,15 @@ const (
 	portsPerBlock      = 64
 	firstFreePort      = (workerRPCPort + MaxWorkerCount + portsPerBlock) / portsPerBlock * portsPerBlock
 	firstEphemeralPort = 32768
+	freeBlockCount     = (firstEphemeralPort - firstFreePort) / portsPerBlock
 )
 
 // portPool allocates unused ports. It listens on the first port of each block
 // that it uses, so that other clusters skip the block even while a node is down.
+// It also records itself as the block's owner, so that they skip it while the whole cluster is stopped.
 type portPool struct {
+	// directory is the absolute path of the cluster.
+	directory    string
 	reservations []net.Listener
 	// nextPort is the next candidate in the newest block; a multiple of portsPerBlock if there is none.
 	nextPort int
@@ -54,6 +58,7 @@ func (p *portPool) reserveBlockOf(port int) bool {
 		return false
 	}
 	p.reservations = append(p.reservations, listener)
+	recordBlockOwner(reservationPort, p.directory)
 	return true
 }
 
@@ -72,11 +77,14 @@ func (p *portPool) allocatePort() (int, error) {
 	}
 }
 
+// reserveFreeBlock takes the block of a stopped cluster only if no other is left.
 func (p *portPool) reserveFreeBlock() error {
-	for _, block := range rand.Perm((firstEphemeralPort - firstFreePort) / portsPerBlock) {
-		if start := firstFreePort + block*portsPerBlock; p.reserveBlockOf(start) {
-			p.nextPort = start + 1
-			return nil
+	for _, mayHaveOwner := range []bool{false, true} {
+		for _, block := range rand.Perm(freeBlockCount) {
+			if start := firstFreePort + block*portsPerBlock; (mayHaveOwner || !hasBlockOwner(start)) && p.reserveBlockOf(start) {
+				p.nextPort = start + 1
+				return nil
+			}
 		}
 	}
 	return fmt.Errorf("no free loopback port in [%d, %d)", firstFreePort, firstEphemeralPort)
