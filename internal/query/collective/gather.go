@@ -59,8 +59,8 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		childRole = max(childRole, g.children[index].attempts[0].calls[0].request.role)
 	}
 	g.policy = newHedgePolicy(len(children), childRole, &p.envelope)
-	if len(children) == 1 && childRole == roleLeaf && !p.deadline.IsZero() {
-		g.policy.onlyLeafDelay = max(time.Until(p.deadline)/onlyLeafDivisor, minOnlyLeafDelay)
+	if p.envelope.hasIdlePartners && childRole == roleLeaf && !p.deadline.IsZero() {
+		g.policy.overdueDelay = max(time.Until(p.deadline)/overdueDivisor, minOverdueDelay)
 	}
 	timer := time.NewTimer(never)
 	defer timer.Stop()

@@ -169,11 +169,30 @@ func TestOutageIsNamedAfterAnyTimeout(t *testing.T) {
 	}
 }
 
-func TestOnlyTaskOfASlowWorkerMovesToTheOtherCopy(t *testing.T) {
+func TestIdleCopiesAnswerIfEveryTaskIsSlow(t *testing.T) {
+	for _, method := range []string{"", "shuffle"} {
+		for _, slowWorkers := range [][]int{{1}, {1, 4, 7}} {
+			clocktest.RunInBubble(t, func(t *testing.T) {
+				c := newTestCluster(t, 1, 12, keyhash.Hasher{})
+				for _, worker := range slowWorkers {
+					c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
+					c.startWorkerWithStore(worker, blockingStore{})
+				}
+				require.NoError(t, c.runWithTimeout(modeQuery, method, 30*time.Second))
+			})
+		}
+	}
+}
+
+func TestSlowTasksOfPartnersAreScannedOnceNearTheTimeout(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
-		c := newTestCluster(t, 1, 12, keyhash.Hasher{})
-		c.addExtent(1, []*batch.Batch{c.generateUniformBatch(10, 5)}, 1)
-		c.startWorkerWithStore(1, blockingStore{})
-		c.requireExact(modeQuery)
+		const workerCount = 3
+		c := newFilledCluster(t, workerCount)
+		var scanCount atomic.Int64
+		for worker := range workerCount {
+			c.startWorkerWithStore(worker, slowStore{c.store, 25 * time.Second, &scanCount})
+		}
+		c.requireExact(&plan.Query{Aggregates: []plan.Aggregate{{Function: plan.Count}}})
+		require.EqualValues(t, workerCount, scanCount.Load())
 	})
 }
