@@ -60,6 +60,8 @@ type Ledger struct {
 type trafficRecord struct {
 	// meter counts the calls that the worker made, and reportedBytes is the part that its replies have reported.
 	meter rpc.Meter
+	// collectionMeter counts the calls of CollectTraffic.
+	collectionMeter rpc.Meter
 	// hasCanceledCall states that a call was canceled since the last report. Its answer may be under way.
 	hasCanceledCall atomic.Bool
 

@@ -14,7 +14,7 @@ import (
 // maxDirectCollections is the number of workers that one node asks for their traffic. At 1,000 workers it is a row of the grid.
 const maxDirectCollections = 32
 
-// TrafficRequest asks for the ledgers' records of one account. It changes none of them, so it may be repeated.
+// TrafficRequest asks for the ledgers' records of one account. It may be repeated.
 type TrafficRequest struct {
 	Account Account `cbor:"1,keyasint"`
 	// Workers are to be asked, at Peers. If there are none, Recipient answers for itself.
@@ -32,12 +32,15 @@ type Traffic struct {
 	Served callerTraffic `cbor:"2,keyasint,omitempty"`
 	// UnreportedBytes is the part of Called that none of their replies has reported.
 	UnreportedBytes uint64 `cbor:"3,keyasint,omitempty"`
-	// CollectionBytes is what workers have moved to collect the records of others.
+	// CollectionBytes is what workers have moved to collect the records of others, for earlier requests too.
 	CollectionBytes uint64 `cbor:"4,keyasint,omitempty"`
+	// SilentCount counts the workers that did not answer.
+	SilentCount int `cbor:"5,keyasint,omitempty"`
 }
 
 func (t *Traffic) add(other *Traffic) {
 	t.UnreportedBytes += other.UnreportedBytes
+	t.SilentCount += other.SilentCount
 	t.CollectionBytes += other.CollectionBytes
 	for _, entry := range other.Called {
 		t.Called.addBytes(entry.Caller, entry.Bytes)
@@ -96,7 +99,7 @@ func collectGroup(ctx context.Context, transport rpc.Transport, group *TrafficRe
 	case err == nil:
 		return traffic
 	case len(group.Workers) == 1:
-		return new(Traffic)
+		return &Traffic{SilentCount: 1}
 	}
 	return CollectTraffic(ctx, transport, group)
 }
@@ -105,13 +108,12 @@ func (l *Ledger) serveTraffic(ctx context.Context, request *TrafficRequest) (*Tr
 	if len(request.Workers) != len(request.Peers) {
 		return nil, fmt.Errorf("traffic request has %d workers and %d peers", len(request.Workers), len(request.Peers))
 	}
+	record := l.getRecord(request.Account)
 	if len(request.Workers) > 0 {
-		var meter rpc.Meter
-		traffic := CollectTraffic(rpc.WithMeter(ctx, &meter), l.transport, request)
-		traffic.CollectionBytes += meter.GetTotalBytes()
+		traffic := CollectTraffic(rpc.WithMeter(ctx, &record.collectionMeter), l.transport, request)
+		traffic.CollectionBytes += record.collectionMeter.GetTotalBytes()
 		return traffic, nil
 	}
-	record := l.getRecord(request.Account)
 	record.mu.Lock()
 	defer record.mu.Unlock()
 	calledBytes := record.meter.GetTotalBytes()

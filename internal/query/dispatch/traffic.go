@@ -14,6 +14,9 @@ import (
 // minCollectionTimeout is what a silent worker adds to a query. It can be short, because the other end of each call has counted it too.
 const minCollectionTimeout = 100 * time.Millisecond
 
+// retryCollectionTimeout applies once two workers have been silent, which may be both ends of a call and merely busy.
+const retryCollectionTimeout = time.Second
+
 // workerTraffic is what a query knows of the bytes between its workers. It is safe for concurrent use.
 type workerTraffic struct {
 	account collective.Account
@@ -64,6 +67,10 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 	}
 	// An answer that is ready just before the deadline needs its count too.
 	traffic := collective.CollectTraffic(context.WithoutCancel(ctx), q.config.Transport, &request)
+	if traffic.SilentCount > 1 {
+		request.Timeout += retryCollectionTimeout
+		traffic = collective.CollectTraffic(context.WithoutCancel(ctx), q.config.Transport, &request)
+	}
 	byteCount := reportedBytes + traffic.UnreportedBytes
 	if hasLostReports {
 		byteCount = max(byteCount, traffic.CountBytes())

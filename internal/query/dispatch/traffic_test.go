@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -34,7 +35,8 @@ type faultingStore struct {
 
 func (s *faultingStore) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
 	if !s.hasStarted.Swap(true) && clock.Sleep(ctx, 15*time.Millisecond) == nil {
-		if err := s.injectFault(); err != nil {
+		// The sleep lets a cancellation arrive. Unlike TCP, the simulated network would carry a reply to a canceled call.
+		if err := cmp.Or(s.injectFault(), clock.Sleep(ctx, time.Microsecond)); err != nil {
 			return segment.Lease{}, err
 		}
 	}
@@ -42,7 +44,7 @@ func (s *faultingStore) Acquire(ctx context.Context, ranges []snapshot.BatchRang
 }
 
 func TestNetworkBytesEqualTheTrafficDespiteFaults(t *testing.T) {
-	const leaf, leafName, methodServe = 15, "w15", 96
+	const leaf, leafName, methodServe, methodCollectTraffic = 15, "w15", 96, 102
 	statement, err := sql.Parse("SELECT object, count(*) FROM t GROUP BY 1")
 	require.NoError(t, err)
 	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: &schema.Table{Name: "t", Columns: segmenttest.Columns}})
@@ -56,6 +58,7 @@ func TestNetworkBytesEqualTheTrafficDespiteFaults(t *testing.T) {
 		"none":           func(*testCluster, string, string) error { return nil },
 		"refused round":  func(*testCluster, string, string) error { return errcode.New(errcode.TooLarge, "too many groups") },
 		"overloaded try": func(*testCluster, string, string) error { return errcode.New(errcode.Overloaded, "no memory") },
+		"busy workers":   func(*testCluster, string, string) error { return errcode.New(errcode.Overloaded, "no memory") },
 		"paused leaf": func(c *testCluster, _, _ string) error {
 			c.network.Pause(leafName)
 			time.Sleep(time.Minute) // The filter would count a reply that never leaves the worker.
@@ -85,10 +88,13 @@ func TestNetworkBytesEqualTheTrafficDespiteFaults(t *testing.T) {
 					}})
 					c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
 						sentBytes.Add(uint64(simnet.FrameBytes + len(message.Payload)))
-						if message.Method == driver.Run.Method {
+						switch {
+						case message.Method == driver.Run.Method:
 							names.LoadOrStore("driver", message.To)
-						} else if message.Method == methodServe && message.To == leafName {
+						case message.Method == methodServe && message.To == leafName:
 							names.LoadOrStore("parent", message.From)
+						case message.Method == methodCollectTraffic && message.IsReply && name == "busy workers":
+							return simnet.Verdict{Delay: 300 * time.Millisecond}
 						}
 						return simnet.Verdict{}
 					})
