@@ -4,9 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
-	"strings"
 
-	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/model/rowcodec"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -15,7 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/keyed"
 	"github.com/shardstat/shardstat/internal/query/operation"
 	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/query/topk"
 )
 
@@ -71,13 +68,18 @@ func (e *execution) exchangeGroups(ctx context.Context, filter *plan.Predicate, 
 
 // exchangeRows is exchangeGroups for a reduction that gives rows.
 func (e *execution) exchangeRows(ctx context.Context, filter *plan.Predicate, exchange keyed.Exchange, consume func([][]value.Value) error) error {
-	return e.exchangeGroups(ctx, filter, exchange, func(output []byte) error {
+	return e.exchangeGroups(ctx, filter, exchange, newRowConsumer(consume))
+}
+
+// newRowConsumer returns a function that decodes the output of a verifier for consume.
+func newRowConsumer(consume func([][]value.Value) error) func([]byte) error {
+	return func(output []byte) error {
 		var rows rowcodec.Rows
 		if err := rows.UnmarshalBinary(output); err != nil {
 			return err
 		}
 		return consume(rows)
-	})
+	}
 }
 
 func listIndexes(count int) []int {
@@ -90,7 +92,10 @@ func listIndexes(count int) []int {
 
 // newGroupExchange returns the exchange in which each verifier applies split.Partial to complete group rows of query.
 func newGroupExchange(query *plan.Query, split plan.Split) keyed.Exchange {
-	exchange := keyed.Exchange{Table: keyed.Table{GroupBy: query.GroupBy, Aggregates: query.Aggregates}, Reduction: keyed.Reduction{Steps: split.Partial}}
+	exchange := keyed.Exchange{
+		Table:     keyed.Table{GroupBy: query.GroupBy, Aggregates: query.Aggregates},
+		Reduction: keyed.Reduction{Steps: split.Partial, RankLimit: split.RankLimit},
+	}
 	if topK := query.TopK; slices.ContainsFunc(query.Aggregates, isHolistic) {
 		exchange.Reduction.Fold = &keyed.Fold{KeyCount: len(query.GroupBy), Aggregates: query.Aggregates}
 		exchange.Table = exchange.Reduction.Fold.NewTable(query.GroupBy)
@@ -124,81 +129,6 @@ func (e *execution) measureTimeSpan() float64 {
 		first, last = max(first, float64(window.Min)), min(last, float64(window.Max))
 	}
 	return last - first
-}
-
-// exchangeAllGroups is computeRows for any number of groups. The driver receives only what the verifiers cannot reduce.
-func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []plan.Step, error) {
-	query := e.request.Query
-	split := query.SplitSteps()
-	rows, steps, err := e.exchangeSplit(ctx, split)
-	if errcode.Get(err) != errcode.TooLarge || len(split.KeyIndexes) == len(query.GroupBy) {
-		return rows, steps, err
-	}
-	// The groups that share the split's keys may be too many for one verifier. A hash of all keys divides them, and
-	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
-	split = query.SplitFilters()
-	if !keyed.CanMergeOuter(split.Final[0].Group) && query.TopK == nil {
-		return nil, nil, err
-	}
-	e.releaseFailedAttempt(ctx)
-	return e.exchangeSplit(ctx, split)
-}
-
-// exchangeOuter returns the rows of exchange.Reduction.Outer. It repeats the exchange if their histograms exceed the driver's memory.
-func (e *execution) exchangeOuter(ctx context.Context, exchange keyed.Exchange, allowance *memory.Allowance) ([][]value.Value, error) {
-	// The driver is also a leaf and a verifier, and holds the outputs of a slice.
-	const histogramDivisor = 2
-	merger := keyed.NewOuterMerger(exchange.Reduction.Outer, allowance, memory.GetReservation(ctx).GetMaxBytes()/histogramDivisor)
-	for isComplete := false; !isComplete; {
-		err := e.exchangeGroups(ctx, e.request.Query.Filter, exchange, merger.AddOutput)
-		if err == nil {
-			isComplete, err = merger.FinishPass()
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return merger.ListRows()
-}
-
-// exchangeSplit applies split.Partial on the verifiers. It returns their rows, and the steps that remain.
-func (e *execution) exchangeSplit(ctx context.Context, split plan.Split) (rows [][]value.Value, _ []plan.Step, err error) {
-	query, allowance := e.request.Query, memory.NewAllowance(ctx)
-	exchange := newGroupExchange(query, split)
-	if grouping := split.Final[0].Group; keyed.CanMergeOuter(grouping) {
-		exchange.Reduction.Outer = grouping
-		rows, err = e.exchangeOuter(ctx, exchange, allowance)
-		return rows, split.Final[1:], err
-	}
-	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
-	byteCount, limitedCount := int64(0), 0
-	err = e.exchangeRows(ctx, query.Filter, exchange, func(more [][]value.Value) (err error) {
-		if rows, byteCount = append(rows, more...), byteCount+EstimateResultBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
-			return aggregate.NewTooManyGroupsError()
-		}
-		// Each verifier sends its own first rows of each slice, and so all of them send far more than the limit.
-		if err = allowance.Cover(byteCount); err == nil && split.Limit != nil && len(rows) > 2*limitedCount {
-			rows, err = limitRows(ctx, split.Limit, rows)
-			byteCount, limitedCount = EstimateResultBytes(rows), len(rows)
-		}
-		return err
-	})
-	return rows, split.Final, err
-}
-
-// limitRows returns copies of the rows that steps keep. Each original would keep the whole output of its verifier in memory.
-func limitRows(ctx context.Context, steps []plan.Step, rows [][]value.Value) ([][]value.Value, error) {
-	scratch := memory.GetReservation(ctx).NewSibling("the query's sort")
-	defer scratch.Release()
-	kept, err := postprocess.ApplyToSourceRows(memory.WithReservation(ctx, scratch), steps, rows)
-	copies := make([][]value.Value, len(kept))
-	for index, row := range kept {
-		copies[index] = slices.Clone(row)
-		for column, cell := range row {
-			copies[index][column].Key = value.Key(strings.Clone(string(cell.Key)))
-		}
-	}
-	return copies, err
 }
 
 // countDistinct fills in the distinct count that is the aggregate with the given index. Each value

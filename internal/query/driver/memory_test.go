@@ -41,6 +41,9 @@ func TestADominantGroupNeedsNoMoreMemoryThanOthers(t *testing.T) {
 		"mode of distinct totals":         {text: "SELECT mode(v % 20000), count(*)" + totals},
 		"distinct totals per group":       {text: "SELECT ts, count(DISTINCT v % 10000)" + totals + " GROUP BY 1"},
 		"shuffled percentile":             {"SELECT ts, median(size) FROM t GROUP BY 1", MethodShuffle},
+		"ranking by another aggregate":    {text: "SELECT * FROM (SELECT ts, object, rank() OVER (PARTITION BY ts ORDER BY max(size) / 100) AS r FROM t GROUP BY 1, 2) s WHERE r BETWEEN 2 AND 9"},
+		"row at a position":               {text: "SELECT * FROM (SELECT ts, object, row_number() OVER (PARTITION BY ts ORDER BY count(*)) AS r FROM t GROUP BY 1, 2 HAVING min(size) > 9) s WHERE r = 5"},
+		"mode without pruning":            {"SELECT mode(object), mode() WITHIN GROUP (ORDER BY size DESC) FROM t", MethodTPUT},
 		"ranking of several keys":         {text: "SELECT object, size, count(*) FROM t GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 100"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -53,6 +56,16 @@ func TestADominantGroupNeedsNoMoreMemoryThanOthers(t *testing.T) {
 			assert.Equal(t, expected, [][]value.Value(reply.Rows))
 		})
 	}
+}
+
+func TestSearchesComputeALargeGroupAmongTooManySmallOnes(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster := newTestCluster(t, random, Config{Memory: memory.NewBudget(6 << 20)}, generateBatches(2, 30_000, func() (ts, object, size int64) {
+		return random.Int64N(10) / 9, random.Int64N(3) / 2 * random.Int64N(1e6), random.Int64N(1e6)
+	}), schema.KeyOrder)
+	cluster.checkQuery(t, "SELECT object, median(size), count(*) FROM t GROUP BY 1 ORDER BY count(DISTINCT size) DESC LIMIT 10")
+	cluster.checkQuery(t, "SELECT ts, sum(v), median(v), count(*) FROM (SELECT ts, object, median(size) AS v FROM t GROUP BY 1, 2) s GROUP BY 1")
 }
 
 func TestAWindowOverADominantGroupIsRefusedAsTooLarge(t *testing.T) {

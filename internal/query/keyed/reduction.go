@@ -20,6 +20,8 @@ type Reduction struct {
 	Fold      *Fold      `cbor:"2,keyasint,omitempty"`
 	// Steps apply to the group rows, as the Partial of a plan.Split does.
 	Steps []plan.Step `cbor:"3,keyasint,omitempty"`
+	// RankLimit is that of the plan.Split.
+	RankLimit int `cbor:"5,keyasint,omitempty"`
 	// Outer replaces the rows by partial results of an aggregation, which an OuterMerger completes.
 	Outer *plan.Grouping `cbor:"4,keyasint,omitempty"`
 }
@@ -60,6 +62,25 @@ func (r *Reduction) reduceGroups(ctx context.Context, table *Table, groups *grou
 	return r.reduceRows(ctx, r.Steps, rows)
 }
 
+// ApplyRankLimit applies the RankLimit of a plan.Split to the result of its steps, in place.
+func ApplyRankLimit(rows [][]value.Value, rankLimit int) [][]value.Value {
+	if rankLimit == 0 {
+		return rows
+	}
+	kept := rows[:0]
+	for _, row := range rows {
+		if last := len(row) - 1; row[last].Key.Int() <= int64(rankLimit) {
+			kept = append(kept, row[:last])
+		}
+	}
+	return kept
+}
+
+// ReduceGroupRows returns the output of a verifier whose groups have the given keys and aggregates.
+func (r *Reduction) ReduceGroupRows(ctx context.Context, rows [][]value.Value) ([]byte, error) {
+	return r.reduceRows(ctx, r.Steps, rows)
+}
+
 // reduceRows applies the remaining steps, and then Outer.
 func (r *Reduction) reduceRows(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_ []byte, err error) {
 	// A query reduces many sets of groups, and keeps the computed texts of none.
@@ -71,7 +92,7 @@ func (r *Reduction) reduceRows(ctx context.Context, steps []plan.Step, rows [][]
 		}
 	}
 	if r.Outer == nil {
-		return rowcodec.Rows(rows).MarshalBinary()
+		return rowcodec.Rows(ApplyRankLimit(rows, r.RankLimit)).MarshalBinary()
 	}
 	outer := NewOuterResult(r.Outer)
 	if err := outer.addRows(ctx, rows); err != nil {

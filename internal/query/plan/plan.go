@@ -31,6 +31,9 @@ type Query struct {
 	// Derived defines the computed columns that the other fields refer to.
 	Derived []DerivedColumn `cbor:"8,keyasint,omitempty"`
 	Records *Records        `cbor:"9,keyasint,omitempty"`
+	// RankLimit, unless it is 0, states that the first step after the leading filters of a grouped query
+	// is row_number or rank, and that the filters after it drop every row whose number is larger.
+	RankLimit int `cbor:"10,keyasint,omitempty"`
 }
 
 // UnmarshalCBOR refuses a plan with an unknown field, whatever message holds it. A node

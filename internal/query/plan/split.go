@@ -20,6 +20,9 @@ type Split struct {
 	// Limit is the last steps of Partial if those keep only the first rows, and otherwise nil.
 	// Applying it again to the results of several partitions does not change the result of Final.
 	Limit []Step
+	// RankLimit, unless it is 0, states that Partial and Limit end with a window function that numbers the rows. Their
+	// results are then the rows with a number of at most RankLimit, without that cell.
+	RankLimit int
 }
 
 // SplitSteps returns the Split with the longest Partial.
@@ -63,6 +66,10 @@ func (q *Query) SplitFilters() Split {
 		split.KeyIndexes = append(split.KeyIndexes, index)
 	}
 	split.Origins = split.KeyIndexes
+	// A row's number among some of the rows is at most its number among all.
+	if q.RankLimit > 0 {
+		split.Partial, split.Limit, split.RankLimit = append(split.Partial, split.Final[0]), split.Final[:1], q.RankLimit
+	}
 	return split
 }
 

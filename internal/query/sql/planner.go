@@ -43,7 +43,7 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
 		p.planGroups(steps[0].Group)
 		p.query.Steps = steps[1:]
-		p.query.TopK = findTopK(p.query)
+		p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
 	} else {
 		p.planRecords(steps, r.tieBreakers)
 	}

@@ -1,0 +1,145 @@
+package driver
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/aggregate"
+	"github.com/shardstat/shardstat/internal/query/grouped"
+	"github.com/shardstat/shardstat/internal/query/keyed"
+	"github.com/shardstat/shardstat/internal/query/operation"
+	"github.com/shardstat/shardstat/internal/query/plan"
+	"github.com/shardstat/shardstat/internal/query/postprocess"
+)
+
+// exchangeAllGroups is computeRows for any number of groups. The driver receives only what the verifiers cannot reduce.
+func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []plan.Step, error) {
+	query := e.request.Query
+	split := query.SplitSteps()
+	rows, steps, err := e.exchangeSplit(ctx, split, query.Filter, nil)
+	if errcode.Get(err) == errcode.TooLarge && len(split.KeyIndexes) < len(query.GroupBy) {
+		// The groups that share the split's keys may be too many for one verifier. A hash of all keys divides them, and
+		// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
+		if split = query.SplitFilters(); !keyed.CanMergeOuter(split.Final[0].Group) && query.TopK == nil && split.RankLimit == 0 {
+			return nil, nil, err
+		}
+		e.releaseFailedAttempt(ctx)
+		rows, steps, err = e.exchangeSplit(ctx, split, query.Filter, nil)
+	}
+	if errcode.Get(err) != errcode.TooLarge || !slices.ContainsFunc(query.Aggregates, isHolistic) {
+		return rows, steps, err
+	}
+	// The values of one group may be too many for one verifier. Such groups are few, so the searches can compute them.
+	e.releaseFailedAttempt(ctx)
+	large, searchErr := e.listLargeGroups(ctx)
+	if len(large) == 0 || searchErr != nil {
+		return nil, nil, cmp.Or(searchErr, err)
+	}
+	if rows, err = e.computeAggregates(ctx, restrictToGroups(query.Filter, query.GroupBy, large), nil); err != nil {
+		return nil, nil, err
+	}
+	return e.exchangeSplit(ctx, split, excludeGroups(query.Filter, query.GroupBy, large), rows)
+}
+
+// listLargeGroups returns the keys of the groups with so many records that their values may exceed the memory of a verifier.
+func (e *execution) listLargeGroups(ctx context.Context) (keys [][]value.Value, _ error) {
+	const bytesPerValue = 2 << 10
+	query, minCount := e.request.Query, value.NewInt128(memory.GetReservation(ctx).GetMaxBytes()/bytesPerValue)
+	search := grouped.LeaderQuery{Ranking: keyed.Ranking{MinTotal: &minCount}, Groups: []grouped.Group{{}}}
+	leaders, err := e.exchangeLeaders(ctx, operation.Scope{Filter: query.Filter, RankedKeys: query.GroupBy}, search)
+	for _, total := range leaders[0].ListTotals(&search.Ranking) {
+		keys = append(keys, total.Key.AppendCells(nil))
+	}
+	return keys, err
+}
+
+// exchangeSplit applies split.Partial to the groups of the records that filter matches, on the verifiers, and
+// to otherRows, which are the query's other groups. It returns the results, and the steps that remain.
+func (e *execution) exchangeSplit(
+	ctx context.Context, split plan.Split, filter *plan.Predicate, otherRows [][]value.Value,
+) (rows [][]value.Value, _ []plan.Step, err error) {
+	exchange := newGroupExchange(e.request.Query, split)
+	if grouping := split.Final[0].Group; keyed.CanMergeOuter(grouping) {
+		exchange.Reduction.Outer = grouping
+	}
+	var otherOutput []byte
+	if len(otherRows) > 0 {
+		if otherOutput, err = exchange.Reduction.ReduceGroupRows(ctx, otherRows); err != nil {
+			return nil, nil, err
+		}
+	}
+	runPass := func(consume func([]byte) error) error {
+		if err := e.exchangeGroups(ctx, filter, exchange, consume); err != nil || len(otherRows) == 0 {
+			return err
+		}
+		return consume(otherOutput)
+	}
+	if exchange.Reduction.Outer != nil {
+		rows, err = mergeOuter(ctx, exchange.Reduction.Outer, runPass)
+		return rows, split.Final[1:], err
+	}
+	rows, err = collectRows(ctx, split, runPass)
+	return rows, split.Final, err
+}
+
+// passRunner runs an exchange, and passes each of its outputs to consume.
+type passRunner func(consume func(output []byte) error) error
+
+// mergeOuter returns the rows of grouping. It repeats the exchange if their histograms exceed the driver's memory.
+func mergeOuter(ctx context.Context, grouping *plan.Grouping, runPass passRunner) ([][]value.Value, error) {
+	// The driver is also a leaf and a verifier, and holds the outputs of a slice.
+	const histogramDivisor = 2
+	merger := keyed.NewOuterMerger(grouping, memory.NewAllowance(ctx), memory.GetReservation(ctx).GetMaxBytes()/histogramDivisor)
+	for isComplete := false; !isComplete; {
+		err := runPass(merger.AddOutput)
+		if err == nil {
+			isComplete, err = merger.FinishPass()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return merger.ListRows()
+}
+
+// collectRows returns the rows that split.Final receives.
+func collectRows(ctx context.Context, split plan.Split, runPass passRunner) (rows [][]value.Value, err error) {
+	keepsAllRows := !slices.ContainsFunc(split.Final, func(step plan.Step) bool { return step.Sort == nil && step.Window == nil && step.Project == nil })
+	allowance, byteCount, limitedCount := memory.NewAllowance(ctx), int64(0), 0
+	err = runPass(newRowConsumer(func(more [][]value.Value) (err error) {
+		if rows, byteCount = append(rows, more...), byteCount+EstimateResultBytes(more); keepsAllRows && len(rows) > plan.MaxResultRows {
+			return aggregate.NewTooManyGroupsError()
+		}
+		// Each verifier sends its own first rows of each slice, and so all of them send far more than the limit.
+		if err = allowance.Cover(byteCount); err == nil && split.Limit != nil && len(rows) > 2*limitedCount {
+			rows, err = limitRows(ctx, split, rows)
+			byteCount, limitedCount = EstimateResultBytes(rows), len(rows)
+		}
+		return err
+	}))
+	return rows, err
+}
+
+// limitRows returns copies of the rows that split.Limit keeps. Each original would keep the whole output of its verifier in memory.
+func limitRows(ctx context.Context, split plan.Split, rows [][]value.Value) ([][]value.Value, error) {
+	scratch := memory.GetReservation(ctx).NewSibling("the query's sort")
+	defer scratch.Release()
+	kept, err := postprocess.ApplyToSourceRows(memory.WithReservation(ctx, scratch), split.Limit, rows)
+	if err != nil {
+		return nil, err
+	}
+	kept = keyed.ApplyRankLimit(kept, split.RankLimit)
+	copies := make([][]value.Value, len(kept))
+	for index, row := range kept {
+		copies[index] = slices.Clone(row)
+		for column, cell := range row {
+			copies[index][column].Key = value.Key(strings.Clone(string(cell.Key)))
+		}
+	}
+	return copies, nil
+}
