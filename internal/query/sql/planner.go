@@ -119,7 +119,7 @@ func (p *planner) planRecordOrder(steps []plan.Step, width int) {
 		window := steps[0].Window
 		partition := p.planColumnOrder(mapSlice(window.Partition, func(key *expression.Node) plan.SortKey { return plan.SortKey{Expression: key} }))
 		order := slices.DeleteFunc(slices.Clone(window.Order), func(key plan.SortKey) bool { return slices.ContainsFunc(window.Partition, key.Expression.Equal) })
-		records.PartitionKeyCount, records.Order = len(partition), append(partition, p.planColumnOrder(order)...)
+		records.PartitionKeyCount, records.Order = len(partition), slices.Concat(partition, p.planColumnOrder(order))
 		return
 	}
 	if records.Order = p.planColumnOrder(steps[0].Sort); steps[0].Sort != nil {
