@@ -43,6 +43,8 @@ type childState struct {
 	isDone   bool
 	// missing is the least that a failed attempt lacked.
 	missing missingData
+	// isLate states that the child was hedged long after most of its siblings had finished, so their workers are idle.
+	isLate bool
 	// isReporting states that an outageReport is under way.
 	isReporting bool
 	// scratchErr is the error of a replica that has the data, but no space for the task.
@@ -63,6 +65,7 @@ func (g *gathering) startAttempt(ctx context.Context, child *childState, isHedge
 	next := newAttempt(child.listCalls(len(child.attempts)))
 	for index := range next.calls {
 		next.calls[index].request.isHedged = isHedge || g.envelope.isHedged
+		next.calls[index].request.hasIdlePartners = child.isLate || g.envelope.hasIdlePartners
 	}
 	child.attempts = append(child.attempts, next)
 	g.startCalls(ctx, child, next, 0)
@@ -203,6 +206,12 @@ func (g *gathering) finishChild(child *childState) {
 	child.isDone = true
 	g.doneCount++
 	g.policy.recordFinish(g.doneCount, time.Since(g.startTime))
+	if g.hasAllTasks {
+		var running []task
+		if g.forEachRunning(func(other *childState) { running = append(running, other.list.tasks...) }); hasIdlePartners(running) {
+			g.setOverdueDelay()
+		}
+	}
 }
 
 // acceptAttempt takes the results of winner, and of no other attempt at child.

@@ -31,6 +31,8 @@ type gathering struct {
 
 	startTime time.Time
 	policy    hedgePolicy
+	// hasAllTasks states that the parent is the root, and that its children are leaves.
+	hasAllTasks bool
 	// lateCount is how often the running children have been found late.
 	lateCount int
 	// watched is nil until the first pings are due.
@@ -59,8 +61,9 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 		childRole = max(childRole, g.children[index].attempts[0].calls[0].request.role)
 	}
 	g.policy = newHedgePolicy(len(children), childRole, &p.envelope)
-	if p.envelope.hasIdlePartners && childRole == roleLeaf && !p.deadline.IsZero() {
-		g.policy.overdueDelay = max(time.Until(p.deadline)/overdueDivisor, minOverdueDelay)
+	g.hasAllTasks = childRole == roleLeaf && p.outageReports != nil
+	if p.envelope.hasIdlePartners && childRole == roleLeaf {
+		g.setOverdueDelay()
 	}
 	timer := time.NewTimer(never)
 	defer timer.Stop()
@@ -87,6 +90,13 @@ func (p *parent) gather(ctx context.Context, children []child) (gathered, error)
 	}
 	g.stats.HasLostReports = g.stats.HasLostReports || g.unreportedCount > 0
 	return g.gathered, g.err
+}
+
+// setOverdueDelay does nothing once that delay has passed: partners that were busy for so long are as slow.
+func (g *gathering) setOverdueDelay() {
+	if delay := max(g.deadline.Sub(g.startTime)/overdueDivisor, minOverdueDelay); !g.deadline.IsZero() && time.Since(g.startTime) < delay {
+		g.policy.overdueDelay = delay
+	}
 }
 
 // startGoroutine runs task beside gather, which fails if task panics.
@@ -155,6 +165,7 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 		g.post(ctx, func() {
 			if !child.isDone && len(child.attempts) == attemptCount {
 				g.stats.HedgeCount++
+				child.isLate = child.isLate || cause == causeLateReply
 				g.startAttempt(ctx, child, true)
 			}
 		})

@@ -74,3 +74,28 @@ func TestSlowWorkersLeaveHedgesForPausedOnes(t *testing.T) {
 		require.Less(t, elapsed, 60*workTime)
 	})
 }
+
+func TestSlowMachineWithMostLeavesOfAParentIsReplaced(t *testing.T) {
+	for _, topology := range []string{"wide", "narrow"} {
+		runWithSlowCluster(t, 36, 1, time.Second, func(t *testing.T, c *slowCluster) {
+			c.moveSecondariesToOtherMachines()
+			for worker := 8; worker < 8+machineSize; worker++ {
+				c.operators[worker].workTime = 10 * time.Hour
+			}
+			c.runRound(topology)
+			require.LessOrEqual(t, c.scanCount.Load(), int64(36+minHedgedTasks), topology)
+		})
+	}
+}
+
+func TestSlowMachineWithMostTasksIsReplacedByPartnersThatHaveFinished(t *testing.T) {
+	runWithSlowCluster(t, 8, 1, time.Second, func(t *testing.T, c *slowCluster) {
+		c.moveSecondariesToOtherMachines()
+		c.parts = c.parts[2:]
+		for worker := machineSize; worker < 2*machineSize; worker++ {
+			c.operators[worker].workTime = 10 * time.Hour
+		}
+		c.runRound("wide")
+		require.EqualValues(t, len(c.parts)+machineSize, c.scanCount.Load())
+	})
+}

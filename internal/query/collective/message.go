@@ -48,7 +48,7 @@ type envelope struct {
 	concurrency int
 	// isHedged states that the request is a hedge, or lies below one.
 	isHedged bool
-	// hasIdlePartners holds that function's result for the tasks of the whole round.
+	// hasIdlePartners holds that function's result for the tasks of the whole round, and is true below the hedge of a late child.
 	hasIdlePartners bool
 	// isNarrow selects the tree with four levels.
 	isNarrow bool
