@@ -76,6 +76,9 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		// The guard covers this pass only, and the file may have been rewritten since the last.
 		f.source = nil
 	}
+	if f.head.parser != nil && f.head.parser.IsProvisional() {
+		f.source = nil
+	}
 	var conflict error
 	for conflictCount := 0; ; {
 		if f.source == nil {

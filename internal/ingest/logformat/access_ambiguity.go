@@ -19,7 +19,7 @@ type ambiguityResolver struct {
 	// isStored[i] is set if fields[i] fills a column.
 	isStored []bool
 	line     []byte
-	// matches holds the results for the current line, and matchIndexes[i] those that begin with fields[i].
+	// matches holds the results for the current line, and matchIndexes[i] those that begin with fields[i], by kind and start.
 	matches      []fieldMatch
 	matchIndexes [][]int
 	// remainingWork is in bytes, and keeps the time linear in the length of the line.
@@ -48,6 +48,9 @@ func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) (isMatch bool
 	}
 	best := r.matchLine(validRequest)
 	r.mergeMatch(0, &best, r.matchLine(invalidRequest))
+	if slices.ContainsFunc(r.fields, func(field layoutField) bool { return field.name == hostHeaderField }) {
+		r.mergeMatch(0, &best, r.matchLine(invalidHost))
+	}
 	for kind := escapedRequest; best.end == noIndex && kind <= unescapedRequest; kind++ {
 		best = r.matchLine(kind)
 	}
@@ -78,14 +81,14 @@ func (r *ambiguityResolver) matchLine(kind requestKind) fieldMatch {
 
 // matchFields returns the index in r.matches of the result for the fields from fieldIndex on.
 func (r *ambiguityResolver) matchFields(kind requestKind, fieldIndex, start int) int {
-	r.remainingWork -= len(r.matchIndexes[fieldIndex])
-	for _, index := range r.matchIndexes[fieldIndex] {
-		if known := &r.matches[index]; known.start == start && known.requestKind == kind {
-			return index
-		}
+	position, isKnown := slices.BinarySearchFunc(r.matchIndexes[fieldIndex], start, func(index, start int) int {
+		return cmp.Or(cmp.Compare(r.matches[index].requestKind, kind), cmp.Compare(r.matches[index].start, start))
+	})
+	if isKnown {
+		return r.matchIndexes[fieldIndex][position]
 	}
 	best := r.findBestMatch(kind, fieldIndex, start)
-	r.matchIndexes[fieldIndex] = append(r.matchIndexes[fieldIndex], len(r.matches))
+	r.matchIndexes[fieldIndex] = slices.Insert(r.matchIndexes[fieldIndex], position, len(r.matches))
 	r.matches = append(r.matches, best)
 	return len(r.matches) - 1
 }

@@ -95,3 +95,22 @@ func TestRequestThatBeginsLikeAComment(t *testing.T) {
 		name: "W3C", input: "#Fields: x-forwarded-for timestamp cs-uri sc-bytes sc-status\n#Remark: a\n#\t1709287200\t/a?b\t5\t200\n", expectedRows: formatRows(nullText),
 	}})
 }
+
+func TestUnambiguousLinesAreNotRefused(t *testing.T) {
+	forwarded := declareFormat(`$http_x_forwarded_for $http_host [$time_local] "$request" $status $bytes_sent "$http_referer" "$http_user_agent"`)
+	longUser := formatRecords("::1 - u" + strings.Repeat(" [", 3000))
+	runParseCases(t, Combined, requestsTable, []parseCase{
+		{name: "two proxies", options: forwarded, input: formatRecords("192.0.2.1, 192.0.2.2 h"), expectedRows: formatRows("h")},
+		{name: "invalid host", options: forwarded, input: strings.Replace(formatRecords("a, b h"), " 200 ", " 400 ", 1), expectedError: "several values"},
+		{name: "declared user", options: declareFormat("combined"), input: longUser, expectedRows: formatRows(nullText)},
+		{name: "detected user", input: longUser, expectedRows: formatRows(nullText)},
+	})
+}
+
+func TestOneRequestDoesNotQuarantineTheOthers(t *testing.T) {
+	for first, ordinary := range map[string]string{"h, ::1 - -": "h ::1 - -", "a|b ::1 - -": "h ::1 - -", "a b - -": "::1 - -", "::1 - - x": "::1 - -"} {
+		result, err := ParseBody([]byte(formatRecords(first, ordinary, ordinary)), Combined, requestsTable, Options{Quarantine: true})
+		require.NoError(t, err, first)
+		require.GreaterOrEqual(t, result.Batch.RowCount, 2, first)
+	}
+}

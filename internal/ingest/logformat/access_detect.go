@@ -37,8 +37,34 @@ func findFirstRecord(head []byte, newline byte) (record []byte, offset int) {
 	}
 }
 
-// detectLayout returns the layout of a log from its first record. It looks at no
-// other record, so that a log has the same layout however much of it is written.
+// layoutVoteCount is the number of records that decide the layout of a log whose bad records are quarantined.
+const layoutVoteCount = 32
+
+// voteOnLayout returns the layout of most of the first records, or nil if none has one. A client can make
+// its own line look like the other layout, and as the first line that would quarantine all others.
+func (p *Parser) voteOnLayout(head []byte) (winner *accessLayout) {
+	votes, recordCount := map[string]int{}, 0
+	for ; recordCount < layoutVoteCount; recordCount++ {
+		record, offset := findFirstRecord(head, p.newline)
+		if record == nil {
+			break
+		}
+		if layout, err := detectLayout(p.envelope.removePrefix(record)); err == nil {
+			if votes[layout.source]++; winner == nil || votes[layout.source] > votes[winner.source] {
+				winner = layout
+			}
+		}
+		_, end := findLine(head[offset:], p.newline, true)
+		head = head[offset+end:]
+	}
+	p.isProvisional = recordCount < layoutVoteCount
+	return winner
+}
+
+// IsProvisional reports whether further records could change the layout, so that a grown input needs a new Parser.
+func (p *Parser) IsProvisional() bool { return p.isProvisional }
+
+// detectLayout returns the layout of one record.
 func detectLayout(record []byte) (*accessLayout, error) {
 	requestStart := findRequestStart(record)
 	if requestStart < 0 {

@@ -51,8 +51,12 @@ const (
 // emptyUser is what Apache logs if a client sends an empty user name.
 const emptyUser = `""`
 
-// maxMatchAttempts bounds the backtracking on one line, so that matching takes linear time.
-const maxMatchAttempts = 1024
+// maxMatchAttempts bounds the backtracking on one line. A line within a web server's limits gets
+// a further attempt per byte, so that a value full of separators does not make it a bad record.
+const (
+	maxMatchAttempts     = 1024
+	maxOrdinaryLineBytes = 64 << 10
+)
 
 // layoutMatcher cuts lines into the fields of a layout. It is not safe for concurrent use.
 type layoutMatcher struct {
@@ -61,8 +65,8 @@ type layoutMatcher struct {
 	// cells[i] receives fields[i].
 	cells []cell
 	// trailer is the text after the last field of a detected layout.
-	trailer      []byte
-	attemptCount int
+	trailer           []byte
+	remainingAttempts int
 	// failedIndex is the furthest field that was tried, and failedText the input at that field.
 	failedIndex int
 	failedText  []byte
@@ -74,7 +78,10 @@ func (l *accessLayout) checkLine(line []byte) error {
 
 // matchLine sets m.cells, or returns an error that names the first field that does not match.
 func (m *layoutMatcher) matchLine(line []byte) error {
-	m.attemptCount, m.failedIndex, m.failedText = 0, 0, line
+	m.remainingAttempts, m.failedIndex, m.failedText = maxMatchAttempts, 0, line
+	if len(line) <= maxOrdinaryLineBytes && !m.hasLegacyRules {
+		m.remainingAttempts += len(line)
+	}
 	if rest, found := bytes.CutPrefix(line, m.prefix); found && m.matchFields(0, rest) {
 		return nil
 	}
@@ -100,8 +107,8 @@ func (m *layoutMatcher) matchFields(index int, text []byte) bool {
 	if index == len(m.fields)-1 {
 		return m.matchLastField(field, text)
 	}
-	for end := field.findEnd(text, 0); end >= 0 && m.attemptCount < maxMatchAttempts; end = field.findEnd(text, end+1) {
-		m.attemptCount++
+	for end := field.findEnd(text, 0); end >= 0 && m.remainingAttempts > 0; end = field.findEnd(text, end+1) {
+		m.remainingAttempts--
 		if m.acceptsValue(field, text[:end]) && m.matchFields(index+1, text[end+len(field.suffix):]) {
 			m.cells[index] = newLogCell(text[:end])
 			return true

@@ -8,7 +8,7 @@ import (
 )
 
 // hostFields name the site that was requested, preferred field first.
-var hostFields = []string{"host", "http_host", "server_name"}
+var hostFields = []string{"host", hostHeaderField, "server_name"}
 
 // accessLogAliases maps the standard columns to the fields that can fill them, preferred field first.
 var accessLogAliases = map[string][]string{
@@ -72,6 +72,11 @@ func (p *Parser) initAccessLog(binder *binder, head []byte) (err error) {
 func (p *Parser) chooseLayout(head []byte) (*accessLayout, error) {
 	if p.options.layout != nil {
 		return p.options.layout, nil
+	}
+	if p.options.Quarantine && p.options.Rules == CurrentRules {
+		if layout := p.voteOnLayout(head); layout != nil {
+			return layout, nil
+		}
 	}
 	record, offset := findFirstRecord(head, p.newline)
 	// A fragment of a line, which a truncation can leave, is a bad record in any layout and does not decide.

@@ -11,6 +11,8 @@ var clientTextPattern = regexp.MustCompile(`^(?:(?:http|cookie|arg|trailer|sent_
 	`request|request_uri|request_body|request_filename|uri|document_uri|args|query_string|query_suffix|remote_user|` +
 	`content_type|content_length|proxy_add_x_forwarded_for|ssl_server_name|ssl_tls_sni|ssl_client_[si]_dn)$`)
 
+const hostHeaderField = "http_host"
+
 // requestKind is an assumption about the request of a line, which restricts its values.
 type requestKind uint8
 
@@ -19,6 +21,8 @@ const (
 	validRequest requestKind = iota
 	// invalidRequest has no protocol version, so the server has read no header.
 	invalidRequest
+	// invalidHost has a space in its Host header, so the server has refused it.
+	invalidHost
 	// escapedRequest and unescapedRequest are for lines that Apache and nginx do not write. Only the latter may contain quotes.
 	escapedRequest
 	unescapedRequest
@@ -31,7 +35,10 @@ func (f *layoutField) measureLongestValue(text []byte, kind requestKind) int {
 	case f.shape == requestShape && kind == unescapedRequest:
 	case f.name == userField && bytes.HasPrefix(text, []byte(emptyUser)):
 		return len(emptyUser)
-	case f.isClientText || f.shape == textShape || f.shape == timeShape:
+	case f.shape == timeShape:
+		const maxTimeLength = 128
+		length = findClosingQuote(text[:min(length, maxTimeLength)])
+	case f.isClientText || f.shape == textShape:
 		length = findClosingQuote(text)
 	case f.shape == numberShape:
 		return min(length, max(1, countDigits(text)))
@@ -49,17 +56,21 @@ func (f *layoutField) measureLongestValue(text []byte, kind requestKind) int {
 // isPossibleValue reports whether a server could have logged text, which is within measureLongestValue, in the field.
 func (f *layoutField) isPossibleValue(text []byte, kind requestKind) bool {
 	switch {
+	case kind == invalidHost && f.name == "status":
+		return string(text) == "400"
+	case kind == validRequest && f.name == hostHeaderField:
+		return bytes.IndexByte(text, ' ') < 0
 	case !f.isClientText:
 		return f.fitsShape(text) && (kind >= escapedRequest || f.isServerValue(text))
 	case kind >= escapedRequest:
 		return true
 	case f.shape == requestShape:
-		return endsWithProtocol(text) == (kind == validRequest)
+		return endsWithProtocol(text) == (kind != invalidRequest)
 	case f.name == targetField:
 		firstWord := getFirstWord(text)
 		return len(firstWord) == len(text) || bytes.IndexByte(firstWord, '/') >= 0
 	}
-	return kind == validRequest || !strings.HasPrefix(f.name, "http_") || newLogCell(text).kind == nullCell
+	return kind != invalidRequest || !strings.HasPrefix(f.name, "http_") || newLogCell(text).kind == nullCell
 }
 
 // isServerValue restricts the fields whose shape would let them absorb a separator.

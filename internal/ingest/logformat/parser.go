@@ -42,8 +42,9 @@ type Parser struct {
 	syntax   syntax
 	envelope syslogEnvelope
 	// newline is the last byte of a line terminator.
-	newline      byte
-	headerLength int
+	newline       byte
+	headerLength  int
+	isProvisional bool
 }
 
 // Result is the outcome of parsing a chunk. It does not refer to the input.
