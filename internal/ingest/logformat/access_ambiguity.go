@@ -22,7 +22,7 @@ type ambiguityResolver struct {
 	// matches holds the results for the current line, and matchIndexes[i] those that begin with fields[i], by kind and start.
 	matches      []fieldMatch
 	matchIndexes [][]int
-	// remainingWork is in bytes, and keeps the time linear in the length of the line.
+	// remainingWork is in bytes, and bounds the time of one line.
 	remainingWork int
 }
 
@@ -42,7 +42,7 @@ const noIndex = -1
 
 // resolveLine overwrites cells with the only valid match of line. It leaves them unchanged if nothing matches.
 func (r *ambiguityResolver) resolveLine(line []byte, cells []cell) (isMatch bool, err error) {
-	r.line, r.matches, r.remainingWork = line, r.matches[:0], maxMatchAttempts*len(line)
+	r.line, r.matches, r.remainingWork = line, r.matches[:0], countAllowedAttempts(line)*len(line)
 	for index := range r.matchIndexes {
 		r.matchIndexes[index] = r.matchIndexes[index][:0]
 	}

@@ -58,6 +58,13 @@ const (
 	maxOrdinaryLineBytes = 64 << 10
 )
 
+func countAllowedAttempts(line []byte) int {
+	if len(line) > maxOrdinaryLineBytes {
+		return maxMatchAttempts
+	}
+	return maxMatchAttempts + len(line)
+}
+
 // layoutMatcher cuts lines into the fields of a layout. It is not safe for concurrent use.
 type layoutMatcher struct {
 	*accessLayout
@@ -78,9 +85,9 @@ func (l *accessLayout) checkLine(line []byte) error {
 
 // matchLine sets m.cells, or returns an error that names the first field that does not match.
 func (m *layoutMatcher) matchLine(line []byte) error {
-	m.remainingAttempts, m.failedIndex, m.failedText = maxMatchAttempts, 0, line
-	if len(line) <= maxOrdinaryLineBytes && !m.hasLegacyRules {
-		m.remainingAttempts += len(line)
+	m.remainingAttempts, m.failedIndex, m.failedText = countAllowedAttempts(line), 0, line
+	if m.hasLegacyRules {
+		m.remainingAttempts = maxMatchAttempts
 	}
 	if rest, found := bytes.CutPrefix(line, m.prefix); found && m.matchFields(0, rest) {
 		return nil
