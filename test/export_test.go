@@ -164,6 +164,9 @@ func TestExportAddsUpToTheInvoice(t *testing.T) {
 		}}
 		_, err := reader.Export(t.Context(), client.ExportRequest{SQL: "SELECT * FROM hits"}, output)
 		require.Equal(t, "aborted", client.GetErrorCode(err), err)
+		for _, worker := range workers {
+			require.Eventually(t, func() bool { return readQueryMemory(t, worker, readToken) == 0 }, time.Minute, 10*time.Millisecond)
+		}
 	})
 	t.Run("an error after the first page ends the response abnormally", func(t *testing.T) {
 		body := fmt.Sprintf(`{"sql": "SELECT ts, url, 1 / (extract(epoch FROM ts)::int - %d) FROM hits"}`, exportedRecordCount-1)

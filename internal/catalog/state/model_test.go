@@ -25,6 +25,8 @@ type modelBatch struct {
 	catalog.BatchSummary
 	time                   int64
 	isRetracted, isExpired bool
+	// isRetractedLate says that the lifetime of its key had ended before its retraction.
+	isRetractedLate bool
 }
 
 // modelSnapshot is a full copy of the batches that were visible.
@@ -74,8 +76,15 @@ func (m *model) isRemembered(batch *modelBatch) bool {
 	if m.now.Sub(time.UnixMicro(batch.time)) < catalog.KeyLifetime {
 		return true
 	}
+	if !batch.isRetracted || m.machine.extents[batch.id.Extent] == nil {
+		return false
+	}
+	if !batch.isRetractedLate {
+		return true
+	}
+	// The model does not predict how far the sweep has come, so it reads the store in this one case.
 	record := decodeIdentityRecord(m.store.Get((&identityCheck{table: m.table}).newIdentityKey(&batch.Identity)))
-	return batch.isRetracted && m.machine.extents[batch.id.Extent] != nil && record != nil && record.batch == batch.id
+	return record != nil && record.batch == batch.id
 }
 
 // predictOutcome classifies a batch with a key, or without an identity, that follows earlier in its group.
@@ -146,7 +155,7 @@ func (m *model) retract(command Command, matches func(*modelBatch) bool) {
 	var expected catalog.Retraction
 	for _, batch := range m.batches {
 		if matches(batch) && !batch.isRetracted && !batch.isExpired {
-			batch.isRetracted = true
+			batch.isRetracted, batch.isRetractedLate = true, m.now.Sub(time.UnixMicro(batch.time)) >= catalog.KeyLifetime
 			expected.BatchCount, expected.RecordCount = expected.BatchCount+1, expected.RecordCount+batch.RecordCount
 		}
 	}

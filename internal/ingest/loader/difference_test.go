@@ -62,15 +62,22 @@ func TestEditedFileIsRefusedUntilItIsReplaced(t *testing.T) {
 
 func TestKilledReplacementShowsOneFileAndResumes(t *testing.T) {
 	original, edited := formatLog(0, 100)+"garbage\n", formatLog(0, 50)+"garbage\n"+formatLog(200, 250)
-	for writeCount := 1; writeCount <= 5; writeCount++ {
+	for writeCount := 1; ; writeCount++ {
 		cluster := newFakeCluster()
 		config := Config{ChunkBytes: 2000, OnDifference: Replace, Options: logformat.Options{Quarantine: true}}
 		requireLoad(t, cluster.newLoader(Config{ChunkBytes: config.ChunkBytes, Options: config.Options}), original, 100)
 		cluster.writesUntilKill = writeCount
-		requireLoadError(t, cluster.newLoader(config), edited, errKilled.Error())
-		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
-
 		_, err := cluster.newLoader(config).LoadFile(t.Context(), writeFinishedFile(t, edited))
+		if err == nil {
+			require.Greater(t, writeCount, 5)
+			require.Equal(t, 1, cluster.writesUntilKill, "the loader must have been killed at each of its writes")
+			return
+		}
+		require.ErrorContains(t, err, errKilled.Error())
+		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
+		require.Equal(t, []int{101}, cluster.listNumbers("requests_rejects"))
+
+		_, err = cluster.newLoader(config).LoadFile(t.Context(), writeFinishedFile(t, edited))
 		require.NoError(t, err)
 		require.Equal(t, append(listRange(0, 50), listRange(200, 250)...), cluster.listNumbers("requests"))
 		require.Equal(t, []int{51}, cluster.listNumbers("requests_rejects"))
