@@ -48,7 +48,8 @@ func (p *pin) getKey() string { return string(newKey(pinPrefix, uint64(p.Created
 func (m *Machine) findHoldingPin(e *extent) *pin {
 	t := m.tables[e.Table]
 	for _, p := range m.pins {
-		isInSnapshot := e.FirstCommit != 0 && e.FirstCommit <= catalog.Revision(p.Snapshot.ID)
+		revision := catalog.Revision(p.Snapshot.ID)
+		isInSnapshot := e.FirstCommit != 0 && e.FirstCommit <= revision && !containsRevision(t.DroppedSpans, revision)
 		if isInSnapshot && e.isRetainedAt(p.getRetainedAt()) && (!t.isPurged() || t.isHeldBy(p)) {
 			return p
 		}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"math"
 	"slices"
 
@@ -24,13 +25,18 @@ func newFormerNameKey(name string, droppedAt catalog.Revision) []byte {
 	return appendNumbers(append(newKey(formerNamePrefix, uint64(len(name))), name...), uint64(droppedAt))
 }
 
+// getNamedAt returns the table's formerNameRecord.NamedAt. Releases before 0.3.0 recorded no restore.
+func (t *table) getNamedAt() catalog.Revision {
+	if count := len(t.DroppedSpans); count > 0 {
+		return t.DroppedSpans[count-1].End
+	}
+	return t.CreatedAt
+}
+
 // endDrop moves t.Drop to the history. The table is absent from the snapshots between the drop and end.
 func (tx *transaction) endDrop(t *table, end catalog.Revision) {
 	if tx.version >= version3 {
-		record := formerNameRecord{Name: t.getName(), Table: t.getID(), NamedAt: t.CreatedAt}
-		if count := len(t.DroppedSpans); count > 0 {
-			record.NamedAt = t.DroppedSpans[count-1].End
-		}
+		record := formerNameRecord{Name: t.getName(), Table: t.getID(), NamedAt: t.getNamedAt()}
 		tx.store.Put(newFormerNameKey(t.getName(), t.Drop.Revision), wire.Marshal(record))
 		t.DroppedSpans = append(t.DroppedSpans, revisionSpan{Start: t.Drop.Revision, End: end})
 	}
@@ -52,17 +58,27 @@ func (t *table) countColumnsAt(revision catalog.Revision) int {
 // it later, so that the earlier snapshots of a renamed table can be read under its new name too. No later command
 // can change either into another table. The result is nil if there is none, or its record has been deleted.
 func (m *Machine) findNameHolder(store kv.Reader, name string, revision catalog.Revision) *table {
-	holder, droppedAt := m.tablesByName[name], catalog.Revision(math.MaxUint64)
 	if revision >= m.SchemaRevision {
-		return holder
+		return m.tablesByName[name]
 	}
-	for key, encoded := range store.Scan(newFormerNameKey(name, revision), newFormerNameKey(name, droppedAt)) {
-		holder, droppedAt = m.tables[decodeRecord[formerNameRecord](encoded).Table], catalog.Revision(getLastNumber(key))
-		break
+	holdersByDrop := map[catalog.Revision]*formerNameRecord{}
+	for key, encoded := range store.Scan(newFormerNameKey(name, revision), newFormerNameKey(name, math.MaxUint64)) {
+		holdersByDrop[catalog.Revision(getLastNumber(key))] = decodeRecord[formerNameRecord](encoded)
 	}
 	for _, t := range m.tables {
-		if t.Drop != nil && revision < t.Drop.Revision && t.Drop.Revision < droppedAt && t.getName() == name {
-			holder, droppedAt = t, t.Drop.Revision
+		droppedAt := catalog.Revision(math.MaxUint64)
+		if t.Drop != nil {
+			droppedAt = t.Drop.Revision
+		}
+		if t.getName() == name && !t.isPurged() && revision < droppedAt {
+			holdersByDrop[droppedAt] = &formerNameRecord{Table: t.getID(), NamedAt: t.getNamedAt()}
+		}
+	}
+	var holder *table
+	for index, droppedAt := range slices.Sorted(maps.Keys(holdersByDrop)) {
+		// A later holder can qualify only through a rename by a release before 0.3.0, which applies to all snapshots.
+		if record := holdersByDrop[droppedAt]; index == 0 || record.NamedAt <= revision {
+			holder = m.tables[record.Table]
 		}
 	}
 	return holder

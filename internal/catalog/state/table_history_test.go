@@ -176,3 +176,28 @@ func TestPinnedExtentOfAPurgedTableIsRepaired(t *testing.T) {
 	require.Equal(t, 1, f.machine.GetStatus(f.now.UnixMicro()).UnderReplicatedCount)
 	require.NotNil(t, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}))
 }
+
+func TestPinDoesNotHoldATableThatWasDroppedInItsSnapshot(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	f.writeExtent(0)
+	run[any](f, &DropTable{Name: testTable})
+	run[any](f, &PinSnapshot{Name: "invoice"})
+	run[any](f, &RestoreTable{Name: testTable})
+	require.NoError(t, f.apply(0, &DropTable{Name: testTable}).err)
+}
+
+func TestRenameOfAnEarlierReleaseAppliesToAllSnapshots(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	staging := run[*catalog.Table](f, &CreateTable{Name: "staging", Columns: testColumns}).Schema.ID
+	taken := f.takeSnapshot()
+	for _, command := range []Command{&DropTable{Name: testTable}, &DropTable{Name: "staging"}, &RestoreTable{Name: "staging", NewName: testTable}} {
+		require.NoError(t, f.applyVersion2(0, command).err)
+	}
+	for _, command := range []Command{
+		&PinSnapshot{Name: "invoice", Snapshot: taken.ID}, &PurgeTable{Name: testTable, IsDropped: true},
+		&DropTable{Name: testTable}, &RestoreTable{Name: testTable, NewName: "archive"},
+	} {
+		run[any](f, command)
+		require.Equal(t, staging, f.readTables(taken)[testTable].id, "after %T", command)
+	}
+}
