@@ -12,6 +12,9 @@ import (
 // ErrUndefinedColumn is in the chain of the error for a name that is no column.
 var ErrUndefinedColumn = errors.New("does not exist")
 
+// ErrExcessAliases is in the chain of the error for a relation with more column aliases than columns.
+var ErrExcessAliases = errors.New("names are specified")
+
 // location is the bytes [start, end) of the SQL text source.
 type location struct {
 	source     string

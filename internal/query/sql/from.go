@@ -27,7 +27,7 @@ func (b *binder) bindFrom(item *fromItem) *relation {
 		source.columns = slices.DeleteFunc(source.columns, func(column namedColumn) bool { return column.needsQualifier })
 	}
 	if len(item.columnAliases) > len(source.columns) {
-		b.Fail(newInvalidError("%q has %d columns, but %d names are specified", item.alias, len(source.columns), len(item.columnAliases)))
+		b.Fail(newInvalidError("%q has %d columns, but %d %w", item.alias, len(source.columns), len(item.columnAliases), ErrExcessAliases))
 	}
 	for index := range source.columns {
 		if item.alias != "" {

@@ -27,11 +27,13 @@ func (c *Coordinator) FindQueriedTable(ctx context.Context, request *Request, st
 func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Select, replayed *storedReceipt) {
 	count, currentCount := e.view.ColumnCount, len(e.view.Table.Schema.Columns)
 	for ; count < currentCount && ctx.Err() == nil; count++ {
-		if _, err := e.describeWithColumns(ctx, statement, count); !errors.Is(err, sql.ErrUndefinedColumn) {
+		if _, err := e.describeWithColumns(ctx, statement, count); !errors.Is(err, sql.ErrUndefinedColumn) && !errors.Is(err, sql.ErrExcessAliases) {
 			break
 		}
 	}
-	if replayed != nil && !replayed.HasSnapshotColumns {
+	if replayed != nil && replayed.TableColumnCount > 0 {
+		count = min(replayed.TableColumnCount, currentCount)
+	} else if replayed != nil {
 		count = e.inferColumnCount(ctx, statement, count, len(replayed.ColumnNames))
 	}
 	e.environment.Table = e.truncateTable(count)

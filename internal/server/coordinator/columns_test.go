@@ -32,3 +32,14 @@ func TestReceiptOfAnEarlierReleaseSeesTheColumnsOfItsAnswer(t *testing.T) {
 		require.Len(t, execution.environment.Table.Columns, test.expectedCount, test.sql)
 	}
 }
+
+func TestReceiptSeesTheColumnCountThatItStores(t *testing.T) {
+	table := &catalog.Table{Schema: &schema.Table{Name: "requests", Columns: []schema.Column{
+		{ID: 1, Name: "pop", Type: value.Text}, {ID: 2, Name: "bytes", Type: value.Bigint},
+	}}}
+	statement, err := sql.Parse("SELECT count(*) FROM (SELECT DISTINCT * FROM requests) AS r")
+	require.NoError(t, err)
+	execution := &selectExecution{coordinator: new(Coordinator), view: &service.View{View: &state.View{Table: table, ColumnCount: 2}}}
+	execution.chooseColumns(t.Context(), statement.(*sql.Select), &storedReceipt{ColumnNames: []string{"count"}, TableColumnCount: 1})
+	require.Len(t, execution.environment.Table.Columns, 1)
+}

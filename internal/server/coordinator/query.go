@@ -166,7 +166,7 @@ func (c *Coordinator) executeSelect(ctx context.Context, request *Request, state
 	}
 	result := execution.newResult(bound)
 	if result.Snapshot != 0 {
-		result.Receipt, err = c.storeReceipt(ctx, request, result, execution.system.getUsedState())
+		result.Receipt, err = c.storeReceipt(ctx, execution, result)
 	}
 	return result, err
 }

@@ -35,20 +35,20 @@ type storedReceipt struct {
 	AnswerDigest  string          `cbor:"12,keyasint"`
 	NetworkBytes  uint64          `cbor:"13,keyasint"`
 	RetainedSince *int64          `cbor:"14,keyasint,omitempty"`
-	// HasSnapshotColumns is false before release 0.3.0, when a statement saw the columns of the time at which it ran.
-	HasSnapshotColumns bool         `cbor:"15,keyasint,omitempty"`
-	System             *systemState `cbor:"16,keyasint,omitempty"`
+	System        *systemState    `cbor:"16,keyasint,omitempty"`
+	// TableColumnCount is the number of the table's columns that the statement saw. It is 0 before release 0.3.0.
+	TableColumnCount int `cbor:"17,keyasint,omitempty"`
 }
 
 // storeReceipt returns the receipt's ID once it is durable.
-func (c *Coordinator) storeReceipt(ctx context.Context, request *Request, result *Result, system *systemState) (string, error) {
-	response := result.FormatResponse()
+func (c *Coordinator) storeReceipt(ctx context.Context, execution *selectExecution, result *Result) (string, error) {
+	request, response := execution.request, result.FormatResponse()
 	receipt := storedReceipt{
 		Version: receiptVersion, CreatedAt: c.catalog.GetTime().UnixMicro(),
 		SQL: request.SQL, Parameters: request.Parameters, TimeZone: request.Zone.String(),
 		Window: result.Window, RetainedSince: result.RetainedSince, Snapshot: response.Snapshot,
 		Rows: truncateRows(response.Rows), RowCount: len(response.Rows), AnswerDigest: client.ComputeAnswerDigest(response.Rows),
-		NetworkBytes: result.Stats.NetworkBytes, HasSnapshotColumns: true, System: system,
+		NetworkBytes: result.Stats.NetworkBytes, System: execution.system.getUsedState(), TableColumnCount: len(execution.environment.Table.Columns),
 	}
 	for _, column := range response.Columns {
 		receipt.ColumnNames, receipt.ColumnTypes = append(receipt.ColumnNames, column.Name), append(receipt.ColumnTypes, column.Type)

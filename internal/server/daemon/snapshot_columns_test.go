@@ -36,6 +36,9 @@ func TestLaterColumnsChangeNoAnswerOfASnapshot(t *testing.T) {
 	const laterColumnSQL = "SELECT * FROM requests WHERE path = '/A'"
 	answers[laterColumnSQL] = queryInvoice(laterColumnSQL)
 	require.Equal(t, "2024-03-01T10:00:00Z|/a|10|/A", formatRows(answers[laterColumnSQL]))
+	const aliasSQL = "SELECT * FROM requests AS u(a, b, c, d) WHERE d = '/A'"
+	answers[aliasSQL] = queryInvoice(aliasSQL)
+	require.Equal(t, answers[laterColumnSQL].Rows, answers[aliasSQL].Rows)
 	runQuery(t, api, "ALTER TABLE requests ADD COLUMN cost bigint")
 
 	node := cluster.ListCoordinators()[0]
