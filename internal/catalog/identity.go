@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // IdentityKind selects how the catalog recognizes a batch that was sent before.
@@ -31,6 +32,9 @@ const (
 // requestDigestFlag is set in the encoded kind of an identity that has a RequestDigest.
 const requestDigestFlag = 32
 
+// rejectsTag is no kind. With the batch ID that follows it, it precedes the encoded kind of an identity that has Rejects.
+const rejectsTag = 64
+
 // Hash stands for a key or a producer ID of any length.
 type Hash [16]byte
 
@@ -51,6 +55,19 @@ type Identity struct {
 	// depends on neither the table's columns nor the parser. A batch is a duplicate if either of the two is equal.
 	// Releases before 0.3.0 had none, and an identity without one matches only the batches that were stored without one.
 	RequestDigest Hash
+	// Rejects, if not zero, is the hidden batch of quarantined records that the commit reveals. ByLoad has it in Load.
+	Rejects BatchID
+}
+
+// WithRejects returns i with a hidden batch of quarantined records, or i itself if rejects is zero.
+func (i Identity) WithRejects(rejects BatchID) Identity {
+	if i.Load == nil {
+		i.Rejects = rejects
+	} else if rejects != (BatchID{}) {
+		i.Load = new(*i.Load)
+		i.Load.Rejects = rejects
+	}
+	return i
 }
 
 // WithRequestDigest returns i with as much of digest as its kind stores.
@@ -150,6 +167,11 @@ func (v IdentityCheckResult) CheckCutoff(minTime int64) error {
 }
 
 func (i *Identity) encode(writer *wire.Writer) {
+	if i.Rejects != (BatchID{}) {
+		writer.PutUint(rejectsTag)
+		writer.PutUint(uint64(i.Rejects.Extent))
+		writer.PutUint(uint64(i.Rejects.Sequence))
+	}
 	if i.HasRequestDigest() {
 		writer.PutUint(uint64(i.Kind | requestDigestFlag))
 		writer.Buffer = append(writer.Buffer, i.RequestDigest[:i.countRequestDigestBytes()]...)
@@ -173,7 +195,11 @@ func (i *Identity) encode(writer *wire.Writer) {
 }
 
 func (i *Identity) decode(reader *wire.Reader) {
-	if i.Kind = IdentityKind(reader.ReadUint()); i.Kind&requestDigestFlag != 0 {
+	if i.Kind = IdentityKind(reader.ReadUint()); i.Kind == rejectsTag {
+		i.Rejects = BatchID{Extent: snapshot.ExtentID(reader.ReadUint()), Sequence: snapshot.Sequence(reader.ReadUint())}
+		i.Kind = IdentityKind(reader.ReadUint())
+	}
+	if i.Kind&requestDigestFlag != 0 {
 		i.Kind &^= requestDigestFlag
 		copy(i.RequestDigest[:], reader.ReadFixed(i.countRequestDigestBytes()))
 	}

@@ -67,6 +67,9 @@ func (c *identityCheck) classifyGroup() (results []catalog.IdentityCheckResult, 
 		case catalog.ByLoad:
 			results[index] = c.classifyByLoad(batch, id)
 		}
+		if results[index].Outcome == catalog.New {
+			c.attachBatchRejects(id, batch.Identity.Rejects)
+		}
 		areAllNew = areAllNew && results[index].Outcome == catalog.New
 	}
 	return results, areAllNew

@@ -49,6 +49,7 @@ const followerMarkPrefix keyPrefix = 'F' // follower ID -> mark
 // Records that are read on demand. Sweep visits the keys from firstSweptPrefix on.
 const (
 	firstSweptPrefix    keyPrefix = 'a'
+	batchRejectsPrefix  keyPrefix = 'b' // extent, sequence -> catalog.BatchID of the batch's rejects
 	retractionsPrefix   keyPrefix = 'd' // extent -> deletedRetractions
 	loadExtentPrefix    keyPrefix = 'e' // table, length of load ID, load ID, extent -> nothing
 	chunkPrefix         keyPrefix = 'h' // extent, revision of the last commit -> historyChunk

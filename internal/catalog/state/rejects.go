@@ -3,12 +3,13 @@ package state
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 )
 
-// The records and the rejects of one range of a file are two batches in two tables, and a loader may
-// be killed between their commits. The rejects are therefore committed first and hidden, and the
-// commit that makes the records visible reveals them. Rejects that no range names stay hidden.
+// The records and the rejects of one request or one range of a file are two batches in two tables, and a process
+// may be killed between their commits. The rejects are therefore committed first and hidden, and the
+// commit that makes the records visible reveals them. Rejects that no committed batch names stay hidden.
 
 func (c *identityCheck) addRejects(batch *catalog.BatchSummary, id catalog.BatchID) catalog.IdentityCheckResult {
 	rejects := earlyRange{Range: *batch.Identity.Load, Batch: id, Size: batchSize{RecordCount: batch.RecordCount, RawBytes: batch.RawBytes}}
@@ -44,4 +45,16 @@ func (c *identityCheck) attachRejects(record *loadRecord, next *catalog.LoadRang
 		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{earlyRange{Batch: id}, batchRevealed})
 	}
 	record.HiddenRejects = nil
+}
+
+func newBatchRejectsKey(id catalog.BatchID) []byte {
+	return newKey(batchRejectsPrefix, uint64(id.Extent), uint64(id.Sequence))
+}
+
+// attachBatchRejects is attachRejects for a new batch that belongs to no load.
+func (c *identityCheck) attachBatchRejects(id, rejects catalog.BatchID) {
+	if rejects != (catalog.BatchID{}) {
+		c.pending.Put(newBatchRejectsKey(id), wire.Marshal(rejects))
+		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{earlyRange{Batch: rejects}, batchRevealed})
+	}
 }

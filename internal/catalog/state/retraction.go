@@ -58,7 +58,7 @@ func (tx *transaction) retractBatches(e *extent, batches iter.Seq[sizedBatch], r
 	}
 }
 
-// RetractBatch returns a catalog.Retraction, which is zero if the batch was already retracted.
+// RetractBatch returns a catalog.Retraction, which is zero if the batch was already retracted. It includes the rejects of its request.
 // The batch's identity stays in use, so that a late retry is refused and cannot store it again.
 type RetractBatch struct {
 	Table string          `cbor:"1,keyasint"`
@@ -74,14 +74,21 @@ func (c *RetractBatch) apply(tx *transaction) (any, error) {
 	if e == nil || e.Table != t.getID() || sequence >= e.Totals.BatchCount {
 		return nil, errcode.New(errcode.NotFound, "table %q has no batch %d.%d", c.Table, c.Batch.Extent, sequence)
 	}
-	var result catalog.Retraction
+	result := tx.retractBatch(e, sequence)
+	if rejects := getRecord[catalog.BatchID](tx.store, newBatchRejectsKey(c.Batch)); rejects != nil && tx.extents[rejects.Extent] != nil {
+		result.RejectCount = tx.retractBatch(tx.extents[rejects.Extent], rejects.Sequence).RecordCount
+	}
+	return result, nil
+}
+
+func (tx *transaction) retractBatch(e *extent, sequence snapshot.Sequence) (result catalog.Retraction) {
 	for batch := range tx.listBatches(e) {
 		if batch.sequence == sequence {
 			tx.retractBatches(e, slices.Values([]sizedBatch{batch}), &result)
 			break
 		}
 	}
-	return result, nil
+	return result
 }
 
 // RetractLoad returns a catalog.Retraction. It includes the rejects of the load. The file can be loaded again, but only under

@@ -53,7 +53,7 @@ func (*Sweep) apply(tx *transaction) (any, error) {
 func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	firstNumber, now := getFirstNumber(key), tx.getLifetimeClock(tx.now)
 	switch keyPrefix(key[0]) {
-	case chunkPrefix:
+	case chunkPrefix, batchRejectsPrefix:
 		return tx.extents[snapshot.ExtentID(firstNumber)] == nil
 	case loadExtentPrefix:
 		return tx.extents[snapshot.ExtentID(getLastNumber(key))] == nil

@@ -113,7 +113,7 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 
 func (t *table) describeAt(now int64) *catalog.Table {
 	description := *t.Definition
-	description.HasLegacyIdentities = t.hasLegacyIdentities(now)
+	description.HasLegacyIdentities, description.AddedColumnCount = t.hasLegacyIdentities(now), len(t.ColumnsAddedAt)
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {
 		description.RetainedSince = &cutoff
 	}

@@ -3,7 +3,6 @@ package worker
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -13,8 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
-// maxLegacyParseBytes bounds the input that is parsed with fewer columns for one request and one logformat.RuleSet.
-const maxLegacyParseBytes = logformat.MaxBodyBytes
+var legacyRuleSets = []logformat.RuleSet{logformat.Release020Rules, logformat.Release010Rules}
 
 // candidate is an identity under which the request may have been stored.
 type candidate struct {
@@ -52,7 +50,7 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 	}
 	original, err := w.findOriginal(ctx, table.Schema, candidate{identity: identity.WithRequestDigest(w.requestDigest)})
 	if errcode.Get(err) == errcode.Conflict && table.HasLegacyIdentities {
-		original, err = w.findLegacyOriginal(ctx, table.Schema)
+		original, err = w.findLegacyOriginal(ctx, table)
 	}
 	if original == nil && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
 		return nil, refusal
@@ -67,41 +65,28 @@ func (w *write) needsLegacyLookup(table *catalog.Table) bool {
 
 // findLegacyOriginal is findOriginal for the batches of releases before 0.3.0, which the catalog
 // knows only by their parsed records. It computes the digest that each release would have stored.
-func (w *write) findLegacyOriginal(ctx context.Context, table *schema.Table) (*BatchResult, error) {
+func (w *write) findLegacyOriginal(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
 	var candidates []candidate
-	for _, rules := range []logformat.RuleSet{logformat.Release020Rules, logformat.Release010Rules} {
-		for columnCount := len(table.Columns); columnCount >= w.getMinColumnCount(table); columnCount-- {
-			parsed, err := w.parseWithFirstColumns(ctx, table, columnCount, rules)
-			if isRefusal(err) {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-			identity, err := w.Identity.bind(parsed, w.Shard)
-			if err != nil {
-				return nil, err
-			}
-			if next := (candidate{identity, countRecords(parsed)}); !slices.Contains(candidates, next) {
-				candidates = append(candidates, next)
-			} else if columnCount == len(table.Columns) && len(parsed.Rejects) == 0 {
-				break // Both releases read this body alike.
-			}
+	for _, rules := range legacyRuleSets {
+		parsed, err := w.parseAsLegacyRelease(ctx, table, rules)
+		if isRefusal(err) {
+			continue
+		} else if err != nil {
+			return nil, err
 		}
+		identity, err := w.Identity.bind(parsed, w.Shard)
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, candidate{identity, countRecords(parsed)})
 	}
-	return w.findOriginal(ctx, table, candidates...)
+	return w.findOriginal(ctx, table.Schema, candidates...)
 }
 
-// getMinColumnCount returns the fewest columns that findLegacyOriginal assumes the table to have had.
-func (w *write) getMinColumnCount(table *schema.Table) int {
-	if !w.Options.Quarantine && len(w.Options.IgnoredFields) == 0 && !w.Format.IsAccessLog() {
-		return len(table.Columns) // A field without a column was an error.
-	}
-	return max(1, len(table.Columns)-maxLegacyParseBytes/max(1, len(w.body)))
-}
-
-// parseWithFirstColumns parses the body with an earlier definition of table. Columns are only ever appended.
-func (w *write) parseWithFirstColumns(ctx context.Context, table *schema.Table, columnCount int, rules logformat.RuleSet) (logformat.Result, error) {
-	earlier, options := *table, w.Options
-	earlier.Columns, options.Rules = table.Columns[:columnCount], rules
+// parseAsLegacyRelease parses the body with the columns that table had at the upgrade. Fewer
+// columns would also match another batch, whose records are NULL in the omitted ones.
+func (w *write) parseAsLegacyRelease(ctx context.Context, table *catalog.Table, rules logformat.RuleSet) (logformat.Result, error) {
+	earlier, options := *table.Schema, w.Options
+	earlier.Columns, options.Rules = earlier.Columns[:len(earlier.Columns)-table.AddedColumnCount], rules
 	return w.parse(ctx, &earlier, options)
 }

@@ -2,11 +2,13 @@ package worker
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -63,6 +65,27 @@ func TestEqualBodiesWithOtherOptionsAreDifferentBatches(t *testing.T) {
 	})
 }
 
+// writeLegacyBatch stores the records of request, without its rejects, as a release before 0.3.0 did.
+func (c *cluster) writeLegacyBatch(request testRequest, identity Identity, rules logformat.RuleSet) *BatchResult {
+	parsed, err := c.newWrite(request, identity).parseAsLegacyRelease(c.t.Context(), c.getTable(), rules)
+	require.NoError(c.t, err)
+	legacyIdentity, err := identity.bind(parsed, "")
+	require.NoError(c.t, err)
+	appended, err := c.worker.log.Append(c.t.Context(), replication.AppendRequest{Table: c.getTable().Schema, Batch: parsed.Batch, Identity: legacyIdentity})
+	require.NoError(c.t, err)
+	return &BatchResult{AppendResult: appended, RejectedCount: len(parsed.Rejects)}
+}
+
+func (c *cluster) writeAfterUpgrade(request testRequest, identity Identity, table *catalog.Table) (*BatchResult, error) {
+	table.HasLegacyIdentities = true
+	attempt := c.newWrite(request, identity)
+	result, err := attempt.parseAndStore(c.t.Context(), table)
+	if isRefusal(err) {
+		return attempt.confirmRefusal(c.t.Context(), table, err)
+	}
+	return result, err
+}
+
 func TestRetryOfALegacyBatchIsDuplicate(t *testing.T) {
 	for name, test := range map[string]struct {
 		request testRequest
@@ -71,68 +94,56 @@ func TestRetryOfALegacyBatchIsDuplicate(t *testing.T) {
 		"dash for a number": {testRequest{"on_error=quarantine", plainLine + `{"response_bytes": "-"}`}, logformat.Release010Rules},
 		"date with dots":    {testRequest{"date_order=mdy", `{"ts": "1.2.2000 10:00"}`}, logformat.Release020Rules},
 		"added column":      {testRequest{"on_error=quarantine", plainLine + regionLine}, logformat.Release020Rules},
+		"mapped field":      {testRequest{"map=object_id=region", regionLine}, logformat.Release020Rules},
 	} {
 		runPerIdentity(t, name, func(t *testing.T, c *cluster, identity Identity) {
-			attempt, oldTable := c.newWrite(test.request, identity), c.getTable().Schema
-			parsed, err := attempt.parseWithFirstColumns(t.Context(), oldTable, len(oldTable.Columns), test.rules)
-			require.NoError(t, err)
-			legacyIdentity, err := identity.bind(parsed, "")
-			require.NoError(t, err)
-			original, err := c.worker.log.Append(t.Context(), replication.AppendRequest{Table: oldTable, Batch: parsed.Batch, Identity: legacyIdentity})
-			require.NoError(t, err)
-
+			expected := c.writeLegacyBatch(test.request, identity, test.rules)
+			expected.Duplicate = true
 			c.addColumn(regionColumn)
-			table := c.getTable()
-			table.HasLegacyIdentities, original.Duplicate = true, true
-			retry, err := attempt.parseAndStore(t.Context(), table)
-			if isRefusal(err) {
-				retry, err = attempt.confirmRefusal(t.Context(), table, err)
-			}
+			retry, err := c.writeAfterUpgrade(test.request, identity, c.getTable())
 			require.NoError(t, err)
-			require.Equal(t, &BatchResult{AppendResult: original, RejectedCount: len(parsed.Rejects)}, retry)
+			require.Equal(t, expected, retry)
 		})
 	}
 }
 
-func TestRetryStoresOnlyTheRejectsThatAnAddedColumnCauses(t *testing.T) {
-	request := testRequest{"ignore=*&on_error=quarantine", plainLine + "bad\n" + regionLine}
-	for name, firstPart := range map[string]rejectsPart{"this release": {ColumnCount: 3}, "earlier release": {}} {
-		runPerIdentity(t, name, func(t *testing.T, c *cluster, identity Identity) {
-			// The first attempt ends after the commit of its rejects.
-			attempt, table := c.newWrite(request, identity), c.getTable().Schema
-			parsed, err := attempt.parse(t.Context(), table, attempt.Options)
-			require.NoError(t, err)
-			_, err = attempt.storeRejects(t.Context(), table, parsed.Rejects, firstPart)
-			require.NoError(t, err)
-
-			c.addColumn(schema.Column{Name: "region", Type: value.Bigint})
-			require.Equal(t, 2, c.writeBatch(request, identity).RejectedCount)
-			require.Equal(t, 2, c.countStoredRecords(rejectsTableName))
-		})
-	}
+func TestRetryOfALargeLegacyBatchIsDuplicateAfterManyAddedColumns(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		request, identity := testRequest{"ignore=*", regionLine + strings.Repeat("\n", 1<<20)}, Identity{ByContent: true}
+		c.writeLegacyBatch(request, identity, logformat.Release020Rules)
+		c.addColumn(regionColumn)
+		for index := range 70 {
+			c.addColumn(schema.Column{Name: fmt.Sprint("column", index), Type: value.Text})
+		}
+		retry, err := c.writeAfterUpgrade(request, identity, c.getTable())
+		require.NoError(t, err)
+		require.True(t, retry.Duplicate)
+	})
 }
 
-func TestRetryStoresOnlyTheRejectsThatHaveExpiredSince(t *testing.T) {
-	const recordCount, retention = 100, time.Hour
-	runPerIdentity(t, "newest first", func(t *testing.T, c *cluster, identity Identity) {
-		_, err := c.coordinator.SetRetention(t.Context(), tableName, retention)
-		require.NoError(t, err)
-		request, cutoff := testRequest{parameters: "on_error=quarantine"}, time.Now().Add(-retention)
-		for index := range recordCount {
-			request.body += fmt.Sprintf("{\"ts\": %d}\n", cutoff.Unix()+int64(recordCount/2-index))
+func TestBatchThatFillsTheNullsOfALegacyBatchIsNoDuplicate(t *testing.T) {
+	runPerIdentity(t, "last column", func(t *testing.T, c *cluster, identity Identity) {
+		c.writeLegacyBatch(testRequest{"ignore=*", `{"object_id": "/a"}`}, identity, logformat.Release020Rules)
+		_, err := c.writeAfterUpgrade(testRequest{"ignore=*", `{"object_id": "/a", "response_bytes": 1}`}, identity, c.getTable())
+		if identity.ByContent {
+			require.NoError(t, err)
+			require.Equal(t, 2, c.countStoredRecords(tableName))
+		} else {
+			require.Equal(t, errcode.Conflict, errcode.Get(err))
 		}
-		// The first attempt ends after the commit of its rejects.
-		attempt, table := c.newWrite(request, identity), c.getTable().Schema
-		parsed, err := attempt.parse(t.Context(), table, logformat.Options{Quarantine: true, GetTimeCutoff: cutoff.UnixMicro})
-		require.NoError(t, err)
-		require.NoError(t, attempt.storeExpiredRejects(t.Context(), table, parsed.Rejects))
+	})
+}
 
-		for range 2 {
-			time.Sleep(10 * time.Second)
-			result := c.writeBatch(request, identity)
-			require.Greater(t, result.RejectedCount, len(parsed.Rejects))
-			require.Equal(t, result.RejectedCount, c.countStoredRecords(rejectsTableName))
-			require.Equal(t, recordCount-result.RejectedCount, c.countStoredRecords(tableName))
-		}
+func TestLegacyLookupParsesOncePerRelease(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		attempt, cutoffCallCount := c.newWrite(testRequest{"on_error=quarantine", `{"ts": 946684800}`}, Identity{ByContent: true}), 0
+		attempt.Options.GetTimeCutoff = func() int64 { cutoffCallCount++; return 0 }
+		_, err := attempt.parse(t.Context(), c.getTable().Schema, attempt.Options)
+		require.NoError(t, err)
+		callsPerParse := cutoffCallCount
+		require.Positive(t, callsPerParse)
+		_, err = attempt.findLegacyOriginal(t.Context(), c.getTable())
+		require.NoError(t, err)
+		require.Equal(t, 3*callsPerParse, cutoffCallCount)
 	})
 }

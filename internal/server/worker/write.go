@@ -3,8 +3,8 @@ package worker
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
@@ -113,7 +113,7 @@ func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*Batch
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
 	}
 	if w.needsLegacyLookup(table) {
-		if original, err := w.findLegacyOriginal(ctx, table.Schema); original != nil || err != nil {
+		if original, err := w.findLegacyOriginal(ctx, table); original != nil || err != nil {
 			return original, err
 		}
 	}
@@ -121,13 +121,13 @@ func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*Batch
 	if err != nil {
 		return nil, err
 	}
-	return w.store(ctx, table.Schema, parsed)
+	return w.store(ctx, table, parsed)
 }
 
 // parse replaces the reservation of any earlier parse with that of its result.
 func (w *write) parse(ctx context.Context, table *schema.Table, options logformat.Options) (parsed logformat.Result, err error) {
 	table = table.OmitGeneratedColumns()
-	w.memory.Shrink(w.memory.GetBytes() - int64(cap(w.body)))
+	w.memory.Shrink(max(0, w.memory.GetBytes()-int64(cap(w.body))))
 	err = w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) (err error) {
 		options.ReserveMemory = func(byteCount int64) error { return cmp.Or(w.memory.TryGrow(byteCount), cpu.Yield(ctx)) }
 		if w.Format == "" {
@@ -154,10 +154,9 @@ func decodeBatch(encoded []byte, table *schema.Table, reserve func(byteCount int
 	return decoded, err
 }
 
-// store writes the rejects first, so that an acknowledged batch never lacks them.
-func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat.Result) (*BatchResult, error) {
+func (w *write) store(ctx context.Context, table *catalog.Table, parsed logformat.Result) (*BatchResult, error) {
 	if load := w.Identity.Load; load != nil {
-		timeColumn, _ := table.FindTimeColumn() // No vector has the zero ID.
+		timeColumn, _ := table.Schema.FindTimeColumn() // No vector has the zero ID.
 		_, maxTime := parsed.Batch.GetTimeRange(timeColumn.ID)
 		load.NewestTime = max(0, maxTime)
 	}
@@ -166,31 +165,14 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 		return nil, err
 	}
 	identity = identity.WithRequestDigest(w.requestDigest)
+	recordCount := countRecords(parsed)
 	if len(parsed.Rejects) > 0 {
-		// The retry of a stored batch may have other rejects than the original, and must not add them.
-		if original, err := w.findOriginal(ctx, table, candidate{identity, countRecords(parsed)}); original != nil || err != nil {
+		// A batch that the catalog would refuse should neither create the table of rejects nor leave a hidden batch in it.
+		if original, err := w.findOriginal(ctx, table.Schema, candidate{identity, recordCount}); original != nil || err != nil {
 			return original, err
 		}
 	}
-	storedOffsets, err := w.listStoredRejects(ctx, table, &parsed)
-	if err != nil {
-		return nil, err
-	}
-	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
-	records, err := w.addGeneratedColumns(ctx, table, parsed.Batch)
-	if err != nil {
-		return nil, err
-	}
-	recordCount := countRecords(parsed)
-	rejects := slices.DeleteFunc(parsed.Rejects, func(reject logformat.Reject) bool { return storedOffsets[reject.Offset] })
-	if _, err := w.storeRejects(ctx, table, rejects, rejectsPart{ColumnCount: len(table.Columns)}); err != nil {
-		return nil, err
-	}
-	request := replication.AppendRequest{Table: table, Shard: w.shard, Batch: records, Identity: identity}
-	if w.Format == "" && records == parsed.Batch {
-		request.Encoded = w.body
-	}
-	appended, err := w.worker.log.Append(ctx, request)
+	appended, err := w.appendParsed(ctx, table, parsed, identity)
 	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {
 		appended, err = w.storeUnexpired(ctx, table, identity)
 	}
@@ -198,6 +180,26 @@ func (w *write) store(ctx context.Context, table *schema.Table, parsed logformat
 		return nil, err
 	}
 	return newBatchResult(appended, recordCount), nil
+}
+
+// appendParsed makes the records and the rejects of parsed visible in one commit.
+func (w *write) appendParsed(
+	ctx context.Context, table *catalog.Table, parsed logformat.Result, identity catalog.Identity,
+) (appended replication.AppendResult, err error) {
+	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
+	records, err := w.addGeneratedColumns(ctx, table.Schema, parsed.Batch)
+	if err != nil {
+		return appended, err
+	}
+	rejects, err := w.storeRejects(ctx, table, parsed.Rejects)
+	if err != nil {
+		return appended, fmt.Errorf("quarantine %d records: %w", len(parsed.Rejects), err)
+	}
+	request := replication.AppendRequest{Table: table.Schema, Shard: w.shard, Batch: records, Identity: identity.WithRejects(rejects)}
+	if w.Format == "" && records == parsed.Batch {
+		request.Encoded = w.body
+	}
+	return w.worker.log.Append(ctx, request)
 }
 
 func countRecords(parsed logformat.Result) int { return parsed.Batch.RowCount + len(parsed.Rejects) }
