@@ -68,6 +68,21 @@ func TestSearchesComputeALargeGroupAmongTooManySmallOnes(t *testing.T) {
 	cluster.checkQuery(t, "SELECT ts, sum(v), median(v), count(*) FROM (SELECT ts, object, median(size) AS v FROM t GROUP BY 1, 2) s GROUP BY 1")
 }
 
+func TestQueriesAreExactWithoutMemoryForTheirSelections(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 0))
+	cluster := newTestCluster(t, random, Config{Memory: memory.NewBudget(256 << 20), Parallelism: 2}, generateBatches(2, 10_000, func() (ts, object, size int64) {
+		return random.Int64N(5), random.Int64N(1000), random.Int64N(1000)
+	}))
+	// No cache may grow while half of the memory for queries is in use.
+	for _, service := range cluster.services {
+		other := service.config.Memory.NewReservation(memory.Query, "another query")
+		require.NoError(t, other.TryGrow(other.GetMaxBytes()*5/8))
+	}
+	cluster.checkQuery(t, "SELECT ts, mode(object), median(object), count(DISTINCT object) FROM t WHERE size < 700 GROUP BY 1")
+	cluster.checkQuery(t, "SELECT ts, object, size FROM t WHERE size < 700 ORDER BY 2 DESC, 3, 1 LIMIT 50")
+}
+
 func TestAWindowOverADominantGroupIsRefusedAsTooLarge(t *testing.T) {
 	t.Parallel()
 	const text = "SELECT max(d) FROM (SELECT sum(size) - lag(sum(size)) OVER (PARTITION BY ts ORDER BY object) AS d FROM t GROUP BY ts, object) s"

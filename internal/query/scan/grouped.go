@@ -48,8 +48,9 @@ type Grouped struct {
 }
 
 type groupedPart struct {
-	rows *selection
-	// mutex is held while the partition or the stream is built, and during a pass of the stream. Each is nil unless it is kept.
+	selectedPart
+	// mutex is held while the partition or the stream is built, and during a pass of the stream. Each is nil unless it is kept,
+	// which requires that the selection is, since they refer to it.
 	mutex     sync.Mutex
 	partition *groupPartition
 	stream    *groupStream
@@ -60,13 +61,13 @@ func (p *groupedPart) lock(ctx context.Context) { cpu.Lock(ctx, &p.mutex) }
 // NewGrouped selects the matching records.
 func NewGrouped(ctx context.Context, input Input, columns GroupedColumns) (_ *Grouped, err error) {
 	defer segment.RecoverReadError(&err)
-	selections, err := selectRows(ctx, input)
+	selections, err := selectParts(ctx, input)
 	if err != nil {
 		return nil, err
 	}
 	g := &Grouped{input: input, columns: columns, parts: make([]groupedPart, len(selections)), visits: newVisitLimiter(memory.GetReservation(ctx))}
 	for index, rows := range selections {
-		g.parts[index].rows = rows
+		g.parts[index].selectedPart = rows
 	}
 	return g, nil
 }
@@ -74,7 +75,7 @@ func NewGrouped(ctx context.Context, input Input, columns GroupedColumns) (_ *Gr
 // Close recycles the memory of g.
 func (g *Grouped) Close() {
 	for index := range g.parts {
-		g.parts[index].rows.release()
+		g.parts[index].kept.release()
 		g.parts[index].partition.release()
 		g.parts[index].stream.release()
 	}
@@ -98,6 +99,8 @@ func (s groupedSource) ScanParts(mayStream bool, visit func(index int, part grou
 }
 
 func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(grouped.Part) error) error {
+	rows, releaseRows := part.loadRows(s.ctx, &s.input)
+	defer releaseRows()
 	allowance, scratch := memory.NewAllowance(s.ctx), memory.NewAllowance(s.ctx)
 	var temporary *groupPartition
 	var admittedBytes int64
@@ -113,7 +116,7 @@ func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(g
 				return nil, err
 			}
 		}
-		loaded, isKept, err := s.loadPartition(part, allowance)
+		loaded, isKept, err := s.loadPartition(part, rows, allowance)
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +126,7 @@ func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(g
 		return loaded, scratch.Cover(int64(loaded.maxGroupRows) * copiedRowBytes)
 	}
 	if len(s.columns.Keys) == 0 {
-		return s.visitBrackets(part, mayStream, load, visit)
+		return s.visitBrackets(part, rows, mayStream, load, visit)
 	}
 	loaded, err := load()
 	if err != nil {
@@ -135,17 +138,19 @@ func (s groupedSource) visitPart(part *groupedPart, mayStream bool, visit func(g
 	return err
 }
 
-func (s groupedSource) visitBrackets(part *groupedPart, mayStream bool, load func() (*groupPartition, error), visit func(grouped.Part) error) error {
+func (s groupedSource) visitBrackets(
+	part *groupedPart, rows *selection, mayStream bool, load func() (*groupPartition, error), visit func(grouped.Part) error,
+) error {
 	streamMemory := memory.NewAllowance(s.ctx)
 	defer streamMemory.Release()
-	stream, isKept, err := s.maybeLoadStream(part, mayStream, streamMemory)
+	stream, isKept, err := s.maybeLoadStream(part, rows, mayStream, streamMemory)
 	if err != nil {
 		return err
 	}
 	if !isKept {
 		defer stream.release()
 	}
-	unloaded := &groupPartition{rows: part.rows, column: part.rows.segment.GetColumn(s.columns.Column.ID)}
+	unloaded := &groupPartition{rows: rows, column: rows.segment.GetColumn(s.columns.Column.ID)}
 	reader := &bracketReader{partitionReader: newPartitionReader(unloaded, s.input.Hasher), load: load, stream: stream}
 	reader.collect = func(reads grouped.ReadPlan) (keptList, error) {
 		part.lock(s.ctx)
@@ -160,7 +165,7 @@ func (s groupedSource) visitBrackets(part *groupedPart, mayStream bool, load fun
 }
 
 // maybeLoadStream returns the kept stream of part, or builds one if mayStream is set. It returns nil if a partition serves the reads better.
-func (s groupedSource) maybeLoadStream(part *groupedPart, mayStream bool, allowance *memory.Allowance) (_ *groupStream, isKept bool, _ error) {
+func (s groupedSource) maybeLoadStream(part *groupedPart, rows *selection, mayStream bool, allowance *memory.Allowance) (_ *groupStream, isKept bool, _ error) {
 	part.lock(s.ctx)
 	defer part.mutex.Unlock()
 	switch {
@@ -169,8 +174,8 @@ func (s groupedSource) maybeLoadStream(part *groupedPart, mayStream bool, allowa
 	case part.stream != nil || !mayStream:
 		return part.stream, true, nil
 	}
-	built, err := newGroupStream(s.ctx, part.rows, &s.columns, allowance)
-	if isKept = built != nil && err == nil && s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
+	built, err := newGroupStream(s.ctx, rows, &s.columns, allowance)
+	if isKept = built != nil && err == nil && part.kept != nil && s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
 		part.stream = built
 		allowance.Release()
 	}
@@ -178,17 +183,17 @@ func (s groupedSource) maybeLoadStream(part *groupedPart, mayStream bool, allowa
 }
 
 // loadPartition returns the kept partition of part, or builds one. allowance covers one that is not kept.
-func (s groupedSource) loadPartition(part *groupedPart, allowance *memory.Allowance) (_ *groupPartition, isKept bool, _ error) {
+func (s groupedSource) loadPartition(part *groupedPart, rows *selection, allowance *memory.Allowance) (_ *groupPartition, isKept bool, _ error) {
 	part.lock(s.ctx)
 	defer part.mutex.Unlock()
 	if part.partition != nil {
 		return part.partition, true, nil
 	}
-	built, err := buildPartition(s.ctx, part.rows, &s.columns, allowance)
+	built, err := buildPartition(s.ctx, rows, &s.columns, allowance)
 	if err != nil {
 		return nil, false, err
 	}
-	if isKept = s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
+	if isKept = part.kept != nil && s.input.CacheMemory.MaybeGrow(built.countBytes()); isKept {
 		part.partition = built
 		allowance.Release()
 	}

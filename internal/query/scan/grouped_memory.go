@@ -46,8 +46,8 @@ func (s groupedSource) estimateVisitBytes(part *groupedPart) int64 {
 	if part.partition != nil {
 		return int64(part.partition.maxGroupRows) * copiedRowBytes
 	}
-	source, keys := part.rows.segment, s.columns.Keys
-	builtRows, groupRows := part.rows.rowCount, part.rows.rowCount
+	source, keys := part.Segment, s.columns.Keys
+	builtRows, groupRows := part.rowCount, part.rowCount
 	if groupBy := s.columns.GroupBy; len(groupBy) == 1 && groupBy[0].Bucket == nil {
 		column, runs := source.GetColumn(groupBy[0].Column.ID), source.OpenRuns()
 		groupRows = min(groupRows, max(column.GetMaxCount(), column.NullCount))

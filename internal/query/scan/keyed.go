@@ -31,14 +31,14 @@ type Keyed struct {
 // NewKeyed selects the matching records.
 func NewKeyed(ctx context.Context, input Input, table keyed.Table) (_ *Keyed, err error) {
 	defer segment.RecoverReadError(&err)
-	selections, err := selectRows(ctx, input)
+	selections, err := selectParts(ctx, input)
 	if err != nil {
 		return nil, err
 	}
 	k := &Keyed{input: input, table: table, parts: make([]keyedPart, len(selections))}
 	k.columnsMemory = memory.GetReservation(ctx).NewSibling("the query's groups")
 	for index, rows := range selections {
-		k.parts[index].rows = rows
+		k.parts[index].selectedPart = rows
 	}
 	return k, nil
 }
@@ -47,7 +47,7 @@ func NewKeyed(ctx context.Context, input Input, table keyed.Table) (_ *Keyed, er
 func (k *Keyed) Close() {
 	k.columnsMemory.Release()
 	for index := range k.parts {
-		k.parts[index].rows.release()
+		k.parts[index].kept.release()
 	}
 }
 
@@ -55,9 +55,9 @@ func (k *Keyed) Close() {
 func (k *Keyed) EstimateBytes() (byteCount int) {
 	const lengthBytes, countStateBytes, sumStateBytes = 2, 1, 8
 	for index := range k.parts {
-		rows, groupCount, entryBytes := k.parts[index].rows, 1, lengthBytes
+		rows, groupCount, entryBytes := &k.parts[index], 1, lengthBytes
 		for _, key := range k.table.GroupBy {
-			column := rows.segment.GetColumn(key.Column.ID)
+			column := rows.Segment.GetColumn(key.Column.ID)
 			groupCount, entryBytes = min(groupCount*(column.DistinctCount+1), rows.rowCount), entryBytes+1+column.GetMeanKeyBytes()
 		}
 		for _, call := range k.table.Aggregates {
@@ -67,7 +67,7 @@ func (k *Keyed) EstimateBytes() (byteCount int) {
 			case plan.Sum:
 				entryBytes += sumStateBytes
 			default:
-				entryBytes += lengthBytes + rows.segment.GetColumn(call.Column.ID).GetMeanKeyBytes()
+				entryBytes += lengthBytes + rows.Segment.GetColumn(call.Column.ID).GetMeanKeyBytes()
 			}
 		}
 		byteCount += groupCount * entryBytes
@@ -124,9 +124,10 @@ func (k *Keyed) computeColumns(ctx context.Context, slice keyed.Slice) error {
 func (k *Keyed) aggregatePart(ctx context.Context, part *keyedPart, slice keyed.Slice, chunkBytes int64) (chunks [][]keyed.Entries, err error) {
 	allowance := memory.NewAllowance(ctx)
 	defer allowance.Release()
-	rows := part.rows
+	rows, release := part.loadRows(ctx, &k.input)
+	defer release()
 	if slice.End-slice.Start < keyed.HashLimit {
-		if rows, err = part.selectSlice(ctx, &k.table, slice, k.input.CacheMemory); err != nil {
+		if rows, err = part.selectSlice(ctx, rows, &k.table, slice, k.input.CacheMemory); err != nil {
 			return nil, err
 		}
 		defer rows.release()

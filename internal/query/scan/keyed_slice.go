@@ -14,7 +14,7 @@ import (
 
 // keyedPart is the matching rows of one segment.
 type keyedPart struct {
-	rows *selection
+	selectedPart
 	// hashedKeys is kept between slices if memory allows. A later slice then decodes only its own keys.
 	hashedKeys []hashedKey
 }
@@ -52,14 +52,14 @@ func newHashedKey(ctx context.Context, rows *selection, definition plan.GroupKey
 	return key, ctx.Err()
 }
 
-func (p *keyedPart) loadHashedKeys(ctx context.Context, table *keyed.Table, cacheMemory *memory.Reservation) ([]hashedKey, error) {
+func (p *keyedPart) loadHashedKeys(ctx context.Context, rows *selection, table *keyed.Table, cacheMemory *memory.Reservation) ([]hashedKey, error) {
 	if p.hashedKeys != nil {
 		return p.hashedKeys, nil
 	}
 	keys, byteCount := make([]hashedKey, len(table.HashKeys)), 0
 	for index, keyIndex := range table.HashKeys {
 		var err error
-		if keys[index], err = newHashedKey(ctx, p.rows, table.GroupBy[keyIndex], keyIndex); err != nil {
+		if keys[index], err = newHashedKey(ctx, rows, table.GroupBy[keyIndex], keyIndex); err != nil {
 			return nil, err
 		}
 		byteCount += countBytes(keys[index].hashes)
@@ -71,14 +71,16 @@ func (p *keyedPart) loadHashedKeys(ctx context.Context, table *keyed.Table, cach
 }
 
 // selectSlice returns the rows whose groups are in slice, as a new selection.
-func (p *keyedPart) selectSlice(ctx context.Context, table *keyed.Table, slice keyed.Slice, cacheMemory *memory.Reservation) (*selection, error) {
-	keys, err := p.loadHashedKeys(ctx, table, cacheMemory)
+func (p *keyedPart) selectSlice(
+	ctx context.Context, rows *selection, table *keyed.Table, slice keyed.Slice, cacheMemory *memory.Reservation,
+) (*selection, error) {
+	keys, err := p.loadHashedKeys(ctx, rows, table, cacheMemory)
 	if err != nil {
 		return nil, err
 	}
-	selected := &selection{segment: p.rows.segment}
+	selected := &selection{segment: rows.segment}
 	var digits codeBuffer
-	for block, mask := range p.rows.scanBlocksUntilDone(ctx) {
+	for block, mask := range rows.scanBlocksUntilDone(ctx) {
 		var hashes codeBuffer
 		for _, key := range keys {
 			if key.column.Codes.Unpack(block, digits[:]); key.buckets != nil {

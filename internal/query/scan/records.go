@@ -21,7 +21,7 @@ import (
 // each segment by their codes, which have the order of the values, and decodes only those.
 func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *records.List, err error) {
 	defer segment.RecoverReadError(&err)
-	selections, err := selectRows(ctx, input)
+	selections, err := selectParts(ctx, input)
 	if err != nil {
 		return nil, err
 	}
@@ -34,9 +34,9 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 	}
 	// The segments that may have the first records come first, so that their last one bounds the search of the others.
 	if first := list.Order[0]; first.Column.Type != value.Text {
-		slices.SortFunc(selections, func(a, b *selection) int {
-			minA, maxA := a.segment.GetColumn(first.Column.ID).GetNumberBounds()
-			minB, maxB := b.segment.GetColumn(first.Column.ID).GetNumberBounds()
+		slices.SortFunc(selections, func(a, b selectedPart) int {
+			minA, maxA := a.Segment.GetColumn(first.Column.ID).GetNumberBounds()
+			minB, maxB := b.Segment.GetColumn(first.Column.ID).GetNumberBounds()
 			if first.Descending {
 				return cmp.Compare(maxB, maxA)
 			}
@@ -49,13 +49,15 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 		cpu.Lock(ctx, &mutex)
 		last := list.FindLast()
 		mutex.Unlock()
-		sorter := newRecordSorter(selections[index], list.Order)
+		selected, release := selections[index].loadRows(ctx, &input)
+		defer release()
+		sorter := newRecordSorter(selected, list.Order)
 		scratch := memory.NewAllowance(ctx)
 		defer scratch.Release()
 		var indexes []uint32
 		if list.PartitionKeyCount == 0 {
 			indexes = sorter.findFirstRows(ctx, list.Limit, last)
-		} else if indexes, err = findPartitionRows(ctx, selections[index], list); err != nil {
+		} else if indexes, err = findPartitionRows(ctx, selected, list); err != nil {
 			return err
 		}
 		rows, err := sorter.decodeRows(ctx, indexes, scratch)

@@ -14,9 +14,7 @@
 package scan
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
 	"github.com/shardstat/shardstat/internal/base/keyhash"
@@ -42,29 +40,6 @@ type Input struct {
 	Streaming Streaming
 	// MayRefuseEarly lets Aggregate fail as soon as too many groups are likely. The caller then uses the keyed exchange.
 	MayRefuseEarly bool
-}
-
-// selectRows returns the matching rows of each slice that has any. The caller releases them.
-// They are charged to input.CacheMemory, or without that to the reservation of ctx.
-func selectRows(ctx context.Context, input Input) ([]*selection, error) {
-	selections, reservation := make([]*selection, len(input.Slices)), cmp.Or(input.CacheMemory, memory.GetReservation(ctx))
-	runParallel(ctx, len(selections), input.Parallelism, func(index int) {
-		if ctx.Err() != nil {
-			return
-		}
-		filter := compileFilter(ctx, input.Slices[index], input.Filter)
-		defer reserveScratch(ctx, filter.estimateScratchBytes())()
-		selections[index] = filter.selectRowsInParallel(ctx, input.Parallelism)
-		if rows := selections[index]; rows.rowCount == 0 {
-			rows.release()
-		} else {
-			segment.RaiseReadError(reservation.Grow(ctx, int64(countBytes(rows.spans))))
-		}
-	})
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	return slices.DeleteFunc(selections, func(rows *selection) bool { return rows.rowCount == 0 }), nil
 }
 
 // runParallel calls run with each index in [0, count), even after ctx has ended, on the cores that the query gets.
