@@ -54,6 +54,16 @@ type View struct {
 	// IsVersion1 means that release 0.1.0 took the snapshot.
 	IsVersion1 bool
 	loss       loss
+	// unpurgedExtents and purgedBefore replace Manifest.Extents and RetainedSince in IncludeRestorable.
+	unpurgedExtents []*snapshot.Extent
+	purgedBefore    *int64
+}
+
+// IncludeRestorable returns v with the expired records that a longer retention would restore.
+func (v *View) IncludeRestorable() *View {
+	extended := *v
+	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: v.unpurgedExtents}, v.purgedBefore
+	return &extended
 }
 
 // GetCompleteSince returns the time from which the view has every record, or math.MinInt64 if it lacks none.
@@ -120,6 +130,7 @@ func (m *Machine) GetView(store kv.Reader, tableName string, taken catalog.Snaps
 		retainedAt = pinned.getRetainedAt()
 	}
 	view.Manifest = &snapshot.Manifest{Snapshot: taken.ID, Extents: t.listExtents(store, revision, retainedAt)}
+	view.unpurgedExtents, view.purgedBefore = view.Manifest.Extents, t.PurgedBefore
 	view.IsVersion1 = m.Time == 0 || revision < m.FirstEpoch
 	if view.RetainedSince != nil {
 		view.Manifest.Extents = m.removeExpiredExtents(view.Manifest.Extents, *view.RetainedSince)

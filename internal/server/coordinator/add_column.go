@@ -59,6 +59,7 @@ func (c *Coordinator) evaluateOnStoredRecords(ctx context.Context, request *Requ
 		return err
 	}
 	defer execution.release()
+	execution.view.View, execution.includesRestorable = execution.view.IncludeRestorable(), true
 	// The count is discarded, so it may cover a partly expired period. A plain condition replaces the rules of retention.
 	execution.environment.Retention = sql.Retention{}
 	if timeColumn, hasTime := execution.environment.Table.FindTimeColumn(); hasTime && execution.view.RetainedSince != nil {

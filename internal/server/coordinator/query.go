@@ -25,6 +25,8 @@ type selectExecution struct {
 	system      *recordingSystem
 	// view keeps the snapshot's data from expiring. It is nil if the query reads no table.
 	view *service.View
+	// includesRestorable is set if view is the result of IncludeRestorable.
+	includesRestorable bool
 	// stats adds up the cost of the plans that have run.
 	stats dispatch.Stats
 }
@@ -126,6 +128,9 @@ func (e *selectExecution) refreshManifest(ctx context.Context) (*snapshot.Manife
 	defer view.Release()
 	if view.Table.Schema.ID != table.ID {
 		return nil, errcode.New(errcode.NotFound, "table %q was dropped", table.Name)
+	}
+	if e.includesRestorable {
+		return view.IncludeRestorable().Manifest, nil
 	}
 	return view.Manifest, nil
 }

@@ -2,7 +2,6 @@ package daemon_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,12 +26,17 @@ func TestGeneratedColumnRefusesALiteralInTheSessionZone(t *testing.T) {
 
 func TestGeneratedColumnIsNotComputedBeforeItsGuard(t *testing.T) {
 	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
-	writeSample(t, api, "shard")
+	stored, err := api.WriteBatch(t.Context(), newSampleBatch("shard"))
+	require.NoError(t, err)
+	snapshot := runQuery(t, api, "SELECT count(*) FROM requests").Snapshot
 	const quotient = "100 / (response_bytes - 10)"
-	// ADD COLUMN checks only the retained records.
-	require.NoError(t, api.SetRetention(t.Context(), "requests", time.Minute))
+	// ADD COLUMN checks no retracted record, and a query on the earlier snapshot that names pop sees ratio too.
+	_, err = api.Retract(t.Context(), "requests", client.RetractRequest{Batch: stored.Batch})
+	require.NoError(t, err)
 	runQuery(t, api, "ALTER TABLE requests ADD COLUMN ratio bigint GENERATED ALWAYS AS ("+quotient+") STORED")
-	require.NoError(t, api.SetRetention(t.Context(), "requests", 0))
-	result := runQuery(t, api, "SELECT count(*), sum("+quotient+") FROM requests WHERE NOT (response_bytes = 10 OR "+quotient+" > 5)")
-	require.Equal(t, "1|0", formatRows(result))
+	runQuery(t, api, "ALTER TABLE requests ADD COLUMN pop text")
+	sql := "SELECT count(*), sum(" + quotient + "), count(pop) FROM requests WHERE NOT (response_bytes = 10 OR " + quotient + " > 5)"
+	result, err := api.Query(t.Context(), client.QueryRequest{SQL: sql, Snapshot: snapshot})
+	require.NoError(t, err)
+	require.Equal(t, "1|0|0", formatRows(result))
 }

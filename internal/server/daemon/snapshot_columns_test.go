@@ -87,7 +87,21 @@ func TestGeneratedColumnThatFailsForAStoredRecordIsRefused(t *testing.T) {
 	require.Len(t, runQuery(t, api, "SELECT * FROM requests").Rows, 4)
 
 	require.NoError(t, api.SetRetention(t.Context(), "requests", 24*time.Hour))
+	_, err = api.Query(t.Context(), client.QueryRequest{SQL: sql})
+	require.ErrorContains(t, err, "division by zero", "a longer retention would restore the record")
+	_, err = api.PurgeExpired(t.Context(), "requests")
+	require.NoError(t, err)
 	runQuery(t, api, sql)
 	runQuery(t, api, "ALTER TABLE requests ADD COLUMN is_old boolean GENERATED ALWAYS AS (ts < '2024-03-02T00:00:00Z') STORED")
 	require.Equal(t, "100", formatRows(runQuery(t, api, "SELECT rate FROM requests")))
+}
+
+func TestGeneratedColumnThatFailsForAnExpiredExtentIsRefused(t *testing.T) {
+	t.Parallel()
+	_, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	writeSample(t, api, "w0")
+	require.NoError(t, api.SetRetention(t.Context(), "requests", 24*time.Hour))
+	_, err := api.Query(t.Context(), client.QueryRequest{SQL: "ALTER TABLE requests ADD COLUMN rate bigint GENERATED ALWAYS AS (1 / (response_bytes - 10)) STORED"})
+	require.ErrorContains(t, err, "division by zero")
+	require.Equal(t, "0", formatRows(runQuery(t, api, "SELECT count(*) FROM requests")))
 }

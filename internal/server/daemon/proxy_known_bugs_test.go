@@ -1,0 +1,63 @@
+package daemon_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+	"github.com/shardstat/shardstat/internal/tools/localcluster"
+)
+
+// abandonAtProxy posts body to a proxy that buffers it, and disconnects. The result makes the proxy forward it to target.
+func abandonAtProxy(t *testing.T, target, contentType, body string) (forwardRequest func()) {
+	ctx, disconnect := context.WithCancel(t.Context())
+	bufferedBodies := make(chan string, 1)
+	proxy := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		buffered, _ := io.ReadAll(request.Body)
+		bufferedBodies <- string(buffered)
+		disconnect()
+		<-request.Context().Done()
+	}))
+	defer proxy.Close()
+	postBody := func(ctx context.Context, url, body string) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, strings.NewReader(body))
+		require.NoError(t, err)
+		request.Header.Set("Content-Type", contentType)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return err
+		}
+		return response.Body.Close()
+	}
+	require.ErrorIs(t, postBody(ctx, proxy.URL, body), context.Canceled)
+	return func() { require.NoError(t, postBody(t.Context(), target, <-bufferedBodies)) }
+}
+
+func TestRequestThatAProxyDelaysDoesNotChangeALaterTable(t *testing.T) {
+	t.Parallel()
+	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
+	forwardBatch := abandonAtProxy(t, cluster.ListWorkers()[0].HTTP+"/v1/tables/requests/batches?dedup=content", client.ContentTypeCSV, "object_id\n/a\n")
+	forwardDrop := abandonAtProxy(t, cluster.ListCoordinators()[0].HTTP+"/v1/query", client.ContentTypeJSON, `{"sql": "DROP TABLE requests"}`)
+	runQuery(t, api, "DROP TABLE requests")
+	runQuery(t, api, "CREATE TABLE requests (object_id text)")
+	checkEmptyTable := func() error {
+		answer, err := api.Query(t.Context(), client.QueryRequest{SQL: "SELECT count(*) FROM requests"})
+		if err == nil && formatRows(answer) != "0" {
+			return fmt.Errorf("the new table has %s records", formatRows(answer))
+		}
+		return err
+	}
+	require.NoError(t, checkEmptyTable())
+	forwardBatch()
+	knownbug.ExpectFailure(t, "has 1 records", checkEmptyTable())
+	forwardDrop()
+	knownbug.ExpectFailure(t, "does not exist", checkEmptyTable())
+}
