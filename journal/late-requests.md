@@ -73,5 +73,5 @@ The commands of the routes above follow their rules. The others come from worker
 ## What remains
 
 - A request without the headers is guarded only by its connection. A proxy that keeps that open after its own client has left defeats the check.
-- A batch's identity belongs to one table. Behind such a proxy, a delayed batch without `Table-Definition` is stored in a later table of the same name.
+- A batch's identity belongs to one table. Behind such a proxy, a delayed batch without `Table-Definition` is stored in a later table of the same name. `TestRequestThatAProxyDelaysDoesNotChangeALaterTable` shows both.
 - If no attempt got a result, the request may still take effect, for 15 minutes of uptime.

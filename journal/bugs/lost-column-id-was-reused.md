@@ -5,4 +5,5 @@
 - **Cause:** A column's ID was its position.
 - **Fix:** The first command after a possible loss of commands makes each table skip as many IDs as it could have gained columns.
 - **Test:** `TestRecoveryIssuesNoLostColumnID`, `TestInitRunsOnceAndRecoverRestoresQuorum`.
-- **Cost:** IDs have 15 bits, so from the 17th recovery in the life of a table the skips shrink by a sixteenth each. Two recoveries from the same log skip to the same ID.
+- **Cost:** IDs have 15 bits, so from the 17th recovery in the life of a table the skips shrink by a sixteenth each.
+- **Still open:** Two recoveries from the same log skip to the same ID (`TestTwoRecoveriesFromOneLogIssueDifferentColumnIDs`).
