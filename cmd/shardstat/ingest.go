@@ -47,7 +47,7 @@ needs --replace or --as-new. A bad record stores nothing from its file, unless
 	flags.table = addTableFlag(command, "destination table; an access log creates it if it is missing")
 	set.StringVar(&flags.shard, "shard", "", "destination shard (default: the receiving worker's own)")
 	set.StringVar(&flags.source, "source", "",
-		"origin of the files; equal files of different sources are all loaded (default: the host name)")
+		"origin of the files; equal files are all loaded if each is given its own (default: the host name)")
 	set.StringVar(&flags.format, "format", "", "csv, ndjson, json, parquet, common, combined, cloudfront or cloudflare (default: inferred)")
 	set.StringVar(&flags.logFormat, "log-format", "", "layout of an access log: an nginx log_format or Apache LogFormat `STRING` (default: detected)")
 	set.StringArrayVar(&flags.constants, "set", nil, "give a column one value in every record, as `COLUMN=VALUE`")

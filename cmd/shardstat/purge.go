@@ -12,7 +12,7 @@ import (
 func newPurgeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "purge --table TABLE [--dropped]",
-		Short: "Delete a table's expired records, or a dropped table, now and for good",
+		Short: "Make the expiry of a table's records, or the drop of a table, final",
 		Args:  cobra.NoArgs,
 	}
 	flags, table := addClientFlags(command, interactiveRetryTimeout), addTableFlag(command, "table to purge")
