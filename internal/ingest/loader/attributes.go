@@ -51,7 +51,7 @@ func (f *fileLoad) getFinalState() string {
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
 	lacksTag := f.isLive && !slices.Contains(f.stored.Tags, f.followTag)
-	lacksSample := len(f.newSample(f.stored).listTags()) == 0 && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
+	lacksSample := !hasSample(f.stored) && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
 	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
 		return f.setAttributes(ctx, f.getAttributes(state, f.isLive))
 	}

@@ -10,6 +10,9 @@ import (
 	"github.com/shardstat/shardstat/client"
 )
 
+// maxProbesPerRequest keeps the URL of a search below the 8 KiB that proxies accept.
+const maxProbesPerRequest = 400
+
 // errDifferent means that a file shares records with a load that it does not continue.
 var errDifferent = errors.New("the file begins like, or shares records with, load")
 
@@ -29,11 +32,13 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 	hasFailedAttempt := false
 	for _, load := range loads {
 		switch {
+		case slices.Contains(load.Tags, f.getUnterminatedTag()):
+			f.failedAttempts = append(f.failedAttempts, load)
 		case load.ID != divergedID && !f.isSimilar(load):
 		case load.Offset > 0 && load.Replaces == "":
 			similar = append(similar, load)
 		case load.Offset == 0:
-			if hasFailedAttempt = true; load.ID != newID {
+			if hasFailedAttempt = true; load.ID != newID && f.coversAttempt(load) {
 				f.failedAttempts = append(f.failedAttempts, load)
 			}
 		}
@@ -51,9 +56,22 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 
 // addLoadsWithProbes appends the loads with another fingerprint that may be similar to the file.
 func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) ([]client.Load, error) {
-	found, err := f.config.Cluster.FindLoads(ctx, f.config.Table, slices.Concat(f.anchors.probes, f.sample.listProbes()))
-	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.sample.listTags()), found)
-	return append(loads, slices.DeleteFunc(found, func(load client.Load) bool { return strings.HasPrefix(load.ID, f.fingerprint) })...), err
+	var found []client.Load
+	for probes := range slices.Chunk(slices.Concat(f.anchors.probes, f.sample.listProbes(), []string{f.getUnterminatedTag()}), maxProbesPerRequest) {
+		page, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, page...)
+	}
+	// A load with the file's fingerprint is judged as it was listed, so one that has got records since must be a conflict.
+	for _, load := range found {
+		if !strings.HasPrefix(load.ID, f.fingerprint) && !slices.ContainsFunc(loads, func(other client.Load) bool { return other.ID == load.ID }) {
+			loads = append(loads, load)
+		}
+	}
+	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.sample.listTags()), loads)
+	return loads, nil
 }
 
 // requireAbsentTags makes the first commit of the load a conflict if, by then, a load that the search
@@ -82,10 +100,32 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	case f.sample.sharesWindows(load):
 		return true
 	case f.isFollowed && load.Offset > 0:
-		return (decodeOptionsDigest(load.Options).parser == "" && hasAnyTag(load, f.anchors.windowProbes)) ||
-			(len(f.sample.records.entries) == sketchSize && f.sample.sharesMostRecords(load))
+		isSmall := len(f.sample.records.entries) < sketchSize
+		return (decodeOptionsDigest(load.Options).parser == "" && f.beginsLikeEarlierLoad(load)) ||
+			(f.sample.sharesMostRecords(load) && (!isSmall || f.sharesValidRecords(load)))
 	}
 	return f.beginsLike(load) || f.sample.sharesMostRecords(load)
+}
+
+// beginsLikeEarlierLoad judges a load of an earlier release. Without a sample, an equal first record with a time is all the evidence there may be.
+func (f *fileLoad) beginsLikeEarlierLoad(load client.Load) bool {
+	return hasAnyTag(load, f.anchors.windowProbes) ||
+		(!hasSample(load) && strings.HasPrefix(load.ID, f.fingerprint) && f.head.parser != nil && f.head.getFirstRecordTime() != 0)
+}
+
+// sharesValidRecords tells the common records of a small file from a banner, which may be most of its lines.
+func (f *fileLoad) sharesValidRecords(load client.Load) bool {
+	valid := f.newSample(client.Load{})
+	for _, record := range f.head.validRecords {
+		valid.addRecord(record)
+	}
+	return valid.records.compareWith(load.Tags).sharedCount >= 2
+}
+
+// isVersionOf tells a corrected copy of a similar load from a file that only overlaps it, and must not retract its other records.
+func (f *fileLoad) isVersionOf(load client.Load) bool {
+	common := f.sample.compareWith(load)
+	return f.beginsLike(load) || !hasSample(load) || common.isVersion() || (load.Name == f.getLoadName() && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.
@@ -100,6 +140,9 @@ func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {
 		return "", fmt.Errorf("the file begins like, or shares records with, the loads %s, so --replace is ambiguous; "+
 			"retract those to replace, and load the file with --as-new", strings.Join(ids, ", "))
 	}
+	if !f.isVersionOf(named[0]) {
+		return "", f.newDifferenceError(named[0])
+	}
 	f.replacedTags = named[0].Tags
 	return named[0].ID, nil
 }
@@ -108,6 +151,10 @@ func (f *fileLoad) newDifferenceError(load client.Load) error {
 	if load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants {
 		return fmt.Errorf("%w %s (%s), which has other --set values. If it comes from another machine or site, "+
 			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", errDifferent, load.ID, load.Name)
+	}
+	if !f.isVersionOf(load) {
+		return fmt.Errorf("%w %s (%s) but lacks too many of its records for --replace. Remove the common records from the file, "+
+			"retract that load if the file is a corrected copy, or pass --as-new to count both", errDifferent, load.ID, load.Name)
 	}
 	return fmt.Errorf("%w %s (%s) but differs from it. Pass --replace if it is a corrected copy, "+
 		"or --as-new to count both", errDifferent, load.ID, load.Name)

@@ -82,12 +82,15 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 	var conflict error
 	for conflictCount := 0; ; {
 		if f.source == nil {
-			previous, previousTags := f.stored, f.absentTags
+			previous, previousTags, previousTable := f.stored, f.absentTags, f.table.Table
 			if err := f.identify(ctx, view); errors.Is(err, errNoRecords) {
 				f.hasPartialRecord = !view.isFinal && f.stored.ID == "" && view.size > 0 && !f.file.hasBytesAt([]byte("\n"), view.size-1)
-				return nil
+				return f.maybeListUnterminatedFile(ctx)
 			} else if err != nil {
 				return err
+			}
+			if previousTable != nil && previousTable.ID != f.table.ID { // The records of this run were dropped with their table.
+				f.summary = Summary{LoadID: f.stored.ID, PriorCount: f.stored.Records}
 			}
 			if conflictCount++; conflict == nil || f.stored.ID != previous.ID || f.stored.Digest != previous.Digest || !slices.Equal(f.absentTags, previousTags) {
 				conflictCount = 0

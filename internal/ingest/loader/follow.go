@@ -33,7 +33,7 @@ type follower struct {
 	path string
 	// files is loaded oldest first, so that a killed follower leaves no gap before the newest loads.
 	files []*followedFile
-	// history holds the fingerprints of rotated files that precede the follower's work.
+	// history holds the distinctive hashes of rotated files that precede the follower's work.
 	history map[string]bool
 	watcher *watcher
 	// tag marks the loads of path whose end no follower has seen, and openLoads holds them by ID. It is nil until they have been read.
@@ -90,12 +90,18 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 			file.file.close()
 		}
 	}()
-	for {
+	for hasFailed := false; ; {
 		startTime := time.Now()
-		if err := f.poll(ctx); err != nil {
+		err := f.poll(ctx)
+		switch {
+		case err == nil:
+			f.previousPollTime = startTime
+		case f.pollCount == 1 || !mayBeRestoring(err):
 			return err
+		case !hasFailed:
+			f.notify("%s; retrying", err)
 		}
-		f.previousPollTime = startTime
+		hasFailed = err != nil
 		if err := clock.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
@@ -117,7 +123,10 @@ func (f *follower) findFiles(ctx context.Context) error {
 	if err := f.describeRotatedFiles(ctx); err != nil {
 		return err
 	}
-	return f.resumeOpenLoads(ctx, own)
+	if err = f.resumeOpenLoads(ctx, own); err != nil {
+		f.openLoads = nil
+	}
+	return err
 }
 
 func (f *follower) poll(ctx context.Context) error {

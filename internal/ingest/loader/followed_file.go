@@ -7,6 +7,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/shardstat/shardstat/client"
 )
 
 type followedFile struct {
@@ -34,6 +36,9 @@ type followedFile struct {
 	isUnreadableHistory bool
 	// hasReadableCopy is set once another file has had the load of this undecodable one.
 	hasReadableCopy bool
+	// completedLoadID is the load that had all of the file's records when its size was completedSize.
+	completedLoadID string
+	completedSize   int64
 }
 
 func (f *followedFile) noteLiveName() {
@@ -75,7 +80,7 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		// Only what describeRotatedFiles has seen is known not to be history.
 		view.size, info = file.info.Size(), file.info
 	}
-	if file.description != nil && f.history[file.description.fingerprint] {
+	if file.description != nil && f.history[file.description.distinctiveHash] {
 		file.loadedView.isFinal = true
 		return nil
 	}
@@ -99,7 +104,22 @@ func (f *follower) pollFile(ctx context.Context, file *followedFile) error {
 		view.isFinal = false // The writer has appended and closed the file since view was taken.
 	}
 	file.loadedView, file.loadedTime = view, info.ModTime()
-	return f.handleLoadError(file, file.catchUp(ctx, view))
+	return f.handleLoadError(file, file.catchUpUnlessRetracted(ctx, view))
+}
+
+// catchUpUnlessRetracted leaves a rotated file alone if all of its records were stored, and then retracted or replaced.
+func (f *followedFile) catchUpUnlessRetracted(ctx context.Context, view inputView) error {
+	if !f.isLive && f.completedLoadID != "" && view.size == f.completedSize {
+		retracted, err := f.config.Cluster.ListRetractedLoads(ctx, f.config.Table, f.completedLoadID)
+		if (err != nil && !isNotFound(err)) || slices.ContainsFunc(retracted, func(load client.Load) bool { return load.ID == f.completedLoadID }) {
+			return err
+		}
+	}
+	err := f.catchUp(ctx, view)
+	if f.completedLoadID = ""; err == nil && !f.hasPartialRecord {
+		f.completedLoadID, f.completedSize = f.stored.ID, view.size
+	}
+	return err
 }
 
 // refusalRetryTime is how long a follower leaves a file alone that it has refused as an edited copy.
@@ -109,12 +129,9 @@ const refusalRetryTime = 15 * time.Second
 func (f *follower) handleLoadError(file *followedFile, err error) error {
 	_, file.isUndecodable = errors.AsType[*decodeError](err)
 	switch {
-	case errors.Is(err, errRewritten):
-		file.loadedTime = time.Time{}
-		return err
 	case errors.Is(err, errDifferent):
 		if file.refusedAt = time.Now(); err.Error() != file.lastNotice {
-			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
+			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 			file.lastNotice = err.Error()
 		}
 	case file.isUndecodable, errors.Is(err, errUnverifiable):
@@ -126,16 +143,25 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 		if file.isUndecodable {
 			f.maybeAddCorruptFile(file)
 		}
-	default:
+	case err != nil:
+		file.loadedTime = time.Time{} // The next poll, if any, repeats the attempt.
 		return err
 	}
 	return nil
 }
 
+// mayHaveUnlistedGap reports whether an undecodable file is not yet known to be finished.
+// Until then the catalog must keep what tells a restart that the file is not history.
+func (f *follower) mayHaveUnlistedGap() bool {
+	return slices.ContainsFunc(f.files, func(file *followedFile) bool {
+		return file.isUndecodable && !file.isLive && !file.loadedView.isFinal && !file.isUnreadableHistory && !file.hasReadableCopy
+	})
+}
+
 // maybeAddCorruptFile makes a gap of an undecodable file that is finished.
 func (f *follower) maybeAddCorruptFile(file *followedFile) {
 	file.hasReadableCopy = file.hasReadableCopy || (file.fingerprint != "" && slices.ContainsFunc(f.files, func(other *followedFile) bool {
-		return !other.isUndecodable && other.fingerprint == file.fingerprint
+		return !other.isUndecodable && other.fingerprint == file.fingerprint && other.head.distinctiveHash == file.head.distinctiveHash
 	}))
 	if file.loadedView.isFinal && !file.isUnreadableHistory && !file.hasReadableCopy {
 		f.addGap(f.newGapWithoutFingerprint(file.file.name, getInode(file.info), file.info.ModTime().Unix()),

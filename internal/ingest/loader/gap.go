@@ -13,6 +13,8 @@ type gap struct {
 	// fingerprint is the file's if it is known, so that loading the file removes the gap.
 	fingerprint string
 	path        string
+	// sample, unless nil, tells the file from others with its fingerprint.
+	sample *sample
 }
 
 // addGap tells the user about a gap at once. storeGaps lists it in the catalog.
@@ -42,14 +44,25 @@ func (f *follower) storeGaps(ctx context.Context) error {
 
 // storeGap does nothing if the gap is listed, or has been accepted.
 func (f *follower) storeGap(ctx context.Context, missing gap) error {
-	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, missing.fingerprint)
-	if err != nil || slices.ContainsFunc(loads, func(load client.Load) bool { return load.Offset == 0 }) {
+	attributes := client.LoadAttributes{State: client.LoadGap}
+	if missing.sample != nil {
+		attributes.Tags = missing.sample.listTags()
+	}
+	return f.storeEmptyLoad(ctx, missing, attributes, func(load client.Load) bool {
+		return len(attributes.Tags) == 0 || (hasSample(load) && missing.sample.compareWith(load).countMissingHashes() == 0)
+	})
+}
+
+// storeEmptyLoad lists missing in the catalog, unless isListed accepts a load without records that has its fingerprint.
+func (l *Loader) storeEmptyLoad(ctx context.Context, missing gap, attributes client.LoadAttributes, isListed func(client.Load) bool) error {
+	loads, err := l.config.Cluster.ListLoads(ctx, l.config.Table, missing.fingerprint)
+	if err != nil || slices.ContainsFunc(loads, func(load client.Load) bool { return load.Offset == 0 && isListed(load) }) {
 		return err
 	}
-	id, err := f.allocateLoadID(ctx, missing.fingerprint, loads)
+	id, err := l.allocateLoadID(ctx, missing.fingerprint, loads)
 	if err != nil {
 		return err
 	}
-	load := client.Load{ID: id, Name: f.formatLoadName(missing.path)}
-	return SetAttributes(ctx, f.config.Cluster, f.config.Table, load, client.LoadAttributes{Source: formatLabel(f.config.Source), State: client.LoadGap})
+	attributes.Source = formatLabel(l.config.Source)
+	return SetAttributes(ctx, l.config.Cluster, l.config.Table, client.Load{ID: id, Name: l.formatLoadName(missing.path)}, attributes)
 }

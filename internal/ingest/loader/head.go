@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // headBytes holds a header and the first record.
@@ -37,6 +38,10 @@ type head struct {
 	anchors anchors
 	// distinctiveBytes is the length of the shortest prefix that no unrelated file is expected to have.
 	distinctiveBytes uint64
+	// distinctiveHash covers that prefix, or the whole head if there is none. Unlike fingerprint, it differs between files with one banner.
+	distinctiveHash string
+	// validRecords are those of the first records that give a row.
+	validRecords [][]byte
 }
 
 // readHead returns errNoRecords if view has no complete record.
@@ -67,13 +72,15 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	end := parser.FindRecordEnd(records, isFinal)
 	switch {
 	case end > 0:
+		distinctiveBytes, validRecords := measureDistinctivePrefix(parser, records, isFinal)
+		distinctiveHash := computeHash(data[:min(distinctiveBytes, uint64(len(data)))])
 		data = slices.Clone(data[:len(header)+end])
 		firstRecord := bytes.TrimRight(data, "\r\n")
 		return head{
 			parser: parser, table: table, data: data, start: view.start,
 			fingerprint: l.computeFingerprint(firstRecord), paddedFingerprint: l.computePaddedFingerprint(paddingBytes, firstRecord),
 			anchors:          l.computeAnchors(file.name, header, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
-			distinctiveBytes: measureDistinctivePrefix(parser, records, isFinal),
+			distinctiveBytes: distinctiveBytes, distinctiveHash: distinctiveHash, validRecords: validRecords,
 		}, nil
 	case !isAtEnd:
 		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(header), logformat.ErrLongRecord)
@@ -83,23 +90,36 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	return head{}, errNoRecords
 }
 
-// measureDistinctivePrefix returns the value for head.distinctiveBytes. It counts only valid records, because
+// getFirstRecordTime returns Unix microseconds, or 0 if the first record has no time.
+func (h *head) getFirstRecordTime() int64 {
+	if result, err := h.parser.ParseChunk(h.data[h.parser.GetHeaderLength():], 1); err == nil && result.Batch.RowCount > 0 {
+		for _, vector := range result.Batch.Vectors {
+			if vector.Type == value.Timestamp {
+				return vector.Numbers[0]
+			}
+		}
+	}
+	return 0
+}
+
+// measureDistinctivePrefix returns the values for head.distinctiveBytes and head.validRecords. It counts only valid records, because
 // every file of a log may begin with the same comments or banner, and one record may well equal another.
-func measureDistinctivePrefix(parser *logformat.Parser, records []byte, isFinal bool) uint64 {
-	rowCount, rowBytes, offset := 0, 0, 0
+func measureDistinctivePrefix(parser *logformat.Parser, records []byte, isFinal bool) (length uint64, validRecords [][]byte) {
+	length = math.MaxUint64
+	rowBytes, offset := 0, 0
 	for range 2 * anchorRecordCount {
 		end := parser.FindRecordEnd(records[offset:], isFinal)
 		if end == 0 {
 			break
 		}
 		if result, err := parser.ParseChunk(records[offset:offset+end], 1); err == nil && result.Batch.RowCount > 0 {
-			rowCount, rowBytes = rowCount+1, rowBytes+end
+			validRecords, rowBytes = append(validRecords, slices.Clone(records[offset:offset+end])), rowBytes+end
 		}
-		if offset += end; rowCount >= 2 && rowBytes >= minDistinctiveBytes {
-			return uint64(parser.GetHeaderLength() + offset)
+		if offset += end; len(validRecords) >= 2 && rowBytes >= minDistinctiveBytes {
+			length = min(length, uint64(parser.GetHeaderLength()+offset))
 		}
 	}
-	return math.MaxUint64
+	return length, validRecords
 }
 
 // newParser returns the parser of the file that begins with data, and its table. It creates the table of an access log if that is missing.

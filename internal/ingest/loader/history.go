@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"github.com/shardstat/shardstat/internal/model/value"
 )
 
 // listRotatedFiles returns the paths that extend path by a number or a date, as
@@ -34,7 +32,7 @@ func isRotationSuffix(suffix string) bool {
 
 // rotatedFile is what the follower knows about a file when it first finds it under a rotated name.
 type rotatedFile struct {
-	fingerprint string
+	fingerprint, distinctiveHash string
 	// hasLoad is set if the catalog has a load with the fingerprint.
 	hasLoad      bool
 	modifiedTime time.Time
@@ -93,23 +91,25 @@ func (f *follower) findHistory() {
 		}
 	}
 	f.history = map[string]bool{}
-	for _, file := range files {
-		f.history[file.fingerprint] = isHistory(file, files)
-	}
 	for _, file := range f.files {
+		for _, described := range files {
+			if file.description != nil && file.description.fingerprint == described.fingerprint {
+				f.history[file.description.distinctiveHash] = isHistory(described, files)
+			}
+		}
 		file.isUnreadableHistory = !file.wasLive && file.description == nil
 	}
 }
 
 func (f *follower) removeFromHistory(file *followedFile) {
 	if file.isUnreadableHistory = false; file.description != nil {
-		delete(f.history, file.description.fingerprint)
+		delete(f.history, file.description.distinctiveHash)
 	}
 }
 
 func (f *follower) reportHistory() {
 	for _, file := range f.files {
-		if description := file.description; description != nil && f.history[description.fingerprint] && !description.hasLoad {
+		if description := file.description; description != nil && f.history[description.distinctiveHash] && !description.hasLoad {
 			f.notify("%s: not loaded, because it was rotated before this follower's first start; ingest it without --follow to load it",
 				file.file.name)
 		}
@@ -150,13 +150,7 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 	if err != nil {
 		return nil, err
 	}
-	described := &rotatedFile{fingerprint: head.fingerprint, modifiedTime: info.ModTime()}
-	if result, err := head.parser.ParseChunk(head.data[head.parser.GetHeaderLength():], 1); err == nil {
-		for _, vector := range slices.Backward(result.Batch.Vectors) {
-			if vector.Type == value.Timestamp && result.Batch.RowCount > 0 {
-				described.firstRecordTime = vector.Numbers[0]
-			}
-		}
-	}
-	return described, nil
+	return &rotatedFile{
+		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), firstRecordTime: head.getFirstRecordTime(),
+	}, nil
 }

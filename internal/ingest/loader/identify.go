@@ -71,6 +71,11 @@ func (f *fileLoad) chooseLoad(ctx context.Context, sampleFile func() error, matc
 	if found.stored != nil {
 		f.sampleErr = sampleFile()
 	}
+	if found.load.Offset == 0 {
+		found.load = f.findFailedAttempt(loads)
+	} else {
+		f.failedAttempts = f.listCoveredAttempts(loads)
+	}
 	if f.replacedID = found.load.Replaces; found.load.Offset == 0 {
 		if found.load.ID, err = f.prepareNewLoad(ctx, found, loads, matchFile); err != nil {
 			return match{}, cmp.Or(f.sampleErr, err)
@@ -105,7 +110,7 @@ func (f *fileLoad) canContinue(load client.Load) bool {
 	stored := decodeOptionsDigest(load.Options)
 	switch {
 	case load.Offset == 0:
-		return true
+		return false // It has no content to compare, so findFailedAttempt decides.
 	case f.config.OnDifference == Replace:
 		// A load of an earlier release has unknown options, so it is replaced to be sure.
 		return stored == f.getOptionsDigest() && load.ID != f.uncontinuableID

@@ -25,6 +25,8 @@ type input struct {
 	file *os.File
 	// firstModifiedTime is the modification time of a regular file when it was opened.
 	firstModifiedTime time.Time
+	// inode is 0 for a pipe.
+	inode uint64
 	// copyDone is nil unless the input is a pipe. It is closed once copyErr is set.
 	copyDone chan struct{}
 	copyErr  error
@@ -58,7 +60,7 @@ func openInput(ctx context.Context, path string) (*input, error) {
 		return nil, errors.Join(fmt.Errorf("%s is a directory; name the files in it", name), file.Close())
 	}
 	if offset, _ := file.Seek(0, io.SeekCurrent); info.Mode().IsRegular() && offset == 0 {
-		return &input{name: name, file: file, firstModifiedTime: info.ModTime()}, nil
+		return &input{name: name, file: file, firstModifiedTime: info.ModTime(), inode: getInode(info)}, nil
 	}
 	temporary, err := createTemporaryFile()
 	if err != nil {

@@ -114,7 +114,7 @@ func (f *follower) updateMark(ctx context.Context) error {
 		}
 		return f.storeMark(ctx, own)
 	}
-	if f.mark == nil || len(f.openLoads) == 0 {
+	if f.mark == nil || len(f.openLoads) == 0 || f.mayHaveUnlistedGap() {
 		return nil
 	}
 	// The commits of this poll may have waited for the cluster through several rotations.

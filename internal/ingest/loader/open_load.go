@@ -107,7 +107,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 			load.isFinished = !slices.ContainsFunc(files, func(file *followedFile) bool { return !file.loadedView.isFinal })
 		}
 		isMissing := len(files) == 0 && !load.isFinished
-		isDue := isMissing || (load.isFinished && liveID != "")
+		isDue := isMissing || (load.isFinished && liveID != "" && !f.mayHaveUnlistedGap())
 		if id == liveID || (!isDue && !isUnwatched) {
 			continue
 		}

@@ -3,6 +3,7 @@ package loader
 import (
 	"errors"
 	"io"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -17,6 +18,7 @@ const (
 	sampleWindowRecords = 4
 	// minSampleBytes is the size below which a record or a window says nothing about its file.
 	minSampleBytes = 16
+	sumTagPrefix   = "S"
 )
 
 // contentByteCounts is 0 for the bytes that change when a file is saved with other delimiters, quotes or line terminators, and 1 for the others.
@@ -34,6 +36,12 @@ type sample struct {
 	seed uint64
 	// records recognizes a sorted or filtered copy. windows recognizes any run of common records, which unrelated files lack.
 	records, windows sketch
+	// sum adds the hashes of all records, so it recognizes a sorted copy even if they are short or repeated. hashBits has
+	// one bit set by each, which bounds their variety from below. A follower stores no sum, because each commit would change it.
+	sum, hashBits uint64
+	storesSum     bool
+	// hasComments is set for a format with comment lines, which unrelated files share.
+	hasComments bool
 	// length is the offset in the content up to which the records have been added.
 	length uint64
 	// lastHashes and lastSizes describe the last records, the newest last. A size is 0 if there is no such record.
@@ -42,16 +50,28 @@ type sample struct {
 	buffer     []byte
 }
 
-// newSample returns the sample of the stored part of load. It is empty and has length 0 if an earlier release stored that.
-func (l *Loader) newSample(load client.Load) *sample {
-	if load.Offset == 0 {
-		load.Tags = nil // They describe an earlier version of the file.
+// newSample returns the sample of the stored part of load. It is empty and has length 0 if the load's tags do not determine that.
+func (f *fileLoad) newSample(load client.Load) *sample {
+	sums := newSketch(sumTagPrefix, load.Tags).entries
+	// The tags of a load that is not complete may describe more than its stored part.
+	if load.Offset == 0 || (!f.isFollowed && (len(sums) == 0 || load.State != client.LoadComplete)) {
+		load.Tags, sums = nil, nil
 	}
-	created := &sample{seed: xxh3.HashString(l.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags)}
+	created := &sample{
+		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
+		storesSum: !f.isFollowed, hasComments: f.head.parser != nil && f.head.parser.HasComments(),
+	}
+	if len(sums) > 0 {
+		created.sum, created.hashBits = sums[0].hash, math.MaxUint64
+	}
 	if len(created.listTags()) > 0 {
 		created.length = load.Offset
 	}
 	return created
+}
+
+func hasSample(load client.Load) bool {
+	return len(newSketch("R", load.Tags).entries)+len(newSketch("W", load.Tags).entries)+len(newSketch(sumTagPrefix, load.Tags).entries) > 0
 }
 
 // removeSeparators returns the content bytes of text, in buffer if that is large enough.
@@ -67,13 +87,14 @@ func removeSeparators(buffer, text []byte) []byte {
 func (s *sample) addRecord(record []byte) {
 	s.buffer = removeSeparators(s.buffer, record)
 	content, size := s.buffer, len(s.buffer)
-	if size == 0 || content[0] == '#' { // Unrelated logs have the same comments.
+	if size == 0 || (s.hasComments && content[0] == '#') {
 		return
 	}
 	copy(s.lastHashes[:], s.lastHashes[1:])
 	copy(s.lastSizes[:], s.lastSizes[1:])
 	hash := xxh3.HashSeed(content, s.seed)
 	s.lastHashes[sampleWindowRecords-1], s.lastSizes[sampleWindowRecords-1] = hash, size
+	s.sum, s.hashBits = s.sum+hash, s.hashBits|1<<(hash%64)
 	if size >= minSampleBytes {
 		s.records.addHash(hash)
 	}
@@ -87,7 +108,9 @@ func (s *sample) addRecord(record []byte) {
 }
 
 // isRepetitive reports whether equal records are so common in the file that unrelated files may share some by chance.
-func (s *sample) isRepetitive() bool { return len(s.records.entries)-len(s.records.listTags()) >= 2 }
+func (s *sample) isRepetitive() bool {
+	return min(sketchSize, len(s.records.entries))-len(s.records.listTags()) >= 2
+}
 
 // hasDistinctiveRecords reports whether a few common windows prove a relation.
 func (s *sample) hasDistinctiveRecords() bool { return len(s.records.entries) > 0 && !s.isRepetitive() }
@@ -95,25 +118,49 @@ func (s *sample) hasDistinctiveRecords() bool { return len(s.records.entries) > 
 // listTags returns the tags to store with the file's load.
 func (s *sample) listTags() []string {
 	if s.isRepetitive() {
-		return s.windows.listTags()
+		return slices.Concat(s.windows.listTags(), s.listSumTags())
 	}
-	return slices.Concat(s.records.listTags(), s.windows.listTags())
+	return slices.Concat(s.records.listTags(), s.windows.listTags(), s.listSumTags())
+}
+
+// listSumTags returns no tag for a file with so few distinct records that an unrelated one may have the same.
+func (s *sample) listSumTags() []string {
+	if !s.storesSum || bits.OnesCount64(s.hashBits) < sketchSize {
+		return nil
+	}
+	return []string{(&sketch{tagPrefix: sumTagPrefix}).formatTag(s.sum)}
 }
 
 func (s *sample) listProbes() []string {
-	return slices.Concat(s.records.listTags(), s.windows.listProbes())
+	if !s.hasDistinctiveRecords() {
+		return slices.Concat(s.windows.listProbes(), s.listSumTags())
+	}
+	return slices.Concat(s.records.listProbes(), s.windows.listProbes(), s.listSumTags())
 }
 
 // sharesWindows reports whether the file and load have runs of records in common.
 func (s *sample) sharesWindows(load client.Load) bool {
-	sharedCount, _ := s.windows.compareWith(load.Tags)
+	sharedCount := s.windows.compareWith(load.Tags).sharedCount
 	return sharedCount >= sketchSize-2 || (sharedCount >= 2 && s.hasDistinctiveRecords())
 }
 
 // sharesMostRecords reports whether the file has most of the records of load, or load most of the file's, in any order.
 func (s *sample) sharesMostRecords(load client.Load) bool {
-	_, isContained := s.records.compareWith(load.Tags)
-	return isContained && s.hasDistinctiveRecords()
+	common := s.records.compareWith(load.Tags)
+	// A file that repeats a tenth of its records has a fifth of an unrelated file's by chance.
+	mayBeChance := 10*s.records.countRepeatedHashes() > len(s.records.entries) && common.countMissingHashes() > 1
+	return hasAnyTag(load, s.listSumTags()) || (common.isContained() && s.hasDistinctiveRecords() && !mayBeChance)
+}
+
+// compareWith uses the records of load if it has stored some, because an edit changes fewer of those than of the windows.
+func (s *sample) compareWith(load client.Load) overlap {
+	if hasAnyTag(load, s.listSumTags()) {
+		return overlap{sharedCount: sketchSize, storedCount: sketchSize, comparableCount: sketchSize}
+	}
+	if records := s.records.compareWith(load.Tags); records.storedCount > 0 {
+		return records
+	}
+	return s.windows.compareWith(load.Tags)
 }
 
 // sampleText adds the records in view that f.sample lacks. It reads a compressed file up to its checksum,

@@ -85,7 +85,7 @@ func (f *follower) locateFile(ctx context.Context, loadID string, nearbyFiles []
 		if description == nil || !strings.HasPrefix(loadID, description.fingerprint) {
 			continue
 		}
-		delete(f.history, description.fingerprint)
+		delete(f.history, description.distinctiveHash)
 		if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
 			return &locatedFile{nearbyFile: nearby, description: description}, err
 		}

@@ -9,10 +9,15 @@ import (
 )
 
 const (
-	// sketchSize is the number of hashes in a sketch. The catalog indexes each of them.
+	// sketchSize is the number of hashes that are stored with a load. The catalog indexes each of them.
 	sketchSize = 10
-	// maxEvictedCount bounds the URL of a search. A file of n records evicts about sketchSize * ln(n / sketchSize) hashes.
+	// probeCount is the number of hashes that a new file searches for. They include
+	// the stored hashes of any loaded part of more than about sketchSize / probeCount of the file.
+	probeCount = 1000
+	// maxEvictedCount bounds a search. A file of n records evicts about sketchSize * ln(n / probeCount) hashes.
 	maxEvictedCount = 250
+	// minHashesPerRepeat bounds the share of the possible elements that a distinctive set has to about 4%.
+	minHashesPerRepeat = 50
 )
 
 // sketch holds the smallest of a set of hashes. Two sets that overlap
@@ -29,7 +34,11 @@ type sketch struct {
 type sketchEntry struct {
 	hash  uint64
 	count int
+	// wasTag is set if the hash has been among the sketchSize smallest.
+	wasTag bool
 }
+
+func (e sketchEntry) isPrefixTag() bool { return e.wasTag && e.count <= 1 }
 
 // newSketch returns the sketch that tags store.
 func newSketch(tagPrefix string, tags []string) sketch {
@@ -48,7 +57,7 @@ func (s *sketch) findEntry(hash uint64) (index int, isFound bool) {
 }
 
 func (s *sketch) addHash(hash uint64) {
-	if len(s.entries) >= sketchSize && hash > s.entries[sketchSize-1].hash {
+	if len(s.entries) >= probeCount && hash > s.entries[probeCount-1].hash {
 		return
 	}
 	index, isFound := s.findEntry(hash)
@@ -56,11 +65,11 @@ func (s *sketch) addHash(hash uint64) {
 		s.entries[index].count++
 		return
 	}
-	if s.entries = slices.Insert(s.entries, index, sketchEntry{hash: hash, count: 1}); len(s.entries) > sketchSize {
-		if len(s.evictedHashes) < maxEvictedCount {
-			s.evictedHashes = append(s.evictedHashes, s.entries[sketchSize].hash)
+	if s.entries = slices.Insert(s.entries, index, sketchEntry{hash: hash, count: 1, wasTag: index < sketchSize}); len(s.entries) > probeCount {
+		if evicted := s.entries[probeCount]; evicted.isPrefixTag() && len(s.evictedHashes) < maxEvictedCount {
+			s.evictedHashes = append(s.evictedHashes, evicted.hash)
 		}
-		s.entries = s.entries[:sketchSize]
+		s.entries = s.entries[:probeCount]
 	}
 }
 
@@ -68,9 +77,11 @@ func (s *sketch) formatTag(hash uint64) string {
 	return s.tagPrefix + base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, hash))
 }
 
-// listTags omits the hashes that occur more than once in the file, because unrelated files may have them too.
-func (s *sketch) listTags() (tags []string) {
-	for _, entry := range s.entries {
+func (s *sketch) listTags() []string { return s.listFirstTags(sketchSize) }
+
+// listFirstTags omits the hashes that occur more than once in the file, because unrelated files may have them too.
+func (s *sketch) listFirstTags(count int) (tags []string) {
+	for _, entry := range s.entries[:min(count, len(s.entries))] {
 		if entry.count <= 1 {
 			tags = append(tags, s.formatTag(entry.hash))
 		}
@@ -78,34 +89,65 @@ func (s *sketch) listTags() (tags []string) {
 	return tags
 }
 
-// listProbes returns the tags of the sketches of all prefixes of the set.
+// listProbes returns the tags of the smallest hashes, and those of the sketches of all prefixes of the set.
 func (s *sketch) listProbes() []string {
-	probes := s.listTags()
+	probes := s.listFirstTags(probeCount)
 	for _, hash := range s.evictedHashes {
 		probes = append(probes, s.formatTag(hash))
 	}
 	return probes
 }
 
-// compareWith returns the number of hashes in the sketch that tags store which this set is known to
-// have. isContained is set if there are at least two, and most of one set is estimated to be in the other.
-func (s *sketch) compareWith(tags []string) (sharedCount int, isContained bool) {
-	stored := newSketch(s.tagPrefix, tags).entries
-	for _, entry := range stored {
-		if _, isFound := s.findEntry(entry.hash); isFound || slices.Contains(s.evictedHashes, entry.hash) {
-			sharedCount++
+func (s *sketch) countRepeatedHashes() (count int) {
+	for _, entry := range s.entries {
+		if entry.count > 1 {
+			count++
 		}
 	}
-	if sharedCount < 2 {
-		return sharedCount, false
+	return count
+}
+
+// overlap compares a file with the sketch of a load.
+type overlap struct {
+	// The file is known to have sharedCount of the load's storedCount hashes.
+	sharedCount, storedCount int
+	// comparableCount is the number of the file's hashes that the load's sketch would have if the load had them.
+	comparableCount int
+}
+
+func (o overlap) countMissingHashes() int { return o.storedCount - o.sharedCount }
+
+// isContained reports whether most of one set is estimated to be in the other.
+func (o overlap) isContained() bool {
+	return (o.sharedCount >= 2 && 2*o.sharedCount > o.storedCount) || (o.sharedCount > 2 && 4*o.sharedCount > 3*o.comparableCount)
+}
+
+// isVersion reports whether the file has nearly all of the load, or half of it and nothing else.
+func (o overlap) isVersion() bool {
+	return o.sharedCount >= 2 && (o.countMissingHashes() <= 1 || (2*o.sharedCount >= o.storedCount && o.sharedCount == o.comparableCount))
+}
+
+// compareWith compares the set with the sketch that tags store.
+func (s *sketch) compareWith(tags []string) overlap {
+	stored := newSketch(s.tagPrefix, tags).entries
+	result := overlap{storedCount: len(stored)}
+	if len(stored) == 0 {
+		return result
+	}
+	// A large set that repeats its elements has many of a small one's by chance, so only its prefixes are compared.
+	isDistinctive := s.countRepeatedHashes()*minHashesPerRepeat <= len(s.entries)
+	for _, entry := range stored {
+		if index, isFound := s.findEntry(entry.hash); (isFound && (isDistinctive || s.entries[index].isPrefixTag())) || slices.Contains(s.evictedHashes, entry.hash) {
+			result.sharedCount++
+		}
 	}
 	// The stored sketch says nothing about the hashes above its largest.
 	maxHash := stored[len(stored)-1].hash
-	comparableCount, _ := s.findEntry(maxHash + 1)
+	result.comparableCount, _ = s.findEntry(maxHash + 1)
 	for _, hash := range s.evictedHashes {
 		if hash <= maxHash {
-			comparableCount++
+			result.comparableCount++
 		}
 	}
-	return sharedCount, 2*sharedCount > len(stored) || (sharedCount > 2 && 4*sharedCount > 3*comparableCount)
+	return result
 }

@@ -77,7 +77,7 @@ func (w *watcher) checkPathLocked() {
 			return
 		}
 		w.liveInfo, _ = file.Stat()
-		w.files = append(w.files, &input{name: w.path, file: file, firstModifiedTime: info.ModTime()})
+		w.files = append(w.files, &input{name: w.path, file: file, firstModifiedTime: info.ModTime(), inode: getInode(info)})
 	}
 }
 

@@ -1,0 +1,49 @@
+package state
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+)
+
+// newWholeFileIdentity returns a new load with the digest and the tags of a large file that a loader has stored.
+func newWholeFileIdentity(f *diskFixture, writer int) catalog.Identity {
+	drawBytes := func(count int) []byte {
+		data := make([]byte, count)
+		for index := range data {
+			data[index] = byte(f.random.Uint32())
+		}
+		return data
+	}
+	drawHash := func() string { return hex.EncodeToString(drawBytes(10)) }
+	tags := []string{drawHash(), drawHash(), drawHash(), drawHash()}
+	for _, prefix := range "RRRRRRRRRRWWWWWWWWWWS" {
+		tags = append(tags, string(prefix)+base64.RawURLEncoding.EncodeToString(drawBytes(8)))
+	}
+	const checkpointCount, checkpointBytes = 112, 9
+	source := fmt.Sprintf("edge-%d.example.com", writer)
+	return catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{
+		ID: drawHash() + "-0", Name: fmt.Sprint(source, ":/var/log/nginx/access.log-", f.roundCount), EndOffset: 1 << 30,
+		EndDigest:  hex.EncodeToString(drawBytes(16)) + base64.RawURLEncoding.EncodeToString(drawBytes(checkpointCount*checkpointBytes)),
+		Attributes: &catalog.LoadAttributes{Source: source, Options: drawHash() + "." + drawHash() + "." + drawHash(), Tags: tags},
+	}}
+}
+
+func BenchmarkLoadSize(b *testing.B) {
+	const writerCount, roundCount = 100, 1000
+	for b.Loop() {
+		f := newDiskFixture(b, writerCount, newWholeFileIdentity)
+		f.replaceExtents()
+		for range roundCount {
+			f.commitRound(time.Second)
+		}
+		f.writeCheckpoint()
+		f.reopen()
+		b.ReportMetric(float64(f.disk.GetDiskBytes())/(writerCount*roundCount), "disk-bytes/load")
+		b.ReportMetric(float64(countBytes(f.store, loadPrefix, loadTagPrefix, loadExtentPrefix))/(writerCount*roundCount), "record-bytes/load")
+	}
+}

@@ -1,0 +1,60 @@
+package loader
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// findFailedAttempt returns the one of loads without records that the file continues, or the zero Load.
+func (f *fileLoad) findFailedAttempt(loads []client.Load) client.Load {
+	for _, load := range loads {
+		if load.Offset == 0 && f.coversAttempt(load) {
+			return load
+		}
+	}
+	return client.Load{}
+}
+
+// listCoveredAttempts returns the value of f.failedAttempts for a file that continues one of loads.
+func (f *fileLoad) listCoveredAttempts(loads []client.Load) []client.Load {
+	return slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool {
+		return load.Offset > 0 || !f.sample.compareWith(load).isContained() || !f.coversAttempt(load)
+	})
+}
+
+// coversAttempt reports whether loading the file supplies the records that a similar load without records
+// lists as missing. A part of that load's file does not, nor does another file with the same banner.
+func (f *fileLoad) coversAttempt(load client.Load) bool {
+	common := f.sample.compareWith(load)
+	missingCount := common.countMissingHashes()
+	switch {
+	case !f.isFollowed && load.Name == f.getLoadName() && common.isContained():
+		return true
+	case load.State == client.LoadGap:
+		return missingCount == 0 && (hasSample(load) || !f.isLive)
+	}
+	return missingCount <= 1 // The sample may include the bad record.
+}
+
+// getUnterminatedTag identifies a file that has no complete record, and so no fingerprint, by its base name and inode.
+func (f *fileLoad) getUnterminatedTag() string {
+	return f.hashWithSource(fmt.Appendln(nil, "unterminated", filepath.Base(f.file.name), f.file.inode))
+}
+
+// maybeListUnterminatedFile lists an incomplete load if the file's first record is left for the next run. Without a table there is no list.
+func (f *fileLoad) maybeListUnterminatedFile(ctx context.Context) error {
+	if !f.hasPartialRecord || f.isFollowed {
+		return nil
+	}
+	tag := f.getUnterminatedTag()
+	attributes := client.LoadAttributes{State: client.LoadIncomplete, Tags: []string{tag}}
+	err := f.storeEmptyLoad(ctx, gap{fingerprint: tag + "-", path: f.file.name}, attributes, func(load client.Load) bool { return load.State == attributes.State })
+	if isNotFound(err) {
+		return nil
+	}
+	return err
+}

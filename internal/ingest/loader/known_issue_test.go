@@ -1,0 +1,104 @@
+package loader
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
+)
+
+func (c *fakeCluster) checkNoDuplicates() error {
+	numbers := c.listNumbers("requests")
+	if duplicateCount := len(numbers) - len(slices.Compact(numbers)); duplicateCount > 0 {
+		return fmt.Errorf("%d records are stored twice", duplicateCount)
+	}
+	return nil
+}
+
+func (c *fakeCluster) checkStoredOrListed(expectedCount int) error {
+	if storedCount := len(c.listNumbers("requests")); storedCount < expectedCount && len(c.listOpenStates()) == 0 {
+		return fmt.Errorf("%d records are missing, and no load is listed", expectedCount-storedCount)
+	}
+	return nil
+}
+
+func loadUnlessRefused(t *testing.T, files *Loader, content string) {
+	if _, err := files.LoadFile(t.Context(), writeFinishedFile(t, content)); !errors.Is(err, errDifferent) {
+		require.NoError(t, err)
+	}
+}
+
+func TestOverlapThatTheSampleMissesIsRefused(t *testing.T) {
+	reversed := listRange(1, 500)
+	slices.Reverse(reversed)
+	bills := formatBills(listRange(0, 500))
+	for name, contents := range map[string][]string{
+		"small overlap":               {formatLog(0, 1000), formatLog(980, 2000)},
+		"small loaded part":           {formatLog(30_000, 30_020), formatLog(0, 60_000)},
+		"short records, sorted, edit": {formatRows("a,%d", listRange(0, 500), 500), formatRows("a,%d", reversed, 500)},
+		"swapped columns":             {bills, regexp.MustCompile(`(.*),(.*)`).ReplaceAllString(bills, "$2,$1")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newClusterWithTable()
+			for _, content := range contents {
+				loadUnlessRefused(t, cluster.newLoader(Config{}), content)
+			}
+			knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+		})
+	}
+}
+
+func TestConcatenationWithAConcurrentlyLoadedPartIsRefused(t *testing.T) {
+	cluster := newFakeCluster()
+	interrupted := &interruptingCluster{fakeCluster: cluster, onListLoads: func() {}, onWriteBatch: sync.OnceFunc(func() {
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(5000, 5100), 100)
+	})}
+	loadUnlessRefused(t, New(Config{Cluster: interrupted, Table: "requests"}), formatLog(0, 6000))
+	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+}
+
+func TestEditedCopyOfALoadWithoutASampleIsRefused(t *testing.T) {
+	cluster := newFakeCluster()
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100)
+	cluster.convertToRelease010()
+	loadUnlessRefused(t, cluster.newLoader(Config{}), formatLog(1, 100))
+	knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+}
+
+func TestFollowerSkipsAnEditedLogWithOneStoredRecord(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 2))
+		defer startFollower(t, cluster, path)()
+		rewriteFile(t, path, formatLog(1, 2))
+		waitForPolls(5)
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
+}
+
+func TestNearlyWholeCopyOfAFailedFileLeavesItIncomplete(t *testing.T) {
+	cluster := newFakeCluster()
+	requireLoadError(t, cluster.newLoader(Config{}), formatLog(0, 1000)+"garbage\n", "line 1001")
+	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 980), 980)
+	knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(1000))
+}
+
+func TestDistantCopytruncateOfALogThatWasEmptyIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, "")
+		followBriefly(t, cluster, path)
+		appendFile(t, path, formatLog(0, 10))
+		appendFile(t, filepath.Join(t.TempDir(), "access.log.1"), formatLog(0, 10))
+		require.NoError(t, os.Truncate(path, 0))
+		appendFile(t, path, formatLog(10, 20))
+		followBriefly(t, cluster, path)
+		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(20))
+	})
+}
