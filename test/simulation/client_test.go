@@ -61,7 +61,7 @@ func (c *cluster) sendBatch(ctx context.Context, batch *sentBatch, through *mach
 
 // sendQuery makes one attempt to run a query, on a new snapshot if id is 0.
 func (c *cluster) sendQuery(ctx context.Context, sent *query, id snapshot.ID, request queryRequest, through *machine) (*queryReply, error) {
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout+time.Second)
+	ctx, cancel := context.WithTimeout(ctx, max(request.Timeout, queryTimeout)+time.Second)
 	defer cancel()
 	if request.SQL = sent.sql; id != 0 {
 		request.Snapshot = strconv.FormatUint(uint64(id), 10)

@@ -84,10 +84,10 @@ func drawLargeBatch(random *rand.Rand, batch int) []record {
 }
 
 // loadLargeTasks restarts the workers with the configuration for large tasks, and writes one through each of the first writerCount.
-func (c *cluster) loadLargeTasks(writerCount int) {
+func (c *cluster) loadLargeTasks(writerCount int, nodeBytes int) {
 	c.crash(c.workers...)
 	for _, m := range c.workers {
-		m.update(func() { m.policy, m.sizeShift = largeTaskPolicy, largeSizeShift })
+		m.update(func() { m.policy, m.sizeShift, m.nodeBytes = largeTaskPolicy, largeSizeShift, nodeBytes })
 	}
 	c.start(c.workers...)
 	c.waitUntilStarted(c.workers...)
@@ -103,7 +103,7 @@ func (c *cluster) loadLargeTasks(writerCount int) {
 func TestRandomSchedulesOnLargeTasks(t *testing.T) {
 	var sum totals
 	runSeeds(t, func(t *testing.T, seed uint64) {
-		runSchedule(t, seed, &sum, func(c *cluster) { c.loadLargeTasks(min(len(c.workers), 1+c.random.IntN(4))) })
+		runSchedule(t, seed, &sum, func(c *cluster) { c.loadLargeTasks(min(len(c.workers), 1+c.random.IntN(4)), largeTaskNodeBytes) })
 	})
 	t.Logf("totals before healing: %+v", sum)
 }
@@ -114,7 +114,7 @@ func TestScenarioLargeTasksSurviveCrashesAndDuplicates(t *testing.T) {
 	duplicating.DuplicateRate, duplicating.StallDelay = 0.5, 50*time.Millisecond
 	for _, writerCount := range []int{1, 4} {
 		runCluster(t, *firstSeed, 1, 4, func(c *cluster) {
-			c.loadLargeTasks(writerCount)
+			c.loadLargeTasks(writerCount, largeTaskNodeBytes)
 			time.Sleep(10 * largeTaskPolicy.IdleDelay)
 			for _, sent := range c.queries {
 				c.network.SetFaults(duplicating)
@@ -123,4 +123,19 @@ func TestScenarioLargeTasksSurviveCrashesAndDuplicates(t *testing.T) {
 			c.healAndVerify()
 		})
 	}
+}
+
+// With the slices of tiny tasks, a keyed exchange has hundreds of rounds, so these queries get a longer timeout.
+func TestScenarioLargeTasksInHundredsOfSlicesSurviveACrash(t *testing.T) {
+	duplicating := healthyNetwork
+	duplicating.DuplicateRate, duplicating.StallDelay = 0.5, 50*time.Millisecond
+	runCluster(t, *firstSeed, 1, 4, func(c *cluster) {
+		c.loadLargeTasks(4, routeCosts.MaxNodeBytes)
+		time.Sleep(10 * largeTaskPolicy.IdleDelay)
+		for _, sent := range c.queries {
+			c.network.SetFaults(duplicating)
+			c.requireReplyDespiteCrash(sent, queryRequest{NoCache: true, Timeout: 5 * queryTimeout}, 1+c.random.IntN(16))
+		}
+		c.healAndVerify()
+	})
 }

@@ -36,6 +36,7 @@ type process struct {
 	policy    store.Policy
 	memory    *memory.Budget
 	sizeShift uint
+	nodeBytes int
 }
 
 // role starts a node in a process. It may block until ctx ends.
@@ -63,6 +64,8 @@ type machine struct {
 	policy    store.Policy
 	memory    *memory.Budget
 	sizeShift uint
+	// nodeBytes, unless it is 0, replaces MaxNodeBytes of routeCosts in that process.
+	nodeBytes int
 }
 
 type diskFaults struct {
@@ -89,7 +92,7 @@ func (m *machine) start() {
 		return
 	}
 	m.cluster.trace.record("start %s", m.name)
-	p := &process{machine: m, disk: m.disk, mux: new(rpc.Mux), seed: m.random.Uint64(), policy: m.policy, memory: m.memory, sizeShift: m.sizeShift}
+	p := &process{machine: m, disk: m.disk, mux: new(rpc.Mux), seed: m.random.Uint64(), policy: m.policy, memory: m.memory, sizeShift: m.sizeShift, nodeBytes: m.nodeBytes}
 	p.transport = m.cluster.network.Listen(m.name, p.mux)
 	var ctx context.Context
 	ctx, m.kill = context.WithCancel(context.Background())

@@ -60,6 +60,8 @@ type writeRequest struct {
 type queryRequest struct {
 	SQL, Snapshot, Method string
 	NoCache               bool
+	// Timeout is queryTimeout if it is 0.
+	Timeout time.Duration
 }
 
 type queryReply struct {
@@ -99,7 +101,7 @@ func executeStatement(ctx context.Context, node *coordinator.Coordinator, reques
 	}
 	result, err := node.Execute(ctx, &coordinator.Request{
 		Statement: statement, SQL: request.SQL, Snapshot: request.Snapshot, Method: request.Method, NoCache: request.NoCache,
-		Timeout: queryTimeout, Role: auth.Admin,
+		Timeout: cmp.Or(request.Timeout, queryTimeout), Role: auth.Admin,
 	})
 	if err != nil {
 		return nil, err
@@ -119,9 +121,7 @@ func executeStatement(ctx context.Context, node *coordinator.Coordinator, reques
 
 func (c *cluster) startWorker(ctx context.Context, p *process) (any, func(), error) {
 	name, costs := p.machine.name, routeCosts
-	if p.sizeShift > 0 {
-		costs.MaxNodeBytes = largeTaskNodeBytes
-	}
+	costs.MaxNodeBytes = cmp.Or(p.nodeBytes, costs.MaxNodeBytes)
 	node, err := worker.Start(ctx, worker.Config{
 		Mux: p.mux, Parallelism: 1, RouteCosts: costs, SizeShift: p.sizeShift, Memory: p.memory,
 		Storage: replication.Config{

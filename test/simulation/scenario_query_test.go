@@ -67,6 +67,10 @@ func TestScenarioLateAndDuplicatePartialsCountOnce(t *testing.T) {
 
 // requireAnswerDespiteCrash crashes the worker that receives the nth message of a query, whether it is driver, aggregator, verifier or leaf.
 func (c *cluster) requireAnswerDespiteCrash(sent *query, method string, messageNumber int) {
+	c.requireReplyDespiteCrash(sent, queryRequest{NoCache: true, Method: method}, messageNumber)
+}
+
+func (c *cluster) requireReplyDespiteCrash(sent *query, request queryRequest, messageNumber int) {
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(messageNumber))
 	c.setFilter(func(message simnet.Message) simnet.Verdict {
@@ -75,7 +79,7 @@ func (c *cluster) requireAnswerDespiteCrash(sent *query, method string, messageN
 		}
 		return simnet.Verdict{}
 	})
-	_, err := c.sendQuery(c.ctx, sent, 0, queryRequest{NoCache: true, Method: method}, c.coordinators[0])
+	_, err := c.sendQuery(c.ctx, sent, 0, request, c.coordinators[0])
 	require.NoError(c.t, err, "crash at message %d of %s", messageNumber, sent.sql)
 	c.heal()
 	c.waitUntilStarted(c.workers...)
