@@ -25,6 +25,8 @@ const (
 	RuleCutoff          Rule = "cutoff"
 	RuleNetworkBytes    Rule = "network-bytes"
 	RuleReceipt         Rule = "receipt"
+	RuleTableContents   Rule = "table-contents"
+	RuleRejects         Rule = "rejects"
 	RuleWriteStall      Rule = "write-stall"
 	RuleCondition       Rule = "condition"
 )
@@ -104,6 +106,7 @@ func Check(history *History, stallLimit time.Duration) *Report {
 	c.checkAnswers()
 	c.checkCutoffs()
 	c.checkReceipts()
+	c.checkSteps()
 	c.checkStalls(stallLimit)
 	c.checkConditions()
 	return c.Report

@@ -20,7 +20,7 @@ import (
 // FormatVersion changes with the encoding of a History or with GenerateBatch.
 const FormatVersion = 1
 
-// History is the record of one run. Its slices are in no particular order.
+// History is the record of one run. Its slices other than Steps are in no particular order.
 type History struct {
 	Version        int
 	Seed           uint64
@@ -33,6 +33,8 @@ type History struct {
 	Conditions     []Condition
 	ReceiptLookups []ReceiptLookup
 	CutoffReads    []CutoffRead
+	// Steps has those of each client in the order of their execution.
+	Steps []Step
 	// Damage has the kind and the file type of each damaged range that a node has read.
 	Damage []string
 }

@@ -21,14 +21,22 @@ import (
 // isolatedVariable is set in the environment of the child that runs in new namespaces.
 const isolatedVariable = "HISTORYCHECK_ISOLATED"
 
+func addClusterFlags(flags *flag.FlagSet) *nemesis.Config {
+	config := nemesis.Config{IsIsolated: os.Getenv(isolatedVariable) != ""}
+	flags.IntVar(&config.CoordinatorCount, "coordinators", 3, "number of coordinators, at least 3")
+	flags.IntVar(&config.WorkerCount, "workers", 5, "number of workers, at least 4")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", 0, "the workers' --scrub-interval, or 0 for their default")
+	flags.IntVar(&config.ZoneCount, "zones", 0, "number of zones of the workers, or 0 for their default zone")
+	flags.BoolVar(&config.HasLoopDevices, "loop-devices", false, "put each node on a loop device, which allows power losses but no full disks; needs root")
+	return &config
+}
+
 func runLocal(ctx context.Context, arguments []string) error {
 	flags := flag.NewFlagSet("local", flag.ExitOnError)
 	config := addRecorderFlags(flags)
 	stallLimit := addStallLimitFlag(flags)
-	clusterConfig := nemesis.Config{IsIsolated: os.Getenv(isolatedVariable) != ""}
-	flags.IntVar(&clusterConfig.CoordinatorCount, "coordinators", 3, "number of coordinators, at least 3")
-	flags.IntVar(&clusterConfig.WorkerCount, "workers", 5, "number of workers, at least 4")
-	flags.DurationVar(&clusterConfig.ScrubInterval, "scrub-interval", 0, "the workers' --scrub-interval, or 0 for their default")
+	clusterConfig := addClusterFlags(flags)
+	hasTLS := flags.Bool("tls", false, "use TLS on every port")
 	faultCount := flags.Int("fault-count", 12, "number of faults that the seed chooses")
 	faultNames := flags.String("faults", "", "comma-separated faults to inject instead, from: "+strings.Join(nemesis.ListFaultNames(), " "))
 	holdTime := flags.Duration("hold-time", 5*time.Second, "how long each fault lasts")
@@ -37,36 +45,58 @@ func runLocal(ctx context.Context, arguments []string) error {
 		return fmt.Errorf("-coordinators is %d and -workers is %d, expected at least 3 and 4",
 			clusterConfig.CoordinatorCount, clusterConfig.WorkerCount)
 	}
-	if clusterConfig.IsIsolated {
+	switch {
+	case clusterConfig.IsIsolated:
 		if err := exec.Command("ip", "link", "set", "lo", "up").Run(); err != nil {
 			return fmt.Errorf("ip link set lo up: %w", err)
 		}
-	} else if canIsolate(ctx) {
+	case canIsolate(ctx):
 		child := newIsolatedCommand(ctx, "/proc/self/exe", os.Args[1:]...)
 		child.Stdout, child.Stderr = os.Stdout, os.Stderr
 		return child.Run()
+	case clusterConfig.HasLoopDevices:
+		return errors.New("-loop-devices needs private namespaces, and so root, ip and nft")
 	}
 
 	if err := os.Mkdir(config.Directory, 0o755); err != nil {
 		return err
 	}
 	clusterConfig.Binary, clusterConfig.Directory = config.Binary, config.Directory
+	if *hasTLS {
+		clusterConfig.TLSDirectory = filepath.Join(config.Directory, "tls")
+		config.CAFile = filepath.Join(clusterConfig.TLSDirectory, "ca.crt")
+		if err := nemesis.CreateCertificates(config.Binary, clusterConfig.TLSDirectory); err != nil {
+			return err
+		}
+	}
+	return recordAndCheck(ctx, *config, *clusterConfig, *stallLimit, func(injector *nemesis.Nemesis) error {
+		names := strings.Split(*faultNames, ",")
+		if *faultNames == "" {
+			names = injector.ChooseFaults(*faultCount)
+		}
+		return injector.Run(ctx, names, *holdTime)
+	})
+}
+
+// recordAndCheck starts a cluster, calls injectFaults under load, and checks the history.
+func recordAndCheck(
+	ctx context.Context, config recorder.Config, clusterConfig nemesis.Config, stallLimit time.Duration, injectFaults func(*nemesis.Nemesis) error,
+) error {
 	cluster, err := nemesis.NewCluster(ctx, clusterConfig)
 	if err != nil {
 		return err
 	}
 	config.Coordinators, config.Workers = cluster.ListURLs()
 	config.PostgresURLs = cluster.ListPostgresURLs()
-	clients := recorder.New(*config)
-	injector := nemesis.New(cluster, clients, config.Seed)
-	names := strings.Split(*faultNames, ",")
-	if *faultNames == "" {
-		names = injector.ChooseFaults(*faultCount)
+	clients, err := recorder.New(config)
+	if err != nil {
+		return err
 	}
+	injector := nemesis.New(cluster, clients, config.Seed)
 	err = cluster.Start(func(err error) { clients.RecordCondition("no node exits by itself", clients.GetTime(), err) })
 	if err == nil && clients.WaitUntilHealthy(ctx) {
 		var faultErr error
-		err = clients.Run(ctx, func() { faultErr = injector.Run(ctx, names, *holdTime) })
+		err = clients.Run(ctx, func() { faultErr = injectFaults(injector) })
 		err = errors.Join(err, faultErr, injector.ReadWithoutEachWorker(ctx))
 		hasBackup := clients.BackUp(ctx)
 		injector.QueryWithOneWorker(ctx)
@@ -75,7 +105,7 @@ func runLocal(ctx context.Context, arguments []string) error {
 		}
 	}
 	cluster.Stop()
-	return errors.Join(err, saveAndCheck(clients.GetHistory(), config.Directory, *stallLimit))
+	return errors.Join(err, saveAndCheck(clients.GetHistory(), config.Directory, stallLimit))
 }
 
 // restoreIntoNewCluster ends the history on a cluster with one worker fewer than source.
@@ -83,6 +113,7 @@ func restoreIntoNewCluster(ctx context.Context, clients *recorder.Recorder, sour
 	directory := filepath.Join(source.Directory, "restored")
 	cluster, err := nemesis.NewCluster(ctx, nemesis.Config{
 		Binary: source.Binary, Directory: directory, CoordinatorCount: source.CoordinatorCount, WorkerCount: source.WorkerCount - 1,
+		ZoneCount: source.ZoneCount, TLSDirectory: source.TLSDirectory,
 	})
 	if err != nil {
 		return err

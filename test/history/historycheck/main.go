@@ -49,6 +49,7 @@ func addRecorderFlags(flags *flag.FlagSet) *recorder.Config {
 	flags.StringVar(&config.Directory, "directory", "history-run", "new directory for the history, the logs and the data")
 	flags.IntVar(&config.BulkBatchCount, "bulk-batches", 24, fmt.Sprint("size of the Zipfian table, in batches of ", history.BulkBatchRecords, " records"))
 	flags.DurationVar(&config.ThinkTime, "think-time", 40*time.Millisecond, "mean delay between the requests of one writer")
+	flags.IntVar(&config.LifecycleClientCount, "lifecycle-clients", 0, "number of clients that change schemas, reuse table names, quarantine records and retract loads")
 	return &config
 }
 
@@ -76,8 +77,11 @@ func runRecord(ctx context.Context, arguments []string) error {
 		return err
 	}
 	config.Coordinators, config.Workers = strings.Split(*coordinators, ","), strings.Split(*workers, ",")
-	clients := recorder.New(*config)
-	err := clients.Run(ctx, func() {
+	clients, err := recorder.New(*config)
+	if err != nil {
+		return err
+	}
+	err = clients.Run(ctx, func() {
 		log.Printf("the load runs for %v; faults may start", *duration)
 		recorder.Sleep(ctx, *duration)
 	})

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -38,7 +39,16 @@ type Config struct {
 	IsIsolated bool
 	// ScrubInterval is the workers' --scrub-interval, or 0 for their default.
 	ScrubInterval time.Duration
+	// ZoneCount is the number of zones that the workers are divided into, or 0 for their default zone.
+	ZoneCount int
+	// TLSDirectory is every node's --tls-dir, or "" for no TLS.
+	TLSDirectory string
+	// HasLoopDevices puts every node on an ext4 file system of its own, which a power loss needs. It requires IsIsolated.
+	HasLoopDevices bool
 }
+
+// hasTmpfs reports whether the first coordinator and the first worker have a disk that can be filled.
+func (c Config) hasTmpfs() bool { return c.IsIsolated && !c.HasLoopDevices }
 
 // node is an entry of cluster.json with its current process.
 type node struct {
@@ -46,8 +56,9 @@ type node struct {
 	DataDirectory           string `json:"data_dir"`
 	Argv                    []string
 
-	groupID   int
-	isOnTmpfs bool
+	groupID      int
+	zone         string
+	isMountPoint bool
 	// process is nil while the node is stopped.
 	process *process
 }
@@ -89,21 +100,57 @@ func NewCluster(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, fmt.Errorf("cluster.json: %w", err)
 	}
 	cluster := &Cluster{config: config, coordinators: description.Coordinators, workers: description.Workers}
-	for index, node := range cluster.listNodes() {
-		node.groupID = firstGroupID + index
-	}
-	for _, node := range cluster.coordinators {
-		node.Argv = append(node.Argv, "--repair-delay", repairDelay)
-	}
-	for _, node := range cluster.workers {
-		if config.ScrubInterval != 0 {
-			node.Argv = append(node.Argv, "--scrub-interval", config.ScrubInterval.String())
-		}
-	}
+	cluster.configureNodes()
 	if config.IsIsolated {
-		err = errors.Join(cluster.installPacketFilter(), cluster.coordinators[0].moveToTmpfs(), cluster.workers[0].moveToTmpfs())
+		err = errors.Join(cluster.installPacketFilter(), cluster.mountFileSystems())
 	}
 	return cluster, err
+}
+
+func (c *Cluster) configureNodes() {
+	for index, node := range c.listNodes() {
+		node.groupID = firstGroupID + index
+		if c.config.TLSDirectory != "" {
+			node.Argv = append(node.Argv, "--tls-dir", c.config.TLSDirectory)
+			node.HTTP = strings.Replace(node.HTTP, "http://", "https://", 1)
+		}
+	}
+	for _, node := range c.coordinators {
+		node.Argv = append(node.Argv, "--repair-delay", repairDelay)
+	}
+	for index, node := range c.workers {
+		if c.config.ScrubInterval != 0 {
+			node.Argv = append(node.Argv, "--scrub-interval", c.config.ScrubInterval.String())
+		}
+		if c.config.ZoneCount > 0 {
+			node.zone = formatZone(index % c.config.ZoneCount)
+			node.Argv = append(node.Argv, "--zone", node.zone)
+		}
+	}
+}
+
+func formatZone(index int) string { return fmt.Sprint("zone-", index) }
+
+func (c *Cluster) mountFileSystems() (err error) {
+	if !c.config.HasLoopDevices {
+		return errors.Join(c.coordinators[0].moveToTmpfs(), c.workers[0].moveToTmpfs())
+	}
+	for _, node := range c.listNodes() {
+		err = errors.Join(err, node.moveToLoopDevice())
+	}
+	return err
+}
+
+// CreateCertificates fills a new tlsDirectory for nodes on loopback.
+func CreateCertificates(binary, tlsDirectory string) error {
+	return runProgram(binary, "cert", "create", "--tls-dir", tlsDirectory, "--host", "127.0.0.1")
+}
+
+func runProgram(name string, arguments ...string) error {
+	if output, err := exec.Command(name, arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %q: %w: %s", name, arguments, err, output)
+	}
+	return nil
 }
 
 // ListURLs returns the base URLs of the HTTP API.

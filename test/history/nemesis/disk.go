@@ -19,12 +19,19 @@ func (n *node) getBallastPath() string     { return filepath.Join(n.DataDirector
 
 // moveToTmpfs gives a stopped node a file system of its own, which fillDisk can fill.
 func (n *node) moveToTmpfs() error {
-	n.isOnTmpfs = true
+	return n.moveToFileSystem(func() error {
+		return syscall.Mount("tmpfs", n.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", tmpfsBytes))
+	})
+}
+
+// moveToFileSystem keeps the files of a stopped node while mount replaces its directory.
+func (n *node) moveToFileSystem(mount func() error) error {
+	n.isMountPoint = true
 	if err := n.saveBackup(); err != nil {
 		return err
 	}
-	if err := syscall.Mount("tmpfs", n.DataDirectory, "tmpfs", 0, fmt.Sprint("size=", tmpfsBytes)); err != nil {
-		return fmt.Errorf("mount tmpfs on %s: %w", n.DataDirectory, err)
+	if err := mount(); err != nil {
+		return fmt.Errorf("mount a file system on %s: %w", n.DataDirectory, err)
 	}
 	return n.restoreBackup()
 }
@@ -56,7 +63,7 @@ func (n *node) freeDisk() error {
 // The remaining methods require a stopped node. Those that use damageFiles also work on a paused one.
 
 func (n *node) wipeDisk() error {
-	if !n.isOnTmpfs {
+	if !n.isMountPoint {
 		return os.RemoveAll(n.DataDirectory)
 	}
 	entries, err := os.ReadDir(n.DataDirectory)

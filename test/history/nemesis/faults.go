@@ -13,15 +13,21 @@ import (
 	"github.com/shardstat/shardstat/test/history/recorder"
 )
 
+// signalDelay is the time for all threads of a node to stop after SIGSTOP.
+const signalDelay = 100 * time.Millisecond
+
 // fault is one kind of failure. No fault loses more than the disks of one
 // worker and a minority of the coordinators, and the cluster is healthy before the next.
 type fault struct {
 	name string
 	// chooseTarget returns the one node that fails. It is nil if several do.
-	chooseTarget   func(*Nemesis, context.Context) *node
-	inject         func(n *Nemesis, ctx context.Context, target *node) error
-	needsIsolation bool
-	needsInjector  bool
+	chooseTarget     func(*Nemesis, context.Context) *node
+	inject           func(n *Nemesis, ctx context.Context, target *node) error
+	needsIsolation   bool
+	needsInjector    bool
+	needsZones       bool
+	needsTmpfs       bool
+	needsLoopDevices bool
 }
 
 // listFaults returns every fault, with names such as "kill-worker" and "kill-leader".
@@ -29,6 +35,7 @@ func listFaults() []fault {
 	faults := []fault{
 		{name: "kill-all", inject: (*Nemesis).killAll},
 		{name: "kill-all-and-lose-disks", inject: (*Nemesis).killAllAndLoseDisks},
+		{name: "power-loss-all", inject: (*Nemesis).cutAllPower, needsLoopDevices: true},
 		{name: "kill-most-workers", inject: (*Nemesis).killMostWorkers},
 		{name: "overload", inject: (*Nemesis).sendOverload},
 		{name: "random", inject: (*Nemesis).injectRandomFailures},
@@ -50,11 +57,12 @@ func listFaults() []fault {
 		{name: "corrupt-running-worker", chooseTarget: (*Nemesis).chooseWorker, inject: newRunningDiskFault((*node).corruptFiles)},
 		{name: "truncate-running-worker", chooseTarget: (*Nemesis).chooseWorker, inject: newRunningDiskFault((*node).truncateFiles)},
 		{name: "unlink-running-worker", chooseTarget: (*Nemesis).chooseWorker, inject: newRunningDiskFault((*node).deleteFiles)},
-		{name: "fill-worker", chooseTarget: (*Nemesis).getTmpfsWorker, inject: (*Nemesis).fillDisk, needsIsolation: true},
-		{name: "fill-coordinator", chooseTarget: (*Nemesis).getTmpfsCoordinator, inject: (*Nemesis).fillDisk, needsIsolation: true},
+		{name: "fill-worker", chooseTarget: (*Nemesis).getTmpfsWorker, inject: (*Nemesis).fillDisk, needsTmpfs: true},
+		{name: "fill-coordinator", chooseTarget: (*Nemesis).getTmpfsCoordinator, inject: (*Nemesis).fillDisk, needsTmpfs: true},
 	}
 	for _, nodeFault := range []fault{
 		{name: "kill", inject: (*Nemesis).killNode},
+		{name: "power-loss", inject: (*Nemesis).cutNodePower, needsLoopDevices: true},
 		{name: "restart", inject: (*Nemesis).restartNode},
 		{name: "pause", inject: (*Nemesis).pauseNode},
 		{name: "wipe", inject: newDiskFault(func(_ *Nemesis, target *node) error { return target.wipeDisk() })},
@@ -75,7 +83,7 @@ func listFaults() []fault {
 		onLeader.name, onLeader.chooseTarget = nodeFault.name+"-leader", (*Nemesis).findLeader
 		faults = append(faults, onWorker, onLeader)
 	}
-	return faults
+	return append(faults, listScenarios()...)
 }
 
 func (n *Nemesis) chooseWorker(context.Context) *node {
@@ -137,7 +145,7 @@ func newDiskFault(damage func(*Nemesis, *node) error) func(*Nemesis, context.Con
 // newRunningDiskFault returns a fault that damages the files of a running worker, also in the middle of queries.
 // It restarts the worker afterwards, which must then get by without its cached pages.
 func newRunningDiskFault(damage func(*node, *rand.Rand) error) func(*Nemesis, context.Context, *node) error {
-	const signalDelay, exposureTime = 100 * time.Millisecond, 5 * time.Second
+	const exposureTime = 5 * time.Second
 	return func(n *Nemesis, ctx context.Context, target *node) error {
 		// A paused worker does not rename or remove files during the directory walk.
 		target.sendSignal(syscall.SIGSTOP)

@@ -50,7 +50,12 @@ func ListFaultNames() (names []string) {
 }
 
 func (n *Nemesis) isPossible(fault fault) bool {
-	return (!fault.needsIsolation || n.cluster.config.IsIsolated) && (!fault.needsInjector || hasInjector(n.cluster.config.Binary))
+	config := n.cluster.config
+	return (!fault.needsIsolation || config.IsIsolated) &&
+		(!fault.needsInjector || hasInjector(config.Binary)) &&
+		(!fault.needsZones || config.ZoneCount > 1) &&
+		(!fault.needsTmpfs || config.hasTmpfs()) &&
+		(!fault.needsLoopDevices || config.HasLoopDevices)
 }
 
 // Run injects each named fault, holds it for holdTime, ends it, and waits until the cluster is healthy.
@@ -63,7 +68,7 @@ func (n *Nemesis) Run(ctx context.Context, names []string, holdTime time.Duratio
 		}
 		fault := listFaults()[index]
 		if !n.isPossible(fault) {
-			log.Printf("skipping %s: it needs root, ip and nft, or a binary from build.sh", name)
+			log.Printf("skipping %s: it needs root, ip and nft, a binary from build.sh, or other values of -zones or -loop-devices", name)
 			continue
 		}
 		if !n.recorder.WaitUntilHealthy(ctx) {
@@ -96,7 +101,10 @@ func (n *Nemesis) runFault(ctx context.Context, fault fault, holdTime time.Durat
 
 func (n *Nemesis) endFaults() (err error) {
 	if n.cluster.config.IsIsolated {
-		err = errors.Join(unblockLinks(), n.cluster.coordinators[0].freeDisk(), n.cluster.workers[0].freeDisk())
+		err = unblockLinks()
+	}
+	if n.cluster.config.hasTmpfs() {
+		err = errors.Join(err, n.cluster.coordinators[0].freeDisk(), n.cluster.workers[0].freeDisk())
 	}
 	for _, node := range n.cluster.listNodes() {
 		err = errors.Join(err, node.setControl(injector.Control{}))

@@ -8,11 +8,19 @@ import (
 	"strings"
 )
 
+// newCommand returns a shardstat command against the coordinators.
+func (r *Recorder) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	arguments = append(arguments, "--server", strings.Join(r.config.Coordinators, ","))
+	if r.config.CAFile != "" {
+		arguments = append(arguments, "--ca-file", r.config.CAFile)
+	}
+	return exec.CommandContext(ctx, r.config.Binary, arguments...)
+}
+
 // runCommand records that a shardstat command against the coordinators succeeds.
 func (r *Recorder) runCommand(ctx context.Context, conditionName string, arguments ...string) bool {
 	start := r.GetTime()
-	command := exec.CommandContext(ctx, r.config.Binary, append(arguments, "--server", strings.Join(r.config.Coordinators, ","))...)
-	output, err := command.CombinedOutput()
+	output, err := r.newCommand(ctx, arguments...).CombinedOutput()
 	if err != nil {
 		err = fmt.Errorf("%w: %s", err, output)
 	}
@@ -33,6 +41,7 @@ func (r *Recorder) RestoreInto(ctx context.Context, coordinators, workers []stri
 	r.config.Coordinators, r.config.Workers, r.config.PostgresURLs = coordinators, workers, nil
 	if r.WaitUntilHealthy(ctx) && r.runCommand(ctx, "the restore succeeds", "restore", "--from", r.getBackupDirectory()) {
 		r.ReadAllTables(ctx, "after the restore")
+		r.readSessionTables(ctx)
 		r.verifyReceipts(ctx)
 	}
 }

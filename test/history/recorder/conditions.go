@@ -20,6 +20,7 @@ type Status struct {
 	Coordinators, Workers []struct{ ID, State string }
 	UnderReplicated       int `json:"under_replicated_extents"`
 	RunningRepairs        int `json:"running_repairs"`
+	SameZoneExtents       int `json:"same_zone_extents"`
 }
 
 // GetStatus asks each coordinator in turn until one answers.
@@ -78,6 +79,17 @@ func (r *Recorder) WaitUntilReplicated(ctx context.Context, worker, state string
 	})
 }
 
+// WaitUntilZonesDiffer requires that every extent gets two copies in different zones.
+func (r *Recorder) WaitUntilZonesDiffer(ctx context.Context) bool {
+	return r.WaitUntil(ctx, "every extent has copies in two zones", func() error {
+		status, err := r.GetStatus(ctx)
+		if err == nil && status.SameZoneExtents+status.UnderReplicated+status.RunningRepairs > 0 {
+			return fmt.Errorf("status is %+v", status)
+		}
+		return err
+	})
+}
+
 // SetDraining starts or cancels the drain of worker.
 func (r *Recorder) SetDraining(ctx context.Context, worker string, isDraining bool) {
 	method, path := http.MethodDelete, "/v1/workers/"+worker+"/drain"
@@ -97,6 +109,36 @@ func (r *Recorder) ReadAllTables(ctx context.Context, situation string) {
 			r.retryQuery(ctx, situation, history.Query{Table: table, Kind: history.ListBatches, NoCache: true}, snapshot)
 		}
 	}
+}
+
+// WaitUntilWritable requires that a new batch is acknowledged.
+func (r *Recorder) WaitUntilWritable(ctx context.Context, situation string) {
+	random, request := r.newRandom(), newWriteRequest(history.Events, keyIdentity, r.allocateStream(), 0)
+	r.WaitUntil(ctx, "a batch is acknowledged "+situation, func() error {
+		return getError(r.sendWrite(ctx, r.chooseWriteURL(random), request, callTimeout).Outcome)
+	})
+}
+
+// QueryThroughAllDrivers requires that different queries, whose plans select different drivers, are all answered.
+// Every extent must have a reachable copy, so none of them may fail with shard_unavailable.
+func (r *Recorder) QueryThroughAllDrivers(ctx context.Context, situation string) {
+	const queryCount, defaultQueryTimeout = 24, 30 * time.Second
+	var queries sync.WaitGroup
+	for index := range queryCount {
+		url := r.config.Coordinators[index%len(r.config.Coordinators)]
+		query := history.Query{Table: history.Events, Kind: history.Summary, NoCache: true}
+		query.WindowStart, query.WindowEnd = history.PastTime, history.FutureTime+int64(index)
+		queries.Go(func() {
+			r.WaitUntil(ctx, "a query is answered "+situation, func() error {
+				read := r.sendQuery(ctx, url, query, "", defaultQueryTimeout)
+				if read.Code == "shard_unavailable" {
+					r.RecordCondition("every shard is available "+situation, read.Start, getError(read.Outcome))
+				}
+				return getError(read.Outcome)
+			})
+		})
+	}
+	queries.Wait()
 }
 
 // retryQuery requires that query gets a final response, and returns its snapshot, or "" if there is no answer.

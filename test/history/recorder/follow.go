@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/shardstat/shardstat/test/history"
@@ -126,8 +124,7 @@ func (r *Recorder) restartLoader() error {
 		return err
 	}
 	defer log.Close()
-	command := exec.Command(r.config.Binary, "ingest", "--server", strings.Join(r.config.Coordinators, ","),
-		"--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
+	command := r.newCommand(context.Background(), "ingest", "--table", string(history.Followed), "--format", "csv", "--follow", r.followed.path)
 	command.Stdout, command.Stderr = log, log
 	start := r.GetTime()
 	if err := command.Start(); err != nil {

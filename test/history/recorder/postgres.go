@@ -29,7 +29,7 @@ var statusesBySQLState = map[string]int{
 // callPostgres runs request with the simple query protocol on a new connection. It ignores request.Method.
 func (r *Recorder) callPostgres(ctx context.Context, url string, request queryRequest, response *queryResponse) history.Outcome {
 	outcome := history.Outcome{URL: url, Span: history.Span{Start: r.GetTime()}}
-	if err := exchangeMessages(ctx, request, response, &outcome); err != nil {
+	if err := r.exchangeMessages(ctx, request, response, &outcome); err != nil {
 		outcome.Status, outcome.Message = 0, err.Error()
 	}
 	outcome.End = r.GetTime()
@@ -37,13 +37,20 @@ func (r *Recorder) callPostgres(ctx context.Context, url string, request queryRe
 }
 
 // exchangeMessages returns an error if the connection ends before CommandComplete or ErrorResponse.
-func exchangeMessages(ctx context.Context, request queryRequest, response *queryResponse, outcome *history.Outcome) error {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(outcome.URL, history.PostgresScheme))
+func (r *Recorder) exchangeMessages(ctx context.Context, request queryRequest, response *queryResponse, outcome *history.Outcome) error {
+	address := strings.TrimPrefix(outcome.URL, history.PostgresScheme)
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	defer socket.Close()
+	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	connection := socket
+	if r.tlsConfig != nil {
+		if connection, err = startPostgresTLS(socket, address, r.tlsConfig); err != nil {
+			return err
+		}
+	}
 	if _, err := connection.Write(encodeMessages(request)); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ package recorder
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -35,35 +36,49 @@ type Config struct {
 	BulkBatchCount int
 	// ThinkTime is the mean delay between the requests of one client.
 	ThinkTime time.Duration
+	// LifecycleClientCount is the number of clients that change the schemas, names and loads of their own tables.
+	LifecycleClientCount int
+	// CAFile is the cluster's ca.crt, or "" if it has no TLS.
+	CAFile string
 }
 
 // Recorder records one run. Its methods are safe for concurrent use.
 type Recorder struct {
 	config    Config
 	client    *http.Client
+	tlsConfig *tls.Config
 	startTime time.Time
 	// streamCount numbers the batch streams of history.Events, and randomCount the random sources.
 	streamCount, randomCount atomic.Int64
+	sessionCount             atomic.Int64
 	followed                 *followedFile
+	// lateRequests are the attempts that wait in the sockets of a paused node.
+	lateRequests sync.WaitGroup
 	// shownReceipts belongs to runReceiptReader until that returns.
 	shownReceipts []string
 
-	mu      sync.Mutex
-	history history.History
+	mu       sync.Mutex
+	history  history.History
+	sessions []*tableSession
 }
 
 // New returns a Recorder whose clock starts now.
-func New(config Config) *Recorder {
+func New(config Config) (*Recorder, error) {
+	tlsConfig, err := loadTLSConfig(config.CAFile)
+	if err != nil {
+		return nil, err
+	}
 	startTime := time.Now()
 	return &Recorder{
 		config: config,
 		client: &http.Client{
-			Transport:     &http.Transport{MaxIdleConnsPerHost: 16},
+			Transport:     &http.Transport{MaxIdleConnsPerHost: 16, TLSClientConfig: tlsConfig},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
+		tlsConfig: tlsConfig,
 		startTime: startTime,
 		history:   history.History{Version: history.FormatVersion, Seed: config.Seed, StartTime: startTime},
-	}
+	}, nil
 }
 
 // Run loads the tables and calls injectFaults while the clients run. Once that
@@ -92,6 +107,7 @@ func (r *Recorder) Run(ctx context.Context, injectFaults func()) error {
 	r.waitUntilFollowed(ctx)
 	r.waitUntilExpired(ctx)
 	r.ReadAllTables(ctx, "after the last fault")
+	r.readSessionTables(ctx)
 	r.readMissingContents(ctx)
 	r.verifyReceipts(ctx)
 	return r.followed.err
@@ -109,6 +125,9 @@ func (r *Recorder) listClients() []client {
 	}
 	for _, url := range r.config.Workers {
 		clients = append(clients, r.newProber(url))
+	}
+	for range r.config.LifecycleClientCount {
+		clients = append(clients, r.runLifecycleClient)
 	}
 	return clients
 }
