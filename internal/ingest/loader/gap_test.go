@@ -105,6 +105,27 @@ func TestReplacedOriginalOfAFollowedFileIsNoGap(t *testing.T) {
 	})
 }
 
+func TestCopytruncateOfALogThatWasEmptyIsStoredOrAGap(t *testing.T) {
+	for _, isDistant := range []bool{false, true} {
+		runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+			copyPath, expectedSizes, expectedStates := path+".1", listRange(0, 20), []string(nil)
+			if isDistant {
+				copyPath, expectedSizes, expectedStates = filepath.Join(t.TempDir(), "access.log.1"), listRange(10, 20), []string{client.LoadGap}
+			}
+			appendFile(t, path, "")
+			followBriefly(t, cluster, path)
+			require.Empty(t, followBriefly(t, cluster, path))
+			appendFile(t, path, formatLog(0, 10))
+			appendFile(t, copyPath, formatLog(0, 10))
+			require.NoError(t, os.Truncate(path, 0))
+			appendFile(t, path, formatLog(10, 20))
+			followBriefly(t, cluster, path)
+			require.Equal(t, expectedSizes, cluster.listNumbers("requests"))
+			require.Equal(t, expectedStates, cluster.listOpenStates())
+		})
+	}
+}
+
 // refusingCluster fails each write with refusal, unless that is nil.
 type refusingCluster struct {
 	*fakeCluster

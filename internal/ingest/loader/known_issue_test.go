@@ -3,8 +3,6 @@ package loader
 import (
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
@@ -88,17 +86,4 @@ func TestNearlyWholeCopyOfAFailedFileLeavesItIncomplete(t *testing.T) {
 	requireLoadError(t, cluster.newLoader(Config{}), formatLog(0, 1000)+"garbage\n", "line 1001")
 	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 980), 980)
 	knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(1000))
-}
-
-func TestDistantCopytruncateOfALogThatWasEmptyIsAGap(t *testing.T) {
-	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
-		appendFile(t, path, "")
-		followBriefly(t, cluster, path)
-		appendFile(t, path, formatLog(0, 10))
-		appendFile(t, filepath.Join(t.TempDir(), "access.log.1"), formatLog(0, 10))
-		require.NoError(t, os.Truncate(path, 0))
-		appendFile(t, path, formatLog(10, 20))
-		followBriefly(t, cluster, path)
-		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(20))
-	})
 }

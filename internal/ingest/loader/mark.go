@@ -140,6 +140,10 @@ func (f *follower) findGapsAfterMark(ctx context.Context, requiresMarkedFile boo
 		isLaterArchive := f.mark.precedesFile(file.info) && !file.file.isPlainText(inputView{size: file.info.Size()})
 		return f.mark.describesFile(file) || (f.mark.headLength == 0 && isLaterArchive)
 	})
+	// Nothing shows whether an empty file has been filled, copied and truncated since, unless the log's copies stay in its directory.
+	if f.mark.inode != 0 && f.mark.headLength == 0 && len(f.openLoads) == 0 && len(f.files) == 1 && f.files[0].isLive {
+		isFound = false
+	}
 	name := filepath.Base(f.path)
 	// The pattern is nil if the name is not UTF-8.
 	pattern, _ := regexp.Compile(`^` + regexp.QuoteMeta(getStem(name)) + `(` + regexp.QuoteMeta(filepath.Ext(name)) + `)?[._-]` + variableExpression)
@@ -158,8 +162,8 @@ func (f *follower) findGapsAfterMark(ctx context.Context, requiresMarkedFile boo
 		isFound = isFound || isMarked || description != nil || hasUnreadableExtension(nearby.name)
 	}
 	if requiresMarkedFile && !isFound {
-		f.addGap(f.newGapWithoutFingerprint(f.path, f.mark.encode()), "the file that a follower has started with was not found, so any lines "+
-			"in it are not loaded; ingest it without --follow; then run loads --accept")
+		f.addGap(f.newGapWithoutFingerprint(f.path, f.mark.encode()), "the file that a follower has started with is gone, or was empty and has changed; "+
+			"if the log was rotated meanwhile, ingest the rotated files without --follow; then run loads --accept")
 	}
 	return nil
 }
