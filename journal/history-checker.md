@@ -652,9 +652,53 @@ and the leader per group with NULL sums first needed 155 MiB on those large segm
 | `test/postgres`, seeds 9,001 to 9,003, with 2,000 queries per family | No difference |
 | The ten reproductions of the faults of 0.1.0 | All pass. As before, the two with bit flips prove nothing, because the pages are cached. |
 
+## Eighteenth review
+
+By a model that had not written the code, on 32 shared cores at load averages of 35 to 95. Release 0.2.0 had passed this checker, and testers then found lost and doubled records in what it left out.
+
+| Problem | Options | Choice |
+|---|---|---|
+| Which table does a request mean while names change? | Search for a linearization; one sequential client per name | Sequential. It repeats a request with the same ID until the response is final, so a plain model predicts each row. Only a batch with an abandoned attempt may also appear in a later table of its name, once. |
+| A late request races with the detection of its closed connection | Many attempts; leave the connection open | Open, as behind a proxy. With closed connections, 35 abandoned attempts changed no table on 0.2.0. |
+| A stale definition needs a worker that has one cached | Random workers; one per table | One per table for first attempts. |
+| Power loss on one machine | Kill the process; shut its file system down | `EXT4_IOC_SHUTDOWN` without a flush, on a loop device. It is opt-in, because loop devices are shared by the whole machine. |
+
+The checker had two errors of its own. It expected a drop to succeed while another client's pin held the table. It did not sync its copy of the nodes' files onto the loop devices, so the first power loss destroyed the catalog.
+
+| Added | Violation on 0.2.0 |
+|---|---|
+| Schema changes | `error-code`: a retry got 409 after `ADD COLUMN`. `replay`: an old snapshot gained columns. |
+| Reuse of names | `table-contents`: a batch was stored in the renamed table. |
+| Late requests | `error-code` and `table-contents`: a new table was dropped, a file that was loaded again was retracted, and a retracted load came back. |
+| Quarantine, and retraction of loads | `rejects`: they outlived their load. |
+| Zones | `condition`: tables were unreadable without one zone. |
+| A driver that is cut off | `condition`: 4 of 24 queries failed with `shard_unavailable`, in one of two runs. |
+| TLS | None of its own. |
+
+| Run at 6323418 | Seeds | Faults | Acknowledged batches | Longest stall | Violations |
+|---|---|---|---|---|---|
+| The flags of `TestTableLifecyclesWithZonesAndTLS` | 1, 2, 5 | 15 | 7,486 | not compared | none |
+| Two zones and TLS; the seed's faults | 21 | 50 | 30,283 | 2.5 s | none |
+| Loop devices; the seed's faults, with 3 power losses | 22 | 50 | 19,642 | 2.2 s | none |
+
+None of them had read or clock faults. After a partition, a writer opened extents in one zone for another 30 s, which is how long it avoids a worker whose append timed out. The leader sealed and moved them every 5 s.
+
+### Changes to tests since the last review
+
+Every changed line of a test since 0.2.0 was read, and three earlier commits. These had become less strict:
+
+| Change | Restored by |
+|---|---|
+| 7b385cd halved the seeds of `TestSubsetTotalsEqualNaiveGrouping`. | All 24 seeds. |
+| b3b4eb2 enlarged the simulation's slices. It had to: with the old ones, 4 of 39 seeds time out. But no large task had hundreds of slices any more. | A scenario with the old slices and a longer timeout. |
+| d9e6dce made the mutant `direct-sweep` coarser. Its higher memory limit only ends runaway loops, and stays. | The finer mutant, which 8 of 50 schedules on large tasks detect. |
+| a2303c3 let a canceled export keep 64 KiB. | None may remain once its request has ended. |
+| The catalog's model read from the store whether a retracted key is remembered. | It predicts that, unless the key had expired before the retraction. |
+| `TestRoundIsNotRepeatedAfterSubtreeTimesOut` passed without the condition that it tests. | `TestRoundIsNotRepeatedAfterASlowCopyTimesOut`. |
+
 ## Whether the checker can fail
 
-Its unit tests alter a correct history in 30 ways, and each must violate exactly the expected rule. These patches from
+Its unit tests alter a correct history in over 40 ways, and each must violate exactly the expected rule. These patches from
 `test/simulation/mutations` were also run, once each:
 
 | Removed | Result |
@@ -663,11 +707,12 @@ Its unit tests alter a correct history in 30 ways, and each must violate exactly
 | The coverage check | `condition`: status 200 with one worker left. Killing three of five workers had left a copy of everything, so that fault now kills all but one. |
 | The restart rule | `condition`: a rolled-back coordinator crashed |
 | The workers' fsync | After a power loss of the virtual machines, 20 extents had no copy and queries failed. The run was ended after 30 of the 90 s that recovery may take. |
+| The same, with `-loop-devices` | `condition`: after one `power-loss-all`, shards had no copy. Two `kill-all` did not detect it. |
 | The check of a segment file's size and time (an edit, not one of the patches) | `answer` three times in three corruptions of a running worker; `condition`: a truncation ended the worker |
 | Epoch fencing | **Not detected** in six faults. It needs a commit that is delayed past a seal, which the simulation schedules. |
 
 ## Not covered
 
-A majority of clocks that agree on a wrong time, TLS, the extended PostgreSQL protocol, quarantine, the retraction of
-loads, schema changes, and more than 12 workers. With five or six workers, no query uses an aggregator.
+A majority of clocks that agree on a wrong time, tokens, the extended PostgreSQL protocol, exports, `ingest --replace`, generated columns,
+several clients that change one table's schema, and more than 12 workers. With five or six workers, no query uses an aggregator.
 Only a few answers came from a driver's cache. Between one answer in 200 and one in 85 stays unchecked, because its snapshot expired before the contents were read.
