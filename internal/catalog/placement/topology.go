@@ -52,6 +52,7 @@ type workerLoad struct {
 	copyCount, incompleteCount int
 	// stallTime is for how long the worker has had copies to fetch without any progress.
 	stallTime time.Duration
+	disk      DiskSpace
 	// fetchSources counts, for each other worker, the incomplete copies here of which it has a copy too.
 	fetchSources multiset
 	// stripeCount counts the open stripes whose primary this worker is.

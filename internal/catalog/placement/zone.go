@@ -20,18 +20,37 @@ func (t *Topology) NewZonePlanner(states []CopyVerificationState) *ZonePlanner {
 }
 
 // PlanMove adds a copy in another zone to an extent whose copies are complete, but in one zone.
-// Once the new copy is complete, PlanRepair removes one of the others.
-func (p *ZonePlanner) PlanMove(copies []Copy, isRecent bool) Repair {
+// Once the new copy is complete, PlanRepair removes one of the others. byteCount estimates the size of a copy.
+func (p *ZonePlanner) PlanMove(copies []Copy, isRecent bool, byteCount uint64) Repair {
 	summary := p.topology.summarizeCopies(copies, isRecent, p.states)
 	if summary.expectedCount < ReplicaCount || summary.spansZones || summary.isFetching || summary.sourceCount == 0 || p.lacksTarget[summary.zone] {
 		return Repair{}
 	}
 	// A move is not urgent, so it joins no long queue, in which it would delay the repairs of single copies.
 	target := p.topology.chooseRepairTarget(copies, summary, func(id snapshot.WorkerID, candidate *workerLoad) bool {
-		return candidate.Zone != summary.zone && p.states[id] == Verified && !candidate.isStalled() && candidate.incompleteCount < fetchesPerTarget
+		return candidate.Zone != summary.zone && p.states[id] == Verified && !candidate.isStalled() &&
+			candidate.incompleteCount < fetchesPerTarget && candidate.hasSpaceForMove(byteCount)
 	})
 	p.lacksTarget[summary.zone] = target == nil
 	return Repair{Add: target}
+}
+
+// DiskSpace is the size of a worker's disk at its last heartbeat. The zero DiskSpace is unknown.
+type DiskSpace struct{ FreeBytes, TotalBytes int64 }
+
+// SetDiskSpaces records the disks, by worker.
+func (t *Topology) SetDiskSpaces(disks []DiskSpace) {
+	for id, disk := range disks {
+		t.workers[id].disk = disk
+	}
+}
+
+// hasSpaceForMove keeps a fifth of the disk free, which is twice the share below which the leader purges restorable data.
+// The queued fetches may take only a part of the rest, because the last heartbeat omits those of the last few plans.
+func (w *workerLoad) hasSpaceForMove(byteCount uint64) bool {
+	const reserveDivisor, unreportedPlanCount = 5, 4
+	spareBytes := w.disk.FreeBytes - w.disk.TotalBytes/reserveDivisor
+	return w.disk.TotalBytes == 0 || int64(byteCount)*int64(w.incompleteCount+1) < spareBytes/unreportedPlanCount
 }
 
 // isZoneStalled reports whether several targets in zone have failed to fetch a copy, which suggests that it is cut off from the sources.

@@ -42,7 +42,7 @@ func TestRepairsAndMovesEndWithTwoCopiesInDistinctZones(t *testing.T) {
 		for range 5 * plansPerFetch {
 			repair := topology.PlanRepair(copies, false, states)
 			if repair.Add == nil && repair.Remove == nil {
-				repair = topology.NewZonePlanner(states).PlanMove(copies, false)
+				repair = topology.NewZonePlanner(states).PlanMove(copies, false, 0)
 			}
 			copies = slices.DeleteFunc(copies, func(held Copy) bool { return slices.Contains(repair.Remove, held.Worker) })
 			for _, id := range repair.Add {

@@ -29,10 +29,28 @@ func (s *Service) listCopyVerification() []placement.CopyVerificationState {
 	return s.liveness.listCopyVerification(s.node.GetStatus().Term, s.machine.ListWorkerHealth(), s.config.getRepairDelays())
 }
 
+// prepareMovePlan returns listCopyVerification. It updates the disks afterwards, so that those of all Verified workers are known.
+func (s *Service) prepareMovePlan() []placement.CopyVerificationState {
+	states := s.listCopyVerification()
+	s.machine.SetDiskSpaces(s.liveness.listDiskSpaces(len(states)))
+	return states
+}
+
+func (l *liveness) listDiskSpaces(workerCount int) []placement.DiskSpace {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	disks := make([]placement.DiskSpace, workerCount)
+	for id := range min(workerCount, len(l.observations)) {
+		disk := l.observations[id].health.Disk
+		disks[id] = placement.DiskSpace{FreeBytes: disk.FreeBytes, TotalBytes: disk.TotalBytes}
+	}
+	return disks
+}
+
 func (s *Service) repairExtents(ctx context.Context) error {
 	command, err := readLocal(s, func(kv.Reader) (*state.RepairExtents, error) {
 		s.machine.SetStallTimes(s.liveness.advanceStallTimes(s.machine.ListRepairTargets()))
-		return s.machine.PlanRepairs(s.listCopyVerification()), nil
+		return s.machine.PlanRepairs(s.prepareMovePlan()), nil
 	})
 	if command == nil {
 		return err
@@ -57,7 +75,7 @@ func (l *liveness) advanceStallTimes(isTarget []bool) []time.Duration {
 
 func (s *Service) sealSameZoneExtents(ctx context.Context) error {
 	command, err := readLocal(s, func(kv.Reader) (*state.SealExtents, error) {
-		return s.machine.PlanZoneSeals(s.listCopyVerification()), nil
+		return s.machine.PlanZoneSeals(s.prepareMovePlan()), nil
 	})
 	if command == nil {
 		return err

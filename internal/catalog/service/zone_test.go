@@ -53,3 +53,19 @@ func TestCopiesMoveAfterAWorkerChangesItsZone(t *testing.T) {
 		}
 	})
 }
+
+func TestZoneMoveWaitsForAmpleDiskSpace(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aa")
+		opened := c.workers[0].openExtent(catalog.ExtentOptions{})
+		c.workers[0].appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 150})
+		target := c.addWorker()
+		target.zone, target.health.Disk = "b", catalog.DiskSpace{FreeBytes: 240, TotalBytes: 1_000}
+		target.start()
+		time.Sleep(time.Minute)
+		require.Equal(c.t, []string{"w0", "w1"}, c.listHolders(opened.Extent, 1))
+
+		c.update(func() { target.health.Disk.FreeBytes = 1_000 })
+		c.waitForHolders(opened.Extent, "w0", "w2")
+	})
+}

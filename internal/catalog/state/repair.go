@@ -59,7 +59,7 @@ func (m *Machine) PlanRepairs(states []placement.CopyVerificationState) *RepairE
 		isRecent := e.getRecencyTime() >= recentSince[t]
 		repair := m.topology.PlanRepair(copies, isRecent, states)
 		if repair.Add == nil && repair.Remove == nil {
-			repair = zones.PlanMove(copies, isRecent)
+			repair = zones.PlanMove(copies, isRecent, e.Totals.RawBytes)
 		}
 		if repair.Add == nil && repair.Remove == nil {
 			continue
@@ -98,6 +98,9 @@ func (m *Machine) ListRepairTargets() []bool {
 
 // SetStallTimes tells later plans, by worker, for how long a target has made no progress. Only the leader knows that, so it is not replicated.
 func (m *Machine) SetStallTimes(stallTimes []time.Duration) { m.topology.SetStallTimes(stallTimes) }
+
+// SetDiskSpaces tells later plans the disk of each worker. Like the stall times, it is not replicated.
+func (m *Machine) SetDiskSpaces(disks []placement.DiskSpace) { m.topology.SetDiskSpaces(disks) }
 
 // getRecentStartTimes returns the start of each table's last day of records. It is measured from the newest
 // record and not from now, so that the result is the same for a table that is loaded with a delay.

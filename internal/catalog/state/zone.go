@@ -12,7 +12,8 @@ func (m *Machine) PlanZoneSeals(states []placement.CopyVerificationState) *SealE
 	command, zones := &SealExtents{}, m.topology.NewZonePlanner(states)
 	for _, e := range m.listAllExtents() {
 		// An empty extent stays open, so that a writer that cannot reach the other zone still commits its next attempt.
-		if e.IsOpen && e.Totals.BatchCount > 0 && len(command.Extents) < maxPlannedCount && zones.PlanMove(e.toPlacement(nil).Copies, true).Add != nil {
+		if e.IsOpen && e.Totals.BatchCount > 0 && len(command.Extents) < maxPlannedCount &&
+			zones.PlanMove(e.toPlacement(nil).Copies, true, e.Totals.RawBytes).Add != nil {
 			command.Extents = append(command.Extents, e.ID)
 		}
 	}
