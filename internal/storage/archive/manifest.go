@@ -57,14 +57,17 @@ func (m *Manifest) CountBytes() (byteCount int64) {
 
 // PutManifest completes a backup. Every object that manifest refers to must be durable.
 func (a *Archive) PutManifest(ctx context.Context, manifest *Manifest) error {
-	name := formatManifestName(manifest.Snapshot)
+	name, err := a.chooseManifestName(ctx, manifest.Snapshot)
+	if err != nil {
+		return err
+	}
 	encoded := slices.Concat([]byte(manifestMagic), []byte{formatVersion}, wire.Marshal(manifest))
 	digest := sha256.Sum256(encoded)
 	encoded = append(encoded, digest[:]...)
 	if err := a.objects.Put(ctx, name, io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded)))); err != nil {
 		return a.wrapError(name, err)
 	}
-	_, err := a.readManifest(ctx, name)
+	_, err = a.readManifest(ctx, name)
 	return err
 }
 
@@ -74,8 +77,11 @@ func (a *Archive) FindManifest(ctx context.Context, id snapshot.ID) (*Manifest, 
 	if err != nil {
 		return nil, err
 	}
+	if id == 0 && len(entries) > 0 {
+		return a.findLatestManifest(ctx, entries, false)
+	}
 	for _, entry := range entries {
-		if id == 0 || entry.snapshot == id {
+		if entry.snapshot == id {
 			return a.readManifest(ctx, entry.name)
 		}
 	}
