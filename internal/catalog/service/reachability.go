@@ -25,10 +25,12 @@ const (
 )
 
 // checkAddress fails unless worker answers at its address. It reads the clock, which a worker serves before it registers.
+// On a slow link the reply can wait behind a large result, so the bytes of other replies count as an answer.
 func (s *Service) checkAddress(ctx context.Context, worker rpc.Peer) error {
-	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
+	var meter rpc.Meter
+	ctx, cancel := context.WithTimeout(rpc.WithMeter(ctx, &meter), addressCheckTimeout)
 	defer cancel()
-	if _, err := timesource.ReadProcedure.Call(ctx, s.config.Consensus.Transport, worker, &struct{}{}); err != nil {
+	if _, err := timesource.ReadProcedure.Call(ctx, s.config.Consensus.Transport, worker, &struct{}{}); err != nil && !meter.HasBusyConnection.Load() {
 		return errcode.New(errcode.ShardUnavailable, "coordinator %s cannot call worker %q at %s; check its --advertise-host and firewall: %w",
 			s.config.Consensus.Name, worker.Name, worker.Address, err)
 	}

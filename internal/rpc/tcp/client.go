@@ -7,11 +7,13 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/link"
 )
 
 const (
@@ -48,6 +50,8 @@ type clientConnection struct {
 	outbox    outbox
 	// abort fails the connection with a cause.
 	abort context.CancelCauseFunc
+	// socket is nil while the connection is dialing.
+	socket atomic.Pointer[link.Conn]
 
 	mu     sync.Mutex
 	lastID callID
@@ -62,11 +66,15 @@ func (c *clientConnection) call(ctx context.Context, method rpc.Method, request 
 	if err != nil {
 		return nil, err
 	}
+	receivedBytes := c.getReceivedBytes()
 	c.outbox.send(frame{id: id, kind: requestFrame, method: method, payload: request, meter: call.meter})
 	select {
 	case <-call.done:
 		return call.reply, call.err
 	case <-ctx.Done():
+	}
+	if call.meter != nil && c.getReceivedBytes() > receivedBytes {
+		call.meter.HasBusyConnection.Store(true)
 	}
 	c.mu.Lock()
 	call.isCanceled = true
@@ -77,6 +85,13 @@ func (c *clientConnection) call(ctx context.Context, method rpc.Method, request 
 		c.outbox.send(frame{id: id, kind: cancelFrame, method: method, meter: call.meter})
 	}
 	return nil, ctx.Err()
+}
+
+func (c *clientConnection) getReceivedBytes() uint64 {
+	if socket := c.socket.Load(); socket != nil {
+		return socket.GetReceivedBytes()
+	}
+	return 0
 }
 
 func (c *clientConnection) register(call *pendingCall) (callID, error) {
@@ -161,6 +176,7 @@ func (c *clientConnection) dialAndReceive(ctx context.Context) error {
 	if err := s.sendHello(&hello{Cluster: config.Cluster, Recipient: c.route.peer.Name, Lane: c.route.lane}); err != nil {
 		return err
 	}
+	c.socket.Store(s.socket)
 	c.outbox.start(s)
 	for {
 		if err := c.receiveAnswer(s); err != nil {

@@ -145,3 +145,26 @@ func TestRestartFailsPendingCallsAndIsRedialed(t *testing.T) {
 		require.NoError(t, callEcho(t.Context(), client, serveOn(t, listener, Config{}).peer, nil))
 	})
 }
+
+func TestMeterTellsABusyConnectionFromASilentOne(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		server, client, meter := startServer(t, Config{}), newClient(t, Config{}), new(rpc.Meter)
+		callEcho := func() {
+			_, err := client.Call(t.Context(), server.peer, rpc.Interactive, echoMethod, nil)
+			require.NoError(t, err)
+		}
+		callEcho()
+		ctx, cancel := context.WithCancel(rpc.WithMeter(t.Context(), meter))
+		result := make(chan error)
+		go func() {
+			_, err := client.Call(ctx, server.peer, rpc.Interactive, blockMethod, nil)
+			result <- err
+		}()
+		if <-server.blocked; isBusy {
+			callEcho()
+		}
+		cancel()
+		require.ErrorIs(t, <-result, context.Canceled)
+		require.Equal(t, isBusy, meter.HasBusyConnection.Load())
+	}
+}
