@@ -11,11 +11,13 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 	"github.com/shardstat/shardstat/internal/storage/store"
 	"github.com/shardstat/shardstat/internal/storage/store/storetest"
@@ -119,4 +121,38 @@ func TestLatestBackupIsFoundAfterTheTimeWasReset(t *testing.T) {
 	latest, err := target.FindManifest(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, catalog.Snapshot{ID: 3, Time: 2_000_000}, latest.Snapshot)
+}
+
+// hungFS blocks the creation of files until released is closed.
+type hungFS struct {
+	vfs.FS
+	released <-chan struct{}
+}
+
+func (f hungFS) Create(name string) (vfs.File, error) {
+	<-f.released
+	return f.FS.Create(name)
+}
+
+func TestCallOfAWorkerWithAHungDiskEnds(t *testing.T) {
+	location := t.TempDir()
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		target, err := store.Open(store.Config{FS: hungFS{vfstest.NewMemory(), ctx.Done()}, Directory: "data", OnDamage: func(snapshot.ExtentID) {}})
+		require.NoError(t, err)
+		network, mux, checker, worker := simnet.New(1), new(rpc.Mux), new(fakeCatalog), rpc.Peer{Name: "worker"}
+		defer network.Close()
+		defer target.Close()
+		defer synctest.Wait()
+		defer cancel()
+		go target.MonitorDisk(ctx, "data")
+		checker.currentAttempt.Store(1)
+		Register(mux, target, checker)
+		transport := network.Listen(worker.Name, mux)
+		err = liveness.NewDetector(transport, PingMethod).RunWhileAlive(ctx, worker, func(ctx context.Context) error {
+			_, err := RestoreProcedure.Call(ctx, transport, worker, &RestoreRequest{Location: location, Extent: backUpLabels(t, location, 1), Attempt: 1})
+			return err
+		})
+		require.Equal(t, errcode.Unreachable, errcode.Get(err), "error: %v", err)
+	})
 }

@@ -45,7 +45,7 @@ type RestoreRequest struct {
 
 // Register adds a worker's procedures to mux.
 func Register(mux *rpc.Mux, local *store.Store, checker AttemptChecker) {
-	liveness.NewDetector(nil, PingMethod).Register(mux, nil) // It only answers.
+	mux.Handle(PingMethod, liveness.NewPingHandler(nil, local.IsDiskHung))
 	BackupProcedure.Handle(mux, func(ctx context.Context, request *BackupRequest) (*BackupReply, error) {
 		archive, err := Open(request.Location)
 		if err != nil {

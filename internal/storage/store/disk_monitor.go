@@ -44,7 +44,13 @@ func (s *Store) MonitorDisk(ctx context.Context, probeDirectory string) {
 // IsDiskFailing reports whether the last probe of MonitorDisk timed out, or failed for another reason than a lack of space.
 func (s *Store) IsDiskFailing() bool { return s.isDiskFailing.Load() }
 
+// IsDiskHung reports whether a probe or a read has been waiting for diskTimeoutSeconds. A disk that only refuses writes is not hung.
+func (s *Store) IsDiskHung() bool {
+	return s.isProbeBlocked.Load() || s.stalls.GetLongestWait() >= diskTimeoutSeconds*time.Second
+}
+
 func (s *Store) recordProbeResult(err error) (isFailing bool) {
+	s.isProbeBlocked.Store(errors.Is(err, errDiskTimeout))
 	// A disk without free inodes, or beyond a quota, reports free bytes but takes no data.
 	lacksSpace := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 	if lacksSpace {

@@ -41,8 +41,8 @@ type Store struct {
 	// wakeups tells the compactor that a replica has changed.
 	wakeups wakeup.Signal
 	// diskErrors tells MonitorDisk that a read or a write has failed.
-	diskErrors    wakeup.Signal
-	isDiskFailing atomic.Bool
+	diskErrors                    wakeup.Signal
+	isDiskFailing, isProbeBlocked atomic.Bool
 	// stalls times the calls that a query may wait for: all reads, and the writes of scratch files.
 	stalls *vfs.StallMonitor
 	// progress announces the end of each task to waiting queries and writers.
