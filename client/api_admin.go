@@ -124,6 +124,8 @@ type WorkerStatus struct {
 	HTTP  string `json:"http"`
 	Zone  string `json:"zone"`
 	State string `json:"state"`
+	// Draining is set from the start of a drain until it is canceled, whatever the State.
+	Draining bool `json:"draining,omitempty"`
 	// Extents is the number of extent copies that the worker holds.
 	Extents int `json:"extents"`
 	// DiskFreeBytes, DiskTotalBytes and Version are from the last heartbeat. They are zero while the worker is down.

@@ -57,7 +57,7 @@ func waitUntilDrained(command *cobra.Command, cluster *client.Client, workerID s
 		case worker.State == client.WorkerDrained:
 			_, err := fmt.Fprintf(command.OutOrStdout(), "worker %s is drained and can be shut down\n", workerID)
 			return err
-		case worker.State == client.WorkerUp || worker.State == client.WorkerFull:
+		case worker.State != client.WorkerDraining && !worker.Draining:
 			return fmt.Errorf("the drain of worker %q was canceled", workerID)
 		case worker.Extents != reportedCount:
 			fmt.Fprintf(command.ErrOrStderr(), "worker %s is %s and holds %d extents\n", workerID, worker.State, worker.Extents)

@@ -2,9 +2,11 @@ package daemon_test
 
 import (
 	"encoding/hex"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +26,27 @@ func TestDrainOfADeadWorkerEndsOnceItsDataIsElsewhere(t *testing.T) {
 	require.NoError(t, api.RemoveWorker(t.Context(), "w0"))
 	cluster.KillNode("w1")
 	require.Equal(t, "3", formatRows(runQuery(t, api, "SELECT count(*) FROM requests WHERE object_id LIKE '/%'")))
+}
+
+func TestWaitingDrainOfADownWorkerEndsWhenCanceled(t *testing.T) {
+	t.Parallel()
+	cluster, api := startCluster(t, localcluster.Config{WorkerCount: 2})
+	writeSample(t, api, "w0")
+	cluster.KillNode("w0")
+	waitForStatus(t, api, func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.State == client.WorkerDown })
+	})
+	result := make(chan error, 1)
+	go func() {
+		output, err := runCommand(t, "drain", "w0", "--server", cluster.ListCoordinators()[0].HTTP)
+		result <- fmt.Errorf("%s: %w", output, err)
+	}()
+	waitForStatus(t, api, func(status *client.Status) bool {
+		return slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.Draining })
+	})
+	require.NoError(t, api.CancelDrain(t.Context(), "w0"))
+	require.Eventually(t, func() bool { return len(result) > 0 }, convergenceTimeout, pollInterval)
+	require.ErrorContains(t, <-result, "was canceled")
 }
 
 func TestDamageOfALargeFileOnAStoppedWorkerIsRepairedBeforeTheStatusCountsIt(t *testing.T) {

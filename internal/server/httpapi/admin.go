@@ -73,7 +73,7 @@ func convertWorker(worker catalog.WorkerStatus) client.WorkerStatus {
 		state = client.WorkerFull
 	}
 	return client.WorkerStatus{
-		ID: worker.Peer.Name, HTTP: worker.HTTPURL, Zone: worker.Zone, State: state, Extents: worker.ExtentCount,
+		ID: worker.Peer.Name, HTTP: worker.HTTPURL, Zone: worker.Zone, State: state, Draining: worker.IsDraining, Extents: worker.ExtentCount,
 		DiskFreeBytes: worker.Disk.FreeBytes, DiskTotalBytes: worker.Disk.TotalBytes, Version: worker.Version,
 	}
 }
