@@ -11,7 +11,7 @@ import (
 // OfferCopiesProcedure returns the offered extents that the worker must delete.
 var OfferCopiesProcedure = leader.Procedure[OfferRequest, []snapshot.ExtentID]{Method: 45}
 
-// OfferRequest lists extents below AssignmentList.MinExtent that a worker holds without an assignment.
+// OfferRequest lists extents that a worker holds without an assignment.
 // The catalog may have lost the commands that moved them there, and then assigns them again.
 type OfferRequest struct {
 	Incarnation Incarnation         `cbor:"1,keyasint"`

@@ -121,7 +121,7 @@ type AssignmentRequest struct {
 type AssignmentList struct {
 	Revision    Revision     `cbor:"1,keyasint"`
 	Assignments []Assignment `cbor:"2,keyasint,omitempty"`
-	// IsFull means that every unlisted extent with MinExtent <= ID < NextExtent is CopyRemoved.
+	// IsFull means that the worker must offer every unlisted extent whose ID is below MinExtent or NextExtent.
 	IsFull     bool              `cbor:"3,keyasint,omitempty"`
 	MinExtent  snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
 	NextExtent snapshot.ExtentID `cbor:"5,keyasint,omitempty"`

@@ -46,7 +46,7 @@ type reconciler struct {
 	reports          []CopyReport
 	fetches          fetchQueue
 	lastVerification verificationReport
-	// unoffered holds the extents that the last full list neither assigned nor removed.
+	// unoffered holds the extents that the last full list did not assign.
 	unoffered []snapshot.ExtentID
 }
 
@@ -132,9 +132,9 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		}
 		r.applyList(list)
 	}
+	r.offerCopies(ctx, incarnation)
 	r.verifiedRevision.Store(uint64(r.appliedRevision))
 	r.maybeReportVerification(ctx, incarnation, unverifiedEnd)
-	r.offerCopies(ctx, incarnation)
 }
 
 // sendReports returns the reports that the catalog has not confirmed.
@@ -165,9 +165,7 @@ func (r *reconciler) applyList(list *AssignmentList) {
 		_, isListed := slices.BinarySearchFunc(list.Assignments, extent, func(assignment Assignment, extent snapshot.ExtentID) int {
 			return cmp.Compare(assignment.Extent, extent)
 		})
-		if !isListed && list.MinExtent <= extent && extent < list.NextExtent {
-			r.applyAssignment(Assignment{Extent: extent, State: CopyRemoved})
-		} else if !isListed && extent < list.MinExtent {
+		if !isListed && extent < max(list.MinExtent, list.NextExtent) {
 			r.unoffered = append(r.unoffered, extent)
 		}
 	}

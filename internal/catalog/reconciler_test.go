@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -67,8 +68,8 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		}
 		return <-f.lists, nil
 	})
-	OfferCopiesProcedure.Handle(mux, locate, func(context.Context, *OfferRequest) (*[]snapshot.ExtentID, error) {
-		return new([]snapshot.ExtentID), nil
+	OfferCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *OfferRequest) (*[]snapshot.ExtentID, error) {
+		return new(slices.DeleteFunc(request.Extents, func(extent snapshot.ExtentID) bool { return extent == 1 })), nil
 	})
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
 		time.Sleep(time.Duration(f.commitTime.Load()))
@@ -117,7 +118,7 @@ func TestFullListDeletesOnlyExtentsThatCatalogKnows(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
 		assignments := []Assignment{{Extent: 5, State: CopyComplete, BatchCount: 2}}
 		events := fake.sendList(AssignmentList{Revision: 10, IsFull: true, MinExtent: 2, NextExtent: 9, Assignments: assignments})
-		require.Equal(t, []string{"delete 6", "report 5 complete=false generation=0"}, events)
+		require.Equal(t, []string{"report 5 complete=false generation=0", "delete 6"}, events)
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -72,5 +73,18 @@ func TestReplacedProcessWaitsWhileItsSuccessorIsUp(t *testing.T) {
 		require.ErrorContains(c.t, registerReplaced(), "elsewhere:7000")
 		require.NoError(c.t, worker.stop())
 		require.NoError(c.t, registerReplaced())
+	})
+}
+
+func TestUnknownWorkerOfALaterGenerationIsRefusedAndStopsNoCoordinator(t *testing.T) {
+	runCluster(t, 1, 2, func(c *testCluster) {
+		client := catalog.NewClient(c.network.Listen("added", new(rpc.Mux)), c.peers).GetLeaderClient()
+		client.SetGeneration(leader.Generation{ClusterID: c.coordinators[0].GetConsensusStatus().ClusterID, Number: 1})
+		ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)
+		defer cancel()
+		_, err := catalog.SealExtentProcedure.Call(ctx, client, &c.workers[0].writeExtent().Extent)
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(err))
+		require.Len(c.t, c.getStatus().Workers, 2)
+		c.workers[0].writeExtent()
 	})
 }

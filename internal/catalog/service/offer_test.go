@@ -69,3 +69,38 @@ func TestAfterARecoveryWorkersDeletePurgedExtentsAndKeepLostOnes(t *testing.T) {
 		}
 	})
 }
+
+func TestRolledBackCoordinatorsFindTheCopiesThatMovedSince(t *testing.T) {
+	for _, startOrder := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}} {
+		runCluster(t, 1, 4, func(c *testCluster) {
+			extent := c.workers[0].writeExtent().Extent
+			time.Sleep(2 * time.Second)
+			var disks []*vfstest.Memory
+			var states []*kvtest.Memory
+			for _, coordinator := range c.coordinators {
+				c.stopCoordinator(coordinator)
+				disks, states = append(disks, coordinator.fs.Clone()), append(states, coordinator.state.Clone())
+				c.startCoordinator(coordinator)
+			}
+			for _, name := range []string{"w0", "w1"} {
+				require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), name, true))
+			}
+			c.waitForHolders(extent, "w2", "w3")
+			for _, worker := range c.workers {
+				require.NoError(c.t, worker.stop())
+			}
+			for index, coordinator := range c.coordinators {
+				c.stopCoordinator(coordinator)
+				coordinator.fs, coordinator.state = disks[index], states[index]
+			}
+			for _, coordinator := range c.coordinators {
+				c.startCoordinator(coordinator)
+			}
+			for _, index := range startOrder {
+				c.workers[index].start()
+				time.Sleep(200 * time.Millisecond)
+			}
+			c.waitForHolders(extent, "w0", "w1")
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
+	"github.com/shardstat/shardstat/internal/catalog/placement"
 	"github.com/shardstat/shardstat/internal/catalog/state"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -16,7 +17,8 @@ import (
 
 // registerWorkerProcedures adds the handlers that workers call. Workers retry, so the handlers propose only once.
 func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
-	catalog.RegisterProcedure.Handle(mux, s.LocateLeader, s.registerWorker)
+	// registerWorker checks the generation itself, because it knows the caller's name.
+	catalog.RegisterProcedure.Handle(mux, func(leader.Generation) (rpc.Peer, bool) { return s.LocateLeader(leader.Generation{}) }, s.registerWorker)
 	catalog.HeartbeatProcedure.Handle(mux, s.LocateLeader, s.answerHeartbeat)
 	catalog.ListAssignmentsProcedure.Handle(mux, s.LocateLeader, s.listAssignments)
 	catalog.ReportCopiesProcedure.Handle(mux, s.LocateLeader, s.reportCopies)
@@ -33,8 +35,12 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 
 // LocateLeader is the leader.Locator of this coordinator.
 func (s *Service) LocateLeader(caller leader.Generation) (peer rpc.Peer, isSelf bool) {
-	s.node.ObserveGeneration(caller.ClusterID, caller.Number)
 	status := s.node.GetStatus()
+	// The caller may be left over from a history that a cold copy has undone, so it does not stop
+	// this coordinator. If it is in the roster, it goes down, and newGenerationCheck asks it.
+	if caller.ClusterID == status.ClusterID && caller.Number > status.Generation {
+		return rpc.Peer{}, false
+	}
 	return status.Leader, status.Role == consensus.Leader
 }
 
@@ -44,6 +50,13 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 	if registration.ClusterID != 0 && registration.ClusterID != clusterID {
 		return nil, errcode.New(errcode.Conflict, "the data directory of worker %q belongs to cluster %016x, but these coordinators are cluster %016x",
 			registration.Peer.Name, registration.ClusterID, clusterID)
+	}
+	if name := registration.Peer.Name; request.Generation > status.Generation {
+		if slices.ContainsFunc(s.GetRoster().Workers, func(worker snapshot.Worker) bool { return worker.Peer.Name == name }) {
+			s.node.ObserveGeneration(status.ClusterID, request.Generation)
+		}
+		return nil, errcode.New(errcode.CatalogUnavailable, "worker %q has joined generation %d, but these coordinators are generation %d; "+
+			"correct its --join, or if they were restored from a cold copy, empty its data directory", name, request.Generation, status.Generation)
 	}
 	if err := s.checkAddress(ctx, registration.Peer); err != nil {
 		return nil, err
@@ -84,7 +97,19 @@ func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportReque
 }
 
 func (s *Service) offerCopies(ctx context.Context, request *catalog.OfferRequest) (*[]snapshot.ExtentID, error) {
-	obsolete, err := proposeOnce[[]snapshot.ExtentID](ctx, s, 0, &state.OfferCopies{Request: *request})
+	command, err := readLocal(s, func(kv.Reader) (*state.OfferCopies, error) {
+		command := &state.OfferCopies{Request: *request}
+		for id, verification := range s.listCopyVerification() {
+			if verification != placement.Verified {
+				command.Unconfirmed = append(command.Unconfirmed, snapshot.WorkerID(id))
+			}
+		}
+		return command, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	obsolete, err := proposeOnce[[]snapshot.ExtentID](ctx, s, 0, command)
 	return &obsolete, err
 }
 

@@ -12,6 +12,8 @@ import (
 // It returns those that the worker must delete as a []snapshot.ExtentID. An extent that lost commands have opened is in neither group.
 type OfferCopies struct {
 	Request catalog.OfferRequest `cbor:"1,keyasint"`
+	// Unconfirmed lists the workers that have not compared their disks with the assignments of this leader.
+	Unconfirmed []snapshot.WorkerID `cbor:"2,keyasint,omitempty"`
 }
 
 func (c *OfferCopies) apply(tx *transaction) (any, error) {
@@ -22,20 +24,21 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 	var obsolete []snapshot.ExtentID
 	for _, id := range c.Request.Extents {
 		switch e := tx.extents[id]; {
-		case w.held[id] != nil || id >= tx.MinExtent:
-		case e == nil && tx.hasIssuedExtent(id), e != nil && tx.hasConfirmedCopies(e):
+		case w.held[id] != nil || id >= tx.NextExtent:
+		case e == nil && (id >= tx.MinExtent || tx.hasIssuedExtent(id)), e != nil && tx.hasConfirmedCopies(e, c.Unconfirmed):
 			obsolete = append(obsolete, id)
-		case e != nil && !e.IsOpen && !w.IsRemoved:
+		case e != nil && e.Totals.BatchCount > 0 && !w.IsRemoved:
+			tx.sealExtent(e)
 			tx.changeCopies(e, func() { e.Copies = append(e.Copies, extentCopy{Worker: w.ID, Generation: tx.Revision}) })
 		}
 	}
 	return obsolete, nil
 }
 
-// hasConfirmedCopies reports whether e needs no further copy. A worker that has not registered since a recovery may have deleted its own.
-func (m *Machine) hasConfirmedCopies(e *extent) bool {
-	isUnregistered := func(held extentCopy) bool { return m.workers[held.Worker].Incarnation == 0 }
-	return m.canRemoveCopies(e, nil, m.Revision) && !slices.ContainsFunc(e.Copies, isUnregistered)
+// hasConfirmedCopies reports whether e needs no further copy. An unconfirmed worker may have deleted its own on a command that the catalog has lost.
+func (m *Machine) hasConfirmedCopies(e *extent, unconfirmed []snapshot.WorkerID) bool {
+	isUnconfirmed := func(held extentCopy) bool { return slices.Contains(unconfirmed, held.Worker) }
+	return m.canRemoveCopies(e, nil, m.Revision) && !slices.ContainsFunc(e.Copies, isUnconfirmed)
 }
 
 // hasIssuedExtent reports whether a command that this catalog has applied opened the extent id, which is below MinExtent.
