@@ -5,4 +5,4 @@
 - **Cause:** A recovery protected every older extent ID, not only those that lost commands can have issued.
 - **Fix:** The catalog records which of those IDs it has issued, and tells a worker that [offers](recovery-ignored-moved-copies.md) a deleted one to remove it.
 - **Test:** `TestAfterARecoveryWorkersDeletePurgedExtentsAndKeepLostOnes`.
-- **Cost:** A recovery under an earlier release left no such record, so the unknown extents before it stay protected.
+- **Still open:** A recovery under an earlier release left no such record, so the unknown extents before it stay protected (`TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease`).
