@@ -672,12 +672,12 @@ The checker had two errors of its own. It expected a drop to succeed while anoth
 | Late requests | `error-code` and `table-contents`: a new table was dropped, a file that was loaded again was retracted, and a retracted load came back. |
 | Quarantine, and retraction of loads | `rejects`: they outlived their load. |
 | Zones | `condition`: tables were unreadable without one zone. |
-| A driver that is cut off | `condition`: 4 of 24 queries failed with `shard_unavailable`, in one of two runs. |
+| A driver that is cut off | `condition`: queries failed with `shard_unavailable` in 3 of 5 runs. Why the others missed it was not found, so `go test` injects it twice. |
 | TLS | None of its own. |
 
 | Run at 6323418 | Seeds | Faults | Acknowledged batches | Longest stall | Violations |
 |---|---|---|---|---|---|
-| The flags of `TestTableLifecyclesWithZonesAndTLS` | 1, 2, 5 | 15 | 7,486 | not compared | none |
+| `TestTableLifecyclesWithZonesAndTLS`, with each fault once | 1, 2, 5 | 15 | 7,486 | not compared | none |
 | Two zones and TLS; the seed's faults | 21 | 50 | 30,283 | 2.5 s | none |
 | Loop devices; the seed's faults, with 3 power losses | 22 | 50 | 19,642 | 2.2 s | none |
 
