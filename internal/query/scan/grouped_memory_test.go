@@ -37,7 +37,7 @@ func TestMoreThreadsDoNotMakeASearchExceedItsMemory(t *testing.T) {
 	clocktest.RunInBubble(t, func(t *testing.T) {
 		reservation := memory.NewBudget(10<<20).NewReservation(memory.Query, "the query")
 		// The cache has a budget of its own, which is too small to keep a partition.
-		input := Input{Slices: parts, Parallelism: threadCount, CacheMemory: memory.NewBudget(100<<10).NewReservation(memory.Query, "the cache")}
+		input := Input{Slices: parts, Parallelism: threadCount, CacheMemory: memory.NewBudget(1).NewReservation(memory.Query, "the cache")}
 		ctx := memory.WithReservation(t.Context(), reservation)
 		scan, err := NewGrouped(ctx, input, GroupedColumns{
 			GroupBy: []plan.GroupKey{{Column: parityColumn}}, Keys: []plan.GroupKey{{Column: uniqueColumn}, {Column: parityColumn}}, Weight: uniqueColumn,
