@@ -20,17 +20,9 @@ import (
 // exchangeAllGroups is computeRows for any number of groups. The driver receives only what the verifiers cannot reduce.
 func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []plan.Step, error) {
 	query := e.request.Query
-	split := query.SplitSteps()
-	rows, steps, err := e.exchangeSplit(ctx, split, query.Filter, nil)
-	if errcode.Get(err) == errcode.TooLarge && len(split.KeyIndexes) < len(query.GroupBy) {
-		// The groups that share the split's keys may be too many for one verifier. A hash of all keys divides them, and
-		// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
-		if split = query.SplitFilters(); !keyed.CanMergeOuter(split.Final[0].Group) && query.TopK == nil && split.RankLimit == 0 {
-			return nil, nil, err
-		}
-		e.releaseFailedAttempt(ctx)
-		rows, steps, err = e.exchangeSplit(ctx, split, query.Filter, nil)
-	}
+	rows, steps, err := e.trySplits(ctx, func(split plan.Split) ([][]value.Value, []plan.Step, error) {
+		return e.exchangeSplit(ctx, split, query.Filter, nil)
+	})
 	if errcode.Get(err) != errcode.TooLarge || !slices.ContainsFunc(query.Aggregates, isHolistic) {
 		return rows, steps, err
 	}
@@ -40,10 +32,28 @@ func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []p
 	if len(large) == 0 || searchErr != nil {
 		return nil, nil, cmp.Or(searchErr, err)
 	}
-	if rows, err = e.computeAggregates(ctx, restrictToGroups(query.Filter, query.GroupBy, large), nil); err != nil {
-		return nil, nil, err
+	return e.trySplits(ctx, func(split plan.Split) ([][]value.Value, []plan.Step, error) {
+		largeRows, err := e.computeAggregates(ctx, restrictToGroups(query.Filter, query.GroupBy, large), nil)
+		if err != nil {
+			return nil, nil, err
+		}
+		return e.exchangeSplit(ctx, split, excludeGroups(query.Filter, query.GroupBy, large), largeRows)
+	})
+}
+
+// trySplits calls exchange with the split that leaves the most steps to the verifiers, and with a hash of all keys if that does not fit the memory.
+func (e *execution) trySplits(ctx context.Context, exchange func(plan.Split) ([][]value.Value, []plan.Step, error)) ([][]value.Value, []plan.Step, error) {
+	query := e.request.Query
+	first, second := query.SplitSteps(), query.SplitFilters()
+	rows, steps, err := exchange(first)
+	// The groups that share the first split's keys may be too many for one verifier. A hash of all keys divides them, and
+	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.
+	dividesGroups := len(first.KeyIndexes) < len(query.GroupBy) && (keyed.CanMergeOuter(second.Final[0].Group) || query.TopK != nil)
+	if errcode.Get(err) != errcode.TooLarge || !dividesGroups && second.RankLimit == 0 {
+		return rows, steps, err
 	}
-	return e.exchangeSplit(ctx, split, excludeGroups(query.Filter, query.GroupBy, large), rows)
+	e.releaseFailedAttempt(ctx)
+	return exchange(second)
 }
 
 // listLargeGroups returns the keys of the groups with so many records that their values may exceed the memory of a verifier.

@@ -43,6 +43,8 @@ func TestADominantGroupNeedsNoMoreMemoryThanOthers(t *testing.T) {
 		"shuffled percentile":             {"SELECT ts, median(size) FROM t GROUP BY 1", MethodShuffle},
 		"ranking by another aggregate":    {text: "SELECT * FROM (SELECT ts, object, rank() OVER (PARTITION BY ts ORDER BY max(size) / 100) AS r FROM t GROUP BY 1, 2) s WHERE r BETWEEN 2 AND 9"},
 		"row at a position":               {text: "SELECT * FROM (SELECT ts, object, row_number() OVER (PARTITION BY ts ORDER BY count(*)) AS r FROM t GROUP BY 1, 2 HAVING min(size) > 9) s WHERE r = 5"},
+		"ranking without a partition":     {text: "SELECT * FROM (SELECT object, rank() OVER (ORDER BY avg(size)) AS r FROM t GROUP BY 1) s WHERE r <= 5"},
+		"first groups with ties":          {text: "SELECT object FROM t GROUP BY 1 ORDER BY max(size) / 100 DESC FETCH FIRST 3 ROWS WITH TIES"},
 		"mode without pruning":            {"SELECT mode(object), mode() WITHIN GROUP (ORDER BY size DESC) FROM t", MethodTPUT},
 		"ranking of several keys":         {text: "SELECT object, size, count(*) FROM t GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 100"},
 	} {
@@ -66,6 +68,9 @@ func TestSearchesComputeALargeGroupAmongTooManySmallOnes(t *testing.T) {
 	}), schema.KeyOrder)
 	cluster.checkQuery(t, "SELECT object, median(size), count(*) FROM t GROUP BY 1 ORDER BY count(DISTINCT size) DESC LIMIT 10")
 	cluster.checkQuery(t, "SELECT ts, sum(v), median(v), count(*) FROM (SELECT ts, object, median(size) AS v FROM t GROUP BY 1, 2) s GROUP BY 1")
+	const medians = " FROM (SELECT ts, object, median(size) AS v FROM t GROUP BY 1, 2) s"
+	cluster.checkQuery(t, "SELECT object, sum(v)"+medians+" GROUP BY 1 ORDER BY 1 LIMIT 3")
+	cluster.checkQuery(t, "SELECT object, ts, lag(v) OVER (PARTITION BY object ORDER BY ts)"+medians+" ORDER BY 1, 2 LIMIT 3")
 }
 
 func TestQueriesAreExactWithoutMemoryForTheirSelections(t *testing.T) {
