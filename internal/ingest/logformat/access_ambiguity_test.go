@@ -114,3 +114,11 @@ func TestOneRequestDoesNotQuarantineTheOthers(t *testing.T) {
 		require.GreaterOrEqual(t, result.Batch.RowCount, 2, first)
 	}
 }
+
+func TestOneRequestDoesNotDecideAnAmbiguousLayout(t *testing.T) {
+	const forwarded, unknown = "10.0.0.1 ::1 - -", "unknown ::1 - -"
+	for _, origins := range [][]string{{forwarded, unknown, forwarded}, {unknown, forwarded, forwarded}, {unknown, forwarded}} {
+		_, err := ParseBody([]byte(formatRecords(origins...)), Combined, requestsTable, Options{Quarantine: true})
+		require.ErrorContains(t, err, "could be the host, a proxy or the client", origins)
+	}
+}

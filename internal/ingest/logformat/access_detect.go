@@ -23,6 +23,8 @@ var (
 	virtualHostPattern = regexp.MustCompile(`^(?:\S+:\d{1,4}|[\w*.-]*[A-Za-z_][\w.-]*(?::\d+)?)$`)
 )
 
+var errAmbiguousOrigin = errors.New("its first field could be the host, a proxy or the client")
+
 // findFirstRecord returns the first line of head that is neither blank nor a comment, and its offset. It is nil if there is none.
 func findFirstRecord(head []byte, newline byte) (record []byte, offset int) {
 	for {
@@ -40,24 +42,43 @@ func findFirstRecord(head []byte, newline byte) (record []byte, offset int) {
 // layoutVoteCount is the number of records that decide the layout of a log whose bad records are quarantined.
 const layoutVoteCount = 32
 
-// voteOnLayout returns the layout of most of the first records, or nil if none has one. A client can make
-// its own line look like the other layout, and as the first line that would quarantine all others.
-func (p *Parser) voteOnLayout(head []byte) (winner *accessLayout) {
-	votes, recordCount := map[string]int{}, 0
-	for ; recordCount < layoutVoteCount; recordCount++ {
-		record, offset := findFirstRecord(head, p.newline)
-		if record == nil {
+// layoutVotes counts the records with one layout, or the ambiguous ones. record is the first of them.
+type layoutVotes struct {
+	record        []byte
+	offset, count int
+}
+
+// voteOnLayout returns the largest group of the first records. A client can make its own line look like another
+// layout. As the first line, that would quarantine all others, or decide how to read a log that is ambiguous.
+func (p *Parser) voteOnLayout(head []byte) (winner layoutVotes) {
+	const ambiguousFormat = ""
+	votesByFormat, recordCount := map[string]layoutVotes{}, 0
+	for offset := 0; recordCount < layoutVoteCount; recordCount++ {
+		record, distance := findFirstRecord(head[offset:], p.newline)
+		if offset += distance; record == nil {
 			break
 		}
-		if layout, err := detectLayout(p.envelope.removePrefix(record)); err == nil {
-			if votes[layout.source]++; winner == nil || votes[layout.source] > votes[winner.source] {
-				winner = layout
+		if layout, err := detectLayout(p.envelope.removePrefix(record)); err == nil || errors.Is(err, errAmbiguousOrigin) {
+			format := ambiguousFormat
+			if err == nil {
+				format = layout.source
+			}
+			votes := votesByFormat[format]
+			if votes.count++; votes.count == 1 {
+				votes.record, votes.offset = record, offset
+			}
+			if votesByFormat[format] = votes; votes.count > winner.count {
+				winner = votes
 			}
 		}
 		_, end := findLine(head[offset:], p.newline, true)
-		head = head[offset+end:]
+		offset += end
 	}
 	p.isProvisional = recordCount < layoutVoteCount
+	// The layout with a host also matches the ambiguous records, so it must not win a tie with them.
+	if ambiguous := votesByFormat[ambiguousFormat]; ambiguous.count == winner.count && votesByFormat[detectedFormat].count < winner.count {
+		return ambiguous
+	}
 	return winner
 }
 
@@ -105,7 +126,7 @@ func chooseFormat(origin string) (string, error) {
 	case isHost && hasIdent && user != "":
 		return detectedVirtualHostFormat, nil
 	case hasIdent && user != "":
-		return "", errors.New("its first field could be the host, a proxy or the client")
+		return "", errAmbiguousOrigin
 	}
 	return "", errors.New("the fields before the time are not `client - user` or `host client - user`")
 }

@@ -73,12 +73,12 @@ func (p *Parser) chooseLayout(head []byte) (*accessLayout, error) {
 	if p.options.layout != nil {
 		return p.options.layout, nil
 	}
+	record, offset := findFirstRecord(head, p.newline)
 	if p.options.Quarantine && p.options.Rules == CurrentRules {
-		if layout := p.voteOnLayout(head); layout != nil {
-			return layout, nil
+		if winner := p.voteOnLayout(head); winner.count > 0 {
+			record, offset = winner.record, winner.offset
 		}
 	}
-	record, offset := findFirstRecord(head, p.newline)
 	// A fragment of a line, which a truncation can leave, is a bad record in any layout and does not decide.
 	for p.options.Quarantine && record != nil && findRequestStart(record) < 0 && !accessLogSignPattern.Match(record) {
 		_, end := findLine(head[offset:], p.newline, true)
