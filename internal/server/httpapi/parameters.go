@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
@@ -34,7 +35,7 @@ func parseParameters(encoded json.RawMessage) (parameters []sql.Parameter, err e
 
 // unmarshalStrictly is json.Unmarshal, except that an unknown field and invalid UTF-8 are errors.
 func unmarshalStrictly(encoded []byte, target any) error {
-	if !utf8.Valid(encoded) {
+	if !utf8.Valid(encoded) || hasUnpairedSurrogate(encoded) {
 		return errors.New("it is not valid UTF-8")
 	}
 	decoder := json.NewDecoder(bytes.NewReader(encoded))
@@ -54,4 +55,24 @@ func containsNull(encoded []byte) bool {
 			return err == nil
 		}
 	}
+}
+
+var surrogatePattern = regexp.MustCompile(`(?i)^\\ud(?:([89ab]..\\ud[c-f]..)|[89a-f])`)
+
+// hasUnpairedSurrogate reports whether encoded has an escape that encoding/json would replace by U+FFFD.
+func hasUnpairedSurrogate(encoded []byte) bool {
+	for offset := 0; offset < len(encoded); offset++ {
+		if encoded[offset] != '\\' {
+			continue
+		}
+		switch match := surrogatePattern.FindSubmatch(encoded[offset:min(len(encoded), offset+len(`\ud83d\ude00`))]); {
+		case match == nil:
+			offset++
+		case match[1] == nil:
+			return true
+		default:
+			offset += len(match[0]) - 1
+		}
+	}
+	return false
 }
