@@ -51,7 +51,7 @@ func (s *session) countPreparedBytes() (byteCount int) {
 func (s *session) trimMemory(message pgproto3.FrontendMessage) {
 	var portalBytes, resultBytes int64
 	for _, open := range s.portals {
-		portalBytes += open.parameterBytes + sql.EstimateMemory(len(open.statement.text))
+		portalBytes += open.parameterBytes + open.estimateStatementBytes()
 		resultBytes += open.resultBytes
 	}
 	s.memory.results.Shrink(max(0, s.memory.results.GetBytes()-resultBytes))

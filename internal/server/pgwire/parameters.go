@@ -1,7 +1,6 @@
 package pgwire
 
 import (
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"strconv"
@@ -90,9 +89,25 @@ func estimateParameterMemory(types *pgtype.Map, oid uint32, format int16, data [
 	const copyCount, elementBytes, minBinaryElementBytes = 4, 256, 4
 	elementCount := 1
 	if parameter, _ := findParameterType(types, oid); parameter.IsArray && format != pgtype.BinaryFormatCode {
-		elementCount += bytes.Count(data, []byte(","))
+		elementCount += countArraySeparators(data)
 	} else if countOffset := 12; parameter.IsArray && len(data) >= countOffset+4 {
 		elementCount += min(int(binary.BigEndian.Uint32(data[countOffset:])), len(data)/minBinaryElementBytes)
 	}
 	return int64(copyCount*len(data) + elementBytes*elementCount)
+}
+
+// countArraySeparators counts the commas of an array's text that are neither quoted nor escaped.
+func countArraySeparators(text []byte) (separatorCount int) {
+	isQuoted := false
+	for offset := 0; offset < len(text); offset++ {
+		switch character := text[offset]; {
+		case character == '\\':
+			offset++
+		case character == '"':
+			isQuoted = !isQuoted
+		case character == ',' && !isQuoted:
+			separatorCount++
+		}
+	}
+	return separatorCount
 }

@@ -43,6 +43,12 @@ func (s *session) runPortal(ctx context.Context, portal *portal) error {
 		return newStateError(protocolViolation, "bind message has %d result formats, but the query has %d columns",
 			len(portal.formats), len(result.Columns))
 	}
+	switch portal.parsed.Statement.(type) { // From here on, only the kind of a query is needed.
+	case *sql.Select:
+		portal.parsed = sql.Parsed{Statement: &sql.Select{}}
+	case *sql.Explain:
+		portal.parsed = sql.Parsed{Statement: &sql.Explain{}}
+	}
 	portal.parameters, portal.parameterBytes = nil, 0
 	portal.resultBytes = s.memory.results.GetBytes() - reservedBytes
 	portal.result = &Result{Columns: result.Columns, Rows: result.Rows, commandTag: result.commandTag}
@@ -97,4 +103,12 @@ func (s *session) executePortal(ctx context.Context, portal *portal, maxRows int
 		s.backend.Send(&pgproto3.CommandComplete{CommandTag: []byte(tag)})
 	}
 	return nil
+}
+
+// estimateStatementBytes covers the text and, until runPortal has dropped it, the syntax tree.
+func (p *portal) estimateStatementBytes() int64 {
+	if p.result != nil && returnsRows(p.parsed.Statement) {
+		return int64(len(p.statement.text))
+	}
+	return sql.EstimateMemory(len(p.statement.text))
 }

@@ -77,6 +77,10 @@ func (s *session) runStatement(ctx context.Context, parsed sql.Parsed, parameter
 		clear(s.portals)
 		return &Result{}, nil
 	case *sql.DiscardAll:
+		if block.isExplicit || block.isMultiStatement {
+			const activeTransaction = "25001"
+			return nil, newStateError(activeTransaction, "DISCARD ALL cannot run inside a transaction block")
+		}
 		clear(s.statements)
 		clear(s.portals)
 		return &Result{}, s.applySet(&sql.Set{Name: "all", IsDefault: true})
