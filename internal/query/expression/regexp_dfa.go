@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// maxDFACacheBytes bounds the memory of a pattern's deterministic states, which can be exponentially many.
-	maxDFACacheBytes = 512 << 10
+	// These bound the memory of a pattern's deterministic states, which can be exponentially many.
+	// The bound grows with the NFA, because one text visits a state for each repetition of a count such as {1,255}.
+	minDFACacheBytes, maxDFACacheBytes, dfaCacheBytesPerNFAState = 512 << 10, 8 << 20, 4 << 10
 	// noCharacter is what lies beyond either end of a text, as in syntax.EmptyOpContext.
 	noCharacter rune = -1
 )
@@ -164,7 +165,7 @@ func (d *regexpDFA) computeSuccessor(state *dfaState, character rune) *dfaState 
 
 // findState completes key with nfaStates, and adds its state if that is new. A full cache is emptied first.
 func (d *regexpDFA) findState(nfaStates []nfaState, key dfaKey) *dfaState {
-	if d.nfa.cachedBytes > maxDFACacheBytes {
+	if d.nfa.cachedBytes > min(maxDFACacheBytes, max(minDFACacheBytes, dfaCacheBytesPerNFAState*len(d.nfa.edges))) {
 		for _, dfa := range d.nfa.dfas {
 			dfa.states = nil
 			clear(dfa.startStates[:])

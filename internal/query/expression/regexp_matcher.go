@@ -86,6 +86,14 @@ func (m *regexpMatcher) iterateMatches(text string, needsGroups bool) iter.Seq[[
 		if !strings.Contains(text, m.literal) {
 			return
 		}
+		if !m.searchDFA.isUnanchored { // The only possible start needs no backward scan.
+			if m.matchText(text) {
+				if m.completeMatch(text, 0, needsGroups); m.nfa.meter.err == nil {
+					yield(m.match)
+				}
+			}
+			return
+		}
 		m.isMatchStart = m.startDFA.markMatchStarts(m.isMatchStart, text, 0, len(text))
 		for offset := 0; ; offset = max(m.match[1], m.match[0]+1) {
 			distance := slices.Index(m.isMatchStart[offset:], true)
