@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -105,8 +106,17 @@ func canCallFail(node *Node) bool {
 	if node.IsCall("", And, Or, Case, Coalesce, placeholder) {
 		return false
 	}
-	if node.IsCall(Like, "~~*", "~", "~*", "date_trunc", "date_bin", "timezone", "extract") {
+	if node.IsCall(Like, "~~*", "~", "~*", "date_trunc", "date_bin", "timezone", "extract", "split_part",
+		"regexp_like", "regexp_count", "regexp_substr", "regexp_match", "regexp_split_to_array") ||
+		node.IsCall("substr", "substring") && (len(node.Operands) == 3 || node.Operands[1].Type == value.Text) {
 		return !hasValidConstantArguments(node)
+	}
+	if node.IsCall("replace", "translate") && node.Operands[1].IsConstant() && node.Operands[2].IsConstant() { // Only a text that grows can exceed the limit.
+		replacement := string(node.Operands[2].Constant.Key)
+		if node.IsCall("translate") {
+			return utf8.RuneCountInString(replacement) < len(replacement)
+		}
+		return len(replacement) > len(node.Operands[1].Constant.Key)
 	}
 	if node.IsCall("/", "%") && node.Type.IsInteger() && node.Operands[1].IsConstant() {
 		return node.Operands[1].Constant.Valid && node.Operands[1].Constant.Key.Int() <= 0

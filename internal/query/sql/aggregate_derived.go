@@ -115,6 +115,11 @@ func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step
 	if !slices.ContainsFunc(grouping.Calls, plan.Call.NeedsAllValues) || slices.ContainsFunc(grouping.Calls, needsRecords) {
 		return nil, nil
 	}
+	return b.splitGrouping(grouping)
+}
+
+// splitGrouping is splitDistinctCollection for any grouping without a call that needsRecords.
+func (b *binder) splitGrouping(grouping *plan.Grouping) (_ []plan.Step, cells []*expression.Node) {
 	inner, outer := &plan.Grouping{Keys: slices.Clone(grouping.Keys)}, &plan.Grouping{Calls: slices.Clone(grouping.Calls)}
 	addKey := func(key *expression.Node) *expression.Node {
 		if !slices.ContainsFunc(inner.Keys, key.Equal) {

@@ -32,6 +32,7 @@ func (g *grouping) resolveStandIns(key *expression.Node) *expression.Node {
 
 // separateKeys gives a stand-in to each select item that is a key, and that is constant or equal to an earlier such item.
 func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
+	s.separateCollatedKeys(items, keys)
 	outputIndexes := make([]int, len(keys))
 	for index, item := range items {
 		if outputIndexes[index] = s.findGroupOutput(item); outputIndexes[index] < 0 {
@@ -131,4 +132,45 @@ func areOperandsGrouped(node *expression.Node, terms []*expression.Node) bool {
 	return node.Input == 0 && !slices.ContainsFunc(node.Operands, func(operand *expression.Node) bool {
 		return !slices.ContainsFunc(terms, operand.Equal) && !areOperandsGrouped(operand, terms)
 	})
+}
+
+// listCollations returns hasCollation of node and of each of its descendants.
+func listCollations(node *syntaxNode) []bool {
+	return append(slices.Concat(mapSlice(node.operands, listCollations)...), node.hasCollation)
+}
+
+// separateCollatedKeys gives a stand-in to each key that differs from another one only by COLLATE.
+func (s *selection) separateCollatedKeys(items []*syntaxNode, keys []*expression.Node) {
+	values, written := slices.Clone(keys), mapSlice(items, func(item *syntaxNode) *syntaxNode {
+		if index := s.findGroupOutput(item); index >= 0 {
+			return s.outputItems[index]
+		}
+		return item
+	})
+	for keyIndex, item := range written {
+		collations, key, hasEqualKey := listCollations(item), keys[keyIndex], false
+		isSameKey := func(node *syntaxNode) bool {
+			return isSameSyntax(node, item) && slices.Equal(listCollations(node), collations)
+		}
+		for index, other := range written {
+			hasEqualKey = hasEqualKey || key.Equal(values[index]) && !isSameKey(other)
+		}
+		if !hasEqualKey || !slices.Contains(collations, true) {
+			continue
+		}
+		standIn := s.grouping.addStandIn(s.grouping.resolveStandIns(key))
+		for index, other := range written {
+			if isSameKey(other) && key.Equal(values[index]) {
+				keys[index] = standIn
+			}
+		}
+		for index, output := range s.outputItems {
+			if isSameKey(output) && key.Equal(s.resolveUnknown(s.outputs[index].node)) {
+				s.outputs[index].node = standIn
+			}
+		}
+		if slices.ContainsFunc(s.grouping.boundNodes, func(node *syntaxNode) bool { return isSameKey(node) && !slices.Contains(s.outputItems, node) }) {
+			s.Fail(newUnsupportedError("%s, a key of grouping sets that differs from another only by COLLATE, is supported only as a whole select item", item))
+		}
+	}
 }

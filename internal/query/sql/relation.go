@@ -92,6 +92,11 @@ func (r *relation) addProjection() {
 
 // listConjuncts returns the operands of nested ANDs, in order.
 func listConjuncts(condition *expression.Node) []*expression.Node {
+	if condition.IsCall(expression.Not) && condition.Operands[0].IsCall(expression.Or) && condition.CanFail() { // One operand may guard another.
+		return slices.Concat(mapSlice(condition.Operands[0].Operands, func(operand *expression.Node) []*expression.Node {
+			return listConjuncts(condition.WithOperands(operand))
+		})...)
+	}
 	if !condition.IsCall(expression.And) {
 		return []*expression.Node{condition}
 	}

@@ -67,8 +67,15 @@ func (t timeTrace) checkOrder(order []plan.SortKey) {
 }
 
 func (t timeTrace) traceGrouping(grouping *plan.Grouping) []timeOrigin {
+	// A key that is the time, or an admitted bucket of it, makes each group complete, however the other keys divide it.
+	hasTimeKey := slices.ContainsFunc(grouping.Keys, func(key *expression.Node) bool {
+		if _, isBucket := findInputBucket(key); isBucket {
+			key = key.Operands[1]
+		}
+		return findOrigin(key, t.origins) == instantOfTime
+	})
 	keyOrigins := mapSlice(grouping.Keys, func(key *expression.Node) timeOrigin {
-		if len(grouping.Calls) == 0 && key.Input > 0 { // DISTINCT only returns the timestamp.
+		if (hasTimeKey || len(grouping.Calls) == 0) && key.Input > 0 { // DISTINCT only returns the timestamp.
 			return t.traceInstant(key)
 		}
 		return t.traceKey(key)

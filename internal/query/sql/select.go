@@ -86,7 +86,7 @@ func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 		s.addMatchFilter(keys, func(call *expression.Node) bool {
 			return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
 		})
-		groups := s.expandKeys(s.source, &plan.Grouping{Keys: keys, Calls: s.grouping.calls}, s.rewrite)
+		groups := s.expandKeys(s.source, s.groupByArrays(keys), s.rewrite)
 		s.rewrite(s.addGrouping(s.source, groups.Keys, groups.Calls, ungroupedProblem))
 	}
 	s.addFilter(s.source, s.having)

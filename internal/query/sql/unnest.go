@@ -60,7 +60,13 @@ func (b *binder) addExpansion(r *relation, items []*expression.Node, rewrite fun
 		})
 	})
 	r.columns = columns
+	b.checkArrayInputs(*r, expansions)
 	arrays := b.computeRelation(r)
+	for index, expansion := range expansions {
+		if arrays.origins[index] != unrelatedToTime && !hasIndependentLength(expansion.Operands[0]) {
+			b.failExpired() // The length of the array selects rows, as a condition does.
+		}
+	}
 	*r = *arrays
 	r.rows = nil
 	for index := 0; index < len(arrays.rows) && b.Err == nil; index++ {
@@ -112,4 +118,35 @@ func (s *selection) expandOutputs() {
 
 func (s *selection) listSortItems() []*expression.Node {
 	return append(plan.Step{Sort: s.order}.ListExpressions(), s.distinctOn...)
+}
+
+// hasIndependentLength reports whether the length of array depends only on the lengths of its inputs, and on which of them are NULL.
+func hasIndependentLength(array *expression.Node) bool {
+	if array.IsCall(expression.Slice) {
+		return hasIndependentLength(array.Operands[0]) && array.Operands[1].IsConstant() && array.Operands[2].IsConstant()
+	}
+	if array.IsCall(expression.Case, expression.Coalesce, expression.IsNull, expression.Not) {
+		return !slices.ContainsFunc(array.Operands, func(operand *expression.Node) bool { return !hasIndependentLength(operand) })
+	}
+	return array.IsCall("", expression.Array)
+}
+
+// checkArrayInputs refuses an array that reads a cell which an earlier step has computed from a time of a partly expired table.
+func (b *binder) checkArrayInputs(r relation, expansions []*expression.Node) {
+	r.columns = nil
+	for _, expansion := range expansions {
+		if !expansion.Operands[0].IsCall(expression.Array) {
+			for _, input := range expansion.ListInputs() {
+				r.columns = append(r.columns, namedColumn{node: input})
+			}
+		}
+	}
+	if b.Retention.CompleteSince == nil || r.columns == nil || b.isDryRun {
+		return
+	}
+	probe := *b
+	probe.isDryRun = true
+	if _, origins := probe.materialize(&r); slices.Contains(origins, computedFromTime) {
+		b.failExpired()
+	}
 }
