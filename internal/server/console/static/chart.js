@@ -17,7 +17,7 @@ function createShape(tag, attributes, ...children) {
 
 // renderTimeChart draws points of {time, label, series, text}, where time is in milliseconds and text is the
 // exact value. It returns false, and draws nothing, if they are too few or too many for a chart.
-export function renderTimeChart(points) {
+export function renderTimeChart(points, sql) {
   const times = [...new Set(points.map((point) => point.time))].sort((a, b) => a - b);
   const series = [...new Set(points.map((point) => point.series))];
   const isDrawable = times.length > 1 && points.length <= MAX_BARS && series.length <= MAX_SERIES;
@@ -27,7 +27,9 @@ export function renderTimeChart(points) {
   }
   const labels = new Map(points.map((point) => [point.time, point.label]));
   const findLabel = (time) => labels.get(time);
-  const slots = new Map(listIntervalIndexes(times, times.map(findLabel)).map((slot, index) => [times[index], slot]));
+  const { indexes, assumedLength } = listIntervalIndexes(times, times.map(findLabel), sql);
+  const assumption = assumedLength ? `, assuming ${assumedLength} each` : "";
+  const slots = new Map(indexes.map((slot, index) => [times[index], slot]));
   const slotCount = slots.get(times.at(-1)) + 1;
 
   const getHeight = (point) => (Number.isFinite(Number(point.text)) ? Number(point.text) : 0);
@@ -47,7 +49,7 @@ export function renderTimeChart(points) {
     createElement("div", "axis", createElement("span", "", formatCount(high)), ...legend),
     createShape("svg", { viewBox: `0 0 ${viewWidth} 100`, preserveAspectRatio: "none", role: "img" }, ...points.map(createBar)),
     createElement("div", "axis", ...[
-      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals are empty` : "", findLabel(times.at(-1)),
+      findLabel(times[0]), emptyCount ? `${formatCount(emptyCount)} of ${formatCount(slotCount)} intervals are empty${assumption}` : "", findLabel(times.at(-1)),
     ].map((text) => createElement("span", "", text))),
   );
   return true;

@@ -1,4 +1,4 @@
-// Infers the intervals of a result by time. The distances between its rows do not tell them, since most may be empty.
+// Finds the intervals of a result by time: those that its statement names, or else an assumption from its rows.
 
 // CLOCK_UNITS has the lengths of the usual intervals below a day, in milliseconds.
 const CLOCK_UNITS = [3600000, 300000, 60000, 1000, 1];
@@ -7,25 +7,56 @@ const DAY_MS = 86400000;
 // parseLocalTime returns the clock time of a label of localizeRows, as if its zone were UTC.
 const parseLocalTime = (label) => new Date(`${label.slice(0, 10)}T${label.match(/ ([\d:.]+)/)?.[1] ?? "00:00"}Z`);
 
-// countUnits returns each time in the longest unit of which all are multiples.
+const UNIT_MS = { week: 7 * DAY_MS, day: DAY_MS, hour: 3600000, minute: 60000, second: 1000, millisecond: 1 };
+const UNIT_MONTHS = { year: 12, quarter: 3, month: 1 };
+const BUCKET_PATTERN = /\bdate_(?:trunc|bin)\s*\(\s*(?:(?:interval\s*)?'\s*(\d*)\s*([a-z]+?)s?\s*'(?:::interval)?\s*,)?/g;
+
+const countMonths = (time) => 12 * time.getUTCFullYear() + time.getUTCMonth();
+
+function formatLength(length, units) {
+  const [name, unit] = Object.entries(units).find(([, candidate]) => length % candidate === 0);
+  return `${length / unit} ${name}${length === unit ? "" : "s"}`;
+}
+
+// findBucketIndexes returns the indexes of times by the time bucket of sql, or null unless there is exactly one and all times fit it.
+function findBucketIndexes(times, labels, sql) {
+  const buckets = [...sql.toLowerCase().matchAll(BUCKET_PATTERN)].map(([, count, unit]) => [Number(count || 1), unit]);
+  if (new Set(buckets.map(String)).size !== 1) {
+    return null;
+  }
+  const [count, unit] = buckets[0];
+  const localTimes = labels.map(parseLocalTime);
+  const divideOffsets = (positions, length) => positions.map((position) => (position - positions[0]) / (count * length));
+  const isValid = (indexes) => indexes.every(Number.isInteger) && new Set(indexes).size === indexes.length;
+  // A clock change shifts the buckets of date_trunc in UTC, and those of date_bin in local time.
+  return [divideOffsets(times, UNIT_MS[unit]), divideOffsets(localTimes, UNIT_MS[unit]), divideOffsets(localTimes.map(countMonths), UNIT_MONTHS[unit])].find(isValid) ?? null;
+}
+
+// countUnits returns each time in the longest unit of which all are multiples, and a function that formats a number of those units.
 function countUnits(times, labels) {
   const localTimes = labels.map(parseLocalTime);
   const isAligned = (unit) => localTimes.every((time) => time % unit === 0);
   if (!isAligned(DAY_MS)) {
     const unit = CLOCK_UNITS.find((length) => isAligned(length) && times.every((time) => (time - times[0]) % length === 0)) ?? 1;
-    return times.map((time) => (time - times[0]) / unit);
+    return [times.map((time) => (time - times[0]) / unit), (count) => formatLength(count * unit, UNIT_MS)];
   }
   const hasMonths = localTimes.every((time) => time.getUTCDate() === 1);
-  return localTimes.map((time) => (hasMonths ? 12 * time.getUTCFullYear() + time.getUTCMonth() : time / DAY_MS));
+  return [localTimes.map((time) => (hasMonths ? countMonths(time) : time / DAY_MS)), (count) => (hasMonths ? formatLength(count, UNIT_MONTHS) : formatLength(count * DAY_MS, UNIT_MS))];
 }
 
 // listIntervalIndexes returns the index of the interval of each of the ascending times, from 0 on.
-export function listIntervalIndexes(times, labels) {
-  const units = countUnits(times, labels);
+// assumedLength describes the intervals if sql does not name them.
+export function listIntervalIndexes(times, labels, sql) {
+  const indexes = findBucketIndexes(times, labels, sql);
+  if (indexes) {
+    return { indexes };
+  }
+  const [units, formatUnits] = countUnits(times, labels);
   const distances = units.slice(1).map((unit, index) => unit - units[index]);
   // Intervals such as weeks show in that most rows have the shortest distance, and the others a multiple of it.
   const shortest = Math.min(...distances);
   const isRegular = distances.every((distance) => distance % shortest === 0) &&
     distances.filter((distance) => distance === shortest).length > Math.max(1, distances.length / 2);
-  return units.map((unit) => (unit - units[0]) / (isRegular ? shortest : 1));
+  const length = isRegular ? shortest : 1;
+  return { indexes: units.map((unit) => (unit - units[0]) / length), assumedLength: formatUnits(length) };
 }

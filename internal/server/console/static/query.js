@@ -15,11 +15,18 @@ let shownError = null;
 let answeredForm = null;
 // linkedSQL is the statement with which a link or a receipt has set the snapshot, or null if the user has chosen that.
 let linkedSQL = null;
+// linkedZone has the statement with which a link or a receipt has set the time zone, and the user's own zone. It is null if the user has chosen the zone.
+let linkedZone = null;
+// A click on a receipt cancels the running request if isReadOnly, and otherwise waits for its outcome. Until then, hasPendingLocation is set.
+let isReadOnly = false;
+let hasPendingLocation = false;
 
 const readForm = () => Object.fromEntries(Object.entries(FIELD_IDS).map(([name, id]) => [name, getElement(id).value]));
 
 function fillForm(request) {
   const defaults = { sql: "", time_zone: Intl.DateTimeFormat().resolvedOptions().timeZone, snapshot: "" };
+  const ownZone = linkedZone?.ownZone ?? (getElement("time-zone").value || defaults.time_zone);
+  linkedZone = request.linked_zone === undefined && request.sql ? { sql: request.sql.replace(/\r\n?/g, "\n"), ownZone } : request.linked_zone ?? null;
   for (const [name, id] of Object.entries(FIELD_IDS)) {
     getElement(id).value = request[name] ?? defaults[name];
   }
@@ -30,13 +37,17 @@ function markOutdatedAnswer() {
   setOutdatedStatement(answeredForm && JSON.stringify(answeredForm) !== JSON.stringify(readForm()) ? answeredForm.sql : null);
 }
 
-// storeForm keeps the form across a reload. A snapshot that came with another statement is dropped first.
+// storeForm keeps the form across a reload. A snapshot or a time zone that came with another statement is dropped first.
 function storeForm() {
   if (linkedSQL !== null && linkedSQL !== getElement("sql").value) {
     getElement("snapshot").value = "";
     linkedSQL = null;
   }
-  saveDraft({ ...readForm(), linked_sql: linkedSQL });
+  if (linkedZone && linkedZone.sql !== getElement("sql").value) {
+    getElement("time-zone").value = linkedZone.ownZone;
+    linkedZone = null;
+  }
+  saveDraft({ ...readForm(), linked_sql: linkedSQL, linked_zone: linkedZone });
   history.replaceState(null, "", location.pathname);
 }
 
@@ -81,6 +92,13 @@ async function runExclusively(action) {
     clearInterval(timer);
     setController(null);
   }
+  // The error of a change must stay visible.
+  if (hasPendingLocation && (isReadOnly || !shownError)) {
+    openLocation();
+  } else if (hasPendingLocation) {
+    storeForm();
+  }
+  hasPendingLocation = false;
 }
 
 async function sendStatement(request, signal) {
@@ -92,7 +110,7 @@ async function sendStatement(request, signal) {
   } catch (error) {
     if (!error.isRefusal && !QUERY_PATTERN.test(request.sql)) {
       const cause = signal.aborted ? "You stopped waiting." : error.message;
-      throw new Error(`Outcome unknown: the statement may have taken effect, or may still do so. Check the tables. ${cause}`);
+      throw new Error(`Outcome unknown: the statement may have taken effect, or may still do so. Check the tables. ${cause}`, { cause: error });
     }
     throw error;
   }
@@ -114,6 +132,7 @@ function runStatement(isConfirmed) {
     return;
   }
   answeredForm = readForm();
+  isReadOnly = QUERY_PATTERN.test(request.sql);
   runExclusively((signal) => sendStatement(request, signal));
 }
 
@@ -124,7 +143,13 @@ export function openLocation() {
     fillForm(parameters.sql ? parameters : loadDraft());
     hideResult();
     showQueryError(null);
-  } else if (!runningQuery) {
+  } else if (runningQuery) {
+    hasPendingLocation = true;
+    if (isReadOnly) {
+      runningQuery.abort();
+    }
+  } else {
+    isReadOnly = true;
     runExclusively(async (signal) => {
       const receipt = await callAPI(`/v1/receipts/${encodeURIComponent(parameters.receipt)}`, { signal });
       fillForm(receipt);
@@ -152,6 +177,8 @@ export function startQueryForm() {
   form.addEventListener("input", (event) => {
     if (event.target.id === FIELD_IDS.snapshot) {
       linkedSQL = null;
+    } else if (event.target.id === FIELD_IDS.time_zone) {
+      linkedZone = null;
     }
     storeForm();
     markOutdatedAnswer();

@@ -46,7 +46,7 @@ export function renderResponse(request, response) {
     ["Receipt", receipt && createLink(receipt, { receipt })],
     ...describeSnapshot(response, request),
   ]);
-  renderAnswer(response, request.time_zone);
+  renderAnswer(response, request);
   renderRounds(stats.round_details ?? []);
 }
 
@@ -60,13 +60,13 @@ export function renderReceipt(receipt) {
     ["Digest", receipt.answer_digest],
     ...describeSnapshot(receipt, receipt),
   ]);
-  renderAnswer(receipt, receipt.time_zone, isPartial);
+  renderAnswer(receipt, receipt, isPartial);
 }
 
-function renderAnswer({ columns, rows }, timeZone, isPartial = false) {
+function renderAnswer({ columns, rows }, { sql, time_zone: timeZone }, isPartial = false) {
   shown = {
     columns: columns.map((column) => ({ ...column, isNumber: NUMBER_TYPES.includes(column.type) })),
-    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0, isPartial,
+    rows, displayedRows: localizeRows(columns, rows, timeZone), firstRow: 0, isPartial, sql,
   };
   setOutdatedStatement(null);
   // A number that keeps the name of a stored column, or is a mode, identifies something, as a status code does. Any other is a quantity.
@@ -96,7 +96,7 @@ function renderPage() {
   const rows = displayedRows.slice(firstRow, firstRow + PAGE_ROWS);
   // Only the lengths of bars pass through floating point; the cells keep the exact text.
   const valueIndex = Number(getElement("chart-column").value);
-  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex)) && valueIndex >= 0 && rows.length > 1;
+  const hasRowBars = !renderTimeChart(listTimePoints(valueIndex), shown.sql) && valueIndex >= 0 && rows.length > 1;
   renderTable(getElement("result-table"), columns, rows, hasRowBars ? rows.map((row) => Number(row[valueIndex])) : undefined);
   getElement("result-table").parentElement.scrollTo(0, 0);
   const range = rows.length < displayedRows.length ? `${formatCount(firstRow + 1)} to ${formatCount(firstRow + rows.length)} of ` : "";

@@ -1,0 +1,49 @@
+package console_test
+
+import (
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestChartHasTheIntervalsOfItsStatement(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	for key, expected := range map[string]string{
+		"date_trunc('week', t)":                            "1 of 3 intervals are empty",
+		"date_bin('12 hours', t, '2015-01-01')":            "27 of 29 intervals are empty",
+		"date_bin(interval '30 minutes', t, '2015-01-01')": "671 of 673 intervals are empty",
+		"t": "13 of 15 intervals are empty, assuming 1 day each",
+	} {
+		s.submitQuery("SELECT " + key + ", 1 AS n FROM unnest('{2015-05-04,2015-05-18}'::timestamptz[]) t")
+		assert.Contains(t, s.listProperty("#time-chart span", "textContent"), expected)
+	}
+}
+
+func TestLinkLendsNoTimeZone(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.submitQuery(countSQL)
+	_, err := chromedp.Run(s.ctx, chromedp.Evaluate[string](`location.hash = "sql=SELECT+1&time_zone=Europe/Paris"`))
+	require.NoError(t, err)
+	s.waitForValue("#time-zone", "Europe/Paris")
+	s.submitQuery(countSQL)
+	require.Equal(t, []string{"Asia/Tokyo"}, s.listProperty("#time-zone", "value"))
+}
+
+func TestReceiptOpensWhileAQueryRuns(t *testing.T) {
+	t.Parallel()
+	s := startSession(t)
+	s.submitQuery(countSQL)
+	_, err := chromedp.Run(s.ctx, chromedp.Evaluate[bool](`{
+		const sendRequest = fetch;
+		window.fetch = (path, options) => path !== "/v1/query" ? sendRequest(path, options) :
+			new Promise((_, reject) => (options.signal.onabort = () => reject(options.signal.reason)));
+		true }`))
+	require.NoError(t, err)
+	s.startQuery(urlsSQL)
+	s.click("#history a:last-child")
+	s.waitForText("#result-summary", "Digest")
+}

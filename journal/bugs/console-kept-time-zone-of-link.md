@@ -1,0 +1,8 @@
+# The console kept a link's time zone, and ignored a receipt during a query
+
+- **Found by:** A model tester of SQL, the PostgreSQL port and the console.
+- **Symptom:** Later statements ran in the zone of the link.
+- **Cause:** Only the snapshot was tied to the linked statement, and a click during a request was dropped.
+- **Fix:** An edit restores the user's zone. A receipt cancels a running query, and waits for a running change.
+- **Test:** `TestLinkLendsNoTimeZone`, `TestReceiptOpensWhileAQueryRuns`
+- **Costs:** None.
