@@ -63,9 +63,11 @@ func (p *pool) maybeGrantLocked(r *Reservation, byteCount int64, isQueued bool) 
 
 // request is requestLocked, but first evicts the optional memory of the class if that is in the way.
 func (p *pool) request(r *Reservation, byteCount int64) (mayWait bool, err error) {
-	p.mu.Lock()
-	mayWait, err = p.requestLocked(r, byteCount)
-	p.mu.Unlock()
+	func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		mayWait, err = p.requestLocked(r, byteCount)
+	}()
 	evict := p.evictCaches.Load()
 	if evict == nil || !mayWait {
 		return mayWait, err

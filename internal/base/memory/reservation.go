@@ -70,9 +70,11 @@ func (r *Reservation) waitForBytes(ctx context.Context, byteCount int64) error {
 	if caller := getOutermostSibling(ctx); caller != nil && caller.owner == r.owner {
 		w.caller = caller
 	}
-	p.mu.Lock()
-	p.enqueueLocked(w)
-	p.mu.Unlock()
+	func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.enqueueLocked(w)
+	}()
 	select {
 	case err := <-w.outcome:
 		return err

@@ -172,10 +172,12 @@ func (t *admissionTicket) reclassifyAsHeavy() {
 // waitForStart returns when the query may run, which it does until finish. Its error says what the query has waited for.
 func (t *admissionTicket) waitForStart(ctx context.Context) error {
 	a, arrivalTime := t.admission, time.Now()
-	a.mu.Lock()
-	t.started, a.waiting = make(chan struct{}), append(a.waiting, t)
-	a.startQueriesLocked()
-	a.mu.Unlock()
+	func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		t.started, a.waiting = make(chan struct{}), append(a.waiting, t)
+		a.startQueriesLocked()
+	}()
 	select {
 	case <-t.started:
 	case <-ctx.Done():

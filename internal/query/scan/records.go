@@ -46,9 +46,7 @@ func SelectRecords(ctx context.Context, input Input, request *plan.Records) (_ *
 	var mutex sync.Mutex
 	return list, cpu.ForEach(ctx, len(selections), input.Parallelism, func(index int) (err error) {
 		defer segment.RecoverReadError(&err)
-		cpu.Lock(ctx, &mutex)
-		last := list.FindLast()
-		mutex.Unlock()
+		last := cpu.CallLocked(ctx, &mutex, list.FindLast)
 		selected, release := selections[index].loadRows(ctx, &input)
 		defer release()
 		sorter := newRecordSorter(selected, list.Order)

@@ -129,10 +129,10 @@ func (p *totalsPart) hasFrequentMatch() bool {
 
 // unlock also settles what the call has left in the parts.
 func (t *Totals) unlock() {
+	defer t.mu.Unlock()
 	for _, part := range t.parts {
 		part.settleKeys()
 	}
-	t.mu.Unlock()
 }
 
 func (t *Totals) getMaxLeaderCount() int { return int(min(t.layout.maxBytes/8/leaderBytes, 1<<20)) }

@@ -134,9 +134,11 @@ func (s *scannedValues) fillHistograms(ctx context.Context, histograms []*histog
 			for position, each := range histograms {
 				codes, belowCount := each.extractCodes(&page, masks, buffer[:cap(buffer)], isDense[position])
 				isDense[position] = len(codes) > len(masks)*bitpack.BlockSize/100
-				countsMutex.Lock()
-				each.addCodes(codes, belowCount)
-				countsMutex.Unlock()
+				func() {
+					countsMutex.Lock()
+					defer countsMutex.Unlock()
+					each.addCodes(codes, belowCount)
+				}()
 			}
 		}
 	})

@@ -121,10 +121,13 @@ func appendPadded(buffer, data []byte) []byte {
 
 // writeBlocks writes run, which holds blocks of the given sizes, and completes their references.
 func (w *Writer) writeBlocks(run []byte, blocks []blockReference) {
-	w.mu.Lock()
-	offset := w.offset
-	w.writeLocked(run)
-	w.mu.Unlock()
+	var offset int64
+	func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		offset = w.offset
+		w.writeLocked(run)
+	}()
 	for index := range blocks {
 		block := &blocks[index]
 		block.offset, block.checksum = offset, computeBlockChecksum(w.fileID, offset, run[:block.getPaddedSize()])

@@ -140,17 +140,21 @@ func findFailure(tasks []*task) error {
 
 // retainIndexedParts returns nil if some batches of span have no part yet.
 func (r *replica) retainIndexedParts(span snapshot.Span) ([]*part, error) {
-	r.mu.Lock()
-	end, missingCount := r.end, r.countMissing(span)
 	var parts []*part
-	if span.End <= end {
-		r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
-	}
-	if len(listGaps(r.parts, span)) == 0 {
-		parts = findParts(r.parts, span)
-		retainParts(parts)
-	}
-	r.mu.Unlock()
+	var end snapshot.Sequence
+	var missingCount int
+	func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		end, missingCount = r.end, r.countMissing(span)
+		if span.End <= end {
+			r.committedEnd, r.lastRead = max(r.committedEnd, span.End), time.Now()
+		}
+		if len(listGaps(r.parts, span)) == 0 {
+			parts = findParts(r.parts, span)
+			retainParts(parts)
+		}
+	}()
 	switch {
 	case end < span.End:
 		return nil, errcode.New(errcode.ShardUnavailable, "copy of extent %d has %d batches, expected at least %d", r.extent, end, span.End)

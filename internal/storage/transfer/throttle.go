@@ -69,10 +69,12 @@ func (t *Throttle) adjustWindow(latency time.Duration, isYielding bool) {
 
 func (t *Throttle) acquireSlot(ctx context.Context) error {
 	granted := make(chan struct{})
-	t.mu.Lock()
-	t.waiters = append(t.waiters, granted)
-	t.grantSlotsLocked()
-	t.mu.Unlock()
+	func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.waiters = append(t.waiters, granted)
+		t.grantSlotsLocked()
+	}()
 	select {
 	case <-granted:
 		return nil

@@ -1,0 +1,16 @@
+package scan
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPanicReleasesTheLockOfTotals(t *testing.T) {
+	var totals Totals
+	totals.parts = slices.Grow(totals.parts, 1)[:1] // Settling a nil part panics.
+	totals.mu.Lock()
+	require.Panics(t, totals.unlock)
+	require.True(t, totals.mu.TryLock())
+}
