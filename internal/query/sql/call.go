@@ -40,7 +40,7 @@ func (s *scope) bindCall(node *syntaxNode) *expression.Node {
 	case node.isCall(expression.Array) && len(node.operands) == 0:
 		return expression.NewConstant(expression.Unknown, value.NewText("{}"))
 	}
-	arguments := mapSlice(node.operands, s.bindExpression)
+	arguments := s.bindArguments(node)
 	if s.WidensLiterals && node.isCall("+", "-", "*", "/") && len(arguments) == 2 && arguments[0].Type == value.Integer && arguments[1].Type == value.Integer {
 		if narrow := s.Call(node.name, arguments...); narrow.IsConstant() || len(narrow.ListInputs()) > 0 {
 			return narrow
@@ -120,4 +120,22 @@ func (b *binder) bindSessionFunction(name string) *expression.Node {
 		return expression.NewText("public")
 	}
 	return nil
+}
+
+// bindArguments binds the operands of a call. As in PostgreSQL, a subquery that a constant condition of CASE excludes does not run.
+func (s *scope) bindArguments(node *syntaxNode) (arguments []*expression.Node) {
+	if !node.isCall(expression.Case) {
+		return mapSlice(node.operands, s.bindExpression)
+	}
+	wasUnreachable := s.isUnreachable
+	isDecided := wasUnreachable
+	for index, operand := range node.operands {
+		bound := s.bindExpression(operand)
+		isConstantCondition := index%2 == 0 && bound.IsConstant() && bound.Type == value.Boolean
+		isTrue := bound.Equal(expression.NewBoolean(true))
+		arguments, s.isUnreachable = append(arguments, bound), isDecided || isConstantCondition && !isTrue
+		isDecided = isDecided || isConstantCondition && isTrue
+	}
+	s.isUnreachable = wasUnreachable
+	return arguments
 }

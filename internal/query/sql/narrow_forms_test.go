@@ -49,3 +49,11 @@ func TestGroupsOfArrayElementsNeedNoSingleRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.NotContains(t, strings.Join(bound.DescribePlans(testTable), "\n"), "Records:")
 }
+
+func TestQuotientIsRankedWhereRoundingKeepsTheOrder(t *testing.T) {
+	assertRows(t, "SELECT max((size + 109999999999999900) / 1e9) FROM t", "110000000.00000000")
+}
+
+func TestSubqueryOfAnUnreachableBranchDoesNotRun(t *testing.T) {
+	assertRows(t, "SELECT CASE WHEN false THEN (SELECT size FROM t) WHEN (SELECT count(*) FROM t) > 1 THEN (SELECT 7) ELSE (SELECT 1 / (min(size) - 1) FROM t) END", "7")
+}

@@ -21,6 +21,8 @@ type scope struct {
 	matches *matchCalls
 	// readsSourceColumn and readsOuterColumn tell where the columns that were bound so far are from.
 	readsSourceColumn, readsOuterColumn bool
+	// isUnreachable is set in a part of CASE that a constant condition excludes.
+	isUnreachable bool
 }
 
 func (s *scope) bindCondition(node *syntaxNode) *expression.Node {

@@ -75,6 +75,8 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 	probe.isDryRun = true
 	result := probe.evaluateSubquery(node)
 	switch {
+	case s.isUnreachable && len(references) == 0:
+		return expression.NewNull(result.Type)
 	case s.Err != nil || s.isDryRun && len(references) == 0:
 		return result
 	case len(references) == 0:
