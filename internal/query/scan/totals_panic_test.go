@@ -8,7 +8,7 @@ import (
 )
 
 func TestPanicReleasesTheLockOfTotals(t *testing.T) {
-	var totals Totals
+	totals := Totals{totalsState: new(totalsState)}
 	totals.parts = slices.Grow(totals.parts, 1)[:1] // Settling a nil part panics.
 	totals.mu.Lock()
 	require.Panics(t, totals.unlock)
