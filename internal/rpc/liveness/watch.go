@@ -39,6 +39,8 @@ const (
 	writeFailureTimeout = 750 * time.Millisecond
 	// pingTimeout ends a ping that may be stuck on a broken connection.
 	pingTimeout = 10 * time.Second
+	// A peer that sends minProgressBytes of other replies is not silent: the answer to its ping is queued behind them.
+	minProgressBytes = 16 << 10
 
 	// DefaultInterval is the first interval between pings. It grows to a quarter of the watch's age, up to maxInterval.
 	DefaultInterval = 250 * time.Millisecond
@@ -113,9 +115,12 @@ func (w *Watch) setState(state State) {
 // A late ping is not abandoned, because its answer is the proof that the peer is merely busy.
 func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 	sendTime, answers := time.Now(), make(chan pingResult, 1)
+	receivedBytes := w.detector.getReceivedBytes(w.peer)
+	var isRefused atomic.Bool
 	go func() {
 		result := w.detector.sendPing(ctx, w.peer, pingTimeout)
 		for result.err != nil && clock.Sleep(ctx, DefaultInterval) == nil {
+			isRefused.Store(errcode.Get(result.err) == errcode.DiskUnavailable)
 			result = w.detector.sendPing(ctx, w.peer, pingTimeout)
 		}
 		answers <- result
@@ -125,6 +130,9 @@ func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 		case result := <-answers:
 			return result
 		case <-time.After(delay):
+		}
+		if current := w.detector.getReceivedBytes(w.peer); current >= receivedBytes+minProgressBytes && !isRefused.Load() {
+			sendTime, receivedBytes = time.Now(), current
 		}
 		// The timeout is computed anew, since other peers may have answered meanwhile.
 		switch overdue := time.Since(sendTime) - w.computeSilenceTimeout(sendTime); {
