@@ -32,7 +32,7 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.Sealed}
 	}
-	if tx.CheckDefinition(e.Table, group.Definition) != nil {
+	if tx.CheckDefinition(e.Table, group.Definition) != nil || tx.hasDroppedRejects(group) {
 		tx.sealExtent(e)
 		return &catalog.CommitReply{Status: catalog.StaleDefinition}
 	}

@@ -24,6 +24,7 @@ type identityCheck struct {
 	// pending holds the records of the New batches, on top of the store.
 	pending kv.Overlay
 	extents map[snapshot.ExtentID]*extent
+	tables  map[schema.TableID]*table
 	table   schema.TableID
 	group   *catalog.Group
 	now     int64
@@ -41,7 +42,7 @@ type identityCheck struct {
 
 func (m *Machine) newIdentityCheck(store kv.Reader, table schema.TableID, group *catalog.Group, now int64) *identityCheck {
 	return &identityCheck{
-		pending: kv.Overlay{Base: store}, extents: m.extents, table: table, group: group,
+		pending: kv.Overlay{Base: store}, extents: m.extents, tables: m.tables, table: table, group: group,
 		now: now, recordTime: now, lifetimeClock: m.getLifetimeClock(now), version: formatVersion,
 	}
 }

@@ -17,13 +17,13 @@ func (c *identityCheck) addRejects(batch *catalog.BatchSummary, id catalog.Batch
 	return catalog.IdentityCheckResult{Outcome: catalog.New}
 }
 
-// hasHiddenRejects reports whether next.Rejects is zero, or a hidden batch of rejects of the same load.
+// hasHiddenRejects reports whether next.Rejects is zero, or a hidden batch of rejects of the same load in a table that is not dropped.
 func (c *identityCheck) hasHiddenRejects(next *catalog.LoadRange) bool {
 	if next.Rejects == (catalog.BatchID{}) {
 		return true
 	}
 	e, rejectsID := c.extents[next.Rejects.Extent], catalog.GetRejectsLoadID(c.table, next.ID)
-	return e != nil && slices.ContainsFunc(e.HiddenBatches, func(hidden hiddenBatch) bool {
+	return e != nil && !c.tables[e.Table].IsDropped && slices.ContainsFunc(e.HiddenBatches, func(hidden hiddenBatch) bool {
 		return hidden.Sequence == next.Rejects.Sequence && hidden.Load == rejectsID && hidden.RevealedAt == 0
 	})
 }
@@ -57,4 +57,16 @@ func (c *identityCheck) attachBatchRejects(id, rejects catalog.BatchID) {
 		c.pending.Put(newBatchRejectsKey(id), wire.Marshal(rejects))
 		c.visibilityChanges = append(c.visibilityChanges, visibilityChange{earlyRange{Batch: rejects}, batchRevealed})
 	}
+}
+
+// hasDroppedRejects reports whether a batch of group that belongs to no load names rejects in a dropped table.
+// Its worker must repeat the attempt, as for a stale definition, and thereby stores them in a new table.
+func (m *Machine) hasDroppedRejects(group *catalog.Group) bool {
+	return slices.ContainsFunc(group.Batches, func(batch catalog.BatchSummary) bool {
+		if batch.Identity.Rejects == (catalog.BatchID{}) {
+			return false
+		}
+		e := m.extents[batch.Identity.Rejects.Extent]
+		return e == nil || m.tables[e.Table].IsDropped
+	})
 }

@@ -58,7 +58,11 @@ func (i *Identity) bind(records logformat.Result, explicitShard string) (catalog
 // computeRequestDigest covers the uncompressed body and the options that decide its records. The catalog stores the result.
 func (w *write) computeRequestDigest() batch.Digest {
 	bodyDigest := xxh3.Hash128(w.body).Bytes()
-	return xxh3.Hash128(fmt.Appendf(bodyDigest[:], "%q %q %s", w.Format, w.Options.ConstantByColumn, w.Options.DescribeConversion())).Bytes()
+	description := fmt.Appendf(bodyDigest[:], "%q %q %s", w.Format, w.Options.ConstantByColumn, w.Options.DescribeConversion())
+	if w.Options.Quarantine { // Without this option, an acknowledgement means that every record of the body is in the table.
+		description = append(description, " quarantine"...)
+	}
+	return xxh3.Hash128(description).Bytes()
 }
 
 // computeDigest covers the quarantined records too, so that requests that differ only in those are not duplicates.

@@ -52,6 +52,9 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 	if err != nil {
 		return id, err
 	}
+	if records, err = w.addGeneratedColumns(ctx, rejectsTable.Schema, records); err != nil {
+		return id, err
+	}
 	var loadID string
 	if w.Identity.Load != nil {
 		loadID = w.Identity.Load.ID
