@@ -75,6 +75,10 @@ func (tx *transaction) revealBatches(e *extent, isSelected func(hiddenBatch) boo
 func (e *extent) excludeHiddenBatches(version *snapshot.Extent, revision catalog.Revision) {
 	for _, hidden := range e.HiddenBatches {
 		if hidden.Sequence < version.BatchCount && (hidden.RevealedAt == 0 || revision < hidden.RevealedAt) {
+			if version.IncludingHidden == nil {
+				version.IncludingHidden = new(*version)
+				version.Retracted = slices.Clone(version.Retracted)
+			}
 			version.Retracted = append(version.Retracted, snapshot.Span{Start: hidden.Sequence, End: hidden.Sequence + 1})
 			version.RecordCount -= hidden.Size.RecordCount
 			version.RawBytes -= min(hidden.Size.RawBytes, version.RawBytes)

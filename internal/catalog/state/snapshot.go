@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -59,10 +60,14 @@ type View struct {
 	purgedBefore    *int64
 }
 
-// IncludeRestorable returns v with the expired records that a longer retention would restore.
+// IncludeRestorable returns v with the expired records that a longer retention would restore,
+// and with the hidden batches that a later commit may reveal.
 func (v *View) IncludeRestorable() *View {
-	extended := *v
-	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: v.unpurgedExtents}, v.purgedBefore
+	extended, extents := *v, make([]*snapshot.Extent, len(v.unpurgedExtents))
+	for index, version := range v.unpurgedExtents {
+		extents[index] = cmp.Or(version.IncludingHidden, version)
+	}
+	extended.Manifest, extended.RetainedSince = &snapshot.Manifest{Snapshot: v.Snapshot.ID, Extents: extents}, v.purgedBefore
 	return &extended
 }
 

@@ -42,6 +42,8 @@ type Extent struct {
 	// Every non-NULL value t of the time column has MinTime <= t <= MaxTime.
 	// An extent without such a value has MinTime > MaxTime.
 	MinTime, MaxTime int64
+	// IncludingHidden is the extent with the batches that a later commit may reveal, or nil if there are none.
+	IncludingHidden *Extent `cbor:"-" json:"-"`
 }
 
 // ListRanges returns the committed batches that are not retracted.

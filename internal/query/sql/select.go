@@ -142,7 +142,7 @@ func (s *selection) findOutput(node *syntaxNode, clause string) int {
 	case node.hasCollation:
 		s.Fail(node.location.wrapError(newInvalidError("collations are not supported by a position in %s", clause)))
 	case node.kind == stringLiteral || node.kind == nullLiteral || node.kind == numberLiteral && (position < 1 || position > len(s.outputs)):
-		s.Fail(node.location.wrapError(newInvalidError("%s %s is not a position in the select list of %d columns", clause, node, len(s.outputs))))
+		s.Fail(node.location.wrapError(newInvalidError("%s %s %w of %d columns", clause, node, ErrUndefinedPosition, len(s.outputs))))
 	case node.kind == numberLiteral:
 		foundIndex = position - 1
 	case node.isBareName():

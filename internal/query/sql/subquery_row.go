@@ -19,7 +19,7 @@ func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
 	})
 	result := inner.bindQuery(subquery.query)
 	if inner.resolveUnknownColumns(result); s.Err == nil && len(result.columns) != len(fields) {
-		return s.Fail(newInvalidError("the subquery must return %d columns, not %d", len(fields), len(result.columns)))
+		return s.Fail(newInvalidError("%w %d columns, not %d", ErrSubqueryColumnCount, len(fields), len(result.columns)))
 	}
 	s.readsTable = s.readsTable || inner.readsTable
 	rows, origins := inner.materialize(result)

@@ -69,7 +69,7 @@ func (b *binder) addDistinctRow(index *postprocess.RowIndex, r *relation, row []
 func (b *binder) bindBranch(branch unionBranch, earlier *relation) *relation {
 	next := b.bindQuery(branch.query)
 	if len(next.columns) != len(earlier.columns) {
-		b.Fail(newInvalidError("each query of %s must have the same number of columns", branch.operator))
+		b.Fail(newInvalidError("each query of %s %w", branch.operator, ErrUnequalColumnCounts))
 		return earlier
 	}
 	return next

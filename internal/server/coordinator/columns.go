@@ -27,7 +27,7 @@ func (c *Coordinator) FindQueriedTable(ctx context.Context, request *Request, st
 func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Select, replayed *storedReceipt) {
 	count, currentCount := e.view.ColumnCount, len(e.view.Table.Schema.Columns)
 	for ; count < currentCount && ctx.Err() == nil; count++ {
-		if _, err := e.describeWithColumns(ctx, statement, count); !errors.Is(err, sql.ErrUndefinedColumn) && !errors.Is(err, sql.ErrExcessAliases) {
+		if _, err := e.describeWithColumns(ctx, statement, count); !isMissingColumnError(err) {
 			break
 		}
 	}
@@ -37,6 +37,12 @@ func (e *selectExecution) chooseColumns(ctx context.Context, statement *sql.Sele
 		count = e.inferColumnCount(ctx, statement, count, len(replayed.ColumnNames))
 	}
 	e.environment.Table = e.truncateTable(count)
+}
+
+// isMissingColumnError reports whether a further column of the table could resolve err.
+func isMissingColumnError(err error) bool {
+	return errors.Is(err, sql.ErrUndefinedColumn) || errors.Is(err, sql.ErrExcessAliases) || errors.Is(err, sql.ErrUndefinedPosition) ||
+		errors.Is(err, sql.ErrUnequalColumnCounts) || errors.Is(err, sql.ErrSubqueryColumnCount)
 }
 
 // inferColumnCount serves the receipts of releases before 0.3.0, which did not record when they added a column.
