@@ -45,11 +45,11 @@ func (t *Topology) SetDiskSpaces(disks []DiskSpace) {
 	}
 }
 
-// hasSpaceForMove keeps a fifth of the disk free, which is twice the share below which the leader purges restorable data.
+// hasSpaceForMove keeps a fifth of the disk free, up to maxReserveBytes, which is several times the space below which the leader purges restorable data.
 // The queued fetches may take only a part of the rest, because the last heartbeat omits those of the last few plans.
 func (w *workerLoad) hasSpaceForMove(byteCount uint64) bool {
-	const reserveDivisor, unreportedPlanCount = 5, 4
-	spareBytes := w.disk.FreeBytes - w.disk.TotalBytes/reserveDivisor
+	const reserveDivisor, maxReserveBytes, unreportedPlanCount = 5, 8 << 30, 4
+	spareBytes := w.disk.FreeBytes - min(w.disk.TotalBytes/reserveDivisor, maxReserveBytes)
 	return w.disk.TotalBytes == 0 || int64(byteCount)*int64(w.incompleteCount+1) < spareBytes/unreportedPlanCount
 }
 

@@ -69,3 +69,15 @@ func TestZoneMoveWaitsForAmpleDiskSpace(t *testing.T) {
 		c.waitForHolders(opened.Extent, "w0", "w2")
 	})
 }
+
+func TestZoneMoveNeedsNoLargeShareOfALargeDisk(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aa")
+		opened := c.workers[0].openExtent(catalog.ExtentOptions{})
+		c.workers[0].appendBatch(opened, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 150})
+		target := c.addWorker()
+		target.zone, target.health.Disk = "b", catalog.DiskSpace{FreeBytes: 40 << 30, TotalBytes: 1 << 40}
+		target.start()
+		c.waitForHolders(opened.Extent, "w0", "w2")
+	})
+}

@@ -32,8 +32,6 @@ const (
 	// each other's addresses, so a node can move without a new certificate.
 	nodeServerName    = "node.shardstat.internal"
 	authorityLifetime = 10 * 365 * 24 * time.Hour
-	// clockSkew backdates certificates.
-	clockSkew = time.Hour
 )
 
 // Create writes a node certificate to directory, valid for lifetime. Clients
@@ -83,9 +81,9 @@ func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 	return tls.LoadX509KeyPair(certificatePath, keyPath)
 }
 
+// newTemplate starts the validity in 1970, so that a node whose clock is behind still starts and reaches the others.
 func newTemplate(commonName string, lifetime time.Duration) *x509.Certificate {
-	now := time.Now()
-	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: now.Add(-clockSkew), NotAfter: now.Add(lifetime)}
+	return &x509.Certificate{Subject: pkix.Name{CommonName: commonName}, NotBefore: time.Unix(0, 0), NotAfter: time.Now().Add(lifetime)}
 }
 
 // issueCertificate writes a new key and its certificate, which is self-signed if signer is nil.

@@ -2,6 +2,7 @@ package pki
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -24,4 +25,13 @@ func TestRenewalKeepsHostsUnlessItNamesSome(t *testing.T) {
 	verifyHost = createCertificate("example.org")
 	require.NoError(t, verifyHost("example.org"))
 	require.Error(t, verifyHost("c0.example.com"))
+}
+
+func TestCertificatesAreValidOnAClockThatIsBehind(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, Create(directory, nil, time.Hour))
+	synctest.Test(t, func(t *testing.T) { // The bubble's clock starts in the year 2000.
+		_, err := Load(directory)
+		require.NoError(t, err)
+	})
 }
