@@ -31,7 +31,9 @@ type anchors struct {
 	derivedTag string
 }
 
-func (l *Loader) computeAnchors(fileName string, header []byte, records [][]byte) anchors {
+// computeAnchors omits the first ignoredCount of allRecords, except from the content tag.
+func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]byte, ignoredCount int) anchors {
+	records := allRecords[ignoredCount:]
 	hashWindow := func(start, count int) []string {
 		if start >= len(records) {
 			return nil
@@ -53,7 +55,7 @@ func (l *Loader) computeAnchors(fileName string, header []byte, records [][]byte
 	windowProbes := slices.Concat(hashWindow(0, anchorWindowRecords), hashWindow(1, anchorWindowRecords), hashWindow(2, anchorWindowRecords))
 	computed := anchors{
 		tags: slices.Concat(firstTags, hashWindow(1, anchorWindowRecords)), probes: slices.Concat(firstTags, windowProbes),
-		contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, firstRecord)),
+		contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, allRecords[:min(1, len(allRecords))])),
 	}
 	if len(records) == anchorRecordCount {
 		computed.windowProbes = windowProbes

@@ -89,22 +89,48 @@ func hasAnyTag(load client.Load, tags []string) bool {
 	return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(load.Tags, tag) })
 }
 
-func (f *fileLoad) beginsLike(load client.Load) bool {
-	return strings.HasPrefix(load.ID, f.fingerprint) || hasAnyTag(load, f.anchors.probes)
+// sharesFirstRow reports whether the file has the fingerprint of load, and agrees with it beyond any banner.
+func (f *fileLoad) sharesFirstRow(load client.Load) bool {
+	return f.fingerprint != "" && strings.HasPrefix(load.ID, f.fingerprint) && f.head.banner.agreesWithLoad(load)
 }
 
-// isSimilar reports whether load may be another version of the file. A follower needs more
-// evidence than an equal first record, because it cannot ask whether that is a coincidence.
+func (f *fileLoad) beginsLike(load client.Load) bool {
+	return f.sharesFirstRow(load) || hasAnyTag(load, f.anchors.probes)
+}
+
+// sharesPath reports whether load is of the followed path, or of a name that rotation has made of it.
+func (f *fileLoad) sharesPath(load client.Load) bool {
+	name := f.getLoadName()
+	return slices.Contains(load.Tags, f.followTag) || strings.HasPrefix(name, load.Name) || strings.HasPrefix(load.Name, name)
+}
+
+func (f *fileLoad) hasOtherConstants(load client.Load) bool {
+	return load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants
+}
+
+// isSimilar reports whether load may be another version of the file.
 func (f *fileLoad) isSimilar(load client.Load) bool {
-	switch {
-	case f.sample.sharesWindows(load):
-		return true
-	case f.isFollowed && load.Offset > 0:
-		isSmall := len(f.sample.records.entries) < sketchSize
-		return (decodeOptionsDigest(load.Options).parser == "" && f.beginsLikeEarlierLoad(load)) ||
-			(f.sample.sharesMostRecords(load) && (!isSmall || f.sharesValidRecords(load)))
+	if f.isFollowed && load.Offset > 0 {
+		return f.isFollowedFileSimilar(load)
 	}
-	return f.beginsLike(load) || f.sample.sharesMostRecords(load)
+	// Without a sample, nothing tells an edit of the first rows from another file with the same banner.
+	isUndecidable := !hasSample(load) && (load.Records > 0 || load.Offset == 0) && strings.HasPrefix(load.ID, f.fingerprint)
+	return isUndecidable || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load)
+}
+
+// isFollowedFileSimilar needs more evidence than an equal first record, because a follower cannot ask
+// whether that is a coincidence. The logs of two sites may share many records, such as health checks.
+func (f *fileLoad) isFollowedFileSimilar(load client.Load) bool {
+	switch {
+	case f.head.banner.isWholeFile, !f.sharesPath(load) && f.hasOtherConstants(load):
+		return false
+	case f.sample.sharesWindows(load), decodeOptionsDigest(load.Options).parser == "" && f.beginsLikeEarlierLoad(load):
+		return true
+	case !f.sharesPath(load) && !f.sample.compareWith(load).isMutual():
+		return false
+	}
+	isSmall := len(f.sample.records.entries) < sketchSize
+	return f.sample.sharesMostRecords(load) && (!isSmall || f.sharesValidRecords(load))
 }
 
 // beginsLikeEarlierLoad judges a load of an earlier release. Without a sample, an equal first record with a time is all the evidence there may be.
@@ -115,17 +141,14 @@ func (f *fileLoad) beginsLikeEarlierLoad(load client.Load) bool {
 
 // sharesValidRecords tells the common records of a small file from a banner, which may be most of its lines.
 func (f *fileLoad) sharesValidRecords(load client.Load) bool {
-	valid := f.newSample(client.Load{})
-	for _, record := range f.head.validRecords {
-		valid.addRecord(record)
-	}
-	return valid.records.compareWith(load.Tags).sharedCount >= 2
+	return f.sampleRecords(f.head.validRecords).records.compareWith(load.Tags).sharedCount >= 2
 }
 
 // isVersionOf tells a corrected copy of a similar load from a file that only overlaps it, and must not retract its other records.
 func (f *fileLoad) isVersionOf(load client.Load) bool {
 	common := f.sample.compareWith(load)
-	return f.beginsLike(load) || !hasSample(load) || common.isVersion() || (load.Name == f.getLoadName() && common.isContained())
+	isPaddedLoad := f.paddedFingerprint != "" && strings.HasPrefix(load.ID, f.paddedFingerprint)
+	return f.beginsLike(load) || isPaddedLoad || common.isVersion() || (load.Name == f.getLoadName() && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.
@@ -148,7 +171,7 @@ func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {
 }
 
 func (f *fileLoad) newDifferenceError(load client.Load) error {
-	if load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants {
+	if f.hasOtherConstants(load) {
 		return fmt.Errorf("%w %s (%s), which has other --set values. If it comes from another machine or site, "+
 			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", errDifferent, load.ID, load.Name)
 	}

@@ -32,7 +32,7 @@ func (f *fileLoad) coversAttempt(load client.Load) bool {
 	common := f.sample.compareWith(load)
 	missingCount := common.countMissingHashes()
 	switch {
-	case !f.isFollowed && load.Name == f.getLoadName() && common.isContained():
+	case !f.isFollowed && load.Name == f.getLoadName() && (common.isContained() || (load.State != client.LoadGap && hasAnyTag(load, f.anchors.probes))):
 		return true
 	case load.State == client.LoadGap:
 		return missingCount == 0 && (hasSample(load) || !f.isLive)

@@ -19,7 +19,9 @@ type gap struct {
 
 // addGap tells the user about a gap at once. storeGaps lists it in the catalog.
 func (f *follower) addGap(added gap, format string, arguments ...any) {
-	if !slices.ContainsFunc(f.pendingGaps, func(other gap) bool { return other.fingerprint == added.fingerprint }) {
+	if !slices.ContainsFunc(f.pendingGaps, func(other gap) bool {
+		return other.fingerprint == added.fingerprint && (added.sample == nil || other.path == added.path)
+	}) {
 		f.pendingGaps = append(f.pendingGaps, added)
 		f.notify("%s: gap: %s", f.path, fmt.Sprintf(format, arguments...))
 	}

@@ -42,6 +42,7 @@ type head struct {
 	distinctiveHash string
 	// validRecords are those of the first records that give a row.
 	validRecords [][]byte
+	banner       banner
 }
 
 // readHead returns errNoRecords if view has no complete record.
@@ -70,22 +71,24 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	}
 	header, records := data[:parser.GetHeaderLength()], data[parser.GetHeaderLength():]
 	end := parser.FindRecordEnd(records, isFinal)
+	banner := parseBanner(parser, data, isAtEnd, isFinal)
 	switch {
-	case end > 0:
-		distinctiveBytes, validRecords := measureDistinctivePrefix(parser, records, isFinal)
+	case end > 0 && (!banner.isWholeFile || banner.hasBadRecord):
+		ignoredCount := len(banner.listIgnoredRecords())
+		distinctiveBytes, validRecords := measureDistinctivePrefix(parser, records, isFinal, ignoredCount)
 		distinctiveHash := computeHash(data[:min(distinctiveBytes, uint64(len(data)))])
 		data = slices.Clone(data[:len(header)+end])
 		firstRecord := bytes.TrimRight(data, "\r\n")
 		return head{
 			parser: parser, table: table, data: data, start: view.start,
 			fingerprint: l.computeFingerprint(firstRecord), paddedFingerprint: l.computePaddedFingerprint(paddingBytes, firstRecord),
-			anchors:          l.computeAnchors(file.name, header, parser.ListFirstRecords(records, isFinal, anchorRecordCount)),
-			distinctiveBytes: distinctiveBytes, distinctiveHash: distinctiveHash, validRecords: validRecords,
+			anchors:          l.computeAnchors(file.name, header, parser.ListFirstRecords(records, isFinal, ignoredCount+anchorRecordCount), ignoredCount),
+			distinctiveBytes: distinctiveBytes, distinctiveHash: distinctiveHash, validRecords: validRecords, banner: banner,
 		}, nil
 	case !isAtEnd:
 		return head{}, fmt.Errorf("line %d: %w", 1+parser.CountLines(header), logformat.ErrLongRecord)
 	case isFinal:
-		return head{}, cmp.Or(parser.CheckTrailer(records, 1+parser.CountLines(header)), errNoRecords)
+		return head{}, cmp.Or(parser.CheckTrailer(data[banner.endOffset:], 1+parser.CountLines(data[:banner.endOffset])), errNoRecords)
 	}
 	return head{}, errNoRecords
 }
@@ -104,10 +107,10 @@ func (h *head) getFirstRecordTime() int64 {
 
 // measureDistinctivePrefix returns the values for head.distinctiveBytes and head.validRecords. It counts only valid records, because
 // every file of a log may begin with the same comments or banner, and one record may well equal another.
-func measureDistinctivePrefix(parser *logformat.Parser, records []byte, isFinal bool) (length uint64, validRecords [][]byte) {
+func measureDistinctivePrefix(parser *logformat.Parser, records []byte, isFinal bool, ignoredCount int) (length uint64, validRecords [][]byte) {
 	length = math.MaxUint64
 	rowBytes, offset := 0, 0
-	for range 2 * anchorRecordCount {
+	for range ignoredCount + 2*anchorRecordCount {
 		end := parser.FindRecordEnd(records[offset:], isFinal)
 		if end == 0 {
 			break

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/shardstat/shardstat/client"
 )
 
 // listRotatedFiles returns the paths that extend path by a number or a date, as
@@ -33,11 +35,22 @@ func isRotationSuffix(suffix string) bool {
 // rotatedFile is what the follower knows about a file when it first finds it under a rotated name.
 type rotatedFile struct {
 	fingerprint, distinctiveHash string
-	// hasLoad is set if the catalog has a load with the fingerprint.
+	// hasLoad is set if the catalog has a load that matchesLoad accepts.
 	hasLoad      bool
 	modifiedTime time.Time
 	// firstRecordTime is in Unix microseconds, or 0 if it is unknown.
 	firstRecordTime int64
+	banner          banner
+	// sample covers the first rows. It is nil for a file without a banner.
+	sample *sample
+}
+
+func (r rotatedFile) matchesLoad(load client.Load) bool {
+	return strings.HasPrefix(load.ID, r.fingerprint) && r.banner.agreesWithLoad(load)
+}
+
+func (r rotatedFile) isCopyOf(other *rotatedFile) bool {
+	return r.fingerprint == other.fingerprint && (len(r.banner.records) == 0 || r.distinctiveHash == other.distinctiveHash)
 }
 
 // isNewerThan needs both times to agree, because compression may reset the modification time.
@@ -85,15 +98,15 @@ func (f *follower) findHistory() {
 	var files []rotatedFile
 	for _, file := range f.files {
 		// A file and its archive count as one.
-		hasFingerprint := func(other rotatedFile) bool { return other.fingerprint == file.description.fingerprint }
-		if file.description != nil && !slices.ContainsFunc(files, hasFingerprint) {
+		isCopy := func(other rotatedFile) bool { return other.isCopyOf(file.description) }
+		if file.description != nil && !slices.ContainsFunc(files, isCopy) {
 			files = append(files, *file.description)
 		}
 	}
 	f.history = map[string]bool{}
 	for _, file := range f.files {
 		for _, described := range files {
-			if file.description != nil && file.description.fingerprint == described.fingerprint {
+			if file.description != nil && described.isCopyOf(file.description) {
 				f.history[file.description.distinctiveHash] = isHistory(described, files)
 			}
 		}
@@ -140,7 +153,7 @@ func (f *follower) describeRotatedFile(ctx context.Context, file *followedFile) 
 		return nil, err
 	}
 	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, described.fingerprint)
-	described.hasLoad = len(loads) > 0
+	described.hasLoad = slices.ContainsFunc(loads, described.matchesLoad)
 	return described, err
 }
 
@@ -150,7 +163,11 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 	if err != nil {
 		return nil, err
 	}
-	return &rotatedFile{
+	described := &rotatedFile{
 		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), firstRecordTime: head.getFirstRecordTime(),
-	}, nil
+	}
+	if len(head.banner.records) > 0 {
+		described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords)
+	}
+	return described, nil
 }

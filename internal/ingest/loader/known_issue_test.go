@@ -87,3 +87,46 @@ func TestNearlyWholeCopyOfAFailedFileLeavesItIncomplete(t *testing.T) {
 	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 980), 980)
 	knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(1000))
 }
+
+// countReplacements loads formatLog(0, 1000) under 30 sources, which seed the sample, and counts those that content replaces.
+func countReplacements(t *testing.T, content string) (replacedCount int) {
+	for index := range 30 {
+		cluster, source := newFakeCluster(), fmt.Sprint("edge", index)
+		requireLoad(t, cluster.newLoader(Config{Source: source}), formatLog(0, 1000), 1000)
+		if _, err := cluster.newLoader(Config{Source: source, OnDifference: Replace}).LoadFile(t.Context(), writeFinishedFile(t, content)); err == nil {
+			replacedCount++
+		} else {
+			require.ErrorContains(t, err, "--replace")
+		}
+	}
+	return replacedCount
+}
+
+func checkReplacementCount(expectedCount, actualCount int) error {
+	if actualCount != expectedCount {
+		return fmt.Errorf("%d loads were replaced, expected %d", actualCount, expectedCount)
+	}
+	return nil
+}
+
+func TestReplaceKeepsALoadWithALargeOverlap(t *testing.T) {
+	knownbug.ExpectFailure(t, "loads were replaced", checkReplacementCount(0, countReplacements(t, formatLog(200, 1700))))
+}
+
+func TestReplaceAcceptsAFilteredCopy(t *testing.T) {
+	filtered := slices.DeleteFunc(listRange(0, 1000), func(size int) bool { return size%5 < 2 })
+	knownbug.ExpectFailure(t, "loads were replaced", checkReplacementCount(30, countReplacements(t, formatSizes(filtered))))
+}
+
+func TestLogThatHadOnlyStartupLinesIsStoredOrAGap(t *testing.T) {
+	runWithSchemes(t, []string{"../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newFakeCluster()
+		appendFile(t, path, formatStartupLines(8))
+		followWithLayout(t, cluster, path)
+		appendFile(t, path, formatLog(0, 100))
+		rotateLog()
+		appendFile(t, path, formatStartupLines(8)+formatLog(100, 200))
+		followWithLayout(t, cluster, path)
+		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(200))
+	})
+}

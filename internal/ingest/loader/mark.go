@@ -80,7 +80,11 @@ func (m *mark) describesFile(file *followedFile) bool {
 	if m.headLength == 0 {
 		return getInode(file.info) == m.inode
 	}
-	return file.info.ModTime().Unix() >= m.modifiedTime && computeHash(readMarkedHead(file, min(m.headLength, markedHeadBytes))) == m.headHash
+	head := readMarkedHead(file, min(m.headLength, markedHeadBytes))
+	if file.isLive && getInode(file.info) != m.inode && hasOnlyComments(head) {
+		return false // The next file of the log has the same banner.
+	}
+	return file.info.ModTime().Unix() >= m.modifiedTime && computeHash(head) == m.headHash
 }
 
 func (m *mark) precedesFile(info os.FileInfo) bool { return info.ModTime().UnixNano() >= m.startTime }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/client"
@@ -20,6 +19,8 @@ const maxSearchCount = 2
 // when the file is finished and a later file has the tag, so a follower that starts
 // always learns where its predecessor stopped, and can tell if that file is gone.
 type openLoad struct {
+	// stored is the latest known entry of the catalog, whose checkpoints identify the file.
+	stored     client.Load
 	isFinished bool
 	// isUnwatched is set if files may have had the followed name unseen after the load's.
 	isUnwatched bool
@@ -47,12 +48,12 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 	}
 	f.openLoads = map[string]*openLoad{}
 	for _, load := range loads {
-		resumed := &openLoad{isUnwatched: true, offset: load.Offset}
+		resumed := &openLoad{stored: load, isUnwatched: true, offset: load.Offset}
 		if slices.Contains(load.Tags, f.tag) {
 			f.openLoads[load.ID] = resumed
-			_, err = f.searchRotatedFiles(ctx, load.ID, resumed)
+			_, err = f.searchRotatedFiles(ctx, resumed)
 		} else {
-			_, err = f.locateFile(ctx, load.ID, f.listNearbyFilesOf(resumed))
+			_, err = f.locateFile(ctx, load, f.listNearbyFilesOf(resumed))
 		}
 		if err != nil {
 			return err
@@ -85,6 +86,9 @@ func (f *follower) updateOpenLoads() (liveID string) {
 			f.openLoads[id] = &openLoad{minModifiedTime: file.minModifiedTime.Truncate(time.Second)}
 		}
 		f.openLoads[id].offset, f.openLoads[id].tableID = max(f.openLoads[id].offset, file.stored.Offset), file.table.ID
+		if file.stored.Offset >= f.openLoads[id].stored.Offset {
+			f.openLoads[id].stored = file.stored
+		}
 		if file.isLive {
 			liveID, f.openLoads[id].isUnwatched = id, false
 		}
@@ -102,7 +106,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(f.openLoads)) {
-		load, files := f.openLoads[id], f.listFilesOfLoad(id)
+		load, files := f.openLoads[id], f.listFilesOfLoad(f.openLoads[id].stored)
 		if len(files) > 0 {
 			load.isFinished = !slices.ContainsFunc(files, func(file *followedFile) bool { return !file.loadedView.isFinal })
 		}
@@ -113,7 +117,7 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 		}
 		load.isUnwatched = load.isUnwatched || isUnwatched
 		fileCount := len(f.files)
-		isFound, err := f.searchRotatedFiles(ctx, id, load)
+		isFound, err := f.searchRotatedFiles(ctx, load)
 		// Without the file's name, nothing tells which files were rotated after it unseen.
 		hasGap := isMissing || (!isFound && load.isUnwatched)
 		if load.searchCount++; !hasGap || len(f.files) > fileCount {
@@ -130,9 +134,9 @@ func (f *follower) reviewOpenLoads(ctx context.Context) error {
 }
 
 // listFilesOfLoad includes a copy that is too short to be verified against the load.
-func (f *follower) listFilesOfLoad(id string) []*followedFile {
+func (f *follower) listFilesOfLoad(load client.Load) []*followedFile {
 	return slices.DeleteFunc(slices.Clone(f.files), func(file *followedFile) bool {
-		return file.stored.ID != id && (file.stored.ID != "" || file.fingerprint == "" || !strings.HasPrefix(id, file.fingerprint))
+		return file.stored.ID != load.ID && (file.stored.ID != "" || !file.sharesFirstRow(load))
 	})
 }
 
@@ -150,7 +154,7 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 		attributes.Tags = slices.DeleteFunc(slices.Clone(load.Tags), func(tag string) bool {
 			return tag == f.previousTag || (load.ID == id && isFollowTag(tag))
 		})
-		if !hasFollowTag(attributes.Tags) && slices.ContainsFunc(f.listFilesOfLoad(load.ID), (*followedFile).isDisplaced) {
+		if !hasFollowTag(attributes.Tags) && slices.ContainsFunc(f.listFilesOfLoad(load), (*followedFile).isDisplaced) {
 			attributes.Tags = append(attributes.Tags, f.previousTag)
 		}
 		if slices.Equal(attributes.Tags, load.Tags) {
@@ -167,7 +171,7 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 			return err
 		}
 	}
-	for _, file := range f.listFilesOfLoad(id) {
+	for _, file := range f.listFilesOfLoad(f.openLoads[id].stored) {
 		file.stored.Tags = slices.DeleteFunc(slices.Clone(file.stored.Tags), isFollowTag)
 	}
 	f.closedLoadID, f.closedTableID = id, f.openLoads[id].tableID

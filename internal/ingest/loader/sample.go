@@ -42,6 +42,8 @@ type sample struct {
 	storesSum     bool
 	// hasComments is set for a format with comment lines, which unrelated files share.
 	hasComments bool
+	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
+	bannerHashes map[uint64]bool
 	// length is the offset in the content up to which the records have been added.
 	length uint64
 	// lastHashes and lastSizes describe the last records, the newest last. A size is 0 if there is no such record.
@@ -61,11 +63,24 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
 		storesSum: !f.isFollowed, hasComments: f.head.parser != nil && f.head.parser.HasComments(),
 	}
+	created.bannerHashes = map[uint64]bool{}
+	for _, record := range f.head.banner.listIgnoredRecords() {
+		created.bannerHashes[xxh3.HashSeed(removeSeparators(nil, record), created.seed)] = true
+	}
 	if len(sums) > 0 {
 		created.sum, created.hashBits = sums[0].hash, math.MaxUint64
 	}
 	if len(created.listTags()) > 0 {
 		created.length = load.Offset
+	}
+	return created
+}
+
+// sampleRecords returns the sample of a part of a file, which has no sum.
+func (l *Loader) sampleRecords(records [][]byte) *sample {
+	created := (&fileLoad{Loader: l, isFollowed: true}).newSample(client.Load{})
+	for _, record := range records {
+		created.addRecord(record)
 	}
 	return created
 }
@@ -87,12 +102,12 @@ func removeSeparators(buffer, text []byte) []byte {
 func (s *sample) addRecord(record []byte) {
 	s.buffer = removeSeparators(s.buffer, record)
 	content, size := s.buffer, len(s.buffer)
-	if size == 0 || (s.hasComments && content[0] == '#') {
+	hash := xxh3.HashSeed(content, s.seed)
+	if size == 0 || (s.hasComments && content[0] == '#') || s.bannerHashes[hash] {
 		return
 	}
 	copy(s.lastHashes[:], s.lastHashes[1:])
 	copy(s.lastSizes[:], s.lastSizes[1:])
-	hash := xxh3.HashSeed(content, s.seed)
 	s.lastHashes[sampleWindowRecords-1], s.lastSizes[sampleWindowRecords-1] = hash, size
 	s.sum, s.hashBits = s.sum+hash, s.hashBits|1<<(hash%64)
 	if size >= minSampleBytes {

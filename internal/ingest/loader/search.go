@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/shardstat/shardstat/client"
 )
 
 // The limits of the search for a rotated file. A file beyond them is reported as a gap.
@@ -34,15 +36,15 @@ type locatedFile struct {
 
 // searchRotatedFiles reports whether the file of a load is near the followed path. It opens that file and the
 // log's later ones, because the log may have been rotated more than once unseen. A doubtful later file is a gap.
-func (f *follower) searchRotatedFiles(ctx context.Context, loadID string, load *openLoad) (isFound bool, err error) {
-	if live, err := f.describeNearbyFile(ctx, nearbyFile{path: f.path}); err != nil || (live != nil && strings.HasPrefix(loadID, live.fingerprint)) {
+func (f *follower) searchRotatedFiles(ctx context.Context, load *openLoad) (isFound bool, err error) {
+	if live, err := f.describeNearbyFile(ctx, nearbyFile{path: f.path}); err != nil || (live != nil && live.matchesLoad(load.stored)) {
 		// If the live file has another load, then all files of this log begin alike, and a search cannot tell them apart.
 		liveFile := f.findLiveFile()
-		isListed := slices.ContainsFunc(f.listFilesOfLoad(loadID), func(file *followedFile) bool { return file.isListed })
+		isListed := slices.ContainsFunc(f.listFilesOfLoad(load.stored), func(file *followedFile) bool { return file.isListed })
 		return liveFile == nil || liveFile.stored.ID == "" || isListed, err
 	}
 	nearbyFiles := f.listNearbyFilesOf(load)
-	found, err := f.locateFile(ctx, loadID, nearbyFiles)
+	found, err := f.locateFile(ctx, load.stored, nearbyFiles)
 	if found == nil || err != nil {
 		return false, err
 	}
@@ -74,7 +76,7 @@ func (f *follower) hasUsualName(nearby nearbyFile) bool {
 }
 
 // locateFile opens the first of nearbyFiles that begins like the load. It returns nil if there is none.
-func (f *follower) locateFile(ctx context.Context, loadID string, nearbyFiles []nearbyFile) (*locatedFile, error) {
+func (f *follower) locateFile(ctx context.Context, load client.Load, nearbyFiles []nearbyFile) (*locatedFile, error) {
 	// A file with a usual name needs no search, however many other logs the directory has.
 	usualFiles := slices.DeleteFunc(slices.Clone(nearbyFiles), func(nearby nearbyFile) bool { return !f.hasUsualName(nearby) })
 	for _, nearby := range slices.Concat(usualFiles, nearbyFiles[:min(len(nearbyFiles), maxSearchFiles)]) {
@@ -82,7 +84,7 @@ func (f *follower) locateFile(ctx context.Context, loadID string, nearbyFiles []
 		if err != nil {
 			return nil, err
 		}
-		if description == nil || !strings.HasPrefix(loadID, description.fingerprint) {
+		if description == nil || !description.matchesLoad(load) {
 			continue
 		}
 		delete(f.history, description.distinctiveHash)
@@ -123,10 +125,11 @@ func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candida
 func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile) error {
 	unclaimed := f.newGapWithoutFingerprint(nearby.path, getInode(nearby.info), nearby.info.ModTime().Unix())
 	if description != nil {
-		if loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint); err != nil || len(loads) > 0 {
+		loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint)
+		if err != nil || slices.ContainsFunc(loads, description.matchesLoad) {
 			return err
 		}
-		unclaimed.fingerprint = description.fingerprint
+		unclaimed.fingerprint, unclaimed.sample = description.fingerprint, description.sample
 	} else if !hasUnreadableExtension(nearby.name) {
 		return nil
 	}

@@ -122,9 +122,13 @@ func (o overlap) isContained() bool {
 	return (o.sharedCount >= 2 && 2*o.sharedCount > o.storedCount) || (o.sharedCount > 2 && 4*o.sharedCount > 3*o.comparableCount)
 }
 
-// isVersion reports whether the file has nearly all of the load, or half of it and nothing else.
+// isMutual reports whether most of each set is estimated to be in the other.
+func (o overlap) isMutual() bool { return 2*o.sharedCount > max(o.storedCount, o.comparableCount) }
+
+// isVersion reports whether the file has all of the load, nearly all and little else, or half of it and nothing else.
 func (o overlap) isVersion() bool {
-	return o.sharedCount >= 2 && (o.countMissingHashes() <= 1 || (2*o.sharedCount >= o.storedCount && o.sharedCount == o.comparableCount))
+	missingCount, addedCount := o.countMissingHashes(), o.comparableCount-o.sharedCount
+	return o.sharedCount >= 2 && (missingCount == 0 || (missingCount == 1 && addedCount <= 1) || (missingCount <= o.sharedCount && addedCount == 0))
 }
 
 // compareWith compares the set with the sketch that tags store.

@@ -3,9 +3,7 @@ package loader
 import (
 	"context"
 	"slices"
-	"strings"
 
-	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/model/loadtag"
 )
 
@@ -25,8 +23,9 @@ func (f *follower) resumeUntaggedLoads(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if description != nil && slices.ContainsFunc(loads, func(load client.Load) bool { return strings.HasPrefix(load.ID, description.fingerprint) }) {
-			if isFound, err := f.searchRotatedFiles(ctx, description.fingerprint, resumed); isFound || err != nil {
+		if description != nil && slices.ContainsFunc(loads, description.matchesLoad) {
+			resumed.stored = loads[slices.IndexFunc(loads, description.matchesLoad)]
+			if isFound, err := f.searchRotatedFiles(ctx, resumed); isFound || err != nil {
 				return err
 			}
 		}
