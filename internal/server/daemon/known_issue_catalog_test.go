@@ -36,9 +36,9 @@ func TestCatalogMemoryIsReserved(t *testing.T) {
 	for index := range tableCount {
 		runQuery(t, api, fmt.Sprintf("CREATE TABLE t%d (%s)", index, strings.Join(columns, ", ")))
 	}
-	waitUntilReleased(t, cluster.Coordinators)
+	waitUntilReleased(t, cluster.ListCoordinators())
 	var reservedBytes float64
-	for line := range strings.Lines(sendGet(t, cluster.Coordinators[0].HTTP+"/metrics", nil).body) {
+	for line := range strings.Lines(sendGet(t, cluster.ListCoordinators()[0].HTTP+"/metrics", nil).body) {
 		if strings.HasPrefix(line, "shardstat_memory_reserved_bytes{") {
 			var classBytes float64
 			_, err := fmt.Sscan(line[strings.LastIndex(line, " "):], &classBytes)

@@ -2,10 +2,11 @@ package pki
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 )
 
 func TestRenewalKeepsHostsUnlessItNamesSome(t *testing.T) {
@@ -30,7 +31,7 @@ func TestRenewalKeepsHostsUnlessItNamesSome(t *testing.T) {
 func TestCertificatesAreValidOnAClockThatIsBehind(t *testing.T) {
 	directory := t.TempDir()
 	require.NoError(t, Create(directory, nil, time.Hour))
-	synctest.Test(t, func(t *testing.T) { // The bubble's clock starts in the year 2000.
+	clocktest.RunInBubble(t, func(t *testing.T) { // The bubble's clock starts in the year 2000.
 		_, err := Load(directory)
 		require.NoError(t, err)
 	})
