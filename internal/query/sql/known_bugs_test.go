@@ -16,6 +16,8 @@ import (
 func TestSubqueryThatNoRowReachesIsNoError(t *testing.T) {
 	_, err := runText("SELECT CASE WHEN size < 0 THEN (SELECT size FROM t) END FROM t", newEnvironment())
 	knownbug.ExpectFailure(t, "more than one row", err)
+	_, err = runText("SELECT coalesce(1, (SELECT size FROM t))", newEnvironment())
+	knownbug.ExpectFailure(t, "more than one row", err)
 }
 
 func TestExpHasTheLastBitOfTheCLibrary(t *testing.T) {

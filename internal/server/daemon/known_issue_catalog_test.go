@@ -28,7 +28,7 @@ func TestLaterGeneratedColumnDoesNotFailOnAnEarlierSnapshot(t *testing.T) {
 func TestCatalogMemoryIsReserved(t *testing.T) {
 	t.Parallel()
 	cluster, api := startCluster(t, localcluster.Config{CoordinatorCount: 1})
-	const tableCount, columnCount, nameBytes = 20, 1000, 60
+	const tableCount, columnCount, nameBytes = 80, 250, 60
 	columns := make([]string, columnCount)
 	for index := range columns {
 		columns[index] = fmt.Sprintf("c%0*d text", nameBytes-1, index)
