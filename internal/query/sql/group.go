@@ -36,6 +36,7 @@ type grouping struct {
 	boundNodes, constantKeys []*syntaxNode
 	// boundResults has the result of each of boundNodes.
 	boundResults []*expression.Node
+	writtenKeys  []writtenKey
 }
 
 // addCall returns the index of call, which it appends if necessary.

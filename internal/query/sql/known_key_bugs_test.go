@@ -2,7 +2,6 @@ package sql
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -13,29 +12,6 @@ import (
 	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
-
-func TestCollatedExpressionReadsItsOwnKey(t *testing.T) {
-	for _, testCase := range []struct {
-		text, symptom string
-		expectedRows  []string
-	}{
-		{
-			`SELECT url FROM t WHERE size = 1 GROUP BY GROUPING SETS ((url COLLATE "C"), (url)) HAVING url COLLATE "C" IS NULL`,
-			"the rows are [NULL]", []string{"/a"},
-		},
-		{
-			`SELECT url COLLATE "POSIX" FROM t WHERE size = 1 GROUP BY ROLLUP (url COLLATE "C", url) ORDER BY 1`,
-			"the rows are [/a /a NULL]", []string{"/a", "NULL", "NULL"},
-		},
-	} {
-		lines, err := runText(testCase.text, newEnvironment())
-		require.NoError(t, err)
-		if !slices.Equal(lines[1:], testCase.expectedRows) {
-			err = fmt.Errorf("the rows are %v instead of %v", lines[1:], testCase.expectedRows)
-		}
-		knownbug.ExpectFailure(t, testCase.symptom, err)
-	}
-}
 
 func TestArrayOfAnUnnestKeyCanBeUsedAgain(t *testing.T) {
 	_, err := runText("SELECT unnest(string_to_array(url, '/')), cardinality(string_to_array(url, '/')), count(*) FROM t GROUP BY 1, url", newEnvironment())

@@ -224,8 +224,8 @@ func (p *parser) parseAtTimeZone() *syntaxNode {
 		switch {
 		case p.accept("at", "time", "zone"):
 			node = p.newFunctionCall(start, "timezone", p.parsePrefixed(), node)
-		case p.acceptCollation():
-			node.hasCollation = true
+		case p.isAt("collate"):
+			node.collation += p.parseCollation()
 		default:
 			return node
 		}

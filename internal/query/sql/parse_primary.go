@@ -232,14 +232,15 @@ func (p *parser) parseInteger() int64 {
 	return number
 }
 
-// acceptCollation consumes a COLLATE clause, which must name byte order.
-func (p *parser) acceptCollation() bool {
+// parseCollation consumes a COLLATE clause, which must name byte order. It returns that name, or "" if there is no clause.
+func (p *parser) parseCollation() string {
 	if !p.accept("collate") {
-		return false
+		return ""
 	}
 	p.accept("pg_catalog", ".")
-	if name := p.parseLabel("a collation"); name != "C" && name != "POSIX" && name != "default" {
+	name := p.parseLabel("a collation")
+	if name != "C" && name != "POSIX" && name != "default" {
 		p.fail(newUnsupportedError(`collation %q is not supported: text has the collation "C"`, name))
 	}
-	return true
+	return name
 }

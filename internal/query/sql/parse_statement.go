@@ -126,7 +126,7 @@ func (p *parser) parseColumnDefinition() schema.Column {
 		p.fail(newUnsupportedError("type %s of column %q is not supported: use bigint, integer, smallint, double precision, real, "+
 			"text, varchar, timestamptz, boolean or inet", abbreviate(p.getLocationSince(start).getText()), column.Name))
 	}
-	p.acceptCollation()
+	p.parseCollation()
 	if p.accept("generated", "always", "as", "(") {
 		start := p.token.start
 		p.parseExpression()
@@ -139,6 +139,6 @@ func (p *parser) parseColumnDefinition() schema.Column {
 		p.failUnsupported("NOT NULL")
 	}
 	p.accept("null")
-	p.acceptCollation()
+	p.parseCollation()
 	return column
 }

@@ -138,8 +138,8 @@ func (s *selection) findOutput(node *syntaxNode, clause string) int {
 	position, _ := strconv.Atoi(node.name)
 	foundIndex := -1
 	switch {
-	case s.Err != nil || node.hasCollation && node.kind != numberLiteral:
-	case node.hasCollation:
+	case s.Err != nil || node.collation != "" && node.kind != numberLiteral:
+	case node.collation != "":
 		s.Fail(node.location.wrapError(newInvalidError("collations are not supported by a position in %s", clause)))
 	case node.kind == stringLiteral || node.kind == nullLiteral || node.kind == numberLiteral && (position < 1 || position > len(s.outputs)):
 		s.Fail(node.location.wrapError(newInvalidError("%s %s %w of %d columns", clause, node, ErrUndefinedPosition, len(s.outputs))))

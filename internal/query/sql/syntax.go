@@ -163,8 +163,8 @@ type syntaxNode struct {
 	commonTableScope int32
 	// isKeyword marks a columnReference that is one of keywordFunctions.
 	isKeyword bool
-	// hasCollation marks an operand of COLLATE, which names no select item in ORDER BY or GROUP BY.
-	hasCollation bool
+	// collation is set in an operand of COLLATE, which names no select item in ORDER BY or GROUP BY. It has the names of nested clauses concatenated.
+	collation string
 
 	// label is the name that PostgreSQL gives a result column that is this expression, if it has one.
 	label    string

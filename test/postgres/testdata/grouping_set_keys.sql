@@ -13,3 +13,7 @@ SELECT 5 AS label, count(*) FROM requests WHERE false GROUP BY ROLLUP (1)
 SELECT CASE customer WHEN 'acme' THEN 1 ELSE 0 END, CASE WHEN customer = 'acme' THEN 1 ELSE 0 END FROM requests GROUP BY ROLLUP (customer, customer = 'acme') ORDER BY 1, 2
 SELECT grouping(hops), hops + 1::bigint, hops::bigint + 1 FROM requests GROUP BY GROUPING SETS ((hops::bigint), (hops)) ORDER BY 1, 2, 3
 SELECT (hops + 1) * 2 - 1, hops, count(*) FROM requests GROUP BY CUBE (hops, (hops + 1) * 2) ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "C", customer COLLATE "POSIX", customer, count(*) FROM requests GROUP BY GROUPING SETS (customer COLLATE "POSIX", customer COLLATE "C", customer)) SELECT * FROM lines ORDER BY 1, 2, 3, 4
+WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "C", upper(customer), count(*) FROM requests GROUP BY CUBE (customer COLLATE "C", customer) HAVING customer IS NOT NULL) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT customer, upper(customer) COLLATE "C", count(*) FROM requests GROUP BY CUBE (customer, upper(customer) COLLATE "C") HAVING upper(customer) COLLATE "C" IS NULL) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "POSIX", upper(customer) COLLATE "C", count(*) FROM requests GROUP BY CUBE (customer, upper(customer))) SELECT * FROM lines ORDER BY 1, 2, 3

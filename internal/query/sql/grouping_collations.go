@@ -1,0 +1,96 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/shardstat/shardstat/internal/query/expression"
+)
+
+// COLLATE changes no value, so binding drops it. In PostgreSQL it is part of the expression,
+// and so decides which key of grouping sets an expression reads if several keys determine its value.
+
+// writtenKey is a key of grouping sets as the statement spells it, and its value before any key got a stand-in.
+type writtenKey struct {
+	item  *syntaxNode
+	value *expression.Node
+}
+
+// listCollations returns the collation of node, and then that of each of its descendants.
+func listCollations(node *syntaxNode) []string {
+	return append([]string{node.collation}, slices.Concat(mapSlice(node.operands, listCollations)...)...)
+}
+
+func containsCollation(node *syntaxNode) bool {
+	return node.collation != "" || slices.ContainsFunc(node.operands, containsCollation)
+}
+
+func isSameCollatedSyntax(a, b *syntaxNode) bool {
+	return isSameSyntax(a, b) && slices.Equal(listCollations(a), listCollations(b))
+}
+
+// listKeyItems returns the spelling of each key whose value is node.
+func (g *grouping) listKeyItems(node *expression.Node) (items []*syntaxNode) {
+	for _, key := range g.writtenKeys {
+		if key.value.Equal(node) {
+			items = append(items, key.item)
+		}
+	}
+	return items
+}
+
+// hasSeveralSpellings reports whether the keys whose value is node are not all written alike.
+func (g *grouping) hasSeveralSpellings(node *expression.Node) bool {
+	items := g.listKeyItems(node)
+	return slices.ContainsFunc(items, func(item *syntaxNode) bool { return !isSameCollatedSyntax(item, items[0]) })
+}
+
+// separateCollatedKeys gives a stand-in to each key with COLLATE that equals another key, and to the select items that spell it.
+func (s *selection) separateCollatedKeys(items []*syntaxNode, keys []*expression.Node) {
+	g := s.grouping
+	for keyIndex, item := range items {
+		if index := s.findGroupOutput(item); index >= 0 {
+			item = s.outputItems[index]
+		}
+		g.writtenKeys = append(g.writtenKeys, writtenKey{item, keys[keyIndex]})
+	}
+	for keyIndex, key := range g.writtenKeys {
+		if keys[keyIndex] != key.value || !containsCollation(key.item) || !g.hasSeveralSpellings(key.value) {
+			continue
+		}
+		standIn := g.addStandIn(g.resolveStandIns(key.value))
+		for index, other := range g.writtenKeys {
+			if isSameCollatedSyntax(other.item, key.item) && other.value.Equal(key.value) {
+				keys[index] = standIn
+			}
+		}
+		for index, output := range s.outputItems {
+			if isSameCollatedSyntax(output, key.item) && key.value.Equal(s.resolveUnknown(s.outputs[index].node)) {
+				s.outputs[index].node = standIn
+			}
+		}
+	}
+}
+
+// checkCollations refuses each expression outside the aggregates for which COLLATE may select another key than its value does.
+func (s *selection) checkCollations() {
+	g := s.grouping
+	values := mapSlice(g.writtenKeys, func(key writtenKey) *expression.Node { return key.value })
+	for index, node := range g.boundNodes {
+		result := g.boundResults[index]
+		items, hasSeveralSpellings := g.listKeyItems(result), g.hasSeveralSpellings(result)
+		if items == nil || len(result.ListInputs()) == 0 || !hasSeveralSpellings && !areOperandsGrouped(result, values) {
+			continue
+		}
+		collatedItems := slices.DeleteFunc(slices.Clone(items), func(item *syntaxNode) bool { return !containsCollation(item) })
+		readsPlainKey := !slices.ContainsFunc(node.operands, containsCollation) &&
+			(len(collatedItems) == 0 || node.collation == "" && len(collatedItems) < len(items))
+		readsOwnKey := slices.ContainsFunc(items, func(item *syntaxNode) bool { return isSameCollatedSyntax(item, node) }) &&
+			(!hasSeveralSpellings || slices.Contains(s.outputItems, node))
+		// PostgreSQL's planner removes a COLLATE that changes nothing, after which the keys are no longer distinct.
+		hasDefault := slices.ContainsFunc(items, func(item *syntaxNode) bool { return slices.Contains(listCollations(item), "default") })
+		if hasDefault || !readsPlainKey && !readsOwnKey {
+			s.Fail(node.location.wrapError(newUnsupportedError(
+				"%s is not supported where COLLATE decides which key of grouping sets it reads: remove COLLATE, which changes no order", node)))
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+)
+
+func TestExpressionWhoseKeyDependsOnCollateIsRefused(t *testing.T) {
+	for _, text := range []string{
+		`SELECT url FROM t GROUP BY GROUPING SETS ((url COLLATE "C"), (url)) HAVING url COLLATE "C" IS NULL`,
+		`SELECT url COLLATE "POSIX" FROM t GROUP BY ROLLUP (url COLLATE "C", url)`,
+		`SELECT url FROM t GROUP BY ROLLUP (url COLLATE "C", url) ORDER BY url COLLATE "C"`,
+		`SELECT grouping(url COLLATE "C") FROM t GROUP BY ROLLUP (url COLLATE "C", url)`,
+		`SELECT lower(url COLLATE "C") FROM t GROUP BY GROUPING SETS (url, lower(url))`,
+		`SELECT lower(url) FROM t GROUP BY GROUPING SETS (url, lower(url) COLLATE "C")`,
+		`SELECT upper(url) FROM t GROUP BY ROLLUP (url COLLATE "default", url)`,
+	} {
+		_, err := runText(text, newEnvironment())
+		if assert.Equal(t, errcode.Unsupported, errcode.Get(err), text) {
+			assert.ErrorContains(t, err, "remove COLLATE")
+		}
+	}
+}
+
+func TestCollatedExpressionReadsItsOwnKey(t *testing.T) {
+	const source = " FROM t WHERE size = 1 GROUP BY "
+	assertRows(t, `SELECT url COLLATE "C", url COLLATE "POSIX"`+source+`GROUPING SETS (url COLLATE "POSIX", url COLLATE "C") ORDER BY 1`, "/a | NULL", "NULL | /a")
+	assertRows(t, `SELECT url`+source+`ROLLUP (url) HAVING url COLLATE "C" IS NOT NULL ORDER BY url COLLATE "C"`, "/a")
+	assertRows(t, `SELECT url`+source+`GROUPING SETS (url, upper(url) COLLATE "C") HAVING upper(url) COLLATE "C" IS NULL`, "/a")
+}
