@@ -24,7 +24,7 @@ func (s *Session) CheckImportAttempt(ctx context.Context, attempt Revision) erro
 	defer cancel()
 	_, err := CheckImportProcedure.Call(ctx, s.client.leader, &attempt)
 	for err == nil && Revision(s.reconciler.verifiedRevision.Load()) < attempt {
-		s.reconciler.observeRevision(attempt)
+		s.reconciler.observeChanges(attempt, true)
 		err = clock.Sleep(ctx, assignmentPollInterval)
 	}
 	return err

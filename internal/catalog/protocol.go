@@ -25,6 +25,14 @@ var (
 // Revision is the catalog's logical clock. It increases with every command.
 type Revision uint64
 
+// ChangeID identifies a command that has changed a worker's assignments. Coordinators whose
+// directories are rolled back can issue its revision again, but they do so at another time.
+type ChangeID struct {
+	_        struct{} `cbor:",toarray"`
+	Revision Revision
+	Time     int64
+}
+
 // Registration describes a starting worker.
 type Registration struct {
 	Peer    rpc.Peer `cbor:"1,keyasint"`
@@ -71,6 +79,8 @@ type HeartbeatRequest struct {
 	IsUnverified bool `cbor:"3,keyasint,omitempty"`
 	// Generation is the one that has issued Incarnation.
 	Generation uint64 `cbor:"4,keyasint,omitempty"`
+	// LastChange is that of the last AssignmentList with which the process has compared its copies.
+	LastChange ChangeID `cbor:"5,keyasint"`
 }
 
 // HeartbeatReply answers a HeartbeatRequest.
@@ -82,6 +92,8 @@ type HeartbeatReply struct {
 	SchemaRevision     Revision `cbor:"3,keyasint,omitempty"`
 	// Successor is set if the incarnation is not current. It is the process that has the worker ID now, or zero.
 	Successor *rpc.Peer `cbor:"4,keyasint,omitempty"`
+	// HasChanges means that HeartbeatRequest.LastChange is not the last change according to this leader.
+	HasChanges bool `cbor:"5,keyasint,omitempty"`
 }
 
 // CopyState is what the catalog expects of one worker's copy of an extent.
@@ -112,9 +124,11 @@ type Assignment struct {
 }
 
 // AssignmentRequest asks for the assignments that changed after Since, or for all if Since is 0.
+// Since and LastChange are those of the last list. The answer is also a full list if the catalog does not know LastChange.
 type AssignmentRequest struct {
 	Incarnation Incarnation `cbor:"1,keyasint"`
 	Since       Revision    `cbor:"2,keyasint,omitempty"`
+	LastChange  ChangeID    `cbor:"3,keyasint"`
 }
 
 // AssignmentList is a worker's assignments at one revision, sorted by extent.
@@ -125,6 +139,10 @@ type AssignmentList struct {
 	IsFull     bool              `cbor:"3,keyasint,omitempty"`
 	MinExtent  snapshot.ExtentID `cbor:"4,keyasint,omitempty"`
 	NextExtent snapshot.ExtentID `cbor:"5,keyasint,omitempty"`
+	// LastChange is the last change to the worker's assignments.
+	LastChange ChangeID `cbor:"6,keyasint"`
+	// UnverifiedEnd is the lowest ReportRequest.UnverifiedEnd of the incarnation that the catalog has.
+	UnverifiedEnd snapshot.ExtentID `cbor:"7,keyasint,omitempty"`
 }
 
 // CopyReport is the actual state of a copy.

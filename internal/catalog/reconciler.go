@@ -37,11 +37,17 @@ type reconciler struct {
 	mu             sync.Mutex
 	latestRevision Revision
 	damaged        map[snapshot.ExtentID]bool
+	// hasChanges is that of the last heartbeat, until synchronize acts on it.
+	hasChanges bool
+	// lastChange is what heartbeats report. The leader relies on the worker's copies if it knows that change. So
+	// it is set before a list can delete a copy, but after the missing copies of a full list are reported.
+	lastChange ChangeID
 	// unverifiedEnd is the last argument of ReportVerification.
 	unverifiedEnd snapshot.ExtentID
 
 	// The remaining fields belong to the goroutine of run.
 	appliedRevision  Revision
+	appliedChange    ChangeID
 	needsFullList    bool
 	reports          []CopyReport
 	fetches          fetchQueue
@@ -58,10 +64,10 @@ func newReconciler(session *Session) *reconciler {
 	}
 }
 
-func (r *reconciler) observeRevision(revision Revision) {
+func (r *reconciler) observeChanges(revision Revision, hasChanges bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.latestRevision = max(r.latestRevision, revision)
+	r.latestRevision, r.hasChanges = max(r.latestRevision, revision), hasChanges
 	r.wakeups.Notify() // Every heartbeat also retries what failed.
 }
 
@@ -69,6 +75,18 @@ func (r *reconciler) getLatestRevision() Revision {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.latestRevision
+}
+
+func (r *reconciler) getLastChange() ChangeID {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.lastChange
+}
+
+func (r *reconciler) publishLastChange() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lastChange = r.appliedChange
 }
 
 func (r *reconciler) addDamage(extent snapshot.ExtentID) {
@@ -109,7 +127,8 @@ func (r *reconciler) run(ctx context.Context) error {
 func (r *reconciler) synchronize(ctx context.Context) {
 	incarnation := *r.session.incarnation.Load()
 	r.mu.Lock()
-	isStale := r.needsFullList || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
+	isStale := r.needsFullList || r.hasChanges || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
+	r.hasChanges = false
 	r.reports = append(r.reports, r.listDamageLocked()...)
 	clear(r.damaged)
 	unverifiedEnd := r.unverifiedEnd
@@ -120,7 +139,7 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		if r.reports = r.sendReports(ctx, incarnation, r.reports); len(r.reports) > 0 {
 			return
 		}
-		request := &AssignmentRequest{Incarnation: incarnation}
+		request := &AssignmentRequest{Incarnation: incarnation, LastChange: r.appliedChange}
 		if !r.needsFullList {
 			request.Since = r.appliedRevision
 		}
@@ -132,6 +151,7 @@ func (r *reconciler) synchronize(ctx context.Context) {
 		}
 		r.applyList(list)
 	}
+	r.publishLastChange()
 	r.offerCopies(ctx, incarnation)
 	r.verifiedRevision.Store(uint64(r.appliedRevision))
 	r.maybeReportVerification(ctx, incarnation, unverifiedEnd)
@@ -149,7 +169,14 @@ func (r *reconciler) sendReports(ctx context.Context, incarnation Incarnation, r
 }
 
 func (r *reconciler) applyList(list *AssignmentList) {
-	r.appliedRevision, r.needsFullList = list.Revision, false
+	r.appliedRevision, r.appliedChange, r.needsFullList = list.Revision, list.LastChange, false
+	// Coordinators that were rolled back have lost the last reports.
+	r.lastVerification.unverifiedEnd = max(r.lastVerification.unverifiedEnd, list.UnverifiedEnd)
+	if list.IsFull {
+		r.reportMissingOpenCopies(list.Assignments)
+	} else {
+		r.publishLastChange()
+	}
 	r.mu.Lock()
 	r.latestRevision = max(r.latestRevision, list.Revision)
 	r.mu.Unlock()
@@ -167,6 +194,18 @@ func (r *reconciler) applyList(list *AssignmentList) {
 		})
 		if !isListed && extent < max(list.MinExtent, list.NextExtent) {
 			r.unoffered = append(r.unoffered, extent)
+		}
+	}
+}
+
+// reportMissingOpenCopies covers the copies that applyAssignment cannot check, because they are not sealed.
+// The worker may have deleted one, or started to fetch it again, on commands that the catalog has lost.
+func (r *reconciler) reportMissingOpenCopies(assignments []Assignment) {
+	stored := r.session.storage.ListExtents()
+	for _, assignment := range assignments {
+		if assignment.State == CopyOpen && assignment.BatchCount > 0 &&
+			(!slices.Contains(stored, assignment.Extent) || r.fetches.fetches[assignment.Extent] != nil) {
+			r.reports = append(r.reports, CopyReport{Extent: assignment.Extent})
 		}
 	}
 }

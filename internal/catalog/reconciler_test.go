@@ -69,6 +69,7 @@ func (f *fakeEnvironment) registerLeader(mux *rpc.Mux) {
 		return <-f.lists, nil
 	})
 	OfferCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *OfferRequest) (*[]snapshot.ExtentID, error) {
+		f.events <- fmt.Sprint("offer ", request.Extents)
 		return new(slices.DeleteFunc(request.Extents, func(extent snapshot.ExtentID) bool { return extent == 1 })), nil
 	})
 	ReportCopiesProcedure.Handle(mux, locate, func(_ context.Context, request *ReportRequest) (*struct{}, error) {
@@ -118,7 +119,16 @@ func TestFullListDeletesOnlyExtentsThatCatalogKnows(t *testing.T) {
 	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
 		assignments := []Assignment{{Extent: 5, State: CopyComplete, BatchCount: 2}}
 		events := fake.sendList(AssignmentList{Revision: 10, IsFull: true, MinExtent: 2, NextExtent: 9, Assignments: assignments})
-		require.Equal(t, []string{"report 5 complete=false generation=0", "delete 6"}, events)
+		require.Equal(t, []string{"report 5 complete=false generation=0", "offer [1 6]", "delete 6"}, events)
+	})
+}
+
+func TestFullListReportsMissingOpenCopies(t *testing.T) {
+	runSession(t, func(t *testing.T, fake *fakeEnvironment) {
+		require.Equal(t, []string{"fetch 6"}, fake.sendList(AssignmentList{Revision: 10, Assignments: []Assignment{{Extent: 6, State: CopyIncomplete}}}))
+		assignments := []Assignment{{Extent: 3}, {Extent: 4, BatchCount: 1}, {Extent: 5, BatchCount: 1}, {Extent: 6, BatchCount: 1}}
+		events := fake.sendList(AssignmentList{Revision: 11, IsFull: true, Assignments: assignments})
+		require.Equal(t, []string{"cancel 6", "report 4 complete=false generation=0", "report 6 complete=false generation=0"}, events)
 	})
 }
 

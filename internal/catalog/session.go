@@ -172,6 +172,7 @@ func (s *Session) sendHeartbeats(ctx context.Context) error {
 func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	request := &HeartbeatRequest{Incarnation: *s.incarnation.Load(), Health: s.storage.GetHealth(), Generation: s.client.leader.GetGeneration().Number}
 	request.IsUnverified = Revision(s.reconciler.verifiedRevision.Load()) < request.Incarnation.Revision
+	request.LastChange = s.reconciler.getLastChange()
 	reply, err := HeartbeatProcedure.Call(ctx, s.client.leader, request)
 	if err != nil {
 		return retryInterval, err
@@ -179,7 +180,7 @@ func (s *Session) sendHeartbeat(ctx context.Context) (time.Duration, error) {
 	switch self, successor := s.registration.Peer, reply.Successor; {
 	case successor == nil:
 		s.client.observeSchemaRevision(reply.SchemaRevision)
-		s.reconciler.observeRevision(reply.AssignmentRevision)
+		s.reconciler.observeChanges(reply.AssignmentRevision, reply.HasChanges)
 	case successor.Name == self.Name && successor.Address != self.Address:
 		err = errcode.New(errcode.Conflict, "another process registered as worker %q at %s", self.Name, successor.Address)
 	default:

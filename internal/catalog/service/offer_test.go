@@ -1,6 +1,7 @@
 package service
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/catalog/kv/kvtest"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -31,19 +33,47 @@ func (c *testCluster) loseCommands(change func()) {
 	time.Sleep(10 * time.Second)
 }
 
+// rollBackCoordinators runs change, and then restarts all coordinators on copies of their directories from before it.
+func (c *testCluster) rollBackCoordinators(change func()) {
+	time.Sleep(2 * time.Second)
+	var disks []*vfstest.Memory
+	var states []*kvtest.Memory
+	for _, coordinator := range c.coordinators {
+		c.stopCoordinator(coordinator)
+		disks, states = append(disks, coordinator.fs.Clone()), append(states, coordinator.state.Clone())
+		c.startCoordinator(coordinator)
+	}
+	change()
+	for index, coordinator := range c.coordinators {
+		c.stopCoordinator(coordinator)
+		coordinator.fs, coordinator.state = disks[index], states[index]
+	}
+	for _, coordinator := range c.coordinators {
+		c.startCoordinator(coordinator)
+	}
+}
+
+// drainFirstWorkers moves extent from the first two of four workers to the others.
+func (c *testCluster) drainFirstWorkers(extent snapshot.ExtentID) {
+	for _, name := range []string{"w0", "w1"} {
+		require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), name, true))
+	}
+	c.waitForHolders(extent, "w2", "w3")
+}
+
+// requireListedCopies waits for the repair of extent, the only one, and requires that the workers in its manifest hold it.
+func (c *testCluster) requireListedCopies(extent snapshot.ExtentID) {
+	c.waitUntil("the extent has two copies", func() bool { return c.getStatus().UnderReplicatedCount == 0 })
+	for _, id := range c.acquireView(c.coordinators[0], 0).Manifest.Extents[0].Replicas {
+		require.Contains(c.t, c.listHolders(extent, 1), c.workers[id].name)
+	}
+}
+
 func TestRecoveredCatalogFindsTheCopiesThatLostCommandsMoved(t *testing.T) {
 	runCluster(t, 1, 4, func(c *testCluster) {
 		extent := c.workers[0].writeExtent().Extent
-		c.loseCommands(func() {
-			for _, name := range []string{"w0", "w1"} {
-				require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), name, true))
-			}
-			c.waitForHolders(extent, "w2", "w3")
-		})
-		c.waitUntil("the extent has two copies", func() bool { return c.getStatus().UnderReplicatedCount == 0 })
-		for _, id := range c.acquireView(c.coordinators[0], 0).Manifest.Extents[0].Replicas {
-			require.Contains(c.t, c.listHolders(extent, 1), c.workers[id].name)
-		}
+		c.loseCommands(func() { c.drainFirstWorkers(extent) })
+		c.requireListedCopies(extent)
 	})
 }
 
@@ -74,28 +104,12 @@ func TestRolledBackCoordinatorsFindTheCopiesThatMovedSince(t *testing.T) {
 	for _, startOrder := range [][]int{{0, 1, 2, 3}, {3, 2, 1, 0}} {
 		runCluster(t, 1, 4, func(c *testCluster) {
 			extent := c.workers[0].writeExtent().Extent
-			time.Sleep(2 * time.Second)
-			var disks []*vfstest.Memory
-			var states []*kvtest.Memory
-			for _, coordinator := range c.coordinators {
-				c.stopCoordinator(coordinator)
-				disks, states = append(disks, coordinator.fs.Clone()), append(states, coordinator.state.Clone())
-				c.startCoordinator(coordinator)
-			}
-			for _, name := range []string{"w0", "w1"} {
-				require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), name, true))
-			}
-			c.waitForHolders(extent, "w2", "w3")
-			for _, worker := range c.workers {
-				require.NoError(c.t, worker.stop())
-			}
-			for index, coordinator := range c.coordinators {
-				c.stopCoordinator(coordinator)
-				coordinator.fs, coordinator.state = disks[index], states[index]
-			}
-			for _, coordinator := range c.coordinators {
-				c.startCoordinator(coordinator)
-			}
+			c.rollBackCoordinators(func() {
+				c.drainFirstWorkers(extent)
+				for _, worker := range c.workers {
+					require.NoError(c.t, worker.stop())
+				}
+			})
 			for _, index := range startOrder {
 				c.workers[index].start()
 				time.Sleep(200 * time.Millisecond)
@@ -103,4 +117,70 @@ func TestRolledBackCoordinatorsFindTheCopiesThatMovedSince(t *testing.T) {
 			c.waitForHolders(extent, "w0", "w1")
 		})
 	}
+}
+
+func TestRolledBackCoordinatorsKeepMovedCopiesWhileFormerHoldersRun(t *testing.T) {
+	// A negative delay means that the new holders keep running too.
+	for _, restartDelay := range []time.Duration{-1, 0, 3 * time.Second, 20 * time.Second} {
+		for _, isSealed := range []bool{true, false} {
+			t.Run(fmt.Sprintf("delay=%v,sealed=%t", restartDelay, isSealed), func(t *testing.T) {
+				runCluster(t, 1, 4, func(c *testCluster) {
+					extent := c.workers[0].writeExtent().Extent
+					if isSealed {
+						_, err := c.workers[0].session.SealExtent(c.t.Context(), extent)
+						require.NoError(c.t, err)
+					}
+					c.rollBackCoordinators(func() {
+						c.drainFirstWorkers(extent)
+						time.Sleep(10 * time.Second)
+					})
+					if restartDelay >= 0 {
+						time.Sleep(restartDelay)
+						for _, worker := range c.workers[2:] {
+							require.NoError(c.t, worker.stop())
+							worker.start()
+						}
+					}
+					time.Sleep(20 * time.Second)
+					require.Len(c.t, c.listHolders(extent, 1), 2)
+					c.requireListedCopies(extent)
+				})
+			})
+		}
+	}
+}
+
+func TestRunningWorkersKeepLostExtentsAfterARollback(t *testing.T) {
+	runCluster(t, 1, 2, func(c *testCluster) {
+		var lost snapshot.ExtentID
+		c.rollBackCoordinators(func() {
+			lost = c.workers[0].writeExtent().Extent
+			_, err := c.workers[0].session.SealExtent(c.t.Context(), lost)
+			require.NoError(c.t, err)
+			time.Sleep(2 * time.Second)
+		})
+		time.Sleep(10 * time.Second)
+		// With a later extent, the registration does not reveal the lost one.
+		c.workers[0].writeExtent()
+		require.NoError(c.t, c.workers[0].stop())
+		c.workers[0].start()
+		time.Sleep(10 * time.Second)
+		require.Equal(c.t, []string{"w0", "w1"}, c.listHolders(lost, 1))
+	})
+}
+
+func TestRolledBackCoordinatorsLearnAgainThatCopiesAreVerified(t *testing.T) {
+	runCluster(t, 1, 2, func(c *testCluster) {
+		worker, extent := c.workers[0], c.workers[0].writeExtent().Extent
+		require.NoError(c.t, worker.stop())
+		worker.unverifiedEnd = extent + 1
+		worker.start()
+		c.rollBackCoordinators(func() {
+			worker.session.ReportVerification(0)
+			_, err := worker.session.SealExtent(c.t.Context(), worker.writeExtent().Extent)
+			require.NoError(c.t, err)
+			time.Sleep(2 * time.Second)
+		})
+		c.waitUntil("the extent has two verified copies", func() bool { return c.getStatus().UnderReplicatedCount == 0 })
+	})
 }

@@ -76,7 +76,8 @@ func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatR
 		if request.Generation < s.node.GetStatus().Generation {
 			return &catalog.HeartbeatReply{Successor: new(rpc.Peer)}, nil
 		}
-		return s.machine.AnswerHeartbeat(request.Incarnation)
+		request.IsUnverified = request.IsUnverified || !s.machine.IsKnownChange(request.Incarnation.Worker, request.LastChange)
+		return s.machine.AnswerHeartbeat(request.Incarnation, request.LastChange)
 	})
 	if err != nil {
 		return nil, err
@@ -88,8 +89,13 @@ func (s *Service) answerHeartbeat(_ context.Context, request *catalog.HeartbeatR
 	return reply, nil
 }
 
-func (s *Service) listAssignments(_ context.Context, request *catalog.AssignmentRequest) (*catalog.AssignmentList, error) {
-	return readLocal(s, func(kv.Reader) (*catalog.AssignmentList, error) { return s.machine.ListAssignments(request) })
+func (s *Service) listAssignments(ctx context.Context, request *catalog.AssignmentRequest) (*catalog.AssignmentList, error) {
+	list, err := readLocal(s, func(kv.Reader) (*catalog.AssignmentList, error) { return s.machine.ListAssignments(request) })
+	// The worker ignores this list, and asks again. If the catalog was rolled back, an epoch takes it past the lost revisions.
+	if err == nil && list.Revision < request.Since {
+		err = s.maybeStartEpoch(ctx)
+	}
+	return list, err
 }
 
 func (s *Service) reportCopies(ctx context.Context, request *catalog.ReportRequest) (*struct{}, error) {

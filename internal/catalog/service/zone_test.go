@@ -81,3 +81,18 @@ func TestZoneMoveNeedsNoLargeShareOfALargeDisk(t *testing.T) {
 		c.waitForHolders(opened.Extent, "w0", "w2")
 	})
 }
+
+func TestSmallExtentChangesItsZoneAfterOneThatDoesNotFit(t *testing.T) {
+	runCluster(t, 1, 0, func(c *testCluster) {
+		c.startInZones("aa")
+		large, small := c.workers[0].openExtent(catalog.ExtentOptions{}), c.workers[1].openExtent(catalog.ExtentOptions{})
+		c.workers[0].appendBatch(large, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 900})
+		c.workers[1].appendBatch(small, 0, catalog.BatchSummary{RecordCount: 1, RawBytes: 1})
+		target := c.addWorker()
+		target.zone, target.health.Disk = "b", catalog.DiskSpace{FreeBytes: 1_000, TotalBytes: 1_000}
+		target.start()
+		time.Sleep(time.Minute)
+		require.Contains(c.t, c.listHolders(small.Extent, 1), target.name)
+		require.NotContains(c.t, c.listHolders(large.Extent, 1), target.name)
+	})
+}

@@ -15,23 +15,45 @@ import (
 const maxChangeCount = 256
 
 type assignmentChange struct {
-	revision catalog.Revision
-	extent   snapshot.ExtentID
+	id     catalog.ChangeID
+	extent snapshot.ExtentID
+}
+
+func (w *worker) getLastChange() catalog.ChangeID {
+	return catalog.ChangeID{Revision: w.AssignmentRevision, Time: w.AssignmentTime}
+}
+
+// hasChange reports whether w.changes leads from the change id to the current assignments.
+func (w *worker) hasChange(id catalog.ChangeID) bool {
+	return id == w.changesStart || slices.ContainsFunc(w.changes, func(change assignmentChange) bool { return change.id == id })
+}
+
+// IsKnownChange reports whether change is a recent one of the worker id in this catalog. If not, the worker may
+// have deleted copies on commands that the catalog has lost, and its next list is a full one.
+func (m *Machine) IsKnownChange(id snapshot.WorkerID, change catalog.ChangeID) bool {
+	return int(id) < len(m.workers) && m.workers[id].hasChange(change)
+}
+
+// announceAllExtents makes the next list of w a full one.
+func (m *Machine) announceAllExtents(w *worker) {
+	w.AssignmentRevision, w.AssignmentTime = m.Revision, m.Time
+	w.changes, w.changesStart = nil, w.getLastChange()
+	m.saveWorker(w)
 }
 
 // announceExtent records that the assignments of e change at the current revision.
 func (m *Machine) announceExtent(e *extent) {
-	change := assignmentChange{revision: m.Revision, extent: e.ID}
+	change := assignmentChange{id: catalog.ChangeID{Revision: m.Revision, Time: m.Time}, extent: e.ID}
 	for _, held := range e.Copies {
 		w := m.workers[held.Worker]
 		if len(w.changes) > 0 && w.changes[len(w.changes)-1] == change {
 			continue
 		}
 		if len(w.changes) == maxChangeCount {
-			w.changesStart = w.changes[maxChangeCount/2-1].revision
+			w.changesStart = w.changes[maxChangeCount/2-1].id
 			w.changes = slices.Delete(w.changes, 0, maxChangeCount/2)
 		}
-		w.changes, w.AssignmentRevision = append(w.changes, change), m.Revision
+		w.changes, w.AssignmentRevision, w.AssignmentTime = append(w.changes, change), m.Revision, m.Time
 		m.saveWorker(w)
 	}
 }
@@ -46,11 +68,12 @@ func (m *Machine) announceSource(w *worker) {
 }
 
 // AnswerHeartbeat returns the replicated part of the reply to a heartbeat.
-func (m *Machine) AnswerHeartbeat(incarnation catalog.Incarnation) (*catalog.HeartbeatReply, error) {
+func (m *Machine) AnswerHeartbeat(incarnation catalog.Incarnation, lastChange catalog.ChangeID) (*catalog.HeartbeatReply, error) {
 	w, err := m.findIncarnation(incarnation)
 	switch {
 	case err == nil:
-		return &catalog.HeartbeatReply{AssignmentRevision: w.AssignmentRevision, SchemaRevision: m.SchemaRevision}, nil
+		hasChanges := lastChange != w.getLastChange()
+		return &catalog.HeartbeatReply{AssignmentRevision: w.AssignmentRevision, SchemaRevision: m.SchemaRevision, HasChanges: hasChanges}, nil
 	case errcode.Get(err) == errcode.CatalogUnavailable:
 		return nil, err
 	}
@@ -67,9 +90,9 @@ func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.
 	if err != nil {
 		return nil, err
 	}
-	list := &catalog.AssignmentList{Revision: m.Revision}
+	list := &catalog.AssignmentList{Revision: m.Revision, LastChange: w.getLastChange(), UnverifiedEnd: w.UnverifiedEnd}
 	var extentIDs []snapshot.ExtentID
-	if request.Since < max(w.changesStart, w.Incarnation) {
+	if request.Since < w.Incarnation || !w.hasChange(request.LastChange) {
 		list.IsFull, list.MinExtent, list.NextExtent = true, m.MinExtent, m.NextExtent
 		if m.ImportAttempt != 0 {
 			list.NextExtent = list.MinExtent // The worker keeps the copies that it has fetched from the backup.
@@ -77,7 +100,7 @@ func (m *Machine) ListAssignments(request *catalog.AssignmentRequest) (*catalog.
 		extentIDs = slices.Collect(maps.Keys(w.held))
 	} else {
 		for _, change := range w.changes {
-			if change.revision > request.Since {
+			if change.id.Revision > request.LastChange.Revision {
 				extentIDs = append(extentIDs, change.extent)
 			}
 		}

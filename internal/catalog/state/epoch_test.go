@@ -67,7 +67,7 @@ func TestWorkersKeepTheExtentsThatRestoredCoordinatorsLack(t *testing.T) {
 	for maxExtent, isKept := range []bool{false, true} {
 		registration := &RegisterWorker{Registration: catalog.Registration{Peer: rpc.Peer{Name: "w2"}}, MaxExtent: known + snapshot.ExtentID(maxExtent)}
 		run[any](f, registration)
-		require.Equal(t, isKept, f.listAssignments(0, 0).MinExtent > lost)
+		require.Equal(t, isKept, f.listAssignments(0, nil).MinExtent > lost)
 	}
 }
 

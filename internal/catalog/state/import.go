@@ -151,8 +151,7 @@ func (c *FinishImport) apply(tx *transaction) (any, error) {
 	tx.continueTime(source)
 	for _, w := range tx.workers {
 		// The worker's next list is a full one, so it checks its copies, and deletes those of earlier attempts.
-		w.AssignmentRevision, w.changes, w.changesStart = tx.Revision, nil, tx.Revision
-		tx.saveWorker(w)
+		tx.announceAllExtents(w)
 	}
 	for _, prefix := range []keyPrefix{stagedPrefix, placementPrefix} {
 		for key := range kv.ScanPrefix(tx.store, newKey(prefix)) {
@@ -190,7 +189,7 @@ func (tx *transaction) continueIDs(source *header, nonce uint64) {
 	tx.NextExtent, tx.MinExtent, tx.FirstEpoch, tx.SweepCursor = source.NextExtent, 0, source.FirstEpoch, nil
 	tx.Revision++
 	tx.startEpoch(&StartEpoch{Nonce: nonce})
-	tx.SchemaRevision, tx.LastSnapshot = tx.Revision, tx.Revision
+	tx.SchemaRevision, tx.LastSnapshot, tx.ImportedExtentEnd = tx.Revision, tx.Revision, tx.NextExtent
 }
 
 func (tx *transaction) publishStagedRecords(extents []*extent) {

@@ -49,6 +49,8 @@ type header struct {
 	LastSnapshot catalog.Revision `cbor:"14,keyasint,omitempty"`
 	// ImportAttempt is nonzero from BeginImport until FinishImport.
 	ImportAttempt ImportAttempt `cbor:"30,keyasint,omitempty"`
+	// ImportedExtentEnd is NextExtent as of the last FinishImport. Workers may hold copies of failed attempts below it.
+	ImportedExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
@@ -190,8 +192,8 @@ func (m *Machine) StartGeneration(store kv.Writer, firstID uint64) {
 	for _, w := range m.workers {
 		tx.skipEmptyExtents(w)
 		tx.sealExtentsOf(w)
-		w.Incarnation, w.AssignmentRevision, w.changes, w.changesStart = 0, m.Revision, nil, m.Revision
-		m.saveWorker(w)
+		w.Incarnation = 0
+		m.announceAllExtents(w)
 	}
 	m.compactTables()
 }

@@ -18,8 +18,13 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-func (f *fixture) listAssignments(worker int, since catalog.Revision) *catalog.AssignmentList {
-	list, err := f.machine.ListAssignments(&catalog.AssignmentRequest{Incarnation: f.workers[worker], Since: since})
+// listAssignments returns the changes since previous, or all assignments if that is nil.
+func (f *fixture) listAssignments(worker int, previous *catalog.AssignmentList) *catalog.AssignmentList {
+	request := &catalog.AssignmentRequest{Incarnation: f.workers[worker]}
+	if previous != nil {
+		request.Since, request.LastChange = previous.Revision, previous.LastChange
+	}
+	list, err := f.machine.ListAssignments(request)
 	require.NoError(f.t, err)
 	return list
 }
@@ -93,7 +98,7 @@ func TestRepairMovesOldSnapshotsToNewReplicas(t *testing.T) {
 	f.requireError(errcode.Conflict, &RemoveWorker{Worker: "w0"})
 	run[any](f, f.machine.PlanRepairs([]placement.CopyVerificationState{placement.Lost, placement.Verified, placement.Verified}))
 
-	assignment := f.listAssignments(2, 0).Assignments[0]
+	assignment := f.listAssignments(2, nil).Assignments[0]
 	require.Equal(t, catalog.CopyIncomplete, assignment.State)
 	require.Equal(t, snapshot.Sequence(2), assignment.BatchCount)
 	require.Equal(t, []rpc.Peer{{Name: "w1"}, {Name: "w0"}}, assignment.Sources)
@@ -119,13 +124,13 @@ func TestRestartCancelsPlannedRemoval(t *testing.T) {
 
 	f.register(1) // Its disk may be empty now.
 	run[any](f, removal)
-	require.Equal(t, catalog.CopyComplete, f.listAssignments(2, 0).Assignments[0].State)
+	require.Equal(t, catalog.CopyComplete, f.listAssignments(2, nil).Assignments[0].State)
 }
 
 func TestAssignmentsAreDeltasUntilWorkerFallsBehind(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	f.writeExtent(0)
-	since := f.machine.Revision
+	since := f.listAssignments(1, nil)
 	empty := f.openExtent(0).Extent
 	run[any](f, &SealExtents{Extents: []snapshot.ExtentID{empty}})
 	require.Equal(t, []catalog.Assignment{{Extent: empty, State: catalog.CopyRemoved}}, f.listAssignments(1, since).Assignments)
@@ -136,7 +141,7 @@ func TestAssignmentsAreDeltasUntilWorkerFallsBehind(t *testing.T) {
 	require.True(t, list.IsFull)
 	require.Len(t, list.Assignments, maxChangeCount+1)
 	f.restart(t)
-	require.False(t, f.listAssignments(1, list.Revision).IsFull)
+	require.False(t, f.listAssignments(1, list).IsFull)
 }
 
 func TestRetentionAndPins(t *testing.T) {
@@ -204,17 +209,17 @@ func TestIdentifiersOfLostCommandsAreNeitherReusedNorDeleted(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	lostExtent := f.machine.NextExtent + 40
 	run[any](f, &RegisterWorker{Registration: catalog.Registration{Peer: rpc.Peer{Name: "w2"}}, MaxExtent: lostExtent})
-	require.Equal(t, lostExtent+1, f.listAssignments(0, 0).MinExtent)
+	require.Equal(t, lostExtent+1, f.listAssignments(0, nil).MinExtent)
 	extent := f.writeExtent(0)
 	require.Equal(t, lostExtent+1, extent)
 
 	f.machine.StartGeneration(f.store, firstID)
 	require.Equal(t, catalog.Sealed, f.commit(extent, 1, catalog.BatchSummary{}).Status)
-	reply, err := f.machine.AnswerHeartbeat(f.workers[0])
+	reply, err := f.machine.AnswerHeartbeat(f.workers[0], catalog.ChangeID{})
 	require.NoError(t, err)
 	require.Equal(t, &rpc.Peer{}, reply.Successor)
 	f.workers[0] = f.register(0)
-	require.Equal(t, snapshot.ExtentID(firstID), f.listAssignments(0, 0).MinExtent)
+	require.Equal(t, snapshot.ExtentID(firstID), f.listAssignments(0, nil).MinExtent)
 	require.Equal(t, snapshot.ExtentID(firstID), f.writeExtent(0))
 	require.Greater(t, f.takeSnapshot().ID, snapshot.ID(firstID))
 }

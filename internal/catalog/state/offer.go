@@ -23,6 +23,10 @@ func (c *OfferCopies) apply(tx *transaction) (any, error) {
 	}
 	var obsolete []snapshot.ExtentID
 	for _, id := range c.Request.Extents {
+		// A worker that kept running while the coordinators were rolled back has not reported its lost extents in a registration.
+		if tx.extents[id] == nil && tx.ImportedExtentEnd <= id && id < tx.NextExtent {
+			tx.keepLostExtents(id)
+		}
 		switch e := tx.extents[id]; {
 		case w.held[id] != nil || id >= tx.NextExtent:
 		case e == nil && (id >= tx.MinExtent || tx.hasIssuedExtent(id)), e != nil && tx.hasConfirmedCopies(e, c.Unconfirmed):
@@ -54,6 +58,16 @@ func (tx *transaction) raiseMinExtent(end snapshot.ExtentID) {
 		tx.putExtentRange(issuedExtentsPrefix, tx.MinExtent, issuedEnd)
 	}
 	tx.MinExtent = max(tx.MinExtent, end)
+}
+
+// recordIssuedExtent keeps a deleted extent from looking like a lost one. A recovery of a release before 0.3.0 has raised MinExtent without a record.
+func (tx *transaction) recordIssuedExtent(id snapshot.ExtentID) {
+	if tx.version < version3 || id >= tx.MinExtent {
+		return
+	}
+	if _, isRecorded := tx.findExtentRange(issuedExtentsPrefix, id); !isRecorded {
+		tx.putExtentRange(issuedExtentsPrefix, id, id+1)
+	}
 }
 
 // skipEmptyExtents counts the empty open extents of w as skipped IDs, because lost commands may have committed batches to them.

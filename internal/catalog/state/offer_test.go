@@ -11,18 +11,49 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
+func (f *fixture) offerCopies(worker int, extents ...snapshot.ExtentID) (obsolete []snapshot.ExtentID) {
+	return run[[]snapshot.ExtentID](f, &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[worker], Extents: extents}})
+}
+
+// deleteTable purges the test table, and deletes its extents.
+func (f *fixture) deleteTable() {
+	run[any](f, &DropTable{Name: testTable})
+	f.now = f.now.Add(2 * catalog.UndoPeriod)
+	f.enforceRetention()
+	require.Empty(f.t, f.machine.extents)
+}
+
+func TestOfferDeletesOnlyExtentsThatCatalogHasIssued(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	beforeRecovery := f.writeExtent(0)
+	f.machine.StartGeneration(f.store, 1<<60)
+	f.workers = []catalog.Incarnation{f.register(0), f.register(1)}
+	afterRecovery := f.writeExtent(0)
+	require.Empty(t, f.offerCopies(0, beforeRecovery, afterRecovery))
+	f.deleteTable()
+	require.Equal(t, []snapshot.ExtentID{beforeRecovery, afterRecovery}, f.offerCopies(0, beforeRecovery, beforeRecovery+1, afterRecovery, afterRecovery+1))
+}
+
+func TestExtentFromBeforeARecoveryOfAnEarlierReleaseIsObsoleteAfterItsPurge(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	extents := []snapshot.ExtentID{f.writeExtent(0), f.writeExtent(1)}
+	// A recovery of release 0.2.0 raises MinExtent without recording the issued IDs.
+	f.machine.NextExtent, f.machine.MinExtent = 1<<60, 1<<60
+	f.deleteTable()
+	require.Equal(t, extents, f.offerCopies(0, extents[0], extents[1], extents[1]+1))
+}
+
 func TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease(t *testing.T) {
 	f := newFixture(t, 2, nil)
 	extents := []snapshot.ExtentID{f.openExtent(0).Extent}
 	// The seal of an empty extent deletes it from the catalog, as a purge does.
 	run[[]snapshot.Sequence](f, &SealExtents{Extents: extents})
-	offer := &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[0], Extents: extents}}
-	require.Equal(t, extents, run[[]snapshot.ExtentID](f, offer))
+	require.Equal(t, extents, f.offerCopies(0, extents...))
 
 	// A recovery of release 0.2.0 raises MinExtent without recording the issued IDs.
 	f.machine.MinExtent = f.machine.NextExtent
 	var err error
-	if len(run[[]snapshot.ExtentID](f, offer)) == 0 {
+	if len(f.offerCopies(0, extents...)) == 0 {
 		err = errors.New("the worker keeps the deleted extent")
 	}
 	knownbug.ExpectFailure(t, "keeps the deleted extent", err)

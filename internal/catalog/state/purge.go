@@ -125,6 +125,7 @@ func (c *DeleteExtents) apply(tx *transaction) (any, error) {
 	for _, id := range c.Extents {
 		if e := tx.extents[id]; e != nil && tx.isDeletable(e) {
 			tx.keepRetractions(e)
+			tx.recordIssuedExtent(id)
 			tx.removeExtent(e)
 		}
 	}

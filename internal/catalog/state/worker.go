@@ -31,17 +31,19 @@ type worker struct {
 	ProcessID catalog.RequestID `cbor:"20,keyasint,omitempty"`
 	// PreviousAddress is the address that the worker had before the current one.
 	PreviousAddress string `cbor:"21,keyasint,omitempty"`
+	// AssignmentTime is the catalog time of the command at AssignmentRevision, or 0 if a release before 0.3.0 applied it.
+	AssignmentTime int64 `cbor:"22,keyasint,omitempty"`
 
 	// held is the extents with a copy on this worker, and open the open ones that it holds or writes.
 	held, open map[snapshot.ExtentID]*extent
 	// changes lists every change to the worker's assignments after changesStart, oldest first.
 	changes      []assignmentChange
-	changesStart catalog.Revision
+	changesStart catalog.ChangeID
 }
 
 func (m *Machine) addWorker(w *worker) {
 	w.held, w.open = map[snapshot.ExtentID]*extent{}, map[snapshot.ExtentID]*extent{}
-	w.changesStart = w.AssignmentRevision
+	w.changesStart = w.getLastChange()
 	m.workers = append(m.workers, w)
 	m.workersByName[w.Peer.Name] = w
 	m.topology.SetWorker(w.ID, w.toPlacement())
