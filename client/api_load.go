@@ -42,6 +42,8 @@ type LoadAttributes struct {
 	// Replaces is the ID of another load. While it is set, no snapshot contains this load's records.
 	// The batch that completes this load clears it, and swaps the two loads in one commit.
 	Replaces string `json:"replaces,omitempty"`
+	// Sample describes the load's records. It is opaque to the server.
+	Sample string `json:"sample,omitempty"`
 }
 
 // Freshness tells how current a load or a source is. A time is nil if it is unknown.

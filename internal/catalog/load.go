@@ -10,7 +10,7 @@ import (
 )
 
 // maxLoadAttributeBytes limits the encoded LoadAttributes.
-const maxLoadAttributeBytes = 1024
+const maxLoadAttributeBytes = 2560
 
 // The values of LoadAttributes.State.
 const (
@@ -46,6 +46,8 @@ type LoadAttributes struct {
 	// Replaces is the ID of another load. While it is set, no snapshot contains this load's batches.
 	// The commit that completes this load clears it, reveals the batches and retracts the other load.
 	Replaces string `cbor:"5,keyasint,omitempty"`
+	// Sample describes the load's records. It is opaque to the catalog.
+	Sample string `cbor:"6,keyasint,omitempty"`
 }
 
 // CountBytes returns the approximate size of the encoded attributes, which may be nil.

@@ -24,12 +24,15 @@ func newWholeFileIdentity(f *diskFixture, writer int) catalog.Identity {
 	for _, prefix := range "RRRRRRRRRRWWWWWWWWWWS" {
 		tags = append(tags, string(prefix)+base64.RawURLEncoding.EncodeToString(drawBytes(8)))
 	}
-	const checkpointCount, checkpointBytes = 112, 9
+	const checkpointCount, checkpointBytes, sampleBytes = 112, 9, 768
 	source := fmt.Sprintf("edge-%d.example.com", writer)
 	return catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{
 		ID: drawHash() + "-0", Name: fmt.Sprint(source, ":/var/log/nginx/access.log-", f.roundCount), EndOffset: 1 << 30,
 		EndDigest:  hex.EncodeToString(drawBytes(16)) + base64.RawURLEncoding.EncodeToString(drawBytes(checkpointCount*checkpointBytes)),
-		Attributes: &catalog.LoadAttributes{Source: source, Options: drawHash() + "." + drawHash() + "." + drawHash(), Tags: tags},
+		Attributes: &catalog.LoadAttributes{
+			Source: source, Options: drawHash() + "." + drawHash() + "." + drawHash(), Tags: tags,
+			Sample: base64.RawURLEncoding.EncodeToString(drawBytes(sampleBytes)),
+		},
 	}}
 }
 

@@ -35,6 +35,7 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 	}
 	return client.LoadAttributes{
 		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
+		Sample: f.sample.set.encode(0), // The catalog counts the records, and a count here would change with each commit.
 	}
 }
 
@@ -51,7 +52,7 @@ func (f *fileLoad) getFinalState() string {
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
 	lacksTag := f.isLive && !slices.Contains(f.stored.Tags, f.followTag)
-	lacksSample := !hasSample(f.stored) && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
+	lacksSample := f.stored.Sample == "" && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
 	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
 		return f.setAttributes(ctx, f.getAttributes(state, f.isLive))
 	}

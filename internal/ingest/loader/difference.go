@@ -146,9 +146,11 @@ func (f *fileLoad) sharesValidRecords(load client.Load) bool {
 
 // isVersionOf tells a corrected copy of a similar load from a file that only overlaps it, and must not retract its other records.
 func (f *fileLoad) isVersionOf(load client.Load) bool {
-	common := f.sample.compareWith(load)
+	common := f.sample.measureOverlap(load)
 	isPaddedLoad := f.paddedFingerprint != "" && strings.HasPrefix(load.ID, f.paddedFingerprint)
-	return f.beginsLike(load) || isPaddedLoad || common.isVersion() || (load.Name == f.getLoadName() && common.isContained())
+	isFilteredCopy := common.isPartOfLoad() && 2*f.sample.set.recordCount >= load.Records
+	return f.beginsLike(load) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
+		(load.Name == f.getLoadName() && common.isConclusive && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.

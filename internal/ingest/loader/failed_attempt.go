@@ -34,10 +34,31 @@ func (f *fileLoad) coversAttempt(load client.Load) bool {
 	switch {
 	case !f.isFollowed && load.Name == f.getLoadName() && (common.isContained() || (load.State != client.LoadGap && hasAnyTag(load, f.anchors.probes))):
 		return true
+	case !f.suppliesMissingRecords(load):
+		return false
 	case load.State == client.LoadGap:
 		return missingCount == 0 && (hasSample(load) || !f.isLive)
 	}
 	return missingCount <= 1 // The sample may include the bad record.
+}
+
+// suppliesMissingRecords reports whether the file has as many records as a load without records lists as missing, and all that it has sampled.
+func (f *fileLoad) suppliesMissingRecords(load client.Load) bool {
+	missing := decodeRecordSet(load.Sample)
+	return f.sample.set.recordCount >= missing.recordCount && f.sample.set.compareWith(missing).missingCount == 0
+}
+
+// sampleValidRecords returns the records of a failed file that a corrected copy must have. It returns all if the bad ones are unknown.
+func (f *fileLoad) sampleValidRecords(ctx context.Context, view inputView) *recordSet {
+	config := f.config
+	config.Options.Quarantine, config.Notify = true, nil
+	validation := New(config).newFileLoad(f.file)
+	validation.samplesValidRecords = true
+	// Only the sample matters, which precedes any refusal of the file.
+	if _ = validation.identify(ctx, view); validation.sample == nil || validation.sampleErr != nil {
+		return f.sample.set
+	}
+	return validation.sample.set
 }
 
 // getUnterminatedTag identifies a file that has no complete record, and so no fingerprint, by its base name and inode.

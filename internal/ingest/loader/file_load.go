@@ -54,6 +54,8 @@ type fileLoad struct {
 	sample      *sample
 	sampledView inputView
 	sampleErr   error
+	// samplesValidRecords is set if sample omits the quarantined records.
+	samplesValidRecords bool
 	// absentTags is the condition of the load's first records. replacedTags are those of the load that it replaces.
 	absentTags, replacedTags []string
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
@@ -106,7 +108,7 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		if f.source, conflict = nil, nil; isConflict(err) {
 			conflict = err // Another loader, or a request of a killed one, has advanced the load; or the table has changed.
 		} else if !f.prepareRetry(err) && (errcode.Get(err) != errcode.InvalidInput || !f.hasTableChanged(ctx)) {
-			return errors.Join(err, f.recordFailure(ctx, err))
+			return errors.Join(err, f.recordFailure(ctx, view, err))
 		}
 	}
 }
@@ -138,7 +140,7 @@ func (f *fileLoad) prepareRetry(err error) bool {
 
 // recordFailure marks the load as incomplete if the file's content caused err, so
 // that the check before billing finds the file even though none of it may be stored.
-func (f *fileLoad) recordFailure(ctx context.Context, err error) error {
+func (f *fileLoad) recordFailure(ctx context.Context, view inputView, err error) error {
 	_, isUndecodable := errors.AsType[*decodeError](err)
 	code := errcode.Get(err)
 	// A followed archive is undecodable for as long as it is being written.
@@ -147,7 +149,12 @@ func (f *fileLoad) recordFailure(ctx context.Context, err error) error {
 	if !isBadContent || f.stored.State == client.LoadIncomplete {
 		return nil
 	}
-	return f.setAttributes(ctx, f.getAttributes(client.LoadIncomplete, f.isLive))
+	attributes := f.getAttributes(client.LoadIncomplete, f.isLive)
+	if f.stored.Offset == 0 {
+		missing := f.sampleValidRecords(ctx, view)
+		attributes.Sample = missing.encode(missing.recordCount)
+	}
+	return f.setAttributes(ctx, attributes)
 }
 
 func isConflict(err error) bool { return client.GetErrorCode(err) == string(errcode.Conflict) }

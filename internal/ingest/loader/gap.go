@@ -48,7 +48,7 @@ func (f *follower) storeGaps(ctx context.Context) error {
 func (f *follower) storeGap(ctx context.Context, missing gap) error {
 	attributes := client.LoadAttributes{State: client.LoadGap}
 	if missing.sample != nil {
-		attributes.Tags = missing.sample.listTags()
+		attributes.Tags, attributes.Sample = missing.sample.listTags(), missing.sample.set.encode(missing.sample.set.recordCount)
 	}
 	return f.storeEmptyLoad(ctx, missing, attributes, func(load client.Load) bool {
 		return len(attributes.Tags) == 0 || (hasSample(load) && missing.sample.compareWith(load).countMissingHashes() == 0)

@@ -81,43 +81,6 @@ func TestFollowerSkipsAnEditedLogWithOneStoredRecord(t *testing.T) {
 	})
 }
 
-func TestNearlyWholeCopyOfAFailedFileLeavesItIncomplete(t *testing.T) {
-	cluster := newFakeCluster()
-	requireLoadError(t, cluster.newLoader(Config{}), formatLog(0, 1000)+"garbage\n", "line 1001")
-	requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 980), 980)
-	knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(1000))
-}
-
-// countReplacements loads formatLog(0, 1000) under 30 sources, which seed the sample, and counts those that content replaces.
-func countReplacements(t *testing.T, content string) (replacedCount int) {
-	for index := range 30 {
-		cluster, source := newFakeCluster(), fmt.Sprint("edge", index)
-		requireLoad(t, cluster.newLoader(Config{Source: source}), formatLog(0, 1000), 1000)
-		if _, err := cluster.newLoader(Config{Source: source, OnDifference: Replace}).LoadFile(t.Context(), writeFinishedFile(t, content)); err == nil {
-			replacedCount++
-		} else {
-			require.ErrorContains(t, err, "--replace")
-		}
-	}
-	return replacedCount
-}
-
-func checkReplacementCount(expectedCount, actualCount int) error {
-	if actualCount != expectedCount {
-		return fmt.Errorf("%d loads were replaced, expected %d", actualCount, expectedCount)
-	}
-	return nil
-}
-
-func TestReplaceKeepsALoadWithALargeOverlap(t *testing.T) {
-	knownbug.ExpectFailure(t, "loads were replaced", checkReplacementCount(0, countReplacements(t, formatLog(200, 1700))))
-}
-
-func TestReplaceAcceptsAFilteredCopy(t *testing.T) {
-	filtered := slices.DeleteFunc(listRange(0, 1000), func(size int) bool { return size%5 < 2 })
-	knownbug.ExpectFailure(t, "loads were replaced", checkReplacementCount(30, countReplacements(t, formatSizes(filtered))))
-}
-
 func TestLogThatHadOnlyStartupLinesIsStoredOrAGap(t *testing.T) {
 	runWithSchemes(t, []string{"../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
 		cluster := newFakeCluster()

@@ -75,8 +75,13 @@ func (f *fileLoad) sampleParquet(openReader func() (*logformat.ParquetReader, er
 		if readErr != nil {
 			break
 		}
-		for _, record := range rows.ListFirstRecords(int(rows.EndRow - row)) {
-			f.sample.addRecord(record)
+		rejects := f.sample.listOmittedRejects(rows.Parse)
+		for index, record := range rows.ListFirstRecords(int(rows.EndRow - row)) {
+			if len(rejects) > 0 && rejects[0].Offset == index {
+				rejects = rejects[1:]
+			} else {
+				f.sample.addRecord(record)
+			}
 		}
 		row = rows.EndRow
 	}

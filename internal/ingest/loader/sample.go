@@ -36,6 +36,7 @@ type sample struct {
 	seed uint64
 	// records recognizes a sorted or filtered copy. windows recognizes any run of common records, which unrelated files lack.
 	records, windows sketch
+	set              *recordSet
 	// sum adds the hashes of all records, so it recognizes a sorted copy even if they are short or repeated. hashBits has
 	// one bit set by each, which bounds their variety from below. A follower stores no sum, because each commit would change it.
 	sum, hashBits uint64
@@ -50,18 +51,20 @@ type sample struct {
 	lastHashes [sampleWindowRecords]uint64
 	lastSizes  [sampleWindowRecords]int
 	buffer     []byte
+	// omitsRejects is set if the records that the parser quarantines are not added.
+	omitsRejects bool
 }
 
 // newSample returns the sample of the stored part of load. It is empty and has length 0 if the load's tags do not determine that.
 func (f *fileLoad) newSample(load client.Load) *sample {
 	sums := newSketch(sumTagPrefix, load.Tags).entries
 	// The tags of a load that is not complete may describe more than its stored part.
-	if load.Offset == 0 || (!f.isFollowed && (len(sums) == 0 || load.State != client.LoadComplete)) {
+	if load.Offset == 0 || load.Sample == "" || load.State != client.LoadComplete || (!f.isFollowed && len(sums) == 0) {
 		load.Tags, sums = nil, nil
 	}
 	created := &sample{
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
-		storesSum: !f.isFollowed, hasComments: f.head.parser != nil && f.head.parser.HasComments(),
+		set: newRecordSet(), storesSum: !f.isFollowed, hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords,
 	}
 	created.bannerHashes = map[uint64]bool{}
 	for _, record := range f.head.banner.listIgnoredRecords() {
@@ -71,7 +74,8 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 		created.sum, created.hashBits = sums[0].hash, math.MaxUint64
 	}
 	if len(created.listTags()) > 0 {
-		created.length = load.Offset
+		created.length, created.set = load.Offset, decodeRecordSet(load.Sample)
+		created.set.recordCount = load.Records
 	}
 	return created
 }
@@ -110,6 +114,7 @@ func (s *sample) addRecord(record []byte) {
 	copy(s.lastSizes[:], s.lastSizes[1:])
 	s.lastHashes[sampleWindowRecords-1], s.lastSizes[sampleWindowRecords-1] = hash, size
 	s.sum, s.hashBits = s.sum+hash, s.hashBits|1<<(hash%64)
+	s.set.addHash(hash)
 	if size >= minSampleBytes {
 		s.records.addHash(hash)
 	}
@@ -161,10 +166,14 @@ func (s *sample) sharesWindows(load client.Load) bool {
 
 // sharesMostRecords reports whether the file has most of the records of load, or load most of the file's, in any order.
 func (s *sample) sharesMostRecords(load client.Load) bool {
-	common := s.records.compareWith(load.Tags)
+	common := s.measureOverlap(load)
 	// A file that repeats a tenth of its records has a fifth of an unrelated file's by chance.
-	mayBeChance := 10*s.records.countRepeatedHashes() > len(s.records.entries) && common.countMissingHashes() > 1
+	mayBeChance := 10*s.records.countRepeatedHashes() > len(s.records.entries) && !common.hasNearlyAllOfLoad()
 	return hasAnyTag(load, s.listSumTags()) || (common.isContained() && s.hasDistinctiveRecords() && !mayBeChance)
+}
+
+func (s *sample) measureOverlap(load client.Load) setOverlap {
+	return s.set.compareWith(decodeRecordSet(load.Sample))
 }
 
 // compareWith uses the records of load if it has stored some, because an edit changes fewer of those than of the windows.
@@ -199,6 +208,33 @@ func (f *fileLoad) sampleText(view inputView) error {
 	return f.sample.readRecords(content, make([]byte, bufferBytes), f.head.parser, view.isFinal)
 }
 
+// addRecords returns the length of the complete records that begin data.
+func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal bool) (length int) {
+	recordEnds := parser.AppendRecordEnds(nil, data, isFinal)
+	if len(recordEnds) == 0 {
+		return 0
+	}
+	rejects := s.listOmittedRejects(func() (logformat.Result, error) { return parser.ParseChunk(data[:recordEnds[len(recordEnds)-1]], 1) })
+	for _, end := range recordEnds {
+		if len(rejects) > 0 && rejects[0].Offset < end {
+			rejects = rejects[1:]
+		} else {
+			s.addRecord(data[length:end])
+		}
+		length = end
+	}
+	return length
+}
+
+// listOmittedRejects returns the rejects of a chunk if s.omitsRejects is set. After an error, all of its records count as valid.
+func (s *sample) listOmittedRejects(parseChunk func() (logformat.Result, error)) []logformat.Reject {
+	if !s.omitsRejects {
+		return nil
+	}
+	result, _ := parseChunk()
+	return result.Rejects
+}
+
 func (s *sample) readRecords(content io.Reader, buffer []byte, parser *logformat.Parser, isFinal bool) error {
 	for pendingBytes := 0; ; {
 		length, isAtEnd, err := readAvailable(content, buffer[pendingBytes:])
@@ -209,10 +245,7 @@ func (s *sample) readRecords(content io.Reader, buffer []byte, parser *logformat
 		if s.length == 0 {
 			offset = min(len(data), parser.GetHeaderLength())
 		}
-		for end := -1; end != 0; offset += end {
-			end = parser.FindRecordEnd(data[offset:], isAtEnd && isFinal)
-			s.addRecord(data[offset : offset+end])
-		}
+		offset += s.addRecords(data[offset:], parser, isAtEnd && isFinal)
 		if offset == 0 && !isAtEnd {
 			offset = len(data) // This is padding, or a record over the limit.
 		}

@@ -125,12 +125,6 @@ func (o overlap) isContained() bool {
 // isMutual reports whether most of each set is estimated to be in the other.
 func (o overlap) isMutual() bool { return 2*o.sharedCount > max(o.storedCount, o.comparableCount) }
 
-// isVersion reports whether the file has all of the load, nearly all and little else, or half of it and nothing else.
-func (o overlap) isVersion() bool {
-	missingCount, addedCount := o.countMissingHashes(), o.comparableCount-o.sharedCount
-	return o.sharedCount >= 2 && (missingCount == 0 || (missingCount == 1 && addedCount <= 1) || (missingCount <= o.sharedCount && addedCount == 0))
-}
-
 // compareWith compares the set with the sketch that tags store.
 func (s *sketch) compareWith(tags []string) overlap {
 	stored := newSketch(s.tagPrefix, tags).entries

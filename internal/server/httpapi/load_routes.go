@@ -15,7 +15,7 @@ import (
 )
 
 // listedLoadBytes bounds the memory of one load in a listing: decoded, converted and as JSON.
-const listedLoadBytes = 10 << 10
+const listedLoadBytes = 15 << 10
 
 // loadCatalog is the part of the catalog that every node serves to loaders.
 type loadCatalog interface {
