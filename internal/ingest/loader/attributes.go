@@ -23,7 +23,7 @@ func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollo
 
 // getAttributes returns the attributes for the next commit. Only a follower removes a follow tag, so one is kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
-	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags())
+	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.listInodeTags())
 	storedTags := slices.Concat(f.stored.Tags, f.replacedTags)
 	if addsFollowTag && f.followTag != "" {
 		tags = append(tags, f.followTag)
@@ -51,7 +51,7 @@ func (f *fileLoad) getFinalState() string {
 // completeLoad follows a pass that reached the end of the file. The last chunk
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
-	lacksTag := f.isLive && !slices.Contains(f.stored.Tags, f.followTag)
+	lacksTag := f.isLive && slices.ContainsFunc(append(f.listInodeTags(), f.followTag), func(tag string) bool { return !slices.Contains(f.stored.Tags, tag) })
 	lacksSample := f.stored.Sample == "" && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
 	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
 		return f.setAttributes(ctx, f.getAttributes(state, f.isLive))

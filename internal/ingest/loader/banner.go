@@ -3,6 +3,7 @@ package loader
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -75,6 +76,29 @@ func (b *banner) agreesWithLoad(load client.Load) bool {
 	}
 	sum := sha256.Sum256(b.content[:checkpoints[index].offset])
 	return strings.HasPrefix(string(sum[:]), checkpoints[index].sum)
+}
+
+// getInodeTag identifies the file itself. The birth time tells it from a later file that reuses its inode.
+func (f *fileLoad) getInodeTag() string {
+	return f.hashWithSource(fmt.Appendln(nil, "inode", f.file.inode, getBirthTime(f.file.file)))
+}
+
+// listInodeTags returns the tag for the load of a file that may have no row yet, which its content does not identify.
+func (f *fileLoad) listInodeTags() []string {
+	if len(f.head.banner.records) == 0 || f.head.banner.precedesRow {
+		return nil
+	}
+	return []string{f.getInodeTag()}
+}
+
+// maybeAddGapAfterBanner lists a gap if the file of a resumed load without a row is not
+// among f.files. Every later file of the log extends that load, so its absence would go unnoticed.
+func (f *follower) maybeAddGapAfterBanner(load client.Load) {
+	isFileOfLoad := func(file *followedFile) bool { return slices.Contains(load.Tags, file.getInodeTag()) }
+	if load.Offset > 0 && load.Records == 0 && !slices.ContainsFunc(f.files, isFileOfLoad) {
+		f.addGap(f.newGapWithoutFingerprint(f.path, load.ID, load.Tags), "the previous file had no valid record (load %s), so its content "+
+			"does not identify it; ingest it, and any files rotated after it, without --follow; then run loads --accept", load.ID)
+	}
 }
 
 func hasOnlyComments(text []byte) bool {

@@ -22,11 +22,15 @@ func formatStartupLines(count int) (lines string) {
 	return lines
 }
 
-// followWithLayout runs a follower that needs no record to choose its parser.
-func followWithLayout(t *testing.T, cluster *fakeCluster, path string) {
+// startFollowerWithLayout starts a follower that needs no record to choose its parser.
+func startFollowerWithLayout(t *testing.T, cluster *fakeCluster, path string) (stop func()) {
 	options, err := logformat.ParseOptions(url.Values{"log_format": {"common"}, "on_error": {"quarantine"}})
 	require.NoError(t, err)
-	defer startFollowerWithConfig(t, Config{Cluster: cluster, Options: options}, path)()
+	return startFollowerWithConfig(t, Config{Cluster: cluster, Options: options}, path)
+}
+
+func followWithLayout(t *testing.T, cluster *fakeCluster, path string) {
+	defer startFollowerWithLayout(t, cluster, path)()
 	waitForPolls(100)
 }
 
@@ -142,4 +146,40 @@ func TestFileWithMostRecordsCorrectedInPlaceClearsItsFailedLoad(t *testing.T) {
 	require.ErrorContains(t, rewriteAndLoadFile(t, files, path, formatLog(0, 50)+strings.ReplaceAll(formatLog(50, 1000), "Jan", "Feb")), "line 51")
 	require.NoError(t, rewriteAndLoadFile(t, files, path, formatLog(0, 1000)))
 	require.Empty(t, cluster.listOpenStates())
+}
+
+func TestLogThatHadOnlyStartupLinesIsStoredOrAGap(t *testing.T) {
+	for _, rotationCount := range []int{0, 1, 2} {
+		runWithSchemes(t, []string{"access.log.%d", "old/access.log.%d", "../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
+			cluster, isReadable := newFakeCluster(), true
+			appendFile(t, path, formatStartupLines(8))
+			followWithLayout(t, cluster, path)
+			appendFile(t, path, formatLog(0, 100))
+			for index := 1; index <= rotationCount; index++ {
+				isReadable = strings.HasPrefix(rotateLog(), path)
+				appendFile(t, path, formatStartupLines(8)+formatLog(100*index, 100*index+100))
+			}
+			followWithLayout(t, cluster, path)
+			require.NoError(t, cluster.checkStoredOrListed(100*rotationCount+100))
+			if isReadable {
+				require.Empty(t, cluster.listOpenStates())
+			}
+		})
+	}
+}
+
+func TestLogOfOnlyStartupLinesThatAFollowerSawRotatedIsNoGap(t *testing.T) {
+	runWithSchemes(t, []string{"access.log.%d", "old/access.log.%d", "../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
+		cluster := newFakeCluster()
+		appendFile(t, path, formatStartupLines(8))
+		stop := startFollowerWithLayout(t, cluster, path)
+		rotateLog()
+		appendFile(t, path, formatStartupLines(8))
+		waitForPolls(100)
+		stop()
+		appendFile(t, path, formatLog(0, 100))
+		followWithLayout(t, cluster, path)
+		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
 }

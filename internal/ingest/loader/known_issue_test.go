@@ -80,16 +80,3 @@ func TestFollowerSkipsAnEditedLogWithOneStoredRecord(t *testing.T) {
 		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
 	})
 }
-
-func TestLogThatHadOnlyStartupLinesIsStoredOrAGap(t *testing.T) {
-	runWithSchemes(t, []string{"../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
-		cluster := newFakeCluster()
-		appendFile(t, path, formatStartupLines(8))
-		followWithLayout(t, cluster, path)
-		appendFile(t, path, formatLog(0, 100))
-		rotateLog()
-		appendFile(t, path, formatStartupLines(8)+formatLog(100, 200))
-		followWithLayout(t, cluster, path)
-		knownbug.ExpectFailure(t, "no load is listed", cluster.checkStoredOrListed(200))
-	})
-}

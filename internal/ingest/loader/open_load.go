@@ -51,6 +51,7 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 		resumed := &openLoad{stored: load, isUnwatched: true, offset: load.Offset}
 		if slices.Contains(load.Tags, f.tag) {
 			f.openLoads[load.ID] = resumed
+			f.maybeAddGapAfterBanner(load)
 			_, err = f.searchRotatedFiles(ctx, resumed)
 		} else {
 			_, err = f.locateFile(ctx, load, f.listNearbyFilesOf(resumed))

@@ -1,0 +1,16 @@
+package loader
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// getBirthTime returns Unix nanoseconds, or 0 if the file system does not record that time.
+func getBirthTime(file *os.File) int64 {
+	var status unix.Statx_t
+	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_BTIME, &status) != nil || status.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return status.Btime.Sec*1e9 + int64(status.Btime.Nsec)
+}
