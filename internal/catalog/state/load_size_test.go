@@ -28,7 +28,7 @@ func newWholeFileIdentity(f *diskFixture, writer int) catalog.Identity {
 	source := fmt.Sprintf("edge-%d.example.com", writer)
 	return catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{
 		ID: drawHash() + "-0", Name: fmt.Sprint(source, ":/var/log/nginx/access.log-", f.roundCount), EndOffset: 1 << 30,
-		EndDigest:  hex.EncodeToString(drawBytes(16)) + base64.RawURLEncoding.EncodeToString(drawBytes(checkpointCount*checkpointBytes)),
+		EndDigest: hex.EncodeToString(drawBytes(16)) + base64.RawURLEncoding.EncodeToString(drawBytes(checkpointCount*checkpointBytes)),
 		Attributes: &catalog.LoadAttributes{
 			Source: source, Options: drawHash() + "." + drawHash() + "." + drawHash(), Tags: tags,
 			Sample: base64.RawURLEncoding.EncodeToString(drawBytes(sampleBytes)),
