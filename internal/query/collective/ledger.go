@@ -67,7 +67,13 @@ type trafficRecord struct {
 
 	mu            sync.Mutex
 	reportedBytes uint64
-	served        callerTraffic
+	served        []*callerMeter
+}
+
+// callerMeter counts the calls that a worker served for one caller.
+type callerMeter struct {
+	caller snapshot.WorkerID
+	meter  rpc.Meter
 }
 
 // callerTraffic has the bytes of calls, once for each caller.
@@ -138,22 +144,30 @@ func (l *Ledger) Handle(mux *rpc.Mux, method rpc.Method, handler rpc.Handler) {
 		if ctx = WithOrigin(ctx, origin); header&1 == 1 {
 			return handler(ctx, payload)
 		}
-		l.recordServed(origin, len(request))
+		meter := l.getServedMeter(origin)
+		meter.Received.Add(rpc.CountWireBytes(l.transport, len(request)))
+		if rpc.SetAnswerMeter(ctx, meter) {
+			return handler(ctx, payload)
+		}
 		reply, err := handler(ctx, payload)
 		if err != nil && ctx.Err() == nil {
-			l.recordServed(origin, len(err.Error()))
+			meter.Sent.Add(rpc.CountWireBytes(l.transport, len(err.Error())))
 		} else if ctx.Err() == nil {
-			l.recordServed(origin, len(reply))
+			meter.Sent.Add(rpc.CountWireBytes(l.transport, len(reply)))
 		}
 		return reply, err
 	})
 }
 
-func (l *Ledger) recordServed(origin Origin, payloadBytes int) {
+func (l *Ledger) getServedMeter(origin Origin) *rpc.Meter {
 	record := l.getRecord(origin.Account)
 	record.mu.Lock()
 	defer record.mu.Unlock()
-	record.served.addBytes(origin.Caller, rpc.CountWireBytes(l.transport, payloadBytes))
+	index := slices.IndexFunc(record.served, func(entry *callerMeter) bool { return entry.caller == origin.Caller })
+	if index < 0 {
+		index, record.served = len(record.served), append(record.served, &callerMeter{caller: origin.Caller})
+	}
+	return &record.served[index].meter
 }
 
 // TakeUnreportedBytes returns what the worker's calls for account have moved since its last report, for a reply to report.

@@ -117,7 +117,10 @@ func (l *Ledger) serveTraffic(ctx context.Context, request *TrafficRequest) (*Tr
 	record.mu.Lock()
 	defer record.mu.Unlock()
 	calledBytes := record.meter.GetTotalBytes()
-	traffic := &Traffic{UnreportedBytes: calledBytes - record.reportedBytes, Served: slices.Clone(record.served)}
+	traffic := &Traffic{UnreportedBytes: calledBytes - record.reportedBytes}
+	for _, entry := range record.served {
+		traffic.Served = append(traffic.Served, callerBytes{Caller: entry.caller, Bytes: entry.meter.GetTotalBytes()})
+	}
 	if calledBytes > 0 {
 		traffic.Called.addBytes(request.Recipient, calledBytes)
 	}

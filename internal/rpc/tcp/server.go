@@ -117,7 +117,9 @@ func (c *serverConnection) receiveRequest(s *stream, header frame, length int) e
 	c.mu.Lock()
 	c.unanswered[request.id] = cancel
 	c.mu.Unlock()
-	c.transport.handlers.start(task{ctx: ctx, id: request.id, method: request.method, request: request.payload, responder: remoteResponder{c, release}})
+	responder := &remoteResponder{serverConnection: c, releaseRequest: release}
+	ctx = rpc.WithAnswerMeter(ctx, &responder.answerMeter)
+	c.transport.handlers.start(task{ctx: ctx, id: request.id, method: request.method, request: request.payload, responder: responder})
 	return nil
 }
 
@@ -125,9 +127,10 @@ func (c *serverConnection) receiveRequest(s *stream, header frame, length int) e
 type remoteResponder struct {
 	*serverConnection
 	releaseRequest func()
+	answerMeter    *rpc.Meter
 }
 
-func (r remoteResponder) respond(answer frame) {
+func (r *remoteResponder) respond(answer frame) {
 	if r.releaseRequest(); !r.endCall(answer.id) {
 		return
 	}
@@ -136,6 +139,7 @@ func (r remoteResponder) respond(answer frame) {
 		answer.memory = r.transport.config.Memory.NewReservation(memory.Query, "a reply")
 		answer.memory.Charge(int64(len(answer.payload)))
 	}
+	answer.meter = r.answerMeter
 	r.outbox.send(answer)
 }
 
