@@ -158,8 +158,11 @@ func (g *gathering) maybeHedge(ctx context.Context, child *childState, cause hed
 	if attemptCount >= child.attemptCount || len(late) == 0 || g.envelope.isHedged && !g.canHedgeBelowHedge(child) {
 		return
 	}
+	request := &hedgeRequest{
+		Query: g.envelope.query, Worker: late[0], TaskCount: child.list.taskCount, Cause: cause, IsLeaf: child.attempts[0].calls[0].request.role == roleLeaf,
+	}
 	g.startGoroutine(ctx, func() {
-		if !g.isHedgeAllowed(ctx, late[0], child.list.taskCount, cause) {
+		if !g.isHedgeAllowed(ctx, request) {
 			return
 		}
 		g.post(ctx, func() {

@@ -35,7 +35,9 @@ type hedgeBudget struct {
 	mu sync.Mutex
 	// taskCount is that of the query's largest round.
 	taskCount, spentCount int
-	charged               map[snapshot.WorkerID]hedgeCharge
+	// leafCount is the part of spentCount that hedges of leaves have spent.
+	leafCount int
+	charged   map[snapshot.WorkerID]hedgeCharge
 }
 
 // hedgeCharge is the largest hedge of one late worker. isExempt marks the first minHedgedWorkers.
@@ -51,7 +53,10 @@ func (b *hedgeBudget) recordRound(taskCount int) {
 }
 
 // maybeCharge reports whether the query may repeat the taskCount tasks for which worker is late.
-func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int) bool {
+//
+// The first minHedgedTasks leaves are always allowed. The subtrees above a slow machine are late at the same
+// time as it is, and could spend the whole budget, although their hedges only wait for the same leaves.
+func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int, isLeaf bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	previous, isCharged := b.charged[worker]
@@ -61,7 +66,7 @@ func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int) bool 
 		return true
 	}
 	if b.spentCount+addedCount > limit {
-		if !isExempt {
+		if !isExempt && (!isLeaf || b.leafCount >= minHedgedTasks) {
 			return false
 		}
 		// One subtree that exceeds the budget must leave some of it for leaves.
@@ -69,6 +74,9 @@ func (b *hedgeBudget) maybeCharge(worker snapshot.WorkerID, taskCount int) bool 
 	}
 	if b.charged == nil {
 		b.charged = map[snapshot.WorkerID]hedgeCharge{}
+	}
+	if isLeaf {
+		b.leafCount += addedCount
 	}
 	b.charged[worker], b.spentCount = hedgeCharge{taskCount, isExempt}, b.spentCount+addedCount
 	return true
@@ -80,6 +88,7 @@ type hedgeRequest struct {
 	Worker    snapshot.WorkerID
 	TaskCount int
 	Cause     hedgeCause
+	IsLeaf    bool
 }
 
 var requestHedge = rpc.Procedure[hedgeRequest, bool]{Method: methodHedge}
@@ -90,15 +99,15 @@ func (n *Node) serveHedge(_ context.Context, request *hedgeRequest) (*bool, erro
 	}
 	session := n.sessions.open(request.Query, 0)
 	defer n.sessions.release(session)
-	return new(session.hedges[request.Cause].maybeCharge(request.Worker, request.TaskCount)), nil
+	return new(session.hedges[request.Cause].maybeCharge(request.Worker, request.TaskCount, request.IsLeaf)), nil
 }
 
-// isHedgeAllowed asks the query's root for a hedge of the taskCount tasks for which worker is late.
-func (p *parent) isHedgeAllowed(ctx context.Context, worker snapshot.WorkerID, taskCount int, cause hedgeCause) bool {
+// isHedgeAllowed asks the query's root for a hedge.
+func (p *parent) isHedgeAllowed(ctx context.Context, request *hedgeRequest) bool {
 	root, err := p.directory.getPeer(p.envelope.root)
 	if err != nil {
 		return false
 	}
-	isAllowed, err := requestHedge.Call(ctx, p.node.ledger, root, &hedgeRequest{Query: p.envelope.query, Worker: worker, TaskCount: taskCount, Cause: cause})
+	isAllowed, err := requestHedge.Call(ctx, p.node.ledger, root, request)
 	return err == nil && *isAllowed
 }

@@ -76,7 +76,7 @@ func TestSlowWorkersLeaveHedgesForPausedOnes(t *testing.T) {
 }
 
 func TestSlowMachineWithMostLeavesOfAParentIsReplaced(t *testing.T) {
-	for _, topology := range []string{"wide", "narrow"} {
+	for _, topology := range topologies {
 		runWithSlowCluster(t, 36, 1, time.Second, func(t *testing.T, c *slowCluster) {
 			c.moveSecondariesToOtherMachines()
 			for worker := 8; worker < 8+machineSize; worker++ {
@@ -98,4 +98,32 @@ func TestSlowMachineWithMostTasksIsReplacedByPartnersThatHaveFinished(t *testing
 		c.runRound("wide")
 		require.EqualValues(t, len(c.parts)+machineSize, c.scanCount.Load())
 	})
+}
+
+func TestSlowMachineAtAnyIndexIsReplacedWithoutRepeatingTheRound(t *testing.T) {
+	for _, testCase := range []struct {
+		topology                                  string
+		workerCount, slowWorkerCount, firstWorker int
+	}{
+		// The hedges of the late subtrees exceed the budget before the leaves are late.
+		{"grid", 64, machineSize, 1},
+		{"narrow", 25, machineSize, 7},
+		{"narrow", 64, machineSize, 21},
+		{"wide", 36, 2 * machineSize, 7},
+		// Most leaves of a row are slow, so its verifier needs a relay from another row.
+		{"grid", 16, machineSize, 5},
+		{"grid", 25, machineSize, 10},
+		{"grid", 36, machineSize, 13},
+	} {
+		t.Run(fmt.Sprint(testCase), func(t *testing.T) {
+			runWithSlowCluster(t, testCase.workerCount, 1, time.Second, func(t *testing.T, c *slowCluster) {
+				c.moveSecondariesToOtherMachines()
+				for _, operator := range c.operators[testCase.firstWorker:][:testCase.slowWorkerCount] {
+					operator.workTime = 10 * time.Hour
+				}
+				c.runRound(testCase.topology)
+				require.LessOrEqual(t, c.scanCount.Load(), int64(testCase.workerCount+minHedgedTasks))
+			})
+		})
+	}
 }

@@ -190,7 +190,16 @@ func (p *parent) planRelays(verifier *request) []child {
 	children := make([]child, len(verifier.rows))
 	for index, row := range verifier.rows {
 		delegated := request{envelope: p.envelope, role: roleRelay, index: verifier.index, list: row.list, listSource: verifier.listSource}
-		children[index] = p.newDelegate(p.rankWorkers(row.workers, p.envelope.column), delegated)
+		workers := p.rankWorkers(row.workers, p.envelope.column)
+		// A verifier needs as many attempts at its own row as the others have. It would otherwise
+		// be the only one to wait for a slow row, and its own hedge repeats the tasks of all rows.
+		if len(workers) < maxDelegateAttempts {
+			nextRow := verifier.rows[(index+1)%len(verifier.rows)]
+			if spare := p.rankWorkers(nextRow.workers, p.envelope.column)[0]; !slices.Contains(workers, spare) {
+				workers = append(workers, spare)
+			}
+		}
+		children[index] = p.newDelegate(workers, delegated)
 	}
 	return children
 }
