@@ -92,9 +92,10 @@ func (m *Mux) Serve(ctx context.Context, method Method, request []byte) ([]byte,
 // A node's calls to itself count nothing.
 type Meter struct {
 	Sent, Received atomic.Uint64
-	// HasBusyConnection is set if a call has ended with its context although its connection received bytes meanwhile.
-	// The peer is then reachable, and its reply is queued behind others.
-	HasBusyConnection atomic.Bool
+
+	mu sync.Mutex
+	// lateAnswers has a channel for each canceled call whose answer may still arrive.
+	lateAnswers []<-chan struct{}
 }
 
 type meterKey struct{}

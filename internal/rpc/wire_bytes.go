@@ -1,6 +1,9 @@
 package rpc
 
-import "context"
+import (
+	"context"
+	"slices"
+)
 
 type answerMeterKey struct{}
 
@@ -28,4 +31,46 @@ func CountWireBytes(transport Transport, payloadBytes int) uint64 {
 		return framed.CountWireBytes(payloadBytes)
 	}
 	return uint64(payloadBytes)
+}
+
+// ExpectLateAnswer is called by a transport for a canceled call. It closes done once it has counted the answer, or knows that none will come.
+func (m *Meter) ExpectLateAnswer(done <-chan struct{}) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lateAnswers = append(slices.DeleteFunc(m.lateAnswers, isClosed), done)
+}
+
+func isClosed(done <-chan struct{}) bool {
+	select {
+	case <-done:
+		return true
+	default:
+		return false
+	}
+}
+
+// WaitForLateAnswers returns once m has counted the answers to the calls that were canceled so far, or ctx has ended.
+func (m *Meter) WaitForLateAnswers(ctx context.Context) {
+	for _, done := range m.listLateAnswers() {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (m *Meter) listLateAnswers() []<-chan struct{} {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.Clone(m.lateAnswers)
+}
+
+// GetReceivedBytes returns the progress of the connection that carries small calls to peer, or 0 if transport has none.
+// If it grows while a call waits, peer is reachable, and the answer is queued behind others.
+func GetReceivedBytes(transport Transport, peer Peer) uint64 {
+	if counter, ok := transport.(interface{ GetReceivedBytes(Peer) uint64 }); ok {
+		return counter.GetReceivedBytes(peer)
+	}
+	return 0
 }

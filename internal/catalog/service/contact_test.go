@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,19 +11,26 @@ import (
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
-// timeoutTransport fails every call with a timeout.
-type timeoutTransport struct{ isBusy bool }
-
-func (t timeoutTransport) Call(ctx context.Context, _ rpc.Peer, _ rpc.Lane, _ rpc.Method, _ []byte) ([]byte, error) {
-	if meter := rpc.GetMeter(ctx); meter != nil {
-		meter.HasBusyConnection.Store(t.isBusy)
-	}
-	return nil, context.DeadlineExceeded
+// failingTransport fails every call with err, after its connection has received bytesPerCall.
+type failingTransport struct {
+	err                         error
+	bytesPerCall, receivedBytes uint64
 }
 
+func (t *failingTransport) Call(context.Context, rpc.Peer, rpc.Lane, rpc.Method, []byte) ([]byte, error) {
+	t.receivedBytes += t.bytesPerCall
+	return nil, t.err
+}
+
+func (t *failingTransport) GetReceivedBytes(rpc.Peer) uint64 { return t.receivedBytes }
+
 func TestWorkerThatSendsALargeReplyIsReachable(t *testing.T) {
-	for _, isBusy := range []bool{false, true} {
-		service := &Service{config: Config{Consensus: consensus.Config{Transport: timeoutTransport{isBusy}}}}
-		require.Equal(t, isBusy, service.checkAddress(t.Context(), rpc.Peer{Name: "w0"}) == nil)
+	for transport, isReachable := range map[*failingTransport]bool{
+		{err: context.DeadlineExceeded, receivedBytes: 100}:                  false,
+		{err: context.DeadlineExceeded, receivedBytes: 100, bytesPerCall: 1}: true,
+		{err: errors.New("the method has no handler"), bytesPerCall: 50}:     false,
+	} {
+		service := &Service{config: Config{Consensus: consensus.Config{Transport: transport}}}
+		require.Equal(t, isReachable, service.checkAddress(t.Context(), rpc.Peer{Name: "w0"}) == nil, "%+v", transport)
 	}
 }

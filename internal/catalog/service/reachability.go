@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,14 +28,16 @@ const (
 // checkAddress fails unless worker answers at its address. It reads the clock, which a worker serves before it registers.
 // On a slow link the reply can wait behind a large result, so the bytes of other replies count as an answer.
 func (s *Service) checkAddress(ctx context.Context, worker rpc.Peer) error {
-	var meter rpc.Meter
-	ctx, cancel := context.WithTimeout(rpc.WithMeter(ctx, &meter), addressCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, addressCheckTimeout)
 	defer cancel()
-	if _, err := timesource.ReadProcedure.Call(ctx, s.config.Consensus.Transport, worker, &struct{}{}); err != nil && !meter.HasBusyConnection.Load() {
-		return errcode.New(errcode.ShardUnavailable, "coordinator %s cannot call worker %q at %s; check its --advertise-host and firewall: %w",
-			s.config.Consensus.Name, worker.Name, worker.Address, err)
+	transport := s.config.Consensus.Transport
+	receivedBytes := rpc.GetReceivedBytes(transport, worker)
+	_, err := timesource.ReadProcedure.Call(ctx, transport, worker, &struct{}{})
+	if err == nil || errors.Is(err, context.DeadlineExceeded) && rpc.GetReceivedBytes(transport, worker) > receivedBytes {
+		return nil
 	}
-	return nil
+	return errcode.New(errcode.ShardUnavailable, "coordinator %s cannot call worker %q at %s; check its --advertise-host and firewall: %w",
+		s.config.Consensus.Name, worker.Name, worker.Address, err)
 }
 
 func (s *Service) checkWorkerAddresses(ctx context.Context) error {

@@ -141,7 +141,7 @@ func (q *query) recordCost(reply *driver.Reply) {
 }
 
 func (q *query) newResult(ctx context.Context, reply *driver.Reply) *Result {
-	workerBytes := q.countWorkerBytes(rpc.WithMeter(ctx, &q.meter))
+	workerBytes := q.finishCounting(ctx)
 	q.stats.CoordinatorBytes = q.meter.GetTotalBytes()
 	q.stats.NetworkBytes = q.stats.CoordinatorBytes + workerBytes
 	q.stats.MaxNodeBytes = max(q.stats.MaxNodeBytes, q.stats.CoordinatorBytes)

@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
 	"github.com/shardstat/shardstat/internal/query/driver"
+	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 // minCollectionTimeout is what a silent worker adds to a query. It can be short, because the other end of each call has counted it too.
@@ -52,6 +53,20 @@ func (t *workerTraffic) recordCall(copiedBytes uint64, reply *driver.Reply) {
 	}
 }
 
+// finishCounting completes q.meter, and returns the result of countWorkerBytes.
+// The driver's reply has canceled the other calls to it, whose answers are still under way.
+func (q *query) finishCounting(ctx context.Context) uint64 {
+	waitContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), q.getCollectionTimeout())
+	defer cancel()
+	workerBytes := q.countWorkerBytes(rpc.WithMeter(ctx, &q.meter))
+	q.meter.WaitForLateAnswers(waitContext)
+	return workerBytes
+}
+
+func (q *query) getCollectionTimeout() time.Duration {
+	return minCollectionTimeout + q.detector.GetRoundTripAllowance()
+}
+
 // countWorkerBytes returns the bytes between the workers of a query whose calls have ended. It asks them unless the replies had every count.
 func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 	reportedBytes, hasLostReports := q.traffic.reportedBytes.Load(), q.traffic.hasLostReports.Load()
@@ -59,7 +74,7 @@ func (q *query) countWorkerBytes(ctx context.Context) uint64 {
 		return reportedBytes
 	}
 	roster := q.config.GetRoster()
-	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: minCollectionTimeout + q.detector.GetRoundTripAllowance()}
+	request := collective.TrafficRequest{Account: q.traffic.account, Timeout: q.getCollectionTimeout()}
 	for index, worker := range roster.Workers {
 		if id := snapshot.WorkerID(index); hasLostReports && !worker.Down || q.traffic.unreportedWorkers[id] {
 			request.Workers, request.Peers = append(request.Workers, id), append(request.Peers, worker.Peer)

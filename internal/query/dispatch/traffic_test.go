@@ -107,3 +107,31 @@ func TestNetworkBytesEqualTheTrafficDespiteFaults(t *testing.T) {
 		}
 	}
 }
+
+func TestNetworkBytesIncludeTheAnswersToCanceledCalls(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 4, keyhash.Hasher{})
+		for worker := range 4 {
+			c.addExtent(worker, []*batch.Batch{c.generateUniformBatch(100, 10)}, 1)
+		}
+		var coordinatorBytes, canceledCount atomic.Uint64
+		c.network.SetFaults(simnet.Faults{})
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			if message.From != "c0" && message.To != "c0" {
+				return simnet.Verdict{Delay: 10 * time.Millisecond}
+			}
+			coordinatorBytes.Add(uint64(simnet.FrameBytes + len(message.Payload)))
+			if message.Method != driver.WaitForExchange.Method || !message.IsReply {
+				return simnet.Verdict{}
+			}
+			// The filter sees neither the cancellation nor the text of the error.
+			coordinatorBytes.Add(uint64(simnet.FrameBytes + len(context.Canceled.Error())))
+			canceledCount.Add(1)
+			return simnet.Verdict{Delay: 10 * time.Millisecond}
+		})
+		stats := c.requireExact(modeQuery).Stats
+		time.Sleep(time.Second)
+		require.EqualValues(t, 1, canceledCount.Load())
+		require.Equal(t, coordinatorBytes.Load(), stats.CoordinatorBytes)
+	})
+}

@@ -273,6 +273,10 @@ func TestReportedBytesIncludeTransfers(t *testing.T) {
 		var networkBytes, coordinatorBytes atomic.Uint64
 		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
 			byteCount := uint64(simnet.FrameBytes + len(message.Payload))
+			if message.Method == driver.WaitForExchange.Method && message.IsReply {
+				// The filter sees neither this call's cancellation nor the text of its error.
+				byteCount += uint64(simnet.FrameBytes + len(context.Canceled.Error()))
+			}
 			networkBytes.Add(byteCount)
 			if message.From == "c0" || message.To == "c0" {
 				coordinatorBytes.Add(byteCount)

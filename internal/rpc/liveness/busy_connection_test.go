@@ -27,7 +27,7 @@ func (b busyTransport) Call(ctx context.Context, _ rpc.Peer, _ rpc.Lane, _ rpc.M
 	return nil, ctx.Err()
 }
 
-func (b busyTransport) GetReceivedBytes(rpc.Peer, rpc.Lane) uint64 {
+func (b busyTransport) GetReceivedBytes(rpc.Peer) uint64 {
 	return uint64(min(time.Since(b.startTime), b.transferDuration).Microseconds())
 }
 

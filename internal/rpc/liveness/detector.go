@@ -87,17 +87,6 @@ func (d *Detector) sendPing(ctx context.Context, peer rpc.Peer, timeout time.Dur
 	return result
 }
 
-// getReceivedBytes returns the progress of the connection on which peer answers pings, or 0 if the transport has none.
-func (d *Detector) getReceivedBytes(peer rpc.Peer) uint64 {
-	type byteCounter interface {
-		GetReceivedBytes(rpc.Peer, rpc.Lane) uint64
-	}
-	if counter, ok := d.transport.(byteCounter); ok {
-		return counter.GetReceivedBytes(peer, rpc.Interactive)
-	}
-	return 0
-}
-
 // getTypicalRoundTrip returns 0 if no ping was answered recently.
 func (d *Detector) getTypicalRoundTrip() time.Duration {
 	d.mu.Lock()

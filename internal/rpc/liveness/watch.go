@@ -115,7 +115,7 @@ func (w *Watch) setState(state State) {
 // A late ping is not abandoned, because its answer is the proof that the peer is merely busy.
 func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 	sendTime, answers := time.Now(), make(chan pingResult, 1)
-	receivedBytes := w.detector.getReceivedBytes(w.peer)
+	receivedBytes := rpc.GetReceivedBytes(w.detector.transport, w.peer)
 	var isRefused atomic.Bool
 	go func() {
 		result := w.detector.sendPing(ctx, w.peer, pingTimeout)
@@ -131,7 +131,7 @@ func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 			return result
 		case <-time.After(delay):
 		}
-		if current := w.detector.getReceivedBytes(w.peer); current >= receivedBytes+minProgressBytes && !isRefused.Load() {
+		if current := rpc.GetReceivedBytes(w.detector.transport, w.peer); current >= receivedBytes+minProgressBytes && !isRefused.Load() {
 			sendTime, receivedBytes = time.Now(), current
 		}
 		// The timeout is computed anew, since other peers may have answered meanwhile.

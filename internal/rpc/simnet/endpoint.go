@@ -41,7 +41,7 @@ func (e *Endpoint) Call(ctx context.Context, peer rpc.Peer, _ rpc.Lane, method r
 	if e.lifetime.Err() != nil {
 		return nil, newUnreachableError(peer.Name, "the caller has crashed")
 	}
-	call := &call{caller: e, callee: e.network.getEndpoint(peer.Name), calleeName: peer.Name, method: method, meter: rpc.GetMeter(ctx)}
+	call := &call{caller: e, callee: e.network.getEndpoint(peer.Name), calleeName: peer.Name, method: method, meter: rpc.GetMeter(ctx), done: make(chan struct{})}
 	if call.meter == nil || peer.Name == e.name {
 		call.meter = new(rpc.Meter)
 	}
@@ -55,6 +55,7 @@ func (e *Endpoint) Call(ctx context.Context, peer rpc.Peer, _ rpc.Lane, method r
 		return result.reply, result.err
 	case <-ctx.Done():
 		call.meter.Sent.Add(FrameBytes)
+		call.meter.ExpectLateAnswer(call.done)
 		cancelHandler()
 		return nil, ctx.Err()
 	case <-e.lifetime.Done():
@@ -70,6 +71,8 @@ type call struct {
 	calleeName     string
 	method         rpc.Method
 	meter          *rpc.Meter
+	// done is closed once the call has an outcome.
+	done chan struct{}
 }
 
 func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
@@ -78,6 +81,7 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 	route := network.chooseRoute(Message{From: c.caller.name, To: c.calleeName, Method: c.method, Payload: request})
 	if c.callee == nil || c.callee.lifetime.Err() != nil {
 		network.deliveries.Go(func() {
+			defer close(c.done)
 			if route.Delay > 0 {
 				_ = clock.Sleep(c.caller.lifetime, route.Delay) // A caller that has crashed ignores the outcome.
 			}
@@ -87,6 +91,7 @@ func (c *call) start(request []byte) (<-chan outcome, context.CancelFunc) {
 	}
 	handlerContext, cancelHandler := context.WithCancel(c.callee.lifetime)
 	network.deliveries.Go(func() {
+		defer close(c.done)
 		defer cancelHandler()
 		outcomes <- c.exchange(handlerContext, request, route.Verdict)
 	})

@@ -66,22 +66,23 @@ func (c *clientConnection) call(ctx context.Context, method rpc.Method, request 
 	if err != nil {
 		return nil, err
 	}
-	receivedBytes := c.getReceivedBytes()
 	c.outbox.send(frame{id: id, kind: requestFrame, method: method, payload: request, meter: call.meter})
 	select {
 	case <-call.done:
 		return call.reply, call.err
 	case <-ctx.Done():
 	}
-	if call.meter != nil && c.getReceivedBytes() > receivedBytes {
-		call.meter.HasBusyConnection.Store(true)
-	}
 	c.mu.Lock()
 	call.isCanceled = true
 	c.mu.Unlock()
 	if c.outbox.withdraw(id) {
 		c.unregister(id)
-	} else if c.isPending(id) {
+		return nil, ctx.Err()
+	}
+	if call.meter != nil {
+		call.meter.ExpectLateAnswer(call.done)
+	}
+	if c.isPending(id) {
 		c.outbox.send(frame{id: id, kind: cancelFrame, method: method, meter: call.meter})
 	}
 	return nil, ctx.Err()

@@ -146,15 +146,16 @@ func TestRestartFailsPendingCallsAndIsRedialed(t *testing.T) {
 	})
 }
 
-func TestMeterTellsABusyConnectionFromASilentOne(t *testing.T) {
+func TestReceivedBytesTellABusyConnectionFromASilentOne(t *testing.T) {
 	for _, isBusy := range []bool{false, true} {
-		server, client, meter := startServer(t, Config{}), newClient(t, Config{}), new(rpc.Meter)
+		server, client := startServer(t, Config{}), newClient(t, Config{})
 		callEcho := func() {
 			_, err := client.Call(t.Context(), server.peer, rpc.Interactive, echoMethod, nil)
 			require.NoError(t, err)
 		}
 		callEcho()
-		ctx, cancel := context.WithCancel(rpc.WithMeter(t.Context(), meter))
+		receivedBytes := rpc.GetReceivedBytes(client, server.peer)
+		ctx, cancel := context.WithCancel(t.Context())
 		result := make(chan error)
 		go func() {
 			_, err := client.Call(ctx, server.peer, rpc.Interactive, blockMethod, nil)
@@ -163,8 +164,21 @@ func TestMeterTellsABusyConnectionFromASilentOne(t *testing.T) {
 		if <-server.blocked; isBusy {
 			callEcho()
 		}
+		require.Equal(t, isBusy, rpc.GetReceivedBytes(client, server.peer) > receivedBytes)
 		cancel()
 		require.ErrorIs(t, <-result, context.Canceled)
-		require.Equal(t, isBusy, meter.HasBusyConnection.Load())
 	}
+}
+
+func TestMeterWaitsForTheAnswerToACanceledCall(t *testing.T) {
+	server, client, meter := startServer(t, Config{}), newClient(t, Config{}), new(rpc.Meter)
+	ctx, cancel := context.WithCancel(rpc.WithMeter(t.Context(), meter))
+	go func() {
+		<-server.blocked
+		cancel()
+	}()
+	_, err := client.Call(ctx, server.peer, rpc.Interactive, blockMethod, nil)
+	require.ErrorIs(t, err, context.Canceled)
+	meter.WaitForLateAnswers(t.Context())
+	require.Equal(t, client.CountWireBytes(len(newAnswer(0, blockMethod, nil, context.Canceled).payload)), meter.Received.Load())
 }

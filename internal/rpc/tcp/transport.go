@@ -92,11 +92,11 @@ func (t *Transport) Call(ctx context.Context, peer rpc.Peer, lane rpc.Lane, meth
 	return connection.call(ctx, method, request)
 }
 
-// GetReceivedBytes counts the bytes of the replies that have arrived on the current connection to peer, unfinished ones too.
-func (t *Transport) GetReceivedBytes(peer rpc.Peer, lane rpc.Lane) uint64 {
+// GetReceivedBytes counts the bytes of the replies that have arrived on the current rpc.Interactive connection to peer, unfinished ones too.
+func (t *Transport) GetReceivedBytes(peer rpc.Peer) uint64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if connection := t.connections[route{peer: peer, lane: lane}]; connection != nil {
+	if connection := t.connections[route{peer: peer, lane: rpc.Interactive}]; connection != nil {
 		return connection.getReceivedBytes()
 	}
 	return 0
