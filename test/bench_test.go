@@ -30,17 +30,23 @@ func runCommand(t *testing.T, temporaryDirectory, arguments string) (stdout, std
 // runBench requires that the benchmark checked every answer and found it correct.
 func runBench(t *testing.T, arguments string) *bench.Report {
 	t.Helper()
+	report := readBenchReport(t, "--warmups 1 "+arguments)
+	for _, set := range report.Sets {
+		require.Greater(t, set.CorrectCount, set.QueryCount, "%s, with its warm-up", set.Name)
+	}
+	return report
+}
+
+func readBenchReport(t *testing.T, arguments string) *bench.Report {
+	t.Helper()
 	directory := t.TempDir()
 	reportPath := filepath.Join(directory, "report.json")
-	stdout, stderr, err := runCommand(t, directory, "bench --skip-compaction-wait --warmups 1 --json "+reportPath+" "+arguments)
+	stdout, stderr, err := runCommand(t, directory, "bench --skip-compaction-wait --warmups 0 --json "+reportPath+" "+arguments)
 	require.NoError(t, err, "%s\n%s", stdout, stderr)
 	encoded, err := os.ReadFile(reportPath)
 	require.NoError(t, err)
 	var report bench.Report
 	require.NoError(t, json.Unmarshal(encoded, &report))
-	for _, set := range report.Sets {
-		require.Greater(t, set.CorrectCount, set.QueryCount, "%s, with its warm-up", set.Name)
-	}
 	return &report
 }
 
@@ -131,8 +137,11 @@ func TestRecordedRunsAreCheckedTogether(t *testing.T) {
 
 func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {
 	t.Parallel()
-	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB.
-	report := runBench(t, "--workload uniform --keys 200000000 --workers 2 --records 4000000 --coordinators 1 --worker-threads 1"+
-		" --skip-compaction-wait=false --queries mode --count 1")
+	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB. With w1 killed before the first query,
+	// w0 reads them all, and scheduling cannot add hedges, each of which has memory of its own.
+	report := readBenchReport(t, "--workload uniform --keys 200000000 --workers 2 --records 4000000 --coordinators 1"+
+		" --worker-threads 1 --skip-compaction-wait=false --queries mode --count 2 --fault kill --fault-target w1")
+	require.Equal(t, 2, report.Sets[0].CorrectCount)
+	require.Positive(t, report.Sets[0].PeakMemoryGrowthBytes)
 	require.Less(t, report.Sets[0].PeakMemoryGrowthBytes, int64(96<<20))
 }

@@ -6,3 +6,10 @@
 - **Fix:** A scan that needs a window first releases those that no call has used since it started. Beside a window in use, it takes a smaller one. The same runs grow by at most 60 MB.
 - **Tests:** `TestASweepReleasesOnlyTheWindowsOfIdleScans`, `TestConcurrentSweepsOfNumbersTakeSmallerWindows`.
 - **Cost:** A sweep that waits for a slow worker can lose its window to a new query, and then repeats one pass. Concurrent sweeps of numbers take up to four passes instead of one or two.
+
+The test then failed once more, with 123 MB. With paused workers it exceeded its limit in 3 of 52 runs. A hedged worker runs the other worker's task beside its own, and
+the collector allows garbage of 30% of the page cache and the ballast, so the figure depended on how many hedges the scheduler caused. All of that memory is within `--memory`.
+A fixed ballast of 20 MB (at most 100 MiB in 60 runs) and slabs of 1 MB (123 MiB in 42 runs) did not remove the dependency, and were dropped.
+
+The test now kills one of the two workers first. The other reads all 8 million keys, twice as many as before, under the same limit, and grows by 50 to 60 MB on an overloaded machine.
+Without the bound on a window's size it fails with 135 MB.
