@@ -56,6 +56,9 @@ type Table struct {
 	HasLegacyIdentities bool `cbor:"50,keyasint,omitempty"`
 	// AddedColumnCount is the number of last columns that release 0.3.0 or a later one has added. It is never stored.
 	AddedColumnCount int `cbor:"51,keyasint,omitempty"`
+	// HasUncertainLegacyColumns is set if a release before 0.3.0 may have added a column
+	// after one of the batches that HasLegacyIdentities refers to. It is never stored.
+	HasUncertainLegacyColumns bool `cbor:"52,keyasint,omitempty"`
 }
 
 // Snapshot is one point in the catalog's history.

@@ -142,6 +142,8 @@ type IdentityCheckResult struct {
 	RecordCount uint64  `cbor:"3,keyasint,omitempty"`
 	// Reason explains a Conflict or a Gap.
 	Reason string `cbor:"4,keyasint,omitempty"`
+	// HasRejects is set if the first copy of a Duplicate has a RequestDigest, and some of its records were quarantined.
+	HasRejects bool `cbor:"5,keyasint,omitempty"`
 	// Cutoff, if not nil, is the time before which the table refuses a New batch's records, in microseconds since the Unix epoch.
 	Cutoff *int64 `cbor:"20,keyasint,omitempty"`
 }

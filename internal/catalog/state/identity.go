@@ -124,8 +124,14 @@ func (c *identityCheck) classifyRepeat(batch *catalog.BatchSummary, description 
 			Reason:  fmt.Sprintf("%s was already used for batch %s, which has different records", description, original.batch),
 		}
 	default:
-		return c.classifyDuplicate(original.batch, original.recordCount)
+		return c.classifyRemembered(original)
 	}
+}
+
+func (c *identityCheck) classifyRemembered(original *identityRecord) catalog.IdentityCheckResult {
+	result := c.classifyDuplicate(original.batch, original.recordCount)
+	result.HasRejects = result.Outcome == catalog.Duplicate && original.hasRejects
+	return result
 }
 
 // classifyDuplicate returns the check result of a batch that equals the committed batch original. If that one
@@ -141,8 +147,8 @@ func (c *identityCheck) classifyDuplicate(original catalog.BatchID, recordCount 
 }
 
 func (c *identityCheck) storeIdentity(batch *catalog.BatchSummary, id catalog.BatchID) {
-	record := identityRecord{time: c.recordTime, digest: batch.Identity.Digest, batch: id, recordCount: batch.RecordCount}
-	record.requestDigest = getRequestDigest(&batch.Identity)
+	record := c.newIdentityRecord(batch, id)
+	record.digest, record.requestDigest = batch.Identity.Digest, getRequestDigest(&batch.Identity)
 	c.pending.Put(c.newIdentityKey(&batch.Identity), record.encode())
 }
 

@@ -16,10 +16,10 @@ func (c *identityCheck) classifyByContent(batch *catalog.BatchSummary, id catalo
 		case c.isInGroup(original.batch):
 			return catalog.IdentityCheckResult{Outcome: catalog.Deferred}
 		default:
-			return c.classifyDuplicate(original.batch, original.recordCount)
+			return c.classifyRemembered(original)
 		}
 	}
-	record := identityRecord{time: c.recordTime, batch: id, recordCount: batch.RecordCount}
+	record := c.newIdentityRecord(batch, id)
 	if e := c.extents[id.Extent]; e != nil && hasRequestDigest {
 		record.shardHash = hashShard(e.Shard)
 	}

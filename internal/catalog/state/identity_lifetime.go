@@ -51,14 +51,40 @@ func (tx *transaction) recordLegacyIdentitiesEnd(t *table) {
 	if t.LegacyIdentitiesEnd = new(int64); t.hasCommits() {
 		*t.LegacyIdentitiesEnd = tx.getIdentityTime() + catalog.KeyLifetime.Microseconds()
 	}
+	if tx.precedesLegacySchemaChange(t) {
+		t.UncertainColumnsEnd = min(*t.LegacyIdentitiesEnd, tx.boundLegacySchemaTime()+identityTimeUnit+catalog.KeyLifetime.Microseconds())
+	}
 	tx.saveTable(t)
 }
 
-func (t *table) hasLegacyIdentities(now int64) bool {
+// boundLegacySchemaTime returns a time that is not before that of LegacySchemaRevision.
+func (tx *transaction) boundLegacySchemaTime() int64 {
+	for _, encoded := range tx.store.Scan(newKey(snapshotPrefix, uint64(tx.LegacySchemaRevision)), newKey(snapshotPrefix+1)) {
+		return *decodeRecord[int64](encoded)
+	}
+	return tx.now
+}
+
+// precedesLegacySchemaChange reports whether a batch of t, which may have been purged, can be older than LegacySchemaRevision.
+func (m *Machine) precedesLegacySchemaChange(t *table) bool {
+	isEarlier := func(listed entry) bool {
+		return listed.extent.FirstCommit != 0 && listed.extent.FirstCommit < m.LegacySchemaRevision
+	}
+	return t.CreatedAt < m.LegacySchemaRevision && (t.Expiry.Horizon != noHorizon || slices.ContainsFunc(t.entries, isEarlier))
+}
+
+func (m *Machine) hasUncertainLegacyColumns(t *table, lifetimeClock int64) bool {
+	if t.LegacyIdentitiesEnd == nil {
+		return m.precedesLegacySchemaChange(t)
+	}
+	return lifetimeClock < t.UncertainColumnsEnd
+}
+
+func (t *table) hasLegacyIdentities(lifetimeClock int64) bool {
 	if t.LegacyIdentitiesEnd == nil {
 		return t.hasCommits()
 	}
-	return now < *t.LegacyIdentitiesEnd
+	return lifetimeClock < *t.LegacyIdentitiesEnd
 }
 
 // hasCommits also counts the batches that have been purged.

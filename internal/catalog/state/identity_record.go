@@ -23,6 +23,8 @@ type identityRecord struct {
 	// The last two are zero if the identity had no RequestDigest.
 	requestDigest uint64
 	shardHash     uint32
+	// hasRejects is catalog.IdentityCheckResult.HasRejects.
+	hasRejects bool
 }
 
 const (
@@ -38,6 +40,11 @@ func (tx *transaction) getIdentityTime() int64 {
 		return tx.now
 	}
 	return (tx.now + identityTimeUnit - 1) / identityTimeUnit * identityTimeUnit
+}
+
+func (c *identityCheck) newIdentityRecord(batch *catalog.BatchSummary, id catalog.BatchID) identityRecord {
+	hasRejects := batch.Identity.HasRequestDigest() && batch.Identity.Rejects != catalog.BatchID{}
+	return identityRecord{time: c.recordTime, batch: id, recordCount: batch.RecordCount, hasRejects: hasRejects}
 }
 
 func getRequestDigest(identity *catalog.Identity) uint64 {
@@ -64,6 +71,9 @@ func (r *identityRecord) encode() []byte {
 	writer.PutUint(uint64(r.batch.Extent))
 	writer.PutUint(uint64(r.batch.Sequence))
 	writer.PutUint(r.recordCount)
+	if r.hasRejects { // This makes the number of remaining bytes odd.
+		writer.PutBool(true)
+	}
 	switch { // The number of remaining bytes tells the cases apart.
 	case r.shardHash != 0:
 		return binary.LittleEndian.AppendUint32(writer.Buffer, r.shardHash)
@@ -87,7 +97,10 @@ func decodeIdentityRecord(encoded []byte) *identityRecord {
 		record.time *= identityTimeUnit
 	}
 	record.batch = catalog.BatchID{Extent: snapshot.ExtentID(reader.ReadUint()), Sequence: snapshot.Sequence(reader.ReadUint())}
-	switch record.recordCount = reader.ReadUint(); reader.CountRemainingBytes() {
+	if record.recordCount = reader.ReadUint(); reader.CountRemainingBytes()%2 == 1 {
+		record.hasRejects = reader.ReadBool()
+	}
+	switch reader.CountRemainingBytes() {
 	case shardHashBytes:
 		record.shardHash = binary.LittleEndian.Uint32(reader.ReadFixed(shardHashBytes))
 	case digestBytes:

@@ -68,7 +68,7 @@ func TestLegacyIdentitiesAreReportedUntilTheyExpire(t *testing.T) {
 	require.True(t, hasLegacyIdentities(f))
 	f.writeExtent(0)
 	f.restart(t)
-	f.now = f.now.Add(catalog.KeyLifetime - time.Second)
+	f.advanceUptime(catalog.KeyLifetime - time.Second)
 	require.True(t, hasLegacyIdentities(f))
 	require.Equal(t, catalog.Duplicate, f.checkIdentity(newIdentity(1, 1)).Outcome)
 	f.now = f.now.Add(time.Second)

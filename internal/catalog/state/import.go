@@ -187,6 +187,9 @@ func (tx *transaction) continueIDs(source *header, nonce uint64) {
 	tx.Revision = max(tx.Revision, source.Revision, catalog.Revision(tx.NextExtent))
 	tx.NextTable, tx.IDOffset = max(tx.NextTable, source.NextTable), max(tx.IDOffset, source.IDOffset)
 	tx.NextExtent, tx.MinExtent, tx.FirstEpoch, tx.SweepCursor = source.NextExtent, 0, source.FirstEpoch, nil
+	if tx.LegacySchemaRevision = source.LegacySchemaRevision; source.Version < version3 {
+		tx.LegacySchemaRevision = source.SchemaRevision
+	}
 	tx.Revision++
 	tx.startEpoch(&StartEpoch{Nonce: nonce})
 	tx.SchemaRevision, tx.LastSnapshot, tx.ImportedExtentEnd = tx.Revision, tx.Revision, tx.NextExtent

@@ -53,6 +53,8 @@ type header struct {
 	ImportedExtentEnd snapshot.ExtentID `cbor:"31,keyasint,omitempty"`
 	// ColumnsSkippedAt is MinExtent as of the last time that the tables skipped the IDs of lost columns.
 	ColumnsSkippedAt snapshot.ExtentID `cbor:"55,keyasint,omitempty"`
+	// LegacySchemaRevision is SchemaRevision as a release before 0.3.0 left it. Those did not record when they added a column.
+	LegacySchemaRevision catalog.Revision `cbor:"60,keyasint,omitempty"`
 	// TimeSteps has at least the steps of the catalog time within the last catalog.UndoPeriod of uptime, oldest first.
 	TimeSteps []timeStep `cbor:"40,keyasint,omitempty"`
 }
@@ -172,6 +174,9 @@ func (m *Machine) Apply(store kv.Writer, encoded []byte) any {
 	tx.advanceTime(proposal.Time.UnixMicro())
 	tx.maybeSkipLostColumnIDs()
 	result := tx.applyOnce(proposal)
+	if tx.version < version3 {
+		m.LegacySchemaRevision = m.SchemaRevision
+	}
 	m.compactTables()
 	if m.isRosterStale {
 		m.publishRoster()

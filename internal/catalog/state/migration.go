@@ -70,6 +70,7 @@ func migrateKeys(store kv.Writer, keyCount int) (isCurrent bool) {
 		// Overestimating LastSnapshot only adds a version to the history of each open extent.
 		stored.LastSnapshot = stored.Revision
 	}
+	stored.LegacySchemaRevision = stored.SchemaRevision
 	stored.Version++
 	store.Put(newKey(headerPrefix), wire.Marshal(stored))
 	store.Delete(newKey(migrationPrefix))

@@ -35,6 +35,8 @@ type table struct {
 	// LegacyIdentitiesEnd is the time by which the identities that releases before 0.3.0 stored have
 	// expired, or 0 if there were none. It is nil until the table's first commit of version 3.
 	LegacyIdentitiesEnd *int64 `cbor:"50,keyasint,omitempty"`
+	// UncertainColumnsEnd is LegacyIdentitiesEnd for the identities that may precede header.LegacySchemaRevision.
+	UncertainColumnsEnd int64 `cbor:"52,keyasint,omitempty"`
 	// MinColumnID is the lowest ID of a new column. Commands that the catalog has lost may have issued those below it.
 	MinColumnID schema.ColumnID `cbor:"51,keyasint,omitempty"`
 
@@ -102,18 +104,19 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 		if err != nil {
 			return nil, err
 		}
-		list.Tables = append(list.Tables, t.describeAt(now))
+		list.Tables = append(list.Tables, m.describeTable(t, now))
 		return list, nil
 	}
 	for _, t := range m.listTables() {
-		list.Tables = append(list.Tables, t.describeAt(now))
+		list.Tables = append(list.Tables, m.describeTable(t, now))
 	}
 	return list, nil
 }
 
-func (t *table) describeAt(now int64) *catalog.Table {
-	description := *t.Definition
-	description.HasLegacyIdentities, description.AddedColumnCount = t.hasLegacyIdentities(now), len(t.ColumnsAddedAt)
+func (m *Machine) describeTable(t *table, now int64) *catalog.Table {
+	description, lifetimeClock := *t.Definition, m.getLifetimeClock(now)
+	description.HasLegacyIdentities, description.AddedColumnCount = t.hasLegacyIdentities(lifetimeClock), len(t.ColumnsAddedAt)
+	description.HasUncertainLegacyColumns = m.hasUncertainLegacyColumns(t, lifetimeClock)
 	if cutoff := t.getCutoff(now); cutoff != noCutoff {
 		description.RetainedSince = &cutoff
 	}

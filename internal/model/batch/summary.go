@@ -63,18 +63,32 @@ type Digest [16]byte
 // the order of the vectors or on columns that are NULL in every row, so a retry
 // has the same digest in any input format and after ADD COLUMN.
 func (b *Batch) ComputeDigest() Digest {
+	digests := b.ListPrefixDigests()
+	return digests[len(digests)-1].Digest
+}
+
+// PrefixDigest is the digest that a batch would have without the columns after LastColumn.
+type PrefixDigest struct {
+	LastColumn schema.ColumnID
+	Digest     Digest
+}
+
+// ListPrefixDigests returns the digest for no column, and then one for each column with a value, in the order of their IDs.
+func (b *Batch) ListPrefixDigests() []PrefixDigest {
 	vectors := slices.DeleteFunc(slices.Clone(b.Vectors), func(vector Vector) bool { return len(vector.NullRows) == b.RowCount })
 	slices.SortFunc(vectors, func(a, b Vector) int { return cmp.Compare(a.Column, b.Column) })
 	hasher := xxh3.New()
 	hashIntegers(hasher, []int{b.RowCount})
+	digests := append(make([]PrefixDigest, 0, 1+len(vectors)), PrefixDigest{Digest: hasher.Sum128().Bytes()})
 	for _, vector := range vectors {
 		hashIntegers(hasher, []int{int(vector.Column), len(vector.NullRows)})
 		hashIntegers(hasher, vector.NullRows)
 		hashIntegers(hasher, vector.Numbers)
 		hashIntegers(hasher, vector.TextEnds)
 		_, _ = hasher.Write(vector.TextBytes) // A hash never fails.
+		digests = append(digests, PrefixDigest{LastColumn: vector.Column, Digest: hasher.Sum128().Bytes()})
 	}
-	return hasher.Sum128().Bytes()
+	return digests
 }
 
 func hashIntegers[Integer int | uint32 | int64](hasher *xxh3.Hasher, integers []Integer) {

@@ -44,31 +44,42 @@ func (i *Identity) validate() error {
 
 // bind returns the catalog's identity of records. explicitShard is empty if the request names no shard.
 func (i *Identity) bind(records logformat.Result, explicitShard string) (catalog.Identity, error) {
-	switch {
-	case i.Load != nil:
+	if i.Load != nil {
 		return catalog.NewLoadIdentity(*i.Load)
-	case i.ProducerID != "":
-		return catalog.NewProducerIdentity(i.ProducerID, i.ProducerSequence, computeDigest(records)), nil
-	case i.ByContent:
-		return catalog.NewContentIdentity(computeDigest(records), explicitShard), nil
 	}
-	return catalog.NewKeyIdentity(i.Key, computeDigest(records)), nil
+	return i.bindDigest(computeDigest(records), explicitShard), nil
 }
 
-// computeRequestDigest covers the uncompressed body and the options that decide its records. The catalog stores the result.
+// bindDigest is bind for the result of computeDigest. Load must be nil.
+func (i *Identity) bindDigest(digest batch.Digest, explicitShard string) catalog.Identity {
+	switch {
+	case i.ProducerID != "":
+		return catalog.NewProducerIdentity(i.ProducerID, i.ProducerSequence, digest)
+	case i.ByContent:
+		return catalog.NewContentIdentity(digest, explicitShard)
+	}
+	return catalog.NewKeyIdentity(i.Key, digest)
+}
+
+// computeRequestDigest covers the uncompressed body and the options that decide its records. The catalog stores
+// the result. It omits on_error, because a retry that changes only that must not store a record again.
 func (w *write) computeRequestDigest() batch.Digest {
 	bodyDigest := xxh3.Hash128(w.body).Bytes()
-	description := fmt.Appendf(bodyDigest[:], "%q %q %s", w.Format, w.Options.ConstantByColumn, w.Options.DescribeConversion())
-	if w.Options.Quarantine { // Without this option, an acknowledgement means that every record of the body is in the table.
-		description = append(description, " quarantine"...)
-	}
-	return xxh3.Hash128(description).Bytes()
+	return xxh3.Hash128(fmt.Appendf(bodyDigest[:], "%q %q %s", w.Format, w.Options.ConstantByColumn, w.Options.DescribeConversion())).Bytes()
+}
+
+// computeResendDigest replaces requestDigest for a body whose first request has quarantined every record.
+func (w *write) computeResendDigest() batch.Digest {
+	return xxh3.Hash128(w.requestDigest[:]).Bytes()
 }
 
 // computeDigest covers the quarantined records too, so that requests that differ only in those are not duplicates.
 func computeDigest(records logformat.Result) batch.Digest {
-	digest := records.Batch.ComputeDigest()
-	for _, reject := range records.Rejects {
+	return addRejectsToDigest(records.Batch.ComputeDigest(), records.Rejects)
+}
+
+func addRejectsToDigest(digest batch.Digest, rejects []logformat.Reject) batch.Digest {
+	for _, reject := range rejects {
 		digest = xxh3.Hash128(append(digest[:], reject.Record...)).Bytes()
 	}
 	return digest

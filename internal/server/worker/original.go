@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog"
@@ -12,8 +13,6 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/replication"
 )
 
-var legacyRuleSets = []logformat.RuleSet{logformat.Release020Rules, logformat.Release010Rules}
-
 // candidate is an identity under which the request may have been stored.
 type candidate struct {
 	identity catalog.Identity
@@ -21,7 +20,7 @@ type candidate struct {
 	recordCount int
 }
 
-// findOriginal returns the stored batch that one of candidates duplicates. Otherwise it returns nil, and the catalog's refusal of any.
+// findOriginal returns the stored batch that one of candidates duplicates. Otherwise it returns nil, and the refusal of any.
 func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidates ...candidate) (*BatchResult, error) {
 	identities := make([]catalog.Identity, len(candidates))
 	for index := range candidates {
@@ -29,13 +28,33 @@ func (w *write) findOriginal(ctx context.Context, table *schema.Table, candidate
 	}
 	results, err := w.worker.log.CheckIdentities(ctx, table, identities...)
 	for index, result := range results {
-		if result.Outcome == catalog.Duplicate {
-			original := replication.AppendResult{Batch: result.Original, RecordCount: result.RecordCount, Duplicate: true}
-			return newBatchResult(original, candidates[index].recordCount), nil
+		original := replication.AppendResult{Batch: result.Original, RecordCount: result.RecordCount, Duplicate: true}
+		recordCount := candidates[index].recordCount
+		switch {
+		case result.Outcome != catalog.Duplicate:
+			err = cmp.Or(err, result.GetError())
+		case w.Options.Quarantine || !result.HasRejects && !w.isUnexpectedlyPartial(original, recordCount):
+			return newBatchResult(original, recordCount), nil
+		case !w.mayResend(original.RecordCount):
+			err = cmp.Or(w.newPartialOriginalError(original), err)
 		}
-		err = cmp.Or(err, result.GetError())
 	}
 	return nil, err
+}
+
+// isUnexpectedlyPartial reports whether appended lacks some of recordCount records,
+// although the acknowledgement of this request would promise that the table has them all.
+func (w *write) isUnexpectedlyPartial(appended replication.AppendResult, recordCount int) bool {
+	return !w.Options.Quarantine && w.Identity.Load == nil && int(appended.RecordCount) < recordCount
+}
+
+// mayResend reports whether the body can be stored although an earlier request has stored storedCount of its records and quarantined the others.
+func (w *write) mayResend(storedCount uint64) bool { return w.Identity.ByContent && storedCount == 0 }
+
+func (w *write) newPartialOriginalError(original replication.AppendResult) error {
+	return errcode.New(errcode.Conflict, "the request repeats batch %s, which stored %d of its records and quarantined the others; "+
+		"to store those, send only them, from table %q, with a new Idempotency-Key",
+		original.Batch, original.RecordCount, logformat.GetRejectsTableName(w.Table))
 }
 
 // confirmRefusal returns refusal, unless the same request was stored while the table had fewer columns, or by an earlier release.
@@ -44,49 +63,17 @@ func (w *write) confirmRefusal(ctx context.Context, table *catalog.Table, refusa
 		return nil, refusal
 	}
 	// No parse gives a negative row count, so only the digest of the request can match.
-	identity, err := w.Identity.bind(logformat.Result{Batch: &batch.Batch{RowCount: -1}}, w.Shard)
-	if err != nil {
-		return nil, err
+	identity := w.Identity.bindDigest((&batch.Batch{RowCount: -1}).ComputeDigest(), w.Shard)
+	candidates := []candidate{{identity: identity.WithRequestDigest(w.requestDigest)}}
+	if w.Identity.ByContent {
+		candidates = append(candidates, candidate{identity: identity.WithRequestDigest(w.computeResendDigest())})
 	}
-	original, err := w.findOriginal(ctx, table.Schema, candidate{identity: identity.WithRequestDigest(w.requestDigest)})
+	original, err := w.findOriginal(ctx, table.Schema, candidates...)
 	if errcode.Get(err) == errcode.Conflict && table.HasLegacyIdentities {
 		original, err = w.findLegacyOriginal(ctx, table)
 	}
-	if original == nil && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
+	if original == nil && !errors.Is(err, errUncertainOriginal) && (err == nil || isRefusal(err) || errcode.Get(err) == errcode.SequenceGap) {
 		return nil, refusal
 	}
 	return original, err
-}
-
-// needsLegacyLookup reports whether findLegacyOriginal must precede the commit. For a key or a sequence it can wait for a conflict.
-func (w *write) needsLegacyLookup(table *catalog.Table) bool {
-	return w.Identity.ByContent && w.Format != "" && table.HasLegacyIdentities
-}
-
-// findLegacyOriginal is findOriginal for the batches of releases before 0.3.0, which the catalog
-// knows only by their parsed records. It computes the digest that each release would have stored.
-func (w *write) findLegacyOriginal(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
-	var candidates []candidate
-	for _, rules := range legacyRuleSets {
-		parsed, err := w.parseAsLegacyRelease(ctx, table, rules)
-		if isRefusal(err) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		identity, err := w.Identity.bind(parsed, w.Shard)
-		if err != nil {
-			return nil, err
-		}
-		candidates = append(candidates, candidate{identity, countRecords(parsed)})
-	}
-	return w.findOriginal(ctx, table.Schema, candidates...)
-}
-
-// parseAsLegacyRelease parses the body with the columns that table had at the upgrade. Fewer
-// columns would also match another batch, whose records are NULL in the omitted ones.
-func (w *write) parseAsLegacyRelease(ctx context.Context, table *catalog.Table, rules logformat.RuleSet) (logformat.Result, error) {
-	earlier, options := *table.Schema, w.Options
-	earlier.Columns, options.Rules = earlier.Columns[:len(earlier.Columns)-table.AddedColumnCount], rules
-	return w.parse(ctx, &earlier, options)
 }

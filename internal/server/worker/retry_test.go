@@ -115,9 +115,13 @@ func TestRetryOfALargeLegacyBatchIsDuplicateAfterManyAddedColumns(t *testing.T) 
 		for index := range 70 {
 			c.addColumn(schema.Column{Name: fmt.Sprint("column", index), Type: value.Text})
 		}
+		_, err := c.writeAfterUpgrade(request, identity, c.getTable())
+		require.ErrorIs(t, err, errUncertainOriginal)
+		request.body = strings.Replace(request.body, `, "region": "eu"`, `, "other": "eu"`, 1)
 		retry, err := c.writeAfterUpgrade(request, identity, c.getTable())
 		require.NoError(t, err)
 		require.True(t, retry.Duplicate)
+		require.Equal(t, 1, c.countStoredRecords(tableName))
 	})
 }
 

@@ -176,8 +176,14 @@ func (w *write) store(ctx context.Context, table *catalog.Table, parsed logforma
 	if errcode.Get(err) == errcode.Expired && w.Options.Quarantine && w.Format != "" {
 		appended, err = w.storeUnexpired(ctx, table, identity)
 	}
+	if err == nil && w.isUnexpectedlyPartial(appended, recordCount) && w.mayResend(appended.RecordCount) {
+		appended, err = w.appendParsed(ctx, table, parsed, identity.WithRequestDigest(w.computeResendDigest()))
+	}
 	if err != nil {
 		return nil, err
+	}
+	if w.isUnexpectedlyPartial(appended, recordCount) {
+		return nil, w.newPartialOriginalError(appended)
 	}
 	return newBatchResult(appended, recordCount), nil
 }

@@ -20,29 +20,6 @@ func (c *cluster) checkRecordCount(table string, expectedCount int) error {
 	return nil
 }
 
-func TestRetryAfterAddColumnByAnEarlierReleaseIsDuplicate(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
-		request, identity := testRequest{"ignore=*", regionLine}, Identity{ByContent: true}
-		c.writeLegacyBatch(request, identity, logformat.Release020Rules)
-		c.addColumn(regionColumn)
-		table := c.getTable()
-		table.AddedColumnCount = 0 // The column is from before the upgrade.
-		_, err := c.writeAfterUpgrade(request, identity, table)
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "has 2 records", c.checkRecordCount(tableName, 1))
-	})
-}
-
-func TestBatchThatAddsAnIgnorableFieldToALegacyBatchIsStored(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *cluster) {
-		c.writeLegacyBatch(testRequest{"ignore=*", `{"response_bytes": 0}`}, Identity{ByContent: true}, logformat.Release020Rules)
-		c.addColumn(regionColumn)
-		_, err := c.writeAfterUpgrade(testRequest{"ignore=*", regionLine}, Identity{ByContent: true}, c.getTable())
-		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "has 1 records", c.checkRecordCount(tableName, 2))
-	})
-}
-
 func TestRetractionOfALegacyBatchIncludesItsRejects(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		request, identity := testRequest{"on_error=quarantine", plainLine + "bad\n"}, Identity{Key: "a"}

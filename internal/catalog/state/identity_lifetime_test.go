@@ -1,0 +1,67 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/model/value"
+)
+
+func (f *fixture) describeTable() *catalog.Table {
+	list, err := f.machine.ListTables(testTable, f.now.UnixMicro())
+	require.NoError(f.t, err)
+	return list.Tables[0]
+}
+
+func (f *fixture) writeLegacyIdentity(identity catalog.Identity) {
+	group := &catalog.Group{Extent: f.openExtent(0).Extent, Batches: []catalog.BatchSummary{{Identity: identity, RecordCount: 1}}}
+	require.NoError(f.t, f.applyVersion2(0, &CommitGroups{Groups: []*catalog.Group{group}}).err)
+}
+
+func TestLegacyIdentitiesAreReportedAfterATimeStep(t *testing.T) {
+	f, identity := newFixture(t, 2, nil), identityMakers["content"](1, 0)
+	f.writeLegacyIdentity(identity)
+	f.writeExtent(0)
+	f.now = f.now.Add(2 * catalog.KeyLifetime)
+	f.takeSnapshot()
+	require.Equal(t, catalog.Duplicate, f.checkIdentity(identity).Outcome)
+	require.True(t, f.describeTable().HasLegacyIdentities)
+}
+
+func TestLegacyColumnsAreUncertainWhileAnIdentityPrecedesThem(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	newCommand := func(name string) Command {
+		return &AddColumn{Table: testTable, Column: schema.Column{Name: name, Type: value.Text}}
+	}
+	require.NoError(t, f.applyVersion2(0, newCommand("first")).err)
+	f.writeLegacyIdentity(identityMakers["content"](1, 0))
+	require.False(t, f.describeTable().HasUncertainLegacyColumns)
+	require.NoError(t, f.applyVersion2(0, newCommand("second")).err)
+	require.True(t, f.describeTable().HasUncertainLegacyColumns)
+
+	f.takeSnapshot()
+	f.advanceUptime(catalog.KeyLifetime - time.Hour)
+	f.restoreBackup(0)
+	run[any](f, newCommand("third"))
+	require.True(t, f.describeTable().HasUncertainLegacyColumns)
+	f.writeExtent(0)
+	require.True(t, f.describeTable().HasUncertainLegacyColumns)
+	f.advanceUptime(2 * time.Hour)
+	require.False(t, f.describeTable().HasUncertainLegacyColumns)
+	require.True(t, f.describeTable().HasLegacyIdentities)
+}
+
+func TestMigrationRecordsTheLastLegacySchemaChange(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	f.writeLegacyIdentity(identityMakers["content"](1, 0))
+	run[any](f, &CreateTable{Name: "other", Columns: testColumns})
+	f.machine.Version = version2
+	f.machine.Flush(f.store)
+	require.False(t, f.machine.Migrate(f.store))
+	require.NoError(t, f.machine.Restore(f.store))
+	require.True(t, f.describeTable().HasUncertainLegacyColumns)
+}
