@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -35,6 +36,9 @@ const requestDigestFlag = 32
 // rejectsTag is no kind. With the batch ID that follows it, it precedes the encoded kind of an identity that has Rejects.
 const rejectsTag = 64
 
+// failedChecksTag is like rejectsTag for FailedChecks, and precedes it.
+const failedChecksTag = 65
+
 // Hash stands for a key or a producer ID of any length.
 type Hash [16]byte
 
@@ -57,6 +61,8 @@ type Identity struct {
 	RequestDigest Hash
 	// Rejects, if not zero, is the hidden batch of quarantined records that the commit reveals. ByLoad has it in Load.
 	Rejects BatchID
+	// FailedChecks has the checks of Group.Definition whose expression fails for a record of the batch.
+	FailedChecks schema.ColumnCheckSet
 }
 
 // WithRejects returns i with a hidden batch of quarantined records, or i itself if rejects is zero.
@@ -169,6 +175,10 @@ func (v IdentityCheckResult) CheckCutoff(minTime int64) error {
 }
 
 func (i *Identity) encode(writer *wire.Writer) {
+	if i.FailedChecks != 0 {
+		writer.PutUint(failedChecksTag)
+		writer.PutUint(uint64(i.FailedChecks))
+	}
 	if i.Rejects != (BatchID{}) {
 		writer.PutUint(rejectsTag)
 		writer.PutUint(uint64(i.Rejects.Extent))
@@ -197,7 +207,11 @@ func (i *Identity) encode(writer *wire.Writer) {
 }
 
 func (i *Identity) decode(reader *wire.Reader) {
-	if i.Kind = IdentityKind(reader.ReadUint()); i.Kind == rejectsTag {
+	if i.Kind = IdentityKind(reader.ReadUint()); i.Kind == failedChecksTag {
+		i.FailedChecks = schema.ColumnCheckSet(reader.ReadUint())
+		i.Kind = IdentityKind(reader.ReadUint())
+	}
+	if i.Kind == rejectsTag {
 		i.Rejects = BatchID{Extent: snapshot.ExtentID(reader.ReadUint()), Sequence: snapshot.Sequence(reader.ReadUint())}
 		i.Kind = IdentityKind(reader.ReadUint())
 	}

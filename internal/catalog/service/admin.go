@@ -21,11 +21,6 @@ func (s *Service) AddColumn(ctx context.Context, table string, column schema.Col
 	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table, Column: column, IfNotExists: ifNotExists})
 }
 
-// AddCheckedColumn is AddColumn for a column that is valid only in table, and not in another that has taken its name.
-func (s *Service) AddCheckedColumn(ctx context.Context, table *schema.Table, column schema.Column, ifNotExists bool) (*catalog.Table, error) {
-	return propose[*catalog.Table](ctx, s, &state.AddColumn{Table: table.Name, Column: column, IfNotExists: ifNotExists, CheckedTable: table.ID})
-}
-
 // RefuseAddColumn replaces AddColumn for a request whose checks have failed with cause. It returns nil if an earlier attempt has added the column.
 func (s *Service) RefuseAddColumn(ctx context.Context, cause error) error {
 	_, err := settleRequest[*catalog.Table](ctx, s, cause)

@@ -55,6 +55,8 @@ var commandTypes = []reflect.Type{
 	reflect.TypeFor[SettleRequest](),
 	reflect.TypeFor[OfferCopies](),
 	reflect.TypeFor[StoreReceiptPart](),
+	reflect.TypeFor[BeginColumnCheck](),
+	reflect.TypeFor[EndColumnCheck](),
 }
 
 // Result is the outcome of one command.

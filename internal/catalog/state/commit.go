@@ -55,7 +55,8 @@ func (tx *transaction) commitGroup(group *catalog.Group) *catalog.CommitReply {
 func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 	tx.recordCommit(e, group.Batches)
 	previousRecordCount := e.Totals.RecordCount
-	for _, batch := range group.Batches {
+	for index, batch := range group.Batches {
+		tx.recordFailedChecks(tx.tables[e.Table], batch.Identity.FailedChecks, catalog.BatchID{Extent: e.ID, Sequence: group.Start + snapshot.Sequence(index)})
 		e.Totals.RecordCount += batch.RecordCount
 		e.Totals.RawBytes += batch.RawBytes
 		switch batch.Identity.Kind {

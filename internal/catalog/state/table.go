@@ -39,6 +39,8 @@ type table struct {
 	UncertainColumnsEnd int64 `cbor:"52,keyasint,omitempty"`
 	// MinColumnID is the lowest ID of a new column. Commands that the catalog has lost may have issued those below it.
 	MinColumnID schema.ColumnID `cbor:"51,keyasint,omitempty"`
+	// FailedChecks has at most one element per schema.ColumnCheck.
+	FailedChecks []failedCheck `cbor:"53,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry
@@ -193,6 +195,8 @@ type AddColumn struct {
 	IfNotExists bool          `cbor:"3,keyasint,omitempty"`
 	// CheckedTable, if nonzero, is the table for which the proposer has checked the column's expression.
 	CheckedTable schema.TableID `cbor:"4,keyasint,omitempty"`
+	// Check, if nonzero, covers the batches that were committed after the snapshot that the proposer has checked.
+	Check schema.ColumnCheckID `cbor:"5,keyasint,omitempty"`
 }
 
 func (c *AddColumn) apply(tx *transaction) (any, error) {
@@ -207,11 +211,15 @@ func (c *AddColumn) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.Conflict, "table %q was replaced while column %q was checked", c.Table, c.Column.Name)
 	}
 	tableSchema, err := appendColumns(t.Definition.Schema, []schema.Column{c.Column}, t.getNextColumnID())
+	if err == nil && c.Check != 0 {
+		err = t.confirmColumnCheck(c.Check, c.Column.Name)
+	}
 	if err != nil {
 		return nil, err
 	}
 	if tx.version >= version3 {
 		t.ColumnsAddedAt = append(t.ColumnsAddedAt, tx.Revision)
 	}
-	return tx.redefineTable(t, &catalog.Table{Schema: tableSchema, Retention: t.Definition.Retention}), nil
+	checks := t.omitColumnChecks(func(check schema.ColumnCheck) bool { return check.Column.Name == c.Column.Name })
+	return tx.setColumnChecks(t, tableSchema, checks), nil
 }

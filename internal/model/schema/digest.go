@@ -8,7 +8,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/wire"
 )
 
-// DefinitionDigest identifies one revision of a table's definition: its ID, its name and its columns. A counter
+// DefinitionDigest identifies one revision of a table's definition: its ID, its name, its columns and their checks. A counter
 // would not do, because a catalog that has lost the end of its log issues a counter's values again.
 // The catalog's log stores digests, so their computation is part of its format.
 type DefinitionDigest uint64
@@ -27,6 +27,9 @@ func (t *Table) ComputeDigest() DefinitionDigest {
 		writer.PutUint(uint64(column.Type))
 		writer.PutCount(column.MaxLength)
 		writer.PutString(column.GeneratedAs)
+	}
+	for _, check := range t.ColumnChecks {
+		writer.PutUint(uint64(check.ID))
 	}
 	return DefinitionDigest(max(xxh3.Hash(writer.Buffer), 1))
 }

@@ -46,6 +46,8 @@ type Table struct {
 	Name    string   `cbor:"2,keyasint"`
 	Columns []Column `cbor:"3,keyasint"`
 	Layout  Layout   `cbor:"8,keyasint,omitzero"`
+	// ColumnChecks has at most MaxColumnCheckCount elements, oldest first.
+	ColumnChecks []ColumnCheck `cbor:"9,keyasint,omitempty" json:",omitempty"`
 }
 
 // FindColumn returns the column with the given name.

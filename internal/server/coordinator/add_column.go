@@ -17,33 +17,42 @@ func (c *Coordinator) addColumn(ctx context.Context, request *Request, statement
 		return err
 	}
 	startTime := time.Now()
-	table, err := c.checkGeneratedColumn(ctx, request, statement)
+	table, check, err := c.checkGeneratedColumn(ctx, request, statement)
 	ctx = service.ExtendAttempt(ctx, time.Since(startTime))
 	if err != nil {
-		return c.catalog.RefuseAddColumn(ctx, err)
+		err = c.catalog.RefuseAddColumn(ctx, err)
+	} else {
+		err = c.catalog.AddCheckedColumn(ctx, table, statement.Column, check, statement.IfNotExists)
 	}
-	_, err = c.catalog.AddCheckedColumn(ctx, table, statement.Column, statement.IfNotExists)
+	if err != nil && check != 0 {
+		_ = c.catalog.EndColumnCheck(table.ID, check) // A check that remains refuses nothing.
+	}
 	return err
 }
 
-// checkGeneratedColumn returns the table for which the column is valid.
-func (c *Coordinator) checkGeneratedColumn(ctx context.Context, request *Request, statement *sql.AddColumn) (*schema.Table, error) {
+// checkGeneratedColumn returns the table for which the column is valid. With an error too, it returns any check that it has begun.
+func (c *Coordinator) checkGeneratedColumn(ctx context.Context, request *Request, statement *sql.AddColumn) (*schema.Table, schema.ColumnCheckID, error) {
 	table, err := c.catalog.GetTable(ctx, statement.Table)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := sql.CheckGeneration(table.Schema, statement.Column); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := sql.CheckGenerationLiterals(table.Schema, statement.Column, request.Zone, c.catalog.GetTime()); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	if _, exists := table.Schema.FindColumn(statement.Column.Name); !exists {
-		if err := c.evaluateOnStoredRecords(ctx, request, statement); err != nil {
-			return nil, fmt.Errorf("compute generated column %q for the stored records: %w", statement.Column.Name, err)
-		}
+	if _, exists := table.Schema.FindColumn(statement.Column.Name); exists {
+		return table.Schema, 0, nil
 	}
-	return table.Schema, nil
+	check, err := c.catalog.BeginColumnCheck(ctx, table.Schema.ID, statement.Column)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err = c.evaluateOnStoredRecords(ctx, request, statement); err != nil {
+		err = fmt.Errorf("compute generated column %q for the stored records: %w", statement.Column.Name, err)
+	}
+	return table.Schema, check, err
 }
 
 // evaluateOnStoredRecords fails if the column's expression does for a record. No column can be dropped, so SELECT * would fail from then on.

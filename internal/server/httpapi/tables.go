@@ -53,7 +53,7 @@ func convertAll[From, To any](elements []From, convert func(From) To) []To {
 
 func convertTable(table *catalog.Table) client.Table {
 	converted := client.Table{ID: uint32(table.Schema.ID), Name: table.Schema.Name, RetentionSeconds: int64(table.Retention / time.Second)}
-	converted.RetainedSince, converted.Definition = convertOptionalTime(table.RetainedSince), table.Schema.ComputeDigest().String()
+	converted.RetainedSince, converted.Definition = convertOptionalTime(table.RetainedSince), table.Schema.ComputeClientDigest().String()
 	for _, column := range table.Schema.Columns {
 		converted.Columns = append(converted.Columns, client.Column{
 			Name: column.Name, Type: column.Type.String(), ID: uint16(column.ID), MaxLength: column.MaxLength, GeneratedAs: column.GeneratedAs,

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -32,6 +33,24 @@ func (w *write) addGeneratedColumns(ctx context.Context, table *schema.Table, re
 		return extended.Validate(table)
 	})
 	return extended, err
+}
+
+// findFailedChecks computes the columns of table.ColumnChecks. A failure does not refuse records, since the column may never be added.
+func (w *write) findFailedChecks(ctx context.Context, table *schema.Table, records *batch.Batch) (failed schema.ColumnCheckSet, _ error) {
+	for index, check := range table.ColumnChecks {
+		reservedBytes := w.memory.GetBytes()
+		err := w.worker.cores.NewJob().Run(ctx, func(ctx context.Context) error {
+			_, err := w.computeVector(ctx, table, check.Column, records)
+			return err
+		})
+		w.memory.Shrink(w.memory.GetBytes() - reservedBytes)
+		if err != nil && (ctx.Err() != nil || errcode.Get(err) == errcode.Overloaded) {
+			return 0, err
+		} else if err != nil {
+			failed |= 1 << index
+		}
+	}
+	return failed, nil
 }
 
 func (w *write) computeVector(ctx context.Context, table *schema.Table, column schema.Column, records *batch.Batch) (batch.Vector, error) {

@@ -60,6 +60,9 @@ func (w *write) storeRejects(ctx context.Context, table *catalog.Table, rejects 
 		loadID = w.Identity.Load.ID
 	}
 	identity := catalog.Identity{Kind: catalog.ByLoad, Load: &catalog.LoadRange{ID: catalog.GetRejectsLoadID(table.Schema.ID, loadID), IsRejects: true}}
+	if identity.FailedChecks, err = w.findFailedChecks(ctx, rejectsTable.Schema, records); err != nil {
+		return id, err
+	}
 	appended, err := w.worker.log.Append(ctx, replication.AppendRequest{Table: rejectsTable.Schema, Shard: w.shard, Batch: records, Identity: identity})
 	return appended.Batch, err
 }

@@ -109,7 +109,7 @@ func isRefusal(err error) bool {
 }
 
 func (w *write) parseAndStore(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
-	if definition := table.Schema.ComputeDigest().String(); w.Definition != "" && w.Definition != definition {
+	if definition := table.Schema.ComputeClientDigest().String(); w.Definition != "" && w.Definition != definition {
 		return nil, errcode.New(errcode.Conflict, "table %q has the definition %s, but the batch was encoded for %.64q", w.Table, definition, w.Definition)
 	}
 	if w.needsLegacyLookup(table) {
@@ -195,6 +195,9 @@ func (w *write) appendParsed(
 	// The identity does not cover the generated columns, so a retry has the same one after ADD COLUMN.
 	records, err := w.addGeneratedColumns(ctx, table.Schema, parsed.Batch)
 	if err != nil {
+		return appended, err
+	}
+	if identity.FailedChecks, err = w.findFailedChecks(ctx, table.Schema, parsed.Batch); err != nil {
 		return appended, err
 	}
 	rejects, err := w.storeRejects(ctx, table, parsed.Rejects)
