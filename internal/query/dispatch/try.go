@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/query/collective"
@@ -133,6 +134,11 @@ func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, even
 	watch := q.detector.NewWatch(peer, time.Now(), driverPingInterval)
 	if len(roster.Workers) > 1 {
 		watch.Control = roster.Workers[q.chooseDriver(roster, []snapshot.WorkerID{next.worker})].Peer
+		watch.FetchSample = func(ctx context.Context) error {
+			// The sample is no result, so it must not count against the limit on results.
+			_, err := driver.FetchSample.Call(memory.WithReservation(ctx, nil), q.config.Transport, watch.Control, &struct{}{})
+			return err
+		}
 	}
 	call := &driverCall{
 		Dispatcher: q.Dispatcher, worker: next.worker, index: q.index, tried: tried,

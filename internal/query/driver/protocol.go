@@ -17,6 +17,8 @@ var (
 	Run = rpc.Procedure[Request, Reply]{Method: 112}
 	// WaitForExchange returns when the driver starts an exchange, before its load can delay the reply.
 	WaitForExchange = rpc.Procedure[struct{}, struct{}]{Method: 116}
+	// FetchSample returns liveness.SampleBytes, which measure the link.
+	FetchSample = rpc.Procedure[struct{}, []byte]{Method: 118}
 )
 
 // Method selects an algorithm; the empty Method leaves that to the planner.

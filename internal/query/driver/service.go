@@ -20,6 +20,7 @@ import (
 	"github.com/shardstat/shardstat/internal/query/postprocess"
 	"github.com/shardstat/shardstat/internal/query/scan"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // Config configures a Service.
@@ -90,6 +91,7 @@ func (s *Service) Register(mux *rpc.Mux) {
 	WaitForExchange.Handle(mux, func(ctx context.Context, _ *struct{}) (*struct{}, error) {
 		return &struct{}{}, s.exchange.waitUntilHeld(ctx)
 	})
+	FetchSample.Handle(mux, func(context.Context, *struct{}) (*[]byte, error) { return new(make([]byte, liveness.SampleBytes)), nil })
 }
 
 // Close releases the segments that queries have cached.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -44,6 +45,22 @@ func TestPeerIsNotSilentWhileItsLargeReplyArrives(t *testing.T) {
 			test.transport.startTime = time.Now()
 			watch := NewDetector(test.transport, 1).NewWatch(watchedPeer, time.Now(), DefaultInterval)
 			require.Equal(t, test.expected, listStates(t, watch), name)
+		})
+	}
+}
+
+func TestPeerWithALargeReplyIsLaggingOnlyIfItsOwnLinkIsSlow(t *testing.T) {
+	// At the peer's rate, a sample takes 33 ms.
+	for sampleDuration, expected := range map[time.Duration][]State{time.Millisecond: {Lagging}, 20 * time.Millisecond: nil, time.Hour: nil} {
+		clocktest.RunInBubble(t, func(t *testing.T) {
+			watch := NewDetector(busyTransport{startTime: time.Now(), transferDuration: time.Hour}, 1).NewWatch(watchedPeer, time.Now(), DefaultInterval)
+			sampleCount := 0
+			watch.FetchSample = func(ctx context.Context) error {
+				sampleCount++
+				return clock.Sleep(ctx, sampleDuration)
+			}
+			require.Equal(t, expected, listStates(t, watch), sampleDuration)
+			require.LessOrEqual(t, sampleCount, 4)
 		})
 	}
 }

@@ -57,6 +57,8 @@ const (
 type Watch struct {
 	// Control, if set before Run, is another peer. Its pings tell a slow peer from a busy link or cluster.
 	Control rpc.Peer
+	// FetchSample, if set before Run, receives SampleBytes from Control, on the connection that carries its pings.
+	FetchSample func(context.Context) error
 
 	detector       *Detector
 	peer           rpc.Peer
@@ -116,6 +118,7 @@ func (w *Watch) setState(state State) {
 func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 	sendTime, answers := time.Now(), make(chan pingResult, 1)
 	receivedBytes := rpc.GetReceivedBytes(w.detector.transport, w.peer)
+	queued := transfer{startTime: sendTime, startBytes: receivedBytes, sampleAge: firstSampleAge}
 	var isRefused atomic.Bool
 	go func() {
 		result := w.detector.sendPing(ctx, w.peer, pingTimeout)
@@ -132,6 +135,9 @@ func (w *Watch) waitForAnswer(ctx context.Context) pingResult {
 		case <-time.After(delay):
 		}
 		if current := rpc.GetReceivedBytes(w.detector.transport, w.peer); current >= receivedBytes+minProgressBytes && !isRefused.Load() {
+			if w.state != Lagging && w.isControlFaster(ctx, &queued, current) {
+				w.setState(Lagging)
+			}
 			sendTime, receivedBytes = time.Now(), current
 		}
 		// The timeout is computed anew, since other peers may have answered meanwhile.
