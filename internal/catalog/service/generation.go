@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -14,12 +15,27 @@ const (
 	generationCheckTimeout  = time.Second
 )
 
+// listMemberWorkers returns the workers that are not removed. Only their generations can stop this coordinator:
+// a restored cold copy includes their directories, whereas another worker may be left over from the history that it undoes.
+func (s *Service) listMemberWorkers() (workers []snapshot.Worker) {
+	// View fails only if this coordinator has stopped already.
+	_ = s.node.View(func(kv.Reader) {
+		roster := s.GetRoster()
+		for id, health := range s.machine.ListWorkerHealth() {
+			if !health.IsRemoved {
+				workers = append(workers, roster.Workers[id])
+			}
+		}
+	})
+	return workers
+}
+
 // newGenerationCheck returns a control step that asks the down workers in turn whether they have left for a newer
 // generation. If a recovery has moved every coordinator to another address, no node ever calls the replaced ones.
 func (s *Service) newGenerationCheck() func(context.Context) error {
 	checkCount := 0
 	return func(ctx context.Context) error {
-		down := slices.DeleteFunc(slices.Clone(s.GetRoster().Workers), func(worker snapshot.Worker) bool { return !worker.Down })
+		down := slices.DeleteFunc(s.listMemberWorkers(), func(worker snapshot.Worker) bool { return !worker.Down })
 		if len(down) == 0 {
 			return nil
 		}

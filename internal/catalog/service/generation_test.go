@@ -88,3 +88,25 @@ func TestUnknownWorkerOfALaterGenerationIsRefusedAndStopsNoCoordinator(t *testin
 		c.workers[0].writeExtent()
 	})
 }
+
+func TestRemovedWorkerOfALaterGenerationIsRefusedAndStopsNoCoordinator(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		removed := c.workers[2]
+		require.NoError(c.t, c.coordinators[0].SetDraining(c.t.Context(), removed.name, true))
+		require.NoError(c.t, c.coordinators[0].RemoveWorker(c.t.Context(), removed.name))
+		require.NoError(c.t, removed.stop())
+
+		mux := new(rpc.Mux)
+		client := catalog.NewClient(c.network.Listen(removed.name, mux), c.peers)
+		client.GetLeaderClient().SetGeneration(leader.Generation{ClusterID: c.coordinators[0].GetConsensusStatus().ClusterID, Number: 1})
+		client.ServeGeneration(mux)
+		ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Second)
+		defer cancel()
+		_, err := client.Register(ctx, catalog.Registration{Peer: rpc.Peer{Name: removed.name, Address: removed.address}}, removed)
+		require.Equal(c.t, errcode.CatalogUnavailable, errcode.Get(err))
+		for _, coordinator := range c.coordinators {
+			require.Empty(c.t, coordinator.GetConsensusStatus().Reason)
+		}
+		c.workers[0].writeExtent()
+	})
+}

@@ -37,7 +37,7 @@ func (s *Service) registerWorkerProcedures(mux *rpc.Mux) {
 func (s *Service) LocateLeader(caller leader.Generation) (peer rpc.Peer, isSelf bool) {
 	status := s.node.GetStatus()
 	// The caller may be left over from a history that a cold copy has undone, so it does not stop
-	// this coordinator. If it is in the roster, it goes down, and newGenerationCheck asks it.
+	// this coordinator. If it is one of listMemberWorkers, it goes down, and newGenerationCheck asks it.
 	if caller.ClusterID == status.ClusterID && caller.Number > status.Generation {
 		return rpc.Peer{}, false
 	}
@@ -52,7 +52,7 @@ func (s *Service) registerWorker(ctx context.Context, request *catalog.RegisterR
 			registration.Peer.Name, registration.ClusterID, clusterID)
 	}
 	if name := registration.Peer.Name; request.Generation > status.Generation {
-		if slices.ContainsFunc(s.GetRoster().Workers, func(worker snapshot.Worker) bool { return worker.Peer.Name == name }) {
+		if slices.ContainsFunc(s.listMemberWorkers(), func(worker snapshot.Worker) bool { return worker.Peer.Name == name }) {
 			s.node.ObserveGeneration(status.ClusterID, request.Generation)
 		}
 		return nil, errcode.New(errcode.CatalogUnavailable, "worker %q has joined generation %d, but these coordinators are generation %d; "+
