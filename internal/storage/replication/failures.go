@@ -12,6 +12,7 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/rpc"
+	"github.com/shardstat/shardstat/internal/rpc/liveness"
 )
 
 // failureLifetime is how long a writer avoids a failed worker. By then the
@@ -34,7 +35,12 @@ func (n *Node) runWhileAlive(ctx context.Context, peer rpc.Peer, call func(conte
 
 // watchForRecovery ends the avoidance of an unreachable worker once it answers again.
 // Otherwise a rolling restart could make a writer avoid a whole zone.
-func (n *Node) watchForRecovery(replica catalog.Replica, failureTime time.Time) {
+func (n *Node) watchForRecovery(replica catalog.Replica, failureTime time.Time, hasTimedOut bool) {
+	// An append to an unreachable worker can time out before its pings fail. If
+	// the worker answers now, the cause is its disk, about which a ping says nothing.
+	if hasTimedOut && n.detector.Ping(n.ctx, replica.Peer, liveness.DefaultInterval) == nil {
+		return
+	}
 	for clock.Sleep(n.ctx, recoveryPingInterval) == nil && time.Since(failureTime) < failureLifetime {
 		if n.failures.hasFailedSince([]catalog.Replica{replica}, failureTime) {
 			return

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
+	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
 // assignZones restarts each worker in the zone that the letter at its index names.
@@ -85,5 +86,32 @@ func TestRepairUsesTheSourcesZoneWhileTheOtherIsCutOff(t *testing.T) {
 		c.waitUntilRepaired()
 		c.requireTwoCopies(10)
 		require.Zero(t, c.getStatus().SameZoneCount)
+	})
+}
+
+func TestWriterReturnsToTheOtherZoneAfterAnAppendHasTimedOutOnACutLink(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aab")
+		c.appendLabels(0, 0, 1)
+		c.network.Partition([]string{"w0"}, []string{"w2"})
+		c.appendLabels(0, 1, 2)
+		require.Equal(t, 1, c.findSecondary())
+		time.Sleep(time.Second)
+		c.network.Heal()
+		// The leader seals the extent whose copies share a zone, and stops sharing the suspicion.
+		time.Sleep(12 * time.Second)
+		c.appendLabels(0, 2, 3)
+		require.Equal(t, 2, c.findSecondary())
+	})
+}
+
+func TestWriterKeepsAvoidingAWorkerWithAHungDisk(t *testing.T) {
+	runCluster(t, 1, 3, DefaultLimits, func(t *testing.T, c *cluster) {
+		c.assignZones("aab")
+		c.appendLabels(0, 0, 1)
+		defer c.blockDisk(2, func(operation vfstest.Operation, _ string) bool { return operation != vfstest.OperationRead })()
+		c.appendLabels(0, 1, 2)
+		time.Sleep(13 * time.Second)
+		require.Equal(t, []snapshot.WorkerID{2}, c.workers[0].failures.listRecent())
 	})
 }

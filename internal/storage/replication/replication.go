@@ -106,8 +106,8 @@ func (n *Node) handleReplicaFailure(group *store.Group, outcome appendOutcome) (
 	// A conflict comes from a healthy worker that has restarted or sealed its copy.
 	if code != errcode.Conflict {
 		failureTime := n.failures.recordFailure(outcome.replica.Worker)
-		if code == errcode.Unreachable {
-			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime) })
+		if hasTimedOut := code == errcode.Timeout; hasTimedOut || code == errcode.Unreachable {
+			n.goroutines.Go(func() { n.watchForRecovery(outcome.replica, failureTime, hasTimedOut) })
 		}
 	}
 	// The client receives the error of the writer's own full disk, and may prefer another worker.
