@@ -11,8 +11,8 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
-func (f *fixture) offerCopies(worker int, extents ...snapshot.ExtentID) (obsolete []snapshot.ExtentID) {
-	return run[[]snapshot.ExtentID](f, &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[worker], Extents: extents}})
+func (f *fixture) offerCopies(extents ...snapshot.ExtentID) (obsolete []snapshot.ExtentID) {
+	return run[[]snapshot.ExtentID](f, &OfferCopies{Request: catalog.OfferRequest{Incarnation: f.workers[0], Extents: extents}})
 }
 
 // deleteTable purges the test table, and deletes its extents.
@@ -29,9 +29,9 @@ func TestOfferDeletesOnlyExtentsThatCatalogHasIssued(t *testing.T) {
 	f.machine.StartGeneration(f.store, 1<<60)
 	f.workers = []catalog.Incarnation{f.register(0), f.register(1)}
 	afterRecovery := f.writeExtent(0)
-	require.Empty(t, f.offerCopies(0, beforeRecovery, afterRecovery))
+	require.Empty(t, f.offerCopies(beforeRecovery, afterRecovery))
 	f.deleteTable()
-	require.Equal(t, []snapshot.ExtentID{beforeRecovery, afterRecovery}, f.offerCopies(0, beforeRecovery, beforeRecovery+1, afterRecovery, afterRecovery+1))
+	require.Equal(t, []snapshot.ExtentID{beforeRecovery, afterRecovery}, f.offerCopies(beforeRecovery, beforeRecovery+1, afterRecovery, afterRecovery+1))
 }
 
 func TestExtentFromBeforeARecoveryOfAnEarlierReleaseIsObsoleteAfterItsPurge(t *testing.T) {
@@ -40,7 +40,7 @@ func TestExtentFromBeforeARecoveryOfAnEarlierReleaseIsObsoleteAfterItsPurge(t *t
 	// A recovery of release 0.2.0 raises MinExtent without recording the issued IDs.
 	f.machine.NextExtent, f.machine.MinExtent = 1<<60, 1<<60
 	f.deleteTable()
-	require.Equal(t, extents, f.offerCopies(0, extents[0], extents[1], extents[1]+1))
+	require.Equal(t, extents, f.offerCopies(extents[0], extents[1], extents[1]+1))
 }
 
 func TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease(t *testing.T) {
@@ -48,12 +48,12 @@ func TestDeletedExtentIsObsoleteAfterARecoveryOfAnEarlierRelease(t *testing.T) {
 	extents := []snapshot.ExtentID{f.openExtent(0).Extent}
 	// The seal of an empty extent deletes it from the catalog, as a purge does.
 	run[[]snapshot.Sequence](f, &SealExtents{Extents: extents})
-	require.Equal(t, extents, f.offerCopies(0, extents...))
+	require.Equal(t, extents, f.offerCopies(extents...))
 
 	// A recovery of release 0.2.0 raises MinExtent without recording the issued IDs.
 	f.machine.MinExtent = f.machine.NextExtent
 	var err error
-	if len(f.offerCopies(0, extents...)) == 0 {
+	if len(f.offerCopies(extents...)) == 0 {
 		err = errors.New("the worker keeps the deleted extent")
 	}
 	knownbug.ExpectFailure(t, "keeps the deleted extent", err)

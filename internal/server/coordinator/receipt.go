@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	receiptVersion = 1
+	// Version 2 adds System and TableColumnCount, without which a replay can give another answer.
+	minReceiptVersion, receiptVersion = 1, 2
 	// maxReceiptRowBytes limits the rows in a receipt, which crosses the leader's link once per follower.
 	maxReceiptRowBytes = 1024
 )
@@ -85,9 +86,9 @@ func (c *Coordinator) readReceipt(ctx context.Context, id string) (*storedReceip
 	if err := wire.Unmarshal(encoded, &stored); err != nil {
 		return nil, fmt.Errorf("receipt %s: %w", id, err)
 	}
-	if stored.Version != receiptVersion {
-		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads version %d",
-			id, stored.Version, receiptVersion)
+	if stored.Version < minReceiptVersion || stored.Version > receiptVersion {
+		return nil, errcode.New(errcode.Unsupported, "receipt %s has version %d; this release reads versions %d to %d",
+			id, stored.Version, minReceiptVersion, receiptVersion)
 	}
 	return &stored, nil
 }

@@ -16,36 +16,47 @@ import (
 // an orphan. The binding is the name of an empty file, which has no contents to corrupt:
 //
 //	member-v<version>-<cluster ID>-<hash of the worker name>
+//
+// A directory of version 2 may have the files of generationFormat, which a release of version 1 would ignore.
 const (
-	membershipFormat  = "member-v%d-%016x-%016x"
-	membershipVersion = 1
+	membershipFormat     = "member-v%d-%016x-%016x"
+	minMembershipVersion = 1
+	membershipVersion    = 2
 )
 
-func formatMembership(workerName string, clusterID catalog.ClusterID) string {
-	return fmt.Sprintf(membershipFormat, membershipVersion, clusterID, xxh3.HashString(workerName))
+func formatMembership(version uint64, workerName string, clusterID catalog.ClusterID) string {
+	return fmt.Sprintf(membershipFormat, version, clusterID, xxh3.HashString(workerName))
 }
 
-// readMembership returns the cluster of directory, or 0 if it has none.
-func readMembership(fs vfs.FS, directory, workerName string) (catalog.ClusterID, error) {
+// readMembership returns the cluster and the format version of directory, or zeros if it has none.
+func readMembership(fs vfs.FS, directory, workerName string) (clusterID catalog.ClusterID, version uint64, _ error) {
 	names, err := fs.List(directory)
 	for _, name := range names {
-		var version, nameHash uint64
-		var clusterID catalog.ClusterID
+		var nameHash uint64
 		fieldCount, _ := fmt.Sscanf(name, membershipFormat, &version, &clusterID, &nameHash)
 		switch {
 		case fieldCount == 0 || path.Ext(name) == vfs.TemporarySuffix:
-		case version != membershipVersion:
-			return 0, errcode.New(errcode.Unsupported, "directory %s has format version %d, expected %d",
-				directory, version, membershipVersion)
-		case name != formatMembership(workerName, clusterID):
-			return 0, errcode.New(errcode.Conflict, "directory %s belongs to another worker than %q", directory, workerName)
+		case version < minMembershipVersion || version > membershipVersion:
+			return 0, 0, errcode.New(errcode.Unsupported, "directory %s has format version %d, expected %d to %d",
+				directory, version, minMembershipVersion, membershipVersion)
+		case name != formatMembership(version, workerName, clusterID):
+			return 0, 0, errcode.New(errcode.Conflict, "directory %s belongs to another worker than %q", directory, workerName)
 		default:
-			return clusterID, nil
+			return clusterID, version, nil
 		}
 	}
-	return 0, err
+	return 0, 0, err
 }
 
 func writeMembership(fs vfs.FS, directory, workerName string, clusterID catalog.ClusterID) error {
-	return vfs.WriteFile(fs, path.Join(directory, formatMembership(workerName, clusterID)))
+	return vfs.WriteFile(fs, path.Join(directory, formatMembership(membershipVersion, workerName, clusterID)))
+}
+
+// upgradeMembership changes the format version of directory from version to membershipVersion.
+func upgradeMembership(fs vfs.FS, directory, workerName string, clusterID catalog.ClusterID, version uint64) error {
+	oldName, newName := formatMembership(version, workerName, clusterID), formatMembership(membershipVersion, workerName, clusterID)
+	if err := fs.Rename(path.Join(directory, oldName), path.Join(directory, newName)); err != nil {
+		return err
+	}
+	return fs.SyncDirectory(directory)
 }

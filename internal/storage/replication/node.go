@@ -121,7 +121,7 @@ func Open(ctx context.Context, config Config) (*Node, error) {
 
 func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	config := &n.config
-	clusterID, err := readMembership(config.FS, config.Directory, config.Self.Name)
+	clusterID, version, err := readMembership(config.FS, config.Directory, config.Self.Name)
 	if err != nil {
 		return nil, err
 	}
@@ -130,10 +130,18 @@ func (n *Node) joinCluster(ctx context.Context) (*catalog.Session, error) {
 	}
 	registration := catalog.Registration{Peer: config.Self, HTTPURL: config.HTTPURL, Zone: config.Zone, ClusterID: clusterID}
 	session, err := config.Catalog.Register(ctx, registration, replicaStorage{n})
-	if err != nil || clusterID != 0 {
-		return session, err
+	switch {
+	case err != nil:
+		return nil, err
+	case clusterID == 0:
+		return session, writeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID())
+	case version < membershipVersion:
+		// Queries may need the copies of a worker whose disk refuses writes. Its next start tries again.
+		if err := upgradeMembership(config.FS, config.Directory, config.Self.Name, clusterID, version); err != nil {
+			config.Logger.Warn("cannot store the directory's format version", "error", err)
+		}
 	}
-	return session, writeMembership(config.FS, config.Directory, config.Self.Name, session.GetClusterID())
+	return session, nil
 }
 
 // reportDamage may drop a report during Open, because the session then checks every copy.
