@@ -52,6 +52,19 @@ func (s *State) Add(aggregate plan.Aggregate, key value.Key) {
 	}
 }
 
+// AddRepeated is count calls of Add, in a time that is logarithmic in count.
+func (s *State) AddRepeated(aggregate plan.Aggregate, key value.Key, count uint64) {
+	if count%2 == 1 {
+		s.Add(aggregate, key)
+	}
+	if count > 1 {
+		var half State
+		half.AddRepeated(aggregate, key, count/2)
+		s.Merge(aggregate.Function, &half)
+		s.Merge(aggregate.Function, &half)
+	}
+}
+
 // Merge adds the values that other has seen.
 func (s *State) Merge(function plan.Function, other *State) {
 	switch {

@@ -95,3 +95,10 @@ func TestAWindowOverADominantGroupIsRefusedAsTooLarge(t *testing.T) {
 	require.Equal(t, errcode.TooLarge, errcode.Get(err), err)
 	require.ErrorContains(t, err, "--memory 6.0MiB allows")
 }
+
+func TestBoundedDenseRankNeedsNoMemoryPerGroup(t *testing.T) {
+	t.Parallel()
+	cluster := newSkewedCluster(t)
+	cluster.checkQuery(t, "SELECT * FROM (SELECT object, dense_rank() OVER (ORDER BY avg(size)) AS r FROM t GROUP BY 1) s WHERE r <= 1")
+	cluster.checkQuery(t, "SELECT * FROM (SELECT ts, object, dense_rank() OVER (PARTITION BY ts ORDER BY max(size) / 100) AS r FROM t GROUP BY 1, 2) s WHERE r BETWEEN 2 AND 9")
+}

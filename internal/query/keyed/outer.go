@@ -24,7 +24,10 @@ type OuterResult struct {
 
 // CanMergeOuter reports whether an OuterResult can compute grouping.
 func CanMergeOuter(grouping *plan.Grouping) bool {
-	return grouping != nil && !slices.ContainsFunc(grouping.Calls, plan.Call.NeedsAllValues)
+	return grouping != nil && !slices.ContainsFunc(grouping.Calls, func(call plan.Call) bool {
+		// A histogram has weights, but counts equal values with different keys separately.
+		return call.NeedsAllValues() && (call.Weight == nil || call.Aggregate.Function == plan.Mode && call.Argument.Type.HasDisplaySuffix())
+	})
 }
 
 // NewOuterResult returns the result of no rows.
@@ -54,6 +57,12 @@ func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err er
 	for _, call := range r.grouping.Calls {
 		nodes = append(nodes, call.GetFilteredArgument())
 	}
+	cellCount := len(nodes)
+	for _, call := range r.grouping.Calls {
+		if call.Weight != nil {
+			nodes = append(nodes, call.Weight)
+		}
+	}
 	programs, cells := make([]*expression.Program, len(nodes)), make([]value.Value, len(nodes))
 	for index := 0; index < len(nodes) && err == nil; index++ {
 		programs[index], err = expression.CompileContext(ctx, nodes[index].TrimRelabeling())
@@ -70,30 +79,35 @@ func (r *OuterResult) addRows(ctx context.Context, rows [][]value.Value) (err er
 		for _, cell := range cells[:len(r.grouping.Keys)] {
 			key = key.AppendValue(cell)
 		}
-		key = r.addArguments(key, cells[len(r.grouping.Keys):])
+		key = r.addArguments(key, cells[len(r.grouping.Keys):cellCount], cells[cellCount:])
 		err = allowance.Cover(r.CountBytes() - int64(len(rows)*len(nodes))*estimatedBytesPerCell)
 	}
 	return err
 }
 
 // addArguments adds one row to the outer group with the given key, and returns that key's buffer for reuse.
-func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments []value.Value) aggregate.GroupKey {
+// weights has an element for each call that has a plan.Call.Weight.
+func (r *OuterResult) addArguments(key aggregate.GroupKey, arguments, weights []value.Value) aggregate.GroupKey {
 	group := 0
 	if len(key) > 0 {
 		group = r.groups.findGroup(key)
 	}
 	states, histograms, keyLength := r.groups.getStates(group), r.histograms, len(key)
 	for index, argument := range arguments {
+		weight := uint64(1)
+		if r.grouping.Calls[index].Weight != nil {
+			weight, weights = uint64(weights[0].Key.Int()), weights[1:]
+		}
 		if call := &r.grouping.Calls[index].Aggregate; call.Function.IsMergeable() {
 			if argument.Valid {
-				states[0].Add(*call, argument.Key)
+				states[0].AddRepeated(*call, argument.Key, weight)
 			}
 			states = states[1:]
 			continue
 		}
 		// Most arguments are small counts, which differ in their last byte.
 		key = key[:keyLength].AppendValue(argument)
-		histograms[0].getStates(histograms[0].findRepeatedGroup(key))[0].AddCount(1)
+		histograms[0].getStates(histograms[0].findRepeatedGroup(key))[0].AddCount(weight)
 		histograms = histograms[1:]
 	}
 	return key

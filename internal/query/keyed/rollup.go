@@ -49,7 +49,7 @@ func maybeNewRollup(table *Table, reduction *Reduction) *rollup {
 				return nil
 			}
 		}
-		if call.Filter != nil || !slices.Contains([]plan.Function{plan.Count, plan.Min, plan.Max, plan.Percentile}, call.Aggregate.Function) {
+		if call.Filter != nil || call.Weight != nil || !slices.Contains([]plan.Function{plan.Count, plan.Min, plan.Max, plan.Percentile}, call.Aggregate.Function) {
 			return nil
 		}
 		r.calls, r.totals = append(r.calls, call.Aggregate), append(r.totals, total)

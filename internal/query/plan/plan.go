@@ -32,7 +32,7 @@ type Query struct {
 	Derived []DerivedColumn `cbor:"8,keyasint,omitempty"`
 	Records *Records        `cbor:"9,keyasint,omitempty"`
 	// RankLimit, unless it is 0, states that the first step after the leading filters of a grouped query
-	// is row_number or rank, and that the filters after it drop every row whose number is larger.
+	// is row_number, rank or dense_rank, and that the filters after it drop every row whose number is larger.
 	RankLimit int `cbor:"10,keyasint,omitempty"`
 }
 

@@ -35,7 +35,7 @@ func (q *Query) SplitSteps() Split {
 	for ; len(split.Final) > 0 && len(q.GroupBy) > 0; split.Final = split.Final[1:] {
 		step, kept, origins := split.Final[0], split.KeyIndexes, split.Origins
 		switch {
-		case step.Filter != nil:
+		case step.Filter != nil || step.Expand != nil:
 		case step.Window != nil:
 			kept = findOrigins(origins, step.Window.Partition)
 		case step.Group != nil:
@@ -57,11 +57,11 @@ func (q *Query) SplitSteps() Split {
 
 // SplitFilters returns the Split with the longest Partial among those whose KeyIndexes are all keys.
 func (q *Query) SplitFilters() Split {
-	filterCount := 0
-	for filterCount < len(q.Steps) && q.Steps[filterCount].Filter != nil {
-		filterCount++
+	rowStepCount := 0
+	for rowStepCount < len(q.Steps) && (q.Steps[rowStepCount].Filter != nil || q.Steps[rowStepCount].Expand != nil) {
+		rowStepCount++
 	}
-	split := Split{Partial: slices.Clone(q.Steps[:filterCount]), Final: q.Steps[filterCount:]}
+	split := Split{Partial: slices.Clone(q.Steps[:rowStepCount]), Final: q.Steps[rowStepCount:]}
 	for index := range q.GroupBy {
 		split.KeyIndexes = append(split.KeyIndexes, index)
 	}

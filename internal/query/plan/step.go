@@ -22,12 +22,26 @@ type Step struct {
 	Sort   []SortKey   `cbor:"5,keyasint,omitempty"`
 	Limit  *Limit      `cbor:"6,keyasint,omitempty"`
 	Series *Series     `cbor:"7,keyasint,omitempty"`
+	Expand *Expansion  `cbor:"8,keyasint,omitempty"`
+}
+
+// Expansion repeats each row for each position in the longest of its Arrays, and appends a cell for each array: its element, or NULL after its end.
+type Expansion struct {
+	_      struct{} `cbor:",toarray"`
+	Arrays []*expression.Node
+	// ReturnsSubscripts is set for each array whose cell is the element's position, from 1.
+	ReturnsSubscripts []bool
+	// InputWidth is the number of cells before the appended ones.
+	InputWidth int
 }
 
 // Grouping returns a row of Keys and Calls for each group, sorted by Keys. Without Keys, there is exactly one.
 type Grouping struct {
 	Keys  []*expression.Node `cbor:"1,keyasint,omitempty"`
 	Calls []Call             `cbor:"2,keyasint,omitempty"`
+	// KeyCalls has an element for each of the last Keys that only passes the argument or the filter of
+	// a call on to a later Grouping: a call whose result is that key. Only the planner reads it.
+	KeyCalls []Call `cbor:"-"`
 }
 
 // Call is an aggregate of an expression.
@@ -40,12 +54,12 @@ type Call struct {
 	// Order applies to Collect, and IsDistinct to Collect and Sum.
 	Order      []SortKey `cbor:"4,keyasint,omitempty"`
 	IsDistinct bool      `cbor:"5,keyasint,omitempty"`
-	// Weight, in a Mode, is the number of times that a row counts. If it is set, equal
-	// values with different keys count together, and the result is the smallest of those keys.
+	// Weight, in a Mode, a Percentile or a Sum, is the number of times that a row counts. In a Mode with
+	// a Weight, equal values with different keys count together, and the result is the smallest of those keys.
 	Weight *expression.Node `cbor:"6,keyasint,omitempty"`
 }
 
-// NeedsAllValues reports whether neither a scan nor a merge of partial results can compute the call, so that one node needs the rows of its group.
+// NeedsAllValues reports whether no scan can compute the call, so that it needs single records or finer groups.
 func (c Call) NeedsAllValues() bool {
 	return c.Aggregate.Function == Collect || c.IsDistinct || c.Weight != nil
 }
@@ -126,6 +140,10 @@ func (s Step) MapExpressions(replace Mapper) Step {
 		for index, call := range s.Group.Calls {
 			s.Group.Calls[index] = replace.mapCall(call)
 		}
+	}
+	if s.Expand != nil {
+		s.Expand = new(*s.Expand)
+		s.Expand.Arrays = replace.MapList(s.Expand.Arrays)
 	}
 	if s.Window != nil {
 		window := *s.Window

@@ -42,7 +42,7 @@ func groupRows(ctx context.Context, grouping *plan.Grouping, rows []row) ([]row,
 			case call.Aggregate.Function == plan.Collect:
 				*result, err = arrays.collectValues(ctx, call, selectElements(rows, groups[index]))
 			case call.Weight != nil:
-				*result, err = findWeightedMode(ctx, call, selectElements(rows, groups[index]))
+				*result, err = computeWeightedAggregate(ctx, call, selectElements(rows, groups[index]))
 			default:
 				*result, err = computeAggregate(call, selectElements(arguments, groups[index]))
 			}

@@ -127,6 +127,8 @@ func ApplySteps(ctx context.Context, steps []plan.Step, rows [][]value.Value) (_
 		case step.Limit != nil:
 			rows = rows[min(step.Limit.Offset, len(rows)):]
 			rows = rows[:min(step.Limit.Count, len(rows))]
+		case step.Expand != nil:
+			rows, err = expandRows(ctx, step.Expand, rows)
 		case step.Series != nil:
 			rows, err = joinSeries(step.Series, rows)
 		}

@@ -109,66 +109,67 @@ func (a aggregateBinder) bindRowKey(row *syntaxNode) *expression.Node {
 	})...)
 }
 
-// splitDistinctCollection returns two steps with the groups of grouping, and the result of each call in their rows, or nil if it has no
-// such form. The first groups by the arguments of the DISTINCT calls too, so that array_agg(DISTINCT x) needs no single record.
-func (b *binder) splitDistinctCollection(grouping *plan.Grouping) (_ []plan.Step, cells []*expression.Node) {
-	if !slices.ContainsFunc(grouping.Calls, plan.Call.NeedsAllValues) || slices.ContainsFunc(grouping.Calls, needsRecords) {
-		return nil, nil
-	}
-	return b.splitGrouping(grouping)
-}
-
-// splitGrouping is splitDistinctCollection for any grouping without a call that needsRecords.
-func (b *binder) splitGrouping(grouping *plan.Grouping) (_ []plan.Step, cells []*expression.Node) {
-	inner, outer := &plan.Grouping{Keys: slices.Clone(grouping.Keys)}, &plan.Grouping{Calls: slices.Clone(grouping.Calls)}
-	addKey := func(key *expression.Node) *expression.Node {
+// splitGrouping divides grouping, none of whose calls needsRecords, into two. The first of steps also groups by the arguments of the
+// calls that have no partial results, and outer merges the rows of steps. results has the result of each call in the rows of outer.
+func (b *binder) splitGrouping(whole *plan.Grouping) (steps []plan.Step, outer *plan.Grouping, results []*expression.Node) {
+	inner, partials := &plan.Grouping{}, grouping{}
+	outer = &plan.Grouping{Calls: slices.Clone(whole.Calls)}
+	addKey := func(key *expression.Node, keyCalls ...plan.Call) *expression.Node {
+		if key == nil || len(key.ListInputs()) == 0 {
+			return key
+		}
 		if !slices.ContainsFunc(inner.Keys, key.Equal) {
-			inner.Keys = append(inner.Keys, key)
+			inner.Keys, inner.KeyCalls = append(inner.Keys, key), append(inner.KeyCalls, keyCalls...)
 		}
 		return expression.NewInput(key.Type, slices.IndexFunc(inner.Keys, key.Equal)+1)
 	}
-	outer.Keys = mapSlice(grouping.Keys, addKey)
-	for index, call := range grouping.Calls {
-		if merged := &outer.Calls[index]; call.IsDistinct || !call.Aggregate.Function.IsMergeable() {
-			argument := addKey(call.GetFilteredArgument())
+	outer.Keys = mapSlice(whole.Keys, func(key *expression.Node) *expression.Node { return addKey(key) })
+	for index, call := range whole.Calls {
+		if merged := &outer.Calls[index]; !hasPartialResults(call) {
+			argument := addKey(call.GetFilteredArgument(), plan.Call{Aggregate: plan.Aggregate{Function: plan.Min}, Argument: call.Argument, Filter: call.Filter})
 			merged.Argument, merged.Order = argument, plan.Mapper(func(*expression.Node) *expression.Node { return argument }).MapOrder(call.Order)
-			if call.Filter != nil {
-				merged.Filter = addKey(call.Filter)
-			}
+			merged.Filter = addKey(call.Filter, plan.Call{Aggregate: plan.Aggregate{Function: plan.Count}, Filter: call.Filter})
 		}
 	}
-	for index, call := range grouping.Calls {
-		cell := expression.NewInput(getResultType(call), len(outer.Keys)+index+1)
-		if function := call.Aggregate.Function; function.IsMergeable() && !call.IsDistinct {
-			if inner.Calls = append(inner.Calls, call); function == plan.Count {
-				total := b.Cast(expression.NewInput(value.WideInteger, cell.Input), value.Bigint)
-				function, cell = plan.Sum, b.Call(expression.Coalesce, total, expression.NewInteger(value.Bigint, 0))
-			}
-			outer.Calls[index] = newAggregateCall(plan.Aggregate{Function: function}, expression.NewInput(getResultType(call), len(inner.Keys)+len(inner.Calls)))
-		}
-		if call.Weight != nil {
-			inner.Calls = append(inner.Calls, newAggregateCall(plan.Aggregate{Function: plan.Count}, nil))
-			outer.Calls[index].Weight = expression.NewInput(value.Bigint, len(inner.Keys)+len(inner.Calls))
-		}
-		cells = append(cells, cell)
+	addPartial := func(call plan.Call) *expression.Node {
+		return expression.NewInput(getResultType(call), len(inner.Keys)+partials.addCall(call)+1)
 	}
-	return []plan.Step{{Group: inner}, {Group: outer}}, cells
+	rowCount, zero := newAggregateCall(plan.Aggregate{Function: plan.Count}, nil), expression.NewInteger(value.Bigint, 0)
+	for index, call := range whole.Calls {
+		result := expression.NewInput(getResultType(call), len(outer.Keys)+index+1)
+		switch function := call.Aggregate.Function; {
+		case function == plan.Count:
+			outer.Calls[index] = newAggregateCall(plan.Aggregate{Function: plan.Sum}, addPartial(call))
+			result = b.Call(expression.Coalesce, b.Cast(expression.NewInput(value.WideInteger, result.Input), value.Bigint), zero)
+		case hasPartialResults(call):
+			outer.Calls[index] = newAggregateCall(plan.Aggregate{Function: function}, addPartial(call))
+		case needsWeight(call):
+			outer.Calls[index].Weight = addPartial(rowCount)
+		}
+		results = append(results, result)
+	}
+	if steps = []plan.Step{{Group: inner}}; inner.Keys == nil { // Without keys, there is a group even if there is no row.
+		steps = append(steps, plan.Step{Filter: b.Call(">", addPartial(rowCount), zero)})
+	}
+	inner.Calls = partials.calls
+	return steps, outer, results
+}
+
+// hasPartialResults reports whether the result of call follows from its results in finer groups. A sum of doubles would be rounded twice.
+func hasPartialResults(call plan.Call) bool {
+	isRounded := call.Aggregate.Function == plan.Sum && call.Argument.Type.GetStorageType() == value.Double
+	return call.Aggregate.Function.IsMergeable() && !call.IsDistinct && !isRounded
+}
+
+// needsWeight reports whether call has no partial results, and depends on how often each argument occurs.
+func needsWeight(call plan.Call) bool {
+	return !hasPartialResults(call) && !call.IsDistinct && call.Aggregate.Function != plan.CountDistinct
 }
 
 // needsRecords reports whether call cannot be computed from groups that are finer than its own.
-func needsRecords(call plan.Call) bool {
-	switch function := call.Aggregate.Function; {
-	case function == plan.Count || function == plan.Min || function == plan.Max:
-		return false
-	case function == plan.Sum && !call.IsDistinct: // A sum of doubles would be rounded twice.
-		return call.Argument.Type.GetStorageType() == value.Double
-	case call.IsDistinct || function == plan.CountDistinct || call.Weight != nil:
-		return call.Argument.IsConstant()
-	}
-	return true
-}
+func needsRecords(call plan.Call) bool { return isCollect(call) && !call.IsDistinct }
 
-// getResultType returns the type of the cell of a call for which needsRecords is false.
+// getResultType returns the type of the cell of a call.
 func getResultType(call plan.Call) value.Type {
 	switch function := call.Aggregate.Function; {
 	case function == plan.Count || function == plan.CountDistinct:

@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
 	"github.com/shardstat/shardstat/internal/query/plan"
@@ -31,6 +32,22 @@ func (a aggregateBinder) restoreCommonScale(trimmed, argument *expression.Node) 
 }
 
 func isWeighted(call plan.Call) bool { return call.Weight != nil }
+
+// maybeComputeModesSeparately calls computeModesSeparately if step needs it, and reports whether that has settled the outcome.
+// It has not if the groups exceed the limits of a subquery. The workers then merge finer groups, which suits many small groups but not a huge one.
+func (b *binder) maybeComputeModesSeparately(r *relation, step *plan.Grouping) bool {
+	needsFinerGroups := func(call plan.Call) bool { return needsWeight(call) && !isWeighted(call) }
+	if b.Err != nil || !slices.ContainsFunc(step.Calls, isWeighted) || !slices.ContainsFunc(step.Calls, needsFinerGroups) {
+		return false
+	}
+	computed := *r
+	if b.computeModesSeparately(&computed, step); errcode.Get(b.Err) == errcode.TooLarge && !slices.ContainsFunc(step.Calls, needsRecords) {
+		b.Err = nil
+		return false
+	}
+	*r = computed
+	return true
+}
 
 // computeModesSeparately replaces the records of r by the rows of step. The weighted modes need finer groups than a call such as
 // a percentile allows, so each of the two kinds runs as a subquery. Both return the same groups in the same order.

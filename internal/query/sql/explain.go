@@ -103,6 +103,8 @@ func describeStep(step plan.Step) string {
 		return "sort"
 	case step.Limit != nil:
 		return "limit"
+	case step.Expand != nil:
+		return "expand arrays"
 	case step.Series != nil:
 		return fmt.Sprintf("join a series of %d timestamps from %s", step.Series.Count, describeBound(step.Series.Start))
 	}

@@ -97,21 +97,37 @@ func (b *binder) addGrouping(r *relation, keys []*expression.Node, calls []plan.
 
 // addGroupSteps makes the rows of r those of step. It returns the result of each call, or nil if those are plain cells.
 func (b *binder) addGroupSteps(r *relation, step *plan.Grouping) (callResults []*expression.Node) {
-	steps, callResults := b.splitDistinctCollection(step)
-	if steps == nil && r.isRecords() && slices.ContainsFunc(step.Calls, isWeighted) {
-		b.computeModesSeparately(r, step)
+	if r.isRecords() && b.maybeComputeModesSeparately(r, step) {
 		return nil
-	} else if steps == nil || !r.isRecords() {
-		steps, callResults = []plan.Step{{Group: step}}, nil
 	}
-	if !slices.ContainsFunc(steps[0].Group.Calls, isCollect) {
-		r.steps = slices.Clone(r.steps)
-		for len(r.steps) > 0 && r.steps[len(r.steps)-1].Sort != nil { // The order of a subquery does not affect the groups.
-			r.steps = r.steps[:len(r.steps)-1]
-		}
+	var innerSteps []plan.Step
+	outer := step
+	// Finer groups let a call such as array_agg(DISTINCT x) do without single records.
+	if r.isRecords() && slices.ContainsFunc(step.Calls, plan.Call.NeedsAllValues) && !slices.ContainsFunc(step.Calls, needsRecords) {
+		innerSteps, outer, callResults = b.splitGrouping(step)
 	}
-	r.steps, r.width = append(r.steps, steps...), len(step.Keys)+len(step.Calls)
+	if innerSteps != nil || !slices.ContainsFunc(step.Calls, isCollect) {
+		r.removeTrailingSorts()
+	}
+	r.steps, r.width = slices.Concat(r.steps, innerSteps, []plan.Step{{Group: outer}}), len(step.Keys)+len(step.Calls)
 	return callResults
+}
+
+// removeTrailingSorts precedes a grouping that the order of a subquery does not affect.
+func (r *relation) removeTrailingSorts() {
+	for len(r.steps) > 0 && r.steps[len(r.steps)-1].Sort != nil {
+		r.steps = slices.Clip(r.steps[:len(r.steps)-1])
+	}
+}
+
+// replacePart returns root with replacement in the place of part.
+func replacePart(root, part, replacement *expression.Node) *expression.Node {
+	return root.Rewrite(func(node *expression.Node) *expression.Node {
+		if node == part {
+			return replacement
+		}
+		return nil
+	})
 }
 
 func isCollect(call plan.Call) bool { return call.Aggregate.Function == plan.Collect }
@@ -132,13 +148,7 @@ func (b *binder) addGroupKey(step *plan.Grouping, calls *grouping, key *expressi
 		return expression.NewInput(physical.Type, slices.IndexFunc(step.Keys, physical.Equal)+1)
 	}
 	if bucket, replaced := b.findBucketKey(key); bucket != nil {
-		start := addKey(bucket)
-		return key.Rewrite(func(node *expression.Node) *expression.Node {
-			if node == replaced {
-				return start
-			}
-			return nil
-		})
+		return replacePart(key, replaced, addKey(bucket))
 	}
 	normalized := b.normalizeKey(key)
 	if output := addKey(normalized); normalized == key {

@@ -17,7 +17,7 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 	s.checkCollations()
 	terms := s.listGroupTerms(keys)
 	source := s.grouping.source
-	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.grouping.resolveStandIns), Calls: s.grouping.calls}, func(plan.Mapper) {})
+	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.grouping.resolveStandIns), Calls: s.grouping.calls})
 	source.addTieBreakers(resolved.Keys)
 	var whole *relation
 	for _, set := range sets {
@@ -29,7 +29,7 @@ func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 			case term.IsCall(groupingFunction):
 				return namedColumn{node: s.computeGroupingMask(term.Operands, keys, setKeys)}
 			case isSlot(term):
-				return namedColumn{node: replace(term)}
+				return namedColumn{node: replace(resolved.getResult(term))}
 			case slices.ContainsFunc(setKeys, term.Equal):
 				return namedColumn{node: replace(resolved.Keys[slices.IndexFunc(keys, term.Equal)])}
 			}

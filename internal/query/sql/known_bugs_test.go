@@ -1,15 +1,11 @@
 package sql
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/query/plan"
-	"github.com/shardstat/shardstat/internal/query/plan/plantest"
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
@@ -28,23 +24,4 @@ func TestExpHasTheLastBitOfTheCLibrary(t *testing.T) {
 		err = fmt.Errorf("exp returned %s instead of %s", lines[1], expected)
 	}
 	knownbug.ExpectFailure(t, "exp returned "+expected[:14], err)
-}
-
-func TestSmallResultsOfManyGroupsAreAnswered(t *testing.T) {
-	var records [][]value.Value
-	for index := range int64(100_001) {
-		records = append(records, []value.Value{value.NewInt(0), {}, value.NewInt(index), {}})
-	}
-	environment := newEnvironment()
-	environment.RunSubquery = func(_ context.Context, query *plan.Query) ([][]value.Value, error) {
-		return plantest.Evaluate(query, records)
-	}
-	for _, text := range []string{
-		"SELECT unnest(ARRAY[url]), median(size) FROM t GROUP BY 1",
-		"SELECT unnest(ARRAY[size]), count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 1",
-		"SELECT size, mode(age(ts, now())), median(latency) FROM t GROUP BY 1 ORDER BY count(*) DESC LIMIT 1",
-	} {
-		_, err := runText(text, environment)
-		knownbug.ExpectFailure(t, "the limits are 100000 rows", err)
-	}
 }

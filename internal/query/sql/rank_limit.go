@@ -8,5 +8,5 @@ func findGroupRankLimit(query *plan.Query) int {
 		return 0
 	}
 	steps, width := query.Steps[countLeadingFilters(query.Steps):], len(query.GroupBy)+len(query.Aggregates)
-	return max(findRankLimit(steps, "row_number", width), findRankLimit(steps, "rank", width))
+	return max(findRankLimit(steps, "row_number", width), findRankLimit(steps, "rank", width), findRankLimit(steps, "dense_rank", width))
 }

@@ -157,6 +157,8 @@ func moveFilterBefore(step plan.Step, condition *expression.Node) *expression.No
 	switch {
 	case step.Sort != nil:
 		return condition
+	case step.Expand != nil && !condition.Contains(func(node *expression.Node) bool { return node.Input > step.Expand.InputWidth }):
+		return condition
 	case step.Window != nil:
 		// The condition must keep or drop whole partitions.
 		remainder := condition.Rewrite(func(node *expression.Node) *expression.Node {

@@ -73,7 +73,8 @@ func (p *planner) applyRetention(conditions []*expression.Node, steps []plan.Ste
 		return findOrigin(condition, origins) == unrelatedToTime
 	})...), origins)
 	if steps = slices.Clone(steps); steps[0].Group != nil {
-		steps[0].Group = &plan.Grouping{Keys: steps[0].Group.Keys, Calls: mapSlice(steps[0].Group.Calls, func(call plan.Call) plan.Call {
+		groups := restoreKeyCalls(steps[0].Group)
+		steps[0].Group = &plan.Grouping{Keys: groups.Keys, Calls: mapSlice(groups.Calls, func(call plan.Call) plan.Call {
 			p.checkCondition(call.Filter, origins)
 			call.Filter = nil
 			return call

@@ -19,11 +19,16 @@ func (b *binder) traceSteps(steps []plan.Step, origins []timeOrigin) []timeOrigi
 		case step.Project != nil:
 			origins = mapSlice(step.Project, func(node *expression.Node) timeOrigin { return findOrigin(node, trace.origins) })
 		case step.Group != nil:
-			origins = trace.traceGrouping(step.Group)
+			origins = trace.traceGrouping(restoreKeyCalls(step.Group))
 		case step.Window != nil:
 			origins = append(slices.Clip(origins), trace.traceWindow(step.Window))
 		case step.Sort != nil:
 			trace.checkOrder(step.Sort)
+		case step.Expand != nil:
+			for _, array := range step.Expand.Arrays {
+				trace.checkUnrelated(array)
+				origins = append(slices.Clip(origins), unrelatedToTime)
+			}
 		case step.Series != nil && step.Series.ColumnCount > 0:
 			if origins[step.Series.JoinPosition-1] != unrelatedToTime {
 				b.failExpired()
@@ -32,6 +37,11 @@ func (b *binder) traceSteps(steps []plan.Step, origins []timeOrigin) []timeOrigi
 		}
 	}
 	return origins
+}
+
+// restoreKeyCalls returns a grouping with the cells of grouping, in which the keys that stand for calls are those calls. They name no period.
+func restoreKeyCalls(grouping *plan.Grouping) *plan.Grouping {
+	return &plan.Grouping{Keys: grouping.Keys[:len(grouping.Keys)-len(grouping.KeyCalls)], Calls: slices.Concat(grouping.KeyCalls, grouping.Calls)}
 }
 
 // timeTrace checks the expressions of one step.

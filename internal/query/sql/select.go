@@ -21,7 +21,10 @@ type selection struct {
 	distinctOn  []*expression.Node
 }
 
-const ungroupedProblem = "must appear in the GROUP BY clause or be used in an aggregate function"
+const (
+	ungroupedProblem  = "must appear in the GROUP BY clause or be used in an aggregate function"
+	unselectedProblem = "must appear in the select list of SELECT DISTINCT to be used in ORDER BY"
+)
 
 // bindQuery returns the relation of query. The type of a literal among its columns is still Unknown.
 func (b *binder) bindQuery(query *Select) *relation {
@@ -86,8 +89,13 @@ func (s *selection) addGroups(query *Select, keys []*expression.Node) {
 		s.addMatchFilter(keys, func(call *expression.Node) bool {
 			return slices.ContainsFunc(keys, func(key *expression.Node) bool { return key.Contains(call.Equal) })
 		})
-		groups := s.expandKeys(s.source, s.groupByArrays(keys), s.rewrite)
-		s.rewrite(s.addGrouping(s.source, groups.Keys, groups.Calls, ungroupedProblem))
+		if slices.ContainsFunc(keys, isExpansion) {
+			s.addExpandedGrouping(keys, ungroupedProblem)
+		} else {
+			s.rewrite(s.addGrouping(s.source, keys, s.grouping.calls, ungroupedProblem))
+		}
+	} else if distinctKeys := s.listDistinctKeys(query); distinctKeys != nil {
+		s.addExpandedGrouping(distinctKeys, unselectedProblem)
 	}
 	s.addFilter(s.source, s.having)
 }
@@ -211,7 +219,7 @@ func (s *selection) addDistinctAndOrder(isDistinct bool) {
 	source := s.source
 	if isDistinct {
 		keys := mapSlice(s.outputs, func(output namedColumn) *expression.Node { return s.resolveUnknown(output.node) })
-		replace := s.addGrouping(source, keys, nil, "must appear in the select list of SELECT DISTINCT to be used in ORDER BY")
+		replace := s.addGrouping(source, keys, nil, unselectedProblem)
 		s.rewrite(replace)
 	}
 	if source.columns = s.outputs; s.order != nil {

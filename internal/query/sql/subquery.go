@@ -20,6 +20,7 @@ type subqueryResult struct {
 	query   *plan.Query
 	encoded []byte
 	rows    [][]value.Value
+	err     error
 }
 
 // materialize computes the columns of r, and describes each. In a dry run there are no rows.
@@ -45,6 +46,7 @@ func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
 	}
 	result := subqueryResult{query: query, encoded: wire.Marshal(query)}
 	if index := slices.IndexFunc(b.subqueries, func(other subqueryResult) bool { return bytes.Equal(other.encoded, result.encoded) }); index >= 0 {
+		b.Err = b.subqueries[index].err
 		return b.subqueries[index].rows
 	}
 	if len(b.subqueries) == MaxSubqueries {
@@ -52,9 +54,9 @@ func (b *binder) runSubquery(query *plan.Query) [][]value.Value {
 		return nil
 	}
 	if !b.isDryRun {
-		result.rows, b.Err = b.RunSubquery(b.ctx, query)
+		result.rows, result.err = b.RunSubquery(b.ctx, query)
 	}
-	b.subqueries = append(b.subqueries, result)
+	b.subqueries, b.Err = append(b.subqueries, result), result.err
 	return result.rows
 }
 

@@ -69,36 +69,18 @@ func (b *binder) addExpansion(r *relation, items []*expression.Node, rewrite fun
 	}
 	*r = *arrays
 	r.rows = nil
+	subscriptFlags := mapSlice(expansions, returnsSubscripts)
 	for index := 0; index < len(arrays.rows) && b.Err == nil; index++ {
-		r.rows = append(r.rows, expandRow(expansions, arrays.rows[index])...)
+		row := arrays.rows[index]
+		for _, elements := range postprocess.ZipArrays(row[:len(expansions)], subscriptFlags) {
+			r.rows = append(r.rows, slices.Concat(elements, row[len(expansions):]))
+		}
 		b.Fail(postprocess.CheckSize(len(r.rows), r.width))
 	}
 }
 
-// expandRow returns as many rows as the longest of the leading arrays has elements. The shorter ones are padded with NULL.
-func expandRow(expansions []*expression.Node, row []value.Value) (rows [][]value.Value) {
-	template := slices.Clone(row)
-	clear(template[:len(expansions)])
-	for index, expansion := range expansions {
-		for position, element := range row[index].Key.ListElements() {
-			if position == len(rows) {
-				rows = append(rows, slices.Clone(template))
-			}
-			if rows[position][index] = element; !expansion.IsCall("unnest") {
-				rows[position][index] = value.NewInt(int64(position + 1))
-			}
-		}
-	}
-	return rows
-}
-
-// expandKeys expands the set-returning keys of groups, which precede the grouping. rewrite is as for addExpansion, apart from groups.
-func (b *binder) expandKeys(r *relation, groups *plan.Grouping, rewrite func(plan.Mapper)) *plan.Grouping {
-	b.addExpansion(r, groups.Keys, func(replace plan.Mapper) {
-		groups = plan.Step{Group: groups}.MapExpressions(replace).Group
-		rewrite(replace)
-	})
-	return groups
+func returnsSubscripts(expansion *expression.Node) bool {
+	return expansion.IsCall("generate_subscripts")
 }
 
 // hasSetReturningCall reports whether one of nodes is set-returning, or contains a call of regexp_matches.
