@@ -23,7 +23,7 @@ func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollo
 
 // getAttributes returns the attributes for the next commit. Only a follower removes a follow tag, so one is kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
-	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.listInodeTags())
+	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.head.banner.firstRowTags, f.listInodeTags())
 	storedTags := slices.Concat(f.stored.Tags, f.replacedTags)
 	if addsFollowTag && f.followTag != "" {
 		tags = append(tags, f.followTag)

@@ -15,6 +15,8 @@ const (
 	maxBannerRecords = 200
 	// comparedBytes is the length of the content after a banner that is kept to verify a checkpoint.
 	comparedBytes = 64 << 10
+	// firstRowTagFormat holds the offset at which the first row after a banner ends, and the hash of the content up to it.
+	firstRowTagFormat = "row:%d:%s"
 )
 
 // banner is the comments and bad records before a file's first row. Every file of a log
@@ -28,6 +30,8 @@ type banner struct {
 	hasBadRecord             bool
 	// content is the beginning of the file, up to comparedBytes after endOffset. It is nil if records is empty.
 	content []byte
+	// firstRowTags is empty unless a row follows records.
+	firstRowTags []string
 }
 
 // parseBanner returns the banner of the file that begins with data. isAtEnd says that data is all of the file.
@@ -42,6 +46,9 @@ func parseBanner(parser *logformat.Parser, data []byte, isAtEnd, isFinal bool) b
 		}
 		result, err := parser.ParseChunk(record, 1)
 		if parsed.precedesRow = err == nil && result.Batch.RowCount > 0; parsed.precedesRow {
+			if prefix := bytes.TrimRight(data[:parsed.endOffset+len(record)], "\r\n"); len(parsed.records) > 0 {
+				parsed.firstRowTags = []string{fmt.Sprintf(firstRowTagFormat, len(prefix), computeHash(prefix))}
+			}
 			break
 		}
 		parsed.hasBadRecord = parsed.hasBadRecord || err != nil || len(result.Rejects) > 0
@@ -61,6 +68,20 @@ func (b *banner) listIgnoredRecords() [][]byte {
 	return b.records
 }
 
+// differsInFirstRow reports whether the file is known to have another first row than load. The load's checkpoints may be too far apart to show that.
+func (b *banner) differsInFirstRow(load client.Load) bool {
+	return len(b.firstRowTags) > 0 && slices.ContainsFunc(load.Tags, func(tag string) bool {
+		length, hash := 0, ""
+		if _, err := fmt.Sscanf(tag, firstRowTagFormat, &length, &hash); err != nil || length < 0 {
+			return false
+		}
+		if length > len(b.content) {
+			return len(b.content) < b.endOffset+comparedBytes
+		}
+		return computeHash(b.content[:length]) != hash
+	})
+}
+
 // agreesWithLoad reports whether the file agrees, beyond its banner, with a load that has its fingerprint.
 func (b *banner) agreesWithLoad(load client.Load) bool {
 	if len(b.records) == 0 {
@@ -69,6 +90,9 @@ func (b *banner) agreesWithLoad(load client.Load) bool {
 	checkpoints, err := decodeDigest(load.Digest, load.Offset)
 	if err != nil || load.Offset == 0 {
 		return hasFollowTag(load.Tags) // The follower has failed on the file before its first commit.
+	}
+	if hasAnyTag(load, b.firstRowTags) {
+		return true
 	}
 	index := slices.IndexFunc(checkpoints, func(next checkpoint) bool { return next.offset > uint64(b.endOffset) || next.offset == load.Offset })
 	if checkpoints[index].offset > uint64(len(b.content)) {

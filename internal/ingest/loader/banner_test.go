@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -182,4 +183,30 @@ func TestLogOfOnlyStartupLinesThatAFollowerSawRotatedIsNoGap(t *testing.T) {
 		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
 		require.Empty(t, cluster.listOpenStates())
 	})
+}
+
+func TestShortFileWithTheBannerOfALongLoadIsStoredOrAGap(t *testing.T) {
+	banner := strings.Repeat("# edge access log, configuration line\n", 10)
+	for _, isRelease010 := range []bool{false, true} {
+		for rowCount := 1; rowCount < 5; rowCount++ {
+			runWithSchemes(t, []string{"access.log.%d"}, func(t *testing.T, path string, rotateLog func() string) {
+				cluster := newFakeCluster()
+				appendFile(t, path, banner+formatLog(100, 10_000))
+				defer startFollower(t, cluster, path)()
+				if isRelease010 {
+					cluster.convertToRelease010()
+				}
+				rotateLog()
+				appendFile(t, path, banner+formatLog(0, rowCount))
+				waitForPolls(5)
+				rotateLog()
+				appendFile(t, path, banner+formatLog(rowCount, 100))
+				waitForPolls(100)
+				require.NoError(t, errors.Join(cluster.checkStoredOrListed(10_000), cluster.checkNoDuplicates()))
+				if !isRelease010 {
+					require.Empty(t, cluster.listOpenStates())
+				}
+			})
+		}
+	}
 }

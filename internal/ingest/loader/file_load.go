@@ -42,6 +42,8 @@ type fileLoad struct {
 	// uncontinuableID is a load whose content the file extends, but whose last record it changes.
 	uncontinuableID string
 	summary         Summary
+	// isKnownCopy is set with errUnverifiable, unless the file has rows and only its banner is known to agree with a load.
+	isKnownCopy bool
 
 	// source is nil until the file has been identified, and again after an error. identify also sets the fields below.
 	source                         chunkSource
@@ -78,7 +80,7 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		// The guard covers this pass only, and the file may have been rewritten since the last.
 		f.source = nil
 	}
-	if f.head.parser != nil && f.head.parser.IsProvisional() {
+	if f.head.parser != nil && (f.head.parser.IsProvisional() || f.head.banner.isWholeFile) {
 		f.source = nil
 	}
 	var conflict error

@@ -134,6 +134,9 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 			file.lastNotice = err.Error()
 		}
+	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && !file.isKnownCopy:
+		f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: f.sampleRecords(file.head.validRecords)},
+			"%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 	case file.isUndecodable, errors.Is(err, errUnverifiable):
 		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.
 		if notice := err.Error(); (file.loadedView.isFinal || file.isUndecodable) && notice != file.lastNotice {

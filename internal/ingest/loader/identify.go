@@ -58,6 +58,7 @@ func (f *fileLoad) chooseLoad(ctx context.Context, sampleFile func() error, matc
 		return match{}, err
 	}
 	found, err := matchFile(slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return !f.canContinue(load) }))
+	f.isKnownCopy = len(f.head.banner.firstRowTags) == 0 || slices.ContainsFunc(loads, f.head.banner.agreesWithLoad)
 	// A file that is shorter than a load is an older copy, unless the user says that it is a correction. Rotation makes such copies.
 	isOverruled := (errors.Is(err, errUnverifiable) && f.config.OnDifference != Refuse && !f.isFollowed) ||
 		(err == nil && found.stored == nil && f.config.OnDifference == Replace)
@@ -111,6 +112,8 @@ func (f *fileLoad) canContinue(load client.Load) bool {
 	switch {
 	case load.Offset == 0:
 		return false // It has no content to compare, so findFailedAttempt decides.
+	case f.head.banner.differsInFirstRow(load):
+		return false
 	case f.config.OnDifference == Replace:
 		// A load of an earlier release has unknown options, so it is replaced to be sure.
 		return stored == f.getOptionsDigest() && load.ID != f.uncontinuableID
