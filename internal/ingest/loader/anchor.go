@@ -25,6 +25,8 @@ type anchors struct {
 	probes []string
 	// windowProbes are those of probes that cover several records.
 	windowProbes []string
+	// bannerProbes are the tags that release 0.2.0 gave to a banner alone.
+	bannerProbes []string
 	// contentTag is stored with the load too. It is the only tag that does not depend on the source.
 	contentTag string
 	// derivedTag takes the place of contentTag in a load of release 0.1.0.
@@ -34,16 +36,7 @@ type anchors struct {
 // computeAnchors omits the first ignoredCount of allRecords, except from the content tag.
 func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]byte, ignoredCount int) anchors {
 	records := allRecords[ignoredCount:]
-	hashWindow := func(start, count int) []string {
-		if start >= len(records) {
-			return nil
-		}
-		window := bytes.Join(records[start:min(start+count, len(records))], []byte("\n"))
-		if len(window) < minDistinctiveBytes {
-			window = append(window, "\n"+filepath.Base(fileName)...)
-		}
-		return []string{l.hashWithSource(window)}
-	}
+	hashWindow := func(start, count int) []string { return l.hashRecords(fileName, records, start, count) }
 	firstRecord := records[:min(1, len(records))]
 	firstTags := hashWindow(0, 1)
 	if len(header) > 0 {
@@ -60,5 +53,28 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 	if len(records) == anchorRecordCount {
 		computed.windowProbes = windowProbes
 	}
+	if ignoredCount > 0 {
+		// The tags of release 0.2.0 include the banner.
+		computed.bannerProbes = l.hashRecords(fileName, allRecords, 0, 1)
+		for start := range 3 {
+			if probes := l.hashRecords(fileName, allRecords, start, anchorWindowRecords); start+anchorWindowRecords > ignoredCount {
+				computed.probes, computed.windowProbes = slices.Concat(computed.probes, probes), slices.Concat(computed.windowProbes, probes)
+			} else {
+				computed.bannerProbes = append(computed.bannerProbes, probes...)
+			}
+		}
+	}
 	return computed
+}
+
+// hashRecords returns the tag of up to count records from the index start, if there is such a record.
+func (l *Loader) hashRecords(fileName string, records [][]byte, start, count int) []string {
+	if start >= len(records) {
+		return nil
+	}
+	window := bytes.Join(records[start:min(start+count, len(records))], []byte("\n"))
+	if len(window) < minDistinctiveBytes {
+		window = append(window, "\n"+filepath.Base(fileName)...)
+	}
+	return []string{l.hashWithSource(window)}
 }

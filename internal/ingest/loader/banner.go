@@ -91,8 +91,8 @@ func (b *banner) agreesWithLoad(load client.Load) bool {
 	if err != nil || load.Offset == 0 {
 		return hasFollowTag(load.Tags) // The follower has failed on the file before its first commit.
 	}
-	if hasAnyTag(load, b.firstRowTags) {
-		return true
+	if hasTag := hasAnyTag(load, b.firstRowTags); hasTag || b.differsInFirstRow(load) {
+		return hasTag
 	}
 	index := slices.IndexFunc(checkpoints, func(next checkpoint) bool { return next.offset > uint64(b.endOffset) || next.offset == load.Offset })
 	if checkpoints[index].offset > uint64(len(b.content)) {

@@ -57,7 +57,8 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 // addLoadsWithProbes appends the loads with another fingerprint that may be similar to the file.
 func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) ([]client.Load, error) {
 	var found []client.Load
-	for probes := range slices.Chunk(slices.Concat(f.anchors.probes, f.sample.listProbes(), []string{f.getUnterminatedTag()}), maxProbesPerRequest) {
+	allProbes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.sample.listProbes(), []string{f.getUnterminatedTag()})
+	for probes := range slices.Chunk(allProbes, maxProbesPerRequest) {
 		page, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
 		if err != nil {
 			return nil, err
@@ -113,9 +114,18 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	if f.isFollowed && load.Offset > 0 {
 		return f.isFollowedFileSimilar(load)
 	}
-	// Without a sample, nothing tells an edit of the first rows from another file with the same banner.
-	isUndecidable := !hasSample(load) && (load.Records > 0 || load.Offset == 0) && strings.HasPrefix(load.ID, f.fingerprint)
-	return isUndecidable || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load)
+	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load)
+}
+
+// isUndecidable reports whether load has the file's banner, and no sample that tells an edit of its first rows from another file.
+func (f *fileLoad) isUndecidable(load client.Load) bool {
+	return !hasSample(load) && (load.Records > 0 || load.Offset == 0) &&
+		(strings.HasPrefix(load.ID, f.fingerprint) || hasAnyTag(load, f.anchors.bannerProbes))
+}
+
+// beginsAfterLoad reports whether the file's first row is known to be newer than all records of load.
+func (f *fileLoad) beginsAfterLoad(load client.Load) bool {
+	return load.NewestRecordTime != nil && len(f.head.validRecords) > 0 && f.head.getRecordTime(f.head.validRecords[0]) > load.NewestRecordTime.UnixMicro()
 }
 
 // isFollowedFileSimilar needs more evidence than an equal first record, because a follower cannot ask
@@ -148,9 +158,13 @@ func (f *fileLoad) sharesValidRecords(load client.Load) bool {
 func (f *fileLoad) isVersionOf(load client.Load) bool {
 	common := f.sample.measureOverlap(load)
 	isPaddedLoad := f.paddedFingerprint != "" && strings.HasPrefix(load.ID, f.paddedFingerprint)
+	hasName := load.Name == f.getLoadName()
+	if f.isUndecidable(load) && hasName && !f.beginsAfterLoad(load) {
+		return true // Release 0.2.0 has promised to replace a load with the same first record, banner or not.
+	}
 	isFilteredCopy := common.isPartOfLoad() && 2*f.sample.set.recordCount >= load.Records
 	return f.beginsLike(load) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
-		(load.Name == f.getLoadName() && common.isConclusive && common.isContained())
+		(hasName && common.isConclusive && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.
@@ -177,9 +191,13 @@ func (f *fileLoad) newDifferenceError(load client.Load) error {
 		return fmt.Errorf("%w %s (%s), which has other --set values. If it comes from another machine or site, "+
 			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", errDifferent, load.ID, load.Name)
 	}
+	if !f.isVersionOf(load) && !hasSample(load) {
+		return fmt.Errorf("%w %s (%s), which an earlier release stored without the sample that --replace needs. If the file is a "+
+			"corrected copy, run retract --load %[2]s and load it again; otherwise pass --as-new", errDifferent, load.ID, load.Name)
+	}
 	if !f.isVersionOf(load) {
 		return fmt.Errorf("%w %s (%s) but lacks too many of its records for --replace. Remove the common records from the file, "+
-			"retract that load if the file is a corrected copy, or pass --as-new to count both", errDifferent, load.ID, load.Name)
+			"run retract --load %[2]s first if the file is a corrected copy, or pass --as-new to count both", errDifferent, load.ID, load.Name)
 	}
 	return fmt.Errorf("%w %s (%s) but differs from it. Pass --replace if it is a corrected copy, "+
 		"or --as-new to count both", errDifferent, load.ID, load.Name)

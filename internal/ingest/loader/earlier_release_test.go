@@ -1,9 +1,12 @@
 package loader
 
 import (
+	"bytes"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +71,37 @@ func TestLoadingAFileAgainGivesItsOldLoadASample(t *testing.T) {
 	cluster.convertToRelease010()
 	requireLoad(t, files, formatLog(0, 500), 0)
 	requireLoadError(t, files, formatLog(20, 500), "--replace")
+}
+
+// convertToRelease020 gives the only load, which is of content, the attributes that release 0.2.0 stored.
+func (c *fakeCluster) convertToRelease020(files *Loader, path, content string, newestTime time.Time) {
+	records := bytes.Split([]byte(content), []byte("\n"))
+	for id, load := range c.tables["requests"].loads {
+		load.Tags = slices.Concat(files.hashRecords(path, records, 0, 1), files.hashRecords(path, records, 1, anchorWindowRecords))
+		load.Options, load.Sample, load.NewestRecordTime = files.options.constants+"."+files.options.conversion, "", &newestTime
+		c.tables["requests"].loads[id] = load
+	}
+}
+
+func TestCopyOfALoadOfRelease020WithABannerIsRefusedUntilItIsReplaced(t *testing.T) {
+	const banner = "# exported on day 1\n# site: fra1\n"
+	original := banner + formatLog(0, 100)
+	for content, isVersion := range map[string]bool{
+		strings.Replace(original, "day 1", "day 2", 1):   true,
+		strings.ReplaceAll(original, "\n", "\r\n"):       true,
+		strings.Replace(original, "GET /a", "GET /b", 1): true,
+		strings.ReplaceAll(original, "31/Jan", "01/Feb"): false,
+	} {
+		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export.log")
+		files := cluster.newLoader(Config{})
+		require.NoError(t, rewriteAndLoadFile(t, files, path, original))
+		cluster.convertToRelease020(files, path, original, time.Date(2024, time.January, 31, 0, 1, 39, 0, time.UTC))
+		require.ErrorIs(t, rewriteAndLoadFile(t, files, path, content), errDifferent)
+		if err := rewriteAndLoadFile(t, cluster.newLoader(Config{OnDifference: Replace}), path, content); isVersion {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "retract --load")
+		}
+		require.Equal(t, listRange(0, 100), cluster.listNumbers("requests"))
+	}
 }

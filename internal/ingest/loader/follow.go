@@ -59,6 +59,7 @@ type follower struct {
 // Follow stores the records of path as they are written, through rotation,
 // until ctx ends or an error occurs. For a pipe, it returns nil at its end.
 func (l *Loader) Follow(ctx context.Context, path string) error {
+	l.isFollowing.Store(true)
 	info, err := os.Stat(path)
 	if path == StandardInput || (err == nil && !info.Mode().IsRegular()) {
 		return l.followPipe(ctx, path)
@@ -96,7 +97,7 @@ func (f *follower) pollUntilError(ctx context.Context) error {
 		switch {
 		case err == nil:
 			f.previousPollTime = startTime
-		case f.pollCount == 1 || !mayBeRestoring(err):
+		case !isRestoreConflict(err) && (f.pollCount == 1 || !isNotFound(err)): // A restore also removes the table.
 			return err
 		case !hasFailed:
 			f.notify("%s; retrying", err)
@@ -123,8 +124,9 @@ func (f *follower) findFiles(ctx context.Context) error {
 	if err := f.describeRotatedFiles(ctx); err != nil {
 		return err
 	}
+	history := f.history // It is nil until the first start has succeeded.
 	if err = f.resumeOpenLoads(ctx, own); err != nil {
-		f.openLoads = nil
+		f.openLoads, f.history = nil, history
 	}
 	return err
 }
@@ -142,9 +144,10 @@ func (f *follower) poll(ctx context.Context) error {
 			// The new content may be truncated again before the next poll.
 			err = f.pollFile(ctx, file)
 		}
-		if file.isFirstStart = false; err != nil && !errors.Is(err, errRewritten) {
+		if err != nil && !errors.Is(err, errRewritten) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
+		file.isFirstStart = false
 	}
 	if err := f.reviewOpenLoads(ctx); err != nil {
 		return err

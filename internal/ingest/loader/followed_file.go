@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 type followedFile struct {
@@ -132,6 +133,11 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 	case errors.Is(err, errDifferent):
 		if file.refusedAt = time.Now(); err.Error() != file.lastNotice {
 			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
+			file.lastNotice = err.Error()
+		}
+	case logformat.IsProvisionalError(err) && !file.loadedView.isFinal:
+		if err.Error() != file.lastNotice {
+			f.notify("%s: waiting for more records: %s", file.file.name, err)
 			file.lastNotice = err.Error()
 		}
 	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && !file.isKnownCopy:

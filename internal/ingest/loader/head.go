@@ -71,11 +71,13 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 	}
 	header, records := data[:parser.GetHeaderLength()], data[parser.GetHeaderLength():]
 	end := parser.FindRecordEnd(records, isFinal)
-	banner := parseBanner(parser, data, isAtEnd, isFinal)
+	// A file keeps its identity while its records expire.
+	identityParser := parser.CloneWithoutTimeCutoff()
+	banner := parseBanner(identityParser, data, isAtEnd, isFinal)
 	switch {
 	case end > 0 && (!banner.isWholeFile || banner.hasBadRecord):
 		ignoredCount := len(banner.listIgnoredRecords())
-		distinctiveBytes, validRecords := measureDistinctivePrefix(parser, records, isFinal, ignoredCount)
+		distinctiveBytes, validRecords := measureDistinctivePrefix(identityParser, records, isFinal, ignoredCount)
 		distinctiveHash := computeHash(data[:min(distinctiveBytes, uint64(len(data)))])
 		data = slices.Clone(data[:len(header)+end])
 		firstRecord := bytes.TrimRight(data, "\r\n")
@@ -95,7 +97,11 @@ func (l *Loader) readHead(ctx context.Context, file *input, view inputView) (hea
 
 // getFirstRecordTime returns Unix microseconds, or 0 if the first record has no time.
 func (h *head) getFirstRecordTime() int64 {
-	if result, err := h.parser.ParseChunk(h.data[h.parser.GetHeaderLength():], 1); err == nil && result.Batch.RowCount > 0 {
+	return h.getRecordTime(h.data[h.parser.GetHeaderLength():])
+}
+
+func (h *head) getRecordTime(record []byte) int64 {
+	if result, err := h.parser.CloneWithoutTimeCutoff().ParseChunk(record, 1); err == nil && result.Batch.RowCount > 0 {
 		for _, vector := range result.Batch.Vectors {
 			if vector.Type == value.Timestamp {
 				return vector.Numbers[0]
@@ -137,14 +143,22 @@ func (l *Loader) newParser(ctx context.Context, fileName string, data []byte, is
 	case isPartialMagic(data):
 		return nil, destination{}, &decodeError{io.ErrUnexpectedEOF}
 	}
+	// CSV is inferred for lack of a record if a log has only its banner yet.
+	mayBeBanner := l.config.Format == "" && format == logformat.CSV && !logformat.HasCSVName(fileName) &&
+		hasOnlyComments(data) && bytes.Count(data, []byte{'\n'}) < maxBannerRecords
 	table, options, err := l.getDestination(ctx, getNewTableColumns(format))
-	if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
+	if errors.Is(err, errNoTable) && mayBeBanner {
+		return nil, destination{}, errNoRecords
+	} else if errors.Is(err, errNoTable) && format == logformat.CSV && l.config.Format == "" {
 		return nil, destination{}, logformat.NewUnrecognizedError(data, l.config.Table)
 	}
 	if err != nil || isEmpty {
 		return nil, destination{}, cmp.Or(err, errNoRecords)
 	}
 	parser, err := logformat.NewParser(format, table.Table, options, data)
+	if err != nil && mayBeBanner && (!isFinal || errors.Is(err, logformat.ErrNoCSVHeader)) {
+		return nil, destination{}, errNoRecords
+	}
 	if err == nil && isFinal {
 		err = parser.CheckMappedFields(data)
 	}

@@ -17,14 +17,22 @@ import (
 // matcher finds the longest of loads that the file extends.
 type matcher func(loads []client.Load) (match, error)
 
-// identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
-func (f *fileLoad) identify(ctx context.Context, view inputView) error {
+func (f *fileLoad) resetIdentity() {
 	f.stored, f.fingerprint, f.paddedFingerprint = client.Load{}, "", ""
 	f.head, f.absentTags, f.replacedTags, f.failedAttempts, f.sampleErr = head{}, nil, nil, nil, nil
+}
+
+// identify finds the file's load, or allocates an ID for a new one, and sets f.source and f.stored.
+func (f *fileLoad) identify(ctx context.Context, view inputView) error {
 	if f.config.Format == logformat.Parquet || (f.config.Format == "" && f.file.getEncoding(view) == parquetEncoding) {
+		f.resetIdentity()
 		return f.identifyParquet(ctx, view)
 	}
 	head, err := f.readHead(ctx, f.file, view)
+	// A file that waits for more records keeps its load, which would otherwise count as lost.
+	if !logformat.IsProvisionalError(err) {
+		f.resetIdentity()
+	}
 	if err != nil {
 		return err
 	}

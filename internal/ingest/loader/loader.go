@@ -72,6 +72,8 @@ type Loader struct {
 	detectWriter func(*os.File) writerState
 	// cutoffMargin is a time.Duration.
 	cutoffMargin atomic.Int64
+	// isFollowing is set by Follow, and hasSeenTable once the table has existed.
+	isFollowing, hasSeenTable atomic.Bool
 	// The totals of all files, for progress reports.
 	parsedCount, storedCount, rejectedCount atomic.Uint64
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 const (
@@ -104,7 +106,7 @@ func (f *fileLoad) storePipeView(ctx context.Context, view inputView, isStopped 
 		return nil
 	}
 	err := f.catchUp(ctx, view)
-	if _, isUndecodable := errors.AsType[*decodeError](err); !isLast && (isUndecodable || errors.Is(err, errUnverifiable)) {
+	if _, isUndecodable := errors.AsType[*decodeError](err); !isLast && (isUndecodable || errors.Is(err, errUnverifiable) || logformat.IsProvisionalError(err)) {
 		return nil // The rest of the pipe decides.
 	}
 	if err == nil && isStopped && f.hasPartialRecord {

@@ -12,9 +12,8 @@ import (
 // rollbackCheckPolls is the number of polls after which a follower compares its open loads with the catalog's.
 const rollbackCheckPolls = 10
 
-// mayBeRestoring reports whether err is one that a restore causes: it removes the table, and refuses requests until it has finished.
-func mayBeRestoring(err error) bool {
-	return isNotFound(err) || (isConflict(err) && strings.Contains(err.Error(), "a restore is in progress"))
+func isRestoreConflict(err error) bool {
+	return isConflict(err) && strings.Contains(err.Error(), "a restore is in progress")
 }
 
 // maybeResumeAfterRollback starts over if the catalog has lost commits, as after a restore. Only the

@@ -68,6 +68,12 @@ func (l *Loader) getRejectsTable(ctx context.Context) (*schema.Table, error) {
 // fetchTable returns the definition of a table. It creates a missing one if newColumns is not nil.
 func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schema.Column) (*client.Table, error) {
 	table, err := l.config.Cluster.GetTable(ctx, name)
+	if isNotFound(err) && l.isFollowing.Load() && l.hasSeenTable.Load() {
+		// A destination that disappears under a follower may be restored or undropped, which a new table would prevent.
+		if destination, err := l.config.Cluster.GetTable(ctx, l.config.Table); err != nil || name == l.config.Table {
+			return destination, err
+		}
+	}
 	if isNotFound(err) {
 		if newColumns == nil {
 			return nil, fmt.Errorf("%w; define table %q with CREATE TABLE", errNoTable, name)
@@ -76,6 +82,9 @@ func (l *Loader) fetchTable(ctx context.Context, name string, newColumns []schem
 			return nil, fmt.Errorf("create table %q: %w", name, err)
 		}
 		table, err = l.config.Cluster.GetTable(ctx, name)
+	}
+	if err == nil {
+		l.hasSeenTable.Store(true)
 	}
 	return table, err
 }

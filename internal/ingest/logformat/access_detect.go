@@ -85,6 +85,17 @@ func (p *Parser) voteOnLayout(head []byte) (winner layoutVotes) {
 // IsProvisional reports whether further records could change the layout, so that a grown input needs a new Parser.
 func (p *Parser) IsProvisional() bool { return p.isProvisional }
 
+// provisionalError is a refusal of the layout that further records could lift.
+type provisionalError struct{ error }
+
+func (e provisionalError) Unwrap() error { return e.error }
+
+// IsProvisionalError reports whether NewParser might not return err for a longer head.
+func IsProvisionalError(err error) bool {
+	_, isProvisional := errors.AsType[provisionalError](err)
+	return isProvisional
+}
+
 // detectLayout returns the layout of one record.
 func detectLayout(record []byte) (*accessLayout, error) {
 	requestStart := findRequestStart(record)

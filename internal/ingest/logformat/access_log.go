@@ -3,6 +3,7 @@ package logformat
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 )
@@ -91,11 +92,15 @@ func (p *Parser) chooseLayout(head []byte) (*accessLayout, error) {
 	}
 	record = p.envelope.removePrefix(record)
 	layout, err := detectLayout(record)
-	if err != nil {
-		return nil, newInputError("line %d: the layout of %s is not recognized: %w; declare it with --log-format",
-			1+p.CountLines(head[:offset]), quoteExcerpt(record), err)
+	if err == nil {
+		return layout, nil
 	}
-	return layout, nil
+	err = newInputError("line %d: the layout of %s is not recognized: %w; declare it with --log-format",
+		1+p.CountLines(head[:offset]), quoteExcerpt(record), err)
+	if p.isProvisional && errors.Is(err, errAmbiguousOrigin) {
+		return nil, provisionalError{err}
+	}
+	return nil, err
 }
 
 // listAliases gives each standard column one field, so that a NULL is not replaced by a value with another meaning.

@@ -2,6 +2,7 @@ package logformat
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,9 @@ const (
 	// maxTitleLines limits the lines above a header, such as a report's title or "sep=;".
 	maxTitleLines = 20
 )
+
+// ErrNoCSVHeader means that no line at the start of an input can be its header.
+var ErrNoCSVHeader = errors.New("not a CSV header that names a column")
 
 // csvHeader is one reading of a line as the header.
 type csvHeader struct {
@@ -46,9 +50,9 @@ func (p *Parser) initCSV(binder *binder, head []byte) error {
 	}
 	if best.matchCount == 0 {
 		start, end := findLine(head, p.newline, true)
-		return newInputError("line %d: %s is not a CSV header that names a column of %s; "+
+		return newInputError("line %d: %s is %w of %s; "+
 			"the delimiter is a comma, semicolon, tab or |; declare an access log's layout with --log-format",
-			1+p.CountLines(head[:start]), quoteExcerpt(trimTerminator(head[start:end])), binder.describeTable())
+			1+p.CountLines(head[:start]), quoteExcerpt(trimTerminator(head[start:end])), ErrNoCSVHeader, binder.describeTable())
 	}
 	if line := trimTerminator(head[best.start:best.end]); bytes.IndexByte(line, '\r') >= 0 && p.options.Rules == CurrentRules {
 		return newInputError("the header %s contains a carriage return; the input mixes CR and LF, expected one kind of line end", quoteExcerpt(line))

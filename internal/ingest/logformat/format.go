@@ -97,10 +97,8 @@ func InferFormat(fileName string, head []byte, options *Options) Format {
 	if bytes.HasPrefix(head, []byte(parquetMagic)) {
 		return Parquet
 	}
-	for _, extension := range strings.Split(strings.ToLower(filepath.Base(fileName)), ".")[1:] {
-		if extension == "csv" || extension == "tsv" {
-			return CSV
-		}
+	if HasCSVName(fileName) {
+		return CSV
 	}
 	head = bytes.TrimLeft(trimPadding(head), whitespace)
 	record, offset := findFirstRecord(head, '\n')
@@ -114,6 +112,12 @@ func InferFormat(fileName string, head []byte, options *Options) Format {
 		return Combined
 	}
 	return CSV
+}
+
+// HasCSVName reports whether one of the extensions of fileName is csv or tsv.
+func HasCSVName(fileName string) bool {
+	extensions := strings.Split(strings.ToLower(filepath.Base(fileName)), ".")[1:]
+	return slices.Contains(extensions, "csv") || slices.Contains(extensions, "tsv")
 }
 
 // startsWithJSON tells an array of objects from a log line that begins with a bracketed time.

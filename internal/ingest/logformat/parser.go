@@ -114,6 +114,13 @@ func (p *Parser) initSyntax(binder *binder, head []byte, format Format) error {
 	return newInputError("format %q is not a text format", format)
 }
 
+// CloneWithoutTimeCutoff returns a parser whose results do not depend on the current time.
+func (p *Parser) CloneWithoutTimeCutoff() *Parser {
+	cloned, options := *p, *p.options
+	options.GetTimeCutoff, cloned.options = nil, &options
+	return &cloned
+}
+
 // GetHeaderLength returns the offset in the input at which the records begin.
 func (p *Parser) GetHeaderLength() int { return p.headerLength }
 
