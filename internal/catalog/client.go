@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/catalog/leader"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/rpc"
@@ -37,9 +38,7 @@ func (c *Client) GetLeaderClient() *leader.Client { return c.leader }
 // GetTable returns a table from a cache that may be stale. The catalog refuses a batch with a stale
 // Group.Definition. Call FetchTable and retry after that, and if a batch does not fit the table.
 func (c *Client) GetTable(ctx context.Context, name string) (*Table, error) {
-	c.mu.Lock()
-	table := c.tables[name]
-	c.mu.Unlock()
+	table := panics.CallLocked(&c.mu, func() *Table { return c.tables[name] })
 	if table != nil {
 		return table, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
@@ -126,13 +127,14 @@ func (r *reconciler) run(ctx context.Context) error {
 // synchronize exchanges reports and assignments with the leader until neither side has a change, or a call fails.
 func (r *reconciler) synchronize(ctx context.Context) {
 	incarnation := *r.session.incarnation.Load()
-	r.mu.Lock()
-	isStale := r.needsFullList || r.hasChanges || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
-	r.hasChanges = false
-	r.reports = append(r.reports, r.listDamageLocked()...)
-	clear(r.damaged)
-	unverifiedEnd := r.unverifiedEnd
-	r.mu.Unlock()
+	var isStale bool
+	unverifiedEnd := panics.CallLocked(&r.mu, func() snapshot.ExtentID {
+		isStale = r.needsFullList || r.hasChanges || max(r.latestRevision, incarnation.Revision) > r.appliedRevision
+		r.hasChanges = false
+		r.reports = append(r.reports, r.listDamageLocked()...)
+		clear(r.damaged)
+		return r.unverifiedEnd
+	})
 
 	client := r.session.client.leader
 	for ; isStale || len(r.reports) > 0; isStale = false {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -52,9 +53,7 @@ func (r *reconciler) maybeReportVerification(ctx context.Context, incarnation In
 func (r *reconciler) reportOverdueDamage(ctx context.Context) {
 	var previous, reported []CopyReport
 	for clock.Sleep(ctx, damageReportTimeout) == nil {
-		r.mu.Lock()
-		current := r.listDamageLocked()
-		r.mu.Unlock()
+		current := panics.CallLocked(&r.mu, r.listDamageLocked)
 		if slices.Equal(current, previous) && !slices.Equal(current, reported) {
 			if unsent := r.sendReports(ctx, *r.session.incarnation.Load(), current); len(unsent) == 0 {
 				reported = current

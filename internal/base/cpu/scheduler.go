@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 const (
@@ -205,15 +207,14 @@ func (s *Scheduler) grantCoresLocked(maxHeldCount int, now time.Time) {
 // acquire waits for a core, and returns false without one if done is closed first.
 func (j *Job) acquire(done <-chan struct{}) bool {
 	s := j.scheduler
-	s.mu.Lock()
-	if s.heldCount < s.coreCount {
-		s.addCoresLocked(j, 1, time.Now())
-		s.mu.Unlock()
-		return true
-	}
-	grant := s.enqueueLocked(j, len(j.grants))
-	s.mu.Unlock()
-	return j.waitForGrant(grant, done)
+	grant := panics.CallLocked(&s.mu, func() chan struct{} {
+		if s.heldCount < s.coreCount {
+			s.addCoresLocked(j, 1, time.Now())
+			return nil
+		}
+		return s.enqueueLocked(j, len(j.grants))
+	})
+	return grant == nil || j.waitForGrant(grant, done)
 }
 
 func (j *Job) waitForGrant(grant chan struct{}, done <-chan struct{}) bool {
@@ -257,20 +258,24 @@ func (j *Job) release() {
 
 // yield passes one core of j to a job that precedes it, and waits for another.
 func (j *Job) yield(done <-chan struct{}) {
+	if grant := j.maybeGiveUpCore(); grant != nil && !j.waitForGrant(grant, done) {
+		j.takeCore()
+	}
+}
+
+// maybeGiveUpCore returns the grant that the job must wait for, or nil if it keeps its core.
+func (j *Job) maybeGiveUpCore() chan struct{} {
 	s := j.scheduler
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	now := time.Now()
 	j.lastYield = now
 	isPreceded := len(s.waiting) > 0 && s.findNextLocked(now).precedesLocked(j, now)
 	if j.heldCount <= 0 || !isPreceded && !s.isOversubscribedLocked(j, now) {
-		s.mu.Unlock()
-		return
+		return nil
 	}
 	s.addCoresLocked(j, -1, now)
 	grant := s.enqueueLocked(j, 0) // It resumes first, because it may hold a mutex that the job's other goroutines need.
 	s.grantCoresLocked(s.coreCount, now)
-	s.mu.Unlock()
-	if !j.waitForGrant(grant, done) {
-		j.takeCore()
-	}
+	return grant
 }

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // LimitOpenFiles returns an FS whose Readers share about maxOpenCount descriptors:
@@ -44,9 +46,7 @@ func (l *limitedFS) Open(name string) (Reader, error) {
 		return nil, err
 	}
 	reader := &limitedReader{fs: l, name: name, size: file.GetSize(), file: file, userCount: 1}
-	l.mu.Lock()
-	l.readersByName[name] = append(l.readersByName[name], reader)
-	l.mu.Unlock()
+	panics.RunLocked(&l.mu, func() { l.readersByName[name] = append(l.readersByName[name], reader) })
 	reader.releaseFile()
 	return reader, nil
 }
@@ -64,10 +64,11 @@ func (l *limitedFS) Rename(oldName, newName string) error {
 
 // detachReaders opens the readers of name until their Close, while that is still possible.
 func (l *limitedFS) detachReaders(name string) {
-	l.mu.Lock()
-	readers := l.readersByName[name]
-	delete(l.readersByName, name)
-	l.mu.Unlock()
+	var readers []*limitedReader
+	panics.RunLocked(&l.mu, func() {
+		readers = l.readersByName[name]
+		delete(l.readersByName, name)
+	})
 	for _, reader := range readers {
 		_, _ = reader.retainFile() // If this fails, so do the reader's later reads.
 		l.mu.Lock()
@@ -89,10 +90,7 @@ func (r *limitedReader) retainFile() (Reader, error) {
 	if r.file != nil {
 		return r.file, nil
 	}
-	// A slow open must not delay the reads of other files.
-	r.fs.mu.Unlock()
-	file, err := r.fs.FS.Open(r.name)
-	r.fs.mu.Lock()
+	file, err := r.reopenFileLocked()
 	if err == nil && (r.file != nil || r.isDetached || r.isClosed) {
 		_ = file.Close() // Another user was faster, or this is no longer the same file.
 		err = &fs.PathError{Op: "reopen", Path: r.name, Err: fs.ErrClosed}
@@ -105,21 +103,28 @@ func (r *limitedReader) retainFile() (Reader, error) {
 	return r.file, nil
 }
 
+// reopenFileLocked releases the mutex while it runs, because a slow open must not delay the reads of other files.
+func (r *limitedReader) reopenFileLocked() (Reader, error) {
+	r.fs.mu.Unlock()
+	defer r.fs.mu.Lock()
+	return r.fs.FS.Open(r.name)
+}
+
 func (r *limitedReader) releaseFile() {
 	var unused Reader
-	r.fs.mu.Lock()
-	switch r.userCount--; {
-	case r.userCount > 0 || r.file == nil:
-	case r.isClosed:
-		unused, r.file = r.file, nil
-	case !r.isDetached:
-		r.idleElement = r.fs.idle.PushBack(r)
-		if r.fs.idle.Len() > r.fs.maxOpenCount {
-			oldest := r.fs.idle.Remove(r.fs.idle.Front()).(*limitedReader)
-			unused, oldest.file, oldest.idleElement = oldest.file, nil, nil
+	panics.RunLocked(&r.fs.mu, func() {
+		switch r.userCount--; {
+		case r.userCount > 0 || r.file == nil:
+		case r.isClosed:
+			unused, r.file = r.file, nil
+		case !r.isDetached:
+			r.idleElement = r.fs.idle.PushBack(r)
+			if r.fs.idle.Len() > r.fs.maxOpenCount {
+				oldest := r.fs.idle.Remove(r.fs.idle.Front()).(*limitedReader)
+				unused, oldest.file, oldest.idleElement = oldest.file, nil, nil
+			}
 		}
-	}
-	r.fs.mu.Unlock()
+	})
 	if unused != nil {
 		_ = unused.Close() // Nothing was written, so nothing can be lost.
 	}
@@ -146,18 +151,18 @@ func (r *limitedReader) GetSize() int64 { return r.size }
 
 func (r *limitedReader) Close() error {
 	l := r.fs
-	l.mu.Lock()
-	r.isClosed = true
-	r.userCount++
-	if r.idleElement != nil {
-		l.idle.Remove(r.idleElement)
-		r.idleElement = nil
-	}
-	l.readersByName[r.name] = slices.DeleteFunc(l.readersByName[r.name], func(other *limitedReader) bool { return other == r })
-	if len(l.readersByName[r.name]) == 0 {
-		delete(l.readersByName, r.name)
-	}
-	l.mu.Unlock()
+	panics.RunLocked(&l.mu, func() {
+		r.isClosed = true
+		r.userCount++
+		if r.idleElement != nil {
+			l.idle.Remove(r.idleElement)
+			r.idleElement = nil
+		}
+		l.readersByName[r.name] = slices.DeleteFunc(l.readersByName[r.name], func(other *limitedReader) bool { return other == r })
+		if len(l.readersByName[r.name]) == 0 {
+			delete(l.readersByName, r.name)
+		}
+	})
 	r.releaseFile()
 	return nil
 }

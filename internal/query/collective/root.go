@@ -128,8 +128,9 @@ func (r *Root) runRound(
 // reserveResults makes the caller's reservation cover what its algorithms keep of the largest round's results. In one
 // reservation with the caller's other memory, a query that cannot fit is refused instead of waiting for itself.
 func (r *Root) reserveResults(ctx context.Context, partials [][]byte) error {
+	resultBytes := countBytes(partials)
 	r.mu.Lock()
-	growthBytes := max(0, countBytes(partials)-r.mu.maxResultBytes)
+	growthBytes := max(0, resultBytes-r.mu.maxResultBytes)
 	r.mu.maxResultBytes += growthBytes
 	r.mu.Unlock()
 	err := memory.GetReservation(ctx).Grow(ctx, mergeMemoryFactor*growthBytes)

@@ -3,6 +3,8 @@ package link
 import (
 	"sync"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 const (
@@ -58,10 +60,10 @@ func (b *bucket) take(byteCount int, class Class) {
 		b.queues[class] <- struct{}{}
 		defer func() { <-b.queues[class] }()
 	}
-	b.mu.Lock()
-	deadline := b.computeDeadlineLocked(time.Now(), byteCount)
-	b.emptyAt = deadline
-	b.mu.Unlock()
+	deadline := panics.CallLocked(&b.mu, func() time.Time {
+		b.emptyAt = b.computeDeadlineLocked(time.Now(), byteCount)
+		return b.emptyAt
+	})
 	time.Sleep(time.Until(deadline))
 }
 

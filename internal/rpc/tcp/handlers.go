@@ -101,11 +101,11 @@ func (p *handlerPool) invokeHandler(current *task) (reply []byte, err error) {
 
 // close waits for the running handlers.
 func (p *handlerPool) close() {
-	p.mu.Lock()
-	if !p.closed {
-		p.closed = true
-		close(p.handoff)
-	}
-	p.mu.Unlock()
+	panics.RunLocked(&p.mu, func() {
+		if !p.closed {
+			p.closed = true
+			close(p.handoff)
+		}
+	})
 	p.goroutines.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/rpc"
 )
 
@@ -114,9 +115,7 @@ func (c *serverConnection) receiveRequest(s *stream, header frame, length int) e
 		return err
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c.mu.Lock()
-	c.unanswered[request.id] = cancel
-	c.mu.Unlock()
+	panics.RunLocked(&c.mu, func() { c.unanswered[request.id] = cancel })
 	responder := &remoteResponder{serverConnection: c, releaseRequest: release}
 	ctx = rpc.WithAnswerMeter(ctx, &responder.answerMeter)
 	c.transport.handlers.start(task{ctx: ctx, id: request.id, method: request.method, request: request.payload, responder: responder})
@@ -153,9 +152,9 @@ func (c *serverConnection) cancelCall(id callID, method rpc.Method) {
 // endCall cancels the handler's context, and reports whether the call was unanswered.
 func (c *serverConnection) endCall(id callID) bool {
 	c.mu.Lock()
+	defer c.mu.Unlock()
 	cancel, found := c.unanswered[id]
 	delete(c.unanswered, id)
-	c.mu.Unlock()
 	if found {
 		cancel()
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/link"
@@ -163,9 +164,7 @@ func (t *Transport) removeConnection(connection *clientConnection) {
 
 // Close fails the pending calls, cancels the running handlers and waits for them.
 func (t *Transport) Close() {
-	t.mu.Lock()
-	t.cancel(errClosed)
-	t.mu.Unlock()
+	panics.RunLocked(&t.mu, func() { t.cancel(errClosed) })
 	t.goroutines.Wait()
 	t.handlers.close()
 }

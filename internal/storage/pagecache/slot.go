@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"errors"
 	"sync/atomic"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // Slot holds one cached value. The zero Slot is empty. It must not be copied,
@@ -75,14 +77,17 @@ func (s *Slot[T]) Load(owner *Owner, access *Access, load func() (value T, costB
 
 func (s *Slot[T]) loadOnce(owner *Owner, access *Access, load func() (T, int, error)) (T, error) {
 	cache := owner.cache
-	cache.mu.Lock()
-	value, isCached := s.Find(access)
-	pending, isPending := cache.loads[s]
-	if !isCached && !isPending {
-		pending = &pendingLoad{done: make(chan struct{}), err: errLoadPanicked}
-		cache.loads[s] = pending
-	}
-	cache.mu.Unlock()
+	var value T
+	var pending *pendingLoad
+	var isCached, isPending bool
+	panics.RunLocked(&cache.mu, func() {
+		value, isCached = s.Find(access)
+		pending, isPending = cache.loads[s]
+		if !isCached && !isPending {
+			pending = &pendingLoad{done: make(chan struct{}), err: errLoadPanicked}
+			cache.loads[s] = pending
+		}
+	})
 	switch {
 	case isCached:
 		return value, nil

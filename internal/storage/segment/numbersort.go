@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardstat/shardstat/internal/base/bitpack"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/radix"
 )
 
@@ -49,11 +50,11 @@ func (s *numberSorter) sortNumbers(runs []numberRun, codes []uint32) []int64 {
 }
 
 func (s *numberSorter) takeBuffer(size int) (buffer []radix.Item) {
-	s.mu.Lock()
-	if last := len(s.spareBuffers) - 1; last >= 0 {
-		buffer, s.spareBuffers[last], s.spareBuffers = s.spareBuffers[last], nil, s.spareBuffers[:last]
-	}
-	s.mu.Unlock()
+	panics.RunLocked(&s.mu, func() {
+		if last := len(s.spareBuffers) - 1; last >= 0 {
+			buffer, s.spareBuffers[last], s.spareBuffers = s.spareBuffers[last], nil, s.spareBuffers[:last]
+		}
+	})
 	if cap(buffer) < size {
 		return make([]radix.Item, size)
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"math"
 	"time"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // A query includes every committed batch, so it waits for whatever is not indexed yet.
@@ -66,10 +68,7 @@ func (r *replica) throttleAppend(ctx context.Context, encodedBytes int) {
 	var timeout <-chan time.Time
 	for startTime := time.Now(); ; {
 		progress := r.store.progress.getChannel()
-		r.mu.Lock()
-		isThrottled := r.isThrottledLocked(time.Now())
-		r.mu.Unlock()
-		if !isThrottled {
+		if !panics.CallLocked(&r.mu, func() bool { return r.isThrottledLocked(time.Now()) }) {
 			return
 		}
 		if timeout == nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/shardstat/shardstat/internal/base/panics"
 )
 
 // planCleanupLocked returns a task that removes the files that the copy no longer needs, or nil.
@@ -29,9 +31,7 @@ func (r *replica) planCleanupLocked(isActive bool) *task {
 
 func (r *replica) removeFilesInBackground(ctx context.Context, closesLog bool) error {
 	if closesLog {
-		r.logLock.acquire()
-		r.closeLog()
-		r.logLock.release()
+		panics.RunLocked(r.logLock, r.closeLog)
 	}
 	return r.nameLock.runLocked(ctx, func() error {
 		// A file that an earlier process renamed must be durable before those that it replaces are removed.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -14,21 +15,19 @@ const readLifetime = 10 * time.Second
 
 // scheduleCompaction must follow every change to r that can create work.
 func (s *Store) scheduleCompaction(r *replica) {
-	s.mu.Lock()
-	if s.replicas[r.extent] == r {
-		s.pending[r.extent] = r
-		r.changeCount++
-	}
-	s.mu.Unlock()
+	panics.RunLocked(&s.mu, func() {
+		if s.replicas[r.extent] == r {
+			s.pending[r.extent] = r
+			r.changeCount++
+		}
+	})
 	s.wakeups.Notify()
 }
 
 // runCompactor starts the tasks of the pending replicas, newest extent first. It sets no timer while none is pending.
 func (s *Store) runCompactor(ctx context.Context) {
 	for ctx.Err() == nil {
-		s.mu.RLock()
-		replicas := sortReplicas(s.pending)
-		s.mu.RUnlock()
+		replicas := panics.CallLocked(s.mu.RLocker(), func() []*replica { return sortReplicas(s.pending) })
 		var dueTimes []time.Time
 		getFreeBytes := sync.OnceValue(s.getFreeBytes)
 		for _, r := range slices.Backward(replicas) {
@@ -55,9 +54,7 @@ func (s *Store) visitReplica(r *replica, getFreeBytes func() int64) (dueTime tim
 	s.mu.RLock()
 	changeCount := r.changeCount
 	s.mu.RUnlock()
-	r.mu.Lock()
-	dueTime = r.startTasksLocked(time.Now(), getFreeBytes)
-	r.mu.Unlock()
+	dueTime = panics.CallLocked(&r.mu, func() time.Time { return r.startTasksLocked(time.Now(), getFreeBytes) })
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if dueTime.IsZero() && changeCount == r.changeCount && s.pending[r.extent] == r {

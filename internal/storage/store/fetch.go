@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/transfer"
@@ -51,9 +52,9 @@ func (s *Store) SetMergeSource(extent snapshot.ExtentID, source MergeSource) {
 // ListMergedFiles reads no file.
 func (s *Store) ListMergedFiles(_ context.Context, extent snapshot.ExtentID) (*MergedFileList, error) {
 	// The flag is read before the parts, so that a merge that ends in between shows in at least one of them.
-	s.mu.RLock()
-	r, list := s.replicas[extent], &MergedFileList{IsPending: s.pending[extent] != nil}
-	s.mu.RUnlock()
+	var r *replica
+	list := new(MergedFileList)
+	panics.RunLocked(s.mu.RLocker(), func() { r, list.IsPending = s.replicas[extent], s.pending[extent] != nil })
 	if r == nil {
 		return nil, newMissingCopyError(extent)
 	}

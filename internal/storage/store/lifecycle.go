@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -29,14 +30,16 @@ func (s *Store) Seal(extent snapshot.ExtentID, batchCount snapshot.Sequence) err
 }
 
 func (r *replica) seal(batchCount snapshot.Sequence) error {
-	r.mu.Lock()
-	missingCount, wasSealed := r.countMissing(snapshot.Span{End: batchCount}), r.sealed
-	r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, r.end)), true, true
-	r.damaged = r.damaged || missingCount > 0
-	r.hasUnusedFiles = r.hasUnusedFiles || r.end > r.committedEnd
-	r.dropUncommittedLocked()
-	isDamaged := r.damaged
-	r.mu.Unlock()
+	var missingCount int
+	var wasSealed, isDamaged bool
+	panics.RunLocked(&r.mu, func() {
+		missingCount, wasSealed = r.countMissing(snapshot.Span{End: batchCount}), r.sealed
+		r.committedEnd, r.sealed, r.readOnly = max(r.committedEnd, min(batchCount, r.end)), true, true
+		r.damaged = r.damaged || missingCount > 0
+		r.hasUnusedFiles = r.hasUnusedFiles || r.end > r.committedEnd
+		r.dropUncommittedLocked()
+		isDamaged = r.damaged
+	})
 	if !wasSealed {
 		r.store.scheduleCompaction(r)
 	}

@@ -12,16 +12,17 @@ type lock struct{ permit *semaphore.Weighted }
 
 func newLock() lock { return lock{semaphore.NewWeighted(1)} }
 
-// acquire cannot fail, because its context never ends.
-func (l lock) acquire() { _ = l.permit.Acquire(context.Background(), 1) }
+// Lock cannot fail, because its context never ends.
+func (l lock) Lock() { _ = l.permit.Acquire(context.Background(), 1) }
 
-func (l lock) release() { l.permit.Release(1) }
+// Unlock implements sync.Locker.
+func (l lock) Unlock() { l.permit.Release(1) }
 
 func (l lock) runLocked(ctx context.Context, run func() error) error {
 	if err := l.permit.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer l.release()
+	defer l.Unlock()
 	return run()
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
@@ -128,9 +129,7 @@ func (p *part) reportDamage(cause error) {
 		return
 	}
 	p.isDamaged.Store(true)
-	p.replica.mu.Lock()
-	isCurrent := slices.Contains(p.replica.parts, p)
-	p.replica.mu.Unlock()
+	isCurrent := panics.CallLocked(&p.replica.mu, func() bool { return slices.Contains(p.replica.parts, p) })
 	if isCurrent {
 		_ = p.replica.markDamaged(cause) // The reader has its own error.
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardstat/shardstat/internal/base/memory"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/base/vfs"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
@@ -49,12 +50,12 @@ func (s *Store) recoverReplicas() error {
 // recoverFiles leaves it to Seal to notice a short log, because only the catalog knows whether its last batches were committed.
 func (r *replica) recoverFiles(files []fileID) error {
 	recovered, err := r.readContents(files)
-	r.mu.Lock()
-	r.contents, r.readOnly, r.isRecovered = recovered, true, true
-	r.hasUnusedFiles = len(files) > len(r.parts)
-	r.updateBacklogLocked()
-	missingCount := r.countMissing(snapshot.Span{End: r.committedEnd})
-	r.mu.Unlock()
+	missingCount := panics.CallLocked(&r.mu, func() int {
+		r.contents, r.readOnly, r.isRecovered = recovered, true, true
+		r.hasUnusedFiles = len(files) > len(r.parts)
+		r.updateBacklogLocked()
+		return r.countMissing(snapshot.Span{End: r.committedEnd})
+	})
 	switch {
 	case errors.Is(err, errUnsupportedVersion):
 		return err

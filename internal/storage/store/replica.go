@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 	"github.com/shardstat/shardstat/internal/storage/wal"
 )
@@ -130,9 +131,9 @@ func (r *replica) runExclusively(ctx context.Context, run func() error) error {
 
 // stopTasks cancels the tasks that isSelected accepts, and waits for them.
 func (r *replica) stopTasks(ctx context.Context, isSelected func(*task) bool) error {
-	r.mu.Lock()
-	selected := slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool { return !isSelected(t) })
-	r.mu.Unlock()
+	selected := panics.CallLocked(&r.mu, func() []*task {
+		return slices.DeleteFunc(slices.Clone(r.tasks), func(t *task) bool { return !isSelected(t) })
+	})
 	for _, t := range selected {
 		t.cancel()
 	}
@@ -148,19 +149,19 @@ func (r *replica) stopTasks(ctx context.Context, isSelected func(*task) bool) er
 
 // replaceContents makes replacement the whole of a sealed, undamaged copy. It must run exclusively.
 func (r *replica) replaceContents(replacement contents) {
-	r.logLock.acquire()
-	r.closeLog()
-	r.mu.Lock()
-	replaced := r.parts
-	r.contents = replacement
-	r.readOnly, r.sealed, r.damaged, r.hasUnusedFiles, r.retryTime = true, true, false, true, time.Time{}
-	r.updateBacklogLocked()
-	// A task that is canceled under the mutex no longer changes the contents.
-	for _, t := range r.tasks {
-		t.cancel()
-	}
-	r.mu.Unlock()
-	r.logLock.release()
+	var replaced []*part
+	panics.RunLocked(r.logLock, func() {
+		r.closeLog()
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		replaced, r.contents = r.parts, replacement
+		r.readOnly, r.sealed, r.damaged, r.hasUnusedFiles, r.retryTime = true, true, false, true, time.Time{}
+		r.updateBacklogLocked()
+		// A task that is canceled under the mutex no longer changes the contents.
+		for _, t := range r.tasks {
+			t.cancel()
+		}
+	})
 	_ = r.stopTasks(context.Background(), func(t *task) bool { return t.ctx.Err() != nil }) // The context never ends.
 	releaseParts(replaced)
 }

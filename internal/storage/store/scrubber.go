@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/storage/segment/segmentv1"
 )
 
@@ -103,9 +104,9 @@ func (r *replica) listUsedFiles() (files []fileID) {
 
 func (r *replica) scrubFile(ctx context.Context, id fileID, pace func(readBytes int) error) error {
 	if id.isLog() {
-		r.mu.Lock()
-		records := slices.DeleteFunc(slices.Clone(r.records), func(record logRecord) bool { return record.logStart != id.Start })
-		r.mu.Unlock()
+		records := panics.CallLocked(&r.mu, func() []logRecord {
+			return slices.DeleteFunc(slices.Clone(r.records), func(record logRecord) bool { return record.logStart != id.Start })
+		})
 		_, err := r.readRecords(records, func([]byte) error { return ctx.Err() })
 		return err
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"sync/atomic"
 
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/storage/pagecache"
 )
 
@@ -50,19 +51,19 @@ func (s *Store) GetStats() Stats {
 		FetchedBytes: s.counters.fetchedBytes.Load(), ThrottledSeconds: float64(s.counters.throttledNanoseconds.Load()) / 1e9,
 	}
 	for _, r := range s.listReplicas() {
-		r.mu.Lock()
-		stats.ExtentCount++
-		stats.SegmentCount += len(r.parts)
-		for _, p := range r.parts {
-			stats.SegmentBytes += int(p.file.GetSize())
-		}
-		if r.summary != nil {
-			stats.SummaryCount, stats.SummaryBytes = stats.SummaryCount+1, stats.SummaryBytes+r.summary.file.GetSize()
-		}
-		for _, legacy := range r.legacyFiles {
-			stats.UnconvertedBytes += legacy.byteCount
-		}
-		r.mu.Unlock()
+		panics.RunLocked(&r.mu, func() {
+			stats.ExtentCount++
+			stats.SegmentCount += len(r.parts)
+			for _, p := range r.parts {
+				stats.SegmentBytes += int(p.file.GetSize())
+			}
+			if r.summary != nil {
+				stats.SummaryCount, stats.SummaryBytes = stats.SummaryCount+1, stats.SummaryBytes+r.summary.file.GetSize()
+			}
+			for _, legacy := range r.legacyFiles {
+				stats.UnconvertedBytes += legacy.byteCount
+			}
+		})
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()

@@ -104,10 +104,10 @@ func (s *Store) Close() {
 	s.cancel()
 	s.goroutines.Wait()
 	s.mu.Lock()
-	replicas := sortReplicas(s.replicas)
+	replicas := s.replicas
 	s.replicas = nil
 	s.mu.Unlock()
-	for _, r := range replicas {
+	for _, r := range sortReplicas(replicas) {
 		_ = r.runExclusively(context.Background(), func() error { // Neither the context nor the function fails.
 			r.discardContents()
 			return nil

@@ -79,9 +79,9 @@ func (f *summaryFile) load(access *pagecache.Access) *summary.Summary {
 
 // discardIfDamaged has the summary built again. The copy itself is as good as before.
 func (f *summaryFile) discardIfDamaged(cause error) {
-	r := f.replica
+	r, isDamaged := f.replica, isDamage(cause)
 	r.mu.Lock()
-	isDiscarded := r.summary == f && isDamage(cause)
+	isDiscarded := r.summary == f && isDamaged
 	if isDiscarded {
 		r.summary = nil
 	}

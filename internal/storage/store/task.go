@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/cpu"
+	"github.com/shardstat/shardstat/internal/base/panics"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -102,12 +103,12 @@ func (r *replica) finishTask(t *task, err error) {
 		r.store.config.Logger.Warn("compaction failed", "extent", r.extent, "error", err)
 	}
 	t.cancel()
-	r.mu.Lock()
-	r.tasks = slices.DeleteFunc(r.tasks, func(other *task) bool { return other == t })
-	if t.err != nil {
-		r.retryTime = time.Now().Add(retryDelay)
-	}
-	r.mu.Unlock()
+	panics.RunLocked(&r.mu, func() {
+		r.tasks = slices.DeleteFunc(r.tasks, func(other *task) bool { return other == t })
+		if t.err != nil {
+			r.retryTime = time.Now().Add(retryDelay)
+		}
+	})
 	r.store.taskCounts[t.kind].Add(-1)
 	r.store.scheduleCompaction(r)
 	close(t.done)
@@ -125,16 +126,18 @@ func (s *Store) compute(ctx context.Context, job *cpu.Job, memoryBytes int64, wo
 
 // installPart puts built into the copy, in place of the parts that it covers. It takes over the reference to built.
 func (r *replica) installPart(t *task, built *part) error {
-	r.mu.Lock()
-	unused, err := []*part{built}, t.ctx.Err()
-	// A file that has its name may have replaced a legacy file, so it is installed in any case. Whoever canceled the task waits for that.
-	if err == nil || built.isDurable() {
-		unused, t.span.Start = r.putPart(built), built.End
-		r.dropUncommittedLocked()
-		r.updateBacklogLocked()
-	}
-	r.hasUnusedFiles = r.hasUnusedFiles || built.isDurable()
-	r.mu.Unlock()
+	unused := []*part{built}
+	var err error
+	panics.RunLocked(&r.mu, func() {
+		err = t.ctx.Err()
+		// A file that has its name may have replaced a legacy file, so it is installed in any case. Whoever canceled the task waits for that.
+		if err == nil || built.isDurable() {
+			unused, t.span.Start = r.putPart(built), built.End
+			r.dropUncommittedLocked()
+			r.updateBacklogLocked()
+		}
+		r.hasUnusedFiles = r.hasUnusedFiles || built.isDurable()
+	})
 	releaseParts(unused)
 	return err
 }
@@ -144,16 +147,18 @@ func (r *replica) dropSource(t *task, cause error, drop func()) error {
 	if !isDamage(cause) {
 		return cause
 	}
-	r.mu.Lock()
-	if err := t.ctx.Err(); err != nil {
-		r.mu.Unlock()
+	var wasDamaged bool
+	if err := panics.CallLocked(&r.mu, func() error {
+		if err := t.ctx.Err(); err != nil {
+			return err
+		}
+		drop()
+		// The flag is set in the same critical section, or a cleanup could take the source for unused.
+		wasDamaged, r.damaged, r.readOnly = r.damaged, true, true
+		r.updateBacklogLocked()
+		return nil
+	}); err != nil {
 		return err
 	}
-	drop()
-	// The flag is set in the same critical section, or a cleanup could take the source for unused.
-	wasDamaged := r.damaged
-	r.damaged, r.readOnly = true, true
-	r.updateBacklogLocked()
-	r.mu.Unlock()
 	return r.announceDamage(cause, wasDamaged)
 }

@@ -64,8 +64,8 @@ func (r *replica) persistFile(ctx context.Context, t *task, span snapshot.Span, 
 
 // installStagedFile puts a verified and synced file into the copy on behalf of t.
 func (r *replica) installStagedFile(t *task, stagedName string, span snapshot.Span) error {
-	r.nameLock.acquire()
-	defer r.nameLock.release()
+	r.nameLock.Lock()
+	defer r.nameLock.Unlock()
 	written, err := r.publishFile(stagedName, span)
 	if err != nil {
 		return err

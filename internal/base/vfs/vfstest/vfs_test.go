@@ -147,3 +147,33 @@ func TestLimitedReadersShareDescriptorsAndSurviveRemoval(t *testing.T) {
 	}
 	require.Zero(t, memory.CountOpenReaders())
 }
+
+// panickingFS panics in Open while isBroken is set.
+type panickingFS struct {
+	vfs.FS
+	isBroken bool
+}
+
+func (p *panickingFS) Open(name string) (vfs.Reader, error) {
+	if p.isBroken {
+		panic("the file system is broken")
+	}
+	return p.FS.Open(name)
+}
+
+func TestLimitedReaderIsUsableAfterAPanicInItsReopening(t *testing.T) {
+	base := &panickingFS{FS: NewMemory()}
+	limited, readers := vfs.LimitOpenFiles(base, 1), map[string]vfs.Reader{}
+	for _, name := range []string{"a", "b"} {
+		require.NoError(t, vfs.WriteFile(limited, name, []byte(name)))
+		var err error
+		readers[name], err = limited.Open(name)
+		require.NoError(t, err)
+	}
+	base.isBroken = true
+	require.Panics(t, func() { readOpenFile(t, readers["a"]) })
+	base.isBroken = false
+	for name, reader := range readers {
+		require.Equal(t, name, readOpenFile(t, reader))
+	}
+}
