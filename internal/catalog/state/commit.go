@@ -56,7 +56,9 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 	tx.recordCommit(e, group.Batches)
 	previousRecordCount := e.Totals.RecordCount
 	for index, batch := range group.Batches {
-		tx.recordFailedChecks(tx.tables[e.Table], batch.Identity.FailedChecks, catalog.BatchID{Extent: e.ID, Sequence: group.Start + snapshot.Sequence(index)})
+		id := catalog.BatchID{Extent: e.ID, Sequence: group.Start + snapshot.Sequence(index)}
+		tx.recordFailedChecks(tx.tables[e.Table], batch.Identity.FailedChecks, id)
+		tx.storeFingerprint(&batch.Identity, id)
 		e.Totals.RecordCount += batch.RecordCount
 		e.Totals.RawBytes += batch.RawBytes
 		switch batch.Identity.Kind {

@@ -68,6 +68,9 @@ func (c *identityCheck) classifyGroup() (results []catalog.IdentityCheckResult, 
 		case catalog.ByLoad:
 			results[index] = c.classifyByLoad(batch, id)
 		}
+		if retracted := c.findRetractedRequest(&batch.Identity); retracted != nil && results[index].Outcome == catalog.New {
+			results[index] = c.classifyDuplicate(*retracted, 0)
+		}
 		if results[index].Outcome == catalog.New {
 			c.attachBatchRejects(id, batch.Identity.Rejects)
 		}

@@ -25,9 +25,9 @@ func (f *fixture) checkRefusal(identity catalog.Identity, recordTime time.Time) 
 	return nil
 }
 
-func TestBatchRetractedAfterItsKeyExpiredStaysRefused(t *testing.T) {
+func TestLegacyBatchRetractedAfterItsKeyExpiredStaysRefused(t *testing.T) {
 	f, identity := newFixture(t, 2, nil), identityMakers["key"](1, 1)
-	f.writeIdentities(identity)
+	f.writeLegacyIdentity(identityMakers["key"](1, 0))
 	original, recordTime := f.checkIdentity(identity).Original, f.now
 	f.advanceUptime(catalog.KeyLifetime)
 	run[any](f, &Sweep{})

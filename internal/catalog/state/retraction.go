@@ -75,6 +75,7 @@ func (c *RetractBatch) apply(tx *transaction) (any, error) {
 		return nil, errcode.New(errcode.NotFound, "table %q has no batch %d.%d", c.Table, c.Batch.Extent, sequence)
 	}
 	result := tx.retractBatch(e, sequence)
+	tx.indexFingerprint(t, c.Batch)
 	if rejects := getRecord[catalog.BatchID](tx.store, newBatchRejectsKey(c.Batch)); rejects != nil && tx.extents[rejects.Extent] != nil {
 		result.RejectCount = tx.retractBatch(tx.extents[rejects.Extent], rejects.Sequence).RecordCount
 	}

@@ -53,8 +53,10 @@ func (*Sweep) apply(tx *transaction) (any, error) {
 func (tx *transaction) isGarbage(key, encoded []byte) bool {
 	firstNumber, now := getFirstNumber(key), tx.getLifetimeClock(tx.now)
 	switch keyPrefix(key[0]) {
-	case chunkPrefix, batchRejectsPrefix:
+	case chunkPrefix, batchRejectsPrefix, revealedPrefix, fingerprintPrefix:
 		return tx.extents[snapshot.ExtentID(firstNumber)] == nil
+	case retractedRequestPrefix:
+		return tx.extents[decodeRecord[catalog.BatchID](encoded).Extent] == nil
 	case loadExtentPrefix:
 		return tx.extents[snapshot.ExtentID(getLastNumber(key))] == nil
 	case identityPrefix:

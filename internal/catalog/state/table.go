@@ -41,6 +41,8 @@ type table struct {
 	MinColumnID schema.ColumnID `cbor:"51,keyasint,omitempty"`
 	// FailedChecks has at most one element per schema.ColumnCheck.
 	FailedChecks []failedCheck `cbor:"53,keyasint,omitempty"`
+	// HasRetractedRequests is set once the table has a key with retractedRequestPrefix. Until then, no commit looks for one.
+	HasRetractedRequests bool `cbor:"54,keyasint,omitempty"`
 
 	// entries has one element per extent, sorted by ID.
 	entries []entry

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,6 +54,20 @@ func TestResentQuarantinedBodyIsStoredOnce(t *testing.T) {
 		require.Equal(t, resent.Batch, c.writeBatch(testRequest{body: body}, identity).Batch)
 		require.Equal(t, first.Batch, c.writeBatch(testRequest{"on_error=quarantine", body}, identity).Batch)
 		require.Equal(t, 1, c.countStoredRecords(tableName))
+	})
+}
+
+func TestExpiredRejectsThatAreSentWithoutQuarantineAreNoDuplicate(t *testing.T) {
+	runPerIdentity(t, "longer retention", func(t *testing.T, c *cluster, identity Identity) {
+		body := fmt.Sprintf(`{"ts": %d}`, time.Now().Add(-2*time.Hour).Unix())
+		_, err := c.coordinator.SetRetention(t.Context(), tableName, time.Hour)
+		require.NoError(t, err)
+		require.Equal(t, 1, c.writeBatch(testRequest{"on_error=quarantine", body}, identity).RejectedCount)
+		_, err = c.coordinator.SetRetention(t.Context(), tableName, 3*time.Hour)
+		require.NoError(t, err)
+		_, err = c.worker.WriteBatch(t.Context(), c.newBatchRequest(testRequest{body: body}, identity))
+		require.Equal(t, errcode.Conflict, errcode.Get(err))
+		require.ErrorContains(t, err, "with a new Idempotency-Key")
 	})
 }
 

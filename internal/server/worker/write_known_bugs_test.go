@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -24,5 +25,23 @@ func TestRetractionOfALegacyBatchIncludesItsRejects(t *testing.T) {
 		_, err := c.coordinator.RetractBatch(t.Context(), tableName, c.writeLegacyBatch(request, identity, logformat.Release020Rules).Batch)
 		require.NoError(t, err)
 		knownbug.ExpectFailure(t, "has 1 records", c.checkRecordCount(rejectsTableName, 0))
+	})
+}
+
+func TestRejectsOfALegacyBodyWithAnotherConstantAreStored(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		const body = plainLine + "bad\n"
+		request, identity := testRequest{"on_error=quarantine&set=object_id=a", body}, Identity{ByContent: true}
+		rejectsTable := c.storeLegacyRejects(c.newWrite(request, identity), 1, nil)
+		c.writeLegacyBatch(request, identity, logformat.Release020Rules)
+		attempt := c.newWrite(testRequest{"on_error=quarantine&set=object_id=b", body}, identity)
+		parsed, err := attempt.parse(t.Context(), c.getTable().Schema, attempt.Options)
+		require.NoError(t, err)
+		remaining, err := attempt.omitLegacyRejects(t.Context(), c.getTable(), rejectsTable, parsed.Rejects)
+		require.NoError(t, err)
+		if len(remaining) == 0 {
+			err = errors.New("the reject was omitted")
+		}
+		knownbug.ExpectFailure(t, "the reject was omitted", err)
 	})
 }
