@@ -44,7 +44,8 @@ type extent struct {
 	ChangedAt   catalog.Revision `cbor:"10,keyasint,omitempty"`
 	// Time is the time of the last commit, or of the opening before that.
 	Time int64 `cbor:"11,keyasint"`
-	// HiddenBatches holds the batches of replacement loads and of early ranges. None is hidden and retracted in the same snapshot.
+	// HiddenBatches holds the batches of replacement loads, of early ranges and of rejects, until they are
+	// revealed and move to the store. None is hidden and retracted in the same snapshot.
 	HiddenBatches []hiddenBatch `cbor:"30,keyasint,omitempty"`
 	// Retractions is sorted by sequence, and its spans are disjoint.
 	Retractions []retraction `cbor:"12,keyasint,omitempty"`

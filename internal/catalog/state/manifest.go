@@ -36,7 +36,7 @@ func (t *table) publishExtent(e *extent) {
 	e.previous, e.previousAt = listed.published, listed.changedAt
 	listed.published, listed.changedAt = nil, e.ChangedAt
 	if e.Totals.BatchCount > 0 && e.ExpiredAt == 0 {
-		listed.published = e.buildVersion(e.Totals, e.ChangedAt)
+		listed.published = e.buildVersion(e.Totals, e.ChangedAt, e.HiddenBatches)
 	}
 	if e.ExpiredAt != 0 || !e.IsOpen {
 		e.previous = nil // Only an open extent changes often enough to repay the memory.
@@ -68,8 +68,8 @@ func (e *extent) listReplicas() []snapshot.WorkerID {
 	return replicas
 }
 
-// buildVersion returns e as of revision, given its totals at that revision.
-func (e *extent) buildVersion(committed totals, revision catalog.Revision) *snapshot.Extent {
+// buildVersion returns e as of revision, given its totals and at least its hidden batches at that revision.
+func (e *extent) buildVersion(committed totals, revision catalog.Revision, hidden []hiddenBatch) *snapshot.Extent {
 	version := &snapshot.Extent{
 		ID: e.ID, Shard: e.Shard, Replicas: e.listReplicas(),
 		BatchCount: committed.BatchCount, RecordCount: committed.RecordCount, RawBytes: committed.RawBytes,
@@ -82,7 +82,7 @@ func (e *extent) buildVersion(committed totals, revision catalog.Revision) *snap
 			version.RawBytes -= min(retracted.Size.RawBytes, version.RawBytes) // Prorated sizes can exceed the remainder.
 		}
 	}
-	e.excludeHiddenBatches(version, revision)
+	excludeHiddenBatches(version, revision, hidden)
 	return version
 }
 
@@ -94,7 +94,7 @@ func (e *extent) findVersion(store kv.Reader, revision catalog.Revision) *snapsh
 	if e.previous != nil && e.previousAt <= revision {
 		return e.previous
 	}
-	return e.buildVersion(e.findTotals(store, revision), revision)
+	return e.buildVersion(e.findTotals(store, revision), revision, e.listHiddenBatches(store, revision))
 }
 
 // listExtents returns the extents as of revision, without those that had expired by retainedAt >= revision.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
 	"github.com/shardstat/shardstat/internal/model/schema"
@@ -64,16 +65,31 @@ func (tx *transaction) revealBatches(e *extent, isSelected func(hiddenBatch) boo
 			e.HiddenBatches[index].RevealedAt, isChanged = tx.Revision, true
 		}
 	}
-	// A batch that was hidden in no snapshot needs no record.
 	e.HiddenBatches = slices.DeleteFunc(e.HiddenBatches, func(hidden hiddenBatch) bool {
-		return hidden.RevealedAt != 0 && tx.LastSnapshot < hidden.CommittedAt
+		// A batch that was hidden in no snapshot needs no record.
+		if hidden.RevealedAt == 0 || tx.LastSnapshot < hidden.CommittedAt {
+			return hidden.RevealedAt != 0
+		}
+		if tx.version >= version3 { // Only earlier snapshots need it, so it leaves memory.
+			tx.store.Put(newKey(revealedPrefix, uint64(e.ID), uint64(hidden.RevealedAt), uint64(hidden.Sequence)), wire.Marshal(hidden))
+		}
+		return tx.version >= version3
 	})
 	return isChanged
 }
 
-// excludeHiddenBatches removes from version, which is e as of revision, the batches that were hidden then.
-func (e *extent) excludeHiddenBatches(version *snapshot.Extent, revision catalog.Revision) {
-	for _, hidden := range e.HiddenBatches {
+// listHiddenBatches returns at least the batches of e that were hidden at revision.
+func (e *extent) listHiddenBatches(store kv.Reader, revision catalog.Revision) []hiddenBatch {
+	batches := slices.Clip(e.HiddenBatches)
+	for _, encoded := range store.Scan(newKey(revealedPrefix, uint64(e.ID), uint64(revision)+1), newKey(revealedPrefix, uint64(e.ID)+1)) {
+		batches = append(batches, *decodeRecord[hiddenBatch](encoded))
+	}
+	return batches
+}
+
+// excludeHiddenBatches removes from version, which is an extent as of revision, those of batches that were hidden then.
+func excludeHiddenBatches(version *snapshot.Extent, revision catalog.Revision, batches []hiddenBatch) {
+	for _, hidden := range batches {
 		if hidden.Sequence < version.BatchCount && (hidden.RevealedAt == 0 || revision < hidden.RevealedAt) {
 			if version.IncludingHidden == nil {
 				version.IncludingHidden = new(*version)
