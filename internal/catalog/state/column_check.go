@@ -30,6 +30,7 @@ func (c *BeginColumnCheck) apply(tx *transaction) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	tx.retractUnattachedRejects(t) // The scan includes hidden batches, and no operator could retract these.
 	id := schema.ColumnCheckID(tx.Revision)
 	checks := append(slices.Clip(t.Definition.Schema.ColumnChecks), schema.ColumnCheck{ID: id, Column: c.Column})
 	tx.setColumnChecks(t, t.Definition.Schema, checks[max(0, len(checks)-schema.MaxColumnCheckCount):])

@@ -94,6 +94,8 @@ func (c *identityCheck) classifyNextRange(record *loadRecord, batch *catalog.Bat
 		return newConflict("load %q has one of the absent_tags of load %q", similar, next.ID)
 	case !c.hasHiddenRejects(next):
 		return newMissingRejectsConflict(next)
+	case slices.ContainsFunc(record.HiddenRejects, c.isDropped):
+		return newConflict("the table of rejects was dropped with those of the unfinished load %q; undrop it, or retract that load and start it again", next.ID)
 	case next.StartOffset == next.EndOffset && batch.RecordCount > 0:
 		return newConflict("batch has %d records, but does not advance load %q", batch.RecordCount, next.ID)
 	case replaced != record.Load.Attributes.Replaces && record.Load.RecordCount > 0:

@@ -22,10 +22,16 @@ func (c *identityCheck) hasHiddenRejects(next *catalog.LoadRange) bool {
 	if next.Rejects == (catalog.BatchID{}) {
 		return true
 	}
-	e, rejectsID := c.extents[next.Rejects.Extent], catalog.GetRejectsLoadID(c.table, next.ID)
-	return e != nil && !c.tables[e.Table].IsDropped && slices.ContainsFunc(e.HiddenBatches, func(hidden hiddenBatch) bool {
+	rejectsID := catalog.GetRejectsLoadID(c.table, next.ID)
+	return !c.isDropped(next.Rejects) && slices.ContainsFunc(c.extents[next.Rejects.Extent].HiddenBatches, func(hidden hiddenBatch) bool {
 		return hidden.Sequence == next.Rejects.Sequence && hidden.Load == rejectsID && hidden.RevealedAt == 0
 	})
+}
+
+// isDropped reports whether no later snapshot would have a committed batch, because its table is dropped or its extent deleted.
+func (c *identityCheck) isDropped(id catalog.BatchID) bool {
+	e := c.extents[id.Extent]
+	return e == nil || c.tables[e.Table].IsDropped
 }
 
 func newMissingRejectsConflict(next *catalog.LoadRange) catalog.IdentityCheckResult {
@@ -59,14 +65,38 @@ func (c *identityCheck) attachBatchRejects(id, rejects catalog.BatchID) {
 	}
 }
 
-// hasDroppedRejects reports whether a batch of group that belongs to no load names rejects in a dropped table.
-// Its worker must repeat the attempt, as for a stale definition, and thereby stores them in a new table.
+// hasDroppedRejects reports whether a batch of group that belongs to no load names rejects that are retracted or in
+// a dropped table. Its worker must repeat the attempt, as for a stale definition, and thereby stores them again.
 func (m *Machine) hasDroppedRejects(group *catalog.Group) bool {
 	return slices.ContainsFunc(group.Batches, func(batch catalog.BatchSummary) bool {
 		if batch.Identity.Rejects == (catalog.BatchID{}) {
 			return false
 		}
 		e := m.extents[batch.Identity.Rejects.Extent]
-		return e == nil || m.tables[e.Table].IsDropped
+		return e == nil || m.tables[e.Table].IsDropped || e.findRetraction(batch.Identity.Rejects.Sequence) != nil
 	})
+}
+
+// retractUnattachedRejects retracts the hidden rejects in t that no committed batch names. Most are
+// those of failed attempts. An attempt that is still running finds its commit refused, and is repeated.
+func (tx *transaction) retractUnattachedRejects(t *table) {
+	for _, listed := range t.entries {
+		var unattached []sizedBatch
+		for _, hidden := range listed.extent.HiddenBatches {
+			if hidden.RevealedAt == 0 && tx.isUnattachedRejects(t, hidden.Load, catalog.BatchID{Extent: listed.id, Sequence: hidden.Sequence}) {
+				unattached = append(unattached, sizedBatch{sequence: hidden.Sequence, size: hidden.Size})
+			}
+		}
+		tx.retractBatches(listed.extent, slices.Values(unattached), new(catalog.Retraction))
+	}
+}
+
+func (tx *transaction) isUnattachedRejects(t *table, hiddenLoad string, id catalog.BatchID) bool {
+	table, load, isRejects := catalog.ParseRejectsLoadID(hiddenLoad)
+	if !isRejects || tx.store.Get(newLoadKey(t.getID(), hiddenLoad)) != nil { // A client's load may have an ID of the same form.
+		return false
+	}
+	record := getRecord[loadRecord](tx.store, newLoadKey(table, load))
+	return record == nil || !slices.Contains(record.HiddenRejects, id) &&
+		!slices.ContainsFunc(record.EarlyRanges, func(early earlyRange) bool { return early.Range.Rejects == id })
 }
