@@ -3,6 +3,5 @@
 - **Found by:** a model that was fixing generated columns.
 - **How it showed:** `sum(ratio)` on an earlier snapshot failed with a division by zero.
 - **Cause:** `ADD COLUMN` checks no retracted or purged record.
-- **Fix:** Not attempted.
+- **Fix:** None. The expression has no value for that record, so any answer, NULL included, would be wrong. Only a query that names the column fails, and none could when the snapshot was taken. The one alternative is to refuse the column, but retracting a bad record is how an operator makes it acceptable, and a pin would block it for good.
 - **Test:** `TestLaterGeneratedColumnDoesNotFailOnAnEarlierSnapshot` expects the failure.
-- **Cost:** None.

@@ -6,4 +6,4 @@
 - **Fix:** Each attempt stores its rejects as a hidden batch, as a load does. The commit of the records names that batch and reveals it.
 - **Test:** `TestOnlyTheRejectsOfTheCommittedAttemptAreVisible/fewer_rejects`.
 - **Failed attempt:** Storing only the rejects that earlier attempts lack could not take one back.
-- **Cost:** A failed attempt's rejects stay on disk until they expire. Their extent's catalog record lists them, and each batch of rejects that was hidden when a snapshot was taken.
+- **Cost:** A failed attempt's rejects stay on disk until they expire. Their extent's catalog record lists them.

@@ -5,5 +5,6 @@
 - **Cause:** Its identity expired like any other, and only the extent knew of the retraction.
 - **Fix:** The identity of a retracted batch lasts as long as its extent, and a deleted extent's retractions last for another 7 days.
 - **Test:** `TestRetractedBatchStaysRefused`.
-- **Cost:** None.
-- **Still open:** a batch that is retracted after its identity has expired (`TestBatchRetractedAfterItsKeyExpiredStaysRefused`). The identity cannot be computed from segments, which hold neither the key nor the body. Keeping all identities for 60 days would take about 300 GB per coordinator.
+- **Retraction after the identity has expired:** The catalog keeps a 64-bit fingerprint of each request with a key or `dedup=content`, by sequence, as long as its extent. A retraction indexes it, and commits to that table then look theirs up (`TestBatchRetractedAfterItsKeyExpiredStaysRefused`, `TestLateRetractionRefusesOnlyTheRequestOfItsBatch`).
+- **Cost:** 8.3 bytes per such batch: 43 GB per coordinator at 1,000 a second for 60 days, by calculation. Whole identities would take 300 GB. With 32 bits and 100 retracted batches, a valid one would be refused twice a day.
+- **Still open:** Earlier releases stored no fingerprint (`TestLegacyBatchRetractedAfterItsKeyExpiredStaysRefused`). Once such an identity has expired, nothing holds the key or the body, and refusing the records themselves would refuse the documented resend with a new key.
