@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,5 +43,28 @@ func TestNoSummaryIsBuiltOfSegmentsThatExceedALoweredBudget(t *testing.T) {
 		require.False(t, buildsSummary(1<<30, 0))
 		require.False(t, buildsSummary(1<<20, 1), "the decoded segment alone exceeds the budget")
 		require.True(t, buildsSummary(64<<20, 1))
+	})
+}
+
+func TestStartReservesTheLogsThatItScans(t *testing.T) {
+	runSeeds(t, 1, func(t *testing.T, _ *rand.Rand) {
+		f := openFixture(t, vfstest.NewMemory())
+		require.NoError(t, f.appendGroup(0, 5))
+		fs, budget := f.fs.KillProcess(), memory.NewBudget(64<<20)
+		// Only the first read is certain to belong to the start, and not to the scrubber.
+		var firstRead sync.Once
+		var logBytes, reservedBytes int64
+		fs.SetFaultHook(func(operation vfstest.Operation, name string) error {
+			if operation == vfstest.OperationRead && fs.CountOpenReaders() > 0 {
+				firstRead.Do(func() { logBytes, reservedBytes = int64(fs.GetFileSize(name)), budget.GetReservedBytes(memory.Ingest) })
+			}
+			return nil
+		})
+		opened, err := store.Open(store.Config{FS: fs, Directory: directory, Policy: storetest.SmallPolicy, Resources: store.Resources{Memory: budget}})
+		require.NoError(t, err)
+		defer opened.Close()
+		require.Positive(t, logBytes)
+		require.Equal(t, logBytes, reservedBytes)
+		require.Zero(t, budget.GetReservedBytes(memory.Ingest))
 	})
 }
