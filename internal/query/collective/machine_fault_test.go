@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // machineSize is the number of workers per machine. They register together, so their IDs are adjacent.
@@ -126,4 +127,16 @@ func TestSlowMachineAtAnyIndexIsReplacedWithoutRepeatingTheRound(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSlowMachineWithMostSubtreesIsReplaced(t *testing.T) {
+	runWithSlowCluster(t, 9, 1, time.Second, func(t *testing.T, c *slowCluster) {
+		c.moveSecondariesToOtherMachines()
+		// Two of the three rows wait for the machine, so neither is late compared with its siblings.
+		for _, operator := range c.operators[1:][:machineSize] {
+			operator.workTime = 10 * time.Hour
+		}
+		_, _, err := c.root.Reduce(t.Context(), c.parts, []byte{0}, false)
+		knownbug.ExpectFailure(t, "no copy of extents", err)
+	})
 }
