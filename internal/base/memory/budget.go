@@ -31,6 +31,8 @@ const (
 	// Replication covers the batches that other workers send for their second copy. In Ingest, two
 	// writers could each hold the memory that the other's batch is waiting for.
 	Replication
+	// Catalog covers a coordinator's tables, extents and workers. It has the bytes that a worker gives to Merge and Replication.
+	Catalog
 	// ClassCount is the number of classes.
 	ClassCount
 )
@@ -40,7 +42,7 @@ var classes = [ClassCount]struct {
 	percent int64
 }{
 	Query: {"queries", 25}, SQL: {"SQL parsing", 10}, Ingest: {"ingest", 20}, Index: {"indexing", 10}, Merge: {"merges", 15},
-	Replication: {"replication", 10},
+	Replication: {"replication", 10}, Catalog: {"catalog", 25},
 }
 
 func (c Class) String() string { return classes[c].name }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/clock/clocktest"
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/vfs/vfstest"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -42,6 +43,8 @@ type testCoordinator struct {
 	state    *kvtest.Memory
 	// clockSkew is the error of its wall clock, as a time.Duration.
 	clockSkew atomic.Int64
+	// memory is the budget of its next start.
+	memory *memory.Budget
 }
 
 // testWorker is a catalog.Storage whose extents are batch counts.
@@ -114,7 +117,7 @@ func (c *testCluster) close() {
 func (c *testCluster) startCoordinator(coordinator *testCoordinator) {
 	mux := new(rpc.Mux)
 	readWallClock := func() time.Time { return time.Now().Add(time.Duration(coordinator.clockSkew.Load())) }
-	service, err := Open(Config{ReadWallClock: readWallClock, RepairDelay: c.repairDelay, Consensus: consensus.Config{
+	service, err := Open(Config{ReadWallClock: readWallClock, RepairDelay: c.repairDelay, Memory: coordinator.memory, Consensus: consensus.Config{
 		Name: coordinator.name, Members: c.peers, Transport: c.network.Listen(coordinator.name, mux),
 		FS: coordinator.fs, Directory: "/data", State: coordinator.state, CheckpointEntries: 16, RetainedEntries: 16,
 	}})

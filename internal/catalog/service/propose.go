@@ -27,6 +27,9 @@ func submitProposal[Value any](ctx context.Context, s *Service, proposal state.P
 			return value, err
 		}
 	}
+	if err := s.checkMemory(ctx, proposal.Command); err != nil {
+		return value, err
+	}
 	if err := link.CheckClient(ctx); err != nil {
 		return value, err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardstat/shardstat/internal/base/memory"
 	"github.com/shardstat/shardstat/internal/base/wakeup"
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/catalog/consensus"
@@ -27,6 +28,8 @@ type Config struct {
 	Consensus consensus.Config
 	// RepairDelay is how long a worker is down before its copies are replaced. Zero selects defaultRepairDelays.
 	RepairDelay time.Duration
+	// Memory is the node's budget, or nil if it is unlimited.
+	Memory *memory.Budget
 	// ReadWallClock is time.Now if nil. Tests replace it to inject skew.
 	ReadWallClock func() time.Time
 }
@@ -40,11 +43,13 @@ type Service struct {
 	logger *slog.Logger
 	node   *consensus.Node
 	// machine may be used only inside node.View, except for GetRoster and GetTime.
-	machine  *state.Machine
-	liveness liveness
-	contact  workerContact
-	leases   leases
-	commits  commitQueue
+	machine *state.Machine
+	// reservation has the size of machine.
+	reservation *memory.Reservation
+	liveness    liveness
+	contact     workerContact
+	leases      leases
+	commits     commitQueue
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
 	largeReceiptSlot *semaphore.Weighted
 
@@ -68,11 +73,12 @@ func Open(config Config) (*Service, error) {
 		config:           config,
 		logger:           cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:          new(state.Machine),
+		reservation:      config.Memory.NewReservation(memory.Catalog, "the catalog"),
 		leases:           leases{counts: map[snapshot.ID]int{}, exports: map[catalog.RequestID]exportLease{}},
 		commits:          commitQueue{wakeups: wakeup.NewSignal()},
 		largeReceiptSlot: semaphore.NewWeighted(1),
 	}
-	config.Consensus.StateMachine = s.machine
+	config.Consensus.StateMachine = &reservingMachine{Machine: s.machine, reservation: s.reservation}
 	var err error
 	if s.node, err = consensus.Open(config.Consensus); err != nil {
 		return nil, err
