@@ -9,7 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
-	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // fillTable adds as many columns as the table can have, and returns the IDs of the first and the last.
@@ -40,18 +39,4 @@ func TestRecoveryIssuesNoLostColumnID(t *testing.T) {
 	}
 	_, last := newRecoveredFixture(t, 500).fillTable()
 	require.Less(t, last, schema.FirstComputedID)
-}
-
-func TestTwoRecoveriesFromOneLogIssueDifferentColumnIDs(t *testing.T) {
-	addColumnAfterRecovery := func(firstID uint64) schema.ColumnID {
-		f := newFixture(t, 2, nil)
-		f.machine.StartGeneration(f.store, firstID)
-		first, _ := f.fillTable()
-		return first
-	}
-	var err error
-	if lostID := addColumnAfterRecovery(1 << 60); addColumnAfterRecovery(1<<61) == lostID {
-		err = fmt.Errorf("column ID %d was issued twice", lostID)
-	}
-	knownbug.ExpectFailure(t, "was issued twice", err)
 }

@@ -13,11 +13,8 @@ import (
 	"github.com/shardstat/shardstat/internal/storage/segment"
 )
 
-// WithDerived returns s with those of a query's derived columns that it reads.
-func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
-	if len(derived) == 0 {
-		return s
-	}
+// listOperands returns the columns that s reads apart from its filter and its derived columns. Some may be zero.
+func (s *Scope) listOperands() []plan.Column {
 	columns := []plan.Column{s.Column, s.Weight}
 	for _, key := range slices.Concat(s.GroupBy, s.RankedKeys) {
 		columns = append(columns, key.Column)
@@ -31,6 +28,38 @@ func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
 			columns = append(columns, key.Column)
 		}
 	}
+	return columns
+}
+
+// listAllColumns returns listOperands, and the columns that the filter and the derived columns read.
+func (s *Scope) listAllColumns() []plan.Column {
+	columns := appendTestedColumns(s.listOperands(), s.Filter)
+	for index := range s.Derived {
+		columns = appendTestedColumns(append(columns, s.Derived[index].Inputs...), s.Derived[index].Filter)
+	}
+	return columns
+}
+
+// appendTestedColumns accepts a nil predicate.
+func appendTestedColumns(columns []plan.Column, predicate *plan.Predicate) []plan.Column {
+	if predicate == nil {
+		return columns
+	}
+	if !slices.Contains(columns, predicate.Column) {
+		columns = append(columns, predicate.Column)
+	}
+	for index := range predicate.Children {
+		columns = appendTestedColumns(columns, &predicate.Children[index])
+	}
+	return columns
+}
+
+// WithDerived returns s with those of a query's derived columns that it reads.
+func (s Scope) WithDerived(derived []plan.DerivedColumn) Scope {
+	if len(derived) == 0 {
+		return s
+	}
+	columns := s.listOperands()
 	s.Derived = slices.DeleteFunc(slices.Clone(derived), func(candidate plan.DerivedColumn) bool {
 		return !slices.Contains(columns, candidate.Column) && (s.Filter == nil || !s.Filter.ReadsColumn(candidate.Column.ID))
 	})
@@ -60,6 +89,13 @@ func (s *sharedInput) release() {
 	}
 }
 
+// getInput returns the input of scope, which may read other columns than the scope that has opened s.
+func (s *sharedInput) getInput(ctx context.Context, scope *Scope) (input scan.Input, err error) {
+	input = s.Input
+	input.Slices, err = scan.HideLostColumns(ctx, input.Slices, scope.listAllColumns())
+	return input, err
+}
+
 // openInput returns the segments of ranges with the scope's derived columns. They are readable until the caller releases the result.
 func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapshot.BatchRange) (*sharedInput, error) {
 	lease, err := e.Store.Acquire(ctx, ranges)
@@ -72,7 +108,11 @@ func (e *Executor) openInput(ctx context.Context, scope *Scope, ranges []snapsho
 			lease.Release()
 		}
 	}()
-	input := scan.Input{Slices: lease.Slices, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism, Spiller: e.Spiller}
+	visible, err := scan.HideLostColumns(ctx, lease.Slices, scope.listAllColumns())
+	if err != nil {
+		return nil, err
+	}
+	input := scan.Input{Slices: visible, Filter: scope.Filter, Hasher: e.Hasher, Parallelism: e.Parallelism, Spiller: e.Spiller}
 	if shared.Input, shared.releaseColumns, err = scan.Derive(ctx, input, scope.Derived); err != nil {
 		return nil, err
 	}

@@ -40,7 +40,10 @@ func (e *Executor) aggregateSegments(
 		return nil, 0, err
 	}
 	defer shared.release()
-	input := shared.Input
+	input, err := shared.getInput(ctx, scope)
+	if err != nil {
+		return nil, 0, err
+	}
 	input.Streaming, input.MayRefuseEarly = streaming, scope.MayRefuseEarly
 	table, err := scan.Aggregate(ctx, input, scope.GroupBy, scope.Aggregates)
 	return table, shared.lease.CountRecords(), err
@@ -160,7 +163,10 @@ func loadScan[S interface{ Close() }](ctx context.Context, s scanner, session *c
 				releaseResources()
 			}
 		}()
-		input := shared.Input
+		input, err := shared.getInput(ctx, &scope)
+		if err != nil {
+			return cached, nil, err
+		}
 		input.CacheMemory = cacheMemory
 		source, err := start(input, &scope)
 		if err != nil {

@@ -31,7 +31,7 @@ func (s *Segment) readBatchIndexes(pageIndex int) bitpack.Array {
 		if err := huffpack.Decode(data, indexes); err != nil {
 			return nil, 0, err
 		}
-		timeColumn, batchCount := s.GetColumn(s.header.timeColumn), uint32(s.CountBatches())
+		timeColumn, batchCount := s.getStoredColumn(s.header.timeColumn), uint32(s.CountBatches())
 		slots, shift := s.openArray(newTag(0, usualBatchesSection), 1<<batchSlotBits), getBatchSlotShift(timeColumn.header)
 		usualBatches := slots.AppendAll(nil)
 		for row, code := range timeColumn.Codes.AppendPage(nil, pageIndex) {

@@ -35,13 +35,13 @@ type Runs struct {
 }
 
 // GetTimeColumn returns the ID of the column whose order the rows follow last, or 0.
-func (s *Segment) GetTimeColumn() schema.ColumnID { return s.header.timeColumn }
+func (s *Segment) GetTimeColumn() schema.ColumnID { return s.getVisibleID(s.header.timeColumn) }
 
 // GetKeyColumn returns the ID of the column that the segment expects to be ranked, or 0. It need not be in runs.
-func (s *Segment) GetKeyColumn() schema.ColumnID { return s.header.keyColumn }
+func (s *Segment) GetKeyColumn() schema.ColumnID { return s.getVisibleID(s.header.keyColumn) }
 
 // GetClusterColumn returns the ID of the column whose equal values are stored together, or 0.
-func (s *Segment) GetClusterColumn() schema.ColumnID { return s.header.clusterColumn }
+func (s *Segment) GetClusterColumn() schema.ColumnID { return s.getVisibleID(s.header.clusterColumn) }
 
 // OpenRuns returns nil if no row is in key order. It reads no page.
 func (s *Segment) OpenRuns() *Runs {
@@ -49,7 +49,7 @@ func (s *Segment) OpenRuns() *Runs {
 		return nil
 	}
 	r := &Runs{
-		Key: s.GetColumn(s.header.keyColumn), Cluster: s.GetColumn(s.header.clusterColumn),
+		Key: s.getStoredColumn(s.header.keyColumn), Cluster: s.getStoredColumn(s.header.clusterColumn),
 		RowCount: int(s.header.runRowCount), MinKeyCount: int(s.header.minRunKeyCount),
 	}
 	r.runsBelow = s.openArray(newTag(0, runsBelowSection), r.Key.DistinctCount+1)

@@ -11,6 +11,7 @@ package segment
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -28,7 +29,7 @@ type Segment struct {
 	access *pagecache.Access
 	// columns holds the columns that this view has opened, in the order of metadata.columnHeaders.
 	columns []atomic.Pointer[Column]
-	// computedColumns holds the columns that a query has added to this view.
+	// computedColumns holds the columns that a query has added to this view, or has replaced in it.
 	computedColumns map[schema.ColumnID]*Column
 }
 
@@ -73,10 +74,25 @@ func (s *Segment) CountRows() int { return int(s.batchStarts[s.CountBatches()]) 
 // GetColumn returns the column with the given ID, and reads no page. A column that
 // the segment does not store is NULL in every row.
 func (s *Segment) GetColumn(id schema.ColumnID) *Column {
-	if id >= schema.FirstComputedID {
+	if id >= schema.FirstComputedID || s.computedColumns[id] != nil {
 		return s.getComputedColumn(id)
 	}
 	return s.getStoredColumn(id)
+}
+
+// WithoutColumn returns a view of s in which the stored column id is absent.
+func (s *Segment) WithoutColumn(id schema.ColumnID) *Segment {
+	// A column finds its sections, and those that others have for it, by its ID. No stored column has this one.
+	const unusedID = math.MaxUint16
+	return s.WithColumn(id, s.getStoredColumn(unusedID))
+}
+
+// getVisibleID returns id, or 0 if WithoutColumn has removed that column.
+func (s *Segment) getVisibleID(id schema.ColumnID) schema.ColumnID {
+	if s.computedColumns[id] != nil {
+		return 0
+	}
+	return id
 }
 
 func (s *Segment) getStoredColumn(id schema.ColumnID) *Column {
