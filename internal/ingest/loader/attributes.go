@@ -21,15 +21,16 @@ func isFollowTag(tag string) bool { return strings.HasPrefix(tag, followTagPrefi
 
 func hasFollowTag(tags []string) bool { return slices.ContainsFunc(tags, isFollowTag) }
 
-// getAttributes returns the attributes for the next commit. Only a follower removes a follow tag, so one is kept.
+// getAttributes returns the attributes for the next commit. Only its own follower removes a follow tag, so all are kept.
 func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAttributes {
 	tags := slices.Concat(f.anchors.tags, []string{f.anchors.contentTag}, f.sample.listTags(), f.head.banner.firstRowTags, f.listInodeTags())
-	storedTags := slices.Concat(f.stored.Tags, f.replacedTags)
-	if addsFollowTag && f.followTag != "" {
-		tags = append(tags, f.followTag)
-	} else if index := slices.IndexFunc(storedTags, isFollowTag); index >= 0 {
-		tags = append(tags, storedTags[index])
+	followTags := slices.Concat(f.stored.Tags, f.replacedTags)
+	if addsFollowTag {
+		followTags = append(followTags, f.followTag)
 	}
+	followTags = slices.DeleteFunc(followTags, func(tag string) bool { return !isFollowTag(tag) })
+	slices.Sort(followTags)
+	tags = append(tags, slices.Compact(followTags)...)
 	if nameTag := loadtag.FormatNameTag(f.stored.Name); slices.Contains(f.stored.Tags, nameTag) {
 		tags = append(tags, nameTag) // A follower of that path may not have been restarted yet.
 	}
@@ -51,10 +52,12 @@ func (f *fileLoad) getFinalState() string {
 // completeLoad follows a pass that reached the end of the file. The last chunk
 // has usually made its commit unnecessary, but there may have been no new chunk.
 func (f *fileLoad) completeLoad(ctx context.Context) error {
-	lacksTag := f.isLive && slices.ContainsFunc(append(f.listInodeTags(), f.followTag), func(tag string) bool { return !slices.Contains(f.stored.Tags, tag) })
+	// Another follower would overwrite a tag that is added without advancing the load. This one keeps its mark or its previous load instead.
+	addsFollowTag := f.isLive && (slices.Contains(f.stored.Tags, f.followTag) || !hasFollowTag(f.stored.Tags))
+	lacksTag := addsFollowTag && slices.ContainsFunc(append(f.listInodeTags(), f.followTag), func(tag string) bool { return !slices.Contains(f.stored.Tags, tag) })
 	lacksSample := f.stored.Sample == "" && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
 	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
-		return f.setAttributes(ctx, f.getAttributes(state, f.isLive))
+		return f.setAttributes(ctx, f.getAttributes(state, addsFollowTag))
 	}
 	return nil
 }

@@ -35,7 +35,9 @@ type follower struct {
 	files []*followedFile
 	// history holds the distinctive hashes of rotated files that precede the follower's work.
 	history map[string]bool
-	watcher *watcher
+	// unparsableHistoryTimes holds the modification times, in Unix seconds, of such files that have another format.
+	unparsableHistoryTimes map[int64]bool
+	watcher                *watcher
 	// tag marks the loads of path whose end no follower has seen, and openLoads holds them by ID. It is nil until they have been read.
 	tag       string
 	openLoads map[string]*openLoad
@@ -67,12 +69,13 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		l.notify("%s: waiting for the file to be created", path)
 	}
-	absolutePath, err := filepath.Abs(path)
+	pathHash, err := l.hashPath(path)
 	if err != nil {
 		return err
 	}
-	pathHash := l.hashWithSource([]byte(absolutePath))
-	follower := &follower{Loader: l, path: path, tag: followTagPrefix + pathHash, previousTag: previousTagPrefix + pathHash}
+	follower := &follower{
+		Loader: l, path: path, tag: followTagPrefix + pathHash, previousTag: previousTagPrefix + pathHash, unparsableHistoryTimes: map[int64]bool{},
+	}
 	err = follower.pollUntilError(ctx)
 	if ctx.Err() != nil && !follower.isRecorded {
 		// The cause is not wrapped, because a canceled context means a clean stop.
@@ -80,6 +83,11 @@ func (l *Loader) Follow(ctx context.Context, path string) error {
 			"before the next, ingest the rotated files without --follow", path, err.Error())
 	}
 	return err
+}
+
+func (l *Loader) hashPath(path string) (string, error) {
+	absolutePath, err := filepath.Abs(path)
+	return l.hashWithSource([]byte(absolutePath)), err
 }
 
 func (f *follower) pollUntilError(ctx context.Context) error {

@@ -135,19 +135,18 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 			f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: file.sample}, "%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 			file.lastNotice = err.Error()
 		}
+	case !file.isUndecodable && isBadInput(err) && f.isUnparsableHistory(file):
+		f.unparsableHistoryTimes[file.loadedTime.Unix()] = true
+		file.notifyOnce("not loaded, because it was rotated before this follower's first start", err)
 	case logformat.IsProvisionalError(err) && !file.loadedView.isFinal:
-		if err.Error() != file.lastNotice {
-			f.notify("%s: waiting for more records: %s", file.file.name, err)
-			file.lastNotice = err.Error()
-		}
+		file.notifyOnce("waiting for more records", err)
 	case errors.Is(err, errUnverifiable) && file.loadedView.isFinal && !file.isKnownCopy:
 		f.addGap(gap{fingerprint: file.fingerprint, path: file.file.name, sample: f.sampleRecords(file.head.validRecords)},
 			"%s is skipped until it is loaded without --follow: %s", file.file.name, err)
 	case file.isUndecodable, errors.Is(err, errUnverifiable):
 		// The file is a copy or an archive that may still be in progress. It is tried again when it changes.
-		if notice := err.Error(); (file.loadedView.isFinal || file.isUndecodable) && notice != file.lastNotice {
-			f.notify("%s: skipped until it changes: %s", file.file.name, notice)
-			file.lastNotice = notice
+		if file.loadedView.isFinal || file.isUndecodable {
+			file.notifyOnce("skipped until it changes", err)
 		}
 		if file.isUndecodable {
 			f.maybeAddCorruptFile(file)
@@ -157,6 +156,14 @@ func (f *follower) handleLoadError(file *followedFile, err error) error {
 		return err
 	}
 	return nil
+}
+
+// notifyOnce reports err and its consequence, unless err was the file's last notice.
+func (f *followedFile) notifyOnce(consequence string, err error) {
+	if err.Error() != f.lastNotice {
+		f.notify("%s: %s: %s", f.file.name, consequence, err)
+		f.lastNotice = err.Error()
+	}
 }
 
 // mayHaveUnlistedGap reports whether an undecodable file is not yet known to be finished.

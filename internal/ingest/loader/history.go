@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/base/errcode"
 )
 
 // listRotatedFiles returns the paths that extend path by a number or a date, as
@@ -129,6 +130,17 @@ func (f *follower) reportHistory() {
 	}
 }
 
+// isBadInput reports whether the content of a file has caused err.
+func isBadInput(err error) bool {
+	code := errcode.Get(err)
+	return (code == errcode.InvalidInput || code == errcode.TooLarge) && !errors.Is(err, errTableUnavailable)
+}
+
+// isUnparsableHistory reports whether file precedes the follower's work and has no description. Its archive has the same modification time.
+func (f *follower) isUnparsableHistory(file *followedFile) bool {
+	return !file.wasLive && file.description == nil && (file.isUnreadableHistory || f.unparsableHistoryTimes[file.loadedTime.Unix()])
+}
+
 // describeRotatedFiles describes each file that was never live, as soon as it has a record.
 func (f *follower) describeRotatedFiles(ctx context.Context) error {
 	for _, file := range f.files {
@@ -138,7 +150,7 @@ func (f *follower) describeRotatedFiles(ctx context.Context) error {
 		description, err := f.describeRotatedFile(ctx, file)
 		if _, isUndecodable := errors.AsType[*decodeError](err); err == nil {
 			file.description = description
-		} else if !isUndecodable && !errors.Is(err, errNoRecords) {
+		} else if !isUndecodable && !errors.Is(err, errNoRecords) && !isBadInput(err) {
 			return fmt.Errorf("%s: %w", file.file.name, err)
 		}
 	}

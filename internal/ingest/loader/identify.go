@@ -65,7 +65,9 @@ func (f *fileLoad) chooseLoad(ctx context.Context, sampleFile func() error, matc
 	if err != nil {
 		return match{}, err
 	}
-	found, err := matchFile(slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return !f.canContinue(load) }))
+	found, err := matchFile(slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool {
+		return !f.canContinue(load) || f.isLoadOfOtherLog(load, loads)
+	}))
 	f.isKnownCopy = len(f.head.banner.firstRowTags) == 0 || slices.ContainsFunc(loads, f.head.banner.agreesWithLoad)
 	// A file that is shorter than a load is an older copy, unless the user says that it is a correction. Rotation makes such copies.
 	isOverruled := (errors.Is(err, errUnverifiable) && f.config.OnDifference != Refuse && !f.isFollowed) ||

@@ -158,7 +158,7 @@ func (f *follower) findGapsAfterMark(ctx context.Context, requiresMarkedFile boo
 		}
 		description, err := f.describeNearbyFile(ctx, nearby)
 		if err == nil {
-			err = f.maybeAddUnclaimedFile(ctx, nearby, description)
+			err = f.maybeAddUnclaimedFile(ctx, nearby, description, true)
 		}
 		if err != nil {
 			return err

@@ -153,9 +153,9 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 	for _, load := range loads {
 		attributes := load.LoadAttributes
 		attributes.Tags = slices.DeleteFunc(slices.Clone(load.Tags), func(tag string) bool {
-			return tag == f.previousTag || (load.ID == id && isFollowTag(tag))
+			return tag == f.previousTag || (load.ID == id && tag == f.tag)
 		})
-		if !hasFollowTag(attributes.Tags) && slices.ContainsFunc(f.listFilesOfLoad(load), (*followedFile).isDisplaced) {
+		if !slices.Contains(attributes.Tags, f.tag) && slices.ContainsFunc(f.listFilesOfLoad(load), (*followedFile).isDisplaced) {
 			attributes.Tags = append(attributes.Tags, f.previousTag)
 		}
 		if slices.Equal(attributes.Tags, load.Tags) {
@@ -173,7 +173,7 @@ func (f *follower) closeLoad(ctx context.Context, id string, isMissing bool) err
 		}
 	}
 	for _, file := range f.listFilesOfLoad(f.openLoads[id].stored) {
-		file.stored.Tags = slices.DeleteFunc(slices.Clone(file.stored.Tags), isFollowTag)
+		file.stored.Tags = slices.DeleteFunc(slices.Clone(file.stored.Tags), func(tag string) bool { return tag == f.tag })
 	}
 	f.closedLoadID, f.closedTableID = id, f.openLoads[id].tableID
 	delete(f.openLoads, id)

@@ -87,6 +87,11 @@ func (f *follower) locateFile(ctx context.Context, load client.Load, nearbyFiles
 		if description == nil || !description.matchesLoad(load) {
 			continue
 		}
+		if isAmbiguous, err := f.mayBeOtherLog(ctx, nearby, description, load); err != nil {
+			return nil, err
+		} else if isAmbiguous {
+			continue
+		}
 		delete(f.history, description.distinctiveHash)
 		if _, err := f.findFile(ctx, nearby.path); !errors.Is(err, fs.ErrNotExist) {
 			return &locatedFile{nearbyFile: nearby, description: description}, err
@@ -113,7 +118,7 @@ func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candida
 		return err
 	}
 	if !isOwn || hasUnreadableExtension(candidate.name) {
-		return f.maybeAddUnclaimedFile(ctx, candidate, description)
+		return f.maybeAddUnclaimedFile(ctx, candidate, description, isOwn)
 	}
 	if _, err := f.findFile(ctx, candidate.path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -122,11 +127,13 @@ func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candida
 }
 
 // maybeAddUnclaimedFile makes a gap of a file that may have been rotated from the followed one, unless it has a load or is no such log.
-func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile) error {
+// If isOwnName is set, that load must have all of it, because another log may begin alike.
+func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile, isOwnName bool) error {
 	unclaimed := f.newGapWithoutFingerprint(nearby.path, getInode(nearby.info), nearby.info.ModTime().Unix())
 	if description != nil {
 		loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint)
-		if err != nil || slices.ContainsFunc(loads, description.matchesLoad) {
+		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !description.matchesLoad(load) })
+		if err != nil || (len(loads) > 0 && (!isOwnName || f.isStoredOrFollowed(ctx, nearby.path, loads))) {
 			return err
 		}
 		unclaimed.fingerprint, unclaimed.sample = description.fingerprint, description.sample

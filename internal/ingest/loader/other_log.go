@@ -1,0 +1,81 @@
+package loader
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/shardstat/shardstat/client"
+)
+
+// hasOtherFollowTag reports whether the follower of another path has the load open.
+func hasOtherFollowTag(load client.Load, ownTag string) bool {
+	return slices.ContainsFunc(load.Tags, func(tag string) bool { return isFollowTag(tag) && tag != ownTag })
+}
+
+// isLoadOfOtherLog tells the open load of another followed log that begins alike, as with a health
+// check, from this log's under an earlier path. The latter may have other --set values too, so those do not suffice.
+func (f *fileLoad) isLoadOfOtherLog(load client.Load, loads []client.Load) bool {
+	if f.followTag == "" || !hasFollowTag(load.Tags) || slices.Contains(load.Tags, f.followTag) {
+		return false
+	}
+	isOwnLoad := func(other client.Load) bool {
+		return other.Offset > 0 && slices.Contains(other.Tags, f.followTag) && f.sharesFirstRow(other)
+	}
+	return load.Records == 0 || (f.hasOtherConstants(load) && (load.Records == 1 || slices.ContainsFunc(loads, isOwnLoad)))
+}
+
+// mayBeOtherLog reports whether another log is known to begin like load, and nearby is not named after the followed file.
+func (f *follower) mayBeOtherLog(ctx context.Context, nearby nearbyFile, description *rotatedFile, load client.Load) (bool, error) {
+	if _, _, isFound := cutOwnPart(nearby.name, getStem(filepath.Base(f.path))); isFound || f.findOpenFile(nearby.info) != nil {
+		return false, nil
+	}
+	loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint)
+	return slices.ContainsFunc(loads, func(other client.Load) bool {
+		return description.matchesLoad(other) && (hasOtherFollowTag(other, f.tag) || (other.ID != load.ID && other.Offset > 0))
+	}), err
+}
+
+// isStoredOrFollowed reports whether one of loads has all of the file at path, or is open for a follower of that path.
+func (f *follower) isStoredOrFollowed(ctx context.Context, path string, loads []client.Load) bool {
+	pathHash, err := f.hashPath(path)
+	if err == nil && slices.ContainsFunc(loads, func(load client.Load) bool { return slices.Contains(load.Tags, followTagPrefix+pathHash) }) {
+		return true
+	}
+	file, err := openInput(ctx, path)
+	if err != nil {
+		return false
+	}
+	defer file.close()
+	view, _, err := file.getView()
+	if err == nil {
+		view.start, err = file.findContentStart(view)
+	}
+	if err != nil {
+		return false
+	}
+	content, err := file.openText(view, 0)
+	if err != nil {
+		return false
+	}
+	defer content.Close()
+	counter := &countingReader{reader: content}
+	loads = slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool { return load.Offset == 0 })
+	found, err := matchLoads(counter, loads, func([]byte) int { return 0 })
+	if err == nil {
+		_, _, err = readAvailable(counter, make([]byte, 1))
+	}
+	return err == nil && counter.byteCount <= found.load.Offset
+}
+
+type countingReader struct {
+	reader    io.Reader
+	byteCount uint64
+}
+
+func (r *countingReader) Read(buffer []byte) (int, error) {
+	length, err := r.reader.Read(buffer)
+	r.byteCount += uint64(length)
+	return length, err
+}

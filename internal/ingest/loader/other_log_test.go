@@ -1,0 +1,104 @@
+package loader
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+)
+
+func startSiteFollower(t *testing.T, cluster *fakeCluster, path, customer string) (stop func()) {
+	options := logformat.Options{ConstantByColumn: map[string]string{"customer": customer}}
+	return startFollowerWithConfig(t, Config{Cluster: cluster, Options: options}, path)
+}
+
+func TestLogThatBeginsLikeAnotherFollowedLogIsStoredOrAGap(t *testing.T) {
+	for _, test := range []struct {
+		otherCustomer string
+		commonCount   int
+		isOtherFirst  bool
+	}{{"beta", 1, false}, {"beta", 1, true}, {"beta", 3, false}, {"beta", 3, true}, {"alpha", 1, false}, {"alpha", 1, true}} {
+		runWithSchemes(t, []string{"access.log.%d", "old/access.log.%d", "../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
+			cluster, otherPath := newFakeCluster(), filepath.Join(filepath.Dir(path), "shop.log")
+			appendFile(t, path, formatLog(0, test.commonCount))
+			appendFile(t, otherPath, formatLog(0, test.commonCount))
+			if test.isOtherFirst {
+				defer startSiteFollower(t, cluster, otherPath, test.otherCustomer)()
+			}
+			stop := startSiteFollower(t, cluster, path, "alpha")
+			if !test.isOtherFirst {
+				defer startSiteFollower(t, cluster, otherPath, test.otherCustomer)()
+			}
+			appendFile(t, otherPath, formatLog(1000, 1100))
+			waitForPolls(3)
+			stop()
+			appendFile(t, path, formatLog(100, 200))
+			rotatedPath := rotateLog()
+			appendFile(t, path, formatLog(200, 300))
+			appendFile(t, otherPath, formatLog(1100, 1200))
+			defer startSiteFollower(t, cluster, path, "alpha")()
+			waitForPolls(100)
+
+			sizes := cluster.listNumbers("requests")
+			require.Equal(t, listRange(1000, 1200), sizes[slices.Index(sizes, 1000):])
+			if len(cluster.listOpenStates()) == 0 || (test.commonCount == 1 && test.otherCustomer == "beta" && !strings.Contains(rotatedPath, "distant")) {
+				require.Equal(t, listRange(100, 300), slices.DeleteFunc(sizes, func(size int) bool { return size < 100 || size >= 1000 }), test)
+			}
+		})
+	}
+}
+
+func TestLogThatIsFollowedUnderAnotherPathAndConstantsIsStoredOnce(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 10))
+		startSiteFollower(t, cluster, path, "alpha")()
+		movedPath := filepath.Join(t.TempDir(), "access.log")
+		moveFile(t, path, movedPath)
+		for start := 10; start < 40; start += 10 {
+			stop := startSiteFollower(t, cluster, movedPath, "beta")
+			waitForPolls(100)
+			stop()
+			appendFile(t, movedPath, formatLog(start, start+5))
+			moveFile(t, movedPath, movedPath+".1")
+			appendFile(t, movedPath, formatLog(start+5, start+10))
+		}
+		require.Equal(t, listRange(0, 30), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestHistoryInAnotherFormatIsOmitted(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		const history = "worker 1 has started\nworker 2 has started\n"
+		modifiedTime := time.Now().Add(-time.Hour)
+		appendFile(t, path+".1", history)
+		require.NoError(t, os.Chtimes(path+".1", time.Time{}, modifiedTime))
+		appendFile(t, path, formatLog(0, 10))
+		require.Contains(t, followBriefly(t, cluster, path), "access.log.1: not loaded")
+		defer startFollower(t, cluster, path)()
+		appendFile(t, path+".2.gz", compressGzip(t, history))
+		require.NoError(t, os.Chtimes(path+".2.gz", time.Time{}, modifiedTime))
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(10, 20))
+		waitForPolls(100)
+		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestUnseenRotatedFileInAnotherFormatStopsTheFollower(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 10))
+		followBriefly(t, cluster, path)
+		moveFile(t, path, path+".2")
+		appendFile(t, path+".1", "worker 1 has started\n")
+		appendFile(t, path, formatLog(10, 20))
+		require.ErrorContains(t, cluster.newLoader(Config{}).Follow(t.Context(), path), "access.log.1")
+	})
+}
