@@ -34,17 +34,20 @@ type attempt struct {
 	// state is also liveness.Failed after the call has returned an error.
 	state    liveness.State
 	hasEnded bool
+	// isUnreached states that the driver is silent and has answered no ping, so it has probably not started the query.
+	isUnreached bool
 	// err says why state is not liveness.Responsive.
 	err error
 }
 
 // attemptEvent is the end of an attempt's call, or else a change of its driver's state.
 type attemptEvent struct {
-	attempt  *attempt
-	hasEnded bool
-	reply    *driver.Reply
-	err      error
-	state    liveness.State
+	attempt     *attempt
+	hasEnded    bool
+	reply       *driver.Reply
+	err         error
+	state       liveness.State
+	isUnreached bool
 }
 
 // runTry runs the query on a driver, and on another one if that fails or stalls.
@@ -82,7 +85,7 @@ func (q *query) runTry(ctx context.Context) (*driver.Reply, error) {
 				return nil, nil
 			}
 		case !current.hasEnded && ctx.Err() == nil:
-			current.state, current.hasEnded, current.err = event.state, event.hasEnded, event.err
+			current.state, current.hasEnded, current.err, current.isUnreached = event.state, event.hasEnded, event.err, event.isUnreached
 			attempts = q.maybeReplaceDriver(ctx, attempts, current, events)
 		}
 	}
@@ -95,10 +98,10 @@ func (q *query) maybeReplaceDriver(ctx context.Context, attempts []*attempt, cha
 		return attempts
 	}
 	q.suspects.add([]snapshot.WorkerID{changed.worker}, driverAvoidance)
-	// Each driver repeats every task, so only a failure justifies a third that runs at the same time.
+	// Each driver repeats every task, so a third starts only if one of the others is not running the query.
 	liveCount := 0
 	for _, other := range attempts {
-		if other.state != liveness.Failed {
+		if other.state != liveness.Failed && !other.isUnreached {
 			liveCount++
 		}
 	}
@@ -173,7 +176,8 @@ func (q *query) startAttempt(ctx context.Context, next *attempt, call *driverCal
 	q.startCall(post, func() { q.waitForExchange(callContext, peer, watch) })
 	q.startCall(post, func() {
 		watch.Run(callContext, func(state liveness.State) {
-			post(attemptEvent{attempt: next, state: state, err: fmt.Errorf("driver %s is %s according to its pings", peer.Name, state)})
+			err := fmt.Errorf("driver %s is %s according to its pings", peer.Name, state)
+			post(attemptEvent{attempt: next, state: state, err: err, isUnreached: state == liveness.Silent && !watch.HasAnswer()})
 		})
 	})
 	q.startCall(post, func() {

@@ -73,6 +73,7 @@ type Watch struct {
 	report        func(State)
 	laggingCount  int
 	lastRoundTrip time.Duration
+	hasAnswer     bool
 }
 
 // NewWatch returns a Watch of peer for a call that started at startTime. The first ping is due interval after that.
@@ -101,10 +102,13 @@ func (w *Watch) Run(ctx context.Context, report func(State)) {
 		if result.err != nil {
 			return
 		}
-		w.lastRoundTrip = result.roundTrip
+		w.lastRoundTrip, w.hasAnswer = result.roundTrip, true
 		w.setState(w.classifyAnswer(ctx, result))
 	}
 }
+
+// HasAnswer reports whether the peer has answered any ping. Only the report function of Run may call it.
+func (w *Watch) HasAnswer() bool { return w.hasAnswer }
 
 func (w *Watch) setState(state State) {
 	if state != w.state {
