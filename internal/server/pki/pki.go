@@ -37,7 +37,7 @@ const (
 // Create writes a node certificate to directory, valid for lifetime. Clients
 // accept it for loopback and for hosts, which are names, wildcards or IP
 // addresses; without any, for those of the certificate that it replaces.
-// The authority in directory signs it, and is created if missing.
+// The authority in directory signs it, and is created if directory has none of its four files.
 func Create(directory string, hosts []string, lifetime time.Duration) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
@@ -71,6 +71,13 @@ func Create(directory string, hosts []string, lifetime time.Duration) error {
 func loadOrCreateAuthority(directory string) (tls.Certificate, error) {
 	certificatePath, keyPath := filepath.Join(directory, AuthorityFile), filepath.Join(directory, AuthorityKeyFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
+		// A new authority would overwrite the keys of an existing one, and the nodes would refuse its certificates.
+		for _, name := range []string{AuthorityKeyFile, NodeFile, NodeKeyFile} {
+			if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+				return tls.Certificate{}, fmt.Errorf("%s has %s but no %s; a renewal needs both %[3]s and %s, and a new authority needs another directory",
+					directory, name, AuthorityFile, AuthorityKeyFile)
+			}
+		}
 		template := newTemplate("shardstat authority", authorityLifetime)
 		template.KeyUsage = x509.KeyUsageCertSign
 		template.IsCA, template.BasicConstraintsValid, template.MaxPathLenZero = true, true, true

@@ -1,6 +1,8 @@
 package pki
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -35,4 +37,23 @@ func TestCertificatesAreValidOnAClockThatIsBehind(t *testing.T) {
 		_, err := Load(directory)
 		require.NoError(t, err)
 	})
+}
+
+func TestIncompleteAuthorityIsRefusedAndNoFileChanges(t *testing.T) {
+	complete := t.TempDir()
+	require.NoError(t, Create(complete, nil, time.Hour))
+	for _, keptName := range []string{AuthorityKeyFile, AuthorityFile, NodeKeyFile, NodeFile} {
+		directory := t.TempDir()
+		original, err := os.ReadFile(filepath.Join(complete, keptName))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, keptName), original, 0o600))
+
+		require.Error(t, Create(directory, []string{"example.com"}, time.Hour), keptName)
+		current, err := os.ReadFile(filepath.Join(directory, keptName))
+		require.NoError(t, err)
+		require.Equal(t, original, current, keptName)
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.Len(t, entries, 1, keptName)
+	}
 }
