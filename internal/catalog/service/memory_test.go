@@ -31,7 +31,7 @@ func TestTablesAndColumnsBeyondTheCatalogsMemoryAreRefused(t *testing.T) {
 		require.Equal(c.t, errcode.TooLarge, errcode.Get(err), err)
 		require.ErrorContains(c.t, err, "--memory 1.0MiB allows")
 		reservedBytes := coordinator.memory.GetReservedBytes(memory.Catalog)
-		require.LessOrEqual(c.t, reservedBytes, coordinator.memory.GetMaxReservationBytes(memory.Catalog))
+		require.InEpsilon(c.t, coordinator.memory.GetMaxReservationBytes(memory.Catalog), reservedBytes, 0.15)
 
 		// With too little memory, the coordinator still starts, answers repeated requests and commits batches.
 		c.restartWithMemory(256 << 10)
@@ -51,6 +51,18 @@ func TestTablesAndColumnsBeyondTheCatalogsMemoryAreRefused(t *testing.T) {
 		_, err = coordinator.PurgeTable(ctx, "t0", true)
 		require.NoError(c.t, err)
 		require.NoError(c.t, createTable("replacement", false))
+	})
+}
+
+func TestExtentsDoNotKeepATableFromBeingCreated(t *testing.T) {
+	runCluster(t, 1, 2, func(c *testCluster) {
+		coordinator := c.restartWithMemory(32 << 10)
+		for range 20 {
+			c.workers[0].writeExtent()
+		}
+		_, err := coordinator.CreateTable(c.t.Context(), "other", []schema.Column{{Name: "ts", Type: value.Timestamp}}, schema.Layout{}, false)
+		require.NoError(c.t, err)
+		require.Greater(c.t, coordinator.memory.GetReservedBytes(memory.Catalog), coordinator.memory.GetMaxReservationBytes(memory.Catalog))
 	})
 }
 

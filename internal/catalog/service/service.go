@@ -44,12 +44,12 @@ type Service struct {
 	node   *consensus.Node
 	// machine may be used only inside node.View, except for GetRoster and GetTime.
 	machine *state.Machine
-	// reservation has the size of machine.
-	reservation *memory.Reservation
-	liveness    liveness
-	contact     workerContact
-	leases      leases
-	commits     commitQueue
+	// reserving applies the commands to machine.
+	reserving reservingMachine
+	liveness  liveness
+	contact   workerContact
+	leases    leases
+	commits   commitQueue
 	// largeReceiptSlot admits one receipt of several parts, so that other commands wait behind at most one of its parts.
 	largeReceiptSlot *semaphore.Weighted
 
@@ -73,12 +73,12 @@ func Open(config Config) (*Service, error) {
 		config:           config,
 		logger:           cmp.Or(config.Consensus.Logger, slog.New(slog.DiscardHandler)),
 		machine:          new(state.Machine),
-		reservation:      config.Memory.NewReservation(memory.Catalog, "the catalog"),
 		leases:           leases{counts: map[snapshot.ID]int{}, exports: map[catalog.RequestID]exportLease{}},
 		commits:          commitQueue{wakeups: wakeup.NewSignal()},
 		largeReceiptSlot: semaphore.NewWeighted(1),
 	}
-	config.Consensus.StateMachine = &reservingMachine{Machine: s.machine, reservation: s.reservation}
+	s.reserving.Machine, s.reserving.reservation = s.machine, config.Memory.NewReservation(memory.Catalog, "the catalog")
+	config.Consensus.StateMachine = &s.reserving
 	var err error
 	if s.node, err = consensus.Open(config.Consensus); err != nil {
 		return nil, err

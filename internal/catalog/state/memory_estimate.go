@@ -16,15 +16,15 @@ type MemoryEstimator struct {
 	tableCount     int
 }
 
-// EstimateBytes takes constant time unless a table has changed since the last call.
-func (e *MemoryEstimator) EstimateBytes(m *Machine) int64 {
+// EstimateBytes returns the size of m, and the part that tables and columns take. It takes constant time unless one of those has changed.
+func (e *MemoryEstimator) EstimateBytes(m *Machine) (totalBytes, schemaBytes int64) {
 	if e.schemaRevision != m.SchemaRevision || e.tableCount != len(m.tables) {
 		*e = MemoryEstimator{schemaRevision: m.SchemaRevision, tableCount: len(m.tables)}
 		for _, t := range m.tables {
 			e.schemaBytes += tableBytes + estimateColumnBytes(t.Definition.Schema.Columns...)
 		}
 	}
-	return e.schemaBytes + int64(len(m.extents))*extentBytes + int64(len(m.workers))*workerBytes
+	return e.schemaBytes + int64(len(m.extents))*extentBytes + int64(len(m.workers))*workerBytes, e.schemaBytes
 }
 
 func estimateColumnBytes(columns ...schema.Column) (byteCount int64) {
