@@ -27,6 +27,8 @@ type anchors struct {
 	windowProbes []string
 	// bannerProbes are the tags that release 0.2.0 gave to a banner alone.
 	bannerProbes []string
+	// isPartial is set if the file has too few records for all of the tags.
+	isPartial bool
 	// contentTag is stored with the load too. It is the only tag that does not depend on the source.
 	contentTag string
 	// derivedTag takes the place of contentTag in a load of release 0.1.0.
@@ -41,7 +43,7 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 	firstTags := hashWindow(0, 1)
 	if len(header) > 0 {
 		// Unlike the fingerprint, this survives another delimiter, line terminator or byte-order mark.
-		content := removeSeparators(nil, slices.Concat(bytes.TrimPrefix(header, []byte("\ufeff")), slices.Concat(firstRecord...)))
+		content := normalizeSeparators(nil, slices.Concat(bytes.TrimPrefix(header, []byte("\ufeff")), slices.Concat(firstRecord...)))
 		firstTags = append(firstTags, l.hashWithSource(content))
 	}
 	// The window moves back if the first record was deleted, and forward if one was inserted.
@@ -50,7 +52,7 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 		tags: slices.Concat(firstTags, hashWindow(1, anchorWindowRecords)), probes: slices.Concat(firstTags, windowProbes),
 		contentTag: computeHash(fmt.Appendf(nil, "%q %s", l.config.Shard, allRecords[:min(1, len(allRecords))])),
 	}
-	if len(records) == anchorRecordCount {
+	if computed.isPartial = len(records) < anchorRecordCount; !computed.isPartial {
 		computed.windowProbes = windowProbes
 	}
 	if ignoredCount > 0 {

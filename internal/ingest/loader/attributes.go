@@ -36,8 +36,17 @@ func (f *fileLoad) getAttributes(state string, addsFollowTag bool) client.LoadAt
 	}
 	return client.LoadAttributes{
 		Source: formatLabel(f.config.Source), State: state, Options: f.getOptionsAfterCommit().encode(), Tags: tags, Replaces: f.replacedID,
-		Sample: f.sample.set.encode(0), // The catalog counts the records, and a count here would change with each commit.
+		Sample: f.encodeSample(),
 	}
+}
+
+// encodeSample returns "" until a followed file is finished, because its sample would
+// change with most commits, and each change crosses the coordinators' links. The catalog counts the records.
+func (f *fileLoad) encodeSample() string {
+	if f.isFollowed && f.head.parser != nil && (!f.sampledView.isFinal || f.head.banner.isWholeFile) {
+		return ""
+	}
+	return f.sample.set.encode(0)
 }
 
 // getFinalState returns the state after a pass that reached the end of the file. A line that is left
@@ -55,7 +64,8 @@ func (f *fileLoad) completeLoad(ctx context.Context) error {
 	// Another follower would overwrite a tag that is added without advancing the load. This one keeps its mark or its previous load instead.
 	addsFollowTag := f.isLive && (slices.Contains(f.stored.Tags, f.followTag) || !hasFollowTag(f.stored.Tags))
 	lacksTag := addsFollowTag && slices.ContainsFunc(append(f.listInodeTags(), f.followTag), func(tag string) bool { return !slices.Contains(f.stored.Tags, tag) })
-	lacksSample := f.stored.Sample == "" && len(f.sample.listTags()) > 0 // An earlier release has stored the load.
+	// An earlier release or a follower has stored the load.
+	lacksSample := len(f.sample.listTags()) > 0 && (!hasSample(f.stored) || (f.stored.Sample == "" && f.encodeSample() != ""))
 	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
 		return f.setAttributes(ctx, f.getAttributes(state, addsFollowTag))
 	}

@@ -164,7 +164,7 @@ func (f *fileLoad) isVersionOf(load client.Load) bool {
 	}
 	isFilteredCopy := common.isPartOfLoad() && 2*f.sample.set.recordCount >= load.Records
 	return f.beginsLike(load) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
-		(hasName && common.isConclusive && common.isContained())
+		(hasName && (common.isConclusive || hasFollowTag(load.Tags)) && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.
@@ -191,9 +191,9 @@ func (f *fileLoad) newDifferenceError(load client.Load) error {
 		return fmt.Errorf("%w %s (%s), which has other --set values. If it comes from another machine or site, "+
 			"name that with --source; otherwise pass --replace to correct the load, or --as-new to count both", errDifferent, load.ID, load.Name)
 	}
-	if !f.isVersionOf(load) && !hasSample(load) {
-		return fmt.Errorf("%w %s (%s), which an earlier release stored without the sample that --replace needs. If the file is a "+
-			"corrected copy, run retract --load %[2]s and load it again; otherwise pass --as-new", errDifferent, load.ID, load.Name)
+	if !f.isVersionOf(load) && load.Sample == "" {
+		return fmt.Errorf("%w %s (%s), which an earlier release or a follower has stored without the sample that --replace needs. "+
+			"If the file is a corrected copy, run retract --load %[2]s and load it again; otherwise pass --as-new", errDifferent, load.ID, load.Name)
 	}
 	if !f.isVersionOf(load) {
 		return fmt.Errorf("%w %s (%s) but lacks too many of its records for --replace. Remove the common records from the file, "+

@@ -80,7 +80,7 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 		// The guard covers this pass only, and the file may have been rewritten since the last.
 		f.source = nil
 	}
-	if f.head.parser != nil && (f.head.parser.IsProvisional() || f.head.banner.isWholeFile) {
+	if f.head.parser != nil && (f.head.parser.IsProvisional() || f.head.banner.isWholeFile || f.anchors.isPartial) {
 		f.source = nil
 	}
 	var conflict error

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -131,5 +132,31 @@ func TestFollowerThatStartsDuringARestoreWaits(t *testing.T) {
 		restoring.isRestoring.Store(false)
 		waitForPolls(2)
 		require.Equal(t, listRange(0, 10), cluster.listNumbers("requests"))
+	})
+}
+
+// markingCluster calls onCreateMark before it creates a mark.
+type markingCluster struct {
+	*fakeCluster
+	onCreateMark func()
+}
+
+func (c *markingCluster) CreateFollowerMark(ctx context.Context, followerID, mark string) (string, error) {
+	c.onCreateMark()
+	return c.fakeCluster.CreateFollowerMark(ctx, followerID, mark)
+}
+
+func TestLogThatIsCompressedWhileAFollowerStartsIsNoGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(0, 10))
+		marking := &markingCluster{fakeCluster: cluster, onCreateMark: sync.OnceFunc(func() {
+			appendFile(t, path+".gz", compressGzip(t, formatLog(0, 10)))
+			moveFile(t, path+".gz", filepath.Join(filepath.Dir(path), "old", "access.log.1.gz"))
+			rewriteFile(t, path, formatLog(10, 20))
+		})}
+		defer startFollowerWithConfig(t, Config{Cluster: marking}, path)()
+		waitForPolls(100)
+		require.Equal(t, listRange(0, 20), cluster.listNumbers("requests"))
+		require.Empty(t, cluster.listOpenStates())
 	})
 }

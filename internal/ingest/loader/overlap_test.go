@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/parquet-go/parquet-go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/client"
@@ -111,4 +112,23 @@ func TestSummaryOmitsTheRecordsOfADroppedTable(t *testing.T) {
 		}
 	}}
 	requireLoad(t, New(Config{Cluster: interrupted, Table: "requests", ChunkBytes: 5000}), formatLog(0, 100), 100)
+}
+
+func TestRecordsThatDifferInTheBoundariesOfFieldsAreNoCopies(t *testing.T) {
+	type row struct {
+		Status int    `parquet:"status"`
+		Size   int    `parquet:"response_bytes"`
+		Object string `parquet:"object_id"`
+	}
+	csvCluster, parquetCluster := newClusterWithTable(), newClusterWithTable()
+	for _, file := range []struct{ status, rowCount int }{{12, 1000}, {1, 3000}} {
+		content, rows := []byte("status,response_bytes,object_id\n"), make([]row, file.rowCount)
+		for size := range rows {
+			content, rows[size] = fmt.Appendf(content, "%d,%d,/served-from-cache\n", file.status, size), row{file.status, size, "/served-from-cache"}
+		}
+		requireLoad(t, csvCluster.newLoader(Config{}), string(content), uint64(file.rowCount))
+		var encoded strings.Builder
+		require.NoError(t, parquet.Write(&encoded, rows))
+		requireLoad(t, parquetCluster.newLoader(Config{}), encoded.String(), uint64(file.rowCount))
+	}
 }

@@ -158,7 +158,9 @@ func (o setOverlap) hasNearlyAllOfLoad() bool {
 }
 
 // isPartOfLoad reports whether all of the file's records are the load's.
-func (o setOverlap) isPartOfLoad() bool { return o.isDistinctive() && o.addedCount == 0 }
+func (o setOverlap) isPartOfLoad() bool {
+	return o.isConclusive && o.isDistinctive() && o.addedCount == 0
+}
 
 // isContained reports whether the file has most of the load's records, or the load three quarters of the file's.
 func (o setOverlap) isContained() bool {

@@ -85,3 +85,23 @@ func TestResumedRecordSetEqualsOneOfAllRecords(t *testing.T) {
 		require.Less(t, len(whole.encode(0)), 1100)
 	}
 }
+
+func TestFollowerStoresTheSampleOnlyWhenTheFileIsFinished(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		defer startFollower(t, cluster, path)()
+		for start := 0; start < 1000; start += 100 {
+			appendFile(t, path, formatLog(start, start+100))
+			waitForPolls(1)
+			loads, err := cluster.ListLoads(t.Context(), "requests", "")
+			require.NoError(t, err)
+			require.Empty(t, loads[0].Sample)
+		}
+		replacer := cluster.newLoader(Config{OnDifference: Replace})
+		requireLoadError(t, replacer, formatLog(20, 1000), "retract --load")
+		moveFile(t, path, path+".1")
+		appendFile(t, path, formatLog(1000, 1010))
+		waitForPolls(10)
+		requireLoad(t, replacer, formatLog(20, 1000), 980)
+		require.Equal(t, listRange(20, 1010), cluster.listNumbers("requests"))
+	})
+}

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math"
@@ -21,14 +22,16 @@ const (
 	sumTagPrefix   = "S"
 )
 
-// contentByteCounts is 0 for the bytes that change when a file is saved with other delimiters, quotes or line terminators, and 1 for the others.
-var contentByteCounts = func() (counts [256]int) {
-	for index := range counts {
-		if !slices.Contains([]byte("\x00\t\r\n \",;|[]"), byte(index)) {
-			counts[index] = 1
+// normalizedBytes maps each delimiter to a comma, and to 0 the bytes that change when a file is saved with other quotes, spacing or line terminators.
+var normalizedBytes = func() (normalized [256]byte) {
+	for index := range normalized {
+		if slices.Contains([]byte("\t,;|"), byte(index)) {
+			normalized[index] = ','
+		} else if !slices.Contains([]byte("\r\n \"[]"), byte(index)) {
+			normalized[index] = byte(index)
 		}
 	}
-	return counts
+	return normalized
 }()
 
 // sample recognizes a loaded file by all of its records, whichever of them were edited. The hash functions are part of the stored format.
@@ -68,7 +71,7 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 	}
 	created.bannerHashes = map[uint64]bool{}
 	for _, record := range f.head.banner.listIgnoredRecords() {
-		created.bannerHashes[xxh3.HashSeed(removeSeparators(nil, record), created.seed)] = true
+		created.bannerHashes[xxh3.HashSeed(normalizeSeparators(nil, record), created.seed)] = true
 	}
 	if len(sums) > 0 {
 		created.sum, created.hashBits = sums[0].hash, math.MaxUint64
@@ -93,19 +96,19 @@ func hasSample(load client.Load) bool {
 	return len(newSketch("R", load.Tags).entries)+len(newSketch("W", load.Tags).entries)+len(newSketch(sumTagPrefix, load.Tags).entries) > 0
 }
 
-// removeSeparators returns the content bytes of text, in buffer if that is large enough.
-func removeSeparators(buffer, text []byte) []byte {
+// normalizeSeparators returns the normalizedBytes of text, in buffer if that is large enough. The inner delimiters tell 1,23 from 12,3.
+func normalizeSeparators(buffer, text []byte) []byte {
 	content, size := slices.Grow(buffer[:0], len(text))[:len(text)], 0
 	for _, character := range text {
-		content[size] = character
-		size += contentByteCounts[character]
+		content[size] = normalizedBytes[character]
+		size += int(min(1, normalizedBytes[character]))
 	}
-	return content[:size]
+	return content[:copy(content, bytes.Trim(content[:size], ","))]
 }
 
 func (s *sample) addRecord(record []byte) {
-	s.buffer = removeSeparators(s.buffer, record)
-	content, size := s.buffer, len(s.buffer)
+	s.buffer = normalizeSeparators(s.buffer, record)
+	content, size := s.buffer, len(s.buffer)-bytes.Count(s.buffer, []byte(","))
 	hash := xxh3.HashSeed(content, s.seed)
 	if size == 0 || (s.hasComments && content[0] == '#') || s.bannerHashes[hash] {
 		return
@@ -168,11 +171,16 @@ func (s *sample) sharesWindows(load client.Load) bool {
 func (s *sample) sharesMostRecords(load client.Load) bool {
 	common := s.measureOverlap(load)
 	// A file that repeats a tenth of its records has a fifth of an unrelated file's by chance.
-	mayBeChance := 10*s.records.countRepeatedHashes() > len(s.records.entries) && !common.hasNearlyAllOfLoad()
+	mayBeChance := 10*s.records.countRepeatedHashes() > len(s.records.entries) && common.missingCount > 1 && !common.hasNearlyAllOfLoad()
 	return hasAnyTag(load, s.listSumTags()) || (common.isContained() && s.hasDistinctiveRecords() && !mayBeChance)
 }
 
+// measureOverlap has only the tags of a load that a follower has not finished, which are not conclusive.
 func (s *sample) measureOverlap(load client.Load) setOverlap {
+	if load.Sample == "" {
+		common := s.records.compareWith(load.Tags)
+		return setOverlap{sharedCount: common.sharedCount, missingCount: common.countMissingHashes(), addedCount: common.comparableCount - common.sharedCount}
+	}
 	return s.set.compareWith(decodeRecordSet(load.Sample))
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -131,6 +132,9 @@ func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candida
 func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile, description *rotatedFile, isOwnName bool) error {
 	unclaimed := f.newGapWithoutFingerprint(nearby.path, getInode(nearby.info), nearby.info.ModTime().Unix())
 	if description != nil {
+		if f.isCopyOfFormerLiveFile(ctx, description) {
+			return nil
+		}
 		loads, err := f.config.Cluster.ListLoads(ctx, f.config.Table, description.fingerprint)
 		loads = slices.DeleteFunc(loads, func(load client.Load) bool { return !description.matchesLoad(load) })
 		if err != nil || (len(loads) > 0 && (!isOwnName || f.isStoredOrFollowed(ctx, nearby.path, loads))) {
@@ -143,6 +147,19 @@ func (f *follower) maybeAddUnclaimedFile(ctx context.Context, nearby nearbyFile,
 	f.addGap(unclaimed, "%s may have been rotated from it, and is not loaded; if so, ingest it without --follow; "+
 		"run loads --accept if the gap stays listed", nearby.path)
 	return nil
+}
+
+// isCopyOfFormerLiveFile reports whether a file that the follower has opened as the live one has been compressed or moved to the described file.
+func (f *follower) isCopyOfFormerLiveFile(ctx context.Context, description *rotatedFile) bool {
+	return slices.ContainsFunc(f.files, func(file *followedFile) bool {
+		view, info, err := file.file.getView()
+		if err != nil || !file.wasLive || info.Sys().(*syscall.Stat_t).Nlink > 0 {
+			return false
+		}
+		view.isFinal = true
+		own, err := f.describeInput(ctx, file.file, view, info)
+		return err == nil && own.distinctiveHash == description.distinctiveHash
+	})
 }
 
 // describeNearbyFile returns nil after any error but the cluster's, since most files in a log directory are not this log.
