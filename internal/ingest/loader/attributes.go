@@ -69,7 +69,7 @@ func (f *fileLoad) completeLoad(ctx context.Context) error {
 	if state := f.getFinalState(); f.stored.Digest != "" && (f.stored.State != state || lacksTag || lacksSample) {
 		return f.setAttributes(ctx, f.getAttributes(state, addsFollowTag))
 	}
-	return nil
+	return f.dismissFailedAttempts(ctx)
 }
 
 // dismissFailedAttempts follows a commit of this load, which now stands for the file in the check before billing.

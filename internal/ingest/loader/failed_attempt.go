@@ -22,7 +22,8 @@ func (f *fileLoad) findFailedAttempt(loads []client.Load) client.Load {
 // listCoveredAttempts returns the value of f.failedAttempts for a file that continues one of loads.
 func (f *fileLoad) listCoveredAttempts(loads []client.Load) []client.Load {
 	return slices.DeleteFunc(slices.Clone(loads), func(load client.Load) bool {
-		return load.Offset > 0 || !f.sample.compareWith(load).isContained() || !f.coversAttempt(load)
+		isSimilar := f.sample.compareWith(load).isContained() || (load.State == client.LoadGap && !hasSample(load) && !f.isFollowed)
+		return load.Offset > 0 || !isSimilar || !f.coversAttempt(load)
 	})
 }
 

@@ -37,7 +37,9 @@ type follower struct {
 	history map[string]bool
 	// unparsableHistoryTimes holds the modification times, in Unix seconds, of such files that have another format.
 	unparsableHistoryTimes map[int64]bool
-	watcher                *watcher
+	// descriptionsByVersion caches the results of describePath for one poll, which searches once for each open load.
+	descriptionsByVersion map[fileVersion]*rotatedFile
+	watcher               *watcher
 	// tag marks the loads of path whose end no follower has seen, and openLoads holds them by ID. It is nil until they have been read.
 	tag       string
 	openLoads map[string]*openLoad
@@ -141,6 +143,7 @@ func (f *follower) findFiles(ctx context.Context) error {
 
 func (f *follower) poll(ctx context.Context) error {
 	f.pollCount++
+	f.descriptionsByVersion = map[fileVersion]*rotatedFile{}
 	if err := f.findFiles(ctx); err != nil {
 		return err
 	}

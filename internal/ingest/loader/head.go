@@ -100,6 +100,17 @@ func (h *head) getFirstRecordTime() int64 {
 	return h.getRecordTime(h.data[h.parser.GetHeaderLength():])
 }
 
+// getTimeRange returns the oldest and the newest time of validRecords, or zeros. One
+// record does not order two files, because a server may log the time at which a long request began.
+func (h *head) getTimeRange() (minTime, maxTime int64) {
+	for _, record := range h.validRecords {
+		if recordTime := h.getRecordTime(record); recordTime != 0 {
+			minTime, maxTime = min(cmp.Or(minTime, recordTime), recordTime), max(maxTime, recordTime)
+		}
+	}
+	return minTime, maxTime
+}
+
 func (h *head) getRecordTime(record []byte) int64 {
 	if result, err := h.parser.CloneWithoutTimeCutoff().ParseChunk(record, 1); err == nil && result.Batch.RowCount > 0 {
 		for _, vector := range result.Batch.Vectors {

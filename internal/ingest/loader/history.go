@@ -39,9 +39,10 @@ type rotatedFile struct {
 	// hasLoad is set if the catalog has a load that matchesLoad accepts.
 	hasLoad      bool
 	modifiedTime time.Time
-	// firstRecordTime is in Unix microseconds, or 0 if it is unknown.
-	firstRecordTime int64
-	banner          banner
+	// minTime and maxTime are those of the first rowCount rows, in Unix microseconds, or 0 if they are unknown.
+	minTime, maxTime int64
+	rowCount         int
+	banner           banner
 	// sample covers the first rows. It is nil for a file without a banner.
 	sample *sample
 }
@@ -56,7 +57,7 @@ func (r rotatedFile) isCopyOf(other *rotatedFile) bool {
 
 // isNewerThan needs both times to agree, because compression may reset the modification time.
 func (r rotatedFile) isNewerThan(other rotatedFile) bool {
-	return r.modifiedTime.After(other.modifiedTime) && (other.firstRecordTime == 0 || r.firstRecordTime > other.firstRecordTime)
+	return r.modifiedTime.After(other.modifiedTime) && (other.maxTime == 0 || r.maxTime > other.maxTime)
 }
 
 // isHistory reports whether file precedes the work of an earlier follower. That
@@ -91,7 +92,7 @@ func compareAge(a, b *followedFile) int {
 		return cmp.Compare(getRank(a), getRank(b))
 	}
 	first, second := a.description, b.description
-	return cmp.Or(cmp.Compare(first.firstRecordTime, second.firstRecordTime), first.modifiedTime.Compare(second.modifiedTime))
+	return cmp.Or(cmp.Compare(first.maxTime, second.maxTime), first.modifiedTime.Compare(second.modifiedTime))
 }
 
 // findHistory sets f.history from the rotated files that exist at the start.
@@ -176,8 +177,9 @@ func (f *follower) describeInput(ctx context.Context, file *input, view inputVie
 		return nil, err
 	}
 	described := &rotatedFile{
-		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), firstRecordTime: head.getFirstRecordTime(),
+		fingerprint: head.fingerprint, distinctiveHash: head.distinctiveHash, modifiedTime: info.ModTime(), rowCount: len(head.validRecords),
 	}
+	described.minTime, described.maxTime = head.getTimeRange()
 	if len(head.banner.records) > 0 {
 		described.banner, described.sample = head.banner, f.sampleRecords(head.validRecords)
 	}

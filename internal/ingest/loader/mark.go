@@ -14,7 +14,7 @@ import (
 const markedHeadBytes = 4 << 10
 
 // markFormat encodes a mark. The first number is the version.
-const markFormat = "1 %d %d %d %d %s"
+const markFormat = "1 %d %d %d %d %d %s"
 
 // mark says where a follower without an open load has started. It is in the catalog until the first load
 // is, so that a restart tells the files that were rotated in between from those that precede the follower's work.
@@ -23,18 +23,19 @@ type mark struct {
 	startTime int64
 	// The other fields describe the live file. inode is 0 if there was none, and modifiedTime is in Unix seconds.
 	inode        uint64
+	birthTime    int64
 	modifiedTime int64
 	headLength   int
 	headHash     string
 }
 
 func (m *mark) encode() string {
-	return fmt.Sprintf(markFormat, m.startTime, m.inode, m.modifiedTime, m.headLength, m.headHash)
+	return fmt.Sprintf(markFormat, m.startTime, m.inode, m.birthTime, m.modifiedTime, m.headLength, m.headHash)
 }
 
 func decodeMark(encoded string) (*mark, error) {
 	var m mark
-	if _, err := fmt.Sscanf(encoded, markFormat, &m.startTime, &m.inode, &m.modifiedTime, &m.headLength, &m.headHash); err != nil {
+	if _, err := fmt.Sscanf(encoded, markFormat, &m.startTime, &m.inode, &m.birthTime, &m.modifiedTime, &m.headLength, &m.headHash); err != nil {
 		return nil, fmt.Errorf("the follower's mark %q is not of version 1: %w", encoded, err)
 	}
 	return &m, nil
@@ -64,7 +65,8 @@ func (f *follower) newMark() (*mark, error) {
 	if live := f.findLiveFile(); live != nil {
 		info, head := live.info, readMarkedHead(live, markedHeadBytes)
 		created = &mark{
-			startTime: info.ModTime().UnixNano(), inode: getInode(info), modifiedTime: info.ModTime().Unix(), headLength: len(head), headHash: computeHash(head),
+			startTime: info.ModTime().UnixNano(), inode: getInode(info), birthTime: getBirthTime(live.file.file),
+			modifiedTime: info.ModTime().Unix(), headLength: len(head), headHash: computeHash(head),
 		}
 	}
 	for _, file := range f.files {
@@ -77,13 +79,11 @@ func (f *follower) newMark() (*mark, error) {
 
 // describesFile reports whether file is the live file of the mark, or a copy of it.
 func (m *mark) describesFile(file *followedFile) bool {
-	if m.headLength == 0 {
-		return getInode(file.info) == m.inode
+	// The next file of the log may have the same header or banner.
+	if isSameFile := getInode(file.info) == m.inode && getBirthTime(file.file.file) == m.birthTime; m.headLength == 0 || (file.isLive && !isSameFile) {
+		return isSameFile
 	}
 	head := readMarkedHead(file, min(m.headLength, markedHeadBytes))
-	if file.isLive && getInode(file.info) != m.inode && hasOnlyComments(head) {
-		return false // The next file of the log has the same banner.
-	}
 	return file.info.ModTime().Unix() >= m.modifiedTime && computeHash(head) == m.headHash
 }
 

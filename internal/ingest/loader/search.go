@@ -29,6 +29,12 @@ type nearbyFile struct {
 	info       os.FileInfo
 }
 
+// fileVersion changes with the content of a file.
+type fileVersion struct {
+	inode              uint64
+	size, modifiedTime int64
+}
+
 // locatedFile is the file of a load.
 type locatedFile struct {
 	nearbyFile
@@ -105,11 +111,14 @@ func (f *follower) locateFile(ctx context.Context, load client.Load, nearbyFiles
 // line can make the earlier file the more recently modified, and compression may reset the modification time.
 func (l *locatedFile) precedesFile(other nearbyFile, description *rotatedFile) bool {
 	order := other.info.ModTime().Compare(l.info.ModTime())
-	if description == nil || description.firstRecordTime == 0 || l.description.firstRecordTime == 0 ||
-		description.firstRecordTime == l.description.firstRecordTime {
+	switch {
+	case description == nil || description.maxTime == 0 || l.description.maxTime == 0:
 		return order >= 0
+	case description.maxTime >= l.description.minTime:
+		return order >= 0 || description.maxTime > l.description.maxTime
 	}
-	return description.firstRecordTime > l.description.firstRecordTime || (order > 0 && trimCompressionExtension(other.name) == other.name)
+	// All rows of a short file may be long requests.
+	return order > 0 && (trimCompressionExtension(other.name) == other.name || description.rowCount < anchorRecordCount)
 }
 
 // addLaterFile opens candidate or makes it a gap, unless it precedes found. isOwn says that its name proves it to be this log's.
@@ -182,7 +191,15 @@ func (f *follower) describePath(ctx context.Context, path string) (*rotatedFile,
 		return nil, err
 	}
 	view.isFinal = true
-	return f.describeInput(ctx, file, view, info)
+	key := fileVersion{inode: getInode(info), size: view.size, modifiedTime: info.ModTime().UnixNano()}
+	if description, isCached := f.descriptionsByVersion[key]; isCached {
+		return description, nil
+	}
+	description, err := f.describeInput(ctx, file, view, info)
+	if !errors.Is(err, errTableUnavailable) {
+		f.descriptionsByVersion[key] = description
+	}
+	return description, err
 }
 
 func (f *follower) listNearbyFilesOf(load *openLoad) []nearbyFile {
