@@ -3,6 +3,6 @@
 - **Found by:** A model tester of SQL, the PostgreSQL port and the console.
 - **Symptom:** PostgreSQL answers such a query.
 - **Cause:** Subqueries run while the statement is bound.
-- **Fix:** One that a constant condition excludes does not run. The bug is open for a condition on rows.
-- **Test:** `TestSubqueryOfAnUnreachableBranchDoesNotRun`, `TestSubqueryThatNoRowReachesIsNoError`
-- **Costs:** None.
+- **Fix:** One that a constant condition excludes does not run. If a value makes another one fail, it becomes an expression that repeats the error for each row that evaluates it. An outage, a timeout or an exceeded limit still fails the statement at once, so no answer depends on one.
+- **Test:** `TestSubqueryOfAnUnreachableBranchDoesNotRun`, `TestSubqueryThatNoRowReachesIsNoError`, `TestSubqueryThatARowReachesIsAnError`, `TestOutageInASubqueryIsNotDeferred`, `TestSameAnswersOnFailingSubqueries`
+- **Costs:** The outer query starts before such an error is reported. Where the plan needs the value itself, as in `LIMIT` or after `> ALL`, the error is still immediate.

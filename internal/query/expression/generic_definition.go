@@ -18,6 +18,8 @@ func findGenericDefinition(call *Node) (definition, bool) {
 		return findCast(call.Operands[0].Type, call.Type)
 	case "=", "<>", "<", "<=", ">", ">=":
 		return definition{traits: neverFails, instantiate: newComparison}, true
+	case Failure:
+		return definition{instantiate: newFailureImplementation}, true
 	case Not:
 		return definition{traits: neverFails, instantiate: newTotalFactory(func(arguments []Datum) Datum { return newBoolean(!arguments[0].isTrue()) })}, true
 	case IsNull:
@@ -86,6 +88,10 @@ func newCallbackImplementation(site callSite) implementation {
 		result, err := (*site.callback)(listValues(site, arguments))
 		return NewDatum(site.Type, result), err
 	}
+}
+
+func newFailureImplementation(site callSite) implementation {
+	return func([]Datum) (Datum, error) { return Datum{}, newInvalidError("%s", string(site.Constant.Key)) }
 }
 
 // newComparator returns the order of the non-NULL values of a type.

@@ -54,6 +54,8 @@ const (
 	ComparisonKey = "comparison key"
 	// NumericScale returns the number of decimal places of a numeric.
 	NumericScale = "numeric scale"
+	// Failure has no operands, and is an error for each row that evaluates it. Its Constant is the message.
+	Failure = "deferred failure"
 
 	placeholder = "placeholder"
 )
@@ -86,6 +88,11 @@ func NewInput(inputType value.Type, position int) *Node {
 // evaluated. If *placeholderType is Unknown, it receives the first type that the placeholder is cast to.
 func NewPlaceholder(name string, placeholderType *value.Type) *Node {
 	return &Node{Type: *placeholderType, Function: placeholder, Constant: value.NewText(name), inferredType: placeholderType}
+}
+
+// NewFailure returns an expression whose evaluation is an errcode.InvalidInput with message.
+func NewFailure(resultType value.Type, message string) *Node {
+	return &Node{Type: resultType, Function: Failure, Constant: value.NewText(message)}
 }
 
 // Callback computes a value from state that only the calling process has. Its arguments may be NULL.

@@ -1,6 +1,7 @@
 package postprocess
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -147,17 +148,21 @@ type arrayCollector struct {
 }
 
 func (c *arrayCollector) collectValues(ctx context.Context, call plan.Call, rows []row) (value.Value, error) {
-	steps := []plan.Step{{Filter: call.Filter}, {Sort: call.Order}, {Project: []*expression.Node{call.Argument}}}
+	arguments := []*expression.Node{call.Argument}
+	steps := []plan.Step{{Filter: call.Filter}, {Sort: call.Order}}
 	if call.IsDistinct && call.Order == nil {
-		steps[1].Sort = sortAscending(steps[2].Project)
+		steps[1].Sort = sortAscending(arguments)
 	}
 	rows, err := ApplySteps(ctx, steps, rows)
 	if len(rows) == 0 {
 		return value.Value{}, err
 	}
-	elements := slices.Concat(rows...)
+	elements, err := computeCells(ctx, arguments, rows)
 	if call.IsDistinct {
 		elements = compactEqualValues(call.Argument.Type, elements)
+	}
+	if err = cmp.Or(err, CheckSize(len(elements), 1)); err != nil {
+		return value.Value{}, err
 	}
 	if c.byteCount += value.CountArrayKeyBytes(elements, maxComputedBytes); c.byteCount > maxComputedBytes {
 		return value.Value{}, errTooMuchText

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/model/calendar"
 	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -112,6 +113,8 @@ type statementState struct {
 	// workCount counts the expression nodes that were bound, which WITH queries can multiply.
 	workCount  int
 	subqueries []subqueryResult
+	// deferredErr is the last error that deferValueError has cleared.
+	deferredErr error
 	// workingTables holds the rows that the previous round of each running recursion has added.
 	workingTables map[*recursion]*relation
 }
@@ -139,7 +142,9 @@ func Bind(ctx context.Context, query *Select, environment Environment) (*Bound, 
 	for _, executed := range b.subqueries {
 		bound.Subqueries = append(bound.Subqueries, executed.query)
 	}
-	if b.Err != nil {
+	if errcode.Get(b.Err) == errcode.Expired && b.deferredErr != nil { // The subquery may have been the bound of the time.
+		return nil, b.deferredErr
+	} else if b.Err != nil {
 		return nil, b.Err
 	}
 	return bound, nil

@@ -9,13 +9,6 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
-func TestSubqueryThatNoRowReachesIsNoError(t *testing.T) {
-	_, err := runText("SELECT CASE WHEN size < 0 THEN (SELECT size FROM t) END FROM t", newEnvironment())
-	knownbug.ExpectFailure(t, "more than one row", err)
-	_, err = runText("SELECT coalesce(1, (SELECT size FROM t))", newEnvironment())
-	knownbug.ExpectFailure(t, "more than one row", err)
-}
-
 func TestExpHasTheLastBitOfTheCLibrary(t *testing.T) {
 	const expected = "11.787032658941122" // The GNU C library returns this on x86-64.
 	lines, err := runText("SELECT exp(2.467::float8)", newEnvironment())

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/model/value"
 	"github.com/shardstat/shardstat/internal/query/expression"
@@ -82,7 +83,8 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 	case s.Err != nil || s.isDryRun && len(references) == 0:
 		return result
 	case len(references) == 0:
-		return s.newInnerBinder(nil).evaluateSubquery(node)
+		constant := s.newInnerBinder(nil).evaluateSubquery(node)
+		return cmp.Or(s.deferValueError(node, result.Type), constant)
 	case s.source.table != nil || probe.readsTable:
 		return s.Fail(newUnsupportedError("a subquery that refers to the outer column %s is not supported", references[0]))
 	}
@@ -99,6 +101,16 @@ func (s *scope) bindSubquery(node *syntaxNode) *expression.Node {
 	}, arguments...)
 	callback.Constant = value.NewInt(int64(node.commonTableScope)) // One text can name different WITH queries.
 	return callback
+}
+
+// deferValueError follows the run of a subquery that has been bound without an error. If a value has made it fail, it clears
+// that error and returns an expression that repeats it, because the statement fails only if a row needs the subquery. Otherwise it returns nil.
+func (b *binder) deferValueError(subquery *syntaxNode, resultType value.Type) *expression.Node {
+	if errcode.Get(b.Err) != errcode.InvalidInput {
+		return nil
+	}
+	b.deferredErr, b.Err = subquery.location.wrapError(b.Err), nil
+	return expression.NewFailure(resultType, b.deferredErr.Error())
 }
 
 func (b *binder) newInnerBinder(resolveOuter columnResolver) *binder {

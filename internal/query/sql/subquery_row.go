@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/model/value"
@@ -22,9 +23,12 @@ func (s *scope) bindRowMembership(row, subquery *syntaxNode) *expression.Node {
 		return s.Fail(newInvalidError("%w %d columns, not %d", ErrSubqueryColumnCount, len(fields), len(result.columns)))
 	}
 	s.readsTable = s.readsTable || inner.readsTable
-	rows, origins := inner.materialize(result)
 	if s.Err != nil {
 		return expression.NewNull(value.Boolean)
+	}
+	rows, origins := inner.materialize(result)
+	if s.Err != nil {
+		return cmp.Or(s.deferValueError(subquery, value.Boolean), expression.NewNull(value.Boolean))
 	}
 	if slices.ContainsFunc(origins, func(origin timeOrigin) bool { return origin != unrelatedToTime }) {
 		return s.failExpired()

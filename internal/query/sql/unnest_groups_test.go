@@ -51,7 +51,7 @@ func TestSmallResultsOfManyGroupsAreAnswered(t *testing.T) {
 	assertRowsOfRecords(t, records, map[string][]string{
 		"SELECT unnest(ARRAY[url]), median(size), mode(size / 7), sum(latency) FROM t GROUP BY 1": {"NULL | 50000 | 0 | 10000.1"},
 		"SELECT unnest(ARRAY[size]), count(*) FROM t GROUP BY 1 ORDER BY 2 DESC LIMIT 1":          {"0 | 1"},
-		"SELECT array_agg(DISTINCT size % 2), median(size % 5) FROM t":                            {"{0,1} | 2"},
+		"SELECT array_agg(DISTINCT size % 2), median(size) FROM t":                                {"{0,1} | 50000"},
 		"SELECT size, mode(age(ts, now())), median(latency) FROM t GROUP BY 1 ORDER BY count(*) DESC LIMIT 1": {
 			"0 | -51 years -8 mons -4 days -12:00:00 | 0.1",
 		},

@@ -1,0 +1,44 @@
+package sql
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/model/value"
+	"github.com/shardstat/shardstat/internal/query/plan"
+)
+
+func TestSubqueryThatNoRowReachesIsNoError(t *testing.T) {
+	assertRows(t, "SELECT DISTINCT CASE WHEN size < 0 THEN (SELECT size FROM t) END FROM t", "NULL")
+	assertRows(t, "SELECT coalesce(1, (SELECT size FROM t))", "1")
+	assertRows(t, "SELECT count(*) FROM t WHERE size > 0 OR (size, size) IN (SELECT 1 / (size - 1), 1 FROM t)", "100")
+	assertRows(t, "SELECT sum((SELECT size FROM t)) FROM t WHERE size < 0", "NULL")
+}
+
+func TestSubqueryThatARowReachesIsAnError(t *testing.T) {
+	for text, message := range map[string]string{
+		"SELECT CASE WHEN size = 7 THEN (SELECT size FROM t) END FROM t":                               "more than one row returned by a subquery used as an expression (line 1, column 32)",
+		"SELECT coalesce(1, (SELECT sum(1 / (size - 1)) FROM t)), (SELECT sum(1 / (size - 1)) FROM t)": "division by zero",
+		"SELECT coalesce(1, (SELECT missing FROM t))":                                                  "does not exist",
+		"SELECT true OR (1, 2) IN (SELECT missing, 1 FROM t)":                                          "does not exist",
+	} {
+		_, err := runText(text, newEnvironment())
+		assert.Equal(t, errcode.InvalidInput, errcode.Get(err), text)
+		assert.ErrorContains(t, err, message, text)
+	}
+	_, err := runWithCutoff("SELECT count(*) FROM t WHERE ts >= (SELECT ts FROM t)")
+	assert.ErrorContains(t, err, "more than one row")
+}
+
+func TestOutageInASubqueryIsNotDeferred(t *testing.T) {
+	environment := newEnvironment()
+	environment.RunSubquery = func(context.Context, *plan.Query) ([][]value.Value, error) {
+		return nil, errcode.New(errcode.Overloaded, "injected failure")
+	}
+	_, err := bindText("SELECT CASE WHEN size < 0 THEN (SELECT max(size) FROM t) END FROM t", environment)
+	require.Equal(t, errcode.Overloaded, errcode.Get(err))
+}
