@@ -71,8 +71,8 @@ func (s *selection) separateCollatedKeys(items []*syntaxNode, keys []*expression
 	}
 }
 
-// checkCollations refuses each expression outside the aggregates for which COLLATE may select another key than its value does.
-func (s *selection) checkCollations() {
+// checkKeyUses refuses each expression outside the aggregates for which COLLATE or a cast may select another key than its value does.
+func (s *selection) checkKeyUses() {
 	g := s.grouping
 	values := mapSlice(g.writtenKeys, func(key writtenKey) *expression.Node { return key.value })
 	for index, node := range g.boundNodes {
@@ -81,16 +81,30 @@ func (s *selection) checkCollations() {
 		if items == nil || len(result.ListInputs()) == 0 || !hasSeveralSpellings && !areOperandsGrouped(result, values) {
 			continue
 		}
-		collatedItems := slices.DeleteFunc(slices.Clone(items), func(item *syntaxNode) bool { return !containsCollation(item) })
-		readsPlainKey := !slices.ContainsFunc(node.operands, containsCollation) &&
-			(len(collatedItems) == 0 || node.collation == "" && len(collatedItems) < len(items))
-		readsOwnKey := slices.ContainsFunc(items, func(item *syntaxNode) bool { return isSameCollatedSyntax(item, node) }) &&
-			(!hasSeveralSpellings || slices.Contains(s.outputItems, node))
-		// PostgreSQL's planner removes a COLLATE that changes nothing, after which the keys are no longer distinct.
-		hasDefault := slices.ContainsFunc(items, func(item *syntaxNode) bool { return slices.Contains(listCollations(item), "default") })
-		if hasDefault || !readsPlainKey && !readsOwnKey {
+		isSelectItem := slices.Contains(s.outputItems, node)
+		if !hasUnambiguousCollation(node, items, !hasSeveralSpellings || isSelectItem) {
 			s.Fail(node.location.wrapError(newUnsupportedError(
 				"%s is not supported where COLLATE decides which key of grouping sets it reads: remove COLLATE, which changes no order", node)))
 		}
+		isSpelledAlike := func(item *syntaxNode) bool { return isSameSpelling(node, item) }
+		for _, item := range items {
+			// PostgreSQL keeps some casts that change no value, such as that of varchar(5) to varchar.
+			hasCast := normalizeCast(item).kind == cast || normalizeCast(node).kind == cast
+			if !isSpelledAlike(item) && (hasCast && !isSelectItem || !slices.ContainsFunc(items, isSpelledAlike)) {
+				s.failSpelling(item, node)
+			}
+		}
 	}
+}
+
+// hasUnambiguousCollation reports whether node reads the same one of the keys with its value, which items spell, as in PostgreSQL.
+// canReadCollatedKey states that node reads a key that it spells exactly, because that has no stand-in or node has the same one.
+func hasUnambiguousCollation(node *syntaxNode, items []*syntaxNode, canReadCollatedKey bool) bool {
+	collatedItems := slices.DeleteFunc(slices.Clone(items), func(item *syntaxNode) bool { return !containsCollation(item) })
+	readsPlainKey := !slices.ContainsFunc(node.operands, containsCollation) &&
+		(len(collatedItems) == 0 || node.collation == "" && len(collatedItems) < len(items))
+	readsOwnKey := canReadCollatedKey && slices.ContainsFunc(items, func(item *syntaxNode) bool { return isSameCollatedSyntax(item, node) })
+	// PostgreSQL's planner removes a COLLATE that changes nothing, after which the keys are no longer distinct.
+	hasDefault := slices.ContainsFunc(items, func(item *syntaxNode) bool { return slices.Contains(listCollations(item), "default") })
+	return !hasDefault && (readsPlainKey || readsOwnKey)
 }

@@ -28,6 +28,7 @@ func TestExpressionWhoseKeyDependsOnCollateIsRefused(t *testing.T) {
 func TestCollatedExpressionReadsItsOwnKey(t *testing.T) {
 	const source = " FROM t WHERE size = 1 GROUP BY "
 	assertRows(t, `SELECT url COLLATE "C", url COLLATE "POSIX"`+source+`GROUPING SETS (url COLLATE "POSIX", url COLLATE "C") ORDER BY 1`, "/a | NULL", "NULL | /a")
+	assertRows(t, `SELECT url COLLATE "C", url`+source+`ROLLUP (url, 2)`, "/a | /a", "/a | /a", "NULL | NULL")
 	assertRows(t, `SELECT url`+source+`ROLLUP (url) HAVING url COLLATE "C" IS NOT NULL ORDER BY url COLLATE "C"`, "/a")
 	assertRows(t, `SELECT url`+source+`GROUPING SETS (url, upper(url) COLLATE "C") HAVING upper(url) COLLATE "C" IS NULL`, "/a")
 }

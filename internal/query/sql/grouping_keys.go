@@ -32,6 +32,7 @@ func (g *grouping) resolveStandIns(key *expression.Node) *expression.Node {
 
 // separateKeys gives a stand-in to each select item that is a key, and that is constant or equal to an earlier such item.
 func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
+	s.checkSpellings(items, keys)
 	s.separateCollatedKeys(items, keys)
 	outputIndexes := make([]int, len(keys))
 	for index, item := range items {
@@ -68,10 +69,61 @@ func (s *selection) separateKeys(items []*syntaxNode, keys []*expression.Node) {
 	}
 }
 
+// checkSpellings refuses a key that is written as an expression, if it matters whether that is the same expression as a key or a
+// select item with its value and another spelling. That depends on which casts and notations PostgreSQL's parser keeps.
+func (s *selection) checkSpellings(items []*syntaxNode, keys []*expression.Node) {
+	for keyIndex, item := range items {
+		key := keys[keyIndex]
+		if s.findGroupOutput(item) >= 0 {
+			continue
+		}
+		isAmbiguous := len(key.ListInputs()) == 0
+		for index, other := range items {
+			if outputIndex := s.findGroupOutput(other); key.Equal(keys[index]) {
+				if outputIndex >= 0 {
+					other = s.outputItems[outputIndex]
+				}
+				isAmbiguous = isAmbiguous || outputIndex >= 0 || !isSameSpelling(item, other)
+				if !isSameSpelling(item, other) && s.findWrittenOutput(item, key) < 0 { // Only a select item can get a stand-in.
+					s.failSpelling(item, other)
+				}
+			}
+		}
+		for index, other := range s.outputItems {
+			isDistinct := isColumnAndOperation(item, other) || isColumnAndOperation(other, item)
+			if isAmbiguous && key.Equal(s.resolveUnknown(s.outputs[index].node)) && !isSameSpelling(item, other) && !isDistinct {
+				s.failSpelling(item, other)
+			}
+		}
+	}
+}
+
+func (s *selection) failSpelling(key, other *syntaxNode) {
+	s.Fail(key.location.wrapError(newUnsupportedError("%s, a key of grouping sets, is not supported beside the equal %s: spell both alike, or group by positions", key, other)))
+}
+
+// isSameSpelling is isSameSyntax for a key and an equal select item, which may be a star.
+func isSameSpelling(key, item *syntaxNode) bool {
+	return isSameSyntax(key, item) || key.kind == columnReference && item.kind == star
+}
+
+// isColumnAndOperation reports whether two equal expressions are certain to be different ones in PostgreSQL.
+func isColumnAndOperation(column, operation *syntaxNode) bool {
+	return (column.kind == columnReference || column.kind == star) && normalizeCast(operation).kind == call
+}
+
+// normalizeCast returns a call such as date(ts) as the cast that it is, and any other node unchanged.
+func normalizeCast(node *syntaxNode) *syntaxNode {
+	if node.kind != call || len(node.operands) != 1 || findValueType(node.name) == expression.Unknown {
+		return node
+	}
+	return &syntaxNode{kind: cast, castType: &typeName{name: node.name}, operands: node.operands}
+}
+
 // findWrittenOutput returns the index of the first select item that is written like item and has the value key, or -1.
 func (s *selection) findWrittenOutput(item *syntaxNode, key *expression.Node) int {
 	for index, output := range s.outputs {
-		if (s.outputItems[index].kind == star || isSameSyntax(item, s.outputItems[index])) && key.Equal(s.resolveUnknown(output.node)) {
+		if (s.outputItems[index].kind == star || isSameCollatedSyntax(item, s.outputItems[index])) && key.Equal(s.resolveUnknown(output.node)) {
 			return index
 		}
 	}
@@ -92,8 +144,9 @@ func (s *selection) checkConstantKeys() {
 	}
 }
 
-// isSameSyntax reports whether two expressions are written alike, apart from spacing and the qualifiers of columns.
+// isSameSyntax reports whether two expressions are written alike, apart from spacing, the qualifiers of columns and the notation of casts.
 func isSameSyntax(a, b *syntaxNode) bool {
+	a, b = normalizeCast(a), normalizeCast(b)
 	return a.kind == b.kind && a.name == b.name && reflect.DeepEqual(a.castType, b.castType) &&
 		(a.kind != subquery || a.location.getText() == b.location.getText()) && slices.EqualFunc(a.operands, b.operands, isSameSyntax)
 }

@@ -14,7 +14,7 @@ const groupingFunction = "grouping"
 // addGroupingSets replaces the source by the groups of each of sets, which has indexes in keys. Each set is a subquery.
 func (s *selection) addGroupingSets(keys []*expression.Node, sets [][]int) {
 	s.checkConstantKeys()
-	s.checkCollations()
+	s.checkKeyUses()
 	terms := s.listGroupTerms(keys)
 	source := s.grouping.source
 	resolved := s.expandKeys(source, &plan.Grouping{Keys: mapSlice(keys, s.grouping.resolveStandIns), Calls: s.grouping.calls})

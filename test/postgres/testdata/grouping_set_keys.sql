@@ -17,3 +17,5 @@ WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "C", customer COLL
 WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "C", upper(customer), count(*) FROM requests GROUP BY CUBE (customer COLLATE "C", customer) HAVING customer IS NOT NULL) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT customer, upper(customer) COLLATE "C", count(*) FROM requests GROUP BY CUBE (customer, upper(customer) COLLATE "C") HAVING upper(customer) COLLATE "C" IS NULL) SELECT * FROM lines ORDER BY 1, 2, 3
 WITH lines (a, b, c) AS MATERIALIZED (SELECT customer COLLATE "POSIX", upper(customer) COLLATE "C", count(*) FROM requests GROUP BY CUBE (customer, upper(customer))) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT date(ts), ts::date, count(*) FROM requests GROUP BY ROLLUP (date(ts), ts::date)) SELECT * FROM lines ORDER BY 1, 2, 3
+WITH lines (a, b, c) AS MATERIALIZED (SELECT float8(hops) + 1, hops::double precision + 1, count(*) FROM requests GROUP BY CUBE (2, hops::float8 + 1)) SELECT * FROM lines ORDER BY 1, 2, 3
