@@ -12,9 +12,12 @@ func TestChartHasTheIntervalsOfItsStatement(t *testing.T) {
 	t.Parallel()
 	s := startSession(t)
 	for key, expected := range map[string]string{
-		"date_trunc('week', t)":                            "1 of 3 intervals are empty",
-		"date_bin('12 hours', t, '2015-01-01')":            "27 of 29 intervals are empty",
-		"date_bin(interval '30 minutes', t, '2015-01-01')": "671 of 673 intervals are empty",
+		"date_trunc('week', t)":                                     "1 of 3 intervals are empty",
+		"date_bin('12 hours', t, '2015-01-01')":                     "27 of 29 intervals are empty",
+		"date_bin(interval '30 minutes', t, '2015-01-01')":          "671 of 673 intervals are empty",
+		"date_bin('5 minutes', t, '2015-01-01')::date::timestamptz": "13 of 15 intervals are empty, assuming 1 day each",
+		"t, date_trunc('hour', t)::text":                            "13 of 15 intervals are empty, assuming 1 day each",
+		"date_trunc('week', coalesce(t, now())) AS week":            "1 of 3 intervals are empty",
 		"t": "13 of 15 intervals are empty, assuming 1 day each",
 	} {
 		s.submitQuery("SELECT " + key + ", 1 AS n FROM unnest('{2015-05-04,2015-05-18}'::timestamptz[]) t")

@@ -9,7 +9,7 @@ const parseLocalTime = (label) => new Date(`${label.slice(0, 10)}T${label.match(
 
 const UNIT_MS = { week: 7 * DAY_MS, day: DAY_MS, hour: 3600000, minute: 60000, second: 1000, millisecond: 1 };
 const UNIT_MONTHS = { year: 12, quarter: 3, month: 1 };
-const BUCKET_PATTERN = /\bdate_(?:trunc|bin)\s*\(\s*(?:(?:interval\s*)?'\s*(\d*)\s*([a-z]+?)s?\s*'(?:::interval)?\s*,)?/g;
+const FIRST_BUCKET_PATTERN = /^\s*select\s+(?:distinct\s+)?date_(?:trunc|bin)\s*\(\s*(?:interval\s*)?'\s*(\d*)\s*([a-z]+?)s?\s*'(?:::interval)?\s*,(.*)/s;
 
 const countMonths = (time) => 12 * time.getUTCFullYear() + time.getUTCMonth();
 
@@ -18,13 +18,27 @@ function formatLength(length, units) {
   return `${length / unit} ${name}${length === unit ? "" : "s"}`;
 }
 
-// findBucketIndexes returns the indexes of times by the time bucket of sql, or null unless there is exactly one and all times fit it.
+// parseFirstBucket returns the count and the unit of the time bucket that is the whole first select item of sql, or null.
+// A bucket elsewhere in the statement says nothing about the first column.
+function parseFirstBucket(sql) {
+  const [, count, unit, rest = ""] = sql.toLowerCase().match(FIRST_BUCKET_PATTERN) ?? [];
+  let depth = 1;
+  for (const { 0: token, index } of rest.matchAll(/'[^']*'|"[^"]*"|[()]/g)) {
+    depth += { "(": 1, ")": -1 }[token] ?? 0;
+    if (depth === 0) {
+      return /^\s*(?:,|(?!at\s)["\w])/.test(rest.slice(index + 1)) ? [Number(count || 1), unit] : null;
+    }
+  }
+  return null;
+}
+
+// findBucketIndexes returns the indexes of times by the time bucket of the first column, or null unless it has one that all times fit.
 function findBucketIndexes(times, labels, sql) {
-  const buckets = [...sql.toLowerCase().matchAll(BUCKET_PATTERN)].map(([, count, unit]) => [Number(count || 1), unit]);
-  if (new Set(buckets.map(String)).size !== 1) {
+  const bucket = parseFirstBucket(sql);
+  if (!bucket) {
     return null;
   }
-  const [count, unit] = buckets[0];
+  const [count, unit] = bucket;
   const localTimes = labels.map(parseLocalTime);
   const divideOffsets = (positions, length) => positions.map((position) => (position - positions[0]) / (count * length));
   const isValid = (indexes) => indexes.every(Number.isInteger) && new Set(indexes).size === indexes.length;
