@@ -13,6 +13,8 @@ type owner struct {
 	running  []*Reservation
 	// evict is the argument of Reservation.SetJobEvictor, or nil.
 	evict func()
+	// isConsumer and isProducer are set by Reservation.MarkConsumer and Reservation.MarkProducer.
+	isConsumer, isProducer bool
 }
 
 // countBlockedBytesLocked returns the bytes that remain once the owner's running work that does not wait has finished.
@@ -69,6 +71,25 @@ func (r *Reservation) MarkRunning(retainedBytes int64) {
 	r.retainedBytes, r.owner.running = retainedBytes, append(r.owner.running, r)
 }
 
+// MarkConsumer states that the job of r keeps its memory until producers have finished, as an export does while it waits for its pages.
+// It must precede any other use of r.
+func (r *Reservation) MarkConsumer() {
+	if r != nil {
+		r.owner.isConsumer = true
+	}
+}
+
+// MarkProducer states that a consumer waits for the job of r. The job then fails with
+// errcode.TooLarge if it needs the memory of consumers, for which it would wait forever.
+func (r *Reservation) MarkProducer() {
+	if r == nil {
+		return
+	}
+	r.pool.mu.Lock()
+	defer r.pool.mu.Unlock()
+	r.owner.isProducer = true
+}
+
 // SetJobEvictor registers evict, which releases what the job of r can compute again, but only at a high cost. It is called
 // before r or a sibling is refused because of the job's own memory. SetJobEvictor must precede any other use of r.
 func (r *Reservation) SetJobEvictor(evict func()) {
@@ -90,4 +111,7 @@ func (r *Reservation) unmarkRunningLocked() {
 func (r *Reservation) addLocked(byteCount int64) {
 	r.byteCount += byteCount
 	r.owner.byteCount += byteCount
+	if r.owner.isConsumer {
+		r.pool.consumerBytes += byteCount
+	}
 }

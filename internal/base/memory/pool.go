@@ -27,6 +27,8 @@ type pool struct {
 	// mu also guards the fields of the pool's reservations.
 	mu        sync.Mutex
 	usedBytes int64 // 0 <= usedBytes <= limitBytes, apart from Reservation.Charge
+	// consumerBytes is the part of usedBytes that consumers hold.
+	consumerBytes int64
 	// waiters is ordered by the age of their owners, oldest first.
 	waiters []*waiter
 	// lastSequence is the sequence of the youngest owner.
@@ -44,6 +46,14 @@ type waiter struct {
 }
 
 func (p *pool) getLargeLimit() int64 { return p.limitBytes - p.limitBytes/headroomDivisor }
+
+// getJobLimitLocked returns the most memory that job can get by waiting.
+func (p *pool) getJobLimitLocked(job *owner) int64 {
+	if job.isProducer {
+		return max(p.getLargeLimit()-p.consumerBytes, 0)
+	}
+	return p.getLargeLimit()
+}
 
 func (p *pool) addLocked(r *Reservation, byteCount int64) {
 	r.addLocked(byteCount)
@@ -100,11 +110,12 @@ func (p *pool) requestLocked(r *Reservation, byteCount int64) (mayWait bool, _ e
 
 // checkSize returns errcode.TooLarge if the job of r cannot add byteCount to heldBytes, even alone.
 func (p *pool) checkSize(r *Reservation, heldBytes, byteCount int64) error {
-	if byteCount <= p.getLargeLimit()-heldBytes {
+	limitBytes := p.getJobLimitLocked(r.owner)
+	if byteCount <= limitBytes-heldBytes {
 		return nil
 	}
 	return errcode.New(errcode.TooLarge, "%s needs at least %s of memory, but --memory %s allows %s for %s",
-		r.purpose, Size(heldBytes+byteCount).Describe(), Size(p.budget.totalBytes).Describe(), Size(p.getLargeLimit()).Describe(), p.class)
+		r.purpose, Size(heldBytes+byteCount).Describe(), Size(p.budget.totalBytes).Describe(), Size(limitBytes).Describe(), p.class)
 }
 
 func (p *pool) newOverloadedErrorLocked(r *Reservation, byteCount int64) error {
@@ -162,7 +173,9 @@ func (p *pool) serveWaitersLocked() {
 func (p *pool) findDeadlockVictimLocked() *waiter {
 	var youngest *waiter
 	var blockedBytes int64
-	smallestRequest := p.limitBytes
+	canContinue := func(w *waiter) bool {
+		return w.caller.owner.byteCount > 0 && blockedBytes+w.byteCount <= p.getJobLimitLocked(w.caller.owner)
+	}
 	for _, w := range p.waiters {
 		if w.caller.owner.byteCount == 0 {
 			continue
@@ -170,9 +183,9 @@ func (p *pool) findDeadlockVictimLocked() *waiter {
 		if youngest == nil || youngest.caller.owner != w.caller.owner {
 			blockedBytes += w.caller.owner.countBlockedBytesLocked()
 		}
-		youngest, smallestRequest = w, min(smallestRequest, w.byteCount)
+		youngest = w
 	}
-	if blockedBytes+smallestRequest <= p.getLargeLimit() {
+	if slices.ContainsFunc(p.waiters, canContinue) {
 		return nil
 	}
 	return youngest

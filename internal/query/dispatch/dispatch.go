@@ -76,6 +76,8 @@ type Request struct {
 	RefreshManifest func(context.Context) (*snapshot.Manifest, error)
 	// NoCache ignores what earlier queries have left on the driver.
 	NoCache bool
+	// IsExportPage is that of the driver.Request.
+	IsExportPage bool
 	// Method is a driver.Method.
 	Method string
 	// User identifies the client, so that users share the coordinator evenly.

@@ -58,6 +58,8 @@ type Request struct {
 	Account        collective.Account  `cbor:"16,keyasint"`
 	// Generation is that of the coordinator's catalog.
 	Generation uint64 `cbor:"20,keyasint,omitempty"`
+	// IsExportPage states that an export waits for the result, and meanwhile keeps its memory.
+	IsExportPage bool `cbor:"21,keyasint,omitempty"`
 }
 
 // CacheMisses states what a driver lacks of a request's base view and directory. It has cached the rest.

@@ -128,6 +128,9 @@ func (s *Service) run(ctx context.Context, request *Request) (*Reply, error) {
 	}
 	partMemory := root.NewReservation("the query's list of extents on worker " + s.config.Self.Name)
 	defer partMemory.Release()
+	if request.IsExportPage {
+		partMemory.MarkProducer()
+	}
 	if err := partMemory.Grow(ctx, int64(len(e.extents))*selectedExtentBytes); err != nil {
 		return nil, err
 	}

@@ -121,6 +121,7 @@ func (e *Export) writeFile(ctx context.Context, output io.Writer, format string,
 		file.writer = tablefile.NewParquetWriter(&file.pending, e.Columns, firstRowGroupBytes)
 	}
 	reservation := e.exporter.memory.NewReservation(memory.Query, "the export's output")
+	reservation.MarkConsumer()
 	release, err := e.exporter.admitOutput(ctx, file, reservation)
 	defer release()
 	switch {
@@ -161,8 +162,9 @@ func (e *Export) runQuery(ctx context.Context, query *plan.Query) (export.Page, 
 	ctx, cancel := context.WithTimeout(ctx, e.statement.Timeout)
 	defer cancel()
 	reservation := e.exporter.memory.NewReservation(memory.Query, "a page of the export")
+	reservation.MarkProducer()
 	result, err := e.exporter.getDispatcher().Run(ctx, dispatch.Request{
-		Query: query, Manifest: e.Manifest, RefreshManifest: e.refreshManifest, User: string(e.statement.User.ID[:]), ResultMemory: reservation,
+		Query: query, Manifest: e.Manifest, RefreshManifest: e.refreshManifest, User: string(e.statement.User.ID[:]), ResultMemory: reservation, IsExportPage: true,
 	})
 	if err != nil {
 		reservation.Release()
