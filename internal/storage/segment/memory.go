@@ -9,6 +9,7 @@ import (
 	"github.com/shardstat/shardstat/internal/base/textpack"
 	"github.com/shardstat/shardstat/internal/model/batch"
 	"github.com/shardstat/shardstat/internal/model/schema"
+	"github.com/shardstat/shardstat/internal/storage/pagefile"
 )
 
 // The estimates bound the live heap of a build, without its input and its output. TestEstimatesBoundTheHeap checks them.
@@ -34,6 +35,12 @@ func (s *Segment) EstimateOpenedBytes(columnCount int) int64 {
 	const sectionBytes, headerBytes, batchBytes = 256, 128, 4
 	return int64(sectionBytes*s.file.CountSections() + headerBytes*len(s.columnHeaders) + batchBytes*len(s.batchStarts) +
 		int(unsafe.Sizeof(Column{}))*min(columnCount, len(s.columnHeaders)))
+}
+
+// CountDescriptorBytes returns the memory that all views of s share, before any page is read.
+func (s *Segment) CountDescriptorBytes() int64 {
+	const columnBytes = int(unsafe.Sizeof(columnHeader{}) + unsafe.Sizeof(s.decodedNumbers[0]))
+	return int64(int(unsafe.Sizeof(pagefile.Section{}))*s.file.CountSections() + columnBytes*len(s.columnHeaders) + 4*len(s.batchStarts))
 }
 
 // EstimateBuildMemory returns the memory that Build needs beside batches.

@@ -22,12 +22,15 @@ const maxParallelOpens = 16
 // Acquire returns slices that hold exactly the batches of ranges, in order, and waits for those
 // that are not indexed or converted yet. Their reads belong to pagecache.GetAccess(ctx).
 // If a batch is missing, or a later read of a slice fails, the error is errcode.ShardUnavailable.
+// If the segments' descriptors exceed the memory, it is errcode.TooLarge or errcode.Overloaded.
 //
 // A range comes from the catalog, so it proves that its batches are committed.
 func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segment.Lease, error) {
 	var retained []*part
 	var spans []snapshot.Span
+	unpin := func() {}
 	release := func() {
+		unpin()
 		releaseParts(retained)
 		s.lastQueryTime.Store(time.Now().UnixNano())
 	}
@@ -42,7 +45,11 @@ func (s *Store) Acquire(ctx context.Context, ranges []snapshot.BatchRange) (segm
 			retained, spans = append(retained, p), append(spans, batchRange.Span)
 		}
 	}
-	acquired, err := openSlices(ctx, retained, spans)
+	var acquired []segment.Slice
+	unpin, err := s.pinParts(retained)
+	if err == nil {
+		acquired, err = openSlices(ctx, retained, spans)
+	}
 	if err != nil {
 		release()
 		return segment.Lease{}, err

@@ -28,11 +28,15 @@ type part struct {
 	size    partSize
 	// openedBytes is the memory of the opened segment, and summaryReaderBytes what the build of a summary needs to read it.
 	openedBytes, summaryReaderBytes int64
+	// descriptorBytes is the part of openedBytes that a lease keeps alive even if it reads no column.
+	descriptorBytes int64
 	// file has the same bytes whether it is a segment file or a heapFile. A loggedFile has another header.
 	file  vfs.Reader
 	owner *pagecache.Owner
 	// opened is cached like a page, because a worker has thousands of parts that no query is reading.
-	opened         pagecache.Slot[*segment.Segment]
+	opened pagecache.Slot[*segment.Segment]
+	// pin is nil unless a large lease holds the part. The mutex of Store.pins orders its changes.
+	pin            atomic.Pointer[pin]
 	referenceCount atomic.Int32
 	// isDamaged is set once a read has failed. Reads of other pages may still succeed.
 	isDamaged atomic.Bool
@@ -61,6 +65,7 @@ func (r *replica) newPart(span snapshot.Span, file vfs.Reader) (*part, error) {
 		rowCount: opened.CountRows(), batchCount: countBatches(span), byteCount: file.GetSize(), isDurable: p.isDurable(), isOnHeap: p.isOnHeap(),
 		mergeBytes: r.store.config.Policy.estimateMergeShare(p.newSlice(opened, span)),
 	}
+	p.descriptorBytes = opened.CountDescriptorBytes()
 	p.openedBytes, p.summaryReaderBytes = opened.EstimateOpenedBytes(0), summary.EstimateReaderMemory([]*segment.Segment{opened})
 	if p.isOnHeap() {
 		// The log records of its batches stay in memory for as long as the part is not durable.
@@ -112,7 +117,9 @@ func (p *part) openSegment(owner *pagecache.Owner, access *pagecache.Access) (_ 
 
 // getSlice returns the batches that the part has of span, to be read on behalf of access. The caller holds a reference.
 func (p *part) getSlice(access *pagecache.Access, span snapshot.Span) (segment.Slice, error) {
-	opened, err := p.opened.Load(p.owner, access, func() (*segment.Segment, int, error) { return p.openSegment(p.owner, access) })
+	opened, err := p.pin.Load().loadSegment(func() (*segment.Segment, error) {
+		return p.opened.Load(p.owner, access, func() (*segment.Segment, int, error) { return p.openSegment(p.owner, access) })
+	})
 	if err != nil {
 		return segment.Slice{}, err
 	}

@@ -34,6 +34,7 @@ type Store struct {
 	directoryLock io.Closer
 	cache         *sharedCache
 	prebuilder    *prebuilder
+	pins          pinTable
 	// ctx ends with Close.
 	ctx        context.Context
 	cancel     context.CancelFunc
