@@ -17,6 +17,7 @@ import (
 
 // convertToRelease010 gives each load the attributes that the catalog derives for one of release 0.1.0.
 func (c *fakeCluster) convertToRelease010() {
+	clear(c.marks)
 	for id, load := range c.tables["requests"].loads {
 		load.LoadAttributes = client.LoadAttributes{Tags: loadtag.ListTags(load.Name, load.Digest)}
 		c.tables["requests"].loads[id] = load

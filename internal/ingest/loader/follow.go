@@ -48,6 +48,8 @@ type follower struct {
 	// mark is nil unless it is in the catalog. isRecorded is set once a restart would learn of this follower.
 	mark       *mark
 	isRecorded bool
+	// positionLoadID is the load of the file that the position in the catalog describes.
+	positionLoadID string
 	// pendingGaps are not in the catalog yet.
 	pendingGaps []gap
 	// closedLoadID is the last closed load, of the table closedTableID. releasedLoadID is the load of the last closed file.
@@ -164,6 +166,9 @@ func (f *follower) poll(ctx context.Context) error {
 		return err
 	}
 	if err := f.updateMark(ctx); err != nil {
+		return err
+	}
+	if err := f.updatePosition(ctx); err != nil {
 		return err
 	}
 	f.releaseFiles()

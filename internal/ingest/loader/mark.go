@@ -89,9 +89,9 @@ func (m *mark) describesFile(file *followedFile) bool {
 
 func (m *mark) precedesFile(info os.FileInfo) bool { return info.ModTime().UnixNano() >= m.startTime }
 
-// storeMark sets f.mark to that of an earlier follower if there is one, and to own otherwise.
-func (f *follower) storeMark(ctx context.Context, own *mark) error {
-	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getFollowerID(), own.encode())
+// storeMark sets f.mark to that of an earlier follower if there is one, and to initial otherwise. own describes f.files.
+func (f *follower) storeMark(ctx context.Context, initial, own *mark) error {
+	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getFollowerID(), initial.encode())
 	if err != nil {
 		return err
 	}
@@ -116,7 +116,7 @@ func (f *follower) updateMark(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return f.storeMark(ctx, own)
+		return f.storeMark(ctx, own, own)
 	}
 	if f.mark == nil || len(f.openLoads) == 0 || f.mayHaveUnlistedGap() {
 		return nil

@@ -65,8 +65,14 @@ func (f *follower) resumeOpenLoads(ctx context.Context, own *mark) error {
 			return err
 		}
 	}
+	initial := own
+	if isFirstPoll && len(f.openLoads) == 0 {
+		if initial, err = f.findPosition(ctx, own); err != nil {
+			return err
+		}
+	}
 	// A mark outlasts its purpose if a follower is killed right after its first commit, so every start reads it.
-	if err := f.storeMark(ctx, own); err != nil {
+	if err := f.storeMark(ctx, initial, own); err != nil {
 		return err
 	}
 	if isFirstPoll {

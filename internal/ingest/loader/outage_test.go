@@ -168,7 +168,10 @@ func TestFollowerStoppedBeforeItsFirstCommitStoresTheRotatedFileOrListsAGap(t *t
 				require.Equal(t, listRange(10, 20), cluster.listNumbers("requests"))
 				require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
 			}
-			require.Empty(t, cluster.marks)
+			require.Len(t, cluster.marks, 1)
+			for id := range cluster.marks {
+				require.True(t, strings.HasSuffix(id, "-1"), "only the position in table 1 may remain")
+			}
 		})
 	}
 }

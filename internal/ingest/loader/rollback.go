@@ -41,7 +41,7 @@ func (f *follower) maybeResumeAfterRollback(ctx context.Context) (bool, error) {
 	for _, file := range f.files {
 		file.source, file.stored, file.loadedView = nil, client.Load{}, inputView{}
 	}
-	f.openLoads, f.closedLoadID = nil, ""
+	f.openLoads, f.closedLoadID, f.positionLoadID = nil, "", ""
 	return true, nil
 }
 

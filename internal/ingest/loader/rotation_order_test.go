@@ -2,6 +2,7 @@ package loader
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -98,4 +99,43 @@ func TestLoadingAStoredFileClearsItsGap(t *testing.T) {
 	cluster.tables["requests"].loads[id] = client.Load{ID: id, LoadAttributes: client.LoadAttributes{State: client.LoadGap}}
 	requireLoad(t, files, formatLog(0, 100), 0)
 	require.Empty(t, cluster.listOpenStates())
+}
+
+func TestArchiveWithEarlierRecordsAndALaterModificationTimeIsAGap(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(100, 200))
+		followBriefly(t, cluster, path)
+		oldPath := filepath.Join(filepath.Dir(path), "old", "access.log")
+		writeArchive(t, oldPath+".2.gz", formatLog(100, 200), time.Second)
+		writeArchive(t, oldPath+".1.gz", formatLog(0, 100), 2*time.Second)
+		rewriteFile(t, path, formatLog(200, 300))
+		followBriefly(t, cluster, path)
+		require.Equal(t, []string{client.LoadGap}, cluster.listOpenStates())
+		requireLoad(t, cluster.newLoader(Config{}), formatLog(0, 100), 100)
+		require.Empty(t, cluster.listOpenStates())
+	})
+}
+
+func TestFollowerKeepsItsPositionAfterARetraction(t *testing.T) {
+	for _, rotationCount := range []int{0, 1, 3} {
+		runWithSchemes(t, []string{"access.log.%d", "old/access.log.%d", "../distant/%d"}, func(t *testing.T, path string, rotateLog func() string) {
+			cluster, isReadable := newFakeCluster(), true
+			appendFile(t, path, formatLog(0, 100))
+			stop := startFollower(t, cluster, path)
+			rotateLog()
+			appendFile(t, path, formatLog(100, 150))
+			waitForPolls(100)
+			stop()
+			cluster.tables["requests"].retractLoad(requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 150), 0).LoadID)
+			requireLoad(t, cluster.newLoader(Config{}), formatLog(100, 150), 50)
+			appendFile(t, path, formatLog(150, 200))
+			for index := 2; index < 2+rotationCount; index++ {
+				isReadable = strings.HasPrefix(rotateLog(), path)
+				appendFile(t, path, formatLog(100*index, 100*index+100))
+			}
+			followBriefly(t, cluster, path)
+			require.NoError(t, errors.Join(cluster.checkStoredOrListed(200+100*rotationCount), cluster.checkNoDuplicates()))
+			require.Equal(t, isReadable, len(cluster.listOpenStates()) == 0)
+		})
+	}
 }

@@ -124,10 +124,12 @@ func (l *locatedFile) precedesFile(other nearbyFile, description *rotatedFile) b
 // addLaterFile opens candidate or makes it a gap, unless it precedes found. isOwn says that its name proves it to be this log's.
 func (f *follower) addLaterFile(ctx context.Context, found *locatedFile, candidate nearbyFile, isOwn bool) error {
 	description, err := f.describeNearbyFile(ctx, candidate)
-	if err != nil || candidate.info.Size() == 0 || !found.precedesFile(candidate, description) {
+	isLater := found.precedesFile(candidate, description)
+	if err != nil || candidate.info.Size() == 0 || (!isLater && !candidate.info.ModTime().After(found.info.ModTime())) {
 		return err
 	}
-	if !isOwn || hasUnreadableExtension(candidate.name) {
+	// If the times of the records and of the files disagree, nothing tells a late compression from a step of the writer's clock.
+	if !isLater || !isOwn || hasUnreadableExtension(candidate.name) {
 		return f.maybeAddUnclaimedFile(ctx, candidate, description, isOwn)
 	}
 	if _, err := f.findFile(ctx, candidate.path); err != nil && !errors.Is(err, fs.ErrNotExist) {

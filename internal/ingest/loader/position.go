@@ -1,0 +1,51 @@
+package loader
+
+import (
+	"context"
+	"fmt"
+)
+
+// A follower's position is a mark that outlasts its open loads, because their retraction removes the follower's tag.
+// It describes the live file as of the last rotation, and belongs to one table, not to its name.
+
+func (f *follower) getPositionID(tableID uint32) string {
+	return fmt.Sprint(f.getFollowerID(), "-", tableID)
+}
+
+// findPosition returns the position of an earlier follower, or own.
+func (f *follower) findPosition(ctx context.Context, own *mark) (*mark, error) {
+	table, err := f.config.Cluster.GetTable(ctx, f.config.Table)
+	if isNotFound(err) {
+		return own, nil
+	} else if err != nil {
+		return nil, err
+	}
+	stored, err := f.config.Cluster.CreateFollowerMark(ctx, f.getPositionID(table.ID), own.encode())
+	if err != nil {
+		return nil, err
+	}
+	return decodeMark(stored)
+}
+
+// updatePosition moves the position to the live file once that has the only open load.
+func (f *follower) updatePosition(ctx context.Context) error {
+	live := f.findLiveFile()
+	if live == nil || len(f.openLoads) != 1 || f.openLoads[live.stored.ID] == nil || f.positionLoadID == live.stored.ID {
+		return nil
+	}
+	position, err := f.newMark()
+	if err != nil {
+		return err
+	}
+	id, encoded := f.getPositionID(uint32(live.table.ID)), position.encode()
+	stored, err := f.config.Cluster.CreateFollowerMark(ctx, id, encoded)
+	if err == nil && stored != encoded {
+		if err = f.config.Cluster.DeleteFollowerMark(ctx, id, stored); err == nil {
+			_, err = f.config.Cluster.CreateFollowerMark(ctx, id, encoded)
+		}
+	}
+	if err == nil {
+		f.positionLoadID = live.stored.ID
+	}
+	return err
+}
