@@ -24,6 +24,7 @@ const (
 	invalidAuthorization = "28000"
 	noActiveTransaction  = "25P01"
 	invalidSavepoint     = "3B001"
+	duplicatePortal      = "42P03"
 	undefinedPortal      = "34000"
 	undefinedObject      = "42704"
 	duplicateStatement   = "42P05"

@@ -207,6 +207,9 @@ func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error 
 		return newStateError(protocolViolation, "bind message supplies %d parameters in %d formats, but prepared statement %q requires %d",
 			len(message.Parameters), len(message.ParameterFormatCodes), message.PreparedStatement, len(statement.parameterOIDs))
 	}
+	if message.DestinationPortal != "" && s.portals[message.DestinationPortal] != nil {
+		return newStateError(duplicatePortal, "portal %q already exists", message.DestinationPortal)
+	}
 	if delete(s.portals, message.DestinationPortal); len(s.portals) == MaxPortals {
 		return newStateError(programLimitExceeded, "the session already has %d portals", MaxPortals)
 	}
@@ -216,6 +219,9 @@ func (s *session) handleBind(ctx context.Context, message *pgproto3.Bind) error 
 		}
 	}
 	bound := &portal{statement: statement, formats: slices.Clone(message.ResultFormatCodes)}
+	if s.transaction != nil {
+		bound.savepointCount = len(s.transaction.savepoints)
+	}
 	if bound.parsed, err = s.parsePreparedText(ctx, statement.text); err != nil {
 		return err
 	}

@@ -22,11 +22,15 @@ type portal struct {
 	result    *Result
 	// parameterBytes and resultBytes are the parts of the session's memory that parameters and result hold.
 	parameterBytes, resultBytes int64
+	// savepointCount is the number of the transaction's savepoints that precede the portal. A rollback to one of them closes it.
+	savepointCount int
 }
 
 // runPortal runs the portal's statement, once.
 func (s *session) runPortal(ctx context.Context, portal *portal) error {
-	if portal.result != nil {
+	if portal.result != nil && s.transaction != nil && s.transaction.hasFailed {
+		return errFailedTransaction
+	} else if portal.result != nil {
 		return nil
 	}
 	reservedBytes := s.memory.results.GetBytes()

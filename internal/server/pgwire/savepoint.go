@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardstat/shardstat/internal/query/sql"
@@ -35,10 +36,14 @@ func (s *session) applySavepoint(statement *sql.Savepoint) error {
 		return newStateError(invalidSavepoint, "savepoint %q does not exist", statement.Name)
 	case statement.Tag == "RELEASE":
 		block.savepoints = slices.Delete(block.savepoints, index, len(block.savepoints))
+		for _, open := range s.portals {
+			open.savepointCount = min(open.savepointCount, index)
+		}
 	default:
 		saved := block.savepoints[index]
 		s.settings, block.onCommit, block.schemaChange = saved.settings, saved.onCommit, saved.schemaChange
 		block.savepoints, block.hasFailed = block.savepoints[:index+1], false
+		maps.DeleteFunc(s.portals, func(_ string, open *portal) bool { return open.savepointCount > index })
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func (s *session) commitTransaction(ctx context.Context) error {
 			return err
 		}
 	}
-	s.settings, s.transaction = block.onCommit, nil
+	s.endTransaction(block.onCommit)
 	return nil
 }
 
@@ -77,8 +77,11 @@ func (s *session) commitImplicitTransaction(ctx context.Context) error {
 	return s.commitTransaction(ctx)
 }
 
-func (s *session) rollBackTransaction() {
-	s.settings, s.transaction = s.transaction.onRollback, nil
+func (s *session) rollBackTransaction() { s.endTransaction(s.transaction.onRollback) }
+
+func (s *session) endTransaction(remaining settings) {
+	s.settings, s.transaction = remaining, nil
+	clear(s.portals)
 }
 
 // failStatement reports err, and aborts the current transaction.
