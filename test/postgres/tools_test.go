@@ -123,5 +123,6 @@ func TestToolsFindTablesAndQueryThem(t *testing.T) {
 	})
 	t.Run("a fixed offset has the sign of POSIX", func(t *testing.T) {
 		require.Equal(t, "2021-09-05 06:00:00+02:30", queryTexts(t, admin.PgConn(), "SET LOCAL timezone = 'GMT-02:30'; SELECT min(ts) FROM requests"))
+		require.Equal(t, "GMT gmt", queryTexts(t, admin.PgConn(), "SET LOCAL timezone = 'GMT-02:30'; SELECT to_char(min(ts), 'TZ tz') FROM requests"))
 	})
 }

@@ -137,6 +137,9 @@ func (t timeTemplate) newPrinter(spelling string, isPadded bool) timePrinter {
 	}
 	return func(moment time.Time) string {
 		text := strings.TrimPrefix(moment.Format(t.layout), ".")
+		if t.layout == "MST" && strings.HasPrefix(text, "GMT") {
+			text = "GMT" // The offset in the name of a fixed zone is no part of its abbreviation.
+		}
 		switch {
 		case t.field != "":
 			number, found := extractDateField(t.field, moment)
