@@ -28,7 +28,7 @@ type Page struct {
 // Config is one export.
 type Config struct {
 	Query *plan.Query
-	// GroupPaging is nil unless the query has groups that can be divided.
+	// GroupPaging is nil unless the query has groups or partitions that can be divided.
 	GroupPaging *plan.GroupPaging
 	// TimeColumn is the table's time column, or 0.
 	TimeColumn schema.ColumnID
@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 
 // isWorthTrying reports whether a part may fit one page. Only running it tells how many groups it has.
 func (e *exporter) isWorthTrying(p part) bool {
-	return len(e.keys) == 0 || e.pageQuery.Records == nil || p.isIdentical || p.recordCount <= e.pageRecords
+	return len(e.keys) == 0 || e.pageQuery.Records == nil || e.hasPartitions() || p.isIdentical || p.recordCount <= e.pageRecords
 }
 
 // writeFirstPart writes or divides the first part of the queue, and returns the parts that replace it.
@@ -109,7 +109,7 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 		paged, found := planPaging(e.Query, e.GroupPaging)
 		if !found {
 			return nil, errcode.New(errcode.TooLarge, "%w; an export can exceed that only with records or groups, "+
-				"which for groups are ordered by their keys or not at all, and without a window function over all of them", refusal)
+				"which for groups are ordered by their keys or not at all, and for records with a window function or DISTINCT ON by its partition", refusal)
 		}
 		writtenCount := e.remaining.Offset
 		e.paging = paged
@@ -118,7 +118,7 @@ func (e *exporter) dividePart(ctx context.Context, p part, refusal error) ([]par
 	switch {
 	case p.keyIndex < len(e.keys):
 		return e.splitPart(ctx, p, refusal != nil)
-	case p.isIdentical || p.cursor != nil && p.cursor.rowLimit == 1:
+	case p.isIdentical || e.hasPartitions() || p.cursor != nil && p.cursor.rowLimit == 1:
 		return nil, refusal
 	case e.pageQuery.Records != nil:
 		counts, err := e.aggregate(ctx, p, plan.Aggregate{Function: plan.Count})

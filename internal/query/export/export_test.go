@@ -46,7 +46,12 @@ func generateRecords(random *rand.Rand) (records [][]value.Value) {
 func runExport(t *testing.T, text string, records [][]value.Value, failingIndex int64) (query *plan.Query, rows [][]value.Value, _ error) {
 	statement, err := sql.Parse(text)
 	require.NoError(t, err)
-	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{Table: testTable, IsExport: true})
+	bound, err := sql.Bind(t.Context(), statement.(*sql.Select), sql.Environment{
+		Table: testTable, IsExport: true,
+		RunSubquery: func(_ context.Context, query *plan.Query) ([][]value.Value, error) {
+			return plantest.Evaluate(query, records)
+		},
+	})
 	require.NoError(t, err)
 	var queryCount, heldCount atomic.Int64
 	random, isScarce := rand.New(rand.NewPCG(1, 0)), false
@@ -100,6 +105,11 @@ func TestPagesAddUpToTheResult(t *testing.T) {
 			"SELECT size, max(n) FROM (SELECT url, size, count(*) AS n FROM t GROUP BY 1, 2) q GROUP BY 1 ORDER BY 1 DESC",
 			"SELECT DISTINCT ON (size) size, url FROM t GROUP BY 1, 2 ORDER BY size, count(*) DESC",
 			"SELECT count(*) FROM t",
+			"SELECT * FROM (SELECT * FROM t ORDER BY 2 DESC) s ORDER BY 3",
+			"SELECT * FROM (SELECT size, url, count(*) FROM t GROUP BY 1, 2 ORDER BY 3) s ORDER BY 1 DESC",
+			"SELECT DISTINCT ON (ts) * FROM t ORDER BY ts DESC, size",
+			"SELECT DISTINCT ON (url, size / 2.0) ts FROM t WHERE url <> 'a' ORDER BY size / 2.0 NULLS FIRST, url, ts DESC OFFSET 3",
+			"SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY url, ts ORDER BY size) r FROM t) s WHERE r <= 2 ORDER BY ts, r DESC LIMIT 200",
 			"SELECT rpad(url, 20000), size FROM t OFFSET 9",
 			"SELECT * FROM t ORDER BY size LIMIT 200 OFFSET 5",
 			"SELECT ts, count(*) FROM t GROUP BY 1 LIMIT 200 OFFSET 5",
@@ -125,7 +135,9 @@ func TestPagesAddUpToTheResult(t *testing.T) {
 }
 
 func TestResultThatCannotBePagedIsRefused(t *testing.T) {
-	for _, text := range []string{"SELECT size FROM t GROUP BY 1 ORDER BY count(*)", "SELECT row_number() OVER (ORDER BY size) FROM t"} {
+	for _, text := range []string{"SELECT size FROM t GROUP BY 1 ORDER BY count(*)", "SELECT row_number() OVER (ORDER BY size) FROM t",
+		"SELECT count(*) OVER (PARTITION BY url), count(*) OVER (PARTITION BY size) FROM t ORDER BY url", "SELECT count(*) OVER (PARTITION BY url) FROM t",
+		"SELECT count(*) OVER (PARTITION BY ts = ts) FROM t ORDER BY ts = ts"} {
 		_, rows, err := runExport(t, text, generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 		require.Equal(t, errcode.TooLarge, errcode.Get(err), text)
 		require.Empty(t, rows)

@@ -7,7 +7,7 @@ import (
 	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
-func TestRecordsOfAnOrderedSubqueryAreExportedInAnotherOrder(t *testing.T) {
-	_, _, err := runExport(t, "SELECT * FROM (SELECT * FROM t ORDER BY 2) s ORDER BY 3", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
+func TestRecordsOfALimitedSubqueryAreExportedInAnotherOrder(t *testing.T) {
+	_, _, err := runExport(t, "SELECT * FROM (SELECT * FROM t ORDER BY 2 LIMIT 300) s ORDER BY 3", generateRecords(rand.New(rand.NewPCG(1, 0))), 0)
 	knownbug.ExpectFailure(t, "an export can exceed that only with", err)
 }

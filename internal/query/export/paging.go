@@ -20,7 +20,8 @@ type paging struct {
 // planPaging finds none for a query whose steps need all rows at once.
 func planPaging(query *plan.Query, groups *plan.GroupPaging) (_ paging, found bool) {
 	ending, found := query.FindEnding()
-	if !found || query.Records == nil && groups == nil {
+	hasSingleRecords := query.Records != nil && ending.StartIndex == 0
+	if !found || !hasSingleRecords && groups == nil {
 		return paging{}, false
 	}
 	paged := paging{pageQuery: new(*query), remaining: ending.Limit, endingIndex: ending.StartIndex}
@@ -28,13 +29,16 @@ func planPaging(query *plan.Query, groups *plan.GroupPaging) (_ paging, found bo
 	if paged.isSmall() { // The limit may be what permits omitting groups.
 		paged.pageQuery.TopK = nil
 	}
-	if records := query.Records; records != nil {
+	if records := query.Records; hasSingleRecords {
 		paged.keys, paged.pageQuery.Records = listRecordKeys(records), &plan.Records{Columns: records.Columns, Order: records.Order}
 	} else {
 		paged.keys = groups.Keys
 	}
 	return paged, true
 }
+
+// hasPartitions reports whether window functions combine the records of pageQuery, so that a page needs all of those with equal keys.
+func (p paging) hasPartitions() bool { return p.pageQuery.Records != nil && p.endingIndex > 0 }
 
 // isSmall reports whether one query can return the result, unless its rows are too wide.
 func (p paging) isSmall() bool { return p.remaining.Offset+p.remaining.Count <= plan.MaxResultRows }

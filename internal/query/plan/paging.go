@@ -7,11 +7,11 @@ type PageKey struct {
 	NullsFirst bool     `cbor:"3,keyasint,omitempty"`
 }
 
-// GroupPaging states how an export divides the result of a grouped query.
+// GroupPaging states how an export divides the result of a grouped query, or of one with partitions of records.
 type GroupPaging struct {
 	// Keys are the leading keys of the result's order that a record determines. Their buckets have no zone.
 	Keys []PageKey `cbor:"1,keyasint,omitempty"`
-	// Order is the whole order of the result, without ties, as texts that are computed from the input of the Ending.
+	// Order is the whole order of the result, without ties, as texts that are computed from the input of the Ending. It is nil for records.
 	Order []SortKey `cbor:"2,keyasint"`
 }
 
@@ -23,11 +23,14 @@ type Ending struct {
 	Limit      Limit
 }
 
-// FindEnding returns the Ending of q, unless an earlier step needs all rows at once.
+// FindEnding returns the Ending of q, unless an earlier step needs all rows at once. For records, the earlier steps are window functions and filters.
 func (q *Query) FindEnding() (_ Ending, found bool) {
 	final := q.Steps
 	if q.Records == nil {
 		final = q.SplitSteps().Final
+	}
+	for q.Records != nil && (final[0].Window != nil || final[0].Filter != nil) {
+		final = final[1:]
 	}
 	ending := Ending{StartIndex: len(q.Steps) - len(final), Limit: Limit{Count: Unlimited}}
 	if final[0].Sort != nil {

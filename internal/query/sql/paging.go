@@ -17,14 +17,16 @@ type groupPager struct {
 	omitsGroups bool
 }
 
-// planGroupPaging returns nil unless query, the plan of r, gives groups that are ordered first by a key or not at all.
+// planGroupPaging returns nil unless query, the plan of r, gives groups that are ordered first by a key or not at all, or suits planPartitionPaging.
 // It adds the columns that the result needs to query.Derived.
 func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPaging {
-	if b.Err != nil || len(query.GroupBy) == 0 {
+	if b.Err != nil {
 		return nil
 	}
 	ending, found := query.FindEnding()
-	if !found {
+	if found && query.Records != nil && ending.StartIndex > 0 {
+		return b.planPartitionPaging(r, query, ending.StartIndex)
+	} else if !found || len(query.GroupBy) == 0 {
 		return nil
 	}
 	first := r.steps[countLeadingFilters(r.steps)].Group
@@ -44,6 +46,28 @@ func (b *binder) planGroupPaging(r *relation, query *plan.Query) *plan.GroupPagi
 	}
 	toText := func(node *expression.Node) *expression.Node { return b.Call(expression.ComparisonKey, node) }
 	return &plan.GroupPaging{Keys: p.listPageKeys(order), Order: plan.Mapper(toText).MapOrder(order)}
+}
+
+// planPartitionPaging is planGroupPaging for records on which the first stepCount steps of query compute and test window functions,
+// as DISTINCT ON does. Its keys are the leading sort keys by which every window is partitioned, so that each page has whole partitions.
+func (b *binder) planPartitionPaging(r *relation, query *plan.Query, stepCount int) *plan.GroupPaging {
+	p, paging := &planner{binder: b, query: query}, &plan.GroupPaging{}
+	p.generations, b.Err = bindGenerations(r.table, b.Err)
+	steps := append(mergeSorts(r.steps[countLeadingFilters(r.steps):]), plan.Step{})
+	for _, key := range steps[stepCount].Sort {
+		if slices.ContainsFunc(steps[:stepCount], func(step plan.Step) bool {
+			return step.Window != nil && !slices.ContainsFunc(step.Window.Partition, key.Expression.Equal)
+		}) {
+			break
+		}
+		for _, order := range p.planColumnOrder([]plan.SortKey{key}) {
+			paging.Keys = append(paging.Keys, plan.PageKey{Key: plan.GroupKey{Column: order.Column}, Descending: order.Descending, NullsFirst: order.NullsFirst})
+		}
+	}
+	if paging.Keys == nil {
+		return nil
+	}
+	return paging
 }
 
 // replacePrintedKey returns the normalized key if node is the aggregate that addGroupKey prints in its place, and otherwise node.

@@ -24,11 +24,23 @@ func countLeadingFilters(steps []plan.Step) int {
 	return len(steps)
 }
 
+// mergeSorts returns a copy of steps without consecutive sorts. Sorts are stable, so an earlier one breaks the ties of the next.
+func mergeSorts(steps []plan.Step) (merged []plan.Step) {
+	for _, step := range steps {
+		if last := len(merged) - 1; step.Sort != nil && last >= 0 && merged[last].Sort != nil {
+			merged[last].Sort = slices.Concat(step.Sort, merged[last].Sort)
+		} else {
+			merged = append(merged, step)
+		}
+	}
+	return merged
+}
+
 // planQuery returns the plan that computes the columns of r, and describes each of them.
 func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	p := &planner{binder: b, query: &plan.Query{Table: r.table.ID}}
 	p.generations, b.Err = bindGenerations(r.table, b.Err)
-	steps := append(slices.Clip(r.steps), plan.Step{Project: r.listNodes()})
+	steps := append(mergeSorts(r.steps), plan.Step{Project: r.listNodes()})
 	for _, step := range steps {
 		for _, node := range step.ListExpressions() {
 			b.checkPlannable(node)
@@ -48,7 +60,10 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 		p.planRecords(steps, r.tieBreakers)
 	}
 	origins := p.applyRetention(conditions, steps)
-	p.restrictToTiedRecords(steps) // Its subquery needs the filter that hides the expired records.
+	// This subquery needs the filter that hides the expired records.
+	if p.restrictToTiedRecords(steps) && b.IsExport {
+		p.maybeOmitRank(steps, r.tieBreakers)
+	}
 	return p.query, origins
 }
 

@@ -22,14 +22,15 @@ func findRankLimit(steps []plan.Step, function string, width int) int {
 
 // restrictToTiedRecords serves FETCH FIRST n ROWS WITH TIES on any number of records. A subquery finds the
 // sort keys of the n-th record, and the filter then omits the records that follow those, which changes no rank.
-func (p *planner) restrictToTiedRecords(steps []plan.Step) {
+// It reports whether it has restricted the filter.
+func (p *planner) restrictToTiedRecords(steps []plan.Step) bool {
 	limit := findRankLimit(steps, "rank", newTableRelation(p.Table).width)
 	if limit == 0 || len(steps[0].Window.Partition) > 0 {
-		return
+		return false
 	}
 	records := &plan.Records{Limit: limit, Order: p.planColumnOrder(steps[0].Window.Order)}
 	if records.Order == nil {
-		return
+		return false
 	}
 	var sortStep plan.Step
 	for _, key := range records.Order {
@@ -41,15 +42,38 @@ func (p *planner) restrictToTiedRecords(steps []plan.Step) {
 	}
 	subquery := *p.query
 	subquery.Records, subquery.Steps = records, []plan.Step{sortStep, {Limit: &plan.Limit{Offset: limit - 1, Count: 1}}, {Project: sortStep.ListExpressions()}}
-	if rows := p.runSubquery(&subquery); len(rows) > 0 {
-		restriction := newTruth(true)
-		for _, key := range slices.Backward(records.Order) {
-			precedes, equals := compareColumn(key, rows[0][slices.Index(records.Columns, key.Column)])
-			restriction = combine(plan.Or, []plan.Predicate{precedes, combine(plan.And, []plan.Predicate{equals, restriction})})
-		}
-		// The restriction stays a conjunct of its own, so that the others still guard a sort key that can fail.
-		p.query.Filter = &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(p.query.Filter), restriction)}
+	rows := p.runSubquery(&subquery)
+	if len(rows) == 0 {
+		return false
 	}
+	restriction := newTruth(true)
+	for _, key := range slices.Backward(records.Order) {
+		precedes, equals := compareColumn(key, rows[0][slices.Index(records.Columns, key.Column)])
+		restriction = combine(plan.Or, []plan.Predicate{precedes, combine(plan.And, []plan.Predicate{equals, restriction})})
+	}
+	// The restriction stays a conjunct of its own, so that the others still guard a sort key that can fail.
+	p.query.Filter = &plan.Predicate{Operator: plan.And, Children: append(plan.ListConjuncts(p.query.Filter), restriction)}
+	return true
+}
+
+// maybeOmitRank follows restrictToTiedRecords, whose filter leaves only records within the bound.
+// It plans steps without the rank and its bound if nothing else reads the rank, so that an export can divide the records.
+func (p *planner) maybeOmitRank(steps []plan.Step, tieBreakers []int) {
+	width := newTableRelation(p.Table).width
+	limit := expression.NewInteger(value.Bigint, int64(findRankLimit(steps, "rank", width)))
+	readsRank := func(node *expression.Node) bool {
+		return node.Contains(func(part *expression.Node) bool { return part.Input > width })
+	}
+	if !steps[1].Filter.Equal(p.Call("<=", expression.NewInput(value.Bigint, width+1), limit)) ||
+		slices.ContainsFunc(steps[2:], func(step plan.Step) bool {
+			return step.Sort == nil && step.Limit == nil && step.Project == nil || slices.ContainsFunc(step.ListExpressions(), readsRank)
+		}) {
+		return
+	}
+	for _, input := range slices.Concat(mapSlice(steps[0].ListExpressions(), (*expression.Node).ListInputs)...) {
+		tieBreakers = append(slices.Clip(tieBreakers), input.Input)
+	}
+	p.planRecords(steps[2:], tieBreakers)
 }
 
 // compareColumn returns the records that key sorts before cell, and those that tie with it.
