@@ -38,12 +38,28 @@ func (e *execution) computeRows(ctx context.Context) (rows [][]value.Value, _ []
 		return rows, query.Steps, err
 	default:
 		// Nothing predicts the number of groups, and the attempt ends as soon as any node has too many for the limit or for its memory.
-		if rows, err = e.computeGroupRows(ctx); errcode.Get(err) == errcode.TooLarge {
+		rows, steps, err := e.computeRankedRows(ctx)
+		if errcode.Get(err) == errcode.TooLarge {
 			e.releaseFailedAttempt(ctx)
 			return e.exchangeAllGroups(ctx)
 		}
+		return rows, steps, err
 	}
 	return rows, query.Steps, err
+}
+
+// computeRankedRows is computeRows through the tree. It applies a plan.Query.RankLimit,
+// so that the keyed exchange can still take over if ranking all groups exceeds the driver's memory.
+func (e *execution) computeRankedRows(ctx context.Context) ([][]value.Value, []plan.Step, error) {
+	query := e.request.Query
+	rows, err := e.computeGroupRows(ctx)
+	if err != nil || query.RankLimit == 0 || query.TopK != nil {
+		return rows, query.Steps, err
+	}
+	split := query.SplitFilters()
+	split.Limit = split.Partial
+	rows, err = limitRows(ctx, split, rows)
+	return rows, split.Final, err
 }
 
 // releaseFailedAttempt empties the driver's reservation before the query starts over with another strategy.

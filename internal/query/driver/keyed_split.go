@@ -45,6 +45,9 @@ func (e *execution) exchangeAllGroups(ctx context.Context) ([][]value.Value, []p
 func (e *execution) trySplits(ctx context.Context, exchange func(plan.Split) ([][]value.Value, []plan.Step, error)) ([][]value.Value, []plan.Step, error) {
 	query := e.request.Query
 	first, second := query.SplitSteps(), query.SplitFilters()
+	if second.RankLimit > 0 && len(first.Partial) < len(second.Partial) { // The first split would leave the driver to rank all groups.
+		return exchange(second)
+	}
 	rows, steps, err := exchange(first)
 	// The groups that share the first split's keys may be too many for one verifier. A hash of all keys divides them, and
 	// leaves their next step to the driver. That helps if the verifiers can still reduce them, to partial aggregates or to leaders.

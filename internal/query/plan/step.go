@@ -42,6 +42,9 @@ type Grouping struct {
 	// KeyCalls has an element for each of the last Keys that only passes the argument or the filter of
 	// a call on to a later Grouping: a call whose result is that key. Only the planner reads it.
 	KeyCalls []Call `cbor:"-"`
+	// BucketLabels are expressions on the group rows, such as the date of a day. Each reads one
+	// key, a time bucket, and is equal exactly where that key is. Only the planner reads them.
+	BucketLabels []*expression.Node `cbor:"-"`
 }
 
 // Call is an aggregate of an expression.

@@ -148,7 +148,9 @@ func (b *binder) addGroupKey(step *plan.Grouping, calls *grouping, key *expressi
 		return expression.NewInput(physical.Type, slices.IndexFunc(step.Keys, physical.Equal)+1)
 	}
 	if bucket, replaced := b.findBucketKey(key); bucket != nil {
-		return replacePart(key, replaced, addKey(bucket))
+		label := replacePart(key, replaced, addKey(bucket))
+		step.BucketLabels = append(step.BucketLabels, label)
+		return label
 	}
 	normalized := b.normalizeKey(key)
 	if output := addKey(normalized); normalized == key {

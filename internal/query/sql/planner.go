@@ -54,7 +54,7 @@ func (b *binder) planQuery(r *relation) (*plan.Query, []timeOrigin) {
 	p.planFilter(conditions)
 	if steps = steps[filterCount:]; steps[0].Group != nil && !slices.ContainsFunc(steps[0].Group.Calls, plan.Call.NeedsAllValues) {
 		p.planGroups(steps[0].Group)
-		p.query.Steps = steps[1:]
+		p.query.Steps = partitionByBuckets(steps[1:], steps[0].Group.BucketLabels)
 		p.query.TopK, p.query.RankLimit = findTopK(p.query), findGroupRankLimit(p.query)
 	} else {
 		p.planRecords(steps, r.tieBreakers)

@@ -1,0 +1,15 @@
+SELECT DISTINCT ON (1) ts::date, hops, count(*) FROM requests GROUP BY 1, 2 ORDER BY 1 DESC, 3 DESC, 2
+SELECT * FROM (SELECT ts::date, port, rank() OVER (PARTITION BY ts::date ORDER BY sum(id) DESC) r, count(*) n FROM requests GROUP BY 1, 2) q WHERE r <= 2 ORDER BY 1, 2
+SELECT ts::date, hops, count(*) OVER (PARTITION BY ts::date ORDER BY ts::date), count(*) OVER (ORDER BY ts::date) FROM requests GROUP BY 1, 2 ORDER BY 1, 2
+SELECT DISTINCT ON (1) (ts AT TIME ZONE 'America/Havana')::date, hops, count(*) FROM requests GROUP BY 1, 2 ORDER BY 1 DESC, 3 DESC, 2
+SELECT * FROM (SELECT (ts AT TIME ZONE 'America/Havana')::date, port, rank() OVER (PARTITION BY (ts AT TIME ZONE 'America/Havana')::date ORDER BY sum(id) DESC) r, count(*) n FROM requests GROUP BY 1, 2) q WHERE r <= 2 ORDER BY 1, 2
+SELECT (ts AT TIME ZONE 'America/Havana')::date, hops, count(*) OVER (PARTITION BY (ts AT TIME ZONE 'America/Havana')::date ORDER BY (ts AT TIME ZONE 'America/Havana')::date), count(*) OVER (ORDER BY (ts AT TIME ZONE 'America/Havana')::date) FROM requests GROUP BY 1, 2 ORDER BY 1, 2
+SELECT DISTINCT ON (1) date_trunc('month', ts)::date, hops, count(*) FROM requests GROUP BY 1, 2 ORDER BY 1 DESC, 3 DESC, 2
+SELECT * FROM (SELECT date_trunc('month', ts)::date, port, rank() OVER (PARTITION BY date_trunc('month', ts)::date ORDER BY sum(id) DESC) r, count(*) n FROM requests GROUP BY 1, 2) q WHERE r <= 2 ORDER BY 1, 2
+SELECT date_trunc('month', ts)::date, hops, count(*) OVER (PARTITION BY date_trunc('month', ts)::date ORDER BY date_trunc('month', ts)::date), count(*) OVER (ORDER BY date_trunc('month', ts)::date) FROM requests GROUP BY 1, 2 ORDER BY 1, 2
+SELECT DISTINCT ON (1) date_trunc('day', ts AT TIME ZONE 'Pacific/Apia'), hops, count(*) FROM requests GROUP BY 1, 2 ORDER BY 1 DESC, 3 DESC, 2
+SELECT * FROM (SELECT date_trunc('day', ts AT TIME ZONE 'Pacific/Apia'), port, rank() OVER (PARTITION BY date_trunc('day', ts AT TIME ZONE 'Pacific/Apia') ORDER BY sum(id) DESC) r, count(*) n FROM requests GROUP BY 1, 2) q WHERE r <= 2 ORDER BY 1, 2
+SELECT date_trunc('day', ts AT TIME ZONE 'Pacific/Apia'), hops, count(*) OVER (PARTITION BY date_trunc('day', ts AT TIME ZONE 'Pacific/Apia') ORDER BY date_trunc('day', ts AT TIME ZONE 'Pacific/Apia')), count(*) OVER (ORDER BY date_trunc('day', ts AT TIME ZONE 'Pacific/Apia')) FROM requests GROUP BY 1, 2 ORDER BY 1, 2
+SELECT DISTINCT ON (1) floor(extract(epoch FROM ts) / 7200) * 7200, hops, count(*) FROM requests GROUP BY 1, 2 ORDER BY 1 DESC, 3 DESC, 2
+SELECT * FROM (SELECT floor(extract(epoch FROM ts) / 7200) * 7200, port, rank() OVER (PARTITION BY floor(extract(epoch FROM ts) / 7200) * 7200 ORDER BY sum(id) DESC) r, count(*) n FROM requests GROUP BY 1, 2) q WHERE r <= 2 ORDER BY 1, 2
+SELECT floor(extract(epoch FROM ts) / 7200) * 7200, hops, count(*) OVER (PARTITION BY floor(extract(epoch FROM ts) / 7200) * 7200 ORDER BY floor(extract(epoch FROM ts) / 7200) * 7200), count(*) OVER (ORDER BY floor(extract(epoch FROM ts) / 7200) * 7200) FROM requests GROUP BY 1, 2 ORDER BY 1, 2
