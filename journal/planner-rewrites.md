@@ -16,7 +16,10 @@ Whoever adds a rewrite adds a row and such a case.
 | A constant key is dropped | No rows still give no group, and the constant does not fail. | value_errors.sql, grouping_set_keys.sql |
 | A key becomes a time bucket | The key is a strictly increasing function of the bucket's start. | `drawKey` |
 | A key is normalized | The result is equal, and sorts alike, exactly where the value does. The group prints its smallest key. | equal_values.sql |
-| `DISTINCT` calls and weighted modes use two groupings | Every other call merges without rounding. | `drawEqualValues` |
+| `DISTINCT` calls, weighted modes and `unnest` keys use two groupings | Each call merges without rounding, or has its argument among the inner keys and their count as its weight. No call collects all values. | `drawEqualValues`, `drawUnnestGrouping` |
+| Consecutive sorts merge | The later one's keys come first. | `drawPipeline` |
+| A window is partitioned by a bucket instead of its label | The label is that of a key of the grouping, so both are equal in the same rows. | bucket_partitions.sql |
+| An export omits the rank of `WITH TIES` | The filter has selected exactly the records within the bound, and no other step reads the rank. | `TestTiedRecordsAreExported` |
 | `sum(total) OVER ()` becomes a subquery | No filter lies between the groups and the window, and the total is a count or a sum of integers. | rounded_totals.sql |
 | Top-k | The sort key is a strictly increasing function of the total, filters only cut off the end, and windows only number the same ranking. | rounded_totals.sql |
 | A limit or a `row_number` bound enters the scan | It is the first step after the filters, and its keys are normalized. | equal_values.sql |

@@ -17,3 +17,8 @@ SELECT DISTINCT ON (port) port, regexp_matches(object_id, 'a') FROM requests ORD
 SELECT count(*) FROM (SELECT DISTINCT ON (port) port, regexp_matches(object_id, 'a') FROM requests) q
 SELECT DISTINCT ON (port) port, regexp_matches(object_id, 'a.') FROM requests ORDER BY 1, 2
 SELECT unnest(regexp_matches(object_id, '(a)(.)')), count(*) FROM requests GROUP BY 1 ORDER BY 1
+SELECT DISTINCT unnest(string_to_array(object_id, '/')), hops, 'a' FROM requests ORDER BY 1 DESC, hops LIMIT 9 OFFSET 1
+SELECT DISTINCT unnest(ARRAY[hops, 1]), count(*) OVER () FROM requests ORDER BY 1
+SELECT unnest(ARRAY[r, 1]), percentile_disc(0.5) WITHIN GROUP (ORDER BY id) FROM (SELECT id, rank() OVER (PARTITION BY hops ORDER BY status) AS r FROM requests) q GROUP BY ROLLUP (1) ORDER BY 1, 2
+SELECT unnest(ARRAY[hops, 1]), sum(count(*)) OVER (), avg(port), variance(port), string_agg(DISTINCT host, ',') FROM requests GROUP BY 1 ORDER BY 1
+SELECT unnest(ARRAY[hops, 1]), array_agg(id ORDER BY id) FROM requests WHERE id < 9 GROUP BY 1 ORDER BY 1
