@@ -10,7 +10,7 @@ import (
 )
 
 // maxLoadAttributeBytes limits the encoded LoadAttributes.
-const maxLoadAttributeBytes = 2560
+const maxLoadAttributeBytes = 3072
 
 // The values of LoadAttributes.State.
 const (

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,7 +22,7 @@ func newWholeFileIdentity(f *diskFixture, writer int) catalog.Identity {
 	}
 	drawHash := func() string { return hex.EncodeToString(drawBytes(10)) }
 	tags := []string{drawHash(), drawHash(), drawHash(), drawHash()}
-	for _, prefix := range "RRRRRRRRRRWWWWWWWWWWS" {
+	for _, prefix := range "RRRRRRRRRRWWWWWWWWWWS" + strings.Repeat("HT", 15) {
 		tags = append(tags, string(prefix)+base64.RawURLEncoding.EncodeToString(drawBytes(8)))
 	}
 	const checkpointCount, checkpointBytes, sampleBytes = 112, 9, 768

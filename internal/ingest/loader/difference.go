@@ -57,7 +57,7 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 // addLoadsWithProbes appends the loads with another fingerprint that may be similar to the file.
 func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) ([]client.Load, error) {
 	var found []client.Load
-	allProbes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.sample.listProbes(), []string{f.getUnterminatedTag()})
+	allProbes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.listBoundaryProbes(), f.sample.listProbes(), []string{f.getUnterminatedTag()})
 	for probes := range slices.Chunk(allProbes, maxProbesPerRequest) {
 		page, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
 		if err != nil {
@@ -71,7 +71,7 @@ func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) 
 			loads = append(loads, load)
 		}
 	}
-	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.sample.listTags()), loads)
+	f.requireAbsentTags(slices.Concat(f.anchors.probes, f.listBoundaryProbes(), f.sample.listTags()), loads)
 	return loads, nil
 }
 
@@ -114,7 +114,8 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	if f.isFollowed && load.Offset > 0 {
 		return f.isFollowedFileSimilar(load)
 	}
-	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load)
+	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) ||
+		(load.Offset > 0 && len(f.listBoundaryProbes()) > 0 && f.sample.boundaries.overlapsLoad(load))
 }
 
 // isUndecidable reports whether load has the file's banner, and no sample that tells an edit of its first rows from another file.

@@ -39,7 +39,7 @@ func TestOverlapThatTheSampleMissesIsRefused(t *testing.T) {
 	slices.Reverse(reversed)
 	bills := formatBills(listRange(0, 500))
 	for name, contents := range map[string][]string{
-		"small overlap":               {formatLog(0, 1000), formatLog(980, 2000)},
+		"small part of a load":        {formatLog(0, 60_000), formatLog(30_000, 30_020)},
 		"small loaded part":           {formatLog(30_000, 30_020), formatLog(0, 60_000)},
 		"short records, sorted, edit": {formatRows("a,%d", listRange(0, 500), 500), formatRows("a,%d", reversed, 500)},
 		"swapped columns":             {bills, regexp.MustCompile(`(.*),(.*)`).ReplaceAllString(bills, "$2,$1")},

@@ -40,6 +40,7 @@ type sample struct {
 	// records recognizes a sorted or filtered copy. windows recognizes any run of common records, which unrelated files lack.
 	records, windows sketch
 	set              *recordSet
+	boundaries       boundaries
 	// sum adds the hashes of all records, so it recognizes a sorted copy even if they are short or repeated. hashBits has
 	// one bit set by each, which bounds their variety from below. A follower stores no sum, because each commit would change it.
 	sum, hashBits uint64
@@ -67,7 +68,8 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 	}
 	created := &sample{
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
-		set: newRecordSet(), storesSum: !f.isFollowed, hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords,
+		set: newRecordSet(), boundaries: newBoundaries(load.Tags), storesSum: !f.isFollowed,
+		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords,
 	}
 	created.bannerHashes = map[uint64]bool{}
 	for _, record := range f.head.banner.listIgnoredRecords() {
@@ -127,6 +129,7 @@ func (s *sample) addRecord(record []byte) {
 	}
 	if s.lastSizes[0] > 0 && windowSize >= minSampleBytes {
 		s.windows.addHash(windowHash)
+		s.boundaries.addWindow(windowHash, s.lastHashes[:])
 	}
 }
 

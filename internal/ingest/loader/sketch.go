@@ -52,6 +52,13 @@ func newSketch(tagPrefix string, tags []string) sketch {
 	return created
 }
 
+func (s sketch) listHashes() (hashes []uint64) {
+	for _, entry := range s.entries {
+		hashes = append(hashes, entry.hash)
+	}
+	return hashes
+}
+
 func (s *sketch) findEntry(hash uint64) (index int, isFound bool) {
 	return slices.BinarySearchFunc(s.entries, hash, func(entry sketchEntry, hash uint64) int { return cmp.Compare(entry.hash, hash) })
 }
