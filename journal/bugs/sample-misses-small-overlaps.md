@@ -1,7 +1,14 @@
 # Open: the sample misses some overlaps
 
 - **Found by:** a model, from the documents and the code.
-- **Symptom:** Records count twice after a small overlap, an edit of every record, a concurrent load of a part, or an edit of a file with almost no sample. A nearly whole copy clears an incomplete load.
-- **Cause:** A load stores 21 hashes, however many records it has; an earlier release's stores none.
-- **Fix:** None. A wider search narrowed the cases. An exact check needs a hash of every record in the catalog, and cannot tell equal events from copies.
-- **Test:** `TestOverlapThatTheSampleMissesIsRefused`, `TestConcatenationWithAConcurrentlyLoadedPartIsRefused`, `TestEditedCopyOfALoadWithoutASampleIsRefused`, `TestFollowerSkipsAnEditedLogWithOneStoredRecord`, `TestNearlyWholeCopyOfAFailedFileLeavesItIncomplete` in `internal/ingest/loader`.
+- **Symptom:** Records count twice if they are a small part from the middle of a file, after an edit of every record, or if the load has no sample.
+- **Cause:** A load stores a bounded number of hashes, however many records it has; an earlier release's stores none.
+- **Fix:** None for these cases. A wider search, a [larger sample](replace-retracts-load-with-large-overlap.md) and the [chains of minima](overlap-at-the-end-of-a-load.md) have removed the others.
+- **Test:** Each case below names its own, in `internal/ingest/loader`.
+
+| Test | Why it stays |
+|---|---|
+| `TestOverlapThatTheSampleMissesIsRefused` | To recognize any 20 records of a load, the catalog needs a hash for every 20, so it would grow with the records. The mirror case needs a lookup for every 20 of the new file. Short records such as `a,7` are equal in unrelated files. A hash that ignores the order of fields would equate `1,23` and `23,1`. |
+| `TestConcatenationWithAConcurrentlyLoadedPartIsRefused` | The result is that of loading the concatenation first and the part second, which is the case above. Ordering the commits, or sending all 2,500 probes with the first one, would not change what two loaders can be promised. |
+| `TestEditedCopyOfALoadWithoutASampleIsRefused` | Release 0.1.0 stored only hashes of prefixes, which all include the first record. A copy without it shares none. The name is no evidence, because the next file of a log has it too. |
+| `TestFollowerSkipsAnEditedLogWithOneStoredRecord` | The follower sees the same files if the log is rotated away and the next file begins with a repeated request. Refusing that would stop an ordinary log until an operator acts. |
