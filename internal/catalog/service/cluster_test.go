@@ -214,7 +214,9 @@ func (w *testWorker) start() {
 	c := w.cluster
 	mux := new(rpc.Mux)
 	timesource.ServeWallClock(mux)
-	w.client = catalog.NewClient(c.network.Listen(w.name, mux), c.peers)
+	transport := c.network.Listen(w.name, mux)
+	catalog.ServeProbes(mux, transport)
+	w.client = catalog.NewClient(transport, c.peers)
 	session, err := w.client.Register(c.t.Context(), catalog.Registration{Peer: rpc.Peer{Name: w.name, Address: w.address}, Zone: w.zone}, w)
 	require.NoError(c.t, err)
 	w.session = session

@@ -9,7 +9,9 @@ import (
 
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
+	"github.com/shardstat/shardstat/internal/catalog"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
+	"github.com/shardstat/shardstat/internal/rpc"
 )
 
 const (
@@ -77,4 +79,35 @@ func (s *Service) callAnyWorker(ctx context.Context, round, sampleSize int) bool
 	}
 	calls.Wait()
 	return hasAnswer.Load()
+}
+
+// newInboundCheck returns a control step that makes the leader resign if most workers are down
+// because they cannot call it, although they answer its calls and can call another coordinator.
+func (s *Service) newInboundCheck() func(context.Context) error {
+	checkCount, failedCheckCount := 0, 0
+	members := s.config.Consensus.Members
+	ownIndex := slices.IndexFunc(members, func(member rpc.Peer) bool { return member.Name == s.config.Consensus.Name })
+	return func(ctx context.Context) error {
+		down, memberCount := s.listDownWorkers()
+		if 2*len(down) <= memberCount {
+			failedCheckCount = 0
+			return nil
+		}
+		checkCount++
+		ctx, cancel := context.WithTimeout(ctx, contactTimeout+catalog.ProbeTimeout)
+		defer cancel()
+		hasAnswer, err := catalog.ProbeCoordinatorsProcedure.Call(ctx, s.config.Consensus.Transport, down[checkCount%len(down)].Peer, &members)
+		switch {
+		case err != nil: // That is the normal result for a worker that is down.
+		case (*hasAnswer)[ownIndex] || !slices.Contains(*hasAnswer, true):
+			failedCheckCount = 0
+		case failedCheckCount+1 < isolationRoundCount:
+			failedCheckCount++
+		default:
+			failedCheckCount = 0
+			s.logger.Warn("resigning, because workers can call other coordinators but not this one", "down_workers", len(down))
+			s.node.ResignLeadership()
+		}
+		return nil
+	}
 }

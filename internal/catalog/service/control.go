@@ -38,6 +38,7 @@ func (s *Service) startControlLoops(ctx context.Context) {
 	start("liveness", livenessTick, s.updateLiveness)
 	start("addresses", addressCheckInterval, s.checkWorkerAddresses)
 	start("generation", generationCheckInterval, s.newGenerationCheck())
+	start("inbound calls", contactInterval, s.newInboundCheck())
 	start("repair", repairInterval, s.repairExtents)
 	start("zones", zoneInterval, s.sealSameZoneExtents)
 	start("retention", retentionInterval, s.enforceRetention)

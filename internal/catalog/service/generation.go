@@ -30,12 +30,18 @@ func (s *Service) listMemberWorkers() (workers []snapshot.Worker) {
 	return workers
 }
 
+// listDownWorkers returns those of listMemberWorkers that are down, and the number of all.
+func (s *Service) listDownWorkers() (down []snapshot.Worker, memberCount int) {
+	workers := s.listMemberWorkers()
+	return slices.DeleteFunc(workers, func(worker snapshot.Worker) bool { return !worker.Down }), len(workers)
+}
+
 // newGenerationCheck returns a control step that asks the down workers in turn whether they have left for a newer
 // generation. If a recovery has moved every coordinator to another address, no node ever calls the replaced ones.
 func (s *Service) newGenerationCheck() func(context.Context) error {
 	checkCount := 0
 	return func(ctx context.Context) error {
-		down := slices.DeleteFunc(s.listMemberWorkers(), func(worker snapshot.Worker) bool { return !worker.Down })
+		down, _ := s.listDownWorkers()
 		if len(down) == 0 {
 			return nil
 		}

@@ -3,12 +3,14 @@ package service
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/catalog/consensus"
 	"github.com/shardstat/shardstat/internal/rpc"
 	"github.com/shardstat/shardstat/internal/rpc/simnet"
 )
@@ -51,5 +53,34 @@ func TestLeaderThatCanCallNoWorkerMarksNoneDown(t *testing.T) {
 		c.dropCallsTo("w0", "w1", "w2")
 		time.Sleep(2 * time.Minute)
 		require.False(c.t, slices.ContainsFunc(c.getStatus().Workers, func(worker catalog.WorkerStatus) bool { return worker.IsDown }))
+	})
+}
+
+// dropWorkerCallsTo lets the named coordinators receive calls only from each other.
+func (c *testCluster) dropWorkerCallsTo(names ...string) {
+	c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+		return simnet.Verdict{Drop: !message.IsReply && strings.HasPrefix(message.From, "w") && slices.Contains(names, message.To)}
+	})
+}
+
+func TestLeaderThatNoWorkerCanCallResigns(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		leaderName := c.findCoordinator(consensus.Leader).config.Consensus.Name
+		c.dropWorkerCallsTo(leaderName)
+		time.Sleep(time.Minute)
+		require.NotEqual(c.t, leaderName, c.findCoordinator(consensus.Leader).config.Consensus.Name)
+		require.False(c.t, slices.ContainsFunc(c.getStatus().Workers, func(worker catalog.WorkerStatus) bool { return worker.IsDown }))
+		c.workers[0].writeExtent()
+	})
+}
+
+func TestLeaderStaysIfWorkersCanCallNoCoordinator(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		node := c.findCoordinator(consensus.Leader).node
+		term := node.GetStatus().Term
+		c.dropWorkerCallsTo(c.peers[0].Name, c.peers[1].Name, c.peers[2].Name)
+		time.Sleep(2 * time.Minute)
+		require.True(c.t, c.getStatus().Workers[0].IsDown)
+		require.Equal(c.t, term, node.GetStatus().Term)
 	})
 }
