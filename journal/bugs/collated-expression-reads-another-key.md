@@ -5,4 +5,4 @@
 - **Cause:** `separateCollatedKeys` neither rewrites nor refuses `HAVING`, and the syntax tree does not store a collation's name.
 - **Fix:** The syntax tree stores the name. Once all clauses are bound, `checkKeyUses` refuses each expression whose value several keys determine, unless no `COLLATE` is involved in the choice or it spells a key exactly. That also covers `lower(url COLLATE "C")` beside the keys `url` and `lower(url)`. Treating `COLLATE` as an expression node was rejected: PostgreSQL's planner removes a `COLLATE` that changes nothing, which depends on column collations that shardstat does not store.
 - **Test:** `TestExpressionWhoseKeyDependsOnCollateIsRefused`, `TestCollatedExpressionReadsItsOwnKey`, and `grouping_set_keys.sql` of `TestSameAnswersAsPostgres`
-- **Costs:** These forms are refused although PostgreSQL answers them.
+- **Costs:** These forms are refused although PostgreSQL answers them. `TestCollatedExpressionBesideAnEqualKeyIsAnswered` expects that failure.

@@ -31,7 +31,7 @@ func generateLostBatches(random *rand.Rand, id, sourceID schema.ColumnID) (lost 
 
 func TestColumnWithTheIDOfALostColumnIsNullInOlderRecords(t *testing.T) {
 	const columnCount = 7
-	for seed := range uint64(2 * columnCount) {
+	for seed := range uint64(3 * columnCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			g := queryGenerator{rand.New(rand.NewPCG(seed, 0))}
@@ -42,7 +42,11 @@ func TestColumnWithTheIDOfALostColumnIsNullInOlderRecords(t *testing.T) {
 				each.Vectors = slices.DeleteFunc(each.Vectors, func(vector batch.Vector) bool { return vector.Column == added.ID })
 			}
 			cluster := newTestCluster(t, g.Rand, drawConfig(g.Rand), [][]*batch.Batch{older, segmenttest.GenerateBatches(g.Rand, 500)}, schema.KeyOrder)
-			lost := generateLostBatches(g.Rand, added.ID, otherTypes[g.IntN(len(otherTypes))].ID)
+			sourceID := otherTypes[g.IntN(len(otherTypes))].ID
+			if seed >= 2*columnCount {
+				sourceID = added.ID // The lost column has the type of the added one.
+			}
+			lost := generateLostBatches(g.Rand, added.ID, sourceID)
 			mixed := segmenttest.Build(t, slices.Concat(older, lost), segmenttest.DrawOptions(g.Rand))
 			cluster.services[0].config.Store.(extentStore)[1] = []segment.Slice{{Segment: mixed, EndBatch: len(older)}}
 

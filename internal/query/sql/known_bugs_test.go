@@ -18,3 +18,16 @@ func TestExpHasTheLastBitOfTheCLibrary(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "exp returned "+expected[:14], err)
 }
+
+func TestCollatedExpressionBesideAnEqualKeyIsAnswered(t *testing.T) {
+	for text, expectedRows := range map[string][]string{
+		`SELECT url FROM t WHERE size = 1 GROUP BY GROUPING SETS ((url COLLATE "C"), (url)) HAVING url COLLATE "C" IS NULL`: {"/a"},
+		`SELECT url COLLATE "POSIX" FROM t WHERE size = 1 GROUP BY ROLLUP (url COLLATE "C", url) ORDER BY 1`:                {"/a", "NULL", "NULL"},
+	} {
+		lines, err := runText(text, newEnvironment())
+		if err == nil {
+			require.Equal(t, expectedRows, lines[1:], text)
+		}
+		knownbug.ExpectFailure(t, "remove COLLATE", err)
+	}
+}

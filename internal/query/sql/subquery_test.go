@@ -2,6 +2,7 @@ package sql
 
 import (
 	"context"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -13,6 +14,7 @@ import (
 )
 
 func TestSubqueryThatNoRowReachesIsNoError(t *testing.T) {
+	assertRows(t, "SELECT CASE WHEN size < 0 THEN (SELECT size FROM t) END FROM t", slices.Repeat([]string{"NULL"}, 100)...)
 	assertRows(t, "SELECT DISTINCT CASE WHEN size < 0 THEN (SELECT size FROM t) END FROM t", "NULL")
 	assertRows(t, "SELECT coalesce(1, (SELECT size FROM t))", "1")
 	assertRows(t, "SELECT count(*) FROM t WHERE size > 0 OR (size, size) IN (SELECT 1 / (size - 1), 1 FROM t)", "100")

@@ -36,6 +36,7 @@ func TestConstantOrRollupUnnestKeyIsAnsweredOnManyRecords(t *testing.T) {
 	assertRowsOfRecords(t, slices.Repeat([][]value.Value{{value.NewInt(0), {}, value.NewInt(1), {}}}, plan.MaxResultRows+1), map[string][]string{
 		"SELECT unnest(ARRAY[1, 2]), count(*) FROM t GROUP BY 1":                              {"1 | 100001", "2 | 100001"},
 		"SELECT unnest(ARRAY[1, 2]), count(*) FROM t WHERE size = 2 GROUP BY 1":               {},
+		"SELECT unnest(ARRAY[size]), count(*) FROM t GROUP BY ROLLUP (1)":                     {"1 | 100001", "NULL | 100001"},
 		"SELECT unnest(ARRAY[size, 1]), count(*) FROM t GROUP BY ROLLUP (1)":                  {"1 | 200002", "NULL | 200002"},
 		"SELECT unnest(ARRAY[size]), count(*) FROM (SELECT * FROM t ORDER BY 1) q GROUP BY 1": {"1 | 100001"},
 		"SELECT DISTINCT unnest(ARRAY[size, 0, 1]) FROM t":                                    {"0", "1"},
@@ -71,8 +72,10 @@ func TestUnnestKeyCountsDistinctTimestampsAfterExpiry(t *testing.T) {
 			require.Equal(t, expected, actual)
 		}
 	}
+	_, err := runWithCutoff("SELECT unnest(string_to_array(url, '/')), count(*), count(DISTINCT finished_at) FROM t GROUP BY 1")
+	require.NoError(t, err)
 	const prefix = "SELECT unnest(ARRAY[url]), "
-	_, err := runWithCutoff(prefix + "ts::date, count(*) FROM t GROUP BY 1, 2 HAVING ts::date >= '2021-09-06'")
+	_, err = runWithCutoff(prefix + "ts::date, count(*) FROM t GROUP BY 1, 2 HAVING ts::date >= '2021-09-06'")
 	require.NoError(t, err)
 	assertExpired(t, prefix+"count(DISTINCT finished_at::date) FROM t GROUP BY 1", prefix+"count(DISTINCT finished_at) FROM t GROUP BY 1, finished_at",
 		prefix+"median(size) FILTER (WHERE finished_at > '2021-09-05 04:00') FROM t GROUP BY 1", prefix+"median(size) FROM t GROUP BY 1, ts::date",
