@@ -137,10 +137,14 @@ func TestRecordedRunsAreCheckedTogether(t *testing.T) {
 
 func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {
 	t.Parallel()
-	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB. With w1 killed before the first query,
-	// w0 reads them all, and scheduling cannot add hedges, each of which has memory of its own.
-	report := readBenchReport(t, "--workload uniform --keys 200000000 --workers 2 --records 4000000 --coordinators 1"+
-		" --worker-threads 1 --skip-compaction-wait=false --queries mode --count 2 --fault kill --fault-target w1")
+	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB.
+	cluster := "--data-dir " + t.TempDir() + " --workload uniform --keys 200000000 --workers 2 --records 4000000" +
+		" --coordinators 1 --worker-threads 1 --skip-compaction-wait=false"
+	// The queries get new processes, because they would reuse the load's garbage, which would hide their growth.
+	readBenchReport(t, cluster+" --load-only")
+	// With w1 killed as the first query starts, w0 reads all keys, and scheduling cannot add hedges, each of which has memory of its own.
+	report := readBenchReport(t, cluster+" --queries mode --count 2 --fault kill --fault-target w1")
+	require.Nil(t, report.Load, "the directory is reused")
 	require.Equal(t, 2, report.Sets[0].CorrectCount)
 	require.Positive(t, report.Sets[0].PeakMemoryGrowthBytes)
 	require.Less(t, report.Sets[0].PeakMemoryGrowthBytes, int64(96<<20))

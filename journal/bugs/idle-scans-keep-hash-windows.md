@@ -13,3 +13,7 @@ A fixed ballast of 20 MB (at most 100 MiB in 60 runs) and slabs of 1 MB (123 MiB
 
 The test now kills one of the two workers first. The other reads all 8 million keys, twice as many as before, under the same limit, and grows by 50 to 60 MB on an overloaded machine.
 Without the bound on a window's size it fails with 135 MB.
+
+That version measured a growth of 0 in 3 of 42 runs, which fails its check that anything was measured. One of the three had no bound on a window's size.
+The baseline was the worker's memory right after the load, whose garbage a query can reuse. The test now restarts the cluster between the load and the queries, so the baseline is about 5 MB.
+The growth is then 51 to 75 MiB, also with paused nodes on two cores, and 130 MiB without the bound.
