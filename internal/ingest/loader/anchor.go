@@ -69,13 +69,16 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 	return computed
 }
 
-// hashRecords returns the tag of up to count records from the index start, if there is such a record.
+// hashRecords returns the tag of up to count records from the index start, if there is such a record. Short ones count only together with a file name.
 func (l *Loader) hashRecords(fileName string, records [][]byte, start, count int) []string {
 	if start >= len(records) {
 		return nil
 	}
 	window := bytes.Join(records[start:min(start+count, len(records))], []byte("\n"))
 	if len(window) < minDistinctiveBytes {
+		if isDescriptorName(fileName) {
+			return nil
+		}
 		window = append(window, "\n"+filepath.Base(fileName)...)
 	}
 	return []string{l.hashWithSource(window)}

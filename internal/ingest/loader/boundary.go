@@ -10,60 +10,72 @@ const (
 	prefixMinimumTagPrefix = "H"
 	suffixMinimumTagPrefix = "T"
 	// maxMinimumCount bounds the stored minima of each kind. A file of n records has about ln(n).
-	maxMinimumCount = 20
+	maxMinimumCount = 32
 )
 
 // boundaries recognizes a file that begins with the last records of another, however few. The smallest window
 // hash of the common part is the minimum of a suffix of the earlier file, and of a prefix of the later one.
 type boundaries struct {
-	// Both are ascending, so they end with the hash of the first and of the last window.
-	prefixMinima, suffixMinima []uint64
+	// Both are ascending, so they end with the first and with the last window.
+	prefixMinima, suffixMinima []window
+	frequencies                recordFrequencies
 }
 
 func newBoundaries(tags []string) boundaries {
-	return boundaries{prefixMinima: newSketch(prefixMinimumTagPrefix, tags).listHashes(), suffixMinima: newSketch(suffixMinimumTagPrefix, tags).listHashes()}
+	return boundaries{
+		prefixMinima: newSketch(prefixMinimumTagPrefix, tags).listWindows(), suffixMinima: newSketch(suffixMinimumTagPrefix, tags).listWindows(),
+		frequencies: recordFrequencies{countByHash: map[uint64]float64{}},
+	}
 }
 
 // addWindow omits a window with equal records, which a client that repeats its request may also leave in the next file.
-func (b *boundaries) addWindow(hash uint64, recordHashes []uint64) {
-	for index, recordHash := range recordHashes {
-		if slices.Contains(recordHashes[:index], recordHash) {
+func (b *boundaries) addWindow(next window) {
+	for index, recordHash := range next.recordHashes {
+		if slices.Contains(next.recordHashes[:index], recordHash) {
 			return
 		}
 	}
-	if len(b.prefixMinima) == 0 || hash < b.prefixMinima[0] {
-		b.prefixMinima = slices.Insert(b.prefixMinima, 0, hash)
+	if len(b.prefixMinima) == 0 || next.hash < b.prefixMinima[0].hash {
+		b.prefixMinima = slices.Insert(b.prefixMinima, 0, next)
 	}
-	for len(b.suffixMinima) > 0 && b.suffixMinima[len(b.suffixMinima)-1] >= hash {
+	for len(b.suffixMinima) > 0 && b.suffixMinima[len(b.suffixMinima)-1].hash >= next.hash {
 		b.suffixMinima = b.suffixMinima[:len(b.suffixMinima)-1]
 	}
-	b.suffixMinima = append(b.suffixMinima, hash)
+	b.suffixMinima = append(b.suffixMinima, next)
 }
 
-func formatMinima(tagPrefix string, minima []uint64) (tags []string) {
-	for _, hash := range minima[max(0, len(minima)-maxMinimumCount):] {
-		tags = append(tags, (&sketch{tagPrefix: tagPrefix}).formatTag(hash))
+// formatMinima omits the windows that an unrelated file may have by chance, so a common tag is improbable in both files.
+func (b *boundaries) formatMinima(tagPrefix string, minima []window) (tags []string) {
+	for _, minimum := range minima[max(0, len(minima)-maxMinimumCount):] {
+		if b.frequencies.isImprobable(minimum) {
+			tags = append(tags, (&sketch{tagPrefix: tagPrefix}).formatTag(minimum.hash))
+		}
 	}
 	return tags
 }
 
 func (b *boundaries) listTags() []string {
-	return slices.Concat(formatMinima(prefixMinimumTagPrefix, b.prefixMinima), formatMinima(suffixMinimumTagPrefix, b.suffixMinima))
+	return slices.Concat(b.formatMinima(prefixMinimumTagPrefix, b.prefixMinima), b.formatMinima(suffixMinimumTagPrefix, b.suffixMinima))
 }
 
 // listProbes returns the tags of which a load has one if it ends with the file's first records, or begins with its last.
 func (b *boundaries) listProbes() []string {
-	return slices.Concat(formatMinima(suffixMinimumTagPrefix, b.prefixMinima), formatMinima(prefixMinimumTagPrefix, b.suffixMinima))
+	return slices.Concat(b.formatMinima(suffixMinimumTagPrefix, b.prefixMinima), b.formatMinima(prefixMinimumTagPrefix, b.suffixMinima))
 }
 
-// overlapsLoad does not count a load that ends like the file, because unrelated files may have one trailer.
-func (b *boundaries) overlapsLoad(load client.Load) bool {
-	return hasAnyTag(load, b.listProbes()) && !hasAnyTag(load, formatMinima(suffixMinimumTagPrefix, b.suffixMinima[len(b.suffixMinima)-1:]))
+// overlapsBoundary counts a load that ends like the file only if one may be a suffix of the other, because unrelated files may have one trailer.
+func (s *sample) overlapsBoundary(load client.Load) bool {
+	if load.Offset == 0 || !hasAnyTag(load, s.boundaries.listProbes()) {
+		return false
+	}
+	own, stored, common := s.boundaries.suffixMinima, newBoundaries(load.Tags).suffixMinima, s.measureOverlap(load)
+	endsAlike := len(stored) > 0 && stored[len(stored)-1].hash == own[len(own)-1].hash
+	return !endsAlike || common.addedCount == 0 || common.missingCount == 0
 }
 
-// listBoundaryProbes returns none for a followed file, which rotation does not make overlap, or one whose windows recur by chance.
+// listBoundaryProbes returns none for a followed file, which rotation does not make overlap.
 func (f *fileLoad) listBoundaryProbes() []string {
-	if f.isFollowed || !f.sample.hasDistinctiveRecords() {
+	if f.isFollowed {
 		return nil
 	}
 	return f.sample.boundaries.listProbes()

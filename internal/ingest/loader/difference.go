@@ -56,14 +56,10 @@ func (f *fileLoad) resolveDifference(ctx context.Context, newID, divergedID stri
 
 // addLoadsWithProbes appends the loads with another fingerprint that may be similar to the file.
 func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) ([]client.Load, error) {
-	var found []client.Load
-	allProbes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.listBoundaryProbes(), f.sample.listProbes(), []string{f.getUnterminatedTag()})
-	for probes := range slices.Chunk(allProbes, maxProbesPerRequest) {
-		page, err := f.config.Cluster.FindLoads(ctx, f.config.Table, probes)
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, page...)
+	probes := slices.Concat(f.anchors.probes, f.anchors.bannerProbes, f.listBoundaryProbes(), f.sample.listProbes(), []string{f.getUnterminatedTag()})
+	found, err := f.findLoadsWithProbes(ctx, probes)
+	if err != nil {
+		return nil, err
 	}
 	// A load with the file's fingerprint is judged as it was listed, so one that has got records since must be a conflict.
 	for _, load := range found {
@@ -75,7 +71,19 @@ func (f *fileLoad) addLoadsWithProbes(ctx context.Context, loads []client.Load) 
 	return loads, nil
 }
 
-// requireAbsentTags makes the first commit of the load a conflict if, by then, a load that the search
+// findLoadsWithProbes may return a load more than once.
+func (l *Loader) findLoadsWithProbes(ctx context.Context, allProbes []string) (found []client.Load, err error) {
+	for probes := range slices.Chunk(allProbes, maxProbesPerRequest) {
+		page, err := l.config.Cluster.FindLoads(ctx, l.config.Table, probes)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, page...)
+	}
+	return found, nil
+}
+
+// requireAbsentTags makes the next commit of records a conflict if, by then, a load that the search
 // has not found has one of tags. The file is then identified again, so the catalog orders concurrent loaders.
 func (f *fileLoad) requireAbsentTags(tags []string, found []client.Load) {
 	for _, tag := range tags {
@@ -105,6 +113,11 @@ func (f *fileLoad) sharesPath(load client.Load) bool {
 	return slices.Contains(load.Tags, f.followTag) || strings.HasPrefix(name, load.Name) || strings.HasPrefix(load.Name, name)
 }
 
+// hasNameOf is false for a file descriptor, whose name all pipes have.
+func (f *fileLoad) hasNameOf(load client.Load) bool {
+	return !isDescriptorName(f.file.name) && load.Name == f.getLoadName()
+}
+
 func (f *fileLoad) hasOtherConstants(load client.Load) bool {
 	return load.Options != "" && decodeOptionsDigest(load.Options).constants != f.options.constants
 }
@@ -114,8 +127,7 @@ func (f *fileLoad) isSimilar(load client.Load) bool {
 	if f.isFollowed && load.Offset > 0 {
 		return f.isFollowedFileSimilar(load)
 	}
-	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) ||
-		(load.Offset > 0 && len(f.listBoundaryProbes()) > 0 && f.sample.boundaries.overlapsLoad(load))
+	return f.isUndecidable(load) || f.beginsLike(load) || f.sample.sharesWindows(load) || f.sample.sharesMostRecords(load) || f.sample.overlapsBoundary(load)
 }
 
 // isUndecidable reports whether load has the file's banner, and no sample that tells an edit of its first rows from another file.
@@ -159,7 +171,7 @@ func (f *fileLoad) sharesValidRecords(load client.Load) bool {
 func (f *fileLoad) isVersionOf(load client.Load) bool {
 	common := f.sample.measureOverlap(load)
 	isPaddedLoad := f.paddedFingerprint != "" && strings.HasPrefix(load.ID, f.paddedFingerprint)
-	hasName := load.Name == f.getLoadName()
+	hasName := f.hasNameOf(load)
 	if f.isUndecidable(load) && hasName && !f.beginsAfterLoad(load) {
 		return true // Release 0.2.0 has promised to replace a load with the same first record, banner or not.
 	}
@@ -174,7 +186,7 @@ func (f *fileLoad) chooseReplacedLoad(similar []client.Load) (string, error) {
 	areVersions := !slices.ContainsFunc(similar, func(load client.Load) bool { return !f.beginsLike(load) })
 	named := slices.DeleteFunc(slices.Clone(similar), func(load client.Load) bool {
 		ids = append(ids, load.ID)
-		return len(similar) > 1 && (!areVersions || load.Name != f.getLoadName())
+		return len(similar) > 1 && (!areVersions || !f.hasNameOf(load))
 	})
 	if len(named) != 1 {
 		return "", fmt.Errorf("the file begins like, or shares records with, the loads %s, so --replace is ambiguous; "+

@@ -33,7 +33,7 @@ func (f *fileLoad) coversAttempt(load client.Load) bool {
 	common := f.sample.compareWith(load)
 	missingCount := common.countMissingHashes()
 	switch {
-	case !f.isFollowed && load.Name == f.getLoadName() && (common.isContained() || (load.State != client.LoadGap && hasAnyTag(load, f.anchors.probes))):
+	case !f.isFollowed && f.hasNameOf(load) && (common.isContained() || (load.State != client.LoadGap && hasAnyTag(load, f.anchors.probes))):
 		return true
 	case !f.suppliesMissingRecords(load):
 		return false

@@ -58,7 +58,7 @@ type fileLoad struct {
 	sampleErr   error
 	// samplesValidRecords is set if sample omits the quarantined records.
 	samplesValidRecords bool
-	// absentTags is the condition of the load's first records. replacedTags are those of the load that it replaces.
+	// absentTags is the condition of the next commit of records. replacedTags are those of the load that it replaces.
 	absentTags, replacedTags []string
 	// storedRejectsOffset is the offset below which an earlier release has stored the rejects.
 	storedRejectsOffset uint64
@@ -117,6 +117,9 @@ func (f *fileLoad) catchUp(ctx context.Context, view inputView) error {
 
 func (f *fileLoad) storeView(ctx context.Context, view inputView) error {
 	if err := f.sampleText(view); err != nil {
+		return err
+	}
+	if err := f.checkExtension(ctx, view); err != nil {
 		return err
 	}
 	if err := f.transfer(ctx, view); err != nil {

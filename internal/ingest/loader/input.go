@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/shardstat/shardstat/internal/base/clock"
@@ -13,6 +14,13 @@ import (
 
 // StandardInput is the path that names standard input.
 const StandardInput = "-"
+
+const standardInputName = "standard input"
+
+// isDescriptorName reports whether an input's name is that of a file descriptor, and so says nothing about its content.
+func isDescriptorName(name string) bool {
+	return name == standardInputName || name == "/dev/stdin" || strings.HasPrefix(name, "/dev/fd/") || strings.HasPrefix(name, "/proc/self/fd/")
+}
 
 // settleTime is how long a file with an unterminated last line must stay unchanged to count as finished,
 // if no process has it open for writing. If that is unknown, it is abandonedIdleTime.
@@ -44,7 +52,7 @@ type inputView struct {
 }
 
 func openInput(ctx context.Context, path string) (*input, error) {
-	file, name := os.Stdin, "standard input"
+	file, name := os.Stdin, standardInputName
 	if path != StandardInput {
 		var err error
 		if file, err = os.Open(path); err != nil {

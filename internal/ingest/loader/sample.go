@@ -41,12 +41,16 @@ type sample struct {
 	records, windows sketch
 	set              *recordSet
 	boundaries       boundaries
+	// isDecoded is set if the sample is that of a load's attributes, which lack the last records and the frequencies. It is rebuilt if the file has grown.
+	isDecoded bool
 	// sum adds the hashes of all records, so it recognizes a sorted copy even if they are short or repeated. hashBits has
 	// one bit set by each, which bounds their variety from below. A follower stores no sum, because each commit would change it.
 	sum, hashBits uint64
 	storesSum     bool
 	// hasComments is set for a format with comment lines, which unrelated files share.
 	hasComments bool
+	// hasTimes is set if the records have a timestamp, so that unrelated files rarely share any.
+	hasTimes bool
 	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
 	bannerHashes map[uint64]bool
 	// length is the offset in the content up to which the records have been added.
@@ -69,20 +73,28 @@ func (f *fileLoad) newSample(load client.Load) *sample {
 	created := &sample{
 		seed: xxh3.HashString(f.hashWithSource(nil)), records: newSketch("R", load.Tags), windows: newSketch("W", load.Tags),
 		set: newRecordSet(), boundaries: newBoundaries(load.Tags), storesSum: !f.isFollowed,
-		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords,
+		hasComments: f.head.parser != nil && f.head.parser.HasComments(), omitsRejects: f.samplesValidRecords, hasTimes: f.head.hasRecordTimes(),
 	}
 	created.bannerHashes = map[uint64]bool{}
-	for _, record := range f.head.banner.listIgnoredRecords() {
+	for _, record := range slices.Concat(f.listHeaderLines(), f.head.banner.listIgnoredRecords()) {
 		created.bannerHashes[xxh3.HashSeed(normalizeSeparators(nil, record), created.seed)] = true
 	}
 	if len(sums) > 0 {
 		created.sum, created.hashBits = sums[0].hash, math.MaxUint64
 	}
 	if len(created.listTags()) > 0 {
-		created.length, created.set = load.Offset, decodeRecordSet(load.Sample)
+		created.length, created.set, created.isDecoded = load.Offset, decodeRecordSet(load.Sample), true
 		created.set.recordCount = load.Records
 	}
 	return created
+}
+
+// listHeaderLines returns the lines that a concatenation of such files repeats.
+func (f *fileLoad) listHeaderLines() [][]byte {
+	if f.head.parser == nil {
+		return nil
+	}
+	return slices.Collect(bytes.Lines(f.head.data[:f.head.parser.GetHeaderLength()]))
 }
 
 // sampleRecords returns the sample of a part of a file, which has no sum.
@@ -120,16 +132,18 @@ func (s *sample) addRecord(record []byte) {
 	s.lastHashes[sampleWindowRecords-1], s.lastSizes[sampleWindowRecords-1] = hash, size
 	s.sum, s.hashBits = s.sum+hash, s.hashBits|1<<(hash%64)
 	s.set.addHash(hash)
+	s.boundaries.frequencies.addHash(hash)
 	if size >= minSampleBytes {
-		s.records.addHash(hash)
+		s.records.addElement(window{hash: hash})
 	}
 	windowHash, windowSize := uint64(0), 0
 	for index := range sampleWindowRecords {
 		windowHash, windowSize = bits.RotateLeft64(windowHash, 13)+s.lastHashes[index], windowSize+s.lastSizes[index]
 	}
-	if s.lastSizes[0] > 0 && windowSize >= minSampleBytes {
-		s.windows.addHash(windowHash)
-		s.boundaries.addWindow(windowHash, s.lastHashes[:])
+	if last := (window{hash: windowHash, recordHashes: s.lastHashes}); s.lastSizes[0] > 0 {
+		if s.boundaries.addWindow(last); windowSize >= minSampleBytes {
+			s.windows.addElement(last)
+		}
 	}
 }
 
@@ -166,15 +180,21 @@ func (s *sample) listProbes() []string {
 
 // sharesWindows reports whether the file and load have runs of records in common.
 func (s *sample) sharesWindows(load client.Load) bool {
-	sharedCount := s.windows.compareWith(load.Tags).sharedCount
-	return sharedCount >= sketchSize-2 || (sharedCount >= 2 && s.hasDistinctiveRecords())
+	shared := s.windows.listSharedElements(load.Tags)
+	if len(shared) >= sketchSize-2 {
+		return true
+	}
+	improbable := slices.DeleteFunc(shared, func(run window) bool { return !s.boundaries.frequencies.isImprobable(run) })
+	return len(improbable) >= 2 && s.hasDistinctiveRecords()
 }
 
 // sharesMostRecords reports whether the file has most of the records of load, or load most of the file's, in any order.
 func (s *sample) sharesMostRecords(load client.Load) bool {
 	common := s.measureOverlap(load)
-	// A file that repeats a tenth of its records has a fifth of an unrelated file's by chance.
-	mayBeChance := 10*s.records.countRepeatedHashes() > len(s.records.entries) && common.missingCount > 1 && !common.hasNearlyAllOfLoad()
+	// A file that repeats a tenth of its records has a fifth of an unrelated file's by chance, and all of a very small one's.
+	isRepetitive := 10*s.records.countRepeatedHashes() > len(s.records.entries) || (!s.hasTimes && 10*common.repeatedCount > common.sharedCount)
+	hasNearlyAll := common.missingCount <= 1 || common.hasNearlyAllOfLoad()
+	mayBeChance := isRepetitive && (!hasNearlyAll || (!s.hasTimes && common.sharedCount < sketchSize))
 	return hasAnyTag(load, s.listSumTags()) || (common.isContained() && s.hasDistinctiveRecords() && !mayBeChance)
 }
 
@@ -205,7 +225,17 @@ func (f *fileLoad) sampleText(view inputView) error {
 		return f.sampleErr
 	}
 	f.sampledView = view
-	content, err := f.file.openText(view, f.sample.length)
+	err := f.readSample(f.sample, view)
+	if err == nil && f.sample.isDecoded && f.sample.boundaries.frequencies.recordCount > 0 {
+		f.sample = f.newSample(client.Load{})
+		return f.readSample(f.sample, view)
+	}
+	return err
+}
+
+// readSample adds the records of view from target.length on to target.
+func (f *fileLoad) readSample(target *sample, view inputView) error {
+	content, err := f.file.openText(view, target.length)
 	if errors.Is(err, io.EOF) {
 		return errRewritten
 	} else if err != nil {
@@ -216,7 +246,7 @@ func (f *fileLoad) sampleText(view inputView) error {
 	if section, isPlain := content.(plainReader); isPlain {
 		bufferBytes = min(bufferBytes, section.Size()+1)
 	}
-	return f.sample.readRecords(content, make([]byte, bufferBytes), f.head.parser, view.isFinal)
+	return target.readRecords(content, make([]byte, bufferBytes), f.head.parser, view.isFinal)
 }
 
 // addRecords returns the length of the complete records that begin data.

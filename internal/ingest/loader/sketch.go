@@ -27,12 +27,13 @@ type sketch struct {
 	tagPrefix string
 	// entries is ascending.
 	entries []sketchEntry
-	// evictedHashes are those of the sketches of the set's prefixes that are no longer among the smallest.
-	evictedHashes []uint64
+	// evicted are the elements of the sketches of the set's prefixes that are no longer among the smallest.
+	evicted []window
 }
 
 type sketchEntry struct {
-	hash  uint64
+	// window has no recordHashes in a sketch of records.
+	window
 	count int
 	// wasTag is set if the hash has been among the sketchSize smallest.
 	wasTag bool
@@ -46,35 +47,35 @@ func newSketch(tagPrefix string, tags []string) sketch {
 	for _, tag := range tags {
 		encoded, hasPrefix := strings.CutPrefix(tag, tagPrefix)
 		if hash, err := base64.RawURLEncoding.DecodeString(encoded); hasPrefix && err == nil && len(hash) == 8 {
-			created.entries = append(created.entries, sketchEntry{hash: binary.BigEndian.Uint64(hash)})
+			created.entries = append(created.entries, sketchEntry{window: window{hash: binary.BigEndian.Uint64(hash)}})
 		}
 	}
 	return created
 }
 
-func (s sketch) listHashes() (hashes []uint64) {
+func (s sketch) listWindows() (windows []window) {
 	for _, entry := range s.entries {
-		hashes = append(hashes, entry.hash)
+		windows = append(windows, entry.window)
 	}
-	return hashes
+	return windows
 }
 
 func (s *sketch) findEntry(hash uint64) (index int, isFound bool) {
 	return slices.BinarySearchFunc(s.entries, hash, func(entry sketchEntry, hash uint64) int { return cmp.Compare(entry.hash, hash) })
 }
 
-func (s *sketch) addHash(hash uint64) {
-	if len(s.entries) >= probeCount && hash > s.entries[probeCount-1].hash {
+func (s *sketch) addElement(element window) {
+	if len(s.entries) >= probeCount && element.hash > s.entries[probeCount-1].hash {
 		return
 	}
-	index, isFound := s.findEntry(hash)
+	index, isFound := s.findEntry(element.hash)
 	if isFound {
 		s.entries[index].count++
 		return
 	}
-	if s.entries = slices.Insert(s.entries, index, sketchEntry{hash: hash, count: 1, wasTag: index < sketchSize}); len(s.entries) > probeCount {
-		if evicted := s.entries[probeCount]; evicted.isPrefixTag() && len(s.evictedHashes) < maxEvictedCount {
-			s.evictedHashes = append(s.evictedHashes, evicted.hash)
+	if s.entries = slices.Insert(s.entries, index, sketchEntry{window: element, count: 1, wasTag: index < sketchSize}); len(s.entries) > probeCount {
+		if evicted := s.entries[probeCount]; evicted.isPrefixTag() && len(s.evicted) < maxEvictedCount {
+			s.evicted = append(s.evicted, evicted.window)
 		}
 		s.entries = s.entries[:probeCount]
 	}
@@ -99,8 +100,8 @@ func (s *sketch) listFirstTags(count int) (tags []string) {
 // listProbes returns the tags of the smallest hashes, and those of the sketches of all prefixes of the set.
 func (s *sketch) listProbes() []string {
 	probes := s.listFirstTags(probeCount)
-	for _, hash := range s.evictedHashes {
-		probes = append(probes, s.formatTag(hash))
+	for _, element := range s.evicted {
+		probes = append(probes, s.formatTag(element.hash))
 	}
 	return probes
 }
@@ -132,6 +133,20 @@ func (o overlap) isContained() bool {
 // isMutual reports whether most of each set is estimated to be in the other.
 func (o overlap) isMutual() bool { return 2*o.sharedCount > max(o.storedCount, o.comparableCount) }
 
+// listSharedElements returns the elements of the set that tags store.
+func (s *sketch) listSharedElements(tags []string) (shared []window) {
+	// A large set that repeats its elements has many of a small one's by chance, so only its prefixes are compared.
+	isDistinctive := s.countRepeatedHashes()*minHashesPerRepeat <= len(s.entries)
+	for _, stored := range newSketch(s.tagPrefix, tags).entries {
+		if index, isFound := s.findEntry(stored.hash); isFound && (isDistinctive || s.entries[index].isPrefixTag()) {
+			shared = append(shared, s.entries[index].window)
+		} else if index := slices.IndexFunc(s.evicted, func(element window) bool { return element.hash == stored.hash }); index >= 0 {
+			shared = append(shared, s.evicted[index])
+		}
+	}
+	return shared
+}
+
 // compareWith compares the set with the sketch that tags store.
 func (s *sketch) compareWith(tags []string) overlap {
 	stored := newSketch(s.tagPrefix, tags).entries
@@ -139,18 +154,12 @@ func (s *sketch) compareWith(tags []string) overlap {
 	if len(stored) == 0 {
 		return result
 	}
-	// A large set that repeats its elements has many of a small one's by chance, so only its prefixes are compared.
-	isDistinctive := s.countRepeatedHashes()*minHashesPerRepeat <= len(s.entries)
-	for _, entry := range stored {
-		if index, isFound := s.findEntry(entry.hash); (isFound && (isDistinctive || s.entries[index].isPrefixTag())) || slices.Contains(s.evictedHashes, entry.hash) {
-			result.sharedCount++
-		}
-	}
+	result.sharedCount = len(s.listSharedElements(tags))
 	// The stored sketch says nothing about the hashes above its largest.
 	maxHash := stored[len(stored)-1].hash
 	result.comparableCount, _ = s.findEntry(maxHash + 1)
-	for _, hash := range s.evictedHashes {
-		if hash <= maxHash {
+	for _, element := range s.evicted {
+		if element.hash <= maxHash {
 			result.comparableCount++
 		}
 	}

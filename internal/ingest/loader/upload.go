@@ -95,6 +95,9 @@ func (f *fileLoad) commitChunk(ctx context.Context, next *chunk, attributes clie
 	if err != nil {
 		return nil, err
 	}
+	if next.endOffset > f.stored.Offset {
+		f.absentTags = nil
+	}
 	if isSwap {
 		f.summary.ReplacedID, f.replacedID, attributes.Replaces = f.replacedID, "", ""
 	}
@@ -106,7 +109,7 @@ func (f *fileLoad) newRequest(table string, stored client.Load, next *chunk, bod
 	stored.Name = f.getLoadName()
 	request := newLoadRequest(table, stored, next, body)
 	request.Shard, request.Definition = f.config.Shard, f.table.definition
-	if stored.Offset == 0 && next.endOffset > 0 {
+	if next.endOffset > stored.Offset {
 		request.Load.AbsentTags = f.absentTags
 	}
 	return request
