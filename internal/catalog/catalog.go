@@ -59,6 +59,9 @@ type Table struct {
 	// HasUncertainLegacyColumns is set if a release before 0.3.0 may have added a column
 	// after one of the batches that HasLegacyIdentities refers to. It is never stored.
 	HasUncertainLegacyColumns bool `cbor:"52,keyasint,omitempty"`
+	// MayLackRejects is set with HasUncertainLegacyColumns if a table that held its rejects may have been
+	// dropped or renamed. It is never stored, and is not set in a list of all tables.
+	MayLackRejects bool `cbor:"53,keyasint,omitempty"`
 }
 
 // Snapshot is one point in the catalog's history.

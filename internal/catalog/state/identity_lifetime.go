@@ -2,9 +2,11 @@ package state
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shardstat/shardstat/internal/base/wire"
 	"github.com/shardstat/shardstat/internal/catalog"
+	"github.com/shardstat/shardstat/internal/model/schema"
 	"github.com/shardstat/shardstat/internal/model/snapshot"
 )
 
@@ -78,6 +80,32 @@ func (m *Machine) hasUncertainLegacyColumns(t *table, lifetimeClock int64) bool 
 		return m.precedesLegacySchemaChange(t)
 	}
 	return lifetimeClock < t.UncertainColumnsEnd
+}
+
+// mayLackRejects reports whether rejects of t may have been stored in a table that is not its table of rejects now.
+func (m *Machine) mayLackRejects(t *table) bool {
+	name, endID := schema.GetRejectsTableName(t.getName()), m.NextTable
+	if rejects := m.tablesByName[name]; rejects != nil {
+		endID = rejects.getID()
+	}
+	var earlierCount schema.TableID
+	for id, other := range m.tables {
+		if other.IsDropped && other.getName() == name || m.mayBeRenamedRejects(other) {
+			return true
+		}
+		if id < endID {
+			earlierCount++
+		}
+	}
+	// Nothing is known about a table that was purged and deleted, and one that was restored may have had another name.
+	return earlierCount < endID-1 || len(t.DroppedSpans) > 0
+}
+
+// mayBeRenamedRejects also judges by the name, because releases before 0.3.0 did not record that they restored a table.
+func (m *Machine) mayBeRenamedRejects(t *table) bool {
+	ownerName, hasSuffix := strings.CutSuffix(t.getName(), schema.GetRejectsTableName(""))
+	return t.Definition.Schema.Columns[0].Name == schema.RejectionTimeColumn &&
+		(len(t.DroppedSpans) > 0 || !hasSuffix || m.tablesByName[ownerName] == nil)
 }
 
 func (t *table) hasLegacyIdentities(lifetimeClock int64) bool {

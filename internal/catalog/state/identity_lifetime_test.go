@@ -65,3 +65,31 @@ func TestMigrationRecordsTheLastLegacySchemaChange(t *testing.T) {
 	require.NoError(t, f.machine.Restore(f.store))
 	require.True(t, f.describeTable().HasUncertainLegacyColumns)
 }
+
+func TestTableReportsThatItsLegacyRejectsMayBeElsewhere(t *testing.T) {
+	name := schema.GetRejectsTableName(testTable)
+	create := &CreateTable{Name: name, Columns: []schema.Column{{Name: schema.RejectionTimeColumn, Type: value.Timestamp}}}
+	drop, purge := &DropTable{Name: name}, &PurgeTable{Name: name, IsDropped: true}
+	createOther, dropOther := &CreateTable{Name: "other", Columns: testColumns}, &DropTable{Name: "other"}
+	for description, test := range map[string]struct {
+		commands []Command
+		expected bool
+	}{
+		"no rejects":          {[]Command{createOther, dropOther}, false},
+		"rejects":             {[]Command{create}, false},
+		"later table deleted": {[]Command{create, createOther, dropOther, &PurgeTable{Name: "other", IsDropped: true}}, false},
+		"dropped":             {[]Command{create, drop}, true},
+		"dropped and created": {[]Command{create, drop, create}, true},
+		"deleted":             {[]Command{create, drop, purge}, true},
+		"deleted and created": {[]Command{create, drop, purge, create}, true},
+		"renamed":             {[]Command{create, drop, &RestoreTable{Name: name, NewName: "old"}}, true},
+		"renamed with suffix": {[]Command{create, drop, &RestoreTable{Name: name, NewName: "old_rejects"}}, true},
+	} {
+		f := newFixture(t, 2, nil)
+		f.writeLegacyIdentity(identityMakers["content"](1, 0))
+		for _, command := range test.commands {
+			require.NoError(t, f.applyVersion2(0, command).err, description)
+		}
+		require.Equal(t, test.expected, f.describeTable().MayLackRejects, description)
+	}
+}

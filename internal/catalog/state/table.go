@@ -108,7 +108,9 @@ func (m *Machine) ListTables(name string, now int64) (*catalog.TableList, error)
 		if err != nil {
 			return nil, err
 		}
-		list.Tables = append(list.Tables, m.describeTable(t, now))
+		description := m.describeTable(t, now)
+		description.MayLackRejects = description.HasUncertainLegacyColumns && m.mayLackRejects(t)
+		list.Tables = append(list.Tables, description)
 		return list, nil
 	}
 	for _, t := range m.listTables() {

@@ -155,7 +155,7 @@ func (s *jsonSplitter) splitRecord(record []byte) ([]cell, error) {
 	case skipSpace(record, end) < len(record):
 		return nil, newSyntaxError(record, skipSpace(record, end), "the end of the line")
 	case !slices.Contains(s.hasCell, true) && skipSpace(record, start+1) < end-1:
-		return nil, newRecordError("no field of %s is a column of %s", quoteExcerpt(record), s.binder.describeTable())
+		return nil, s.binder.newUnboundRecordError(record)
 	}
 	return s.cells, s.finishCDNRecord()
 }
@@ -249,7 +249,7 @@ func (s *jsonSplitter) readValue(record []byte, offset int, key *jsonKey) (int, 
 		return 0, newSyntaxError(record, offset, "a value")
 	case key.cellIndex < 0:
 		if !key.isIgnored && (key.nested == nil || source.kind != nullCell) {
-			return 0, newRecordError("%s", s.binder.describeUnknownField(key.name))
+			return 0, s.binder.newUnknownFieldError(key.name)
 		}
 	case s.hasCell[key.cellIndex]:
 		return 0, newRecordError("field %q occurs twice", key.name)

@@ -19,7 +19,8 @@ type Reject struct {
 	// Offset is the record's offset in its chunk: bytes, or rows for Parquet.
 	Offset int
 	// Column and Value are empty if the record as a whole is bad.
-	Column, Value   string
+	Column, Value string
+	// Message is empty unless Options.Rules is CurrentRules.
 	Message, Record string
 	// IsExpired is set if the only fault of the record is a time before Options.GetTimeCutoff.
 	IsExpired bool
@@ -29,7 +30,7 @@ type Reject struct {
 
 // RejectsColumns are the columns of a table of rejects.
 var RejectsColumns = []schema.Column{
-	{Name: "rejected_at", Type: value.Timestamp},
+	{Name: schema.RejectionTimeColumn, Type: value.Timestamp},
 	{Name: "source", Type: value.Text},
 	{Name: "line", Type: value.Bigint},
 	{Name: "column_name", Type: value.Text},
@@ -81,6 +82,21 @@ type recordError struct {
 
 func newRecordError(format string, arguments ...any) error {
 	return &recordError{cause: fmt.Errorf(format, arguments...)}
+}
+
+// lazyError formats its message on demand, because that takes longer than the parse of a record.
+type lazyError func() string
+
+func (e lazyError) Error() string { return e() }
+
+func (b *binder) newUnknownFieldError(field string) error {
+	return &recordError{cause: lazyError(func() string { return b.describeUnknownField(field) })}
+}
+
+func (b *binder) newUnboundRecordError(record []byte) error {
+	return &recordError{cause: lazyError(func() string {
+		return fmt.Sprintf("no field of %s is a column of %s", quoteExcerpt(record), b.describeTable())
+	})}
 }
 
 func (e *recordError) Error() string {

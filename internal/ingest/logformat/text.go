@@ -32,6 +32,9 @@ func appendEscapedText(buffer, text []byte) []byte {
 
 // makeStorable escapes text and truncates it to the limit of a text value.
 func makeStorable(text []byte) string {
+	if len(text) <= batch.MaxTextBytes && isValidText(text) {
+		return string(text)
+	}
 	escaped := appendEscapedText(nil, text[:min(len(text), batch.MaxTextBytes)])
 	return strings.ToValidUTF8(string(escaped[:min(len(escaped), batch.MaxTextBytes)]), "")
 }

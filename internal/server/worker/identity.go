@@ -79,8 +79,10 @@ func computeDigest(records logformat.Result) batch.Digest {
 }
 
 func addRejectsToDigest(digest batch.Digest, rejects []logformat.Reject) batch.Digest {
+	var buffer []byte
 	for _, reject := range rejects {
-		digest = xxh3.Hash128(append(digest[:], reject.Record...)).Bytes()
+		buffer = append(append(buffer[:0], digest[:]...), reject.Record...)
+		digest = xxh3.Hash128(buffer).Bytes()
 	}
 	return digest
 }

@@ -1,7 +1,7 @@
 package worker
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -15,8 +15,8 @@ import (
 )
 
 // The catalog knows a batch of a release before 0.3.0 only by the digest of its parsed records. That covers neither
-// the fields that were discarded nor the columns that were NULL. A request that equals such a batch only in the first
-// columns may thus be its retry or another batch, and is refused, since either answer could be wrong.
+// the fields that were discarded nor the columns that were NULL. A request that equals such a batch only without
+// the values of later columns may thus be its retry or another batch, and is refused, since either answer could be wrong.
 
 var legacyRuleSets = []logformat.RuleSet{logformat.Release020Rules, logformat.Release010Rules}
 
@@ -36,8 +36,7 @@ func (w *write) needsLegacyLookup(table *catalog.Table) bool {
 func (w *write) findLegacyOriginal(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
 	original, err := w.findByLegacyRules(ctx, table.Schema, countLegacyColumns(table))
 	// A key or a sequence identifies the batch whatever was discarded, but content does not.
-	discardsFields := len(w.Options.IgnoredFields) > 0 || w.Format.IsAccessLog()
-	if original != nil && w.Identity.ByContent && discardsFields && table.AddedColumnCount > 0 {
+	if original != nil && original.RecordCount > 0 && w.Identity.ByContent && table.AddedColumnCount > 0 && w.Options.MayDiscardColumnField(w.Format, table.Schema) {
 		confirmed, err := w.findByLegacyRules(ctx, table.Schema, len(table.Schema.Columns))
 		if confirmed == nil && err == nil {
 			err = newUncertainOriginalError(original)
@@ -45,7 +44,9 @@ func (w *write) findLegacyOriginal(ctx context.Context, table *catalog.Table) (*
 		return confirmed, err
 	}
 	if original == nil && (err == nil || isRefusal(err)) && table.HasUncertainLegacyColumns && w.Format != "" {
-		err = cmp.Or(w.checkColumnPrefixes(ctx, table), err)
+		if earlier, prefixErr := w.findByColumnPrefixes(ctx, table); earlier != nil || prefixErr != nil {
+			return earlier, prefixErr
+		}
 	}
 	return original, err
 }
@@ -84,91 +85,75 @@ func (w *write) parseWithColumns(ctx context.Context, table *schema.Table, colum
 	return w.parse(ctx, &earlier, options)
 }
 
-// checkColumnPrefixes refuses a request that a release before 0.3.0 may have stored before it added a column.
-func (w *write) checkColumnPrefixes(ctx context.Context, table *catalog.Table) error {
-	digests := map[batch.Digest]bool{}
-	for _, rules := range legacyRuleSets {
-		search := w.newPrefixSearch(table.Schema, rules)
-		if err := search.addDigests(ctx, 1, countLegacyColumns(table)); err != nil {
-			return err
-		}
-		maps.Copy(digests, search.digests)
-	}
-	delete(digests, batch.Digest{})
-	var candidates []candidate
-	for digest := range digests {
-		candidates = append(candidates, candidate{identity: w.Identity.bindDigest(digest, w.Shard)})
-	}
-	for chunk := range slices.Chunk(candidates, maxCheckedIdentities) {
-		original, err := w.findOriginal(ctx, table.Schema, chunk...)
-		if original != nil {
-			return newUncertainOriginalError(original)
-		}
-		// A key conflicts with each digest but its own, whereas content does only with a retracted batch.
-		if err != nil && (w.Identity.ByContent || !isRefusal(err)) {
-			return err
-		}
-	}
-	return nil
-}
-
-// prefixSearch finds the digests of a body for all prefixes of the columns of table. A parse per prefix would
-// take too long, so it predicts them from one parse, and bisects where another parse contradicts the prediction.
-type prefixSearch struct {
-	write   *write
-	table   *schema.Table
-	options logformat.Options
-	// predictions holds the results of predictDigests by column count.
-	predictions map[int][]batch.Digest
-	digests     map[batch.Digest]bool
-}
-
-func (w *write) newPrefixSearch(table *schema.Table, rules logformat.RuleSet) *prefixSearch {
-	search := &prefixSearch{write: w, table: table, options: w.Options, predictions: map[int][]batch.Digest{}, digests: map[batch.Digest]bool{}}
-	search.options.Rules = rules
-	return search
-}
-
-// addDigests adds the digests for minCount to maxCount columns.
-func (s *prefixSearch) addDigests(ctx context.Context, minCount, maxCount int) error {
-	low, err := s.predictDigests(ctx, minCount)
+// findByColumnPrefixes is findOriginal for the batches that a release before 0.3.0 may have stored before it added a column.
+func (w *write) findByColumnPrefixes(ctx context.Context, table *catalog.Table) (*BatchResult, error) {
+	// If isLossless, a record that is valid with some columns is NULL in all later ones, so an equal digest means an equal body.
+	columns := table.Schema.OmitGeneratedColumns()
+	isLossless := !w.Options.MayDiscardColumnField(w.Format, columns) && !w.Options.MayShareField(columns)
+	rejectCounts, err := w.listLegacyRejectCounts(ctx, table)
 	if err != nil {
-		return err
-	}
-	high, err := s.predictDigests(ctx, maxCount)
-	if err != nil {
-		return err
-	}
-	if middle := (minCount + maxCount) / 2; middle > minCount && low[minCount] != high[minCount] {
-		return cmp.Or(s.addDigests(ctx, minCount, middle), s.addDigests(ctx, middle, maxCount))
-	}
-	s.digests[low[minCount]] = true
-	for _, digest := range high[minCount+1:] {
-		s.digests[digest] = true
-	}
-	return nil
-}
-
-// predictDigests parses the body with columnCount columns. Element n of the result is the
-// digest of those records without the columns after the first n, or zero if the body is refused.
-func (s *prefixSearch) predictDigests(ctx context.Context, columnCount int) ([]batch.Digest, error) {
-	if digests := s.predictions[columnCount]; digests != nil {
-		return digests, nil
-	}
-	digests := make([]batch.Digest, columnCount+1)
-	parsed, err := s.write.parseWithColumns(ctx, s.table, columnCount, s.options)
-	if err != nil && !isRefusal(err) {
 		return nil, err
 	}
-	if err == nil {
-		prefixes := parsed.Batch.ListPrefixDigests()
-		digests[0], prefixes = addRejectsToDigest(prefixes[0].Digest, parsed.Rejects), prefixes[1:]
-		for index, column := range s.table.Columns[:columnCount] {
-			if digests[index+1] = digests[index]; len(prefixes) > 0 && prefixes[0].LastColumn == column.ID {
-				digests[index+1], prefixes = addRejectsToDigest(prefixes[0].Digest, parsed.Rejects), prefixes[1:]
-			}
+	for _, rejectCount := range rejectCounts {
+		if rejectCount == 0 && isLossless {
+			continue // findByLegacyRules has looked up the only such digest.
+		}
+		original, err := w.findByRejectCount(ctx, table, rejectCount)
+		if original != nil && original.RecordCount > 0 && !isLossless {
+			return nil, newUncertainOriginalError(original)
+		}
+		if original != nil || err != nil {
+			return original, err
 		}
 	}
-	s.predictions[columnCount] = digests
-	return digests, nil
+	return nil, nil
+}
+
+// findByRejectCount looks up the digests of at least those column prefixes that reject rejectCount records.
+func (w *write) findByRejectCount(ctx context.Context, table *catalog.Table, rejectCount int) (*BatchResult, error) {
+	recordCountByDigest := map[batch.Digest]int{}
+	for _, rules := range legacyRuleSets {
+		search := w.newPrefixSearch(table.Schema, rules, rejectCount)
+		if err := search.run(ctx, countLegacyColumns(table)); err != nil {
+			return nil, err
+		}
+		maps.Copy(recordCountByDigest, search.recordCountByDigest)
+	}
+	var candidates []candidate
+	// An earlier release may have stored the body twice. The order makes each retry name the same batch.
+	for _, digest := range slices.SortedFunc(maps.Keys(recordCountByDigest), func(a, b batch.Digest) int { return bytes.Compare(a[:], b[:]) }) {
+		candidates = append(candidates, candidate{w.Identity.bindDigest(digest, w.Shard), recordCountByDigest[digest]})
+	}
+	for chunk := range slices.Chunk(candidates, maxCheckedIdentities) {
+		// A key conflicts with each digest but its own, whereas content does only with a retracted or partly quarantined batch.
+		if original, err := w.findOriginal(ctx, table.Schema, chunk...); original != nil || err != nil && (w.Identity.ByContent || !isRefusal(err)) {
+			return original, err
+		}
+	}
+	return nil, nil
+}
+
+// listLegacyRejectCounts returns the numbers of rejects with which a release before 0.3.0 may have stored the body, the likeliest
+// first. Those releases stored the rejects before the batch, under a digest of the body, which does not depend on the columns.
+func (w *write) listLegacyRejectCounts(ctx context.Context, table *catalog.Table) ([]int, error) {
+	if table.MayLackRejects {
+		return []int{anyRejectCount}, nil
+	}
+	rejectsTable, err := w.worker.catalog.FetchTable(ctx, logformat.GetRejectsTableName(w.Table))
+	if err == nil {
+		var results []catalog.IdentityCheckResult
+		if results, err = w.checkLegacyRejects(ctx, table.Schema.ID, rejectsTable.Schema, 0); err == nil && results[0].Outcome != catalog.New {
+			// The attempt that stored the rejects may have failed, and a later one may have had more columns.
+			return []int{int(results[0].RecordCount), anyRejectCount}, nil
+		}
+	}
+	if err != nil && errcode.Get(err) != errcode.NotFound {
+		return nil, err
+	}
+	// The table of rejects may have been dropped since table was fetched.
+	current, err := w.worker.catalog.FetchTable(ctx, w.Table)
+	if err == nil && current.MayLackRejects {
+		return []int{anyRejectCount}, nil
+	}
+	return []int{0}, err
 }

@@ -120,29 +120,68 @@ func (c *cluster) getTableWithLegacyColumns() *catalog.Table {
 	return table
 }
 
+const wideLine = `{"response_bytes": 2, "column3": "a", "column7": "b"}` + "\n"
+
+// writeBeforeLegacyColumn stores request and its rejects as release 0.2.0 did, after column0 to column4, and before added and column5 to column9.
+func (c *cluster) writeBeforeLegacyColumn(request testRequest, identity Identity, added schema.Column) (original *BatchResult) {
+	for index := range 10 {
+		if index == 5 {
+			original = c.writeLegacyBatchToTable(request, identity, logformat.Release020Rules, c.getTableWithLegacyColumns())
+			if original.RejectedCount > 0 {
+				c.storeLegacyRejects(c.newWrite(request, identity), original.RejectedCount, nil)
+			}
+			c.addColumn(added)
+		}
+		c.addColumn(schema.Column{Name: fmt.Sprint("column", index), Type: value.Text})
+	}
+	return original
+}
+
+func TestRetryThatDiscardedNoValueIsDuplicateAfterAddColumnByAnEarlierRelease(t *testing.T) {
+	for name, request := range map[string]testRequest{
+		"quarantined field":   {"on_error=quarantine", plainLine + regionLine + wideLine},
+		"quarantined null":    {"on_error=quarantine", plainLine + `{"region": null}`},
+		"other ignored field": {"on_error=quarantine&ignore=agent", `{"response_bytes": 1, "agent": "a"}` + "\n" + regionLine},
+		"only rejects":        {"on_error=quarantine&ignore=*", `{"region": "eu"}`},
+	} {
+		runPerIdentity(t, name, func(t *testing.T, c *cluster, identity Identity) {
+			expected := c.writeBeforeLegacyColumn(request, identity, regionColumn)
+			expected.Duplicate = true
+			retry, err := c.writeAfterUpgrade(request, identity, c.getTableWithLegacyColumns())
+			require.NoError(t, err)
+			require.Equal(t, expected, retry)
+			require.EqualValues(t, expected.RecordCount, c.countStoredRecords(tableName))
+		})
+	}
+}
+
+func TestLegacyRetryThatDiscardedNoValueIsDuplicateAfterAddColumn(t *testing.T) {
+	for _, request := range []testRequest{{"on_error=quarantine&ignore=agent", plainLine + regionLine}, {"on_error=quarantine&ignore=*", `{"region": "eu"}`}} {
+		runPerIdentity(t, request.parameters, func(t *testing.T, c *cluster, identity Identity) {
+			expected := c.writeLegacyBatch(request, identity, logformat.Release020Rules)
+			expected.Duplicate = true
+			c.addColumn(regionColumn)
+			retry, err := c.writeAfterUpgrade(request, identity, c.getTable())
+			require.NoError(t, err)
+			require.Equal(t, expected, retry)
+		})
+	}
+}
+
 func TestRetryAfterAddColumnByAnEarlierReleaseIsNotStored(t *testing.T) {
-	const wideLine = `{"response_bytes": 2, "column3": "a", "column7": "b"}` + "\n"
 	for name, test := range map[string]struct {
 		request testRequest
 		added   schema.Column
 	}{
-		"ignored field":     {testRequest{"ignore=*", regionLine + wideLine}, regionColumn},
-		"quarantined field": {testRequest{"on_error=quarantine", plainLine + regionLine + wideLine}, regionColumn},
-		"quarantined null":  {testRequest{"on_error=quarantine", plainLine + `{"region": null}`}, regionColumn},
-		"new reject":        {testRequest{"ignore=*&on_error=quarantine", regionLine + wideLine + "bad\n"}, schema.Column{Name: "region", Type: value.Bigint}},
-		"mapped field":      {testRequest{"map=object_id=region", regionLine}, regionColumn},
-		"closer name":       {testRequest{body: `{"Object-ID": "/a"}`}, schema.Column{Name: "Object-ID", Type: value.Text}},
-		"access log":        {testRequest{"log_format=combined", logLine}, schema.Column{Name: "user_agent", Type: value.Text}},
+		"ignored field": {testRequest{"ignore=*", regionLine + wideLine}, regionColumn},
+		"nested field":  {testRequest{"ignore=client", `{"response_bytes": 1, "client": {"region": "eu"}}`}, schema.Column{Name: "client.region", Type: value.Text}},
+		"new reject":    {testRequest{"ignore=*&on_error=quarantine", regionLine + wideLine + "bad\n"}, schema.Column{Name: "region", Type: value.Bigint}},
+		"mapped field":  {testRequest{"map=object_id=region", regionLine}, regionColumn},
+		"closer name":   {testRequest{body: `{"Object-ID": "/a"}`}, schema.Column{Name: "Object-ID", Type: value.Text}},
+		"access log":    {testRequest{"log_format=combined", logLine}, schema.Column{Name: "user_agent", Type: value.Text}},
 	} {
 		runPerIdentity(t, name, func(t *testing.T, c *cluster, identity Identity) {
-			var original *BatchResult
-			for index := range 10 {
-				if index == 5 {
-					original = c.writeLegacyBatch(test.request, identity, logformat.Release020Rules)
-					c.addColumn(test.added)
-				}
-				c.addColumn(schema.Column{Name: fmt.Sprint("column", index), Type: value.Text})
-			}
+			original := c.writeBeforeLegacyColumn(test.request, identity, test.added)
 			_, err := c.writeAfterUpgrade(test.request, identity, c.getTableWithLegacyColumns())
 			require.ErrorIs(t, err, errUncertainOriginal)
 			require.ErrorContains(t, err, original.Batch.String())
@@ -160,9 +199,11 @@ func TestSearchOfColumnPrefixesDoesNotParseOncePerColumn(t *testing.T) {
 		}
 		for parameters, expectedCount := range map[string]int{"ignore=*": 2, "on_error=quarantine": 8} {
 			attempt := c.newWrite(testRequest{parameters, body + "}"}, Identity{ByContent: true})
-			search := attempt.newPrefixSearch(c.getTable().Schema, logformat.Release020Rules)
-			require.NoError(t, search.addDigests(t.Context(), 1, 64))
-			require.Len(t, search.predictions, expectedCount, parameters)
+			search := attempt.newPrefixSearch(c.getTable().Schema, logformat.Release020Rules, anyRejectCount)
+			require.Equal(t, expectedCount, c.countParses(attempt, func() error {
+				search.options.GetTimeCutoff = attempt.Options.GetTimeCutoff
+				return search.run(t.Context(), 64)
+			}), parameters)
 		}
 		result, err := c.writeAfterUpgrade(testRequest{"ignore=*", body + "}"}, Identity{ByContent: true}, c.getTableWithLegacyColumns())
 		require.NoError(t, err)

@@ -67,7 +67,12 @@ func TestEqualBodiesWithOtherOptionsAreDifferentBatches(t *testing.T) {
 
 // writeLegacyBatch stores the records of request, without its rejects, as a release before 0.3.0 did.
 func (c *cluster) writeLegacyBatch(request testRequest, identity Identity, rules logformat.RuleSet) *BatchResult {
-	parsed, err := c.newWrite(request, identity).parseAsLegacyRelease(c.t.Context(), c.getTable(), rules)
+	return c.writeLegacyBatchToTable(request, identity, rules, c.getTable())
+}
+
+// writeLegacyBatchToTable is writeLegacyBatch with the columns that table had at the upgrade.
+func (c *cluster) writeLegacyBatchToTable(request testRequest, identity Identity, rules logformat.RuleSet, table *catalog.Table) *BatchResult {
+	parsed, err := c.newWrite(request, identity).parseAsLegacyRelease(c.t.Context(), table, rules)
 	require.NoError(c.t, err)
 	legacyIdentity, err := identity.bind(parsed, "")
 	require.NoError(c.t, err)

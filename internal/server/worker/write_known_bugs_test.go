@@ -45,3 +45,16 @@ func TestRejectsOfALegacyBodyWithAnotherConstantAreStored(t *testing.T) {
 		knownbug.ExpectFailure(t, "the reject was omitted", err)
 	})
 }
+
+func TestBatchIsNotParsedOncePerColumnAfterItsLegacyRejectsWereDropped(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.addNumericColumns(61)
+		table := c.getTableWithLegacyColumns()
+		table.MayLackRejects = true
+		var err error
+		if _, parseCount := c.countPrefixParses(testRequest{body: newOptionalFieldsBody(61)}, table); parseCount > 8*len(legacyRuleSets) {
+			err = fmt.Errorf("the body was parsed %d times", parseCount)
+		}
+		knownbug.ExpectFailure(t, "the body was parsed", err)
+	})
+}
