@@ -58,7 +58,7 @@ func (tx *transaction) appendGroup(e *extent, group *catalog.Group) {
 	for index, batch := range group.Batches {
 		id := catalog.BatchID{Extent: e.ID, Sequence: group.Start + snapshot.Sequence(index)}
 		tx.recordFailedChecks(tx.tables[e.Table], batch.Identity.FailedChecks, id)
-		tx.storeFingerprint(&batch.Identity, id)
+		tx.storeFingerprint(computeFingerprint(&batch.Identity), id)
 		e.Totals.RecordCount += batch.RecordCount
 		e.Totals.RawBytes += batch.RawBytes
 		switch batch.Identity.Kind {

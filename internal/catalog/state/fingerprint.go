@@ -35,13 +35,30 @@ func locateFingerprint(id catalog.BatchID) (key []byte, offset int) {
 	return newKey(fingerprintPrefix, uint64(id.Extent), uint64(id.Sequence/fingerprintsPerKey)), int(id.Sequence%fingerprintsPerKey) * fingerprintBytes
 }
 
-// storeFingerprint must be called for the batches of an extent in their order.
-func (tx *transaction) storeFingerprint(identity *catalog.Identity, id catalog.BatchID) {
-	if fingerprint := computeFingerprint(identity); fingerprint != 0 {
+// storeFingerprint does nothing if fingerprint is 0.
+func (tx *transaction) storeFingerprint(fingerprint uint64, id catalog.BatchID) {
+	if fingerprint != 0 {
 		key, offset := locateFingerprint(id)
-		fingerprints := make([]byte, offset, offset+fingerprintBytes)
-		copy(fingerprints, tx.store.Get(key))
-		tx.store.Put(key, binary.LittleEndian.AppendUint64(fingerprints, fingerprint))
+		stored := tx.store.Get(key)
+		fingerprints := make([]byte, max(len(stored), offset+fingerprintBytes))
+		copy(fingerprints, stored)
+		binary.LittleEndian.PutUint64(fingerprints[offset:], fingerprint)
+		tx.store.Put(key, fingerprints)
+	}
+}
+
+// computeLegacyFingerprint is computeFingerprint for a batch of a release before 0.3.0, whose request has no digest.
+func computeLegacyFingerprint(identityKey []byte) uint64 {
+	if catalog.IdentityKind(identityKey[1+keyNumberBytes]) == catalog.ByProducer {
+		return 0
+	}
+	return max(1, xxh3.Hash(identityKey))
+}
+
+// keepLegacyFingerprint must be called for each identityRecord that is deleted.
+func (tx *transaction) keepLegacyFingerprint(identityKey []byte, record *identityRecord) {
+	if tx.version >= version3 && record.requestDigest == 0 && record.shardHash == 0 && tx.extents[record.batch.Extent] != nil {
+		tx.storeFingerprint(computeLegacyFingerprint(identityKey), record.batch)
 	}
 }
 
@@ -64,7 +81,22 @@ func (c *identityCheck) findRetractedRequest(identity *catalog.Identity) *catalo
 	if t := c.tables[c.table]; t == nil || !t.HasRetractedRequests {
 		return nil
 	}
-	id := getRecord[catalog.BatchID](&c.pending, newKey(retractedRequestPrefix, uint64(c.table), computeFingerprint(identity)))
+	if id := c.findRetractedFingerprint(computeFingerprint(identity)); id != nil {
+		return id
+	}
+	if id := c.findRetractedFingerprint(computeLegacyFingerprint(c.newIdentityKey(identity))); id != nil || identity.Kind != catalog.ByShardContent {
+		return id
+	}
+	// See resolveContent.
+	id := c.findRetractedFingerprint(computeLegacyFingerprint(c.newIdentityKey(new(catalog.NewContentIdentity(identity.Hash, "")))))
+	if id == nil || c.extents[id.Extent].Shard != identity.Shard {
+		return nil
+	}
+	return id
+}
+
+func (c *identityCheck) findRetractedFingerprint(fingerprint uint64) *catalog.BatchID {
+	id := getRecord[catalog.BatchID](&c.pending, newKey(retractedRequestPrefix, uint64(c.table), fingerprint))
 	if id == nil || c.extents[id.Extent] == nil || c.findRetraction(*id) == nil {
 		return nil
 	}

@@ -54,3 +54,41 @@ func TestLateRetractionRefusesOnlyTheRequestOfItsBatch(t *testing.T) {
 		require.Equal(t, index%3 == 0 && index%5 != 0, f.checkIdentity(identity).Outcome == catalog.Conflict, "batch %d", index)
 	}
 }
+
+func TestLegacyBatchRetractedAfterItsKeyExpiredStaysRefused(t *testing.T) {
+	for _, name := range []string{"key", "content", "content in shard"} {
+		t.Run(name, func(t *testing.T) {
+			f, newIdentity := newFixture(t, 2, nil), identityMakers[name]
+			f.writeLegacyIdentity(newIdentity(1, 0))
+			original, recordTime := f.checkIdentity(newIdentity(1, 0)).Original, f.now
+			f.advanceUptime(catalog.KeyLifetime)
+			run[any](f, &Sweep{})
+			require.Zero(t, countKeys(f.store, identityPrefix))
+			require.Equal(t, catalog.New, f.checkIdentity(newIdentity(1, 1)).Outcome)
+			f.restoreBackup(0)
+			run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: original})
+			f.restart(t)
+			require.Contains(t, f.checkIdentity(newIdentity(1, 1)).Reason, "was retracted")
+			require.NoError(t, f.checkRefusal(newIdentity(1, 1), recordTime))
+			require.Equal(t, catalog.New, f.checkIdentity(catalog.NewContentIdentity([16]byte{1}, "other").WithRequestDigest([16]byte{1})).Outcome)
+		})
+	}
+}
+
+func TestLateRetractionRefusesOnlyTheKeyOfItsLegacyBatch(t *testing.T) {
+	f := newFixture(t, 2, nil)
+	group := &catalog.Group{Extent: f.openExtent(0).Extent}
+	for index := range 3 * fingerprintsPerKey {
+		group.Batches = append(group.Batches, catalog.BatchSummary{Identity: catalog.NewKeyIdentity(fmt.Sprint(index), [16]byte{1}), RecordCount: 1})
+	}
+	require.NoError(t, f.applyVersion2(0, &CommitGroups{Groups: []*catalog.Group{group}}).err)
+	f.advanceUptime(catalog.KeyLifetime)
+	run[any](f, &Sweep{})
+	require.Zero(t, countKeys(f.store, identityPrefix))
+	for index := 0; index < len(group.Batches); index += 3 {
+		run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: catalog.BatchID{Extent: group.Extent, Sequence: snapshot.Sequence(index)}})
+	}
+	for index, batch := range group.Batches {
+		require.Equal(t, index%3 == 0, f.checkIdentity(batch.Identity.WithRequestDigest([16]byte{1})).Outcome == catalog.Conflict, "batch %d", index)
+	}
+}

@@ -25,12 +25,12 @@ func (f *fixture) checkRefusal(identity catalog.Identity, recordTime time.Time) 
 	return nil
 }
 
-func TestLegacyBatchRetractedAfterItsKeyExpiredStaysRefused(t *testing.T) {
+func TestBatchWhoseKeyAnEarlierReleaseDeletedStaysRefusedAfterItsRetraction(t *testing.T) {
 	f, identity := newFixture(t, 2, nil), identityMakers["key"](1, 1)
 	f.writeLegacyIdentity(identityMakers["key"](1, 0))
 	original, recordTime := f.checkIdentity(identity).Original, f.now
 	f.advanceUptime(catalog.KeyLifetime)
-	run[any](f, &Sweep{})
+	require.NoError(t, f.applyVersion2(0, &Sweep{}).err)
 	run[catalog.Retraction](f, &RetractBatch{Table: testTable, Batch: original})
 	knownbug.ExpectFailure(t, errBatchStored.Error(), f.checkRefusal(identity, recordTime))
 }

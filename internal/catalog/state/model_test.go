@@ -1,6 +1,7 @@
 package state
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"math"
@@ -87,6 +88,20 @@ func (m *model) isRemembered(batch *modelBatch) bool {
 	return record != nil && record.batch == batch.id
 }
 
+// hasRetractedFingerprint reports whether the key of a batch is refused although isRemembered is false.
+func (m *model) hasRetractedFingerprint(batch *modelBatch) bool {
+	if !batch.isRetracted || m.machine.extents[batch.id.Extent] == nil {
+		return false
+	}
+	if !slices.ContainsFunc(m.batches[slices.Index(m.batches, batch)+1:], func(later *modelBatch) bool { return later.Identity.Hash == batch.Identity.Hash }) {
+		return true
+	}
+	// A later batch with the same key may have replaced the record before the sweep reached it.
+	key, offset := locateFingerprint(batch.id)
+	fingerprints := m.store.Get(key)
+	return offset < len(fingerprints) && binary.LittleEndian.Uint64(fingerprints[offset:]) != 0
+}
+
 // predictOutcome classifies a batch with a key, or without an identity, that follows earlier in its group.
 func (m *model) predictOutcome(batch catalog.BatchSummary, earlier []catalog.BatchSummary) (catalog.Outcome, catalog.BatchID) {
 	if batch.Identity.Kind != catalog.ByKey {
@@ -102,6 +117,11 @@ func (m *model) predictOutcome(batch catalog.BatchSummary, earlier []catalog.Bat
 	}
 	if slices.ContainsFunc(earlier, func(other catalog.BatchSummary) bool { return other.Identity.Hash == batch.Identity.Hash }) {
 		return catalog.Deferred, catalog.BatchID{}
+	}
+	for _, original := range m.batches {
+		if original.Identity.Hash == batch.Identity.Hash && m.hasRetractedFingerprint(original) {
+			return catalog.Conflict, catalog.BatchID{}
+		}
 	}
 	return catalog.New, catalog.BatchID{}
 }

@@ -41,6 +41,9 @@ func (*Sweep) apply(tx *transaction) (any, error) {
 			break
 		}
 		if tx.isGarbage(key, encoded) {
+			if keyPrefix(key[0]) == identityPrefix {
+				tx.keepLegacyFingerprint(key, decodeIdentityRecord(encoded))
+			}
 			tx.store.Delete(key)
 		} else if keyPrefix(key[0]) == chunkPrefix && readChunkHeader(wire.NewReader(encoded)).isProratingDue(tx.now) {
 			tx.store.Put(key, decodeChunkAt(encoded, tx.now).encode())
