@@ -7,4 +7,5 @@
 - **Test:** `TestRetractedBatchStaysRefused`.
 - **Retraction after the identity has expired:** The catalog keeps a 64-bit fingerprint of each request with a key or `dedup=content`, by sequence, as long as its extent. A retraction indexes it, and commits to that table then look theirs up (`TestBatchRetractedAfterItsKeyExpiredStaysRefused`, `TestLateRetractionRefusesOnlyTheRequestOfItsBatch`).
 - **Cost:** 8.3 bytes per such batch: 43 GB per coordinator at 1,000 a second for 60 days, by calculation, beside 45 GB of history and keys. A copy of the state takes longer in proportion; it has a timeout only per chunk. With 1,000 writers, a commit took 43 and 44 µs with a request digest and its fingerprint, and 35 and 43 µs without (two runs on a loaded machine). Whole identities would take 300 GB. With 32 bits and 100 retracted batches, a valid one would be refused twice a day.
-- **Still open:** Earlier releases stored no fingerprint (`TestLegacyBatchRetractedAfterItsKeyExpiredStaysRefused`). Once such an identity has expired, nothing holds the key or the body, and refusing the records themselves would refuse the documented resend with a new key.
+- **Batches of earlier releases:** They have no request digest, so the sweep that deletes such an identity stores a fingerprint of its key in the catalog instead (`TestLegacyBatchRetractedAfterItsKeyExpiredStaysRefused`, `TestLateRetractionRefusesOnlyTheKeyOfItsLegacyBatch`). After a retraction that `Idempotency-Key` is refused for any records, as after an early one, because their digest depends on the parser. It costs a read and a write of up to 512 bytes per such identity, and up to two more reads per commit to a table with a retracted request.
+- **Still open:** An earlier release kept nothing of the identities that it deleted (`TestBatchWhoseKeyAnEarlierReleaseDeletedStaysRefusedAfterItsRetraction`). Nothing holds the key or the body, and refusing the records themselves would refuse the documented resend with a new key. Also, 7 days after the upgrade, workers stop computing the digests of earlier parsers and columns, so content that parses differently no longer matches.
