@@ -23,6 +23,8 @@ type anchors struct {
 	tags []string
 	// probes are the tags that the original would have if this file is an edited copy.
 	probes []string
+	// versionProbes are those of probes that do not depend on the name of a file descriptor. Only they allow --replace.
+	versionProbes []string
 	// windowProbes are those of probes that cover several records.
 	windowProbes []string
 	// bannerProbes are the tags that release 0.2.0 gave to a banner alone.
@@ -66,17 +68,21 @@ func (l *Loader) computeAnchors(fileName string, header []byte, allRecords [][]b
 			}
 		}
 	}
+	if computed.versionProbes = computed.probes; isDescriptorName(fileName) {
+		computed.versionProbes = l.computeAnchors("", header, allRecords, ignoredCount).probes
+	}
 	return computed
 }
 
-// hashRecords returns the tag of up to count records from the index start, if there is such a record. Short ones count only together with a file name.
+// hashRecords returns the tag of up to count records from the index start, if there is such a record.
+// Short records count only together with the file name or, if all pipes have that name, as a whole window.
 func (l *Loader) hashRecords(fileName string, records [][]byte, start, count int) []string {
 	if start >= len(records) {
 		return nil
 	}
 	window := bytes.Join(records[start:min(start+count, len(records))], []byte("\n"))
 	if len(window) < minDistinctiveBytes {
-		if isDescriptorName(fileName) {
+		if isDescriptorName(fileName) && min(count, len(records)-start) < anchorWindowRecords {
 			return nil
 		}
 		window = append(window, "\n"+filepath.Base(fileName)...)

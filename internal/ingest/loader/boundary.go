@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardstat/shardstat/client"
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
 )
 
 const (
@@ -19,6 +20,8 @@ type boundaries struct {
 	// Both are ascending, so they end with the first and with the last window.
 	prefixMinima, suffixMinima []window
 	frequencies                recordFrequencies
+	// isInFooter is set while the records after the file's last row are added.
+	isInFooter bool
 }
 
 func newBoundaries(tags []string) boundaries {
@@ -31,7 +34,7 @@ func newBoundaries(tags []string) boundaries {
 // addWindow omits a window with equal records, which a client that repeats its request may also leave in the next file.
 func (b *boundaries) addWindow(next window) {
 	for index, recordHash := range next.recordHashes {
-		if slices.Contains(next.recordHashes[:index], recordHash) {
+		if b.isInFooter || slices.Contains(next.recordHashes[:index], recordHash) {
 			return
 		}
 	}
@@ -42,6 +45,16 @@ func (b *boundaries) addWindow(next window) {
 		b.suffixMinima = b.suffixMinima[:len(b.suffixMinima)-1]
 	}
 	b.suffixMinima = append(b.suffixMinima, next)
+}
+
+// findFooterOffset returns the end of the last row in data, which ends a file. Bad records after it, such as an export's totals, are not stored.
+func findFooterOffset(data []byte, recordEnds []int, parser *logformat.Parser) int {
+	for index := len(recordEnds) - 1; index > max(0, len(recordEnds)-maxBannerRecords); index-- {
+		if result, err := parser.ParseChunk(data[recordEnds[index-1]:recordEnds[index]], 1); err == nil && result.Batch.RowCount > 0 {
+			return recordEnds[index]
+		}
+	}
+	return len(data)
 }
 
 // formatMinima omits the windows that an unrelated file may have by chance, so a common tag is improbable in both files.

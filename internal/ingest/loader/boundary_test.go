@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+
+	"github.com/shardstat/shardstat/internal/ingest/logformat"
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 func TestFileThatOverlapsTheStartOrEndOfALoadIsRefused(t *testing.T) {
@@ -34,4 +37,42 @@ func TestFilesWithOneTrailerOrARepeatedRequestAreAllLoaded(t *testing.T) {
 		requireLoad(t, files, repeated+formatLog(200, 400)+formatLog(900, 904), 209)
 		requireLoad(t, files, formatLog(600, 630)+formatLog(900, 904), 34)
 	}
+}
+
+func TestOverlapIsRefusedDespiteBannersAndFooters(t *testing.T) {
+	const header, banner, footer = "customer,response_bytes\n", "exported,today\n", "total,unknown\nrows,many\n"
+	for index := range 10 {
+		files := newClusterWithTable().newLoader(Config{Source: fmt.Sprint("edge", index), Options: logformat.Options{Quarantine: true}})
+		formatExport := func(start, end int) string {
+			return "\ufeff" + header + banner + formatBills(listRange(start, end))[len(header):] + footer
+		}
+		requireLoad(t, files, formatExport(100, 200), 100)
+		requireLoadError(t, files, formatExport(196, 300), "shares records")
+		requireLoadError(t, files, formatExport(0, 104), "shares records")
+		requireLoadError(t, files, formatBills(listRange(196, 300)), "shares records")
+		requireLoad(t, files, formatExport(200, 300), 100)
+	}
+}
+
+func TestOverlapIsRefusedDespiteAByteOrderMark(t *testing.T) {
+	for _, formatFile := range []func(start, end int) string{formatLog, func(start, end int) (content string) {
+		for size := start; size < end; size++ {
+			content += fmt.Sprintf(`{"response_bytes":%d}`+"\n", size)
+		}
+		return content
+	}} {
+		files := newClusterWithTable().newLoader(Config{})
+		requireLoad(t, files, "\ufeff"+formatFile(100, 200), 100)
+		requireLoadError(t, files, "\ufeff"+formatFile(196, 300), "shares records")
+		requireLoadError(t, files, formatFile(0, 104), "shares records")
+	}
+}
+
+func TestOverlapWithTheEndOfAnUnfinishedFollowedLoadIsRefused(t *testing.T) {
+	runWithLog(t, func(t *testing.T, cluster *fakeCluster, path string) {
+		appendFile(t, path, formatLog(1000, 2000))
+		followBriefly(t, cluster, path)
+		loadUnlessRefused(t, cluster.newLoader(Config{}), formatLog(1996, 3000))
+		knownbug.ExpectFailure(t, "stored twice", cluster.checkNoDuplicates())
+	})
 }

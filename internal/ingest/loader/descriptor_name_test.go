@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +34,13 @@ func TestPartOfAFailedPipeLeavesItIncomplete(t *testing.T) {
 	require.ErrorContains(t, loadWithName(t, files, standardInputName, formatLog(0, 100)+"garbage\n"), "line 101")
 	require.NoError(t, loadWithName(t, files, standardInputName, formatLog(0, 10)))
 	require.Len(t, cluster.listOpenStates(), 1)
+}
+
+func TestPipeWithEightEqualShortRecordsIsRefusedAndReplacesNothing(t *testing.T) {
+	cluster, original := newClusterWithTable(), listRange(0, 100)
+	require.NoError(t, loadWithName(t, cluster.newLoader(Config{}), standardInputName, formatRows("a,%d", original, 1000)))
+	for _, policy := range []DifferencePolicy{Refuse, Replace} {
+		content := formatRows("a,%d", slices.Concat([]int{500}, original[1:9], listRange(600, 700)), 1000)
+		require.ErrorIs(t, loadWithName(t, cluster.newLoader(Config{OnDifference: policy}), standardInputName, content), errDifferent)
+	}
 }

@@ -176,8 +176,8 @@ func (f *fileLoad) isVersionOf(load client.Load) bool {
 		return true // Release 0.2.0 has promised to replace a load with the same first record, banner or not.
 	}
 	isFilteredCopy := common.isPartOfLoad() && 2*f.sample.set.recordCount >= load.Records
-	return f.beginsLike(load) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) || common.hasNearlyAllOfLoad() || isFilteredCopy ||
-		(hasName && (common.isConclusive || hasFollowTag(load.Tags)) && common.isContained())
+	return f.sharesFirstRow(load) || hasAnyTag(load, f.anchors.versionProbes) || isPaddedLoad || hasAnyTag(load, f.sample.listSumTags()) ||
+		common.hasNearlyAllOfLoad() || isFilteredCopy || (hasName && (common.isConclusive || hasFollowTag(load.Tags)) && common.isContained())
 }
 
 // chooseReplacedLoad lets the file's name decide only among loads that all begin like it. Others may be the parts of a concatenation.

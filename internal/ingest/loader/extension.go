@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/shardstat/shardstat/client"
 )
@@ -86,7 +87,7 @@ func (f *fileLoad) findOverlappingLoad(ctx context.Context, view inputView) (cli
 	return client.Load{}, err
 }
 
+// hasRecordTimes does not count dates or whole minutes, which many records of unrelated files share.
 func (h *head) hasRecordTimes() bool {
-	_, maxTime := h.getTimeRange()
-	return maxTime != 0
+	return slices.ContainsFunc(h.validRecords, func(record []byte) bool { return h.getRecordTime(record)%time.Minute.Microseconds() != 0 })
 }

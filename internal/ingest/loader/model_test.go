@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/shardstat/shardstat/internal/tools/knownbug"
 )
 
 // modelSeedCount is the number of histories per case. Each seed is also a source, which seeds the hashes.
@@ -66,6 +68,23 @@ func TestIndependentFilesAndTheirExtensionsAreAllLoaded(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestIndependentFileWithAnEqualBeginningIsLoaded(t *testing.T) {
+	for _, beginnings := range [][2][]int{{{0}, {0}}, {{1, 0, 0, 0, 0, 0, 0, 0, 0}, {2, 0, 0, 0, 0, 0, 0, 0, 0}}} {
+		random, files := rand.New(rand.NewPCG(1, 2)), newClusterWithTable().newLoader(Config{})
+		requireLoad(t, files, formatBills(append(beginnings[0], drawSizes(random, 2, 1000, 1000)...)), uint64(len(beginnings[0])+1000))
+		_, err := files.LoadFile(t.Context(), writeFinishedFile(t, formatBills(append(beginnings[1], drawSizes(random, 2, 1000, 1000)...))))
+		knownbug.ExpectFailure(t, "begins like", err)
+	}
+}
+
+func TestRecordsWithOnlyADateMayEqualThoseOfAnotherLoad(t *testing.T) {
+	files := newClusterWithTable().newLoader(Config{})
+	withDate := strings.NewReplacer("customer", "ts,customer", "www", "2024-01-31,www").Replace
+	requireLoad(t, files, withDate(formatBills([]int{1, 2, 3})), 3)
+	requireLoad(t, files, withDate(formatBills([]int{4, 5, 6})), 3)
+	requireLoad(t, files, withDate(formatBills([]int{4, 5, 6, 3, 7, 1})), 3)
 }
 
 // loadModel is a history of loads whose records are all distinct, and are listRange(0, recordCount).

@@ -49,7 +49,7 @@ type sample struct {
 	storesSum     bool
 	// hasComments is set for a format with comment lines, which unrelated files share.
 	hasComments bool
-	// hasTimes is set if the records have a timestamp, so that unrelated files rarely share any.
+	// hasTimes is set if the records have a timestamp with seconds, so that unrelated files rarely share any.
 	hasTimes bool
 	// bannerHashes are those of the records that the sample omits, wherever they occur. A restarted writer repeats its banner.
 	bannerHashes map[uint64]bool
@@ -256,8 +256,12 @@ func (s *sample) addRecords(data []byte, parser *logformat.Parser, isFinal bool)
 		return 0
 	}
 	rejects := s.listOmittedRejects(func() (logformat.Result, error) { return parser.ParseChunk(data[:recordEnds[len(recordEnds)-1]], 1) })
+	footerOffset := len(data)
+	if isFinal {
+		footerOffset = findFooterOffset(data, recordEnds, parser.CloneWithoutTimeCutoff())
+	}
 	for _, end := range recordEnds {
-		if len(rejects) > 0 && rejects[0].Offset < end {
+		if s.boundaries.isInFooter = end > footerOffset; len(rejects) > 0 && rejects[0].Offset < end {
 			rejects = rejects[1:]
 		} else {
 			s.addRecord(data[length:end])
