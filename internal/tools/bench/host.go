@@ -98,8 +98,8 @@ func (s *session) measureFootprint() error {
 func (s *session) listCachedBytes(ctx context.Context, workers []localcluster.Node) []int64 {
 	sizes := make([]int64, len(workers))
 	runConcurrently(len(workers), scrapeConcurrency, func(index int) {
-		exposition, _ := s.cluster.workers[index].client.GetMetrics(ctx)
-		cachedBytes, _ := sumSamples(string(exposition), pageCacheBytesMetric)
+		exposition, _ := s.fetchMetrics(ctx, s.cluster.workers[index])
+		cachedBytes, _ := sumSamples(exposition, pageCacheBytesMetric)
 		sizes[index] = int64(cachedBytes)
 	})
 	return sizes

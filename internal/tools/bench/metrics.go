@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardstat/shardstat/client"
 	"github.com/shardstat/shardstat/internal/base/clock"
 )
 
@@ -35,6 +36,17 @@ func sumSamples(exposition, metric string) (total float64, isFound bool) {
 	return total, isFound
 }
 
+// fetchMetrics returns the metrics of worker. It repeats a failed scrape for the client's RetryTimeout, because
+// an overloaded worker can miss one, and would then appear to have neither pending work nor a page cache.
+func (s *session) fetchMetrics(ctx context.Context, worker node) (string, error) {
+	for deadline := time.Now().Add(cmp.Or(s.config.Client.RetryTimeout, client.DefaultRetryTimeout)); ; {
+		exposition, err := worker.client.GetMetrics(ctx)
+		if err == nil || time.Now().After(deadline) || clock.Sleep(ctx, compactionPollInterval) != nil {
+			return string(exposition), err
+		}
+	}
+}
+
 // waitForCompaction returns once every worker that answers has been seen without pending work.
 func (s *session) waitForCompaction(ctx context.Context) error {
 	if s.config.Load.SkipCompactionWait {
@@ -44,8 +56,8 @@ func (s *session) waitForCompaction(ctx context.Context) error {
 	for busy := slices.Clone(s.cluster.workers); ; _ = clock.Sleep(ctx, max(compactionPollInterval, time.Duration(len(busy))*scrapeSpacing)) {
 		errs := make([]error, len(busy))
 		runConcurrently(len(busy), scrapeConcurrency, func(index int) {
-			exposition, scrapeError := busy[index].client.GetMetrics(ctx)
-			if pendingCount, isFound := sumSamples(string(exposition), pendingCompactionsMetric); scrapeError == nil && !isFound {
+			exposition, scrapeError := s.fetchMetrics(ctx, busy[index])
+			if pendingCount, isFound := sumSamples(exposition, pendingCompactionsMetric); scrapeError == nil && !isFound {
 				errs[index] = fmt.Errorf("worker %s does not export %s", busy[index].id, pendingCompactionsMetric)
 			} else if pendingCount == 0 {
 				busy[index].client = nil
