@@ -140,8 +140,11 @@ func TestQueryMemoryDoesNotGrowWithTheKeyCount(t *testing.T) {
 	// Nearly all 8 million keys are distinct, so their keys and counts alone take 128 MB.
 	cluster := "--data-dir " + t.TempDir() + " --workload uniform --keys 200000000 --workers 2 --records 4000000" +
 		" --coordinators 1 --worker-threads 1 --skip-compaction-wait=false"
-	// The queries get new processes, because they would reuse the load's garbage, which would hide their growth.
-	readBenchReport(t, cluster+" --load-only")
+	// The queries get new processes, because they would reuse the garbage of earlier work, which would hide their growth.
+	// The first run loads and merges. The second builds the summaries, which are due once its start has sealed the extents.
+	for range 2 {
+		readBenchReport(t, cluster+" --load-only")
+	}
 	// With w1 killed as the first query starts, w0 reads all keys, and scheduling cannot add hedges, each of which has memory of its own.
 	report := readBenchReport(t, cluster+" --queries mode --count 2 --fault kill --fault-target w1")
 	require.Nil(t, report.Load, "the directory is reused")

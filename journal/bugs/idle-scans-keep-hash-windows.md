@@ -17,3 +17,7 @@ Without the bound on a window's size it fails with 135 MB.
 That version measured a growth of 0 in 3 of 42 runs, which fails its check that anything was measured. One of the three had no bound on a window's size.
 The baseline was the worker's memory right after the load, whose garbage a query can reuse. The test now restarts the cluster between the load and the queries, so the baseline is about 5 MB.
 The growth is then 51 to 75 MiB, also with paused nodes on two cores, and 130 MiB without the bound.
+
+That version still measured 0 in 1 of 4 runs on an overloaded machine. The restart seals the extents, so the queries' processes built the summaries, with 300 MB of garbage.
+The baseline included it if the sample preceded its release. The test now builds the summaries in a run of their own. See also [bench-takes-a-failed-scrape-for-zero.md](bench-takes-a-failed-scrape-for-zero.md).
+A query that is retried because a node was paused for seconds still adds memory: the growth was then up to 95 MiB.
