@@ -115,17 +115,19 @@ func TestRetryOfALegacyBatchIsDuplicate(t *testing.T) {
 func TestRetryOfALargeLegacyBatchIsDuplicateAfterManyAddedColumns(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		request, identity := testRequest{"ignore=*", regionLine + strings.Repeat("\n", 1<<20)}, Identity{ByContent: true}
-		c.writeLegacyBatch(request, identity, logformat.Release020Rules)
+		original := c.writeLegacyBatch(request, identity, logformat.Release020Rules)
 		c.addColumn(regionColumn)
 		for index := range 70 {
 			c.addColumn(schema.Column{Name: fmt.Sprint("column", index), Type: value.Text})
 		}
 		_, err := c.writeAfterUpgrade(request, identity, c.getTable())
 		require.ErrorIs(t, err, errUncertainOriginal)
+		require.ErrorContains(t, err, original.Batch.String())
 		request.body = strings.Replace(request.body, `, "region": "eu"`, `, "other": "eu"`, 1)
 		retry, err := c.writeAfterUpgrade(request, identity, c.getTable())
 		require.NoError(t, err)
 		require.True(t, retry.Duplicate)
+		require.Equal(t, original.Batch, retry.Batch)
 		require.Equal(t, 1, c.countStoredRecords(tableName))
 	})
 }
