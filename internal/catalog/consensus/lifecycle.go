@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
 	"github.com/shardstat/shardstat/internal/base/clock"
 	"github.com/shardstat/shardstat/internal/base/errcode"
 	"github.com/shardstat/shardstat/internal/catalog/kv"
@@ -25,13 +28,22 @@ var errSuperseded = errors.New("another member belongs to a newer cluster genera
 
 var errResigned = errors.New("it has resigned as the leader")
 
-// ResignLeadership takes a leader out of Raft for long enough that the others elect another one.
-func (n *Node) ResignLeadership() {
+// ResignLeadership makes a leader step down if one of successors is an active follower, and reports whether it did.
+// The member then votes, since the quorum may need it, but does not campaign for resignationDelay.
+func (n *Node) ResignLeadership(successors []rpc.Peer) (hasResigned bool) {
 	n.withLock(func() {
-		if r := n.replica; r != nil && r.leaderID == n.id {
+		r := n.replica
+		if r == nil || r.leaderID != n.id {
+			return
+		}
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			hasResigned = hasResigned || id != n.id && progress.RecentActive && slices.Contains(successors, n.members.getPeer(id))
+		})
+		if hasResigned {
 			r.stopLocked(errResigned)
 		}
 	})
+	return hasResigned
 }
 
 // laggingError stops a replica that needs entries which its leader has compacted.
@@ -77,7 +89,7 @@ func (n *Node) maybeDiscardUnreadable(ctx context.Context, cause error) {
 func (n *Node) alternateSteps(ctx context.Context) error {
 	// hasRecovered means that the log holds everything this member has ever acknowledged,
 	// and that its term is at least every term in which it has voted.
-	hasRecovered := false
+	hasRecovered, hasResigned := false, false
 	for ctx.Err() == nil {
 		stepContext, pending := n.beginStep(ctx)
 		var err error
@@ -94,9 +106,9 @@ func (n *Node) alternateSteps(ctx context.Context) error {
 			}
 			hasRecovered = err == nil
 		default:
-			err = n.runReplica(stepContext)
-			hasRecovered = !errors.Is(err, errSuperseded)
-			if errors.Is(err, errStalledDisk) || errors.Is(err, errResigned) {
+			err = n.runReplica(stepContext, hasResigned)
+			hasRecovered, hasResigned = !errors.Is(err, errSuperseded), errors.Is(err, errResigned)
+			if errors.Is(err, errStalledDisk) {
 				_ = clock.Sleep(stepContext, resignationDelay) // an adoption cuts the wait short
 			}
 			if lagging, ok := errors.AsType[laggingError](err); ok {

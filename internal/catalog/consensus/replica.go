@@ -44,6 +44,8 @@ type replica struct {
 	nonce        uint64
 	leaderID     uint64
 	voteRequests map[uint64]*raftpb.Message // the latest from each candidate
+	// noCampaignTicks is the remaining time in which a member that has resigned requests no pre-votes.
+	noCampaignTicks int
 
 	proposer     proposer
 	sequencer    sequencer
@@ -57,10 +59,13 @@ type replica struct {
 
 // runReplica takes part in Raft until ctx ends or the replica stops itself, and
 // returns the cause. Unless that is a disk error, the log is then durable.
-func (n *Node) runReplica(ctx context.Context) error {
+func (n *Node) runReplica(ctx context.Context, hasResigned bool) error {
 	r, err := newReplica(n)
 	if err != nil {
 		return err
+	}
+	if hasResigned {
+		r.noCampaignTicks = int(resignationDelay / tickInterval)
 	}
 	ctx, r.stop = context.WithCancelCause(ctx)
 	n.withLock(func() {
@@ -140,6 +145,7 @@ func (r *replica) useStateLocked(use func()) bool {
 }
 
 func (r *replica) tickLocked() {
+	r.noCampaignTicks = max(r.noCampaignTicks-1, 0)
 	r.raft.Tick()
 	r.tickProposerLocked()
 	r.tickLogWriterLocked()

@@ -25,6 +25,10 @@ type sender struct {
 func (r *replica) sendLocked(message *raftpb.Message) {
 	to := message.GetTo()
 	switch message.GetType() {
+	case raftpb.MsgPreVote:
+		if r.noCampaignTicks > 0 {
+			return
+		}
 	case raftpb.MsgVote:
 		message.Context = r.encodeNonce()
 	case raftpb.MsgSnap:

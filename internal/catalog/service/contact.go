@@ -44,19 +44,29 @@ func (s *Service) monitorWorkerContact(ctx context.Context) {
 	for round := 0; len(s.config.Consensus.Members) > 1 && clock.Sleep(ctx, contactInterval) == nil; round++ {
 		hasContact := s.callAnyWorker(ctx, round, sampleSize)
 		s.contact.hasContact.Store(hasContact)
-		switch {
-		case hasContact:
-			failedRoundCount, sampleSize = 0, 1
-		case slices.ContainsFunc(s.listMemberStatuses(ctx), func(member memberStatus) bool { return member.HasWorkerContact }):
-			failedRoundCount, sampleSize = failedRoundCount+1, contactSampleSize
-		default:
-			failedRoundCount, sampleSize = 0, contactSampleSize
+		var successors []rpc.Peer
+		if sampleSize = 1; !hasContact {
+			statuses := s.listMemberStatuses(ctx)
+			successors, sampleSize = s.selectMembers(func(index int) bool { return statuses[index].HasWorkerContact }), contactSampleSize
+		}
+		if failedRoundCount++; len(successors) == 0 {
+			failedRoundCount = 0
 		}
 		isIsolated := failedRoundCount >= isolationRoundCount
 		if s.contact.isIsolated.Store(isIsolated); isIsolated {
-			s.node.ResignLeadership()
+			s.node.ResignLeadership(successors)
 		}
 	}
+}
+
+// selectMembers returns the members whose index in the configuration satisfies isSelected.
+func (s *Service) selectMembers(isSelected func(index int) bool) (selected []rpc.Peer) {
+	for index, member := range s.config.Consensus.Members {
+		if isSelected(index) {
+			selected = append(selected, member)
+		}
+	}
+	return selected
 }
 
 // callAnyWorker reports whether one of sampleSize workers, which vary with round, answers. It prefers those that are up.
@@ -103,10 +113,9 @@ func (s *Service) newInboundCheck() func(context.Context) error {
 			failedCheckCount = 0
 		case failedCheckCount+1 < isolationRoundCount:
 			failedCheckCount++
-		default:
+		case s.node.ResignLeadership(s.selectMembers(func(index int) bool { return (*hasAnswer)[index] })):
 			failedCheckCount = 0
 			s.logger.Warn("resigning, because workers can call other coordinators but not this one", "down_workers", len(down))
-			s.node.ResignLeadership()
 		}
 		return nil
 	}

@@ -84,3 +84,35 @@ func TestLeaderStaysIfWorkersCanCallNoCoordinator(t *testing.T) {
 		require.Equal(c.t, term, node.GetStatus().Term)
 	})
 }
+
+func TestLeaderStaysIfWorkersCanCallOnlyAMemberThatCannotBeElected(t *testing.T) {
+	runCluster(t, 1, 3, func(c *testCluster) {
+		node, remoteName := c.findCoordinator(consensus.Leader).node, c.findCoordinator(consensus.Follower).config.Consensus.Name
+		term := node.GetStatus().Term
+		isRemote := func(name string) bool { return name == remoteName || strings.HasPrefix(name, "w") }
+		c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+			return simnet.Verdict{Drop: !message.IsReply && isRemote(message.From) && !isRemote(message.To)}
+		})
+		time.Sleep(2 * time.Minute)
+		require.Equal(c.t, consensus.Leader, node.GetStatus().Role)
+		require.Equal(c.t, term, node.GetStatus().Term)
+	})
+}
+
+func TestResignedLeaderVotesForTheOnlyOtherMember(t *testing.T) {
+	for name, dropsReplies := range map[string]bool{"one direction": false, "both directions": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 1, 3, func(c *testCluster) {
+				leaderName := c.findCoordinator(consensus.Leader).config.Consensus.Name
+				silentName := c.findCoordinator(consensus.Follower).config.Consensus.Name
+				c.network.SetFilter(func(message simnet.Message) simnet.Verdict {
+					isToLeader := strings.HasPrefix(message.From, "w") && message.To == leaderName && (dropsReplies || !message.IsReply)
+					return simnet.Verdict{Drop: isToLeader || message.From == silentName || message.To == silentName}
+				})
+				time.Sleep(time.Minute)
+				require.NotContains(c.t, []string{leaderName, silentName}, c.findCoordinator(consensus.Leader).config.Consensus.Name)
+				c.workers[0].writeExtent()
+			})
+		})
+	}
+}
