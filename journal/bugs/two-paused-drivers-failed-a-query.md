@@ -5,4 +5,4 @@
 - **Cause:** Both paused workers were drivers. A third driver started only after one had been silent for 5 s, since each repeats every task.
 - **Fix:** A driver that has answered no ping has probably not started the query, so it does not count against that limit. All 120 queries were then answered, in three runs.
 - **Test:** `TestTwoPausedDriversDoNotFailAQueryThatNeedsNeither`.
-- **Cost:** Three drivers can run a query if the first pings of one are very late. Three paused drivers still cost the failure timeout.
+- **Cost:** Three drivers can run a query if the first pings of one are very late.

@@ -30,3 +30,18 @@ func TestTwoPausedDriversDoNotFailAQueryThatNeedsNeither(t *testing.T) {
 		})
 	}
 }
+
+func TestSilentZoneWithAllDriversDoesNotFailAQuery(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		c := newTestCluster(t, 1, 8, keyhash.Hasher{})
+		c.addExtent(3, []*batch.Batch{c.generateUniformBatch(100, 10)}, 1)
+		for driver := 0; driver < 8; driver += 2 {
+			c.network.Pause(fmt.Sprint("w", driver))
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+		defer cancel()
+		result, err := c.dispatcher.Run(ctx, dispatch.Request{Query: modeQuery, Manifest: c.manifest})
+		require.NoError(t, err)
+		require.Equal(t, computeExpected(modeQuery, c.listRows(c.manifest.Extents...)), result.Rows)
+	})
+}

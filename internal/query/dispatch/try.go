@@ -19,6 +19,8 @@ import (
 const (
 	// maxDriversPerTry bounds the drivers that run one query at once.
 	maxDriversPerTry = 3
+	// maxAttemptsPerTry also counts the drivers that are unreached, as all are if their zone is silent.
+	maxAttemptsPerTry = 2 * driverCount
 	// driverPingInterval is short because a stalled driver stalls every round, and its pings are only one per query.
 	driverPingInterval = 15 * time.Millisecond
 	// exchangeAllowance extends a ping's timeout once the driver has started an exchange,
@@ -125,12 +127,15 @@ func getBestState(attempts []*attempt) liveness.State {
 // maybeStartAttempt starts the query on a worker that has no attempt yet, if one is allowed, and appends it.
 func (q *query) maybeStartAttempt(ctx context.Context, attempts []*attempt, events chan<- attemptEvent) []*attempt {
 	roster := q.config.GetRoster()
-	if roster == nil || len(attempts) >= min(len(roster.Workers), maxDriversPerTry) {
-		return attempts
-	}
 	var tried []snapshot.WorkerID
+	reachedCount := 0
 	for _, earlier := range attempts {
-		tried = append(tried, earlier.worker)
+		if tried = append(tried, earlier.worker); !earlier.isUnreached {
+			reachedCount++
+		}
+	}
+	if roster == nil || len(attempts) >= min(len(roster.Workers), maxAttemptsPerTry) || reachedCount >= maxDriversPerTry {
+		return attempts
 	}
 	avoided, next := q.suspects.listAvoided(roster, 0), &attempt{worker: q.chooseDriver(roster, tried)}
 	peer := roster.Workers[next.worker].Peer
