@@ -48,6 +48,8 @@ func (p *pin) loadSegment(load func() (*segment.Segment, error)) (*segment.Segme
 // pinParts takes the memory of the descriptors of parts from the page cache, once for all leases. unpin is valid after an error too.
 func (s *Store) pinParts(parts []*part) (unpin func(), _ error) {
 	totalBytes := s.config.Resources.Memory.GetTotalBytes()
+	// A part is listed once for each range that it overlaps, and retractions make many ranges.
+	parts = listDistinctParts(parts)
 	var leaseBytes int64
 	for _, p := range parts {
 		leaseBytes += p.descriptorBytes
@@ -64,6 +66,16 @@ func (s *Store) pinParts(parts []*part) (unpin func(), _ error) {
 	}
 	return func() {}, errcode.New(code, "the column descriptors of the query's %d segments need %s of memory, but --memory %s allows %s for those of all queries",
 		len(parts), memory.Size(leaseBytes).Describe(), memory.Size(totalBytes).Describe(), memory.Size(maxBytes).Describe())
+}
+
+func listDistinctParts(parts []*part) (distinct []*part) {
+	isListed := make(map[*part]bool, len(parts))
+	for _, p := range parts {
+		if !isListed[p] {
+			isListed[p], distinct = true, append(distinct, p)
+		}
+	}
+	return distinct
 }
 
 func (s *Store) tryPinParts(parts []*part, maxBytes int64) bool {

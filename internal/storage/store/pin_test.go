@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -61,5 +62,19 @@ func TestLeasesKeepTheDescriptorsOfWideSegmentsWithinTheBudget(t *testing.T) {
 		second.Release()
 		acquire(ranges[6:], "").Release()
 		require.Greater(t, opened.GetStats().Cache.CapacityBytes, int64(3<<19))
+	})
+}
+
+func TestSegmentCountsOnceHoweverManyRangesOverlapIt(t *testing.T) {
+	clocktest.RunInBubble(t, func(t *testing.T) {
+		fs := vfstest.NewMemory()
+		ranges := slices.Repeat(writeWideExtents(t, fs, 2), 50)
+		opened, err := store.Open(store.Config{FS: fs, Directory: directory, Policy: store.DefaultPolicy, Resources: store.Resources{Memory: memory.NewBudget(5 << 19)}})
+		require.NoError(t, err)
+		defer opened.Close()
+		lease, err := opened.Acquire(t.Context(), ranges)
+		require.NoError(t, err)
+		defer lease.Release()
+		require.Len(t, lease.Slices, len(ranges))
 	})
 }
